@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/tidewater-chain/tidewater/internal/codec"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )

@@ -79,15 +79,14 @@ func TestImportsPointOnlyDownwards(t *testing.T) {
 }
 
 func TestTheProtocolCannotReachTheWorld(t *testing.T) {
-	rows, all := layers(t), imports(t)
 	world := []string{"os", "net", "sync", "syscall", "context", "log", "crypto/rand"}
-	for name, row := range rows {
-		if row != rows["mesh"] {
+	for path, imported := range imports(t) {
+		if !strings.HasPrefix(path, "internal/protocol/") {
 			continue
 		}
-		for _, other := range all["internal/"+name] {
+		for _, other := range imported {
 			if slices.ContainsFunc(world, func(w string) bool { return strings.HasPrefix(other+"/", w+"/") }) {
-				t.Errorf("%s imports %s, and so a seed may not replay it", name, other)
+				t.Errorf("%s imports %s, and so a seed may not replay it", path, other)
 			}
 		}
 	}

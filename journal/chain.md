@@ -22,7 +22,7 @@ derives the rest. That also made vetting one comparison: a forged item fails the
 omitted one gives another head. The price is that the proposer can't pick by fee within a segment. A block holds twice the
 rated load, so for now nothing competes.
 
-`go test ./internal/chain -run '^$' -bench RatedBlock -cpu 2`, with 200,000 items in 68,000 segments and 800,000 in the ledger:
+`go test ./internal/format/chain -run '^$' -bench RatedBlock -cpu 2`, with 200,000 items in 68,000 segments and 800,000 in the ledger:
 deriving takes 227 to 248 ms, encoding the file 33 to 38, and applying it 143. All of it is beside the builder's loop. The
 first version took 404 and 344 ms; a quarter of that was looking up, in a map, heights that could have been in the list.
 
@@ -47,7 +47,7 @@ The plan was `node.NewNode`. Reading it gave three reasons against. Its transpor
 applied without root. It redials after seconds, while the chain waits. And joining after pruning means state sync, which needs RPC
 servers, a light client and a trusted hash.
 
-So `internal/chain/comet` runs the consensus state machine, its reactor and its log unchanged, and nothing else. Since the validators are
+So `internal/world/engine/comet` runs the consensus state machine, its reactor and its log unchanged, and nothing else. Since the validators are
 fixed and blocks execute nothing, one signed header is CometBFT's whole state. Its stores are in memory, rebuilt from the newest notice;
 that one path is restart, catch-up and joining. The cost is a 150-line switch, which leans on the reactor calling few of its methods.
 A change of validators would need more.

@@ -27,7 +27,7 @@ depend on that; the times do, and show no winner.
 
 Pebble writes each proof once only if its memtable is as large as a relay's whole memory budget of 250 MB. We never look
 a proof up by key, so we would pay for an index that nothing reads. The starting design's own trials had ruled out
-tidwall/wal and raft-wal, which returned bad data. So `internal/store` has files of its own, and keeps the part of Pebble that we
+tidwall/wal and raft-wal, which returned bad data. So `internal/world/store` has files of its own, and keeps the part of Pebble that we
 wanted most: `vfs`, whose crashable and failing file systems run under the real code.
 
 ## What is on disk

@@ -20,21 +20,21 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/lab/cable"
-	"github.com/tidewater-chain/tidewater/internal/overlay"
+	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
 
 // redial is how often a node looks for the peers that it still lacks.
 const redial = 100 * time.Millisecond
 
 // newHost returns a stock libp2p host with Tidewater's stack, TCP, TLS and yamux,
-// on the lab's cables.
+// on the lab's shapers.
 func (n *node) newHost() (host.Host, error) {
 	key, address, err := n.identity(n.Node)
 	if err != nil {
 		return nil, err
 	}
-	end := &cable.End{Self: n.Node, Nodes: map[string]int{}, Meter: func(int) *cable.Meter { return &n.meter }}
+	end := &shaper.End{Self: n.Node, Nodes: map[string]int{}, Meter: func(int) *shaper.Meter { return &n.meter }}
 	for other := range n.genesis.Nodes() {
 		end.Nodes[n.peerAddress(other)] = other
 	}
@@ -43,7 +43,7 @@ func (n *node) newHost() (host.Host, error) {
 	}
 	return libp2p.New(
 		libp2p.Identity(key), libp2p.ListenAddrs(address),
-		libp2p.Transport(func(u transport.Upgrader) (*cabled, error) { return newCabled(u, end) }),
+		libp2p.Transport(func(u transport.Upgrader) (*shaperd, error) { return newShaperd(u, end) }),
 		libp2p.Security(libp2ptls.ID, libp2ptls.New), libp2p.Muxer(yamux.ID, yamux.DefaultTransport),
 		libp2p.ResourceManager(&network.NullResourceManager{}), libp2p.DisableMetrics(), libp2p.DisableRelay(),
 	)
@@ -109,19 +109,19 @@ func (n *node) link(ctx context.Context, h host.Host) error {
 	return ctx.Err()
 }
 
-// cabled is libp2p's TCP transport, dialling and listening through a cable's end.
-type cabled struct {
+// shaperd is libp2p's TCP transport, dialling and listening through a shaper's end.
+type shaperd struct {
 	transport.Transport
 	upgrader transport.Upgrader
-	end      *cable.End
+	end      *shaper.End
 }
 
-func newCabled(u transport.Upgrader, end *cable.End) (*cabled, error) {
+func newShaperd(u transport.Upgrader, end *shaper.End) (*shaperd, error) {
 	plain, err := tcp.NewTCPTransport(u, nil, nil)
-	return &cabled{plain, u, end}, err
+	return &shaperd{plain, u, end}, err
 }
 
-func (t *cabled) Dial(ctx context.Context, multi multiaddr.Multiaddr, id peer.ID) (transport.CapableConn, error) {
+func (t *shaperd) Dial(ctx context.Context, multi multiaddr.Multiaddr, id peer.ID) (transport.CapableConn, error) {
 	_, address, err := manet.DialArgs(multi)
 	if err != nil {
 		return nil, err
@@ -137,7 +137,7 @@ func (t *cabled) Dial(ctx context.Context, multi multiaddr.Multiaddr, id peer.ID
 	return t.upgrader.Upgrade(ctx, t, conn, network.DirOutbound, id, &network.NullScope{})
 }
 
-func (t *cabled) Listen(multi multiaddr.Multiaddr) (transport.Listener, error) {
+func (t *shaperd) Listen(multi multiaddr.Multiaddr) (transport.Listener, error) {
 	_, address, err := manet.DialArgs(multi)
 	if err != nil {
 		return nil, err

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
 
 const (

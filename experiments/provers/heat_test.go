@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
-	"github.com/tidewater-chain/tidewater/internal/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
 
 // small has few feeds for its relays, so that an item must cross several folds.

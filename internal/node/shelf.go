@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/batch"
-	"github.com/tidewater-chain/tidewater/internal/chain"
-	"github.com/tidewater-chain/tidewater/internal/store"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
 

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/internal/mesh"
-	"github.com/tidewater-chain/tidewater/internal/wire"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )

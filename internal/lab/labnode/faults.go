@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/lab/cable"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
 )
 
 // RoundTrips stands for a scenario's round trips in Outside.
@@ -36,8 +36,8 @@ func (o Outside) Inside(plan *scenario.Plan) *scenario.Plan {
 // forever is how long bytes stall at a cut that never heals: longer than any run.
 const forever = 1000 * time.Hour
 
-func (s *subject) cables(g *genesis.Genesis) *cable.End {
-	end := &cable.End{Self: s.self, Nodes: make(map[string]int, g.Nodes()), Meter: s.meter}
+func (s *subject) shapers(g *genesis.Genesis) *shaper.End {
+	end := &shaper.End{Self: s.self, Nodes: make(map[string]int, g.Nodes()), Meter: s.meter}
 	for n := range g.Nodes() {
 		end.Nodes[g.Member(n).Address] = n
 	}

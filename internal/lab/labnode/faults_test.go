@@ -35,7 +35,7 @@ type felt struct {
 func feel(t *testing.T, s *subject) felt {
 	now := time.Now()
 	f := felt{skew: s.wall().Sub(now)}
-	if arrival := s.cables(new(genesis.Genesis)).Arrival; arrival != nil {
+	if arrival := s.shapers(new(genesis.Genesis)).Arrival; arrival != nil {
 		f.toPeer, f.fromPeer = arrival(0, 1, now).Sub(now), arrival(1, 0, now).Sub(now)
 	}
 	file, err := s.disk().Create(filepath.Join(t.TempDir(), "log"), vfs.WriteCategoryUnspecified)

@@ -18,12 +18,12 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/lab/cable"
 	"github.com/tidewater-chain/tidewater/internal/lab/hostile"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
 	"github.com/tidewater-chain/tidewater/internal/node"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -98,12 +98,12 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger) err
 		}
 	}()
 
-	end := s.cables(g)
+	end := s.shapers(g)
 	opts := node.Options{
 		Genesis: g, Key: spec.Key, Dir: spec.Dir, Address: spec.Listen,
 		Cores: spec.Cores, KeepBatches: plan.Network.KeepBatches, Pprof: true, Log: log,
 		Seams: node.Seams{
-			Dial: end.Dial, Listen: end.Listen, APIListener: cable.Metered(clients, &s.meters.clients),
+			Dial: end.Dial, Listen: end.Listen, APIListener: shaper.Metered(clients, &s.meters.clients),
 			Wall: s.wall, FS: s.disk(), Prover: prover, Machine: s.wrap,
 		},
 	}

@@ -6,21 +6,21 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/core"
-	"github.com/tidewater-chain/tidewater/internal/lab/cable"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
+	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
 	"github.com/tidewater-chain/tidewater/internal/lab/tap"
 	"github.com/tidewater-chain/tidewater/internal/lab/usage"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // meters hold what has happened since the last sample.
 type meters struct {
-	honest, hostile, builders, clients cable.Meter
+	honest, hostile, builders, clients shaper.Meter
 	setBytes                           atomic.Int64 // the most on one link in one tick
 	pending                            atomic.Int64
 }
 
-func (s *subject) meter(peer genesis.Node) *cable.Meter {
+func (s *subject) meter(peer genesis.Node) *shaper.Meter {
 	switch {
 	case s.plan.IsBuilder(s.self) && s.plan.IsBuilder(peer):
 		return &s.meters.builders

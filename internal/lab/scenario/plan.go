@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
 
 // Never is the end of a fault that is not undone.

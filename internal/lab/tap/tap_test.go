@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewater-chain/tidewater/internal/core"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/tap"
-	"github.com/tidewater-chain/tidewater/internal/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 

@@ -1,0 +1,148 @@
+package chain
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/zeebo/blake3"
+)
+
+const (
+	// censusDepth makes 4,096 buckets: at rated load, 2 KB each.
+	censusDepth   = 12
+	censusBuckets = 1 << censusDepth
+	// An entry is an ID, and the height at which it was included.
+	entryBytes = 32 + 8
+
+	// MaxInquiry bounds the items in one verdict, to about the size of its commit.
+	MaxInquiry = 64
+)
+
+// Census lists every included item that expired after the previous batch's
+// time and no later than this one's. It is immutable.
+//
+// No later batch can include such an item, so whatever the census leaves out
+// has expired for good. That is how a relay learns the fate of an item whose
+// segment was never settled, and which may have been included through another
+// relay. Each expiry falls in exactly one census, so one opening answers it.
+type Census struct {
+	buckets [censusBuckets][]byte // entries, by the top bits of the ID and then in the chain's order
+	tree    [2 * censusBuckets]item.Hash
+}
+
+func bucketOf(id item.ID) int { return int(binary.BigEndian.Uint16(id[:]) >> (16 - censusDepth)) }
+
+func (c *Census) add(id item.ID, height uint64) {
+	bucket := &c.buckets[bucketOf(id)]
+	*bucket = binary.BigEndian.AppendUint64(append(*bucket, id[:]...), height)
+}
+
+// close builds the Merkle tree, in which node i has the children 2i and 2i+1.
+func (c *Census) close() {
+	for i, bucket := range c.buckets {
+		c.tree[censusBuckets+i] = blake3.Sum256(bucket)
+	}
+	for i := censusBuckets - 1; i > 0; i-- {
+		c.tree[i] = parent(c.tree[2*i], c.tree[2*i+1])
+	}
+}
+
+// parent needs no tag to tell it from a leaf: every path has the same length.
+func parent(left, right item.Hash) item.Hash { return blake3.Sum256(append(left[:], right[:]...)) }
+
+// Root commits to the census.
+func (c *Census) Root() item.Hash { return c.tree[1] }
+
+// Size is about how many bytes of memory the census holds.
+func (c *Census) Size() int {
+	size := 32*len(c.tree) + 24*len(c.buckets)
+	for _, bucket := range c.buckets {
+		size += cap(bucket)
+	}
+	return size
+}
+
+// Verdict returns evidence of the fate of at most MaxInquiry items. The notice
+// is the one whose head binds the census. An item is left out if somebody has
+// ground so many IDs into its bucket that the verdict could be too long to send.
+func (c *Census) Verdict(n *Notice, ids []item.ID) []byte {
+	const maxBucketBytes = MaxNoticeBytes * 3 / 4 / MaxInquiry
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id item.ID) bool { return len(c.buckets[bucketOf(id)]) > maxBucketBytes })
+	w := writeCertified(n.Head, n.Commit)
+	w.Count(len(ids))
+	for _, id := range ids {
+		bucket := c.buckets[bucketOf(id)]
+		w.Bytes(id[:])
+		w.Count(len(bucket) / entryBytes)
+		w.Bytes(bucket)
+		for node := censusBuckets + bucketOf(id); node > 1; node /= 2 {
+			w.Bytes(c.tree[node^1][:])
+		}
+	}
+	return w.Buffer()
+}
+
+// Verdict is what a finalized census says about some items.
+type Verdict struct {
+	head    Head
+	heights map[item.ID]uint64
+}
+
+// OpenVerdict decodes what Census.Verdict returned, and checks all of it.
+func OpenVerdict(encoded []byte, v Verifier) (*Verdict, error) {
+	const pathBytes = 32 * censusDepth
+	r := codec.NewReader(encoded)
+	head, commit := readCertified(&r)
+	verdict := &Verdict{head: head, heights: make(map[item.ID]uint64)}
+	for range r.Count("items", MaxInquiry, pathBytes) {
+		id := r.Hash()
+		bucket := r.Bytes(entryBytes * r.Count("entries", MaxNoticeBytes, entryBytes))
+		if climb(bucketOf(id), bucket, r.Bytes(pathBytes)) != head.Census {
+			r.Failf("the opening for item %v is not in census %d", id, head.Height)
+		}
+		verdict.heights[id] = heightIn(bucket, id[:])
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("%w: verdict: %w", ErrMalformed, err)
+	}
+	if err := v.Verify(head, commit); err != nil {
+		return nil, err
+	}
+	return verdict, nil
+}
+
+func climb(index int, bucket, path []byte) item.Hash {
+	hash := item.Hash(blake3.Sum256(bucket))
+	for sibling := range slices.Chunk(path, 32) {
+		if index%2 == 0 {
+			hash = parent(hash, item.Hash(sibling))
+		} else {
+			hash = parent(item.Hash(sibling), hash)
+		}
+		index /= 2
+	}
+	return hash
+}
+
+func heightIn(bucket, id []byte) uint64 {
+	for entry := range slices.Chunk(bucket, entryBytes) {
+		if height, found := bytes.CutPrefix(entry, id); found {
+			return binary.BigEndian.Uint64(height)
+		}
+	}
+	return 0
+}
+
+// Fate returns the height at which an item was included, or 0 if it never was
+// and never will be. It returns false if the verdict does not speak of the item.
+func (v *Verdict) Fate(id item.ID, expiry item.Time) (height uint64, known bool) {
+	height, known = v.heights[id]
+	return height, known && v.head.Closes(expiry)
+}
+
+// Closes reports whether this is the first batch too late for an item with that expiry.
+func (h Head) Closes(expiry item.Time) bool { return h.Previous < expiry && expiry <= h.Time }

@@ -1,0 +1,231 @@
+package chain_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zeebo/blake3"
+	"pgregory.net/rapid"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+var (
+	network = fixture.NewChain(4, 4, time.Second)
+	commits = chaintest.Commits{Builders: 40}
+)
+
+// dawn is when the item with nonce 0 expires, and n milliseconds before item n does.
+const dawn = fixture.Now + 60_000
+
+func draft(l *chain.Ledger, at item.Time, segments ...*set.Segment) (*chain.Draft, error) {
+	return l.Draft(network.ID, 0, proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: at})
+}
+
+// Items expire, and come again in one batch and in later ones. Whatever a relay
+// is told, by a settlement or by a verdict, must be what the batches did.
+func TestEachItemIsIncludedOnceAndItsFateIsToldTruly(t *testing.T) {
+	const nonces = 40
+	rapid.Check(t, func(t *rapid.T) {
+		var ledger chain.Ledger
+		includedAt, ids := map[item.ID]uint64{}, make([]item.ID, nonces)
+		for nonce := range ids {
+			ids[nonce] = network.Body(nonce).ID()
+		}
+		verdicts := map[int]int{}
+		for at := dawn - 10; ledger.Tip().Time < dawn+nonces; at += item.Time(rapid.IntRange(2, 15).Draw(t, "gap")) {
+			var segments []*set.Segment
+			for i := range rapid.IntRange(0, 6).Draw(t, "segments") {
+				contents := rapid.SliceOfN(rapid.IntRange(0, nonces-1), 1, 4).Draw(t, "nonces")
+				segments = append(segments, network.Segment(fixture.Tick+set.Tick(i/4), i%4, contents...))
+			}
+			d := fixture.Must(draft(&ledger, at, segments...))
+			for id, body := range d.Batch.Items() {
+				if includedAt[id] != 0 || body.Expiry() <= at {
+					t.Fatalf("batch %d includes an item that has expired, or is in batch %d", d.Head.Height, includedAt[id])
+				}
+				includedAt[id] = d.Head.Height
+			}
+			notice := fixture.Must(chain.OpenNotice(commits.Sign(&d.Block).Bytes(), commits))
+			for _, s := range segments {
+				for position, body := range s.Items() {
+					told := notice.Settlement.IncludedAt(s.Name(), position, body.Expiry())
+					if live := body.Expiry() > at; !notice.Settlement.Settles(s) || live != (told != 0) || live && told != includedAt[body.ID()] {
+						t.Fatalf("item %d of %v: told height %d, and it is in batch %d", position, s.Name(), told, includedAt[body.ID()])
+					}
+				}
+			}
+			verdict := fixture.Must(chain.OpenVerdict(ledger.Apply(d.Head, d.Batch).Verdict(notice, ids), commits))
+			for nonce, id := range ids {
+				if height, known := verdict.Fate(id, dawn+item.Time(nonce)); known {
+					if verdicts[nonce]++; height != includedAt[id] {
+						t.Fatalf("item %d: the verdict is height %d, and it is in batch %d", nonce, height, includedAt[id])
+					}
+				}
+			}
+		}
+		for nonce := range nonces {
+			if verdicts[nonce] != 1 {
+				t.Fatalf("%d censuses speak of item %d, want 1", verdicts[nonce], nonce)
+			}
+		}
+	})
+}
+
+func TestASettlementDoesNotSettleARival(t *testing.T) {
+	d := fixture.Must(draft(new(chain.Ledger), fixture.Now, network.Segment(fixture.Tick, 1, 1)))
+	for _, other := range []*set.Segment{
+		network.Segment(fixture.Tick, 1, 2), network.Segment(fixture.Tick, 2, 1), network.Segment(fixture.Tick+1, 1, 1),
+	} {
+		if d.Settlement.Settles(other) {
+			t.Errorf("%v is settled", other.Name())
+		}
+	}
+}
+
+func TestALedgerRefusesWhatNoBatchMayHold(t *testing.T) {
+	var ledger chain.Ledger
+	first := fixture.Must(draft(&ledger, fixture.Now))
+	ledger.Apply(first.Head, first.Batch)
+	later, whole := fixture.Now+1000, network.Segment(fixture.Tick, 0, 1)
+	for name, err := range map[string]error{
+		"a time that stands still":   second(draft(&ledger, fixture.Now)),
+		"a stub":                     second(draft(&ledger, later, set.Stub(whole.Name(), whole.Digest()))),
+		"an item beyond the horizon": second(draft(&ledger, later, network.Segment(fixture.Tick, 0, 71_001))),
+	} {
+		if !errors.Is(err, chain.ErrUnfit) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func TestAVerdictCannotHideAnInclusion(t *testing.T) {
+	var ledger, blank chain.Ledger
+	first := fixture.Must(draft(&ledger, fixture.Now, network.Segment(fixture.Tick, 0, 1)))
+	ledger.Apply(first.Head, first.Batch)
+	emptyCensus := blank.Apply(first.Head, first.Batch)
+	closing := fixture.Must(draft(&ledger, dawn+1))
+
+	lie := emptyCensus.Verdict(commits.Sign(&closing.Block), []item.ID{network.Body(1).ID()})
+	if _, err := chain.OpenVerdict(lie, commits); !errors.Is(err, chain.ErrMalformed) {
+		t.Errorf("an opening of another census gave %v", err)
+	}
+	if new(chain.Ledger).Apply(closing.Head, closing.Batch) != nil {
+		t.Error("a ledger that missed the first batch made a census")
+	}
+}
+
+func TestOnlyTheHeadsOwnBatchMatchesIt(t *testing.T) {
+	d := fixture.Must(new(chain.Ledger).Draft(network.ID, 0, network.Aggregate(network.Segment(fixture.Tick, 0, 1, 2))))
+	if err := d.Head.Matches(d.Batch, network.ID, network.Prover); err != nil {
+		t.Fatal(err)
+	}
+	// Each of these still verifies by itself.
+	for name, alter := range map[string]func(*batch.Batch){
+		"an item left out": func(b *batch.Batch) { b.Parts[0].Entries[1].Body = nil },
+		"another height":   func(b *batch.Batch) { b.Height++ },
+		"another builder":  func(b *batch.Batch) { b.Builder++ },
+	} {
+		b := new(batch.Batch)
+		if err := b.UnmarshalBinary(fixture.Must(d.Batch.MarshalBinary())); err != nil {
+			t.Fatal(err)
+		}
+		if alter(b); d.Head.Matches(b, network.ID, network.Prover) == nil {
+			t.Errorf("a batch with %s matches", name)
+		}
+	}
+}
+
+func TestTimeliness(t *testing.T) {
+	for _, c := range []struct {
+		age      item.Time
+		round    int
+		endorsed bool
+		want     bool
+	}{
+		{1000, 0, false, true}, {1001, 0, false, false}, {-1000, 0, false, true}, {-1001, 9, false, false},
+		{2000, 2, false, true}, {2001, 2, false, false}, {3_600_000, 1, true, true},
+	} {
+		p := chain.Proposal{Round: c.round, Arrived: fixture.Now + c.age, Endorsed: c.endorsed}
+		if p.Head.Time = fixture.Now; p.Timely() != c.want {
+			t.Errorf("%+v: timely is %v", c, p.Timely())
+		}
+	}
+}
+
+// credulous lets the fuzzer reach the decoders behind the commit.
+type credulous struct{}
+
+func (credulous) Verify(chain.Head, []byte) error { return nil }
+
+func FuzzOpen(f *testing.F) {
+	var ledger chain.Ledger
+	s := network.Segment(fixture.Tick, 3, 1)
+	d := fixture.Must(draft(&ledger, fixture.Now, s))
+	notice := chain.NewNotice(&d.Block, nil)
+	f.Add(notice.Bytes())
+	f.Add(d.Settlement.Bytes())
+	f.Add(ledger.Apply(d.Head, d.Batch).Verdict(notice, s.IDs()))
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		_, _ = chain.OpenNotice(data, credulous{})
+		_, _ = chain.OpenVerdict(data, credulous{})
+		if parsed, err := chain.ParseSettlement(chain.Head{Settlement: blake3.Sum256(data)}, data); err == nil {
+			parsed.Settles(s)
+			parsed.IncludedAt(s.Name(), 0, s.Expiry())
+			_ = slices.Collect(parsed.Names())
+		}
+	})
+}
+
+// BenchmarkRatedBlock is a builder's work on one block at rated load: 200,000
+// items in 68,000 segments, with 800,000 in the ledger of which 200,000 expire.
+func BenchmarkRatedBlock(b *testing.B) {
+	const rows, origins, items, lifetimeBlocks = 20, 3400, 200_000, 4
+	body, nonce := network.Body(0).Decode(), uint64(0)
+	var ledger chain.Ledger
+	next := func() proof.Aggregate {
+		at := max(fixture.Now, ledger.Tip().Time+10_000)
+		bodies := make([][]byte, rows*origins)
+		for i := range items {
+			nonce++
+			body.Nonce, body.Expiry = nonce, at+10_000*lifetimeBlocks
+			bodies[i%len(bodies)] = append(bodies[i%len(bodies)], fixture.Must(body.Encode())...)
+		}
+		segments := make([]*set.Segment, len(bodies))
+		for i := range segments {
+			segments[i] = fixture.Must(set.NewSegment(set.Name{Tick: set.TickAt(at) - set.Tick(i/origins), Origin: i % origins}, 3, bodies[i]))
+		}
+		return proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: at, Proof: make(proof.Proof, proof.Size)}
+	}
+	for range lifetimeBlocks {
+		d := fixture.Must(ledger.Draft(network.ID, 0, next()))
+		ledger.Apply(d.Head, d.Batch)
+	}
+	var drafting, encoding, applying time.Duration
+	timed := func(total *time.Duration, work func()) {
+		began := time.Now()
+		work()
+		*total += time.Since(began)
+	}
+	var d *chain.Draft
+	for b.Loop() {
+		a := next()
+		timed(&drafting, func() { d = fixture.Must(ledger.Draft(network.ID, 0, a)) })
+		timed(&encoding, func() { fixture.Must(d.Batch.MarshalBinary()) })
+		timed(&applying, func() { ledger.Apply(d.Head, d.Batch) })
+	}
+	for unit, total := range map[string]time.Duration{"draft-ms": drafting, "encode-ms": encoding, "apply-ms": applying} {
+		b.ReportMetric(float64(total.Milliseconds())/float64(b.N), unit)
+	}
+	b.ReportMetric(float64(len(commits.Sign(&d.Block).Bytes())), "notice-B")
+}

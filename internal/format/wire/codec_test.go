@@ -1,0 +1,234 @@
+package wire_test
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+	"pgregory.net/rapid"
+)
+
+const (
+	tick   = fixture.Tick
+	relays = 3997 // neither whole bytes nor whole words
+)
+
+var (
+	network = fixture.NewNetwork(1, "free")
+	rated   = &genesis.Genesis{Relays: make([]genesis.Member, relays), RatedItemsPerS: 20_000, BlockIntervalMs: 1000}
+	decoder = wire.NewDecoder(rated)
+)
+
+// every returns the origins from first, step apart.
+func every(step, first int) (b set.Bitmap) {
+	for origin := first; origin < relays; origin += step {
+		b.Add(origin)
+	}
+	return b
+}
+
+func added(t set.Tick, origins set.Bitmap) wire.RowChange {
+	return wire.RowChange{Tick: t, Added: origins, Prints: make([]set.Print, origins.Len())}
+}
+
+var (
+	ticks   = rapid.Int64Range(0, codec.MaxTick)
+	bitmaps = rapid.Custom(func(t *rapid.T) set.Bitmap {
+		return every(rapid.IntRange(1, relays).Draw(t, "step"), rapid.IntRange(0, relays).Draw(t, "first"))
+	})
+	segments = rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *set.Segment {
+		s := network.Segment(set.Tick(ticks.Draw(t, "tick")), rapid.IntRange(0, relays-1).Draw(t, "origin"),
+			rapid.SliceOfN(rapid.IntRange(0, 99), 1, 3).Draw(t, "nonces")...)
+		if rapid.Bool().Draw(t, "stub") {
+			return set.Stub(s.Name(), s.Digest())
+		}
+		return s
+	}), 1, 5)
+)
+
+func drawOffer(t *rapid.T) wire.Message {
+	m := &wire.Offer{
+		Salt:   rapid.Make[set.Salt]().Draw(t, "salt"),
+		Cutoff: rapid.Make[item.Time]().Draw(t, "cutoff"),
+		Pushed: segments.Draw(t, "pushed"),
+	}
+	for _, at := range slices.Sorted(slices.Values(rapid.SliceOfNDistinct(ticks, 1, 4, rapid.ID).Draw(t, "ticks"))) {
+		row := wire.RowChange{
+			Tick:    set.Tick(at),
+			Root:    rapid.Make[item.Hash]().Draw(t, "root"),
+			Added:   bitmaps.Draw(t, "added"),
+			Dropped: bitmaps.Draw(t, "dropped"),
+		}
+		for origin := range row.Added.All() {
+			row.Prints = append(row.Prints, set.Print(origin)*0x9e3779b9)
+		}
+		m.Rows = append(m.Rows, row)
+	}
+	return m
+}
+
+func drawPull(t *rapid.T) wire.Message {
+	m := new(wire.Pull)
+	for _, at := range rapid.SliceOfN(ticks, 1, 4).Draw(t, "ticks") {
+		m.Rows = append(m.Rows, wire.RowPull{Tick: set.Tick(at), Whole: bitmaps.Draw(t, "whole"), Stubs: bitmaps.Draw(t, "stubs")})
+	}
+	return m
+}
+
+var messages = rapid.OneOf(
+	rapid.Map(rapid.Make[wire.Beat](), func(m wire.Beat) wire.Message {
+		m.Need %= wire.NeedFeed + 1
+		return &m
+	}),
+	rapid.Custom(drawOffer),
+	rapid.Just[wire.Message](&wire.Proof{Proof: network.Aggregate().Proof}),
+	rapid.Custom(drawPull),
+	rapid.Map(rapid.Uint64(), func(height uint64) wire.Message { return &wire.NoticePull{Height: height} }),
+	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Notice{Encoded: b} }),
+	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message { return &wire.Inquiry{Expiry: 7, IDs: ids} }),
+	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Verdict{Encoded: b} }),
+	rapid.Custom(func(t *rapid.T) wire.Message {
+		return &wire.Segments{More: rapid.Bool().Draw(t, "more"), Segments: segments.Draw(t, "segments")}
+	}),
+)
+
+func TestMessagesSurviveTheWire(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := messages.Draw(t, "message")
+		data := wire.Append(nil, m)
+		if parts := wire.Split(m); wire.Size(m) != len(data) || parts.Proof+parts.Set+parts.Bodies+parts.Other != len(data) {
+			t.Fatalf("%d bytes, but size %d and parts %+v", len(data), wire.Size(m), parts)
+		}
+		if _, err := decoder.Decode(data[:rapid.IntRange(0, len(data)-1).Draw(t, "cut")]); !errors.Is(err, wire.ErrMalformed) {
+			t.Fatalf("a part of it: %v", err)
+		}
+		if answer, ok := m.(*wire.Segments); ok {
+			set.Pack(answer.Segments) // as the decoder does
+		}
+		got, err := decoder.Decode(data)
+		clear(data) // the transport reuses its buffer
+		if err != nil || !reflect.DeepEqual(got, m) {
+			t.Fatalf("got %+v, %v", got, err)
+		}
+	})
+}
+
+func TestBytesAreSplitByPurpose(t *testing.T) {
+	whole := network.Segment(1, 2, 3, 4)
+	list := []*set.Segment{whole, set.Stub(whole.Name(), whole.Digest())}
+	for _, c := range []struct {
+		message wire.Message
+		want    wire.Bytes
+	}{
+		{&wire.Proof{Proof: make(proof.Proof, 32)}, wire.Bytes{Proof: proof.Size, Other: 1}}, // the simulator's
+		{&wire.Segments{Segments: list}, wire.Bytes{Set: 32, Bodies: 600, Other: 11}},
+		{&wire.Offer{Pushed: list[:1]}, wire.Bytes{Set: 19, Bodies: 600, Other: 6}},
+		{&wire.Pull{}, wire.Bytes{Set: 2}},
+	} {
+		if got := wire.Split(c.message); got != c.want {
+			t.Errorf("%v: got %+v, want %+v", c.message.Kind(), got, c.want)
+		}
+	}
+}
+
+func TestABitmapTakesItsShorterForm(t *testing.T) {
+	empty := wire.Size(&wire.Pull{Rows: []wire.RowPull{{}}})
+	for step, want := range map[int]int{1: 501, 4: 501, 40: 101, 1000: 7} {
+		if got := wire.Size(&wire.Pull{Rows: []wire.RowPull{{Whole: every(step, 0)}}}) - empty; got != want {
+			t.Errorf("every %d origins: %d bytes, want %d", step, got, want)
+		}
+	}
+}
+
+func TestEveryLimitIsEnforced(t *testing.T) {
+	var outside set.Bitmap
+	outside.Add(relays)
+	ceiling := rated.SegmentCeiling()
+	full := network.Segment(tick, 0, make([]int, ceiling)...)
+	for want, m := range map[string]wire.Message{
+		"rows: 513":                    &wire.Offer{Rows: make([]wire.RowChange, 2*wire.MaxRows+1)},
+		"rows: 257":                    &wire.Pull{Rows: make([]wire.RowPull, wire.MaxRows+1)},
+		"row 5 cannot follow row 5":    &wire.Offer{Rows: []wire.RowChange{{Tick: 5}, {Tick: 5}}},
+		"tick: -1":                     &wire.Pull{Rows: []wire.RowPull{{Tick: -1}}},
+		"tick: 1099511627777":          &wire.Pull{Rows: []wire.RowPull{{Tick: codec.MaxTick + 1}}},
+		"gap to the next origin: 3997": &wire.Pull{Rows: []wire.RowPull{{Whole: outside}}},
+		"origin: 3997":                 &wire.Pull{Rows: []wire.RowPull{{Stubs: outside.Or(every(1, 0))}}},
+		"origin: 4000":                 &wire.Segments{Segments: []*set.Segment{network.Segment(tick, 4000, 1)}},
+		"161 items, at most 160":       &wire.Offer{Pushed: []*set.Segment{network.Segment(tick, 0, make([]int, ceiling+1)...)}},
+		"bytes in all segments":        &wire.Segments{Segments: slices.Repeat([]*set.Segment{full}, 22)},
+		"15987 bytes are missing":      &wire.Offer{Rows: []wire.RowChange{{Added: every(1, 0)}}},
+		"1 bytes follow the end":       &wire.Proof{Proof: make(proof.Proof, proof.Size+1)},
+		"8388609 bytes, at most":       &wire.Proof{Proof: make(proof.Proof, 8<<20)},
+	} {
+		if _, err := decoder.Decode(wire.Append(nil, m)); !errors.Is(err, wire.ErrMalformed) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}
+
+func TestANetworkWithNoChainTakesNoNotice(t *testing.T) {
+	chainless := wire.NewDecoder(fixture.NewNetwork(1, "free").Genesis)
+	if _, err := chainless.Decode(wire.Append(nil, &wire.Notice{Encoded: []byte{1}})); !errors.Is(err, wire.ErrMalformed) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheLargestHonestOfferFits(t *testing.T) {
+	m := new(wire.Offer)
+	for row := range set.Tick(wire.MaxRows) {
+		m.Rows = append(m.Rows, wire.RowChange{Tick: tick + row, Dropped: every(1, 0)})
+	}
+	for row := range set.Tick(wire.MaxRows) {
+		m.Rows = append(m.Rows, added(tick+wire.MaxRows+row, every(1, 0)))
+	}
+	for i := range wire.MaxSegmentsBytes / len(item.Hash{}) {
+		m.Pushed = append(m.Pushed, set.Stub(set.Name{Tick: tick * set.Tick(i%2), Origin: relays - 1}, item.Hash{}))
+	}
+	if _, err := decoder.Decode(wire.Append(nil, m)); err != nil {
+		t.Error(err)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for seed := range 30 {
+		if m := messages.Example(seed); m.Kind() != wire.KindProof {
+			f.Add(wire.Append(nil, m))
+		}
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, err := decoder.Decode(data)
+		if err != nil {
+			return
+		}
+		// A sender may pick either form of a bitmap, so the bytes may shrink once.
+		shortest := wire.Append(nil, m)
+		again, err := decoder.Decode(shortest)
+		if err != nil || len(shortest) > len(data) || wire.Size(m) != len(shortest) || !bytes.Equal(wire.Append(nil, again), shortest) {
+			t.Fatalf("%x came back as %x: %v", data, shortest, err)
+		}
+	})
+}
+
+// BenchmarkDecodeSegments decodes and hashes a tenth of a tick's segments at rated load.
+func BenchmarkDecodeSegments(b *testing.B) {
+	m := new(wire.Segments)
+	for origin := range 340 {
+		m.Segments = append(m.Segments, network.Segment(tick, origin, 1, 2, 3))
+	}
+	data := wire.Append(nil, m)
+	b.SetBytes(int64(len(data)))
+	b.ReportAllocs()
+	for b.Loop() {
+		fixture.Must(decoder.Decode(data))
+	}
+}

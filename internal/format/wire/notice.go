@@ -1,0 +1,64 @@
+package wire
+
+import (
+	"bytes"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// NoticePull asks for the notice of one height, and gets exactly one Notice.
+type NoticePull struct{ Height uint64 }
+
+// Notice holds a chain.Notice, or nothing if the sender does not have it.
+type Notice struct{ Encoded []byte }
+
+// Inquiry asks whether items were included, and gets exactly one Verdict. The
+// answer comes from the census in which Expiry falls.
+type Inquiry struct {
+	Expiry item.Time
+	IDs    []item.ID // at most chain.MaxInquiry
+}
+
+// Verdict holds a chain.Verdict, or nothing if the sender cannot give one.
+type Verdict struct{ Encoded []byte }
+
+// Kind implements Message.
+func (*NoticePull) Kind() Kind { return KindNoticePull }
+
+// Kind implements Message.
+func (*Notice) Kind() Kind { return KindNotice }
+
+// Kind implements Message.
+func (*Inquiry) Kind() Kind { return KindInquiry }
+
+// Kind implements Message.
+func (*Verdict) Kind() Kind { return KindVerdict }
+
+func (m *Inquiry) encode(w *codec.Writer) {
+	w.Int(int64(m.Expiry))
+	w.Count(len(m.IDs))
+	for _, id := range m.IDs {
+		w.Bytes(id[:])
+	}
+}
+
+func decodeInquiry(r *codec.Reader) *Inquiry {
+	m := &Inquiry{Expiry: item.Time(r.Int())}
+	for range r.Count("items", chain.MaxInquiry, len(item.ID{})) {
+		m.IDs = append(m.IDs, r.Hash())
+	}
+	return m
+}
+
+// writeOpaque writes bytes that only package chain reads: checking them takes
+// milliseconds, so a node does it only for what it has asked for.
+func writeOpaque(w *codec.Writer, encoded []byte) {
+	w.Count(len(encoded))
+	w.Bytes(encoded)
+}
+
+func (d *Decoder) opaque(r *codec.Reader) []byte {
+	return bytes.Clone(r.Bytes(r.Count("bytes from the chain", d.noticeBytes, 1)))
+}

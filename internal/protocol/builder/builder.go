@@ -1,0 +1,163 @@
+// Package builder is the protocol of a builder, as a state machine.
+//
+// A builder subscribes to many relays, and nobody subscribes to it. An item is
+// covered the moment that any feed's verified proof is opened down to its body.
+// Each tick the builder folds a few of those proofs into an aggregate of its
+// own, which lets it release the rest and makes sealing a short fold.
+package builder
+
+import (
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// tickInputs is how many feeds' proofs are folded in a tick. Any one of them
+	// covers nearly all that is a few ticks old, so more would only save a little memory.
+	tickInputs = 8
+	// sealTicks is how often a builder with no chain seals by itself.
+	sealTicks = 4
+	// forgetTicks spaces out a sweep that may visit a million entries.
+	forgetTicks = 20
+)
+
+// Builder is a core.Machine.
+type Builder struct {
+	cfg     core.Config
+	mesh    *mesh.Mesh
+	index   map[item.ID]*holding // every covered item, in the first segment that brought it
+	held    map[*set.Segment]*holding
+	waiting []*holding // with items that have not been sealed
+
+	sealer
+	proposing bool
+}
+
+// holding is a live segment.
+type holding struct {
+	segment  *set.Segment
+	ids      []item.ID
+	unsealed set.Bitmap // by position; never an item that an earlier segment brought
+}
+
+// New returns a builder that holds nothing. It keeps no pool on disk: its feeds have it all.
+func New(cfg core.Config) *Builder {
+	b := &Builder{cfg: cfg, index: make(map[item.ID]*holding), held: make(map[*set.Segment]*holding)}
+	b.sealedUntil = make(map[item.ID]item.Time)
+	b.mesh = mesh.New(cfg, role{b})
+	return b
+}
+
+// Step implements core.Machine.
+func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
+	b.mesh.Advance(now)
+	switch e := event.(type) {
+	case core.Seal:
+		b.request(e)
+	case sealed:
+		b.sealed(e)
+	case core.Propose:
+		b.propose(e)
+	case proposed:
+		b.proposed(e)
+	case core.Finalized:
+		b.mesh.Finalized(e)
+	default:
+		b.mesh.Handle(e)
+	}
+	return b.mesh.Effects()
+}
+
+// Status implements core.Machine.
+func (b *Builder) Status() core.Status { return b.mesh.Status(b.mesh.NotReady()) }
+
+// Time is the builder's time at a reading of its clocks, which is not the wall clock's if that has jumped.
+func (b *Builder) Time(now core.Now) item.Time { return b.mesh.Clock().At(now.Steady) }
+
+// Story tells of an item that the builder holds.
+func (b *Builder) Story(id item.ID) (core.Story, bool) {
+	h, ok := b.index[id]
+	if !ok {
+		return core.Story{}, false
+	}
+	story := core.Story{ID: id, State: core.StateCovered, Segment: h.segment.Name()}
+	for i, body := range h.segment.Items() {
+		if h.ids[i] == id {
+			story.Expiry = body.Expiry()
+		}
+	}
+	if story.Expiry <= b.mesh.Time() && b.mesh.Clock().Trusted() {
+		story.State = core.StateExpired
+	}
+	return story, true
+}
+
+// Coverage returns the evidence that an item is covered.
+func (b *Builder) Coverage(id item.ID) (*batch.Coverage, bool) {
+	story, ok := b.Story(id)
+	if !ok || story.State != core.StateCovered {
+		return nil, false
+	}
+	// Until its clock is confirmed, a builder holds items that a proof's cutoff has passed.
+	coverage, ok := b.mesh.Coverage(b.index[id].segment)
+	return coverage, ok && coverage.Cutoff < story.Expiry
+}
+
+// Segment returns a segment that the builder holds under a verified proof, or nil.
+func (b *Builder) Segment(name set.Name) *set.Segment { return b.mesh.Live(name) }
+
+// Pool lists covered segments in order from after a name, until they hold at least limit items.
+func (b *Builder) Pool(after set.Name, limit int) []*set.Segment { return b.mesh.Page(after, limit) }
+
+// role is the builder as the mesh sees it.
+type role struct{ *Builder }
+
+func (b role) Tick() {
+	if b.mesh.MayFold() {
+		b.mesh.Fold(nil, min(tickInputs, b.mesh.InputBudget()-1))
+	}
+	if b.cfg.Genesis.BlockInterval() == 0 && b.mesh.Ticks()%sealTicks == 0 && len(b.queue) == 0 {
+		b.request(core.Seal{})
+	}
+	if b.mesh.Ticks()%forgetTicks == 0 {
+		b.forgetExpiredSeals()
+	}
+}
+
+func (b role) Proven(segments []*set.Segment) {
+	for _, s := range segments {
+		h := &holding{segment: s, ids: s.IDs()}
+		for i, id := range h.ids {
+			if _, repeated := b.index[id]; !repeated {
+				b.index[id] = h
+				if _, sealed := b.sealedUntil[id]; !sealed {
+					h.unsealed.Add(i)
+				}
+			}
+		}
+		b.held[s], b.waiting = h, append(b.waiting, h)
+	}
+	b.mesh.Emit(core.Covered{Segments: segments})
+}
+
+func (b role) Dropped(segments []*set.Segment) {
+	for _, s := range segments {
+		h := b.held[s]
+		for _, id := range h.ids {
+			if b.index[id] == h {
+				delete(b.index, id)
+			}
+		}
+		h.unsealed = nil
+		delete(b.held, s)
+	}
+	b.pruneWaiting()
+}
+
+func (role) Folded() {}
+
+// Sheds is always false: the relays have rationed floods already, and a builder wants all that it can seal.
+func (role) Sheds(set.Name) bool { return false }

@@ -1,0 +1,211 @@
+// Package core is the boundary between the protocol and the world.
+//
+// A relay or a builder is a Machine: events go in and effects come out. It has
+// no socket, disk, clock or goroutine, and the same events always give the same
+// effects. Package node runs one in the real world, and the simulator in a virtual one.
+package core
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Machine is a relay or a builder. It is not safe for concurrent use.
+type Machine interface {
+	// Step handles one event; the first must be a Wake. The effects are to be
+	// started in order, and the slice is good only until the next Step.
+	Step(Now, Event) []Effect
+	Status() Status
+}
+
+// Config is what a machine is told about itself.
+type Config struct {
+	Genesis *genesis.Genesis
+	Network item.Network // Genesis.Network()
+	Self    genesis.Node
+	Key     genesis.Key
+	Profile proof.Profile  // what proving is expected to cost
+	Cores   int            // how many folds may run at once
+	Commits chain.Verifier // nil if there is no chain
+	Random  [32]byte       // secret and new at every start; the source of salts
+	Shape   overlay.Shape  // nil in a node; experiments/provers races other overlays
+}
+
+// Now is a reading of the node's two clocks.
+type Now struct {
+	Steady time.Duration // monotonic, from any zero
+	Wall   item.Time     // may be wrong, and may jump
+}
+
+// Event is one of the types below, or whatever a Task returned.
+type Event any
+
+// Effect is one of the types below.
+type Effect any
+
+// Time.
+type (
+	// WakeAt is an effect: send one Wake when the steady clock reaches Steady.
+	// A machine has at most one outstanding.
+	WakeAt struct{ Steady time.Duration }
+	// Wake is an event.
+	Wake struct{}
+)
+
+// Links. There is at most one to each peer: between two Connected for a peer
+// there is a Disconnected or a Hangup. Events of a link that was hung up stop at once.
+type (
+	// Dial is an effect: try once to connect. Connected or DialFailed follows.
+	Dial struct {
+		Peer genesis.Node
+		Need wire.Need // told in the handshake
+	}
+	// Hangup is an effect. No Disconnected follows.
+	Hangup struct {
+		Peer   genesis.Node
+		Reason string
+		Guilty bool // the peer provably broke the protocol
+	}
+	// Send is an effect. If the link is gone, the message is lost.
+	Send struct {
+		Peer    genesis.Node
+		Message wire.Message
+	}
+
+	// Connected is an event, whichever end dialled.
+	Connected struct {
+		Peer genesis.Node
+		Need wire.Need // of the end that dialled
+	}
+	// DialFailed is an event.
+	DialFailed struct{ Peer genesis.Node }
+	// Disconnected is an event.
+	Disconnected struct {
+		Peer      genesis.Node
+		Malformed bool // the peer sent bytes that are no message
+	}
+	// Received is an event.
+	Received struct {
+		Peer    genesis.Node
+		Message wire.Message
+	}
+)
+
+// Task is an effect: call Run on another core, and Step with what it returns.
+// Run touches nothing that the machine may change.
+type Task struct {
+	Lane Lane
+	Run  func(proof.System) Event
+}
+
+// Lane is a kind of task. The machine bounds the tasks in each lane.
+type Lane uint8
+
+// The lanes, most urgent first. Only LaneItem needs a limit on how many run at
+// once: anybody can fill it, and it must not starve the others.
+const (
+	LaneTick  Lane = iota // the tick's fold
+	LanePeer              // checking what peers sent
+	LaneSpare             // bundles, checkpoints and seals
+	LaneItem              // checking what clients sent
+)
+
+// Submissions, at a relay.
+type (
+	// Submitted is an event, and gets exactly one Answer.
+	Submitted struct {
+		Request uint64 // any number that is not in use
+		Body    item.Body
+		Proof   proof.Proof
+	}
+	// Answer is an effect. Refusal is nil only if the item is durable here, or included.
+	Answer struct {
+		Request uint64
+		Story   Story
+		Refusal *Refusal
+	}
+)
+
+// A relay's disk.
+type (
+	// Log is an effect: append and sync an item. Logged follows.
+	Log struct {
+		Seq   uint64 // rises, across restarts too
+		Body  item.Body
+		Proof proof.Proof
+	}
+	// Logged is an event.
+	Logged struct {
+		Seq uint64
+		Err error
+	}
+	// Checkpoint is an effect: sync this in place of the last checkpoint, and
+	// then forget the items logged with Seq <= Through. Checkpointed follows.
+	// A relay has one outstanding at most.
+	Checkpoint struct {
+		Column  proof.Aggregate // the relay's own live segments; no proof if there are none
+		Through uint64
+		Stories []Story // those that changed; keep the newest of each for StoryRetention
+	}
+	// Checkpointed is an event.
+	Checkpointed struct{ Err error }
+)
+
+// Recovered is what a relay's disk held when it started.
+type Recovered struct {
+	Checkpoint       // with every story that is retained, oldest first
+	Items      []Log // with Seq > Through, in order
+}
+
+// A builder's output.
+type (
+	// Covered is an effect: the builder now has these segments' bodies and a
+	// verified proof of them, for the first time.
+	Covered struct{ Segments []*set.Segment }
+	// Seal is an event that asks for a batch, and gets exactly one Sealed.
+	Seal struct {
+		Request uint64 // not 0
+		Choice  Choice
+	}
+	// Sealed is an effect. Request is 0 when a builder with no chain seals by
+	// itself. The batch's Height is left for whoever stores or finalizes it.
+	Sealed struct {
+		Request uint64
+		Batch   *batch.Batch
+		Refusal *Refusal
+	}
+)
+
+// A builder's part in the chain.
+type (
+	// Propose is an event that asks for the next block's segments under one
+	// proof, and gets exactly one Proposed. They stay in the pool until Finalized.
+	Propose struct{ Request uint64 }
+	// Proposed is an effect.
+	Proposed struct {
+		Request   uint64
+		Aggregate proof.Aggregate
+		Refusal   *Refusal
+	}
+	// Finalized is an event: a batch is final, and on this builder's disk.
+	Finalized struct {
+		Notice *chain.Notice
+		Census *chain.Census // nil if the builder joined too lately to make it
+	}
+)
+
+// Choice says which items a batch should have. The zero value is all that wait, oldest first.
+type Choice struct {
+	MaxItems int       // 0 for no limit
+	MaxBytes int       // of bodies; 0 for no limit
+	ByFee    bool      // highest fee first
+	IDs      []item.ID // exactly these, if any are given
+}

@@ -1,0 +1,268 @@
+// Package follower carries the chain's word through the mesh: notices out from
+// the builders to every relay, and verdicts to the few relays that ask.
+//
+// A Follower is a part of a core.Machine, and as pure. Each Beat says how high
+// its sender's notices go. A relay pulls each notice once, from one peer, checks
+// its commit in a task, and keeps it for peers that are behind. Every notice is
+// true by itself, so they may come in any order, and a gap harms nothing but
+// the time for which its segments are carried.
+package follower
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// maxKept bounds the notices in memory when blocks are very frequent.
+	maxKept = 128
+	// lateTicks is how long an answer may take before another peer is asked
+	// too. A rated notice needs a few round trips on a cold connection.
+	lateTicks = 4
+	// restTicks is how long a peer that had nothing to give is left alone.
+	restTicks = 4
+)
+
+// Follower is one node's notices, and what it knows of its peers'.
+type Follower struct {
+	genesis *genesis.Genesis
+	commits chain.Verifier
+	pulls   bool // builders have their notices from the chain itself
+	emit    func(core.Effect)
+
+	ticks uint64
+	// kept holds notices in (tip-window, tip]. Older ones settle only segments that have expired.
+	kept   map[uint64]*chain.Notice
+	window uint64
+	tip    *chain.Notice
+	peers  []*peer // relays first, then builders
+
+	archive
+	inquiries
+}
+
+type peer struct {
+	node   genesis.Node
+	height uint64 // as it claims
+
+	// A peer is asked for one notice at a time, so one that never answers is asked once.
+	asked     uint64 // the height, or 0
+	askedAt   uint64 // in ticks
+	checking  bool
+	restUntil uint64
+	// served stops a peer from having the same notice twice on one link.
+	served map[uint64]bool
+
+	inquiry    *inquiry // unanswered
+	answeredAt uint64   // when its last inquiry was taken up
+}
+
+// Checked is what a Follower's tasks return. The machine passes it to Follower.Checked.
+type Checked struct {
+	from   *peer
+	notice *chain.Notice
+	err    error
+
+	inquiry *inquiry // in place of the above
+	verdict *chain.Verdict
+}
+
+// New returns a follower that starts its effects with emit. With no chain it never has any.
+func New(cfg core.Config, emit func(core.Effect)) *Follower {
+	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, emit: emit, kept: make(map[uint64]*chain.Notice)}
+	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
+		h.pulls = cfg.Genesis.IsRelay(cfg.Self)
+		h.window = min(maxKept, uint64(chain.Horizon/interval)+1)
+	}
+	return h
+}
+
+// Tip returns the newest notice, or nil.
+func (h *Follower) Tip() *chain.Notice { return h.tip }
+
+// Settling returns the settlement that a segment is in, among the notices that are kept, or nil.
+func (h *Follower) Settling(s *set.Segment) *chain.Settlement {
+	for age := range min(h.window, h.tip.Height()) {
+		if n := h.kept[h.tip.Height()-age]; n != nil && n.Settlement.Settles(s) {
+			return n.Settlement
+		}
+	}
+	return nil
+}
+
+// Heard takes the height in a peer's Beat.
+func (h *Follower) Heard(from genesis.Node, height uint64) { h.peer(from).height = height }
+
+func (h *Follower) find(node genesis.Node) (int, bool) {
+	return slices.BinarySearchFunc(h.peers, node, func(p *peer, node genesis.Node) int { return p.node - node })
+}
+
+func (h *Follower) peer(node genesis.Node) *peer {
+	i, found := h.find(node)
+	if !found {
+		h.peers = slices.Insert(h.peers, i, &peer{node: node, served: make(map[uint64]bool)})
+	}
+	return h.peers[i]
+}
+
+func (h *Follower) linked(p *peer) bool {
+	i, found := h.find(p.node)
+	return found && h.peers[i] == p
+}
+
+// Forget is called when a link ends.
+func (h *Follower) Forget(node genesis.Node) {
+	if i, found := h.find(node); found {
+		gone := h.peers[i]
+		h.peers = slices.Delete(h.peers, i, i+1)
+		h.passOn(gone, nil)
+	}
+}
+
+// Tick is called once a tick. Relays pull at their own phases, and not on a
+// Beat, so that a builder's hundred feeds do not all ask it at once.
+func (h *Follower) Tick() {
+	h.ticks++
+	h.pull()
+}
+
+// Receive handles a message of this package's, and returns an error if the peer has broken the protocol.
+func (h *Follower) Receive(from genesis.Node, m wire.Message) error {
+	p := h.peer(from)
+	switch m := m.(type) {
+	case *wire.NoticePull:
+		h.serve(p, m.Height)
+	case *wire.Notice:
+		return h.receiveNotice(p, m.Encoded)
+	case *wire.Inquiry:
+		h.answer(p, m)
+	case *wire.Verdict:
+		return h.receiveVerdict(p, m.Encoded)
+	}
+	return nil
+}
+
+func (h *Follower) send(to *peer, m wire.Message) { h.emit(core.Send{Peer: to.node, Message: m}) }
+
+func (h *Follower) serve(to *peer, height uint64) {
+	reply := new(wire.Notice)
+	if n := h.kept[height]; n != nil && !to.served[height] {
+		reply.Encoded, to.served[height] = n.Bytes(), true
+	}
+	h.send(to, reply)
+}
+
+// pull asks each idle peer for the highest notice that it should have and that
+// is neither here nor on its way. Which relay goes first changes with each block.
+func (h *Follower) pull() {
+	if !h.pulls {
+		return
+	}
+	relays, _ := h.find(len(h.genesis.Relays))
+	for i, p := range h.peers {
+		if i < relays {
+			p = h.peers[(i+int(h.tip.Height()%uint64(relays)))%relays]
+		}
+		if p.asked != 0 || h.ticks < p.restUntil {
+			continue
+		}
+		for height := p.height; height > 0 && !h.tooOld(height) && p.height-height < h.window; height-- {
+			if h.kept[height] == nil && !h.awaited(height) {
+				p.asked, p.askedAt = height, h.ticks
+				h.send(p, &wire.NoticePull{Height: height})
+				break
+			}
+		}
+	}
+}
+
+func (h *Follower) tooOld(height uint64) bool {
+	return height < h.tip.Height() && h.tip.Height()-height >= h.window
+}
+
+func (h *Follower) awaited(height uint64) bool {
+	return slices.ContainsFunc(h.peers, func(p *peer) bool {
+		return p.asked == height && (p.checking || h.ticks-p.askedAt < lateTicks)
+	})
+}
+
+func (h *Follower) receiveNotice(from *peer, encoded []byte) error {
+	switch {
+	case from.asked == 0 || from.checking:
+		return fmt.Errorf("a notice of %d bytes that was not asked for", len(encoded))
+	case len(encoded) == 0:
+		// The longer it took to say so, the longer it held others' answers up.
+		from.asked, from.restUntil = 0, h.ticks+restTicks*(1+min(lateTicks, h.ticks-from.askedAt))
+		h.pull()
+	case h.kept[from.asked] != nil:
+		from.asked = 0
+	default:
+		from.checking = true
+		commits, asked := h.commits, from.asked
+		h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
+			n, err := chain.OpenNotice(encoded, commits)
+			if err == nil && n.Height() != asked {
+				return Checked{from: from, err: fmt.Errorf("notice %d in answer to a pull of %d", n.Height(), asked)}
+			}
+			return Checked{from: from, notice: n, err: err}
+		}})
+	}
+	return nil
+}
+
+// Outcome is what a task has found. At most one of its parts is set.
+type Outcome struct {
+	Notice  *chain.Notice // finalized, and new to this node
+	Verdict *chain.Verdict
+	// Offence is why Offender's link should end: honest peers pass on only notices that they have checked.
+	Offence  error
+	Offender genesis.Node
+}
+
+// Checked takes a task's result.
+func (h *Follower) Checked(c Checked) Outcome {
+	if c.inquiry != nil {
+		h.conclude(c.inquiry, c.verdict)
+		return Outcome{Verdict: c.verdict}
+	}
+	c.from.asked, c.from.checking = 0, false
+	if c.err != nil {
+		if !h.linked(c.from) {
+			return Outcome{}
+		}
+		return Outcome{Offence: c.err, Offender: c.from.node}
+	}
+	defer h.pull()
+	if h.kept[c.notice.Height()] != nil {
+		return Outcome{}
+	}
+	h.keep(c.notice)
+	return Outcome{Notice: c.notice}
+}
+
+// Finalized gives a builder's follower a batch's notice, and its census if there is one.
+func (h *Follower) Finalized(f core.Finalized) {
+	h.keep(f.Notice)
+	if f.Census != nil {
+		h.archive.add(f)
+	}
+}
+
+func (h *Follower) keep(n *chain.Notice) {
+	h.kept[n.Height()] = n
+	if n.Height() > h.tip.Height() {
+		h.tip = n
+	}
+	maps.DeleteFunc(h.kept, func(height uint64, _ *chain.Notice) bool { return h.tooOld(height) })
+	for _, p := range h.peers {
+		maps.DeleteFunc(p.served, func(height uint64, _ bool) bool { return h.tooOld(height) })
+	}
+}

@@ -1,0 +1,240 @@
+package follower_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	relays   = 4
+	builder  = relays
+	interval = 10 * time.Second
+	window   = 14 // notices, at that interval
+)
+
+var (
+	network = fixture.NewChain(relays, 1, interval)
+	commits = chaintest.Commits{Secret: [32]byte{1}}
+)
+
+// A town is followers whose messages and tasks all finish within the tick.
+type town struct {
+	nodes  []*node
+	links  [][2]genesis.Node
+	queue  []func()
+	ledger chain.Ledger
+}
+
+type node struct {
+	*follower.Follower
+	// tamper, if set, replaces what the node sends, or withholds it by returning nil.
+	tamper   func(wire.Message) wire.Message
+	doubts   []follower.Doubt
+	notices  []uint64 // the heights that were new to it
+	received int      // notices that were not empty
+	fates    map[item.ID]uint64
+	blamed   []genesis.Node
+}
+
+func newTown(links ...[2]genesis.Node) *town {
+	t := &town{links: links}
+	for self := range relays + 1 {
+		n := &node{fates: map[item.ID]uint64{}}
+		n.Follower = follower.New(core.Config{Genesis: network.Genesis, Self: self, Commits: commits}, func(e core.Effect) {
+			t.queue = append(t.queue, func() { t.perform(self, e) })
+		})
+		t.nodes = append(t.nodes, n)
+	}
+	return t
+}
+
+func (t *town) perform(self genesis.Node, effect core.Effect) {
+	n := t.nodes[self]
+	switch e := effect.(type) {
+	case core.Send:
+		if n.tamper != nil {
+			e.Message = n.tamper(e.Message)
+		}
+		to := t.nodes[e.Peer]
+		if m, ok := e.Message.(*wire.Notice); ok && len(m.Encoded) > 0 {
+			to.received++
+		}
+		if e.Message != nil && to.Receive(self, e.Message) != nil {
+			t.blame(e.Peer, self)
+		}
+	case core.Task:
+		switch outcome := n.Checked(e.Run(nil).(follower.Checked)); {
+		case outcome.Offence != nil:
+			t.blame(self, outcome.Offender)
+		case outcome.Notice != nil:
+			n.notices = append(n.notices, outcome.Notice.Height())
+		case outcome.Verdict != nil:
+			n.doubts = slices.DeleteFunc(n.doubts, func(d follower.Doubt) bool {
+				height, known := outcome.Verdict.Fate(d.ID, d.Expiry)
+				if known {
+					n.fates[d.ID] = height
+				}
+				return known
+			})
+		}
+	}
+}
+
+func (t *town) blame(judge, offender genesis.Node) {
+	t.nodes[judge].blamed = append(t.nodes[judge].blamed, offender)
+	t.nodes[judge].Forget(offender)
+	t.links = slices.DeleteFunc(t.links, func(l [2]genesis.Node) bool {
+		return slices.Contains(l[:], judge) && slices.Contains(l[:], offender)
+	})
+}
+
+func (t *town) tick(times int) {
+	for range times {
+		for _, l := range t.links {
+			t.nodes[l[0]].Heard(l[1], t.nodes[l[1]].Tip().Height())
+			t.nodes[l[1]].Heard(l[0], t.nodes[l[0]].Tip().Height())
+		}
+		for _, n := range t.nodes {
+			n.Tick()
+			n.Inquire(func(closed item.Time) []follower.Doubt {
+				return slices.DeleteFunc(slices.Clone(n.doubts), func(d follower.Doubt) bool { return d.Expiry > closed })
+			})
+		}
+		for ; len(t.queue) > 0; t.queue = t.queue[1:] {
+			t.queue[0]()
+		}
+	}
+}
+
+func (t *town) draft(segments ...*set.Segment) *chain.Draft {
+	at := max(fixture.Now, t.ledger.Tip().Time.Add(interval))
+	return fixture.Must(t.ledger.Draft(network.ID, 0, proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: at}))
+}
+
+func (t *town) finalize(blocks int, segments ...*set.Segment) {
+	for range blocks {
+		d := t.draft(segments...)
+		t.nodes[builder].Finalized(core.Finalized{Notice: commits.Sign(&d.Block), Census: t.ledger.Apply(d.Head, d.Batch)})
+	}
+}
+
+func TestEachRelayPullsEachNoticeOnce(t *testing.T) {
+	town := newTown([2]int{builder, 0}, [2]int{builder, 1}, [2]int{0, 1}, [2]int{0, 2}, [2]int{1, 2}, [2]int{2, 3})
+	for range 3 {
+		town.finalize(1)
+		town.tick(3)
+	}
+	for i, n := range town.nodes[:relays] {
+		if !slices.Equal(n.notices, []uint64{1, 2, 3}) || n.received != 3 {
+			t.Errorf("relay %d has notices %v, and received %d", i, n.notices, n.received)
+		}
+	}
+}
+
+func TestARelayCatchesUpOnTheNoticesThatStillMatter(t *testing.T) {
+	town := newTown([2]int{builder, 0})
+	town.finalize(window + 5)
+	town.tick(1)
+	town.links = append(town.links, [2]int{0, 1})
+	town.tick(2)
+	if got := town.nodes[1].notices; len(got) != window || slices.Min(got) != 6 {
+		t.Errorf("it has notices %v, want the last %d", got, window)
+	}
+}
+
+func TestALiarIsBlamedOrPassedOver(t *testing.T) {
+	notice := func(replace func(*town) wire.Message) func(*town) func(wire.Message) wire.Message {
+		return func(town *town) func(wire.Message) wire.Message {
+			return func(m wire.Message) wire.Message {
+				if m.Kind() == wire.KindNotice {
+					return replace(town)
+				}
+				return m
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		tamper func(*town) func(wire.Message) wire.Message
+		blamed bool
+	}{
+		"an unsigned notice": {notice(func(*town) wire.Message {
+			d := new(town).draft(network.Segment(fixture.Tick, 1, 1))
+			return &wire.Notice{Encoded: chaintest.Commits{}.Sign(&d.Block).Bytes()}
+		}), true},
+		"a true commit on another settlement": {notice(func(honest *town) wire.Message {
+			tip, d := honest.nodes[builder].Tip(), new(town).draft(network.Segment(fixture.Tick, 1, 1))
+			return &wire.Notice{Encoded: chain.NewNotice(&chain.Block{Head: tip.Head, Settlement: d.Settlement}, tip.Commit).Bytes()}
+		}), true},
+		"a notice of another height": {notice(func(honest *town) wire.Message {
+			return &wire.Notice{Encoded: commits.Sign(&honest.draft().Block).Bytes()}
+		}), true},
+		"an unasked verdict": {notice(func(*town) wire.Message { return new(wire.Verdict) }), true},
+		"nothing":            {notice(func(*town) wire.Message { return new(wire.Notice) }), false},
+		"silence":            {notice(func(*town) wire.Message { return nil }), false},
+	} {
+		town := newTown([2]int{builder, 0}, [2]int{0, 1})
+		liar, victim := town.nodes[0], town.nodes[1]
+		liar.tamper = c.tamper(town)
+		town.finalize(1)
+		town.tick(2)
+		if len(victim.notices) > 0 || (len(victim.blamed) > 0) != c.blamed {
+			t.Errorf("%s: the victim took notices %v, and blamed %v", name, victim.notices, victim.blamed)
+		}
+		town.links = append(town.links, [2]int{builder, 1})
+		if town.tick(4); victim.Tip().Height() != 1 {
+			t.Errorf("%s: it never got the notice from an honest peer", name)
+		}
+	}
+}
+
+func TestANoticeIsServedOnceOnALink(t *testing.T) {
+	town := newTown([2]int{builder, 0})
+	town.finalize(1)
+	town.tick(1)
+	for range 10 {
+		if err := town.nodes[builder].Receive(0, &wire.NoticePull{Height: 1}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if town.tick(1); town.nodes[0].received != 1 {
+		t.Errorf("it was sent %d times", town.nodes[0].received)
+	}
+}
+
+func TestDoubtsAreAnsweredThroughARelayThatFeedsABuilder(t *testing.T) {
+	town := newTown([2]int{builder, 0}, [2]int{0, 1}, [2]int{1, 2}, [2]int{1, 3})
+	town.nodes[3].tamper = func(wire.Message) wire.Message { return nil }
+	asker := town.nodes[1]
+	const items = 3 * chain.MaxInquiry
+	for i := range items {
+		body := network.Body(100 * i) // they expire over three blocks
+		asker.doubts = append(asker.doubts, follower.Doubt{ID: body.ID(), Expiry: body.Expiry()})
+	}
+	town.finalize(1)
+	town.finalize(1, network.Segment(fixture.Tick, 3, 500))
+	if town.tick(10); len(asker.fates) > 0 {
+		t.Fatalf("%d items have a fate before any has expired", len(asker.fates))
+	}
+	town.finalize(8)
+	town.tick(60)
+	if len(asker.fates) != items {
+		t.Fatalf("%d of %d items have a fate", len(asker.fates), items)
+	}
+	for id, height := range asker.fates {
+		if included := id == network.Body(500).ID(); included != (height == 2) || !included && height != 0 {
+			t.Errorf("item %v is said to be at height %d", id, height)
+		}
+	}
+}

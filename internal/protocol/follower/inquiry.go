@@ -1,0 +1,146 @@
+package follower
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// archiveBytes bounds a builder's censuses: about 100 s of them at rated load,
+// and 250 blocks at any load well below it.
+const archiveBytes = 96 << 20
+
+// archive is a builder's latest censuses, oldest first.
+type archive struct {
+	censuses []core.Finalized
+	bytes    int
+}
+
+func (a *archive) add(f core.Finalized) {
+	a.censuses, a.bytes = append(a.censuses, f), a.bytes+f.Census.Size()
+	for a.bytes > archiveBytes && len(a.censuses) > 1 {
+		a.bytes -= a.censuses[0].Census.Size()
+		a.censuses = slices.Delete(a.censuses, 0, 1)
+	}
+}
+
+func (a *archive) verdict(m *wire.Inquiry) []byte {
+	for _, f := range a.censuses {
+		if f.Notice.Head.Closes(m.Expiry) {
+			return f.Census.Verdict(f.Notice, m.IDs)
+		}
+	}
+	return nil
+}
+
+// Doubt is an item that expired with its segment unsettled. It may still have
+// been included, if its sender gave it to another relay too.
+type Doubt struct {
+	ID     item.ID
+	Expiry item.Time
+}
+
+// inquiries is where a relay has got to in asking about its doubts.
+type inquiries struct {
+	turn      int       // whom to ask next
+	after     item.Time // doubts up to here got no verdict in this pass
+	idleUntil uint64
+}
+
+type inquiry struct {
+	client *peer // on whose behalf; nil for this node's own
+	doubts []Doubt
+}
+
+// Inquire asks about the earliest doubts that a finalized batch has closed,
+// unless an inquiry is under way. A relay calls it once a tick.
+func (h *Follower) Inquire(doubts func(closed item.Time) []Doubt) {
+	if h.tip == nil || h.ticks < h.idleUntil {
+		return
+	}
+	open := slices.DeleteFunc(doubts(h.tip.Head.Time), func(d Doubt) bool { return d.Expiry <= h.after })
+	if len(open) == 0 {
+		h.after, h.idleUntil = 0, h.ticks+restTicks
+		return
+	}
+	// Builders come last, so this tries them first, and then relays that may have one.
+	var witness *peer
+	for range h.peers {
+		if p := h.peers[len(h.peers)-1-h.turn%len(h.peers)]; p.inquiry == nil {
+			witness = p
+			break
+		}
+		h.turn++
+	}
+	if witness == nil {
+		return
+	}
+	slices.SortFunc(open, func(a, b Doubt) int { return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), slices.Compare(a.ID[:], b.ID[:])) })
+	open = open[:min(len(open), chain.MaxInquiry)]
+	m := &wire.Inquiry{Expiry: open[0].Expiry}
+	for _, d := range open {
+		m.IDs = append(m.IDs, d.ID)
+	}
+	witness.inquiry, h.idleUntil = &inquiry{doubts: slices.Clone(open)}, h.ticks+lateTicks
+	h.send(witness, m)
+}
+
+// answer takes up one inquiry a tick from each peer. A relay has no census, and
+// passes the inquiry to a builder that it feeds: not every relay has one.
+func (h *Follower) answer(from *peer, m *wire.Inquiry) {
+	reply := new(wire.Verdict)
+	if from.answeredAt < h.ticks {
+		from.answeredAt = h.ticks
+		if builder := h.peers[len(h.peers)-1]; h.pulls && !h.genesis.IsRelay(builder.node) && builder != from && builder.inquiry == nil {
+			builder.inquiry = &inquiry{client: from}
+			h.send(builder, m)
+			return
+		}
+		reply.Encoded = h.archive.verdict(m)
+	}
+	h.send(from, reply)
+}
+
+// passOn ends the inquiry at a peer, and sends the verdict to the relay that it was for, if any.
+func (h *Follower) passOn(witness *peer, encoded []byte) {
+	if q := witness.inquiry; q != nil && q.client != nil && h.linked(q.client) {
+		h.send(q.client, &wire.Verdict{Encoded: encoded})
+	}
+	witness.inquiry = nil
+}
+
+func (h *Follower) receiveVerdict(from *peer, encoded []byte) error {
+	q := from.inquiry
+	if q == nil {
+		return errors.New("a verdict that was not asked for")
+	}
+	h.passOn(from, encoded)
+	if q.client != nil {
+		return nil
+	}
+	commits := h.commits
+	h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
+		// A bad verdict is no offence: a relay passes on a builder's unread.
+		verdict, _ := chain.OpenVerdict(encoded, commits)
+		return Checked{verdict: verdict, inquiry: q}
+	}})
+	return nil
+}
+
+// conclude goes on with the same witness if it was of use. If not, it tries
+// another, on later doubts, so that one that nobody can answer blocks no others.
+func (h *Follower) conclude(q *inquiry, verdict *chain.Verdict) {
+	if verdict != nil {
+		if _, known := verdict.Fate(q.doubts[0].ID, q.doubts[0].Expiry); known {
+			h.idleUntil = 0
+			return
+		}
+	}
+	h.turn, h.after, h.idleUntil = h.turn+1, q.doubts[len(q.doubts)-1].Expiry, 0
+}

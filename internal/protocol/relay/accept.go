@@ -1,0 +1,207 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// answerWithin leaves time for the upload and the reply inside the promised two seconds.
+	answerWithin = 1250 * time.Millisecond
+	// maxChecks bounds the unchecked proofs in memory, at 32 MB.
+	maxChecks = 256
+	// diskRest is how long a relay refuses without trying, after its disk has failed.
+	diskRest = set.TickLength / 2
+)
+
+// intake is the submissions that have not been answered yet.
+type intake struct {
+	requests  []*request // oldest first
+	checks    int
+	logging   map[uint64]*request // by Seq
+	nextSeq   uint64
+	unfolded  map[uint64]struct{} // the Seq of every item that is in the log, or on its way, and in no aggregate
+	diskError error
+	diskRetry time.Duration
+}
+
+type request struct {
+	core.Submitted
+	id       item.ID
+	deadline time.Duration
+	checked  bool
+	answered bool
+}
+
+type itemChecked struct {
+	*request
+	err error
+}
+
+func newIntake(recovered core.Recovered) intake {
+	in := intake{logging: make(map[uint64]*request), unfolded: make(map[uint64]struct{}), nextSeq: recovered.Through + 1}
+	for _, logged := range recovered.Items {
+		in.unfolded[logged.Seq] = struct{}{}
+		in.nextSeq = max(in.nextSeq, logged.Seq+1)
+	}
+	return in
+}
+
+// Screen says whether an item would be turned down whatever its proof is, so
+// that a refusal costs neither the upload nor the check. Submit only if it returns nil.
+func (r *Relay) Screen(now core.Now, body item.Body) *core.Refusal {
+	if !r.started {
+		return core.Refuse(core.CodeNotReady, "this relay is starting; try again, or try another")
+	}
+	r.mesh.Advance(now)
+	return r.screen(body.ID(), body)
+}
+
+func (r *Relay) screen(id item.ID, body item.Body) *core.Refusal {
+	if body.Network() != r.cfg.Network {
+		return core.Reject(core.CodeWrongNetwork, "the item is for network %v; sign it for %v", body.Network(), r.cfg.Network)
+	}
+	if r.stories.saved(id) {
+		return nil
+	}
+	if why := r.notReady(); why != "" {
+		r.gate.Away(r.mesh.Steady())
+		return core.Refuse(core.CodeNotReady, "this relay is not ready: %s; try again, or try another", why)
+	}
+	if rejection := checkLifetime(body.Expiry(), r.mesh.Time()); rejection != nil {
+		return rejection
+	}
+	return r.admit()
+}
+
+func checkLifetime(expiry, now item.Time) *core.Refusal {
+	switch {
+	case expiry <= now:
+		return core.Reject(core.CodeExpired, "the item expired at %d, and it is %d; sign it again with a later expiry", expiry, now)
+	case expiry < now.Add(item.MinLifetime):
+		return core.Reject(core.CodeExpiresSoon, "the item expires in %v; give it at least %v", expiry.Sub(now), item.MinLifetime)
+	case expiry > now.Add(item.MaxLifetime):
+		return core.Reject(core.CodeExpiresLate, "the item expires at %d, and it is %d; give it at most %v", expiry, now, item.MaxLifetime)
+	}
+	return nil
+}
+
+// admit asks the gate last, so that only what this relay could have carried counts as its demand.
+func (r *Relay) admit() *core.Refusal {
+	g := r.cfg.Genesis
+	switch {
+	case r.mesh.Steady() < r.diskRetry:
+		r.gate.Away(r.mesh.Steady())
+		return r.diskRefusal()
+	case r.mesh.Pending() >= g.PoolLimit() && r.ownItems+len(r.unfolded) >= g.PoolLimit()/len(g.Relays):
+		// A relay keeps its equal share of the pool, whoever has filled the rest.
+		return core.Refuse(core.CodePoolFull, "%d items are pending, and the limit is %d; try again after the next block", r.mesh.Pending(), g.PoolLimit())
+	case r.proverBusy():
+		return core.Refuse(core.CodeProverBusy, "this relay could not prove the item in time, with %d ahead of it; try again, or try another", len(r.unfolded))
+	case !r.gate.Open(r.mesh.Steady()):
+		return core.Refuse(core.CodeOverRating, "this relay may take %.1f items a second now, of the network's %d; try again, or try another", r.gate.Allowance(), g.RatedItemsPerS)
+	}
+	return nil
+}
+
+func (r *Relay) diskRefusal() *core.Refusal {
+	return core.Refuse(core.CodeDisk, "this relay cannot write its log (%v); try another", r.diskError)
+}
+
+func (r *Relay) submitted(e core.Submitted) {
+	q := &request{Submitted: e, id: e.Body.ID(), deadline: r.mesh.Steady() + answerWithin}
+	refusal := r.screen(q.id, q.Body)
+	if refusal == nil && r.checks >= maxChecks {
+		refusal = core.Refuse(core.CodeProverBusy, "this relay has %d proofs to check; try again, or try another", r.checks)
+	}
+	if refusal != nil {
+		r.answer(q, refusal)
+		return
+	}
+	r.requests = append(r.requests, q)
+	r.checks++
+	id := q.id
+	r.mesh.Emit(core.Task{Lane: core.LaneItem, Run: func(system proof.System) core.Event {
+		return itemChecked{q, system.VerifyItem(id, e.Proof)}
+	}})
+}
+
+// itemChecked admits an item for good. Only now does it take a token, so bad proofs use up nobody's share.
+func (r *Relay) itemChecked(e itemChecked) {
+	r.checks--
+	q := e.request
+	q.checked = true
+	switch {
+	case q.answered:
+	case e.err != nil:
+		r.answer(q, core.Reject(core.CodeBadProof, "the proof does not verify for item %v; prove this exact body, for this network", q.id))
+	case r.stories.saved(q.id):
+		r.answer(q, nil)
+	case r.beingLogged(q.id):
+	default:
+		if refusal := r.admit(); refusal != nil {
+			r.answer(q, refusal)
+			return
+		}
+		r.gate.Take()
+		r.logging[r.nextSeq], r.unfolded[r.nextSeq] = q, struct{}{}
+		r.mesh.Emit(core.Log{Seq: r.nextSeq, Body: q.Body, Proof: q.Proof})
+		r.nextSeq++
+	}
+}
+
+func (r *Relay) beingLogged(id item.ID) bool {
+	for _, q := range r.logging {
+		if q.id == id {
+			return true
+		}
+	}
+	return false
+}
+
+// logged answers everyone who sent the item with a good proof.
+func (r *Relay) logged(e core.Logged) {
+	first := r.logging[e.Seq]
+	delete(r.logging, e.Seq)
+	var refusal *core.Refusal
+	if e.Err != nil {
+		delete(r.unfolded, e.Seq)
+		r.diskError, r.diskRetry = e.Err, r.mesh.Steady()+diskRest
+		refusal = r.diskRefusal()
+	} else {
+		r.enqueue(core.Log{Seq: e.Seq, Body: first.Body, Proof: first.Proof})
+		r.bundle()
+	}
+	for _, q := range slices.Clone(r.requests) {
+		if q.id == first.id && q.checked {
+			r.answer(q, refusal)
+		}
+	}
+}
+
+// answerOverdue refuses what has taken too long. An item that reaches the disk
+// after all is carried, so a client that tries again finds it accepted.
+func (r *Relay) answerOverdue() {
+	for len(r.requests) > 0 && r.mesh.Steady() >= r.requests[0].deadline {
+		if q := r.requests[0]; q.checked {
+			r.answer(q, core.Refuse(core.CodeDisk, "this relay's disk took over %v; try again, or try another", answerWithin))
+		} else {
+			r.answer(q, core.Refuse(core.CodeProverBusy, "this relay could not check the proof in %v; try again, or try another", answerWithin))
+		}
+	}
+}
+
+func (r *Relay) answer(q *request, refusal *core.Refusal) {
+	q.answered = true
+	r.requests = slices.DeleteFunc(r.requests, func(other *request) bool { return other == q })
+	a := core.Answer{Request: q.Request, Refusal: refusal}
+	if refusal == nil {
+		a.Story, _ = r.stories.tell(q.id)
+	}
+	r.mesh.Emit(a)
+}

@@ -1,0 +1,144 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// checkpointTicks bounds the log, and the proving after a restart, at a few
+	// seconds of items. A slow prover checkpoints less often: at most one part in checkpointShare of its time.
+	checkpointTicks = 6
+	checkpointShare = 20
+)
+
+// checkpoints is the state of the relay's disk, beyond its log.
+type checkpoints struct {
+	recovering *core.Recovered // until its proofs have been checked
+	saved      core.Checkpoint
+	saving     *core.Checkpoint
+	savedAt    uint64
+}
+
+type recovered struct{ core.Recovered }
+
+type columnProven struct {
+	proof proof.Proof
+	err   error
+}
+
+// recover checks the disk's proofs like anyone else's, so that no fold can fail on them.
+func (r *Relay) recover() {
+	disk := *r.recovering
+	r.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
+		if c := disk.Column; c.Proof == nil || system.Verify(c.Statement(), c.Proof) != nil {
+			disk.Column = proof.Aggregate{}
+		}
+		disk.Items = slices.DeleteFunc(slices.Clone(disk.Items), func(l core.Log) bool {
+			return system.VerifyItem(l.Body.ID(), l.Proof) != nil
+		})
+		return recovered{disk}
+	}})
+}
+
+func (r *Relay) recovered(e recovered) {
+	r.recovering = nil
+	r.saved = core.Checkpoint{Column: e.Column, Through: e.Through}
+	for s := range e.Column.Set.Segments() {
+		for _, body := range s.Items() {
+			r.stories.accept(body.ID(), body.Expiry())
+			r.stories.cover(body.ID(), s.Name())
+		}
+		r.endStories(s) // its notice may have come while the disk was being checked
+	}
+	r.mesh.Adopt(e.Column)
+	clear(r.unfolded)
+	for _, logged := range e.Items {
+		if !r.stories.saved(logged.Body.ID()) {
+			r.unfolded[logged.Seq] = struct{}{}
+			r.enqueue(logged)
+		}
+	}
+	r.backlog = len(r.waiting) > 0
+	r.bundle()
+}
+
+// checkpoint saves the relay's own column under one proof, if that is due and
+// would let the log shrink or a story stand.
+func (r *Relay) checkpoint() {
+	period := max(checkpointTicks, uint64(checkpointShare*r.cfg.Profile.FoldCost(2, 0)/set.TickLength))
+	if r.recovering != nil || r.saving != nil || r.mesh.Ticks()-r.savedAt < period {
+		return
+	}
+	column, grown := r.column()
+	next := core.Checkpoint{Column: r.saved.Column, Through: r.foldedThrough()}
+	if len(column.Rows()) == 0 {
+		next.Column = proof.Aggregate{}
+	}
+	emptied := len(next.Column.Set.Rows()) < len(r.saved.Column.Set.Rows())
+	if !grown && !emptied && next.Through == r.saved.Through && !r.stories.changed() {
+		return
+	}
+	next.Stories = r.stories.beginSave()
+	r.saving, r.savedAt = &next, r.mesh.Ticks()
+	if !grown {
+		r.mesh.Emit(next)
+		return
+	}
+	next.Column = proof.Aggregate{Set: column, Cutoff: r.mesh.Aggregate().Cutoff}
+	witness := proof.Fold{Inputs: []proof.Input{r.mesh.Aggregate().Input()}, Output: column, Cutoff: next.Column.Cutoff}
+	if last := r.saved.Column; last.Proof != nil { // its rows are whole, so only the new ones need opening
+		witness.Inputs = append(witness.Inputs, last.Input())
+	}
+	r.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
+		p, err := system.Fold(witness)
+		return columnProven{p, err}
+	}})
+}
+
+// column returns the relay's own segments that are in its aggregate, or live in
+// the last checkpoint, and whether any of them is not in that checkpoint.
+func (r *Relay) column() (column set.Set, grown bool) {
+	var segments []*set.Segment
+	for s := range r.saved.Column.Set.Segments() {
+		if r.mesh.Live(s.Name()) != nil {
+			segments = append(segments, s)
+		}
+	}
+	for _, row := range r.mesh.Aggregate().Set.Rows() {
+		if s := row.Segment(r.cfg.Self); s != nil && r.saved.Column.Set.Segment(s.Name()) == nil {
+			segments, grown = append(segments, s), true
+		}
+	}
+	column, _ = set.Of(segments...) // they come from sets, so their origins are in range
+	return column, grown
+}
+
+// foldedThrough is the highest Seq up to which every logged item has been in an aggregate.
+func (r *Relay) foldedThrough() uint64 {
+	first := r.nextSeq
+	for seq := range r.unfolded {
+		first = min(first, seq)
+	}
+	return first - 1
+}
+
+func (r *Relay) columnProven(e columnProven) {
+	if e.err != nil { // both inputs are our own, and the last checkpoint still stands
+		panic(fmt.Sprint("relay: proving a checkpoint failed: ", e.err))
+	}
+	r.saving.Column.Proof = e.proof
+	r.mesh.Emit(*r.saving)
+}
+
+func (r *Relay) checkpointed(e core.Checkpointed) {
+	r.stories.endSave(r.saving.Stories, e.Err == nil)
+	if e.Err == nil {
+		r.saved = core.Checkpoint{Column: r.saving.Column, Through: r.saving.Through}
+	}
+	r.saving = nil
+}

@@ -1,0 +1,155 @@
+// Package relay is the protocol of a relay, as a state machine.
+//
+// An item goes: screened, checked, logged, answered (accept.go); bundled if the
+// relay is busy, closed into a segment, folded (segment.go); and checkpointed,
+// after which its own proof is no longer needed (checkpoint.go). Everything to
+// do with peers is in package mesh.
+//
+// From the answer until it expires or is included, an item is on disk with a
+// proof: its own in the log, or a checkpoint's.
+package relay
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/admission"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
+	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Relay is a core.Machine.
+type Relay struct {
+	cfg       core.Config
+	mesh      *mesh.Mesh
+	gate      *admission.Gate
+	stories   stories
+	draining  bool
+	started   bool
+	startedAt time.Duration
+	ownItems  int // in live segments of this relay's column
+
+	intake
+	lineup
+	checkpoints
+}
+
+// New returns a relay that carries on from what its disk held.
+func New(cfg core.Config, recovered core.Recovered) *Relay {
+	r := &Relay{cfg: cfg, gate: admission.NewGate(cfg.Genesis, cfg.Self), stories: newStories()}
+	r.mesh = mesh.New(cfg, role{r})
+	r.intake = newIntake(recovered)
+	r.recovering = &recovered
+	r.stories.restore(recovered)
+	return r
+}
+
+// Step implements core.Machine.
+func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
+	r.mesh.Advance(now)
+	if !r.started {
+		r.started, r.startedAt = true, now.Steady
+		r.recover()
+	}
+	switch e := event.(type) {
+	case core.Submitted:
+		r.submitted(e)
+	case itemChecked:
+		r.itemChecked(e)
+	case core.Logged:
+		r.logged(e)
+	case bundled:
+		r.bundled(e)
+	case recovered:
+		r.recovered(e)
+	case columnProven:
+		r.columnProven(e)
+	case core.Checkpointed:
+		r.checkpointed(e)
+	case follower.Checked:
+		r.followered(e)
+	case core.Wake:
+		r.answerOverdue()
+		r.mesh.Handle(e)
+	default:
+		r.mesh.Handle(e)
+	}
+	return r.mesh.Effects()
+}
+
+// Status implements core.Machine.
+func (r *Relay) Status() core.Status {
+	s := r.mesh.Status(r.notReady())
+	s.Allowance = r.gate.Allowance()
+	return s
+}
+
+// Story tells what became of an item that this relay accepted.
+func (r *Relay) Story(id item.ID) (core.Story, bool) { return r.stories.tell(id) }
+
+// Segment returns a segment that the relay holds under a verified proof, or nil.
+func (r *Relay) Segment(name set.Name) *set.Segment { return r.mesh.Live(name) }
+
+// Mesh is the relay's view of the network, for experiments that act on it between steps.
+func (r *Relay) Mesh() *mesh.Mesh { return r.mesh }
+
+// Drain makes the relay refuse new items, and go on with the rest.
+func (r *Relay) Drain() { r.draining = true }
+
+// Drained reports whether every item that was accepted has gone out to the peers.
+func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && len(r.requests) == 0 }
+
+func (r *Relay) notReady() string {
+	switch why := r.mesh.NotReady(); {
+	case r.draining:
+		return "it is shutting down"
+	case why != "":
+		return why
+	case r.recovering != nil || r.backlog:
+		return "it is proving again the items in its log"
+	case r.mesh.Ticks() <= restartGap || r.lastName > r.mesh.Row()+1:
+		return "it may have used the names of the coming ticks"
+	}
+	return ""
+}
+
+// role is the relay as the mesh sees it.
+type role struct{ *Relay }
+
+func (r role) Tick() {
+	r.gate.Tick(r.mesh.Row())
+	if r.mesh.Clock().Trusted() {
+		r.stories.sweep(r.mesh.Time(), r.cfg.Genesis.BlockInterval() == 0)
+	}
+	r.mesh.Follower().Inquire(r.stories.doubts)
+	if r.mesh.MayFold() {
+		r.fold()
+	}
+	r.bundle()
+	r.checkpoint()
+}
+
+func (r role) Proven(segments []*set.Segment) {
+	for _, s := range segments {
+		r.gate.Observe(s)
+		if s.Name().Origin == r.cfg.Self {
+			r.ownItems += s.Len()
+			r.lastName = max(r.lastName, s.Name().Tick) // peers remember what a lost disk forgot
+		}
+	}
+}
+
+func (r role) Dropped(segments []*set.Segment) {
+	for _, s := range segments {
+		if s.Name().Origin == r.cfg.Self {
+			r.ownItems -= s.Len()
+			r.endStories(s)
+		}
+	}
+}
+
+func (r role) Folded() { r.segmentFolded() }
+
+func (r role) Sheds(name set.Name) bool { return r.gate.Sheds(name) }

@@ -1,0 +1,184 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// bundleParts is how many parts make a bundle. Each bundle is one more input
+	// later, so small ones waste the prover, and large ones lengthen the tick's fold.
+	bundleParts = 8
+	// A bundle is at most one part in bundlesPerSegment of the ceiling. Larger ones
+	// pack badly, and a relay near its ceiling then never clears a backlog.
+	bundlesPerSegment = 6
+	// maxBundlers is enough cores to fill the largest segment in a tick.
+	maxBundlers = 12
+	// restartGap is the ticks that a starting relay leaves unnamed. Its last life
+	// may have named one tick ahead, by a clock that peers held to within another.
+	restartGap = 2
+)
+
+// run is a part, with its items as they were logged.
+type run struct {
+	proof.Part
+	bodies []item.Body
+	seqs   []uint64
+	since  uint64 // the relay's count of ticks when the oldest item was logged
+}
+
+// lineup is the accepted items that are in no aggregate yet.
+type lineup struct {
+	waiting    []run
+	bundlers   int
+	bundling   int // parts that the bundlers have
+	closed     run // what the running fold has
+	closedName set.Name
+	lastName   set.Tick // the latest of this relay's segments that it knows of
+	backlog    bool     // recovered items are more than one tick's fold can take
+}
+
+type bundled struct {
+	run
+	parts int
+	err   error
+}
+
+func (r *Relay) enqueue(logged core.Log) {
+	id := logged.Body.ID()
+	r.stories.accept(id, logged.Body.Expiry())
+	part := proof.Part{IDs: []item.ID{id}, Proof: logged.Proof}
+	r.waiting = append(r.waiting, run{part, []item.Body{logged.Body}, []uint64{logged.Seq}, r.mesh.Ticks()})
+}
+
+// ownInputs is how many parts one tick's fold takes at most: half of what the prover has time for.
+func (r *Relay) ownInputs() int { return max(1, (r.mesh.InputBudget()-1)/2) }
+
+func (r *Relay) maxBundlers() int { return min(max(r.cfg.Cores-1, 1), maxBundlers) }
+
+// proverBusy reports whether another item would miss the next tick but one.
+func (r *Relay) proverBusy() bool {
+	parts := len(r.logging) + len(r.waiting) + r.bundling
+	unclosed := len(r.unfolded) - len(r.closed.seqs)
+	return parts >= r.ownInputs()+r.maxBundlers()*r.mesh.InputBudget()/2 || unclosed >= r.cfg.Genesis.SegmentCeiling()*3/2
+}
+
+// takeWaiting removes up to n of the oldest runs that have at most room items, and joins them.
+func (r *Relay) takeWaiting(n, room int) (parts []proof.Part, joined run) {
+	joined.since = r.mesh.Ticks()
+	r.waiting = slices.DeleteFunc(r.waiting, func(w run) bool {
+		if len(parts) == n || len(w.IDs) > room {
+			return false
+		}
+		room -= len(w.IDs)
+		parts = append(parts, w.Part)
+		joined.IDs, joined.since = append(joined.IDs, w.IDs...), min(joined.since, w.since)
+		joined.bodies, joined.seqs = append(joined.bodies, w.bodies...), append(joined.seqs, w.seqs...)
+		return true
+	})
+	return parts, joined
+}
+
+func (r *Relay) sortOldestFirst() {
+	slices.SortFunc(r.waiting, func(a, b run) int { return cmp.Compare(slices.Min(a.seqs), slices.Min(b.seqs)) })
+}
+
+// takeOverdue removes the runs that have missed a tick and that the next one will
+// take. Bundled again, they could be away at every tick for as long as the load lasts.
+func (r *Relay) takeOverdue() []run {
+	r.sortOldestFirst()
+	n := 0
+	for n < min(len(r.waiting), r.ownInputs()) && r.waiting[n].since < r.mesh.Ticks() {
+		n++
+	}
+	overdue := slices.Clone(r.waiting[:n])
+	r.waiting = slices.Delete(r.waiting, 0, n)
+	return overdue
+}
+
+// bundle folds waiting parts on spare cores, so that the tick's fold stays short.
+// It leaves them for the tick if the tick could take them and would come first.
+func (r *Relay) bundle() {
+	overdue := r.takeOverdue()
+	defer func() { r.waiting = append(r.waiting, overdue...) }()
+	size := min(bundleParts, r.ownInputs()+1)
+	room := r.cfg.Genesis.SegmentCeiling() / min(bundlesPerSegment, r.ownInputs())
+	for len(r.waiting) >= size && r.bundlers < r.maxBundlers() {
+		if r.mesh.FoldTime(size)*3/2 > r.mesh.UntilTick() && len(r.waiting) <= min(r.ownInputs(), 3*size) {
+			return
+		}
+		// Smallest first: those merge most evenly, and put the fewest items at risk of missing the tick.
+		slices.SortStableFunc(r.waiting, func(a, b run) int { return len(a.IDs) - len(b.IDs) })
+		if len(r.waiting[0].IDs)+len(r.waiting[1].IDs) > room {
+			return
+		}
+		parts, joined := r.takeWaiting(size, room)
+		r.bundlers, r.bundling = r.bundlers+1, r.bundling+len(parts)
+		r.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
+			result := bundled{run: joined, parts: len(parts)}
+			result.Part, result.err = system.Bundle(parts)
+			return result
+		}})
+	}
+}
+
+func (r *Relay) bundled(e bundled) {
+	if e.err != nil { // every part was verified; the log has them all for the restart
+		panic(fmt.Sprint("relay: bundling failed: ", e.err))
+	}
+	r.bundlers, r.bundling = r.bundlers-1, r.bundling-e.parts
+	r.waiting = append(r.waiting, e.run)
+	r.bundle()
+}
+
+// fold closes this tick's segment, and starts the tick's fold.
+func (r *Relay) fold() {
+	own := r.closeSegment()
+	inputs := r.mesh.InputBudget() - 1
+	if own != nil {
+		inputs -= len(own.Parts)
+	}
+	r.mesh.Fold(own, inputs)
+	if len(r.waiting) == 0 && r.bundlers == 0 {
+		r.backlog = false
+	}
+}
+
+// freshName returns a name for this tick's segment that no life of the relay has used, if there is one.
+func (r *Relay) freshName() (set.Name, bool) {
+	clock, row := r.mesh.Clock(), r.mesh.Row()
+	used := max(r.lastName, set.TickAt(clock.At(r.startedAt))+restartGap)
+	return set.Name{Tick: max(row, used+1), Origin: r.cfg.Self}, clock.Confirmed() && used <= row
+}
+
+func (r *Relay) closeSegment() *proof.Own {
+	name, fresh := r.freshName()
+	if len(r.waiting) == 0 || !fresh {
+		return nil
+	}
+	r.sortOldestFirst()
+	var parts []proof.Part
+	r.closedName = name
+	parts, r.closed = r.takeWaiting(r.ownInputs(), r.cfg.Genesis.SegmentCeiling())
+	segment, err := set.NewSegment(name, r.gate.Declare(), slices.Concat(r.closed.bodies...))
+	if err != nil {
+		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
+	}
+	return &proof.Own{Segment: segment, Parts: parts, Secret: r.cfg.Key.Origin()}
+}
+
+func (r *Relay) segmentFolded() {
+	for _, seq := range r.closed.seqs {
+		delete(r.unfolded, seq)
+	}
+	for _, id := range r.closed.IDs {
+		r.stories.cover(id, r.closedName)
+	}
+	r.closed = run{}
+}

@@ -1,0 +1,124 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+)
+
+// A handler either writes a success or returns an error, never both.
+type handler func(http.ResponseWriter, *http.Request) error
+
+func (s *Server) answer(h handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		err := h(w, r)
+		if err == nil {
+			return
+		}
+		problem := problemOf(err)
+		if problem.Code == string(codeInternal) {
+			s.Log.Error("request failed", "route", r.Pattern, "error", err)
+		}
+		if problem.Refused() {
+			w.Header().Set("Retry-After", strconv.Itoa(int(max(1, math.Ceil(problem.RetryAfter().Seconds())))))
+		}
+		w.Header().Set("Content-Type", "application/problem+json")
+		w.WriteHeader(problem.Status)
+		_ = json.NewEncoder(w).Encode(problem) // a failure means that the client has gone
+	}
+}
+
+// notFound gives ErrNotFound a sentence, and leaves other errors as they are.
+func notFound(err error, format string, args ...any) error {
+	if errors.Is(err, ErrNotFound) {
+		return core.Reject(codeNotFound, format, args...)
+	}
+	return err
+}
+
+// only returns a wrapper for the handlers that need a node to have a role.
+func only(has bool, role string) func(handler) handler {
+	return func(h handler) handler {
+		if has {
+			return h
+		}
+		return func(_ http.ResponseWriter, r *http.Request) error {
+			return core.Reject(codeWrongRole, "only a %s serves %s, and this node is not one", role, r.Pattern)
+		}
+	}
+}
+
+func plain(h http.Handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		h.ServeHTTP(w, r)
+		return nil
+	}
+}
+
+// noRoute stands in for the mux's own 404 and 405, which are not JSON.
+func (s *Server) noRoute(w http.ResponseWriter, r *http.Request) error {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
+			allowed = append(allowed, method)
+		}
+	}
+	if len(allowed) == 0 {
+		return core.Reject(codeNotFound, "there is nothing at %.80q; /v1/openapi.json lists the endpoints", r.URL.Path)
+	}
+	w.Header().Set("Allow", strings.Join(allowed, ", "))
+	return core.Reject(codeBadMethod, "use %s here", strings.Join(allowed, " or "))
+}
+
+func jsonLine(v any) ([]byte, error) {
+	data, err := json.Marshal(v)
+	return append(data, '\n'), err
+}
+
+// writeJSON sends a success that is small enough for the socket to take at once.
+func writeJSON(w http.ResponseWriter, v any) error {
+	data, err := jsonLine(v)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = w.Write(data) // a failure means that the client has gone
+	return nil
+}
+
+// download sends a success that may be large. The client keeps its seat and
+// gets more time for as long as it keeps reading.
+func (s *Server) download(w http.ResponseWriter, r *http.Request, contentType string, data []byte) {
+	c, room := callerOf(r), s.downloads
+	if len(data) > largeBytes {
+		room = s.largeDownloads
+	}
+	seat := room.enter(c.source, s.hangUp(c, "download"))
+	defer seat.leave()
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	for len(data) > 0 {
+		n := min(len(data), readBytes)
+		if c.write(w, seat, data[:n]) != nil {
+			return
+		}
+		data = data[n:]
+	}
+}
+
+// write sends one piece of a long answer, and counts that as progress.
+func (c *caller) write(w http.ResponseWriter, held *seat, piece []byte) error {
+	held.touch()
+	c.seat.touch()
+	if err := c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	_, err := w.Write(piece)
+	return err
+}

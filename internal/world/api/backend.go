@@ -1,0 +1,44 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// ErrNotFound is how a backend says that it has no such item, segment or batch.
+var ErrNotFound = errors.New("not found")
+
+// Node is what the API needs of any node. The methods of Node, Relay and Builder
+// are called concurrently, and return when ctx ends. A *core.Refusal among their
+// errors goes to the client as it is.
+type Node interface {
+	Status(ctx context.Context) (core.Status, error)
+	Story(ctx context.Context, id item.ID) (core.Story, error)
+	// Segment returns a segment that the node holds whole, under a verified proof.
+	Segment(ctx context.Context, name set.Name) (*set.Segment, error)
+}
+
+// Relay is what the API needs of a relay.
+type Relay interface {
+	// Screen fails if Submit would, whatever the proof.
+	Screen(ctx context.Context, body item.Body) error
+	// Submit succeeds only once the item is durable. It may keep both slices.
+	Submit(ctx context.Context, body item.Body, p proof.Proof) (core.Story, error)
+}
+
+// Builder is what the API needs of a builder.
+type Builder interface {
+	Coverage(ctx context.Context, id item.ID) (*batch.Coverage, error)
+	// Pool returns covered segments after a name, in order, until they hold limit items.
+	Pool(ctx context.Context, after set.Name, limit int) ([]*set.Segment, error)
+	Seal(ctx context.Context, choice core.Choice) (*batch.Batch, error)
+	// Heights lists the retained batches from a height on, ascending and with none left out.
+	Heights(from uint64) ([]uint64, error)
+	BatchFile(height uint64) ([]byte, error)
+}

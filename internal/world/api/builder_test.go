@@ -1,0 +1,151 @@
+package api
+
+import (
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+func TestPoolPagesListEveryItemOnce(t *testing.T) {
+	r := newRig(t)
+	var want []item.ID
+	for _, s := range r.segments {
+		want = append(want, s.IDs()...)
+	}
+	for _, limit := range []int{0, 1, 4, 15} {
+		var got []item.ID
+		for page, first := (client.PoolPage{}), true; first || page.Next != ""; first = false {
+			page = must(r.client.Pool(t.Context(), page.Next, limit))(t)
+			for _, it := range page.Items {
+				got = append(got, it.ID)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("limit %d: got %d items, want these %d in order", limit, len(got), len(want))
+		}
+	}
+}
+
+func TestBatchesArePagedAndServed(t *testing.T) {
+	r := newRig(t)
+	want := client.BatchPage{Next: 14, Batches: []client.Batch{
+		{Height: 12, Time: 12000, Items: 3, Final: true}, {Height: 13, Time: 13000, Items: 3, Final: true},
+	}}
+	if got := must(r.client.Batches(t.Context(), 12, 2))(t); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+	if got := must(r.client.Batches(t.Context(), 0, 0))(t); len(got.Batches) != 5 || got.Next != 0 {
+		t.Errorf("got %+v, want all 5", got)
+	}
+	if got := must(r.client.BatchFile(t.Context(), 13))(t); !slices.Equal(got, r.files[13]) {
+		t.Error("the file was altered")
+	}
+	_, err := r.client.BatchFile(t.Context(), 10)
+	wantProblem(t, err, 404, codeNotFound)
+}
+
+func TestCoverageAndSegments(t *testing.T) {
+	r := newRig(t)
+	want := r.segments[2]
+	var coverage batch.Coverage
+	err := coverage.UnmarshalBinary(must(r.client.Coverage(t.Context(), want.IDs()[1]))(t))
+	if err != nil || coverage.Segment.Digest() != want.Digest() {
+		t.Errorf("got the wrong coverage, or %v", err)
+	}
+	if got := must(r.client.Segment(t.Context(), want.Name()))(t); got.Digest != want.Digest() || !slices.Equal(got.Items, want.IDs()) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestSealPassesTheChoiceOn(t *testing.T) {
+	r := newRig(t)
+	ids := r.segments[0].IDs()
+	file := must(r.client.Seal(t.Context(), client.SealRequest{MaxItems: 2, MaxBytes: 700, Order: client.ByFee, Items: ids}))(t)
+	if err := new(batch.Batch).UnmarshalBinary(file); err != nil {
+		t.Error(err)
+	}
+	r.change(func() {
+		if want := (core.Choice{MaxItems: 2, MaxBytes: 700, ByFee: true, IDs: ids}); !reflect.DeepEqual(r.choice, want) {
+			t.Errorf("got %+v, want %+v", r.choice, want)
+		}
+	})
+	for body, status := range map[string]int{
+		``: 200, `{"order":"size"}`: 400, `{"max_items":-1}`: 400, `{"max":1}`: 400, `{"items":[]}`: 400, `{"items":["ab"]}`: 400,
+	} {
+		resp, answer := r.send("POST", "/v1/batches", strings.NewReader(body))
+		wantAnswer(t, resp, answer, status, "")
+	}
+}
+
+func TestOnlyTheOwnerSeals(t *testing.T) {
+	open := newRig(t)
+	for _, header := range []string{"Origin", "X-Forwarded-For"} {
+		resp, answer := open.send("POST", "/v1/batches", nil, header, "somebody.example")
+		wantAnswer(t, resp, answer, 403, codeNotOwner)
+	}
+	remote := httptest.NewRecorder()
+	open.server.mux.ServeHTTP(remote, httptest.NewRequest("POST", "/v1/batches", nil)) // from 192.0.2.1
+	wantAnswer(t, remote.Result(), remote.Body.Bytes(), 403, codeNotOwner)
+
+	locked := newRig(t, func(s *Server) { s.Token = "sesame" })
+	for _, token := range []string{"", "sesam"} {
+		_, err := locked.client.WithToken(token).Seal(t.Context(), client.SealRequest{})
+		wantProblem(t, err, 403, codeNotOwner)
+	}
+	must(locked.client.WithToken("sesame").Seal(t.Context(), client.SealRequest{}))(t)
+}
+
+func TestEveryErrorIsAProblem(t *testing.T) {
+	r := newRig(t)
+	for _, c := range []struct {
+		method, path string
+		status       int
+		code         core.Code
+	}{
+		{"GET", "/", 404, codeNotFound},
+		{"GET", "/v1/items", 405, codeBadMethod},
+		{"DELETE", "/v1/batches", 405, codeBadMethod},
+		{"GET", "/v1/items/xyz", 400, codeBadRequest},
+		{"GET", "/v1/items/" + item.ID{}.String() + "/proof", 404, codeNotFound},
+		{"GET", "/v1/segments/1/1", 404, codeNotFound},
+		{"GET", "/v1/segments/1/-1", 400, codeBadRequest},
+		{"GET", "/v1/pool?cursor=12", 400, codeBadRequest},
+		{"GET", "/v1/pool?limit=-1", 400, codeBadRequest},
+		{"GET", "/v1/batches/last", 400, codeBadRequest},
+		{"GET", "/v1/stream?cursor=x", 400, codeBadRequest},
+	} {
+		resp, answer := r.send(c.method, c.path, nil)
+		wantAnswer(t, resp, answer, c.status, c.code)
+	}
+}
+
+func TestARelayServesNothingOfABuilders(t *testing.T) {
+	r := newRig(t, func(s *Server) {
+		s.Builder = nil
+		s.route()
+	})
+	_, err := r.client.Pool(t.Context(), "", 0)
+	wantProblem(t, err, 404, codeWrongRole)
+}
+
+func TestReadiness(t *testing.T) {
+	r := newRig(t)
+	if err := r.client.Ready(t.Context()); err != nil {
+		t.Error(err)
+	}
+	r.change(func() { r.notReady = "catching up" })
+	wantProblem(t, r.client.Ready(t.Context()), 503, core.CodeNotReady)
+	if err := r.client.Live(t.Context()); err != nil {
+		t.Error(err)
+	}
+	if got := must(r.client.Status(t.Context()))(t); got.Ready || got.NotReady != "catching up" || got.Links[0].Peer != 3 {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -1,0 +1,130 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// The most that a page lists, and the default. 5,000 items are 1.4 MB of JSON.
+const (
+	maxPage     = 5000
+	defaultPage = 1000
+)
+
+// lookup makes a costly answer, when there is a turn for it, and sends it.
+func (s *Server) lookup(w http.ResponseWriter, r *http.Request, contentType string, find func(context.Context) ([]byte, error)) error {
+	ctx, cancel := context.WithTimeout(r.Context(), readTimeout)
+	defer cancel()
+	select {
+	case s.lookups <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	data, err := func() ([]byte, error) {
+		defer func() { <-s.lookups }()
+		return find(ctx)
+	}()
+	if err == nil {
+		s.download(w, r, contentType, data)
+	}
+	return err
+}
+
+func (s *Server) getCoverage(w http.ResponseWriter, r *http.Request) error {
+	id, err := idOf(r)
+	if err != nil {
+		return err
+	}
+	return s.lookup(w, r, "application/octet-stream", func(ctx context.Context) ([]byte, error) {
+		coverage, err := s.Builder.Coverage(ctx, id)
+		if err != nil {
+			return nil, notFound(err, "item %v is not covered here: it has not arrived yet, or it was included or has expired", id)
+		}
+		return coverage.MarshalBinary()
+	})
+}
+
+func (s *Server) getSegment(w http.ResponseWriter, r *http.Request) error {
+	name, err := nameOf(r.PathValue("tick") + "/" + r.PathValue("origin"))
+	if err != nil {
+		return err
+	}
+	return s.lookup(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
+		segment, err := s.Node.Segment(ctx, name)
+		if err != nil {
+			return nil, notFound(err, "segment %v is not covered here: it has not arrived yet, or its items have all left", name)
+		}
+		return jsonLine(describeSegment(segment))
+	})
+}
+
+func describeSegment(s *set.Segment) client.Segment {
+	return client.Segment{Name: s.Name(), Digest: s.Digest(), Items: s.IDs()}
+}
+
+// nameOf reads a segment's name, which is also a cursor into the pool.
+func nameOf(text string) (name set.Name, err error) {
+	_, err = fmt.Sscanf(text, "%d/%d", &name.Tick, &name.Origin)
+	if err != nil || name.String() != text || name.Origin < 0 || name.Origin >= set.MaxOrigins {
+		return name, core.Reject(codeBadRequest, "%.40q is not a segment's name, which is TICK/ORIGIN", text)
+	}
+	return name, nil
+}
+
+func (s *Server) getPool(w http.ResponseWriter, r *http.Request) error {
+	limit, err := limitOf(r)
+	if err != nil {
+		return err
+	}
+	after, err := nameOf(cmp.Or(r.URL.Query().Get("cursor"), "0/0"))
+	if err != nil {
+		return err
+	}
+	return s.lookup(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
+		segments, err := s.Builder.Pool(ctx, after, limit)
+		if err != nil {
+			return nil, err
+		}
+		return jsonLine(poolPage(segments, limit))
+	})
+}
+
+// poolPage lists whole segments, so that a cursor is a segment's name and stays
+// good whatever comes and goes.
+func poolPage(segments []*set.Segment, limit int) client.PoolPage {
+	page := client.PoolPage{Items: []client.PoolItem{}}
+	for _, segment := range segments {
+		for _, body := range segment.Items() {
+			it := body.Decode()
+			page.Items = append(page.Items, client.PoolItem{
+				ID: body.ID(), Kind: it.Kind, Sender: it.Sender, Nonce: it.Nonce, Fee: it.Fee,
+				Bytes: len(body), Expiry: it.Expiry, Segment: segment.Name(),
+			})
+		}
+	}
+	if len(page.Items) >= limit {
+		page.Next = segments[len(segments)-1].Name().String()
+	}
+	return page
+}
+
+func limitOf(r *http.Request) (int, error) {
+	limit, err := numberOf("limit", r.URL.Query().Get("limit"))
+	return int(min(cmp.Or(limit, defaultPage), maxPage)), err
+}
+
+// numberOf reads a parameter, which is 0 if it is left out.
+func numberOf(name, text string) (uint64, error) {
+	n, err := strconv.ParseUint(cmp.Or(text, "0"), 10, 64)
+	if err != nil {
+		return 0, core.Reject(codeBadRequest, "%s: want a whole number, 0 or more, got %.40q", name, text)
+	}
+	return n, nil
+}

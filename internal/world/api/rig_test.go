@@ -1,0 +1,244 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.uber.org/goleak"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// fake is a node in both roles. To it, a proof is good if it starts with the item's ID.
+type fake struct {
+	submits atomic.Int64
+
+	mu       sync.Mutex
+	refusal  error // of every item
+	onSubmit func(context.Context) error
+	notReady string
+	stories  map[item.ID]core.Story
+	segments []*set.Segment
+	files    map[uint64][]byte
+	choice   core.Choice // the last one
+}
+
+func (f *fake) change(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}
+
+func (f *fake) Status(context.Context) (core.Status, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return core.Status{
+		Role: "relay", Ready: f.notReady == "", NotReady: f.notReady, Clock: "ok", Allowance: 2.5,
+		Links: []core.LinkStatus{{Peer: 3, State: "healthy"}},
+	}, nil
+}
+
+func (f *fake) Story(_ context.Context, id item.ID) (core.Story, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if story, ok := f.stories[id]; ok {
+		return story, nil
+	}
+	return core.Story{}, ErrNotFound
+}
+
+func (f *fake) Screen(context.Context, item.Body) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.refusal
+}
+
+func (f *fake) Submit(ctx context.Context, body item.Body, p proof.Proof) (core.Story, error) {
+	f.submits.Add(1)
+	var hook func(context.Context) error
+	if f.change(func() { hook = f.onSubmit }); hook != nil {
+		if err := hook(ctx); err != nil {
+			return core.Story{}, err
+		}
+	}
+	if !bytes.Equal(p, proofOf(body)) {
+		return core.Story{}, core.Reject(core.CodeBadProof, "prove it again")
+	}
+	story := core.Story{ID: body.ID(), State: core.StateAccepted, Expiry: body.Expiry()}
+	f.change(func() { f.stories[story.ID] = story })
+	return story, nil
+}
+
+func (f *fake) Segment(_ context.Context, name set.Name) (*set.Segment, error) {
+	if i := slices.IndexFunc(f.segments, func(s *set.Segment) bool { return s.Name() == name }); i >= 0 {
+		return f.segments[i], nil
+	}
+	return nil, ErrNotFound
+}
+
+func (f *fake) Coverage(_ context.Context, id item.ID) (*batch.Coverage, error) {
+	for _, s := range f.segments {
+		if slices.Contains(s.IDs(), id) {
+			held, err := set.Of(s)
+			return &batch.Coverage{Proof: make([]byte, proof.Size), Heads: held.Heads(), Row: held.Row(s.Name().Tick), Segment: s}, err
+		}
+	}
+	return nil, ErrNotFound
+}
+
+func (f *fake) Pool(_ context.Context, after set.Name, limit int) (page []*set.Segment, _ error) {
+	for _, s := range f.segments {
+		if s.Name().Compare(after) > 0 && limit > 0 {
+			page, limit = append(page, s), limit-s.Len()
+		}
+	}
+	return page, nil
+}
+
+func (f *fake) Seal(_ context.Context, choice core.Choice) (*batch.Batch, error) {
+	f.change(func() { f.choice = choice })
+	return batchOf(0, f.segments[0]), nil
+}
+
+func (f *fake) Heights(from uint64) ([]uint64, error) {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.files)), func(height uint64) bool { return height < from }), nil
+}
+
+func (f *fake) BatchFile(height uint64) ([]byte, error) {
+	if file, ok := f.files[height]; ok {
+		return file, nil
+	}
+	return nil, ErrNotFound
+}
+
+var nonces atomic.Uint64
+
+func newBody() item.Body {
+	body, _ := item.Item{Kind: item.Transaction, Expiry: 1e12, Nonce: nonces.Add(1), Payload: make([]byte, 193)}.Encode()
+	return body
+}
+
+func proofOf(body item.Body) proof.Proof {
+	id := body.ID()
+	return append(id[:], make([]byte, proof.Size-len(id))...)
+}
+
+func newSegment(tick set.Tick, origin, items int) *set.Segment {
+	var bodies []byte
+	for range items {
+		bodies = append(bodies, newBody()...)
+	}
+	s, _ := set.NewSegment(set.Name{Tick: tick, Origin: origin}, 0, bodies)
+	return s
+}
+
+func batchOf(height uint64, s *set.Segment) *batch.Batch {
+	all := func(item.ID, item.Body) bool { return true }
+	return &batch.Batch{Height: height, Time: item.Time(1000 * height), Proof: make([]byte, proof.Size), Parts: []batch.Part{batch.NewPart(s, all)}}
+}
+
+// A rig is a server on a real socket. Every answer that its clients get is
+// checked against the OpenAPI document.
+type rig struct {
+	*fake
+	t      testing.TB
+	server *Server
+	addr   string
+	http   *http.Client
+	client *client.Node
+	stop   func()
+}
+
+// newRig serves five segments of three items, and a batch of each at heights 11 to 15.
+func newRig(t testing.TB, adjust ...func(*Server)) *rig {
+	r := &rig{t: t, fake: &fake{stories: map[item.ID]core.Story{}, files: map[uint64][]byte{}}}
+	for i := range 5 {
+		s, height := newSegment(set.Tick(100+i/2), i, 3), uint64(11+i)
+		r.segments = append(r.segments, s)
+		r.files[height] = must(batchOf(height, s).MarshalBinary())(t)
+	}
+	r.server = New(Config{
+		Node: r.fake, Relay: r.fake, Builder: r.fake, Feed: NewFeed(), Final: true,
+		Registry: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
+	})
+	for _, adjust := range adjust {
+		adjust(r.server)
+	}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	ctx, cancel := context.WithCancel(context.Background())
+	served := make(chan error)
+	go func() { served <- r.server.Serve(ctx, listener) }()
+	r.stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-served; err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(r.stop)
+
+	transport := new(http.Transport)
+	t.Cleanup(transport.CloseIdleConnections)
+	r.addr = listener.Addr().String()
+	r.http = &http.Client{Transport: conforming{t, transport}}
+	r.client = client.NewNode(r.addr, r.http)
+	return r
+}
+
+// send makes a request that the client package wouldn't. Headers are names and values in turn.
+func (r *rig) send(method, path string, body io.Reader, headers ...string) (*http.Response, []byte) {
+	r.t.Helper()
+	req := must(http.NewRequest(method, "http://"+r.addr+path, body))(r.t)
+	for pair := range slices.Chunk(headers, 2) {
+		req.Header.Set(pair[0], pair[1])
+	}
+	resp := must(r.http.Do(req))(r.t)
+	defer resp.Body.Close()
+	return resp, must(io.ReadAll(resp.Body))(r.t)
+}
+
+func (r *rig) submitGood() error {
+	body := newBody()
+	_, err := r.client.Submit(context.Background(), body, proofOf(body))
+	return err
+}
+
+func must[T any](v T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return v
+	}
+}
+
+func wantProblem(t testing.TB, err error, status int, code core.Code) {
+	t.Helper()
+	if p := client.AsProblem(err); p == nil || p.Status != status || p.Code != string(code) {
+		t.Errorf("got %v, want %s (%d)", err, code, status)
+	}
+}
+
+func wantAnswer(t testing.TB, resp *http.Response, answer []byte, status int, code core.Code) {
+	t.Helper()
+	if resp.StatusCode != status || code != "" && !bytes.Contains(answer, []byte(`"code":"`+code+`"`)) {
+		t.Errorf("got %d %.300q, want %d %s", resp.StatusCode, answer, status, code)
+	}
+}

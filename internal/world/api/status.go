@@ -1,0 +1,73 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/version"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+func (s *Server) getStory(w http.ResponseWriter, r *http.Request) error {
+	id, err := idOf(r)
+	if err != nil {
+		return err
+	}
+	story, err := s.Node.Story(r.Context(), id)
+	if err != nil {
+		return notFound(err, "item %v is not known here; ask the relay that accepted it, or submit it again", id)
+	}
+	return writeJSON(w, story)
+}
+
+func idOf(r *http.Request) (id item.ID, err error) {
+	if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
+		return id, core.Reject(codeBadRequest, "id: %v", err)
+	}
+	return id, nil
+}
+
+// status doesn't wait for long, so that a node whose loop is stuck is reported as not ready.
+func (s *Server) status(r *http.Request) (core.Status, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
+	defer cancel()
+	return s.Node.Status(ctx)
+}
+
+func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
+	status, err := s.status(r)
+	if err != nil {
+		return err
+	}
+	if status.Links == nil {
+		status.Links = []core.LinkStatus{}
+	}
+	return writeJSON(w, versionedStatus{version.Commit(), status})
+}
+
+type versionedStatus struct {
+	Version string `json:"version"`
+	core.Status
+}
+
+func (s *Server) getReady(w http.ResponseWriter, r *http.Request) error {
+	status, err := s.status(r)
+	if err != nil {
+		return err
+	}
+	if !status.Ready {
+		return core.Refuse(core.CodeNotReady, "%s", status.NotReady)
+	}
+	return getLive(w, r)
+}
+
+func getLive(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, map[string]bool{"ok": true})
+}
+
+func getOpenAPI(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = w.Write(openAPI) // a failure means that the client has gone
+	return nil
+}

@@ -1,0 +1,184 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+const (
+	// answerTimeout is how long the node may work on one submission, apart from
+	// its upload. The promise is an answer within 2 s.
+	answerTimeout = 1800 * time.Millisecond
+	// maxDiscardBytes is how much of an unwanted body is read so that its
+	// sender gets to see the answer.
+	maxDiscardBytes = 8 << 20
+)
+
+func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
+	upload := &io.LimitedReader{R: r.Body, N: maxDiscardBytes}
+	story, err := s.submit(r, upload)
+
+	// Many clients read nothing until they have written everything, and closing
+	// a socket with unread bytes resets it. So the rest of a refused body is
+	// read and dropped, which costs no buffer, no check and nothing of the node's loop.
+	_, cutOff := io.Copy(io.Discard, upload)
+	outcome, code := labelsOf(err)
+	if cutOff != nil || upload.N == 0 || code == string(codeSlowUpload) {
+		w.Header().Set("Connection", "close")
+	}
+	s.metrics.uploadBytes.Add(float64(maxDiscardBytes - upload.N))
+	s.metrics.submissions.WithLabelValues(outcome, code).Inc()
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, story)
+}
+
+func labelsOf(err error) (outcome, code string) {
+	if err == nil {
+		return "accepted", ""
+	}
+	switch problem := problemOf(err); {
+	case problem.Refused():
+		return "refused", problem.Code
+	case problem.Status < http.StatusInternalServerError:
+		return "invalid", problem.Code
+	default:
+		return "failed", problem.Code
+	}
+}
+
+// submit does the cheapest thing first: the item, the relay's opinion of it,
+// and only then the proof.
+func (s *Server) submit(r *http.Request, upload io.Reader) (core.Story, error) {
+	body, err := readItem(upload)
+	if err != nil {
+		return core.Story{}, err
+	}
+	if r.ContentLength >= 0 {
+		if err := checkProofLength(body, r.ContentLength-int64(len(body))); err != nil {
+			return core.Story{}, err
+		}
+	}
+
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
+	defer cancel()
+	if err := s.Relay.Screen(ctx, body); err != nil {
+		return core.Story{}, err
+	}
+	left := answerTimeout - time.Since(start)
+
+	p, err := s.readProof(callerOf(r), upload, body)
+	if err != nil {
+		return core.Story{}, err
+	}
+	ctx, cancel = context.WithTimeout(r.Context(), left)
+	defer cancel()
+	return s.check(ctx, callerOf(r), body, p)
+}
+
+// check hands a complete submission to the relay, when the screen lets it.
+func (s *Server) check(ctx context.Context, c *caller, body item.Body, p proof.Proof) (story core.Story, err error) {
+	start := time.Now()
+	passed := s.screen.pass(ctx, &c.record, func() outcome {
+		if story, err = s.Relay.Submit(ctx, body, p); err == nil {
+			s.metrics.ackSeconds.Observe(time.Since(start).Seconds())
+			return goodProof
+		}
+		if refusal, ok := errors.AsType[*core.Refusal](err); ok && refusal.Code == core.CodeBadProof {
+			return badProof
+		}
+		return undecided
+	})
+	if !passed {
+		err = core.Refuse(codeProofFlood, "this relay is flooded with bad proofs, and this one got no turn to be checked; try again, or try another relay")
+	}
+	return story, err
+}
+
+func readItem(upload io.Reader) (item.Body, error) {
+	header := make([]byte, item.HeaderSize)
+	n, err := fill(upload, header)
+	if err != nil {
+		return nil, err
+	}
+	size, err := item.Size(header[:n])
+	if err != nil {
+		return nil, rejectItem(err)
+	}
+	encoded := make([]byte, size)
+	copy(encoded, header)
+	if n, err = fill(upload, encoded[item.HeaderSize:]); err != nil {
+		return nil, err
+	}
+	body, err := item.Parse(encoded[:item.HeaderSize+n])
+	if err != nil {
+		return nil, rejectItem(err)
+	}
+	return body, nil
+}
+
+func rejectItem(err error) error {
+	code := codeMalformed
+	switch {
+	case errors.Is(err, item.ErrTruncated):
+		code = codeTruncated
+	case errors.Is(err, item.ErrOversized):
+		code = codeOversized
+	}
+	return core.Reject(code, "%v; send one encoded item and then its proof, as raw bytes", err)
+}
+
+func (s *Server) readProof(c *caller, upload io.Reader, body item.Body) (proof.Proof, error) {
+	seat := s.uploads.enter(c.source, func() {
+		s.metrics.evictions.WithLabelValues("upload").Inc()
+		_ = c.conn.SetReadDeadline(time.Now()) // fails only if the read is failing anyway
+	})
+	p := make(proof.Proof, proof.Size)
+	n, err := fill(upload, p)
+	if err == nil && n == proof.Size {
+		// A chunked body declares no length, so look for its end.
+		var extra int
+		extra, err = fill(upload, make([]byte, 1))
+		n += extra
+	}
+	if !seat.leave() {
+		return nil, core.Refuse(codeSlowUpload, "%d uploads were in progress and this was the oldest, at %d of %d bytes; send it faster, or try another relay", maxUploads, n, proof.Size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, checkProofLength(body, int64(n))
+}
+
+func checkProofLength(body item.Body, length int64) error {
+	const advice = "the %d-byte item must be followed by a proof of exactly %d bytes"
+	switch {
+	case length < proof.Size:
+		return core.Reject(codeTruncated, advice+", but only %d follow", len(body), proof.Size, length)
+	case length > proof.Size:
+		return core.Reject(codeOversized, advice+", but more follow", len(body), proof.Size)
+	}
+	return nil
+}
+
+// fill reads until buf is full or the body ends, and leaves it to the caller to judge the count.
+func fill(upload io.Reader, buf []byte) (int, error) {
+	n, err := io.ReadFull(upload, buf)
+	switch {
+	case err == nil, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+		return n, nil
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return n, core.Refuse(codeSlowUpload, "the request did not arrive within %v; send it faster", readTimeout)
+	}
+	return n, core.Reject(codeTruncated, "the body could not be read to its end (%v); send it again", err)
+}

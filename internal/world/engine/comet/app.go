@@ -1,0 +1,104 @@
+package comet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+)
+
+// keptBlocks is how many blocks stay in memory for builders that are a little
+// behind. One that is further behind goes straight to the tip.
+const keptBlocks = 4
+
+// application presents a chain.App to CometBFT. The consensus goroutine calls
+// it with the consensus state locked, so it reads that state directly.
+type application struct {
+	abci.BaseApplication
+	*session
+}
+
+// PrepareProposal proposes an empty block if there is no batch to propose.
+// Everybody refuses that, which ends the round sooner than silence would.
+func (a application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	ctx, cancel := context.WithTimeout(a.ctx, a.config.Propose(a.consensus.Round))
+	defer cancel()
+	block, err := a.App.Propose(ctx)
+	if err != nil {
+		a.Log.Warn("no batch to propose", "height", request.Height, "err", err)
+		return &abci.ResponsePrepareProposal{}, nil
+	}
+	return &abci.ResponsePrepareProposal{Txs: encodeBlock(block)}, nil
+}
+
+func (a application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	if err := a.vet(request); err != nil {
+		a.Log.Info("not voting for a proposal", "height", request.Height, "round", a.consensus.Round, "err", err)
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	}
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+}
+
+func (a application) vet(request *abci.RequestProcessProposal) error {
+	block, err := decodeBlock(request.Height, request.Txs)
+	if err != nil {
+		return err
+	}
+	round := a.consensus.Round
+	if polka, _ := a.consensus.Votes.POLInfo(); a.signer.pledge.forbids(request.Height, request.Hash, polka) {
+		return errors.New("this builder is locked on another block")
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, 2*a.config.Propose(round))
+	defer cancel()
+	return a.App.Vet(ctx, chain.Proposal{
+		Block: *block, Round: int(round), Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsed(request.Hash),
+	})
+}
+
+func (a application) endorsed(blockHash []byte) bool {
+	for round := range a.consensus.Round + 1 {
+		if id, ok := a.consensus.Votes.Prevotes(round).TwoThirdsMajority(); ok && bytes.Equal(id.Hash, blockHash) {
+			return true
+		}
+	}
+	return false
+}
+
+func (a application) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	return &abci.ResponseFinalizeBlock{TxResults: results()}, nil
+}
+
+// Commit paces the chain. CometBFT pauses for a fixed time after each block, to
+// which it adds the time that agreement takes; this makes the sum the interval.
+func (a application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	a.config.TimeoutCommit = a.untilNextBlock()
+	return &abci.ResponseCommit{RetainHeight: max(0, a.consensus.Height-keptBlocks)}, nil
+}
+
+// blockStore finalizes each block as CometBFT stores it. That is where the
+// commit is at hand, and it is before the log marks the height as done: after a
+// crash, either the App has the block or the log replays its decision.
+type blockStore struct {
+	*store.BlockStore
+	session *session
+}
+
+func (b blockStore) SaveBlock(block *types.Block, parts *types.PartSet, seen *types.Commit) {
+	b.BlockStore.SaveBlock(block, parts, seen)
+	decided, err := decodeBlock(block.Height, block.Txs.ToSliceOfBytes())
+	var commit []byte
+	if err == nil {
+		commit, err = encodeCommit(block, seen)
+	}
+	if err != nil {
+		// CometBFT recovers, and stops.
+		panic(fmt.Errorf("two thirds of the builders finalized a malformed block: %w", err))
+	}
+	b.session.finalize(chain.NewNotice(decided, commit))
+}

@@ -1,0 +1,278 @@
+// Package comet is the chain's engine: CometBFT, with the builders as its
+// validators. No other package imports CometBFT.
+//
+// It runs CometBFT's consensus state machine, reactor and log unchanged, and
+// nothing else of a CometBFT node. The mesh is the mempool; the App's notices
+// are the block store; and since a notice is all it takes to resume consensus
+// at any height, a builder that is behind adopts the newest and starts a new
+// session from it, in place of block sync and state sync.
+package comet
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/mldsa65"
+	"github.com/cometbft/cometbft/crypto/tmhash"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// retryPause is the wait before asking other builders again, or a disk that has failed.
+const retryPause = 250 * time.Millisecond
+
+// Cell is one small value that survives a crash. Load returns nil before the first Save.
+type Cell interface {
+	Load() ([]byte, error)
+	Save([]byte) error
+}
+
+// Config is what an engine needs of its builder.
+type Config struct {
+	Genesis  *genesis.Genesis
+	Key      genesis.Key
+	Verifier *Verifier
+	App      chain.App
+	Backbone *backbone.Backbone
+	Dir      string // for CometBFT's log
+	Pledge   Cell   // for what the builder has signed
+	Now      func() item.Time
+	Log      *slog.Logger
+}
+
+// Engine is one builder's part in consensus.
+type Engine struct {
+	Config
+	interval time.Duration
+	public   crypto.PubKey
+	self     types.Address // of public
+	signer   *signer
+	arrivals arrivals
+
+	// life is Run's context. A failing disk is tried again until it ends.
+	life context.Context
+	// latest is the running session, or else the last: its votes are still testimony.
+	latest atomic.Pointer[session]
+	// muster is nil once the builder may sign.
+	muster *muster
+	// shown is the highest tip of the first quorum to answer the muster, and nil until one has.
+	shown atomic.Pointer[uint64]
+}
+
+// New returns an engine that answers other builders, and does nothing more until Run.
+func New(cfg Config) (*Engine, error) {
+	seed := cfg.Key.ValidatorSeed()
+	key, err := mldsa65.GenPrivKeyFromSeed(seed[:])
+	if err != nil {
+		return nil, err
+	}
+	e := &Engine{Config: cfg, interval: cfg.Genesis.BlockInterval(), public: key.PubKey(), self: key.PubKey().Address()}
+	if !bytes.Equal(e.self, e.address(cfg.Backbone.Self())) {
+		return nil, fmt.Errorf("the validator_key of builder %d is not this key's", cfg.Backbone.Self())
+	}
+	e.arrivals.last = make([]arrival, len(cfg.Genesis.Builders))
+	e.signer = &signer{key: key, save: func(pledge []byte) error {
+		return e.insist("cannot record a vote", func() error { return cfg.Pledge.Save(pledge) })
+	}}
+	saved, err := cfg.Pledge.Load()
+	if err == nil && saved != nil {
+		err = json.Unmarshal(saved, &e.signer.pledge)
+	}
+	if err != nil {
+		cfg.Log.Warn("the record of this builder's votes is unreadable; relying on the other builders", "err", err)
+		e.signer.pledge = pledge{}
+	}
+	e.muster = &muster{known: e.signer.pledge, others: cfg.Backbone.Others()}
+	e.muster.awaitEverybody()
+	cfg.Backbone.Handle(witnessService, e.testify)
+	cfg.Backbone.HandleStreams(consensusService, func(from int, stream net.Conn) {
+		if s := e.latest.Load(); s != nil {
+			s.accept(from, stream)
+		}
+	})
+	return e, nil
+}
+
+func (e *Engine) address(builder int) types.Address {
+	return tmhash.SumTruncated(e.Genesis.Builders[builder].ValidatorKey)
+}
+
+// Run takes part in consensus until ctx ends.
+func (e *Engine) Run(ctx context.Context) {
+	e.life = ctx
+	for ctx.Err() == nil {
+		if err := e.runSession(ctx); err != nil {
+			e.Log.Error("consensus stopped, and will start again", "err", err)
+			wait.For(ctx, time.Second)
+		}
+	}
+}
+
+// CaughtUp reports whether a builder that has the batches up to a height has
+// all that were final when it started. Its disk can't tell it that, so the answer
+// is no until a quorum has testified. It may be called from any goroutine.
+func (e *Engine) CaughtUp(height uint64) bool {
+	shown := e.shown.Load()
+	return shown != nil && height >= *shown
+}
+
+// runSession returns when the next session should begin from another tip, or should sign.
+func (e *Engine) runSession(ctx context.Context) error {
+	s, err := e.startSession(ctx, e.muster == nil)
+	if err != nil {
+		return err
+	}
+	var newer *chain.Notice
+	var cleared bool
+	if e.muster != nil {
+		newer, cleared = e.awaitMuster(s.ctx)
+	} else {
+		newer = e.awaitNewerTip(s.ctx)
+	}
+	if s.ctx.Err() != nil && ctx.Err() == nil {
+		err = errors.New("CometBFT has failed")
+	}
+	err = errors.Join(err, s.stop())
+	if newer.Height() > e.App.Tip().Height() {
+		e.Log.Info("catching up with the chain", "from", e.App.Tip().Height(), "to", newer.Height())
+		e.finalize(newer)
+	}
+	if cleared && ctx.Err() == nil {
+		e.signer.pledge, e.muster = e.muster.pledge(), nil
+		e.Log.Info("voting", "from_height", e.App.Tip().Height()+1)
+	}
+	return err
+}
+
+// awaitMuster returns when the builder may sign, or a witness has shown a newer tip.
+func (e *Engine) awaitMuster(ctx context.Context) (newer *chain.Notice, cleared bool) {
+	m := e.muster
+	for limit := patience; ; limit = min(2*limit, time.Minute) {
+		e.hear(ctx, m, limit)
+		if m.fence != 0 {
+			m.add(e.askAnybody(ctx)) // those who have answered are the ones who will pass the fence
+		}
+		tip := e.App.Tip().Height()
+		highest := max(tip, m.tip.Height())
+		cleared := m.clears(highest, e.overdue()+chain.ProposeTimeout(e.Genesis, 1))
+		if m.fence != 0 {
+			e.shown.CompareAndSwap(nil, &highest)
+		}
+		if cleared || highest > tip {
+			return m.tip, cleared
+		}
+		if !wait.For(ctx, retryPause) {
+			return nil, false
+		}
+	}
+}
+
+// awaitNewerTip asks around whenever a block is overdue. CometBFT brings a
+// builder up to date only from blocks that its peers still have in memory.
+func (e *Engine) awaitNewerTip(ctx context.Context) *chain.Notice {
+	last, since := e.App.Tip().Height(), time.Now()
+	for wait.For(ctx, 2*retryPause) {
+		if tip := e.App.Tip().Height(); tip != last {
+			last, since = tip, time.Now()
+		} else if time.Since(since) > e.overdue() {
+			if f := e.askAnybody(ctx); f.tip.Height() > e.App.Tip().Height() {
+				return f.tip
+			}
+		}
+	}
+	return nil
+}
+
+// overdue is how long after one block the next has missed its first round.
+func (e *Engine) overdue() time.Duration { return e.interval + chain.ProposeTimeout(e.Genesis, 0) }
+
+// askAnybody asks one builder with which there is a stream, for its tip alone.
+func (e *Engine) askAnybody(ctx context.Context) findings {
+	witness, ok := e.latest.Load().board.peers.Random().(*peer)
+	if !ok {
+		return findings{}
+	}
+	f, err := e.ask(ctx, witness.builder)
+	if err != nil {
+		e.Log.Debug("no testimony", "err", err)
+	}
+	return findings{tip: f.tip}
+}
+
+func (e *Engine) finalize(n *chain.Notice) {
+	if e.insist("cannot record a finalized batch", func() error { return e.App.Finalize(n) }) != nil {
+		return
+	}
+	if err := removeOldLogs(filepath.Join(e.Dir, "wal")); err != nil {
+		e.Log.Warn("cannot prune the consensus log", "err", err)
+	}
+}
+
+// insist repeats a write until it succeeds or the engine stops. Consensus
+// waits meanwhile: it takes each step once, and a vote left out could be the
+// one that the others need to move on.
+func (e *Engine) insist(complaint string, write func() error) error {
+	err := write()
+	if err != nil {
+		e.Log.Error(complaint+"; consensus waits for the disk", "err", err)
+	}
+	for err != nil && wait.For(e.life, retryPause) {
+		err = write()
+	}
+	return err
+}
+
+func (e *Engine) untilNextBlock() time.Duration {
+	tip := e.App.Tip()
+	if tip == nil {
+		return 0
+	}
+	return min(e.interval, max(0, tip.Head.Time.Add(e.interval).Sub(e.Now())))
+}
+
+// arrivals remembers when each builder sent its latest proposal. Whoever knew a
+// block's hash then shows that it had been sealed, however long the block
+// itself takes to arrive or waits in a queue.
+type arrivals struct {
+	mu   sync.Mutex
+	last []arrival
+}
+
+type arrival struct {
+	blockHash []byte
+	at        item.Time
+}
+
+func (a *arrivals) note(from int, blockHash []byte, now item.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !bytes.Equal(a.last[from].blockHash, blockHash) {
+		a.last[from] = arrival{blockHash, now}
+	}
+}
+
+func (a *arrivals) first(blockHash []byte, now item.Time) item.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, heard := range a.last {
+		if bytes.Equal(heard.blockHash, blockHash) {
+			now = min(now, heard.at)
+		}
+	}
+	return now
+}

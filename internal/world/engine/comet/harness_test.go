@@ -1,0 +1,335 @@
+package comet
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	relays = 2
+	// giveUp only keeps a broken test from hanging. Nothing should come near it.
+	giveUp = 90 * time.Second
+)
+
+// A council is builders with real engines and validators, on pipes and disks in
+// memory. It stands in for the mesh, and watches every signature.
+type council struct {
+	*fixture.Network
+	t        *testing.T
+	verifier *Verifier
+	began    time.Time
+	skipped  atomic.Int64 // milliseconds added to every clock
+	seats    []*seat
+
+	mu      sync.Mutex
+	pending []*set.Segment
+	cut     func(a, b int) bool
+	pipes   []pipe
+	signed  map[signature]bool
+	heads   map[uint64]chain.Head
+	// onPledge, if set, runs after a builder has signed and before it has sent.
+	onPledge func(builder int, p pledge)
+}
+
+type signature struct {
+	builder int
+	step
+}
+
+type pipe struct {
+	a, b int
+	net.Conn
+}
+
+// A seat is one builder. Its disk outlasts its lives.
+type seat struct {
+	*council
+	index int
+	disk  *vfs.MemFS
+	dir   string
+	keep  int
+	blind bool                      // the mesh brings it nothing
+	deaf  atomic.Bool               // it can call and be called, but has no consensus streams
+	wrap  func(chain.App) chain.App // or nil
+
+	stop    func() // nil while it is down
+	batches *store.Batches
+	engine  *Engine
+
+	// These are under the council's mutex.
+	services map[string]func(genesis.Node, net.Conn)
+	settled  []*chain.Settlement
+	applied  uint64
+}
+
+func newCouncil(t *testing.T, builders int) *council {
+	t.Parallel()
+	c := &council{
+		Network: fixture.NewChain(relays, builders, 200*time.Millisecond), t: t, began: time.Now(),
+		signed: map[signature]bool{}, heads: map[uint64]chain.Head{}, cut: func(int, int) bool { return false },
+	}
+	c.verifier = fixture.Must(NewVerifier(c.Genesis))
+	for i := range builders {
+		s := &seat{council: c, index: i}
+		s.wipe()
+		c.seats = append(c.seats, s)
+	}
+	return c
+}
+
+func (c *council) now() item.Time {
+	return fixture.Now.Add(time.Since(c.began)) + item.Time(c.skipped.Load())
+}
+
+// start returns when every builder has signed. Until then a new builder cannot
+// be told from a wiped one, and counts as a fault beside the test's own.
+func (c *council) start() {
+	for _, s := range c.seats {
+		s.start()
+	}
+	for _, s := range c.seats {
+		c.await("each builder's first vote", func() bool { return c.signedAbove(s.index, 0) })
+	}
+}
+
+func (c *council) offer(segments ...*set.Segment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pending = append(c.pending, segments...)
+}
+
+// partition breaks the connections between the pairs that cut names, and refuses new ones.
+func (c *council) partition(cut func(a, b int) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cut = func(a, b int) bool { return cut(a, b) || cut(b, a) }
+	c.closePipes(c.cut)
+}
+
+func (c *council) isolate(builders ...int) {
+	c.partition(func(a, _ int) bool { return slices.Contains(builders, a) })
+}
+
+func (c *council) closePipes(which func(a, b int) bool) {
+	c.pipes = slices.DeleteFunc(c.pipes, func(p pipe) bool { return which(p.a, p.b) && p.Close() == nil })
+}
+
+func (c *council) watch(onPledge func(builder int, p pledge)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.onPledge = onPledge
+}
+
+func (c *council) await(what string, done func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(giveUp); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// advance waits until each of the seats has applied n more batches than any had.
+func (c *council) advance(n uint64, seats ...*seat) {
+	c.t.Helper()
+	c.mu.Lock()
+	goal := n
+	for height := range c.heads {
+		goal = max(goal, height+n)
+	}
+	c.mu.Unlock()
+	c.await("new blocks", func() bool {
+		return !slices.ContainsFunc(seats, func(s *seat) bool { return s.height() < goal })
+	})
+}
+
+func (s *seat) height() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.applied
+}
+
+// inclusions verifies every batch on the seat's disk, and returns each item's heights.
+func (s *seat) inclusions() map[item.ID][]uint64 {
+	s.t.Helper()
+	heights := map[item.ID][]uint64{}
+	for _, height := range s.batches.Heights() {
+		file, err := s.batches.Get(height)
+		if errors.Is(err, store.ErrNoBatch) {
+			continue // pruned just now
+		}
+		var b batch.Batch
+		if err := errors.Join(err, b.UnmarshalBinary(file), b.Verify(s.ID, s.Prover)); err != nil {
+			s.t.Fatalf("builder %d, batch %d: %v", s.index, height, err)
+		}
+		for id := range b.Items() {
+			heights[id] = append(heights[id], height)
+		}
+	}
+	return heights
+}
+
+func (s *seat) awaitIncluded(nonce int) {
+	s.t.Helper()
+	s.await("an item to be included", func() bool { return len(s.inclusions()[s.Body(nonce).ID()]) > 0 })
+}
+
+func (s *seat) wipe() { s.disk, s.dir = vfs.NewCrashableMem(), s.t.TempDir() }
+
+func (s *seat) start() {
+	s.mu.Lock()
+	s.services, s.settled, s.applied = map[string]func(genesis.Node, net.Conn){}, nil, 0
+	s.mu.Unlock()
+	log := slog.New(slog.DiscardHandler)
+	if os.Getenv("TIDEWATER_TEST_LOG") != "" {
+		log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("builder", s.index)
+	}
+	s.batches = fixture.Must(store.OpenBatches(s.disk, "/batches"))
+	notices, cell := fixture.Must(store.OpenBatches(s.disk, "/notices")), fixture.Must(store.OpenCell(s.disk, "/pledge"))
+	builders := backbone.New(s.Genesis, relays+s.index, s)
+	v := validator.New(validator.Config{
+		Network: s.ID, Pool: s, Prover: s.Prover, Verifier: s.verifier, Backbone: builders,
+		Batches: s.batches, Notices: notices, Keep: s.keep, Log: log,
+	})
+	var app chain.App = v
+	if s.wrap != nil {
+		app = s.wrap(v)
+	}
+	watched := &watchedCell{Cell: cell, seat: s}
+	s.engine = fixture.Must(New(Config{
+		Genesis: s.Genesis, Key: fixture.Key(relays + s.index), Verifier: s.verifier, App: app,
+		Backbone: builders, Dir: s.dir, Pledge: watched, Now: s.now, Log: log,
+	}))
+	watched.signer = s.engine.signer
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { v.Run(ctx) })
+	running.Go(func() { s.engine.Run(ctx) })
+	s.stop = sync.OnceFunc(func() {
+		s.mu.Lock()
+		s.services = nil
+		s.closePipes(func(a, b int) bool { return a == s.index || b == s.index })
+		s.mu.Unlock()
+		cancel()
+		running.Wait()
+		s.disk = s.disk.CrashClone(vfs.CrashCloneCfg{}) // only what was synced
+	})
+	s.t.Cleanup(s.stop)
+}
+
+// watchedCell fails the test if a builder, in any of its lives, signs twice at one step.
+type watchedCell struct {
+	Cell
+	*seat
+	signer *signer
+}
+
+func (w *watchedCell) Save(encoded []byte) error {
+	p := w.signer.pledge
+	w.mu.Lock()
+	at, onPledge := signature{w.index, p.Last}, w.onPledge
+	if w.signed[at] {
+		w.t.Errorf("builder %d signed twice at %+v", w.index, p.Last)
+	}
+	w.signed[at] = true
+	w.mu.Unlock()
+	err := w.Cell.Save(encoded)
+	if onPledge != nil {
+		onPledge(w.index, p)
+	}
+	return err
+}
+
+func (c *council) signedAbove(builder int, height uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for at := range c.signed {
+		if at.builder == builder && uint64(at.Height) > height {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *council) hasSigned(builder int, at step) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.signed[signature{builder, at}]
+}
+
+// Handle implements backbone.Host.
+func (s *seat) Handle(service string, handler func(genesis.Node, net.Conn)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.services[service] = handler
+}
+
+// Open implements backbone.Host.
+func (s *seat) Open(_ context.Context, peer genesis.Node, service string) (net.Conn, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	handler := s.seats[peer-relays].services[service]
+	deaf := service == consensusService && (s.deaf.Load() || s.seats[peer-relays].deaf.Load())
+	if handler == nil || deaf || s.services == nil || s.cut(s.index, peer-relays) {
+		return nil, errors.New("unreachable")
+	}
+	near, far := net.Pipe()
+	s.pipes = append(s.pipes, pipe{s.index, peer - relays, near})
+	go handler(relays+s.index, far)
+	return near, nil
+}
+
+func (s *seat) pool() []*set.Segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.pending), func(segment *set.Segment) bool {
+		return s.blind || slices.ContainsFunc(s.settled, func(settled *chain.Settlement) bool { return settled.Settles(segment) })
+	})
+}
+
+// Aggregate implements validator.Pool.
+func (s *seat) Aggregate(context.Context) (proof.Aggregate, error) { return s.prove(s.pool()...), nil }
+
+func (c *council) prove(segments ...*set.Segment) proof.Aggregate {
+	a := c.Network.Aggregate(segments...)
+	input := a.Input()
+	a.Cutoff = c.now()
+	a.Proof = fixture.Must(c.Prover.Fold(proof.Fold{Inputs: []proof.Input{input}, Output: a.Set, Cutoff: a.Cutoff}))
+	return a
+}
+
+// Segments implements validator.Pool.
+func (s *seat) Segments(context.Context, *chain.Settlement) ([]*set.Segment, error) {
+	return s.pool(), nil
+}
+
+// Finalized implements validator.Pool, and fails the test if the chain forks.
+func (s *seat) Finalized(n *chain.Notice, _ *chain.Census) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if other, known := s.heads[n.Height()]; known && other != n.Head {
+		s.t.Errorf("two batches are final at height %d", n.Height())
+	}
+	s.heads[n.Height()], s.settled, s.applied = n.Head, append(s.settled, n.Settlement), n.Height()
+}

@@ -1,0 +1,148 @@
+package comet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/merkle"
+	"github.com/cometbft/cometbft/crypto/mldsa65"
+	"github.com/cometbft/cometbft/crypto/tmhash"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// A block has exactly these transactions.
+const (
+	txHead = iota
+	txRest // the proof, and then the settlement
+	txCount
+)
+
+func encodeBlock(b *chain.Block) [][]byte {
+	return [][]byte{txHead: b.Head.Append(nil), txRest: slices.Concat(b.Proof, b.Settlement.Bytes())}
+}
+
+func decodeBlock(height int64, txs [][]byte) (*chain.Block, error) {
+	if len(txs) != txCount || len(txs[txRest]) < proof.Size {
+		return nil, errors.New("the block has no batch")
+	}
+	head, err := chain.ParseHead(txs[txHead])
+	if err != nil {
+		return nil, err
+	}
+	if head.Height != uint64(height) {
+		return nil, fmt.Errorf("block %d has the head of batch %d", height, head.Height)
+	}
+	// A copy, since the notice is kept for minutes, and must not keep the proof with it.
+	settlement, err := chain.ParseSettlement(head, slices.Clone(txs[txRest][proof.Size:]))
+	return &chain.Block{Head: head, Settlement: settlement, Proof: txs[txRest][:proof.Size:proof.Size]}, err
+}
+
+// results is what every block's transactions come to: there is nothing to execute.
+func results() []*abci.ExecTxResult { return []*abci.ExecTxResult{txHead: {}, txRest: {}} }
+
+// Verifier checks CometBFT's commits. It is all that a relay needs of the engine.
+type Verifier struct {
+	genesis sm.State
+}
+
+// NewVerifier makes the builders the validators, with one vote each.
+func NewVerifier(g *genesis.Genesis) (*Verifier, error) {
+	doc := &types.GenesisDoc{ChainID: "tidewater-" + g.Network().String(), GenesisTime: time.Unix(0, 0).UTC()}
+	doc.ConsensusParams = types.DefaultConsensusParams()
+	doc.ConsensusParams.Block.MaxBytes = chain.MaxNoticeBytes + 1<<20 // a notice, the proof and the last commit
+	doc.ConsensusParams.Validator.PubKeyTypes = []string{mldsa65.KeyType}
+	// Nothing is staked, so evidence has no use, and no old block is kept for it.
+	doc.ConsensusParams.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: 1}
+	for i, builder := range g.Builders {
+		key, err := mldsa65.NewPubKeyFromBytes(builder.ValidatorKey)
+		if err != nil {
+			return nil, fmt.Errorf("validator_key of builder %d: %w", i, err)
+		}
+		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: key, Power: 1})
+	}
+	state, err := sm.MakeGenesisState(doc)
+	return &Verifier{state}, err
+}
+
+// encodeCommit returns the hash of the block's second transaction, which links
+// the head to the header, and then the header with a bare quorum of signatures:
+// each is 3,309 bytes that every relay would have to pull.
+func encodeCommit(block *types.Block, seen *types.Commit) ([]byte, error) {
+	bare := &types.Commit{Height: seen.Height, Round: seen.Round, BlockID: seen.BlockID, Signatures: slices.Clone(seen.Signatures)}
+	needed := chain.Quorum(len(bare.Signatures))
+	for i, signature := range bare.Signatures {
+		if signature.BlockIDFlag == types.BlockIDFlagCommit && needed > 0 {
+			needed--
+		} else {
+			bare.Signatures[i] = types.NewCommitSigAbsent()
+		}
+	}
+	signed, err := (&types.SignedHeader{Header: &block.Header, Commit: bare}).ToProto().Marshal()
+	return append(block.Txs[txRest].Hash(), signed...), err
+}
+
+// Verify implements chain.Verifier.
+func (v *Verifier) Verify(head chain.Head, commit []byte) error {
+	_, err := v.open(head, commit)
+	return err
+}
+
+func (v *Verifier) open(head chain.Head, commit []byte) (*types.SignedHeader, error) {
+	signed, err := v.decodeCommit(commit)
+	if err != nil {
+		return nil, fmt.Errorf("%w: commit %d: %w", chain.ErrMalformed, head.Height, err)
+	}
+	txs := [][]byte{txHead: types.Tx(head.Append(nil)).Hash(), txRest: commit[:tmhash.Size]}
+	if uint64(signed.Height) != head.Height || !bytes.Equal(signed.DataHash, merkle.HashFromByteSlices(txs)) {
+		return nil, fmt.Errorf("commit %d is not for the head of batch %d", signed.Height, head.Height)
+	}
+	// A validator set caches as it is read, so each caller has its own.
+	validators := v.genesis.Validators.Copy()
+	if err := validators.VerifyCommit(v.genesis.ChainID, signed.Commit.BlockID, signed.Height, signed.Commit); err != nil {
+		return nil, fmt.Errorf("commit %d: %.200s", head.Height, err.Error()) // the error quotes whole signatures
+	}
+	return signed, nil
+}
+
+func (v *Verifier) decodeCommit(commit []byte) (*types.SignedHeader, error) {
+	if len(commit) < tmhash.Size {
+		return nil, fmt.Errorf("only %d bytes", len(commit))
+	}
+	var message cmtproto.SignedHeader
+	if err := message.Unmarshal(commit[tmhash.Size:]); err != nil {
+		return nil, err
+	}
+	if size := tmhash.Size + message.Size(); size != len(commit) {
+		return nil, fmt.Errorf("%d bytes, of which %d mean anything", len(commit), size)
+	}
+	signed, err := types.SignedHeaderFromProto(&message)
+	if err != nil {
+		return nil, err
+	}
+	return signed, signed.ValidateBasic(v.genesis.ChainID)
+}
+
+// stateAfter returns CometBFT's state after a finalized block. The validators
+// never change and the blocks execute nothing, so the header says it all.
+func (v *Verifier) stateAfter(signed *types.SignedHeader) sm.State {
+	state := v.genesis.Copy()
+	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = signed.Height, signed.Commit.BlockID, signed.Time
+	state.LastResultsHash = sm.TxResultsHash(results())
+	state.LastHeightValidatorsChanged, state.LastHeightConsensusParamsChanged = signed.Height+2, signed.Height+1
+	// Equal validators propose in turn, so their priorities repeat.
+	for range 1 + (signed.Height-1)%int64(state.Validators.Size()) {
+		state.LastValidators, state.Validators = state.Validators, state.NextValidators
+		state.NextValidators = state.Validators.CopyIncrementProposerPriority(1)
+	}
+	return state
+}

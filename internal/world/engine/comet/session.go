@@ -1,0 +1,232 @@
+package comet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	dbm "github.com/cometbft/cometbft-db"
+	abcicli "github.com/cometbft/cometbft/abci/client"
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+	"github.com/cosmos/gogoproto/proto"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+)
+
+const (
+	consensusService = "chain-consensus"
+	// redialPause is short, because the chain may be halted for want of this stream.
+	redialPause = 250 * time.Millisecond
+)
+
+// session is one run of CometBFT's consensus, from the App's tip onwards.
+// Its stores are in memory: the App keeps all that must last.
+type session struct {
+	*Engine
+	// ctx ends when the session should stop, or has.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	signing   bool
+	config    *config.ConsensusConfig
+	events    *types.EventBus
+	consensus *consensus.State
+	board     *switchboard
+
+	mu      sync.Mutex // orders new streams with the end of ctx
+	streams sync.WaitGroup
+}
+
+func (e *Engine) consensusConfig() *config.ConsensusConfig {
+	c := config.DefaultConsensusConfig()
+	c.SetWalFile(filepath.Join(e.Dir, "wal"))
+	c.TimeoutPropose = chain.ProposeTimeout(e.Genesis, 0)
+	c.TimeoutProposeDelta = chain.ProposeTimeout(e.Genesis, 1) - c.TimeoutPropose
+	// These wait for votes that could still make a majority, which take as long as vetting does.
+	c.TimeoutPrevote, c.TimeoutPrecommit = c.TimeoutPropose/2, c.TimeoutPropose/4
+	c.TimeoutCommit = e.untilNextBlock()
+	// Gossip polls: the default of 100 ms would be paid at each of a block's four steps.
+	c.PeerGossipSleepDuration, c.PeerQueryMaj23SleepDuration = 40*time.Millisecond, 500*time.Millisecond
+	return c
+}
+
+// startSession replays the log and joins the other builders. A session that
+// does not sign still follows the chain.
+func (e *Engine) startSession(ctx context.Context, signing bool) (*session, error) {
+	s := &session{Engine: e, signing: signing, config: e.consensusConfig(), events: types.NewEventBus()}
+	if err := s.assemble(); err != nil {
+		return nil, err
+	}
+	if err := alignLog(s.config.WalFile(), s.consensus.Height-1); err != nil {
+		return nil, fmt.Errorf("consensus log: %w", err)
+	}
+	if signing {
+		s.consensus.SetPrivValidator(e.signer)
+		if vote, err := types.VoteFromProto(e.signer.pledge.Vote); err == nil && vote.Height == s.consensus.Height {
+			_, _ = s.consensus.AddVote(vote, "") // it only queues the vote
+		}
+	}
+	if err := s.events.Start(); err != nil {
+		return nil, err
+	}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	if err := s.board.reactor.Start(); err != nil {
+		s.cancel()
+		return nil, errors.Join(err, s.events.Stop())
+	}
+	go func() {
+		s.consensus.Wait() // it stops by itself if its log cannot be written
+		s.cancel()
+	}()
+	e.latest.Store(s)
+	for _, builder := range e.Backbone.Others() {
+		if builder > e.Backbone.Self() {
+			s.spawn(func() { s.keepDialling(builder) })
+		}
+	}
+	return s, nil
+}
+
+func (s *session) assemble() error {
+	states := sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{DiscardABCIResponses: true})
+	blocks := blockStore{store.NewBlockStore(dbm.NewMemDB()), s}
+	state, err := s.restore(states, blocks.BlockStore)
+	if err != nil {
+		return err
+	}
+	log := logger{s.Log}
+	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, application{session: s}), proxy.NopMetrics())
+	pool, evidence := &mempool.NopMempool{}, sm.EmptyEvidencePool{}
+	executor := sm.NewBlockExecutor(states, log, app, pool, evidence, blocks)
+	s.consensus = consensus.NewState(s.config, state, executor, blocks, pool, evidence)
+	s.consensus.SetLogger(log)
+	s.board = &switchboard{reactor: consensus.NewReactor(s.consensus, false), peers: p2p.NewPeerSet(), admit: s.admit}
+	s.board.reactor.SetLogger(log)
+	s.board.reactor.SetEventBus(s.events)
+	s.board.reactor.SetSwitch(s.board)
+	return nil
+}
+
+// admit notes when proposals arrive, and keeps the prevotes that this builder
+// has forgotten from a session that does not sign. CometBFT leaves the prevote
+// step only on adding a vote, and counts on its own to come last. If that one
+// were in the log already, a builder that the chain needs could wait for ever.
+func (s *session) admit(from int, message proto.Message) bool {
+	switch m := message.(type) {
+	case *cmtcons.Proposal:
+		s.arrivals.note(from, m.Proposal.BlockID.Hash, s.Now())
+	case *cmtcons.Vote:
+		return s.signing || m.Vote.GetType() != cmtproto.PrevoteType || !bytes.Equal(m.Vote.ValidatorAddress, s.self)
+	}
+	return true
+}
+
+// restore fills empty stores as CometBFT's state sync would, from the App's tip.
+func (s *session) restore(states sm.Store, blocks *store.BlockStore) (sm.State, error) {
+	tip := s.App.Tip()
+	if tip == nil {
+		state := s.Verifier.genesis.Copy()
+		return state, states.Save(state)
+	}
+	signed, err := s.Verifier.open(tip.Head, tip.Commit)
+	if err != nil {
+		return sm.State{}, err
+	}
+	state := s.Verifier.stateAfter(signed)
+	return state, errors.Join(states.Bootstrap(state), blocks.SaveSeenCommit(signed.Height, signed.Commit))
+}
+
+// alignLog makes the log's last finished height the tip's. CometBFT replays
+// what follows that mark; without it, it would forget its votes at a restart.
+func alignLog(path string, tip int64) error {
+	wal, err := consensus.NewWAL(path)
+	if err != nil {
+		return err
+	}
+	aligned := hasMark(wal, tip) && !hasMark(wal, tip+1)
+	wal.Group().Close()
+	if err := wal.Group().Head.Close(); aligned || err != nil {
+		return err
+	}
+	if err := errors.Join(removeOldLogs(path), os.RemoveAll(path)); err != nil {
+		return err
+	}
+	if wal, err = consensus.NewWAL(path); err != nil {
+		return err
+	}
+	err = wal.WriteSync(consensus.EndHeightMessage{Height: tip})
+	wal.Group().Close()
+	return errors.Join(err, wal.Group().Head.Close())
+}
+
+func hasMark(wal consensus.WAL, height int64) bool {
+	rest, found, err := wal.SearchForEndHeight(height, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
+	return err == nil && found && rest.Close() == nil
+}
+
+// removeOldLogs deletes the files that the log has rotated out. CometBFT would
+// keep a gigabyte, and read through it at each start.
+func removeOldLogs(path string) error {
+	old, err := filepath.Glob(path + ".*")
+	for _, name := range old {
+		err = errors.Join(err, os.Remove(name))
+	}
+	return err
+}
+
+// spawn runs a stream's goroutine, unless the session is stopping.
+func (s *session) spawn(run func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.streams.Go(run)
+	return true
+}
+
+func (s *session) keepDialling(builder int) {
+	for {
+		stream, err := s.Backbone.Open(s.ctx, builder, consensusService)
+		if err == nil {
+			err = s.board.carry(s.ctx, builder, stream)
+		}
+		s.Log.Debug("no consensus stream", "builder", builder, "err", err)
+		if !wait.For(s.ctx, redialPause) {
+			return
+		}
+	}
+}
+
+// accept carries a stream that another builder has opened, and returns when it ends.
+func (s *session) accept(builder int, stream net.Conn) {
+	ended := make(chan error, 1)
+	if s.spawn(func() { ended <- s.board.carry(s.ctx, builder, stream) }) {
+		s.Log.Debug("no consensus stream", "builder", builder, "err", <-ended)
+	}
+}
+
+// stop ends the streams first: a reader would block for ever on a stopped consensus's queue.
+func (s *session) stop() error {
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.streams.Wait()
+	return errors.Join(s.board.reactor.Stop(), s.events.Stop())
+}

@@ -1,0 +1,229 @@
+// Package validator is the chain's App on a real builder: it proposes from the
+// builder's pool, vets what others propose, and keeps what is finalized.
+//
+// It works beside the builder's loop, never on it. All that it asks of the loop
+// is an aggregate to propose and a look at the segments that a block names, so
+// a slow disk or a halted chain cannot delay the coverage of new items.
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// keptCandidates is how many proposals stay in memory, for builders that lack
+// their segments: this round's, and the last round's for the slow.
+const keptCandidates = 2
+
+// Reasons not to vote, beside those of packages chain and proof.
+var (
+	ErrUntimely    = errors.New("the batch's time is not close to this builder's")
+	ErrUnavailable = errors.New("no builder supplied the batch's bodies")
+	ErrNotDerived  = errors.New("the head does not follow from the batch's segments")
+	ErrBehind      = errors.New("this builder is still fetching earlier batches")
+)
+
+// Pool is the builder's pending items.
+type Pool interface {
+	// Aggregate folds the segments that wait into one proof, cut off now.
+	Aggregate(context.Context) (proof.Aggregate, error)
+	// Segments returns the whole segments that the builder holds under these names.
+	Segments(context.Context, *chain.Settlement) ([]*set.Segment, error)
+	// Finalized is called, in order, with each batch that is on the disk. The census may be nil.
+	Finalized(*chain.Notice, *chain.Census)
+}
+
+// Config is what a validator needs of its builder.
+type Config struct {
+	Network  item.Network
+	Pool     Pool
+	Prover   proof.System
+	Verifier chain.Verifier
+	Backbone *backbone.Backbone
+	// Batches and Notices are the validator's to prune.
+	Batches, Notices *store.Batches
+	// Keep is how many batches to retain, or 0 for all. Those that a joining
+	// builder needs are retained whatever it says.
+	Keep int
+	Log  *slog.Logger
+}
+
+// Validator implements chain.App.
+type Validator struct {
+	Config
+
+	// ledger belongs to the keeper while applied is below the tip, and to the
+	// engine's calls otherwise. Only the engine raises the tip.
+	ledger *chain.Ledger
+	recent []chain.Head // the keeper's: what it has applied, and may not prune yet
+
+	mu         sync.Mutex
+	tip        *chain.Notice
+	applied    uint64
+	changed    chan struct{} // closed when either of them does
+	filling    uint64        // see History
+	candidates []candidate   // newest last
+}
+
+// candidate is a block that this builder has derived, and the segments that it did so from.
+type candidate struct {
+	*chain.Draft
+	set set.Set
+}
+
+// New returns a validator that resumes from the newest notice on its disk, and
+// answers other builders. It can vote only while Run runs.
+func New(cfg Config) *Validator {
+	v := &Validator{Config: cfg, ledger: new(chain.Ledger), changed: make(chan struct{})}
+	for _, height := range slices.Backward(cfg.Notices.Heights()) {
+		var err error
+		if v.tip, err = v.storedNotice(height); err == nil {
+			break
+		}
+		cfg.Log.Warn("skipping a damaged notice", "height", height, "err", err)
+	}
+	v.serve()
+	return v
+}
+
+// Tip implements chain.App.
+func (v *Validator) Tip() *chain.Notice {
+	tip, _, _ := v.progress()
+	return tip
+}
+
+func (v *Validator) progress() (tip *chain.Notice, applied uint64, changed <-chan struct{}) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.tip, v.applied, v.changed
+}
+
+func (v *Validator) advance(change func()) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	change()
+	close(v.changed)
+	v.changed = make(chan struct{})
+}
+
+// Finalize implements chain.App. The batch is left to the keeper: builders that
+// voted for it have it on their disks, even if this one does not.
+func (v *Validator) Finalize(n *chain.Notice) error {
+	if err := v.Notices.Put(n.Head.Height, n.Bytes()); err != nil {
+		return err
+	}
+	v.advance(func() { v.tip = n })
+	return nil
+}
+
+// caughtUp waits for the keeper to apply the tip, unless it is far from it.
+func (v *Validator) caughtUp(ctx context.Context) error {
+	for {
+		tip, applied, changed := v.progress()
+		if tip.Height() == applied {
+			return nil
+		}
+		behind := fmt.Errorf("%w: it has %d of %d", ErrBehind, applied, tip.Height())
+		if tip.Height() > applied+2 {
+			return behind
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return behind
+		}
+	}
+}
+
+// Propose implements chain.App. The batch goes to the disk when this builder
+// vets it like any other, so the block does not wait for that.
+func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
+	if err := v.caughtUp(ctx); err != nil {
+		return nil, err
+	}
+	aggregate, err := v.Pool.Aggregate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	draft, err := v.ledger.Draft(v.Network, v.Backbone.Self(), aggregate)
+	if err != nil {
+		return nil, err
+	}
+	v.remember(candidate{draft, aggregate.Set})
+	return &draft.Block, nil
+}
+
+// Vet implements chain.App.
+func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
+	if !p.Timely() {
+		return fmt.Errorf("%w: it arrived at age %v in round %d", ErrUntimely, p.Arrived.Sub(p.Head.Time), p.Round)
+	}
+	if err := v.Prover.Verify(p.Head.Statement(), p.Proof); err != nil {
+		return err
+	}
+	var b *batch.Batch
+	var err error
+	if c, known := v.candidate(p.Head.Hash()); known {
+		b = c.Batch
+	} else if b, err = v.derive(ctx, p.Block); err != nil && p.Endorsed {
+		// Its segments may have left every memory, but a quorum derived it and has it on disk.
+		b, err = v.retrieve(ctx, p.Head)
+	}
+	if err != nil {
+		return err
+	}
+	file, err := b.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	return v.Batches.Stage(p.Head.Height, p.Head.Hash(), file)
+}
+
+func (v *Validator) derive(ctx context.Context, block chain.Block) (*batch.Batch, error) {
+	if err := v.caughtUp(ctx); err != nil {
+		return nil, err
+	}
+	segments, err := v.gather(ctx, block)
+	if err != nil {
+		return nil, err
+	}
+	draft, err := v.ledger.Draft(v.Network, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
+	if err != nil {
+		return nil, err
+	}
+	if draft.Head != block.Head {
+		return nil, fmt.Errorf("%w: it claims %d items, and they make %d", ErrNotDerived, block.Head.Items, draft.Head.Items)
+	}
+	v.remember(candidate{draft, segments})
+	return draft.Batch, nil
+}
+
+func (v *Validator) remember(c candidate) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.candidates = append(slices.DeleteFunc(v.candidates, func(old candidate) bool { return old.Head.Height < c.Head.Height }), c)
+	v.candidates = slices.Delete(v.candidates, 0, max(0, len(v.candidates)-keptCandidates))
+}
+
+func (v *Validator) candidate(head item.Hash) (candidate, bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, c := range v.candidates {
+		if c.Head.Hash() == head {
+			return c, true
+		}
+	}
+	return candidate{}, false
+}

@@ -1,0 +1,209 @@
+package p2p
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	pool "github.com/libp2p/go-buffer-pool"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+)
+
+const (
+	// prefixBytes is a frame's big-endian length, which the message follows.
+	prefixBytes = 4
+
+	// maxQueueBytes is five seconds of everything that the network carries at
+	// rated load. A peer that is further behind is better off starting afresh.
+	// Queued messages share their bodies with the pool, and cost little.
+	maxQueueBytes = 32 << 20
+
+	// maxQueueMessages bounds a queue of messages too small to fill it.
+	maxQueueMessages = 1 << 14
+)
+
+// Why a link went down, other than a failed connection or [wire.ErrMalformed].
+var (
+	// ErrBacklog means that the peer does not read what it is sent.
+	ErrBacklog = errors.New("send queue is full")
+
+	errHungUp   = errors.New("hung up")
+	errReplaced = errors.New("replaced by a newer connection")
+)
+
+// Link is one connection with a peer. A message that is meant for it never
+// goes out on a later link with that peer, which would not know its context.
+type Link struct {
+	conn    *conn
+	decoder *wire.Decoder
+	traffic *Traffic
+	since   time.Time
+
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	ended  chan struct{} // closed once Down is delivered
+	wake   chan struct{} // the queue is not empty
+
+	// These belong to the writer.
+	spacing  *spacing // the peer's, or nil for none
+	early    *wire.Proof
+	earlyDue <-chan time.Time
+
+	mu          sync.Mutex
+	queue       []queued
+	unsentBytes int // of the queue, and of what the writer has taken from it
+}
+
+type queued struct {
+	message    wire.Message
+	frameBytes int
+}
+
+func newLink(ctx context.Context, c *conn, decoder *wire.Decoder, traffic *Traffic) *Link {
+	l := &Link{conn: c, decoder: decoder, traffic: traffic, since: time.Now(), ended: make(chan struct{}), wake: make(chan struct{}, 1)}
+	l.ctx, l.cancel = context.WithCancelCause(ctx)
+	return l
+}
+
+// Need returns what the dialling end said of itself.
+func (l *Link) Need() wire.Need { return wire.Need(slices.Index(linkServices, l.conn.service)) }
+
+// Hangup ends the link and discards what is unsent. A [Down] follows.
+func (l *Link) Hangup() { l.cancel(errHungUp) }
+
+// Send queues a message, which must not change afterwards. It never blocks and
+// skips nothing but a proof that comes too soon after others (see passes): if the
+// queue is full, the link goes down.
+func (l *Link) Send(m wire.Message) {
+	size := prefixBytes + wire.Size(m)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unsentBytes+size > maxQueueBytes || len(l.queue) == maxQueueMessages {
+		l.cancel(fmt.Errorf("%w: %d bytes of %d, %d messages of %d",
+			ErrBacklog, l.unsentBytes+size, maxQueueBytes, len(l.queue)+1, maxQueueMessages))
+	}
+	if l.ctx.Err() != nil {
+		return
+	}
+	l.queue = append(l.queue, queued{m, size})
+	l.unsentBytes += size
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// run reports the link's whole life to deliver.
+func (l *Link) run(deliver func(Event)) {
+	defer close(l.ended)
+	var helpers sync.WaitGroup
+	helpers.Go(func() { l.cancel(l.write()) })
+	helpers.Go(func() {
+		<-l.ctx.Done()
+		l.conn.close()
+	})
+	deliver(Event{Kind: Up, Peer: l.conn.peer, Link: l})
+	for l.ctx.Err() == nil {
+		m, err := l.read()
+		if err != nil {
+			l.cancel(err)
+			break
+		}
+		deliver(Event{Kind: Received, Peer: l.conn.peer, Link: l, Message: m})
+	}
+	helpers.Wait()
+	deliver(Event{Kind: Down, Peer: l.conn.peer, Link: l, Err: context.Cause(l.ctx)})
+}
+
+func (l *Link) read() (wire.Message, error) {
+	var prefix [prefixBytes]byte
+	if _, err := io.ReadFull(l.conn.stream, prefix[:]); err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(prefix[:])
+	if limit := l.decoder.MaxSize(); uint64(size) > uint64(limit) {
+		return nil, fmt.Errorf("%w: %d bytes, at most %d", wire.ErrMalformed, size, limit)
+	}
+	frame := pool.Get(int(size))
+	defer pool.Put(frame)
+	if _, err := io.ReadFull(l.conn.stream, frame); err != nil {
+		return nil, err
+	}
+	m, err := l.decoder.Decode(frame)
+	if err != nil {
+		return nil, err
+	}
+	l.traffic.In.count(m)
+	return m, nil
+}
+
+func (l *Link) write() error {
+	for {
+		select {
+		case <-l.ctx.Done():
+			return context.Cause(l.ctx)
+		case <-l.wake:
+		case <-l.earlyDue:
+			l.requeueEarly()
+		}
+		for run, size := l.take(); size > 0; run, size = l.take() {
+			if err := l.writeRun(run, size); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// requeueEarly puts the proof that has waited ahead of any newer offer.
+func (l *Link) requeueEarly() {
+	q := queued{l.early, prefixBytes + wire.Size(l.early)}
+	l.early, l.earlyDue = nil, nil
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue, l.unsentBytes = slices.Insert(l.queue, 0, q), l.unsentBytes+q.frameBytes
+}
+
+// take removes from the queue the messages for one write: all that fit a mux
+// frame, and at least one.
+func (l *Link) take() (run []queued, size int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := 0
+	for n < len(l.queue) && (n == 0 || size+l.queue[n].frameBytes <= muxFrameBytes) {
+		size += l.queue[n].frameBytes
+		n++
+	}
+	run, l.queue = l.queue[:n:n], l.queue[n:]
+	return run, size
+}
+
+func (l *Link) writeRun(run []queued, size int) error {
+	buf := pool.Get(size)[:0]
+	defer pool.Put(buf)
+	proves := false
+	for _, q := range run {
+		if !l.passes(q.message) {
+			continue
+		}
+		proves = proves || q.message.Kind() == wire.KindProof
+		start := len(buf)
+		buf = wire.Append(buf[:start+prefixBytes], q.message)
+		binary.BigEndian.PutUint32(buf[start:], uint32(len(buf)-start-prefixBytes))
+		l.traffic.Out.count(q.message)
+	}
+	clear(run) // the queue's array outlives the run, and must not keep its bodies
+	_, err := l.conn.stream.Write(buf)
+	if proves && l.spacing != nil {
+		l.spacing.left(time.Now())
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unsentBytes -= size
+	return err
+}

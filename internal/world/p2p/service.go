@@ -1,0 +1,89 @@
+package p2p
+
+import (
+	"context"
+	"maps"
+	"net"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+)
+
+// linkServices are the names of the protocol of a link, the only one that relays
+// speak. The dialler tells its need by the name, so that a relay with no room
+// can choose before it has one link too many.
+var linkServices = []string{wire.NeedNone: "link", wire.NeedNews: "link/no-news", wire.NeedFeed: "link/no-feed"}
+
+// maxCalls bounds one builder's connections to another's services. A few are
+// in use at a time; the rest would be left over from its earlier lives.
+const maxCalls = 64
+
+// Handle offers other builders a service: a byte stream beside the links, with
+// no events. The handler runs on a goroutine of its own, and owns the connection.
+func (h *Host) Handle(service string, handler func(peer genesis.Node, c net.Conn)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.services[service] = handler
+}
+
+// Open makes a new connection to another builder's service. If the peer does
+// not offer it, the first Read fails.
+func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
+	c, err := h.connect(ctx, peer, service)
+	if err != nil {
+		return nil, err
+	}
+	return h.newCall(c, func() {}), nil
+}
+
+func (h *Host) offers(peer genesis.Node) []string {
+	offered := slices.Clip(linkServices)
+	if h.cfg.Genesis.IsRelay(peer) {
+		return offered
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.AppendSeq(offered, maps.Keys(h.services))
+}
+
+// serve hands a connection to its service. The caller holds h.mu.
+func (h *Host) serve(c *conn) {
+	calls := h.callers[c.peer]
+	if calls == nil {
+		calls = &lobby{limit: maxCalls}
+		h.callers[c.peer] = calls
+	}
+	caller := &visitor{evict: func() { _ = c.socket.Close() }}
+	calls.enter(caller)
+	handler, call := h.services[c.service], h.newCall(c, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		calls.leave(caller)
+	})
+	h.tasks.Go(func() { handler(c.peer, call) })
+}
+
+// call is a connection to a service. It ends when the host closes, at the latest.
+type call struct {
+	net.Conn
+	conn   *conn
+	closed func()
+}
+
+func (h *Host) newCall(c *conn, closed func()) *call {
+	c.socket.meter.Store(&h.traffic.Services)
+	release := context.AfterFunc(h.ctx, c.close)
+	return &call{Conn: c.stream, conn: c, closed: func() {
+		release()
+		closed()
+	}}
+}
+
+// Close discards whatever has not reached the socket yet, so a service should
+// leave closing to the end that reads last.
+func (c *call) Close() error {
+	c.conn.close()
+	c.closed()
+	return nil
+}

@@ -1,0 +1,76 @@
+package p2p
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+func unspaced(c *Config) { c.Unspaced = true }
+
+func TestNoStallPutsTooManyProofsInAWindow(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		pause := func(what string) time.Duration {
+			return time.Duration(rapid.IntRange(0, 1200).Draw(t, what)) * time.Millisecond
+		}
+		var s spacing
+		var ends []time.Time
+		now := time.Unix(1e9, 0)
+		for range 30 {
+			if now = now.Add(pause("gap")); !s.admit(now) {
+				continue
+			}
+			for i, end := range ends {
+				if proofs := len(ends) - i + 1; now.Sub(end) < time.Duration(proofs-2)*set.TickLength {
+					t.Fatalf("%d proofs in %v", proofs, now.Sub(end))
+				}
+			}
+			now = now.Add(pause("write"))
+			s.left(now)
+			ends = append(ends, now)
+		}
+	})
+}
+
+func TestProofsOneInEachTickAreNeverHeld(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var s spacing
+		for tick := range time.Duration(30) {
+			fold := time.Duration(rapid.Int64Range(0, int64(set.TickLength-spacingMargin)).Draw(t, "fold"))
+			if !s.admit(time.Unix(1e9, 0).Add(tick*set.TickLength + fold)) {
+				t.Fatalf("the proof of tick %d was held", tick)
+			}
+		}
+	})
+}
+
+func TestBunchedProofsAreThinnedAndTheLastStillArrives(t *testing.T) {
+	w := newNetwork(t)
+	a, b := w.start(0), w.start(1)
+	link, _ := w.link(a, b)
+	const rounds = 12
+	began := time.Now()
+	for i := range byte(rounds) {
+		link.Send(&wire.Offer{})
+		link.Send(&wire.Proof{Proof: bytes.Repeat([]byte{i + 1}, proof.Size)})
+	}
+	for offers, proofs, proven := 0, 0, 0; proven < rounds; {
+		p, isProof := w.expect(b, Received).Message.(*wire.Proof)
+		if !isProof {
+			offers++
+			continue
+		}
+		if proven = int(p.Proof[0]); proven != offers {
+			t.Fatalf("the proof of offer %d followed offer %d", proven, offers)
+		}
+		if proofs++; time.Since(began) < time.Duration(proofs-2)*set.TickLength {
+			t.Fatalf("%d proofs in %v", proofs, time.Since(began))
+		}
+	}
+}

@@ -1,0 +1,309 @@
+// Package store keeps what a node must not forget: a relay's log, and a
+// builder's batches.
+//
+// It runs on Pebble's vfs.FS, so that tests can cut the power or fail a write
+// under this very code. It doesn't use Pebble's key-value store, which would
+// write each proof again on its way down the tree: see journal/log.md.
+//
+// A relay's folder holds
+//
+//	N-X.items     a journal of accepted items with their proofs
+//	checkpoint    the relay's own segments with one proof, which replaces older items
+//	N-X.stories   a journal of what became of items
+//
+// Files are only appended to, renamed into place or deleted, and each record
+// stands alone, so a copy of a live folder opens as an older log would.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+const (
+	checkpointFile = "checkpoint"
+
+	// itemFileBytes trades a directory sync for every 64 items against space
+	// that waits for the last item in a file.
+	itemFileBytes = 8 << 20
+	// storyFileBytes is about a minute of the busiest relay's stories.
+	storyFileBytes = 1 << 20
+
+	// maxGroup keeps one write to 4 MB, so that a burst's first items don't wait for its last.
+	maxGroup = 32
+	// maxWaiting is 64 MB of proofs, and 3 s of the busiest relay. A disk that
+	// is further behind could not answer in time anyway.
+	maxWaiting = 512
+
+	// clockSlack delays whatever is deleted by age, in case the clock has stepped.
+	clockSlack = time.Minute
+	storyLife  = core.StoryRetention + clockSlack
+)
+
+// Reasons why a write is not even tried.
+var (
+	ErrBehind = errors.New("too many writes are waiting for the disk")
+	ErrClosed = errors.New("the log is closed")
+)
+
+// Log is a relay's disk. It is safe for concurrent use.
+//
+// Items and checkpoints each have a goroutine, so that an acknowledgement never
+// queues behind a checkpoint's megabytes. No failure is permanent: the next
+// write starts afresh. A write that failed may still be found after a restart.
+type Log struct {
+	dir     folder
+	lock    io.Closer
+	network item.Network
+	logger  *slog.Logger
+
+	items, stories *journal
+
+	mu          sync.RWMutex // held to send, so that Close can close the channels
+	closed      bool
+	appends     chan appendRequest
+	checkpoints chan func()
+	running     sync.WaitGroup
+
+	corrupt int   // set by OpenLog
+	stuck   stall // the checkpoint goroutine's own
+	// storyRank is the latest expiry of any story so far, and each new record's rank.
+	// So files go oldest first, and no ending is deleted before its beginning.
+	storyRank uint64
+}
+
+type appendRequest struct {
+	entry core.Log
+	done  func(error)
+}
+
+// OpenLog opens or creates the log in a folder, and returns what it holds. It
+// passes over a torn tail. Corrupt records are logged, counted and left out:
+// the rest are still promised to somebody, so they are no reason not to start.
+func OpenLog(disk vfs.FS, path string, network item.Network, logger *slog.Logger) (*Log, core.Recovered, error) {
+	dir, lock, err := openFolder(disk, path)
+	if err != nil {
+		return nil, core.Recovered{}, err
+	}
+	l := &Log{
+		dir: dir, lock: lock, network: network, logger: logger,
+		items:       &journal{dir: dir, suffix: ".items", fileBytes: itemFileBytes},
+		stories:     &journal{dir: dir, suffix: ".stories", fileBytes: storyFileBytes},
+		appends:     make(chan appendRequest, maxWaiting),
+		checkpoints: make(chan func(), 1),
+	}
+	var recovered core.Recovered
+	if err = l.recoverCheckpoint(&recovered); err == nil {
+		err = errors.Join(l.recoverItems(&recovered), l.recoverStories(&recovered))
+	}
+	if err != nil {
+		return nil, core.Recovered{}, errors.Join(fmt.Errorf("open the log in %s: %w", path, err), lock.Close())
+	}
+	l.running.Go(l.commitItems)
+	l.running.Go(func() {
+		for write := range l.checkpoints {
+			write()
+		}
+	})
+	return l, recovered, nil
+}
+
+func (l *Log) recoverCheckpoint(into *core.Recovered) error {
+	payload, err := l.dir.load(checkpointFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if damage, ok := errors.AsType[*CorruptError](err); ok {
+		l.report(damage)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	var network item.Network
+	if network, into.Checkpoint, err = decodeCheckpoint(payload); err != nil {
+		return fmt.Errorf("its checkpoint is in a format that this version can't read: %w", err)
+	}
+	return l.checkNetwork(network)
+}
+
+func (l *Log) checkNetwork(network item.Network) error {
+	if network != l.network {
+		return fmt.Errorf("it belongs to network %v, and this is %v: use another folder", network, l.network)
+	}
+	return nil
+}
+
+func (l *Log) recoverItems(into *core.Recovered) error {
+	var foreign error
+	damage, err := l.items.replay(func(payload []byte) (uint64, error) {
+		entry, err := decodeItem(payload)
+		if err == nil && entry.Seq > into.Through {
+			into.Items = append(into.Items, entry)
+			foreign = cmp.Or(foreign, l.checkNetwork(entry.Body.Network()))
+		}
+		return entry.Seq, err
+	})
+	l.report(damage...)
+	slices.SortStableFunc(into.Items, func(a, b core.Log) int { return cmp.Compare(a.Seq, b.Seq) })
+	return cmp.Or(err, foreign)
+}
+
+func (l *Log) recoverStories(into *core.Recovered) error {
+	at := make(map[item.ID]int)
+	damage, err := l.stories.replay(func(payload []byte) (uint64, error) {
+		stories, err := decodeStories(payload)
+		if err != nil {
+			return 0, err
+		}
+		for _, s := range stories {
+			if i, known := at[s.ID]; known {
+				into.Stories[i] = s
+			} else {
+				at[s.ID], into.Stories = len(into.Stories), append(into.Stories, s)
+			}
+		}
+		l.storyRank = max(l.storyRank, lastExpiry(stories))
+		return l.storyRank, nil
+	})
+	l.report(damage...)
+	return err
+}
+
+func (l *Log) report(damage ...*CorruptError) {
+	for _, err := range damage {
+		l.corrupt++
+		l.logger.Error("the disk lost data that it had synced; items that no peer holds may be gone", "error", err)
+	}
+}
+
+// Corrupt counts the places where OpenLog found synced data unreadable.
+func (l *Log) Corrupt() int { return l.corrupt }
+
+// Append logs an item. It doesn't block: done is called once, on another
+// goroutine, with nil only if the item is synced. Items are synced in order.
+func (l *Log) Append(entry core.Log, done func(error)) {
+	enqueue(l, l.appends, appendRequest{entry, done}, done)
+}
+
+// Checkpoint replaces the last checkpoint, and then deletes what is no longer
+// needed at time now. It doesn't block, and calls done as Append does.
+func (l *Log) Checkpoint(c core.Checkpoint, now item.Time, done func(error)) {
+	enqueue(l, l.checkpoints, func() { done(l.checkpoint(c, now)) }, done)
+}
+
+func enqueue[T any](l *Log, queue chan<- T, request T, done func(error)) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.closed {
+		go done(ErrClosed)
+		return
+	}
+	select {
+	case queue <- request:
+	default:
+		go done(ErrBehind)
+	}
+}
+
+// commitItems is the group commit. It has no timer: a group is whatever
+// arrived during the sync before it, so a lone item waits for nothing.
+func (l *Log) commitItems() {
+	for first := range l.appends {
+		group := []appendRequest{first}
+		for len(group) < maxGroup && len(l.appends) > 0 {
+			group = append(group, <-l.appends)
+		}
+		records := make([]record, len(group))
+		for i, request := range group {
+			records[i] = itemRecord(request.entry)
+		}
+		err := l.items.append(records)
+		for _, request := range group {
+			request.done(err)
+		}
+	}
+}
+
+// checkpoint gives space back even when it fails. Or else a disk that the log
+// itself had filled would never have room for the checkpoint that empties it.
+func (l *Log) checkpoint(c core.Checkpoint, now item.Time) error {
+	err := l.writeCheckpoint(c)
+	through := c.Through
+	if err != nil {
+		through = l.stuck.expiredThrough(c.Through, now)
+	} else {
+		l.stuck = stall{}
+	}
+	forgotten := uint64(max(now.Add(-storyLife), 0))
+	if err := errors.Join(l.items.prune(through), l.stories.prune(forgotten)); err != nil {
+		l.logger.Warn("old log files will be deleted at a later checkpoint", "error", err)
+	}
+	return err
+}
+
+// stall remembers the first of a run of failed checkpoints.
+type stall struct {
+	through uint64
+	since   item.Time
+}
+
+// expiredThrough notes a failed checkpoint. It returns a sequence number up to
+// which every item has expired, or 0.
+func (s *stall) expiredThrough(through uint64, now item.Time) uint64 {
+	if s.since == 0 {
+		*s = stall{through, now}
+	}
+	if now.Sub(s.since) <= item.MaxLifetime+clockSlack {
+		return 0
+	}
+	expired := s.through
+	*s = stall{through, now}
+	return expired
+}
+
+// writeCheckpoint writes the stories first: once the checkpoint is in place,
+// they may be all that is left of an item that has been included.
+func (l *Log) writeCheckpoint(c core.Checkpoint) error {
+	if len(c.Stories) > 0 {
+		r := storiesRecord(c.Stories)
+		l.storyRank = max(l.storyRank, r.rank)
+		r.rank = l.storyRank
+		if err := l.stories.append([]record{r}); err != nil {
+			return fmt.Errorf("log stories: %w", err)
+		}
+	}
+	if err := l.dir.replace(checkpointFile, encodeCheckpoint(l.network, c)); err != nil {
+		return fmt.Errorf("write the checkpoint: %w", err)
+	}
+	return nil
+}
+
+// Close finishes the writes that are waiting, and releases the folder. Their
+// done functions must not be blocked on the caller.
+func (l *Log) Close() error {
+	l.mu.Lock()
+	if l.closed {
+		l.mu.Unlock()
+		return ErrClosed
+	}
+	l.closed = true
+	close(l.appends)
+	close(l.checkpoints)
+	l.mu.Unlock()
+	l.running.Wait()
+	l.items.close()
+	l.stories.close()
+	return l.lock.Close()
+}

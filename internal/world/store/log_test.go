@@ -1,0 +1,294 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"reflect"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+var (
+	network = fixture.NewNetwork(1, "free")
+	quiet   = slog.New(slog.DiscardHandler)
+)
+
+// The log doesn't check proofs, so these only have to differ.
+func proofOf(n uint64) proof.Proof { return bytes.Repeat([]byte{byte(n), 1}, proof.Size/2) }
+
+func entry(seq uint64) core.Log {
+	return core.Log{Seq: seq, Body: network.Body(int(seq)), Proof: proofOf(seq)}
+}
+
+func story(seq uint64, state core.State) core.Story {
+	body := network.Body(int(seq))
+	return core.Story{
+		ID: body.ID(), State: state, Final: state == core.StateIncluded, Height: seq,
+		Expiry: body.Expiry(), Segment: set.Name{Tick: fixture.Tick, Origin: 7},
+	}
+}
+
+// checkpointThrough has one live segment, and one story.
+func checkpointThrough(seq uint64) core.Checkpoint {
+	column := fixture.Must(set.Of(network.Segment(fixture.Tick, 0, int(seq))))
+	return core.Checkpoint{
+		Column:  proof.Aggregate{Set: column, Cutoff: fixture.Now, Proof: proofOf(seq)},
+		Through: seq,
+		Stories: []core.Story{story(seq, core.StateIncluded)},
+	}
+}
+
+// open gives the log a file for every two items, so that short tests cross files.
+func open(t testing.TB, disk vfs.FS) (*Log, core.Recovered) {
+	l, recovered, err := OpenLog(disk, dir, network.ID, quiet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.items.fileBytes, l.stories.fileBytes = 2*proof.Size, 1
+	t.Cleanup(func() { l.Close() })
+	return l, recovered
+}
+
+func reopen(t *testing.T, l *Log, disk vfs.FS) (*Log, core.Recovered) {
+	l.Close()
+	return open(t, disk)
+}
+
+func await(start func(done func(error))) error {
+	result := make(chan error)
+	start(func(err error) { result <- err })
+	return <-result
+}
+
+func logItem(l *Log, seq uint64) error {
+	return await(func(done func(error)) { l.Append(entry(seq), done) })
+}
+
+func logItems(t *testing.T, l *Log, first, last uint64) {
+	for seq := first; seq <= last; seq++ {
+		if err := logItem(l, seq); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func logCheckpoint(l *Log, c core.Checkpoint, now item.Time) error {
+	return await(func(done func(error)) { l.Checkpoint(c, now, done) })
+}
+
+func seqs(recovered core.Recovered) (list []uint64) {
+	for _, e := range recovered.Items {
+		list = append(list, e.Seq)
+	}
+	return list
+}
+
+func files(disk vfs.FS, suffix string) []string { return fixture.Must(folder{disk, dir}.list(suffix)) }
+
+func TestACheckpointReplacesTheItemsBeforeIt(t *testing.T) {
+	disk := vfs.NewMem()
+	l, _ := open(t, disk)
+	logItems(t, l, 1, 7)
+	if err := logCheckpoint(l, checkpointThrough(5), fixture.Now); err != nil {
+		t.Fatal(err)
+	}
+	if got := files(disk, ".items"); len(got) != 2 {
+		t.Errorf("files %v, want only those of items 5 to 6, and 7", got)
+	}
+	l, got := reopen(t, l, disk)
+	if want := (core.Recovered{Checkpoint: checkpointThrough(5), Items: []core.Log{entry(6), entry(7)}}); !reflect.DeepEqual(got, want) {
+		t.Errorf("recovered items %v through %d, stories %v", seqs(got), got.Through, got.Stories)
+	}
+
+	// Once everything has left, the log is a few bytes, but still knows where it had got to.
+	if err := logCheckpoint(l, core.Checkpoint{Through: 7}, fixture.Now); err != nil {
+		t.Fatal(err)
+	}
+	_, got = reopen(t, l, disk)
+	if left := files(disk, ".items"); len(left) > 0 || got.Through != 7 || got.Column.Proof != nil {
+		t.Errorf("files %v, through %d, a proof of %d bytes", left, got.Through, len(got.Column.Proof))
+	}
+}
+
+func TestTheNewestStoryIsKeptForTheRetention(t *testing.T) {
+	disk := vfs.NewMem()
+	l, _ := open(t, disk)
+	expiry := story(1, "").Expiry
+	for _, step := range []struct {
+		now         item.Time
+		write, want []core.Story
+	}{
+		{fixture.Now, []core.Story{story(1, core.StateAccepted)}, []core.Story{story(1, core.StateAccepted)}},
+		{fixture.Now, []core.Story{story(1, core.StateIncluded)}, []core.Story{story(1, core.StateIncluded)}},
+		{expiry.Add(storyLife) - 1, nil, []core.Story{story(1, core.StateIncluded)}},
+		{expiry.Add(storyLife), nil, nil},
+	} {
+		if err := logCheckpoint(l, core.Checkpoint{Stories: step.write}, step.now); err != nil {
+			t.Fatal(err)
+		}
+		var got core.Recovered
+		if l, got = reopen(t, l, disk); !slices.Equal(got.Stories, step.want) {
+			t.Errorf("%v after expiry: %v, want %v", step.now.Sub(expiry), got.Stories, step.want)
+		}
+	}
+}
+
+// A file is kept for its longest-lived item, and may also hold the beginning of another's story.
+func TestAnEndingIsNotForgottenBeforeItsBeginning(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		disk := vfs.NewMem()
+		l, _ := open(t, disk)
+		lasting, ending := story(2, core.StateIncluded), story(1, core.StateIncluded)
+		lasting.Expiry = ending.Expiry.Add(time.Minute)
+		write := func(now item.Time, stories ...core.Story) {
+			if err := logCheckpoint(l, core.Checkpoint{Stories: stories}, now); err != nil {
+				t.Fatal(err)
+			}
+			if restarts {
+				l, _ = reopen(t, l, disk)
+			}
+		}
+		write(fixture.Now, story(1, core.StateCovered), lasting)
+		write(fixture.Now, ending)
+		write(ending.Expiry.Add(storyLife))
+		if _, got := reopen(t, l, disk); slices.Contains(got.Stories, story(1, core.StateCovered)) {
+			t.Errorf("a final story went back to covered; restarts: %v", restarts)
+		}
+	}
+}
+
+func TestItemsThatArriveDuringASyncShareTheNext(t *testing.T) {
+	var syncs atomic.Int32
+	syncing, resume := make(chan struct{}), make(chan struct{})
+	mem := vfs.NewMem()
+	l, _ := open(t, beforeEachWrite(mem, func(op errorfs.Op) error {
+		if isSync(op) && strings.HasSuffix(op.Path, ".items") && syncs.Add(1) == 1 {
+			close(syncing)
+			<-resume
+		}
+		return nil
+	}))
+	const burst = 1 + maxGroup
+	var order []uint64
+	for seq := uint64(1); seq <= burst; seq++ {
+		l.Append(entry(seq), func(err error) {
+			if err == nil {
+				order = append(order, seq)
+			}
+		})
+		<-syncing
+	}
+	close(resume)
+	l.Close()
+	if syncs.Load() != 2 || len(order) != burst || !slices.IsSorted(order) {
+		t.Errorf("%d syncs confirmed %v", syncs.Load(), order)
+	}
+	written := len(contents(mem, files(mem, ".items")[0]))
+	if perItem := written / burst; perItem > proof.Size+300+2*headerBytes {
+		t.Errorf("%d bytes written for each item", perItem)
+	}
+}
+
+func TestAStuckDiskRefusesInsteadOfQueueing(t *testing.T) {
+	resume := make(chan struct{})
+	l, _ := open(t, beforeEachWrite(vfs.NewMem(), func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate {
+			<-resume
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	const more = maxGroup + maxWaiting + 1
+	results, e := make(chan error, more), entry(1)
+	for range more {
+		l.Append(e, func(err error) { results <- err })
+	}
+	if err := <-results; !errors.Is(err, ErrBehind) {
+		t.Errorf("the first answer is %v", err)
+	}
+	close(resume)
+	l.Close()
+	if err := logItem(l, 2); !errors.Is(err, ErrClosed) {
+		t.Errorf("after Close: %v", err)
+	}
+}
+
+func TestALogThatFilledItsDiskMakesRoomAsItemsExpire(t *testing.T) {
+	var full atomic.Bool
+	disk := beforeEachWrite(vfs.NewMem(), func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})
+	l, _ := open(t, disk)
+	logItems(t, l, 1, 4)
+	full.Store(true)
+	for seq := range uint64(20) {
+		if logItem(l, 5+seq) == nil {
+			t.Fatal("a full disk confirmed an item")
+		}
+	}
+	for _, step := range []struct {
+		after time.Duration
+		files int
+	}{{0, 2}, {item.MaxLifetime, 2}, {item.MaxLifetime + clockSlack + time.Second, 0}} {
+		err := logCheckpoint(l, checkpointThrough(4), fixture.Now.Add(step.after))
+		if left := files(disk, ""); err == nil || len(left) != 1+step.files { // and the lock
+			t.Errorf("after %v: error %v, files %v", step.after, err, left)
+		}
+	}
+}
+
+func TestAFolderServesOneNodeOfOneNetwork(t *testing.T) {
+	for name, write := range map[string]func(*Log) error{
+		"an item":      func(l *Log) error { return logItem(l, 1) },
+		"a checkpoint": func(l *Log) error { return logCheckpoint(l, checkpointThrough(1), fixture.Now) },
+	} {
+		disk := vfs.NewMem()
+		l, _ := open(t, disk)
+		if _, _, err := OpenLog(disk, dir, network.ID, quiet); err == nil {
+			t.Fatal("a log that is in use was opened again")
+		}
+		if err := errors.Join(write(l), l.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := OpenLog(disk, dir, item.Network{9}, quiet); err == nil || !strings.Contains(err.Error(), network.ID.String()) {
+			t.Errorf("%s of another network gave %v", name, err)
+		}
+		open(t, disk)
+	}
+}
+
+func FuzzRecords(f *testing.F) {
+	c := checkpointThrough(1)
+	f.Add(slices.Concat(itemRecord(core.Log{Seq: 1, Body: network.Body(1)}).parts...))
+	f.Add(bytes.TrimSuffix(encodeCheckpoint(network.ID, c), c.Column.Proof))
+	f.Add(storiesRecord(c.Stories).parts[0])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if stories, err := decodeStories(data); err == nil && !bytes.Equal(storiesRecord(stories).parts[0], data) {
+			t.Fatal("stories changed")
+		}
+		data = slices.Concat(data, c.Column.Proof) // the other two end in a proof
+		if e, err := decodeItem(data); err == nil && !bytes.Equal(slices.Concat(itemRecord(e).parts...), data) {
+			t.Fatal("an item changed")
+		}
+		if id, first, err := decodeCheckpoint(data); err == nil {
+			if _, second, err := decodeCheckpoint(encodeCheckpoint(id, first)); err != nil || !reflect.DeepEqual(first, second) {
+				t.Fatalf("a checkpoint changed: %v", err)
+			}
+		}
+	})
+}

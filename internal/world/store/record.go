@@ -1,0 +1,100 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// itemRecord is the sequence number, the body and the proof.
+func itemRecord(entry core.Log) record {
+	w := codec.AppendTo(nil)
+	w.Uint(entry.Seq)
+	return record{rank: entry.Seq, parts: [][]byte{w.Buffer(), entry.Body, entry.Proof}}
+}
+
+func decodeItem(payload []byte) (core.Log, error) {
+	r := codec.NewReader(payload)
+	entry := core.Log{Seq: r.Uint(), Body: r.Body(), Proof: r.Proof()}
+	return entry, r.Finish()
+}
+
+// encodeCheckpoint leaves out the stories, which have a journal of their own.
+func encodeCheckpoint(network item.Network, c core.Checkpoint) []byte {
+	w := codec.AppendTo(nil)
+	w.Bytes(network[:])
+	w.Uint(c.Through)
+	w.Int(int64(c.Column.Cutoff))
+	segments := slices.Collect(c.Column.Set.Segments())
+	w.Segments(segments)
+	if len(segments) > 0 {
+		w.Proof(c.Column.Proof)
+	}
+	return w.Buffer()
+}
+
+func decodeCheckpoint(payload []byte) (network item.Network, c core.Checkpoint, err error) {
+	r := codec.NewReader(payload)
+	r.Fill(network[:])
+	c.Through = r.Uint()
+	c.Column.Cutoff = item.Time(r.Int())
+	segments := r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: math.MaxUint16, Bytes: len(payload)})
+	if len(segments) > 0 {
+		c.Column.Proof = r.Proof()
+	}
+	if err := r.Finish(); err != nil {
+		return item.Network{}, core.Checkpoint{}, err
+	}
+	c.Column.Set, err = set.Of(segments...)
+	return network, c, err
+}
+
+// states gives each state its number on disk, so it may only grow at the end.
+var states = []core.State{core.StateAccepted, core.StateCovered, core.StateIncluded, core.StateExpired}
+
+// storiesRecord is one checkpoint's stories.
+func storiesRecord(stories []core.Story) record {
+	w := codec.AppendTo(nil)
+	w.Count(len(stories))
+	for i := range stories {
+		s := &stories[i]
+		w.Bytes(s.ID[:])
+		w.Count(slices.Index(states, s.State))
+		w.Bool(s.Final)
+		w.Uint(s.Height)
+		w.Int(int64(s.Expiry))
+		w.Int(int64(s.Segment.Tick))
+		w.Count(s.Segment.Origin)
+	}
+	return record{rank: lastExpiry(stories), parts: [][]byte{w.Buffer()}}
+}
+
+func decodeStories(payload []byte) ([]core.Story, error) {
+	const minStoryBytes = 32 + 6
+	r := codec.NewReader(payload)
+	stories := make([]core.Story, r.Count("stories", len(payload), minStoryBytes))
+	for i := range stories {
+		stories[i] = core.Story{
+			ID:      r.Hash(),
+			State:   states[r.Index("state", len(states))],
+			Final:   r.Bool(),
+			Height:  r.Uint(),
+			Expiry:  item.Time(r.Int()),
+			Segment: set.Name{Tick: set.Tick(r.Int()), Origin: r.Index("origin", set.MaxOrigins)},
+		}
+	}
+	return stories, r.Finish()
+}
+
+// lastExpiry is the least rank of a record of stories.
+func lastExpiry(stories []core.Story) uint64 {
+	var last item.Time
+	for _, s := range stories {
+		last = max(last, s.Expiry)
+	}
+	return uint64(last)
+}
