@@ -40,6 +40,10 @@ type Genesis struct {
 	BlockIntervalMs int64 `json:"block_interval_ms"`
 	// PoolItems is the number of pending items at which relays refuse; 0 derives it from the rating.
 	PoolItems int `json:"pool_items,omitempty"`
+	// Shards is how many meshes the relays are split into; 0 for one.
+	Shards int `json:"shards,omitempty"`
+	// FanIn is how many of its 8 peers a relay takes proofs from; 0 for all.
+	FanIn int `json:"fan_in,omitempty"`
 	// Lockstep has all relays tick together, which suits a prover whose folds take over half a tick.
 	Lockstep bool `json:"lockstep,omitempty"`
 	// FoldMs is how long a relay plans its tick's fold to take at most; 0 for the default.
@@ -90,6 +94,10 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("block_interval_ms: %d, want 0 or more", g.BlockIntervalMs)
 	case g.FoldMs < 0 || g.FoldMs > MaxFoldMs:
 		return fmt.Errorf("fold_ms: %d, want 0 to %d", g.FoldMs, MaxFoldMs)
+	case g.Shards < 0 || g.Shards > min(relays, set.MaxShards):
+		return fmt.Errorf("shards: %d, want 1 to %d", g.Shards, min(relays, set.MaxShards))
+	case g.Inputs() < Rings || g.Inputs() > 2*Rings:
+		return fmt.Errorf("fan_in: %d, want %d to %d", g.FanIn, Rings, 2*Rings)
 	case g.PoolItems < 0:
 		return fmt.Errorf("pool_items: %d, want 0 or more", g.PoolItems)
 	}
@@ -110,6 +118,9 @@ func (g *Genesis) Network() item.Network {
 	h := sha256.New()
 	fmt.Fprintf(h, "tidewater/genesis\n%x\n%d\n%s\n%d\n%d\n%d\n%s\n%d\n%d\n", g.Name, g.Seed, g.Prover,
 		g.RatedItemsPerS, g.BlockIntervalMs, g.PoolItems, g.SetupSecret, len(g.Relays), len(g.Builders))
+	if g.ShardCount() != 1 || g.Inputs() != 2*Rings {
+		fmt.Fprintf(h, "shards %d fan_in %d\n", g.ShardCount(), g.Inputs())
+	}
 	if g.Lockstep {
 		fmt.Fprint(h, "lockstep\n")
 	}

@@ -27,6 +27,9 @@ const TickLength = 500 * time.Millisecond
 // MaxOrigins is the most relays that a roster may have.
 const MaxOrigins = 1 << 14
 
+// MaxShards is the most meshes that they may be split into.
+const MaxShards = 1 << 7
+
 // Tick counts periods of TickLength since the Unix epoch.
 type Tick int64
 
