@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"time"
 
@@ -103,6 +104,9 @@ func (c *runCmd) observe(ctx context.Context, k *kong.Context) (rec *record.Reco
 	if err != nil {
 		return nil, err
 	}
+	if err := checkPlayable(plan); err != nil {
+		return nil, err
+	}
 	if c.Simulate {
 		if rec, err = simulate(ctx, plan, k.Stderr); err != nil {
 			return nil, err
@@ -123,6 +127,21 @@ func (c *runCmd) observe(ctx context.Context, k *kong.Context) (rec *record.Reco
 		return c.save(k.Stdout, r)
 	})
 	return rec, err
+}
+
+// checkPlayable refuses a scenario that a run would otherwise play only in part.
+func checkPlayable(plan *scenario.Plan) error {
+	for _, f := range plan.Faults {
+		if slices.Contains(scenario.ShortageKinds, f.Kind) {
+			return fmt.Errorf("the lab can't apply the fault %q yet", f.Kind)
+		}
+	}
+	for _, h := range plan.Hostile {
+		if !slices.Contains(scenario.HostileKinds, h.Kind) {
+			return fmt.Errorf("the lab can't play the hostile kind %q yet", h.Kind)
+		}
+	}
+	return nil
 }
 
 func simulate(ctx context.Context, plan *scenario.Plan, progress io.Writer) (*record.Record, error) {

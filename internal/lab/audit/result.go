@@ -21,6 +21,8 @@ type Result struct {
 	Prover   string      `json:"prover"`
 	Relays   int         `json:"relays"`
 	Builders int         `json:"builders"`
+	Shards   int         `json:"shards"`
+	FanIn    int         `json:"fan_in"`
 	Rated    int         `json:"rated_items_per_s"`
 
 	Verdict    string      `json:"verdict"` // "pass" or "fail"
@@ -148,7 +150,7 @@ func newResult(plan *scenario.Plan, seen *record.Record) *Result {
 	n := plan.Network
 	r := &Result{
 		Scenario: plan.Name, Seed: plan.Seed, Commit: seen.Run.Commit, Mode: seen.Run.Mode, Machines: seen.Run.Machines,
-		Prover: n.Prover, Relays: n.Relays, Builders: n.Builders, Rated: n.RatedItemsPerS,
+		Prover: n.Prover, Relays: n.Relays, Builders: n.Builders, Shards: n.Shards, FanIn: n.FanIn, Rated: n.RatedItemsPerS,
 		Warnings: []string{}, Refusals: map[string]int{}, Excuses: map[string]int{},
 	}
 	t := &r.Timeline

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -17,7 +18,10 @@ const (
 	maxSends    = 100_000_000
 	maxSenders  = 10_000_000
 	maxSkew     = 10.0
-	maxTime     = 7 * 24 * time.Hour
+	maxCores    = 100_000
+	// A line is from a modem's to a data centre's.
+	minMbit, maxMbit = 0.01, 100_000.0
+	maxTime          = 7 * 24 * time.Hour
 )
 
 const (
@@ -28,6 +32,12 @@ const (
 func (c *checker) fillDefaults(s *Scenario) {
 	if s.Network.Prover == "" && !c.has("network.prover") {
 		s.Network.Prover = defaultProver
+	}
+	if s.Network.Shards == 0 && !c.has("network.shards") {
+		s.Network.Shards = 1
+	}
+	if s.Network.FanIn == 0 && !c.has("network.fan_in") {
+		s.Network.FanIn = 2 * genesis.Rings
 	}
 	for i := range s.Loads {
 		load := &s.Loads[i]
@@ -55,7 +65,7 @@ func (c *checker) checkScenario(s *Scenario) {
 	}
 	for i, hostile := range s.Hostile {
 		key := tableKey("hostile", i)
-		oneOf(c, key+".kind", hostile.Kind, HostileKinds)
+		oneOf(c, key+".kind", hostile.Kind, slices.Concat(HostileKinds, unplayedKinds))
 		c.require(hostile.Relays.isSet(), key+".relays", "is missing")
 		within(c, key+".from", hostile.From.Duration, 0, maxTime)
 	}
@@ -66,6 +76,8 @@ func (c *checker) checkNetwork(n Network) {
 	within(c, "network.relays", n.Relays, 1, set.MaxOrigins)
 	within(c, "network.builders", n.Builders, 1, maxBuilders)
 	c.require(n.Builders <= 2*n.Relays, "network.builders", "is %d, but %d relays can feed only two each", n.Builders, n.Relays)
+	within(c, "network.shards", n.Shards, 1, min(n.Relays, set.MaxShards))
+	within(c, "network.fan_in", n.FanIn, genesis.Rings, 2*genesis.Rings)
 	_, err := proof.ProfileNamed(n.Prover)
 	c.require(err == nil, "network.prover", "is unknown (%v)", err)
 	within(c, "network.rated_items_per_s", n.RatedItemsPerS, 1, maxSends)
@@ -92,7 +104,7 @@ func (c *checker) checkLoad(key string, l Load) {
 }
 
 func (c *checker) checkFault(key string, f Fault) {
-	oneOf(c, key+".kind", f.Kind, FaultKinds)
+	oneOf(c, key+".kind", f.Kind, slices.Concat(FaultKinds, ShortageKinds))
 	within(c, key+".at", f.At.Duration, 0, maxTime)
 	if f.For.Duration != 0 || c.has(key+".for") {
 		within(c, key+".for", f.For.Duration, time.Millisecond, maxTime)
@@ -106,6 +118,21 @@ func (c *checker) checkFault(key string, f Fault) {
 		within(c, key+".by", f.By.Duration, -maxTime, maxTime)
 	default:
 		c.require(f.By.Duration == 0, key+".by", "applies only to skew and delay, not to %s", f.Kind)
+	}
+	if f.Kind == Starve {
+		within(c, key+".cores", f.Cores, 1, maxCores)
+	} else {
+		c.require(f.Cores == 0, key+".cores", "applies only to starve, not to %s", f.Kind)
+	}
+	c.checkRate(key+".down_mbit", f.Kind, f.DownMbit)
+	c.checkRate(key+".up_mbit", f.Kind, f.UpMbit)
+}
+
+func (c *checker) checkRate(key string, kind FaultKind, mbit float64) {
+	if kind == Line {
+		within(c, key, mbit, minMbit, maxMbit)
+	} else {
+		c.require(mbit == 0, key, "applies only to line, not to %s", kind)
 	}
 }
 

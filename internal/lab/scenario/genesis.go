@@ -7,12 +7,22 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 )
 
+// newSeating returns as much of a genesis as decides the shards and the overlay.
+func newSeating(s *Scenario) *genesis.Genesis {
+	n := s.Network
+	return &genesis.Genesis{
+		Seed: s.Seed, Shards: n.Shards, FanIn: n.FanIn,
+		Relays: make([]genesis.Member, n.Relays), Builders: make([]genesis.Member, n.Builders),
+	}
+}
+
 // Genesis returns the scenario's network, and the key of each of its nodes. All
 // keys follow from secret, so machines that share it need exchange nothing.
 func (s *Scenario) Genesis(secret [32]byte, address func(genesis.Node) string) (*genesis.Genesis, []genesis.Key, error) {
 	n := s.Network
 	g := &genesis.Genesis{
 		Name: s.Name, Seed: s.Seed, Prover: n.Prover, RatedItemsPerS: n.RatedItemsPerS,
+		Shards: n.Shards, FanIn: n.FanIn,
 		BlockIntervalMs: n.BlockInterval.Milliseconds(), PoolItems: n.PoolItems, Lockstep: n.Lockstep, FoldMs: n.FoldMs,
 		SetupSecret: sha256.Sum256(fmt.Append(secret[:], "setup")),
 	}

@@ -23,6 +23,7 @@ type Plan struct {
 	// Outages has one entry for each of the scenario's faults, in the same order.
 	Outages []Outage
 
+	seating    *genesis.Genesis
 	turns      map[int]Turn
 	loadRelays [][]int // for each load, its relays, busiest first
 }
@@ -32,7 +33,22 @@ type Outage struct {
 	Kind        FaultKind
 	From, Until time.Duration // Until may be Never
 	By          time.Duration
+	Cores       int // of a Starve
+	Line        Bandwidth
 	Nodes       []int // in order
+}
+
+// Bandwidth is what a node's line carries, in bytes a second. Zero is no limit.
+type Bandwidth struct{ Down, Up float64 }
+
+const bytesPerMbit = 1e6 / 8
+
+// within returns the tighter of two limits, each way.
+func (b Bandwidth) within(o Bandwidth) Bandwidth {
+	if b == (Bandwidth{}) {
+		return o
+	}
+	return Bandwidth{min(b.Down, o.Down), min(b.Up, o.Up)}
 }
 
 // Hits reports whether node is among the outage's nodes.
@@ -84,7 +100,7 @@ func mix(x uint64) uint64 {
 }
 
 func newPlan(s Scenario, c *checker) *Plan {
-	p := &Plan{Scenario: s, turns: map[int]Turn{}}
+	p := &Plan{Scenario: s, seating: newSeating(&s), turns: map[int]Turn{}}
 	for i, load := range s.Loads {
 		key := tableKey("load", i)
 		relays := p.selectRelays(c, key, load.Relays, nil, p.stream(streamLoadRelays, i))
@@ -102,10 +118,13 @@ func newPlan(s Scenario, c *checker) *Plan {
 func (p *Plan) planOutage(c *checker, index int, f Fault) Outage {
 	key, rng := tableKey("fault", index), p.stream(streamFault, index)
 	relays := p.selectRelays(c, key, f.Relays, nil, rng)
-	c.require(f.Builders.around == everyone, key+".builders", "cannot be %q: peers and feeds are relays", f.Builders)
+	c.require(f.Builders.around == everyone && !f.Builders.inShard, key+".builders", "cannot be %q, which are relays", f.Builders)
 	builders, err := f.Builders.pick(span(p.Network.Relays, p.Network.Nodes()), nil, rng)
 	c.require(err == nil, key+".builders", "%v", err)
-	o := Outage{Kind: f.Kind, From: f.At.Duration, Until: Never, By: f.By.Duration, Nodes: append(relays, builders...)}
+	o := Outage{
+		Kind: f.Kind, From: f.At.Duration, Until: Never, Nodes: append(relays, builders...),
+		By: f.By.Duration, Cores: f.Cores, Line: Bandwidth{f.DownMbit * bytesPerMbit, f.UpMbit * bytesPerMbit},
+	}
 	if f.For.Duration > 0 {
 		o.Until = o.From + f.For.Duration
 	}
@@ -135,17 +154,22 @@ func (p *Plan) selectRelays(c *checker, table string, s Selection, taken map[int
 		c.require(s.centre < len(centres), key, "%q names index %d, but there are only %d, counted from 0", s, s.centre, len(centres))
 		pool = p.neighbours(centres[min(s.centre, len(centres)-1)])
 	}
+	if s.inShard {
+		c.require(s.shard < p.Network.Shards, key, "%q names shard %d, but there are only %d, counted from 0", s, s.shard, p.Network.Shards)
+		pool = slices.DeleteFunc(pool, func(relay int) bool { return p.Seat(relay).Shard != s.shard })
+	}
 	relays, err := s.pick(pool, taken, rng)
 	c.require(err == nil, key, "%v", err)
 	return relays
 }
 
 // neighbours lists the relays that a node links to while the network is healthy.
-// The overlay depends only on the seed and the size of the roster.
 func (p *Plan) neighbours(node int) []int {
-	g := genesis.Genesis{Seed: p.Seed, Relays: make([]genesis.Member, p.Network.Relays), Builders: make([]genesis.Member, p.Network.Builders)}
-	return slices.DeleteFunc(overlay.Peers(&g, node), p.IsBuilder)
+	return slices.DeleteFunc(overlay.Peers(p.seating, node), p.IsBuilder)
 }
+
+// Seat returns a relay's shard, and its place in it.
+func (p *Plan) Seat(relay int) genesis.Seat { return p.seating.Seat(relay) }
 
 func span(from, until int) []int {
 	nodes := make([]int, until-from)
@@ -194,10 +218,12 @@ func (p *Plan) Cut(from, to int, t time.Duration) bool {
 type Condition struct {
 	Killed, Paused, DiskFull bool
 	Delay, Skew              time.Duration
+	Line                     Bandwidth
 }
 
 // Condition works out what the faults do to node at t. Faults may overlap: a node
-// is back only when all that stop it are undone, and delays and skews add up.
+// is back only when all that stop it are undone, delays and skews add up, and
+// the thinnest line counts.
 func (p *Plan) Condition(node int, t time.Duration) Condition {
 	var c Condition
 	for i := range p.Outages {
@@ -215,6 +241,8 @@ func (p *Plan) Condition(node int, t time.Duration) Condition {
 			c.Delay += o.By
 		case Skew:
 			c.Skew += o.By
+		case Line:
+			c.Line = c.Line.within(o.Line)
 		}
 	}
 	return c

@@ -65,6 +65,42 @@ func TestTheSurroundedScenarioSurroundsWhomItSays(t *testing.T) {
 	}
 }
 
+func TestSelectionsKeepToTheirShard(t *testing.T) {
+	plan, err := ReadFile("../../../scenarios/shards-local.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	g, _, err := plan.Genesis([32]byte{}, func(int) string { return "" })
+	if err != nil || g.ShardCount() != 4 || g.Inputs() != 4 {
+		t.Fatalf("genesis has %d shards and %d inputs: %v", g.ShardCount(), g.Inputs(), err)
+	}
+	for shard, want := range []int{30, 27} {
+		nodes := plan.Outages[shard].Nodes
+		if len(nodes) != want || slices.ContainsFunc(nodes, func(n int) bool { return g.Seat(n).Shard != shard }) {
+			t.Errorf("%q is %v", plan.Faults[shard].Relays, nodes)
+		}
+	}
+	feeds := plan.neighbours(plan.Network.Relays)
+	for relay := range plan.Network.Relays {
+		want := slices.Contains(feeds, relay) && g.Seat(relay).Shard == 2
+		if _, turns := plan.Turn(relay); turns != want || len(plan.turns) == 0 {
+			t.Errorf("relay %d of shard %d is hostile: %v", relay, g.Seat(relay).Shard, turns)
+		}
+	}
+}
+
+func TestTheThinnestLineCounts(t *testing.T) {
+	plan := mustParse(t, map[int]string{
+		24: "kind = \"line\"\ndown_mbit = 8\nup_mbit = 16", 25: `relays = "4"`,
+		29: `kind = "line"`, 31: "down_mbit = 16\nup_mbit = 0.8",
+	})
+	for at, want := range map[time.Duration]Bandwidth{19: {}, 20: {1e6, 2e6}, 25: {1e6, 1e5}, 30: {2e6, 1e5}} {
+		if got := plan.Condition(4, at*time.Second).Line; got != want {
+			t.Errorf("at %d s the line is %v, want %v", at, got, want)
+		}
+	}
+}
+
 func TestFaultsOverTime(t *testing.T) {
 	const s = time.Second
 	plan := mustParse(t, map[int]string{25: `relays = "0-9"`})

@@ -29,6 +29,8 @@ type Scenario struct {
 type Network struct {
 	Relays         int        `toml:"relays"`
 	Builders       int        `toml:"builders"`
+	Shards         int        `toml:"shards"`
+	FanIn          int        `toml:"fan_in"`
 	Prover         string     `toml:"prover"`
 	RatedItemsPerS int        `toml:"rated_items_per_s"`
 	BlockInterval  Duration   `toml:"block_interval"` // zero: no chain
@@ -68,6 +70,9 @@ type Fault struct {
 	Relays   Selection `toml:"relays"`
 	Builders Selection `toml:"builders"`
 	By       Duration  `toml:"by"`
+	Cores    int       `toml:"cores"`
+	DownMbit float64   `toml:"down_mbit"`
+	UpMbit   float64   `toml:"up_mbit"`
 }
 
 // Hostile names relays that break the protocol from some moment on.
@@ -100,9 +105,14 @@ const (
 	Delay     FaultKind = "delay"      // all that they send takes By longer
 	Skew      FaultKind = "skew"       // their clocks are off by By
 	DiskFull  FaultKind = "disk-full"  // writes to their disks fail
+	Starve    FaultKind = "starve"     // together they have only Cores cores
+	Line      FaultKind = "line"       // each one's traffic with other nodes is held to DownMbit and UpMbit
 )
 
-// FaultKinds lists every kind of fault.
+// ShortageKinds lists the faults that break nothing, but leave their nodes less to work with.
+var ShortageKinds = []FaultKind{Starve, Line}
+
+// FaultKinds lists every other kind of fault.
 var FaultKinds = []FaultKind{Kill, PowerLoss, Wipe, Rollback, Pause, Partition, OneWay, Delay, Skew, DiskFull}
 
 // RollbackAge is how long before a Rollback its copy of the disk is taken.
@@ -126,9 +136,17 @@ const (
 	Flood      HostileKind = "flood"
 	Garbage    HostileKind = "garbage"
 	Silent     HostileKind = "silent"
+	Stall      HostileKind = "stall"
+	Squat      HostileKind = "squat"
+	Lie        HostileKind = "lie"
+	Censor     HostileKind = "censor"
+	Random     HostileKind = "random"
 )
 
-// HostileKinds lists every kind of hostile relay.
+// unplayedKinds may be named in a file, but package hostile has no attack for them.
+var unplayedKinds = []HostileKind{Stall, Squat, Lie, Censor, Random}
+
+// HostileKinds lists every kind of hostile relay that a run can play.
 var HostileKinds = []HostileKind{Forge, Withhold, Equivocate, Replay, Flood, Garbage, Silent}
 
 // Duration is a time.Duration written as a string, such as "500ms".

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,8 +12,9 @@ import (
 )
 
 // Selection picks relays or builders. It is written as "all", as indexes ("0",
-// "3-9", "1,4,7"), as a share ("10%"), or as a number or share of one node's
-// neighbours in the starting overlay ("7 peers of relay 0", "90% feeds of builder 1").
+// "3-9", "1,4,7"), as a share ("10%"), as a shard or a number or share of one
+// ("shard 2", "90% of shard 2"), or as a number or share of one node's neighbours in
+// the starting overlay ("7 peers of relay 0", "90% feeds of builder 1 in shard 2").
 // The zero value picks nothing.
 type Selection struct {
 	text   string
@@ -21,6 +23,9 @@ type Selection struct {
 	share  float64
 	around neighbourhood
 	centre int // the relay or builder whose neighbours are drawn from
+
+	inShard bool
+	shard   int
 }
 
 type neighbourhood uint8
@@ -33,7 +38,8 @@ const (
 
 var (
 	selectAll        = Selection{text: "all", share: 1}
-	neighbourPattern = regexp.MustCompile(`^(\S+) (peers of relay|feeds of builder) (\d{1,9})$`)
+	neighbourPattern = regexp.MustCompile(`^(\S+) (peers of relay|feeds of builder) (\d{1,9})(?: in shard (\d{1,9}))?$`)
+	shardPattern     = regexp.MustCompile(`^(?:(\S+) of )?shard (\d{1,9})$`)
 )
 
 // String returns the selection as it was written.
@@ -51,14 +57,23 @@ func (s *Selection) UnmarshalText(text []byte) error {
 			s.around = feedsOfBuilder
 		}
 		s.centre, _ = strconv.Atoi(m[3]) // the pattern admits only small numbers
+		s.parseShard(m[4])
 		ok = s.parseShare(m[1]) || s.parseCount(m[1])
+	} else if m := shardPattern.FindStringSubmatch(s.text); m != nil {
+		s.parseShard(m[2])
+		ok = s.parseShare(cmp.Or(m[1], "all")) || s.parseCount(m[1])
 	} else {
 		ok = s.parseShare(s.text) || s.parseRanges(s.text)
 	}
 	if !ok {
-		return fmt.Errorf(`%q is not a selection such as "all", "3-9", "1,4,7", "10%%" or "7 peers of relay 0"`, text)
+		return fmt.Errorf(`%q is not a selection such as "all", "3-9", "1,4,7", "10%%", "90%% of shard 2" or "7 peers of relay 0"`, text)
 	}
 	return nil
+}
+
+func (s *Selection) parseShard(text string) {
+	s.shard, _ = strconv.Atoi(text)
+	s.inShard = text != ""
 }
 
 func (s *Selection) parseShare(text string) bool {
