@@ -13,8 +13,8 @@ const (
 	// the fair level, and loses one otherwise. No honest relay gets to floodScore: it
 	// hears of an overload when we do, and catching up brings more segments, not larger ones.
 	floodScore = 10
-	// pastFades is what is left of an origin's past demand after a tick: half after a minute,
-	// so that a busy relay is still known as one when it comes back.
+	// pastFades is what is left of an origin's past demand after a tick in which it declares
+	// less: half after a minute. Silence fades nothing, since a gate takes up where it left off.
 	pastFades = 0.994
 
 	// The flooders together may add this share of the rating to a row, at 300
@@ -89,7 +89,9 @@ func (f *floods) mark(r *floodRecord, ticks int32) {
 func (f *floods) recall(last set.Tick, demands []float64) {
 	f.fresh = last - window
 	for i, d := range demands {
-		f.origins[i].past = max(float32(d), pastFades*f.origins[i].past)
+		if d > 0 {
+			f.origins[i].past = max(float32(d), pastFades*f.origins[i].past)
+		}
 	}
 }
 

@@ -106,3 +106,21 @@ func TestBusyOriginsAreClearedOnceTheirDemandIsKnown(t *testing.T) {
 		l.hear(0, 400, 400)
 	}
 }
+
+// A gate takes up where it left off, however long ago that was.
+func TestBusyOriginsAreStillKnownAfterALongSilence(t *testing.T) {
+	l := newListener(crowd * 400)
+	for _, items := range []int{10, 20, 40, 80, 160, 320, 400, 400, 400, 400, 400, 400} {
+		l.hear(0, 400, items)
+		l.step()
+	}
+	for range 1200 {
+		l.step()
+	}
+	l.hear(0, 400, 400)
+	for origin := range crowd {
+		if l.gate.Sheds(set.Name{Tick: l.tick, Origin: origin}) {
+			t.Fatalf("origin %d is shed", origin)
+		}
+	}
+}
