@@ -4,6 +4,9 @@
 // at start. The wall clock can't move it afterwards, beyond a slow slew, unless
 // peers agree with the wall clock. Peers can't move it at all: they can only
 // confirm it, or dispute it and so stop the node from acting on it.
+//
+// Once confirmed, the offset is always one that at least half of the peers have
+// shown to be within maxError of their own. A slow peer shows nothing either way.
 package clock
 
 import (
@@ -15,9 +18,12 @@ import (
 )
 
 const (
-	// tolerance is how far two clocks may differ and still agree. With a long
-	// round trip on top, it keeps a batch's time within two ticks of the truth.
+	// tolerance is how far two clocks may be known to differ, and still agree.
 	tolerance = 300 * time.Millisecond
+	// maxError is how far a confirmed clock can be from its peers'. A batch's time
+	// must be within two ticks of the truth, a seal may take one of them, and the
+	// rest is for the peers' own error.
+	maxError = 450 * time.Millisecond
 	// slew is how far the offset follows the wall clock in one review: far more
 	// than a crystal drifts in a tick.
 	slew = 2 * time.Millisecond
@@ -27,7 +33,7 @@ const (
 type Clock struct {
 	offset    item.Time
 	confirmed bool // peers have agreed with this offset at some time
-	disputed  bool // most peers disagree with it now
+	disputed  bool // most peers have disagreed with it, and it has not been confirmed since
 	jumped    bool // the wall clock has left it
 }
 
@@ -65,29 +71,47 @@ func (c *Clock) Hear(b *wire.Beat, steady time.Duration) (Opinion, bool) {
 	return Opinion{least: b.Time.Add(-steady), most: c.offset + b.Time.Add(-b.Held) - b.Echo}, b.Echo != 0
 }
 
+// denies reports whether an offset is certainly wrong, if the peer is right.
+func (o Opinion) denies(offset item.Time) bool {
+	return offset.Add(tolerance) < o.least || offset.Add(-tolerance) > o.most
+}
+
+// confirms reports whether an offset is certainly good enough, if the peer is right.
+func (o Opinion) confirms(offset item.Time) bool {
+	return !o.denies(offset) && offset.Add(-maxError) <= o.least && o.most <= offset.Add(maxError)
+}
+
 // Review weighs the wall clock and the opinions of the live peers.
 func (c *Clock) Review(now core.Now, opinions []Opinion) {
+	// The node's own clock breaks a tie, so a minority can neither confirm nor deny.
+	confirmed := func(offset item.Time) bool {
+		return 2*count(opinions, Opinion.confirms, offset) >= max(len(opinions), 1)
+	}
+	denied := func(offset item.Time) bool { return 2*count(opinions, Opinion.denies, offset) > len(opinions) }
+
 	wall := New(now).offset
 	gap := wall.Sub(c.offset)
+	slewed := c.offset.Add(min(max(gap, -slew), slew))
 	c.jumped = gap.Abs() > tolerance
 	switch {
-	case !c.jumped:
-		c.offset = c.offset.Add(min(max(gap, -slew), slew))
-	case outvoted(c.offset, opinions) && !outvoted(wall, opinions):
-		c.offset, c.jumped = wall, false // the jump was a correction
+	case (c.jumped || denied(c.offset)) && confirmed(wall) && !confirmed(c.offset):
+		c.offset, c.jumped = wall, false // the wall clock was corrected
+	case !c.jumped && (!c.confirmed || confirmed(slewed)):
+		c.offset = slewed
 	}
-	if len(opinions) > 0 {
-		c.disputed = outvoted(c.offset, opinions)
-		c.confirmed = c.confirmed || !c.disputed
+	switch {
+	case confirmed(c.offset):
+		c.confirmed, c.disputed = true, false
+	case denied(c.offset):
+		c.disputed = true
 	}
 }
 
-func outvoted(offset item.Time, opinions []Opinion) bool {
-	against := 0
+func count(opinions []Opinion, holds func(Opinion, item.Time) bool, offset item.Time) (n int) {
 	for _, o := range opinions {
-		if offset.Add(tolerance) < o.least || offset.Add(-tolerance) > o.most {
-			against++
+		if holds(o, offset) {
+			n++
 		}
 	}
-	return 2*against > len(opinions)
+	return n
 }

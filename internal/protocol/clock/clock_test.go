@@ -1,6 +1,8 @@
 package clock
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +24,9 @@ func TestReview(t *testing.T) {
 	}{
 		"alone":                    {want: "unconfirmed"},
 		"agreed":                   {peerSkews: []time.Duration{0, 0}, want: "ok"},
-		"slow peers":               {peerSkews: []time.Duration{0, 0}, delay: 4 * s, want: "ok"},
+		"far peers":                {peerSkews: []time.Duration{0, 0}, delay: s / 4, want: "ok"},
+		"slow peers":               {peerSkews: []time.Duration{0, 0}, delay: 4 * s, want: "unconfirmed"},
+		"wrong, with slow peers":   {startSkew: 2 * s, laterSkew: 2 * s, peerSkews: []time.Duration{0, 0}, delay: 2 * s, want: "unconfirmed", wantError: 2 * s},
 		"a minority is wrong":      {peerSkews: []time.Duration{0, 0, 20 * s}, want: "ok"},
 		"the wall clock jumps":     {laterSkew: 20 * s, peerSkews: []time.Duration{0}, want: "jumped"},
 		"started wrong":            {startSkew: -s, laterSkew: -s, peerSkews: []time.Duration{0}, want: "disputed", wantError: -s},
@@ -43,5 +47,64 @@ func TestReview(t *testing.T) {
 				t.Errorf("the clock is %v and off by %v; want %s and %v", &clock, off, c.want, c.wantError)
 			}
 		})
+	}
+}
+
+// heard is the opinion of a peer whose clock is off by skew, over a path with these delays out and back.
+func heard(c *Clock, now, skew, out, back time.Duration) Opinion {
+	opinion, _ := c.Hear(&wire.Beat{Time: epoch.Add(now - back + skew), Echo: c.At(now - back - out)}, now)
+	return opinion
+}
+
+func TestDelayUnconfirmsNothing(t *testing.T) {
+	clock := New(core.Now{Wall: epoch})
+	for i, delay := range []time.Duration{0, time.Second, 30 * time.Second} {
+		now := time.Duration(i+1) * time.Minute
+		clock.Review(core.Now{Steady: now, Wall: epoch.Add(now)}, []Opinion{heard(&clock, now, 0, delay, 0), heard(&clock, now, 0, 0, delay)})
+		if !clock.Trusted() {
+			t.Errorf("with a delay of %v, the clock is %v", delay, &clock)
+		}
+	}
+}
+
+// The wall clock starts anywhere and jumps about, honest peers are behind any
+// delay, and fewer others say whatever suits them.
+func TestAMinorityNeitherConfirmsAWrongClockNorDisputesARightOne(t *testing.T) {
+	trusted := 0
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		some := func() time.Duration { // of a few milliseconds to a few seconds
+			return time.Duration(random.IntN(10<<random.IntN(10))) * time.Millisecond
+		}
+		honest, skew, right := 1+random.IntN(6), some()-some(), seed%2 == 0
+		if right {
+			skew = 0
+		}
+		clock := New(core.Now{Wall: epoch.Add(skew)})
+		for now := time.Minute; now < 3*time.Minute; now += time.Second {
+			if !right && random.IntN(20) == 0 {
+				skew += some() - some()
+			}
+			var opinions []Opinion
+			for range honest {
+				opinions = append(opinions, heard(&clock, now, 0, some(), some()))
+			}
+			lies := []time.Duration{skew, clock.At(now).Sub(epoch.Add(now)), time.Hour}
+			opinions = append(opinions, slices.Repeat([]Opinion{heard(&clock, now, lies[random.IntN(3)], 0, 0)}, random.IntN(honest))...)
+			was := clock.Trusted()
+			clock.Review(core.Now{Steady: now, Wall: epoch.Add(now + skew)}, opinions)
+			if off := clock.At(now).Sub(epoch.Add(now)); clock.Confirmed() && off.Abs() > 500*time.Millisecond {
+				t.Fatalf("seed %d: a clock that is off by %v is confirmed", seed, off)
+			}
+			if right && (was && !clock.Trusted() || clock.String() == "disputed") {
+				t.Fatalf("seed %d: a right clock is %v", seed, &clock)
+			}
+		}
+		if clock.Trusted() {
+			trusted++
+		}
+	}
+	if trusted < 2500 {
+		t.Errorf("only %d clocks ended up trusted, though 2,500 were right", trusted)
 	}
 }
