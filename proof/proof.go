@@ -8,6 +8,7 @@ package proof
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -22,7 +23,7 @@ const SimulatedSize = 32
 // Proof is Size bytes that nobody may change.
 type Proof []byte
 
-// Reasons why a proof is not made or not accepted.
+// Verdicts: what was to be checked or proven is false, and will be false again.
 var (
 	ErrInvalid      = errors.New("proof does not verify")
 	ErrOtherNetwork = errors.New("item is for another network")
@@ -31,8 +32,22 @@ var (
 	ErrCeiling      = errors.New("segment is above the ceiling")
 )
 
+var verdicts = []error{ErrInvalid, ErrOtherNetwork, ErrUnproven, ErrNotOrigin, ErrCeiling}
+
+// Invalid reports whether an error is a verdict. Nothing else is a reason to
+// delete an item, blame a peer or reject a client.
+func Invalid(err error) bool {
+	return slices.ContainsFunc(verdicts, func(verdict error) bool { return errors.Is(err, verdict) })
+}
+
+// Failed reports whether an error of a System is about the prover itself: it has
+// crashed, say, or run out of memory. That says nothing about the proof, and the
+// same call may succeed later. Every error but a verdict is of this kind.
+func Failed(err error) bool { return err != nil && !Invalid(err) }
+
 // System is what a real prover would implement. Its methods are safe for
-// concurrent use, and may take a core for a long time.
+// concurrent use, and may take a core for a long time. An error that is about
+// their arguments must wrap one of the verdicts above.
 type System interface {
 	// ProveItem is run by the user, who alone has the signature.
 	ProveItem(item.Signed) (Proof, error)

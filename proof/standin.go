@@ -83,7 +83,7 @@ func (s *StandIn) charge(work func() time.Duration) {
 // ProveItem implements System. The user's cost is not modelled.
 func (s *StandIn) ProveItem(signed item.Signed) (Proof, error) {
 	if err := signed.Verify(); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if got := signed.Body.Network(); got != s.network {
 		return nil, fmt.Errorf("%w: %v, and this is %v", ErrOtherNetwork, got, s.network)

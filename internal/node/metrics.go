@@ -27,11 +27,12 @@ type metrics struct {
 	registry *prometheus.Registry
 	with     promauto.Factory
 
-	stepSeconds prometheus.Histogram
-	taskSeconds *prometheus.HistogramVec
-	dialsFailed prometheus.Counter
-	linksEnded  *prometheus.CounterVec
-	diskErrors  prometheus.Counter
+	stepSeconds  prometheus.Histogram
+	taskSeconds  *prometheus.HistogramVec
+	dialsFailed  prometheus.Counter
+	linksEnded   *prometheus.CounterVec
+	diskErrors   prometheus.Counter
+	proverErrors prometheus.Counter
 }
 
 func newMetrics(prover *proof.StandIn) *metrics {
@@ -59,6 +60,7 @@ func newMetrics(prover *proof.StandIn) *metrics {
 	}, []string{"cause"})
 	m.linksEnded.WithLabelValues("guilty") // from 0, or Prometheus would miss the first
 	m.diskErrors = m.with.NewCounter(prometheus.CounterOpts{Name: "disk_errors_total", Help: "Writes that did not reach the disk."})
+	m.proverErrors = m.with.NewCounter(prometheus.CounterOpts{Name: "prover_errors_total", Help: "Calls on which the prover itself failed. An invalid proof is not one."})
 	return m
 }
 

@@ -136,7 +136,7 @@ func newNode(opts Options) (*node, error) {
 		stopped: make(chan struct{}),
 		links:   make(map[genesis.Node]*p2p.Link),
 	}
-	n.workers = newWorkers(prover, opts.Cores, n.post, n.metrics.observeTask)
+	n.workers = newWorkers(&watchedProver{System: prover, log: n.log, failures: n.metrics.proverErrors}, opts.Cores, n.post, n.metrics.observeTask)
 	n.metrics.registry.MustRegister(statusCollector(n.Status))
 	return n, nil
 }

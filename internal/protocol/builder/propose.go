@@ -56,7 +56,9 @@ func (b *Builder) propose(e core.Propose) {
 }
 
 func (b *Builder) proposed(e proposed) {
-	if e.err != nil { // the inputs were verified, and reach every segment
+	if proof.Failed(e.err) {
+		e.Proposed = core.Proposed{Request: e.Request, Refusal: core.RefuseForProver(e.err)}
+	} else if e.err != nil { // the inputs were verified, and reach every segment
 		panic(fmt.Sprint("builder: proving a proposal failed: ", e.err))
 	}
 	b.proposing = false

@@ -189,6 +189,8 @@ func complete(b *batch.Batch, taken []candidate, inputs []proof.Input, system pr
 
 func (b *Builder) sealed(e sealed) {
 	switch off := b.mesh.Time().Sub(e.batch.Time); {
+	case proof.Failed(e.err):
+		b.finish(nil, core.RefuseForProver(e.err))
 	case e.err != nil: // the inputs were verified, and reach every segment
 		panic(fmt.Sprint("builder: sealing failed: ", e.err))
 	case off.Abs() > staleAfter || !b.mesh.Clock().Trusted():

@@ -24,6 +24,7 @@ type inbound struct {
 	rows     []*peerRow // of the latest offer, by rising tick
 	offersIn uint64
 	unproved *claim   // the latest offer, until its proof comes
+	recheck  *checked // the newest claim on which our prover failed
 	verified []*claim // oldest first
 	young    int      // young segments offered since the last proof
 	covers   int      // of the mesh's covers, those from this link
@@ -208,16 +209,26 @@ func (m *Mesh) onProof(l *link, message *wire.Proof) error {
 	l.unproved, l.young = nil, 0
 	l.proofsIn++
 	c.proof = message.Proof
+	m.check(c, young)
+	return nil
+}
+
+func (m *Mesh) check(c *claim, young int) {
 	statement := set.Statement{Root: set.Root(c.heads()), Cutoff: c.cutoff}
 	m.Emit(core.Task{Lane: core.LanePeer, Run: func(system proof.System) core.Event {
-		return checked{c, young, system.Verify(statement, message.Proof)}
+		return checked{c, young, system.Verify(statement, c.proof)}
 	}})
-	return nil
 }
 
 func (m *Mesh) checked(e checked) {
 	c, l := e.claim, e.claim.link
 	if l.closed {
+		return
+	}
+	if proof.Failed(e.err) {
+		if l.recheck == nil || l.recheck.claim.number < c.number {
+			l.recheck = &e
+		}
 		return
 	}
 	if e.err != nil {

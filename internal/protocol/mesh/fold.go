@@ -42,7 +42,6 @@ type folder struct {
 // folded is the outcome of a tick's fold.
 type folded struct {
 	aggregate proof.Aggregate
-	err       error
 	began     time.Duration
 	cost      time.Duration
 }
@@ -100,10 +99,10 @@ func (m *Mesh) Fold(own *proof.Own, peerInputs int) {
 	m.folding = true
 	witness := proof.Fold{Inputs: g.Inputs, Own: own, Output: next.Set, Cutoff: next.Cutoff}
 	result := folded{aggregate: next, began: m.now.Steady, cost: m.cfg.Profile.FoldCost(inputs, 0)}
-	m.Emit(core.Task{Lane: core.LaneTick, Run: func(system proof.System) core.Event {
-		result.aggregate.Proof, result.err = system.Fold(witness)
-		return result
-	}})
+	m.Emit(core.Required(core.LaneTick, func(system proof.System) (_ core.Event, err error) {
+		result.aggregate.Proof, err = system.Fold(witness)
+		return result, err
+	}))
 	m.publish(next, ownSegment)
 }
 
@@ -113,11 +112,6 @@ func only(origin int) (b set.Bitmap) {
 }
 
 func (m *Mesh) folded(e folded) {
-	if e.err != nil {
-		// Every input was verified and opened first, so this is our own bug.
-		// Going on would drop accepted items; a restart proves them again from the log.
-		panic(fmt.Sprint("mesh: the tick's fold failed: ", e.err))
-	}
 	const grace = 10 * time.Millisecond // for hashes and scheduling, which would swamp a small fold
 	took := float64(m.now.Steady-e.began) / float64(e.cost+grace)
 	m.slowdown += (min(max(took, 1), maxSlowdown) - m.slowdown) / 4

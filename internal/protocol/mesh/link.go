@@ -220,6 +220,10 @@ func (m *Mesh) review(l *link) {
 	}
 	m.reviewPulls(l)
 	m.reviewUnproven(l)
+	if e := l.recheck; e != nil {
+		l.recheck = nil
+		m.check(e.claim, e.young)
+	}
 }
 
 // strike notes that a peer didn't deliver. That may not be its fault, so it is

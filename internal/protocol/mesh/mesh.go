@@ -67,6 +67,7 @@ type Mesh struct {
 	overlay  *overlay.Overlay
 	clock    clock.Clock
 	follower *follower.Follower
+	retrier  core.Retrier
 	effects  []core.Effect
 
 	now       core.Now
@@ -160,6 +161,8 @@ func (m *Mesh) Handle(event core.Event) {
 		m.checked(e)
 	case folded:
 		m.folded(e)
+	case core.ProverFailed:
+		m.retrier.Failed(e)
 	}
 }
 
@@ -205,18 +208,21 @@ func (m *Mesh) tick() {
 	}
 	m.pullAll()
 	m.follower.Tick()
+	m.retrier.Tick(m.Emit)
 	m.role.Tick()
 }
 
-// expire drops nothing by a disputed clock but rows that are well past the longest
-// lifetime. Or peers that lie about the time could make the set grow until it was no longer legal.
+// expire drops nothing by a clock that is in doubt. But whatever the clock says,
+// it drops the oldest rows before there are more than a peer would allow.
 func (m *Mesh) expire() {
-	switch {
-	case m.clock.Trusted():
-		m.drop(m.pool.expire(m.Time(), m.Row()-horizonTicks))
-	case m.clock.Confirmed():
-		m.drop(m.pool.expire(math.MinInt64, m.Row()-wire.MaxRows+2*futureTicks))
+	now, oldest := item.Time(math.MinInt64), set.Tick(math.MinInt64)
+	if m.clock.Trusted() {
+		now, oldest = m.Time(), m.Row()-horizonTicks
 	}
+	if excess := len(m.pool.rows) - (wire.MaxRows - 2*futureTicks); excess > 0 {
+		oldest = max(oldest, m.pool.rows[excess].tick)
+	}
+	m.drop(m.pool.expire(now, oldest))
 }
 
 func (m *Mesh) drop(segments []*set.Segment) {

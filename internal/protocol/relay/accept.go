@@ -138,6 +138,8 @@ func (r *Relay) itemChecked(e itemChecked) {
 	q.checked = true
 	switch {
 	case q.answered:
+	case proof.Failed(e.err):
+		r.answer(q, core.RefuseForProver(e.err))
 	case e.err != nil:
 		r.answer(q, core.Reject(core.CodeBadProof, "the proof does not verify for item %v; prove this exact body, for this network", q.id))
 	case r.stories.saved(q.id):

@@ -1,9 +1,6 @@
 package relay
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -26,23 +23,36 @@ type checkpoints struct {
 
 type recovered struct{ core.Recovered }
 
-type columnProven struct {
-	proof proof.Proof
-	err   error
-}
+type columnProven struct{ proof proof.Proof }
 
 // recover checks the disk's proofs like anyone else's, so that no fold can fail on them.
 func (r *Relay) recover() {
 	disk := *r.recovering
-	r.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
-		if c := disk.Column; c.Proof == nil || system.Verify(c.Statement(), c.Proof) != nil {
-			disk.Column = proof.Aggregate{}
+	r.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) {
+		valid, err := verified(disk, system)
+		return recovered{valid}, err
+	}))
+}
+
+// verified leaves out what has an invalid proof. It fails only if the prover does.
+func verified(disk core.Recovered, system proof.System) (core.Recovered, error) {
+	valid := disk
+	valid.Column, valid.Items = proof.Aggregate{}, nil
+	if c := disk.Column; c.Proof != nil {
+		if err := system.Verify(c.Statement(), c.Proof); err == nil {
+			valid.Column = c
+		} else if proof.Failed(err) {
+			return valid, err
 		}
-		disk.Items = slices.DeleteFunc(slices.Clone(disk.Items), func(l core.Log) bool {
-			return system.VerifyItem(l.Body.ID(), l.Proof) != nil
-		})
-		return recovered{disk}
-	}})
+	}
+	for _, logged := range disk.Items {
+		if err := system.VerifyItem(logged.Body.ID(), logged.Proof); err == nil {
+			valid.Items = append(valid.Items, logged)
+		} else if proof.Failed(err) {
+			return valid, err
+		}
+	}
+	return valid, nil
 }
 
 func (r *Relay) recovered(e recovered) {
@@ -94,10 +104,10 @@ func (r *Relay) checkpoint() {
 	if last := r.saved.Column; last.Proof != nil { // its rows are whole, so only the new ones need opening
 		witness.Inputs = append(witness.Inputs, last.Input())
 	}
-	r.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
+	r.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) {
 		p, err := system.Fold(witness)
-		return columnProven{p, err}
-	}})
+		return columnProven{p}, err
+	}))
 }
 
 // column returns the relay's own segments that are in its aggregate, or live in
@@ -128,9 +138,6 @@ func (r *Relay) foldedThrough() uint64 {
 }
 
 func (r *Relay) columnProven(e columnProven) {
-	if e.err != nil { // both inputs are our own, and the last checkpoint still stands
-		panic(fmt.Sprint("relay: proving a checkpoint failed: ", e.err))
-	}
 	r.saving.Column.Proof = e.proof
 	r.mesh.Emit(*r.saving)
 }

@@ -47,7 +47,6 @@ type lineup struct {
 type bundled struct {
 	run
 	parts int
-	err   error
 }
 
 func (r *Relay) enqueue(logged core.Log) {
@@ -120,18 +119,15 @@ func (r *Relay) bundle() {
 		}
 		parts, joined := r.takeWaiting(size, room)
 		r.bundlers, r.bundling = r.bundlers+1, r.bundling+len(parts)
-		r.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
+		r.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (_ core.Event, err error) {
 			result := bundled{run: joined, parts: len(parts)}
-			result.Part, result.err = system.Bundle(parts)
-			return result
-		}})
+			result.Part, err = system.Bundle(parts)
+			return result, err
+		}))
 	}
 }
 
 func (r *Relay) bundled(e bundled) {
-	if e.err != nil { // every part was verified; the log has them all for the restart
-		panic(fmt.Sprint("relay: bundling failed: ", e.err))
-	}
 	r.bundlers, r.bundling = r.bundlers-1, r.bundling-e.parts
 	r.waiting = append(r.waiting, e.run)
 	r.bundle()

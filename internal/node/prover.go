@@ -1,0 +1,52 @@
+package node
+
+import (
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// watchedProver counts a prover's failures, and says when they start and stop.
+type watchedProver struct {
+	proof.System
+	log      *slog.Logger
+	failures prometheus.Counter
+	failing  atomic.Bool
+}
+
+func (p *watchedProver) note(err error) error {
+	failed := proof.Failed(err)
+	if failed {
+		p.failures.Inc()
+	}
+	switch wasFailing := p.failing.Swap(failed); {
+	case failed && !wasFailing:
+		p.log.Error("the prover failed", "err", err)
+	case !failed && wasFailing:
+		p.log.Info("the prover works again")
+	}
+	return err
+}
+
+func (p *watchedProver) VerifyItem(id item.ID, pr proof.Proof) error {
+	return p.note(p.System.VerifyItem(id, pr))
+}
+
+func (p *watchedProver) Verify(s set.Statement, pr proof.Proof) error {
+	return p.note(p.System.Verify(s, pr))
+}
+
+func (p *watchedProver) Bundle(parts []proof.Part) (proof.Part, error) {
+	bundle, err := p.System.Bundle(parts)
+	return bundle, p.note(err)
+}
+
+func (p *watchedProver) Fold(f proof.Fold) (proof.Proof, error) {
+	folded, err := p.System.Fold(f)
+	return folded, p.note(err)
+}

@@ -1,0 +1,123 @@
+package relay_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+)
+
+var outages = []stage.Outage{{Checks: true}, {Folds: true}, {Checks: true, Folds: true}}
+
+func nobodyIsConvicted(t *testing.T, s *stage.Stage) {
+	t.Helper()
+	for i, n := range s.Nodes {
+		for _, h := range stage.Effects[core.Hangup](n) {
+			if h.Guilty {
+				t.Fatalf("node %d convicted %d: %s", i, h.Peer, h.Reason)
+			}
+		}
+	}
+}
+
+func TestAProverThatFailsAtARestartDeletesNothing(t *testing.T) {
+	for _, ticks := range []int{0, 14} { // the item is in the log, or in the checkpoint
+		s := newStage(3)
+		accept(t, s, 0, s.Body(1))
+		s.Ticks(ticks)
+		restartAll(s, func() { s.Nodes[0].Outage = stage.Outage{Checks: true} })
+		s.Ticks(14)
+		if s.Relay(0).Status().Ready {
+			t.Error("the relay is ready, though it could not check its disk")
+		}
+		s.Nodes[0].Outage = stage.Outage{}
+		s.Ticks(8)
+		if !s.Covered(s.Body(1)) {
+			t.Errorf("the item was lost to a restart %d ticks on", ticks)
+		}
+	}
+}
+
+func restartAll(s *stage.Stage, meanwhile func()) {
+	for n := range s.Nodes {
+		s.Kill(n)
+	}
+	meanwhile()
+	for n := range s.Nodes {
+		s.Start(n)
+	}
+}
+
+// The outage begins at each tick of a checkpoint's period, with items waiting to be bundled.
+func TestEveryNodeResumesAfterItsProverFails(t *testing.T) {
+	const burst = 20
+	for _, outage := range outages {
+		for _, node := range []int{0, 1, 3} { // the items' relay, its peer, and the builder
+			for before := range 7 {
+				t.Run(fmt.Sprintf("%+v at %d after %d", outage, node, before), func(t *testing.T) {
+					s := newStage(3)
+					accept(t, s, 0, s.Body(0))
+					s.Ticks(before)
+					s.Nodes[node].Outage.Folds = outage.Folds
+					accepted := 1
+					for ; accepted < burst; accepted++ {
+						if a, _ := s.Submit(0, s.Body(accepted)); a.Refusal != nil {
+							break
+						}
+					}
+					s.Nodes[node].Outage = outage
+					s.Ticks(24)
+					s.Nodes[node].Outage = stage.Outage{}
+					s.Ticks(6)
+					nobodyIsConvicted(t, s)
+					for i := range accepted {
+						if !s.Covered(s.Body(i)) {
+							t.Fatalf("item %d is not covered", i)
+						}
+					}
+					if status := s.Nodes[node].Status(); !status.Ready {
+						t.Errorf("not ready: %s", status.NotReady)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAFailingProverGivesClientsARefusalToRetry(t *testing.T) {
+	for _, outage := range outages {
+		s := newStage(3)
+		accept(t, s, 0, s.Body(0))
+		s.Nodes[0].Outage = outage
+		for range 4 {
+			s.Ticks(1)
+			if a, _ := s.Submit(0, s.Body(1)); a.Refusal == nil || a.Refusal.RetryAfter == 0 {
+				t.Fatalf("%+v: the answer is %v", outage, a.Refusal)
+			}
+		}
+		s.Nodes[0].Outage = stage.Outage{}
+		s.Ticks(2)
+		accept(t, s, 0, s.Body(1))
+	}
+}
+
+func TestAFailingProverRefusesSealsAndProposals(t *testing.T) {
+	s := newStage(3)
+	accept(t, s, 0, s.Body(0))
+	s.Ticks(3)
+	builder := s.Nodes[3]
+	builder.Outage.Folds, builder.Effects = true, nil
+	s.Post(3, core.Seal{Request: 1})
+	s.Post(3, core.Propose{Request: 2})
+	s.Ticks(1)
+	sealed, proposed := stage.Effects[core.Sealed](builder), stage.Effects[core.Proposed](builder)
+	if len(sealed) != 1 || len(proposed) != 1 {
+		t.Fatalf("the answers are %+v and %+v", sealed, proposed)
+	}
+	for _, refusal := range []*core.Refusal{sealed[0].Refusal, proposed[0].Refusal} {
+		if refusal == nil || refusal.RetryAfter == 0 {
+			t.Errorf("the answer is %v", refusal)
+		}
+	}
+}
