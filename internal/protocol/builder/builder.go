@@ -7,6 +7,8 @@
 package builder
 
 import (
+	"slices"
+
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
@@ -28,7 +30,8 @@ const (
 type Builder struct {
 	cfg     core.Config
 	mesh    *mesh.Mesh
-	index   map[item.ID]*holding // every covered item, in the first segment that brought it
+	index   map[item.ID]*holding   // every covered item, in the earliest held segment that brought it
+	copies  map[item.ID][]*holding // the later segments that brought it, some of which may have been dropped
 	held    map[*set.Segment]*holding
 	waiting []*holding // with items that have not been sealed
 
@@ -41,12 +44,13 @@ type holding struct {
 	segment  *set.Segment
 	ids      []item.ID
 	unsealed set.Bitmap // by position; never an item that an earlier segment brought
+	waiting  bool       // it is in Builder.waiting
 }
 
 // New returns a builder that holds nothing. It keeps no pool on disk: its feeds have it all.
 func New(cfg core.Config) *Builder {
 	b := &Builder{cfg: cfg, index: make(map[item.ID]*holding), held: make(map[*set.Segment]*holding)}
-	b.sealedUntil = make(map[item.ID]item.Time)
+	b.copies, b.sealedUntil = make(map[item.ID][]*holding), make(map[item.ID]item.Time)
 	b.mesh = mesh.New(cfg, role{b})
 	return b
 }
@@ -131,14 +135,17 @@ func (b role) Proven(segments []*set.Segment) {
 	for _, s := range segments {
 		h := &holding{segment: s, ids: s.IDs()}
 		for i, id := range h.ids {
-			if _, repeated := b.index[id]; !repeated {
-				b.index[id] = h
-				if _, sealed := b.sealedUntil[id]; !sealed {
-					h.unsealed.Add(i)
-				}
+			if _, repeated := b.index[id]; repeated {
+				b.copies[id] = append(b.copies[id], h)
+				continue
+			}
+			b.index[id] = h
+			if _, sealed := b.sealedUntil[id]; !sealed {
+				h.unsealed.Add(i)
 			}
 		}
-		b.held[s], b.waiting = h, append(b.waiting, h)
+		b.held[s] = h
+		b.await(h)
 	}
 	b.mesh.Emit(core.Covered{Segments: segments})
 }
@@ -146,15 +153,38 @@ func (b role) Proven(segments []*set.Segment) {
 func (b role) Dropped(segments []*set.Segment) {
 	for _, s := range segments {
 		h := b.held[s]
-		for _, id := range h.ids {
+		delete(b.held, s)
+		for i, id := range h.ids {
 			if b.index[id] == h {
-				delete(b.index, id)
+				b.reindex(id, h.unsealed.Has(i))
 			}
 		}
 		h.unsealed = nil
-		delete(b.held, s)
 	}
 	b.pruneWaiting()
+}
+
+// reindex moves an item whose segment was dropped to its next copy, or forgets it if none is held.
+func (b *Builder) reindex(id item.ID, unsealed bool) {
+	copies := b.copies[id]
+	next := slices.IndexFunc(copies, func(h *holding) bool { return b.held[h.segment] == h })
+	if next < 0 {
+		delete(b.index, id)
+		delete(b.copies, id)
+		return
+	}
+	heir := copies[next]
+	b.index[id], b.copies[id] = heir, copies[next+1:]
+	if unsealed {
+		heir.unsealed.Add(slices.Index(heir.ids, id))
+		b.await(heir)
+	}
+}
+
+func (b *Builder) await(h *holding) {
+	if !h.waiting {
+		h.waiting, b.waiting = true, append(b.waiting, h)
+	}
 }
 
 func (role) Folded() {}

@@ -207,12 +207,11 @@ func (b *Builder) sealed(e sealed) {
 
 func (b *Builder) markSealed(c candidate) {
 	c.from.unsealed.Remove(c.position)
-	if b.cfg.Genesis.BlockInterval() == 0 {
-		return
-	}
 	id := c.from.ids[c.position]
-	b.sealedUntil[id] = c.body.Expiry()
-	if h := b.index[id]; h != nil && h != c.from { // it went and came back during the seal
+	if b.cfg.Genesis.BlockInterval() > 0 {
+		b.sealedUntil[id] = c.body.Expiry()
+	}
+	if h := b.index[id]; h != nil && h != c.from { // another copy took its place during the seal
 		h.unsealed.Remove(slices.Index(h.ids, id))
 	}
 }
@@ -224,5 +223,8 @@ func (b *Builder) forgetExpiredSeals() {
 }
 
 func (b *Builder) pruneWaiting() {
-	b.waiting = slices.DeleteFunc(b.waiting, func(h *holding) bool { return h.unsealed.Empty() })
+	b.waiting = slices.DeleteFunc(b.waiting, func(h *holding) bool {
+		h.waiting = !h.unsealed.Empty()
+		return !h.waiting
+	})
 }
