@@ -23,7 +23,7 @@ var (
 // parts and whose cutoff is its Time.
 type Batch struct {
 	Network item.Network
-	Height  uint64 // a label, which the proof does not bind
+	Height  uint64 // the proof does not bind this; a commit does
 	Builder int    // likewise: the index of the builder that sealed it
 	Time    item.Time
 	Proof   proof.Proof

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 
@@ -12,10 +13,12 @@ import (
 // MaxFileBytes bounds what Read takes. It is above the bodies of the largest default pool.
 const MaxFileBytes = 1 << 30
 
-// The last byte of each magic is the format's version.
+// Each kind of file starts with its magic, whose last byte is the format's version.
 const (
-	batchMagic    = "TWB1"
-	coverageMagic = "TWC1"
+	batchMagic     = "TWB1"
+	finalMagic     = "TWF1" // a certificate, and then a batch's file
+	CoverageMagic  = "TWC1"
+	InclusionMagic = "TWI1"
 )
 
 // A file is read without its genesis, so these are the limits of any network.
@@ -55,9 +58,36 @@ func (b *Batch) encode(w *codec.Writer) {
 	}
 }
 
-// UnmarshalBinary reads a batch's file. It checks the form only: call Verify next.
-func (b *Batch) UnmarshalBinary(data []byte) error {
+// Certify returns what goes before a finalized batch's file to show that it is final.
+func Certify(certificate []byte) []byte {
+	w := codec.AppendTo([]byte(finalMagic))
+	w.Count(len(certificate))
+	w.Bytes(certificate)
+	return w.Buffer()
+}
+
+// CutCertificate splits a file into its certificate, or nil, and the bare batch. That is the
+// same at every builder, while each may have another quorum's signatures in its certificate.
+func CutCertificate(file []byte) (certificate, bare []byte, err error) {
+	rest, certified := bytes.CutPrefix(file, []byte(finalMagic))
+	if !certified {
+		return nil, file, nil
+	}
+	r := codec.NewReader(rest)
+	if certificate = r.Bytes(r.Count("bytes in the certificate", len(rest), 1)); !r.OK() {
+		return nil, nil, fmt.Errorf("%w: %w", ErrMalformed, r.Finish())
+	}
+	return certificate, r.Rest(), nil
+}
+
+// UnmarshalBinary reads a batch's file, and passes over its certificate if it has one.
+// It checks the form only: call Verify next, or see package verify for finality.
+func (b *Batch) UnmarshalBinary(file []byte) error {
 	const minPartBytes, minEntryBytes = 4 + 33, 33
+	_, data, err := CutCertificate(file)
+	if err != nil {
+		return err
+	}
 	r := codec.NewReader(data)
 	expect(&r, batchMagic)
 	var read Batch
@@ -126,7 +156,7 @@ func Read(r io.Reader) (*Batch, error) {
 
 // MarshalBinary encodes the evidence. The row goes as digests only.
 func (c *Coverage) MarshalBinary() ([]byte, error) {
-	w := codec.AppendTo([]byte(coverageMagic))
+	w := codec.AppendTo([]byte(CoverageMagic))
 	w.Int(int64(c.Cutoff))
 	w.Proof(c.Proof)
 	w.Count(len(c.Heads))
@@ -148,7 +178,7 @@ func (c *Coverage) MarshalBinary() ([]byte, error) {
 func (c *Coverage) UnmarshalBinary(data []byte) error {
 	const minHeadBytes = 33
 	r := codec.NewReader(data)
-	expect(&r, coverageMagic)
+	expect(&r, CoverageMagic)
 	read := Coverage{Cutoff: item.Time(r.Int()), Proof: r.Proof()}
 	read.Heads = make([]set.Head, r.Count("heads", MaxFileBytes, minHeadBytes))
 	var last set.Tick

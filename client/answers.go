@@ -78,12 +78,13 @@ type PoolPage struct {
 }
 
 // A PoolItem is what a builder's owner needs to choose an item for a batch.
+// A sender may use all 64 bits of a number, and JavaScript keeps 53, so those are strings in JSON.
 type PoolItem struct {
 	ID      item.ID   `json:"id"`
 	Kind    item.Kind `json:"kind"`
 	Sender  item.Hash `json:"sender"`
-	Nonce   uint64    `json:"nonce"`
-	Fee     uint64    `json:"fee"`
+	Nonce   uint64    `json:"nonce,string"`
+	Fee     uint64    `json:"fee,string"`
 	Bytes   int       `json:"bytes"`
 	Expiry  item.Time `json:"expiry_ms"`
 	Segment set.Name  `json:"segment"`

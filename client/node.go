@@ -105,9 +105,19 @@ func (n *Node) Batches(ctx context.Context, from uint64, limit int) (BatchPage, 
 	return decode[BatchPage](n.get(ctx, fmt.Sprintf("/v1/batches?from=%d&limit=%d", from, limit)))
 }
 
-// BatchFile fetches the batch at a height, as the file that `tidewater verify` checks.
+// BatchFile fetches the batch at a height, without its commit. With a chain, that file is the same at every builder.
 func (n *Node) BatchFile(ctx context.Context, height uint64) ([]byte, error) {
+	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d?commit=false", height)))
+}
+
+// FinalBatch fetches the batch at a height, with its commit if there is a chain. Package verify checks it.
+func (n *Node) FinalBatch(ctx context.Context, height uint64) ([]byte, error) {
 	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d", height)))
+}
+
+// Inclusion fetches from a builder evidence that the batch at a height includes an item. Package verify checks it.
+func (n *Node) Inclusion(ctx context.Context, height uint64, id item.ID) ([]byte, error) {
+	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d/items/%v", height, id)))
 }
 
 // Seal asks a builder to seal a batch now, and returns the batch's file.

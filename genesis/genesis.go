@@ -33,8 +33,8 @@ type Member struct {
 // differ. It must not be changed once it is in use.
 type Genesis struct {
 	Name           string `json:"name"`
-	Seed           uint64 `json:"seed"`   // draws the overlay and the phases
-	Prover         string `json:"prover"` // the stand-in's cost profile
+	Seed           uint64 `json:"seed,string"` // draws the overlay and the phases; a string, since JavaScript would round a number
+	Prover         string `json:"prover"`      // the stand-in's cost profile
 	RatedItemsPerS int    `json:"rated_items_per_s"`
 	// BlockIntervalMs is 0 for no chain: builders then seal by themselves, and items leave by expiry.
 	BlockIntervalMs int64 `json:"block_interval_ms"`

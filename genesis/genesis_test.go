@@ -3,6 +3,8 @@ package genesis_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -105,5 +107,18 @@ func TestTheCeilingFitsTheBusiestHonestRelay(t *testing.T) {
 		if got := g.SegmentCeiling(); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
+	}
+}
+
+func TestTheSeedSurvivesAReaderWhoseNumbersAreFloats(t *testing.T) {
+	g := fixture.NewNetwork(1, "free").Genesis
+	g.Seed = 1<<64 - 1
+	var floats any
+	var copied genesis.Genesis
+	if err := errors.Join(json.Unmarshal(fixture.Must(json.Marshal(g)), &floats), json.Unmarshal(fixture.Must(json.Marshal(floats)), &copied)); err != nil {
+		t.Fatal(err)
+	}
+	if copied.Network() != g.Network() {
+		t.Errorf("the seed became %d, which is another network", copied.Seed)
 	}
 }

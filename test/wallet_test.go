@@ -26,7 +26,7 @@ func TestSubmitFailsOverAndWaitsForABatchThatHoldsTheItem(t *testing.T) {
 		if event.Batch == nil || fmt.Sprint(event.Batch.Height) != match[2] {
 			continue
 		}
-		file, err := builder(0).BatchFile(ctx, event.Batch.Height)
+		file, err := builder(0).FinalBatch(ctx, event.Batch.Height)
 		check(t, err)
 		tidewater(ctx, t, file, "verify", "-")
 		if !slices.ContainsFunc(idsIn(t, file), func(id item.ID) bool { return id.String() == match[1] }) {
@@ -51,7 +51,7 @@ func TestARelayJudgesWhatProveMakes(t *testing.T) {
 	expiring := func(in time.Duration) string {
 		return fmt.Sprintf(`{"expiry_ms": %d}`, time.Now().Add(in).UnixMilli())
 	}
-	lines := []string{`{"blob": true, "payload": "cafe"}`, `{"seed": "` + strings.Repeat("1", 64) + `"}`, expiring(-time.Second), expiring(time.Hour)}
+	lines := []string{`{"blob": true, "payload": "cafe", "nonce": "18446744073709551615", "amount": 7}`, `{"seed": "` + strings.Repeat("1", 64) + `"}`, expiring(-time.Second), expiring(time.Hour)}
 	rest := tidewater(ctx, t, []byte(strings.Join(lines, "\n")), "prove", "--stdin", "--fee", "9")
 
 	for i, want := range []string{"", "", "expired", "expires_too_late"} {

@@ -60,7 +60,7 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 		return fmt.Errorf("%s exists, and a new one would be another network: remove it, or choose another --dir", path)
 	}
 	g := &genesis.Genesis{
-		Name: c.Name, Seed: mathrand.Uint64N(1 << 53), // all that JSON readers keep exactly
+		Name: c.Name, Seed: mathrand.Uint64(),
 		Prover: c.Prover, RatedItemsPerS: c.Rating, BlockIntervalMs: c.BlockInterval.Milliseconds(), Lockstep: c.Lockstep,
 		FoldMs: c.Fold.Milliseconds(),
 	}

@@ -24,7 +24,7 @@ type cli struct {
 	Keygen  keygenCmd  `cmd:"" group:"Operating a network" help:"Make a node's secret key, and print its public half."`
 	Genesis genesisCmd `cmd:"" group:"Operating a network" help:"Make a network's genesis file."`
 	Status  statusCmd  `cmd:"" group:"Operating a network" help:"Show how running nodes are doing."`
-	Verify  verifyCmd  `cmd:"" group:"Operating a network" help:"Check a batch file offline."`
+	Verify  verifyCmd  `cmd:"" group:"Operating a network" help:"Check a batch, or evidence that an item is included or covered, offline."`
 	Version versionCmd `cmd:"" group:"Operating a network" help:"Print the version."`
 
 	// Wallets.

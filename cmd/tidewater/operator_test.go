@@ -77,7 +77,7 @@ func TestVerifyTellsAGoodBatchFromAnAlteredOne(t *testing.T) {
 		Parts: []batch.Part{batch.NewPart(segment, func(item.ID, item.Body) bool { return true })},
 	}
 	writeFile(t, "good", string(fixture.Must(sealed.MarshalBinary())))
-	if out := mustExecute(t, "verify", "good"); !strings.Contains(out, "all 2 items") {
+	if out := mustExecute(t, "verify", "good"); !strings.Contains(out, "these 2 items") || !strings.Contains(out, "Not final") {
 		t.Errorf("printed %q", out)
 	}
 	sealed.Parts[0].Entries[1].Body = n.Body(3)
@@ -109,7 +109,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"genesis --relays 1":                            "exists",
 		"genesis --dir other relay0.key":                "not what `tidewater keygen` prints",
 		"genesis --dir other stranger.json":             "builders: 0",
-		"verify relay0.toml":                            "not a valid batch",
+		"verify relay0.toml":                            "not valid: batch is malformed",
 		"status --timeout 1ns":                          "0 of 1 nodes are ready",
 	} {
 		if _, err := execute(t, strings.Fields(line)...); err == nil || !strings.Contains(err.Error(), want) {

@@ -43,13 +43,20 @@ func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
 	return client.NewWallet(g, item.NewKey(seed), relays...)
 }
 
+// wide is a number that JSON may give as a string, which is how JavaScript keeps all 64 bits.
+type wide uint64
+
+func (w *wide) UnmarshalJSON(text []byte) error {
+	return json.Unmarshal(bytes.Trim(text, `"`), (*uint64)(w))
+}
+
 // itemFields describe an item, as flags or as a line of JSON.
 type itemFields struct {
 	Blob     bool          `json:"blob" help:"Make a blob root, not a transaction."`
 	Target   item.Hash     `json:"target" placeholder:"HEX" help:"The recipient, or the blob's root: 64 hexadecimal digits."`
-	Amount   uint64        `json:"amount" placeholder:"N" help:"What the transaction pays, or the blob's length."`
-	Fee      uint64        `json:"fee" placeholder:"N" help:"What the sender offers for inclusion."`
-	Nonce    uint64        `json:"nonce" placeholder:"N" help:"The sender's counter."`
+	Amount   wide          `json:"amount" placeholder:"N" help:"What the transaction pays, or the blob's length."`
+	Fee      wide          `json:"fee" placeholder:"N" help:"What the sender offers for inclusion."`
+	Nonce    wide          `json:"nonce" placeholder:"N" help:"The sender's counter."`
 	Payload  string        `json:"payload" placeholder:"HEX" help:"Up to 405 bytes, in hexadecimal."`
 	Lifetime time.Duration `json:"-" default:"60s" help:"How long from now the item expires. Relays take 3s to 120s."`
 	Expiry   item.Time     `json:"expiry_ms" kong:"-"`
@@ -60,7 +67,7 @@ func (f itemFields) prove(w *client.Wallet) (client.Submission, error) {
 	if err != nil {
 		return client.Submission{}, fmt.Errorf("payload: %w", err)
 	}
-	it := item.Item{Target: f.Target, Amount: f.Amount, Fee: f.Fee, Nonce: f.Nonce, Payload: payload}
+	it := item.Item{Target: f.Target, Amount: uint64(f.Amount), Fee: uint64(f.Fee), Nonce: uint64(f.Nonce), Payload: payload}
 	it.Expiry = cmp.Or(f.Expiry, item.TimeOf(time.Now().Add(f.Lifetime)))
 	if f.Blob {
 		it.Kind = item.BlobRoot

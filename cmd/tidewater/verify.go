@@ -1,40 +1,97 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 type verifyCmd struct {
-	Batch   *os.File `arg:"" help:"A batch file, as a builder's /v1/batches/HEIGHT serves it, or - for standard input."`
-	Genesis string   `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
+	File    *os.File  `arg:"" help:"A batch, or evidence of inclusion or of coverage, as a builder serves it; - for standard input."`
+	Item    []item.ID `placeholder:"ID" help:"Fail unless the file vouches for this item."`
+	Genesis string    `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
+}
+
+// A finding is what a file has shown, in words, and of which items.
+type finding struct {
+	words string
+	items []item.ID
 }
 
 func (c *verifyCmd) Run(k *kong.Context) error {
-	defer c.Batch.Close()
+	defer c.File.Close()
 	g, err := genesis.Load(c.Genesis)
 	if err != nil {
 		return exitError{fmt.Errorf("--genesis: %w", err), usageStatus}
 	}
-	prover, err := proof.NewStandIn(g)
+	verifier, err := verify.New(g)
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
-	b, err := batch.Read(c.Batch)
-	if err == nil {
-		err = b.Verify(g.Network(), prover.Unmetered())
-	}
+	file, err := io.ReadAll(io.LimitReader(c.File, batch.MaxFileBytes))
 	if err != nil {
-		return fmt.Errorf("%s is not a valid batch: %w", c.Batch.Name(), err)
+		return err
 	}
-	_, err = fmt.Fprintf(k.Stdout, "Valid: one proof covers all %d items of batch %d, sealed at %s.\n",
-		b.Len(), b.Height, time.UnixMilli(int64(b.Time)).UTC().Format(time.RFC3339Nano))
+	check := checkBatch
+	switch {
+	case bytes.HasPrefix(file, []byte(batch.InclusionMagic)):
+		check = checkInclusion
+	case bytes.HasPrefix(file, []byte(batch.CoverageMagic)):
+		check = checkCoverage
+	}
+	found, err := check(verifier, file)
+	if err != nil {
+		return fmt.Errorf("%s is not valid: %w", c.File.Name(), err)
+	}
+	for _, id := range c.Item {
+		if !slices.Contains(found.items, id) {
+			return fmt.Errorf("%s does not vouch for item %v", c.File.Name(), id)
+		}
+	}
+	_, err = fmt.Fprintln(k.Stdout, found.words)
 	return err
 }
+
+func checkBatch(v *verify.Verifier, file []byte) (f finding, err error) {
+	b, err := v.Batch(file)
+	if err != nil {
+		return f, err
+	}
+	for id := range b.Items() {
+		f.items = append(f.items, id)
+	}
+	f.words = fmt.Sprintf("Proven: one proof covers these %d items, none of them expired at %s.\n", len(f.items), utc(b.Time))
+	if b.Final {
+		f.words += fmt.Sprintf("Final: a quorum of the builders signed them, and no others, as batch %d.", b.Height)
+	} else {
+		f.words += "Not final: there is no commit, so nothing shows its height, its builder, or that no item was taken out."
+	}
+	return f, nil
+}
+
+func checkInclusion(v *verify.Verifier, file []byte) (finding, error) {
+	in, err := v.Inclusion(file)
+	words := fmt.Sprintf("Final: a quorum of the builders signed batch %d, of %s, and it includes item %v.", in.Height, utc(in.Time), in.ID)
+	return finding{words, []item.ID{in.ID}}, err
+}
+
+func checkCoverage(v *verify.Verifier, file []byte) (f finding, err error) {
+	f.items, err = v.Coverage(file)
+	for _, id := range f.items {
+		f.words += fmt.Sprintf("Proven: an aggregate proof covers item %v.\n", id)
+	}
+	f.words += "Not final: coverage does not show inclusion."
+	return f, err
+}
+
+func utc(t item.Time) string { return time.UnixMilli(int64(t)).UTC().Format(time.RFC3339Nano) }

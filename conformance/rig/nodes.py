@@ -38,7 +38,7 @@ def make_network(binary, folder, subnet, block_interval):
     subprocess.run([binary, "genesis", "--dir", folder, "--prover", "rated", "--rating", str(RATING),
                     "--block-interval", block_interval, *(node.keygen() for node in nodes)],
                    check=True, capture_output=True)
-    genesis = json.loads((folder / "genesis.json").read_text()) | {"seed": SEED}
+    genesis = json.loads((folder / "genesis.json").read_text()) | {"seed": str(SEED)}
     (folder / "genesis.json").write_text(json.dumps(genesis))
     for node in nodes:
         for member, other in zip(genesis["relays"] + genesis["builders"], nodes):

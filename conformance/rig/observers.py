@@ -104,7 +104,7 @@ class Observers:
         return reply
 
     async def _batch(self, builder, height):
-        return await self._download("batch", str(height), builder, f"/v1/batches/{height}")
+        return await self._download("batch", str(height), builder, f"/v1/batches/{height}?commit=false")
 
     async def _download(self, what, key, builder, path, body=None):
         reply = await builder.api.call(path, body)

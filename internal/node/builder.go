@@ -199,3 +199,13 @@ func (b *builderRole) BatchFile(height uint64) ([]byte, error) {
 	}
 	return file, err
 }
+
+// Certificate implements api.Builder.
+func (b *builderRole) Certificate(ctx context.Context, height uint64) ([]byte, error) {
+	certificate, err := b.chain.app.Certificate(ctx, height)
+	if err != nil {
+		b.log.Warn("a stored batch has no commit", "height", height, "err", err)
+		return nil, core.Refuse(core.CodeNotReady, "this builder has lost the commit of batch %d, and no other has supplied it; try again, or try another", height)
+	}
+	return certificate, nil
+}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/zeebo/blake3"
 )
 
 const (
@@ -31,7 +30,7 @@ const (
 // relay. Each expiry falls in exactly one census, so one opening answers it.
 type Census struct {
 	buckets [censusBuckets][]byte // entries, by the top bits of the ID and then in the chain's order
-	tree    [2 * censusBuckets]item.Hash
+	tree    tree
 }
 
 func bucketOf(id item.ID) int { return int(binary.BigEndian.Uint16(id[:]) >> (16 - censusDepth)) }
@@ -41,21 +40,10 @@ func (c *Census) add(id item.ID, height uint64) {
 	*bucket = binary.BigEndian.AppendUint64(append(*bucket, id[:]...), height)
 }
 
-// close builds the Merkle tree, in which node i has the children 2i and 2i+1.
-func (c *Census) close() {
-	for i, bucket := range c.buckets {
-		c.tree[censusBuckets+i] = blake3.Sum256(bucket)
-	}
-	for i := censusBuckets - 1; i > 0; i-- {
-		c.tree[i] = parent(c.tree[2*i], c.tree[2*i+1])
-	}
-}
-
-// parent needs no tag to tell it from a leaf: every path has the same length.
-func parent(left, right item.Hash) item.Hash { return blake3.Sum256(append(left[:], right[:]...)) }
+func (c *Census) close() { c.tree = newTree(censusDepth, c.buckets[:]) }
 
 // Root commits to the census.
-func (c *Census) Root() item.Hash { return c.tree[1] }
+func (c *Census) Root() item.Hash { return c.tree.root() }
 
 // Size is about how many bytes of memory the census holds.
 func (c *Census) Size() int {
@@ -79,9 +67,7 @@ func (c *Census) Verdict(n *Notice, ids []item.ID) []byte {
 		w.Bytes(id[:])
 		w.Count(len(bucket) / entryBytes)
 		w.Bytes(bucket)
-		for node := censusBuckets + bucketOf(id); node > 1; node /= 2 {
-			w.Bytes(c.tree[node^1][:])
-		}
+		w.Bytes(c.tree.path(bucketOf(id)))
 	}
 	return w.Buffer()
 }
@@ -113,19 +99,6 @@ func OpenVerdict(encoded []byte, v Verifier) (*Verdict, error) {
 		return nil, err
 	}
 	return verdict, nil
-}
-
-func climb(index int, bucket, path []byte) item.Hash {
-	hash := item.Hash(blake3.Sum256(bucket))
-	for sibling := range slices.Chunk(path, 32) {
-		if index%2 == 0 {
-			hash = parent(hash, item.Hash(sibling))
-		} else {
-			hash = parent(item.Hash(sibling), hash)
-		}
-		index /= 2
-	}
-	return hash
 }
 
 func heightIn(bucket, id []byte) uint64 {

@@ -92,7 +92,7 @@ func (l *Ledger) Draft(network item.Network, builder int, a proof.Aggregate) (*D
 		}
 		writeRow(&w, &last, row, printer, repeats)
 	}
-	head.Items, head.Included, head.Settlement = uint32(len(taken)), includedHash(b), blake3.Sum256(w.Buffer())
+	head.Items, head.Included, head.Settlement = uint32(len(taken)), IncludedIn(b).Root(), blake3.Sum256(w.Buffer())
 	settlement, err := ParseSettlement(head, w.Buffer())
 	return &Draft{Block{head, settlement, a.Proof}, b}, err
 }
@@ -119,14 +119,6 @@ func (l *Ledger) measure(a proof.Aggregate) (items int, err error) {
 
 // Fits reports whether a segment may be in a batch of that time.
 func Fits(s *set.Segment, at item.Time) bool { return !s.IsStub() && s.Expiry() <= at.Add(Horizon) }
-
-func includedHash(b *batch.Batch) item.Hash {
-	ids := make([]byte, 0, 32*b.Len())
-	for id := range b.Items() {
-		ids = append(ids, id[:]...)
-	}
-	return blake3.Sum256(ids)
-}
 
 func (l *Ledger) census(at item.Time) *Census {
 	c := new(Census)
@@ -171,8 +163,13 @@ func (h Head) Matches(b *batch.Batch, network item.Network, system proof.System)
 	if err != nil {
 		return err
 	}
-	if b.Height != h.Height || b.Builder != int(h.Builder) || s.Statement(b.Time) != h.Statement() || includedHash(b) != h.Included {
-		return fmt.Errorf("%w: the batch is not the one of head %d", ErrMalformed, h.Height)
+	switch {
+	case b.Height != h.Height || b.Builder != int(h.Builder):
+		return fmt.Errorf("%w: batch %d of builder %d, under the head of batch %d of builder %d", ErrMalformed, b.Height, b.Builder, h.Height, h.Builder)
+	case s.Statement(b.Time) != h.Statement():
+		return fmt.Errorf("%w: the batch's segments or time are not those of head %d", ErrMalformed, h.Height)
+	case IncludedIn(b).Root() != h.Included:
+		return fmt.Errorf("%w: the batch's %d items are not the %d of head %d", ErrMalformed, b.Len(), h.Items, h.Height)
 	}
 	return b.Verify(network, system)
 }

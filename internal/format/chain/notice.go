@@ -27,7 +27,7 @@ type Head struct {
 	Items    uint32    // how many the batch includes
 
 	Root       item.Hash // of the batch's set
-	Included   item.Hash // of the included items' IDs, in order
+	Included   item.Hash // see Included
 	Settlement item.Hash
 	Census     item.Hash
 }

@@ -17,7 +17,7 @@ const MaxTick = 1 << 40
 
 // Reader takes fields off bytes that nobody vouches for. The first error
 // sticks, and every later read gives a zero, so a decoder checks once, with
-// Finish. Only Bytes returns memory that is shared with the input.
+// Finish. Only Bytes and Rest return memory that is shared with the input.
 type Reader struct {
 	rest []byte
 	size int
@@ -56,6 +56,9 @@ func (r *Reader) Bytes(n int) []byte {
 	r.rest = r.rest[n:]
 	return b
 }
+
+// Rest returns all the bytes that are left.
+func (r *Reader) Rest() []byte { return r.Bytes(len(r.rest)) }
 
 // Fill reads len(dst) bytes.
 func (r *Reader) Fill(dst []byte) { copy(dst, r.Bytes(len(dst))) }

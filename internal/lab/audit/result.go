@@ -14,7 +14,7 @@ const Infinite = 1e9
 // Result is an audit's verdict and figures. Its JSON form is a run's report.
 type Result struct {
 	Scenario string      `json:"scenario"`
-	Seed     uint64      `json:"seed"`
+	Seed     uint64      `json:"seed,string"`
 	Commit   string      `json:"commit"`
 	Mode     record.Mode `json:"mode"`
 	Machines int         `json:"machines"`

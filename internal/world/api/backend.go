@@ -41,4 +41,6 @@ type Builder interface {
 	// Heights lists the retained batches from a height on, ascending and with none left out.
 	Heights(from uint64) ([]uint64, error)
 	BatchFile(height uint64) ([]byte, error)
+	// Certificate returns the head and the commit of a stored batch, if there is a chain.
+	Certificate(ctx context.Context, height uint64) ([]byte, error)
 }

@@ -104,8 +104,16 @@ func (s *Server) getBatch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.lookup(w, r, "application/octet-stream", func(context.Context) ([]byte, error) {
+	commit, err := choiceOf(r, "commit", "true", "false")
+	if err != nil {
+		return err
+	}
+	return s.lookup(w, r, "application/octet-stream", func(ctx context.Context) ([]byte, error) {
 		file, err := s.Builder.BatchFile(height)
-		return file, notFound(err, "no batch is kept at height %d; /v1/batches lists those that are", height)
+		if err != nil || !s.Final || commit == "false" {
+			return file, noBatch(err, height)
+		}
+		certificate, err := s.Builder.Certificate(ctx, height)
+		return append(batch.Certify(certificate), file...), err
 	})
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"net/http/httptest"
 	"reflect"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 func TestPoolPagesListEveryItemOnce(t *testing.T) {
@@ -147,5 +149,18 @@ func TestReadiness(t *testing.T) {
 	}
 	if got := must(r.client.Status(t.Context()))(t); got.Ready || got.NotReady != "catching up" || got.Links[0].Peer != 3 {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestWideNumbersSurviveAReaderWhoseNumbersAreFloats(t *testing.T) {
+	r := newRig(t)
+	body := must(item.Item{Kind: item.Transaction, Nonce: 1<<64 - 1, Fee: 1<<53 + 1}.Encode())(t)
+	r.segments = []*set.Segment{must(set.NewSegment(set.Name{Tick: 1}, 0, body))(t)}
+	var page struct{ Items []map[string]any }
+	if _, answer := r.send("GET", "/v1/pool", nil); json.Unmarshal(answer, &page) != nil || len(page.Items) != 1 {
+		t.Fatalf("got %s", answer)
+	}
+	if got := page.Items[0]; got["nonce"] != "18446744073709551615" || got["fee"] != "9007199254740993" {
+		t.Errorf("got %v", got)
 	}
 }

@@ -114,3 +114,25 @@ func TestSchemasHaveTheFieldsOfTheGoTypes(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryRouteTakesTheDocumentsParametersAndNoOthers(t *testing.T) {
+	r := newRig(t)
+	example := strings.NewReplacer("{id}", r.segments[0].IDs()[0].String(), "{height}", "11", "{tick}", "100", "{origin}", "0")
+	for path, operations := range must(document())(t).Paths.Map() {
+		for method, operation := range operations.Operations() {
+			var listed []string
+			for _, p := range operation.Parameters {
+				if p.Value.In == "query" {
+					listed = append(listed, p.Value.Name)
+				}
+			}
+			if read := parameters[method+" "+path]; !slices.Equal(listed, read) {
+				t.Errorf("%s %s: the document lists %q, and the server reads %q", method, path, listed, read)
+			}
+			for _, query := range []string{"?colour=red", "?limit=1&limit=2", "?limit=1;2"} {
+				resp, answer := r.send(method, example.Replace(path)+query, nil)
+				wantAnswer(t, resp, answer, 400, codeBadRequest)
+			}
+		}
+	}
+}

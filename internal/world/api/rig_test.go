@@ -128,6 +128,8 @@ func (f *fake) BatchFile(height uint64) ([]byte, error) {
 	return nil, ErrNotFound
 }
 
+func (f *fake) Certificate(context.Context, uint64) ([]byte, error) { return []byte("signed"), nil }
+
 var nonces atomic.Uint64
 
 func newBody() item.Body {

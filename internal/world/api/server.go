@@ -79,6 +79,7 @@ type Server struct {
 	screen   screen
 	lookups  chan struct{}
 	catalog  catalog
+	trees    trees
 	stopping chan struct{}
 }
 
@@ -102,7 +103,7 @@ func New(config Config) *Server {
 func (s *Server) route() {
 	s.mux = http.NewServeMux()
 	for pattern, h := range s.routes() {
-		s.mux.Handle(pattern, s.answer(h))
+		s.mux.Handle(pattern, s.answer(strict(parameters[pattern], h)))
 	}
 	if s.Debug != nil {
 		s.mux.Handle("/debug/", s.answer(s.owner(plain(s.Debug))))
@@ -114,20 +115,21 @@ func (s *Server) routes() map[string]handler {
 	relay := only(s.Relay != nil, "relay")
 	builder := only(s.Builder != nil, "builder")
 	return map[string]handler{
-		"POST /v1/items":                   relay(s.postItem),
-		"GET /v1/items/{id}":               s.getStory,
-		"GET /v1/items/{id}/proof":         builder(s.getCoverage),
-		"GET /v1/segments/{tick}/{origin}": s.getSegment,
-		"GET /v1/pool":                     builder(s.getPool),
-		"GET /v1/stream":                   builder(s.getStream),
-		"GET /v1/batches":                  builder(s.getBatches),
-		"GET /v1/batches/{height}":         builder(s.getBatch),
-		"POST /v1/batches":                 builder(s.owner(s.postBatch)),
-		"GET /v1/status":                   s.getStatus,
-		"GET /v1/openapi.json":             getOpenAPI,
-		"GET /livez":                       getLive,
-		"GET /readyz":                      s.getReady,
-		"GET /metrics":                     plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})),
+		"POST /v1/items":                      relay(s.postItem),
+		"GET /v1/items/{id}":                  s.getStory,
+		"GET /v1/items/{id}/proof":            builder(s.getCoverage),
+		"GET /v1/segments/{tick}/{origin}":    s.getSegment,
+		"GET /v1/pool":                        builder(s.getPool),
+		"GET /v1/stream":                      builder(s.getStream),
+		"GET /v1/batches":                     builder(s.getBatches),
+		"GET /v1/batches/{height}":            builder(s.getBatch),
+		"GET /v1/batches/{height}/items/{id}": builder(s.getInclusion),
+		"POST /v1/batches":                    builder(s.owner(s.postBatch)),
+		"GET /v1/status":                      s.getStatus,
+		"GET /v1/openapi.json":                getOpenAPI,
+		"GET /livez":                          getLive,
+		"GET /readyz":                         s.getReady,
+		"GET /metrics":                        plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})),
 	}
 }
 

@@ -1,0 +1,94 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// leafIDs are hashed together. That is 8 KiB: enough for BLAKE3's vector code,
+// and little beside the commit that every opening comes with.
+const leafIDs = 256
+
+// Certificate returns the head and its commit: all that shows a client that a batch is final.
+func (n *Notice) Certificate() []byte {
+	w := writeCertified(n.Head, n.Commit)
+	return w.Buffer()
+}
+
+// OpenCertificate returns a certificate's head, if that was finalized.
+func OpenCertificate(encoded []byte, v Verifier) (Head, error) {
+	r := codec.NewReader(encoded)
+	head, commit := readCertified(&r)
+	if err := r.Finish(); err != nil {
+		return Head{}, fmt.Errorf("%w: certificate: %w", ErrMalformed, err)
+	}
+	return head, v.Verify(head, commit)
+}
+
+// Included is the IDs that a batch includes, in order, under the root that its head has. It is immutable.
+type Included struct {
+	leaves [][]byte
+	tree   tree
+}
+
+// IncludedIn commits to a batch's items.
+func IncludedIn(b *batch.Batch) *Included {
+	ids := make([]byte, 0, hashBytes*b.Len())
+	for id := range b.Items() {
+		ids = append(ids, id[:]...)
+	}
+	leaves := slices.Collect(slices.Chunk(ids, leafIDs*hashBytes))
+	return &Included{leaves, newTree(depthFor(len(leaves)), leaves)}
+}
+
+// Root is the head's Included.
+func (in *Included) Root() item.Hash { return in.tree.root() }
+
+// Evidence returns the file that shows that an item was included, given the
+// batch's certificate, or false if the batch does not include it.
+func (in *Included) Evidence(certificate []byte, id item.ID) ([]byte, bool) {
+	for i, leaf := range in.leaves {
+		for at := 0; at < len(leaf); at += hashBytes {
+			if item.ID(leaf[at:]) == id {
+				w := codec.AppendTo([]byte(batch.InclusionMagic))
+				w.Count(len(certificate))
+				w.Bytes(certificate)
+				w.Bytes(id[:])
+				w.Count(i*leafIDs + at/hashBytes)
+				w.Bytes(leaf)
+				w.Bytes(in.tree.path(i))
+				return w.Buffer(), true
+			}
+		}
+	}
+	return nil, false
+}
+
+// OpenEvidence checks what Included.Evidence returned, and returns the item and the head of its batch.
+func OpenEvidence(file []byte, v Verifier) (item.ID, Head, error) {
+	r := codec.NewReader(file)
+	if string(r.Bytes(len(batch.InclusionMagic))) != batch.InclusionMagic {
+		return item.ID{}, Head{}, errors.New("the file is not evidence of inclusion")
+	}
+	head, err := OpenCertificate(r.Bytes(r.Count("bytes in the certificate", len(file), 1)), v)
+	if err != nil {
+		return item.ID{}, Head{}, err
+	}
+	items := int(head.Items)
+	id, position := r.Hash(), r.Index("position", items)
+	index, leaves := position/leafIDs, (items+leafIDs-1)/leafIDs
+	leaf := r.Bytes(hashBytes * min(leafIDs, items-index*leafIDs))
+	path := r.Bytes(hashBytes * depthFor(leaves))
+	if r.OK() && (item.ID(leaf[position%leafIDs*hashBytes:]) != id || climb(index, leaf, path) != head.Included) {
+		r.Failf("item %v is not under the head of batch %d", id, head.Height)
+	}
+	if err := r.Finish(); err != nil {
+		return item.ID{}, Head{}, fmt.Errorf("%w: evidence: %w", ErrMalformed, err)
+	}
+	return id, head, nil
+}

@@ -1,0 +1,56 @@
+package chain
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/zeebo/blake3"
+)
+
+const hashBytes = len(item.Hash{})
+
+// A tree is a complete Merkle tree, in which node i has the children 2i and 2i+1.
+// A verifier always knows its depth, so a leaf needs no tag to tell it from an inner node.
+type tree []item.Hash
+
+// depthFor returns the depth of the least tree with room for so many leaves.
+func depthFor(leaves int) int { return bits.Len(uint(max(leaves, 1) - 1)) }
+
+// newTree hashes the leaves. The places after them are zeros, which open to nothing.
+func newTree(depth int, leaves [][]byte) tree {
+	t := make(tree, 2<<depth)
+	for i, leaf := range leaves {
+		t[len(t)/2+i] = blake3.Sum256(leaf)
+	}
+	for i := len(t)/2 - 1; i > 0; i-- {
+		t[i] = parent(t[2*i], t[2*i+1])
+	}
+	return t
+}
+
+func parent(left, right item.Hash) item.Hash { return blake3.Sum256(append(left[:], right[:]...)) }
+
+func (t tree) root() item.Hash { return t[1] }
+
+// path returns a leaf's siblings, from the bottom up.
+func (t tree) path(index int) (path []byte) {
+	for node := len(t)/2 + index; node > 1; node /= 2 {
+		path = append(path, t[node^1][:]...)
+	}
+	return path
+}
+
+// climb returns the root that a leaf and its path lead to.
+func climb(index int, leaf, path []byte) item.Hash {
+	hash := item.Hash(blake3.Sum256(leaf))
+	for sibling := range slices.Chunk(path, hashBytes) {
+		if index%2 == 0 {
+			hash = parent(hash, item.Hash(sibling))
+		} else {
+			hash = parent(item.Hash(sibling), hash)
+		}
+		index /= 2
+	}
+	return hash
+}

@@ -1,0 +1,83 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+)
+
+// keptTrees batches have their IDs in memory, at 6.4 MB each at rated load.
+// Wallets ask about the newest few, and each miss reads a whole batch.
+const keptTrees = 4
+
+// trees is the batches that evidence was last given from.
+type trees struct {
+	mu     sync.Mutex
+	recent []heightTree // newest first
+}
+
+type heightTree struct {
+	height uint64
+	*chain.Included
+}
+
+func (t *trees) get(height uint64, read func(uint64) (*batch.Batch, error)) (*chain.Included, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if i := slices.IndexFunc(t.recent, func(h heightTree) bool { return h.height == height }); i >= 0 {
+		return t.recent[i].Included, nil
+	}
+	b, err := read(height)
+	if err != nil {
+		return nil, err
+	}
+	t.recent = slices.Insert(t.recent[:min(len(t.recent), keptTrees-1)], 0, heightTree{height, chain.IncludedIn(b)})
+	return t.recent[0].Included, nil
+}
+
+func (s *Server) readBatch(height uint64) (*batch.Batch, error) {
+	file, err := s.Builder.BatchFile(height)
+	if err != nil {
+		return nil, noBatch(err, height)
+	}
+	b := new(batch.Batch)
+	return b, b.UnmarshalBinary(file)
+}
+
+func noBatch(err error, height uint64) error {
+	return notFound(err, "no batch is kept at height %d; /v1/batches lists those that are", height)
+}
+
+func (s *Server) getInclusion(w http.ResponseWriter, r *http.Request) error {
+	height, err := numberOf("height", r.PathValue("height"))
+	if err != nil {
+		return err
+	}
+	id, err := idOf(r)
+	if err != nil {
+		return err
+	}
+	if !s.Final {
+		return core.Reject(codeNotFound, "this network has no chain, so nothing on it is included")
+	}
+	return s.lookup(w, r, "application/octet-stream", func(ctx context.Context) ([]byte, error) {
+		included, err := s.trees.get(height, s.readBatch)
+		if err != nil {
+			return nil, err
+		}
+		certificate, err := s.Builder.Certificate(ctx, height)
+		if err != nil {
+			return nil, err
+		}
+		evidence, ok := included.Evidence(certificate, id)
+		if !ok {
+			return nil, core.Reject(codeNotFound, "batch %d does not include item %v; the item's story has its height", height, id)
+		}
+		return evidence, nil
+	})
+}

@@ -1,0 +1,113 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/client/verify"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// finalBatch waits for a finalized batch that has an item, and returns its file.
+func finalBatch(ctx context.Context, t *testing.T) []byte {
+	for event := range builder(0).Follow(ctx, client.FromOldest) {
+		if event.Batch != nil && event.Batch.Items > 0 {
+			file, err := builder(0).FinalBatch(ctx, event.Batch.Height)
+			check(t, err)
+			return file
+		}
+	}
+	t.Fatal("no batch had an item")
+	return nil
+}
+
+func wantSaid(t *testing.T, out []byte, want string) {
+	t.Helper()
+	if !strings.Contains(string(out), want) {
+		t.Errorf("got %q, want %q in it", out, want)
+	}
+}
+
+func wantInvalid(ctx context.Context, t *testing.T, what string, file []byte, flags ...string) {
+	t.Helper()
+	cmd := exec.CommandContext(ctx, devnet.program, append([]string{"verify", "-"}, flags...)...)
+	cmd.Dir, cmd.Stdin = devnet.dir, bytes.NewReader(file)
+	if out, _ := cmd.Output(); cmd.ProcessState.ExitCode() != 1 || len(out) > 0 {
+		t.Errorf("%s: verify exited with %d, and said %q", what, cmd.ProcessState.ExitCode(), out)
+	}
+}
+
+func TestVerifyFailsAFinalBatchThatWasChanged(t *testing.T) {
+	ctx := start(t)
+	file := finalBatch(ctx, t)
+	wantSaid(t, tidewater(ctx, t, file, "verify", "-"), "\nFinal: ")
+	certificate, _, err := batch.CutCertificate(file)
+	check(t, err)
+
+	for name, alter := range map[string]func(*batch.Batch){
+		"another height":  func(b *batch.Batch) { b.Height++ },
+		"another builder": func(b *batch.Batch) { b.Builder++ },
+		"an item taken out": func(b *batch.Batch) {
+			for _, p := range b.Parts {
+				p.Entries[0].Body = nil
+			}
+		},
+	} {
+		b, err := batch.Read(bytes.NewReader(file))
+		check(t, err)
+		alter(b)
+		bare, err := b.MarshalBinary()
+		check(t, err)
+		wantInvalid(ctx, t, name, slices.Concat(batch.Certify(certificate), bare))
+		wantInvalid(ctx, t, name+", and no commit", bare)
+	}
+	file[len(batch.Certify(certificate))-100] ^= 1
+	wantInvalid(ctx, t, "a forged signature", file)
+}
+
+func TestEvidenceOfInclusionVouchesForItsItemAlone(t *testing.T) {
+	ctx := start(t)
+	verifier, err := verify.New(devnet.genesis)
+	check(t, err)
+	file := finalBatch(ctx, t)
+	b, err := verifier.Batch(file)
+	check(t, err)
+	id := idsIn(t, file)[0]
+	evidence, err := builder(0).Inclusion(ctx, b.Height, id)
+	check(t, err)
+	if got, err := verifier.Inclusion(evidence); err != nil || got != (verify.Inclusion{ID: id, Height: b.Height, Time: b.Time}) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	wantSaid(t, tidewater(ctx, t, evidence, "verify", "-", "--item", id.String()), "includes item "+id.String())
+	wantInvalid(ctx, t, "another item", evidence, "--item", item.ID{1}.String())
+	_, err = builder(0).Inclusion(ctx, b.Height, item.ID{1})
+	wantCode(t, err, "not_found")
+}
+
+func TestVerifyClaimsNoFinalityForCoverageOrAnOwnersBatch(t *testing.T) {
+	ctx := start(t)
+	file, err := builder(0).Seal(ctx, client.SealRequest{})
+	check(t, err)
+	wantSaid(t, tidewater(ctx, t, file, "verify", "-"), "\nNot final: ")
+
+	for event := range builder(0).Follow(ctx, client.FromNow) {
+		if event.Covered == nil {
+			continue
+		}
+		id := event.Covered.Segments[0].Items[0]
+		if file, err = builder(0).Coverage(ctx, id); err != nil {
+			continue // it was included meanwhile
+		}
+		wantSaid(t, tidewater(ctx, t, file, "verify", "-", "--item", id.String()), "\nNot final: ")
+		file[len(file)-1] ^= 1
+		wantInvalid(ctx, t, "a changed item", file)
+		return
+	}
+	t.Error("no coverage was served")
+}
