@@ -2,10 +2,12 @@ package hostile
 
 import (
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -22,12 +24,17 @@ type author struct {
 
 	firstName set.Tick          // the relay's column is the author's from here on
 	past      []proof.Aggregate // whatever the attack keeps from tick to tick
+
+	limits  *limits           // nil until they have been found out
+	column  proof.Aggregate   // the live segments that extend has added
+	taken   map[set.Tick]bool // rows in which the relay's cell is no longer the honest machine's
+	victims []int             // a censor's
 }
 
 func newAuthor(cfg Config, seed uint64) *author {
 	var keySeed [32]byte
 	binary.BigEndian.PutUint64(keySeed[:], seed)
-	return &author{cfg: cfg, random: rand.New(rand.NewPCG(seed, 0)), key: item.NewKey(keySeed)}
+	return &author{cfg: cfg, random: rand.New(rand.NewPCG(seed, 0)), key: item.NewKey(keySeed), taken: map[set.Tick]bool{}}
 }
 
 // must is for what fails only if an attack is written wrongly.
@@ -50,12 +57,16 @@ type shape struct {
 func (a *author) invent(name set.Name, s shape) *set.Segment {
 	var bodies []byte
 	for range s.items {
-		bodies = append(bodies, must(item.Item{
-			Kind: item.Transaction, Network: a.cfg.Node.Network, Expiry: a.now.Add(s.lifetime),
-			Sender: a.key.Sender(), Nonce: a.random.Uint64(), Payload: make([]byte, s.payload),
-		}.Encode())...)
+		bodies = append(bodies, a.body(a.now.Add(s.lifetime), a.random.Uint64(), s.payload)...)
 	}
-	return must(set.NewSegment(name, s.demand, bodies))
+	return declaring(name, s.demand, bodies)
+}
+
+func (a *author) body(expiry item.Time, nonce uint64, payload int) item.Body {
+	return must(item.Item{
+		Kind: item.Transaction, Network: a.cfg.Node.Network, Expiry: expiry,
+		Sender: a.key.Sender(), Nonce: nonce, Payload: make([]byte, payload),
+	}.Encode())
 }
 
 // own proves a segment's items, as their sender.
@@ -81,7 +92,7 @@ func (a *author) fold(output set.Set, cutoff item.Time, own *proof.Own, from ...
 // machine holds and its own version of this relay's column, one segment longer
 // than last time.
 func (a *author) columns(versions int, s shape) []proof.Aggregate {
-	name := set.Name{Tick: set.TickAt(a.now) + 1, Origin: a.cfg.Node.Self}
+	name := a.cell(set.TickAt(a.now) + 1)
 	if a.past == nil {
 		a.past, a.firstName = make([]proof.Aggregate, versions), name.Tick
 	}
@@ -100,6 +111,36 @@ func (a *author) columns(versions int, s shape) []proof.Aggregate {
 		theirs := func(n set.Name) bool { return n.Origin != name.Origin || n.Tick < a.firstName }
 		a.past[i] = a.fold(withCells(a.honest.Set, name.Origin, theirs, column), a.now, own, a.honest, last)
 	}
+	return slices.Clone(a.past)
+}
+
+// cell is this relay's own in a row.
+func (a *author) cell(tick set.Tick) set.Name { return cellOf(a.cfg.Node, tick, a.cfg.Node.Self) }
+
+// take claims the relay's cell in a row, unless that has been filled or claimed:
+// a cell that changed under a peer's eyes would convict the relay.
+func (a *author) take(tick set.Tick) bool {
+	if a.taken[tick] || a.honest.Set.Segment(a.cell(tick)) != nil || a.past != nil && a.past[0].Set.Segment(a.cell(tick)) != nil {
+		return false
+	}
+	a.taken[tick] = true
+	return true
+}
+
+// extend adds segments in cells that were taken, and returns all that were so added
+// and still live, with all that the honest machine holds, under a valid proof.
+func (a *author) extend(owns ...*proof.Own) []proof.Aggregate {
+	oldest := set.TickAt(a.now) - oldestRow
+	column := slices.DeleteFunc(slices.Collect(a.column.Set.Segments()), func(s *set.Segment) bool {
+		return s.Expiry() <= a.now || s.Name().Tick < oldest
+	})
+	for _, own := range owns {
+		column = append(column, own.Segment)
+		a.column = a.fold(must(set.Of(column...)), a.now, own, a.column)
+	}
+	maps.DeleteFunc(a.taken, func(tick set.Tick, _ bool) bool { return tick < oldest-wire.MaxRows })
+	untaken := func(n set.Name) bool { return !a.taken[n.Tick] }
+	a.past = []proof.Aggregate{a.fold(withCells(a.honest.Set, a.cell(0).Origin, untaken, column), a.now, nil, a.honest, a.column)}
 	return slices.Clone(a.past)
 }
 
@@ -141,9 +182,9 @@ func setOf(rows []*set.Row) set.Set {
 
 // planted returns the honest set with an unproven segment in a cell that its
 // origin is about to fill, where it may get ahead of the true one.
-func (a *author) planted(origin int) set.Set {
-	s := a.invent(set.Name{Tick: set.TickAt(a.now) + 2, Origin: origin}, shape{items: 3, lifetime: time.Minute})
-	return withCells(a.honest.Set, origin, func(set.Name) bool { return true }, []*set.Segment{s})
+func (a *author) planted(relay int) set.Set {
+	s := a.invent(cellOf(a.cfg.Node, set.TickAt(a.now)+2, relay), shape{items: 3, lifetime: time.Minute})
+	return withCells(a.honest.Set, s.Name().Origin, func(set.Name) bool { return true }, []*set.Segment{s})
 }
 
 // remembered returns the honest aggregate of so many ticks ago, or the oldest since the turn.

@@ -10,6 +10,15 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
+var garbageAttacks = []*attack{
+	{name: "repeated-pulls", deaf: true, rewrite: ignoreAll, eachTick: pullAgain},
+	{name: "malformed", eachTick: sendMalformed},
+	{name: "oversized", eachTick: sendOversized},
+	{name: "too-often", rewrite: stutter},
+	{name: "out-of-turn", eachTick: sendUnasked},
+	{name: "extreme-values", eachTick: sendExtremes},
+}
+
 // barrage is how many times a message is repeated: enough to hurt, if a peer lets it.
 const barrage = 100
 

@@ -5,8 +5,10 @@
 // knows all that a relay would. It has its own keys and a prover that costs it
 // nothing, but only the prover's interface: it cannot prove what is false.
 //
-// Each kind of hostility is several attacks, listed in attack.go, and a relay
-// tries a different one on each link.
+// Each kind of hostility has a file, and is several attacks. There are three ways
+// to mount one: a traitor alters what the honest machine says, its voice offers
+// sets of an author's making, and a raider opens links of its own. All that they
+// assume of the grid and of messages' fields is in protocol.go.
 package hostile
 
 import (
@@ -18,15 +20,15 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Config describes one hostile relay.
 type Config struct {
-	Kind scenario.HostileKind
-	// Attack, if not empty, is the only one of Attacks(Kind) to be used.
+	// Plan says how this relay turns. It is also all that colluders need to agree on.
+	Plan *scenario.Plan
+	// Attack, if not empty, is the only one of its kind's to be used.
 	Attack string
 	Node   core.Config
 	Prover proof.System
@@ -47,6 +49,7 @@ type traitor struct {
 	effects []core.Effect
 
 	voice
+	memory memory // for the kind "random"
 }
 
 type link struct {
@@ -55,9 +58,10 @@ type link struct {
 	salt    set.Salt
 	offered []wire.RowPull // what the peer has added lately
 	kept    []kept         // messages held back, in order
+	lies    []falseTime    // the latest beats that lied
 
 	// Once the traitor offers sets of its own making:
-	sender *mesh.Sender
+	sender *offerer
 	told   [2]set.Set // the latest, and the one before
 }
 
@@ -68,12 +72,12 @@ type kept struct {
 
 // New returns a relay that acts as honest does until it has turned.
 func New(honest core.Machine, cfg Config) core.Machine {
-	t := &traitor{Machine: honest, cfg: cfg, random: rand.New(rand.NewChaCha8(cfg.Node.Random))}
-	for _, a := range attacks {
-		if a.kind == cfg.Kind && (cfg.Attack == "" || cfg.Attack == a.name) {
-			t.attacks = append(t.attacks, a)
-			t.authors = append(t.authors, newAuthor(cfg, t.random.Uint64()))
-		}
+	t := &traitor{Machine: honest, cfg: cfg, attacks: chosen(cfg), random: rand.New(rand.NewChaCha8(cfg.Node.Random))}
+	for range t.attacks {
+		t.authors = append(t.authors, newAuthor(cfg, t.random.Uint64()))
+	}
+	if t.attacks[0].intrude != nil {
+		return newRaider(t)
 	}
 	return t
 }
@@ -100,13 +104,20 @@ func (t *traitor) hear(event core.Event, turned bool) core.Event {
 		l := &link{peer: e.Peer, attack: (t.cfg.Node.Self + e.Peer) % len(t.attacks)}
 		t.links = append(t.links, l)
 		if t.speaking {
-			l.sender = mesh.NewSender(l.salt)
+			l.sender = newOfferer(l.salt)
 		}
 	case core.Disconnected:
 		t.unlink(e.Peer)
 	case core.Received:
-		if l := t.link(e.Peer); l != nil && !t.passes(l, e.Message, turned) {
+		l := t.link(e.Peer)
+		if l == nil {
+			break
+		}
+		if !t.passes(l, e.Message, turned) {
 			return nil
+		}
+		if restore := t.attacks[l.attack].restore; restore != nil {
+			return core.Received{Peer: e.Peer, Message: restore(t, l, e.Message)}
 		}
 	case overheard:
 		t.overhear(e, turned)
@@ -206,7 +217,9 @@ func (t *traitor) act() {
 			each(t, l)
 		}
 	}
-	t.compose()
+	if !t.attacks[0].prompt {
+		t.compose()
+	}
 }
 
 func (t *traitor) link(peer genesis.Node) *link {

@@ -1,9 +1,10 @@
 package hostile
 
 import (
+	"cmp"
+
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -48,13 +49,16 @@ func eavesdrop(task core.Task) core.Task {
 
 func (t *traitor) overhear(e overheard, turned bool) {
 	t.honest = e.aggregate
+	if t.attacks[0].prompt {
+		t.compose()
+	}
 	if t.speaking || !turned || t.attacks[0].compose == nil {
 		return
 	}
 	t.speaking = true
 	for _, l := range t.links {
-		l.sender, l.told[0] = mesh.NewSender(l.salt), t.honest.Set
-		l.sender.Offer(t.honest.Set, t.honest.Cutoff) // as the honest machine just has
+		l.sender, l.told[0] = newOfferer(l.salt), t.honest.Set
+		l.sender.offer(t.honest.Set, t.honest.Cutoff) // as the honest machine just has
 	}
 }
 
@@ -79,7 +83,7 @@ func (t *traitor) speak(versions composed) {
 	for _, l := range t.links {
 		a := versions[l.attack][l.peer%len(versions[l.attack])]
 		l.told = [2]set.Set{a.Set, l.told[0]}
-		t.twist(l, l.sender.Offer(a.Set, a.Cutoff))
+		t.twist(l, l.sender.offer(a.Set, a.Cutoff))
 		if a.Proof != nil {
 			t.twist(l, &wire.Proof{Proof: a.Proof})
 		}
@@ -99,24 +103,8 @@ func (t *traitor) serve(l *link, pull *wire.Pull) {
 	if asked > mostHonestPull {
 		return
 	}
-	var segments []*set.Segment
-	for _, ask := range pull.Rows {
-		for origin := range ask.Whole.Or(ask.Stubs).All() {
-			name := set.Name{Tick: ask.Tick, Origin: origin}
-			s := l.told[0].Segment(name)
-			if s == nil {
-				s = l.told[1].Segment(name)
-			}
-			switch {
-			case s == nil:
-			case ask.Whole.Has(origin):
-				segments = append(segments, s)
-			default:
-				segments = append(segments, set.Stub(name, s.Digest()))
-			}
-		}
-	}
-	for _, answer := range mesh.Answer(segments) {
-		t.twist(l, answer)
+	told := func(name set.Name) *set.Segment { return cmp.Or(l.told[0].Segment(name), l.told[1].Segment(name)) }
+	for _, part := range answer(pull, told) {
+		t.twist(l, part)
 	}
 }

@@ -127,9 +127,9 @@ func (s *subject) hostile(n genesis.Node) bool { return s.plan.HostileAt(n, s.pl
 
 // wrap puts the taps outside any misbehaviour, where they see what peers see.
 func (s *subject) wrap(m core.Machine, cfg core.Config) core.Machine {
-	if turn, turns := s.plan.Turn(s.self); turns {
+	if _, turns := s.plan.Turn(s.self); turns {
 		m = hostile.New(m, hostile.Config{
-			Kind: turn.Kind, Node: cfg, Prover: s.prover.Unmetered(),
+			Plan: s.plan, Node: cfg, Prover: s.prover.Unmetered(),
 			Turned: func() bool { return s.hostile(s.self) },
 		})
 	}

@@ -65,7 +65,10 @@ func (c *checker) checkScenario(s *Scenario) {
 	}
 	for i, hostile := range s.Hostile {
 		key := tableKey("hostile", i)
-		oneOf(c, key+".kind", hostile.Kind, slices.Concat(HostileKinds, unplayedKinds))
+		oneOf(c, key+".kind", hostile.Kind, slices.Concat(HostileKinds, ColludingKinds))
+		if hostile.Attack != "" || c.has(key+".attack") {
+			oneOf(c, key+".attack", hostile.Attack, Attacks[hostile.Kind])
+		}
 		c.require(hostile.Relays.isSet(), key+".relays", "is missing")
 		within(c, key+".from", hostile.From.Duration, 0, maxTime)
 	}

@@ -73,8 +73,9 @@ func (o *Outage) Cuts(from, to int) bool {
 
 // Turn is how and when a relay becomes hostile.
 type Turn struct {
-	Kind HostileKind
-	From time.Duration
+	Kind   HostileKind
+	From   time.Duration
+	Attack string // empty for all of the kind's
 }
 
 // Each kind of draw has its own random stream, so that adding a fault to a file
@@ -85,6 +86,7 @@ const (
 	streamFault
 	streamHostile
 	streamRoundTrip
+	streamVictims
 )
 
 func (p *Plan) stream(kind, index int) *rand.Rand {
@@ -139,7 +141,7 @@ func (p *Plan) planTurns(c *checker) {
 		key := tableKey("hostile", i)
 		for _, relay := range p.selectRelays(c, key, h.Relays, taken, p.stream(streamHostile, i)) {
 			c.require(!taken[relay], key+".relays", "names relay %d, which is already hostile", relay)
-			taken[relay], p.turns[relay] = true, Turn{Kind: h.Kind, From: h.From.Duration}
+			taken[relay], p.turns[relay] = true, Turn{Kind: h.Kind, From: h.From.Duration, Attack: h.Attack}
 		}
 	}
 }

@@ -80,6 +80,7 @@ type Hostile struct {
 	Kind   HostileKind `toml:"kind"`
 	Relays Selection   `toml:"relays"`
 	From   Duration    `toml:"from"`
+	Attack string      `toml:"attack"` // empty: all of the kind's Attacks
 }
 
 // Expect holds the bounds that a file adds to the promises. Nil means no bound.
@@ -143,10 +144,10 @@ const (
 	Random     HostileKind = "random"
 )
 
-// unplayedKinds may be named in a file, but package hostile has no attack for them.
-var unplayedKinds = []HostileKind{Stall, Squat, Lie, Censor, Random}
+// ColludingKinds lists the kinds whose relays know each other, and act on one plan.
+var ColludingKinds = []HostileKind{Stall, Squat, Lie, Censor, Random}
 
-// HostileKinds lists every kind of hostile relay that a run can play.
+// HostileKinds lists every other kind.
 var HostileKinds = []HostileKind{Forge, Withhold, Equivocate, Replay, Flood, Garbage, Silent}
 
 // Duration is a time.Duration written as a string, such as "500ms".

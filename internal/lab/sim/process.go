@@ -98,7 +98,7 @@ func (p *process) boot() {
 	if turn, ok := p.plan.Turn(p.node); ok {
 		p.decodes = p.decodes || turn.Kind == scenario.Garbage
 		p.machine = hostile.New(p.machine, hostile.Config{
-			Kind: turn.Kind, Attack: p.options.Attack, Node: config, Prover: p.standIn,
+			Plan: p.plan, Attack: p.options.Attack, Node: config, Prover: p.standIn,
 			Turned: func() bool { return p.now >= turn.From },
 		})
 	}

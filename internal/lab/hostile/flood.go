@@ -1,0 +1,22 @@
+package hostile
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+var floodAttacks = []*attack{
+	{name: "full-segments", compose: flood},
+}
+
+// flood fills every segment to the ceiling with the largest, longest-lived
+// items. Half of the flooders overstate their demand, and the others hide it.
+func flood(a *author) []proof.Aggregate {
+	return a.columns(1, shape{
+		items: a.allowed().items, payload: item.MaxPayload, lifetime: item.MaxLifetime - time.Second,
+		demand: uint16(a.cfg.Node.Self%2) * math.MaxUint16,
+	})
+}

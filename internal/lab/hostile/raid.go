@@ -1,0 +1,251 @@
+package hostile
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// raidPoll is how finely a raider times its moves.
+	raidPoll = 50 * time.Millisecond
+	// redialAfter only keeps a raider that is turned away from spinning.
+	redialAfter = 200 * time.Millisecond
+	// linkLife is shorter than it takes to judge that a link is of no use.
+	linkLife = 6 * time.Second
+	// Beside the builders and the victims, a raider calls on so many strangers, and then on others.
+	strangers = 2
+)
+
+// A raider dials nodes that never asked for it, and keeps those links from the
+// machine inside. It ends each after linkLife and dials again, for whatever a new link is allowed.
+type raider struct {
+	*traitor
+	onlyRaids bool
+	polling   bool          // the raider has taken over the timer
+	wakeAt    time.Duration // when the machine inside wants its Wake
+
+	marks      []genesis.Node        // always raided
+	intrusions []*intrusion          // to them, to the strangers, and from whoever called
+	busy       map[genesis.Node]bool // peers that the machine inside is dialling
+	refused    []genesis.Node        // its dials that are to fail
+	out        []core.Effect
+}
+
+// An intrusion is one of a raider's links, or the hope of one.
+type intrusion struct {
+	*raider
+	pulse
+	peer     genesis.Node
+	intruder intruder // nil while there is no link
+	dialling bool
+	since    time.Duration // when it was last linked, or lost
+	beatAt   time.Duration
+	turns    int // links so far
+}
+
+// An intruder is what an attack does on one link of a raider's, besides beating.
+type intruder interface {
+	hear(wire.Message)
+	// move is called when the link comes up, and then every raidPoll.
+	move()
+}
+
+func newRaider(t *traitor) *raider {
+	self, g := t.cfg.Node.Self, t.cfg.Node.Genesis
+	turn, _ := t.cfg.Plan.Turn(self)
+	r := &raider{traitor: t, onlyRaids: kinds[turn.Kind].onlyRaids, busy: map[genesis.Node]bool{}}
+	r.marks = t.cfg.Plan.Victims(g.Seat(self).Shard)
+	for builder := len(g.Relays); builder < g.Nodes(); builder++ {
+		r.marks = append(r.marks, builder)
+	}
+	return r
+}
+
+func (r *raider) Step(now core.Now, event core.Event) []core.Effect {
+	r.now, r.out = now, nil
+	if _, wake := event.(core.Wake); wake && r.cfg.Turned() {
+		r.poll()
+	} else if !r.intercept(event) {
+		r.inside(event)
+	}
+	return r.out
+}
+
+// inside steps the machine inside, and keeps it off the raider's links.
+func (r *raider) inside(event core.Event) {
+	for _, effect := range r.traitor.Step(r.now, event) {
+		switch e := effect.(type) {
+		case core.WakeAt:
+			if r.wakeAt = e.Steady; r.polling {
+				continue
+			}
+		case core.Dial:
+			if r.polling && r.onlyRaids || r.holds(e.Peer) {
+				r.refused = append(r.refused, e.Peer)
+				continue
+			}
+			r.busy[e.Peer] = true
+		case core.Hangup:
+			if delete(r.busy, e.Peer); r.holds(e.Peer) {
+				continue
+			}
+		}
+		r.out = append(r.out, effect)
+	}
+}
+
+// intercept reports whether an event was of one of the raider's links.
+func (r *raider) intercept(event core.Event) bool {
+	switch e := event.(type) {
+	case core.Connected:
+		delete(r.busy, e.Peer)
+		if !r.holds(e.Peer) && !(r.polling && r.onlyRaids) {
+			return false
+		}
+		r.intrusion(e.Peer).begin()
+	case core.DialFailed:
+		return r.lost(e.Peer)
+	case core.Disconnected:
+		return r.lost(e.Peer)
+	case core.Received:
+		if !r.holds(e.Peer) {
+			return false
+		}
+		if in := r.intrusion(e.Peer); in.intruder != nil {
+			in.pulse.hear(r.now, e.Message)
+			in.intruder.hear(e.Message)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *raider) poll() {
+	r.polling = true
+	if r.now.Steady >= r.wakeAt {
+		r.wakeAt = math.MaxInt64
+		r.inside(core.Wake{})
+	}
+	refused := r.refused
+	r.refused = nil
+	for _, peer := range refused {
+		r.inside(core.DialFailed{Peer: peer})
+	}
+	for r.onlyRaids && len(r.links) > 0 {
+		peer := r.links[0].peer
+		r.out = append(r.out, core.Hangup{Peer: peer})
+		r.inside(core.Disconnected{Peer: peer})
+	}
+	r.chooseTargets()
+	for _, in := range r.intrusions {
+		in.advance()
+	}
+	r.out = append(r.out, core.WakeAt{Steady: min(r.wakeAt, r.now.Steady+raidPoll)})
+}
+
+// chooseTargets gives up on each stranger whose link has ended, and draws another.
+func (r *raider) chooseTargets() {
+	r.intrusions = slices.DeleteFunc(r.intrusions, func(in *intrusion) bool {
+		return in.due() && !slices.Contains(r.marks, in.peer)
+	})
+	for _, peer := range r.marks {
+		r.intrusion(peer)
+	}
+	stranger := r.random.IntN(len(r.cfg.Node.Genesis.Relays))
+	if _, accomplice := r.cfg.Plan.Turn(stranger); !accomplice && len(r.intrusions) < len(r.marks)+strangers {
+		r.intrusion(stranger)
+	}
+}
+
+func (r *raider) find(peer genesis.Node) *intrusion {
+	if i := slices.IndexFunc(r.intrusions, func(in *intrusion) bool { return in.peer == peer }); i >= 0 {
+		return r.intrusions[i]
+	}
+	return nil
+}
+
+func (r *raider) intrusion(peer genesis.Node) *intrusion {
+	in := r.find(peer)
+	if in == nil {
+		in = &intrusion{raider: r, peer: peer, since: -redialAfter}
+		r.intrusions = append(r.intrusions, in)
+	}
+	return in
+}
+
+// holds reports whether the link to a peer, or the dial, is the raider's.
+func (r *raider) holds(peer genesis.Node) bool {
+	in := r.find(peer)
+	return in != nil && (in.dialling || in.intruder != nil)
+}
+
+func (r *raider) lost(peer genesis.Node) bool {
+	delete(r.busy, peer)
+	held := r.holds(peer)
+	if held {
+		in := r.find(peer)
+		in.intruder, in.dialling, in.since = nil, false, r.now.Steady
+	}
+	return held
+}
+
+func (in *intrusion) due() bool {
+	return !in.dialling && in.intruder == nil && in.now.Steady-in.since >= redialAfter
+}
+
+// begin tries the next of the relay's attacks, so that each peer meets them all in time.
+func (in *intrusion) begin() {
+	attack := in.attacks[(in.cfg.Node.Self+in.peer+in.turns)%len(in.attacks)]
+	*in = intrusion{raider: in.raider, peer: in.peer, since: in.now.Steady, beatAt: in.now.Steady, turns: in.turns + 1}
+	in.intruder = attack.intrude(in)
+	in.advance()
+}
+
+func (in *intrusion) advance() {
+	switch {
+	case in.due() && in.link(in.peer) == nil && !in.busy[in.peer]:
+		in.dialling = true
+		in.out = append(in.out, core.Dial{Peer: in.peer})
+	case in.intruder == nil:
+	case in.age() > linkLife:
+		in.hangUp()
+	default:
+		if in.now.Steady >= in.beatAt {
+			in.beatAt = in.now.Steady + set.TickLength
+			in.say(in.twistBeat(in.beat(in.now)))
+		}
+		in.intruder.move()
+	}
+}
+
+// twistBeat lets an intruder that has a way with beats have it.
+func (in *intrusion) twistBeat(b *wire.Beat) *wire.Beat {
+	if twister, ok := in.intruder.(interface{ twist(*wire.Beat) }); ok {
+		twister.twist(b)
+	}
+	return b
+}
+
+func (in *intrusion) age() time.Duration { return in.now.Steady - in.since }
+
+func (in *intrusion) say(message wire.Message) {
+	in.out = append(in.out, core.Send{Peer: in.peer, Message: message})
+}
+
+func (in *intrusion) hangUp() {
+	in.out = append(in.out, core.Hangup{Peer: in.peer})
+	in.intruder, in.since = nil, in.now.Steady-redialAfter
+}
+
+// idler is an intruder that does nothing, for others to build on.
+type idler struct{ *intrusion }
+
+func (idler) hear(wire.Message) {}
+func (idler) move()             {}

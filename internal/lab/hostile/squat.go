@@ -1,0 +1,81 @@
+package hostile
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+var squatAttacks = []*attack{
+	// Rows that are too old to count as load, with items that no block may have.
+	{name: "old-rows", compose: squatting(-oldestRow, -spreadRows, forever)},
+	// As far ahead as a set has rows to spare, and as far back.
+	{name: "future-rows", compose: squatting(-oldestRow, wire.MaxRows-oldestRow-8, forever)},
+	// Items that a block may have, in the rows that have waited longest.
+	{name: "full-blocks", compose: squatting(-oldestRow, -spreadRows, item.MaxLifetime-10*time.Second)},
+}
+
+const (
+	// spreadRows is the age from which a row looks like catching up.
+	spreadRows = 20
+	// squatsPerTick fills a column in twelve seconds, without overflowing the squatter's own links.
+	squatsPerTick = 10
+	forever       = 24 * time.Hour
+)
+
+// squatting fills the relay's free cells between two ages, the latest first, each
+// with as much and for as long as the fold allows.
+func squatting(first, last set.Tick, lifetime time.Duration) func(*author) []proof.Aggregate {
+	return func(a *author) []proof.Aggregate {
+		var owns []*proof.Own
+		now, most := set.TickAt(a.now), a.allowed()
+		for tick := now + last; tick > now+first && len(owns) < squatsPerTick; tick-- {
+			expiry := min(a.now.Add(lifetime), tick.Start().Add(most.reach))
+			if expiry > a.now && a.take(tick) {
+				owns = append(owns, a.filler(a.cell(tick), expiry, most.items))
+			}
+		}
+		return a.extend(owns...)
+	}
+}
+
+// filler is one item of the largest size, over and over: a full segment for the price of one signature.
+func (a *author) filler(name set.Name, expiry item.Time, items int) *proof.Own {
+	body := a.body(expiry, uint64(name.Tick), item.MaxPayload)
+	own := &proof.Own{Segment: declaring(name, 0, slices.Repeat(body, items)), Secret: a.cfg.Node.Key.Origin()}
+	part := proof.Part{IDs: []item.ID{body.ID()}, Proof: must(a.cfg.Prover.ProveItem(a.key.Sign(body)))}
+	for ; items > 0; items /= 2 {
+		if items%2 == 1 {
+			own.Parts = append(own.Parts, part)
+		}
+		part = must(a.cfg.Prover.Bundle([]proof.Part{part, part}))
+	}
+	return own
+}
+
+// limits are what the fold lets into a segment.
+type limits struct {
+	items int           // of the largest size
+	reach time.Duration // from the start of the row to their expiry
+}
+
+// allowed finds the limits by trying, so that the attacks press on whatever they come to be.
+func (a *author) allowed() limits {
+	if a.limits == nil {
+		name := a.cell(set.TickAt(a.now))
+		refused := func(items int, reach time.Duration) bool {
+			own := a.filler(name, name.Tick.Start().Add(reach), items)
+			_, err := a.cfg.Prover.Fold(proof.Fold{Own: own, Output: must(set.Of(own.Segment)), Cutoff: a.now})
+			return err != nil
+		}
+		items := sort.Search(a.cfg.Node.Genesis.SegmentCeiling(), func(n int) bool { return refused(n+1, time.Minute) })
+		seconds := sort.Search(int(forever/time.Second), func(n int) bool { return refused(1, time.Duration(n+1)*time.Second) })
+		a.limits = &limits{items, time.Duration(seconds) * time.Second}
+	}
+	return *a.limits
+}

@@ -1,0 +1,170 @@
+package hostile
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// None of these makes a proof, or does anything for which it could be convicted.
+var stallAttacks = []*attack{
+	{name: "held-pulls", intrude: func(in *intrusion) intruder { return &holder{intrusion: in} }},
+	{name: "huge-offer", intrude: func(in *intrusion) intruder { return &boaster{idler: idler{in}} }},
+	{name: "unproven-bodies", intrude: func(in *intrusion) intruder { return &stuffer{intrusion: in, offerer: newOfferer(set.Salt{})} }},
+	{name: "leeching", intrude: func(in *intrusion) intruder { return &leech{intrusion: in} }},
+}
+
+// firstCells is the bitmap of the first n origins.
+func firstCells(n int) (b set.Bitmap) {
+	for origin := range n {
+		b.Add(origin)
+	}
+	return b
+}
+
+const (
+	// holdFor is about the longest that an answer can take without seeming late.
+	holdFor = 350 * time.Millisecond
+	// A holder claims so many cells of each row that is spreading: one missing cell holds up its whole row.
+	heldCells = 11
+	heldRows  = 16
+	// decoyRows are full, and long gone. They fill the peer's window, so that one pull is all that it has out.
+	decoyRows = 56
+)
+
+// A holder keeps a peer's asks on itself. It claims cells before their origins have
+// filled them. Just before the answer is late it takes the claim back, "delivers" what
+// is now of no use, and claims the cells anew, so that it is the first to be asked again.
+type holder struct {
+	*intrusion
+	claim    *wire.Offer
+	claims   int
+	pulls    []*wire.Pull
+	answerAt time.Duration
+}
+
+func (h *holder) hear(message wire.Message) {
+	if pull, ok := message.(*wire.Pull); ok {
+		if h.pulls = append(h.pulls, pull); len(h.pulls) == 1 {
+			h.answerAt = h.now.Steady + holdFor
+		}
+	}
+}
+
+func (h *holder) move() {
+	if h.claim == nil {
+		h.claimAnew()
+	}
+	if len(h.pulls) == 0 || h.now.Steady < h.answerAt {
+		return
+	}
+	h.say(retraction(h.claim))
+	for _, part := range answer(h.pulls[0], h.worthless) {
+		if part.More = true; len(part.Segments) > 0 {
+			h.say(part)
+		}
+	}
+	h.claimAnew()
+	for range h.pulls {
+		h.say(new(wire.Segments))
+	}
+	h.pulls = nil
+}
+
+func (h *holder) claimAnew() {
+	now, width := set.TickAt(h.now.Wall), origins(h.cfg.Node)
+	h.claim, h.claims = &wire.Offer{Cutoff: h.now.Wall}, h.claims+1
+	decoys := now - oldestRow + 10 + set.Tick(h.claims%2)*(decoyRows+14) // other rows than last time
+	for tick := decoys; tick < decoys+decoyRows; tick++ {
+		h.claim.Rows = append(h.claim.Rows, bluff(tick, firstCells(width)))
+	}
+	for tick := now - heldRows; tick <= now+2; tick++ {
+		h.claim.Rows = append(h.claim.Rows, bluff(tick, firstCells(min(heldCells, width))))
+	}
+	h.say(h.claim)
+}
+
+func (h *holder) worthless(name set.Name) *set.Segment {
+	if name.Tick < set.TickAt(h.now.Wall)-2*heldRows {
+		return nil
+	}
+	return declaring(name, 1, h.authors[0].body(h.now.Wall.Add(time.Minute), 0, 0))
+}
+
+// A boaster claims every cell of the grid, and each tick the next row. It answers nothing.
+type boaster struct {
+	idler
+	next set.Tick
+}
+
+func (b *boaster) move() {
+	now := set.TickAt(b.now.Wall)
+	offer, all := &wire.Offer{Cutoff: b.now.Wall}, firstCells(origins(b.cfg.Node))
+	// The rows that it adds in linkLife must not take it over wire.MaxRows.
+	for b.next = max(b.next, now-oldestRow+4); b.next <= now+2; b.next++ {
+		offer.Rows = append(offer.Rows, bluff(b.next, all))
+	}
+	if len(offer.Rows) > 0 {
+		b.say(offer)
+	}
+}
+
+// stuffedBytes is what a stuffer offers in a tick: a fair part of what a fast line carries.
+const stuffedBytes = 512 << 10
+
+// A stuffer offers large segments in cells that honest origins are about to fill, and
+// delivers them faithfully. They take the peer's memory and its asks, and no proof ever comes.
+type stuffer struct {
+	*intrusion
+	offerer *offerer
+	next    set.Tick
+}
+
+func (s *stuffer) hear(message wire.Message) {
+	if pull, ok := message.(*wire.Pull); ok {
+		for _, part := range answer(pull, s.offerer.last.Segment) {
+			s.say(part)
+		}
+	}
+}
+
+func (s *stuffer) move() {
+	tick, width := set.TickAt(s.now.Wall)+2, origins(s.cfg.Node)
+	if tick < s.next {
+		return
+	}
+	s.next = tick + 1
+	cells := min(width, 64)
+	items := min(stuffedBytes/cells/item.MaxSize, s.cfg.Node.Genesis.SegmentCeiling()/2)
+	bodies := slices.Repeat(s.authors[0].body(s.now.Wall.Add(item.MaxLifetime), 0, item.MaxPayload), items)
+	segments := slices.Collect(s.offerer.last.Segments())
+	for i := range cells {
+		name := cellOf(s.cfg.Node, tick, s.cfg.Node.Self)
+		name.Origin = i * width / cells
+		segments = append(segments, declaring(name, math.MaxUint16, bodies))
+	}
+	s.say(s.offerer.offer(must(set.Of(segments...)), s.now.Wall))
+}
+
+// leechFor is long enough for a whole set to be offered, asked for and sent.
+const leechFor = 3 * set.TickLength
+
+// A leech pulls all that it is offered, twice, and then comes back as a peer that has nothing.
+type leech struct{ *intrusion }
+
+func (l *leech) hear(message wire.Message) {
+	if offer, ok := message.(*wire.Offer); ok {
+		l.say(pullOf(offer))
+		l.say(pullOf(offer))
+	}
+}
+
+func (l *leech) move() {
+	if l.age() > leechFor {
+		l.hangUp()
+	}
+}

@@ -1,0 +1,71 @@
+package hostile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+var withholdAttacks = []*attack{
+	{name: "no-answer", rewrite: answering(ignore)},
+	{name: "empty-answer", rewrite: answering(omit)},
+	{name: "late-answer", rewrite: answering(delay(4 * set.TickLength))},
+	{name: "slow-answer", rewrite: answering(delay(set.TickLength / 2))},
+	{name: "wrong-answer", rewrite: answering(substitute)},
+	{name: "no-proof", rewrite: dropProofs},
+}
+
+// answering makes a peer pull all that it wants, and changes the answers.
+func answering(answer func(*traitor, *link, *wire.Segments) wire.Message) func(*traitor, *link, wire.Message) wire.Message {
+	return func(t *traitor, l *link, message wire.Message) wire.Message {
+		switch m := message.(type) {
+		case *wire.Offer:
+			bare := *m
+			bare.Pushed = nil
+			return &bare
+		case *wire.Segments:
+			return answer(t, l, m)
+		}
+		return message
+	}
+}
+
+func ignore(*traitor, *link, *wire.Segments) wire.Message { return nil }
+
+func omit(_ *traitor, _ *link, m *wire.Segments) wire.Message {
+	if m.More {
+		return nil
+	}
+	return &wire.Segments{}
+}
+
+func delay(by time.Duration) func(*traitor, *link, *wire.Segments) wire.Message {
+	return func(t *traitor, l *link, m *wire.Segments) wire.Message {
+		l.kept = append(l.kept, kept{m, t.now.Steady + by})
+		return nil
+	}
+}
+
+// substitute changes the last byte of each segment's last item.
+func substitute(_ *traitor, _ *link, m *wire.Segments) wire.Message {
+	wrong := &wire.Segments{More: m.More}
+	for _, s := range m.Segments {
+		if bodies := slices.Clone(s.Bodies()); len(bodies) > 0 {
+			bodies[len(bodies)-1] ^= 1
+			if altered, err := set.NewSegment(s.Name(), s.Demand(), bodies); err == nil {
+				s = altered
+			}
+		}
+		wrong.Segments = append(wrong.Segments, s)
+	}
+	return wrong
+}
+
+func dropProofs(_ *traitor, _ *link, message wire.Message) wire.Message {
+	if _, ok := message.(*wire.Proof); ok {
+		return nil
+	}
+	return message
+}

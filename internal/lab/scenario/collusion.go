@@ -1,0 +1,56 @@
+package scenario
+
+import "slices"
+
+// Attacks names the ways in which each kind misbehaves. Package hostile has their code.
+var Attacks = map[HostileKind][]string{
+	Forge:      {"flipped-bit", "unproven-items", "squatting", "item-proof", "false-prints"},
+	Withhold:   {"no-answer", "empty-answer", "late-answer", "slow-answer", "wrong-answer", "no-proof"},
+	Equivocate: {"rival-segments"},
+	Replay:     {"old-proof", "seesaw", "hoarding", "all-expired"},
+	Flood:      {"full-segments"},
+	Garbage:    {"repeated-pulls", "malformed", "oversized", "too-often", "out-of-turn", "extreme-values"},
+	Silent:     {"mute", "beats-only"},
+	Stall:      {"held-pulls", "huge-offer", "unproven-bodies", "leeching"},
+	Squat:      {"old-rows", "future-rows", "full-blocks"},
+	Lie:        {"pulsed-demand", "steady-demand", "demand-in-waves", "steady-time", "pulsed-time"},
+	Censor:     {"few-origins"},
+	Random:     {"altered", "misdirected", "invented", "unprovable"},
+}
+
+// Rank counts the relays below a hostile one that are of its kind.
+func (p *Plan) Rank(relay int) (rank int) {
+	for other, turn := range p.turns {
+		if other < relay && turn.Kind == p.turns[relay].Kind {
+			rank++
+		}
+	}
+	return rank
+}
+
+// maxVictims is few, so that a censor still passes on nearly all that an honest relay would.
+const maxVictims = 3
+
+// Victims lists the honest relays that all of a shard's hostile ones pick on: a tenth
+// of them, up to maxVictims. Those whose peers were turned come first, and
+// then those that have clients.
+func (p *Plan) Victims(shard int) []int {
+	var order, victims []int
+	for _, h := range p.Hostile {
+		if h.Relays.around == peersOfRelay {
+			order = append(order, h.Relays.centre)
+		}
+	}
+	for _, relays := range append(slices.Clone(p.loadRelays), span(0, p.Network.Relays)) {
+		for _, i := range p.stream(streamVictims, 0).Perm(len(relays)) {
+			order = append(order, relays[i])
+		}
+	}
+	want := min(max(1, p.seating.ShardSize(shard)/10), maxVictims)
+	for _, relay := range order {
+		if _, hostile := p.turns[relay]; len(victims) < want && !hostile && p.Seat(relay).Shard == shard && !slices.Contains(victims, relay) {
+			victims = append(victims, relay)
+		}
+	}
+	return victims
+}
