@@ -136,11 +136,6 @@ func checkPlayable(plan *scenario.Plan) error {
 			return fmt.Errorf("the lab can't apply the fault %q yet", f.Kind)
 		}
 	}
-	for _, h := range plan.Hostile {
-		if !slices.Contains(scenario.HostileKinds, h.Kind) {
-			return fmt.Errorf("the lab can't play the hostile kind %q yet", h.Kind)
-		}
-	}
 	return nil
 }
 
