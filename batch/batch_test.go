@@ -101,7 +101,7 @@ func TestAChangedFileFailsUnlessOnlyALabelChanged(t *testing.T) {
 func coverage(s *set.Segment) *batch.Coverage {
 	return &batch.Coverage{
 		Proof: aggregate.Proof, Cutoff: aggregate.Cutoff, Heads: aggregate.Set.Heads(),
-		Row: aggregate.Set.Row(s.Name().Tick), Segment: s,
+		Row: aggregate.Set.Row(s.Name().Row()), Segment: s,
 	}
 }
 

@@ -43,8 +43,7 @@ func (b *Batch) encode(w *codec.Writer) {
 	w.Count(len(b.Parts))
 	var last set.Tick
 	for _, p := range b.Parts {
-		w.Tick(p.Name.Tick, &last)
-		w.Count(p.Name.Origin)
+		w.Name(p.Name, &last)
 		w.Uint(uint64(p.Demand))
 		w.Count(len(p.Entries))
 		for i := range p.Entries {
@@ -100,7 +99,7 @@ func (b *Batch) UnmarshalBinary(file []byte) error {
 	var last set.Tick
 	for i := 0; i < len(read.Parts) && r.OK(); i++ {
 		p := &read.Parts[i]
-		p.Name = set.Name{Tick: r.Tick(&last), Origin: r.Index("origin", anyNetwork.Origins)}
+		p.Name = r.Name(&last, anyNetwork.Origins)
 		p.Demand = r.Demand()
 		p.Entries = make([]Entry, r.Count("entries", anyNetwork.Items, minEntryBytes))
 		for j := range p.Entries {
@@ -162,7 +161,7 @@ func (c *Coverage) MarshalBinary() ([]byte, error) {
 	w.Count(len(c.Heads))
 	var last set.Tick
 	for _, h := range c.Heads {
-		w.Tick(h.Tick, &last)
+		w.Row(h.RowID, &last)
 		w.Bytes(h.Root[:])
 	}
 	stubs := make([]*set.Segment, len(c.Row.Segments()))
@@ -183,7 +182,7 @@ func (c *Coverage) UnmarshalBinary(data []byte) error {
 	read.Heads = make([]set.Head, r.Count("heads", MaxFileBytes, minHeadBytes))
 	var last set.Tick
 	for i := range read.Heads {
-		read.Heads[i] = set.Head{Tick: r.Tick(&last), Root: r.Hash()}
+		read.Heads[i] = set.Head{RowID: r.Row(&last, set.MaxShards), Root: r.Hash()}
 	}
 	var err error
 	if read.Row, err = set.NewRow(r.Segments(anyNetwork)); err != nil {

@@ -107,7 +107,7 @@ func (v *vectors) addFiles() {
 		sealed.Parts = append(sealed.Parts, batch.NewPart(s, func(id item.ID, _ item.Body) bool { return id != v.item(2).ID() }))
 	}
 	add("batch", sealed)
-	add("coverage", &batch.Coverage{Proof: a.Proof, Cutoff: a.Cutoff, Heads: a.Set.Heads(), Row: a.Set.Row(fixture.Tick), Segment: v.b})
+	add("coverage", &batch.Coverage{Proof: a.Proof, Cutoff: a.Cutoff, Heads: a.Set.Heads(), Row: a.Set.Row(set.RowID{Tick: fixture.Tick}), Segment: v.b})
 }
 
 func (v *vectors) addOverlay() {

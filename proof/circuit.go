@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -68,8 +69,9 @@ func (c *circuit) checkOutput() error {
 
 func (c *circuit) checkInput(in Input) error {
 	for _, row := range in.Open.Rows() {
-		if !slices.Contains(in.Heads, row.Head()) {
-			return fmt.Errorf("%w: row %d is not the one in its statement", ErrInvalid, row.Tick())
+		i, found := slices.BinarySearchFunc(in.Heads, row.ID(), func(h set.Head, id set.RowID) int { return h.Compare(id) })
+		if !found || in.Heads[i] != row.Head() {
+			return fmt.Errorf("%w: row %v is not the one in its statement", ErrInvalid, row.ID())
 		}
 	}
 	return c.check(c.setKey(in.Statement()), in.Proof)
@@ -79,13 +81,14 @@ func (c *circuit) checkOwn() error {
 	segment := c.Own.Segment
 	ids, hashes, err := c.checkParts(c.Own.Parts)
 	c.hashes += hashes + 1 // and one for the origin secret
-	origin := segment.Name().Origin
+	name := segment.Name()
+	origin := c.genesis.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
 	switch {
 	case err != nil:
 		return err
 	case len(ids) > c.genesis.SegmentCeiling():
 		return fmt.Errorf("%w: %d items, at most %d", ErrCeiling, len(ids), c.genesis.SegmentCeiling())
-	case origin < 0 || !c.genesis.IsRelay(origin) || c.genesis.Relays[origin].OriginKey != sha256.Sum256(c.Own.Secret[:]):
+	case name.Shard >= c.genesis.ShardCount() || !c.genesis.IsRelay(origin) || c.genesis.Relays[origin].OriginKey != sha256.Sum256(c.Own.Secret[:]):
 		return fmt.Errorf("%w: %v", ErrNotOrigin, segment.Name())
 	case set.Digest(segment.Name(), segment.Demand(), ids) != segment.Digest():
 		return fmt.Errorf("%w: %v holds other items than were proven", ErrUnproven, segment.Name())
@@ -102,7 +105,7 @@ func (c *circuit) checkRow(row *set.Row) error {
 		left = slices.DeleteFunc(left, func(s *set.Segment) bool { return same(s, c.Own.Segment) })
 	}
 	for _, in := range c.Inputs {
-		source := in.Open.Row(row.Tick())
+		source := in.Open.Row(row.ID())
 		if source == nil || len(left) == 0 {
 			continue
 		}

@@ -18,7 +18,7 @@ func Pack(segments []*Segment) {
 	}
 	places := make(map[class][]int)
 	for i, s := range segments {
-		c := class{tick: s.name.Tick}
+		c := class{tick: s.tick}
 		if !s.IsStub() {
 			c.lifetimeBits = bits.Len64(uint64(s.expiry - c.tick.Start()))
 		}

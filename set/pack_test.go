@@ -13,7 +13,7 @@ import (
 func TestPackSharesMemoryOnlyAmongSegmentsThatLeaveTogether(t *testing.T) {
 	living := func(tick Tick, origin int, lifetime time.Duration) *Segment {
 		body, _ := item.Item{Kind: item.Transaction, Expiry: tick.Start().Add(lifetime), Nonce: uint64(origin)}.Encode()
-		s, err := NewSegment(Name{tick, origin}, 1, body)
+		s, err := NewSegment(Name{Tick: tick, Origin: origin}, 1, body)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -22,7 +22,7 @@ func TestPackSharesMemoryOnlyAmongSegmentsThatLeaveTogether(t *testing.T) {
 	originals := []*Segment{
 		living(7, 0, 20*time.Second),
 		living(7, 1, 120*time.Second),
-		Stub(Name{7, 2}, item.Hash{1}),
+		Stub(Name{Tick: 7, Origin: 2}, item.Hash{1}),
 		living(7, 3, 30*time.Second),
 		living(8, 0, 20*time.Second),
 	}
@@ -30,7 +30,7 @@ func TestPackSharesMemoryOnlyAmongSegmentsThatLeaveTogether(t *testing.T) {
 	Pack(packed)
 	for i, s := range packed {
 		if !reflect.DeepEqual(s.Unpacked(), originals[i]) || s.Packed() != (i == 0 || i == 3) {
-			t.Fatalf("packing changed %v, or it is wrong that Packed is %v", s.name, s.Packed())
+			t.Fatalf("packing changed %v, or it is wrong that Packed is %v", s.Name(), s.Packed())
 		}
 	}
 	afterFirst := unsafe.Add(unsafe.Pointer(&packed[0].bodies[0]), item.HeaderSize)
@@ -39,10 +39,10 @@ func TestPackSharesMemoryOnlyAmongSegmentsThatLeaveTogether(t *testing.T) {
 			continue
 		}
 		if &s.bodies[0] == &originals[i].bodies[0] {
-			t.Errorf("%v still has its old memory", s.name)
+			t.Errorf("%v still has its old memory", s.Name())
 		}
 		if adjacent := unsafe.Pointer(&s.bodies[0]) == afterFirst; adjacent != (i == 3) {
-			t.Errorf("%v follows the first in memory: %v", s.name, adjacent)
+			t.Errorf("%v follows the first in memory: %v", s.Name(), adjacent)
 		}
 	}
 }

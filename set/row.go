@@ -1,6 +1,7 @@
 package set
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,32 +12,62 @@ import (
 	"github.com/zeebo/blake3"
 )
 
+// RowID names a row.
+type RowID struct {
+	Tick  Tick
+	Shard int
+}
+
+func (id RowID) String() string {
+	if id.Shard == 0 {
+		return fmt.Sprint(id.Tick)
+	}
+	return fmt.Sprintf("%d.%d", id.Tick, id.Shard)
+}
+
+// Compare orders rows by tick, and then by shard.
+func (id RowID) Compare(other RowID) int {
+	if id.Tick != other.Tick {
+		return cmp.Compare(id.Tick, other.Tick)
+	}
+	return id.Shard - other.Shard
+}
+
+// Cell names an origin's cell in the row.
+func (id RowID) Cell(origin int) Name { return Name{id.Tick, id.Shard, origin} }
+
+// append adds the form that is hashed: 16 bits of shard, and 48 of tick.
+func (id RowID) append(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(b, uint64(id.Shard)<<48|uint64(id.Tick)&(1<<48-1))
+}
+
 // Head is all that a statement says about a row.
 type Head struct {
-	Tick Tick
+	RowID
 	Root item.Hash
 }
 
-// Row is the segments of one tick, at most one for each origin.
+// Row is the segments of one tick in one shard, at most one for each origin.
 type Row struct {
 	head     Head
 	origins  Bitmap
 	segments []*Segment // by rising origin
 }
 
-// NewRow commits to one or more segments of one tick, given by rising origin.
+// NewRow commits to one or more segments of one row, given by rising origin.
 // It keeps the slice.
 func NewRow(segments []*Segment) (*Row, error) {
 	if len(segments) == 0 {
 		return nil, errors.New("a row needs at least one segment")
 	}
-	r := &Row{head: Head{Tick: segments[0].name.Tick}, segments: segments}
+	r := &Row{head: Head{RowID: segments[0].Name().Row()}, segments: segments}
 	last := -1
 	for _, s := range segments {
-		if s.name.Tick != r.head.Tick || s.name.Origin <= last || s.name.Origin >= MaxOrigins {
-			return nil, fmt.Errorf("segment %v cannot follow origin %d in row %d", s.name, last, r.head.Tick)
+		name := s.Name()
+		if name.Row() != r.head.RowID || name.Origin <= last || name.Origin >= MaxOrigins {
+			return nil, fmt.Errorf("segment %v cannot follow origin %d in row %v", name, last, r.head.RowID)
 		}
-		last = s.name.Origin
+		last = name.Origin
 		r.origins.Add(last)
 	}
 	r.head.Root = r.hash()
@@ -51,7 +82,7 @@ func (r *Row) hash() item.Hash {
 	buffer := scratch.Get().(*[]byte)
 	defer scratch.Put(buffer)
 	b := append((*buffer)[:0], 'R')
-	b = binary.BigEndian.AppendUint64(b, uint64(r.head.Tick))
+	b = r.head.append(b)
 	b = binary.BigEndian.AppendUint16(b, uint16(len(r.origins)))
 	for _, w := range r.origins {
 		b = binary.LittleEndian.AppendUint64(b, w)
@@ -69,7 +100,10 @@ func (r *Row) Hashes() int { return compressions(11 + 8*len(r.origins) + 32*len(
 // compressions counts BLAKE3's work: a call for each block, and one to join each further 1 KiB chunk.
 func compressions(bytes int) int { return (bytes+63)/64 + (bytes-1)/1024 }
 
-// Head returns the row's tick and root.
+// ID returns the row's name.
+func (r *Row) ID() RowID { return r.head.RowID }
+
+// Head returns the row's name and root.
 func (r *Row) Head() Head { return r.head }
 
 // Tick returns the tick that the segments share.

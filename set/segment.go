@@ -1,7 +1,8 @@
 // Package set commits to the items that a node holds.
 //
 // A segment is the items that one relay, its origin, accepted in one tick. A
-// set is a grid of segments: a row for each tick, a column for each origin. Its
+// set is a grid of segments: a row for each tick, a column for each origin. Where
+// the relays are split into shards, each shard has rows of its own. A set's
 // statement, which is what a proof is about, is 40 bytes however much is pending.
 //
 // Segments, rows and sets are immutable, and compute their own hashes. Whoever
@@ -42,24 +43,30 @@ func (t Tick) Start() item.Time { return item.Time(int64(t) * TickLength.Millise
 // Name is a segment's cell in the grid.
 type Name struct {
 	Tick   Tick `json:"tick"`
-	Origin int  `json:"origin"`
+	Shard  int  `json:"shard,omitempty"`
+	Origin int  `json:"origin"` // the column in that shard; with one shard, the relay's index
 }
 
-func (n Name) String() string { return fmt.Sprintf("%d/%d", n.Tick, n.Origin) }
+func (n Name) String() string { return fmt.Sprintf("%v/%d", n.Row(), n.Origin) }
 
-// Compare orders names by tick, and then by origin.
+// Row names the row that the cell is in.
+func (n Name) Row() RowID { return RowID{n.Tick, n.Shard} }
+
+// Compare orders names by row, and then by origin.
 func (n Name) Compare(m Name) int {
-	return cmp.Or(cmp.Compare(n.Tick, m.Tick), cmp.Compare(n.Origin, m.Origin))
+	return cmp.Or(n.Row().Compare(m.Row()), cmp.Compare(n.Origin, m.Origin))
 }
 
 // Segment is a named list of items. A stub is a segment known by its digest
 // alone, which is enough to open the row that it is in.
 type Segment struct {
 	digest item.Hash
-	name   Name
+	tick   Tick
 	expiry item.Time
-	count  int32
+	origin uint16 // a pool has 100,000 segments, so they are kept small
+	count  uint16
 	demand uint16
+	shard  uint8
 	packed bool
 	bodies []byte
 }
@@ -70,7 +77,8 @@ func NewSegment(name Name, demand uint16, bodies []byte) (*Segment, error) {
 	if len(bodies) == 0 {
 		return nil, errors.New("a segment needs at least one item")
 	}
-	s := &Segment{name: name, demand: demand, bodies: bodies, expiry: math.MinInt64}
+	s := Stub(name, item.Hash{})
+	s.demand, s.bodies, s.expiry = demand, bodies, math.MinInt64
 	ids := make([]item.ID, 0, 16)
 	for rest := bodies; len(rest) > 0; {
 		body, after, err := item.Cut(rest)
@@ -80,17 +88,22 @@ func NewSegment(name Name, demand uint16, bodies []byte) (*Segment, error) {
 		ids, rest = append(ids, body.ID()), after
 		s.expiry = max(s.expiry, body.Expiry())
 	}
-	s.count, s.digest = int32(len(ids)), Digest(name, demand, ids)
+	if len(ids) > math.MaxUint16 || s.Name() != name {
+		return nil, fmt.Errorf("segment %v, of %d items, fits no grid", name, len(ids))
+	}
+	s.count, s.digest = uint16(len(ids)), Digest(name, demand, ids)
 	return s, nil
 }
 
 // Stub returns the segment with this name and digest, without its items.
-func Stub(name Name, digest item.Hash) *Segment { return &Segment{name: name, digest: digest} }
+func Stub(name Name, digest item.Hash) *Segment {
+	return &Segment{digest: digest, tick: name.Tick, shard: uint8(name.Shard), origin: uint16(name.Origin)}
+}
 
 // Digest binds a segment's name and demand, and the IDs of its items in order.
 func Digest(name Name, demand uint16, ids []item.ID) item.Hash {
 	b := append(make([]byte, 0, 512), 'S')
-	b = binary.BigEndian.AppendUint64(b, uint64(name.Tick))
+	b = name.Row().append(b)
 	b = binary.BigEndian.AppendUint32(b, uint32(name.Origin))
 	b = binary.BigEndian.AppendUint16(b, demand)
 	for i := range ids {
@@ -100,7 +113,7 @@ func Digest(name Name, demand uint16, ids []item.ID) item.Hash {
 }
 
 // Name returns the segment's cell.
-func (s *Segment) Name() Name { return s.name }
+func (s *Segment) Name() Name { return Name{s.tick, int(s.shard), int(s.origin)} }
 
 // Digest returns the hash that stands for the segment in its row.
 func (s *Segment) Digest() item.Hash { return s.digest }

@@ -1,8 +1,6 @@
 package set
 
 import (
-	"cmp"
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
@@ -18,12 +16,11 @@ type Statement struct {
 	Cutoff item.Time
 }
 
-// Root commits to rows, given by rising tick.
+// Root commits to rows, given in order.
 func Root(heads []Head) item.Hash {
 	b := append(make([]byte, 0, 1+40*len(heads)), 'T')
 	for _, h := range heads {
-		b = binary.BigEndian.AppendUint64(b, uint64(h.Tick))
-		b = append(b, h.Root[:]...)
+		b = append(h.append(b), h.Root[:]...)
 	}
 	return blake3.Sum256(b)
 }
@@ -33,14 +30,14 @@ func RootHashes(rows int) int { return compressions(1 + 40*rows) }
 
 // Set is a grid of segments. The zero value is the empty set.
 type Set struct {
-	rows []*Row // by rising tick
+	rows []*Row // in order
 }
 
-// FromRows returns the set of these rows, whose ticks must rise. It keeps the slice.
+// FromRows returns the set of these rows, which must be in order. It keeps the slice.
 func FromRows(rows []*Row) (Set, error) {
 	for i := 1; i < len(rows); i++ {
-		if rows[i].Tick() <= rows[i-1].Tick() {
-			return Set{}, fmt.Errorf("row %d cannot follow row %d", rows[i].Tick(), rows[i-1].Tick())
+		if rows[i].ID().Compare(rows[i-1].ID()) <= 0 {
+			return Set{}, fmt.Errorf("row %v cannot follow row %v", rows[i].ID(), rows[i-1].ID())
 		}
 	}
 	return Set{rows}, nil
@@ -49,12 +46,12 @@ func FromRows(rows []*Row) (Set, error) {
 // Of returns the set of these segments, in any order. Of two with one name, the first is kept.
 func Of(segments ...*Segment) (Set, error) {
 	sorted := slices.Clone(segments)
-	slices.SortStableFunc(sorted, func(a, b *Segment) int { return a.name.Compare(b.name) })
-	sorted = slices.CompactFunc(sorted, func(a, b *Segment) bool { return a.name == b.name })
+	slices.SortStableFunc(sorted, func(a, b *Segment) int { return a.Name().Compare(b.Name()) })
+	sorted = slices.CompactFunc(sorted, func(a, b *Segment) bool { return a.Name() == b.Name() })
 	var s Set
 	for len(sorted) > 0 {
 		n := 1
-		for n < len(sorted) && sorted[n].name.Tick == sorted[0].name.Tick {
+		for n < len(sorted) && sorted[n].Name().Row() == sorted[0].Name().Row() {
 			n++
 		}
 		row, err := NewRow(sorted[:n:n])
@@ -66,12 +63,12 @@ func Of(segments ...*Segment) (Set, error) {
 	return s, nil
 }
 
-// Rows lists the rows by rising tick. The caller must not change it.
+// Rows lists the rows in order. The caller must not change it.
 func (s Set) Rows() []*Row { return s.rows }
 
-// Row returns the row of a tick, or nil.
-func (s Set) Row(t Tick) *Row {
-	i, found := slices.BinarySearchFunc(s.rows, t, func(r *Row, t Tick) int { return cmp.Compare(r.head.Tick, t) })
+// Row returns the row with a name, or nil.
+func (s Set) Row(id RowID) *Row {
+	i, found := slices.BinarySearchFunc(s.rows, id, func(r *Row, id RowID) int { return r.head.Compare(id) })
 	if !found {
 		return nil
 	}
@@ -79,9 +76,9 @@ func (s Set) Row(t Tick) *Row {
 }
 
 // Segment returns the segment with a name, or nil.
-func (s Set) Segment(n Name) *Segment { return s.Row(n.Tick).Segment(n.Origin) }
+func (s Set) Segment(n Name) *Segment { return s.Row(n.Row()).Segment(n.Origin) }
 
-// Segments yields every segment, by tick and then by origin.
+// Segments yields every segment, in order.
 func (s Set) Segments() iter.Seq[*Segment] {
 	return func(yield func(*Segment) bool) {
 		for _, r := range s.rows {

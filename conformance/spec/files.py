@@ -62,7 +62,10 @@ def verify_coverage(domain, data, item_id):
     reader = Reader(data)
     require(reader.raw(4) == b"TWC1", "it is not coverage")
     cutoff, proof = reader.int(), reader.raw(PROOF_BYTES)
-    heads = {tick: reader.raw(32) for tick in reader.ticked()}
+    heads = {}
+    for tick in reader.ticked():
+        require(reader.uint() == 0, "it has a row of a shard that this network lacks")
+        heads[tick] = reader.raw(32)
     stubs, whole = _segments(reader), _segments(reader)
     reader.end()
     require(len(whole) == 1, "it has not exactly one whole segment")

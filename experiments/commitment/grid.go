@@ -66,7 +66,7 @@ func newGrid(w *world, rows rowHash) *grid {
 }
 
 func (g *grid) offer(peer int, view set.Set) []byte {
-	return encode(g.theirs[peer], view, func(t set.Tick) item.Hash { return g.rows.offered(peer, view.Row(t)) })
+	return encode(g.theirs[peer], view, func(t set.Tick) item.Hash { return g.rows.offered(peer, view.Row(set.RowID{Tick: t})) })
 }
 
 func encode(sender *mesh.Sender, next set.Set, root func(set.Tick) item.Hash) []byte {
@@ -90,7 +90,7 @@ func (g *grid) tick(offers [][]byte, f frame) error {
 	var changed []*set.Row
 	lacks := map[set.Tick]set.Bitmap{}
 	for _, row := range f.next.Rows() {
-		if had := g.own.Row(row.Tick()).Origins(); !had.Equal(row.Origins()) {
+		if had := g.own.Row(row.ID()).Origins(); !had.Equal(row.Origins()) {
 			changed, lacks[row.Tick()] = append(changed, row), row.Origins().Minus(had)
 		}
 	}
@@ -145,13 +145,13 @@ func (g *grid) take(peer int, lacks map[set.Tick]set.Bitmap, f frame) error {
 		if claimed == nil || claimed.origins.Common(lacks[tick]) == 0 {
 			continue
 		}
-		if g.rows.open(g.resolve(peer, tick, f.next.Row(tick))) != claimed.root {
+		if g.rows.open(g.resolve(peer, tick, f.next.Row(set.RowID{Tick: tick}))) != claimed.root {
 			return fmt.Errorf("peer %d, row %d: %w", peer, tick, errRoot)
 		}
-		row := f.peers[peer].Row(tick) // which the root has just shown to be what was resolved
+		row := f.peers[peer].Row(set.RowID{Tick: tick}) // which the root has just shown to be what was resolved
 		opened = append(opened, row)
 		for origin := range claimed.origins.And(lacks[tick]).All() {
-			if versions := g.cells[tick][origin].versions; len(versions) == 1 || row.Segment(origin) == f.next.Row(tick).Segment(origin) {
+			if versions := g.cells[tick][origin].versions; len(versions) == 1 || row.Segment(origin) == f.next.Row(set.RowID{Tick: tick}).Segment(origin) {
 				lacks[tick].Remove(origin)
 			}
 		}

@@ -108,7 +108,7 @@ func (m *merkleRows) hashes(f proof.Fold, peers []int) (int, error) {
 		}
 		sources := []*tree{m.last[r.Tick()].tree}
 		for i, peer := range peers {
-			if f.Inputs[1+i].Open.Row(r.Tick()) != nil {
+			if f.Inputs[1+i].Open.Row(r.ID()) != nil {
 				sources = append(sources, m.peers[peer][r.Tick()].tree)
 			}
 		}

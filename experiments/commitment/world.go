@@ -183,7 +183,7 @@ func (w *world) frames(first set.Tick, count int) []frame {
 		segments, dropped := slices.Collect(last.Segments()), w.dropped(lags, w.tickTime(w.relay, first+set.Tick(i)))
 		for _, view := range frames[i].peers {
 			for s := range view.Segments() {
-				if !last.Row(s.Name().Tick).Origins().Has(s.Name().Origin) {
+				if !last.Row(s.Name().Row()).Origins().Has(s.Name().Origin) {
 					segments = append(segments, s)
 				}
 			}
@@ -230,7 +230,7 @@ func (w *world) dropped(lags []time.Duration, now time.Duration) func(*set.Segme
 func (w *world) changes(last, next set.Set) (added, removed []item.ID) {
 	only := func(a, b set.Set) (ids []item.ID) {
 		for _, row := range a.Rows() {
-			for origin := range row.Origins().Minus(b.Row(row.Tick()).Origins()).All() {
+			for origin := range row.Origins().Minus(b.Row(row.ID()).Origins()).All() {
 				ids = append(ids, w.cells[row.Tick()][origin].ids...)
 			}
 		}

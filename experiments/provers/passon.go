@@ -149,7 +149,7 @@ func (p *passer) mostNews(aggregates []proof.Aggregate) (best proof.Aggregate, o
 	for _, a := range aggregates {
 		news := 0
 		for _, row := range a.Set.Rows() {
-			news += row.Origins().Minus(p.sent.Row(row.Tick()).Origins()).Len()
+			news += row.Origins().Minus(p.sent.Row(row.ID()).Origins()).Len()
 		}
 		if news > most && p.agrees(a.Set) {
 			best, most = a, news

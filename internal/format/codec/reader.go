@@ -123,6 +123,21 @@ func (r *Reader) Tick(last *set.Tick) set.Tick {
 	return t
 }
 
+// Row reads a row's name.
+func (r *Reader) Row(last *set.Tick, shards int) set.RowID {
+	return set.RowID{Tick: r.Tick(last), Shard: r.Index("shard", shards)}
+}
+
+// Name reads a cell's name, whose origin must be below origins.
+func (r *Reader) Name(last *set.Tick, origins int) set.Name {
+	tick, seat := r.Tick(last), r.Index("seat", set.MaxShards*set.MaxOrigins)
+	name := set.Name{Tick: tick, Shard: seat / set.MaxOrigins, Origin: seat % set.MaxOrigins}
+	if name.Origin >= origins {
+		r.Failf("origin: %d, at most %d", name.Origin, origins-1)
+	}
+	return name
+}
+
 // Demand reads a segment's demand.
 func (r *Reader) Demand() uint16 { return uint16(r.Index("demand", math.MaxUint16+1)) }
 
@@ -211,7 +226,7 @@ func (r *Reader) segments(limits SegmentLimits, keep func(bodies []byte) []byte)
 	var last set.Tick
 	var total int
 	for i := range segments {
-		name := set.Name{Tick: r.Tick(&last), Origin: r.Index("origin", limits.Origins)}
+		name := r.Name(&last, limits.Origins)
 		size := r.Count("bytes in a segment", limits.Items*item.MaxSize, 1)
 		if total += max(size, len(item.Hash{})); total > limits.Bytes {
 			r.Failf("bytes in all segments: %d, at most %d", total, limits.Bytes)

@@ -72,6 +72,18 @@ func (w *Writer) Tick(t set.Tick, last *set.Tick) {
 	*last = t
 }
 
+// Row writes a row's name, with its tick as Tick does.
+func (w *Writer) Row(id set.RowID, last *set.Tick) {
+	w.Tick(id.Tick, last)
+	w.Count(id.Shard)
+}
+
+// Name writes a cell's name, with its tick as Tick does.
+func (w *Writer) Name(name set.Name, last *set.Tick) {
+	w.Tick(name.Tick, last)
+	w.Count(name.Shard*set.MaxOrigins + name.Origin)
+}
+
 // Proof writes p. A short one is measured as a whole one, since the
 // simulator's proofs only stand for their bytes.
 func (w *Writer) Proof(p proof.Proof) {
@@ -123,8 +135,7 @@ func (w *Writer) Segments(segments []*set.Segment) {
 	w.Count(len(segments))
 	var last set.Tick
 	for _, s := range segments {
-		w.Tick(s.Name().Tick, &last)
-		w.Count(s.Name().Origin)
+		w.Name(s.Name(), &last)
 		w.Count(len(s.Bodies()))
 		if s.IsStub() {
 			digest := s.Digest()

@@ -56,7 +56,7 @@ func (v *view) pull(offer *wire.Offer, takes func(origin int) bool) *wire.Pull {
 	pull, owed := new(wire.Pull), 0
 	for _, change := range offer.Rows {
 		ask := wire.RowPull{Tick: change.Tick}
-		for origin := range change.Added.Minus(pushed.Row(change.Tick).Origins()).All() {
+		for origin := range change.Added.Minus(pushed.Row(set.RowID{Tick: change.Tick}).Origins()).All() {
 			if takes(origin) && offer.Cutoff.Sub(change.Tick.Start()) < longestRoute {
 				ask.Whole.Add(origin)
 			}
@@ -100,7 +100,7 @@ func (v *view) delivered(segments []*set.Segment) error {
 func (v *view) proved(p proof.Proof, arrived item.Time) error {
 	var heads []set.Head
 	for t, row := range v.rows {
-		heads = append(heads, set.Head{Tick: t, Root: row.root})
+		heads = append(heads, set.Head{RowID: set.RowID{Tick: t}, Root: row.root})
 		if !row.checked && !v.hasRoot(t, row) {
 			return fmt.Errorf("the root of the relay's row %d is not that of the segments it offered", t)
 		}

@@ -150,7 +150,7 @@ func withCells(base set.Set, origin int, keep func(set.Name) bool, segments []*s
 	added := must(set.Of(segments...))
 	var rows []*set.Row
 	for _, row := range base.Rows() {
-		old, cell := row.Segment(origin), added.Row(row.Tick()).Segment(origin)
+		old, cell := row.Segment(origin), added.Row(row.ID()).Segment(origin)
 		if cell == nil && (old == nil || keep(old.Name())) || cell != nil && old != nil && cell.Digest() == old.Digest() {
 			rows = append(rows, row)
 			continue
@@ -168,7 +168,7 @@ func withCells(base set.Set, origin int, keep func(set.Name) bool, segments []*s
 		}
 	}
 	for _, row := range added.Rows() {
-		if base.Row(row.Tick()) == nil {
+		if base.Row(row.ID()) == nil {
 			rows = append(rows, row)
 		}
 	}

@@ -68,12 +68,12 @@ func newOfferer(salt set.Salt) *offerer { return &offerer{salt: salt, printer: s
 func (o *offerer) offer(next set.Set, cutoff item.Time) *wire.Offer {
 	offer := &wire.Offer{Salt: o.salt, Cutoff: cutoff}
 	for _, old := range o.last.Rows() {
-		if next.Row(old.Tick()) == nil {
+		if next.Row(old.ID()) == nil {
 			offer.Rows = append(offer.Rows, wire.RowChange{Tick: old.Tick()})
 		}
 	}
 	for _, row := range next.Rows() {
-		old := o.last.Row(row.Tick())
+		old := o.last.Row(row.ID())
 		if old != nil && old.Head() == row.Head() {
 			continue
 		}

@@ -36,11 +36,11 @@ func hoard(a *author) []proof.Aggregate {
 	}
 	last := a.past[0]
 	rows := slices.DeleteFunc(slices.Clone(a.honest.Set.Rows()), func(r *set.Row) bool {
-		return len(r.Segments()) <= len(last.Set.Row(r.Tick()).Segments())
+		return len(r.Segments()) <= len(last.Set.Row(r.ID()).Segments())
 	})
 	grown := setOf(slices.Clone(rows))
 	for _, r := range last.Set.Rows() {
-		if grown.Row(r.Tick()) == nil && r.Tick() > set.TickAt(a.now)-wire.MaxRows+8 {
+		if grown.Row(r.ID()) == nil && r.Tick() > set.TickAt(a.now)-wire.MaxRows+8 {
 			rows = append(rows, r)
 		}
 	}

@@ -60,7 +60,7 @@ func (r claimRow) print(origin int) set.Print { return r.prints[r.origins.Rank(o
 // after returns the row with a well-formed change made.
 func (r claimRow) after(change wire.RowChange) claimRow {
 	both, old, added := r.origins.Or(change.Added), r.prints, change.Prints
-	next := claimRow{Head: set.Head{Tick: change.Tick, Root: change.Root}, origins: both.Minus(change.Dropped)}
+	next := claimRow{Head: set.Head{RowID: set.RowID{Tick: change.Tick}, Root: change.Root}, origins: both.Minus(change.Dropped)}
 	next.prints = make([]set.Print, 0, next.origins.Len())
 	for origin := range both.All() {
 		switch {

@@ -161,7 +161,7 @@ func (m *Mesh) unfolded(segments []*set.Segment) []*set.Segment {
 	return slices.DeleteFunc(segments, func(s *set.Segment) bool {
 		name := s.Name()
 		if name.Tick != at {
-			at, live, folded = name.Tick, nil, m.aggregate.Set.Row(name.Tick).Origins()
+			at, live, folded = name.Tick, nil, m.aggregate.Set.Row(name.Row()).Origins()
 			if r := m.pool.find(at); r != nil {
 				live = r.live
 			}
@@ -174,7 +174,7 @@ func (m *Mesh) unfolded(segments []*set.Segment) []*set.Segment {
 func (m *Mesh) Coverage(s *set.Segment) (*batch.Coverage, bool) {
 	name := s.Name()
 	if a := m.aggregate; a.Set.Segment(name) == s {
-		return &batch.Coverage{Proof: a.Proof, Cutoff: a.Cutoff, Heads: a.Set.Heads(), Row: a.Set.Row(name.Tick), Segment: s}, true
+		return &batch.Coverage{Proof: a.Proof, Cutoff: a.Cutoff, Heads: a.Set.Heads(), Row: a.Set.Row(name.Row()), Segment: s}, true
 	}
 	for _, c := range m.covers {
 		if r := c.openRow(name.Tick); r.Segment(name.Origin) == s {
@@ -191,7 +191,7 @@ func (m *Mesh) PeerAggregates() (aggregates []proof.Aggregate) {
 		for _, c := range slices.Backward(l.verified) {
 			var rows []*set.Row
 			for _, cr := range c.rows {
-				if own := m.aggregate.Set.Row(cr.Tick); own != nil && own.Head() == cr.Head {
+				if own := m.aggregate.Set.Row(set.RowID{Tick: cr.Tick}); own != nil && own.Head() == cr.Head {
 					rows = append(rows, own)
 				} else if opened := m.open(c, cr); opened != nil {
 					rows = append(rows, opened)

@@ -145,7 +145,7 @@ func (m *Mesh) Gather(peerInputs int) Gathering {
 		if r.live.Empty() {
 			continue
 		}
-		folded := m.aggregate.Set.Row(r.tick).Origins()
+		folded := m.aggregate.Set.Row(set.RowID{Tick: r.tick}).Origins()
 		g.reach[r.tick] = folded.And(r.live)
 		if origins := r.live.Minus(folded); origins != nil {
 			lacks = append(lacks, lack{r, origins})
@@ -299,7 +299,7 @@ func (m *Mesh) take(c *claim, lacks []lack, reach map[set.Tick]set.Bitmap) (proo
 func (m *Mesh) assemble(g Gathering) set.Set {
 	var rows []*set.Row
 	for _, r := range m.pool.rows {
-		switch origins, last := g.reach[r.tick], m.aggregate.Set.Row(r.tick); {
+		switch origins, last := g.reach[r.tick], m.aggregate.Set.Row(set.RowID{Tick: r.tick}); {
 		case origins.Empty():
 		case origins.Equal(last.Origins()):
 			rows = append(rows, last)

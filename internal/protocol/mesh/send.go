@@ -90,7 +90,7 @@ func (m *Mesh) offer(l *link, own *set.Segment) {
 		m.prove(l, &wire.Proof{Proof: a.Proof})
 	}
 	for t := range l.served {
-		if a.Set.Row(t) == nil {
+		if a.Set.Row(set.RowID{Tick: t}) == nil {
 			delete(l.served, t)
 		}
 	}
@@ -109,7 +109,7 @@ func Pushed(offer *wire.Offer, of set.Set, own *set.Segment, toRelay bool, their
 		if budget < news.Len()*item.HeaderSize {
 			break
 		}
-		segments := of.Row(change.Tick).Pick(news)
+		segments := of.Row(set.RowID{Tick: change.Tick}).Pick(news)
 		for _, s := range segments {
 			budget -= len(s.Bodies())
 		}
@@ -222,12 +222,12 @@ func (s *Sender) Current(next set.Set) bool { return slices.Equal(s.last.Rows(),
 func (s *Sender) Offer(next set.Set, cutoff item.Time) *wire.Offer {
 	offer := &wire.Offer{Salt: s.salt, Cutoff: cutoff}
 	for _, old := range s.last.Rows() {
-		if next.Row(old.Tick()) == nil {
+		if next.Row(old.ID()) == nil {
 			offer.Rows = append(offer.Rows, wire.RowChange{Tick: old.Tick()})
 		}
 	}
 	for _, r := range next.Rows() {
-		old := s.last.Row(r.Tick())
+		old := s.last.Row(r.ID())
 		if old != nil && old.Head() == r.Head() {
 			continue
 		}

@@ -71,9 +71,11 @@ func describeSegment(s *set.Segment) client.Segment {
 
 // nameOf reads a segment's name, which is also a cursor into the pool.
 func nameOf(text string) (name set.Name, err error) {
-	_, err = fmt.Sscanf(text, "%d/%d", &name.Tick, &name.Origin)
-	if err != nil || name.String() != text || name.Origin < 0 || name.Origin >= set.MaxOrigins {
-		return name, core.Reject(codeBadRequest, "%.40q is not a segment's name, which is TICK/ORIGIN", text)
+	if _, err = fmt.Sscanf(text, "%d/%d", &name.Tick, &name.Origin); err != nil {
+		_, err = fmt.Sscanf(text, "%d.%d/%d", &name.Tick, &name.Shard, &name.Origin)
+	}
+	if err != nil || name.String() != text || uint(name.Origin) >= set.MaxOrigins || uint(name.Shard) >= set.MaxShards {
+		return name, core.Reject(codeBadRequest, "%.40q is not a segment's name, which is TICK/ORIGIN or TICK.SHARD/ORIGIN", text)
 	}
 	return name, nil
 }

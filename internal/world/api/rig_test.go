@@ -97,7 +97,7 @@ func (f *fake) Coverage(_ context.Context, id item.ID) (*batch.Coverage, error) 
 	for _, s := range f.segments {
 		if slices.Contains(s.IDs(), id) {
 			held, err := set.Of(s)
-			return &batch.Coverage{Proof: make([]byte, proof.Size), Heads: held.Heads(), Row: held.Row(s.Name().Tick), Segment: s}, err
+			return &batch.Coverage{Proof: make([]byte, proof.Size), Heads: held.Heads(), Row: held.Row(s.Name().Row()), Segment: s}, err
 		}
 	}
 	return nil, ErrNotFound

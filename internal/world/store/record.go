@@ -67,8 +67,7 @@ func storiesRecord(stories []core.Story) record {
 		w.Bool(s.Final)
 		w.Uint(s.Height)
 		w.Int(int64(s.Expiry))
-		w.Int(int64(s.Segment.Tick))
-		w.Count(s.Segment.Origin)
+		w.Name(s.Segment, new(set.Tick))
 	}
 	return record{rank: lastExpiry(stories), parts: [][]byte{w.Buffer()}}
 }
@@ -84,7 +83,7 @@ func decodeStories(payload []byte) ([]core.Story, error) {
 			Final:   r.Bool(),
 			Height:  r.Uint(),
 			Expiry:  item.Time(r.Int()),
-			Segment: set.Name{Tick: set.Tick(r.Int()), Origin: r.Index("origin", set.MaxOrigins)},
+			Segment: r.Name(new(set.Tick), set.MaxOrigins),
 		}
 	}
 	return stories, r.Finish()

@@ -113,8 +113,7 @@ func (g *gathering) request() []byte {
 	w.Count(len(g.missing))
 	var last set.Tick
 	for _, name := range g.missing {
-		w.Tick(name.Tick, &last)
-		w.Count(name.Origin)
+		w.Name(name, &last)
 	}
 	return w.Buffer()
 }
@@ -139,7 +138,7 @@ func (v *Validator) answerSegments(_ int, request []byte) ([]byte, error) {
 	var segments []*set.Segment
 	var last set.Tick
 	for range r.Count("names", chain.MaxSegments, 2) {
-		s := c.set.Segment(set.Name{Tick: r.Tick(&last), Origin: r.Index("origin", set.MaxOrigins)})
+		s := c.set.Segment(r.Name(&last, set.MaxOrigins))
 		if s == nil || len(segments) > 0 && segments[len(segments)-1].Name().Compare(s.Name()) >= 0 {
 			return nil, errors.New("a name is out of order, or not in that proposal")
 		}
