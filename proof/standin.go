@@ -58,6 +58,22 @@ func (s *StandIn) Simulated(profile Profile) *StandIn {
 	return u
 }
 
+// Watched returns a prover that has watch run each operation that has a price, so that
+// a lab can see for itself whether the price is paid. The operation returns it.
+func (s *StandIn) Watched(watch func(operation func() time.Duration)) *StandIn {
+	w := *s
+	w.meter = func(work func() time.Duration) {
+		watch(func() (price time.Duration) {
+			s.meter(func() time.Duration {
+				price = work()
+				return price
+			})
+			return price
+		})
+	}
+	return &w
+}
+
 // Into returns a prover that makes its proof in space, which must have room for
 // one. It spares a load generator 128 KB of garbage for each item.
 func (s *StandIn) Into(space Proof) *StandIn {

@@ -148,7 +148,7 @@ func (n *node) openHost() error {
 	}
 	n.host, err = p2p.Start(p2p.Config{
 		Genesis: n.opts.Genesis, Self: n.self, Key: n.opts.Key, Listener: listener, Dial: n.opts.Dial,
-		Unspaced: n.opts.Unspaced, Log: n.log,
+		Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Log: n.log,
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -53,6 +54,8 @@ type Seams struct {
 	Prover *proof.StandIn
 	// Unspaced takes away the links' own limit on proofs, for a Machine that is to misbehave.
 	Unspaced bool
+	// Wrote is told of each message that a link has written, by that link's goroutine.
+	Wrote func(genesis.Node, wire.Message)
 	// Machine wraps the protocol, to watch it or to make it misbehave.
 	Machine func(core.Machine, core.Config) core.Machine
 }

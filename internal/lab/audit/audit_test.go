@@ -66,7 +66,7 @@ func flawless(t *testing.T, blockInterval string, tables ...string) *run {
 	for node := range plan.Network.Nodes() {
 		recordLives(rec, plan, node)
 		for s := range 40 {
-			rec.Sample(record.Sample{Node: node, Second: s, In: 8e6, Out: 8e6, SetBytes: 17_000})
+			rec.Sample(record.Sample{Node: node, Second: s, In: 8e6, Out: 8e6})
 		}
 	}
 	r := &run{Record: rec.Finish(60 * second), t: t, plan: plan, sends: slices.Collect(plan.Sends())}

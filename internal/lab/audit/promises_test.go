@@ -264,7 +264,7 @@ func TestBounds(t *testing.T) {
 		{"into a relay", samples(1, func(s *record.Sample) { s.In = 8.91e6 })},
 		{"out of a relay", samples(1, func(s *record.Sample) { s.Out = 20.1e6 })},
 		{"into a builder", samples(builder0, func(s *record.Sample) { s.In = 46e6 })},
-		{"set encoding", samples(1, func(s *record.Sample) { s.SetBytes = 32_001 })},
+		{"set encoding", func(r *run) { r.Links[0].Sets[0] = record.SetSent{At: 25 * second, Bytes: 32_001} }},
 		{"too many links", links(1, 3, 7, 20*second)},
 		{"too many links", links(1, 3, 11, second)},
 		{"too many links", links(1, builder0, 3, second)},

@@ -120,6 +120,8 @@ func (n *node) copyNotes(from io.Reader) {
 				n.Recorder.LinkDown(id, note.Peer, note.At)
 			case labnode.ProofSent, labnode.ItemProofSent:
 				n.Recorder.ProofSent(id, note.Peer, note.At, note.Kind == labnode.ItemProofSent)
+			case labnode.SetSent:
+				n.Recorder.SetSent(id, note.Peer, note.At, note.Bytes)
 			case labnode.Sealed:
 				n.Sealed(id, note.Claimed, note.At)
 			case labnode.Sampled:

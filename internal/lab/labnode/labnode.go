@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
+	"github.com/tidewater-chain/tidewater/internal/lab/tap"
 	"github.com/tidewater-chain/tidewater/internal/node"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
@@ -52,10 +53,15 @@ type subject struct {
 	clock  atomic.Pointer[record.Clock]
 	meters meters
 	notes  notebook
+	tap    *tap.Tap
+	// stepBegan is when the machine's current step did. A link that is admitted and the one
+	// that makes room for it change at that one moment, as they do in the simulator.
+	stepBegan time.Time
 }
 
-// Run runs the node that in describes, until ctx or in ends.
-func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger) error {
+// Run runs the node that in describes, until ctx or in ends. Defects are for
+// tests that the audit catches a broken node.
+func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, defects ...func(*node.Options)) error {
 	parent := json.NewDecoder(in)
 	var spec Spec
 	if err := parent.Decode(&spec); err != nil {
@@ -80,6 +86,7 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger) err
 	defer clients.Close()
 
 	s := &subject{self: spec.Node, plan: spec.Outside.Inside(plan), prover: prover, notes: newNotebook()}
+	s.tap = s.newTap()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	begin := func(start item.Time) {
@@ -104,10 +111,13 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger) err
 		Cores: spec.Cores, KeepBatches: plan.Network.KeepBatches, Pprof: true, Log: log,
 		Seams: node.Seams{
 			Dial: end.Dial, Listen: end.Listen, APIListener: shaper.Metered(clients, &s.meters.clients),
-			Wall: s.wall, FS: s.disk(), Prover: prover, Machine: s.wrap,
+			Wall: s.wall, FS: s.disk(), Prover: prover.Watched(s.meters.prover.watch), Machine: s.wrap, Wrote: s.tap.Left,
 		},
 	}
 	_, opts.Unspaced = plan.Turn(s.self)
+	for _, plant := range defects {
+		plant(&opts)
+	}
 	opts.TuneRuntime()
 	return node.Run(ctx, opts)
 }
@@ -129,9 +139,9 @@ func (s *subject) hostile(n genesis.Node) bool { return s.plan.HostileAt(n, s.pl
 func (s *subject) wrap(m core.Machine, cfg core.Config) core.Machine {
 	if _, turns := s.plan.Turn(s.self); turns {
 		m = hostile.New(m, hostile.Config{
-			Plan: s.plan, Node: cfg, Prover: s.prover.Unmetered(),
+			Plan: s.plan, Node: cfg, Prover: s.tap.AttackersProver(s.prover.Unmetered()),
 			Turned: func() bool { return s.hostile(s.self) },
 		})
 	}
-	return s.watch(m)
+	return &watched{Machine: s.tap.Machine(m), subject: s}
 }

@@ -21,6 +21,7 @@ const (
 	LinkDown
 	ProofSent
 	ItemProofSent
+	SetSent
 	Sealed
 	Sampled
 )
@@ -30,6 +31,7 @@ type Note struct {
 	Kind    Kind
 	At      record.Time
 	Peer    genesis.Node   `json:",omitzero"`
+	Bytes   int            `json:",omitzero"` // of set encoding
 	Claimed item.Time      `json:",omitzero"` // a sealed batch's timestamp
 	Sample  *record.Sample `json:",omitzero"`
 

@@ -2,6 +2,8 @@ package labnode
 
 import (
 	"context"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +18,8 @@ import (
 // meters hold what has happened since the last sample.
 type meters struct {
 	honest, hostile, builders, clients shaper.Meter
-	setBytes                           atomic.Int64 // the most on one link in one tick
-	pending                            atomic.Int64
+	injected, pending                  atomic.Int64
+	prover                             bill
 }
 
 func (s *subject) meter(peer genesis.Node) *shaper.Meter {
@@ -30,11 +32,13 @@ func (s *subject) meter(peer genesis.Node) *shaper.Meter {
 	return &s.meters.honest
 }
 
-func (s *subject) watch(m core.Machine) core.Machine {
-	w := &watched{subject: s}
-	w.Machine = tap.New(m, tap.Observer{
-		LinkUp:   func(peer genesis.Node) { s.notes.add(w.began, Note{Kind: LinkUp, Peer: peer}) },
-		LinkDown: func(peer genesis.Node) { s.notes.add(w.began, Note{Kind: LinkDown, Peer: peer}) },
+func (s *subject) newTap() *tap.Tap {
+	return tap.New(tap.Observer{
+		LinkUp:   func(peer genesis.Node) { s.notes.add(s.stepBegan, Note{Kind: LinkUp, Peer: peer}) },
+		LinkDown: func(peer genesis.Node) { s.notes.add(s.stepBegan, Note{Kind: LinkDown, Peer: peer}) },
+		SetSent: func(peer genesis.Node, bytes int) {
+			s.notes.add(s.stepBegan, Note{Kind: SetSent, Peer: peer, Bytes: bytes})
+		},
 		ProofSent: func(peer genesis.Node, isItemProof bool) {
 			kind := ProofSent
 			if isItemProof {
@@ -42,23 +46,48 @@ func (s *subject) watch(m core.Machine) core.Machine {
 			}
 			s.notes.add(time.Now(), Note{Kind: kind, Peer: peer})
 		},
-		SetSent: func(bytes int) { s.meters.setBytes.Store(max(s.meters.setBytes.Load(), int64(bytes))) },
+		Injected: func(items int) { s.meters.injected.Add(int64(items)) },
 	})
-	return w
+}
+
+// bill sets what the prover charged beside the CPU time that it used. The two are
+// entered together, so no reading finds a charge that is still being paid.
+type bill struct {
+	mu            sync.Mutex
+	charged, used time.Duration
+}
+
+// watch times one operation of the prover, which returns its price.
+func (b *bill) watch(operation func() time.Duration) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	before := usage.ThreadCPU()
+	price := operation()
+	used := usage.ThreadCPU() - before
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.charged, b.used = b.charged+price, b.used+used
+}
+
+// take returns the whole milliseconds since it was last called. What is left of
+// the charge is carried over, and the time used is rounded up, so rounding fails nobody.
+func (b *bill) take() (chargedMs, usedMs int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	chargedMs, usedMs = b.charged.Milliseconds(), (b.used + time.Millisecond - 1).Milliseconds()
+	b.charged, b.used = b.charged%time.Millisecond, 0
+	return chargedMs, usedMs
 }
 
 // watched notes the true time at which each batch is sealed, and the size of the pool.
 type watched struct {
 	core.Machine
 	*subject
-	// began is when the current step did. A link that is admitted and the one that
-	// makes room for it change at that one moment, as they do in the simulator.
-	began   time.Time
 	counted time.Duration // when the pool was last counted, by the steady clock
 }
 
 func (w *watched) Step(now core.Now, event core.Event) []core.Effect {
-	w.began = time.Now()
+	w.stepBegan = time.Now()
 	effects := w.Machine.Step(now, event)
 	for _, effect := range effects {
 		if sealed, ok := effect.(core.Sealed); ok && sealed.Batch != nil {
@@ -75,22 +104,22 @@ func (w *watched) Step(now core.Now, event core.Event) []core.Effect {
 // sample notes what the node used, at the end of each second of the run.
 func (s *subject) sample(ctx context.Context, clock record.Clock) {
 	m := &s.meters
-	var spent, charged time.Duration
+	var spent time.Duration
 	for next := time.Duration(0); clock.SleepUntil(ctx, next); {
 		now := clock.Elapsed()
-		fromHostile, cpu, proving := m.hostile.In.Swap(0), usage.ProcessCPU(), s.prover.Charged()
+		fromHostile, cpu := m.hostile.In.Swap(0), usage.ProcessCPU()
 		sample := record.Sample{
 			Node: s.self, Second: int(now/time.Second) - 1,
 			In: m.honest.In.Swap(0) + fromHostile, InHostile: fromHostile,
 			Out:     m.honest.Out.Swap(0) + m.hostile.Out.Swap(0),
-			Uploads: m.clients.In.Swap(0), SetBytes: m.setBytes.Swap(0), Pending: m.pending.Load(),
-			CPUMs: cpu.Milliseconds() - spent.Milliseconds(), ProverMs: proving.Milliseconds() - charged.Milliseconds(),
-			RSSKB: usage.ProcessRSS() >> 10,
+			Uploads: m.clients.In.Swap(0), Injected: m.injected.Swap(0), Pending: m.pending.Load(),
+			CPUMs: cpu.Milliseconds() - spent.Milliseconds(), RSSKB: usage.ProcessRSS() >> 10,
 		}
+		sample.ProverMs, sample.ProverUsedMs = m.prover.take()
 		// The first reading only marks where the first sample begins.
 		if next > 0 {
 			s.notes.add(time.Now(), Note{Kind: Sampled, Sample: &sample})
 		}
-		spent, charged, next = cpu, proving, now.Truncate(time.Second)+time.Second
+		spent, next = cpu, now.Truncate(time.Second)+time.Second
 	}
 }

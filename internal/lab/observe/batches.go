@@ -105,7 +105,7 @@ func (l *life) open(file []byte, entry *record.Batch) error {
 	if err := b.UnmarshalBinary(file); err != nil {
 		return err
 	}
-	entry.Timestamp = record.At(b.Time.Sub(l.Clock.Start()))
+	entry.Timestamp, entry.Proposer = record.At(b.Time.Sub(l.Clock.Start())), l.Relays+b.Builder
 	for id := range b.Items() {
 		if number, planned := l.Index.Lookup(id); planned {
 			entry.Items = append(entry.Items, number)

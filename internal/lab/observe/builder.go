@@ -34,6 +34,7 @@ const (
 // Builders observes one machine's builders.
 type Builders struct {
 	Network  item.Network
+	Relays   int // in the network; builders are numbered after them
 	Verifier proof.System
 	Index    *scenario.Index
 	// Expiry gives each item's expiry, by its number.

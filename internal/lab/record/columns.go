@@ -30,10 +30,12 @@ const (
 	colLinkEnd
 	colLinkTime
 	colProof
+	colSetTime
+	colSetBytes
 	colSample   // and one more for each further field of a sample
 	columnCount = colSample + sampleFields
 
-	sampleFields = 11
+	sampleFields = 12
 )
 
 var errDamaged = errors.New("a column is damaged, or names a send that the scenario does not have")
@@ -194,6 +196,10 @@ func (c *columns) link(l, previous *Link) {
 	code(c, colLinkTime, &l.Down, previous.Down)
 	code(c, colLength, &l.ItemProofs, 0)
 	each(c, colProof, &l.Proofs, func(t, previous *Time) { code(c, colProof, t, *previous+Tick) })
+	for i := range l.Sets {
+		code(c, colSetTime, &l.Sets[i].At, 0)
+		code(c, colSetBytes, &l.Sets[i].Bytes, previous.Sets[i].Bytes)
+	}
 }
 
 func (c *columns) sample(s, previous *Sample) {
@@ -206,7 +212,7 @@ func (c *columns) sample(s, previous *Sample) {
 }
 
 func (s *Sample) amounts() [sampleFields - 2]*int64 {
-	return [...]*int64{&s.In, &s.Out, &s.InHostile, &s.Uploads, &s.SetBytes, &s.CPUMs, &s.ProverMs, &s.RSSKB, &s.Pending}
+	return [...]*int64{&s.In, &s.Out, &s.InHostile, &s.Uploads, &s.Injected, &s.CPUMs, &s.ProverMs, &s.ProverUsedMs, &s.RSSKB, &s.Pending}
 }
 
 // run is a stretch of layout.byRelay that was covered at one moment: a segment, as a rule.

@@ -58,8 +58,11 @@ func TestARecordSurvivesItsFile(t *testing.T) {
 	rec.LinkUp(1, 2, -5)
 	rec.ProofSent(1, 2, 100, false)
 	rec.ProofSent(1, 2, 590, true)
+	for i, bytes := range []int{30, 50, 40, 10} {
+		rec.SetSent(1, 2, Time(i), bytes)
+	}
 	rec.LinkUp(1, 2, 700)
-	rec.Sample(Sample{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+	rec.Sample(Sample{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
 	rec.Problem("a gap")
 	want, path := rec.Finish(41*Second), filepath.Join(t.TempDir(), "record")
 	if err := WriteFile(path, want); err != nil {
@@ -75,7 +78,7 @@ func TestARecordSurvivesItsFile(t *testing.T) {
 		got.Coverage, want.Coverage = nil, nil
 		t.Errorf("less their coverage:\n got %+v\nwant %+v", got, want)
 	}
-	if want.Links[0].Down != 700 || want.Links[0].ItemProofs != 1 {
+	if want.Links[0].Down != 700 || want.Links[0].ItemProofs != 1 || want.Links[0].Sets != [2]SetSent{{1, 50}, {2, 40}} {
 		t.Errorf("a second link to a peer must end the first: %+v", want.Links)
 	}
 }

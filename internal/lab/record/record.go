@@ -205,18 +205,28 @@ type Batch struct {
 	Seen Time
 
 	// Opened says that the lab verified the batch and filled in the rest.
-	Opened  bool
-	Failure string  // why it did not verify, if it did not
-	Items   []int32 // the numbers of the plan's items in it, in any order
-	Foreign int     // how many other items it has; hostile relays make their own
+	Opened   bool
+	Proposer int     // the node number of the builder that sealed it
+	Failure  string  // why it did not verify, if it did not
+	Items    []int32 // the numbers of the plan's items in it, in any order
+	Foreign  int     // how many other items it has; hostile relays make their own
 }
 
 // Link is one connection, as seen at one of its ends.
 type Link struct {
 	Node, Peer int
 	Up, Down   Time   // Down is Never if it outlasted the node's life
-	Proofs     []Time // when Node sent each proof on it
+	Proofs     []Time // when each proof left Node on it
 	ItemProofs int    // how many of those were item proofs
+	// Sets are the two ticks in which Node sent the most set encoding on it, the larger
+	// first. One tick may pass the bound, so those two say whether any other did.
+	Sets [2]SetSent
+}
+
+// SetSent is the set encoding of one tick on one link.
+type SetSent struct {
+	At    Time // when the tick ended
+	Bytes int
 }
 
 // Sample is what one node used in one second. A second without a sample counts as idle.
@@ -229,11 +239,13 @@ type Sample struct {
 	// InHostile is the part of In that came from relays that had turned hostile.
 	InHostile int64
 	Uploads   int64 // bytes from clients
-	// SetBytes is the most set encoding that it sent on one link in one tick.
-	SetBytes int64
+	// Injected counts the valid items of its own making that a hostile relay first sent.
+	Injected int64
 
 	CPUMs    int64 // all of the process's CPU time; zero in the simulator
 	ProverMs int64 // what the prover's formula charged
-	RSSKB    int64
-	Pending  int64 // items in its pool
+	// ProverUsedMs is the CPU time that the lab saw the prover use, rounded up; zero in the simulator.
+	ProverUsedMs int64
+	RSSKB        int64
+	Pending      int64 // items in its pool
 }

@@ -85,25 +85,35 @@ func (r *Recorder) LinkUp(node, peer int, at Time) {
 
 // LinkDown notes that node lost or closed its connection to peer.
 func (r *Recorder) LinkDown(node, peer int, at Time) {
-	r.With(func(rec *Record) {
-		if i, ok := r.links[[2]int{node, peer}]; ok {
-			rec.Links[i].Down = min(rec.Links[i].Down, at)
+	r.withLink(node, peer, func(l *Link) { l.Down = min(l.Down, at) })
+}
+
+// ProofSent notes that a proof left node for peer.
+func (r *Recorder) ProofSent(node, peer int, at Time, isItemProof bool) {
+	r.withLink(node, peer, func(l *Link) {
+		l.Proofs = append(l.Proofs, at)
+		if isItemProof {
+			l.ItemProofs++
 		}
 	})
 }
 
-// ProofSent notes that node sent a proof to peer. One sent to a peer that it never
-// had a link to goes nowhere, and is not counted.
-func (r *Recorder) ProofSent(node, peer int, at Time, isItemProof bool) {
-	r.With(func(rec *Record) {
-		i, ok := r.links[[2]int{node, peer}]
-		if !ok {
-			return
+// SetSent notes how much set encoding node sent to peer in the tick that ended at some time.
+func (r *Recorder) SetSent(node, peer int, at Time, bytes int) {
+	r.withLink(node, peer, func(l *Link) {
+		if bytes > l.Sets[0].Bytes {
+			l.Sets = [2]SetSent{{at, bytes}, l.Sets[0]}
+		} else if bytes > l.Sets[1].Bytes {
+			l.Sets[1] = SetSent{at, bytes}
 		}
-		link := &rec.Links[i]
-		link.Proofs = append(link.Proofs, at)
-		if isItemProof {
-			link.ItemProofs++
+	})
+}
+
+// withLink calls f with node's latest link to peer, if it ever had one.
+func (r *Recorder) withLink(node, peer int, f func(*Link)) {
+	r.With(func(rec *Record) {
+		if i, ok := r.links[[2]int{node, peer}]; ok {
+			f(&rec.Links[i])
 		}
 	})
 }

@@ -209,6 +209,7 @@ func (p *process) send(peer genesis.Node, m wire.Message) {
 	if s == nil {
 		return
 	}
+	p.tap.Left(peer, m)
 	wellFormed := !p.decodes || p.wellFormed(m)
 	s.deliver(frameBytes+wire.Size(m), func(far *socket) {
 		if wellFormed {

@@ -84,7 +84,7 @@ func (p *process) sealed(e core.Sealed) {
 
 // open verifies a batch, and describes its contents.
 func (w *world) open(b *batch.Batch) record.Batch {
-	entry := record.Batch{Opened: true, Timestamp: record.At(b.Time.Sub(wallAt(0)))}
+	entry := record.Batch{Opened: true, Proposer: w.plan.Network.Relays + b.Builder, Timestamp: record.At(b.Time.Sub(wallAt(0)))}
 	if err := b.Verify(w.network, w.standIn); err != nil {
 		entry.Failure = err.Error()
 	} else {

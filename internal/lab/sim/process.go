@@ -32,6 +32,7 @@ type process struct {
 	relay   *relay.Relay     // inside them, or nil
 	builder *builder.Builder // likewise
 	prover  *proof.StandIn
+	tap     *tap.Tap
 	decodes bool // what it sends goes through the codec
 
 	started         time.Duration
@@ -94,22 +95,27 @@ func (p *process) boot() {
 		p.relay = relay.New(config, p.disk.durable.recover())
 		p.machine = p.relay
 	}
-	p.decodes = p.options.Decode
+	p.tap, p.decodes = p.newTap(), p.options.Decode
 	if turn, ok := p.plan.Turn(p.node); ok {
 		p.decodes = p.decodes || turn.Kind == scenario.Garbage
 		p.machine = hostile.New(p.machine, hostile.Config{
-			Plan: p.plan, Attack: p.options.Attack, Node: config, Prover: p.standIn,
+			Plan: p.plan, Attack: p.options.Attack, Node: config, Prover: p.tap.AttackersProver(p.standIn),
 			Turned: func() bool { return p.now >= turn.From },
 		})
 	}
 	if p.options.Wrap != nil {
 		p.machine = p.options.Wrap(config, p.machine)
 	}
-	p.machine = tap.New(p.machine, tap.Observer{
+	p.machine = p.tap.Machine(p.machine)
+}
+
+func (p *process) newTap() *tap.Tap {
+	return tap.New(tap.Observer{
 		LinkUp:    func(peer genesis.Node) { p.recorder.LinkUp(p.node, peer, record.At(p.now)) },
 		LinkDown:  func(peer genesis.Node) { p.recorder.LinkDown(p.node, peer, record.At(p.now)) },
+		SetSent:   func(peer genesis.Node, bytes int) { p.recorder.SetSent(p.node, peer, record.At(p.now), bytes) },
 		ProofSent: func(peer genesis.Node, ofItem bool) { p.recorder.ProofSent(p.node, peer, record.At(p.now), ofItem) },
-		SetSent:   func(bytes int) { p.usage.SetBytes = max(p.usage.SetBytes, int64(bytes)) },
+		Injected:  func(items int) { p.usage.Injected += int64(items) },
 	})
 }
 

@@ -61,7 +61,9 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Unspaced lets proofs go as fast as they are sent. It is for the lab's hostile and scripted peers.
 	Unspaced bool
-	Log      *slog.Logger
+	// Wrote, if set, is told of each message that has gone to a socket, by its link's writer.
+	Wrote func(genesis.Node, wire.Message)
+	Log   *slog.Logger
 }
 
 // DialTCP is the ordinary Config.Dial.
@@ -253,6 +255,7 @@ func (h *Host) adopt(c *conn) {
 		return
 	}
 	link := newLink(h.ctx, c, h.decoder, &h.traffic)
+	link.wrote = h.cfg.Wrote
 	if h.spacings[c.peer] == nil && !h.cfg.Unspaced {
 		h.spacings[c.peer] = new(spacing)
 	}

@@ -12,6 +12,7 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 )
 
@@ -51,7 +52,8 @@ type Link struct {
 	wake   chan struct{} // the queue is not empty
 
 	// These belong to the writer.
-	spacing  *spacing // the peer's, or nil for none
+	wrote    func(genesis.Node, wire.Message) // or nil
+	spacing  *spacing                         // the peer's, or nil for none
 	early    *wire.Proof
 	earlyDue <-chan time.Time
 
@@ -186,19 +188,25 @@ func (l *Link) take() (run []queued, size int) {
 func (l *Link) writeRun(run []queued, size int) error {
 	buf := pool.Get(size)[:0]
 	defer pool.Put(buf)
-	proves := false
+	defer clear(run) // the queue's array outlives the run, and must not keep its bodies
+	written, proves := run[:0], false
 	for _, q := range run {
 		if !l.passes(q.message) {
 			continue
 		}
+		written = append(written, q)
 		proves = proves || q.message.Kind() == wire.KindProof
 		start := len(buf)
 		buf = wire.Append(buf[:start+prefixBytes], q.message)
 		binary.BigEndian.PutUint32(buf[start:], uint32(len(buf)-start-prefixBytes))
 		l.traffic.Out.count(q.message)
 	}
-	clear(run) // the queue's array outlives the run, and must not keep its bodies
 	_, err := l.conn.stream.Write(buf)
+	if err == nil && l.wrote != nil {
+		for _, q := range written {
+			l.wrote(l.conn.peer, q.message)
+		}
+	}
 	if proves && l.spacing != nil {
 		l.spacing.left(time.Now())
 	}

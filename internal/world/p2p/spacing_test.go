@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -52,16 +53,21 @@ func TestProofsOneInEachTickAreNeverHeld(t *testing.T) {
 
 func TestBunchedProofsAreThinnedAndTheLastStillArrives(t *testing.T) {
 	w := newNetwork(t)
-	a, b := w.start(0), w.start(1)
-	link, _ := w.link(a, b)
 	const rounds = 12
+	wrote := make(chan wire.Message, 2*rounds)
+	a, b := w.start(0, func(c *Config) { c.Wrote = func(_ genesis.Node, m wire.Message) { wrote <- m } }), w.start(1)
+	link, _ := w.link(a, b)
 	began := time.Now()
 	for i := range byte(rounds) {
 		link.Send(&wire.Offer{})
 		link.Send(&wire.Proof{Proof: bytes.Repeat([]byte{i + 1}, proof.Size)})
 	}
 	for offers, proofs, proven := 0, 0, 0; proven < rounds; {
-		p, isProof := w.expect(b, Received).Message.(*wire.Proof)
+		m := w.expect(b, Received).Message
+		if told := <-wrote; told.Kind() != m.Kind() {
+			t.Fatalf("the link told of writing a %v, and a %v arrived", told.Kind(), m.Kind())
+		}
+		p, isProof := m.(*wire.Proof)
 		if !isProof {
 			offers++
 			continue

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"math"
-	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
@@ -83,9 +82,14 @@ func (a *audit) checkBytes() {
 		if s.Second < 0 || record.Time(s.Second+1)*second > a.world.nodes[s.Node].hostile {
 			continue
 		}
-		a.checkSetBytes(s)
 		if s.Second < len(samples[s.Node]) {
 			samples[s.Node][s.Second] = s
+		}
+	}
+	for node := range a.world.nodes {
+		for _, l := range a.world.nodes[node].links {
+			a.checkSetBytes(l, l.Sets[0])
+			a.checkSetBytes(l, l.Sets[1])
 		}
 	}
 	for _, m := range a.meters() {
@@ -94,22 +98,19 @@ func (a *audit) checkBytes() {
 	a.plotBytes(samples[:a.plan.Network.Relays])
 }
 
-// checkSetBytes exempts a node that has a link in its first six ticks, or is at the
-// end of one that is catching up: such a link has a whole set to describe, not a change.
-func (a *audit) checkSetBytes(s *record.Sample) {
-	r, from := a.result, record.Time(s.Second)*second
-	if s.SetBytes <= min(r.SetBytesMax, setPerLinkTick) {
+// checkSetBytes exempts a link in its first six ticks, or with an end that is catching
+// up: such a link has a whole set to describe, not a change.
+func (a *audit) checkSetBytes(l record.Link, s record.SetSent) {
+	r, bytes := a.result, int64(s.Bytes)
+	if s.At < 0 || s.At >= a.world.nodes[l.Node].hostile {
 		return
 	}
-	catchingUp := func(l record.Link) bool {
-		return l.Up < from+second && l.Down >= from && (l.Up+coverWithin > from || a.catchUp(l.Peer).touch(from, from+second))
-	}
-	if a.catchUp(s.Node).touch(from, from+second) || slices.ContainsFunc(a.world.nodes[s.Node].links, catchingUp) {
-		r.SetBytesCatchUpMax = max(r.SetBytesCatchUpMax, s.SetBytes)
+	if s.At <= l.Up+coverWithin || a.catchUp(l.Node).touch(s.At-tick, s.At) || a.catchUp(l.Peer).touch(s.At-tick, s.At) {
+		r.SetBytesCatchUpMax = max(r.SetBytesCatchUpMax, bytes)
 		return
 	}
-	if r.SetBytesMax = max(r.SetBytesMax, s.SetBytes); s.SetBytes > setPerLinkTick {
-		a.found.add(Bounds, "set encoding on one link in one tick", "%s sent %d bytes at %v, and may send %d", a.name(s.Node), s.SetBytes, from, setPerLinkTick)
+	if r.SetBytesMax = max(r.SetBytesMax, bytes); bytes > setPerLinkTick {
+		a.found.add(Bounds, "set encoding on one link in one tick", "%s sent %d bytes at %v, and may send %d", a.name(l.Node), bytes, s.At, setPerLinkTick)
 	}
 }
 
