@@ -1,0 +1,204 @@
+// Package index finds items in a builder's finalized batches, by ID, sender or recipient.
+//
+// Each batch has a table on disk, made once from its file and deleted with it. So
+// the index holds nothing in memory, asks nothing of the builder's loop, and can
+// be lost: a table that is missing or damaged is made again.
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// pause is between the passes that look for new batches. A query doesn't wait for one.
+const pause = time.Second
+
+// Field is what items are found by.
+type Field int
+
+// The fields. Target is a transaction's recipient, or a blob's root.
+const (
+	ID Field = iota
+	Sender
+	Target
+	fields
+)
+
+func (f Field) of(id item.ID, body item.Body) item.Hash {
+	switch f {
+	case Sender:
+		return body.Sender()
+	case Target:
+		return body.Decode().Target
+	}
+	return id
+}
+
+// A Place is where an item is in the chain. Offset orders the items of one batch.
+type Place struct {
+	Height uint64
+	Offset uint32
+}
+
+// A Hit is an included item.
+type Hit struct {
+	Place
+	Body item.Body
+}
+
+// A Query asks for the items whose Field has a Value, newest first.
+type Query struct {
+	Field Field
+	Value item.Hash
+	// Before, unless it is zero, is the last hit of the previous page.
+	Before Place
+	// Since spares the search the batches that are older.
+	Since item.Time
+}
+
+// Matches reports whether an item's field has the value.
+func (q Query) Matches(body item.Body) bool {
+	if q.Field == ID {
+		return body.ID() == q.Value
+	}
+	return q.Field.of(item.ID{}, body) == q.Value
+}
+
+// Index is safe for concurrent use.
+type Index struct {
+	batches, tables *store.Batches
+	log             *slog.Logger
+	building        chan struct{} // one batch at a time is in memory
+}
+
+// New returns the index of batches, which keeps its files in tables.
+func New(batches, tables *store.Batches, log *slog.Logger) *Index {
+	return &Index{batches: batches, tables: tables, log: log, building: make(chan struct{}, 1)}
+}
+
+// Run indexes batches as they come, and prunes as they go, until ctx ends.
+func (x *Index) Run(ctx context.Context) {
+	failed := make(map[uint64]bool) // these are left to the queries that need them
+	for wait.For(ctx, pause) {
+		heights, indexed := x.batches.Heights(), x.tables.Heights()
+		if len(heights) > 0 {
+			x.tables.Prune(heights[0])
+		}
+		for _, height := range slices.Backward(heights) {
+			if _, done := slices.BinarySearch(indexed, height); done || failed[height] {
+				continue
+			}
+			began := time.Now()
+			if err := x.build(ctx, height, false); err != nil && ctx.Err() == nil {
+				x.log.Warn("cannot index a batch", "height", height, "err", err)
+				failed[height] = true
+			}
+			if !wait.For(ctx, 4*time.Since(began)) { // a backlog takes a fifth of a core
+				return
+			}
+		}
+	}
+}
+
+func (x *Index) build(ctx context.Context, height uint64, again bool) error {
+	select {
+	case x.building <- struct{}{}:
+		defer func() { <-x.building }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if _, done := slices.BinarySearch(x.tables.Heights(), height); done && !again {
+		return nil
+	}
+	file, err := x.batches.Get(height)
+	if err != nil {
+		return err
+	}
+	table, err := tableOf(height, file)
+	if err != nil {
+		return err
+	}
+	return x.tables.Put(height, table)
+}
+
+// Find returns up to limit hits. It fails rather than pass over a stored batch.
+func (x *Index) Find(ctx context.Context, q Query, limit int) (hits []Hit, err error) {
+	for _, height := range slices.Backward(x.batches.Heights()) {
+		if q.Before.Height != 0 && height > q.Before.Height {
+			continue
+		}
+		found, tooOld, err := x.searchOrMend(ctx, height, q, limit-len(hits))
+		if errors.Is(err, store.ErrNoBatch) && !slices.Contains(x.batches.Heights(), height) {
+			continue // pruned just now
+		}
+		if err != nil {
+			return nil, fmt.Errorf("batch %d: %w", height, err)
+		}
+		if hits = append(hits, found...); tooOld || len(hits) == limit {
+			break
+		}
+	}
+	return hits, nil
+}
+
+func (x *Index) searchOrMend(ctx context.Context, height uint64, q Query, limit int) (hits []Hit, tooOld bool, err error) {
+	if hits, tooOld, err = x.search(height, q, limit); err == nil {
+		return hits, tooOld, ctx.Err()
+	}
+	_, indexed := slices.BinarySearch(x.tables.Heights(), height)
+	if errors.Is(err, errDamaged) {
+		x.log.Warn("indexing a batch again", "height", height, "err", err)
+	}
+	if err := x.build(ctx, height, indexed); err != nil {
+		return nil, false, err
+	}
+	return x.search(height, q, limit)
+}
+
+func (x *Index) search(height uint64, q Query, limit int) (hits []Hit, tooOld bool, err error) {
+	file, err := x.tables.Peek(height)
+	if err != nil {
+		return nil, false, err
+	}
+	defer file.Close()
+	t := table{file, height}
+	if at, err := t.time(); err != nil || at < q.Since {
+		return nil, err == nil, err
+	}
+	entries, err := t.entries(q.Field, q.Value)
+	if err != nil || len(entries) == 0 {
+		return nil, false, err
+	}
+	hits, err = x.read(height, entries, q, limit)
+	return hits, false, err
+}
+
+// read fetches the entries' items, last first, and keeps those that really match.
+func (x *Index) read(height uint64, entries []entry, q Query, limit int) (hits []Hit, err error) {
+	file, err := x.batches.Peek(height)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for _, e := range slices.Backward(entries) {
+		if len(hits) == limit || height == q.Before.Height && e.offset >= q.Before.Offset {
+			continue
+		}
+		body, err := e.body(file)
+		if err != nil {
+			return nil, err
+		}
+		if q.Matches(body) {
+			hits = append(hits, Hit{Place{height, e.offset}, body})
+		}
+	}
+	return hits, nil
+}
