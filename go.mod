@@ -20,6 +20,7 @@ require (
 	github.com/multiformats/go-multistream v0.6.1
 	github.com/pelletier/go-toml/v2 v2.4.3
 	github.com/prometheus/client_golang v1.25.0
+	github.com/rs/cors v1.11.1
 	github.com/zeebo/blake3 v0.3.0
 	go.uber.org/goleak v1.3.0
 	golang.org/x/sync v0.25.0

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"encoding/hex"
+
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -28,6 +30,49 @@ type Story struct {
 	Expiry item.Time `json:"expiry_ms"`
 	// Segment is where the item travels. It is zero until the relay's tick has closed one.
 	Segment set.Name `json:"segment,omitzero"`
+	// Item is what the item says. Only builders tell it.
+	Item *Contents `json:"item,omitempty"`
+}
+
+// Contents is what an item says, apart from its network and its expiry.
+// A sender may use all 64 bits of a number, and JavaScript keeps 53, so those are strings in JSON.
+type Contents struct {
+	Kind    item.Kind `json:"kind"`
+	Sender  item.Hash `json:"sender"`
+	Target  item.Hash `json:"target"` // a transaction's recipient, or the blob's root
+	Nonce   uint64    `json:"nonce,string"`
+	Fee     uint64    `json:"fee,string"`
+	Amount  uint64    `json:"amount,string"`
+	Payload string    `json:"payload"` // in hexadecimal
+}
+
+// ContentsOf decodes an item.
+func ContentsOf(body item.Body) *Contents {
+	it := body.Decode()
+	return &Contents{it.Kind, it.Sender, it.Target, it.Nonce, it.Fee, it.Amount, hex.EncodeToString(it.Payload)}
+}
+
+// An ItemPage is part of the list of an account's included items, newest first.
+type ItemPage struct {
+	Items []Story `json:"items"`
+	// Next is the cursor of the following page, or empty on the last.
+	Next string `json:"next,omitempty"`
+}
+
+// BatchContents is a batch, and a page of its items in order. It is the builder's word: only the file can be verified.
+type BatchContents struct {
+	Batch   Batch       `json:"batch"`
+	Builder int         `json:"builder"` // the index of the one that sealed it
+	Items   []BatchItem `json:"items"`
+	// Next is the position to ask from for the following page, or 0 on the last.
+	Next uint64 `json:"next,omitempty"`
+}
+
+// A BatchItem is one item of a batch.
+type BatchItem struct {
+	ID     item.ID   `json:"id"`
+	Expiry item.Time `json:"expiry_ms"`
+	Item   *Contents `json:"item"`
 }
 
 // A Segment lists the items that one relay accepted in one tick.
@@ -78,13 +123,14 @@ type PoolPage struct {
 }
 
 // A PoolItem is what a builder's owner needs to choose an item for a batch.
-// A sender may use all 64 bits of a number, and JavaScript keeps 53, so those are strings in JSON.
 type PoolItem struct {
 	ID      item.ID   `json:"id"`
 	Kind    item.Kind `json:"kind"`
 	Sender  item.Hash `json:"sender"`
+	Target  item.Hash `json:"target"`
 	Nonce   uint64    `json:"nonce,string"`
 	Fee     uint64    `json:"fee,string"`
+	Amount  uint64    `json:"amount,string"`
 	Bytes   int       `json:"bytes"`
 	Expiry  item.Time `json:"expiry_ms"`
 	Segment set.Name  `json:"segment"`

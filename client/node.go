@@ -18,6 +18,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -60,7 +61,17 @@ func (n *Node) URL() string { return n.base }
 // Submit sends an encoded item and its proof to a relay. Success means that the
 // item is on that relay's disk or already included. Sending it again is safe.
 func (n *Node) Submit(ctx context.Context, encodedItem, proof []byte) (Story, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, n.base+"/v1/items", nil)
+	return n.submit(ctx, "/v1/items", encodedItem, proof)
+}
+
+// SubmitAndWait is Submit, but the relay holds its answer until the item is covered or is
+// included, for up to 30 s. Success still only means accepted: the story says how far it came.
+func (n *Node) SubmitAndWait(ctx context.Context, encodedItem, proof []byte, until State) (Story, error) {
+	return n.submit(ctx, "/v1/items?wait="+url.QueryEscape(string(until)), encodedItem, proof)
+}
+
+func (n *Node) submit(ctx context.Context, path string, encodedItem, proof []byte) (Story, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, n.base+path, nil)
 	if err != nil {
 		return Story{}, err
 	}
@@ -76,7 +87,8 @@ func (n *Node) Submit(ctx context.Context, encodedItem, proof []byte) (Story, er
 	return decode[Story](n.do(req))
 }
 
-// Story tells what this node knows of an item. A relay knows the items that it accepted.
+// Story tells what this node knows of an item. A relay knows the items that it accepted,
+// and a builder those that are pending or in a finalized batch that it keeps.
 func (n *Node) Story(ctx context.Context, id item.ID) (Story, error) {
 	return decode[Story](n.get(ctx, "/v1/items/"+id.String()))
 }
@@ -97,6 +109,34 @@ func (n *Node) Segment(ctx context.Context, name set.Name) (Segment, error) {
 func (n *Node) Pool(ctx context.Context, cursor string, limit int) (PoolPage, error) {
 	path := fmt.Sprintf("/v1/pool?cursor=%s&limit=%d", url.QueryEscape(cursor), limit)
 	return decode[PoolPage](n.get(ctx, path))
+}
+
+// An Account picks items by one of their ends. Make it with From or To.
+type Account struct{ query string }
+
+// From picks the items of a sender.
+func From(sender item.Hash) Account { return Account{"sender=" + sender.String()} }
+
+// To picks the items whose target is a recipient, or a blob's root.
+func To(recipient item.Hash) Account { return Account{"recipient=" + recipient.String()} }
+
+// Pending is Pool for one account's items.
+func (n *Node) Pending(ctx context.Context, a Account, cursor string, limit int) (PoolPage, error) {
+	return decode[PoolPage](n.get(ctx, fmt.Sprintf("/v1/pool?%s&cursor=%s&limit=%d", a.query, url.QueryEscape(cursor), limit)))
+}
+
+// Included lists an account's items in the finalized batches that a builder keeps, newest first. It pages as Pool does.
+func (n *Node) Included(ctx context.Context, a Account, cursor string, limit int) (ItemPage, error) {
+	return decode[ItemPage](n.get(ctx, fmt.Sprintf("/v1/items?%s&cursor=%s&limit=%d", a.query, url.QueryEscape(cursor), limit)))
+}
+
+// BatchContents lists up to limit of a batch's items, from a position on. Height 0 asks for the latest batch.
+func (n *Node) BatchContents(ctx context.Context, height, from uint64, limit int) (BatchContents, error) {
+	name := "latest"
+	if height > 0 {
+		name = fmt.Sprint(height)
+	}
+	return decode[BatchContents](n.get(ctx, fmt.Sprintf("/v1/batches/%s/items?from=%d&limit=%d", name, from, limit)))
 }
 
 // Batches lists up to limit of a builder's retained batches, from a height upwards.
@@ -133,6 +173,18 @@ func (n *Node) Seal(ctx context.Context, seal SealRequest) ([]byte, error) {
 	}
 	req.Header.Set("Content-Type", "application/json")
 	return readAll(n.do(req))
+}
+
+// Genesis fetches the node's genesis. A node can serve any that it likes, so compare its Network with an ID that you trust.
+func (n *Node) Genesis(ctx context.Context) (*genesis.Genesis, error) {
+	g, err := decode[genesis.Genesis](n.get(ctx, "/v1/genesis"))
+	if err == nil {
+		err = g.Check()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &g, nil
 }
 
 // Status returns the node's account of itself.

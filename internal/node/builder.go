@@ -35,6 +35,7 @@ type builderRole struct {
 	unwritten chan unwritten
 	writer    sync.WaitGroup
 	chain     *chainSeat // nil if there is no chain
+	lookups   *lookups   // likewise
 
 	// These belong to the loop.
 	builder *builder.Builder
@@ -62,8 +63,11 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 			return nil, nil, errors.Join(err, batches.Close())
 		}
 		b.own = shelf{Batches: owners, keep: 1} // nobody is served them
-		if b.chain, err = openChain(b, cfg.Network); err != nil {
+		if b.lookups, err = openLookups(n, batches); err != nil {
 			return nil, nil, errors.Join(err, owners.Close(), batches.Close())
+		}
+		if b.chain, err = openChain(b, cfg.Network); err != nil {
+			return nil, nil, errors.Join(err, b.lookups.close(), owners.Close(), batches.Close())
 		}
 	}
 	b.own.recall(n.log, b.builder.Recall)
@@ -126,6 +130,9 @@ func (b *builderRole) report(u unwritten, err error) {
 
 func (b *builderRole) expose(cfg *api.Config) {
 	cfg.Builder, cfg.Feed, cfg.Final = b, b.feed, b.opts.Genesis.BlockInterval() > 0
+	if b.lookups != nil {
+		cfg.Index = b.lookups.Index
+	}
 }
 
 // drain leaves the chain. No other node depends on a builder's pool.
@@ -139,7 +146,7 @@ func (b *builderRole) close() error {
 	close(b.unwritten)
 	b.writer.Wait()
 	if b.chain != nil {
-		return errors.Join(b.own.Close(), b.batches.Close())
+		return errors.Join(b.lookups.close(), b.own.Close(), b.batches.Close())
 	}
 	return b.batches.Close()
 }

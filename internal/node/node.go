@@ -215,7 +215,10 @@ func (n *node) serve(ctx context.Context, clients net.Listener) error {
 }
 
 func (n *node) apiConfig() api.Config {
-	cfg := api.Config{Node: n, Token: n.opts.Token, Registry: n.metrics.registry, Log: n.log}
+	cfg := api.Config{
+		Node: n, Genesis: n.opts.Genesis, Registry: n.metrics.registry, Log: n.log,
+		Token: n.opts.Token, Origins: n.opts.Origins, Certificate: n.opts.Certificate,
+	}
 	if n.opts.Pprof {
 		mux := http.NewServeMux()
 		mux.HandleFunc("/debug/pprof/", pprof.Index)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"time"
@@ -28,6 +29,10 @@ type Options struct {
 	API string
 	// Token lets a builder's owner seal from another machine.
 	Token string
+	// Origins are those whose pages may call the API.
+	Origins []string
+	// Certificate, if set, has the API served over TLS.
+	Certificate *tls.Certificate
 	// Cores is how many cores the prover may use; by default, GOMAXPROCS.
 	Cores int
 	// KeepBatches is how many of its newest batches a builder keeps at least; 0 is all.

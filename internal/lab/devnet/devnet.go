@@ -49,6 +49,8 @@ type Config struct {
 	Port int
 	// Page is the address of the live page.
 	Page string
+	// Origins are those whose pages may call the nodes.
+	Origins []string
 	// Program is the tidewater binary.
 	Program string
 	Out     io.Writer
@@ -190,6 +192,9 @@ func (d *devnet) startNode(id genesis.Node, key genesis.Key) error {
 	n := &node{name: name, api: client.NewNode(d.address(2*id), nil), log: log.Name()}
 	n.cmd = exec.Command(d.Program, role, "--genesis", d.path("genesis.json"), "--key", base+".key",
 		"--dir", base, "--api", d.address(2*id), "--cores", coresPerNode)
+	for _, origin := range d.Origins {
+		n.cmd.Args = append(n.cmd.Args, "--allow-origin", origin)
+	}
 	n.cmd.Stdout, n.cmd.Stderr = log, log
 	if n.process, err = launch.Start(n.cmd); err == nil {
 		d.nodes = append(d.nodes, n)

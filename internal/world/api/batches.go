@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 const (
@@ -99,8 +101,24 @@ func (s *Server) describeBatch(height uint64) (entry client.Batch, bytesRead int
 	return entry, len(file), nil
 }
 
+// heightOf reads the height in a path, which may be "latest".
+func (s *Server) heightOf(r *http.Request) (uint64, error) {
+	if text := r.PathValue("height"); text != "latest" {
+		return numberOf("height", text)
+	}
+	status, err := s.status(r)
+	if err != nil {
+		return 0, err
+	}
+	heights, err := s.Builder.Heights(status.Height) // so that it needn't wait for old batches
+	if err != nil || len(heights) == 0 {
+		return 0, cmp.Or(err, error(core.Reject(codeNotFound, "there is no batch yet")))
+	}
+	return heights[len(heights)-1], nil
+}
+
 func (s *Server) getBatch(w http.ResponseWriter, r *http.Request) error {
-	height, err := numberOf("height", r.PathValue("height"))
+	height, err := s.heightOf(r)
 	if err != nil {
 		return err
 	}

@@ -112,7 +112,7 @@ func TestEveryErrorIsAProblem(t *testing.T) {
 		code         core.Code
 	}{
 		{"GET", "/", 404, codeNotFound},
-		{"GET", "/v1/items", 405, codeBadMethod},
+		{"PUT", "/v1/items", 405, codeBadMethod},
 		{"DELETE", "/v1/batches", 405, codeBadMethod},
 		{"GET", "/v1/items/xyz", 400, codeBadRequest},
 		{"GET", "/v1/items/" + item.ID{}.String() + "/proof", 404, codeNotFound},

@@ -15,6 +15,8 @@ import (
 // Wallets ask about the newest few, and each miss reads a whole batch.
 const keptTrees = 4
 
+var errNoChain = core.Reject(codeNotFound, "this network has no chain, so nothing on it is included")
+
 // trees is the batches that evidence was last given from.
 type trees struct {
 	mu     sync.Mutex
@@ -54,7 +56,7 @@ func noBatch(err error, height uint64) error {
 }
 
 func (s *Server) getInclusion(w http.ResponseWriter, r *http.Request) error {
-	height, err := numberOf("height", r.PathValue("height"))
+	height, err := s.heightOf(r)
 	if err != nil {
 		return err
 	}
@@ -63,7 +65,7 @@ func (s *Server) getInclusion(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if !s.Final {
-		return core.Reject(codeNotFound, "this network has no chain, so nothing on it is included")
+		return errNoChain
 	}
 	return s.lookup(w, r, "application/octet-stream", func(ctx context.Context) ([]byte, error) {
 		included, err := s.trees.get(height, s.readBatch)

@@ -33,12 +33,12 @@ func newMetrics(registry *prometheus.Registry) metrics {
 		}),
 		evictions: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidewater_api_evictions_total",
-			Help: "Clients cut off to make room, by what they held: connection, upload, stream or download.",
+			Help: "Clients cut off to make room, by what they held: connection, upload, stream, follower or download.",
 		}, []string{"held"}),
 	}
 	// Prometheus misses the first increase of a series that didn't start at 0.
 	m.submissions.WithLabelValues("accepted", "")
-	for _, held := range []string{"connection", "upload", "stream", "download"} {
+	for _, held := range []string{"connection", "upload", "stream", "follower", "download"} {
 		m.evictions.WithLabelValues(held)
 	}
 	return m

@@ -94,10 +94,11 @@ func TestDocumentListsExactlyTheRoutes(t *testing.T) {
 // This reaches the stream's events, and optional fields that no other test fills.
 func TestSchemasHaveTheFieldsOfTheGoTypes(t *testing.T) {
 	for name, values := range map[string][]any{
-		"Problem": {client.Problem{}}, "Story": {client.Story{}, core.Story{}},
+		"Problem": {client.Problem{}}, "Story": {client.Story{}, fullStory{}},
 		"Status": {client.Status{}, versionedStatus{}}, "Link": {client.Link{}, core.LinkStatus{}},
 		"Segment": {client.Segment{}}, "Covered": {client.Covered{}}, "Batch": {client.Batch{}}, "Gap": {client.Gap{}},
 		"BatchPage": {client.BatchPage{}}, "PoolPage": {client.PoolPage{}}, "PoolItem": {client.PoolItem{}},
+		"Contents": {client.Contents{}}, "ItemPage": {client.ItemPage{}, itemPage{}}, "BatchContents": {client.BatchContents{}}, "BatchItem": {client.BatchItem{}},
 		"SealRequest": {client.SealRequest{}},
 	} {
 		want := slices.Sorted(maps.Keys(must(document())(t).Components.Schemas[name].Value.Properties))

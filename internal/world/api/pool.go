@@ -9,10 +9,12 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/index"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// The most that a page lists, and the default. 5,000 items are 1.4 MB of JSON.
+// The most that a page lists, and the default. 5,000 items are 2 to 6 MB of JSON.
 const (
 	maxPage     = 5000
 	defaultPage = 1000
@@ -89,32 +91,51 @@ func (s *Server) getPool(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	filter, err := filterOf(r)
+	if err != nil {
+		return err
+	}
 	return s.lookup(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
-		segments, err := s.Builder.Pool(ctx, after, limit)
+		page, err := s.poolPage(ctx, after, filter, limit)
 		if err != nil {
 			return nil, err
 		}
-		return jsonLine(poolPage(segments, limit))
+		return jsonLine(page)
 	})
 }
 
-// poolPage lists whole segments, so that a cursor is a segment's name and stays
-// good whatever comes and goes.
-func poolPage(segments []*set.Segment, limit int) client.PoolPage {
-	page := client.PoolPage{Items: []client.PoolItem{}}
-	for _, segment := range segments {
-		for _, body := range segment.Items() {
-			it := body.Decode()
-			page.Items = append(page.Items, client.PoolItem{
-				ID: body.ID(), Kind: it.Kind, Sender: it.Sender, Nonce: it.Nonce, Fee: it.Fee,
-				Bytes: len(body), Expiry: it.Expiry, Segment: segment.Name(),
-			})
+// poolPage lists whole segments, so that a cursor is a segment's name and stays good
+// whatever comes and goes. The loop only hands segments over: the filter runs here.
+func (s *Server) poolPage(ctx context.Context, after set.Name, filter *index.Query, limit int) (client.PoolPage, error) {
+	page, step := client.PoolPage{Items: []client.PoolItem{}}, limit
+	if filter != nil {
+		step = maxPage
+	}
+	for {
+		segments, err := s.Builder.Pool(ctx, after, step)
+		if err != nil || len(segments) == 0 {
+			return page, err
+		}
+		for _, segment := range segments {
+			for _, body := range segment.Items() {
+				if filter == nil || filter.Matches(body) {
+					page.Items = append(page.Items, describePending(body, segment.Name()))
+				}
+			}
+			if after = segment.Name(); len(page.Items) >= limit {
+				page.Next = after.String()
+				return page, nil
+			}
 		}
 	}
-	if len(page.Items) >= limit {
-		page.Next = segments[len(segments)-1].Name().String()
+}
+
+func describePending(body item.Body, segment set.Name) client.PoolItem {
+	it := body.Decode()
+	return client.PoolItem{
+		ID: body.ID(), Kind: it.Kind, Sender: it.Sender, Target: it.Target, Nonce: it.Nonce, Fee: it.Fee, Amount: it.Amount,
+		Bytes: len(body), Expiry: it.Expiry, Segment: segment,
 	}
-	return page
 }
 
 func limitOf(r *http.Request) (int, error) {

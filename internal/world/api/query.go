@@ -12,10 +12,13 @@ import (
 
 // parameters lists the query parameters of the routes that have any.
 var parameters = map[string][]string{
-	"GET /v1/pool":             {"cursor", "limit"},
-	"GET /v1/stream":           {"cursor"},
-	"GET /v1/batches":          {"from", "limit"},
-	"GET /v1/batches/{height}": {"commit"},
+	"POST /v1/items":                 {"wait"},
+	"GET /v1/items":                  {"sender", "recipient", "cursor", "limit"},
+	"GET /v1/pool":                   {"sender", "recipient", "cursor", "limit"},
+	"GET /v1/stream":                 {"cursor"},
+	"GET /v1/batches":                {"from", "limit"},
+	"GET /v1/batches/{height}":       {"commit"},
+	"GET /v1/batches/{height}/items": {"from", "limit"},
 }
 
 // strict turns away a query that h would not read in full. A filter that was

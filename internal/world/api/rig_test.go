@@ -12,12 +12,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"go.uber.org/goleak"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -130,6 +133,8 @@ func (f *fake) BatchFile(height uint64) ([]byte, error) {
 
 func (f *fake) Certificate(context.Context, uint64) ([]byte, error) { return []byte("signed"), nil }
 
+var testGenesis = sync.OnceValue(func() *genesis.Genesis { return fixture.NewChain(1, 1, time.Second).Genesis })
+
 var nonces atomic.Uint64
 
 func newBody() item.Body {
@@ -177,7 +182,7 @@ func newRig(t testing.TB, adjust ...func(*Server)) *rig {
 		r.files[height] = must(batchOf(height, s).MarshalBinary())(t)
 	}
 	r.server = New(Config{
-		Node: r.fake, Relay: r.fake, Builder: r.fake, Feed: NewFeed(), Final: true,
+		Node: r.fake, Relay: r.fake, Builder: r.fake, Feed: NewFeed(), Final: true, Genesis: testGenesis(),
 		Registry: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
 	})
 	for _, adjust := range adjust {

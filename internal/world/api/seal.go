@@ -36,11 +36,19 @@ func isLocal(r *http.Request) bool {
 			return false
 		}
 	}
-	remote, err := netip.ParseAddrPort(r.RemoteAddr)
-	return err == nil && remote.Addr().IsLoopback()
+	return isLoopback(r.RemoteAddr)
+}
+
+func isLoopback(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err == nil && parsed.Addr().IsLoopback()
 }
 
 func (s *Server) postBatch(w http.ResponseWriter, r *http.Request) error {
+	// Where others can connect, a tunnel or a port mapping may bring them in over loopback, and leave no header to say so.
+	if s.exposed && s.Token == "" {
+		return core.Reject(codeNotOwner, "this builder's API is not on loopback, so sealing needs a token: start it with one")
+	}
 	choice, err := readChoice(http.MaxBytesReader(w, r.Body, maxSealBytes))
 	if err != nil {
 		return err

@@ -6,8 +6,10 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	_ "embed"
 	"errors"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -16,6 +18,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/world/index"
 )
 
 const (
@@ -58,8 +63,17 @@ type Config struct {
 	Feed    *Feed
 	// Final says that the builder's batches are finalized by a chain.
 	Final bool
-	// Token is the owner's. Without one, the owner is whoever connects over loopback.
+	// Index finds the items in those batches. It is nil if there is no chain.
+	Index *index.Index
+	// Genesis is served to clients.
+	Genesis *genesis.Genesis
+	// Token is the owner's. Without one, the owner is whoever connects over loopback,
+	// and may seal only if nobody else can connect.
 	Token string
+	// Origins are those whose pages may call the API, such as https://wallet.example, or * for all.
+	Origins []string
+	// Certificate, if set, has the API served over TLS.
+	Certificate *tls.Certificate
 	// Registry is served at /metrics, and gets the API's own metrics.
 	Registry *prometheus.Registry
 	// Debug, if set, is served to the owner under /debug/.
@@ -75,12 +89,15 @@ type Server struct {
 
 	connections, uploads, streams, downloads, largeDownloads *room
 
-	seats    sync.Map // net.Conn to its *seat among the connections
-	screen   screen
-	lookups  chan struct{}
-	catalog  catalog
-	trees    trees
-	stopping chan struct{}
+	seats       sync.Map // net.Conn to its *seat among the connections
+	screen      screen
+	lookups     chan struct{}
+	catalog     catalog
+	trees       trees
+	followers   *room
+	genesisFile func() ([]byte, error)
+	exposed     bool // it listens beyond loopback
+	stopping    chan struct{}
 }
 
 // New returns a server that is ready to Serve.
@@ -93,6 +110,8 @@ func New(config Config) *Server {
 		streams:        newRoom(maxStreams),
 		downloads:      newRoom(maxDownloads),
 		largeDownloads: newRoom(maxLargeDownloads),
+		followers:      newRoom(maxFollowers),
+		genesisFile:    sync.OnceValues(func() ([]byte, error) { return jsonLine(config.Genesis) }),
 		lookups:        make(chan struct{}, maxLookups),
 		stopping:       make(chan struct{}),
 	}
@@ -117,6 +136,8 @@ func (s *Server) routes() map[string]handler {
 	return map[string]handler{
 		"POST /v1/items":                      relay(s.postItem),
 		"GET /v1/items/{id}":                  s.getStory,
+		"GET /v1/items":                       builder(s.getItems),
+		"GET /v1/items/{id}/stream":           relay(s.getStoryStream),
 		"GET /v1/items/{id}/proof":            builder(s.getCoverage),
 		"GET /v1/segments/{tick}/{origin}":    s.getSegment,
 		"GET /v1/pool":                        builder(s.getPool),
@@ -124,7 +145,9 @@ func (s *Server) routes() map[string]handler {
 		"GET /v1/batches":                     builder(s.getBatches),
 		"GET /v1/batches/{height}":            builder(s.getBatch),
 		"GET /v1/batches/{height}/items/{id}": builder(s.getInclusion),
+		"GET /v1/batches/{height}/items":      builder(s.getBatchItems),
 		"POST /v1/batches":                    builder(s.owner(s.postBatch)),
+		"GET /v1/genesis":                     s.getGenesis,
 		"GET /v1/status":                      s.getStatus,
 		"GET /v1/openapi.json":                getOpenAPI,
 		"GET /livez":                          getLive,
@@ -136,8 +159,9 @@ func (s *Server) routes() map[string]handler {
 // Serve answers clients until ctx ends, and then lets requests in progress
 // finish, for which the node must still be running. It closes the listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	s.exposed = !isLoopback(listener.Addr().String())
 	server := &http.Server{
-		Handler:           s.mux,
+		Handler:           s.crossOrigin(s.mux),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       readTimeout,
@@ -145,10 +169,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:       idleTimeout,
 		ConnContext:       s.connected,
 		ConnState:         s.connectionChanged,
-		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+		ErrorLog:          log.New(withoutHandshakes{slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn).Writer()}, "", 0),
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
+	go func() { failed <- server.Serve(s.secure(listener)) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())
@@ -177,7 +201,7 @@ type callerKey struct{}
 func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
 
 func (s *Server) connected(ctx context.Context, conn net.Conn) context.Context {
-	c := &caller{record: record{source: sourceOf(conn.RemoteAddr().String())}, conn: conn}
+	c := &caller{record: record{source: sourceOf(conn.RemoteAddr().String())}, conn: socketOf(conn)}
 	c.seat = s.connections.enter(c.source, s.hangUp(c, "connection"))
 	s.seats.Store(conn, c.seat)
 	return context.WithValue(ctx, callerKey{}, c)

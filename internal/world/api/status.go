@@ -10,15 +10,27 @@ import (
 )
 
 func (s *Server) getStory(w http.ResponseWriter, r *http.Request) error {
-	id, err := idOf(r)
+	if s.Relay == nil {
+		return s.getItem(w, r)
+	}
+	story, err := s.story(r)
 	if err != nil {
 		return err
 	}
-	story, err := s.Node.Story(r.Context(), id)
-	if err != nil {
-		return notFound(err, "item %v is not known here; ask the relay that accepted it, or submit it again", id)
-	}
 	return writeJSON(w, story)
+}
+
+func (s *Server) story(r *http.Request) (core.Story, error) {
+	id, err := idOf(r)
+	if err != nil {
+		return core.Story{}, err
+	}
+	story, err := s.Node.Story(r.Context(), id)
+	return story, notFound(err, "item %v is not known here; ask the relay that accepted it, or submit it again", id)
+}
+
+func (s *Server) getGenesis(w http.ResponseWriter, r *http.Request) error {
+	return s.lookup(w, r, "application/json", func(context.Context) ([]byte, error) { return s.genesisFile() })
 }
 
 func idOf(r *http.Request) (id item.ID, err error) {

@@ -23,6 +23,10 @@ const (
 )
 
 func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
+	reached, err := s.goalOf(r)
+	if err != nil {
+		return err
+	}
 	upload := &io.LimitedReader{R: r.Body, N: maxDiscardBytes}
 	story, err := s.submit(r, upload)
 
@@ -39,7 +43,7 @@ func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, story)
+	return s.tell(w, r, story, reached)
 }
 
 func labelsOf(err error) (outcome, code string) {

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+	"sync"
+
+	"github.com/tidewater-chain/tidewater/internal/world/index"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+)
+
+// lookups is the index of a builder's finalized batches, and the goroutine that keeps it up to date.
+type lookups struct {
+	*index.Index
+	close func() error
+}
+
+func openLookups(n *node, batches *store.Batches) (*lookups, error) {
+	tables, err := store.OpenBatches(n.opts.FS, filepath.Join(n.opts.Dir, "index"))
+	if err != nil {
+		return nil, err
+	}
+	x := index.New(batches, tables, n.log)
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { x.Run(ctx) })
+	return &lookups{x, func() error {
+		stop()
+		running.Wait()
+		return tables.Close()
+	}}, nil
+}

@@ -1,0 +1,110 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"net/http"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// maxFollowers clients may wait on items. That leaves most connections to
+	// those who submit, and comes to 2,000 lookups in a map each second.
+	maxFollowers = 512
+	// lookInterval is how often a follower looks. The relay keeps no list of
+	// them, so that the items which nobody follows cost nothing.
+	lookInterval = set.TickLength / 2
+	// maxWait is three rated blocks, and less than proxies commonly allow.
+	maxWait = 30 * time.Second
+)
+
+// A goal says whether a story has come far enough.
+type goal func(core.Story) bool
+
+var goals = map[string]goal{
+	"accepted": nil, // the answer to any submission has come that far
+	"covered":  func(s core.Story) bool { return s.State != core.StateAccepted },
+	"included": func(s core.Story) bool { return s.Final },
+}
+
+func (s *Server) goalOf(r *http.Request) (goal, error) {
+	name, err := choiceOf(r, "wait", "accepted", "covered", "included")
+	if name == "included" && s.Genesis.BlockInterval() == 0 {
+		return nil, core.Reject(codeBadRequest, "this network has no chain, so nothing on it is included; wait=covered is as far as an item goes")
+	}
+	return goals[name], err
+}
+
+// follow yields an item's story at each look, until ctx ends, the client loses its seat, or the relay stops or can't tell.
+func (s *Server) follow(ctx context.Context, c *caller, story core.Story) iter.Seq[core.Story] {
+	return func(yield func(core.Story) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		seat := s.followers.enter(c.source, func() {
+			s.metrics.evictions.WithLabelValues("follower").Inc()
+			cancel()
+		})
+		defer seat.leave()
+		for yield(story) && wait.For(ctx, lookInterval) {
+			select {
+			case <-s.stopping:
+				return
+			default:
+			}
+			var err error
+			if story, err = s.Node.Story(ctx, story.ID); err != nil {
+				return
+			}
+		}
+	}
+}
+
+// tell answers with the story once it has reached the goal, or else as far as it has come.
+// The item is accepted, so however the wait ends, the answer is a success.
+func (s *Server) tell(w http.ResponseWriter, r *http.Request, story core.Story, reached goal) error {
+	if reached != nil && !reached(story) {
+		ctx, cancel := context.WithTimeout(r.Context(), maxWait)
+		defer cancel()
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(maxWait + writeTimeout)) // fails only if the client has gone
+		for story = range s.follow(ctx, callerOf(r), story) {
+			if reached(story) {
+				break
+			}
+		}
+	}
+	return writeJSON(w, story)
+}
+
+// getStoryStream sends the story now and whenever it changes, until it is final.
+func (s *Server) getStoryStream(w http.ResponseWriter, r *http.Request) error {
+	story, err := s.story(r)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("Cache-Control", "no-store")
+	controller := http.NewResponseController(w)
+	var told core.Story
+	var at time.Time
+	for story := range s.follow(r.Context(), callerOf(r), story) {
+		frame := []byte(": alive\n\n")
+		if story != told {
+			data, _ := json.Marshal(story) // plain data, which always encodes
+			frame = fmt.Appendf(nil, "event: story\ndata: %s\n\n", data)
+		} else if time.Since(at) < heartbeat {
+			continue
+		}
+		told, at = story, time.Now()
+		_ = controller.SetWriteDeadline(at.Add(writeTimeout)) // if this fails, so does the write
+		if _, err := w.Write(frame); err != nil || controller.Flush() != nil || story.Final {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/index"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// fullStory is a story as a builder tells it, with what the item says.
+type fullStory struct {
+	core.Story
+	Item *client.Contents `json:"item,omitempty"`
+}
+
+func includedStory(body item.Body, height uint64) fullStory {
+	return fullStory{core.Story{ID: body.ID(), State: core.StateIncluded, Final: true, Height: height, Expiry: body.Expiry()}, client.ContentsOf(body)}
+}
+
+func (s *Server) getItem(w http.ResponseWriter, r *http.Request) error {
+	id, err := idOf(r)
+	if err != nil {
+		return err
+	}
+	return s.lookup(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
+		story, err := s.findItem(ctx, id)
+		if err != nil {
+			return nil, notFound(err, "item %v is neither pending here nor in a finalized batch that this builder keeps; the relay that accepted it knows its story", id)
+		}
+		return jsonLine(story)
+	})
+}
+
+// findItem looks in the pool before the batches, since that is the way that items move.
+// Inclusion wins: a second copy of an included item may be pending.
+func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
+	pending, miss := s.findPending(ctx, id)
+	if s.Index == nil {
+		return pending, miss
+	}
+	q := index.Query{Field: index.ID, Value: id}
+	if miss == nil {
+		q.Since = pending.Expiry.Add(-chain.Horizon)
+	} else if _, behind := s.Builder.Heights(0); behind != nil {
+		miss = behind // it may be in a batch that has not come yet
+	}
+	switch hits, err := s.Index.Find(ctx, q, 1); {
+	case err != nil:
+		return fullStory{}, err
+	case len(hits) > 0:
+		return includedStory(hits[0].Body, hits[0].Height), nil
+	}
+	return pending, miss
+}
+
+func (s *Server) findPending(ctx context.Context, id item.ID) (fullStory, error) {
+	for gone := (core.Story{}); ; {
+		story, err := s.Node.Story(ctx, id)
+		if err != nil {
+			return fullStory{}, err
+		}
+		segment, err := s.Node.Segment(ctx, story.Segment)
+		if errors.Is(err, ErrNotFound) && story != gone {
+			gone = story // its segment has just left, and another may have it
+			continue
+		}
+		if err != nil {
+			return fullStory{}, err
+		}
+		for _, body := range segment.Items() {
+			if body.ID() == id {
+				return fullStory{story, client.ContentsOf(body)}, nil
+			}
+		}
+		return fullStory{}, ErrNotFound
+	}
+}
+
+// filterOf reads the sender or the recipient that a list is for. It returns nil if there is neither.
+func filterOf(r *http.Request) (*index.Query, error) {
+	query, q, name := r.URL.Query(), &index.Query{Field: index.Sender}, "sender"
+	switch {
+	case query.Has("sender") && query.Has("recipient"):
+		return nil, core.Reject(codeBadRequest, "give either sender or recipient, not both")
+	case query.Has("recipient"):
+		q.Field, name = index.Target, "recipient"
+	case !query.Has("sender"):
+		return nil, nil
+	}
+	if err := q.Value.UnmarshalText([]byte(query.Get(name))); err != nil {
+		return nil, core.Reject(codeBadRequest, "%s: %v", name, err)
+	}
+	return q, nil
+}
+
+// itemPage is a client.ItemPage.
+type itemPage struct {
+	Items []fullStory `json:"items"`
+	Next  string      `json:"next,omitempty"`
+}
+
+func (s *Server) getItems(w http.ResponseWriter, r *http.Request) error {
+	q, err := filterOf(r)
+	if err != nil {
+		return err
+	}
+	limit, err := limitOf(r)
+	switch {
+	case err != nil:
+		return err
+	case q == nil:
+		return core.Reject(codeBadRequest, "give a sender or a recipient")
+	case s.Index == nil:
+		return errNoChain
+	}
+	if q.Before, err = placeOf(r.URL.Query().Get("cursor")); err != nil {
+		return err
+	}
+	return s.lookup(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
+		if _, behind := s.Builder.Heights(0); behind != nil {
+			return nil, behind
+		}
+		hits, err := s.Index.Find(ctx, *q, limit)
+		if err != nil {
+			return nil, err
+		}
+		page := itemPage{Items: make([]fullStory, len(hits))}
+		for i, hit := range hits {
+			page.Items[i] = includedStory(hit.Body, hit.Height)
+		}
+		if len(hits) == limit {
+			page.Next = cursorAt(hits[limit-1].Place)
+		}
+		return jsonLine(page)
+	})
+}
+
+func cursorAt(p index.Place) string { return fmt.Sprintf("%d-%d", p.Height, p.Offset) }
+
+func placeOf(cursor string) (p index.Place, err error) {
+	if _, err := fmt.Sscanf(cursor, "%d-%d", &p.Height, &p.Offset); cursor != "" && (err != nil || cursorAt(p) != cursor) {
+		return p, core.Reject(codeBadRequest, "cursor: %.40q is not the next of a page", cursor)
+	}
+	return p, nil
+}
+
+func (s *Server) getBatchItems(w http.ResponseWriter, r *http.Request) error {
+	height, err := s.heightOf(r)
+	if err != nil {
+		return err
+	}
+	from, err := numberOf("from", r.URL.Query().Get("from"))
+	if err != nil {
+		return err
+	}
+	limit, err := limitOf(r)
+	if err != nil {
+		return err
+	}
+	return s.lookup(w, r, "application/json", func(context.Context) ([]byte, error) {
+		b, err := s.readBatch(height)
+		if err != nil {
+			return nil, err
+		}
+		page := client.BatchContents{
+			Batch: client.Batch{Height: height, Time: b.Time, Items: b.Len(), Final: s.Final}, Builder: b.Builder, Items: []client.BatchItem{},
+		}
+		position := uint64(0)
+		for id, body := range b.Items() {
+			if len(page.Items) == limit {
+				page.Next = position
+				break
+			}
+			if position++; position > from {
+				page.Items = append(page.Items, client.BatchItem{ID: id, Expiry: body.Expiry(), Item: client.ContentsOf(body)})
+			}
+		}
+		return jsonLine(page)
+	})
+}

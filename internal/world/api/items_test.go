@@ -1,0 +1,96 @@
+package api
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/index"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// newIndexedRig is a builder whose first three segments are in finalized batches, and whose last three are pending.
+func newIndexedRig(t *testing.T) *rig {
+	disk := vfs.NewMem()
+	batches, tables := must(store.OpenBatches(disk, "batches"))(t), must(store.OpenBatches(disk, "tables"))(t)
+	r := newRig(t, func(s *Server) { s.Relay, s.Index = nil, index.New(batches, tables, s.Log) })
+	for i, s := range r.segments {
+		if i <= 2 {
+			b := batchOf(uint64(11+i), s)
+			b.Time = s.Expiry() - 1
+			must(0, batches.Put(b.Height, must(b.MarshalBinary())(t)))(t)
+		}
+		for _, id := range s.IDs() {
+			if i >= 2 {
+				r.change(func() {
+					r.stories[id] = core.Story{ID: id, State: core.StateCovered, Expiry: s.Expiry(), Segment: s.Name()}
+				})
+			}
+		}
+	}
+	return r
+}
+
+func TestABuilderTellsTheFateAndContentsOfAnItem(t *testing.T) {
+	r := newIndexedRig(t)
+	for i, height := range []uint64{11, 12, 13, 0, 0} { // the third is included, with a copy still pending
+		for _, body := range r.segments[i].Items() {
+			got := must(r.client.Story(t.Context(), body.ID()))(t)
+			if got.Height != height || got.Final != (height > 0) || *got.Item != *client.ContentsOf(body) {
+				t.Errorf("an item of segment %d: got %+v", i, got)
+			}
+		}
+	}
+	_, err := r.client.Story(t.Context(), item.ID{1})
+	wantProblem(t, err, 404, codeNotFound)
+}
+
+func TestAnAccountsIncludedItemsArePagedNewestFirst(t *testing.T) {
+	r := newIndexedRig(t)
+	want := slices.Concat(r.segments[0].IDs(), r.segments[1].IDs(), r.segments[2].IDs())
+	slices.Reverse(want)
+	var got []item.ID
+	for page, first := (client.ItemPage{}), true; first || page.Next != ""; first = false {
+		page = must(r.client.Included(t.Context(), client.From(item.Hash{}), page.Next, 2))(t)
+		for _, story := range page.Items {
+			got = append(got, story.ID)
+		}
+	}
+	if others := must(r.client.Included(t.Context(), client.To(item.Hash{1}), "", 0))(t); !slices.Equal(got, want) || len(others.Items) > 0 {
+		t.Errorf("got %d of the sender's %d items, and %d of a stranger's", len(got), len(want), len(others.Items))
+	}
+	zero := item.Hash{}.String()
+	for _, query := range []string{"", "?sender=ab", "?sender=" + zero + "&recipient=" + zero, "?sender=" + zero + "&cursor=12"} {
+		resp, answer := r.send("GET", "/v1/items"+query, nil)
+		wantAnswer(t, resp, answer, 400, codeBadRequest)
+	}
+}
+
+func TestThePoolIsFilteredToItsEnd(t *testing.T) {
+	r := newRig(t)
+	body := must(item.Item{Kind: item.Transaction, Sender: item.Hash{1}, Target: item.Hash{2}}.Encode())(t)
+	r.segments = append(r.segments, newSegment(200, 0, maxPage), must(set.NewSegment(set.Name{Tick: 201}, 0, body))(t))
+	for account, want := range map[client.Account]int{client.From(item.Hash{1}): 1, client.To(item.Hash{2}): 1, client.From(item.Hash{2}): 0} {
+		if page := must(r.client.Pending(t.Context(), account, "", 0))(t); len(page.Items) != want || page.Next != "" {
+			t.Errorf("%v: got %d items, want %d", account, len(page.Items), want)
+		}
+	}
+}
+
+func TestTheLatestBatchIsPagedAsJSON(t *testing.T) {
+	r := newRig(t)
+	ids := r.segments[4].IDs()
+	first := must(r.client.BatchContents(t.Context(), 0, 0, 2))(t)
+	rest := must(r.client.BatchContents(t.Context(), first.Batch.Height, first.Next, 2))(t)
+	if first.Batch != (client.Batch{Height: 15, Time: 15000, Items: 3, Final: true}) || len(first.Items) != 2 || first.Items[0].ID != ids[0] {
+		t.Errorf("got %+v", first)
+	}
+	if len(rest.Items) != 1 || rest.Items[0].ID != ids[2] || rest.Next != 0 {
+		t.Errorf("and then %+v", rest)
+	}
+}
