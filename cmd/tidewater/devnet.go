@@ -13,12 +13,13 @@ import (
 )
 
 type devnetCmd struct {
-	Relays   int           `default:"6" placeholder:"N" help:"How many relays (${default})."`
-	Builders int           `default:"2" placeholder:"N" help:"How many builders (${default})."`
-	For      time.Duration `placeholder:"DURATION" help:"Stop this long after the nodes are ready; by default, at Ctrl-C."`
-	Dir      string        `placeholder:"DIR" help:"Keep genesis.json, endpoints.json, and the nodes' logs and disks here."`
-	Port     int           `placeholder:"N" help:"The first port, two for each node; by default, free ones are found."`
-	Page     string        `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"Where to serve the live page; by default, at a free port."`
+	Relays      int           `default:"6" placeholder:"N" help:"How many relays (${default})."`
+	Builders    int           `default:"2" placeholder:"N" help:"How many builders (${default})."`
+	For         time.Duration `placeholder:"DURATION" help:"Stop this long after the nodes are ready; by default, at Ctrl-C."`
+	Dir         string        `placeholder:"DIR" help:"Keep genesis.json, endpoints.json, and the nodes' logs and disks here."`
+	Port        int           `placeholder:"N" help:"The first port, two for each node; by default, free ones are found."`
+	Page        string        `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"Where to serve the live page; by default, at a free port."`
+	AllowOrigin []string      `placeholder:"ORIGIN" help:"Let the pages of these origins call the nodes, or * for all."`
 
 	Traffic       float64       `default:"40" placeholder:"N" help:"Items a second to send, or 0 for none (${default})."`
 	Rating        int           `default:"200" placeholder:"N" help:"Items a second that the network is to carry (${default})."`
@@ -46,6 +47,6 @@ func (c *devnetCmd) Run(ctx context.Context, k *kong.Context) error {
 			Relays: c.Relays, Builders: c.Builders, Prover: c.Prover, RatedItemsPerS: c.Rating,
 			BlockInterval: scenario.Duration{Duration: c.BlockInterval},
 		},
-		ItemsPerS: c.Traffic, For: c.For, Dir: c.Dir, Port: c.Port, Page: c.Page, Program: self, Out: k.Stdout,
+		ItemsPerS: c.Traffic, For: c.For, Dir: c.Dir, Port: c.Port, Page: c.Page, Origins: c.AllowOrigin, Program: self, Out: k.Stdout,
 	})
 }

@@ -1,35 +1,58 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 type keygenCmd struct {
-	Role    string `arg:"" enum:"relay,builder" help:"relay or builder."`
-	Address string `required:"" placeholder:"HOST:PORT" help:"Where peers will reach the node."`
-	Key     string `default:"node.key" type:"path" placeholder:"FILE" help:"Where to write the secret key (${default}). An existing file is never replaced."`
+	Role    string `arg:"" enum:"relay,builder,sender" help:"relay, builder or sender."`
+	Address string `placeholder:"HOST:PORT" help:"Where peers will reach the node."`
+	Key     string `type:"path" placeholder:"FILE" help:"Where to write the secret key (node.key, or sender.key). An existing file is never replaced."`
 }
 
 func (keygenCmd) Help() string {
 	return `The secret key goes to a file that only you can read, and never leaves the machine.
-The public half is printed: hand that to whoever makes the genesis file.
+A node's public half is printed: hand that to whoever makes the genesis file.
 
-    tidewater keygen relay --address relay0.example.org:7700 > relay0.json`
+    tidewater keygen relay --address relay0.example.org:7700 > relay0.json
+
+A sender's key is for --sender, and what is printed is the name by which items refer to it.
+
+    tidewater keygen sender`
 }
 
-func (c *keygenCmd) Validate() error { return checkAddress("--address", c.Address) }
+func (c *keygenCmd) Validate() error {
+	if c.Role != "sender" {
+		return checkAddress("--address", c.Address)
+	}
+	if c.Address != "" {
+		return errors.New("--address: a sender has none")
+	}
+	return nil
+}
 
 func (c *keygenCmd) Run(k *kong.Context) error {
 	var key genesis.Key
 	rand.Read(key[:])
-	if err := key.Save(c.Key); err != nil {
+	file := "node.key"
+	if c.Role == "sender" {
+		file = "sender.key"
+	}
+	if err := key.Save(cmp.Or(c.Key, file)); err != nil {
 		return fmt.Errorf("--key: %w", err)
+	}
+	if c.Role == "sender" {
+		_, err := fmt.Fprintln(k.Stdout, item.NewKey(key).Sender())
+		return err
 	}
 	member := key.Relay(c.Address)
 	if c.Role == "builder" {

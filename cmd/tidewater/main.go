@@ -16,12 +16,14 @@ import (
 )
 
 type cli struct {
+	ShowVersion kong.VersionFlag `name:"version" help:"Print the version."`
+
 	// Nodes.
 	Relay   relayCmd   `cmd:"" group:"Running a node" help:"Run a relay, which accepts items and spreads them."`
 	Builder builderCmd `cmd:"" group:"Running a node" help:"Run a builder, which gathers covered items and seals batches."`
 
 	// Operators.
-	Keygen  keygenCmd  `cmd:"" group:"Operating a network" help:"Make a node's secret key, and print its public half."`
+	Keygen  keygenCmd  `cmd:"" group:"Operating a network" help:"Make a node's or a sender's secret key, and print its public half."`
 	Genesis genesisCmd `cmd:"" group:"Operating a network" help:"Make a network's genesis file."`
 	Status  statusCmd  `cmd:"" group:"Operating a network" help:"Show how running nodes are doing."`
 	Verify  verifyCmd  `cmd:"" group:"Operating a network" help:"Check a batch, or evidence that an item is included or covered, offline."`
@@ -74,6 +76,7 @@ func newParser(ctx context.Context, options ...kong.Option) *kong.Kong {
 		kong.Name("tidewater"),
 		kong.Description("A mempool relay network that sends one proof per peer per tick, however many items are pending."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"version": versionLine()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	}, options...)...)
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -21,12 +22,13 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 // senderFlags say who sends, on which network.
 type senderFlags struct {
 	Genesis string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
-	Sender  string `placeholder:"FILE" help:"The sender's key file: 64 hexadecimal digits, mode 600. Without one, a new key is used and forgotten."`
+	Sender  string `placeholder:"FILE" help:"The sender's key file, from keygen sender. Without one, a new key is used and forgotten."`
 }
 
 func (f *senderFlags) wallet(relays ...*client.Node) (*client.Wallet, error) {
@@ -87,7 +89,7 @@ func (*proveCmd) Help() string {
 
     tidewater prove --genesis genesis.json | curl --data-binary @- RELAY/v1/items
 
-With --stdin, each line is answered at once with one such body. To split them, read 107 bytes, whose last two are the payload's length (big-endian), and then that many and 131072 more. A line may set blob, target, amount, fee, nonce, payload, expiry_ms, and seed (another sender's key, 64 hexadecimal digits). The flags fill in the rest.
+With --stdin, each line is answered at once with one such body. To split them, read 107 bytes, whose last two are the payload's length (big-endian), and then that many and 131072 more. A line may set blob, target, amount, fee, nonce, payload, expiry_ms, and seed (another sender's key, 64 hexadecimal digits). The flags fill in the rest. A bad line is answered in the same shape, with 0 as the first byte and the reason as the payload.
 
     {"nonce": 7, "fee": 30, "payload": "cafe"}`
 }
@@ -101,10 +103,14 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 		return errors.New("the output is binary: pipe it to a program, or redirect it to a file")
 	}
 	if !c.Stdin {
-		return c.proveLine(wallet, []byte("{}"), k.Stdout)
+		s, err := c.prove(wallet)
+		if err != nil {
+			return err
+		}
+		return write(k.Stdout, s)
 	}
 	done := make(chan error, 1)
-	go func() { done <- c.proveLines(wallet, os.Stdin, k.Stdout) }()
+	go func() { done <- c.proveLines(wallet, os.Stdin, k.Stdout, k.Stderr) }()
 	select {
 	case err := <-done:
 		return err
@@ -113,17 +119,43 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 }
 
-func (c *proveCmd) proveLines(wallet *client.Wallet, in io.Reader, out io.Writer) error {
-	lines := bufio.NewScanner(in)
-	for n := 1; lines.Scan(); n++ {
-		if err := c.proveLine(wallet, lines.Bytes(), out); err != nil {
-			return fmt.Errorf("line %d: %w", n, err)
+// proveLines answers every line, so that a program that waits for each answer stays in step.
+func (c *proveCmd) proveLines(wallet *client.Wallet, in io.Reader, out, complaints io.Writer) error {
+	lines, bad := bufio.NewReader(in), 0
+	for n := 1; ; n++ {
+		line, err := lines.ReadBytes('\n')
+		switch {
+		case err != nil && !errors.Is(err, io.EOF):
+			return err
+		case len(line) == 0 && bad > 0:
+			return fmt.Errorf("%d of %d lines were bad", bad, n-1)
+		case len(line) == 0:
+			return nil
+		}
+		s, err := c.proveLine(wallet, line)
+		if err != nil {
+			fmt.Fprintf(complaints, "line %d: %v\n", n, err)
+			s, bad = failure(err), bad+1
+		}
+		if err := write(out, s); err != nil {
+			return err
 		}
 	}
-	return lines.Err()
 }
 
-func (c *proveCmd) proveLine(wallet *client.Wallet, line []byte, out io.Writer) error {
+// failure has the shape of a submission, with kind 0, which no item has, and the reason as its payload.
+func failure(reason error) client.Submission {
+	text := reason.Error()[:min(len(reason.Error()), item.MaxPayload)]
+	header := binary.BigEndian.AppendUint16(make([]byte, item.HeaderSize-2), uint16(len(text)))
+	return client.Submission{Body: append(header, text...), Proof: make([]byte, proof.Size)}
+}
+
+func write(out io.Writer, s client.Submission) error {
+	_, err := (&net.Buffers{s.Body, s.Proof}).WriteTo(out)
+	return err
+}
+
+func (c *proveCmd) proveLine(wallet *client.Wallet, line []byte) (client.Submission, error) {
 	request := struct {
 		itemFields
 		Seed *item.Hash `json:"seed"`
@@ -131,15 +163,13 @@ func (c *proveCmd) proveLine(wallet *client.Wallet, line []byte, out io.Writer) 
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&request); err != nil {
-		return fmt.Errorf("want one JSON object: %w", err)
+		return client.Submission{}, fmt.Errorf("want one JSON object: %w", err)
+	}
+	if rest := bytes.TrimSpace(line[decoder.InputOffset():]); len(rest) > 0 {
+		return client.Submission{}, fmt.Errorf("want one JSON object, but %.20q follows it", rest)
 	}
 	if request.Seed != nil {
 		wallet = wallet.WithKey(item.NewKey(*request.Seed))
 	}
-	s, err := request.prove(wallet)
-	if err != nil {
-		return err
-	}
-	_, err = (&net.Buffers{s.Body, s.Proof}).WriteTo(out)
-	return err
+	return request.prove(wallet)
 }

@@ -13,12 +13,23 @@ import (
 
 type submitCmd struct {
 	senderFlags `embed:""`
-	Relay       []string `required:"" placeholder:"URL" help:"A relay's API. Give several to fail over between them."`
-	Wait        bool     `help:"Follow the item until it is included or expires."`
+	Relay       []string      `required:"" placeholder:"URL" help:"A relay's API. Give several to fail over between them."`
+	Wait        bool          `help:"Follow the item until it is included or expires."`
+	Timeout     time.Duration `default:"150s" help:"Give up after this long (${default}), which outlasts any item."`
 	itemFields  `embed:""`
 }
 
 func (c *submitCmd) Run(ctx context.Context, k *kong.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	err := c.submit(ctx, k)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("--timeout: gave up after %v: %w", c.Timeout, err)
+	}
+	return err
+}
+
+func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	relays := make([]*client.Node, len(c.Relay))
 	for i, url := range c.Relay {
 		relays[i] = client.NewNode(url, nil)

@@ -12,6 +12,10 @@ import (
 type versionCmd struct{}
 
 func (versionCmd) Run(k *kong.Context) error {
-	_, err := fmt.Fprintf(k.Stdout, "tidewater %s %s %s/%s\n", version.Commit(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	_, err := fmt.Fprintln(k.Stdout, versionLine())
 	return err
+}
+
+func versionLine() string {
+	return fmt.Sprintf("tidewater %s %s %s/%s", version.Commit(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

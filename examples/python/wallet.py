@@ -40,7 +40,10 @@ def prove(prover, **fields):
     if not header:
         sys.exit("the prover stopped")
     item = header + prover.stdout.read(int.from_bytes(header[-2:], "big"))
-    return item, prover.stdout.read(PROOF_BYTES)
+    proof = prover.stdout.read(PROOF_BYTES)
+    if item[0] == 0:  # no item: the payload says what was wrong with the line
+        raise ValueError(item[HEADER_BYTES:].decode(errors="replace"))
+    return item, proof
 
 
 def submit(relays, item, proof):

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+func TestKeygenNamesTheSenderThatItsKeySignsAs(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mustExecute(t, "genesis", "--relays", "1")
+	name := mustExecute(t, "keygen", "sender")
+	body, _, err := item.Cut([]byte(mustExecute(t, "prove", "--sender", "sender.key")))
+	if err != nil || body.Sender().String()+"\n" != name {
+		t.Errorf("keygen printed %q, and the item is %x: %v", name, body, err)
+	}
+}
+
+func TestSubmitGivesUpOnASilentRelay(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mustExecute(t, "genesis", "--relays", "1")
+	silent := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	if _, err := execute(t, "submit", "--relay", silent.Addr().String(), "--timeout", "100ms"); err == nil || !strings.Contains(err.Error(), "--timeout") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheVersionFlagIsTheVersionCommand(t *testing.T) {
+	var out strings.Builder
+	status := -1
+	_, _ = newParser(t.Context(), kong.Writers(&out, &out), kong.Exit(func(s int) { status = s })).Parse([]string{"--version"})
+	if want := mustExecute(t, "version"); status != 0 || out.String() != want {
+		t.Errorf("got %q and exit status %d, want %q", &out, status, want)
+	}
+}
