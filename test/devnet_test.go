@@ -9,6 +9,8 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,6 +30,7 @@ const patience = 2 * time.Minute
 // The one devnet that all the tests share.
 var devnet struct {
 	program, dir, page string
+	wallet             string // the origin of the browser example
 	genesis            *genesis.Genesis
 	Relays, Builders   []string
 }
@@ -59,7 +62,10 @@ func withDevnet(run func() int) (int, error) {
 		return 0, err
 	}
 	defer log.Close()
-	cmd := exec.Command(devnet.program, "devnet", "--dir", dir, "--relays", "4", "--builders", "2",
+	wallet := httptest.NewServer(http.FileServer(http.Dir(example)))
+	defer wallet.Close()
+	devnet.wallet = wallet.URL
+	cmd := exec.Command(devnet.program, "devnet", "--allow-origin", devnet.wallet, "--dir", dir, "--relays", "4", "--builders", "2",
 		"--prover", *prover, "--block-interval", "1s", "--traffic", "5")
 	cmd.Stdout, cmd.Stderr = log, log
 	process, err := launch.Start(cmd)

@@ -9,7 +9,8 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-func TestAVisitorFollowsAnItemOnThePage(t *testing.T) {
+// openBrowser starts the test, and returns the context of a tab.
+func openBrowser(t *testing.T) context.Context {
 	browser, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not on the PATH")
@@ -17,10 +18,14 @@ func TestAVisitorFollowsAnItemOnThePage(t *testing.T) {
 	// Chromium's sandbox can't start in most containers, and it opens only our own page.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(browser), chromedp.NoSandbox)
 	ctx, stopBrowser := chromedp.NewExecAllocator(start(t), options...)
-	defer stopBrowser()
+	t.Cleanup(stopBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
-	defer closeTab()
+	t.Cleanup(closeTab)
+	return ctx
+}
 
+func TestAVisitorFollowsAnItemOnThePage(t *testing.T) {
+	ctx := openBrowser(t)
 	check(t, chromedp.Do(ctx, chromedp.EmulateViewport(1400, 1000), chromedp.Navigate(devnet.page), chromedp.Click(".node.relay:nth-of-type(5)")))
 	for _, condition := range []string{
 		`all("#item")[0].textContent.includes("sent to relay 3")`,
