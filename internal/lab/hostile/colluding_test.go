@@ -56,6 +56,7 @@ var signs = map[string][]string{
 
 	"old-rows":    {"old row covered", "full segment covered", "longest life"},
 	"future-rows": {"old row covered", "full segment covered", "future row offered"},
+	"fresh-rows":  {"full segment covered"},
 	"full-blocks": {"old row covered", "full segment covered"},
 
 	"pulsed-demand":   {"most demand", "little demand", "row out of order"},

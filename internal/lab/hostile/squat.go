@@ -18,6 +18,8 @@ var squatAttacks = []*attack{
 	{name: "future-rows", compose: squatting(-oldestRow, wire.MaxRows-oldestRow-8, forever)},
 	// Items that a block may have, in the rows that have waited longest.
 	{name: "full-blocks", compose: squatting(-oldestRow, -spreadRows, item.MaxLifetime-10*time.Second)},
+	// Only the row that is due: a flood, with honest dates.
+	{name: "fresh-rows", compose: squatting(0, 1, item.MaxLifetime-10*time.Second)},
 }
 
 const (
