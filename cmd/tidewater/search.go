@@ -13,23 +13,24 @@ import (
 )
 
 type searchCmd struct {
-	Seed  uint64   `default:"1" help:"The first seed."`
-	Count uint64   `default:"100" help:"How many seeds to try."`
-	Known []uint64 `placeholder:"SEED" help:"Seeds that are known to fail. They are printed and counted, but leave the exit status alone."`
-	Print bool     `help:"Only print the first seed's scenario file, for 'tidewater run'."`
+	Seed   uint64          `default:"1" help:"The first seed."`
+	Count  uint64          `default:"100" help:"How many seeds to try, each in every family."`
+	Family []search.Family `default:"basic,harsh" enum:"basic,harsh" help:"The families of scenarios to draw from: ${enum}."`
+	Known  []uint64        `placeholder:"SEED" help:"Seeds that are known to fail. They are printed and counted, but leave the exit status alone."`
+	Print  bool            `help:"Only print the first seed's scenario file in the first family, for 'tidewater run'."`
 }
 
 func (c *searchCmd) Run(ctx context.Context, k *kong.Context) error {
 	if c.Print {
-		_, err := k.Stdout.Write(search.Scenario(c.Seed))
+		_, err := k.Stdout.Write(c.Family[0].Scenario(c.Seed))
 		return err
 	}
 	debug.SetGCPercent(800) // many short runs, each with a tiny heap
 	var failed, surprises, accepted, pairs, excused int
-	err := search.Run(ctx, c.Seed, c.Count, func(seed uint64, result *audit.Result) {
+	err := search.Run(ctx, c.Family, c.Seed, c.Count, func(family search.Family, seed uint64, result *audit.Result) {
 		accepted, pairs, excused = accepted+result.Accepted, pairs+result.PairsChecked, excused+result.PairsExcused
 		for _, v := range result.Violations {
-			fmt.Fprintf(k.Stdout, "seed %d: %v\n", seed, v)
+			fmt.Fprintf(k.Stdout, "%s seed %d: %v\n", family, seed, v)
 		}
 		if !result.Passed() {
 			failed++
@@ -41,10 +42,10 @@ func (c *searchCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
-	fmt.Fprintf(k.Stdout, "seeds %d to %d: %d failed; %d items accepted, %d (item, builder) pairs checked, %d of them counted apart\n",
-		c.Seed, c.Seed+c.Count-1, failed, accepted, pairs, excused)
+	fmt.Fprintf(k.Stdout, "seeds %d to %d of %v: %d failed; %d items accepted, %d (item, builder) pairs checked, %d of them counted apart\n",
+		c.Seed, c.Seed+c.Count-1, c.Family, failed, accepted, pairs, excused)
 	if surprises > 0 {
-		return fmt.Errorf("%d scenarios failed; 'tidewater search --print --seed N' gives the file of one", surprises)
+		return fmt.Errorf("%d scenarios failed; 'tidewater search --print --family F --seed N' gives the file of one", surprises)
 	}
 	return nil
 }

@@ -31,50 +31,64 @@ const (
 // A draft is the state of one scenario's draws.
 type draft struct {
 	*rand.Rand
-	relays, builders int
-	healed           time.Duration
+	relays, builders, rating int
+	network                  string // its other keys
+	loads                    []load
+	faults                   []fault
+	tables                   string // those that follow the faults
+	healed                   time.Duration
 }
 
-// Scenario returns the scenario file that a seed stands for: 1 to 32 relays, up
-// to five overlapping faults of any kind, and sometimes hostile relays, an
-// overload or a chain.
-func Scenario(seed uint64) []byte {
+// basic draws 1 to 32 relays in one mesh, up to five overlapping faults, and
+// sometimes an overload, a chain, or hostile relays that each act alone.
+func basic(seed uint64) []byte {
 	d := &draft{Rand: rand.New(rand.NewPCG(seed, 0x71de))}
 	d.relays = 1 + d.IntN(pick(d, 6, 16, 32))
 	d.builders = 1 + d.IntN(min(4, 2*d.relays))
-	rating, blocks := pick(d, 10, 20, 40), pick(d, "0s", "0s", "2s")
-	roundTrip := pick(d, `["1ms", "1ms"]`, `["2ms", "40ms"]`, `["20ms", "200ms"]`)
-	faults := make([]fault, d.IntN(6))
-	for i := range faults {
-		faults[i] = d.fault()
-	}
-	var hostile string
+	d.rating = pick(d, 10, 20, 40)
+	d.drawWorld(5)
 	if d.relays >= 4 && d.oneIn(3) {
-		hostile = d.hostile()
+		d.tables = d.hostile()
 	}
-	loads := []load{d.load(0, d.healed+calm, 1/float64(pick(d, 1, 1, 2)))}
+	d.loads = []load{d.load(0, d.healed+calm, 1/float64(pick(d, 1, 1, 2)))}
 	if d.oneIn(6) {
-		from := d.between(0, chaos/2)
-		excess := d.load(from, from+d.between(time.Second, longestOverload), pick(d, 1.0, 2, 9))
-		loads[0].until = max(loads[0].until, excess.until+2*calm)
-		if d.relays > 1 {
-			loads[0].share /= 1 + duplicateShare // so that the overload does end
-		}
-		if loads = append(loads, excess); excess.until-from >= measuredOverload {
-			rating = overloadRating
-		}
+		d.overload(1, 2, 9)
 	}
+	return d.file(fmt.Sprint("random-", seed), seed)
+}
 
-	file := fmt.Appendf(nil, "name = \"random-%d\"\nseed = %d\n", seed, seed)
-	file = fmt.Appendf(file, "\n[network]\nrelays = %d\nbuilders = %d\nrated_items_per_s = %d\n", d.relays, d.builders, rating)
-	file = fmt.Appendf(file, "block_interval = %q\nround_trip = %s\n", blocks, roundTrip)
-	for _, l := range loads {
-		file = fmt.Appendf(file, "\n[[load]]\nfrom = %q\nuntil = %q\nitems_per_s = %.1f\n%s", l.from, l.until, l.share*float64(rating), l.rest)
+// drawWorld draws the chain, the distances and the faults.
+func (d *draft) drawWorld(mostFaults int) {
+	blocks, roundTrip := pick(d, "0s", "0s", "2s"), pick(d, `["1ms", "1ms"]`, `["2ms", "40ms"]`, `["20ms", "200ms"]`)
+	d.network += fmt.Sprintf("block_interval = %q\nround_trip = %s\n", blocks, roundTrip)
+	for range d.IntN(mostFaults + 1) {
+		d.faults = append(d.faults, d.fault())
 	}
-	for _, f := range withOneWrongClock(faults) {
+}
+
+// overload adds an excess to the only load, of one of these multiples of the rating.
+func (d *draft) overload(multiples ...float64) {
+	from := d.between(0, chaos/2)
+	excess := d.load(from, from+d.between(time.Second, longestOverload), pick(d, multiples...))
+	d.loads[0].until = max(d.loads[0].until, excess.until+2*calm)
+	if d.relays > 1 {
+		d.loads[0].share /= 1 + duplicateShare // so that the overload does end
+	}
+	if d.loads = append(d.loads, excess); excess.until-from >= measuredOverload {
+		d.rating = overloadRating
+	}
+}
+
+func (d *draft) file(name string, seed uint64) []byte {
+	file := fmt.Appendf(nil, "name = %q\nseed = %d\n", name, seed)
+	file = fmt.Appendf(file, "\n[network]\nrelays = %d\nbuilders = %d\nrated_items_per_s = %d\n%s", d.relays, d.builders, d.rating, d.network)
+	for _, l := range d.loads {
+		file = fmt.Appendf(file, "\n[[load]]\nfrom = %q\nuntil = %q\nitems_per_s = %.1f\n%s", l.from, l.until, l.share*float64(d.rating), l.rest)
+	}
+	for _, f := range withOneWrongClock(d.faults) {
 		file = f.append(file)
 	}
-	return append(file, hostile...)
+	return append(file, d.tables...)
 }
 
 type load struct {

@@ -1,6 +1,6 @@
 // Package search looks for broken promises in small random scenarios: faults,
-// then healing, then the whole audit. A seed stands for a scenario, and the
-// simulator replays it exactly, so a seed is all that a bug report needs.
+// then healing, then the whole audit. A seed stands for one scenario in each family,
+// and the simulator replays it exactly, so those two are all that a bug report needs.
 package search
 
 import (
@@ -16,6 +16,27 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
 )
 
+// A Family is one way to draw scenarios. What a seed draws never changes, or old
+// results would mean nothing: new kinds of trouble get a new family.
+type Family string
+
+// The families.
+const (
+	Basic Family = "basic" // faults in one mesh, and relays that misbehave alone
+	Harsh Family = "harsh" // shards, shortages, large floods, and relays that collude
+)
+
+// Families lists them all.
+var Families = []Family{Basic, Harsh}
+
+// Scenario returns the scenario file that a seed stands for.
+func (f Family) Scenario(seed uint64) []byte {
+	if f == Harsh {
+		return harsh(seed)
+	}
+	return basic(seed)
+}
+
 // Try simulates a scenario file on one thread, with every message put through
 // the codec, and audits the run.
 func Try(ctx context.Context, file []byte) (*audit.Result, error) {
@@ -30,9 +51,10 @@ func Try(ctx context.Context, file []byte) (*audit.Result, error) {
 	return audit.Check([]*record.Record{rec})
 }
 
-// Run tries count seeds from first, on all cores, and calls report with each
-// result as it comes, one at a time. It stops at the first that cannot be run.
-func Run(ctx context.Context, first, count uint64, report func(seed uint64, result *audit.Result)) error {
+// Run tries count seeds from first, each in every one of the families, on all cores. It calls
+// report with each result as it comes, one at a time, and stops at the first that cannot be run.
+func Run(ctx context.Context, families []Family, first, count uint64, report func(Family, uint64, *audit.Result)) error {
+	each := uint64(len(families))
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var taken atomic.Uint64
@@ -40,15 +62,15 @@ func Run(ctx context.Context, first, count uint64, report func(seed uint64, resu
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := taken.Add(1); n <= count; n = taken.Add(1) {
-				seed := first + n - 1
-				result, err := Try(ctx, Scenario(seed))
+			for n := taken.Add(1); n <= count*each; n = taken.Add(1) {
+				family, seed := families[(n-1)%each], first+(n-1)/each
+				result, err := Try(ctx, family.Scenario(seed))
 				if err != nil {
-					stop(fmt.Errorf("seed %d: %w", seed, err))
+					stop(fmt.Errorf("%s seed %d: %w", family, seed, err))
 					return
 				}
 				reporting.Lock()
-				report(seed, result)
+				report(family, seed, result)
 				reporting.Unlock()
 			}
 		})

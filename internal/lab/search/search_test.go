@@ -1,6 +1,8 @@
 package search_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,7 +17,7 @@ import (
 func TestRandomScenariosKeepEveryPromise(t *testing.T) {
 	const count = 12
 	tried := 0
-	err := search.Run(t.Context(), 1, count, func(seed uint64, result *audit.Result) {
+	err := search.Run(t.Context(), []search.Family{search.Basic}, 1, count, func(_ search.Family, seed uint64, result *audit.Result) {
 		tried++
 		for _, v := range result.Violations {
 			t.Errorf("seed %d: %v", seed, v)
@@ -45,7 +47,7 @@ func TestScenariosThatOnceFailed(t *testing.T) {
 func TestTheDrawsReachEveryKindOfTrouble(t *testing.T) {
 	faults, hostile := map[scenario.FaultKind]bool{}, map[scenario.HostileKind]bool{}
 	for seed := range uint64(500) {
-		plan, err := scenario.Parse(search.Scenario(seed))
+		plan, err := scenario.Parse(search.Basic.Scenario(seed))
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
@@ -60,5 +62,56 @@ func TestTheDrawsReachEveryKindOfTrouble(t *testing.T) {
 	}
 	if len(faults) != len(scenario.FaultKinds) || len(hostile) != len(scenario.HostileKinds) {
 		t.Errorf("only %v and %v were drawn", faults, hostile)
+	}
+}
+
+func TestSeedsDrawWhatTheyAlwaysHave(t *testing.T) {
+	for family, want := range map[search.Family]string{
+		search.Basic: "b33333c506b34c0eeadf0a239d71d26d428a6d956e87ce15c933736b22ac6d08",
+		search.Harsh: "dba169c03b1e6e798c4d1cadd02d42153951393ec83eeb39408f6b1244ab4d89",
+	} {
+		files := sha256.New()
+		for seed := range uint64(300) {
+			files.Write(family.Scenario(1 + seed))
+		}
+		if got := fmt.Sprintf("%x", files.Sum(nil)); got != want {
+			t.Errorf("seeds 1 to 300 of the %s family hash to %s, want %s", family, got, want)
+		}
+	}
+}
+
+func TestTheHarshDrawsReachEveryKindOfTrouble(t *testing.T) {
+	drawn := map[string]bool{}
+	for seed := range uint64(5000) {
+		plan, err := scenario.Parse(search.Harsh.Scenario(seed))
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		n, hostile := plan.Network, 0
+		drawn[fmt.Sprint(n.Shards, " shards")], drawn[fmt.Sprint("fan-in ", n.FanIn)] = true, true
+		for _, o := range plan.Outages {
+			drawn[string(o.Kind)] = true
+		}
+		for relay := range n.Relays {
+			if turn, ok := plan.Turn(relay); ok {
+				hostile++
+				drawn[turn.Attack] = true
+				drawn[fmt.Sprint(turn.Kind, " at ", relay)] = true
+				drawn[fmt.Sprint(turn.Kind, " rated ", n.RatedItemsPerS)] = true
+			}
+		}
+		if hostile > max(1, n.Relays/10) {
+			t.Errorf("seed %d: %d of %d relays are hostile", seed, hostile, n.Relays)
+		}
+	}
+	want := []string{"1 shards", "4 shards", "fan-in 4", "fan-in 8", "starve", "line", "kill", "stall rated 2000", "squat rated 2000"}
+	for _, kind := range scenario.ColludingKinds {
+		want = append(want, scenario.Attacks[kind]...)
+		want = append(want, string(kind)+" at 0", string(kind)+" at 25")
+	}
+	for _, what := range want {
+		if !drawn[what] {
+			t.Errorf("%q was never drawn", what)
+		}
 	}
 }
