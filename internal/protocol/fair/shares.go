@@ -1,0 +1,115 @@
+package fair
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// Accounts remember about this many ticks, or as long as the allowance takes to come to
+	// this many items, whichever is longer: a share can't be told from a handful of items.
+	memoryTicks = 4
+	memoryItems = 32
+	// forgotten is the weight, in items, at which an account is closed.
+	forgotten = 1.0 / 16
+	// maxAccounts bounds what refused clients make a relay remember, and so the
+	// work of one decision. The allowance bounds the accounts of the others.
+	maxAccounts = 4096
+)
+
+// Shares divides a relay's room for items among its clients' addresses, without making any wait.
+//
+// Invariant: a host that has lately had more than its max-min share, or whose network has, gets only the room
+// beyond a reserve of one tick's allowance, and any other gets whatever room there is. So nobody is
+// held back who is alone, or while nobody is refused, and no room is wasted as long as the
+// reserve and one more item can be carried over from tick to tick.
+//
+// The zero value is ready to use. Classes are ignored.
+type Shares struct {
+	root     account
+	accounts int
+}
+
+// An account is what a group of addresses has lately asked for and taken.
+type account struct {
+	key          uint32
+	asked, taken float64
+	children     []*account
+}
+
+// Admits reports whether a source may have one of the items that the relay has room for now.
+// The allowance is the rate at which room comes, in items a tick.
+func (s *Shares) Admits(from Source, room int, allowance float64) bool {
+	return room > 0 && (float64(room) > math.Ceil(allowance) || !s.aboveShare(from))
+}
+
+func (s *Shares) aboveShare(from Source) bool {
+	group := &s.root
+	for _, key := range from.address() {
+		own := group.find(key)
+		if own == nil {
+			return false
+		}
+		if group.exceeds(own) {
+			return true
+		}
+		group = own
+	}
+	return false
+}
+
+// exceeds reports whether one more item would put a child above the max-min level: that is,
+// whether its siblings could not all have had as much, or all that they asked for, out of what they got.
+// A child that asks for more than there is can't wait for their refusals: they are taken to want one more.
+func (a *account) exceeds(own *account) bool {
+	short, more := 0.0, min(1, own.asked-own.taken)
+	for _, other := range a.children {
+		if other != own {
+			short += min(other.asked+more, own.taken+1) - other.taken
+		}
+	}
+	return short > 0
+}
+
+// Note records the end of one request for room.
+func (s *Shares) Note(from Source, accepted bool) {
+	group := &s.root
+	for _, key := range from.address() {
+		own := group.find(key)
+		if own == nil {
+			if s.accounts >= maxAccounts && !accepted {
+				return
+			}
+			own = &account{key: key}
+			group.children, s.accounts = append(group.children, own), s.accounts+1
+		}
+		if own.asked++; accepted {
+			own.taken++
+		}
+		group = own
+	}
+}
+
+// Tick lets the past fade.
+func (s *Shares) Tick(allowance float64) {
+	s.accounts = s.root.fade(1 - min(1.0/memoryTicks, allowance/memoryItems))
+}
+
+// fade scales the accounts under a, and counts those that are left.
+func (a *account) fade(keep float64) (accounts int) {
+	a.asked, a.taken = a.asked*keep, a.taken*keep
+	a.children = slices.DeleteFunc(a.children, func(child *account) bool { return child.asked < forgotten })
+	for _, child := range a.children {
+		accounts += 1 + child.fade(keep)
+	}
+	return accounts
+}
+
+func (a *account) find(key uint32) *account {
+	for _, child := range a.children {
+		if child.key == key {
+			return child
+		}
+	}
+	return nil
+}
