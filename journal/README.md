@@ -14,7 +14,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [admission](admission.md) | How do 4,000 relays agree on what to refuse, and what about those that won't? |
 | [repair](repair.md) | How does the overlay stay short while peers die? |
 | [chain](chain.md) | How does a relay know that an item is included? |
-| [links](links.md), [api](api.md) | How are peers and clients kept from hurting a node? |
+| [links](links.md), [api](api.md), [edges](edges.md) | How are peers and clients kept from hurting a node? |
 | [baseline](baseline.md), [relay-cost](relay-cost.md) | What does one relay cost, and where did that go? |
 | [audit](audit.md), [lab](lab.md), [simulator](simulator.md), [soak](soak.md) | How do we know? |
 | [bugs](bugs.md) | What did that find? |

@@ -20,6 +20,8 @@ The first three were reasoned about and not built. So a refusal saves CPU and me
 
 ## Limits that evict
 
+*This section and the next describe the first version. [edges.md](edges.md) says what replaced it, and why.*
+
 The usual limit turns newcomers away when it is full. With 256 upload buffers and a 10 s timeout, 26 stalled uploads a
 second would then shut a relay. Limits for each address punish a NAT or a busy honest gateway all the time, attack or no attack.
 

@@ -53,7 +53,7 @@ func TestAbuseNeitherLocksAWalletOutNorStopsTicks(t *testing.T) {
 			wallet, err := client.NewWallet(devnet.genesis, item.NewKey([32]byte{7}), connect(t, 0))
 			check(t, err)
 			var failures int
-			wallet.OnFailure = func(error) { failures++ }
+			wallet.OnFailure = func(err error) { failures++; t.Log(err) }
 			bait, err := wallet.Prove(item.Item{})
 			check(t, err)
 

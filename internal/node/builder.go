@@ -207,6 +207,18 @@ func (b *builderRole) BatchFile(height uint64) ([]byte, error) {
 	return file, err
 }
 
+// OpenBatch implements api.Builder.
+func (b *builderRole) OpenBatch(height uint64) (api.File, error) {
+	file, err := b.batches.Open(height)
+	if err == nil {
+		return file, nil
+	}
+	if _, err = b.BatchFile(height); err == nil { // it has come just now
+		err = errChainBehind
+	}
+	return nil, err
+}
+
 // Certificate implements api.Builder.
 func (b *builderRole) Certificate(ctx context.Context, height uint64) ([]byte, error) {
 	certificate, err := b.chain.app.Certificate(ctx, height)

@@ -43,6 +43,10 @@ func newNetwork(t *testing.T) *network { return networkOf(t, fixture.NewNetwork(
 
 func networkOf(t *testing.T, n *fixture.Network) *network {
 	t.Parallel()
+	return serialNetwork(t, n)
+}
+
+func serialNetwork(t *testing.T, n *fixture.Network) *network {
 	w := &network{Network: n, t: t, dir: t.TempDir(), addresses: make(map[string]string)}
 	for n := range w.Genesis.Nodes() {
 		w.Genesis.Member(n).Address = w.Genesis.Describe(n)
@@ -101,11 +105,16 @@ func (w *network) eventually(what string, try func(context.Context) error) {
 	}
 }
 
+// liveBody returns an item that expires by the real clock.
+func (w *network) liveBody(nonce int) item.Body {
+	it := w.Body(nonce).Decode()
+	it.Expiry = item.TimeOf(time.Now().Add(100 * time.Second))
+	return fixture.Must(it.Encode())
+}
+
 func (w *network) submit(relay *client.Node) item.ID {
 	w.t.Helper()
-	it := w.Body(0).Decode()
-	it.Expiry = item.TimeOf(time.Now().Add(100 * time.Second))
-	body := fixture.Must(it.Encode())
+	body := w.liveBody(0)
 	w.eventually("submit", func(ctx context.Context) error {
 		_, err := relay.Submit(ctx, body, w.Part(body).Proof)
 		return err

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -75,9 +76,9 @@ func (r *relayRole) drain() {
 func (r *relayRole) close() error { return r.disk.Close() }
 
 // Screen implements api.Relay.
-func (r *relayRole) Screen(ctx context.Context, body item.Body) error {
+func (r *relayRole) Screen(ctx context.Context, from fair.Source, body item.Body) error {
 	var refusal *core.Refusal
-	err := r.call(ctx, func() { refusal = r.relay.Screen(r.now(), body) })
+	err := r.call(ctx, func() { refusal = r.relay.Screen(r.now(), from, body) })
 	if refusal != nil {
 		return refusal
 	}
@@ -85,12 +86,8 @@ func (r *relayRole) Screen(ctx context.Context, body item.Body) error {
 }
 
 // Submit implements api.Relay.
-func (r *relayRole) Submit(ctx context.Context, body item.Body, p proof.Proof) (core.Story, error) {
-	answer, err := r.submissions.ask(ctx, r.node, func(request uint64) core.Event {
-		return core.Submitted{Request: request, Body: body, Proof: p}
+func (r *relayRole) Submit(ctx context.Context, from fair.Source, body item.Body, p proof.Proof) (core.Answer, error) {
+	return r.submissions.ask(ctx, r.node, func(request uint64) core.Event {
+		return core.Submitted{Request: request, Source: from, Body: body, Proof: p}
 	})
-	if answer.Refusal != nil {
-		return core.Story{}, answer.Refusal
-	}
-	return answer.Story, err
 }

@@ -27,16 +27,17 @@ func newWorkers(prover proof.System, cores int, post func(core.Event), observe f
 func (w *workers) start(task core.Task) {
 	asked := time.Now()
 	w.running.Go(func() {
-		result := w.run(task)
+		if task.Lane == core.LaneItem {
+			w.checks <- struct{}{}
+			defer func() { <-w.checks }()
+		}
+		began := time.Now()
+		result := task.Run(w.prover)
+		took := time.Since(began)
 		w.observe(task.Lane, time.Since(asked))
 		w.post(result)
+		if check, ok := result.(core.Check); ok && check.Wasted() {
+			time.Sleep(took)
+		}
 	})
-}
-
-func (w *workers) run(task core.Task) core.Event {
-	if task.Lane == core.LaneItem {
-		w.checks <- struct{}{}
-		defer func() { <-w.checks }()
-	}
-	return task.Run(w.prover)
 }

@@ -33,3 +33,24 @@ func TestAFloodOfChecksLeavesCoresForTheTick(t *testing.T) {
 		w.running.Wait()
 	})
 }
+
+type check bool
+
+func (c check) Wasted() bool { return bool(c) }
+
+func TestWastedChecksGetHalfOfTheLane(t *testing.T) {
+	for result, want := range map[check]time.Duration{false: 100 * time.Millisecond, true: 200 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			w, start := newWorkers(nil, 1, func(core.Event) {}, func(core.Lane, time.Duration) {}), time.Now()
+			for range 100 {
+				w.start(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
+					time.Sleep(time.Millisecond)
+					return result
+				}})
+			}
+			if w.running.Wait(); time.Since(start) != want {
+				t.Errorf("100 checks of 1 ms, wasted %v, took %v of virtual time; want %v", result, time.Since(start), want)
+			}
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -38,7 +39,7 @@ func (h *host) awaitClient() {
 func (p *process) submit(s *scenario.Send) {
 	body, request := p.items.Body(*s, wallAt(0)), uint64(s.Seq)
 	p.usage.Uploads += int64(len(body) + proof.Size)
-	if refusal := p.relay.Screen(p.clocks(), body); refusal != nil {
+	if refusal := p.relay.Screen(p.clocks(), fair.Source{}, body); refusal != nil {
 		p.answer(core.Answer{Request: request, Refusal: refusal})
 		return
 	}

@@ -109,12 +109,23 @@ func NewGate(g *genesis.Genesis, self genesis.Node) *Gate {
 	return gate
 }
 
-// Open reports whether an item may be accepted now. A no counts as demand.
-func (g *Gate) Open(now time.Duration) bool {
+// Room returns how many items may be accepted now.
+func (g *Gate) Room(now time.Duration) int {
 	g.tokens = min(g.depth(), g.tokens+g.rate*float64(now-g.filledAt)/float64(set.TickLength))
 	g.filledAt = now
-	if g.tokens < 1 {
-		g.demand++
+	return int(g.tokens)
+}
+
+// PerTick is the rate at which room comes, in items a tick.
+func (g *Gate) PerTick() float64 { return g.rate }
+
+// Refused counts an item that got no room as demand.
+func (g *Gate) Refused() { g.demand++ }
+
+// Open reports whether an item may be accepted now. A no counts as demand.
+func (g *Gate) Open(now time.Duration) bool {
+	if g.Room(now) < 1 {
+		g.Refused()
 	}
 	return g.tokens >= 1
 }

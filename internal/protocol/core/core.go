@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -122,7 +123,8 @@ const (
 type (
 	// Submitted is an event, and gets exactly one Answer.
 	Submitted struct {
-		Request uint64 // any number that is not in use
+		Request uint64      // any number that is not in use
+		Source  fair.Source // the client's address, in the class of its standing
 		Body    item.Body
 		Proof   proof.Proof
 	}
@@ -131,8 +133,22 @@ type (
 		Request uint64
 		Story   Story
 		Refusal *Refusal
+		Repeat  bool // it succeeded, and the relay had the item already
 	}
 )
+
+// The standings of a client, by how its proofs have turned out. Only a check tells a
+// bad proof from a good one, so each standing has an equal share of the checks.
+const (
+	Newcomer fair.Class = iota
+	Proven
+	Wasteful // it sends bad proofs, or items that the relay has
+	Standings
+)
+
+// A Check is what a task of LaneItem returns. The core that ran a wasted one rests for
+// as long again, so that a flood gets half of the lane, even where that is the only core.
+type Check interface{ Wasted() bool }
 
 // A relay's disk.
 type (

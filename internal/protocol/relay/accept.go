@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -13,8 +14,11 @@ import (
 const (
 	// answerWithin leaves time for the upload and the reply inside the promised two seconds.
 	answerWithin = 1250 * time.Millisecond
-	// maxChecks bounds the unchecked proofs in memory, at 32 MB.
-	maxChecks = 256
+	// maxUnchecked bounds the proofs that wait for their check, at 32 MB.
+	maxUnchecked = 256
+	// checksPerCore are under way at once. That keeps the lane busy while their results
+	// come back, and is all that a client may find ahead of it once it has its turn.
+	checksPerCore = 4
 	// diskRest is how long a relay refuses without trying, after its disk has failed.
 	diskRest = set.TickLength / 2
 )
@@ -22,7 +26,9 @@ const (
 // intake is the submissions that have not been answered yet.
 type intake struct {
 	requests  []*request // oldest first
-	checks    int
+	unchecked *fair.Queue[*request]
+	checks    int                 // under way
+	shares    fair.Shares         // of the gate's room
 	logging   map[uint64]*request // by Seq
 	nextSeq   uint64
 	unfolded  map[uint64]struct{} // the Seq of every item that is in the log, or on its way, and in no aggregate
@@ -34,7 +40,10 @@ type request struct {
 	core.Submitted
 	id       item.ID
 	deadline time.Duration
+	repeat   bool // the relay had the item when it came
+	queued   *fair.Entry[*request]
 	checked  bool
+	took     bool // room, and a place in the log
 	answered bool
 }
 
@@ -43,8 +52,14 @@ type itemChecked struct {
 	err error
 }
 
+// Wasted implements core.Check.
+func (e itemChecked) Wasted() bool { return e.repeat || e.err != nil }
+
 func newIntake(recovered core.Recovered) intake {
-	in := intake{logging: make(map[uint64]*request), unfolded: make(map[uint64]struct{}), nextSeq: recovered.Through + 1}
+	in := intake{
+		unchecked: fair.NewQueue[*request](maxUnchecked), logging: make(map[uint64]*request),
+		unfolded: make(map[uint64]struct{}), nextSeq: recovered.Through + 1,
+	}
 	for _, logged := range recovered.Items {
 		in.unfolded[logged.Seq] = struct{}{}
 		in.nextSeq = max(in.nextSeq, logged.Seq+1)
@@ -54,15 +69,15 @@ func newIntake(recovered core.Recovered) intake {
 
 // Screen says whether an item would be turned down whatever its proof is, so
 // that a refusal costs neither the upload nor the check. Submit only if it returns nil.
-func (r *Relay) Screen(now core.Now, body item.Body) *core.Refusal {
+func (r *Relay) Screen(now core.Now, from fair.Source, body item.Body) *core.Refusal {
 	if !r.started {
 		return core.Refuse(core.CodeNotReady, "this relay is starting; try again, or try another")
 	}
 	r.mesh.Advance(now)
-	return r.screen(body.ID(), body)
+	return r.screen(from, body.ID(), body)
 }
 
-func (r *Relay) screen(id item.ID, body item.Body) *core.Refusal {
+func (r *Relay) screen(from fair.Source, id item.ID, body item.Body) *core.Refusal {
 	if body.Network() != r.cfg.Network {
 		return core.Reject(core.CodeWrongNetwork, "the item is for network %v; sign it for %v", body.Network(), r.cfg.Network)
 	}
@@ -76,7 +91,7 @@ func (r *Relay) screen(id item.ID, body item.Body) *core.Refusal {
 	if rejection := checkLifetime(body.Expiry(), r.mesh.Time()); rejection != nil {
 		return rejection
 	}
-	return r.admit()
+	return r.admit(from)
 }
 
 func checkLifetime(expiry, now item.Time) *core.Refusal {
@@ -92,7 +107,7 @@ func checkLifetime(expiry, now item.Time) *core.Refusal {
 }
 
 // admit asks the gate last, so that only what this relay could have carried counts as its demand.
-func (r *Relay) admit() *core.Refusal {
+func (r *Relay) admit(from fair.Source) *core.Refusal {
 	g := r.cfg.Genesis
 	switch {
 	case r.mesh.Steady() < r.diskRetry:
@@ -103,8 +118,10 @@ func (r *Relay) admit() *core.Refusal {
 		return core.Refuse(core.CodePoolFull, "%d items are pending, and the limit is %d; try again after the next block", r.mesh.Pending(), g.PoolLimit())
 	case r.proverBusy():
 		return core.Refuse(core.CodeProverBusy, "this relay could not prove the item in time, with %d ahead of it; try again, or try another", len(r.unfolded))
-	case !r.gate.Open(r.mesh.Steady()):
-		return core.Refuse(core.CodeOverRating, "this relay may take %.1f items a second now, of the network's %d; try again, or try another", r.gate.Allowance(), g.RatedItemsPerS)
+	case !r.shares.Admits(from, r.gate.Room(r.mesh.Steady()), r.gate.PerTick()):
+		r.gate.Refused()
+		r.shares.Note(from, false)
+		return core.Refuse(core.CodeOverRating, "this relay may take %.1f items a second now, of the network's %d, and your address has had its share; try again, or try another", r.gate.Allowance(), g.RatedItemsPerS)
 	}
 	return nil
 }
@@ -115,25 +132,37 @@ func (r *Relay) diskRefusal() *core.Refusal {
 
 func (r *Relay) submitted(e core.Submitted) {
 	q := &request{Submitted: e, id: e.Body.ID(), deadline: r.mesh.Steady() + answerWithin}
-	refusal := r.screen(q.id, q.Body)
-	if refusal == nil && r.checks >= maxChecks {
-		refusal = core.Refuse(core.CodeProverBusy, "this relay has %d proofs to check; try again, or try another", r.checks)
-	}
-	if refusal != nil {
+	if refusal := r.screen(q.Source, q.id, q.Body); refusal != nil {
 		r.answer(q, refusal)
 		return
 	}
+	// A repeat passes admission, since it takes no room. So here it must wait with its like.
+	if q.repeat = r.stories.saved(q.id); q.repeat {
+		q.Source = q.Source.In(core.Wasteful)
+	}
 	r.requests = append(r.requests, q)
-	r.checks++
-	id := q.id
-	r.mesh.Emit(core.Task{Lane: core.LaneItem, Run: func(system proof.System) core.Event {
-		return itemChecked{q, system.VerifyItem(id, e.Proof)}
-	}})
+	var evicted []*request
+	q.queued, evicted = r.unchecked.Push(q.Source, 1, q)
+	for _, loser := range evicted {
+		r.answer(loser, core.Refuse(core.CodeProverBusy, "this relay has %d proofs to check, and your address has its share of them; try again, or try another", maxUnchecked))
+	}
+	r.startChecks()
+}
+
+// startChecks takes the waiting proofs in turn by source.
+func (r *Relay) startChecks() {
+	for ; r.checks < checksPerCore*max(1, r.cfg.Cores) && r.unchecked.Size() > 0; r.checks++ {
+		q, _ := r.unchecked.Pop()
+		r.mesh.Emit(core.Task{Lane: core.LaneItem, Run: func(system proof.System) core.Event {
+			return itemChecked{q, system.VerifyItem(q.id, q.Proof)}
+		}})
+	}
 }
 
 // itemChecked admits an item for good. Only now does it take a token, so bad proofs use up nobody's share.
 func (r *Relay) itemChecked(e itemChecked) {
 	r.checks--
+	defer r.startChecks()
 	q := e.request
 	q.checked = true
 	switch {
@@ -146,11 +175,13 @@ func (r *Relay) itemChecked(e itemChecked) {
 		r.answer(q, nil)
 	case r.beingLogged(q.id):
 	default:
-		if refusal := r.admit(); refusal != nil {
+		if refusal := r.admit(q.Source); refusal != nil {
 			r.answer(q, refusal)
 			return
 		}
+		q.took = true
 		r.gate.Take()
+		r.shares.Note(q.Source, true)
 		r.logging[r.nextSeq], r.unfolded[r.nextSeq] = q, struct{}{}
 		r.mesh.Emit(core.Log{Seq: r.nextSeq, Body: q.Body, Proof: q.Proof})
 		r.nextSeq++
@@ -200,10 +231,14 @@ func (r *Relay) answerOverdue() {
 
 func (r *Relay) answer(q *request, refusal *core.Refusal) {
 	q.answered = true
+	if q.queued != nil {
+		q.queued.Remove()
+	}
 	r.requests = slices.DeleteFunc(r.requests, func(other *request) bool { return other == q })
 	a := core.Answer{Request: q.Request, Refusal: refusal}
 	if refusal == nil {
 		a.Story, _ = r.stories.tell(q.id)
+		a.Repeat = !q.took
 	}
 	r.mesh.Emit(a)
 }

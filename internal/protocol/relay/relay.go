@@ -120,6 +120,7 @@ type role struct{ *Relay }
 
 func (r role) Tick() {
 	r.gate.Tick(r.mesh.Row())
+	r.shares.Tick(r.gate.PerTick())
 	if r.mesh.Clock().Trusted() {
 		r.stories.sweep(r.mesh.Time(), r.cfg.Genesis.BlockInterval() == 0)
 	}

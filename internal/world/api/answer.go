@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
@@ -90,35 +89,4 @@ func writeJSON(w http.ResponseWriter, v any) error {
 	w.Header().Set("Content-Type", "application/json")
 	_, _ = w.Write(data) // a failure means that the client has gone
 	return nil
-}
-
-// download sends a success that may be large. The client keeps its seat and
-// gets more time for as long as it keeps reading.
-func (s *Server) download(w http.ResponseWriter, r *http.Request, contentType string, data []byte) {
-	c, room := callerOf(r), s.downloads
-	if len(data) > largeBytes {
-		room = s.largeDownloads
-	}
-	seat := room.enter(c.source, s.hangUp(c, "download"))
-	defer seat.leave()
-	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
-	for len(data) > 0 {
-		n := min(len(data), readBytes)
-		if c.write(w, seat, data[:n]) != nil {
-			return
-		}
-		data = data[n:]
-	}
-}
-
-// write sends one piece of a long answer, and counts that as progress.
-func (c *caller) write(w http.ResponseWriter, held *seat, piece []byte) error {
-	held.touch()
-	c.seat.touch()
-	if err := c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return err
-	}
-	_, err := w.Write(piece)
-	return err
 }

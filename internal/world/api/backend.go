@@ -3,9 +3,11 @@ package api
 import (
 	"context"
 	"errors"
+	"io"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -27,9 +29,15 @@ type Node interface {
 // Relay is what the API needs of a relay.
 type Relay interface {
 	// Screen fails if Submit would, whatever the proof.
-	Screen(ctx context.Context, body item.Body) error
-	// Submit succeeds only once the item is durable. It may keep both slices.
-	Submit(ctx context.Context, body item.Body, p proof.Proof) (core.Story, error)
+	Screen(ctx context.Context, from fair.Source, body item.Body) error
+	// Submit fails only if the relay gave no answer. It may keep both slices.
+	Submit(ctx context.Context, from fair.Source, body item.Body, p proof.Proof) (core.Answer, error)
+}
+
+// A File is read a piece at a time.
+type File interface {
+	io.ReadCloser
+	Size() int64
 }
 
 // Builder is what the API needs of a builder.
@@ -41,6 +49,8 @@ type Builder interface {
 	// Heights lists the retained batches from a height on, ascending and with none left out.
 	Heights(from uint64) ([]uint64, error)
 	BatchFile(height uint64) ([]byte, error)
+	// OpenBatch is BatchFile for a client that may be slow.
+	OpenBatch(height uint64) (File, error)
 	// Certificate returns the head and the commit of a stored batch, if there is a chain.
 	Certificate(ctx context.Context, height uint64) ([]byte, error)
 }

@@ -126,12 +126,20 @@ func (s *Server) getBatch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.lookup(w, r, "application/octet-stream", func(ctx context.Context) ([]byte, error) {
-		file, err := s.Builder.BatchFile(height)
-		if err != nil || !s.Final || commit == "false" {
-			return file, noBatch(err, height)
+	var p payload
+	err = s.inTurn(r, func(ctx context.Context) (err error) {
+		if p.file, err = s.Builder.OpenBatch(height); err != nil || !s.Final || commit == "false" {
+			return noBatch(err, height)
 		}
 		certificate, err := s.Builder.Certificate(ctx, height)
-		return append(batch.Certify(certificate), file...), err
+		p.data = batch.Certify(certificate)
+		return err
 	})
+	if p.file != nil {
+		defer p.file.Close()
+	}
+	if err == nil {
+		s.download(w, r, "application/octet-stream", p)
+	}
+	return err
 }

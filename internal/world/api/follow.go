@@ -41,16 +41,16 @@ func (s *Server) goalOf(r *http.Request) (goal, error) {
 	return goals[name], err
 }
 
-// follow yields an item's story at each look, until ctx ends, the client loses its seat, or the relay stops or can't tell.
+// follow yields an item's story at each look, until ctx ends, the client loses its slot, or the relay stops or can't tell.
 func (s *Server) follow(ctx context.Context, c *caller, story core.Story) iter.Seq[core.Story] {
 	return func(yield func(core.Story) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		seat := s.followers.enter(c.source, func() {
+		slot := s.followers.Enter(c.source(), 1, func() {
 			s.metrics.evictions.WithLabelValues("follower").Inc()
 			cancel()
 		})
-		defer seat.leave()
+		defer slot.Leave()
 		for yield(story) && wait.For(ctx, lookInterval) {
 			select {
 			case <-s.stopping:

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -57,7 +58,7 @@ func TestAWaitEndsAtItsGoalOrWithTheStory(t *testing.T) {
 }
 
 func TestAWaitThatIsCutShortStillSaysAccepted(t *testing.T) {
-	r := newRig(t, func(s *Server) { s.followers = newRoom(1) })
+	r := newRig(t, func(s *Server) { s.followers = edge.NewPool(1) })
 	_, first := r.wait(client.StateIncluded)
 	_, second := r.wait(client.StateIncluded)
 	var evicted, stopped client.Story
@@ -70,7 +71,7 @@ func TestAWaitThatIsCutShortStillSaysAccepted(t *testing.T) {
 		stopped = <-first
 	}
 	if evicted.State != client.StateAccepted || stopped.State != client.StateAccepted {
-		t.Errorf("got %+v on losing the seat, and %+v when the relay stopped", evicted, stopped)
+		t.Errorf("got %+v on losing the slot, and %+v when the relay stopped", evicted, stopped)
 	}
 }
 

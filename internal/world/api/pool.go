@@ -20,25 +20,6 @@ const (
 	defaultPage = 1000
 )
 
-// lookup makes a costly answer, when there is a turn for it, and sends it.
-func (s *Server) lookup(w http.ResponseWriter, r *http.Request, contentType string, find func(context.Context) ([]byte, error)) error {
-	ctx, cancel := context.WithTimeout(r.Context(), readTimeout)
-	defer cancel()
-	select {
-	case s.lookups <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	data, err := func() ([]byte, error) {
-		defer func() { <-s.lookups }()
-		return find(ctx)
-	}()
-	if err == nil {
-		s.download(w, r, contentType, data)
-	}
-	return err
-}
-
 func (s *Server) getCoverage(w http.ResponseWriter, r *http.Request) error {
 	id, err := idOf(r)
 	if err != nil {

@@ -21,7 +21,6 @@ const (
 	codeWrongRole  core.Code = "wrong_role"
 	codeBadMethod  core.Code = "method_not_allowed"
 	codeSlowUpload core.Code = "upload_too_slow"
-	codeProofFlood core.Code = "proof_flood"
 	codeTimeout    core.Code = "timeout"
 	codeInternal   core.Code = "internal"
 )
@@ -40,7 +39,7 @@ func statusOf(r *core.Refusal) int {
 		return http.StatusMethodNotAllowed
 	case codeOversized:
 		return http.StatusRequestEntityTooLarge
-	case core.CodeOverRating, core.CodeProverBusy, codeProofFlood:
+	case core.CodeOverRating, core.CodeProverBusy:
 		return http.StatusTooManyRequests
 	case codeInternal:
 		return http.StatusInternalServerError

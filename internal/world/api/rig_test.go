@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -36,6 +37,7 @@ type fake struct {
 	mu       sync.Mutex
 	refusal  error // of every item
 	onSubmit func(context.Context) error
+	sources  []fair.Source // of each submission
 	notReady string
 	stories  map[item.ID]core.Story
 	segments []*set.Segment
@@ -67,26 +69,30 @@ func (f *fake) Story(_ context.Context, id item.ID) (core.Story, error) {
 	return core.Story{}, ErrNotFound
 }
 
-func (f *fake) Screen(context.Context, item.Body) error {
+func (f *fake) Screen(context.Context, fair.Source, item.Body) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.refusal
 }
 
-func (f *fake) Submit(ctx context.Context, body item.Body, p proof.Proof) (core.Story, error) {
+func (f *fake) Submit(ctx context.Context, from fair.Source, body item.Body, p proof.Proof) (core.Answer, error) {
 	f.submits.Add(1)
 	var hook func(context.Context) error
-	if f.change(func() { hook = f.onSubmit }); hook != nil {
+	if f.change(func() { hook, f.sources = f.onSubmit, append(f.sources, from) }); hook != nil {
 		if err := hook(ctx); err != nil {
-			return core.Story{}, err
+			return core.Answer{}, err
 		}
 	}
 	if !bytes.Equal(p, proofOf(body)) {
-		return core.Story{}, core.Reject(core.CodeBadProof, "prove it again")
+		return core.Answer{Refusal: core.Reject(core.CodeBadProof, "prove it again")}, nil
 	}
 	story := core.Story{ID: body.ID(), State: core.StateAccepted, Expiry: body.Expiry()}
-	f.change(func() { f.stories[story.ID] = story })
-	return story, nil
+	answer := core.Answer{Story: story}
+	f.change(func() {
+		_, answer.Repeat = f.stories[story.ID]
+		f.stories[story.ID] = story
+	})
+	return answer, nil
 }
 
 func (f *fake) Segment(_ context.Context, name set.Name) (*set.Segment, error) {
@@ -129,6 +135,15 @@ func (f *fake) BatchFile(height uint64) ([]byte, error) {
 		return file, nil
 	}
 	return nil, ErrNotFound
+}
+
+type memoryFile struct{ *bytes.Reader }
+
+func (memoryFile) Close() error { return nil }
+
+func (f *fake) OpenBatch(height uint64) (File, error) {
+	file, err := f.BatchFile(height)
+	return memoryFile{bytes.NewReader(file)}, err
 }
 
 func (f *fake) Certificate(context.Context, uint64) ([]byte, error) { return []byte("signed"), nil }

@@ -61,7 +61,8 @@ func (s *Server) postBatch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	s.download(w, r, "application/octet-stream", file)
+	c := callerOf(r)
+	c.send(w, c.slot, "application/octet-stream", payload{data: file}) // the owner takes no share of strangers' memory
 	return nil
 }
 

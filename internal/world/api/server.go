@@ -1,7 +1,8 @@
 // Package api serves a node's HTTP API, which openapi.json describes.
 //
-// Anybody may connect, so everything that a client can hold has a bound here,
-// and the node behind the API sees only requests that are complete and well formed.
+// Anybody may connect, so everything that a client can hold or wait for has a bound
+// here, within which package edge shares it by source. The node behind the API
+// sees only requests that are complete and well formed.
 package api
 
 import (
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/internal/world/index"
 )
 
@@ -31,14 +33,14 @@ const (
 	maxUploads = 256
 	// maxStreams is generous for an audience of a builder's own programs.
 	maxStreams = 64
-	// Answers are held in memory while they are sent. Those above largeBytes
-	// are batch files, about 15 MB each at rated load.
-	maxDownloads      = 256
-	maxLargeDownloads = 16
-	largeBytes        = 2 << 20
+	// maxDownloadBytes bounds the answers that wait in memory for their readers: 45 of
+	// the longest pages, or 500 batches, which are read from the disk a piece at a time.
+	maxDownloadBytes = 64 << 20
 	// maxLookups bounds the costly reads in progress, so that readers can't
 	// keep the node's loop from its ticks.
 	maxLookups = 2
+	// maxWaitingLookups is about as many batches as can be read within readTimeout.
+	maxWaitingLookups = 512
 
 	maxHeaderBytes = 8 << 10
 	headerTimeout  = 5 * time.Second
@@ -87,14 +89,12 @@ type Server struct {
 	mux     *http.ServeMux
 	metrics metrics
 
-	connections, uploads, streams, downloads, largeDownloads *room
+	connections, uploads, streams, downloads, followers *edge.Pool
+	lookups                                             *edge.Turns
 
-	seats       sync.Map // net.Conn to its *seat among the connections
-	screen      screen
-	lookups     chan struct{}
+	callers     sync.Map // net.Conn to its *caller
 	catalog     catalog
 	trees       trees
-	followers   *room
 	genesisFile func() ([]byte, error)
 	exposed     bool // it listens beyond loopback
 	stopping    chan struct{}
@@ -103,17 +103,16 @@ type Server struct {
 // New returns a server that is ready to Serve.
 func New(config Config) *Server {
 	s := &Server{
-		Config:         config,
-		metrics:        newMetrics(config.Registry),
-		connections:    newRoom(maxConnections),
-		uploads:        newRoom(maxUploads),
-		streams:        newRoom(maxStreams),
-		downloads:      newRoom(maxDownloads),
-		largeDownloads: newRoom(maxLargeDownloads),
-		followers:      newRoom(maxFollowers),
-		genesisFile:    sync.OnceValues(func() ([]byte, error) { return jsonLine(config.Genesis) }),
-		lookups:        make(chan struct{}, maxLookups),
-		stopping:       make(chan struct{}),
+		Config:      config,
+		metrics:     newMetrics(config.Registry),
+		connections: edge.NewPool(maxConnections),
+		uploads:     edge.NewPool(maxUploads),
+		streams:     edge.NewPool(maxStreams),
+		downloads:   edge.NewPool(maxDownloadBytes),
+		followers:   edge.NewPool(maxFollowers),
+		genesisFile: sync.OnceValues(func() ([]byte, error) { return jsonLine(config.Genesis) }),
+		lookups:     edge.NewTurns(maxLookups, maxWaitingLookups),
+		stopping:    make(chan struct{}),
 	}
 	s.route()
 	return s
@@ -186,41 +185,4 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	<-failed
 	return nil
-}
-
-// A caller is the connection that a request came on. HTTP/1 serves one request
-// at a time on it, so only the screen, which looks at waiting callers, needs a lock.
-type caller struct {
-	record
-	conn net.Conn
-	seat *seat
-}
-
-type callerKey struct{}
-
-func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
-
-func (s *Server) connected(ctx context.Context, conn net.Conn) context.Context {
-	c := &caller{record: record{source: sourceOf(conn.RemoteAddr().String())}, conn: socketOf(conn)}
-	c.seat = s.connections.enter(c.source, s.hangUp(c, "connection"))
-	s.seats.Store(conn, c.seat)
-	return context.WithValue(ctx, callerKey{}, c)
-}
-
-func (s *Server) connectionChanged(conn net.Conn, state http.ConnState) {
-	held, _ := s.seats.Load(conn)
-	if state != http.StateClosed {
-		held.(*seat).touch()
-		return
-	}
-	held.(*seat).leave()
-	s.seats.Delete(conn)
-}
-
-// hangUp returns the eviction for a seat whose holder can't be told why.
-func (s *Server) hangUp(c *caller, what string) func() {
-	return func() {
-		s.metrics.evictions.WithLabelValues(what).Inc()
-		_ = c.conn.Close()
-	}
 }

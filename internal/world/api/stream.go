@@ -20,8 +20,8 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) error {
 		return core.Reject(codeBadRequest, "%v", err)
 	}
 	c := callerOf(r)
-	seat := s.streams.enter(c.source, s.hangUp(c, "stream"))
-	defer seat.leave()
+	slot := s.streams.Enter(c.address, 1, s.hangUp(c, "stream"))
+	defer slot.Leave()
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("Cache-Control", "no-store")
 
@@ -29,11 +29,11 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) error {
 	defer quiet.Stop()
 	controller := http.NewResponseController(w)
 	// This sends the headers, and gives a browser a cursor before the first event.
-	gone := c.write(w, seat, s.Feed.greeting(at))
+	gone := c.write(w, slot, s.Feed.greeting(at))
 	for gone == nil {
 		events, grown := s.Feed.read(&at)
 		for i := 0; i < len(events) && gone == nil; i++ {
-			gone = c.write(w, seat, events[i].frame())
+			gone = c.write(w, slot, events[i].frame())
 		}
 		if len(events) > 0 || gone != nil {
 			continue
@@ -44,7 +44,7 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) error {
 		select {
 		case <-grown:
 		case <-quiet.C:
-			gone = c.write(w, seat, []byte(": alive\n\n"))
+			gone = c.write(w, slot, []byte(": alive\n\n"))
 		case <-r.Context().Done():
 			return nil
 		case <-s.stopping:

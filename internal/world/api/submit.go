@@ -76,7 +76,7 @@ func (s *Server) submit(r *http.Request, upload io.Reader) (core.Story, error) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
 	defer cancel()
-	if err := s.Relay.Screen(ctx, body); err != nil {
+	if err := s.Relay.Screen(ctx, callerOf(r).source(), body); err != nil {
 		return core.Story{}, err
 	}
 	left := answerTimeout - time.Since(start)
@@ -90,23 +90,18 @@ func (s *Server) submit(r *http.Request, upload io.Reader) (core.Story, error) {
 	return s.check(ctx, callerOf(r), body, p)
 }
 
-// check hands a complete submission to the relay, when the screen lets it.
-func (s *Server) check(ctx context.Context, c *caller, body item.Body, p proof.Proof) (story core.Story, err error) {
+// check hands a complete submission to the relay.
+func (s *Server) check(ctx context.Context, c *caller, body item.Body, p proof.Proof) (core.Story, error) {
 	start := time.Now()
-	passed := s.screen.pass(ctx, &c.record, func() outcome {
-		if story, err = s.Relay.Submit(ctx, body, p); err == nil {
-			s.metrics.ackSeconds.Observe(time.Since(start).Seconds())
-			return goodProof
-		}
-		if refusal, ok := errors.AsType[*core.Refusal](err); ok && refusal.Code == core.CodeBadProof {
-			return badProof
-		}
-		return undecided
-	})
-	if !passed {
-		err = core.Refuse(codeProofFlood, "this relay is flooded with bad proofs, and this one got no turn to be checked; try again, or try another relay")
+	answer, err := s.Relay.Submit(ctx, c.source(), body, p)
+	if err != nil {
+		return core.Story{}, err
 	}
-	return story, err
+	if c.note(answer); answer.Refusal != nil {
+		return core.Story{}, answer.Refusal
+	}
+	s.metrics.ackSeconds.Observe(time.Since(start).Seconds())
+	return answer.Story, nil
 }
 
 func readItem(upload io.Reader) (item.Body, error) {
@@ -143,7 +138,7 @@ func rejectItem(err error) error {
 }
 
 func (s *Server) readProof(c *caller, upload io.Reader, body item.Body) (proof.Proof, error) {
-	seat := s.uploads.enter(c.source, func() {
+	slot := s.uploads.Enter(c.source(), 1, func() {
 		s.metrics.evictions.WithLabelValues("upload").Inc()
 		_ = c.conn.SetReadDeadline(time.Now()) // fails only if the read is failing anyway
 	})
@@ -155,8 +150,8 @@ func (s *Server) readProof(c *caller, upload io.Reader, body item.Body) (proof.P
 		extra, err = fill(upload, make([]byte, 1))
 		n += extra
 	}
-	if !seat.leave() {
-		return nil, core.Refuse(codeSlowUpload, "%d uploads were in progress and this was the oldest, at %d of %d bytes; send it faster, or try another relay", maxUploads, n, proof.Size)
+	if !slot.Leave() {
+		return nil, core.Refuse(codeSlowUpload, "%d uploads were in progress and this was the oldest from the busiest source, at %d of %d bytes; send it faster, or try another relay", maxUploads, n, proof.Size)
 	}
 	if err != nil {
 		return nil, err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -110,7 +111,7 @@ func TestAStuckOrBrokenRelayStillAnswers(t *testing.T) {
 
 func TestSlowUploadsGiveWayToAnHonestOne(t *testing.T) {
 	const seats = 4
-	r := newRig(t, func(s *Server) { s.uploads = newRoom(seats) })
+	r := newRig(t, func(s *Server) { s.uploads = edge.NewPool(seats) })
 	var slow []*rawConn
 	for i := range seats {
 		slow = append(slow, r.dial())
@@ -131,7 +132,7 @@ func TestSlowUploadsGiveWayToAnHonestOne(t *testing.T) {
 
 func TestIdleConnectionsGiveWayToAnHonestOne(t *testing.T) {
 	const seats = 8
-	r := newRig(t, func(s *Server) { s.connections = newRoom(seats) })
+	r := newRig(t, func(s *Server) { s.connections = edge.NewPool(seats) })
 	first := r.dial()
 	for range 3 * seats {
 		r.dial()
@@ -196,12 +197,10 @@ func (c *rawConn) answer() (*http.Response, []byte) {
 	return resp, must(io.ReadAll(resp.Body))(c.t)
 }
 
-func awaitTaken(t *testing.T, r *room, want int) {
+func awaitTaken(t *testing.T, p *edge.Pool, want int) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
-		r.mu.Lock()
-		taken := r.taken
-		r.mu.Unlock()
+		taken := p.Size()
 		if taken == want {
 			return
 		}

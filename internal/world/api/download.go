@@ -1,0 +1,82 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
+)
+
+// pieceBytes of a long answer are written at a time.
+const pieceBytes = 64 << 10
+
+// A payload is a success that may be large: bytes in memory, and then perhaps a file.
+type payload struct {
+	data []byte
+	file File
+}
+
+// lookup makes a costly answer, when there is a turn for it, and sends it.
+func (s *Server) lookup(w http.ResponseWriter, r *http.Request, contentType string, find func(context.Context) ([]byte, error)) error {
+	var p payload
+	err := s.inTurn(r, func(ctx context.Context) (err error) {
+		p.data, err = find(ctx)
+		return err
+	})
+	if err == nil {
+		s.download(w, r, contentType, p)
+	}
+	return err
+}
+
+// inTurn does a costly read for a request, when its source has a turn.
+func (s *Server) inTurn(r *http.Request, read func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(r.Context(), readTimeout)
+	defer cancel()
+	if err := s.lookups.Take(ctx, callerOf(r).address); err != nil {
+		return core.Refuse(codeTimeout, "this request got no turn among the reads that are waiting (%v); try again, or try another node", err)
+	}
+	defer s.lookups.Release()
+	return read(ctx)
+}
+
+// download sends a payload, which counts against its client's share of the memory for answers.
+func (s *Server) download(w http.ResponseWriter, r *http.Request, contentType string, p payload) {
+	c := callerOf(r)
+	slot := s.downloads.Enter(c.address, pieceBytes+len(p.data), s.hangUp(c, "download"))
+	defer slot.Leave()
+	c.send(w, slot, contentType, p)
+}
+
+// send gives the client more time for as long as it keeps reading. If either
+// end fails, the answer is shorter than its header says, which the client sees.
+func (c *caller) send(w http.ResponseWriter, held *edge.Slot, contentType string, p payload) {
+	content, size := io.Reader(bytes.NewReader(p.data)), int64(len(p.data))
+	if p.file != nil {
+		content, size = io.MultiReader(content, p.file), size+p.file.Size()
+	}
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	for piece := make([]byte, min(size, pieceBytes)); size > 0; size -= pieceBytes {
+		n, err := io.ReadFull(content, piece[:min(size, pieceBytes)])
+		if err != nil || c.write(w, held, piece[:n]) != nil {
+			return
+		}
+	}
+}
+
+// write sends one piece of a long answer, and counts that as progress.
+func (c *caller) write(w http.ResponseWriter, held *edge.Slot, piece []byte) error {
+	held.Touch()
+	c.slot.Touch()
+	if err := c.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	_, err := w.Write(piece)
+	return err
+}

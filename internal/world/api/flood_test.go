@@ -1,0 +1,53 @@
+package api
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/crowd"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// The client has two connections, and so more than any address of a botnet.
+func TestIdleConnectionsCutOffNoRequest(t *testing.T) {
+	crowd.Each(t, func(t *testing.T, c crowd.Crowd) {
+		for name, say := range map[string]string{"silent": "", "after one request": "GET /livez HTTP/1.1\r\nHost: relay\r\n\r\n"} {
+			t.Run(name, func(t *testing.T) {
+				r := newRig(t)
+				honest := []*rawConn{r.dial(), r.dial()}
+				for _, conn := range honest {
+					conn.upload(newBody(), proof.Size-1)
+				}
+				awaitTaken(t, r.server.uploads, len(honest))
+				c.Connect(t, r.addr, maxConnections+500, []byte(say))
+				if err := r.submitGood(); err != nil { // it is accepted after all of the flood
+					t.Fatal(err)
+				}
+				for _, conn := range honest {
+					must(conn.Write([]byte{0}))(t)
+					resp, answer := conn.answer()
+					wantAnswer(t, resp, answer, 200, "")
+				}
+			})
+		}
+	})
+}
+
+func TestOnlyNewItemsEarnAConnectionItsStanding(t *testing.T) {
+	r, body := newRig(t), newBody()
+	standing := func(conn *rawConn, body item.Body) fair.Class {
+		conn.upload(body, proof.Size)
+		conn.answer()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return fair.Class(r.sources[len(r.sources)-1][0])
+	}
+	honest, replayer := r.dial(), r.dial()
+	got := []fair.Class{standing(honest, body), standing(honest, newBody()), standing(replayer, body), standing(replayer, newBody())}
+	if want := []fair.Class{core.Newcomer, core.Proven, core.Newcomer, core.Wasteful}; !slices.Equal(got, want) {
+		t.Errorf("the standings were %v, want %v", got, want)
+	}
+}

@@ -1,0 +1,72 @@
+# The edges: one way to share with strangers
+
+## The problem
+
+There were three mechanisms: a *room* that evicted from the address that held the most, a *screen* that ranked connections
+during a flood of bad proofs, and a *lobby* that evicted the oldest handshake. A review got round each. These are its attacks
+as tests on real sockets, before and after. Each flood is tried from the honest client's own address, from one other, and from a new address each time.
+
+| attack | before | after |
+| --- | --- | --- |
+| 600 connections replay one accepted item | 17 to 19 of 20 honest items refused | none |
+| one client asks for all of a relay's allowance | 19 of 20 refused | none; the greedy one gets the rest |
+| 2,548 idle connections, during two honest uploads | the uploads are cut off, unless the flood is from one other address | both finish |
+| 2,000 empty connections to the peer port, within one round trip | no handshake finishes | it does |
+| 16 stalled downloads of a 32 MB batch | 512 MB held | under 16 MB, the test's bound |
+
+## One queue
+
+`fair.Queue` is a tree of groups: class, network, subnet, host. It evicts from the largest group at each level, and serves
+groups in turn. That is fair queueing with longest-queue drop, as in `fq_codel`, with the levels of a hierarchical scheduler. Connections,
+uploads, streams, downloads, costly reads, checks, handshakes and builders' calls all use it.
+
+- **Why levels.** An IPv6 site has 65,536 /64s, and a botnet's addresses each hold less than an honest client with two
+  connections. That is just how idle connections cut off honest requests.
+- **Why a class above the address.** We first meant to put it below, as a finer kind of source. But 600 replaying addresses would then have had
+  600 turns to an honest client's one. Above, all that has shown itself idle, silent or wasteful has one share, however many addresses it has.
+- **Why repeats are still checked.** Answering from the story would cost nothing, but a wrong proof would then get a 200.
+- **Why batches are streamed.** A budget in bytes alone would hold two rated batches, and a third download would cut off one of them for ever.
+  The file is read twice: once for its checksum, in its turn, and once as the client reads.
+
+**A wrong guess, for the second time.** We left out the screen's rule that a lost turn counts against a connection, expecting every
+flooder to be checked and marked within a second. On three busy cores that took over 4 s, and a wallet at the attackers' address
+needed 3 retries in each of three runs. With the rule back it needs none: 85 ms at the median and 0.6 s at worst, on the same three cores.
+
+## Sharing the allowance
+
+Room for items is used up and not held, and a refusal should come before the upload. So the queue doesn't fit.
+
+| option | |
+| --- | --- |
+| requests wait in the queue for room | Exactly max-min, but every item of an overload waits up to a tick more. Not built. |
+| a refused address gets a voucher | Clients that go to another relay waste their room. Not built. |
+| leave a reserve as large as what lighter addresses asked for | Raced, in seven variants. |
+| **whoever is above the max-min level leaves a fixed reserve** | Chosen. |
+
+The race: a token bucket that holds a tick's allowance and 2 more, and three Poisson clients, which ask for 20, 0.2 and 0.5 of the allowance. The last
+has a new address each time. The second should get 0.20:
+
+| allowance, items a tick | 0.3 | 2.5 | 10 | 80 |
+| --- | --- | --- | --- | --- |
+| reserve by demand, as first written | 0.08 | 0.09 | 0.03 | 0.00 |
+| its best variant | 0.08 | 0.11 | 0.10 | 0.19 |
+| above the level or not | 0.14 | 0.17 | 0.17 | 0.20 |
+
+A reserve can't be larger than the bucket, so under the first rule the heavy and the middling client both hit that cap, and the faster one won.
+The second needs no level to be worked out: a client is above it if the others could not all have had as much.
+It counts in items as well as ticks, since four ticks of a small allowance say nothing.
+
+At first a greedy client yielded only after somebody else had been refused, and the test on sockets lost one honest item to that. Now it yields as soon as it is
+itself refused and is not alone. In `TestRoomIsSharedMaxMinAndNoneIsWasted` every client is within 0.03 of its fair part at 2.5 items a tick,
+and within 0.08 at 0.3, and over 99% of the room is used.
+
+**What the gate must do:** carry unused room over, up to a tick's allowance and a few items more. With only 2 more, a load of 0.8 of the allowance
+got 0.59 at 2.5 items a tick; with 8 more, 0.79.
+
+## What is not solved
+
+- An attacker who opens a new connection for each request, from the newcomer's own address or from more networks than there
+  are places (256 for uploads and checks), looks just like that newcomer, who gets in by retrying. Proven connections keep their share.
+- A light client in the same network as a heavy one shares its fate while other networks want more of the allowance.
+- The first item of an address that a relay has not heard from may find that a lone client has taken all the room.
+- An item that is sent to many relays takes a place at each, out of its sender's share there. Relays can't tell in time that it is the same.
