@@ -1,0 +1,107 @@
+package credit
+
+import (
+	"math"
+
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// history is how many rows are kept. An older segment is catch-up, not news.
+	history = 16
+	// maxLag is the age, in ticks, at which news has reached everyone in a network that keeps promise 3.
+	maxLag = 6
+	// fresh is the age of the news that nearby origins bring.
+	fresh = 2
+)
+
+// An account is what a node has heard from one origin. Nothing that an origin sends touches another's.
+type account struct {
+	rows   [history]entry // by tick
+	newest set.Tick
+	lag    set.Tick // how old the newest was when it came
+	// trust is twice what the origin has used, less what the others left for it. Its
+	// refusals are believed while that is positive, and for maxLag ticks more, since
+	// an honest origin can't use its credit any sooner.
+	trust   float64
+	doubted int // ticks for which trust has been negative
+
+	allowance
+}
+
+type entry struct {
+	tick          set.Tick
+	used, refused float32
+}
+
+func (a *account) note(now set.Tick, e entry) (news bool) {
+	if e.tick <= now-history+2 || e.tick > now+1 || a.at(e.tick).used > 0 {
+		return false
+	}
+	a.rows[uint64(e.tick)%history] = e
+	if e.tick > a.newest {
+		a.newest, a.lag = e.tick, max(1, now+1-e.tick)
+	}
+	return true
+}
+
+func (a *account) at(t set.Tick) entry {
+	if e := a.rows[uint64(t)%history]; e.tick == t {
+		return e
+	}
+	return entry{}
+}
+
+// heard is the last row of which there is news. Silence is news too, though a busy
+// origin's is first put down to a late segment.
+func (a *account) heard(now set.Tick) set.Tick {
+	const busy = 5 // Poisson arrivals of this mean leave one tick in 150 empty
+	due := now - a.lag
+	if a.at(a.newest).used >= busy {
+		due--
+	}
+	return max(a.newest, due)
+}
+
+// demand is what an origin was asked for in the mean of n rows up to last, as far as it is believed.
+func (l *Ledger) demand(a *account, last set.Tick, n int) (d float64) {
+	least := min(l.level, max(l.share(), 4)) / 2 // half of what any gate lets in before it refuses
+	for t := last; t > last-set.Tick(n); t-- {
+		e := a.at(t)
+		if float64(e.used) >= least && a.doubted <= maxLag {
+			e.used += e.refused
+		}
+		d += min(float64(e.used), l.ceiling)
+	}
+	return d / float64(n)
+}
+
+// trend returns, by age, how demand has changed since then at the origins that are
+// heard soonest. They are a fair sample, since the mesh is drawn at random, and each has one vote.
+func (l *Ledger) trend(rows int) (since [history]float64) {
+	var index [history]float64
+	var voters float64
+	for i := range l.accounts {
+		a := &l.accounts[i]
+		if a.lag > fresh || a.newest <= l.now-history/2 {
+			continue
+		}
+		var d [history]float64
+		most := 1.0
+		for age := fresh; age < history/2; age++ {
+			d[age] = l.demand(a, min(l.now-set.Tick(age), a.heard(l.now)), rows)
+			most = max(most, d[age])
+		}
+		for age := range index {
+			index[age] += d[min(max(age, fresh), history/2-1)] / most
+		}
+		voters++
+	}
+	for age, then := range index {
+		since[age] = 1
+		if math.Abs(index[fresh]-then) > T.Vote*voters+T.VoteZ*math.Sqrt(voters) {
+			since[age] = min(index[fresh]/then, T.Rise)
+		}
+	}
+	return since
+}

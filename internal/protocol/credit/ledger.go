@@ -1,0 +1,169 @@
+// Package credit decides how many items each relay may accept, and whose segments a node carries at once.
+package credit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// T holds the figures that are still being raced.
+var T = struct{ Vote, VoteZ, Rise, Target, Z, Rows, Shape, Pay, Margin, Drip, Depth, Hot, Floor, Grace, Low float64 }{
+	Vote: 0.1, VoteZ: 0.3, Rise: 4, Target: 1.12, Z: 4.5, Rows: 2, Shape: 3, Pay: 4, Margin: 1.5, Drip: 0.15, Depth: 0.7, Hot: 2.6, Floor: 1, Grace: 6, Low: 0.7,
+}
+
+// itemBytes is the size up to which an item weighs one: the rated mean, and a tenth.
+const itemBytes = 330
+
+// weigh counts items, or their bytes if they are large. One item of any size weighs one,
+// or chance would make small segments of ordinary items heavy.
+func weigh(items, bytes int) float64 {
+	return max(float64(items), 1+float64(bytes-item.MaxSize)/itemBytes)
+}
+
+// Situation is what a Ledger needs to know of its node.
+type Situation struct {
+	Part       float64    // of the rating, in items a tick; 0 for the shard's equal part
+	CatchingUp bool       // the node has restarted or was cut off, and must take the whole pool now
+	Pending    int        // live items of this shard
+	Deferred   set.Bitmap // origins with deferred segments on offer
+}
+
+// Ledger is one shard's demand and credit, as one node sees them. Rates are weights a tick.
+type Ledger struct {
+	equalPart, ceiling, pool float64
+	overbooking              float64
+
+	now      set.Tick
+	seen     Situation
+	accounts []account
+	demands  []float64 // by origin
+	sorted   []float64 // scratch
+
+	part    float64
+	total   float64 // of the demands
+	level   float64 // infinite unless the shard is overloaded
+	lag     int     // of the mean origin
+	arrived float64 // since the last tick
+	debt    float64
+	quiet   int // ticks since the last overload
+	lasted  int // ticks since it began
+
+	queue
+}
+
+// NewLedger returns a ledger that has heard nothing. A builder's has more slack, so that it takes all that honest relays pass on.
+func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
+	size, shards := g.ShardSize(shard), float64(g.ShardCount())
+	l := &Ledger{
+		equalPart: g.RatedPerTick() / shards,
+		ceiling:   weigh(g.SegmentCeiling(), g.SegmentCeiling()*item.MaxSize),
+		pool:      float64(g.PoolLimit()) / shards,
+		accounts:  make([]account, size),
+		demands:   make([]float64, size),
+		level:     math.Inf(1),
+		lag:       fresh,
+		lasted:    history,
+	}
+	l.part, l.overbooking = l.equalPart, max(6*l.equalPart, min(6000, l.pool/2))
+	l.openQueue(g.ShardCount() > 1, builder)
+	return l
+}
+
+func (l *Ledger) share() float64   { return l.part / float64(len(l.accounts)) }
+func (l *Ledger) overloaded() bool { return !math.IsInf(l.level, 1) }
+
+// Tick works out the credit from what has been heard. Call it once a tick, with the row that is being closed.
+func (l *Ledger) Tick(row set.Tick, s Situation) {
+	l.now, l.seen = row, s
+	l.part = min(max(cmp.Or(s.Part, l.equalPart), l.equalPart), mostParts*l.equalPart)
+	l.estimate()
+	l.charge()
+	l.level = math.Inf(1)
+	if beyond(l.total, l.part) {
+		l.sorted = append(l.sorted[:0], l.demands...)
+		l.level = fairLevel(l.sorted, max(T.Low*l.part, T.Target*l.part-l.debt/T.Pay))
+	}
+	if l.quiet++; l.overloaded() {
+		l.quiet = 0
+	}
+	for i := range l.accounts {
+		l.accounts[i].judge(min(l.demands[i], l.level))
+	}
+	l.refill()
+}
+
+func (a *account) judge(left float64) {
+	if a.trust = min(a.trust, maxLag*max(left, 1)) - left; a.trust < 0 {
+		a.doubted++
+	} else {
+		a.doubted = 0
+	}
+}
+
+func (l *Ledger) estimate() {
+	rows := int(T.Rows)
+	if l.equalPart > 500 {
+		rows = 1
+	}
+	shape := int(min(max(T.Shape, 2/l.share()), history/2))
+	trend := l.trend(rows)
+	var total, sum, lags, origins float64
+	for i := range l.accounts {
+		a := &l.accounts[i]
+		last := a.heard(l.now)
+		change := trend[min(max(l.now-last, 0), history-1)]
+		latest := l.demand(a, last, rows)
+		total += latest * change
+		l.demands[i] = l.demand(a, last, shape) * change
+		if a.newest < last && a.at(a.newest).used >= 5 {
+			l.demands[i] = 0
+		}
+		sum += l.demands[i]
+		if latest > 0 {
+			lags, origins = lags+float64(min(a.lag, maxLag)), origins+1
+		}
+	}
+	for i := range l.demands {
+		l.demands[i] *= max(1, total/max(sum, 1e-9))
+	}
+	l.total = total
+	if origins > 0 {
+		l.lag = int(math.Ceil(lags / origins))
+	}
+}
+
+func (l *Ledger) charge() {
+	if l.lasted++; l.quiet > maxLag {
+		l.lasted = 0
+	}
+	l.debt = min(max(0, l.debt+l.arrived-T.Target*l.part), T.Hot*l.part)
+	if l.arrived = 0; l.lasted < int(T.Grace) || l.seen.CatchingUp {
+		l.debt = 0
+	}
+}
+
+// beyond reports whether a demand is over a rating by more than the target and chance allow.
+func beyond(demand, rating float64) bool {
+	rows := T.Rows
+	if rating > 500 {
+		rows = 1
+	}
+	return demand > max(T.Target*rating, rating+T.Z*math.Sqrt(rating/rows)+1)
+}
+
+// fairLevel returns the most that any one may have, so that all together have the budget. It sorts the demands.
+func fairLevel(demands []float64, budget float64) float64 {
+	slices.Sort(demands)
+	for i, d := range demands {
+		if level := budget / float64(len(demands)-i); d > level {
+			return level
+		}
+		budget -= d
+	}
+	return math.Inf(1)
+}
