@@ -74,7 +74,7 @@ func (n *node) actions() []action {
 	var actions []action
 	for i, step := range n.Plan.Steps() {
 		o := step.Outage
-		if !o.Hits(n.Spec.Node) || !o.Kind.Stops() || n.Clock.Of(n.life.started).Duration() > o.Until {
+		if !o.Hits(n.Spec.Node) || !o.Kind.Stops() && o.Kind != scenario.Starve || n.Clock.Of(n.life.started).Duration() > o.Until {
 			continue
 		}
 		copyDir := fmt.Sprintf("%s.copy-%d", n.Spec.Dir, i)
@@ -103,6 +103,9 @@ func (n *node) apply(ctx context.Context, step scenario.Step, copyDir string) (e
 	if err != nil || want.Killed {
 		return err
 	}
+	if n.life == nil && kind == scenario.Starve {
+		return nil // it has crashed
+	}
 	if n.life == nil {
 		if n.life, err = start(n.command, n.Member); err != nil {
 			return err
@@ -113,6 +116,9 @@ func (n *node) apply(ctx context.Context, step scenario.Step, copyDir string) (e
 		n.life.process.Pause()
 	} else {
 		n.life.process.Resume()
+	}
+	if n.Rations != nil {
+		return n.life.process.Confine(n.Rations[n.Plan.Starving(n.Spec.Node, step.At)])
 	}
 	return nil
 }

@@ -50,6 +50,10 @@ func (s *subject) shapers(g *genesis.Genesis) *shaper.End {
 			return sent.Add(min(s.plan.Arrival(from, to, at), forever) - at)
 		}
 	}
+	if slices.ContainsFunc(s.plan.Outages, func(o scenario.Outage) bool { return o.Kind == scenario.Line && o.Hits(s.self) }) {
+		end.Down = shaper.NewThrottle(func() float64 { return s.condition().Line.Down })
+		end.Up = shaper.NewThrottle(func() float64 { return s.condition().Line.Up })
+	}
 	return end
 }
 

@@ -13,7 +13,8 @@ import (
 const (
 	fullRate = 20_000 // items a second
 
-	idleCores        = 0.02 // ticks, and proofs through TLS
+	idleCores        = 0.01    // ticks
+	inputCores       = 0.00125 // a proof each way through TLS
 	fullRelayCores   = 0.10
 	fullBuilderCores = 2.5 // with its observer
 
@@ -21,8 +22,8 @@ const (
 	uploadCost = time.Millisecond
 	// hashesPerItem is 60,000 for a tick of 10,000 new items.
 	hashesPerItem = 6
-	peersPerRelay = 8
-	mostFeeds     = 112
+	// A builder takes mostFeeds in all, or feedsPerShard from each shard if that is more.
+	mostFeeds, feedsPerShard = 112, 7
 	// mostUploadCores is where a relay is taken to refuse, not to use more cores.
 	mostUploadCores = 4
 	// admitted is the most that a network accepts, as a multiple of its rating.
@@ -42,18 +43,25 @@ func estimate(plan *scenario.Plan) ([]float64, error) {
 	carried := min(total, admitted*float64(plan.Network.RatedItemsPerS))
 	perTick := func(d time.Duration) float64 { return d.Seconds() / set.TickLength.Seconds() }
 
-	peers := min(peersPerRelay, plan.Network.Relays-1)
-	fold := profile.FoldCost(peers+1, int(hashesPerItem*carried*set.TickLength.Seconds()))
-	// A tick's fold has one core: a prover that is too slow folds less.
-	relay := idleCores + fullRelayCores*carried/fullRate + min(1, perTick(fold+time.Duration(peers)*profile.Check))
+	// carrying is the cost of folding so many peers, with so many items a second in their sets.
+	carrying := func(peers int, items float64) float64 {
+		fold := profile.FoldCost(peers+1, int(hashesPerItem*items*set.TickLength.Seconds()))
+		// A tick's fold has one core: a prover that is too slow folds less.
+		proving := min(1, perTick(fold+time.Duration(peers)*profile.Check))
+		return idleCores + inputCores*float64(peers) + fullRelayCores*items/fullRate + proving
+	}
+
+	n := plan.Network
+	peers := min(n.FanIn, n.Relays/n.Shards-1)
+	relay := carrying(peers, carried/float64(n.Shards))
 	var need []float64
 	for _, rate := range offered {
 		proving := rate * carried / max(total, 1) * (profile.Check + profile.PerInput).Seconds()
 		need = append(need, relay+rate*uploadCost.Seconds()+min(mostUploadCores, proving))
 	}
 
-	feeds := min(mostFeeds, plan.Network.Relays, 2*plan.Network.Relays/plan.Network.Builders)
-	builder := relay + fullBuilderCores*carried/fullRate + perTick(time.Duration(feeds)*profile.Check)
+	feeds := min(max(mostFeeds, feedsPerShard*n.Shards), n.Relays, 2*n.Relays/n.Builders)
+	builder := carrying(max(peers, n.Shards), carried) + fullBuilderCores*carried/fullRate + perTick(time.Duration(feeds)*profile.Check)
 	for range plan.Network.Builders {
 		need = append(need, builder)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // A group is nodes that may share machines with each other and with no others.
@@ -64,21 +65,23 @@ func shareHosts(groups []*group, hosts []Host) error {
 // least full. So builders and busy relays are spread out before the many light
 // relays level what is left.
 //
-// Even relays all fold in one half of a tick, and odd ones in the other. So a
+// Some relays all fold in one half of a tick, and the rest in the other. So a
 // host counts as a little fuller to the kind of which it has more.
 func (l *Layout) pack(g *group, plan *scenario.Plan) {
-	need, surplusOfEven := l.Need, make([]float64, len(l.Machines))
+	need, surplusOfEarly := l.Need, make([]float64, len(l.Machines))
 	slices.SortStableFunc(g.nodes, func(a, b int) int { return cmp.Compare(need[b], need[a]) })
 	for _, n := range g.nodes {
-		sign := float64(1 - 2*(n%2))
+		sign := 1.0
 		if plan.IsBuilder(n) {
 			sign = 0
+		} else if plan.Phase(n) >= set.TickLength/2 {
+			sign = -1
 		}
 		fullness := func(h int) float64 {
-			return (l.Machines[h].Need + need[n] + sign*surplusOfEven[h]/4) / float64(l.Machines[h].Cores)
+			return (l.Machines[h].Need + need[n] + sign*surplusOfEarly[h]/4) / float64(l.Machines[h].Cores)
 		}
 		h := slices.MinFunc(g.hosts, func(a, b int) int { return cmp.Compare(fullness(a), fullness(b)) })
-		surplusOfEven[h] += sign * need[n]
+		surplusOfEarly[h] += sign * need[n]
 		l.Machines[h].Need += need[n]
 		l.Machines[h].Nodes = append(l.Machines[h].Nodes, n)
 		l.machine[n] = h

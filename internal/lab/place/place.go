@@ -7,6 +7,7 @@ package place
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -74,6 +75,13 @@ func New(plan *scenario.Plan, hosts []Host, apart []scenario.Outage) (*Layout, e
 
 // MachineOf returns the index of the machine that runs a node.
 func (l *Layout) MachineOf(n genesis.Node) int { return l.machine[n] }
+
+// Cores is how many cores a node is told that it has: twice its estimated need, and one
+// for the tick. A hundred processes that each take the whole machine for theirs spend it
+// on spinning threads.
+func (l *Layout) Cores(n genesis.Node) int {
+	return min(l.Machines[l.machine[n]].Cores, int(math.Ceil(2*l.Need[n]))+1)
+}
 
 // MachinesOf returns the indexes of the machines that run any of the nodes, in order.
 func (l *Layout) MachinesOf(nodes []genesis.Node) []int {

@@ -65,6 +65,18 @@ func TestBuildersAndBusyRelaysWeighMore(t *testing.T) {
 	}
 }
 
+func TestShardsAndFewerFoldsFitHalfTheMachines(t *testing.T) {
+	for name, fits := range map[string]bool{"rated": false, "sharded": true} {
+		l, err := New(read(t, name), hosts(128, 8), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if m := l.Fullest(); (m.Fullness() < 0.9) != fits {
+			t.Errorf("%s: %s needs %.1f of %d cores", name, m.Name, m.Need, m.Cores)
+		}
+	}
+}
+
 func TestOutsideFaultsHitWholeMachines(t *testing.T) {
 	plan := read(t, "inclusion")
 	l, err := New(plan, hosts(12, 4), plan.Outages)

@@ -64,7 +64,17 @@ func (c *Config) place() (*place.Layout, error) {
 		return nil, errors.New("a process can't cut its machine's power: run the scenario with --simulate, " +
 			"or on several --hosts with --outside power-loss, and cut it yourself")
 	}
-	return place.New(c.Plan, hosts, c.outsideOutages())
+	layout, err := place.New(c.Plan, hosts, c.outsideOutages())
+	if err != nil {
+		return nil, err
+	}
+	for o := range c.Plan.OutagesOf(scenario.Starve) {
+		if machines := layout.MachinesOf(o.Nodes); len(machines) > 1 {
+			return nil, fmt.Errorf("the nodes that starve at %v are on %d hosts, which can't share cores: run the scenario on one, or with --simulate",
+				o.From, len(machines))
+		}
+	}
+	return layout, nil
 }
 
 func (c *Config) checkFit(layout *place.Layout) error {

@@ -88,6 +88,17 @@ func wantSound(t *testing.T, records ...*record.Record) {
 	}
 }
 
+func TestAStarveThatCannotBeAppliedStopsTheRunBeforeItStarts(t *testing.T) {
+	starve := small + "[[fault]]\nkind = \"starve\"\nrelays = \"all\"\nat = \"1s\"\ncores = "
+	tooFew, apart := config(t, starve+"99999"), config(t, starve+"1")
+	apart.Hosts = []place.Host{{Name: "a", Cores: 1}, {Name: "b", Cores: 1}}
+	for _, c := range []Config{tooFew, apart} {
+		if r, err := run(t, t.Context(), c); r != nil || err == nil || !strings.Contains(err.Error(), "starve") {
+			t.Errorf("on hosts %v: %v", c.Hosts, err)
+		}
+	}
+}
+
 func TestFaultsHappenToTheirNodes(t *testing.T) {
 	t.Parallel()
 	const killed, wiped, rolledBack, full = 0, 1, 2, 3

@@ -3,7 +3,6 @@ package runner
 import (
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
 	"os"
@@ -31,6 +30,8 @@ type machine struct {
 	Config
 	layout  *place.Layout
 	here    place.Machine
+	inside  *scenario.Plan // what the lab applies itself
+	rations fleet.Rations
 	folder  string
 	genesis *genesis.Genesis
 	keys    []genesis.Key
@@ -50,6 +51,10 @@ func newMachine(c Config) (*machine, error) {
 	m := &machine{
 		Config: c, layout: layout, here: layout.Machines[c.Index],
 		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnsPerNode}},
+	}
+	m.inside = c.Outside.Inside(c.Plan)
+	if m.rations, err = fleet.Ration(m.inside, m.here.Nodes); err != nil {
+		return nil, err
 	}
 	// Machines that were given different hosts or times end up in different networks.
 	unique := fmt.Sprint(c.Hosts, c.Outside, c.Start.UnixMilli())
@@ -103,9 +108,7 @@ func (m *machine) members(start item.Time) []fleet.Member {
 				Scenario: m.Plan.Source, Outside: m.Outside, Genesis: m.genesisFile(), Start: start,
 				Node: n, Key: m.keys[n], Dir: filepath.Join(m.folder, file),
 				Listen: m.listenOn(m.layout.PeerAddress(n)), API: m.listenOn(m.layout.APIAddress(n)),
-				// Twice its estimated need, and one for the tick. A hundred processes that
-				// each take the whole machine for theirs spend it on spinning threads.
-				Cores: min(m.here.Cores, int(math.Ceil(2*m.layout.Need[n]))+1),
+				Cores: m.layout.Cores(n),
 			},
 			Name: name, Log: filepath.Join(m.Logs, file+".log"), Client: m.client(n),
 		})

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -170,6 +171,9 @@ func (p *Plan) neighbours(node int) []int {
 	return slices.DeleteFunc(overlay.Peers(p.seating, node), p.IsBuilder)
 }
 
+// Phase is how long after a tick's start a node does its tick's work.
+func (p *Plan) Phase(node int) time.Duration { return overlay.Phase(p.seating, node) }
+
 // Seat returns a relay's shard, and its place in it.
 func (p *Plan) Seat(relay int) genesis.Seat { return p.seating.Seat(relay) }
 
@@ -248,6 +252,28 @@ func (p *Plan) Condition(node int, t time.Duration) Condition {
 		}
 	}
 	return c
+}
+
+// OutagesOf yields the outages of one kind, in the order of the file.
+func (p *Plan) OutagesOf(kind FaultKind) iter.Seq[*Outage] {
+	return func(yield func(*Outage) bool) {
+		for i := range p.Outages {
+			if o := &p.Outages[i]; o.Kind == kind && !yield(o) {
+				return
+			}
+		}
+	}
+}
+
+// Starving returns the starve whose cores node is held to at t, or nil. Of several,
+// that is the one with the fewest.
+func (p *Plan) Starving(node int, t time.Duration) (tightest *Outage) {
+	for o := range p.OutagesOf(Starve) {
+		if o.ActiveAt(t) && o.Hits(node) && (tightest == nil || o.Cores < tightest.Cores) {
+			tightest = o
+		}
+	}
+	return tightest
 }
 
 // Step is the start or the undoing of an outage.

@@ -1,4 +1,4 @@
-// Package shaper puts distance, cuts and byte counters between real processes
+// Package shaper puts distance, cuts, thin lines and byte counters between real processes
 // without root, by wrapping the TCP connections that a node dials and accepts.
 //
 // Each end holds back what it reads until the moment at which it would have
@@ -33,6 +33,8 @@ type End struct {
 	// Arrival gives the time at which bytes sent at the given time arrive. If it
 	// is nil they arrive at once, and cost no copy.
 	Arrival func(from, to int, sent time.Time) time.Time
+	// Down and Up are the node's line, or both nil if it has no limit.
+	Down, Up *Throttle
 	// Meter gives the meter for the traffic with a peer.
 	Meter func(peer int) *Meter
 }
@@ -100,7 +102,11 @@ func (l listener) Accept() (net.Conn, error) {
 
 func (e *End) wrap(raw net.Conn, peer func() (int, error)) net.Conn {
 	// A node would make its bare connection quiet itself.
-	c := &metered{quiet.Conn(raw).(socket), func() (*Meter, error) {
+	bare := quiet.Conn(raw).(socket)
+	if e.Down != nil {
+		bare = throttle(bare, e.Down, e.Up)
+	}
+	c := &metered{bare, func() (*Meter, error) {
 		other, err := peer()
 		return e.Meter(other), err
 	}}
