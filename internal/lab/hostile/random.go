@@ -16,7 +16,8 @@ import (
 var randomAttacks = []*attack{
 	randomly("altered", func(d dice) wire.Message { return d.altered(d.remembered()) }),
 	randomly("misdirected", dice.remembered),
-	randomly("invented", func(d dice) wire.Message { return d.invented(anyOf(d, blanks...)) }),
+	// Most kinds of message get it convicted at once, so half are beats, which peers act on first.
+	randomly("invented", func(d dice) wire.Message { return d.invented(anyOf(d, blanks[0], anyOf(d, blanks...))) }),
 	// The others are soon convicted. This one is not, and so goes on for as long as the run.
 	randomly("unprovable", func(d dice) wire.Message {
 		return d.invented(anyOf[wire.Message](d, new(wire.Beat), new(wire.Pull)))
