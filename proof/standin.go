@@ -107,6 +107,15 @@ func (s *StandIn) ProveItem(signed item.Signed) (Proof, error) {
 	return s.stamp(s.itemsKey(signed.Body.ID())), nil
 }
 
+// Vouch returns what ProveItem would if the item were properly signed. It spares a
+// simulator the signatures, which no node ever sees, and works with its proofs only.
+func (s *StandIn) Vouch(id item.ID) Proof {
+	if s.size != SimulatedSize {
+		panic("proof: only a simulated prover vouches for items")
+	}
+	return s.stamp(s.itemsKey(id))
+}
+
 // VerifyItem implements System.
 func (s *StandIn) VerifyItem(id item.ID, p Proof) error { return s.verify(s.itemsKey(id), p) }
 

@@ -34,12 +34,13 @@ type cli struct {
 	Prove  proveCmd  `cmd:"" group:"Sending items" help:"Sign and prove items for another program to submit."`
 
 	// The lab.
-	Devnet  devnetCmd  `cmd:"" group:"The lab" help:"Start a small network on this machine, and watch items pass through it."`
-	Run     runCmd     `cmd:"" group:"The lab" help:"Run a scenario, and check every promise."`
-	Audit   auditCmd   `cmd:"" group:"The lab" help:"Check the records of a run on many machines."`
-	Bench   benchCmd   `cmd:"" group:"The lab" help:"Measure one node at the whole network's load."`
-	Search  searchCmd  `cmd:"" group:"The lab" help:"Simulate many small random scenarios, and print the seeds of those that fail."`
-	LabNode labNodeCmd `cmd:"" hidden:""`
+	Devnet    devnetCmd    `cmd:"" group:"The lab" help:"Start a small network on this machine, and watch items pass through it."`
+	Run       runCmd       `cmd:"" group:"The lab" help:"Run a scenario, and check every promise."`
+	Audit     auditCmd     `cmd:"" group:"The lab" help:"Check the records of a run on many machines."`
+	Bench     benchCmd     `cmd:"" group:"The lab" help:"Measure one node at the whole network's load."`
+	Search    searchCmd    `cmd:"" group:"The lab" help:"Simulate many small random scenarios, and print the seeds of those that fail."`
+	Calibrate calibrateCmd `cmd:"" group:"The lab" help:"Measure what the nodes' work costs in CPU time, for the simulator."`
+	LabNode   labNodeCmd   `cmd:"" hidden:""`
 }
 
 // exitError ends the process with a status other than 1.

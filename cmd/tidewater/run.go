@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"strconv"
 	"time"
 
@@ -20,9 +19,10 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/runner"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
-	"github.com/tidewater-chain/tidewater/internal/lab/sim"
-	"github.com/tidewater-chain/tidewater/internal/version"
 )
+
+// clientsGCPercent suits a process that plays clients: they make much garbage, beside a small heap.
+const clientsGCPercent = 400
 
 type runCmd struct {
 	Scenario string `arg:"" type:"existingfile" help:"The scenario file."`
@@ -30,6 +30,7 @@ type runCmd struct {
 	Record   string  `placeholder:"FILE" help:"Keep what this machine observed, for 'tidewater audit'."`
 	Seed     *uint64 `placeholder:"N" help:"Use this seed in place of the file's."`
 	Simulate bool    `xor:"where" help:"Run the same protocol code in virtual time."`
+	simulateFlags
 
 	Dir        string `group:"Real processes" placeholder:"DIR" help:"Where the nodes' disks go during the run; by default, with temporary files."`
 	Logs       string `group:"Real processes" placeholder:"DIR" help:"Keep the nodes' logs in this folder."`
@@ -38,7 +39,7 @@ type runCmd struct {
 	DryRun     bool   `group:"Real processes" help:"Only show where the nodes would run, and whether they fit."`
 
 	Hosts   []string      `group:"Many machines" xor:"where,port" placeholder:"NAME[:PORT][/CORES]" help:"Every machine of the run, in the same order on each. Ports start at 9000."`
-	Cores   int           `group:"Many machines" placeholder:"N" help:"The cores of each host that doesn't state them."`
+	Cores   int           `group:"Many machines" placeholder:"N" help:"The cores of each host that doesn't state them, or of each of --machines."`
 	Index   int           `group:"Many machines" placeholder:"N" help:"This machine's place among the hosts, from 0."`
 	Start   startTime     `group:"Many machines" placeholder:"TIME" help:"When the scenario starts, the same on each: Unix seconds, or RFC 3339."`
 	WarmUp  time.Duration `group:"Many machines" default:"20s" help:"How long before that the nodes start (${default})."`
@@ -76,7 +77,7 @@ func (c *runCmd) Validate() error {
 	case !many && (!c.Start.at.IsZero() || c.Resume):
 		return errors.New("--start and --resume need --hosts")
 	}
-	return nil
+	return c.validate(c.Simulate, c.Cores)
 }
 
 func (c *runCmd) Run(ctx context.Context, k *kong.Context) error {
@@ -104,11 +105,8 @@ func (c *runCmd) observe(ctx context.Context, k *kong.Context) (rec *record.Reco
 	if err != nil {
 		return nil, err
 	}
-	if err := checkPlayable(plan); err != nil {
-		return nil, err
-	}
 	if c.Simulate {
-		if rec, err = simulate(ctx, plan, k.Stderr); err != nil {
+		if rec, err = c.simulate(ctx, plan, c.Cores, k.Stderr); err != nil {
 			return nil, err
 		}
 		return rec, c.save(k.Stdout, rec)
@@ -120,37 +118,12 @@ func (c *runCmd) observe(ctx context.Context, k *kong.Context) (rec *record.Reco
 	if c.DryRun {
 		return nil, config.Explain(k.Stdout)
 	}
-	// Clients make much garbage, beside a small heap.
-	debug.SetGCPercent(400)
+	debug.SetGCPercent(clientsGCPercent)
 	err = runner.Run(ctx, config, func(r *record.Record) error {
 		rec = r
 		return c.save(k.Stdout, r)
 	})
 	return rec, err
-}
-
-// checkPlayable refuses a scenario that a run would otherwise play only in part.
-func checkPlayable(plan *scenario.Plan) error {
-	for _, f := range plan.Faults {
-		if slices.Contains(scenario.ShortageKinds, f.Kind) {
-			return fmt.Errorf("the lab can't apply the fault %q yet", f.Kind)
-		}
-	}
-	return nil
-}
-
-func simulate(ctx context.Context, plan *scenario.Plan, progress io.Writer) (*record.Record, error) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(48 << 30) // or the collector lets a full-size run's heap double
-	}
-	began := time.Now()
-	shown := began
-	return sim.Run(ctx, plan, sim.Options{Commit: version.Commit(), Progress: func(now time.Duration) {
-		if time.Since(shown) >= 5*time.Second {
-			shown = time.Now()
-			fmt.Fprintf(progress, "%s: %v simulated in %v\n", plan.Name, now, shown.Sub(began).Round(time.Second))
-		}
-	}})
 }
 
 func (c *runCmd) config(plan *scenario.Plan, progress io.Writer) (runner.Config, error) {

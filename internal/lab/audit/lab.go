@@ -29,7 +29,7 @@ func (a *audit) checkLab(records []*record.Record) {
 	for _, rec := range records {
 		m := rec.Machine
 		present[m.Index] = true
-		r.Hosts = append(r.Hosts, host(m))
+		r.Hosts = append(r.Hosts, hosts(m)...)
 		for _, problem := range m.Problems {
 			a.found.add(Soundness, "the lab failed", "machine %d: %s", m.Index, problem)
 		}
@@ -46,6 +46,7 @@ func (a *audit) checkLab(records []*record.Record) {
 			a.found.add(Soundness, "a machine's record is missing", "machine %d", index)
 		}
 	}
+	r.Machines = max(r.Machines, len(records[0].Machine.Simulated))
 	if end := a.seen.Machine.End; end < record.At(a.plan.End()) {
 		a.found.add(Soundness, "the run was cut short", "it ended at %v, and the scenario at %v", end, a.plan.End())
 	}
@@ -55,6 +56,17 @@ func (a *audit) checkLab(records []*record.Record) {
 	if h := slices.MaxFunc(r.Hosts, func(x, y Host) int { return cmp.Compare(x.BusyPercent.Mean, y.BusyPercent.Mean) }); h.BusyPercent.Mean > saturated {
 		r.warn("machine %d was %.0f%% busy on average, so its nodes waited for cores", h.Index, h.BusyPercent.Mean)
 	}
+}
+
+// hosts describes the machine that made a record, or else those that it simulated.
+func hosts(m record.Machine) (list []Host) {
+	for _, simulated := range m.Simulated {
+		list = append(list, host(simulated))
+	}
+	if list == nil {
+		return []Host{host(m)}
+	}
+	return list
 }
 
 func host(m record.Machine) Host {

@@ -73,9 +73,16 @@ func (a *author) body(expiry item.Time, nonce uint64, payload int) item.Body {
 func (a *author) own(s *set.Segment) *proof.Own {
 	own := &proof.Own{Segment: s, Secret: a.cfg.Node.Key.Origin()}
 	for _, body := range s.Items() {
-		own.Parts = append(own.Parts, proof.Part{IDs: []item.ID{body.ID()}, Proof: must(a.cfg.Prover.ProveItem(a.key.Sign(body)))})
+		own.Parts = append(own.Parts, proof.Part{IDs: []item.ID{body.ID()}, Proof: a.prove(body)})
 	}
 	return own
+}
+
+func (a *author) prove(body item.Body) proof.Proof {
+	if a.cfg.Vouch != nil {
+		return a.cfg.Vouch(body.ID())
+	}
+	return must(a.cfg.Prover.ProveItem(a.key.Sign(body)))
 }
 
 func (a *author) fold(output set.Set, cutoff item.Time, own *proof.Own, from ...proof.Aggregate) proof.Aggregate {

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -32,6 +33,8 @@ type Config struct {
 	Attack string
 	Node   core.Config
 	Prover proof.System
+	// Vouch, if set, proves an item of the attacker's own without the cost of signing it.
+	Vouch func(item.ID) proof.Proof
 	// Turned reports whether the time to be honest is over.
 	Turned func() bool
 }

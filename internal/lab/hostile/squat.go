@@ -50,7 +50,7 @@ func squatting(first, last set.Tick, lifetime time.Duration) func(*author) []pro
 func (a *author) filler(name set.Name, expiry item.Time, items int) *proof.Own {
 	body := a.body(expiry, uint64(name.Tick), item.MaxPayload)
 	own := &proof.Own{Segment: declaring(name, 0, slices.Repeat(body, items)), Secret: a.cfg.Node.Key.Origin()}
-	part := proof.Part{IDs: []item.ID{body.ID()}, Proof: must(a.cfg.Prover.ProveItem(a.key.Sign(body)))}
+	part := proof.Part{IDs: []item.ID{body.ID()}, Proof: a.prove(body)}
 	for ; items > 0; items /= 2 {
 		if items%2 == 1 {
 			own.Parts = append(own.Parts, part)

@@ -79,6 +79,8 @@ type Machine struct {
 	End   Time // when it stopped observing
 	// BusyPercent is the use of all its cores together, for each second from 0.
 	BusyPercent []uint8
+	// Simulated lists the machines that a simulator's nodes shared, if they shared any.
+	Simulated []Machine
 	// ClockOffset is the furthest that its clock was found to be from the others'.
 	ClockOffset time.Duration
 	// Problems are failures of the lab itself, such as a fault that could not be
@@ -242,7 +244,7 @@ type Sample struct {
 	// Injected counts the valid items of its own making that a hostile relay first sent.
 	Injected int64
 
-	CPUMs    int64 // all of the process's CPU time; zero in the simulator
+	CPUMs    int64 // all of the process's CPU time; in the simulator, by the table of costs
 	ProverMs int64 // what the prover's formula charged
 	// ProverUsedMs is the CPU time that the lab saw the prover use, rounded up; zero in the simulator.
 	ProverUsedMs int64

@@ -31,6 +31,7 @@ type Items struct {
 	nonce   [32]byte
 	keys    [cachedKeys]atomic.Pointer[item.Key]
 	senders []atomic.Pointer[item.Hash]
+	vouch   func(item.ID) proof.Proof // if set, senders have names and no keys
 }
 
 // NewItems returns the items of one run. Keys are derived when first needed.
@@ -40,6 +41,11 @@ func NewItems(plan *Plan, network item.Network, nonce [32]byte) *Items {
 		senders = max(senders, load.Senders)
 	}
 	return &Items{plan: plan, network: network, nonce: nonce, senders: make([]atomic.Pointer[item.Hash], senders)}
+}
+
+// NewUnsignedItems returns the items of a simulated run, for which vouch makes the proofs.
+func NewUnsignedItems(plan *Plan, network item.Network, nonce [32]byte, vouch func(item.ID) proof.Proof) *Items {
+	return &Items{plan: plan, network: network, nonce: nonce, vouch: vouch}
 }
 
 // Body returns the item that a send carries, in a run whose time 0 is start.
@@ -58,7 +64,7 @@ func (it *Items) Submission(s Send, start item.Time, prover proof.System) (item.
 	if s.Defect == WrongProof {
 		proven.Nonce, proven.Payload = ^proven.Nonce, nil
 	}
-	p, err := prover.ProveItem(it.key(s.Sender).Sign(mustEncode(proven)))
+	p, err := it.prove(s.Sender, mustEncode(proven), prover)
 	if err != nil {
 		return nil, nil, fmt.Errorf("proving item %d: %w", s.Item, err)
 	}
@@ -72,6 +78,13 @@ func (it *Items) Submission(s Send, start item.Time, prover proof.System) (item.
 		p = slices.Concat(p, make(proof.Proof, 2*item.MaxSize))
 	}
 	return it.Body(s, start), p, nil
+}
+
+func (it *Items) prove(sender int32, body item.Body, prover proof.System) (proof.Proof, error) {
+	if it.vouch != nil {
+		return it.vouch(body.ID()), nil
+	}
+	return prover.ProveItem(it.key(sender).Sign(body))
 }
 
 func (it *Items) contents(s Send, start item.Time) item.Item {
@@ -121,6 +134,9 @@ func (it *Items) key(sender int32) *item.Key {
 }
 
 func (it *Items) sender(sender int32) item.Hash {
+	if it.vouch != nil {
+		return it.seed('K', sender)
+	}
 	name := it.senders[sender].Load()
 	if name == nil {
 		name = new(it.key(sender).Sender())

@@ -106,7 +106,7 @@ func TestTheAuditCatchesABrokenNode(t *testing.T) {
 	} {
 		t.Run(string(promise), func(t *testing.T) {
 			t.Parallel()
-			_, result := run(t, trial, sim.Options{Threads: 1, Wrap: func(cfg core.Config, m core.Machine) core.Machine {
+			_, result := run(t, trial, sim.Options{Threads: 1, Unspaced: true, Wrap: func(cfg core.Config, m core.Machine) core.Machine {
 				if cfg.Self != planted.node {
 					return m
 				}

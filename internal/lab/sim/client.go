@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -13,38 +14,72 @@ import (
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
-// uploadTime is from a client's sending to its relay's having read the request.
-const uploadTime = (item.MaxSize + proof.Size) * byteTime
+const (
+	// uploadTime is from a client's sending to its relay's having the request.
+	uploadTime = (item.MaxSize + proof.Size) * time.Second / portSpeed
+	// headStart is as in package load, and the other two as in package api.
+	headStart     = 100 * time.Millisecond
+	answerTimeout = 1800 * time.Millisecond
+	codeTimeout   = "timeout"
+)
+
+// A request is one send, from when its client has made it.
+type request struct {
+	*scenario.Send
+	sent     time.Duration
+	answered bool
+	// timedOut is when the API gave up on the machine and refused, or 0. That is recorded only
+	// once the machine has answered too, so that the timeout hides no request that it has lost.
+	timedOut time.Duration
+}
 
 // awaitClient makes the host's next submission when it is due, and so on.
 func (h *host) awaitClient() {
 	if len(h.unsent) == 0 {
 		return
 	}
-	s := h.unsent[0]
+	r := &request{Send: h.unsent[0]}
 	h.unsent = h.unsent[1:]
-	h.after(s.At+uploadTime-h.now, func() {
+	h.after(r.At-headStart-h.now, func() {
 		h.awaitClient()
-		p := h.process
-		if p == nil || !p.launched {
-			h.reply(s, record.Unanswered, "")
-			return
-		}
-		p.requests[uint64(s.Seq)] = s
-		p.do(func() { p.submit(s) })
+		h.chargeLab(cost.Send, 1, func() {
+			r.sent = max(r.At, h.now)
+			h.after(r.sent+uploadTime-h.now, func() { h.serveClient(r) })
+		})
 	})
 }
 
-// submit does what the HTTP API does with a request.
-func (p *process) submit(s *scenario.Send) {
-	body, request := p.items.Body(*s, wallAt(0)), uint64(s.Seq)
+// serveClient does what the HTTP API does with a request.
+func (h *host) serveClient(r *request) {
+	p := h.process
+	if p == nil || !p.launched {
+		h.reply(r, record.Unanswered, "")
+		return
+	}
+	p.requests[uint64(r.Seq)] = r
+	p.api.start(p.charge(cost.Upload, 1), func() {
+		p.do(func() { p.submit(r) })
+		p.after(answerTimeout, func() {
+			if !r.answered {
+				p.api.start(0, func() { r.timedOut = p.now })
+			}
+		})
+	})
+}
+
+func (p *process) submit(r *request) {
+	body, request := p.items.Body(*r.Send, wallAt(0)), uint64(r.Seq)
 	p.usage.Uploads += int64(len(body) + proof.Size)
+	if r.timedOut != 0 {
+		delete(p.requests, request)
+		p.reply(r, record.Refused, codeTimeout)
+		return
+	}
 	if refusal := p.relay.Screen(p.clocks(), fair.Source{}, body); refusal != nil {
 		p.answer(core.Answer{Request: request, Refusal: refusal})
 		return
 	}
-	// Signing is most of a small run's cost, so it waits until somebody will look at the proof.
-	_, itemProof, err := p.items.Submission(*s, wallAt(0), p.standIn)
+	_, itemProof, err := p.items.Submission(*r.Send, wallAt(0), p.standIn)
 	if err != nil {
 		p.recorder.Problem(err.Error())
 	}
@@ -52,19 +87,18 @@ func (p *process) submit(s *scenario.Send) {
 }
 
 func (p *process) answer(a core.Answer) {
-	s, asked := p.requests[a.Request]
+	r, asked := p.requests[a.Request]
 	if !asked {
 		panic("the relay answered a request twice, or one that was never made")
 	}
 	delete(p.requests, a.Request)
 	switch {
 	case a.Refusal == nil:
-		p.accepted = append(p.accepted, s)
-		p.reply(s, record.Accepted, "")
+		p.reply(r, record.Accepted, "")
 	case a.Refusal.RetryAfter > 0:
-		p.reply(s, record.Refused, a.Refusal.Code)
+		p.reply(r, record.Refused, a.Refusal.Code)
 	default:
-		p.reply(s, record.Rejected, a.Refusal.Code)
+		p.reply(r, record.Rejected, a.Refusal.Code)
 	}
 }
 
@@ -76,8 +110,23 @@ func (p *process) dropRequests() {
 	clear(p.requests)
 }
 
-func (h *host) reply(s *scenario.Send, outcome record.Outcome, code core.Code) {
-	h.recorder.Answer(record.Answer{Seq: s.Seq, Sent: record.At(s.At), Answered: record.At(h.now), Outcome: outcome, Code: string(code)})
+// abandonRequests is for the end of the run. What the machine has not answered by then is lost.
+func (p *process) abandonRequests() {
+	for _, r := range p.requests {
+		r.timedOut = 0
+	}
+	p.dropRequests()
+}
+
+func (h *host) reply(r *request, outcome record.Outcome, code core.Code) {
+	at := h.now
+	if r.timedOut != 0 {
+		at, outcome, code = r.timedOut, record.Refused, codeTimeout
+	}
+	if r.answered = true; outcome == record.Accepted {
+		h.accepted = append(h.accepted, r.Send)
+	}
+	h.recorder.Answer(record.Answer{Seq: r.Seq, Sent: record.At(r.sent), Answered: record.At(at), Outcome: outcome, Code: string(code)})
 }
 
 var storyStates = map[core.State]record.State{

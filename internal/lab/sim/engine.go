@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,18 +28,19 @@ type engine struct {
 	threads   int
 	now       time.Duration // everything before it has happened
 	actors    []*actor
-	due       []atomic.Int64 // by actor: the time of its earliest event
-	busy      []*actor       // scratch: the actors with events in this window
+	busy      []*actor // scratch: the actors with events in this window
 }
 
 // An actor is a timeline of events that run one at a time.
 type actor struct {
-	engine *engine
-	id     int
-	now    time.Duration
-	posted uint64
-	agenda agenda
+	engine  *engine
+	id      int
+	now     time.Duration
+	posted  uint64
+	agenda  agenda
+	running bool
 
+	due   atomic.Int64 // the time of its earliest event, unless it is running
 	mu    sync.Mutex
 	inbox []event // from other actors, not yet in agenda
 }
@@ -50,12 +52,18 @@ type event struct {
 }
 
 func newEngine(actors, threads int, lookahead time.Duration) *engine {
-	e := &engine{lookahead: lookahead, threads: threads, due: make([]atomic.Int64, actors)}
-	for i := range actors {
-		e.actors = append(e.actors, &actor{engine: e, id: i})
-		e.due[i].Store(int64(never))
+	e := &engine{lookahead: lookahead, threads: threads}
+	for range actors {
+		e.newActor()
 	}
 	return e
+}
+
+func (e *engine) newActor() *actor {
+	a := &actor{engine: e, id: len(e.actors), now: e.now}
+	a.due.Store(int64(never))
+	e.actors = append(e.actors, a)
+	return a
 }
 
 // runUntil runs every event before end. When it returns no actor is running,
@@ -76,8 +84,8 @@ func (e *engine) runUntil(end time.Duration) {
 
 func (e *engine) earliest() time.Duration {
 	first := int64(never)
-	for i := range e.due {
-		first = min(first, e.due[i].Load())
+	for _, a := range e.actors {
+		first = min(first, a.due.Load())
 	}
 	return time.Duration(first)
 }
@@ -85,9 +93,9 @@ func (e *engine) earliest() time.Duration {
 func (e *engine) runWindow(end time.Duration) {
 	e.busy = e.busy[:0]
 	// Backwards, because builders come last and take longest.
-	for i := len(e.due) - 1; i >= 0; i-- {
-		if e.due[i].Load() < int64(end) {
-			e.busy = append(e.busy, e.actors[i])
+	for _, a := range slices.Backward(e.actors) {
+		if a.due.Load() < int64(end) {
+			e.busy = append(e.busy, a)
 		}
 	}
 	if e.threads == 1 || len(e.busy) < minParallel {
@@ -110,11 +118,12 @@ func (e *engine) runWindow(end time.Duration) {
 
 func (a *actor) runUntil(end time.Duration) {
 	a.takeInbox()
-	for len(a.agenda) > 0 && a.agenda[0].at < end {
+	for a.running = true; len(a.agenda) > 0 && a.agenda[0].at < end; {
 		ev := a.agenda.pop()
 		a.now = ev.at
 		ev.run()
 	}
+	a.running = false
 	a.takeInbox()
 }
 
@@ -130,7 +139,7 @@ func (a *actor) takeInbox() {
 	if len(a.agenda) > 0 {
 		due = a.agenda[0].at
 	}
-	a.engine.due[a.id].Store(int64(due))
+	a.due.Store(int64(due))
 }
 
 // after has the actor itself run f, d from now.
@@ -146,17 +155,14 @@ func (a *actor) post(to *actor, d time.Duration, f func()) {
 	}
 	a.posted++
 	ev := event{at: a.now + max(d, 0), order: uint64(a.id)<<40 | a.posted, run: f}
-
+	if to == a && a.running {
+		a.agenda.push(ev)
+		return
+	}
 	to.mu.Lock()
 	defer to.mu.Unlock()
-	if to == a {
-		a.agenda.push(ev)
-	} else {
-		to.inbox = append(to.inbox, ev)
-	}
-	if due := &a.engine.due[to.id]; int64(ev.at) < due.Load() {
-		due.Store(int64(ev.at))
-	}
+	to.inbox = append(to.inbox, ev)
+	to.due.Store(min(to.due.Load(), int64(ev.at)))
 }
 
 // An agenda is a binary min-heap of events. container/heap would box each one,

@@ -11,16 +11,17 @@ import (
 func TestJobsShareCoresAndStandStillWhileFrozen(t *testing.T) {
 	e := newEngine(1, 1, time.Second)
 	clock := e.actors[0]
-	c := cpu{cores: 2, clock: clock}
+	cores := newResource(clock, 2, 1)
+	threads := pool{tenant: &tenant{on: cores}, free: 4}
 	var ended []time.Duration
-	for _, cost := range []time.Duration{10, 10, 10, 40} {
-		c.start(cost*time.Millisecond, func() { ended = append(ended, clock.now/time.Millisecond) })
+	for _, cost := range []time.Duration{10, 10, 10, 40, 5} { // the last waits for a thread
+		threads.start(cost*time.Millisecond, func() { ended = append(ended, clock.now/time.Millisecond) })
 	}
-	clock.after(30*time.Millisecond, func() { c.freeze(true) })
-	clock.after(130*time.Millisecond, func() { c.freeze(false) })
+	clock.after(30*time.Millisecond, func() { threads.tenant.moveTo(nil) })
+	clock.after(130*time.Millisecond, func() { threads.tenant.moveTo(cores) })
 	e.runUntil(time.Second)
-	if want := []time.Duration{20, 20, 20, 150}; !slices.Equal(ended, want) {
-		t.Errorf("jobs ended at %d ms, want %d", ended, want)
+	if want := []time.Duration{20, 20, 20, 25, 150}; !slices.Equal(ended, want) || cores.busy != 75*time.Millisecond {
+		t.Errorf("jobs ended at %d ms, want %d; the cores were busy for %v", ended, want, cores.busy)
 	}
 }
 

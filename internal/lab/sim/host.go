@@ -6,18 +6,20 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// A host is the machine of one node: what outlasts its processes.
+// A host is one node's place on a machine: what outlasts its processes.
 type host struct {
 	*world
 	*actor
-	node  genesis.Node
-	cores int
+	machine *machine
+	node    genesis.Node
+	cores   int // that the node is told it has
 
 	process   *process // nil while it is killed
 	lives     int
@@ -26,14 +28,43 @@ type host struct {
 	disk      disk
 	backups   map[*scenario.Outage]contents // for rollbacks to come
 
-	sendingUntil, receivingUntil time.Duration // how long the network port is busy
+	uplink, downlink *port
 
 	unsent    []*scenario.Send // by its clients, in order
 	accepted  []*scenario.Send
 	batches   uint64           // sealed with no chain, in all its lives
 	shelf     []shelved        // those of them that may have a live item
 	finalized []core.Finalized // a builder's, within the horizon
-	usage     record.Sample    // of the current second
+
+	usage          record.Sample // of the current second
+	work           cost.Work     // likewise
+	spent, proving time.Duration // CPU time that no sample has yet: all of it, and the prover's part
+	overflows      int           // links that went down on a full send queue
+}
+
+func (w *world) newHost(node genesis.Node, m *machine, cores int) *host {
+	clock := m.cpu.clock
+	return &host{
+		world: w, actor: clock, machine: m, node: node, cores: cores,
+		disk: disk{clock: clock}, uplink: newPort(clock), downlink: newPort(clock),
+	}
+}
+
+// charge counts some of the node's work, and returns the CPU time that it takes.
+func (h *host) charge(term cost.Term, count int) time.Duration {
+	price := h.costs.Of(term, int64(count))
+	h.work[term], h.spent = h.work[term]+int64(count), h.spent+price
+	return price
+}
+
+// chargeLab has the lab do some work for the node, on the node's machine if that is shared.
+func (h *host) chargeLab(term cost.Term, count int, done func()) {
+	h.work[term] += int64(count)
+	if lab := h.machine.lab; lab != nil {
+		lab.start(h.costs.Of(term, int64(count)), done)
+	} else {
+		done()
+	}
 }
 
 // shelved is a batch on a builder's disk.
@@ -77,12 +108,15 @@ func (h *host) suffer(step scenario.Step) {
 	}
 	c := h.plan.Condition(h.node, h.now)
 	h.skew, h.disk.full = c.Skew, c.DiskFull
+	h.uplink.limit(c.Line.Up)
+	h.downlink.limit(c.Line.Down)
 	if h.process == nil && !c.Killed && step.Outage.Kind.Kills() {
 		h.unpowered = false
 		h.start()
 	}
 	if h.process != nil {
-		h.process.pause(c.Paused)
+		h.process.paused = c.Paused
+		h.process.reschedule()
 	}
 }
 
@@ -107,15 +141,33 @@ func (h *host) countIn(from *host, bytes int) {
 	}
 }
 
+// tickOver charges what a second costs a process that does nothing.
+func (p *process) tickOver() {
+	spent := p.charge(cost.Second, 1)
+	if p.builder != nil {
+		spent += p.charge(cost.BuilderSecond, 1)
+	}
+	p.background.start(spent, nothing)
+	p.chargeLab(cost.Watch, 1, nothing)
+}
+
 // sample records the second that has just ended, and every one after it.
 func (h *host) sample() {
-	if h.process != nil {
-		h.usage.Pending = int64(h.process.machine.Status().Items)
+	if p := h.process; p != nil {
+		h.usage.Pending = int64(p.machine.Status().Items)
+		if p.running() {
+			p.tickOver()
+		}
 	}
+	h.usage.CPUMs, h.usage.ProverMs = h.spent.Milliseconds(), h.proving.Milliseconds()
+	h.spent, h.proving = h.spent%time.Millisecond, h.proving%time.Millisecond
 	if h.now > 0 {
 		h.usage.Node, h.usage.Second = h.node, int(h.now/time.Second)-1
 		h.recorder.Sample(h.usage)
+		if h.options.Worked != nil {
+			h.options.Worked(h.node, h.usage.Second, h.work)
+		}
 	}
-	h.usage = record.Sample{}
+	h.usage, h.work = record.Sample{}, cost.Work{}
 	h.after(time.Second, h.sample)
 }

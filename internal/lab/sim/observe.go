@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
@@ -23,6 +24,8 @@ func (p *process) covered(segments []*set.Segment) {
 		p.coverage = &record.Coverage{Builder: p.node, Started: record.At(p.started)}
 		p.recorder.With(func(r *record.Record) { r.Coverage = append(r.Coverage, p.coverage) })
 	}
+	p.background.start(p.charge(cost.BuilderItem, itemsIn(segments)), nothing)
+	p.chargeLab(cost.ObservedItem, itemsIn(segments), nothing)
 	for _, s := range segments {
 		for _, number := range p.numbersOf(s) {
 			p.coverage.Mark(number, record.At(p.now))
@@ -31,6 +34,13 @@ func (p *process) covered(segments []*set.Segment) {
 	if p.announced++; p.announced%spotCheckEvery == 1 && len(segments) > 0 {
 		p.spotCheck(segments[len(segments)-1])
 	}
+}
+
+func itemsIn(segments []*set.Segment) (items int) {
+	for _, s := range segments {
+		items += s.Len()
+	}
+	return items
 }
 
 // numbersOf lists the plan's items in a segment. Every builder asks about the same segments.

@@ -1,8 +1,7 @@
 package sim
 
 import (
-	"fmt"
-	"runtime/debug"
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +22,8 @@ const (
 	launchTime = 100 * time.Millisecond
 	// readyPoll is how often a starting node is asked whether it is ready.
 	readyPoll = 20 * time.Millisecond
+	// spareThreads is as in package node.
+	spareThreads = 2
 )
 
 // A process is one life of a node. It does for a machine what package node does.
@@ -33,21 +34,25 @@ type process struct {
 	builder *builder.Builder // likewise
 	prover  *proof.StandIn
 	tap     *tap.Tap
+	spaced  bool // its links hold its proofs to one a tick
 	decodes bool // what it sends goes through the codec
 
-	started         time.Duration
-	launched, ended bool
-	paused          bool
-	held            []func() // what came while it could not run
+	started                 time.Duration
+	launched, paused, ended bool
 
-	cpu       cpu
-	itemTasks []core.Task // waiting for a place in their lane
-	itemsBusy int
-	charged   time.Duration // by the prover, in all
+	loop
+	tenant     tenant
+	workers    pool // the prover's tasks, but for
+	checks     pool // those of clients' proofs
+	network    pool // encrypting, decoding and handshakes
+	api        pool // reading uploads
+	background pool // whatever no event waits for
 
 	sockets      []*socket
-	links, dials map[genesis.Node]*socket
-	requests     map[uint64]*scenario.Send // submitted, and not answered
+	dials, conns map[genesis.Node]*socket       // as the transport has them
+	links        map[genesis.Node]*socket       // as the loop has them, which hears later
+	soonestProof map[genesis.Node]time.Duration // by the steady clock
+	requests     map[uint64]*request            // that the machine has not answered
 	coverage     *record.Coverage
 	announced    int // Covered effects so far
 }
@@ -55,9 +60,14 @@ type process struct {
 func (h *host) start() {
 	h.lives++
 	p := &process{
-		host: h, started: h.now, cpu: cpu{cores: h.cores, clock: h.actor}, prover: h.standIn.Simulated(h.standIn.Profile()),
-		links: map[genesis.Node]*socket{}, dials: map[genesis.Node]*socket{}, requests: map[uint64]*scenario.Send{},
+		host: h, started: h.now, prover: h.standIn.Simulated(h.standIn.Profile()),
+		dials: map[genesis.Node]*socket{}, conns: map[genesis.Node]*socket{}, links: map[genesis.Node]*socket{},
+		soonestProof: map[genesis.Node]time.Duration{}, requests: map[uint64]*request{},
 	}
+	threads := func(n int) pool { return pool{tenant: &p.tenant, free: n} }
+	p.thread, p.network, p.background, p.api = threads(1), threads(1), threads(1), threads(h.cores)
+	p.workers, p.checks = threads(h.cores+spareThreads), threads(max(1, h.cores/2))
+	p.paid = p.performAll
 	h.process = p
 	h.recorder.Started(h.node, record.At(h.now))
 	p.do(func() {
@@ -70,13 +80,13 @@ func (h *host) start() {
 	}
 	h.after(launchTime, func() {
 		p.launched = true
-		p.release()
+		p.reschedule()
 	})
 }
 
 func (p *process) boot() {
 	config := core.Config{
-		Genesis: p.genesis, Network: p.network, Self: p.node, Key: p.keys[p.node],
+		Genesis: p.genesis, Network: p.world.network, Self: p.node, Key: p.keys[p.node],
 		Profile: p.prover.Profile(), Cores: p.cores, Random: p.secret("salts", p.node, p.lives),
 	}
 	if p.options.Shape != nil {
@@ -96,10 +106,12 @@ func (p *process) boot() {
 		p.machine = p.relay
 	}
 	p.tap, p.decodes = p.newTap(), p.options.Decode
+	p.spaced = !p.options.Unspaced
 	if turn, ok := p.plan.Turn(p.node); ok {
+		p.spaced = false
 		p.decodes = p.decodes || turn.Kind == scenario.Garbage
 		p.machine = hostile.New(p.machine, hostile.Config{
-			Plan: p.plan, Attack: p.options.Attack, Node: config, Prover: p.tap.AttackersProver(p.standIn),
+			Plan: p.plan, Attack: p.options.Attack, Node: config, Prover: p.tap.AttackersProver(p.standIn), Vouch: p.standIn.Vouch,
 			Turned: func() bool { return p.now >= turn.From },
 		})
 	}
@@ -129,8 +141,8 @@ func (p *process) awaitReady() {
 
 // end kills the process. Crash is empty if a fault did it.
 func (p *process) end(crash string) {
-	p.ended, p.held, p.host.process = true, nil, nil
-	p.cpu.freeze(true)
+	p.ended, p.host.process = true, nil
+	p.reschedule()
 	p.disk.crash(p.unpowered)
 	for _, s := range slices.Clone(p.sockets) {
 		s.close()
@@ -139,41 +151,17 @@ func (p *process) end(crash string) {
 	p.recorder.Ended(p.node, record.At(p.now), crash)
 }
 
-func (p *process) pause(paused bool) {
-	p.paused = paused
-	p.cpu.freeze(paused)
-	p.release()
+// reschedule puts the process on the cores that it may use now, if it may run at all.
+func (p *process) reschedule() {
+	var cores *resource
+	if p.running() {
+		cores = cmp.Or(p.starved[p.plan.Starving(p.node, p.now)], p.host.machine.cpu)
+	}
+	p.tenant.moveTo(cores)
+	p.serve()
 }
 
 func (p *process) running() bool { return p.launched && !p.paused && !p.ended }
-
-// do runs f as soon as the process can, which is never if it has ended.
-func (p *process) do(f func()) {
-	switch {
-	case p.running():
-		defer p.dieOnPanic()
-		f()
-	case !p.ended:
-		p.held = append(p.held, f)
-	}
-}
-
-func (p *process) release() {
-	held := p.held
-	p.held = nil
-	for _, f := range held {
-		p.do(f)
-	}
-}
-
-func (p *process) later(d time.Duration, f func()) { p.after(d, func() { p.do(f) }) }
-
-// dieOnPanic makes a panic end this process, not the run, and the audit report it.
-func (p *process) dieOnPanic() {
-	if cause := recover(); cause != nil {
-		p.end(fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
-	}
-}
 
 func (p *process) clocks() core.Now {
 	return core.Now{Steady: p.now - p.started, Wall: wallAt(p.now + p.skew)}
@@ -181,77 +169,3 @@ func (p *process) clocks() core.Now {
 
 // wallAt is what a true clock reads at a time of the plan.
 func wallAt(t time.Duration) item.Time { return item.TimeOf(epoch.Add(t)) }
-
-func (p *process) step(event core.Event) {
-	effects := p.machine.Step(p.clocks(), event)
-	if p.options.Trace != nil {
-		p.options.Trace(p.now, p.node, event, effects)
-	}
-	for _, effect := range effects {
-		p.perform(effect)
-	}
-}
-
-// perform starts an effect. It never steps the machine itself: the rest of the
-// effects are still to be started.
-func (p *process) perform(effect core.Effect) {
-	switch e := effect.(type) {
-	case core.Send:
-		p.send(e.Peer, e.Message)
-	case core.WakeAt:
-		p.later(p.started+e.Steady-p.now, func() { p.step(core.Wake{}) })
-	case core.Dial:
-		p.dial(e.Peer, e.Need)
-	case core.Hangup:
-		p.hangUp(e.Peer)
-	case core.Task:
-		p.startTask(e)
-	case core.Log:
-		p.disk.log(e, func(err error) { p.do(func() { p.step(core.Logged{Seq: e.Seq, Err: err}) }) })
-	case core.Checkpoint:
-		p.disk.checkpoint(e, func(err error) { p.do(func() { p.step(core.Checkpointed{Err: err}) }) })
-	case core.Answer:
-		p.answer(e)
-	case core.Covered:
-		p.covered(e.Segments)
-	case core.Proposed:
-		p.proposed(e)
-	case core.Sealed:
-		p.sealed(e)
-	default:
-		panic(fmt.Sprintf("the simulator does not know the effect %T", effect))
-	}
-}
-
-// startTask runs a task at once, and holds back its result until the cores have
-// paid what the prover charged for it.
-func (p *process) startTask(task core.Task) {
-	if task.Lane == core.LaneItem {
-		if p.itemsBusy == max(1, p.cores/2) {
-			p.itemTasks = append(p.itemTasks, task)
-			return
-		}
-		p.itemsBusy++
-	}
-	result := task.Run(p.prover)
-	before := p.charged
-	p.charged = p.prover.Charged()
-	p.usage.ProverMs += p.charged.Milliseconds() - before.Milliseconds()
-	p.cpu.start(p.charged-before, func() {
-		p.do(func() {
-			if task.Lane == core.LaneItem {
-				p.nextItemTask()
-			}
-			p.step(result)
-		})
-	})
-}
-
-func (p *process) nextItemTask() {
-	p.itemsBusy--
-	if len(p.itemTasks) > 0 {
-		task := p.itemTasks[0]
-		p.itemTasks = p.itemTasks[1:]
-		p.startTask(task)
-	}
-}

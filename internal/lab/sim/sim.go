@@ -1,10 +1,11 @@
 // Package sim runs a scenario on the real relay and builder machines in virtual time.
 //
 // It replaces only the world around them: the network (round trips, handshakes,
-// port speed, cuts), the cores that pay for proofs, the disk and the clocks.
+// queues, lines, cuts), the cores that pay for all work, the disk and the clocks.
 // Nodes share messages and segments by pointer, and a proof is 32 bytes that
 // count as 128 KB. The result is a record like that of real processes, for the
-// same audit, and it depends on nothing but the scenario file.
+// same audit, and it depends on nothing but the scenario file, the machines and the
+// table of costs.
 //
 // journal/simulator.md says what is left out, and how much that matters.
 package sim
@@ -14,13 +15,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"runtime"
 	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
+	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -35,25 +36,22 @@ const (
 	bootTime = 10 * time.Second
 	// leastDelay is the one-way delay where a scenario sets none, as in one data centre.
 	leastDelay = 250 * time.Microsecond
-
-	// builderCores is the bound in the table of targets.
-	builderCores = 2
-	// A relay has a core for its ticks, and one more for each itemsPerCore a second
-	// that it is offered. At the rated profile a core does 150 when flat out; with
-	// a slower prover, the cores are more in proportion.
-	itemsPerCore  = 100
-	maxRelayCores = 8
 )
 
 // epoch is the wall-clock time of every run's time 0.
 var epoch = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Options adjust a run. Only Decode, Attack, Shape and Wrap can change its result.
+// Options adjust a run. Commit, Threads, Progress, Trace and Worked leave its result alone.
 type Options struct {
 	// Commit is copied into the record.
 	Commit string
 	// Threads is how many run the nodes; 0 for GOMAXPROCS.
 	Threads int
+	// Machines, if not 0, is how many machines the nodes and their clients share, each
+	// with Cores. Otherwise every node has an ample one, and clients run elsewhere.
+	Machines, Cores int
+	// Costs, if set, replaces the measured table.
+	Costs *cost.Table
 	// Decode puts every message through the codec, to see whether a real peer
 	// would take it. That is too slow for large runs, where only the messages of
 	// relays that send garbage are tried.
@@ -66,8 +64,12 @@ type Options struct {
 	Shape func(*genesis.Genesis) overlay.Shape
 	// Wrap, if set, stands between each machine and the world. Tests break nodes with it.
 	Wrap func(core.Config, core.Machine) core.Machine
+	// Unspaced takes away the links' own limit on proofs, which would make up for such a node.
+	Unspaced bool
 	// Trace, if set, sees every step of every machine, from many threads.
 	Trace func(now time.Duration, node genesis.Node, event core.Event, effects []core.Effect)
+	// Worked, if set, is told what each node did in each second, from many threads.
+	Worked func(node genesis.Node, second int, work cost.Work)
 }
 
 // A world is what the hosts of a run share. While they run it does not change,
@@ -80,6 +82,10 @@ type world struct {
 	keys      []genesis.Key
 	network   item.Network
 	standIn   *proof.StandIn // its charges are nobody's
+	costs     *cost.Table
+	engine    *engine
+	machines  []*machine
+	starved   map[*scenario.Outage]*resource
 	hosts     []*host
 	consensus *consensus // nil if there is no chain
 
@@ -96,14 +102,14 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*record.Rec
 	if r := plan.Network.RoundTrip; r != nil {
 		lookahead = max(lookahead, r[0].Duration/2)
 	}
-	e := newEngine(plan.Network.Nodes()+1, options.Threads, lookahead) // the last actor is the chain
+	e := newEngine(0, options.Threads, lookahead)
 	e.runUntil(-bootTime)
 	w, err := newWorld(plan, options, e)
 	if err != nil {
 		return nil, err
 	}
 	for _, h := range w.hosts {
-		h.begin()
+		h.after(0, h.begin)
 	}
 	for watch := audit.NewWatch(plan); !w.settled(watch, e.now); {
 		if err := ctx.Err(); err != nil {
@@ -117,10 +123,11 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*record.Rec
 	for _, h := range w.hosts {
 		h.askStories(1)
 		if h.process != nil {
-			h.process.dropRequests()
+			h.process.abandonRequests()
 		}
 	}
 	rec := w.recorder.Finish(record.At(e.now))
+	rec.Machine.Simulated, rec.Machine.Metrics = w.describeMachines(), w.metrics()
 	putInOrder(rec)
 	return rec, nil
 }
@@ -132,8 +139,24 @@ func (w *world) settled(watch *audit.Watch, now time.Duration) (settled bool) {
 	return settled
 }
 
+// metrics has the one series of a real node that no record would otherwise show.
+func (w *world) metrics() map[string]float64 {
+	metrics := map[string]float64{}
+	for _, h := range w.hosts {
+		role := "relay"
+		if w.plan.IsBuilder(h.node) {
+			role = "builder"
+		} else if _, turns := w.plan.Turn(h.node); turns {
+			role = "hostile"
+		}
+		metrics[role+" nodes"]++
+		metrics[role+` links_ended_total{cause="backlog"}`] += float64(h.overflows)
+	}
+	return metrics
+}
+
 func newWorld(plan *scenario.Plan, options Options, e *engine) (*world, error) {
-	w := &world{plan: plan, options: options}
+	w := &world{plan: plan, options: options, engine: e, costs: cmp.Or(options.Costs, cost.Measured())}
 	if err := w.writeGenesis(); err != nil {
 		return nil, err
 	}
@@ -141,20 +164,13 @@ func newWorld(plan *scenario.Plan, options Options, e *engine) (*world, error) {
 		record.Run{Scenario: plan.Source, Commit: options.Commit, Mode: record.Simulated, Machines: 1, StartMs: epoch.UnixMilli()},
 		record.Machine{Host: "simulator"},
 	)
-	offered := plan.PeakRates()
-	rated, _ := proof.ProfileNamed("rated")
-	slowness := max(1, float64(w.standIn.Profile().PerInput)/float64(rated.PerInput))
-	for node, a := range e.actors[:plan.Network.Nodes()] {
-		h := &host{world: w, actor: a, node: node, cores: builderCores, disk: disk{clock: a}, sendingUntil: a.now, receivingUntil: a.now}
-		if !plan.IsBuilder(node) {
-			h.cores = min(maxRelayCores, 1+int(math.Ceil(slowness*offered[node]/itemsPerCore)))
-		}
-		w.hosts = append(w.hosts, h)
+	if err := w.build(); err != nil {
+		return nil, err
 	}
 	if w.genesis.BlockInterval() > 0 {
-		w.startChain(e.actors[len(w.hosts)])
+		w.startChain(e.newActor())
 	}
-	w.items = scenario.NewItems(plan, w.network, w.secret("items"))
+	w.items = scenario.NewUnsignedItems(plan, w.network, w.secret("items"), w.standIn.Vouch)
 	w.index = w.items.Index(wallAt(0))
 	for send := range plan.Sends() {
 		w.hosts[send.Relay].unsent = append(w.hosts[send.Relay].unsent, &send)

@@ -58,6 +58,8 @@ func TestARunReplaysExactlyOnAnyNumberOfThreads(t *testing.T) {
 	for i, kind := range scenario.FaultKinds {
 		trouble += fault(kind, fmt.Sprint(i), fmt.Sprint(i*700, "ms"), "2s")
 	}
+	trouble += fault(scenario.Starve, "10-14", "1s", "2s") + "cores = 1\n"
+	trouble += fault(scenario.Line, "15", "2s", "2s") + "down_mbit = 50\nup_mbit = 25\n"
 	for i, kind := range scenario.HostileKinds {
 		trouble += fmt.Sprintf("[[hostile]]\nkind = %q\nrelays = \"%d\"\nfrom = \"5s\"\n", kind, 20+i)
 	}

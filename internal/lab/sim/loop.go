@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/cost"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+)
+
+// A loop is the one thread that touches a process's machine. A step takes time:
+// its effects start when the cores have paid for it, and what comes meanwhile waits.
+type loop struct {
+	thread  pool
+	turns   fifo[turn]
+	serving bool          // a turn is running
+	paying  bool          // for a step
+	waited  time.Duration // by the present turn
+
+	effects []core.Effect
+	sizes   fifo[wire.Bytes] // of the messages among them, in order
+	paid    func()           // performAll
+}
+
+type turn struct {
+	asked time.Duration
+	run   func()
+}
+
+// do runs f on the loop as soon as it can, which is never if the process has ended. F may step once.
+func (p *process) do(f func()) {
+	if !p.ended {
+		p.turns.push(turn{p.now, f})
+		p.serve()
+	}
+}
+
+// later is do, d from now.
+func (p *process) later(d time.Duration, f func()) { p.after(d, func() { p.do(f) }) }
+
+// timer runs f beside the loop, d from now or as soon after as the process can.
+func (p *process) timer(d time.Duration, f func()) {
+	p.after(d, func() {
+		if !p.ended {
+			p.network.start(0, f)
+		}
+	})
+}
+
+func (p *process) serve() {
+	if p.serving {
+		return
+	}
+	defer p.dieOnPanic()
+	for p.serving = true; !p.paying && p.running() && p.turns.len() > 0; {
+		t := p.turns.pop()
+		p.waited = p.now - t.asked
+		t.run()
+	}
+	p.serving = false
+}
+
+// dieOnPanic makes a panic end this process, not the run, and the audit report it.
+func (p *process) dieOnPanic() {
+	if cause := recover(); cause != nil {
+		p.end(fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
+	}
+}
+
+func (p *process) step(event core.Event) { p.stepAfter(0, event) }
+
+// stepAfter steps the machine with an event whose contents cost spent.
+func (p *process) stepAfter(spent time.Duration, event core.Event) {
+	p.effects = p.machine.Step(p.clocks(), event)
+	spent += p.charge(cost.Step, 1)
+	for _, effect := range p.effects {
+		switch e := effect.(type) {
+		case core.Send:
+			parts := wire.Split(e.Message)
+			p.sizes.push(parts)
+			spent += p.charge(cost.SetByteOut, parts.Set) + p.charge(cost.NameByteOut, parts.Other)
+		case core.Covered:
+			spent += p.charge(cost.CoveredItem, itemsIn(e.Segments))
+		}
+	}
+	if p.options.Trace != nil {
+		p.options.Trace(p.now, p.node, event, p.effects)
+	}
+	p.paying = true
+	p.thread.start(spent, p.paid)
+}
+
+// performAll starts the effects of the step that has been paid for, and goes on to the next.
+func (p *process) performAll() {
+	defer p.dieOnPanic()
+	for _, effect := range p.effects {
+		p.perform(effect)
+	}
+	// Only now, so that the messages of one step to one peer share a write.
+	for _, effect := range p.effects {
+		if e, sends := effect.(core.Send); sends && p.links[e.Peer] != nil {
+			p.links[e.Peer].write()
+		}
+	}
+	p.paying = false
+	p.serve()
+}
+
+func (p *process) perform(effect core.Effect) {
+	switch e := effect.(type) {
+	case core.Send:
+		if s, parts := p.links[e.Peer], p.sizes.pop(); s != nil {
+			s.send(frame{message: e.Message, parts: parts, malformed: p.decodes && !p.wellFormed(e.Message)})
+		}
+	case core.WakeAt:
+		p.later(p.started+e.Steady-p.now, func() { p.step(core.Wake{}) })
+	case core.Dial:
+		p.dial(e.Peer, e.Need)
+	case core.Hangup:
+		p.hangUp(e.Peer)
+	case core.Task:
+		p.startTask(e)
+	case core.Log:
+		p.background.start(p.charge(cost.LoggedItem, 1), nothing)
+		p.disk.log(e, func(err error) { p.do(func() { p.step(core.Logged{Seq: e.Seq, Err: err}) }) })
+	case core.Checkpoint:
+		p.disk.checkpoint(e, func(err error) { p.do(func() { p.step(core.Checkpointed{Err: err}) }) })
+	case core.Answer:
+		p.answer(e)
+	case core.Covered:
+		p.covered(e.Segments)
+	case core.Proposed:
+		p.proposed(e)
+	case core.Sealed:
+		p.sealed(e)
+	default:
+		panic(fmt.Sprintf("the simulator does not know the effect %T", effect))
+	}
+}
+
+func nothing() {}
+
+// startTask runs a task at once, and holds back its result until the cores have
+// paid what the prover charged for it.
+func (p *process) startTask(task core.Task) {
+	before := p.prover.Charged()
+	result := task.Run(p.prover)
+	price := p.prover.Charged() - before
+	p.proving, p.spent = p.proving+price, p.spent+price
+	threads := &p.workers
+	if task.Lane == core.LaneItem {
+		threads = &p.checks
+	}
+	threads.start(price, func() { p.do(func() { p.step(result) }) })
+}

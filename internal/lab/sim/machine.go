@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/place"
+	"github.com/tidewater-chain/tidewater/internal/lab/record"
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// These size the machine of a node that has one to itself.
+const (
+	// builderCores is the bound in the table of targets.
+	builderCores = 2
+	// A relay has a core for its ticks, and one more for each itemsPerCore a second
+	// that it is offered. At the rated profile a core does 150 when flat out; with
+	// a slower prover, the cores are more in proportion.
+	itemsPerCore  = 100
+	maxRelayCores = 8
+)
+
+// A machine is cores that some nodes share.
+type machine struct {
+	cores int
+	cpu   *resource
+	// starved holds the cores of each starve whose first node is here, so that they count as busy somewhere.
+	starved []*resource
+	// lab is the threads of the load generator and the observers, or nil if they run elsewhere.
+	lab *pool
+
+	busy        time.Duration // at the last sample
+	busyPercent []uint8
+}
+
+// A berth is where a node runs, and the cores that it is told it has.
+type berth struct{ machine, cores int }
+
+// sharedMachines places the nodes as a run on real hosts would.
+func sharedMachines(plan *scenario.Plan, count, cores int) ([]*machine, []berth, error) {
+	machines, hosts := make([]*machine, count), make([]place.Host, count)
+	for i := range machines {
+		machines[i], hosts[i].Cores = &machine{cores: cores}, cores
+	}
+	layout, err := place.New(plan, hosts, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	berths := make([]berth, plan.Network.Nodes())
+	for node := range berths {
+		berths[node] = berth{layout.MachineOf(node), layout.Cores(node)}
+	}
+	return machines, berths, nil
+}
+
+// ownMachines gives each node a machine that is ample for it.
+func ownMachines(plan *scenario.Plan, profile proof.Profile) (machines []*machine, berths []berth) {
+	rated, _ := proof.ProfileNamed("rated")
+	offered, slowness := plan.PeakRates(), max(1, float64(profile.PerInput)/float64(rated.PerInput))
+	for node := range plan.Network.Nodes() {
+		cores := builderCores
+		if !plan.IsBuilder(node) {
+			cores = min(maxRelayCores, 1+int(math.Ceil(slowness*offered[node]/itemsPerCore)))
+		}
+		machines, berths = append(machines, &machine{cores: cores}), append(berths, berth{node, cores})
+	}
+	return machines, berths
+}
+
+// build makes the machines, and a host on them for each node.
+func (w *world) build() (err error) {
+	var berths []berth
+	shared := w.options.Machines > 0
+	if !shared {
+		w.machines, berths = ownMachines(w.plan, w.standIn.Profile())
+	} else if w.machines, berths, err = sharedMachines(w.plan, w.options.Machines, w.options.Cores); err != nil {
+		return err
+	}
+	for i, clock := range w.timelines(berths) {
+		m := w.machines[i]
+		m.cpu = newResource(clock, m.cores, 1)
+		if shared {
+			m.lab = &pool{tenant: &tenant{on: m.cpu}, free: max(1, m.cores/2)}
+			clock.after(-clock.now, m.sample)
+		}
+	}
+	for node, b := range berths {
+		w.hosts = append(w.hosts, w.newHost(node, w.machines[b.machine], b.cores))
+	}
+	w.starved = map[*scenario.Outage]*resource{}
+	for o := range w.plan.OutagesOf(scenario.Starve) {
+		w.setAsideCores(o)
+	}
+	return nil
+}
+
+// timelines returns each machine's actor. Whatever shares cores affects each other at
+// once, so machines whose nodes are ever starved together have the same one.
+func (w *world) timelines(berths []berth) []*actor {
+	leader := make([]int, len(w.machines))
+	for i := range leader {
+		leader[i] = i
+	}
+	find := func(i int) int {
+		for leader[i] != i {
+			i, leader[i] = leader[i], leader[leader[i]]
+		}
+		return i
+	}
+	for o := range w.plan.OutagesOf(scenario.Starve) {
+		for _, node := range o.Nodes {
+			leader[find(berths[node].machine)] = find(berths[o.Nodes[0]].machine)
+		}
+	}
+	clocks := make([]*actor, len(leader))
+	for i := range clocks {
+		if clocks[find(i)] == nil {
+			clocks[find(i)] = w.engine.newActor()
+		}
+		clocks[i] = clocks[find(i)]
+	}
+	return clocks
+}
+
+// setAsideCores makes the cores of a starve: never more than its nodes had before.
+func (w *world) setAsideCores(o *scenario.Outage) {
+	had, counted := 0, map[*machine]bool{}
+	for _, node := range o.Nodes {
+		if m := w.hosts[node].machine; !counted[m] {
+			had, counted[m] = had+m.cores, true
+		}
+	}
+	if had > 0 {
+		first := w.hosts[o.Nodes[0]]
+		w.starved[o] = newResource(first.actor, min(o.Cores, had), 1)
+		first.machine.starved = append(first.machine.starved, w.starved[o])
+	}
+}
+
+// sample notes how busy the machine was in the second that has just ended, and in every one after it.
+func (m *machine) sample() {
+	var busy time.Duration
+	for _, r := range append(m.starved, m.cpu) {
+		r.settle()
+		busy += r.busy
+	}
+	if m.cpu.clock.now > 0 {
+		m.busyPercent = append(m.busyPercent, uint8(min(100, math.Round(100*(busy-m.busy).Seconds()/float64(m.cores)))))
+	}
+	m.busy = busy
+	m.cpu.clock.after(time.Second, m.sample)
+}
+
+// describeMachines lists the shared machines for the record.
+func (w *world) describeMachines() (list []record.Machine) {
+	for i, m := range w.machines[:w.options.Machines] {
+		list = append(list, record.Machine{Index: i, Host: fmt.Sprint("simulated", i), Cores: m.cores, BusyPercent: m.busyPercent})
+	}
+	return list
+}
