@@ -9,18 +9,16 @@ import (
 // checkAnswers checks that each answer was the right kind and in time.
 func (a *audit) checkAnswers() {
 	var acks, lags histogram
+	firstAnswers := a.firstAnswers()
 	for seq := range a.ledger.sends {
 		s := &a.ledger.sends[seq]
 		e, relay := &a.ledger.items[s.item], &a.world.nodes[s.relay]
 		if !s.recorded {
-			// A machine that loses power cannot record what its clients did meanwhile.
-			if !relay.under(e.intended, e.intended+answerWithin, scenario.PowerLoss) {
-				a.found.add(Soundness, "a planned send is in no record", "item %d, to relay %d at %v", s.item, s.relay, e.intended)
-			}
+			a.found.add(Soundness, "a planned send is in no record", "item %d, to relay %d at %v", s.item, s.relay, e.intended)
 			continue
 		}
 		lags.add(s.sent - e.intended)
-		if subject, what := a.judgeAnswer(s, e); what != "" {
+		if subject, what := a.judgeAnswer(s, e, firstAnswers); what != "" {
 			a.found.add(subject, what, "item %d (%v), sent to relay %d at %v: %v after %v", s.item, e.defect, s.relay, s.sent, s.outcome, s.answered-s.sent)
 		}
 		if s.outcome == record.Accepted && relay.serving(s.sent, s.answered) {
@@ -33,7 +31,7 @@ func (a *audit) checkAnswers() {
 		}
 	}
 	a.result.AckMs, a.result.GeneratorLagMs = acks.spread(1), lags.spread(1)
-	a.result.RefusedShare = a.refusedShare(warmUp, never)
+	a.result.RefusedShare = a.refusedShare(func(s *send) bool { return s.sent >= warmUp && a.world.nodes[s.relay].connected(s.sent, s.answered) })
 	if lag := a.result.GeneratorLagMs; lag.P99 > float64(tick/10) {
 		a.result.warn("the load generator fell behind, by %.0f ms at p99 and %.0f ms at worst; waits include that", lag.P99, lag.Max)
 	}
@@ -41,7 +39,7 @@ func (a *audit) checkAnswers() {
 
 func turnedDown(s *send) bool { return s.outcome != record.Accepted && s.outcome != record.Unanswered }
 
-func (a *audit) judgeAnswer(s *send, e *entry) (Subject, string) {
+func (a *audit) judgeAnswer(s *send, e *entry, firstAnswers map[[2]int]record.Time) (Subject, string) {
 	relay, due := &a.world.nodes[s.relay], s.sent+answerWithin
 	late := s.outcome == record.Unanswered || s.answered > due
 	switch {
@@ -52,7 +50,7 @@ func (a *audit) judgeAnswer(s *send, e *entry) (Subject, string) {
 		return NeverDrop, "an answer was neither success, a rejection nor a retryable refusal"
 	case s.outcome == record.Rejected && e.defect == scenario.Valid && lifetimeAcceptable(s, e):
 		return NeverDrop, "a valid item was rejected as bad input"
-	case late && relay.serving(s.sent, due) && !relay.under(s.sent, due, scenario.Delay):
+	case late && a.running(s.relay, s.sent, due, firstAnswers) && !relay.under(s.sent, due, scenario.Delay):
 		return NeverDrop, "a running relay gave no answer within 2 s"
 	}
 	return "", ""
@@ -64,20 +62,40 @@ func lifetimeAcceptable(s *send, e *entry) bool {
 	return e.expiry-s.answered > record.At(item.MinLifetime)+tick && e.expiry-s.sent < record.At(item.MaxLifetime)-tick
 }
 
-// refusedShare is of the valid submissions from from until until, to honest relays
-// that were up and connected and under none of the exempt faults.
-func (a *audit) refusedShare(from, until record.Time, exempt ...scenario.FaultKind) float64 {
-	isolation := make([]spans, a.plan.Network.Relays)
-	for relay := range isolation {
-		isolation[relay] = a.world.isolation(relay)
+// running reports whether a relay was honest, and its process up and not paused, from first to
+// last. One that is not ready is running once it has answered anybody; the lab can't tell sooner.
+func (a *audit) running(relay int32, first, last record.Time, firstAnswers map[[2]int]record.Time) bool {
+	n := &a.world.nodes[relay]
+	if n.serving(first, last) {
+		return true
 	}
+	life := n.lifeAt(first)
+	answered, ever := firstAnswers[[2]int{int(relay), life}]
+	return ever && answered <= first && min(n.lives[life].Ended, n.hostile) > last &&
+		!n.under(first, last, scenario.Pause, scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.Rollback)
+}
+
+// firstAnswers gives, by relay and life, the first answer of one that was not ready.
+func (a *audit) firstAnswers() map[[2]int]record.Time {
+	first := map[[2]int]record.Time{}
+	for _, s := range a.ledger.sends {
+		n := &a.world.nodes[s.relay]
+		if life := n.lifeAt(s.sent); s.outcome != record.Unanswered && life >= 0 && s.answered < n.lives[life].Ready {
+			key := [2]int{int(s.relay), life}
+			if at, known := first[key]; !known || s.answered < at {
+				first[key] = s.answered
+			}
+		}
+	}
+	return first
+}
+
+// refusedShare is of the valid submissions that count.
+func (a *audit) refusedShare(counts func(*send) bool) float64 {
 	sent, refused := 0, 0
 	for seq := range a.ledger.sends {
 		s := &a.ledger.sends[seq]
-		relay := &a.world.nodes[s.relay]
-		if !s.recorded || s.sent < from || s.sent >= until || a.ledger.items[s.item].defect != scenario.Valid ||
-			!relay.serving(s.sent, s.answered) || isolation[s.relay].touch(s.sent, s.answered) ||
-			relay.under(s.sent-coverWithin, s.answered, exempt...) {
+		if !s.recorded || a.ledger.items[s.item].defect != scenario.Valid || !counts(s) {
 			continue
 		}
 		if sent++; turnedDown(s) {

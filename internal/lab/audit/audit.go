@@ -1,5 +1,5 @@
-// Package audit checks a run's records against the five promises, the bounds on
-// bytes and links, and the scenario's own expectations.
+// Package audit checks a run's records against the five promises, the bounds of
+// its target, and the scenario's own expectations.
 //
 // It takes no node's word for anything that would excuse it. Who could reach whom
 // is worked out from the scenario's faults, and what was promised from the answers
@@ -28,15 +28,19 @@ const (
 	readyWithin  = 10 * second // promise 3: from a node's start
 	answerWithin = 2 * second  // promise 5
 	window       = 10 * second // over which rates are taken
-	warmUp       = 10 * second // refusals and surplus links are not counted before it
+	warmUp       = 10 * second // refusals are not counted before it
 )
 
 // audit is the state of one Check.
 type audit struct {
-	plan   *scenario.Plan
-	seen   *record.Record // all the records as one, which ends when the first of them did
-	world  *world
-	ledger *ledger
+	plan       *scenario.Plan
+	seen       *record.Record // all the records as one, which ends when the first of them did
+	target     target
+	world      *world
+	ledger     *ledger
+	injections []record.Sample
+	overloads  spans
+
 	found  findings
 	result *Result
 }
@@ -55,16 +59,19 @@ func Check(records []*record.Record) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &audit{plan: plan, seen: seen, ledger: newLedger(plan)}
+	a := &audit{plan: plan, seen: seen, target: targetOf(plan.Network), ledger: newLedger(plan)}
 	if err := a.checkNumbers(); err != nil {
 		return nil, err
 	}
 	a.ledger.enter(seen)
 	a.world = newWorld(plan, seen)
-	a.result = newResult(plan, seen)
+	a.injections = injections(seen.Samples)
+	a.overloads = findOverloads(plan, a.injections)
+	a.result = a.newResult()
 
 	a.checkLab(records)
 	a.checkLives()
+	a.checkProversPaid()
 	a.checkBatches()
 	a.checkAnswers()
 	a.checkStories()
@@ -72,7 +79,9 @@ func Check(records []*record.Record) (*Result, error) {
 	a.checkPairs()
 	a.checkProofRates()
 	a.checkOverloads()
-	a.checkBytes()
+	a.checkTimes()
+	a.checkMeters()
+	a.checkSetEncoding()
 	a.checkLinkCounts()
 	a.checkExpectations()
 
@@ -118,7 +127,9 @@ func (a *audit) checkNumbers() error {
 		every("a spot check", a.seen.SpotChecks, func(v record.SpotCheck) bool { return builder(v.Builder) && item(v.Item) }),
 		every("a link", a.seen.Links, func(v record.Link) bool { return node(v.Node) && node(v.Peer) }),
 		every("a sample", a.seen.Samples, func(v record.Sample) bool { return node(v.Node) }),
-		every("a batch", a.seen.Batches, func(v record.Batch) bool { return builder(v.Builder) && every("", v.Items, item) == nil }),
+		every("a batch", a.seen.Batches, func(v record.Batch) bool {
+			return builder(v.Builder) && (builder(v.Proposer) || !v.Opened || v.Failure != "") && every("", v.Items, item) == nil
+		}),
 	)
 }
 

@@ -144,7 +144,7 @@ func (r *run) cover(builder int, s scenario.Send, at record.Time) {
 
 // seal adds a batch that verified, finalized if there is a chain.
 func (r *run) seal(height uint64, at record.Time, sends ...scenario.Send) *record.Batch {
-	b := record.Batch{Builder: builder0, Height: height, Final: r.plan.Network.HasChain(), Timestamp: at, Sealed: at, Seen: at, Opened: true}
+	b := record.Batch{Builder: builder0, Proposer: builder0, Height: height, Final: r.plan.Network.HasChain(), Timestamp: at, Sealed: at, Seen: at, Opened: true}
 	for _, s := range sends {
 		b.Items = append(b.Items, s.Item)
 	}

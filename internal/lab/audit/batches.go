@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
-// checkBatches checks promise 1, and that the chain includes nothing twice.
+// checkBatches checks promise 1, and that the chain includes each item once and soon.
 func (a *audit) checkBatches() {
 	inBatch := make([]int, len(a.ledger.items)) // the last batch, from 1, that had each item
 	chain := map[uint64]*record.Batch{}
@@ -30,9 +31,11 @@ func (a *audit) checkBatches() {
 			chain[b.Height] = b
 		}
 	}
-	for _, height := range slices.Sorted(maps.Keys(chain)) {
-		a.checkFinal(chain[height])
+	final := slices.SortedFunc(maps.Values(chain), func(x, y *record.Batch) int { return cmp.Compare(x.Height, y.Height) })
+	for _, b := range final {
+		a.checkFinal(b)
 	}
+	a.checkNothingGivenUp(final)
 	for _, c := range a.seen.SpotChecks {
 		a.checkSpot(c)
 	}
@@ -116,7 +119,9 @@ func (a *audit) checkStories() {
 		earlier, wasFinal := final[story.Seq]
 		same := story.Final && story.State == earlier.State && story.Height == earlier.Height
 		retired := story.State == record.Unknown && story.Asked >= a.ledger.items[s.item].expiry+record.At(core.StoryRetention)
-		if what == "" && wasFinal && !same && !retired && !relay.under(earlier.Asked, story.Asked, scenario.Wipe, scenario.Rollback) {
+		// A lost disk may take an ending with it, but cannot make another.
+		lost := !story.Final && relay.under(earlier.Asked, story.Asked, scenario.Wipe, scenario.Rollback)
+		if what == "" && wasFinal && !same && !retired && !lost {
 			subject, what = Inclusion, "a final answer changed"
 		}
 		if what != "" {

@@ -16,7 +16,7 @@ const (
 	OneProof     Subject = "promise 4: one proof per peer per tick"
 	NeverDrop    Subject = "promise 5: refuse, never drop"
 	Inclusion    Subject = "inclusion: once, and told truly"
-	Bounds       Subject = "bounds: bytes, set encoding and links"
+	Bounds       Subject = "bounds: time, bytes, links and cost"
 	Expectations Subject = "the scenario's expectations"
 	Soundness    Subject = "the run itself: no crash, nothing unobserved"
 )

@@ -105,9 +105,10 @@ func (a *audit) killedAround(node int, t record.Time) bool {
 }
 
 func (a *audit) checkReturn(node int, life record.Life) {
-	n, hindrances := &a.world.nodes[node], a.world.isolation(node)
+	n := &a.world.nodes[node]
+	hindrances := slices.Clone(n.isolated)
 	for _, o := range n.outages {
-		if o.Kind == scenario.Pause || o.Kind == scenario.Skew || o.Kind == scenario.DiskFull {
+		if o.Kind == scenario.Pause {
 			hindrances = append(hindrances, spanOf(o, relayDown))
 		}
 	}

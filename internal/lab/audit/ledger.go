@@ -3,6 +3,7 @@ package audit
 import (
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // ledger sets what the records say beside what the plan intended.
@@ -17,6 +18,7 @@ type send struct {
 	sent, answered record.Time
 	outcome        record.Outcome
 	recorded       bool
+	overRating     bool // the refusal's code
 }
 
 // entry is an item and its fate.
@@ -47,6 +49,7 @@ func (l *ledger) enter(r *record.Record) {
 	for _, a := range r.Answers {
 		s := &l.sends[a.Seq]
 		s.sent, s.answered, s.outcome, s.recorded = a.Sent, a.Answered, a.Outcome, true
+		s.overRating = a.Code == string(core.CodeOverRating)
 	}
 	firstSeen := map[uint64]record.Time{}
 	for _, b := range r.Batches {

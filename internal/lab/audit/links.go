@@ -13,7 +13,9 @@ const (
 	relayPeers         = 8
 	relayPeersInRepair = 12
 	relayBuilders      = 2
-	builderFeeds       = 128
+	// repairEndsWithin is how long after a fault a relay may keep the links that it needed:
+	// as long as the fault's nodes may take to return.
+	repairEndsWithin = readyWithin
 )
 
 // checkProofRates checks promise 4. Two nodes have one link between them, however
@@ -54,18 +56,44 @@ func burst(times []record.Time) (first, last int, found bool) {
 	return 0, 0, false
 }
 
+// checkLinkCounts leaves out the links between builders.
 func (a *audit) checkLinkCounts() {
-	most, healthyUntil := &a.result.LinksMax, a.healthyUntil()
+	most, settled := &a.result.LinksMax, a.outsideRepair()
 	for i := range a.world.nodes {
 		honest := span{from: 0, until: min(a.world.nodes[i].hostile, a.seen.Machine.End)}
 		if a.plan.IsBuilder(i) {
-			most.BuilderToRelays = max(most.BuilderToRelays, a.checkLinkCount(i, false, honest, builderFeeds))
+			most.BuilderToRelays = max(most.BuilderToRelays, a.checkLinkCount(i, false, honest, a.target.builderLinks))
 			continue
 		}
 		most.RelayToBuilders = max(most.RelayToBuilders, a.checkLinkCount(i, true, honest, relayBuilders))
 		most.RelayToRelays = max(most.RelayToRelays, a.checkLinkCount(i, false, honest, relayPeersInRepair))
-		a.checkLinkCount(i, false, span{from: warmUp, until: min(honest.until, healthyUntil)}, relayPeers)
+		for _, s := range settled {
+			a.checkLinkCount(i, false, span{from: s.from, until: min(s.until, honest.until)}, relayPeers)
+		}
 	}
+}
+
+// outsideRepair lists when nothing called for a repair. The start does, since nodes come up
+// one by one, and so does any fault or hostile relay. An overload does not.
+func (a *audit) outsideRepair() (list spans) {
+	causes := spans{{from: 0, until: 0}}
+	for _, o := range a.world.faults {
+		causes = append(causes, spanOf(o, noExcuse))
+	}
+	for _, h := range a.plan.Hostile {
+		causes = append(causes, span{from: record.At(h.From.Duration), until: never})
+	}
+	for i := range a.world.nodes {
+		causes = append(causes, a.world.nodes[i].down...)
+	}
+	from := record.Time(0)
+	for _, c := range append(causes.sorted(), span{from: never, until: never}) {
+		if from < c.from {
+			list = append(list, span{from: from, until: c.from})
+		}
+		from = max(from, after(c.until, repairEndsWithin))
+	}
+	return list
 }
 
 // checkLinkCount returns the most links to builders, or to relays, that a node had at once.

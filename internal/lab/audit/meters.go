@@ -1,19 +1,10 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
-	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
-)
-
-// The bounds on bytes: a second, except for the set encoding.
-const (
-	relayInHealthy   = 8.9e6
-	relayInDisturbed = 13e6 // from honest peers
-	relayOutHealthy  = 20e6
-	builderInHealthy = 45e6
-	setPerLinkTick   = 32_000
 )
 
 // meter is one quantity that is measured for each honest node of a role.
@@ -21,57 +12,47 @@ type meter struct {
 	what               string
 	builders           bool
 	read               func(*record.Sample) float64
-	healthy, disturbed float64 // its bounds; 0 for none
+	over               record.Time // the window of its bounds
+	healthy, disturbed float64     // its bounds for the worst node; 0 for none
+	mean               float64     // its bound for the mean node, while the network is healthy
 	into               *Usage
 }
 
 func (a *audit) meters() []meter {
-	r := a.result
+	r, t := a.result, a.target
+	if a.seen.Run.Mode != record.Processes { // the simulator has no true CPU or memory
+		t.relayCoresMean, t.relayMB, t.builderCores, t.builderMB = 0, 0, 0, 0
+	}
 	in := func(s *record.Sample) float64 { return float64(s.In - s.InHostile) }
+	out := func(s *record.Sample) float64 { return float64(s.Out) }
 	rss := func(s *record.Sample) float64 { return float64(s.RSSKB) * 1024 / 1e6 }
 	return []meter{
-		{"bytes into a relay", false, in, relayInHealthy, relayInDisturbed, &r.RelayIn},
-		{"bytes out of a relay", false, func(s *record.Sample) float64 { return float64(s.Out) }, relayOutHealthy, 0, &r.RelayOut},
-		{"bytes into a builder", true, in, builderInHealthy, 0, &r.BuilderIn},
-		{read: func(s *record.Sample) float64 { return float64(s.Uploads) }, into: &r.RelayUploads},
-		{read: coresWithoutProver, into: &r.RelayCores},
-		{read: rss, into: &r.RelayRSSMB},
-		{builders: true, read: func(s *record.Sample) float64 { return float64(s.CPUMs) / 1000 }, into: &r.BuilderCores},
-		{builders: true, read: rss, into: &r.BuilderRSSMB},
+		{what: "bytes a second into a relay", read: in, over: window, healthy: t.relayIn, disturbed: t.relayInDisturbed, into: &r.RelayIn},
+		{what: "bytes a second out of a relay", read: out, over: window, healthy: t.relayOut, into: &r.RelayOut},
+		{what: "the mean relay's cores", read: cores, over: window, mean: t.relayCoresMean, into: &r.RelayCores},
+		{what: "a relay's memory, in MB", read: rss, over: second, healthy: t.relayMB, into: &r.RelayRSSMB},
+		{what: "bytes a second into a builder", builders: true, read: in, over: window, healthy: t.builderIn, into: &r.BuilderIn},
+		{what: "a builder's cores", builders: true, read: cores, over: window, healthy: t.builderCores, into: &r.BuilderCores},
+		{what: "a builder's memory, in MB", builders: true, read: rss, over: second, healthy: t.builderMB, into: &r.BuilderRSSMB},
+		{read: func(s *record.Sample) float64 { return float64(s.Uploads) }, over: window, into: &r.RelayUploads},
+		{read: coresWithoutProver, over: window, into: &r.RelayCoresWithoutProver},
 	}
 }
 
-func coresWithoutProver(s *record.Sample) float64 {
-	if s.CPUMs == 0 { // not measured
-		return 0
-	}
-	return float64(s.CPUMs-s.ProverMs) / 1000
-}
+// cores is the prover's charges alone where no CPU time was measured.
+func cores(s *record.Sample) float64 { return float64(cmp.Or(s.CPUMs, s.ProverMs)) / 1000 }
+
+func coresWithoutProver(s *record.Sample) float64 { return cores(s) - float64(s.ProverMs)/1000 }
 
 // healthyUntil is when the first fault, overload or hostile relay came, or never.
 func (a *audit) healthyUntil() record.Time {
 	if len(a.result.Disturbances) == 0 {
 		return never
 	}
-	return record.Time(a.result.Disturbances[0].FromS * float64(second))
+	return record.Time(math.Round(a.result.Disturbances[0].FromS * float64(second)))
 }
 
-// catchUp lists when a node was down, or had reason to fetch more than is new: for
-// six ticks after its return, and after the healing of any cut, on either side of it.
-func (a *audit) catchUp(node int) spans {
-	var list spans
-	for _, s := range a.world.nodes[node].down {
-		list = append(list, span{from: s.from, until: after(s.until, coverWithin)})
-	}
-	for _, o := range a.plan.Outages {
-		if o.Until != scenario.Never && (o.Kind == scenario.Partition || o.Kind == scenario.OneWay || o.Kind == scenario.Delay) {
-			list = append(list, span{from: record.At(o.Until), until: record.At(o.Until) + coverWithin})
-		}
-	}
-	return list
-}
-
-func (a *audit) checkBytes() {
+func (a *audit) checkMeters() {
 	// A node's seconds are nil where it has no sample, or had turned hostile.
 	samples := make([][]*record.Sample, len(a.world.nodes))
 	for node := range samples {
@@ -79,17 +60,8 @@ func (a *audit) checkBytes() {
 	}
 	for i := range a.seen.Samples {
 		s := &a.seen.Samples[i]
-		if s.Second < 0 || record.Time(s.Second+1)*second > a.world.nodes[s.Node].hostile {
-			continue
-		}
-		if s.Second < len(samples[s.Node]) {
+		if s.Second >= 0 && s.Second < len(samples[s.Node]) && record.Time(s.Second+1)*second <= a.world.nodes[s.Node].hostile {
 			samples[s.Node][s.Second] = s
-		}
-	}
-	for node := range a.world.nodes {
-		for _, l := range a.world.nodes[node].links {
-			a.checkSetBytes(l, l.Sets[0])
-			a.checkSetBytes(l, l.Sets[1])
 		}
 	}
 	for _, m := range a.meters() {
@@ -98,44 +70,40 @@ func (a *audit) checkBytes() {
 	a.plotBytes(samples[:a.plan.Network.Relays])
 }
 
-// checkSetBytes exempts a link in its first six ticks, or with an end that is catching
-// up: such a link has a whole set to describe, not a change.
-func (a *audit) checkSetBytes(l record.Link, s record.SetSent) {
-	r, bytes := a.result, int64(s.Bytes)
-	if s.At < 0 || s.At >= a.world.nodes[l.Node].hostile {
-		return
-	}
-	if s.At <= l.Up+coverWithin || a.catchUp(l.Node).touch(s.At-tick, s.At) || a.catchUp(l.Peer).touch(s.At-tick, s.At) {
-		r.SetBytesCatchUpMax = max(r.SetBytesCatchUpMax, bytes)
-		return
-	}
-	if r.SetBytesMax = max(r.SetBytesMax, bytes); bytes > setPerLinkTick {
-		a.found.add(Bounds, "set encoding on one link in one tick", "%s sent %d bytes at %v, and may send %d", a.name(l.Node), bytes, s.At, setPerLinkTick)
-	}
-}
+// average is a running mean.
+type average struct{ sum, count float64 }
+
+func (m *average) add(v float64) { m.sum, m.count = m.sum+v, m.count+1 }
+func (m average) value() float64 { return m.sum / max(m.count, 1) }
 
 func (a *audit) checkMeter(m meter, samples [][]*record.Sample) {
-	sum, count := 0.0, 0
+	var all, healthy average
+	healthySeconds := int(a.healthyUntil() / second)
 	for node, own := range samples {
 		if a.plan.IsBuilder(node) != m.builders {
 			continue
 		}
 		values := make([]float64, len(own))
 		for i, s := range own {
-			if s != nil {
-				values[i] = m.read(s)
-				sum, count = sum+values[i], count+1
+			if s == nil {
+				continue
+			}
+			values[i] = m.read(s)
+			if all.add(values[i]); i < healthySeconds {
+				healthy.add(values[i])
 			}
 		}
 		a.checkWindows(m, node, values)
 	}
-	m.into.Mean = sum / float64(max(count, 1))
+	if m.into.Mean = all.value(); m.mean > 0 && healthy.value() > m.mean {
+		a.found.add(Bounds, m.what, "%.3g while the network was healthy, and may be %v", healthy.value(), m.mean)
+	}
 }
 
-// checkWindows takes the mean of each 10 s, or of the whole run if it is shorter,
+// checkWindows takes the mean of each window, or of the whole run if it is shorter,
 // and reports a node's first that is over its bound.
 func (a *audit) checkWindows(m meter, node int, values []float64) {
-	length, catchUp, reported := min(len(values), int(window/second)), a.catchUp(node), false
+	length, catchUp, reported := min(len(values), int(m.over/second)), a.world.catchUp(node), false
 	for first := 0; length > 0 && first+length <= len(values); first++ {
 		from, until := record.Time(first)*second, record.Time(first+length)*second
 		if catchUp.touch(from, until-1) {
@@ -151,7 +119,7 @@ func (a *audit) checkWindows(m meter, node int, values []float64) {
 		mean := sum / float64(length)
 		m.into.Max = max(m.into.Max, mean)
 		if bound > 0 && mean > bound && !reported {
-			a.found.add(Bounds, m.what, "%s had %.2f MB/s in the 10 s from %v, and may have %.1f", a.name(node), mean/1e6, from, bound/1e6)
+			a.found.add(Bounds, m.what, "%s had %.4g in the %v from %v, and may have %.4g", a.name(node), mean, m.over, from, bound)
 			reported = true
 		}
 	}

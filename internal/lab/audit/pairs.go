@@ -13,45 +13,84 @@ import (
 type builderAudit struct {
 	*audit
 	builder   int
-	coverage  []*record.Coverage // for each of its lives
-	obstacles []spans            // for each relay
+	node      *node
+	obstacles []spans // from each node
 
-	own          findings
-	waits        []histogram // for each second of intended sends
+	own findings
+	pairCounts
+}
+
+// pairCounts sums up the pairs of one builder, or of all.
+type pairCounts struct {
+	waits, apart []histogram // for each second of intended sends
 	excused      [excuses]int
+	lateness     []lateness // for each shortage
 	ackToCovered record.Time
 }
 
+func (a *audit) newPairCounts() pairCounts {
+	n := seconds(a.plan)
+	return pairCounts{waits: make([]histogram, n), apart: make([]histogram, n), lateness: make([]lateness, len(a.world.shortages))}
+}
+
+func (c *pairCounts) merge(other *pairCounts) {
+	for s := range c.waits {
+		c.waits[s].merge(&other.waits[s])
+		c.apart[s].merge(&other.apart[s])
+	}
+	for why, count := range other.excused {
+		c.excused[why] += count
+	}
+	for i, l := range other.lateness {
+		c.lateness[i] = lateness{c.lateness[i].pairs + l.pairs, c.lateness[i].late + l.late}
+	}
+	c.ackToCovered = max(c.ackToCovered, other.ackToCovered)
+}
+
 func (a *audit) checkPairs() {
-	builders := make([]*builderAudit, a.plan.Network.Builders)
+	all, found := a.newPairCounts(), make([]findings, a.plan.Network.Builders)
 	var running sync.WaitGroup
+	var merging sync.Mutex
 	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
-	for i := range builders {
+	for i := range found {
 		cores <- struct{}{}
 		running.Go(func() {
-			builders[i] = a.newBuilderAudit(a.plan.Network.Relays + i)
-			builders[i].checkItems()
-			<-cores
+			defer func() { <-cores }()
+			b := a.newBuilderAudit(a.plan.Network.Relays + i)
+			b.checkItems()
+			merging.Lock()
+			defer merging.Unlock()
+			all.merge(&b.pairCounts)
+			found[i] = b.own
 		})
 	}
 	running.Wait()
 
-	r, waits := a.result, make([]histogram, seconds(a.plan))
-	for _, b := range builders {
-		a.found.merge(b.own)
-		for s := range waits {
-			waits[s].merge(&b.waits[s])
-		}
-		for why, count := range b.excused {
-			if count > 0 {
-				r.Excuses[excuse(why).String()] += count
-				r.PairsExcused += count
-			}
-		}
-		r.AckToCoveredTicks = max(r.AckToCoveredTicks, float64(b.ackToCovered)/float64(tick))
+	for _, own := range found {
+		a.found.merge(own)
 	}
-	r.PairsChecked = r.Accepted * len(builders)
-	r.summarizeWaits(waits)
+	for i, s := range a.world.shortages {
+		a.checkShortage(s, all.lateness[i])
+	}
+	r := a.result
+	r.PairsChecked, r.AckToCoveredTicks = r.Accepted*len(found), float64(all.ackToCovered)/float64(tick)
+	r.summarizeWaits(all.waits)
+	r.summarizeApart(&all)
+}
+
+func (r *Result) summarizeApart(c *pairCounts) {
+	for why, count := range c.excused {
+		if count > 0 {
+			r.Excuses[excuse(why).String()] = count
+			r.PairsExcused += count
+		}
+	}
+	t := &r.Timeline
+	for s, h := range c.apart {
+		t.Apart[s], t.ApartUncovered[s] = float64(h.total), float64(h.infinite)
+		h.total, h.infinite = h.total-h.infinite, 0
+		t.ApartP50[s], t.ApartMax[s] = h.quantile(0.5, tick), h.quantile(1, tick)
+	}
 }
 
 func (r *Result) summarizeWaits(waits []histogram) {
@@ -74,16 +113,9 @@ func (r *Result) summarizeWaits(waits []histogram) {
 }
 
 func (a *audit) newBuilderAudit(builder int) *builderAudit {
-	b := &builderAudit{audit: a, builder: builder, waits: make([]histogram, seconds(a.plan))}
-	for _, life := range a.world.nodes[builder].lives {
-		coverage := &record.Coverage{}
-		if i := slices.IndexFunc(a.seen.Coverage, func(c *record.Coverage) bool { return c.Builder == builder && c.Started == life.Started }); i >= 0 {
-			coverage = a.seen.Coverage[i]
-		}
-		b.coverage = append(b.coverage, coverage)
-	}
-	for relay := range a.plan.Network.Relays {
-		b.obstacles = append(b.obstacles, a.world.obstacles(relay, builder))
+	b := &builderAudit{audit: a, builder: builder, node: &a.world.nodes[builder], pairCounts: a.newPairCounts()}
+	for holder := range a.world.nodes {
+		b.obstacles = append(b.obstacles, a.world.obstacles(holder, builder))
 	}
 	return b
 }
@@ -92,7 +124,7 @@ func (b *builderAudit) checkItems() {
 	for i := range b.ledger.items {
 		item, e := int32(i), &b.ledger.items[i]
 		covered := never
-		for _, coverage := range b.coverage {
+		for _, coverage := range b.node.coverage {
 			covered = min(covered, coverage.Time(item))
 		}
 		switch {
@@ -114,27 +146,40 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 		if s.outcome != record.Accepted {
 			continue
 		}
-		c := b.obstacles[s.relay].run(s.answered, coverWithin)
-		excuse := b.excuse(e, c, covered)
+		t := b.world.termsAt(s.answered)
+		c := b.obstacles[s.relay].run(s.answered, t.within)
+		excuse := b.excuse(e, t, c, covered)
 		if !broken {
 			var lost bool
-			if broken, lost = b.checkDeadlines(item, e, s, c); lost && excuse != noExcuse {
+			if broken, lost = b.checkDeadlines(item, e, s, t, c); lost && excuse != noExcuse {
 				excuse = diskLost
 			}
 		}
-		if excuse == noExcuse && covered != never {
+		switch {
+		case t.during >= 0 && !accepted:
+			b.countLateness(item, e, s, &b.lateness[t.during])
+		case t.during < 0 && excuse == noExcuse && covered != never:
 			b.ackToCovered = max(b.ackToCovered, covered-s.answered)
 		}
 		if !accepted || excuse == noExcuse {
 			accepted, why = true, excuse
 		}
 	}
-	switch {
+	switch wait := since(e.intended, covered); {
 	case !accepted:
 	case why != noExcuse:
 		b.excused[why]++
+		b.apart[e.intended/second].add(wait)
 	default:
-		b.waits[e.intended/second].add(since(e.intended, covered))
+		b.waits[e.intended/second].add(wait)
+	}
+}
+
+// countLateness sets a pair of a shortage against the usual six ticks.
+func (b *builderAudit) countLateness(item int32, e *entry, s *send, l *lateness) {
+	deadline := b.obstacles[s.relay].run(s.answered, coverWithin).deadline
+	if l.pairs++; deadline < e.gone() && b.node.covered(item, deadline) > deadline && !b.lostWithDisk(item, e, s, deadline) {
+		l.late++
 	}
 }
 
@@ -147,10 +192,12 @@ func since(start, t record.Time) record.Time {
 
 // excuse says why a pair is counted apart, if it is. An obstacle that came after
 // the item was covered is no excuse.
-func (b *builderAudit) excuse(e *entry, c clock, covered record.Time) excuse {
+func (b *builderAudit) excuse(e *entry, t terms, c clock, covered record.Time) excuse {
 	switch {
 	case c.first.why != noExcuse && covered >= c.first.from:
 		return c.first.why
+	case t.apart:
+		return scarce
 	case covered != never:
 		return noExcuse
 	case e.included <= c.deadline:
@@ -166,28 +213,24 @@ func (b *builderAudit) excuse(e *entry, c clock, covered record.Time) excuse {
 // checkDeadlines checks the clock that began at an acknowledgement, and then one for
 // each later life of the builder, which must come to hold the item again. It reports
 // whether a promise was broken, or else whether the item went with its relay's disk.
-func (b *builderAudit) checkDeadlines(item int32, e *entry, s *send, c clock) (broken, lost bool) {
-	node := &b.world.nodes[b.builder]
+func (b *builderAudit) checkDeadlines(item int32, e *entry, s *send, t terms, c clock) (broken, lost bool) {
 	for c.deadline < e.gone() {
-		life, covered := node.lifeAt(c.deadline), never
-		if life >= 0 {
-			covered = b.coverage[life].Time(item)
-		}
+		life, covered := b.node.lifeAt(c.deadline), b.node.covered(item, c.deadline)
 		switch {
 		case covered <= c.deadline:
 		case c.deadline > b.seen.Machine.End:
 			b.own.add(Soundness, "the run ended before an item was due", "item %d was due at %s by %v", item, b.name(b.builder), c.deadline)
 			return true, false
-		case b.lostWithDisk(item, s, c.deadline):
+		case b.lostWithDisk(item, e, s, c.deadline):
 			return false, true
 		default:
 			b.reportLate(item, s, c.deadline, covered)
 			return true, false
 		}
-		if life+1 == len(node.lives) {
+		if life+1 == len(b.node.lives) {
 			break
 		}
-		c = b.obstacles[s.relay].run(node.lives[life+1].Started, coverWithin)
+		c = b.obstacles[s.relay].run(b.node.lives[life+1].Started, t.within)
 	}
 	return false, false
 }
@@ -208,30 +251,4 @@ func (b *builderAudit) reportLate(item int32, s *send, deadline, covered record.
 // coveredBetween reports whether some life of some builder first covered the item from from until until.
 func (a *audit) coveredBetween(item int32, from, until record.Time) bool {
 	return slices.ContainsFunc(a.seen.Coverage, func(c *record.Coverage) bool { return c.Time(item) >= from && c.Time(item) < until })
-}
-
-// lostWithDisk reports whether promise 2 excuses an item: its relay lost it with a
-// disk, and nothing shows that a relay that stayed up until the deadline held it.
-// Relays keep each other's items in memory only, so one that restarted is no witness.
-func (a *audit) lostWithDisk(item int32, s *send, deadline record.Time) bool {
-	origin := &a.world.nodes[s.relay]
-	outage := origin.diskLoss(s, deadline)
-	if outage == nil {
-		return false
-	}
-	loss, relays := record.At(outage.From), a.world.nodes[:a.plan.Network.Relays]
-	witness := func(n node) bool { return n.undisturbed(s.answered, deadline) }
-	switch {
-	case !origin.undisturbed(s.answered, loss-1) || !slices.ContainsFunc(relays, witness):
-		return true
-	case s.answered+coverWithin <= loss: // it had had time to reach everybody
-		return false
-	case a.coveredBetween(item, loss+tick, deadline): // somebody passed it on afterwards
-		return slices.ContainsFunc(a.world.epochs, func(e epoch) bool { return e.paths != nil && e.from > loss && e.from <= deadline })
-	case a.coveredBetween(item, 0, loss-2*tick): // its relay had proven it to its peers
-		return !slices.ContainsFunc(origin.links, func(l record.Link) bool {
-			return !a.plan.IsBuilder(l.Peer) && l.Up <= s.answered && l.Down >= loss && witness(relays[l.Peer])
-		})
-	}
-	return true
 }

@@ -1,11 +1,10 @@
 package audit
 
 // paths is what remained, just after a fault, of the links that existed just before it.
+// Any honest path counts: over standbys, and through builders, which always reach each other.
 type paths struct {
-	// island names the same relay for all relays that honest links still joined.
-	// Builders forward nothing, so they join no islands.
+	// island names the same node for all nodes that honest links still joined.
 	island []int
-	fed    map[[2]int]bool // island, builder
 	// unlinked is set for a node that had no link left at all.
 	unlinked []bool
 }
@@ -13,40 +12,40 @@ type paths struct {
 // findPaths returns nil if the fault that began e took no link away, since then it
 // is not what left anybody without a path.
 func (w *world) findPaths(e *epoch) *paths {
-	p := &paths{island: make([]int, len(w.nodes)), fed: map[[2]int]bool{}, unlinked: make([]bool, len(w.nodes))}
+	p := &paths{island: make([]int, len(w.nodes)), unlinked: make([]bool, len(w.nodes))}
 	for n := range w.nodes {
 		p.island[n], p.unlinked[n] = n, true
 	}
-	var feeds [][2]int
 	tookLinks := false
 	for n := range w.nodes {
 		for _, link := range w.nodes[n].links {
 			switch {
 			case link.Up > e.from || link.Down < e.from:
-				continue
 			case e.side[n] == nowhere || e.side[n] != e.side[link.Peer]:
 				tookLinks = true
-				continue
-			case w.plan.IsBuilder(n):
-			case w.plan.IsBuilder(link.Peer):
-				feeds = append(feeds, [2]int{n, link.Peer})
 			default:
-				p.island[p.find(n)] = p.find(link.Peer)
+				p.join(n, link.Peer)
+				p.unlinked[n] = false
 			}
-			p.unlinked[n] = false
 		}
 	}
 	if !tookLinks {
 		return nil
 	}
+	lastOn := map[int]int{}
+	for b := w.plan.Network.Relays; b < len(w.nodes); b++ {
+		if other, ok := lastOn[e.side[b]]; ok && e.side[b] != nowhere {
+			p.join(b, other)
+		}
+		lastOn[e.side[b]] = b
+	}
 	for n := range p.island {
 		p.island[n] = p.find(n)
 	}
-	for _, feed := range feeds {
-		p.fed[[2]int{p.island[feed[0]], feed[1]}] = true
-	}
 	return p
 }
+
+func (p *paths) join(a, b int) { p.island[p.find(a)] = p.find(b) }
 
 func (p *paths) find(n int) int {
 	for p.island[n] != n {
@@ -56,4 +55,4 @@ func (p *paths) find(n int) int {
 	return n
 }
 
-func (p *paths) severed(relay, builder int) bool { return !p.fed[[2]int{p.island[relay], builder}] }
+func (p *paths) severed(a, b int) bool { return p.island[a] != p.island[b] }

@@ -64,18 +64,24 @@ type Result struct {
 	StoriesChecked  int `json:"stories_checked"`
 	ProofsSent      int `json:"proofs_sent"`
 
-	// In each Usage, Max is the worst honest node over any 10 s outside catch-up.
-	RelayIn      Usage `json:"relay_in_bytes_per_s"`
-	RelayOut     Usage `json:"relay_out_bytes_per_s"`
-	RelayUploads Usage `json:"relay_upload_bytes_per_s"`
-	RelayCores   Usage `json:"relay_cores_without_prover"`
-	RelayRSSMB   Usage `json:"relay_rss_mb"`
-	BuilderIn    Usage `json:"builder_in_bytes_per_s"`
-	BuilderCores Usage `json:"builder_cores"`
-	BuilderRSSMB Usage `json:"builder_rss_mb"`
+	// In each Usage, Max is the worst honest node over any 10 s outside catch-up; for memory, in any second.
+	RelayIn                 Usage `json:"relay_in_bytes_per_s"`
+	RelayOut                Usage `json:"relay_out_bytes_per_s"`
+	RelayUploads            Usage `json:"relay_upload_bytes_per_s"`
+	RelayCores              Usage `json:"relay_cores"`
+	RelayCoresWithoutProver Usage `json:"relay_cores_without_prover"`
+	RelayRSSMB              Usage `json:"relay_rss_mb"`
+	BuilderIn               Usage `json:"builder_in_bytes_per_s"`
+	BuilderCores            Usage `json:"builder_cores"`
+	BuilderRSSMB            Usage `json:"builder_rss_mb"`
 
-	SetBytesMax        int64      `json:"set_bytes_per_link_tick"`
-	SetBytesCatchUpMax int64      `json:"set_bytes_per_link_tick_in_catch_up"`
+	ProverSeconds float64 `json:"prover_seconds"` // what the formula charged all nodes
+	// RelayInBound is the bound on RelayIn in a healthy network of this shape.
+	RelayInBound float64 `json:"relay_in_bytes_per_s_bound"`
+
+	// SetBytesCatchUpMax is the largest whole set that passed the bound in a catch-up.
+	SetBytesMax        int        `json:"set_bytes_per_link_tick"`
+	SetBytesCatchUpMax int        `json:"set_bytes_per_link_tick_in_catch_up"`
 	LinksMax           LinkCounts `json:"links_max"`
 
 	GeneratorLagMs Spread        `json:"generator_lag_ms"`
@@ -132,44 +138,54 @@ type Disturbance struct {
 // Timeline has a value for each second of the run. Items count in the second of
 // their intended send.
 type Timeline struct {
-	Sent        []float64 `json:"sent"`
-	Accepted    []float64 `json:"accepted"`
-	Refused     []float64 `json:"refused"`
-	Pending     []float64 `json:"pending"`
-	WaitP50     []float64 `json:"wait_ticks_p50"`
-	WaitP99     []float64 `json:"wait_ticks_p99"`
-	WaitMax     []float64 `json:"wait_ticks_max"`
-	RelayInMean []float64 `json:"relay_in_bytes_mean"`
-	RelayInMax  []float64 `json:"relay_in_bytes_max"`
+	Sent     []float64 `json:"sent"`
+	Accepted []float64 `json:"accepted"`
+	Refused  []float64 `json:"refused"`
+	Pending  []float64 `json:"pending"`
+	WaitP50  []float64 `json:"wait_ticks_p50"`
+	WaitP99  []float64 `json:"wait_ticks_p99"`
+	WaitMax  []float64 `json:"wait_ticks_max"`
+	// The pairs that were counted apart: how many, how many of them were never covered,
+	// and how long the others waited.
+	Apart          []float64 `json:"apart_pairs"`
+	ApartUncovered []float64 `json:"apart_pairs_never_covered"`
+	ApartP50       []float64 `json:"apart_wait_ticks_p50"`
+	ApartMax       []float64 `json:"apart_wait_ticks_max"`
+	RelayInMean    []float64 `json:"relay_in_bytes_mean"`
+	RelayInMax     []float64 `json:"relay_in_bytes_max"`
 }
 
 // Passed reports whether every promise and expectation held.
 func (r *Result) Passed() bool { return len(r.Violations) == 0 }
 
-func newResult(plan *scenario.Plan, seen *record.Record) *Result {
-	n := plan.Network
+func (a *audit) newResult() *Result {
+	plan, seen, n := a.plan, a.seen, a.plan.Network
 	r := &Result{
 		Scenario: plan.Name, Seed: plan.Seed, Commit: seen.Run.Commit, Mode: seen.Run.Mode, Machines: seen.Run.Machines,
 		Prover: n.Prover, Relays: n.Relays, Builders: n.Builders, Shards: n.Shards, FanIn: n.FanIn, Rated: n.RatedItemsPerS,
+		RelayInBound: a.target.relayIn, Disturbances: a.disturbances(),
 		Warnings: []string{}, Refusals: map[string]int{}, Excuses: map[string]int{},
 	}
 	t := &r.Timeline
-	for _, series := range []*[]float64{&t.Sent, &t.Accepted, &t.Refused, &t.Pending, &t.WaitP50, &t.WaitP99, &t.WaitMax, &t.RelayInMean, &t.RelayInMax} {
+	for _, series := range []*[]float64{
+		&t.Sent, &t.Accepted, &t.Refused, &t.Pending, &t.WaitP50, &t.WaitP99, &t.WaitMax,
+		&t.Apart, &t.ApartUncovered, &t.ApartP50, &t.ApartMax, &t.RelayInMean, &t.RelayInMax,
+	} {
 		*series = make([]float64, seconds(plan))
 	}
-	r.Disturbances = disturbances(plan)
 	return r
 }
 
 // seconds is the length of a timeline: every planned send falls inside it.
 func seconds(plan *scenario.Plan) int { return int((record.At(plan.End()) + second - 1) / second) }
 
-func disturbances(plan *scenario.Plan) []Disturbance {
+func (a *audit) disturbances() []Disturbance {
+	plan := a.plan
 	list, end := []Disturbance{}, plan.End()
-	for _, o := range plan.Outages {
+	for _, o := range a.world.faults {
 		list = append(list, Disturbance{string(o.Kind), len(o.Nodes), o.From.Seconds(), min(o.Until, end).Seconds()})
 	}
-	for _, o := range overloads(plan) {
+	for _, o := range a.overloads {
 		list = append(list, Disturbance{"overload", 0, o.from.Duration().Seconds(), o.until.Duration().Seconds()})
 	}
 	turned := map[float64]int{}

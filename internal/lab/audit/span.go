@@ -19,6 +19,7 @@ const (
 	repairing
 	relayHostile
 	diskLost
+	scarce
 	includedFirst
 	expiredFirst
 	unobserved
@@ -28,7 +29,8 @@ const (
 func (e excuse) String() string {
 	return [...]string{
 		"", "its relay was down", "the builder was down", "relay and builder were cut apart", "a new path had to be dialled",
-		"its relay turned hostile", "its relay's disk was lost", "included first", "expired first", "the run ended first",
+		"its relay turned hostile", "its relay's disk was lost", "a shortage began",
+		"included first", "expired first", "the run ended first",
 	}[e]
 }
 

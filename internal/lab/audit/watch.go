@@ -12,10 +12,21 @@ import (
 type Watch struct {
 	plan   *scenario.Plan
 	ledger *ledger
+	within record.Time
 }
 
 // NewWatch returns a watch for one run.
-func NewWatch(plan *scenario.Plan) *Watch { return &Watch{plan: plan, ledger: newLedger(plan)} }
+func NewWatch(plan *scenario.Plan) *Watch {
+	return &Watch{plan: plan, ledger: newLedger(plan), within: longestClock(plan)}
+}
+
+// longestClock is the most that promise 3 allows any of a plan's items.
+func longestClock(plan *scenario.Plan) record.Time {
+	if _, shortages := sortFaults(plan); len(shortages) > 0 {
+		return coverInShortage
+	}
+	return coverWithin
+}
 
 // Settled reports whether, at now, every clock of promise 3 has run out and every
 // accepted item's fate is known. It becomes true in bounded time, whatever the nodes do.
@@ -35,7 +46,7 @@ func (w *Watch) Settled(r *record.Record, now record.Time) bool {
 			lastStart = max(lastStart, min(life.Ready, max(life.Started, lastFault(w.plan))+repairWithin+readyWithin))
 		}
 	}
-	if now <= lastStart+coverWithin {
+	if now <= lastStart+w.within {
 		return false
 	}
 	if !w.plan.Network.HasChain() {
@@ -79,7 +90,7 @@ func lastFault(plan *scenario.Plan) record.Time {
 // Horizon is when to stop a run on many machines, none of which sees enough to use
 // a Watch: every clock has run out by then, and a working chain has had two more blocks.
 func Horizon(plan *scenario.Plan) time.Duration {
-	end := max(record.At(plan.End())+answerWithin, lastFault(plan)+readyWithin) + coverWithin + tick
+	end := max(record.At(plan.End())+answerWithin, lastFault(plan)+readyWithin) + longestClock(plan) + tick
 	if plan.Network.HasChain() {
 		end += 2*record.At(plan.Network.BlockInterval.Duration) + finalWithin
 	}

@@ -3,68 +3,55 @@ package audit
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
 
-// cuttingDelay is the least delay that counts as a cut. An item takes several
-// messages a hop, and six ticks have no room for one more tick on each.
-const cuttingDelay = 500 * time.Millisecond
-
 // world is who was up and who could reach whom. It follows from the plan's faults,
 // from when the lab started and killed processes, and from the links that it saw.
 type world struct {
-	plan   *scenario.Plan
-	nodes  []node
-	epochs []epoch // in order; the first begins at time 0
+	plan      *scenario.Plan
+	faults    []*scenario.Outage
+	shortages []shortage
+	nodes     []node
+	epochs    []epoch // in order; the first begins at time 0
+	// rerouting is the time to dial, and six ticks, after each change in who reaches whom.
+	rerouting spans
+	// healing is from the start of each cut that healed until six ticks after its end.
+	healing spans
 }
 
 type node struct {
-	lives   []record.Life // in order
-	links   []record.Link // each ends no later than the life that it belongs to
-	down    spans         // from a kill until ready again, and while paused
-	hostile record.Time   // when it turns, or never
-	outages []*scenario.Outage
+	shard    int                // or noShard
+	lives    []record.Life      // in order
+	coverage []*record.Coverage // of a builder, for each life
+	links    []record.Link      // each ends no later than the life that it belongs to
+	down     spans              // from a kill until ready again, and while paused
+	isolated spans              // with no live peer, and then for the time to dial one
+	hostile  record.Time        // when it turns, or never
+	outages  []*scenario.Outage
 }
 
-// epoch is a stretch of time in which no fault starts or ends.
-type epoch struct {
-	from, until record.Time
-	// side is the same for nodes that can dial each other, and nowhere for one that
-	// is stopped or hostile.
-	side []int
-	// relaysOn and buildersOn count the nodes on each side.
-	relaysOn, buildersOn map[int]int
-	// paths is set if a fault began the epoch.
-	paths *paths
-}
-
-const nowhere = -1
+// noShard is a builder's.
+const noShard = -1
 
 func newWorld(plan *scenario.Plan, seen *record.Record) *world {
 	w := &world{plan: plan, nodes: make([]node, plan.Network.Nodes())}
+	w.faults, w.shortages = sortFaults(plan)
 	for _, life := range seen.Lives {
 		w.nodes[life.Node].lives = append(w.nodes[life.Node].lives, life)
 	}
-	for i := range plan.Outages {
-		for _, n := range plan.Outages[i].Nodes {
-			w.nodes[n].outages = append(w.nodes[n].outages, &plan.Outages[i])
+	for _, o := range w.faults {
+		for _, n := range o.Nodes {
+			w.nodes[n].outages = append(w.nodes[n].outages, o)
+		}
+		if o.Until != scenario.Never && w.cuts(o) {
+			w.healing = append(w.healing, span{from: record.At(o.From), until: record.At(o.Until) + coverWithin})
 		}
 	}
 	for i := range w.nodes {
-		n := &w.nodes[i]
-		slices.SortFunc(n.lives, func(a, b record.Life) int { return cmp.Compare(a.Started, b.Started) })
-		n.hostile = never
-		if turn, ok := plan.Turn(i); ok {
-			n.hostile = record.At(turn.From)
-		}
-		why := relayDown
-		if plan.IsBuilder(i) {
-			why = builderDown
-		}
-		n.findDowntime(why)
+		w.describe(i, seen.Coverage)
 	}
 	for _, link := range seen.Links {
 		n := &w.nodes[link.Node]
@@ -74,7 +61,38 @@ func newWorld(plan *scenario.Plan, seen *record.Record) *world {
 		n.links = append(n.links, link)
 	}
 	w.findEpochs()
+	for i := range w.nodes {
+		w.nodes[i].isolated = w.isolation(i)
+	}
 	return w
+}
+
+func (w *world) cuts(o *scenario.Outage) bool {
+	return o.Kind == scenario.Partition || o.Kind == scenario.OneWay || o.Kind == scenario.Delay && o.By >= cuttingDelay ||
+		slices.ContainsFunc(w.shortages, func(s shortage) bool { return s.Outage == o && s.total })
+}
+
+func (w *world) describe(i int, coverage []*record.Coverage) {
+	n := &w.nodes[i]
+	slices.SortFunc(n.lives, func(a, b record.Life) int { return cmp.Compare(a.Started, b.Started) })
+	n.hostile = never
+	if turn, ok := w.plan.Turn(i); ok {
+		n.hostile = record.At(turn.From)
+	}
+	if !w.plan.IsBuilder(i) {
+		n.shard = w.plan.Seat(i).Shard
+		n.findDowntime(relayDown)
+		return
+	}
+	n.shard = noShard
+	n.findDowntime(builderDown)
+	for _, life := range n.lives {
+		own := &record.Coverage{}
+		if at := slices.IndexFunc(coverage, func(c *record.Coverage) bool { return c.Builder == i && c.Started == life.Started }); at >= 0 {
+			own = coverage[at]
+		}
+		n.coverage = append(n.coverage, own)
+	}
 }
 
 func (n *node) findDowntime(why excuse) {
@@ -136,96 +154,82 @@ func (n *node) diskLoss(s *send, last record.Time) *scenario.Outage {
 	return first
 }
 
-func (w *world) findEpochs() {
-	faults := map[time.Duration]bool{}
-	starts := []time.Duration{0}
-	for _, step := range w.plan.Steps() {
-		starts = append(starts, step.At)
-		faults[step.At] = faults[step.At] || !step.Undo
+// covered returns when the life that a builder had at t first covered an item, or never.
+func (n *node) covered(item int32, t record.Time) record.Time {
+	if life := n.lifeAt(t); life >= 0 {
+		return n.coverage[life].Time(item)
 	}
-	for _, h := range w.plan.Hostile {
-		starts, faults[h.From.Duration] = append(starts, h.From.Duration), true
-	}
-	slices.Sort(starts)
-	starts = append(slices.Compact(starts), scenario.Never)
-	for i, start := range starts[:len(starts)-1] {
-		e := epoch{from: record.At(start), until: record.At(starts[i+1])}
-		w.findSides(&e, start)
-		if faults[start] {
-			e.paths = w.findPaths(&e)
-		}
-		w.epochs = append(w.epochs, e)
-	}
+	return never
 }
 
-// findSides splits the nodes by each cut in force. A link needs both directions, so
-// a one-way fault splits them as a partition does.
-func (w *world) findSides(e *epoch, at time.Duration) {
-	e.side, e.relaysOn, e.buildersOn = make([]int, len(w.nodes)), map[int]int{}, map[int]int{}
-	sides := 1
-	for i := range w.plan.Outages {
-		o := &w.plan.Outages[i]
-		if !o.ActiveAt(at) || o.Kind != scenario.Partition && o.Kind != scenario.OneWay {
-			continue
-		}
-		across := map[int]int{}
-		for _, n := range o.Nodes {
-			if across[e.side[n]] == 0 {
-				across[e.side[n]], sides = sides, sides+1
-			}
-			e.side[n] = across[e.side[n]]
-		}
-	}
-	for n := range w.nodes {
-		switch c := w.plan.Condition(n, at); {
-		case c.Killed || c.Paused || w.plan.HostileAt(n, at):
-			e.side[n] = nowhere
-			continue
-		case c.Delay >= cuttingDelay:
-			e.side[n], sides = sides, sides+1
-		}
-		if w.plan.IsBuilder(n) {
-			e.buildersOn[e.side[n]]++
-		} else {
-			e.relaysOn[e.side[n]]++
-		}
-	}
+// connected reports whether a relay was honest, up and with a live peer from first to last.
+func (n *node) connected(first, last record.Time) bool {
+	return n.serving(first, last) && !n.isolated.touch(first, last)
 }
 
-// obstacles lists, in order, all that restarts the clock between a relay and a builder.
-func (w *world) obstacles(relay, builder int) spans {
-	list := slices.Concat(w.nodes[relay].down, w.nodes[builder].down)
-	if turn := w.nodes[relay].hostile; turn != never {
+// able reports whether a relay was connected, and no other promise bound it to refuse:
+// promise 2 does while its disk is full, and promise 3 in a shortage.
+func (w *world) able(relay int, first, last record.Time) bool {
+	n := &w.nodes[relay]
+	return n.connected(first, last) && !n.under(first, last, scenario.DiskFull) && !w.short(relay, first, last)
+}
+
+// obstacles lists, in order, all that restarts the clock between a node that holds
+// an item and a builder.
+func (w *world) obstacles(holder, builder int) spans {
+	list := slices.Concat(w.nodes[holder].down, w.nodes[builder].down)
+	if turn := w.nodes[holder].hostile; turn != never {
 		list = append(list, span{turn, never, relayHostile})
 	}
 	for i := range w.epochs {
 		switch e := &w.epochs[i]; {
-		case e.side[relay] == nowhere || e.side[builder] == nowhere:
-		case e.side[relay] != e.side[builder]:
+		case e.side[holder] == nowhere || e.side[builder] == nowhere:
+		case e.side[holder] != e.side[builder]:
 			list = append(list, span{e.from, e.until, cutOff})
-		case e.paths != nil && e.paths.severed(relay, builder):
+		case e.paths != nil && e.paths.severed(holder, builder):
 			list = append(list, span{e.from, e.from + repairWithin, repairing})
 		}
 	}
 	return list.sorted()
 }
 
-// isolation lists when a node had no live relay to talk to, and the time to dial one after that.
-func (w *world) isolation(node int) spans {
-	var list spans
+func (w *world) isolation(node int) (list spans) {
 	for i := range w.epochs {
-		e := &w.epochs[i]
-		peers := e.relaysOn[e.side[node]]
-		if !w.plan.IsBuilder(node) {
-			peers += e.buildersOn[e.side[node]] - 1
-		}
-		switch {
+		switch e := &w.epochs[i]; {
 		case e.side[node] == nowhere:
-		case peers == 0:
+		case e.alone[node]:
 			list = append(list, span{e.from, after(e.until, repairWithin), cutOff})
 		case e.paths != nil && e.paths.unlinked[node]:
 			list = append(list, span{e.from, e.from + repairWithin, repairing})
 		}
 	}
 	return list
+}
+
+// catchUp lists when a node was down, or had reason to fetch more than is new: for
+// six ticks after its return, and after the healing of any cut, on either side of it.
+func (w *world) catchUp(node int) (list spans) {
+	for _, s := range w.nodes[node].down {
+		list = append(list, span{from: s.from, until: after(s.until, coverWithin)})
+	}
+	for _, s := range w.healing {
+		list = append(list, span{from: s.until - coverWithin, until: s.until})
+	}
+	return list
+}
+
+// linkCatchUp reports whether a link had reason to describe a whole set in the tick that
+// ended at t: an end was catching up, or a fault had just changed who reaches whom.
+// If so, it says since when its sender may have had no news.
+func (w *world) linkCatchUp(l record.Link, t record.Time) (since record.Time, found bool) {
+	if !slices.Concat(w.catchUp(l.Node), w.catchUp(l.Peer), w.rerouting).touch(t-tick, t) {
+		return t, false
+	}
+	since = t
+	for _, s := range slices.Backward(slices.Concat(w.nodes[l.Node].down, w.healing).sorted()) {
+		if s.from < since && after(s.until, coverWithin) >= since {
+			since = s.from
+		}
+	}
+	return since, true
 }

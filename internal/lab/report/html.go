@@ -31,11 +31,14 @@ func plots(r *audit.Result) []drawing {
 		return plot{title: title, xUnit: "s", xStep: 1, limit: limit, lines: lines, marks: r.Disturbances}.draw()
 	}
 	return []drawing{
-		overTime("Wait from send to covered, in ticks", rule{6, "6 ticks"},
-			line{"p50", withoutZeros(t.WaitP50)}, line{"p99", withoutZeros(t.WaitP99)}, line{"worst", withoutZeros(t.WaitMax)}),
+		overTime("Wait from send to covered, in ticks, by the time of sending", rule{6, "6 ticks"},
+			line{"p50", withoutZeros(t.WaitP50)}, line{"p99", withoutZeros(t.WaitP99)}, line{"worst", withoutZeros(t.WaitMax)},
+			line{"counted apart: p50", withoutZeros(t.ApartP50)}, line{"counted apart: worst", withoutZeros(t.ApartMax)}),
+		overTime("Pairs a second that were counted apart, and are in no figure of the wait", rule{},
+			line{"all", t.Apart}, line{"never covered: included, expired or lost first", t.ApartUncovered}),
 		overTime("Valid items a second", rule{float64(r.Rated), "rating"},
 			line{"accepted", t.Accepted}, line{"sent", t.Sent}, line{"refused", t.Refused}),
-		overTime("MB/s into a relay from honest peers", rule{8.9, "bound when healthy"},
+		overTime("MB/s into a relay from honest peers", rule{r.RelayInBound / 1e6, "bound when healthy"},
 			line{"mean", scaled(t.RelayInMean, 1e-6)}, line{"busiest", scaled(t.RelayInMax, 1e-6)}),
 		overTime("Pending items", rule{}, line{"pending", t.Pending}),
 		plot{title: "Percent of pairs covered within a wait", xUnit: "ticks", xStep: 0.1, limit: rule{99, "99%"},

@@ -113,15 +113,25 @@ func figures(r *audit.Result) []figure {
 		{"refused", fmt.Sprintf("%.3f%% at relays that were up and connected%s", 100*r.RefusedShare, breakdown("; in all: ", r.Refusals))},
 		{"relay", fmt.Sprintf("MB/s in %s, out %s", usage(r.RelayIn, 1e6), usage(r.RelayOut, 1e6))},
 		{"builder", fmt.Sprintf("MB/s in %s, from at most %d feeds", usage(r.BuilderIn, 1e6), links.BuilderToRelays)},
-		{"links", fmt.Sprintf("at most %d relays and %d builders a relay; %.1f KB of set encoding a tick", links.RelayToRelays, links.RelayToBuilders, float64(r.SetBytesMax)/1000)},
+		{"links", fmt.Sprintf("at most %d relays and %d builders a relay", links.RelayToRelays, links.RelayToBuilders)},
+		{"sets", fmt.Sprintf("at most %.1f KB a link and tick%s", float64(r.SetBytesMax)/1000, wholeSets(r))},
 	}
 	if r.RelayRSSMB.Max > 0 {
-		list = append(list, figure{"relay cost", fmt.Sprintf("cores without the prover %s, MB %s", usage(r.RelayCores, 1), usage(r.RelayRSSMB, 1))})
+		list = append(list, figure{"relay cost", fmt.Sprintf("cores %s, without the prover %s, MB %s",
+			usage(r.RelayCores, 1), usage(r.RelayCoresWithoutProver, 1), usage(r.RelayRSSMB, 1))})
 	}
 	if r.PairsExcused > 0 {
 		list = append(list, figure{"apart", breakdown("", r.Excuses)})
+		list = append(list, figure{"", fmt.Sprintf("the longest wait of those that were covered was %s ticks", ticks(slices.Max(append([]float64{0}, r.Timeline.ApartMax...))))})
 	}
 	return list
+}
+
+func wholeSets(r *audit.Result) string {
+	if r.SetBytesCatchUpMax == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", and %.1f KB for a whole set in a catch-up", float64(r.SetBytesCatchUpMax)/1000)
 }
 
 func usage(u audit.Usage, unit float64) string {

@@ -1,0 +1,174 @@
+package audit
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/record"
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+)
+
+const (
+	// lull is how long the load must be at the rating or below to end an overload.
+	lull = 6 * tick
+	// mostOfEqualPart is the most that a shard need accept, in equal parts of the rating.
+	mostOfEqualPart = 4
+)
+
+// plannedRate is the valid items a second that the plan's clients offer at t.
+func plannedRate(plan *scenario.Plan, t record.Time) (rate float64) {
+	for _, load := range plan.Loads {
+		if record.At(load.From.Duration) <= t && t < record.At(load.Until.Duration) {
+			rate += load.ItemsPerS
+		}
+	}
+	return rate
+}
+
+// injections picks the samples in which a hostile relay injected items.
+func injections(samples []record.Sample) (list []record.Sample) {
+	for _, s := range samples {
+		if s.Injected > 0 && s.Second >= 0 {
+			list = append(list, s)
+		}
+	}
+	return list
+}
+
+// findOverloads lists when the plan's loads, and the items that hostile relays really
+// injected in that second, add up to more than the rating. Waves are one overload.
+func findOverloads(plan *scenario.Plan, injections []record.Sample) (list spans) {
+	var edges []record.Time
+	for _, load := range plan.Loads {
+		edges = append(edges, record.At(load.From.Duration), record.At(load.Until.Duration))
+	}
+	injected := map[record.Time]float64{}
+	for _, s := range injections {
+		from := record.Time(s.Second) * second
+		injected[from] += float64(s.Injected)
+		edges = append(edges, from, from+second)
+	}
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+	for i, edge := range edges {
+		if plannedRate(plan, edge)+injected[edge-edge%second] <= float64(plan.Network.RatedItemsPerS) {
+			continue
+		}
+		if len(list) == 0 || edge-list[len(list)-1].until >= lull {
+			list = append(list, span{from: edge})
+		}
+		list[len(list)-1].until = edges[i+1]
+	}
+	return list
+}
+
+// step is how finely windows slide. At any rating, it is a thousandth of a window's items.
+const step = 10 * second / 1000
+
+// A tally sums amounts over stretches of time, to the nearest step.
+type tally []float64
+
+func (a *audit) newTally() tally { return make(tally, record.Time(seconds(a.plan)+1)*second/step) }
+
+func (t tally) add(at record.Time, amount float64) {
+	if i := int(max(at, 0)/step) + 1; i < len(t) {
+		t[i] += amount
+	}
+}
+
+// addInjected spreads each second's injections, by some of the relays, over that second.
+func (t tally) addInjected(injections []record.Sample, by func(relay int) bool) {
+	for _, s := range injections {
+		for at := record.Time(s.Second) * second; by(s.Node) && at < record.Time(s.Second+1)*second; at += step {
+			t.add(at, float64(s.Injected)/float64(second/step))
+		}
+	}
+}
+
+// summed ends the adding, and makes the tally ready for between.
+func (t tally) summed() tally {
+	for i := 1; i < len(t); i++ {
+		t[i] += t[i-1]
+	}
+	return t
+}
+
+func (t tally) between(from, until record.Time) float64 {
+	at := func(time record.Time) float64 { return t[min(int(max(time, 0)/step), len(t)-1)] }
+	return at(until) - at(from)
+}
+
+// demand is the valid items that were really offered, each once, and injected.
+type demand struct {
+	*audit
+	byRelay  [][]record.Time // sorted; a hostile relay was offered only what it took
+	byShard  [][]record.Time // sorted
+	injected []tally         // by shard
+}
+
+func (a *audit) newDemand() *demand {
+	n := a.plan.Network
+	d := &demand{audit: a, byRelay: make([][]record.Time, n.Relays), byShard: make([][]record.Time, n.Shards), injected: make([]tally, n.Shards)}
+	for i := range a.ledger.items {
+		e := &a.ledger.items[i]
+		s := &a.ledger.sends[e.first]
+		if relay := &a.world.nodes[s.relay]; e.defect == scenario.Valid {
+			d.byShard[relay.shard] = append(d.byShard[relay.shard], e.intended)
+			if e.intended < relay.hostile || s.outcome == record.Accepted {
+				d.byRelay[s.relay] = append(d.byRelay[s.relay], e.intended)
+			}
+		}
+	}
+	for shard := range d.injected {
+		d.injected[shard] = a.newTally()
+		d.injected[shard].addInjected(a.injections, func(relay int) bool { return a.world.nodes[relay].shard == shard })
+		d.injected[shard].summed()
+	}
+	return d
+}
+
+// inShard is what was offered to a shard's relays, or injected by them, from from until until.
+func (d *demand) inShard(shard int, from, until record.Time) float64 {
+	return float64(before(d.byShard[shard], until)-before(d.byShard[shard], from)) + d.injected[shard].between(from, until)
+}
+
+func (d *demand) inAll(from, until record.Time) (total float64) {
+	for shard := range d.byShard {
+		total += d.inShard(shard, from, until)
+	}
+	return total
+}
+
+// rated is the rating's worth of items in some length of time.
+func (a *audit) rated(length record.Time) float64 {
+	return float64(a.plan.Network.RatedItemsPerS) * length.Duration().Seconds()
+}
+
+// shardLimit is the most that a shard need accept in some length of time.
+func (a *audit) shardLimit(length record.Time) float64 {
+	if a.plan.Network.Shards == 1 {
+		return math.Inf(1)
+	}
+	return mostOfEqualPart * a.rated(length) / float64(a.plan.Network.Shards)
+}
+
+// provable is how many of the items offered to some relays in a window they could have
+// proven, with one core each, and no shard beyond its limit. Injected items are not in it.
+func (d *demand) provable(relays []int, from record.Time) (total float64) {
+	// A tenth of the core goes to the tick's own fold: hence 150 items a second at "rated".
+	capacity, until := math.Inf(1), from+window
+	if profile := profileOf(d.plan); profile.PerInput > 0 {
+		capacity = 0.9 * float64(window.Duration()) / float64(profile.Check+profile.PerInput)
+	}
+	shards := make([]float64, d.plan.Network.Shards)
+	for _, relay := range relays {
+		n, times := &d.world.nodes[relay], d.byRelay[relay]
+		if n.hostile <= from || d.world.able(relay, from, min(until, n.hostile-1)) {
+			shards[n.shard] += min(float64(before(times, until)-before(times, from)), capacity)
+		}
+	}
+	for _, count := range shards {
+		total += min(count, d.shardLimit(window))
+	}
+	return total
+}

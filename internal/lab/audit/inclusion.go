@@ -1,0 +1,72 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/record"
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+)
+
+// blocksToInclude is how many blocks after an item's deadline may pass before it is in one.
+const blocksToInclude = 2
+
+// inclusionAudit checks that no honest item is given up. A block counts against an
+// item if its proposer's deadline under promise 3 had passed when it was sealed.
+type inclusionAudit struct {
+	*audit
+	chain     []*record.Batch  // by height, and so by time
+	obstacles map[[2]int]spans // by relay and builder, for the few that need them
+}
+
+func (a *audit) checkNothingGivenUp(chain []*record.Batch) {
+	in := inclusionAudit{a, slices.DeleteFunc(chain, func(b *record.Batch) bool { return !b.Opened || b.Failure != "" }), map[[2]int]spans{}}
+	for i := range a.ledger.items {
+		e := &a.ledger.items[i]
+		for _, s := range a.ledger.sendsOf(e) {
+			if s.outcome != record.Accepted || e.defect != scenario.Valid {
+				continue
+			}
+			if b := in.lastChanceMissed(e, &s); b != nil {
+				a.found.add(Inclusion, "an item was not included within two blocks of its deadline",
+					"item %d, accepted by relay %d at %v, was owed by height %d, of %v; included: %v", i, s.relay, s.answered, b.Height, b.Timestamp, e.included)
+				break
+			}
+		}
+	}
+}
+
+// lastChanceMissed returns the block by which an item was owed, if it was not in by then.
+func (in inclusionAudit) lastChanceMissed(e *entry, s *send) *record.Batch {
+	first, _ := slices.BinarySearchFunc(in.chain, s.answered+coverWithin, func(b *record.Batch, t record.Time) int { return cmp.Compare(b.Timestamp, t) })
+	missed := 0
+	for _, b := range in.chain[first:] {
+		if e.included != never && e.height <= b.Height || e.expiry <= b.Timestamp {
+			break
+		}
+		if !in.owes(b, s) {
+			continue
+		}
+		if missed++; missed == blocksToInclude {
+			return b
+		}
+	}
+	return nil
+}
+
+// owes reports whether a block's proposer was bound to hold an item by then.
+func (in inclusionAudit) owes(b *record.Batch, s *send) bool {
+	pair, sealed, proposer := [2]int{int(s.relay), b.Proposer}, min(b.Sealed, b.Timestamp), &in.world.nodes[b.Proposer]
+	obstacles, known := in.obstacles[pair]
+	if !known {
+		obstacles = in.world.obstacles(pair[0], pair[1])
+		in.obstacles[pair] = obstacles
+	}
+	life := proposer.lifeAt(sealed)
+	if life < 0 {
+		return false
+	}
+	deadline := obstacles.run(max(s.answered, proposer.lives[life].Started), in.world.termsAt(s.answered).within).deadline
+	// Whether a lost disk excuses an item that the proposer lacks is for promise 2 to say.
+	return deadline <= sealed && (in.world.nodes[s.relay].diskLoss(s, deadline) == nil || proposer.covered(s.item, sealed) <= deadline)
+}
