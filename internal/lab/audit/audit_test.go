@@ -34,7 +34,7 @@ var testLinks = [][2]int{{0, 1}, {1, 2}, {2, 3}, {0, builder0}, {3, builder1}}
 // run is the record of a network that made no mistake, for a test to doctor.
 type run struct {
 	*record.Record
-	t     *testing.T
+	t     testing.TB
 	plan  *scenario.Plan
 	sends []scenario.Send
 }
@@ -49,7 +49,16 @@ func fault(kind, at, lasting, who string) string {
 // flawless answers in 20 ms, covers a second later, and is ready a second after a restart.
 func flawless(t *testing.T, blockInterval string, tables ...string) *run {
 	t.Helper()
-	source := fmt.Sprintf(testNetwork, blockInterval) + strings.Join(tables, "\n")
+	return flawlessOn(t, testNetwork, blockInterval, tables...)
+}
+
+func flawlessOn(t *testing.T, network, blockInterval string, tables ...string) *run {
+	t.Helper()
+	return flawlessFrom(t, fmt.Sprintf(network, blockInterval)+strings.Join(tables, "\n"))
+}
+
+func flawlessFrom(t testing.TB, source string) *run {
+	t.Helper()
 	plan, err := scenario.Parse([]byte(source))
 	if err != nil {
 		t.Fatal(err)
@@ -66,7 +75,7 @@ func flawless(t *testing.T, blockInterval string, tables ...string) *run {
 	for node := range plan.Network.Nodes() {
 		recordLives(rec, plan, node)
 		for s := range 40 {
-			rec.Sample(record.Sample{Node: node, Second: s, In: 8e6, Out: 8e6})
+			rec.Sample(record.Sample{Node: node, Second: s, In: 1.5e6, Out: 1.5e6})
 		}
 	}
 	r := &run{Record: rec.Finish(60 * second), t: t, plan: plan, sends: slices.Collect(plan.Sends())}
@@ -144,12 +153,33 @@ func (r *run) cover(builder int, s scenario.Send, at record.Time) {
 
 // seal adds a batch that verified, finalized if there is a chain.
 func (r *run) seal(height uint64, at record.Time, sends ...scenario.Send) *record.Batch {
-	b := record.Batch{Builder: builder0, Proposer: builder0, Height: height, Final: r.plan.Network.HasChain(), Timestamp: at, Sealed: at, Seen: at, Opened: true}
+	first := r.plan.Network.Relays
+	b := record.Batch{Builder: first, Proposer: first, Height: height, Final: r.plan.Network.HasChain(), Timestamp: at, Sealed: at, Seen: at, Opened: true}
 	for _, s := range sends {
 		b.Items = append(b.Items, s.Item)
 	}
 	r.Batches = append(r.Batches, b)
 	return &r.Batches[len(r.Batches)-1]
+}
+
+// sealDue adds a finalized batch with every live item that is due by then and in no other, but some.
+func (r *run) sealDue(height uint64, at record.Time, but ...scenario.Send) *record.Batch {
+	skip := map[int32]bool{}
+	for _, s := range but {
+		skip[s.Item] = true
+	}
+	for _, b := range r.Batches {
+		for _, item := range b.Items {
+			skip[item] = true
+		}
+	}
+	var due []scenario.Send
+	for i, s := range r.sends {
+		if a := r.Answers[i]; a.Outcome == record.Accepted && a.Answered+coverWithin <= at && record.At(s.Expiry) > at && !skip[s.Item] {
+			due, skip[s.Item] = append(due, s), true
+		}
+	}
+	return r.seal(height, at, due...)
 }
 
 func (r *run) check() *Result {
@@ -200,7 +230,7 @@ func TestAFlawlessRunPassesWithTheRightFigures(t *testing.T) {
 	if r.Sent < 3800 || r.Accepted != r.Sent || r.Expired != r.Sent || r.PairsChecked != 2*r.Sent || r.PairsExcused != 0 {
 		t.Errorf("counts: %+v", r)
 	}
-	if r.WaitTicks.P50 != 2.04 || r.WaitTicks.Worst10sP99 != 2.04 || r.AckToCoveredTicks != 2 || r.AckMs.P99 != 20 || r.RelayIn != (Usage{8e6, 8e6}) {
+	if r.WaitTicks.P50 != 2.04 || r.WaitTicks.Worst10sP99 != 2.04 || r.AckToCoveredTicks != 2 || r.AckMs.P99 != 20 || r.RelayIn != (Usage{1.5e6, 1.5e6}) {
 		t.Errorf("wait %+v, ack %+v, in %+v", r.WaitTicks, r.AckMs, r.RelayIn)
 	}
 	if r.PendingMax < 2900 || r.PendingMax > 3200 {
@@ -224,6 +254,16 @@ func TestAPairThatIsNeverCoveredWaitsForEver(t *testing.T) {
 	r.Coverage = r.Coverage[:1]
 	if result := r.check(); result.WaitTicks.P99 != Infinite || result.PairsNeverCovered != result.Accepted {
 		t.Errorf("wait %+v, %d never covered", result.WaitTicks, result.PairsNeverCovered)
+	}
+}
+
+func TestPairsThatAreCountedApartKeepTheirWaits(t *testing.T) {
+	r := flawless(t, "0s", fault("partition", "20s", "5s", `relays = "2-3"`))
+	s := r.accepted(2, 21*second+tick)
+	r.cover(builder0, s, record.At(s.At)+12*tick)
+	r.cover(builder1, s, record.At(s.At)+12*tick)
+	if line := r.passes().Timeline; line.ApartMax[21] != 12 || line.ApartP50[21] != 2.04 || line.WaitMax[21] != 2.04 || line.Apart[21] < 50 || line.Apart[10] != 0 {
+		t.Errorf("counted apart: %v, worst %v", line.Apart, line.ApartMax)
 	}
 }
 

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -70,6 +71,15 @@ func TestPromise2ExcusesOnlyWhatWentWithADisk(t *testing.T) {
 	r.cover(builder1, r.accepted(1, 17*second+tick), never)
 	r.breaks(Durable, "gone after")
 
+	// Only a builder had it, and a builder can pass it on; unless it restarts before it could.
+	aside := fault("partition", "5s", "15s", "relays = \"1\"\nbuilders = \"0\"")
+	r = flawless(t, "0s", aside, wipe)
+	r.cover(builder1, r.accepted(1, 11*second), never)
+	r.breaks(Durable, "gone after")
+	r = flawless(t, "0s", aside, wipe, fault("kill", "22s", "1s", `builders = "0"`))
+	lose(r, r.accepted(1, 11*second))
+	r.passes()
+
 	// The relay was cut off, so nobody else had it; but a rollback keeps what is over 10 s old.
 	r = flawless(t, "0s", fault("partition", "5s", "15s", `relays = "1"`), fault("rollback", "20s", "2s", `relays = "1"`))
 	lose(r, r.accepted(1, 11*second))
@@ -84,28 +94,36 @@ func TestPromise3Deadlines(t *testing.T) {
 	for name, c := range map[string]struct {
 		faults   string
 		deadline record.Time
-		why      excuse
+		why      excuse // if being so late is what counts the pair apart
 	}{
-		"no fault":                      {"", 22 * second, noExcuse},
-		"a fault after the deadline":    {fault("kill", "22001ms", "5s", `relays = "2"`), 22 * second, noExcuse},
-		"a fault off the path":          {fault("kill", "20s", "5s", `relays = "3"`), 22 * second, noExcuse},
-		"a full disk":                   {fault("disk-full", "20s", "5s", `relays = "2"`), 22 * second, noExcuse},
-		"a wrong clock":                 {fault("skew", "20s", "5s", `builders = "0"`+"\nby = \"20s\""), 22 * second, noExcuse},
-		"a short delay":                 {fault("delay", "20s", "5s", `relays = "2"`+"\nby = \"100ms\""), 22 * second, noExcuse},
-		"a cut with both on one side":   {fault("partition", "20s", "5s", `relays = "0-2"`+"\nbuilders = \"0\""), 22 * second, noExcuse},
-		"the relay restarts":            {fault("kill", "20s", "5s", `relays = "2"`), 29 * second, relayDown},
-		"the builder restarts":          {fault("wipe", "20s", "5s", `builders = "0"`), 29 * second, builderDown},
-		"the builder is paused":         {fault("pause", "20s", "5s", `builders = "0"`), 28 * second, builderDown},
-		"a partition":                   {fault("partition", "20s", "5s", `relays = "2-3"`), 28 * second, cutOff},
-		"a one-way cut":                 {fault("one-way", "20s", "5s", `relays = "2"`), 28 * second, cutOff},
-		"a long delay":                  {fault("delay", "20s", "5s", `relays = "2"`+"\nby = \"2s\""), 28 * second, cutOff},
-		"the only path dies":            {fault("kill", "20s", "", `relays = "1"`), 25 * second, repairing},
-		"the only path turns hostile":   {"[[hostile]]\nkind = \"silent\"\nrelays = \"1\"\nfrom = \"20s\"", 25 * second, repairing},
-		"one fault follows another":     {fault("pause", "20s", "2s", `relays = "2"`) + fault("pause", "24s", "2s", `builders = "0"`), 29 * second, relayDown},
-		"the second comes too late":     {fault("pause", "20s", "2s", `relays = "2"`) + fault("pause", "26s", "2s", `builders = "0"`), 25 * second, relayDown},
-		"a builder must hold it again":  {fault("kill", "30s", "2s", `builders = "0"`), 36 * second, noExcuse},
-		"the relay is back beforehand":  {fault("kill", "10s", "2s", `relays = "2"`), 22 * second, noExcuse},
-		"the cut has healed beforehand": {fault("partition", "10s", "9s", `relays = "2"`), 22 * second, noExcuse},
+		"no fault":                         {"", 22 * second, noExcuse},
+		"a fault after the deadline":       {fault("kill", "22001ms", "5s", `relays = "2"`), 22 * second, noExcuse},
+		"a fault off the path":             {fault("kill", "20s", "5s", `relays = "3"`), 22 * second, noExcuse},
+		"a full disk":                      {fault("disk-full", "20s", "5s", `relays = "2"`), 22 * second, noExcuse},
+		"a wrong clock":                    {fault("skew", "20s", "5s", `builders = "0"`+"\nby = \"20s\""), 22 * second, noExcuse},
+		"a short delay":                    {fault("delay", "20s", "5s", `relays = "2"`+"\nby = \"100ms\""), 22 * second, noExcuse},
+		"a cut with both on one side":      {fault("partition", "20s", "5s", `relays = "0-2"`+"\nbuilders = \"0\""), 22 * second, noExcuse},
+		"the relay restarts":               {fault("kill", "20s", "5s", `relays = "2"`), 29 * second, relayDown},
+		"the builder restarts":             {fault("wipe", "20s", "5s", `builders = "0"`), 29 * second, builderDown},
+		"the builder is paused":            {fault("pause", "20s", "5s", `builders = "0"`), 28 * second, builderDown},
+		"a partition":                      {fault("partition", "20s", "5s", `relays = "2-3"`), 28 * second, cutOff},
+		"a one-way cut":                    {fault("one-way", "20s", "5s", `relays = "2"`), 28 * second, cutOff},
+		"a long delay":                     {fault("delay", "20s", "5s", `relays = "2"`+"\nby = \"2s\""), 28 * second, cutOff},
+		"the only path dies":               {fault("kill", "20s", "", `relays = "1,3"`), 25 * second, repairing},
+		"a path through another builder":   {fault("kill", "20s", "", `relays = "1"`), 22 * second, noExcuse},
+		"the only path turns hostile":      {hostile("silent", "1,3", "20s"), 25 * second, repairing},
+		"a home line":                      {line("0s", "", 50, 25), 22 * second, noExcuse},
+		"a line with room":                 {line("20s", "5s", 20, 20), 22 * second, noExcuse},
+		"a thin line":                      {line("20s", "5s", 10, 10), 29 * second, noExcuse},
+		"too few cores":                    {starve("22s", "5s"), 29 * second, noExcuse},
+		"too few cores, later":             {starve("22001ms", "5s"), 22 * second, noExcuse},
+		"too few cores, that are back":     {starve("10s", "9s"), 22 * second, noExcuse},
+		"a line too thin for an idle mesh": {line("20s", "5s", 1, 1), 35 * second, cutOff},
+		"one fault follows another":        {fault("pause", "20s", "2s", `relays = "2"`) + fault("pause", "24s", "2s", `builders = "0"`), 29 * second, relayDown},
+		"the second comes too late":        {fault("pause", "20s", "2s", `relays = "2"`) + fault("pause", "26s", "2s", `builders = "0"`), 25 * second, relayDown},
+		"a builder must hold it again":     {fault("kill", "30s", "2s", `builders = "0"`), 36 * second, noExcuse},
+		"the relay is back beforehand":     {fault("kill", "10s", "2s", `relays = "2"`), 22 * second, noExcuse},
+		"the cut has healed beforehand":    {fault("partition", "10s", "9s", `relays = "2"`), 22 * second, noExcuse},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := flawless(t, "0s", c.faults)
@@ -152,11 +170,74 @@ func TestPromise3BindsEachRelayThatAcceptedADuplicate(t *testing.T) {
 }
 
 func TestPromise3CatchesASlowReturn(t *testing.T) {
+	for _, meanwhile := range []string{"", fault("disk-full", "20s", "9s", `relays = "0"`), fault("skew", "20s", "9s", "relays = \"0\"\nby = \"2s\"")} {
+		r := flawless(t, "0s", fault("kill", "20s", "2s", `relays = "0"`), meanwhile)
+		r.Lives[1].Ready = 32 * second
+		r.passes()
+		r.Lives[1].Ready++
+		r.breaks(SixTicks, "more than 10 s to return")
+	}
+}
+
+func line(at, lasting string, down, up int) string {
+	return fault("line", at, lasting, fmt.Sprintf("relays = \"2\"\ndown_mbit = %d\nup_mbit = %d", down, up))
+}
+
+func starve(at, lasting string) string {
+	return fault("starve", at, lasting, "relays = \"all\"\ncores = 1")
+}
+
+// A shortage from 10 s to 30 s has about 3,400 pairs after its onset.
+func TestInAShortage99PercentKeepSixTicksAndAllTwenty(t *testing.T) {
+	late := func(count, from, by record.Time) *run {
+		r := flawless(t, "0s", starve("10s", "20s"))
+		for i, s := range r.sends {
+			if a := r.Answers[i]; a.Outcome == record.Accepted && !s.Duplicate && a.Answered > from && count > 0 {
+				r.cover(builder0, s, a.Answered+by)
+				count--
+			}
+		}
+		return r
+	}
+	if apart := late(500, 7*second, 20*tick).passes().Excuses[scarce.String()]; apart < 1100 || apart > 1300 {
+		t.Errorf("%d pairs were counted apart, for 6 s of 100 items at 2 builders", apart)
+	}
+	late(30, 13*second, 20*tick).passes()
+	late(38, 13*second, 6*tick+1).breaks(SixTicks, "under 99%")
+	late(1, 13*second, 20*tick+1).breaks(SixTicks, "covered late")
+	late(1, 30*second, 6*tick+1).breaks(SixTicks, "covered late")
+}
+
+func TestNoHonestItemIsGivenUp(t *testing.T) {
+	// An item that is due at 8 s is left out of the first so many blocks.
+	leftOut := func(blocks int, at []record.Time, tables ...string) *run {
+		r := flawless(t, "2s", tables...)
+		s := r.accepted(1, 5*second)
+		for i, at := range at {
+			if i < blocks {
+				r.sealDue(uint64(i+1), at, s)
+			} else {
+				r.sealDue(uint64(i+1), at)
+			}
+		}
+		return r
+	}
+	const what = "not included within two blocks"
+	at := []record.Time{8 * second, 10 * second, 12 * second}
+	leftOut(1, at).passes()
+	leftOut(2, at).breaks(Inclusion, what)
+	leftOut(3, at, hostile("flood", "3", "0s")).inject(3, 1, 0, 10).breaks(Inclusion, what)
+	leftOut(2, []record.Time{8*second - 1, 10 * second, 12 * second}).passes()
+	leftOut(2, []record.Time{8 * second, 36 * second}).passes() // it has expired
+	leftOut(2, at, fault("partition", "5s", "1s", `relays = "1"`)).passes()
+	leftOut(2, at, fault("pause", "7s", "1ms", `builders = "1"`)).breaks(Inclusion, what) // the other proposes
+}
+
+func TestARelayThatIsNotReadyMustStillAnswer(t *testing.T) {
 	r := flawless(t, "0s", fault("kill", "20s", "2s", `relays = "0"`))
-	r.Lives[1].Ready = 32 * second
-	r.passes()
-	r.Lives[1].Ready++
-	r.breaks(SixTicks, "more than 10 s to return")
+	r.Lives[1].Ready = 30 * second
+	r.Answers[r.accepted(0, 26*second).Seq].Outcome = record.Unanswered
+	r.breaks(NeverDrop, "no answer")
 }
 
 func TestPromise4CatchesExtraProofs(t *testing.T) {
@@ -190,42 +271,12 @@ func TestPromise5CatchesSilenceAndWrongAnswers(t *testing.T) {
 	})
 }
 
-func TestPromise5BoundsWhatIsAcceptedInAnOverload(t *testing.T) {
-	// overloaded offers 300 a second from 10 s to 30 s, and accepts so many of each 300 until the given time.
-	overloaded := func(accepted int, until record.Time, tables ...string) *run {
-		r := flawless(t, "0s", append(tables, "[[load]]\nfrom = \"10s\"\nuntil = \"30s\"\nitems_per_s = 200\nlifetime = [\"9s\", \"9s\"]")...)
-		for i := range r.Answers {
-			a := &r.Answers[i]
-			if a.Outcome == record.Accepted && a.Sent > 10*second && a.Sent < until && int(r.sends[i].Item)*accepted%300 >= accepted {
-				a.Outcome, a.Code = record.Refused, "over_rating"
-			}
-		}
-		return r
-	}
-	overloaded(105, 33*second).passes()
-	overloaded(135, 33*second).breaks(NeverDrop, "more than 125%")
-	overloaded(80, 33*second).breaks(NeverDrop, "less than 90%")
-	overloaded(105, 33*second+tick).breaks(NeverDrop, "refusals went on")
-	overloaded(80, 33*second, fault("disk-full", "10s", "20s", `relays = "0-2"`)).passes()
-
-	halves := fault("partition", "10s", "20s", `relays = "0-1"`)
-	overloaded(210, 33*second, halves).passes()
-	overloaded(270, 33*second, halves).breaks(NeverDrop, "more than 125%")
-	overloaded(135, 33*second, fault("partition", "10s", "20s", `relays = "1"`)).breaks(NeverDrop, "more than 125%")
-
-	const flooder = "[[hostile]]\nkind = \"flood\"\nrelays = \"3\"\nfrom = "
-	overloaded(105, 40*second, flooder+`"31s"`).passes()
-	overloaded(100, 33*second, flooder+`"0s"`).passes() // the three honest relays accept 75%
-	overloaded(80, 33*second, flooder+`"0s"`).breaks(NeverDrop, "less than 90%")
-	overloaded(105, 40*second, flooder+`"35s"`).breaks(NeverDrop, "refusals went on")
-}
-
 func TestInclusionIsOnceAndToldTruly(t *testing.T) {
 	told := func(stories ...record.Story) func(*run) {
 		return func(r *run) {
 			s := r.accepted(0, second)
 			r.seal(1, 5*second, s)
-			r.seal(2, 7*second)
+			r.sealDue(2, 7*second)
 			for i, story := range stories {
 				story.Seq, story.Asked = s.Seq, 40*second+record.Time(i)
 				r.Stories = append(r.Stories, story)
@@ -235,49 +286,21 @@ func TestInclusionIsOnceAndToldTruly(t *testing.T) {
 	truth := record.Story{State: record.Included, Final: true, Height: 1}
 	r := flawless(t, "2s")
 	told(record.Story{State: record.Pending}, truth, truth)(r)
-	if result := r.passes(); result.Included != 1 || result.Accepted != result.Included+result.Expired+result.Undecided {
+	if result := r.passes(); result.Included != 1+len(r.Batches[1].Items) || result.Accepted != result.Included+result.Expired+result.Undecided {
 		t.Errorf("fates: %+v", result)
 	}
 	catches(t, Inclusion, "2s", []doctoring{
-		{"included twice", func(r *run) { s := r.accepted(0, second); r.seal(1, 5*second, s); r.seal(2, 7*second, s) }},
+		{"included twice", func(r *run) {
+			s := r.accepted(0, second)
+			r.seal(1, 5*second, s)
+			b := r.sealDue(2, 7*second)
+			b.Items = append(b.Items, s.Item)
+		}},
 		{"final at one height", func(r *run) { r.seal(1, 5*second); r.seal(1, 5*second).Digest = 7 }},
 		{"named a height", told(record.Story{State: record.Included, Final: true, Height: 2})},
 		{"expired, for an included item", told(record.Story{State: record.Expired, Final: true})},
 		{"final answer changed", told(truth, record.Story{State: record.Pending})},
 	})
-}
-
-func TestBounds(t *testing.T) {
-	samples := func(node int, change func(*record.Sample)) func(*run) {
-		return func(r *run) {
-			for i := range 10 {
-				change(&r.Samples[40*node+25+i])
-			}
-		}
-	}
-	links := func(node, peer, count int, from record.Time) func(*run) {
-		return func(r *run) {
-			r.Links = append(r.Links, slices.Repeat([]record.Link{{Node: node, Peer: peer, Up: from, Down: from + 1}}, count)...)
-		}
-	}
-	catches(t, Bounds, "0s", []doctoring{
-		{"into a relay", samples(1, func(s *record.Sample) { s.In = 8.91e6 })},
-		{"out of a relay", samples(1, func(s *record.Sample) { s.Out = 20.1e6 })},
-		{"into a builder", samples(builder0, func(s *record.Sample) { s.In = 46e6 })},
-		{"set encoding", func(r *run) { r.Links[0].Sets[0] = record.SetSent{At: 25 * second, Bytes: 32_001} }},
-		{"too many links", links(1, 3, 7, 20*second)},
-		{"too many links", links(1, 3, 11, second)},
-		{"too many links", links(1, builder0, 3, second)},
-		{"too many links", links(builder0, 1, 128, second)},
-	})
-
-	r := flawless(t, "0s", fault("pause", "20s", "1s", `relays = "2"`))
-	samples(1, func(s *record.Sample) { s.In, s.InHostile = 20e6, 7e6 })(r)
-	links(1, 3, 10, 21*second)(r)
-	r.Samples[40*2+21].In = 100e6
-	r.passes()
-	samples(1, func(s *record.Sample) { s.InHostile-- })(r)
-	r.breaks(Bounds, "into a relay")
 }
 
 func TestABuilderMayDenyOnlyWhatTheChainHasTaken(t *testing.T) {

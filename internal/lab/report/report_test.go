@@ -17,7 +17,8 @@ func failedRun() *audit.Result {
 		Violations:   []audit.Violation{{Subject: audit.SixTicks, What: "an item was never covered", Count: 2, Examples: []string{"item 7"}}},
 		WaitTicks:    audit.Wait{Spread: audit.Spread{P50: 2, P99: 3, Max: audit.Infinite}},
 		Disturbances: []audit.Disturbance{{Kind: "partition", FromS: 1, UntilS: 2}},
-		Timeline:     audit.Timeline{WaitMax: []float64{3, 0, audit.Infinite, 4}},
+		Timeline:     audit.Timeline{WaitMax: []float64{3, 0, audit.Infinite, 4}, ApartMax: []float64{0, 19, 0, 0}},
+		PairsExcused: 1,
 	}
 }
 
@@ -45,12 +46,12 @@ func TestJSONHasTheDocumentedKeys(t *testing.T) {
 	if err := json.Unmarshal([]byte(text), &back); err != nil || !reflect.DeepEqual(&back, failedRun()) {
 		t.Fatalf("read back %+v, %v", back, err)
 	}
-	for key := range strings.FieldsSeq(`scenario commit mode machines prover relays builders verdict violations
-		sent accepted refused unanswered included expired pending_max pairs_checked pairs_excused`) {
+	for key := range strings.FieldsSeq(`scenario commit mode machines prover relays builders shards fan_in verdict violations
+		sent accepted refused unanswered included expired pending_max pairs_checked pairs_excused prover_seconds hosts`) {
 		wantAll(t, text, "\n  \""+key+`": `)
 	}
 	wantAll(t, text, `"wait_ticks": {"p50":2,"p99":3,"max":1000000000,"worst_10s_p99":0}`, `"ack_ms": {"p50":0,"p99":0,"max":0}`,
-		`"relay_in_bytes_per_s": {"mean":0,"max":0}`, `"relay_out_bytes_per_s": {"mean":0,"max":0}`)
+		`"relay_in_bytes_per_s": {"mean":0,"max":0}`, `"relay_out_bytes_per_s": {"mean":0,"max":0}`, `"relay_cores": {"mean":0,"max":0}`)
 }
 
 func TestTheTableSaysWhatBrokeAndWithWhichProver(t *testing.T) {
@@ -59,7 +60,7 @@ func TestTheTableSaysWhatBrokeAndWithWhichProver(t *testing.T) {
 
 func TestThePageStandsAloneAndMarksFaults(t *testing.T) {
 	page := written(t, WriteHTML, failedRun())
-	wantAll(t, page, "&lt;b&gt;crashes", ">partition</text>", "an item was never covered")
+	wantAll(t, page, "&lt;b&gt;crashes", ">partition</text>", "an item was never covered", "counted apart: worst", `class="line4" d="M`, "was 19.00 ticks")
 	for _, unwanted := range []string{"<script", "http", "NaN", "Inf", "ZgotmplZ"} {
 		if strings.Contains(page, unwanted) {
 			t.Errorf("the page has %q", unwanted)

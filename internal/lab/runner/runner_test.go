@@ -13,23 +13,34 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/labnode"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/lab/place"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/node"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 // These tests check that the lab does what a scenario says and records it. Whether
 // the nodes keep their deadlines depends on the machine, and is for the scenarios.
 
-const asNode = "be-a-lab-node"
+const (
+	asNode  = "be-a-lab-node"
+	asCheat = "prove-for-nothing"
+)
 
 func TestMain(m *testing.M) {
 	if !slices.Contains(os.Args, asNode) {
 		os.Exit(m.Run())
 	}
-	if err := labnode.Run(context.Background(), os.Stdin, os.Stdout, slog.New(slog.NewTextHandler(os.Stderr, nil))); err != nil {
+	cheat := func(o *node.Options) {
+		if slices.Contains(os.Args, asCheat) {
+			o.Prover = fixture.Must(proof.NewStandIn(o.Genesis)).Unmetered()
+		}
+	}
+	if err := labnode.Run(context.Background(), os.Stdin, os.Stdout, slog.New(slog.NewTextHandler(os.Stderr, nil)), cheat); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
@@ -132,6 +143,20 @@ func TestFaultsHappenToTheirNodes(t *testing.T) {
 	}
 	if forgotten[wiped] == 0 || forgotten[rolledBack] == 0 || diskRefusals[full] == 0 {
 		t.Errorf("by relay, %v items were forgotten and %v refused for the disk", forgotten, diskRefusals)
+	}
+}
+
+func TestAProverThatBurnsNothingFailsTheRun(t *testing.T) {
+	t.Parallel()
+	for _, cheats := range []bool{false, true} {
+		c := config(t, strings.Replace(small, `"free"`, `"rated"`, 1))
+		if cheats {
+			c.NodeCommand = append(c.NodeCommand, asCheat)
+		}
+		result := fixture.Must(audit.Check([]*record.Record{fixture.Must(run(t, t.Context(), c))}))
+		if slices.ContainsFunc(result.Violations, func(v audit.Violation) bool { return v.What == "a prover was not paid" }) != cheats {
+			t.Errorf("when cheating is %v, the audit found %v", cheats, result.Violations)
+		}
 	}
 }
 
