@@ -19,6 +19,8 @@ const (
 
 	// MaxInquiry bounds the items in one verdict, to about the size of its commit.
 	MaxInquiry = 64
+	// MaxVerdictBytes leaves a quarter for the commit, which is that of 450 builders.
+	MaxVerdictBytes = 4 << 20
 )
 
 // Census lists every included item that expired after the previous batch's
@@ -58,7 +60,7 @@ func (c *Census) Size() int {
 // is the one whose head binds the census. An item is left out if somebody has
 // ground so many IDs into its bucket that the verdict could be too long to send.
 func (c *Census) Verdict(n *Notice, ids []item.ID) []byte {
-	const maxBucketBytes = MaxNoticeBytes * 3 / 4 / MaxInquiry
+	const maxBucketBytes = MaxVerdictBytes * 3 / 4 / MaxInquiry
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id item.ID) bool { return len(c.buckets[bucketOf(id)]) > maxBucketBytes })
 	w := writeCertified(n.Head, n.Commit)
 	w.Count(len(ids))
@@ -86,7 +88,7 @@ func OpenVerdict(encoded []byte, v Verifier) (*Verdict, error) {
 	verdict := &Verdict{head: head, heights: make(map[item.ID]uint64)}
 	for range r.Count("items", MaxInquiry, pathBytes) {
 		id := r.Hash()
-		bucket := r.Bytes(entryBytes * r.Count("entries", MaxNoticeBytes, entryBytes))
+		bucket := r.Bytes(entryBytes * r.Count("entries", MaxVerdictBytes, entryBytes))
 		if climb(bucketOf(id), bucket, r.Bytes(pathBytes)) != head.Census {
 			r.Failf("the opening for item %v is not in census %d", id, head.Height)
 		}

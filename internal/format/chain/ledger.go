@@ -8,19 +8,12 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
-	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
-	"github.com/zeebo/blake3"
 )
 
 const (
-	// MaxItems bounds the items in a batch's segments, included or not. It is
-	// twice a rated block, so that the backlog of a halt drains as fast as it grew.
-	MaxItems = 400_000
-	// MaxSegments does the same for the segments, which set a notice's size.
-	MaxSegments = 160_000
 	// DraftTime is about how long Draft takes for each item. It is part of sealing.
 	DraftTime = 1500 * time.Nanosecond
 	// Horizon is how far beyond a batch's time its items may expire: the longest
@@ -57,8 +50,8 @@ type Draft struct {
 
 // Draft derives the next batch from an aggregate, whose cutoff becomes its
 // time. It does not check the proof, and does not change the ledger.
-func (l *Ledger) Draft(network item.Network, builder int, a proof.Aggregate) (*Draft, error) {
-	items, err := l.measure(a)
+func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
+	items, err := l.measure(limits, a)
 	if err != nil {
 		return nil, err
 	}
@@ -68,10 +61,7 @@ func (l *Ledger) Draft(network item.Network, builder int, a proof.Aggregate) (*D
 	}
 	b := &batch.Batch{Network: network, Height: head.Height, Builder: builder, Time: head.Time, Proof: a.Proof}
 	taken := make(map[item.ID]struct{}, items)
-	printer := printerFor(head.Root)
-	var w codec.Writer
-	var last set.Tick
-	w.Count(len(a.Set.Rows()))
+	settler := settler{printer: printerFor(head.Root)}
 	for _, row := range a.Set.Rows() {
 		var repeats []byte
 		for _, s := range row.Segments() {
@@ -90,15 +80,16 @@ func (l *Ledger) Draft(network item.Network, builder int, a proof.Aggregate) (*D
 				return len(taken) > before
 			}))
 		}
-		writeRow(&w, &last, row, printer, repeats)
+		settler.add(row, repeats)
 	}
-	head.Items, head.Included, head.Settlement = uint32(len(taken)), IncludedIn(b).Root(), blake3.Sum256(w.Buffer())
-	settlement, err := ParseSettlement(head, w.Buffer())
+	encoded, root := settler.finish()
+	head.Items, head.Included, head.Settlement = uint32(len(taken)), IncludedIn(b).Root(), root
+	settlement, err := ParseSettlement(head, encoded)
 	return &Draft{Block{head, settlement, a.Proof}, b}, err
 }
 
 // measure counts an aggregate's items, and checks it against a batch's limits.
-func (l *Ledger) measure(a proof.Aggregate) (items int, err error) {
+func (l *Ledger) measure(limits Limits, a proof.Aggregate) (items int, err error) {
 	// A settlement counts heights back in 16 bits, which this keeps within Horizon.
 	const minGap = Horizon/math.MaxUint16 + time.Millisecond
 	if a.Cutoff < l.tip.Time.Add(minGap) {
@@ -111,8 +102,8 @@ func (l *Ledger) measure(a proof.Aggregate) (items int, err error) {
 		}
 		segments, items = segments+1, items+s.Len()
 	}
-	if segments > MaxSegments || items > MaxItems {
-		return 0, fmt.Errorf("%w: %d items in %d segments, at most %d in %d", ErrUnfit, items, segments, MaxItems, MaxSegments)
+	if segments > limits.Segments || items > limits.Items {
+		return 0, fmt.Errorf("%w: %d items in %d segments, at most %d in %d", ErrUnfit, items, segments, limits.Items, limits.Segments)
 	}
 	return items, nil
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zeebo/blake3"
 	"pgregory.net/rapid"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -27,7 +26,7 @@ var (
 const dawn = fixture.Now + 60_000
 
 func draft(l *chain.Ledger, at item.Time, segments ...*set.Segment) (*chain.Draft, error) {
-	return l.Draft(network.ID, 0, proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: at})
+	return l.Draft(network.ID, chain.LimitsOf(network.Genesis), 0, proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: at})
 }
 
 // Items expire, and come again in one batch and in later ones. Whatever a relay
@@ -126,7 +125,7 @@ func TestAVerdictCannotHideAnInclusion(t *testing.T) {
 }
 
 func TestOnlyTheHeadsOwnBatchMatchesIt(t *testing.T) {
-	d := fixture.Must(new(chain.Ledger).Draft(network.ID, 0, network.Aggregate(network.Segment(fixture.Tick, 0, 1, 2))))
+	d := fixture.Must(new(chain.Ledger).Draft(network.ID, chain.LimitsOf(network.Genesis), 0, network.Aggregate(network.Segment(fixture.Tick, 0, 1, 2))))
 	if err := d.Head.Matches(d.Batch, network.ID, network.Prover); err != nil {
 		t.Fatal(err)
 	}
@@ -174,12 +173,13 @@ func FuzzOpen(f *testing.F) {
 	d := fixture.Must(draft(&ledger, fixture.Now, s))
 	notice := chain.NewNotice(&d.Block, nil)
 	f.Add(notice.Bytes())
-	f.Add(d.Settlement.Bytes())
+	f.Add(notice.Part(0))
+	f.Add(d.Settlement.Bytes()[3:]) // its one part
 	f.Add(ledger.Apply(d.Head, d.Batch).Verdict(notice, s.IDs()))
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		_, _ = chain.OpenNotice(data, credulous{})
 		_, _ = chain.OpenVerdict(data, credulous{})
-		if parsed, err := chain.ParseSettlement(chain.Head{Settlement: blake3.Sum256(data)}, data); err == nil {
+		if parsed, err := chain.SettlementOf(data); err == nil {
 			parsed.Settles(s)
 			parsed.IncludedAt(s.Name(), 0, s.Expiry())
 			_ = slices.Collect(parsed.Names())
@@ -208,7 +208,7 @@ func BenchmarkRatedBlock(b *testing.B) {
 		return proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: at, Proof: make(proof.Proof, proof.Size)}
 	}
 	for range lifetimeBlocks {
-		d := fixture.Must(ledger.Draft(network.ID, 0, next()))
+		d := fixture.Must(ledger.Draft(network.ID, chain.LimitsOf(network.Genesis), 0, next()))
 		ledger.Apply(d.Head, d.Batch)
 	}
 	var drafting, encoding, applying time.Duration
@@ -220,7 +220,7 @@ func BenchmarkRatedBlock(b *testing.B) {
 	var d *chain.Draft
 	for b.Loop() {
 		a := next()
-		timed(&drafting, func() { d = fixture.Must(ledger.Draft(network.ID, 0, a)) })
+		timed(&drafting, func() { d = fixture.Must(ledger.Draft(network.ID, chain.LimitsOf(network.Genesis), 0, a)) })
 		timed(&encoding, func() { fixture.Must(d.Batch.MarshalBinary()) })
 		timed(&applying, func() { ledger.Apply(d.Head, d.Batch) })
 	}

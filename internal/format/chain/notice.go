@@ -4,16 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"sync"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 	"github.com/zeebo/blake3"
 )
-
-// MaxNoticeBytes holds the settlement of the largest batch, even if all of its
-// items were included before, and the signatures of 150 builders.
-const MaxNoticeBytes = 4 << 20
 
 // ErrMalformed means that bytes are not what they claim to be.
 var ErrMalformed = errors.New("chain data is malformed")
@@ -28,7 +26,7 @@ type Head struct {
 
 	Root       item.Hash // of the batch's set
 	Included   item.Hash // see Included
-	Settlement item.Hash
+	Settlement item.Hash // of its parts, one for each shard
 	Census     item.Hash
 }
 
@@ -57,21 +55,28 @@ func ParseHead(b []byte) (h Head, err error) {
 }
 
 // Notice tells a node which segments a finalized batch has settled. It has no
-// proof in it: the builders checked that, and Commit is their word.
+// proof in it: the builders checked that, and Commit is their word. Builders
+// have it whole, and a relay with its own shard's part of the settlement alone.
 type Notice struct {
 	Head       Head
 	Commit     []byte
 	Settlement *Settlement
 
 	encoded []byte
+
+	mu    sync.Mutex
+	parts map[int][]byte // those that have been asked for, each encoded once
 }
 
 // NewNotice joins a finalized block with its commit.
 func NewNotice(b *Block, commit []byte) *Notice {
-	w := writeCertified(b.Head, commit)
-	w.Count(len(b.Settlement.encoded))
-	w.Bytes(b.Settlement.encoded)
-	return &Notice{Head: b.Head, Commit: commit, Settlement: b.Settlement, encoded: w.Buffer()}
+	return &Notice{Head: b.Head, Commit: commit, Settlement: b.Settlement, encoded: encodeNotice(b.Head, commit, b.Settlement.encoded)}
+}
+
+func encodeNotice(head Head, commit, settlement []byte) []byte {
+	w := writeCertified(head, commit)
+	w.Bytes(settlement)
+	return w.Buffer()
 }
 
 // Height returns the batch's height, or 0 for a nil notice: the tip of a chain that has not begun.
@@ -85,22 +90,52 @@ func (n *Notice) Height() uint64 {
 // Bytes returns the notice's encoding. The caller must not change it.
 func (n *Notice) Bytes() []byte { return n.encoded }
 
-// OpenNotice decodes a notice and checks that it was finalized. It keeps the slice.
+// Part returns the encoding of the notice for one shard's relays, or nil if
+// this one is only another shard's. The caller must not change it.
+func (n *Notice) Part(shard int) []byte {
+	switch {
+	case n.Settlement.shard == shard:
+		return n.encoded
+	case !n.Settlement.Whole():
+		return nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.parts == nil {
+		n.parts = make(map[int][]byte)
+	}
+	if n.parts[shard] == nil {
+		n.parts[shard] = encodeNotice(n.Head, n.Commit, n.Settlement.part(shard))
+	}
+	return n.parts[shard]
+}
+
+// OpenNotice decodes a notice, whole or any shard's, and checks that it was finalized. It keeps the slice.
 func OpenNotice(encoded []byte, v Verifier) (*Notice, error) {
 	r := codec.NewReader(encoded)
 	head, commit := readCertified(&r)
-	rows := r.Bytes(r.Count("bytes in the settlement", MaxNoticeBytes, 1))
+	rest := r.Rest()
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: notice: %w", ErrMalformed, err)
 	}
 	if err := v.Verify(head, commit); err != nil {
 		return nil, err
 	}
-	settlement, err := ParseSettlement(head, rows)
+	settlement, err := parseSettlement(head, rest)
 	if err != nil {
 		return nil, err
 	}
 	return &Notice{Head: head, Commit: commit, Settlement: settlement, encoded: encoded}, nil
+}
+
+// OpenPart is OpenNotice for a relay. Another shard's notice is as true as its own,
+// but would pass for a batch that settles nothing of this one.
+func OpenPart(encoded []byte, shard int, v Verifier) (*Notice, error) {
+	n, err := OpenNotice(encoded, v)
+	if err == nil && n.Settlement.shard != shard {
+		return nil, fmt.Errorf("%w: notice %d is not the one for shard %d", ErrMalformed, n.Height(), shard)
+	}
+	return n, err
 }
 
 func writeCertified(head Head, commit []byte) codec.Writer {
@@ -112,5 +147,5 @@ func writeCertified(head Head, commit []byte) codec.Writer {
 
 func readCertified(r *codec.Reader) (head Head, commit []byte) {
 	head, _ = ParseHead(r.Bytes(HeadBytes)) // the reader reports a head that is cut short
-	return head, r.Bytes(r.Count("bytes in the commit", MaxNoticeBytes, 1))
+	return head, r.Bytes(r.Count("bytes in the commit", math.MaxInt32, 1))
 }

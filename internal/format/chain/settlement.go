@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
-	"github.com/zeebo/blake3"
 )
 
 const (
@@ -19,7 +18,14 @@ const (
 	repeatBytes = 6 // origin, position in the segment, and how many heights ago
 )
 
+// partsDepth has a leaf for every shard that any network may have, so a path is 224 bytes and needs no genesis to read.
+var partsDepth = depthFor(set.MaxShards)
+
 // Settlement names the segments of a batch, at four bytes each. It is immutable.
+//
+// It has a part for each shard, under a root in the head. A builder has them
+// all, and a relay only its own, which is enough for every story that it tells:
+// a part names the repeats among its items, whichever shard they first came through.
 //
 // A print stands for each digest. Its salt is the batch's root, which nobody
 // knows until the digests are fixed; and only a hostile origin has a second
@@ -29,11 +35,16 @@ type Settlement struct {
 	printer *set.Printer
 	rows    []SettledRow
 	encoded []byte
+
+	shard int  // whose part was encoded, or allShards
+	whole bool // one part is the whole if no other has rows, as in a network of one mesh
 }
 
-// SettledRow is the part of a settlement that concerns one tick.
+const allShards = -1
+
+// SettledRow is what a settlement says about one row.
 type SettledRow struct {
-	Tick    set.Tick
+	set.RowID
 	Origins set.Bitmap
 
 	prints  []byte // by rising origin
@@ -42,14 +53,40 @@ type SettledRow struct {
 
 func printerFor(root item.Hash) *set.Printer { return set.NewPrinter(set.Salt(root[:])) }
 
-func writeRow(w *codec.Writer, last *set.Tick, row *set.Row, printer *set.Printer, repeats []byte) {
-	w.Tick(row.Tick(), last)
+// settler writes a settlement's parts, from rows that are given in order.
+type settler struct {
+	printer *set.Printer
+	parts   [set.MaxShards]codec.Writer
+	last    [set.MaxShards]set.Tick
+}
+
+func (s *settler) add(row *set.Row, repeats []byte) {
+	w := &s.parts[row.ID().Shard]
+	w.Tick(row.Tick(), &s.last[row.ID().Shard])
 	w.Bitmap(row.Origins())
-	for _, s := range row.Segments() {
-		w.Prints([]set.Print{printer.Print(s)})
+	for _, segment := range row.Segments() {
+		w.Prints([]set.Print{s.printer.Print(segment)})
 	}
 	w.Count(len(repeats) / repeatBytes)
 	w.Bytes(repeats)
+}
+
+// finish returns the whole settlement's encoding, and its root.
+func (s *settler) finish() ([]byte, item.Hash) {
+	parts, used := make([][]byte, set.MaxShards), 0
+	for shard := range parts {
+		if parts[shard] = s.parts[shard].Buffer(); len(parts[shard]) > 0 {
+			used = shard + 1
+		}
+	}
+	var w codec.Writer
+	w.Count(allShards + 1)
+	w.Count(used)
+	for _, part := range parts[:used] {
+		w.Count(len(part))
+		w.Bytes(part)
+	}
+	return w.Buffer(), newTree(partsDepth, parts).root()
 }
 
 // repeatKey orders repeats as the items are ordered.
@@ -60,34 +97,81 @@ func appendRepeat(b []byte, origin, position int, heightsAgo uint64) []byte {
 	return binary.BigEndian.AppendUint16(b, uint16(heightsAgo))
 }
 
-// ParseSettlement decodes the settlement that a head binds. It keeps the slice.
+// ParseSettlement decodes the whole settlement that a head binds. It keeps the slice.
 func ParseSettlement(head Head, encoded []byte) (*Settlement, error) {
-	if blake3.Sum256(encoded) != head.Settlement {
-		return nil, fmt.Errorf("%w: the settlement is not that of batch %d", ErrMalformed, head.Height)
+	s, err := parseSettlement(head, encoded)
+	if err == nil && s.shard != allShards {
+		return nil, fmt.Errorf("%w: only shard %d's part of settlement %d", ErrMalformed, s.shard, head.Height)
 	}
-	const minRowBytes = 3 + printBytes
+	return s, err
+}
+
+// cutParts splits an encoding: all the parts, or one with its path. The others are nil.
+func cutParts(encoded []byte) (shard int, parts [][]byte, path []byte, err error) {
 	r := codec.NewReader(encoded)
-	rows := make([]SettledRow, r.Count("rows", MaxSegments, minRowBytes))
-	var last set.Tick
-	for i := range rows {
-		row := &rows[i]
-		row.Tick, row.Origins = r.Tick(&last), r.Bitmap(set.MaxOrigins)
-		row.prints = r.Bytes(printBytes * row.Origins.Len())
-		row.repeats = r.Bytes(repeatBytes * r.Count("repeats", MaxItems, repeatBytes))
-		if row.Origins.Empty() || i > 0 && row.Tick <= rows[i-1].Tick {
-			r.Failf("row %d is empty or out of order", row.Tick)
+	readPart := func() []byte { return r.Bytes(r.Count("bytes in a part", len(encoded), 1)) }
+	shard, parts = r.Index("shard", set.MaxShards+1)-1, make([][]byte, set.MaxShards)
+	if shard == allShards {
+		for i := range r.Count("parts", set.MaxShards, 1) {
+			parts[i] = readPart()
 		}
+	} else {
+		parts[shard], path = readPart(), r.Bytes(hashBytes*partsDepth)
 	}
-	if err := r.Finish(); err != nil {
+	return shard, parts, path, r.Finish()
+}
+
+func parseSettlement(head Head, encoded []byte) (*Settlement, error) {
+	shard, parts, path, err := cutParts(encoded)
+	if err != nil {
 		return nil, fmt.Errorf("%w: settlement: %w", ErrMalformed, err)
 	}
-	return &Settlement{head: head, printer: printerFor(head.Root), rows: rows, encoded: encoded}, nil
+	s := &Settlement{head: head, printer: printerFor(head.Root), encoded: encoded, shard: shard}
+	s.whole = newTree(partsDepth, parts).root() == head.Settlement
+	if shard == allShards && !s.whole || shard != allShards && climb(shard, parts[shard], path) != head.Settlement {
+		return nil, fmt.Errorf("%w: the settlement is not that of batch %d", ErrMalformed, head.Height)
+	}
+	for shard, part := range parts {
+		if err := s.readRows(shard, part); err != nil {
+			return nil, fmt.Errorf("%w: settlement of shard %d: %w", ErrMalformed, shard, err)
+		}
+	}
+	slices.SortFunc(s.rows, func(a, b SettledRow) int { return a.Compare(b.RowID) })
+	return s, nil
+}
+
+func (s *Settlement) readRows(shard int, part []byte) error {
+	r := codec.NewReader(part)
+	for last, before := set.Tick(0), set.Tick(-1); r.More(); before = last {
+		row := SettledRow{RowID: set.RowID{Tick: r.Tick(&last), Shard: shard}, Origins: r.Bitmap(set.MaxOrigins)}
+		row.prints = r.Bytes(printBytes * row.Origins.Len())
+		row.repeats = r.Bytes(repeatBytes * r.Count("repeats", len(part), repeatBytes))
+		if row.Origins.Empty() || row.Tick <= before {
+			r.Failf("row %v is empty or out of order", row.RowID)
+		}
+		s.rows = append(s.rows, row)
+	}
+	return r.Finish()
+}
+
+// Whole reports whether every shard's part is here.
+func (s *Settlement) Whole() bool { return s.whole }
+
+// part encodes one shard's part of a whole settlement.
+func (s *Settlement) part(shard int) []byte {
+	_, parts, _, _ := cutParts(s.encoded) // it has been parsed before
+	var w codec.Writer
+	w.Count(shard + 1)
+	w.Count(len(parts[shard]))
+	w.Bytes(parts[shard])
+	w.Bytes(newTree(partsDepth, parts).path(shard))
+	return w.Buffer()
 }
 
 // Bytes returns the settlement's encoding. The caller must not change it.
 func (s *Settlement) Bytes() []byte { return s.encoded }
 
-// Rows lists the rows by rising tick. The caller must not change it.
+// Rows lists the rows in order. The caller must not change it.
 func (s *Settlement) Rows() []SettledRow { return s.rows }
 
 // Names yields the names of the settled segments, in order.
@@ -95,7 +179,7 @@ func (s *Settlement) Names() iter.Seq[set.Name] {
 	return func(yield func(set.Name) bool) {
 		for _, row := range s.rows {
 			for origin := range row.Origins.All() {
-				if !yield(set.Name{Tick: row.Tick, Origin: origin}) {
+				if !yield(row.Cell(origin)) {
 					return
 				}
 			}
@@ -111,8 +195,8 @@ func (s *Settlement) Len() (n int) {
 	return n
 }
 
-func (s *Settlement) row(tick set.Tick) *SettledRow {
-	i, found := slices.BinarySearchFunc(s.rows, tick, func(r SettledRow, t set.Tick) int { return cmp.Compare(r.Tick, t) })
+func (s *Settlement) row(id set.RowID) *SettledRow {
+	i, found := slices.BinarySearchFunc(s.rows, id, func(r SettledRow, id set.RowID) int { return r.Compare(id) })
 	if !found {
 		return &SettledRow{}
 	}
@@ -121,7 +205,7 @@ func (s *Settlement) row(tick set.Tick) *SettledRow {
 
 // Settles reports whether this very segment is in the batch, and not a rival of the same name.
 func (s *Settlement) Settles(segment *set.Segment) bool {
-	row, origin := s.row(segment.Name().Tick), segment.Name().Origin
+	row, origin := s.row(segment.Name().Row()), segment.Name().Origin
 	if !row.Origins.Has(origin) {
 		return false
 	}
@@ -135,7 +219,7 @@ func (s *Settlement) IncludedAt(segment set.Name, position int, expiry item.Time
 	if expiry <= s.head.Time {
 		return 0
 	}
-	repeats, key := s.row(segment.Tick).repeats, repeatKey(segment.Origin, position)
+	repeats, key := s.row(segment.Row()).repeats, repeatKey(segment.Origin, position)
 	i, found := sort.Find(len(repeats)/repeatBytes, func(i int) int {
 		return cmp.Compare(key, binary.BigEndian.Uint32(repeats[i*repeatBytes:]))
 	})

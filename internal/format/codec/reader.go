@@ -38,6 +38,9 @@ func (r *Reader) Failf(format string, args ...any) {
 // OK reports whether every read so far succeeded.
 func (r *Reader) OK() bool { return r.err == nil }
 
+// More reports whether there are bytes left to read.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
 // Finish returns the first error, or one if bytes are left over.
 func (r *Reader) Finish() error {
 	if len(r.rest) > 0 {

@@ -25,7 +25,7 @@ type Decoder struct {
 func NewDecoder(g *genesis.Genesis) *Decoder {
 	d := &Decoder{limits: codec.SegmentLimits{Origins: len(g.Relays), Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}}
 	if g.BlockInterval() > 0 {
-		d.noticeBytes = chain.MaxNoticeBytes
+		d.noticeBytes = max(chain.LimitsOf(g).NoticeBytes, chain.MaxVerdictBytes)
 	}
 	return d
 }

@@ -118,7 +118,7 @@ func (c *consensus) vet(e core.Proposed, sealed time.Duration) {
 	if e.Request != c.attempt || e.Refusal != nil || !reached || c.standIn.Verify(e.Aggregate.Statement(), e.Aggregate.Proof) != nil {
 		return
 	}
-	draft, err := c.ledger.Draft(c.network, c.turn, e.Aggregate)
+	draft, err := c.ledger.Draft(c.network, chain.LimitsOf(c.genesis), c.turn, e.Aggregate)
 	if err != nil {
 		return
 	}

@@ -33,9 +33,10 @@ func (b *Builder) propose(e core.Propose) {
 	}
 	b.proposing = true
 	gathering := b.mesh.Gather(min(sealInputs, b.mesh.InputBudget()-1))
-	waiting := b.mesh.Page(set.Name{}, chain.MaxItems)
+	limits := chain.LimitsOf(b.cfg.Genesis)
+	waiting := b.mesh.Page(set.Name{}, limits.Items)
 	ripe := set.TickAt(b.mesh.Time()) - ripeTicks
-	drafting := time.Duration(min(b.mesh.Pending(), chain.MaxItems)) * chain.DraftTime
+	drafting := time.Duration(min(b.mesh.Pending(), limits.Items)) * chain.DraftTime
 	at := b.mesh.Time().Add(b.mesh.FoldTime(len(gathering.Inputs)) + drafting) // when the block should go out
 	b.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
 		segments, items := 0, 0
@@ -44,7 +45,7 @@ func (b *Builder) propose(e core.Propose) {
 				return true
 			}
 			segments, items = segments+1, items+s.Len()
-			return segments > chain.MaxSegments || items > chain.MaxItems
+			return segments > limits.Segments || items > limits.Items
 		})
 		result := proposed{Proposed: core.Proposed{Request: e.Request, Aggregate: proof.Aggregate{Cutoff: at}}}
 		a := &result.Aggregate

@@ -20,7 +20,7 @@ func TestASealedItemIsNotSealedAgainWhenItComesBackAfterItsBlock(t *testing.T) {
 	s.Post(builder, core.Propose{Request: 2})
 	s.Ticks(1)
 	proposed := stage.Effects[core.Proposed](s.Nodes[builder])[0]
-	draft := fixture.Must(new(chain.Ledger).Draft(s.ID, 0, proposed.Aggregate))
+	draft := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proposed.Aggregate))
 	s.Post(builder, core.Finalized{Notice: chaintest.Commits{}.Sign(&draft.Block)})
 	if s.Ticks(30); s.Covered(s.Body(0)) {
 		t.Fatal("the block did not settle the item")

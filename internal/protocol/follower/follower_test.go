@@ -120,7 +120,7 @@ func (t *town) tick(times int) {
 
 func (t *town) draft(segments ...*set.Segment) *chain.Draft {
 	at := max(fixture.Now, t.ledger.Tip().Time.Add(interval))
-	return fixture.Must(t.ledger.Draft(network.ID, 0, proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: at}))
+	return fixture.Must(t.ledger.Draft(network.ID, chain.LimitsOf(network.Genesis), 0, proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: at}))
 }
 
 func (t *town) finalize(blocks int, segments ...*set.Segment) {

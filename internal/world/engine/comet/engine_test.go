@@ -148,7 +148,7 @@ func TestEverybodyLosesPowerBetweenPrevoteAndCommit(t *testing.T) {
 const includedItem, freshItem, expiredItem = 1, 2, -59_999
 
 func (c *council) draft(ledger *chain.Ledger, a proof.Aggregate) *chain.Block {
-	return &fixture.Must(ledger.Draft(c.ID, 0, a)).Block
+	return &fixture.Must(ledger.Draft(c.ID, chain.LimitsOf(c.Genesis), 0, a)).Block
 }
 
 // Each of hostileBlocks is given a ledger that is at the tip and has forgotten every item.

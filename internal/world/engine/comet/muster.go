@@ -17,8 +17,6 @@ import (
 
 const (
 	witnessService = "chain-witness"
-	// maxTestimonyBytes holds a notice and three signatures, in base 64.
-	maxTestimonyBytes = 2 * chain.MaxNoticeBytes
 	// patience is how long a muster waits for the slowest builders, if it could
 	// do without them: a connection and a reply on the longest round trips.
 	patience = 1500 * time.Millisecond
@@ -91,7 +89,8 @@ func (f *findings) add(more findings) {
 
 func (e *Engine) ask(ctx context.Context, witness int) (f findings, err error) {
 	mine := e.App.Tip().Height()
-	reply, err := e.Backbone.Call(ctx, witness, witnessService, binary.BigEndian.AppendUint64(nil, mine), maxTestimonyBytes)
+	limit := 2 * (chain.LimitsOf(e.Genesis).NoticeBytes + 64<<10) // a notice and a few signatures, in base 64
+	reply, err := e.Backbone.Call(ctx, witness, witnessService, binary.BigEndian.AppendUint64(nil, mine), limit)
 	if err != nil {
 		return f, err
 	}

@@ -59,7 +59,7 @@ type Verifier struct {
 func NewVerifier(g *genesis.Genesis) (*Verifier, error) {
 	doc := &types.GenesisDoc{ChainID: "tidewater-" + g.Network().String(), GenesisTime: time.Unix(0, 0).UTC()}
 	doc.ConsensusParams = types.DefaultConsensusParams()
-	doc.ConsensusParams.Block.MaxBytes = chain.MaxNoticeBytes + 1<<20 // a notice, the proof and the last commit
+	doc.ConsensusParams.Block.MaxBytes = int64(chain.LimitsOf(g).NoticeBytes) + 1<<20 // the settlement, the last commit and the proof
 	doc.ConsensusParams.Validator.PubKeyTypes = []string{mldsa65.KeyType}
 	// Nothing is staked, so evidence has no use, and no old block is kept for it.
 	doc.ConsensusParams.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: 1}

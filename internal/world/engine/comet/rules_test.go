@@ -16,7 +16,7 @@ import (
 func FuzzCommit(f *testing.F) {
 	n := fixture.NewChain(1, 1, time.Second)
 	verifier := fixture.Must(NewVerifier(n.Genesis))
-	draft := fixture.Must(new(chain.Ledger).Draft(n.ID, 0, n.Aggregate(n.Segment(fixture.Tick, 0, 1))))
+	draft := fixture.Must(new(chain.Ledger).Draft(n.ID, chain.LimitsOf(n.Genesis), 0, n.Aggregate(n.Segment(fixture.Tick, 0, 1))))
 	proposer := verifier.genesis.Validators.Proposer.Address
 	block := fixture.Must(verifier.genesis.MakeBlock(1, types.ToTxs(encodeBlock(&draft.Block)), new(types.Commit), nil, proposer))
 	unsigned := fixture.Must(encodeCommit(block, &types.Commit{
@@ -39,7 +39,7 @@ func FuzzCommit(f *testing.F) {
 
 func TestASettlementDoesNotKeepItsBlockInMemory(t *testing.T) {
 	n := fixture.NewChain(1, 1, time.Second)
-	draft := fixture.Must(new(chain.Ledger).Draft(n.ID, 0, n.Aggregate(n.Segment(fixture.Tick, 0, 1))))
+	draft := fixture.Must(new(chain.Ledger).Draft(n.ID, chain.LimitsOf(n.Genesis), 0, n.Aggregate(n.Segment(fixture.Tick, 0, 1))))
 	txs := encodeBlock(&draft.Block)
 	settlement := fixture.Must(decodeBlock(1, txs)).Settlement
 	if clear(txs[txRest]); !slices.Equal(settlement.Bytes(), draft.Settlement.Bytes()) {

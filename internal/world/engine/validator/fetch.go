@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -19,11 +18,6 @@ const (
 	batchService    = "chain-batch"    // the file of a head, finalized or only staged
 	noticeService   = "chain-notice"   // the notice of a height
 )
-
-// maxBatchBytes bounds a batch's file, and its segments in any encoding.
-const maxBatchBytes = chain.MaxItems*(item.MaxSize+1) + chain.MaxSegments*32 + 1<<20
-
-var segmentLimits = codec.SegmentLimits{Origins: set.MaxOrigins, Items: chain.MaxItems, Bytes: maxBatchBytes}
 
 func (v *Validator) serve() {
 	v.Backbone.Handle(segmentsService, v.answerSegments)
@@ -64,17 +58,17 @@ func (v *Validator) askAround(ctx context.Context, first int, service string, re
 // gather finds a block's segments in the pool, and asks other builders for the
 // rest, the proposer first.
 func (v *Validator) gather(ctx context.Context, block chain.Block) (set.Set, error) {
-	if n := block.Settlement.Len(); n > chain.MaxSegments {
-		return set.Set{}, fmt.Errorf("%w: %d segments, at most %d", chain.ErrUnfit, n, chain.MaxSegments)
+	if n := block.Settlement.Len(); n > v.Limits.Segments {
+		return set.Set{}, fmt.Errorf("%w: %d segments, at most %d", chain.ErrUnfit, n, v.Limits.Segments)
 	}
 	held, err := v.Pool.Segments(ctx, block.Settlement)
 	if err != nil {
 		return set.Set{}, err
 	}
-	g := gathering{block: block}
+	g := gathering{block: block, limits: v.Limits}
 	if err := g.add(held); err != nil {
 		proposer := max(0, slices.Index(v.Backbone.Others(), int(block.Head.Builder)))
-		if err := v.askAround(ctx, proposer, segmentsService, g.request, maxBatchBytes, g.accept); err != nil {
+		if err := v.askAround(ctx, proposer, segmentsService, g.request, v.Limits.BatchBytes, g.accept); err != nil {
 			return set.Set{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
@@ -84,6 +78,7 @@ func (v *Validator) gather(ctx context.Context, block chain.Block) (set.Set, err
 // gathering is a block's segments, as far as they have been found.
 type gathering struct {
 	block   chain.Block
+	limits  chain.Limits
 	found   set.Set
 	missing []set.Name
 }
@@ -120,7 +115,7 @@ func (g *gathering) request() []byte {
 
 func (g *gathering) accept(reply []byte) error {
 	r := codec.NewReader(reply)
-	segments := r.Segments(segmentLimits)
+	segments := r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: g.limits.Items, Bytes: g.limits.BatchBytes})
 	if err := r.Finish(); err != nil {
 		return err
 	}
@@ -137,7 +132,7 @@ func (v *Validator) answerSegments(_ int, request []byte) ([]byte, error) {
 	}
 	var segments []*set.Segment
 	var last set.Tick
-	for range r.Count("names", chain.MaxSegments, 2) {
+	for range r.Count("names", v.Limits.Segments, 2) {
 		s := c.set.Segment(r.Name(&last, set.MaxOrigins))
 		if s == nil || len(segments) > 0 && segments[len(segments)-1].Name().Compare(s.Name()) >= 0 {
 			return nil, errors.New("a name is out of order, or not in that proposal")
@@ -170,7 +165,7 @@ func (v *Validator) retrieve(ctx context.Context, head chain.Head) (*batch.Batch
 		return b, nil
 	}
 	request := func() []byte { return head.Append(nil) }
-	if err := v.askAround(ctx, int(head.Height%spread), batchService, request, maxBatchBytes, accept); err != nil {
+	if err := v.askAround(ctx, int(head.Height%spread), batchService, request, v.Limits.BatchBytes, accept); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return b, nil
@@ -194,7 +189,7 @@ func (v *Validator) notice(ctx context.Context, height uint64) (n *chain.Notice,
 	}
 	var w codec.Writer
 	w.Uint(height)
-	err = v.askAround(ctx, int(height%spread), noticeService, w.Buffer, chain.MaxNoticeBytes, func(reply []byte) (err error) {
+	err = v.askAround(ctx, int(height%spread), noticeService, w.Buffer, v.Limits.NoticeBytes, func(reply []byte) (err error) {
 		if n, err = chain.OpenNotice(reply, v.Verifier); err == nil && n.Height() != height {
 			err = fmt.Errorf("got notice %d", n.Height())
 		}

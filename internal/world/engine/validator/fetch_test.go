@@ -13,7 +13,7 @@ import (
 func FuzzSegmentsService(f *testing.F) {
 	n := fixture.NewChain(2, 1, time.Second)
 	proposed := n.Aggregate(n.Segment(fixture.Tick, 0, 1), n.Segment(fixture.Tick+1, 1, 2, 3))
-	draft := fixture.Must(new(chain.Ledger).Draft(n.ID, 0, proposed))
+	draft := fixture.Must(new(chain.Ledger).Draft(n.ID, chain.LimitsOf(n.Genesis), 0, proposed))
 	proposer := &Validator{candidates: []candidate{{draft, proposed.Set}}}
 
 	honest := gathering{block: draft.Block}

@@ -48,6 +48,7 @@ type Pool interface {
 // Config is what a validator needs of its builder.
 type Config struct {
 	Network  item.Network
+	Limits   chain.Limits
 	Pool     Pool
 	Prover   proof.System
 	Verifier chain.Verifier
@@ -157,7 +158,7 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	draft, err := v.ledger.Draft(v.Network, v.Backbone.Self(), aggregate)
+	draft, err := v.ledger.Draft(v.Network, v.Limits, v.Backbone.Self(), aggregate)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +200,7 @@ func (v *Validator) derive(ctx context.Context, block chain.Block) (*batch.Batch
 	if err != nil {
 		return nil, err
 	}
-	draft, err := v.ledger.Draft(v.Network, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
+	draft, err := v.ledger.Draft(v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
 	if err != nil {
 		return nil, err
 	}

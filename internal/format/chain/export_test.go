@@ -1,0 +1,9 @@
+package chain
+
+// SettlementOf parses a settlement whose one part is any bytes, under a head that binds it.
+func SettlementOf(part []byte) (*Settlement, error) {
+	var s settler
+	s.parts[0].Bytes(part)
+	encoded, root := s.finish()
+	return ParseSettlement(Head{Settlement: root}, encoded)
+}

@@ -1,0 +1,44 @@
+package chain
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// quickItems and quickSegments are what a builder derives a batch from in about a tick.
+	quickItems    = 400_000
+	quickSegments = 160_000
+
+	// signatureBytes is one ML-DSA-65 precommit in a commit, rounded up.
+	signatureBytes = 3400
+	// settledBytes is the most that a segment adds to a settlement: its print, and a row of its own.
+	settledBytes = 16
+)
+
+// Limits bounds a network's blocks.
+type Limits struct {
+	// Items counts those in a batch's segments, included or not.
+	Items, Segments int
+	// NoticeBytes holds the largest batch's settlement, even if all of its items were included before, and its commit.
+	NoticeBytes int
+	// BatchBytes holds its file, or its segments in any encoding.
+	BatchBytes int
+}
+
+// LimitsOf gives a block room for two intervals at the rating, so that the backlog
+// of a halt drains as fast as it grew. While that is quick to derive, it has
+// room for more, up to all that the rating can keep alive.
+func LimitsOf(g *genesis.Genesis) (l Limits) {
+	ratedIn := func(d time.Duration) int { return g.RatedItemsPerS * int(d.Milliseconds()) / 1000 }
+	alive := ratedIn(item.MaxLifetime) * 5 / 4 // admission allows 125%
+	cells := len(g.Relays) * int(2*g.BlockInterval()/set.TickLength)
+	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems))
+	l.Segments = min(l.Items, max(cells, quickSegments))
+	l.NoticeBytes = settledBytes*l.Segments + repeatBytes*l.Items + signatureBytes*len(g.Builders) + 8<<10
+	l.BatchBytes = (item.MaxSize+1)*l.Items + 32*l.Segments + 1<<20
+	return l
+}
