@@ -15,6 +15,8 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [repair](repair.md) | How does the overlay stay short while peers die? |
 | [chain](chain.md) | How does a relay know that an item is included? |
 | [links](links.md), [api](api.md), [edges](edges.md) | How are peers and clients kept from hurting a node? |
+| [sharded-notices](sharded-notices.md) | How little of a block can a relay in a shard get by with? |
+| [evidence](evidence.md), [lookups](lookups.md) | How does a client check that, and find an item among 200 million? |
 | [baseline](baseline.md), [relay-cost](relay-cost.md) | What does one relay cost, and where did that go? |
 | [audit](audit.md), [lab](lab.md), [simulator](simulator.md), [soak](soak.md) | How do we know? |
 | [bugs](bugs.md) | What did that find? |
