@@ -106,7 +106,7 @@ func (c *chainSeat) Segments(ctx context.Context, s *chain.Settlement) (held []*
 	for _, row := range s.Rows() {
 		err := c.call(ctx, func() {
 			for origin := range row.Origins.All() {
-				if segment := c.builder.Segment(set.Name{Tick: row.Tick, Origin: origin}); segment != nil {
+				if segment := c.builder.Segment(row.Cell(origin)); segment != nil {
 					held = append(held, segment)
 				}
 			}

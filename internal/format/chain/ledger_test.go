@@ -29,8 +29,8 @@ func draft(l *chain.Ledger, at item.Time, segments ...*set.Segment) (*chain.Draf
 	return l.Draft(network.ID, chain.LimitsOf(network.Genesis), 0, proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: at})
 }
 
-// Items expire, and come again in one batch and in later ones. Whatever a relay
-// is told, by a settlement or by a verdict, must be what the batches did.
+// Items expire, and come again in one batch and in later ones, in any shard. Whatever
+// a relay is told, by its part of a settlement or by a verdict, must be what the batches did.
 func TestEachItemIsIncludedOnceAndItsFateIsToldTruly(t *testing.T) {
 	const nonces = 40
 	rapid.Check(t, func(t *rapid.T) {
@@ -44,7 +44,8 @@ func TestEachItemIsIncludedOnceAndItsFateIsToldTruly(t *testing.T) {
 			var segments []*set.Segment
 			for i := range rapid.IntRange(0, 6).Draw(t, "segments") {
 				contents := rapid.SliceOfN(rapid.IntRange(0, nonces-1), 1, 4).Draw(t, "nonces")
-				segments = append(segments, network.Segment(fixture.Tick+set.Tick(i/4), i%4, contents...))
+				name := set.Name{Tick: fixture.Tick + set.Tick(i/4), Shard: rapid.IntRange(0, 2).Draw(t, "shard"), Origin: i % 4}
+				segments = append(segments, fixture.Must(set.NewSegment(name, 0, network.Segment(0, 0, contents...).Bodies())))
 			}
 			d := fixture.Must(draft(&ledger, at, segments...))
 			for id, body := range d.Batch.Items() {
@@ -55,9 +56,10 @@ func TestEachItemIsIncludedOnceAndItsFateIsToldTruly(t *testing.T) {
 			}
 			notice := fixture.Must(chain.OpenNotice(commits.Sign(&d.Block).Bytes(), commits))
 			for _, s := range segments {
+				part := fixture.Must(chain.OpenPart(notice.Part(s.Name().Shard), s.Name().Shard, commits)).Settlement
 				for position, body := range s.Items() {
-					told := notice.Settlement.IncludedAt(s.Name(), position, body.Expiry())
-					if live := body.Expiry() > at; !notice.Settlement.Settles(s) || live != (told != 0) || live && told != includedAt[body.ID()] {
+					told := part.IncludedAt(s.Name(), position, body.Expiry())
+					if live := body.Expiry() > at; !part.Settles(s) || !notice.Settlement.Settles(s) || live != (told != 0) || live && told != includedAt[body.ID()] {
 						t.Fatalf("item %d of %v: told height %d, and it is in batch %d", position, s.Name(), told, includedAt[body.ID()])
 					}
 				}

@@ -3,7 +3,8 @@
 //
 // A Follower is a part of a core.Machine, and as pure. Each Beat says how high
 // its sender's notices go. A relay pulls each notice once, from one peer, checks
-// its commit in a task, and keeps it for peers that are behind. Every notice is
+// its commit in a task, and keeps it for peers that are behind. Only its own shard's
+// part of a notice ever comes to it. Every notice is
 // true by itself, so they may come in any order, and a gap harms nothing but
 // the time for which its segments are carried.
 package follower
@@ -35,6 +36,7 @@ const (
 type Follower struct {
 	genesis *genesis.Genesis
 	commits chain.Verifier
+	self    genesis.Node
 	pulls   bool // builders have their notices from the chain itself
 	emit    func(core.Effect)
 
@@ -77,7 +79,7 @@ type Checked struct {
 
 // New returns a follower that starts its effects with emit. With no chain it never has any.
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
-	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, emit: emit, kept: make(map[uint64]*chain.Notice)}
+	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
 		h.pulls = cfg.Genesis.IsRelay(cfg.Self)
 		h.window = min(maxKept, uint64(chain.Horizon/interval)+1)
@@ -155,7 +157,8 @@ func (h *Follower) send(to *peer, m wire.Message) { h.emit(core.Send{Peer: to.no
 func (h *Follower) serve(to *peer, height uint64) {
 	reply := new(wire.Notice)
 	if n := h.kept[height]; n != nil && !to.served[height] {
-		reply.Encoded, to.served[height] = n.Bytes(), true
+		reply.Encoded = n.Part(h.shardFor(to.node))
+		to.served[height] = reply.Encoded != nil
 	}
 	h.send(to, reply)
 }
@@ -206,9 +209,9 @@ func (h *Follower) receiveNotice(from *peer, encoded []byte) error {
 		from.asked = 0
 	default:
 		from.checking = true
-		commits, asked := h.commits, from.asked
+		open, asked := h.open, from.asked
 		h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
-			n, err := chain.OpenNotice(encoded, commits)
+			n, err := open(encoded)
 			if err == nil && n.Height() != asked {
 				return Checked{from: from, err: fmt.Errorf("notice %d in answer to a pull of %d", n.Height(), asked)}
 			}

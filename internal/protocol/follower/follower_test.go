@@ -48,11 +48,13 @@ type node struct {
 	blamed   []genesis.Node
 }
 
-func newTown(links ...[2]genesis.Node) *town {
+func newTown(links ...[2]genesis.Node) *town { return townOf(network.Genesis, links...) }
+
+func townOf(g *genesis.Genesis, links ...[2]genesis.Node) *town {
 	t := &town{links: links}
 	for self := range relays + 1 {
 		n := &node{fates: map[item.ID]uint64{}}
-		n.Follower = follower.New(core.Config{Genesis: network.Genesis, Self: self, Commits: commits}, func(e core.Effect) {
+		n.Follower = follower.New(core.Config{Genesis: g, Self: self, Commits: commits}, func(e core.Effect) {
 			t.queue = append(t.queue, func() { t.perform(self, e) })
 		})
 		t.nodes = append(t.nodes, n)
@@ -171,14 +173,14 @@ func TestALiarIsBlamedOrPassedOver(t *testing.T) {
 	}{
 		"an unsigned notice": {notice(func(*town) wire.Message {
 			d := new(town).draft(network.Segment(fixture.Tick, 1, 1))
-			return &wire.Notice{Encoded: chaintest.Commits{}.Sign(&d.Block).Bytes()}
+			return &wire.Notice{Encoded: chaintest.Commits{}.Sign(&d.Block).Part(0)}
 		}), true},
 		"a true commit on another settlement": {notice(func(honest *town) wire.Message {
 			tip, d := honest.nodes[builder].Tip(), new(town).draft(network.Segment(fixture.Tick, 1, 1))
-			return &wire.Notice{Encoded: chain.NewNotice(&chain.Block{Head: tip.Head, Settlement: d.Settlement}, tip.Commit).Bytes()}
+			return &wire.Notice{Encoded: chain.NewNotice(&chain.Block{Head: tip.Head, Settlement: d.Settlement}, tip.Commit).Part(0)}
 		}), true},
 		"a notice of another height": {notice(func(honest *town) wire.Message {
-			return &wire.Notice{Encoded: commits.Sign(&honest.draft().Block).Bytes()}
+			return &wire.Notice{Encoded: commits.Sign(&honest.draft().Block).Part(0)}
 		}), true},
 		"an unasked verdict": {notice(func(*town) wire.Message { return new(wire.Verdict) }), true},
 		"nothing":            {notice(func(*town) wire.Message { return new(wire.Notice) }), false},
