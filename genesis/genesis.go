@@ -101,13 +101,25 @@ func (g *Genesis) Check() error {
 	case g.PoolItems < 0:
 		return fmt.Errorf("pool_items: %d, want 0 or more", g.PoolItems)
 	}
-	seen := make(map[item.Hash]Node, g.Nodes())
+	return g.checkKeys()
+}
+
+// checkKeys fails if two nodes share a key: each could then speak, fill a column or vote as the other.
+func (g *Genesis) checkKeys() error {
+	type key struct{ kind, value string }
+	owners := make(map[key]Node, 2*g.Nodes())
 	for n := range g.Nodes() {
-		key := g.Member(n).PeerKey
-		if other, repeated := seen[key]; repeated {
-			return fmt.Errorf("%s and %s have the same peer_key", g.Describe(other), g.Describe(n))
+		m := g.Member(n)
+		ofRole := key{"validator_key", string(m.ValidatorKey)}
+		if g.IsRelay(n) {
+			ofRole = key{"origin_key", string(m.OriginKey[:])}
 		}
-		seen[key] = n
+		for _, k := range []key{{"peer_key", string(m.PeerKey[:])}, ofRole} {
+			if other, repeated := owners[k]; repeated {
+				return fmt.Errorf("%s and %s have the same %s", g.Describe(other), g.Describe(n), k.kind)
+			}
+			owners[k] = n
+		}
 	}
 	return nil
 }

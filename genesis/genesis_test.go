@@ -45,6 +45,11 @@ func TestCheckNamesTheSetting(t *testing.T) {
 		"fold_ms: 3001":         func(g *genesis.Genesis) { g.FoldMs = 3001 },
 		"pool_items: -1":        func(g *genesis.Genesis) { g.PoolItems = -1 },
 		"relay 1 and builder 0": func(g *genesis.Genesis) { g.Builders[0].PeerKey = g.Relays[1].PeerKey },
+		"same origin_key":       func(g *genesis.Genesis) { g.Relays[2].OriginKey = g.Relays[0].OriginKey },
+		"same validator_key": func(g *genesis.Genesis) {
+			g.Builders = append(g.Builders, g.Builders[0])
+			g.Builders[1].PeerKey[0]++
+		},
 	} {
 		g := small()
 		change(g)
