@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
@@ -39,9 +37,6 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	n.metrics.with.NewGauge(prometheus.GaugeOpts{
-		Name: "log_corrupt_places", Help: "Places where the log was found unreadable at the start.",
-	}).Set(float64(disk.Corrupt()))
 	r := &relayRole{node: n, disk: disk, relay: relay.New(cfg, recovered)}
 	return r, r.relay, nil
 }

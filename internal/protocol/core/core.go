@@ -179,6 +179,7 @@ type (
 type Recovered struct {
 	Checkpoint       // with every story that is retained, oldest first
 	Items      []Log // with Seq > Through, in order
+	Damage     int   // places where something that had been synced is missing or unreadable
 }
 
 // A builder's output.

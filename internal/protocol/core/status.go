@@ -11,22 +11,25 @@ import (
 
 // Status is what a node says about itself.
 type Status struct {
-	Role      string       `json:"role"`  // "relay" or "builder"
-	Index     int          `json:"index"` // among the nodes of that role
-	Network   item.Network `json:"network"`
-	Ready     bool         `json:"ready"`
-	NotReady  string       `json:"not_ready,omitempty"` // why
-	Clock     string       `json:"clock"`               // "ok", "unconfirmed", "jumped" or "disputed"
-	Time      item.Time    `json:"time_ms"`
-	Height    uint64       `json:"height"` // of the last finalized batch that the node knows
-	Items     int          `json:"pool_items"`
-	Segments  int          `json:"pool_segments"`
-	Bytes     int          `json:"pool_bytes"`
-	Allowance float64      `json:"allowance_items_per_s,omitempty"` // what a relay may accept now
-	Ticks     uint64       `json:"ticks"`
-	Skipped   uint64       `json:"ticks_skipped"` // because the last fold was still running
-	LatePulls uint64       `json:"late_pulls"`
-	Links     []LinkStatus `json:"links"`
+	Role      string         `json:"role"`  // "relay" or "builder"
+	Index     int            `json:"index"` // among the nodes of that role
+	Network   item.Network   `json:"network"`
+	Ready     bool           `json:"ready"`
+	NotReady  string         `json:"not_ready,omitempty"` // why
+	Clock     string         `json:"clock"`               // "ok", "unconfirmed", "jumped" or "disputed"
+	Time      item.Time      `json:"time_ms"`
+	Height    uint64         `json:"height"` // of the last finalized batch that the node knows
+	Items     int            `json:"pool_items"`
+	Segments  int            `json:"pool_segments"`
+	Bytes     int            `json:"pool_bytes"`
+	Allowance float64        `json:"allowance_items_per_s,omitempty"` // what a relay may accept now
+	Ticks     uint64         `json:"ticks"`
+	Skipped   uint64         `json:"ticks_skipped"` // because the last fold was still running
+	LatePulls uint64         `json:"late_pulls"`
+	Damage    int            `json:"disk_damage"`     // places where a relay's disk lacks what it had synced
+	Lost      int            `json:"items_lost"`      // stories in StateLost
+	Twins     []genesis.Node `json:"twins,omitempty"` // nodes whose key two processes have lately used at once
+	Links     []LinkStatus   `json:"links"`
 }
 
 // LinkStatus describes one link.
@@ -47,6 +50,7 @@ type State string
 const (
 	StateAccepted State = "accepted" // checked, and durable here
 	StateCovered  State = "covered"  // under a proof that this node holds
+	StateLost     State = "lost"     // the disk has lost the item, or how its story ended
 	StateIncluded State = "included"
 	StateExpired  State = "expired"
 )

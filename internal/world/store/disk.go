@@ -81,6 +81,15 @@ func (d folder) create(name string) (vfs.File, error) {
 	return d.fs.Create(d.join(name), vfs.WriteCategoryUnspecified)
 }
 
+// write makes a file of data, which is spent, and syncs its contents.
+func (d folder) write(name string, data []byte) error {
+	file, err := d.create(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeSynced(file, data), file.Close())
+}
+
 func (d folder) read(name string) ([]byte, error) {
 	file, err := d.fs.Open(d.join(name))
 	if err != nil {
@@ -113,15 +122,15 @@ func (d folder) replace(name string, parts ...[]byte) error { return d.prepare(n
 
 // prepare is replace for a file that is to be renamed to final later.
 func (d folder) prepare(name, final string, parts ...[]byte) error {
-	file, err := d.create(partial)
-	if err != nil {
-		return err
+	return d.replaceVia(partial, name, final, parts...)
+}
+
+// replaceVia is prepare with a temporary name of its own, so that it may run beside a replace.
+func (d folder) replaceVia(temporary, name, final string, parts ...[]byte) error {
+	if err := d.write(temporary, newFramer(final).appendFrame(nil, parts...)); err != nil {
+		return errors.Join(err, d.remove(temporary))
 	}
-	err = errors.Join(writeSynced(file, newFramer(final).appendFrame(nil, parts...)), file.Close())
-	if err != nil {
-		return errors.Join(err, d.remove(partial))
-	}
-	if err := d.fs.Rename(d.join(partial), d.join(name)); err != nil {
+	if err := d.fs.Rename(d.join(temporary), d.join(name)); err != nil {
 		return err
 	}
 	return d.sync()

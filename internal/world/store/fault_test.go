@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,7 +62,7 @@ func recoverFrom(disk vfs.FS) (got core.Recovered, corrupt int, err error) {
 			err = fmt.Errorf("story %+v is altered", s)
 		}
 	}
-	return got, l.Corrupt(), err
+	return got, got.Damage, err
 }
 
 // missingFrom lists what was confirmed and is not there.
@@ -224,13 +225,29 @@ func TestACopyOfALiveFolderOpens(t *testing.T) {
 			if !there {
 				continue
 			}
-			if name != checkpointFile { // the others may be in the middle of a write
+			if name != checkpointFile && name != manifestFile { // the others may be in the middle of a write
 				data = data[:len(data)-rng.IntN(2)*rng.IntN(len(data)+1)]
 			}
 			fixture.Must(fixture.Must(copied.create(name)).Write(slices.Clone(data)))
 		}
-		if _, corrupt, err := recoverFrom(copied.fs); err != nil || corrupt > 0 {
+		// Damage is reported only where the copy lacks something that its manifest lists.
+		if _, corrupt, err := recoverFrom(copied.fs); err != nil || (corrupt > 0) != lacksWhatItLists(copied) {
 			t.Fatalf("files %v: %d corrupt, %v", files(copied.fs, ""), corrupt, err)
 		}
 	}
+}
+
+func lacksWhatItLists(d folder) bool {
+	m := manifest{dir: d}
+	if m.load() != nil {
+		return len(files(d.fs, ".items")) > 0
+	}
+	for id, length := range m.lengths {
+		names := files(d.fs, []string{".items", ".stories"}[id.journal])
+		i := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, fmt.Sprintf("%012d-", id.number)) })
+		if i < 0 || int64(len(fixture.Must(d.read(names[i])))) < length {
+			return true
+		}
+	}
+	return m.checkpointed && len(files(d.fs, checkpointFile)) == 0
 }

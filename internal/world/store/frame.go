@@ -99,11 +99,11 @@ type frame struct {
 type span struct{ start, end int64 }
 
 // scan returns every intact record of a file, and the unreadable spans that
-// are known to have been synced. It reads on past damage, so one flipped bit
+// are known to have been synced, by the file or by f.synced. It reads on past damage, so one flipped bit
 // costs one record. The payloads alias data.
 func (f framer) scan(data []byte) (records []frame, corrupt []span) {
 	var unreadable []span
-	var synced int64
+	synced := f.synced
 	size := int64(len(data))
 	for offset := int64(0); offset < size; {
 		h, ok := f.headerAt(data, offset)
@@ -130,6 +130,18 @@ func (f framer) scan(data []byte) (records []frame, corrupt []span) {
 		}
 	}
 	return records, corrupt
+}
+
+// intact returns where the last of a file's records ends that has no damage before it.
+func (f framer) intact(data []byte, records []frame) (end int64) {
+	for _, r := range records {
+		h, ok := f.headerAt(data, end)
+		if afterMark := ok && h.length == 0 && r.offset == end+headerBytes; r.offset != end && !afterMark {
+			break
+		}
+		end = r.offset + headerBytes + int64(len(r.payload))
+	}
+	return end
 }
 
 // nextHeader returns the offset of the first header after offset, or the

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +20,8 @@ import (
 // succeeded would vouch for bytes that are not there.
 type journal struct {
 	dir       folder
+	manifest  *manifest
+	index     uint8 // in the manifest
 	suffix    string
 	fileBytes int64 // a file takes no more groups once it is this long
 
@@ -30,6 +33,7 @@ type journal struct {
 }
 
 type journalFile struct {
+	id   fileID
 	name string
 	rank uint64 // the highest of the records that were confirmed
 }
@@ -46,48 +50,77 @@ type record struct {
 	parts [][]byte
 }
 
+func (j *journal) owns(name string) bool { return strings.HasSuffix(name, j.suffix) }
+
 // replay passes every intact record to take, oldest first, and returns the
 // damage that it found. Take returns the record's rank; if it fails, the
-// record counts as corrupt.
-func (j *journal) replay(take func(payload []byte) (uint64, error)) ([]*CorruptError, error) {
+// record counts as corrupt. Afterwards the manifest lists what is really there.
+func (j *journal) replay(take func(payload []byte) (uint64, error)) (damage []error, _ error) {
 	names, err := j.dir.list(j.suffix)
 	if err != nil {
 		return nil, err
 	}
-	var damage []*CorruptError
+	missing := j.manifest.listed(j.index)
 	for _, name := range names {
-		var number uint64
-		if _, err := fmt.Sscanf(name, "%d-", &number); err != nil {
+		file := journalFile{id: fileID{journal: j.index}, name: name}
+		if _, err := fmt.Sscanf(name, "%d-", &file.id.number); err != nil {
 			return nil, fmt.Errorf("%s is not a file of this log", j.dir.join(name))
 		}
-		j.number = max(j.number, number)
-		data, err := j.dir.read(name)
+		corrupt, err := j.replayFile(&file, take)
 		if err != nil {
 			return nil, err
-		}
-		// A process that was killed may have left records that it never synced.
-		// They are about to be called durable, so they must be.
-		if !newFramer(name).endsInMark(data) {
-			if err := j.dir.syncFile(name); err != nil {
-				return nil, err
-			}
-		}
-		file := journalFile{name: name}
-		records, corrupt := newFramer(name).scan(data)
-		for _, r := range records {
-			rank, err := take(r.payload)
-			if err != nil {
-				corrupt = append(corrupt, span{r.offset, r.offset + headerBytes + int64(len(r.payload))})
-				continue
-			}
-			file.rank = max(file.rank, rank)
 		}
 		for _, s := range corrupt {
 			damage = append(damage, &CorruptError{File: j.dir.join(name), Offset: s.start, Bytes: s.end - s.start})
 		}
-		j.closed = append(j.closed, file)
+		missing = slices.DeleteFunc(missing, func(number uint64) bool { return number == file.id.number })
+		j.number, j.closed = max(j.number, file.id.number), append(j.closed, file)
+	}
+	for _, number := range missing {
+		id := fileID{j.index, number}
+		damage = append(damage, fmt.Errorf("%s is gone, with %d bytes", j.dir.join(fileName(number, "*", j.suffix)), j.manifest.lengths[id]))
+		j.number = max(j.number, number)
+		delete(j.manifest.lengths, id)
 	}
 	return damage, nil
+}
+
+func (j *journal) replayFile(file *journalFile, take func(payload []byte) (uint64, error)) (corrupt []span, _ error) {
+	data, err := j.dir.read(file.name)
+	if err != nil {
+		return nil, err
+	}
+	f, size := newFramer(file.name), int64(len(data))
+	f.synced = j.manifest.lengths[file.id]
+	// A process that was killed may have left records that it never synced.
+	// They are about to be called durable, so they must be.
+	if !f.endsInMark(data) {
+		if err := j.dir.syncFile(file.name); err != nil {
+			return nil, err
+		}
+	}
+	records, corrupt := f.scan(data)
+	if size < f.synced {
+		corrupt = append(corrupt, span{size, f.synced})
+	}
+	for _, r := range records {
+		if rank, err := take(r.payload); err == nil {
+			file.rank = max(file.rank, rank)
+		} else {
+			corrupt = append(corrupt, span{r.offset, r.offset + headerBytes + int64(len(r.payload))})
+		}
+	}
+	// A file with no record may not have a durable name.
+	if length := max(min(f.synced, size), f.intact(data, records)); length > 0 {
+		j.manifest.lengths[file.id] = length
+	} else {
+		delete(j.manifest.lengths, file.id)
+	}
+	return corrupt, nil
+}
+
+func fileName(number uint64, random, suffix string) string {
+	return fmt.Sprintf("%012d-%s%s", number, random, suffix)
 }
 
 // append makes a group of records durable with one write and one sync. After
@@ -95,6 +128,9 @@ func (j *journal) replay(take func(payload []byte) (uint64, error)) ([]*CorruptE
 func (j *journal) append(group []record) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	if err := j.manifest.ensure(); err != nil {
+		return err
+	}
 	if j.open == nil {
 		if err := j.startFile(); err != nil {
 			return err
@@ -115,9 +151,10 @@ func (j *journal) append(group []record) error {
 	f.written += int64(len(j.buf))
 	f.synced = f.written
 
-	// An empty frame marks the group as synced. Without it, corruption in a
-	// file's last group would pass for a torn tail. It is only evidence, so it
-	// needs no sync of its own, and its failure doesn't fail the group.
+	// The manifest and an empty frame both say that the group was synced. Without them,
+	// damage to a file's last group would pass for a torn tail. They are only evidence,
+	// so they need no sync of their own, and their failure doesn't fail the group.
+	_ = j.manifest.update(func() { j.manifest.lengths[f.id] = f.synced })
 	_, err := f.file.Write(f.appendFrame(j.buf[:0]))
 	f.written += headerBytes
 	if err != nil || f.written >= j.fileBytes {
@@ -128,12 +165,12 @@ func (j *journal) append(group []record) error {
 
 func (j *journal) startFile() error {
 	j.number++
-	name := fmt.Sprintf("%012d-%s%s", j.number, rand.Text()[:13], j.suffix)
+	name := fileName(j.number, rand.Text()[:13], j.suffix)
 	file, err := j.dir.create(name)
 	if err != nil {
 		return err
 	}
-	j.open = &openFile{journalFile{name: name}, newFramer(name), file}
+	j.open = &openFile{journalFile{id: fileID{j.index, j.number}, name: name}, newFramer(name), file}
 	if err := j.dir.sync(); err != nil {
 		j.closeFile()
 		return err
@@ -155,22 +192,20 @@ func (j *journal) closeFile() {
 	}
 }
 
-// prune deletes the files that hold no rank above through. A file that can't
-// be deleted now is tried again next time.
-func (j *journal) prune(through uint64) error {
+// spent returns the files that hold no rank above through. Nothing more is written to them.
+func (j *journal) spent(through uint64) []journalFile {
 	j.mu.Lock()
+	defer j.mu.Unlock()
 	if j.open != nil && j.open.rank <= through {
 		j.closeFile()
 	}
-	files := slices.Clone(j.closed)
-	j.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(j.closed), func(f journalFile) bool { return f.rank > through })
+}
 
-	// Deleting megabytes takes milliseconds: appends don't wait for it.
-	var failed error
+// remove deletes spent files. That takes milliseconds, and appends don't wait
+// for it. A file that can't be deleted now is still spent next time.
+func (j *journal) remove(files []journalFile) (failed error) {
 	for _, file := range files {
-		if file.rank > through {
-			continue
-		}
 		if err := j.dir.remove(file.name); err != nil {
 			failed = errors.Join(failed, err)
 			continue

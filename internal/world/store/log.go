@@ -10,17 +10,16 @@
 //	N-X.items     a journal of accepted items with their proofs
 //	checkpoint    the relay's own segments with one proof, which replaces older items
 //	N-X.stories   a journal of what became of items
+//	manifest      how long each of those should be
 //
-// Files are only appended to, renamed into place or deleted, and each record
-// stands alone, so a copy of a live folder opens as an older log would.
+// Each record stands alone, so whatever is done to the files, the log opens with
+// the records that are left. It reports any loss but that of the whole folder.
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -51,6 +50,13 @@ const (
 	storyLife  = core.StoryRetention + clockSlack
 )
 
+// The journals, as the manifest numbers them.
+const (
+	itemJournal = iota
+	storyJournal
+	journals
+)
+
 // Reasons why a write is not even tried.
 var (
 	ErrBehind = errors.New("too many writes are waiting for the disk")
@@ -68,6 +74,7 @@ type Log struct {
 	network item.Network
 	logger  *slog.Logger
 
+	manifest       *manifest
 	items, stories *journal
 
 	mu          sync.RWMutex // held to send, so that Close can close the channels
@@ -76,8 +83,7 @@ type Log struct {
 	checkpoints chan func()
 	running     sync.WaitGroup
 
-	corrupt int   // set by OpenLog
-	stuck   stall // the checkpoint goroutine's own
+	stuck stall // the checkpoint goroutine's own
 	// storyRank is the latest expiry of any story so far, and each new record's rank.
 	// So files go oldest first, and no ending is deleted before its beginning.
 	storyRank uint64
@@ -89,24 +95,22 @@ type appendRequest struct {
 }
 
 // OpenLog opens or creates the log in a folder, and returns what it holds. It
-// passes over a torn tail. Corrupt records are logged, counted and left out:
-// the rest are still promised to somebody, so they are no reason not to start.
+// passes over a torn tail. Damage is logged, counted and passed over too:
+// the other records are still promised to somebody, so they are no reason not to start.
 func OpenLog(disk vfs.FS, path string, network item.Network, logger *slog.Logger) (*Log, core.Recovered, error) {
 	dir, lock, err := openFolder(disk, path)
 	if err != nil {
 		return nil, core.Recovered{}, err
 	}
+	m := &manifest{dir: dir}
 	l := &Log{
-		dir: dir, lock: lock, network: network, logger: logger,
-		items:       &journal{dir: dir, suffix: ".items", fileBytes: itemFileBytes},
-		stories:     &journal{dir: dir, suffix: ".stories", fileBytes: storyFileBytes},
+		dir: dir, manifest: m, lock: lock, network: network, logger: logger,
+		items:       &journal{dir: dir, manifest: m, index: itemJournal, suffix: ".items", fileBytes: itemFileBytes},
+		stories:     &journal{dir: dir, manifest: m, index: storyJournal, suffix: ".stories", fileBytes: storyFileBytes},
 		appends:     make(chan appendRequest, maxWaiting),
 		checkpoints: make(chan func(), 1),
 	}
-	var recovered core.Recovered
-	if err = l.recoverCheckpoint(&recovered); err == nil {
-		err = errors.Join(l.recoverItems(&recovered), l.recoverStories(&recovered))
-	}
+	recovered, err := l.recover()
 	if err != nil {
 		return nil, core.Recovered{}, errors.Join(fmt.Errorf("open the log in %s: %w", path, err), lock.Close())
 	}
@@ -118,78 +122,6 @@ func OpenLog(disk vfs.FS, path string, network item.Network, logger *slog.Logger
 	})
 	return l, recovered, nil
 }
-
-func (l *Log) recoverCheckpoint(into *core.Recovered) error {
-	payload, err := l.dir.load(checkpointFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if damage, ok := errors.AsType[*CorruptError](err); ok {
-		l.report(damage)
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	var network item.Network
-	if network, into.Checkpoint, err = decodeCheckpoint(payload); err != nil {
-		return fmt.Errorf("its checkpoint is in a format that this version can't read: %w", err)
-	}
-	return l.checkNetwork(network)
-}
-
-func (l *Log) checkNetwork(network item.Network) error {
-	if network != l.network {
-		return fmt.Errorf("it belongs to network %v, and this is %v: use another folder", network, l.network)
-	}
-	return nil
-}
-
-func (l *Log) recoverItems(into *core.Recovered) error {
-	var foreign error
-	damage, err := l.items.replay(func(payload []byte) (uint64, error) {
-		entry, err := decodeItem(payload)
-		if err == nil && entry.Seq > into.Through {
-			into.Items = append(into.Items, entry)
-			foreign = cmp.Or(foreign, l.checkNetwork(entry.Body.Network()))
-		}
-		return entry.Seq, err
-	})
-	l.report(damage...)
-	slices.SortStableFunc(into.Items, func(a, b core.Log) int { return cmp.Compare(a.Seq, b.Seq) })
-	return cmp.Or(err, foreign)
-}
-
-func (l *Log) recoverStories(into *core.Recovered) error {
-	at := make(map[item.ID]int)
-	damage, err := l.stories.replay(func(payload []byte) (uint64, error) {
-		stories, err := decodeStories(payload)
-		if err != nil {
-			return 0, err
-		}
-		for _, s := range stories {
-			if i, known := at[s.ID]; known {
-				into.Stories[i] = s
-			} else {
-				at[s.ID], into.Stories = len(into.Stories), append(into.Stories, s)
-			}
-		}
-		l.storyRank = max(l.storyRank, lastExpiry(stories))
-		return l.storyRank, nil
-	})
-	l.report(damage...)
-	return err
-}
-
-func (l *Log) report(damage ...*CorruptError) {
-	for _, err := range damage {
-		l.corrupt++
-		l.logger.Error("the disk lost data that it had synced; items that no peer holds may be gone", "error", err)
-	}
-}
-
-// Corrupt counts the places where OpenLog found synced data unreadable.
-func (l *Log) Corrupt() int { return l.corrupt }
 
 // Append logs an item. It doesn't block: done is called once, on another
 // goroutine, with nil only if the item is synced. Items are synced in order.
@@ -240,14 +172,30 @@ func (l *Log) commitItems() {
 // itself had filled would never have room for the checkpoint that empties it.
 func (l *Log) checkpoint(c core.Checkpoint, now item.Time) error {
 	err := l.writeCheckpoint(c)
-	through := c.Through
-	if err != nil {
-		through = l.stuck.expiredThrough(c.Through, now)
-	} else {
-		l.stuck = stall{}
+	if err == nil {
+		err = l.prune(c.Through, now, false)
 	}
-	forgotten := uint64(max(now.Add(-storyLife), 0))
-	if err := errors.Join(l.items.prune(through), l.stories.prune(forgotten)); err != nil {
+	if err == nil {
+		l.stuck = stall{}
+	} else if through, due := l.stuck.expiredThrough(c.Through, now); due {
+		_ = l.prune(through, now, true) // err says already that the disk is failing
+	}
+	return err
+}
+
+// prune strikes the files that are no longer needed off the manifest, and deletes
+// them. If forced, it risks a false report of damage to get the space back.
+func (l *Log) prune(through uint64, now item.Time, forced bool) error {
+	items, stories := l.items.spent(through), l.stories.spent(uint64(max(now.Add(-storyLife), 0)))
+	err := l.manifest.commit(func() {
+		for _, file := range slices.Concat(items, stories) {
+			delete(l.manifest.lengths, file.id)
+		}
+	})
+	if err != nil && !forced {
+		return err
+	}
+	if err := errors.Join(l.items.remove(items), l.stories.remove(stories)); err != nil {
 		l.logger.Warn("old log files will be deleted at a later checkpoint", "error", err)
 	}
 	return err
@@ -259,23 +207,25 @@ type stall struct {
 	since   item.Time
 }
 
-// expiredThrough notes a failed checkpoint. It returns a sequence number up to
-// which every item has expired, or 0.
-func (s *stall) expiredThrough(through uint64, now item.Time) uint64 {
+// expiredThrough notes a failed checkpoint. Now and then it returns a sequence
+// number up to which every item has expired.
+func (s *stall) expiredThrough(through uint64, now item.Time) (expired uint64, due bool) {
 	if s.since == 0 {
 		*s = stall{through, now}
 	}
 	if now.Sub(s.since) <= item.MaxLifetime+clockSlack {
-		return 0
+		return 0, false
 	}
-	expired := s.through
-	*s = stall{through, now}
-	return expired
+	expired, *s = s.through, stall{through, now}
+	return expired, true
 }
 
 // writeCheckpoint writes the stories first: once the checkpoint is in place,
 // they may be all that is left of an item that has been included.
 func (l *Log) writeCheckpoint(c core.Checkpoint) error {
+	if err := l.manifest.ensure(); err != nil {
+		return err
+	}
 	if len(c.Stories) > 0 {
 		r := storiesRecord(c.Stories)
 		l.storyRank = max(l.storyRank, r.rank)
@@ -287,6 +237,7 @@ func (l *Log) writeCheckpoint(c core.Checkpoint) error {
 	if err := l.dir.replace(checkpointFile, encodeCheckpoint(l.network, c)); err != nil {
 		return fmt.Errorf("write the checkpoint: %w", err)
 	}
+	_ = l.manifest.update(func() { l.manifest.checkpointed, l.manifest.damaged = true, false }) // prune commits it
 	return nil
 }
 
@@ -305,5 +256,6 @@ func (l *Log) Close() error {
 	l.running.Wait()
 	l.items.close()
 	l.stories.close()
+	l.manifest.close()
 	return l.lock.Close()
 }

@@ -246,7 +246,7 @@ func TestALogThatFilledItsDiskMakesRoomAsItemsExpire(t *testing.T) {
 		files int
 	}{{0, 2}, {item.MaxLifetime, 2}, {item.MaxLifetime + clockSlack + time.Second, 0}} {
 		err := logCheckpoint(l, checkpointThrough(4), fixture.Now.Add(step.after))
-		if left := files(disk, ""); err == nil || len(left) != 1+step.files { // and the lock
+		if left := files(disk, ""); err == nil || len(left) != 2+step.files { // and the lock and the manifest
 			t.Errorf("after %v: error %v, files %v", step.after, err, left)
 		}
 	}

@@ -54,7 +54,7 @@ func decodeCheckpoint(payload []byte) (network item.Network, c core.Checkpoint, 
 }
 
 // states gives each state its number on disk, so it may only grow at the end.
-var states = []core.State{core.StateAccepted, core.StateCovered, core.StateIncluded, core.StateExpired}
+var states = []core.State{core.StateAccepted, core.StateCovered, core.StateIncluded, core.StateExpired, core.StateLost}
 
 // storiesRecord is one checkpoint's stories.
 func storiesRecord(stories []core.Story) record {
