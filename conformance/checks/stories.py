@@ -26,7 +26,8 @@ def never_denied(facts):
         acknowledged = max((s.answered for s in facts.sent.get(item, ()) if s.relay == relay and s.status == 200
                             and s.answer["state"] != "included"), default=NEVER)
         for story in stories:
-            if (story.status not in (0, 200, 503) and acknowledged < story.sent
+            denied = story.status not in (0, 200, 503) or story.answer.get("state") == "lost"
+            if (denied and acknowledged < story.sent
                     and facts.disk_loss(relay, acknowledged, story.answered) == NEVER):
                 yield f"{_where(facts, story)}: {story.status}"
 

@@ -15,67 +15,12 @@ const (
 
 // checkpoints is the state of the relay's disk, beyond its log.
 type checkpoints struct {
-	recovering *core.Recovered // until its proofs have been checked
-	saved      core.Checkpoint
-	saving     *core.Checkpoint
-	savedAt    uint64
+	saved   core.Checkpoint
+	saving  *core.Checkpoint
+	savedAt uint64
 }
-
-type recovered struct{ core.Recovered }
 
 type columnProven struct{ proof proof.Proof }
-
-// recover checks the disk's proofs like anyone else's, so that no fold can fail on them.
-func (r *Relay) recover() {
-	disk := *r.recovering
-	r.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) {
-		valid, err := verified(disk, system)
-		return recovered{valid}, err
-	}))
-}
-
-// verified leaves out what has an invalid proof. It fails only if the prover does.
-func verified(disk core.Recovered, system proof.System) (core.Recovered, error) {
-	valid := disk
-	valid.Column, valid.Items = proof.Aggregate{}, nil
-	if c := disk.Column; c.Proof != nil {
-		if err := system.Verify(c.Statement(), c.Proof); err == nil {
-			valid.Column = c
-		} else if proof.Failed(err) {
-			return valid, err
-		}
-	}
-	for _, logged := range disk.Items {
-		if err := system.VerifyItem(logged.Body.ID(), logged.Proof); err == nil {
-			valid.Items = append(valid.Items, logged)
-		} else if proof.Failed(err) {
-			return valid, err
-		}
-	}
-	return valid, nil
-}
-
-func (r *Relay) recovered(e recovered) {
-	r.recovering = nil
-	r.saved = core.Checkpoint{Column: e.Column, Through: e.Through}
-	for s := range e.Column.Set.Segments() {
-		for _, body := range s.Items() {
-			r.stories.accept(body.ID(), body.Expiry())
-			r.stories.cover(body.ID(), s.Name())
-		}
-		r.endStories(s) // its notice may have come while the disk was being checked
-	}
-	r.mesh.Adopt(e.Column)
-	clear(r.unfolded)
-	for _, logged := range e.Items {
-		if !r.stories.saved(logged.Body.ID()) {
-			r.unfolded[logged.Seq] = struct{}{}
-			r.enqueue(logged)
-		}
-	}
-	r.backlog = len(r.waiting) > 0
-	r.bundle()
-}
 
 // checkpoint saves the relay's own column under one proof, if that is due and
 // would let the log shrink or a story stand.

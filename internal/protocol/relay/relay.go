@@ -2,7 +2,8 @@
 //
 // An item goes: screened, checked, logged, answered (accept.go); bundled if the
 // relay is busy, closed into a segment, folded (segment.go); and checkpointed,
-// after which its own proof is no longer needed (checkpoint.go). Everything to
+// after which its own proof is no longer needed (checkpoint.go). A start takes
+// back what the disk and the peers still have (recover.go). Everything to
 // do with peers is in package mesh.
 //
 // From the answer until it expires or is included, an item is on disk with a
@@ -34,6 +35,7 @@ type Relay struct {
 	intake
 	lineup
 	checkpoints
+	recovery
 }
 
 // New returns a relay that carries on from what its disk held.
@@ -42,7 +44,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r.mesh = mesh.New(cfg, role{r})
 	r.intake = newIntake(recovered)
 	r.recovering = &recovered
-	r.stories.restore(recovered)
+	r.stories.restore(recovered.Stories)
 	return r
 }
 
@@ -82,7 +84,7 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 // Status implements core.Machine.
 func (r *Relay) Status() core.Status {
 	s := r.mesh.Status(r.notReady())
-	s.Allowance = r.gate.Allowance()
+	s.Allowance, s.Damage, s.Lost = r.gate.Allowance(), r.damage, r.stories.lost
 	return s
 }
 
@@ -138,6 +140,9 @@ func (r role) Proven(segments []*set.Segment) {
 		if s.Name().Origin == r.cfg.Self {
 			r.ownItems += s.Len()
 			r.lastName = max(r.lastName, s.Name().Tick) // peers remember what a lost disk forgot
+			if s.Name() != r.closedName {
+				r.returned(s)
+			}
 		}
 	}
 }

@@ -35,11 +35,11 @@ func (ss *stories) end(id item.ID, height uint64) {
 	if !ok || s.Final {
 		return
 	}
-	s.State, s.Height, s.Final = core.StateIncluded, height, true
-	if height == 0 {
-		s.State = core.StateExpired
+	if s.Height, s.Final = height, true; height == 0 {
+		ss.move(s, core.StateExpired)
+	} else {
+		ss.move(s, core.StateIncluded)
 	}
-	ss.touch(s)
 }
 
 // doubts lists the items with no ending that a batch of this time is too late for.

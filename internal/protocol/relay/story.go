@@ -10,7 +10,12 @@ import (
 
 // stories is what became of each item that the relay accepted. An ending is
 // told as final only once it is on disk, so that no restart can take it back.
+//
+// A damaged disk can, so a story from one is in doubt. It says accepted or
+// covered only while the relay holds the item, and otherwise lost. It says
+// expired only when that is final: a client may have been told included.
 type stories struct {
+	lost  int // in StateLost
 	byID  map[item.ID]*story
 	open  []*story // not ended
 	ended []*story // in the order that they ended
@@ -20,6 +25,7 @@ type stories struct {
 type story struct {
 	core.Story      // Final here means ended
 	carried    bool // this life of the relay has the item with a proof
+	doubted    bool // the disk may have lost its ending
 	dirty      bool
 	onDisk     bool // the ending is
 }
@@ -42,7 +48,13 @@ func (ss *stories) saved(id item.ID) bool {
 	return ok && (s.State == core.StateIncluded || s.carried && s.State != core.StateExpired)
 }
 
-func (ss *stories) accept(id item.ID, expiry item.Time) { ss.begin(id, expiry).carried = true }
+// accept notes that an item is on disk with a proof that was checked.
+func (ss *stories) accept(id item.ID, expiry item.Time) {
+	s := ss.begin(id, expiry)
+	if s.carried = true; s.State == core.StateLost {
+		ss.move(s, core.StateAccepted)
+	}
+}
 
 func (ss *stories) begin(id item.ID, expiry item.Time) *story {
 	s, ok := ss.byID[id]
@@ -59,8 +71,20 @@ func (ss *stories) cover(id item.ID, segment set.Name) {
 	if !ok || s.Final || s.Segment == segment {
 		return
 	}
-	if s.Segment = segment; s.State == core.StateAccepted {
-		s.State = core.StateCovered
+	s.Segment = segment
+	if s.State == core.StateAccepted || s.State == core.StateLost {
+		ss.move(s, core.StateCovered)
+	}
+	ss.touch(s)
+}
+
+func (ss *stories) move(s *story, to core.State) {
+	if s.State == core.StateLost {
+		ss.lost--
+	}
+	if s.State = to; to == core.StateLost {
+		s.Segment, s.doubted, s.carried = set.Name{}, true, false
+		ss.lost++
 	}
 	ss.touch(s)
 }
@@ -76,9 +100,8 @@ func (ss *stories) touch(s *story) {
 func (ss *stories) sweep(now item.Time, expiryEnds bool) {
 	forgotten := func(s *story) bool { return s.Expiry.Add(core.StoryRetention) < now }
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
-		if !s.Final && s.Expiry <= now && s.State != core.StateExpired {
-			s.State, s.Final = core.StateExpired, expiryEnds
-			ss.touch(s)
+		if !s.Final && s.Expiry <= now {
+			ss.expire(s, expiryEnds)
 		}
 		if s.Final || forgotten(s) {
 			ss.ended = append(ss.ended, s)
@@ -87,8 +110,21 @@ func (ss *stories) sweep(now item.Time, expiryEnds bool) {
 		return false
 	})
 	for len(ss.ended) > 0 && forgotten(ss.ended[0]) {
+		if ss.ended[0].State == core.StateLost {
+			ss.lost--
+		}
 		delete(ss.byID, ss.ended[0].ID)
 		ss.ended[0], ss.ended = nil, ss.ended[1:]
+	}
+}
+
+func (ss *stories) expire(s *story, final bool) {
+	to := core.StateExpired
+	if s.doubted && !final {
+		to = core.StateLost
+	}
+	if s.Final = final; s.State != to || final {
+		ss.move(s, to)
 	}
 }
 
@@ -99,6 +135,9 @@ func (ss *stories) beginSave() []core.Story {
 	out := make([]core.Story, len(ss.dirty))
 	for i, s := range ss.dirty {
 		out[i], s.dirty = s.Story, false
+		if s.doubted && !s.Final { // the doubt must outlast a restart, which finds out again what is held
+			out[i].State, out[i].Segment = core.StateLost, set.Name{}
+		}
 	}
 	ss.dirty = nil
 	return out
@@ -113,21 +152,5 @@ func (ss *stories) endSave(written []core.Story, ok bool) {
 		default:
 			ss.touch(s)
 		}
-	}
-}
-
-// restore takes in the stories from disk, of which the last for each item counts.
-// They can be told at once, while the disk's proofs are still being checked.
-func (ss *stories) restore(disk core.Recovered) {
-	for _, w := range disk.Stories {
-		s, ok := ss.byID[w.ID]
-		if !ok {
-			s = new(story)
-			ss.byID[w.ID], ss.open = s, append(ss.open, s)
-		}
-		s.Story, s.onDisk = w, w.Final
-	}
-	for _, logged := range disk.Items {
-		ss.begin(logged.Body.ID(), logged.Body.Expiry())
 	}
 }
