@@ -68,6 +68,7 @@ type upgrader struct {
 	prefix  string
 	tls     *libp2ptls.Transport
 	traffic *Traffic
+	twins   *twins
 }
 
 func newUpgrader(cfg Config, traffic *Traffic) (*upgrader, error) {
@@ -80,12 +81,21 @@ func newUpgrader(cfg Config, traffic *Traffic) (*upgrader, error) {
 	if err != nil {
 		return nil, fmt.Errorf("peer certificate: %w", err)
 	}
+	id, err := peer.IDFromPrivateKey(key)
+	if err != nil {
+		return nil, fmt.Errorf("peer key: %w", err)
+	}
+	twins, err := newTwins(cfg.Self, tls, id)
+	if err != nil {
+		return nil, fmt.Errorf("peer certificate: %w", err)
+	}
 	prefix := fmt.Sprintf("/tidewater/1/%v/", cfg.Genesis.Network())
-	return &upgrader{genesis: cfg.Genesis, self: cfg.Self, prefix: prefix, tls: tls, traffic: traffic}, nil
+	return &upgrader{genesis: cfg.Genesis, self: cfg.Self, prefix: prefix, tls: tls, traffic: traffic, twins: twins}, nil
 }
 
 func (u *upgrader) outbound(ctx context.Context, raw net.Conn, to genesis.Node, service string) (*conn, error) {
 	c := &conn{peer: to, dialled: true, service: service, socket: newSocket(raw, &u.traffic.Links)}
+	began := time.Now()
 	return c.shake(ctx, func() error {
 		id, err := libp2pID(u.genesis.Member(to).PeerKey[:])
 		if err != nil {
@@ -96,6 +106,7 @@ func (u *upgrader) outbound(ctx context.Context, raw net.Conn, to genesis.Node, 
 		if err != nil {
 			return err
 		}
+		u.twins.note(to, runOf(secured), began)
 		if c.session, err = yamux.Client(corkedConn{secured, c.socket}, muxConfig(0), nil); err != nil {
 			return err
 		}
@@ -112,6 +123,7 @@ func (u *upgrader) outbound(ctx context.Context, raw net.Conn, to genesis.Node, 
 // inbound accepts a connection for one of the services that its peer is offered.
 func (u *upgrader) inbound(ctx context.Context, raw net.Conn, offers func(genesis.Node) []string) (*conn, error) {
 	c := &conn{socket: newSocket(raw, &u.traffic.Links)}
+	began := time.Now()
 	return c.shake(ctx, func() error {
 		if _, err := agree(c.socket, "", libp2ptls.ID); err != nil {
 			return err
@@ -122,6 +134,9 @@ func (u *upgrader) inbound(ctx context.Context, raw net.Conn, offers func(genesi
 		}
 		if c.peer, err = u.identify(secured); err != nil {
 			return err
+		}
+		if u.twins.note(c.peer, runOf(secured), began); c.peer == u.self {
+			return errStranger
 		}
 		if c.session, err = yamux.Server(corkedConn{secured, c.socket}, muxConfig(1), nil); err != nil {
 			return err
@@ -157,7 +172,7 @@ func (u *upgrader) identify(secured sec.SecureConn) (genesis.Node, error) {
 		return 0, err
 	}
 	id, listed := u.genesis.Find(raw)
-	if public.Type() != crypto.Ed25519 || !listed || id == u.self {
+	if public.Type() != crypto.Ed25519 || !listed {
 		return 0, errStranger
 	}
 	return id, nil

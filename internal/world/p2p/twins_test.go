@@ -1,0 +1,51 @@
+package p2p
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+)
+
+func TestARestartIsNoTwinButARunThatComesBackIs(t *testing.T) {
+	w := newNetwork(t)
+	h := w.start(0)
+	var builders []*Host
+	for range 3 {
+		builders = append(builders, w.start(2, func(c *Config) { c.Listener = listen(t) }))
+	}
+	for i, from := range []int{0, 0, 1, 2, 2, 1} {
+		c, err := builders[from].connect(t.Context(), 0, linkServices[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.expect(h, Up)
+		c.close()
+		w.expect(h, Down)
+		if twins := h.Twins(time.Time{}); slices.Equal(twins, []genesis.Node{2}) != (i == 5) {
+			t.Fatalf("after link %d the twins are %v", i, twins)
+		}
+	}
+	if twins := h.Twins(time.Now()); twins != nil {
+		t.Errorf("%v are twins for ever", twins)
+	}
+}
+
+func TestANodeThatCallsItsOwnAddressFindsItsTwin(t *testing.T) {
+	w := newNetwork(t)
+	listed := w.start(2)
+	if c, err := listed.connect(t.Context(), 2, linkServices[0]); err == nil {
+		c.close()
+	}
+	if listed.Twins(time.Time{}) != nil {
+		t.Fatal("a node took itself for its twin")
+	}
+	other := w.start(2, func(c *Config) { c.Listener = listen(t) })
+	other.SeekTwin()
+	for deadline := time.Now().Add(patience); listed.Twins(time.Time{}) == nil || other.Twins(time.Time{}) == nil; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("they did not both notice")
+		}
+	}
+}
