@@ -14,6 +14,7 @@ type State string
 const (
 	StateAccepted State = "accepted" // its proof was checked, and it is on the relay's disk
 	StateCovered  State = "covered"  // this node holds an aggregate proof that covers it
+	StateLost     State = "lost"     // the relay's disk has lost it, or how it ended: send it again
 	StateIncluded State = "included" // it is in a finalized batch
 	StateExpired  State = "expired"  // its expiry passed first
 )
@@ -172,6 +173,9 @@ type Status struct {
 	Ticks     uint64       `json:"ticks"`
 	Skipped   uint64       `json:"ticks_skipped"`
 	LatePulls uint64       `json:"late_pulls"`
+	Damage    int          `json:"disk_damage"`     // places where a relay's disk lacks what it had synced
+	Lost      int          `json:"items_lost"`      // items whose story is StateLost
+	Twins     []int        `json:"twins,omitempty"` // places in the roster whose key two processes have lately used at once
 	Links     []Link       `json:"links"`
 }
 

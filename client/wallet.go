@@ -200,11 +200,13 @@ func (w *Wallet) Wait(ctx context.Context, r Receipt, progress func(Story)) (Sto
 			return story, fmt.Errorf("%w: %w", ErrUndecided, ctx.Err())
 		}
 		news, ok := ask(ctx, holders, story.ID)
-		if !ok && time.Since(heard) > patience && lifeLeft(r.Body) > item.MinLifetime {
-			again := w.offer(ctx, r.Submission)
-			news, ok = again.receipt.Story, again.err == nil
-			if ok && !slices.Contains(holders, again.receipt.Relay) {
-				holders = append(holders, again.receipt.Relay)
+		gone := news.State == StateLost || !ok && time.Since(heard) > patience
+		if gone && lifeLeft(r.Body) > item.MinLifetime {
+			if again := w.offer(ctx, r.Submission); again.err == nil {
+				news, ok = again.receipt.Story, true
+				if !slices.Contains(holders, again.receipt.Relay) {
+					holders = append(holders, again.receipt.Relay)
+				}
 			}
 		}
 		if !ok {
@@ -224,7 +226,7 @@ func (w *Wallet) Wait(ctx context.Context, r Receipt, progress func(Story)) (Sto
 // ask returns the story that has come furthest at any of the relays.
 func ask(ctx context.Context, relays []*Node, id item.ID) (best Story, ok bool) {
 	rank := func(s Story) int {
-		return slices.Index([]State{StateAccepted, StateCovered, StateExpired, StateIncluded}, s.State)
+		return slices.Index([]State{StateLost, StateAccepted, StateCovered, StateExpired, StateIncluded}, s.State)
 	}
 	for _, relay := range relays {
 		ctx, cancel := context.WithTimeout(ctx, patience)

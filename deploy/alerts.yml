@@ -22,11 +22,17 @@ groups:
         annotations:
           summary: Writes to the node's disk fail.
 
-      - alert: TidewaterLogCorrupt
-        expr: tidewater_log_corrupt_places > 0
+      - alert: TidewaterDiskDamaged
+        expr: tidewater_disk_damage > 0
         labels: {severity: page}
         annotations:
-          summary: Part of the relay's log was unreadable when it started.
+          summary: The relay's disk has lost something that it had synced.
+
+      - alert: TidewaterKeyInUseTwice
+        expr: tidewater_twins{of="self"} > 0
+        labels: {severity: page}
+        annotations:
+          summary: Another process is running with this node's key.
 
       - alert: TidewaterChainHalted
         expr: max by (job) (tidewater_height) > 0 and max by (job) (delta(tidewater_height[3m])) == 0
@@ -84,6 +90,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A peer provably broke the protocol.
+
+      - alert: TidewaterPeerRunsTwice
+        expr: tidewater_twins{of="peer"} > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Two processes are running with a peer's key.
+
+      - alert: TidewaterProverFailing
+        expr: increase(tidewater_prover_errors_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: The prover itself fails, whatever it is given.
 
       - alert: TidewaterClientsCutOff
         expr: rate(tidewater_api_evictions_total[5m]) > 1

@@ -40,15 +40,51 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tidewater_log_corrupt_places{job="tidewater"}', values: 0x10 1x20}
+      - {series: 'tidewater_disk_damage{job="tidewater"}', values: 0x10 1x20}
     alert_rule_test:
-      - {alertname: TidewaterLogCorrupt, eval_time: 9m}
-      - alertname: TidewaterLogCorrupt
+      - {alertname: TidewaterDiskDamaged, eval_time: 9m}
+      - alertname: TidewaterDiskDamaged
         eval_time: 20m
         exp_alerts:
           - exp_labels: {severity: page, job: tidewater}
             exp_annotations:
-              summary: Part of the relay's log was unreadable when it started.
+              summary: The relay's disk has lost something that it had synced.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_twins{job="tidewater", of="self"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: TidewaterKeyInUseTwice, eval_time: 9m}
+      - alertname: TidewaterKeyInUseTwice
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidewater, of: self}
+            exp_annotations:
+              summary: Another process is running with this node's key.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_twins{job="tidewater", of="peer"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: TidewaterPeerRunsTwice, eval_time: 9m}
+      - alertname: TidewaterPeerRunsTwice
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater, of: peer}
+            exp_annotations:
+              summary: Two processes are running with a peer's key.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_prover_errors_total{job="tidewater"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: TidewaterProverFailing, eval_time: 9m}
+      - alertname: TidewaterProverFailing
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater}
+            exp_annotations:
+              summary: The prover itself fails, whatever it is given.
 
   - interval: 1m
     input_series:

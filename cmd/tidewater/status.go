@@ -69,6 +69,12 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	if !s.Ready {
 		state = "not ready: " + s.NotReady
 	}
+	if s.Damage > 0 {
+		state += fmt.Sprintf("; its disk was damaged, and %d items are lost", s.Lost)
+	}
+	if len(s.Twins) > 0 {
+		state += fmt.Sprintf("; two processes have the key of node %v", s.Twins)
+	}
 	fmt.Fprintf(table, "%s\t%s %d\t%d of %d\t%d\t%d\t%d of %d\t%s\t%s\n",
 		address, s.Role, s.Index, healthy, len(s.Links), s.Items, s.Height, s.Skipped, s.Ticks, s.Clock, state)
 }

@@ -93,6 +93,8 @@ def await_final(relay, item_id):
         status, story = call(f"{relay}/v1/items/{item_id}")
         if status == 200 and story["final"]:
             return story
+        if status == 200 and story["state"] == "lost":
+            sys.exit(f"the relay has lost item {item_id}; a real wallet would submit it again")
         time.sleep(0.25)
     sys.exit(f"item {item_id} has no final story")
 

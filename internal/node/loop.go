@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -28,6 +29,7 @@ func (n *node) loop(ctx context.Context) {
 	n.alarm = time.NewTimer(math.MaxInt64)
 	defer n.alarm.Stop()
 	n.step(core.Wake{})
+	n.host.SeekTwin()
 	for {
 		select {
 		case <-ctx.Done():
@@ -138,6 +140,7 @@ func (n *node) hear(news p2p.Event) {
 
 func (n *node) lose(news p2p.Event) {
 	delete(n.links, news.Peer)
+	n.host.SeekTwin() // twins take each other's links
 	malformed, cause := errors.Is(news.Err, wire.ErrMalformed), "lost"
 	if malformed {
 		cause = "guilty"
@@ -167,8 +170,9 @@ func (n *node) noteWrite(err error) error {
 
 // logChanges says when the node's readiness or its trust in its clock changes.
 func (n *node) logChanges() {
-	was, is := n.logged, n.machine.Status()
+	was, is := n.logged, n.status()
 	n.logged = is
+	n.logLosses(was, is)
 	switch {
 	case is.Ready && !was.Ready:
 		n.log.Info("ready", "links", len(is.Links), "pool_items", is.Items)
@@ -181,5 +185,17 @@ func (n *node) logChanges() {
 		n.log.Info("peers agree with the clock")
 	default:
 		n.log.Warn("the clock is in doubt", "state", is.Clock)
+	}
+}
+
+// logLosses says when the node learns that items are lost, or that a twin may lose some.
+func (n *node) logLosses(was, is core.Status) {
+	if is.Damage > was.Damage {
+		n.log.Error("the disk lacks what it had synced; stories say which items must be sent again", "places", is.Damage, "items_lost", is.Lost)
+	}
+	for _, twin := range is.Twins {
+		if !slices.Contains(was.Twins, twin) {
+			n.log.Error("two processes are running with one key; stop one of them", "key_of", n.opts.Genesis.Describe(twin))
+		}
 	}
 }

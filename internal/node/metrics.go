@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/version"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
@@ -92,16 +94,19 @@ func (m *metrics) watchTraffic(t *p2p.Traffic) {
 }
 
 // statusCollector reports one consistent core.Status for each scrape.
-type statusCollector func(context.Context) (core.Status, error)
+type statusCollector struct {
+	status func(context.Context) (core.Status, error)
+	self   genesis.Node
+}
 
 // Describe implements prometheus.Collector.
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
-func (status statusCollector) Collect(out chan<- prometheus.Metric) {
+func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
-	s, err := status(ctx)
+	s, err := c.status(ctx)
 	if err != nil {
 		return
 	}
@@ -119,6 +124,12 @@ func (status statusCollector) Collect(out chan<- prometheus.Metric) {
 	emit(counter, "ticks_total", "Ticks.", nil, float64(s.Ticks))
 	emit(counter, "ticks_skipped_total", "Ticks at which the last fold was still running.", nil, float64(s.Skipped))
 	emit(counter, "late_pulls_total", "Pulls that had to be sent to another peer.", nil, float64(s.LatePulls))
+	emit(gauge, "disk_damage", "Places where a relay's disk was found to lack what it had synced.", nil, float64(s.Damage))
+	emit(gauge, "items_lost", "Items whose story says that they are lost.", nil, float64(s.Lost))
+	const twins = "Keys that two processes have used at once in the last five minutes: this node's, or its peers'."
+	own := oneIf(slices.Contains(s.Twins, c.self))
+	emit(gauge, "twins", twins, prometheus.Labels{"of": "self"}, own)
+	emit(gauge, "twins", twins, prometheus.Labels{"of": "peer"}, float64(len(s.Twins))-own)
 	peers := map[string]int{"healthy": 0} // alerts need this series most when it is 0
 	for _, link := range s.Links {
 		peers[link.State]++

@@ -27,10 +27,14 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
+
+// twinMemory is how long a node stays in Status.Twins after the last sign of its twin.
+const twinMemory = 5 * time.Minute
 
 // A role is what differs between a relay and a builder.
 type role interface {
@@ -137,7 +141,7 @@ func newNode(opts Options) (*node, error) {
 		links:   make(map[genesis.Node]*p2p.Link),
 	}
 	n.workers = newWorkers(&watchedProver{System: prover, log: n.log, failures: n.metrics.proverErrors}, opts.Cores, n.post, n.metrics.observeTask)
-	n.metrics.registry.MustRegister(statusCollector(n.Status))
+	n.metrics.registry.MustRegister(statusCollector{n.Status, self})
 	return n, nil
 }
 
@@ -172,6 +176,9 @@ func (n *node) openRole() (err error) {
 			return err
 		}
 		cfg.Commits = n.commits
+	}
+	if err := store.CheckFormat(n.opts.FS, n.opts.Dir, n.log); err != nil {
+		return fmt.Errorf("open %s: %w", n.opts.Dir, err)
 	}
 	open := openBuilder
 	if cfg.Genesis.IsRelay(n.self) {
@@ -232,15 +239,22 @@ func (n *node) apiConfig() api.Config {
 
 // Status implements api.Node.
 func (n *node) Status(ctx context.Context) (status core.Status, err error) {
-	err = n.call(ctx, func() { status = n.machine.Status() })
+	err = n.call(ctx, func() { status = n.status() })
 	return status, err
+}
+
+// status is the machine's, with what only the links know. It runs on the loop.
+func (n *node) status() core.Status {
+	s := n.machine.Status()
+	s.Twins = n.host.Twins(time.Now().Add(-twinMemory))
+	return s
 }
 
 // Story implements api.Node.
 func (n *node) Story(ctx context.Context, id item.ID) (core.Story, error) {
 	story, err := look(ctx, n, func() (core.Story, bool) { return n.protocol.Story(id) })
 	if n.opts.Genesis.IsRelay(n.self) && errors.Is(err, errUnready) {
-		err = api.ErrNotFound // its stories are from its own log, and no peer will add one
+		err = api.ErrNotFound // a client should send again what is not on its disk, and not wait for peers
 	}
 	return story, err
 }
