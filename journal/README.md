@@ -11,6 +11,8 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [slow-provers](slow-provers.md) | How slow a prover can the design live with, and would another shape do better? |
 | [gossipsub](gossipsub.md) | What would the usual alternative carry? |
 | [log](log.md), [acknowledgement](acknowledgement.md) | What goes on disk before a client is answered? |
+| [damage](damage.md) | How does a relay know what its disk has lost, and what does it tell clients? |
+| [failures](failures.md) | What if the prover fails, the clock can't be confirmed, or a key is run twice? |
 | [admission](admission.md) | How do 4,000 relays agree on what to refuse, and what about those that won't? |
 | [repair](repair.md) | How does the overlay stay short while peers die? |
 | [chain](chain.md) | How does a relay know that an item is included? |

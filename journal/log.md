@@ -78,6 +78,6 @@ checkpoint. Each was caught.
 ## Limits
 
 - A write that failed may have reached the disk. The item was refused, yet may be carried after a restart.
-- If the last group of a file is corrupted *and* its mark was lost to a power cut, it passes for a torn tail, and is not reported.
-- A file that has vanished altogether is not noticed: that is a rolled-back disk, and the relay catches up from its peers.
+- If the last group of a file is corrupted *and* its mark and its line in the manifest were lost to a power cut, it passes for a torn tail, and is not reported.
+- A file that was short or gone went unnoticed, until [damage.md](damage.md) added a manifest.
 - A corrupt checkpoint loses the whole column from this disk, not one record. Peers still hold it.
