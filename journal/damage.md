@@ -58,7 +58,8 @@ We broke the new code in eight ways, and three survived the tests as first writt
 The first two hid behind damage that is found again at every start. All are caught now.
 
 `TestACopyOfALiveFolderOpens` used to demand that a copy with missing and shortened files report nothing, which is the very fault. It now demands a report
-exactly when the copy lacks something that its manifest lists.
+exactly when the copy lacks something that its manifest lists. And `TestFaultsHappenToTheirNodes` knew that the lab had wiped a disk by the stories that
+its relay forgot. Peers now give those back, so it looks for the relay's report instead.
 
 ## Limits
 

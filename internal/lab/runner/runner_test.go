@@ -141,8 +141,20 @@ func TestFaultsHappenToTheirNodes(t *testing.T) {
 	if len(r.Lives) != c.Plan.Network.Nodes()+3 || remembered[killed] == 0 || forgotten[killed] > 0 {
 		t.Errorf("%d lives; the killed relay remembered %d items and forgot %d", len(r.Lives), remembered[killed], forgotten[killed])
 	}
-	if forgotten[wiped] == 0 || forgotten[rolledBack] == 0 || diskRefusals[full] == 0 {
-		t.Errorf("by relay, %v items were forgotten and %v refused for the disk", forgotten, diskRefusals)
+	if diskRefusals[full] == 0 {
+		t.Errorf("by relay, %v items were refused for the disk", diskRefusals)
+	}
+
+	// Peers give a relay its stories back, so a lost disk shows in its log. Only a relay that
+	// has restarted can say this, each says it once, and the lowest is quoted.
+	i := slices.IndexFunc(r.Machine.Logged, func(l record.Logged) bool { return strings.Contains(l.Message, "the disk lacks") })
+	if i < 0 || r.Machine.Logged[i].Count != 2 || !strings.HasPrefix(r.Machine.Logged[i].First, fmt.Sprint("relay ", wiped)) {
+		t.Errorf("the wiped relay and the rolled-back one should report a loss, and the logs have %+v", r.Machine.Logged)
+	}
+	for _, relay := range []int{killed, wiped, rolledBack} {
+		if lives := slices.DeleteFunc(slices.Clone(r.Lives), func(l record.Life) bool { return l.Node != relay }); len(lives) != 2 {
+			t.Errorf("relay %d had %d lives", relay, len(lives))
+		}
 	}
 }
 
