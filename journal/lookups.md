@@ -20,6 +20,9 @@ those, a flipped bit would have read as "not included".
 Our first plan was to look in the batches only if the pool lacked the item. But an item that was sent to two relays can be included while its second copy is
 pending, and the builder's final answer would have gone back to `covered`. So inclusion is always looked for, and for a pending item only in batches within the horizon of its expiry.
 
+Searches first shared the API's two turns for costly reads. But a page of a batch's JSON decodes the whole batch, so anybody could have kept both of a builder's
+cores busy. They now have one turn of their own, and each rests for three times as long as it worked.
+
 **Following.** The relay could emit an effect at each change to a story, which is work for every item, followed or not. Instead each follower
 looks at its story twice a tick, and there are at most 512. The price is up to 250 ms, on a wait of seconds. Builders don't offer this: they have `/v1/stream`.
 

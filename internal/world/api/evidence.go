@@ -67,7 +67,7 @@ func (s *Server) getInclusion(w http.ResponseWriter, r *http.Request) error {
 	if !s.Final {
 		return errNoChain
 	}
-	return s.lookup(w, r, "application/octet-stream", func(ctx context.Context) ([]byte, error) {
+	return s.search(w, r, "application/octet-stream", func(ctx context.Context) ([]byte, error) {
 		included, err := s.trees.get(height, s.readBatch)
 		if err != nil {
 			return nil, err

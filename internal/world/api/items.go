@@ -28,7 +28,7 @@ func (s *Server) getItem(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.lookup(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
+	return s.search(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
 		story, err := s.findItem(ctx, id)
 		if err != nil {
 			return nil, notFound(err, "item %v is neither pending here nor in a finalized batch that this builder keeps; the relay that accepted it knows its story", id)
@@ -122,7 +122,7 @@ func (s *Server) getItems(w http.ResponseWriter, r *http.Request) error {
 	if q.Before, err = placeOf(r.URL.Query().Get("cursor")); err != nil {
 		return err
 	}
-	return s.lookup(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
+	return s.search(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
 		if _, behind := s.Builder.Heights(0); behind != nil {
 			return nil, behind
 		}
@@ -163,7 +163,7 @@ func (s *Server) getBatchItems(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.lookup(w, r, "application/json", func(context.Context) ([]byte, error) {
+	return s.search(w, r, "application/json", func(context.Context) ([]byte, error) {
 		b, err := s.readBatch(height)
 		if err != nil {
 			return nil, err

@@ -2,7 +2,9 @@ package api
 
 import (
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -92,5 +94,41 @@ func TestTheLatestBatchIsPagedAsJSON(t *testing.T) {
 	}
 	if len(rest.Items) != 1 || rest.Items[0].ID != ids[2] || rest.Next != 0 {
 		t.Errorf("and then %+v", rest)
+	}
+}
+
+// slowFiles takes a while over each batch, and notes when.
+type slowFiles struct {
+	Builder
+	reads chan [2]time.Time
+}
+
+func (s slowFiles) BatchFile(height uint64) ([]byte, error) {
+	began := time.Now()
+	time.Sleep(20 * time.Millisecond)
+	s.reads <- [2]time.Time{began, time.Now()}
+	return s.Builder.BatchFile(height)
+}
+
+func TestSearchesRestForLongerThanTheyWork(t *testing.T) {
+	const clients = 4
+	reads := make(chan [2]time.Time, clients)
+	r := newRig(t, func(s *Server) { s.Builder = slowFiles{s.Builder, reads} })
+	var asking sync.WaitGroup
+	for range clients {
+		asking.Go(func() {
+			if _, err := r.client.BatchContents(t.Context(), 11, 0, 0); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	asking.Wait()
+	close(reads)
+	var free time.Time
+	for read := range reads {
+		if read[0].Before(free) {
+			t.Errorf("a search began %v too soon", free.Sub(read[0]))
+		}
+		free = read[1].Add(min(restFactor*read[1].Sub(read[0]), maxRest))
 	}
 }

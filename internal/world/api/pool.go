@@ -76,7 +76,11 @@ func (s *Server) getPool(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.lookup(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
+	answer := s.lookup
+	if filter != nil {
+		answer = s.search
+	}
+	return answer(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
 		page, err := s.poolPage(ctx, after, filter, limit)
 		if err != nil {
 			return nil, err

@@ -90,7 +90,7 @@ type Server struct {
 	metrics metrics
 
 	connections, uploads, streams, downloads, followers *edge.Pool
-	lookups                                             *edge.Turns
+	lookups, searches                                   *edge.Turns
 
 	callers     sync.Map // net.Conn to its *caller
 	catalog     catalog
@@ -112,6 +112,7 @@ func New(config Config) *Server {
 		followers:   edge.NewPool(maxFollowers),
 		genesisFile: sync.OnceValues(func() ([]byte, error) { return jsonLine(config.Genesis) }),
 		lookups:     edge.NewTurns(maxLookups, maxWaitingLookups),
+		searches:    edge.NewTurns(1, maxWaitingLookups),
 		stopping:    make(chan struct{}),
 	}
 	s.route()
