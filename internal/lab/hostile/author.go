@@ -29,6 +29,7 @@ type author struct {
 	column  proof.Aggregate   // the live segments that extend has added
 	taken   map[set.Tick]bool // rows in which the relay's cell is no longer the honest machine's
 	victims []int             // a censor's
+	rivals  []*author         // each with its own version of the column
 }
 
 func newAuthor(cfg Config, seed uint64) *author {

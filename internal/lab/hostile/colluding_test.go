@@ -56,6 +56,7 @@ var signs = map[string][]string{
 
 	"old-rows":    {"old row covered", "full segment covered", "longest life"},
 	"future-rows": {"old row covered", "full segment covered", "future row offered"},
+	"old-rivals":  {"old row covered", "rivals"},
 	"fresh-rows":  {"full segment covered"},
 	"full-blocks": {"old row covered", "full segment covered"},
 
@@ -93,6 +94,7 @@ type lookout struct {
 	machines map[genesis.Node]core.Machine
 	edges    map[edge]*history
 	seen     map[genesis.Node]map[string]bool
+	digests  map[set.Name]item.Hash
 	wronged  []string
 }
 
@@ -156,6 +158,9 @@ func (l *lookout) heard(node, from genesis.Node, message wire.Message) {
 		h.pull = m
 	case *wire.Segments:
 		for _, s := range m.Segments {
+			other, known := l.digests[s.Name()]
+			l.note(from, "rivals", known && other != s.Digest())
+			l.digests[s.Name()] = s.Digest()
 			l.note(from, "large segment", len(s.Bodies()) >= 8*item.MaxSize)
 		}
 	}
@@ -209,7 +214,7 @@ func (l *lookout) covered(h *history, s *set.Segment, now item.Time) {
 func watch(t *testing.T, file []byte) *lookout {
 	l := &lookout{
 		plan: fixture.Must(scenario.Parse(file)), machines: map[genesis.Node]core.Machine{},
-		edges: map[edge]*history{}, seen: map[genesis.Node]map[string]bool{0: {}, 23: {}},
+		edges: map[edge]*history{}, digests: map[set.Name]item.Hash{}, seen: map[genesis.Node]map[string]bool{0: {}, 23: {}},
 	}
 	rec := fixture.Must(sim.Run(t.Context(), l.plan, sim.Options{
 		Threads: 1, Decode: true, Trace: l.step,

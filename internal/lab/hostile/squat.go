@@ -20,6 +20,8 @@ var squatAttacks = []*attack{
 	{name: "full-blocks", compose: squatting(-oldestRow, -spreadRows, item.MaxLifetime-10*time.Second)},
 	// Only the row that is due: a flood, with honest dates.
 	{name: "fresh-rows", compose: squatting(0, 1, item.MaxLifetime-10*time.Second)},
+	// Few bytes, but in rows that were settled, and not the same for every peer.
+	{name: "old-rivals", compose: scatterRivals},
 }
 
 const (
@@ -44,6 +46,30 @@ func squatting(first, last set.Tick, lifetime time.Duration) func(*author) []pro
 		}
 		return a.extend(owns...)
 	}
+}
+
+// scatterRivals puts one item in each of a few old rows, in three versions. Peers must
+// hash and describe those rows again, and find out that they disagree about them.
+func scatterRivals(a *author) (versions []proof.Aggregate) {
+	const rivals, rowsPerTick = 3, 4
+	for len(a.rivals) < rivals {
+		a.rivals = append(a.rivals, newAuthor(a.cfg, a.random.Uint64()))
+	}
+	var ticks []set.Tick
+	for range rowsPerTick {
+		ticks = append(ticks, set.TickAt(a.now)-spreadRows-set.Tick(a.random.IntN(int(oldestRow-2*spreadRows))))
+	}
+	for _, rival := range a.rivals {
+		rival.honest, rival.now = a.honest, a.now
+		var owns []*proof.Own
+		for _, tick := range ticks {
+			if lifetime := tick.Start().Add(item.MaxLifetime).Sub(a.now); rival.take(tick) {
+				owns = append(owns, rival.own(rival.invent(a.cell(tick), shape{items: 1, lifetime: lifetime})))
+			}
+		}
+		versions = append(versions, rival.extend(owns...)...)
+	}
+	return versions
 }
 
 // filler is one item of the largest size, over and over: a full segment for the price of one signature.

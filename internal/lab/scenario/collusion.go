@@ -12,7 +12,7 @@ var Attacks = map[HostileKind][]string{
 	Garbage:    {"repeated-pulls", "malformed", "oversized", "too-often", "out-of-turn", "extreme-values"},
 	Silent:     {"mute", "beats-only"},
 	Stall:      {"held-pulls", "huge-offer", "unproven-bodies", "leeching"},
-	Squat:      {"old-rows", "future-rows", "full-blocks", "fresh-rows"},
+	Squat:      {"old-rows", "future-rows", "full-blocks", "fresh-rows", "old-rivals"},
 	Lie:        {"pulsed-demand", "steady-demand", "demand-in-waves", "steady-time", "pulsed-time"},
 	Censor:     {"few-origins"},
 	Random:     {"altered", "misdirected", "invented", "unprovable"},

@@ -71,7 +71,7 @@ func TestTheDrawsReachEveryKindOfTrouble(t *testing.T) {
 func TestSeedsDrawWhatTheyAlwaysHave(t *testing.T) {
 	for family, want := range map[search.Family]string{
 		search.Basic: "b33333c506b34c0eeadf0a239d71d26d428a6d956e87ce15c933736b22ac6d08",
-		search.Harsh: "dba169c03b1e6e798c4d1cadd02d42153951393ec83eeb39408f6b1244ab4d89",
+		search.Harsh: "36cd274ea98f56f03c7eaa9c3897d4de2975b1bd549b708a985eaeaaeeaea74c",
 	} {
 		files := sha256.New()
 		for seed := range uint64(300) {
