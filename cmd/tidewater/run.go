@@ -106,7 +106,7 @@ func (c *runCmd) observe(ctx context.Context, k *kong.Context) (rec *record.Reco
 		return nil, err
 	}
 	if c.Simulate {
-		if rec, err = c.simulate(ctx, plan, c.Cores, k.Stderr); err != nil {
+		if rec, err = c.simulate(ctx, plan, c.Cores, k); err != nil {
 			return nil, err
 		}
 		return rec, c.save(k.Stdout, rec)

@@ -9,6 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
+	"github.com/tidewater-chain/tidewater/internal/lab/progress"
 	"github.com/tidewater-chain/tidewater/internal/lab/search"
 )
 
@@ -27,6 +28,8 @@ func (c *searchCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 	debug.SetGCPercent(800) // many short runs, each with a tiny heap
 	var failed, surprises, accepted, pairs, excused int
+	tried, total := 0, int(c.Count)*len(c.Family)
+	meter := progress.New(k.Stderr, 0, float64(total))
 	err := search.Run(ctx, c.Family, c.Seed, c.Count, func(family search.Family, seed uint64, result *audit.Result) {
 		accepted, pairs, excused = accepted+result.Accepted, pairs+result.PairsChecked, excused+result.PairsExcused
 		for _, v := range result.Violations {
@@ -38,6 +41,8 @@ func (c *searchCmd) Run(ctx context.Context, k *kong.Context) error {
 				surprises++
 			}
 		}
+		tried++
+		meter.Report(float64(tried), "%d of %d scenarios, %d failed", tried, total, failed)
 	})
 	if err != nil {
 		return exitError{err, usageStatus}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,9 +9,15 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
+	"strconv"
+	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/audit"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
+	"github.com/tidewater-chain/tidewater/internal/lab/progress"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
@@ -21,6 +28,11 @@ import (
 type simulateFlags struct {
 	Machines int    `group:"The simulator" placeholder:"N" help:"Place the nodes and their clients on this many machines of --cores, which they share. By default each node has an ample one."`
 	Costs    string `group:"The simulator" placeholder:"FILE" help:"Use this table from 'tidewater calibrate' in place of the built-in one."`
+
+	Trace      string        `group:"The simulator" placeholder:"NODES" help:"Print a line for each event and effect of these nodes, such as 7,12,b0 for two relays and a builder, or all."`
+	TraceItem  *int32        `group:"The simulator" placeholder:"N" help:"Print only the lines that carry this item, by its number in the report."`
+	TraceFrom  time.Duration `group:"The simulator" placeholder:"TIME" help:"Begin the trace at this time of the scenario."`
+	TraceUntil time.Duration `group:"The simulator" placeholder:"TIME" help:"End it at this one."`
 }
 
 func (f *simulateFlags) validate(simulate bool, cores int) error {
@@ -33,7 +45,7 @@ func (f *simulateFlags) validate(simulate bool, cores int) error {
 	return nil
 }
 
-func (f *simulateFlags) simulate(ctx context.Context, plan *scenario.Plan, cores int, progress io.Writer) (*record.Record, error) {
+func (f *simulateFlags) simulate(ctx context.Context, plan *scenario.Plan, cores int, k *kong.Context) (*record.Record, error) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(48 << 30) // or the collector lets a full-size run's heap double
 	}
@@ -48,13 +60,38 @@ func (f *simulateFlags) simulate(ctx context.Context, plan *scenario.Plan, cores
 			return nil, fmt.Errorf("--costs: %w", err)
 		}
 	}
-	began := time.Now()
-	shown := began
+	var err error
+	if options.Tracing, err = f.tracing(plan, k.Stdout); err != nil {
+		return nil, err
+	}
+	// A run ends when every item's fate is known, which is mostly a little before this.
+	end := audit.Horizon(plan)
+	meter := progress.New(k.Stderr, -sim.BootTime.Seconds(), end.Seconds())
 	options.Progress = func(now time.Duration) {
-		if time.Since(shown) >= 5*time.Second {
-			shown = time.Now()
-			fmt.Fprintf(progress, "%s: %v simulated in %v\n", plan.Name, now, shown.Sub(began).Round(time.Second))
-		}
+		meter.Report(now.Seconds(), "%s: %.0f s of about %.0f simulated", plan.Name, now.Seconds(), end.Seconds())
 	}
 	return sim.Run(ctx, plan, options)
+}
+
+func (f *simulateFlags) tracing(plan *scenario.Plan, out io.Writer) (*sim.Tracing, error) {
+	if f.Trace == "" && f.TraceItem == nil {
+		return nil, nil
+	}
+	t := &sim.Tracing{Out: out, From: f.TraceFrom, Until: cmp.Or(f.TraceUntil, scenario.Never), Item: f.TraceItem}
+	if f.Trace == "" || f.Trace == "all" {
+		return t, nil
+	}
+	for name := range strings.SplitSeq(f.Trace, ",") {
+		first, count := 0, plan.Network.Relays
+		number, isBuilder := strings.CutPrefix(name, "b")
+		if isBuilder {
+			first, count = plan.Network.Relays, plan.Network.Builders
+		}
+		index, err := strconv.Atoi(number)
+		if err != nil || index < 0 || index >= count {
+			return nil, fmt.Errorf("--trace: %q is none of the relays 0 to %d and the builders b0 to b%d", name, plan.Network.Relays-1, plan.Network.Builders-1)
+		}
+		t.Nodes = append(t.Nodes, first+index)
+	}
+	return t, nil
 }

@@ -23,6 +23,7 @@ type Result struct {
 	Builders int         `json:"builders"`
 	Shards   int         `json:"shards"`
 	FanIn    int         `json:"fan_in"`
+	Chain    bool        `json:"chain"` // without one nothing is included, and every item expires
 	Rated    int         `json:"rated_items_per_s"`
 
 	Verdict    string      `json:"verdict"` // "pass" or "fail"
@@ -162,7 +163,7 @@ func (a *audit) newResult() *Result {
 	plan, seen, n := a.plan, a.seen, a.plan.Network
 	r := &Result{
 		Scenario: plan.Name, Seed: plan.Seed, Commit: seen.Run.Commit, Mode: seen.Run.Mode, Machines: seen.Run.Machines,
-		Prover: n.Prover, Relays: n.Relays, Builders: n.Builders, Shards: n.Shards, FanIn: n.FanIn, Rated: n.RatedItemsPerS,
+		Prover: n.Prover, Relays: n.Relays, Builders: n.Builders, Shards: n.Shards, FanIn: n.FanIn, Chain: n.HasChain(), Rated: n.RatedItemsPerS,
 		RelayInBound: a.target.relayIn, Disturbances: a.disturbances(),
 		Warnings: []string{}, Refusals: map[string]int{}, Excuses: map[string]int{},
 	}

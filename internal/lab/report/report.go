@@ -87,7 +87,7 @@ func promiseRows(r *audit.Result) []promiseRow {
 		audit.SixTicks:   fmt.Sprintf("%s pairs, %s counted apart; worst %.2f ticks", count(r.PairsChecked), count(r.PairsExcused), r.AckToCoveredTicks),
 		audit.OneProof:   fmt.Sprintf("%s proofs", count(r.ProofsSent)),
 		audit.NeverDrop:  fmt.Sprintf("%s refused, %s unanswered", count(r.Refused), count(r.Unanswered)),
-		audit.Inclusion:  fmt.Sprintf("%s included, %s stories checked", count(r.Included), count(r.StoriesChecked)),
+		audit.Inclusion:  fmt.Sprintf("%s, %s stories checked", included(r), count(r.StoriesChecked)),
 	}
 	var rows []promiseRow
 	for _, subject := range audit.Subjects {
@@ -109,7 +109,7 @@ func figures(r *audit.Result) []figure {
 	list := []figure{
 		{"wait", fmt.Sprintf("p50 %s, p99 %s, worst %s ticks; p99 of the worst 10 s %s", ticks(wait.P50), ticks(wait.P99), ticks(wait.Max), ticks(wait.Worst10sP99))},
 		{"ack", fmt.Sprintf("p50 %.0f, p99 %.0f, worst %.0f ms", r.AckMs.P50, r.AckMs.P99, r.AckMs.Max)},
-		{"items", fmt.Sprintf("%s sent, %s accepted, %s included, %s expired; at most %s pending", count(r.Sent), count(r.Accepted), count(r.Included), count(r.Expired), count(r.PendingMax))},
+		{"items", fmt.Sprintf("%s sent, %s accepted, %s; at most %s pending", count(r.Sent), count(r.Accepted), fates(r), count(r.PendingMax))},
 		{"refused", fmt.Sprintf("%.3f%% at relays that were up and connected%s", 100*r.RefusedShare, breakdown("; in all: ", r.Refusals))},
 		{"relay", fmt.Sprintf("MB/s in %s, out %s", usage(r.RelayIn, 1e6), usage(r.RelayOut, 1e6))},
 		{"builder", fmt.Sprintf("MB/s in %s, from at most %d feeds", usage(r.BuilderIn, 1e6), links.BuilderToRelays)},
@@ -132,6 +132,20 @@ func wholeSets(r *audit.Result) string {
 		return ""
 	}
 	return fmt.Sprintf(", and %.1f KB for a whole set in a catch-up", float64(r.SetBytesCatchUpMax)/1000)
+}
+
+func included(r *audit.Result) string {
+	if !r.Chain {
+		return "no chain"
+	}
+	return count(r.Included) + " included"
+}
+
+func fates(r *audit.Result) string {
+	if !r.Chain {
+		return "no chain to include them"
+	}
+	return fmt.Sprintf("%s, %s expired", included(r), count(r.Expired))
 }
 
 func usage(u audit.Usage, unit float64) string {

@@ -3,18 +3,17 @@ package runner
 import (
 	"context"
 	"fmt"
-	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/audit"
+	"github.com/tidewater-chain/tidewater/internal/lab/progress"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 )
 
-const progressInterval = 5 * time.Second
-
 // showProgress prints each fault as it comes, and what this machine has seen so far.
 func (s *session) showProgress(ctx context.Context) {
-	steps := s.Plan.Steps()
-	first := max(0, s.clock.Elapsed()).Truncate(progressInterval) + progressInterval
-	for next := first; ; next += progressInterval {
+	steps, end := s.Plan.Steps(), audit.Horizon(s.Plan)
+	first := max(0, s.clock.Elapsed()).Truncate(progress.Interval) + progress.Interval
+	for next := first; ; next += progress.Interval {
 		for ; len(steps) > 0 && steps[0].At < next; steps = steps[1:] {
 			step, verb := steps[0], "begins on"
 			if step.Undo {
@@ -30,7 +29,7 @@ func (s *session) showProgress(ctx context.Context) {
 		}
 		var line string
 		s.recorder.With(func(r *record.Record) { line = summary(r) })
-		s.say("%4.0fs  %s", next.Seconds(), line)
+		s.say("%4.0fs of about %.0f  %s; %s", next.Seconds(), end.Seconds(), line, progress.Left(end-next))
 	}
 }
 

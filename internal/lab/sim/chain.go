@@ -46,7 +46,7 @@ func (w *world) commits() chaintest.Commits {
 
 func (w *world) startChain(a *actor) {
 	w.consensus = &consensus{world: w, actor: a, told: make([]uint64, w.plan.Network.Builders)}
-	a.after(bootTime/2, w.consensus.askForProposal)
+	a.after(BootTime/2, w.consensus.askForProposal)
 }
 
 func (c *consensus) builder(index int) genesis.Node { return c.plan.Network.Relays + index }

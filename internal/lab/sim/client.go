@@ -38,7 +38,7 @@ func (h *host) awaitClient() {
 	if len(h.unsent) == 0 {
 		return
 	}
-	r := &request{Send: h.unsent[0]}
+	r := &request{Send: &h.unsent[0]}
 	h.unsent = h.unsent[1:]
 	h.after(r.At-headStart-h.now, func() {
 		h.awaitClient()

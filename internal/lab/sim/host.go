@@ -30,7 +30,8 @@ type host struct {
 
 	uplink, downlink *port
 
-	unsent    []*scenario.Send // by its clients, in order
+	sends     []scenario.Send // of its clients, in order
+	unsent    []scenario.Send // the end of that
 	accepted  []*scenario.Send
 	batches   uint64           // sealed with no chain, in all its lives
 	shelf     []shelved        // those of them that may have a live item
@@ -40,6 +41,7 @@ type host struct {
 	work           cost.Work     // likewise
 	spent, proving time.Duration // CPU time that no sample has yet: all of it, and the prover's part
 	overflows      int           // links that went down on a full send queue
+	lines          []traceLine   // not yet printed
 }
 
 func (w *world) newHost(node genesis.Node, m *machine, cores int) *host {
@@ -93,6 +95,7 @@ func (h *host) backUp(o *scenario.Outage) {
 // suffer applies the start or the undoing of an outage. Outages overlap, so
 // what lasts is worked out afresh from all of them.
 func (h *host) suffer(step scenario.Step) {
+	h.note("%s, undone: %v", step.Outage.Kind, step.Undo)
 	if kind := step.Outage.Kind; kind.Kills() && !step.Undo {
 		h.unpowered = h.unpowered || kind == scenario.PowerLoss
 		if h.process != nil {

@@ -88,6 +88,9 @@ func (p *process) stepAfter(spent time.Duration, event core.Event) {
 	if p.options.Trace != nil {
 		p.options.Trace(p.now, p.node, event, p.effects)
 	}
+	if p.traced() {
+		p.traceEvent(event, spent)
+	}
 	p.paying = true
 	p.thread.start(spent, p.paid)
 }
@@ -96,6 +99,9 @@ func (p *process) stepAfter(spent time.Duration, event core.Event) {
 func (p *process) performAll() {
 	defer p.dieOnPanic()
 	for _, effect := range p.effects {
+		if p.traced() {
+			p.traceEffect(effect)
+		}
 		p.perform(effect)
 	}
 	// Only now, so that the messages of one step to one peer share a write.
@@ -149,6 +155,9 @@ func (p *process) startTask(task core.Task) {
 	result := task.Run(p.prover)
 	price := p.prover.Charged() - before
 	p.proving, p.spent = p.proving+price, p.spent+price
+	if p.traced() {
+		p.trace("  ->", task, "(%v of proving, and then %T)", price, result)
+	}
 	threads := &p.workers
 	if task.Lane == core.LaneItem {
 		threads = &p.checks

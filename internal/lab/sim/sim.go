@@ -31,9 +31,9 @@ import (
 )
 
 const (
-	// bootTime is how long before the scenario's time 0 the nodes start: as long
+	// BootTime is how long before the scenario's time 0 the nodes start: as long
 	// as promise 3 gives them to be ready.
-	bootTime = 10 * time.Second
+	BootTime = 10 * time.Second
 	// leastDelay is the one-way delay where a scenario sets none, as in one data centre.
 	leastDelay = 250 * time.Microsecond
 )
@@ -41,7 +41,7 @@ const (
 // epoch is the wall-clock time of every run's time 0.
 var epoch = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Options adjust a run. Commit, Threads, Progress, Trace and Worked leave its result alone.
+// Options adjust a run. Commit, Threads, Progress, Trace, Tracing and Worked leave its result alone.
 type Options struct {
 	// Commit is copied into the record.
 	Commit string
@@ -68,6 +68,8 @@ type Options struct {
 	Unspaced bool
 	// Trace, if set, sees every step of every machine, from many threads.
 	Trace func(now time.Duration, node genesis.Node, event core.Event, effects []core.Effect)
+	// Tracing, if set, prints some of them.
+	Tracing *Tracing
 	// Worked, if set, is told what each node did in each second, from many threads.
 	Worked func(node genesis.Node, second int, work cost.Work)
 }
@@ -103,7 +105,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*record.Rec
 		lookahead = max(lookahead, r[0].Duration/2)
 	}
 	e := newEngine(0, options.Threads, lookahead)
-	e.runUntil(-bootTime)
+	e.runUntil(-BootTime)
 	w, err := newWorld(plan, options, e)
 	if err != nil {
 		return nil, err
@@ -116,6 +118,9 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*record.Rec
 			return nil, fmt.Errorf("simulation stopped at %v: %w", e.now, err)
 		}
 		e.runUntil(e.now + time.Second)
+		if err := w.flushTrace(); err != nil {
+			return nil, err
+		}
 		if options.Progress != nil {
 			options.Progress(e.now)
 		}
@@ -173,7 +178,7 @@ func newWorld(plan *scenario.Plan, options Options, e *engine) (*world, error) {
 	w.items = scenario.NewUnsignedItems(plan, w.network, w.secret("items"), w.standIn.Vouch)
 	w.index = w.items.Index(wallAt(0))
 	for send := range plan.Sends() {
-		w.hosts[send.Relay].unsent = append(w.hosts[send.Relay].unsent, &send)
+		w.hosts[send.Relay].sends = append(w.hosts[send.Relay].sends, send)
 	}
 	return w, nil
 }
@@ -208,6 +213,7 @@ func (h *host) begin() {
 		}
 		h.after(step.At-h.now, func() { h.suffer(step) })
 	}
+	h.unsent = h.sends
 	h.awaitClient()
 	h.after(-h.now, h.sample)
 	h.after(-h.now, h.pollStories)

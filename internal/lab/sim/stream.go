@@ -100,6 +100,7 @@ func (s *socket) send(f frame) {
 	case s.closed:
 	case s.unsent+f.size() > p2p.QueueBytes || s.queue.len() == p2p.QueueMessages:
 		s.host.overflows++
+		s.host.note("the send queue to %d is full", s.peer())
 		s.fail(false)
 	default:
 		s.queue.push(f)
@@ -176,6 +177,7 @@ func (s *socket) passes(f frame) bool {
 }
 
 func (s *socket) holdBack(f frame) {
+	s.host.note("the link holds back a proof to %d for a tick", s.peer())
 	s.early = &f
 	s.process.timer(set.TickLength, func() {
 		if s.early == &f {
