@@ -76,14 +76,15 @@ func TestAMinorityNeitherConfirmsAWrongClockNorDisputesARightOne(t *testing.T) {
 		some := func() time.Duration { // of a few milliseconds to a few seconds
 			return time.Duration(random.IntN(10<<random.IntN(10))) * time.Millisecond
 		}
-		honest, skew, right := 1+random.IntN(6), some()-some(), seed%2 == 0
+		eitherWay := func() time.Duration { ahead := some(); return ahead - some() }
+		honest, skew, right := 1+random.IntN(6), eitherWay(), seed%2 == 0
 		if right {
 			skew = 0
 		}
 		clock := New(core.Now{Wall: epoch.Add(skew)})
 		for now := time.Minute; now < 3*time.Minute; now += time.Second {
 			if !right && random.IntN(20) == 0 {
-				skew += some() - some()
+				skew += eitherWay()
 			}
 			var opinions []Opinion
 			for range honest {
