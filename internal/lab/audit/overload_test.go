@@ -102,6 +102,8 @@ func TestRefusalsMustEnd(t *testing.T) {
 	} {
 		late("prover_busy", 2, trouble).breaks(NeverDrop, "refusals went on")
 	}
+	late("not_ready", 1, fault("pause", "31s", "1500ms", `relays = "1"`)).passes()
+	late("not_ready", 2, fault("pause", "31s", "1500ms", `relays = "1"`)).breaks(NeverDrop, "refusals went on")
 	full := fault("disk-full", "31s", "9s", `relays = "1"`)
 	late("disk_failing", 3, full).passes()
 	late("over_rating", 1, full).breaks(NeverDrop, "refusals went on")
