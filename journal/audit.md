@@ -57,6 +57,8 @@ disk, which excuses only an item "that no surviving honest node still holds". We
   and builders pass nothing on.
 - So the audit looks for evidence that a relay which stayed up held the item, and excuses it only without any.
 
+The second of those was our design's limit, passed off as the promise's. A builder is a surviving honest node too, and now counts as one.
+
 ## Three things that it first asked wrongly
 
 We wrote 21 awkward scenarios by hand, most of them overloads, and simulated them. Two failures were the audit's, and the random
@@ -70,6 +72,8 @@ search found a third.
 
 A developer who had not written these changes reviewed them. Each relaxes only windows in which no design could comply, and
 each has a doctored record just past the new limit, which is still caught.
+
+That review was wrong, and so were we: each relaxed far more than that. See [below](#checks-that-could-not-fail).
 
 ## Overload and hostile relays on real processes
 
@@ -86,3 +90,66 @@ followed by a fix, told in [bugs.md](bugs.md), before the next.
 The first `overload` run was also starved by a second network on the same machine, and no fix would have saved it. In the
 simulator all four pass with seeds 2 to 5. It had passed `overload`, `hostile` and `jump` before their fixes too, since its machines
 are never short of cores.
+
+## Checks that could not fail
+
+A later review broke nodes on purpose, and the audit passed them. Each of our exemptions had been added to let a correct network through, and
+tested just past its limit in the one case that we had in mind. Nobody had asked what else fits through it.
+
+| broken network | why it passed | now | test |
+| --- | --- | --- | --- |
+| no admission at all, 204% accepted | Two idle relays were cut off, which doubled the ceiling of the *total*. | Each side has its own ceiling and floor. | `TestAPartitionDoesNotHideRelaysWithNoAdmission` |
+| a gate that never reopens | Any hostile relay of a kind that *can* inject counted as an endless overload. | Injected items are counted. | `TestAnEquivocatorDoesNotHideAGateThatNeverReopens` |
+| a prover that burns nothing | The report took the formula's charge for the time used. | The lab times the prover. | `TestAProverThatBurnsNothingFailsTheRun` |
+| a chain that includes expired items | The check was right, but in no scenario was an expired item ever proposed. | `expiring.toml` proposes 99, and the test fails if it proposes none. | `TestAChainThatIsOfferedExpiredItemsIncludesNone` |
+
+The tests plant their defects from outside, so that they outlive a rewrite of the protocol: "no admission" is a network run at ten times the rating
+and audited at the true one. We also made the last two changes in the source, with `go test -overlay`. With the burn removed, a relay's prover
+used 15 ms against a charge of 437. With both expiry checks removed, the audit found all 99 items.
+
+### What to count as injected
+
+| option | why not |
+| --- | --- |
+| assume the fair level for each attacker that can inject | That was the bug. An equivocator adds about 12 items a second, and was credited with the busiest relay's rate. |
+| items at builders that are in no plan | Wholly from outside, but a restarted builder sees them all again, a side with no builder sees none, and telling repeats apart takes millions of IDs in the records. |
+| what the attacker's prover signed | One that is banned, or that proves an item only to misuse the proof, injects nothing. |
+| **segments that its prover folded as its own, when their bodies first leave it** | chosen; it needs nothing of how segments are named |
+
+So a flood that the network declines to fetch is no overload, and excuses no refusal.
+
+### How to know that the prover was paid
+
+The process's CPU time is no evidence: at small sizes everything else can cover the charge. So the lab reads the thread's clock around each operation,
+outside the code that burns. That alone passes a node that goes around the prover, and so is charged nothing. Hence a second sum, from the records: a check and an input for each item that
+reached a builder from that relay alone, and a fold for each batch. It is a floor (258 ms of the 437 above), since a tick's own folds and their hashes can't be seen from outside.
+
+### Every other exemption
+
+| it used to excuse | now |
+| --- | --- |
+| too little accepted, and late refusals, while the pool was full | gone |
+| late refusals for 6 ticks after any fault at that relay, even a delay of 50 ms | only a full disk while it is full, a shortage, or 4 ticks to dial after a pause; never `over_rating` |
+| a wrong clock, for the 90%; a wrong clock or a full disk, for a slow return | gone |
+| 4 ticks to dial, when the only path left was through another builder | gone |
+| an item lost with a disk, when only a builder held it | gone |
+| any set encoding in any link's first 6 ticks: 146 KB in a run with no fault | one whole set, after a fault, at 5 bytes a segment |
+| 12 links for ever after the first fault or overload | until 10 s after a fault's end |
+| no answer from a relay that is not ready | only until its first answer |
+| a different final answer after a lost disk | only the loss of the answer |
+| sends in no record, near a power loss | gone; clients now run on machines that keep their power |
+
+Some readings remain, because without them no design can pass: a delay of a tick is a cut, a relay that is alone is not a network, and promise 2
+outranks promise 5 on a full disk. Two figures are ours, where the promises give none. A line is too thin when the least traffic fills half of it;
+"all of it" would demand six ticks of a line on which every hop takes a tick. Repair ends 10 s after a fault, which is what a node has to return.
+
+We first took the pause away with the other faults, and seed 467 failed: a relay said `not_ready` as it woke. But a node has returned only when it reports ready,
+and its peers have hung up on it meanwhile, so it now has the 4 ticks that any relay has to dial.
+
+We guessed that the stricter audit would fail several fixed scenarios. In the simulator it failed none that CI runs. Of the first 300 random ones it fails 12, against 1
+before, and ten of those are the builder that holds an item and passes nothing on.
+
+### Its cost
+
+`go test -bench Check ./internal/lab/audit` on made-up records, on three shared cores, once: 2.4 ms for a run of 1,300 items, 1.4 s for `sharded-faults.toml`,
+and 2.1 s for `scale-out.toml` (16,000 relays, 64 million pairs). The process peaked at 1.3 GB, records included.

@@ -31,10 +31,10 @@ func plots(r *audit.Result) []drawing {
 		return plot{title: title, xUnit: "s", xStep: 1, limit: limit, lines: lines, marks: r.Disturbances}.draw()
 	}
 	return []drawing{
-		overTime("Wait from send to covered, in ticks, by the time of sending", rule{6, "6 ticks"},
+		overTime("Ticks from send to covered, by time of sending", rule{6, "6 ticks"},
 			line{"p50", withoutZeros(t.WaitP50)}, line{"p99", withoutZeros(t.WaitP99)}, line{"worst", withoutZeros(t.WaitMax)},
 			line{"counted apart: p50", withoutZeros(t.ApartP50)}, line{"counted apart: worst", withoutZeros(t.ApartMax)}),
-		overTime("Pairs a second that were counted apart, and are in no figure of the wait", rule{},
+		overTime("Pairs a second counted apart, and left out of the wait", rule{},
 			line{"all", t.Apart}, line{"never covered: included, expired or lost first", t.ApartUncovered}),
 		overTime("Valid items a second", rule{float64(r.Rated), "rating"},
 			line{"accepted", t.Accepted}, line{"sent", t.Sent}, line{"refused", t.Refused}),
