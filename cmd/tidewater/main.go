@@ -39,6 +39,7 @@ type cli struct {
 	Audit     auditCmd     `cmd:"" group:"The lab" help:"Check the records of a run on many machines."`
 	Bench     benchCmd     `cmd:"" group:"The lab" help:"Measure one node at the whole network's load."`
 	Search    searchCmd    `cmd:"" group:"The lab" help:"Simulate many small random scenarios, and print the seeds of those that fail."`
+	Forks     forksCmd     `cmd:"" group:"The lab" help:"Give real builders old, empty and damaged disks at random, and look for a fork."`
 	Calibrate calibrateCmd `cmd:"" group:"The lab" help:"Measure what the nodes' work costs in CPU time, for the simulator."`
 	LabNode   labNodeCmd   `cmd:"" hidden:""`
 }

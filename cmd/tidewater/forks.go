@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/forks"
+)
+
+type forksCmd struct {
+	Seed     uint64 `default:"1" help:"The first seed."`
+	Count    uint64 `default:"4" help:"How many seeds to try. Each takes about a minute."`
+	Parallel int    `default:"4" help:"How many to run at once. Each needs about a third of a core."`
+	Program  string `type:"existingfile" placeholder:"FILE" help:"The tidewater binary that the nodes run; by default, this one."`
+}
+
+func (c *forksCmd) Validate() error {
+	if c.Parallel < 1 {
+		return errors.New("--parallel must be at least 1")
+	}
+	return nil
+}
+
+func (c *forksCmd) Run(ctx context.Context, k *kong.Context) (err error) {
+	if c.Program == "" {
+		if c.Program, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	var mu sync.Mutex
+	var failed, episodes, disks int
+	endings := map[forks.Ending]int{}
+	runs, ctx := errgroup.WithContext(ctx)
+	runs.SetLimit(c.Parallel)
+	for seed := c.Seed; seed < c.Seed+c.Count && ctx.Err() == nil; seed++ {
+		runs.Go(func() error {
+			r, err := forks.Run(ctx, c.Program, seed)
+			if err != nil {
+				return fmt.Errorf("seed %d: %w", seed, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			endings[r.Ending]++
+			episodes, disks = episodes+len(r.Episodes), disks+r.Disks
+			fmt.Fprintf(k.Stdout, "seed %d, %d batches: %s\n", seed, r.Height, strings.TrimSuffix(string(r.Ending)+": "+r.Detail, ": "))
+			if !r.Passed() {
+				failed++
+				fmt.Fprintf(k.Stdout, "  %s\n  its logs and disks are in %s\n", strings.Join(r.Episodes, "\n  "), r.Dir)
+			}
+			return nil
+		})
+	}
+	if err := runs.Wait(); err != nil {
+		return exitError{err, usageStatus}
+	}
+	fmt.Fprintf(k.Stdout, "seeds %d to %d: %d episodes, %d disks tampered with\n", c.Seed, c.Seed+c.Count-1, episodes, disks)
+	for _, ending := range slices.Sorted(maps.Keys(endings)) {
+		fmt.Fprintf(k.Stdout, "%5d %s\n", endings[ending], ending)
+	}
+	if failed > 0 {
+		return fmt.Errorf("%d seeds failed", failed)
+	}
+	return nil
+}
