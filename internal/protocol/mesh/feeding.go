@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -17,8 +18,8 @@ type feeding struct {
 	newsAt time.Duration // when a young segment last became live
 	need   wire.Need
 	spare  bool
-	// mainstay is the nearest feed that delivers. It is never called spare, or
-	// all the relays could give this builder's places away in the same moment.
+	// mainstay is the nearest feed that delivers, or in an idle network the nearest. It is
+	// never called spare, or all the relays could give this builder's places away in the same moment.
 	mainstay *link
 }
 
@@ -29,17 +30,23 @@ func (m *Mesh) reviewFeeds() {
 	f := &m.feeding
 	f.mainstay = nil
 	live, delivering := 0, 0
+	var nearest *link
+	nearer := func(best, l *link) *link {
+		if best == nil || m.shape.Distance(m.cfg.Self, l.peer) < m.shape.Distance(m.cfg.Self, best.peer) {
+			return l
+		}
+		return best
+	}
 	for _, l := range m.links {
 		if m.health(l) == overlay.Silent || l.lagging {
 			continue
 		}
-		if live++; m.now.Steady-l.newsAt <= newsWithin && l.strikes == 0 {
-			delivering++
-			if f.mainstay == nil || m.shape.Distance(m.cfg.Self, l.peer) < m.shape.Distance(m.cfg.Self, f.mainstay.peer) {
-				f.mainstay = l
-			}
+		live, nearest = live+1, nearer(nearest, l)
+		if m.now.Steady-l.newsAt <= newsWithin && l.strikes == 0 {
+			delivering, f.mainstay = delivering+1, nearer(f.mainstay, l)
 		}
 	}
+	f.mainstay = cmp.Or(f.mainstay, nearest)
 	switch {
 	case live == 0:
 		f.need, f.spare = wire.NeedFeed, false
