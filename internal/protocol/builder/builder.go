@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -67,6 +68,8 @@ func (b *Builder) Step(now core.Now, event core.Event) []core.Effect {
 		b.propose(e)
 	case proposed:
 		b.proposed(e)
+	case follower.Checked:
+		b.mesh.Followered(e)
 	case core.Finalized:
 		b.mesh.Finalized(e)
 	default:
@@ -80,6 +83,12 @@ func (b *Builder) Status() core.Status { return b.mesh.Status(b.mesh.NotReady())
 
 // Time is the builder's time at a reading of its clocks, which is not the wall clock's if that has jumped.
 func (b *Builder) Time(now core.Now) item.Time { return b.mesh.Clock().At(now.Steady) }
+
+// ClockTrusted reports whether its feeds agree with Time.
+func (b *Builder) ClockTrusted() bool { return b.mesh.Clock().Trusted() }
+
+// Follower is what the builder has heard of the chain.
+func (b *Builder) Follower() *follower.Follower { return b.mesh.Follower() }
 
 // Story tells of an item that the builder holds.
 func (b *Builder) Story(id item.ID) (core.Story, bool) {

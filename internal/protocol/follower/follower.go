@@ -7,9 +7,13 @@
 // part of a notice ever comes to it. Every notice is
 // true by itself, so they may come in any order, and a gap harms nothing but
 // the time for which its segments are carried.
+//
+// Notices also go the other way. A builder pulls one that is above its own, so
+// that relays are witnesses of what builders may have forgotten: see witness.go.
 package follower
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,16 +41,17 @@ type Follower struct {
 	genesis *genesis.Genesis
 	commits chain.Verifier
 	self    genesis.Node
-	pulls   bool // builders have their notices from the chain itself
+	relay   bool // a builder settles by the chain itself, and not by what it pulls
 	emit    func(core.Effect)
 
 	ticks uint64
 	// kept holds notices in (tip-window, tip]. Older ones settle only segments that have expired.
 	kept   map[uint64]*chain.Notice
 	window uint64
-	tip    *chain.Notice
-	peers  []*peer // relays first, then builders
+	tip    *chain.Notice // the highest that was verified, which need not be in kept
+	peers  []*peer       // relays first, then builders
 
+	witness
 	archive
 	inquiries
 }
@@ -59,6 +64,7 @@ type peer struct {
 	asked     uint64 // the height, or 0
 	askedAt   uint64 // in ticks
 	checking  bool
+	seen      uint64 // the last height that it was asked for while that was its tip
 	restUntil uint64
 	// served stops a peer from having the same notice twice on one link.
 	served map[uint64]bool
@@ -81,7 +87,7 @@ type Checked struct {
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
-		h.pulls = cfg.Genesis.IsRelay(cfg.Self)
+		h.relay, h.witness = cfg.Genesis.IsRelay(cfg.Self), newWitness(h)
 		h.window = min(maxKept, uint64(chain.Horizon/interval)+1)
 	}
 	return h
@@ -133,7 +139,11 @@ func (h *Follower) Forget(node genesis.Node) {
 // Beat, so that a builder's hundred feeds do not all ask it at once.
 func (h *Follower) Tick() {
 	h.ticks++
+	if !h.relay {
+		h.survey()
+	}
 	h.pull()
+	h.examine()
 }
 
 // Receive handles a message of this package's, and returns an error if the peer has broken the protocol.
@@ -156,35 +166,53 @@ func (h *Follower) send(to *peer, m wire.Message) { h.emit(core.Send{Peer: to.no
 
 func (h *Follower) serve(to *peer, height uint64) {
 	reply := new(wire.Notice)
-	if n := h.kept[height]; n != nil && !to.served[height] {
+	if n := h.held(height); n != nil && !to.served[height] {
 		reply.Encoded = n.Part(h.shardFor(to.node))
 		to.served[height] = reply.Encoded != nil
 	}
 	h.send(to, reply)
 }
 
+func (h *Follower) held(height uint64) *chain.Notice {
+	if h.kept[height] == nil && height == h.tip.Height() {
+		return h.tip
+	}
+	return h.kept[height]
+}
+
 // pull asks each idle peer for the highest notice that it should have and that
 // is neither here nor on its way. Which relay goes first changes with each block.
 func (h *Follower) pull() {
-	if !h.pulls {
-		return
-	}
 	relays, _ := h.find(len(h.genesis.Relays))
+	// A survey that drags on asks everybody, or liars could take turns at holding it up.
+	urgent := !h.surveyed && h.listened > minSurveyTicks
 	for i, p := range h.peers {
 		if i < relays {
 			p = h.peers[(i+int(h.tip.Height()%uint64(relays)))%relays]
 		}
-		if p.asked != 0 || h.ticks < p.restUntil {
-			continue
-		}
-		for height := p.height; height > 0 && !h.tooOld(height) && p.height-height < h.window; height-- {
-			if h.kept[height] == nil && !h.awaited(height) {
-				p.asked, p.askedAt = height, h.ticks
-				h.send(p, &wire.NoticePull{Height: height})
-				break
+		for height := p.height; h.idle(p) && height > 0 && !h.tooOld(height) && p.height-height < h.window; height-- {
+			if h.wants(p, height) && (urgent || !h.awaited(height)) {
+				h.ask(p, height)
 			}
 		}
 	}
+}
+
+// wants is true of all that a relay lacks. A builder wants only a tip above its own.
+func (h *Follower) wants(p *peer, height uint64) bool {
+	if h.relay {
+		return h.kept[height] == nil
+	}
+	return height == p.height && height > h.tip.Height()
+}
+
+func (h *Follower) idle(p *peer) bool { return p.asked == 0 && h.ticks >= p.restUntil }
+
+func (h *Follower) ask(p *peer, height uint64) {
+	if p.asked, p.askedAt = height, h.ticks; height == p.height {
+		p.seen = height
+	}
+	h.send(p, &wire.NoticePull{Height: height})
 }
 
 func (h *Follower) tooOld(height uint64) bool {
@@ -198,14 +226,14 @@ func (h *Follower) awaited(height uint64) bool {
 }
 
 func (h *Follower) receiveNotice(from *peer, encoded []byte) error {
-	switch {
+	switch kept := h.kept[from.asked]; {
 	case from.asked == 0 || from.checking:
 		return fmt.Errorf("a notice of %d bytes that was not asked for", len(encoded))
 	case len(encoded) == 0:
 		// The longer it took to say so, the longer it held others' answers up.
 		from.asked, from.restUntil = 0, h.ticks+restTicks*(1+min(lateTicks, h.ticks-from.askedAt))
 		h.pull()
-	case h.kept[from.asked] != nil:
+	case kept != nil && bytes.HasPrefix(encoded, kept.Head.Append(nil)):
 		from.asked = 0
 	default:
 		from.checking = true
@@ -244,7 +272,7 @@ func (h *Follower) Checked(c Checked) Outcome {
 		return Outcome{Offence: c.err, Offender: c.from.node}
 	}
 	defer h.pull()
-	if h.kept[c.notice.Height()] != nil {
+	if !h.admit(c.notice) || !h.relay || h.kept[c.notice.Height()] != nil {
 		return Outcome{}
 	}
 	h.keep(c.notice)
@@ -253,6 +281,9 @@ func (h *Follower) Checked(c Checked) Outcome {
 
 // Finalized gives a builder's follower a batch's notice, and its census if there is one.
 func (h *Follower) Finalized(f core.Finalized) {
+	if !h.admit(f.Notice) {
+		return
+	}
 	h.keep(f.Notice)
 	if f.Census != nil {
 		h.archive.add(f)
@@ -261,9 +292,6 @@ func (h *Follower) Finalized(f core.Finalized) {
 
 func (h *Follower) keep(n *chain.Notice) {
 	h.kept[n.Height()] = n
-	if n.Height() > h.tip.Height() {
-		h.tip = n
-	}
 	maps.DeleteFunc(h.kept, func(height uint64, _ *chain.Notice) bool { return h.tooOld(height) })
 	for _, p := range h.peers {
 		maps.DeleteFunc(p.served, func(height uint64, _ bool) bool { return h.tooOld(height) })

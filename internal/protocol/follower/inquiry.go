@@ -97,7 +97,7 @@ func (h *Follower) answer(from *peer, m *wire.Inquiry) {
 	reply := new(wire.Verdict)
 	if from.answeredAt < h.ticks {
 		from.answeredAt = h.ticks
-		if builder := h.peers[len(h.peers)-1]; h.pulls && !h.genesis.IsRelay(builder.node) && builder != from && builder.inquiry == nil {
+		if builder := h.peers[len(h.peers)-1]; h.relay && !h.genesis.IsRelay(builder.node) && builder != from && builder.inquiry == nil {
 			builder.inquiry = &inquiry{client: from}
 			h.send(builder, m)
 			return

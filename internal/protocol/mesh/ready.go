@@ -50,6 +50,8 @@ func (m *Mesh) resume(gap time.Duration) {
 // NotReady says why the node should not accept or seal, or returns "".
 func (m *Mesh) NotReady() string {
 	switch {
+	case m.follower.NotReady() != "":
+		return m.follower.NotReady()
 	case m.retrier.Err() != nil:
 		return "its prover is failing: " + m.retrier.Err().Error()
 	case !m.hasPeer():

@@ -97,6 +97,9 @@ func (r *Relay) Segment(name set.Name) *set.Segment { return r.mesh.Live(name) }
 // Mesh is the relay's view of the network, for experiments that act on it between steps.
 func (r *Relay) Mesh() *mesh.Mesh { return r.mesh }
 
+// Follower is what the relay has heard of the chain.
+func (r *Relay) Follower() *follower.Follower { return r.mesh.Follower() }
+
 // Drain makes the relay refuse new items, and go on with the rest.
 func (r *Relay) Drain() { r.draining = true }
 

@@ -1,0 +1,134 @@
+package follower
+
+import (
+	"fmt"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// minSurveyTicks lets a builder's other feeds connect, and lets relays that
+	// have restarted with it hear from their own peers.
+	minSurveyTicks = 4
+	// maxSurveyTicks is how long a minority of its feeds can keep a builder
+	// waiting, with claims of a height that they never back with a notice.
+	maxSurveyTicks = 20
+	// stallBlocks is how many intervals pass without a new tip before peers' tips are examined.
+	stallBlocks = 3
+)
+
+// witness is a follower's part in keeping the chain from forking.
+//
+// The tip only ever rises, and every notice that a node holds was compared with
+// every other. So any node that has once seen a height can tell builders that
+// have forgotten it, and knows a second chain when it meets one.
+type witness struct {
+	tipAt      uint64 // the tick at which the tip last rose
+	stallTicks uint64
+	fork       string // the first contradiction between two finalized batches
+
+	listened int // ticks for which a builder has had a relay
+	surveyed bool
+}
+
+func newWitness(h *Follower) witness {
+	return witness{stallTicks: lateTicks + stallBlocks*uint64(h.genesis.BlockInterval()/set.TickLength+1)}
+}
+
+// NotReady says why the node can't tell what is final, or returns "". It lasts until the node is restarted.
+func (h *Follower) NotReady() string { return h.fork }
+
+// Surveyed reports whether a builder has heard out its relays, so that Tip is
+// no lower than what they know.
+func (h *Follower) Surveyed() bool { return h.surveyed }
+
+// Recall takes the newest notice on the node's own disk. It settles nothing by that.
+func (h *Follower) Recall(n *chain.Notice) {
+	if n != nil {
+		h.admit(n)
+	}
+}
+
+// admit raises the tip to a verified notice, and reports false if it is of another chain.
+func (h *Follower) admit(n *chain.Notice) bool {
+	if other := h.contradiction(n.Head); other != nil {
+		if h.fork == "" {
+			h.fork = fmt.Sprintf("the chain has forked: batch %d (%v) and batch %d (%v) are both final, and can't be in one chain",
+				other.Height(), other.Head.Hash(), n.Height(), n.Head.Hash())
+		}
+		return false
+	}
+	if n.Height() > h.tip.Height() {
+		h.tip, h.tipAt = n, h.ticks
+	}
+	return true
+}
+
+// contradiction returns a notice that can't be in one chain with a head, or nil.
+func (h *Follower) contradiction(head chain.Head) *chain.Notice {
+	// Times rise with heights, so the nearest that are held on either side speak for the rest.
+	var below, above *chain.Notice
+	note := func(n *chain.Notice) {
+		if n.Height() <= head.Height && n.Height() > below.Height() {
+			below = n
+		}
+		if n.Height() > head.Height && (above == nil || n.Height() < above.Height()) {
+			above = n
+		}
+	}
+	note(h.tip)
+	for _, n := range h.kept {
+		note(n)
+	}
+	switch {
+	case below != nil && !leadsTo(below.Head, head):
+		return below
+	case above != nil && !leadsTo(head, above.Head):
+		return above
+	}
+	return nil
+}
+
+// leadsTo reports whether one chain can have a, and then b at the same height or above.
+func leadsTo(a, b chain.Head) bool {
+	switch b.Height - a.Height {
+	case 0:
+		return a == b
+	case 1:
+		return a.Time == b.Previous
+	}
+	return a.Time < b.Previous
+}
+
+// survey ends once no relay claims more than the builder has verified. A claim
+// can be a lie, so in the end only a majority's is waited for.
+func (h *Follower) survey() {
+	relays, _ := h.find(len(h.genesis.Relays))
+	if relays == 0 {
+		return
+	}
+	ahead := 0
+	for _, p := range h.peers[:relays] {
+		if p.height > h.tip.Height() {
+			ahead++
+		}
+	}
+	h.listened++
+	h.surveyed = h.surveyed || h.listened > minSurveyTicks && ahead == 0 || h.listened > maxSurveyTicks && 2*ahead <= relays
+}
+
+// examine asks one peer a tick for its tip, while this node's stands still. A
+// chain that began again is behind this one, so nothing else would pull from it.
+func (h *Follower) examine() {
+	if h.ticks-h.tipAt < h.stallTicks {
+		return
+	}
+	for i := range h.peers {
+		p := h.peers[(i+int(h.ticks))%len(h.peers)]
+		if h.idle(p) && 0 < p.height && p.height <= h.tip.Height() && p.height != p.seen && !p.served[p.height] {
+			h.ask(p, p.height)
+			return
+		}
+	}
+}
