@@ -173,10 +173,19 @@ type Status struct {
 	Ticks     uint64       `json:"ticks"`
 	Skipped   uint64       `json:"ticks_skipped"`
 	LatePulls uint64       `json:"late_pulls"`
-	Damage    int          `json:"disk_damage"`     // places where a relay's disk lacks what it had synced
+	Damage    int          `json:"disk_damage"`     // places where the disk lacks what it had synced
 	Lost      int          `json:"items_lost"`      // items whose story is StateLost
 	Twins     []int        `json:"twins,omitempty"` // places in the roster whose key two processes have lately used at once
 	Links     []Link       `json:"links"`
+
+	Chain *Chain `json:"chain,omitempty"` // nil if the network has none
+}
+
+// Chain is what may be wrong with a node's part in the chain.
+type Chain struct {
+	Fork      string `json:"fork,omitempty"`       // two finalized batches that contradict each other
+	NotVoting string `json:"not_voting,omitempty"` // why a builder is silent
+	Missing   int    `json:"batches_missing"`      // finalized batches that a builder should serve, and lacks
 }
 
 // A Link is a node's connection to one peer.

@@ -26,7 +26,7 @@ groups:
         expr: tidewater_disk_damage > 0
         labels: {severity: page}
         annotations:
-          summary: The relay's disk has lost something that it had synced.
+          summary: The node's disk has lost something that it had synced.
 
       - alert: TidewaterKeyInUseTwice
         expr: tidewater_twins{of="self"} > 0
@@ -34,12 +34,33 @@ groups:
         annotations:
           summary: Another process is running with this node's key.
 
+      - alert: TidewaterChainForked
+        expr: tidewater_chain_forked > 0
+        labels: {severity: page}
+        annotations:
+          summary: The node has seen two finalized batches that can't be in one chain.
+
+      # Only a network with a chain has the second series, and it may be halted at height 0.
       - alert: TidewaterChainHalted
-        expr: max by (job) (tidewater_height) > 0 and max by (job) (delta(tidewater_height[3m])) == 0
+        expr: max by (job) (delta(tidewater_height[3m])) == 0 and count by (job) (tidewater_chain_forked)
         for: 1m
         labels: {severity: page}
         annotations:
           summary: No node has seen a batch finalized for four minutes.
+
+      - alert: TidewaterBuilderNotVoting
+        expr: tidewater_chain_not_voting > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: The builder stays silent, and counts as down for the chain.
+
+      - alert: TidewaterBatchesMissing
+        expr: tidewater_chain_batches_missing > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The builder lacks finalized batches that no other has supplied.
 
       - alert: TidewaterClockWrong
         expr: tidewater_clock_ok == 0

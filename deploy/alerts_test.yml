@@ -48,7 +48,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, job: tidewater}
             exp_annotations:
-              summary: The relay's disk has lost something that it had synced.
+              summary: The node's disk has lost something that it had synced.
 
   - interval: 1m
     input_series:
@@ -88,7 +88,62 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tidewater_chain_forked{job="tidewater"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: TidewaterChainForked, eval_time: 9m}
+      - alertname: TidewaterChainForked
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidewater}
+            exp_annotations:
+              summary: The node has seen two finalized batches that can't be in one chain.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_chain_not_voting{job="tidewater"}', values: 0x8 1 0 1x20}
+    alert_rule_test:
+      - {alertname: TidewaterBuilderNotVoting, eval_time: 9m}
+      - alertname: TidewaterBuilderNotVoting
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater}
+            exp_annotations:
+              summary: The builder stays silent, and counts as down for the chain.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_chain_batches_missing{job="tidewater"}', values: 0x10 3x20}
+    alert_rule_test:
+      - {alertname: TidewaterBatchesMissing, eval_time: 9m}
+      - alertname: TidewaterBatchesMissing
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater}
+            exp_annotations:
+              summary: The builder lacks finalized batches that no other has supplied.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_height{job="tidewater"}', values: 0x30}
+      - {series: 'tidewater_chain_forked{job="tidewater"}', values: 0x30}
+    alert_rule_test:
+      - alertname: TidewaterChainHalted
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidewater}
+            exp_annotations:
+              summary: No node has seen a batch finalized for four minutes.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_height{job="tidewater"}', values: 0x30} # with no chain
+    alert_rule_test:
+      - {alertname: TidewaterChainHalted, eval_time: 20m}
+
+  - interval: 1m
+    input_series:
       - {series: 'tidewater_height{job="tidewater"}', values: 1+30x10 301x20}
+      - {series: 'tidewater_chain_forked{job="tidewater"}', values: 0x30}
     alert_rule_test:
       - {alertname: TidewaterChainHalted, eval_time: 9m}
       - alertname: TidewaterChainHalted

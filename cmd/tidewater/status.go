@@ -68,6 +68,8 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	}
 	if !s.Ready {
 		state = "not ready: " + s.NotReady
+	} else if s.Chain != nil && s.Chain.NotVoting != "" {
+		state = "ready, but not voting: " + s.Chain.NotVoting
 	}
 	if s.Damage > 0 {
 		state += fmt.Sprintf("; its disk was damaged, and %d items are lost", s.Lost)

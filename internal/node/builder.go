@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/protocol/builder"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -36,6 +38,7 @@ type builderRole struct {
 	writer    sync.WaitGroup
 	chain     *chainSeat // nil if there is no chain
 	lookups   *lookups   // likewise
+	lost      sync.Map   // without one, the heights of the damaged batches that have been reported
 
 	// These belong to the loop.
 	builder *builder.Builder
@@ -52,6 +55,9 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 	batches, err := store.OpenBatches(n.opts.FS, n.opts.Dir)
 	if err != nil {
 		return nil, nil, err
+	}
+	if err := checkNetwork(batches, cfg.Network); err != nil {
+		return nil, nil, errors.Join(err, batches.Close())
 	}
 	b := &builderRole{
 		node: n, batches: batches, own: shelf{Batches: batches, keep: n.opts.KeepBatches},
@@ -77,6 +83,21 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 		}
 	})
 	return b, b.builder, nil
+}
+
+// checkNetwork goes by the newest batch that can be read, and not by a label, which could be lost.
+func checkNetwork(batches *store.Batches, network item.Network) error {
+	for _, height := range slices.Backward(batches.Heights()) {
+		var b batch.Batch
+		if file, err := batches.Get(height); err != nil || b.UnmarshalBinary(file) != nil {
+			continue
+		}
+		if b.Network != network {
+			return fmt.Errorf("it belongs to network %v, and this is %v: use another folder", b.Network, network)
+		}
+		break
+	}
+	return nil
 }
 
 func (b *builderRole) apply(effect core.Effect) bool {
@@ -127,6 +148,8 @@ func (b *builderRole) report(u unwritten, err error) {
 	}
 	u.answer(core.Sealed{Batch: u.batch})
 }
+
+func (b *builderRole) follow(f *follower.Follower) { b.chain.follow(f) }
 
 func (b *builderRole) expose(cfg *api.Config) {
 	cfg.Builder, cfg.Feed, cfg.Final = b, b.feed, b.opts.Genesis.BlockInterval() > 0
@@ -182,7 +205,10 @@ func (b *builderRole) Seal(ctx context.Context, choice core.Choice) (*batch.Batc
 func (b *builderRole) Heights(from uint64) ([]uint64, error) {
 	heights := b.batches.Heights()
 	if b.chain != nil {
-		history := b.chain.app.History()
+		history, err := b.chain.history()
+		if err != nil {
+			return nil, err
+		}
 		if !b.chain.engine.CaughtUp(history.Applied) || max(from, 1) <= history.Filling {
 			return nil, errChainBehind
 		}
@@ -194,21 +220,47 @@ func (b *builderRole) Heights(from uint64) ([]uint64, error) {
 
 // BatchFile implements api.Builder. A stored batch is right whatever else is missing.
 func (b *builderRole) BatchFile(height uint64) ([]byte, error) {
-	absent := api.ErrNotFound
-	if b.chain != nil { // before the read, during which the batch may come
-		if history := b.chain.app.History(); !b.chain.engine.CaughtUp(history.Applied) || history.Awaits(height) {
-			absent = errChainBehind
+	if b.chain == nil {
+		return b.ownFile(height)
+	}
+	before, err := b.chain.history() // the batch may come during the read, and may be found damaged by it
+	if err != nil {
+		return nil, err
+	}
+	stored := b.batches.Has(height)
+	file, err := b.chain.app.File(height)
+	switch {
+	case !errors.Is(err, store.ErrNoBatch):
+		return file, err
+	case stored || before.Awaits(height) || b.chain.app.History().Awaits(height) || !b.chain.engine.CaughtUp(before.Applied):
+		return nil, errChainBehind
+	}
+	return nil, api.ErrNotFound
+}
+
+// ownFile reads a batch that no other builder has. One that is damaged is gone,
+// but stays in the folder, so that its number is not given to another.
+func (b *builderRole) ownFile(height uint64) ([]byte, error) {
+	file, err := b.batches.Get(height)
+	_, corrupt := errors.AsType[*store.CorruptError](err)
+	if corrupt {
+		if _, known := b.lost.LoadOrStore(height, true); !known {
+			b.noteDamage(fmt.Sprint("batch ", height), err)
 		}
 	}
-	file, err := b.batches.Get(height)
-	if errors.Is(err, store.ErrNoBatch) {
-		return nil, absent
+	if corrupt || errors.Is(err, store.ErrNoBatch) {
+		return nil, api.ErrNotFound
 	}
 	return file, err
 }
 
 // OpenBatch implements api.Builder.
 func (b *builderRole) OpenBatch(height uint64) (api.File, error) {
+	if b.chain != nil {
+		if _, err := b.chain.history(); err != nil {
+			return nil, err
+		}
+	}
 	file, err := b.batches.Open(height)
 	if err == nil {
 		return file, nil

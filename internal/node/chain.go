@@ -6,11 +6,11 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
@@ -27,59 +27,76 @@ type chainSeat struct {
 	app     *validator.Validator
 	engine  *comet.Engine
 	notices *store.Batches
-	pledge  *store.Cell
+	signed  *store.Cell
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
 	// lead is how far the machine's time is ahead of the steady clock, in milliseconds.
-	lead atomic.Int64
+	lead    atomic.Int64
+	hearsay atomic.Pointer[comet.Hearsay]
 
 	proposals requests[core.Proposed] // belongs to the loop
 }
 
 func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	c = &chainSeat{builderRole: b}
+	c.hearsay.Store(new(comet.Hearsay))
 	dir := filepath.Join(b.opts.Dir, "chain")
 	if c.notices, err = store.OpenBatches(b.opts.FS, filepath.Join(dir, "notices")); err != nil {
 		return nil, err
 	}
-	if c.pledge, err = store.OpenCell(b.opts.FS, filepath.Join(dir, "pledge")); err != nil {
+	if c.signed, err = store.OpenCell(b.opts.FS, filepath.Join(dir, "signed")); err != nil {
 		return nil, errors.Join(err, c.notices.Close())
 	}
 	builders := backbone.New(b.opts.Genesis, b.self, b.host)
 	c.app = validator.New(validator.Config{
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Verifier: b.commits, Backbone: builders,
-		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log,
+		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage,
 	})
+	b.builder.Follower().Recall(c.app.Tip())
 	c.engine, err = comet.New(comet.Config{
 		Genesis: b.opts.Genesis, Key: b.opts.Key, Verifier: b.commits, App: c.app, Backbone: builders,
-		Dir: filepath.Join(dir, "consensus"), Pledge: c.pledge, Now: c.time, Log: b.log,
+		Dir: filepath.Join(dir, "consensus"), Signed: c.signed, Log: b.log,
+		Now: c.time, Relays: func() comet.Hearsay { return *c.hearsay.Load() }, Damaged: b.noteDamage,
 	})
 	if err != nil {
-		return nil, errors.Join(err, c.notices.Close(), c.pledge.Close())
+		return nil, errors.Join(err, c.notices.Close(), c.signed.Close())
 	}
 	var ctx context.Context
 	ctx, c.stop = context.WithCancel(context.Background())
 	c.running.Go(func() { c.app.Run(ctx) })
 	c.running.Go(func() {
-		c.readClock(ctx)
-		c.running.Go(func() { c.engine.Run(ctx) })
-		for ticks := time.Tick(set.TickLength); ctx.Err() == nil; c.readClock(ctx) {
-			select {
-			case <-ticks:
-			case <-ctx.Done():
-			}
+		if c.call(ctx, func() { c.follow(b.builder.Follower()) }) == nil {
+			c.engine.Run(ctx)
 		}
 	})
 	return c, nil
 }
 
-// readClock learns the machine's time, which peers have confirmed and the wall clock may contradict.
-func (c *chainSeat) readClock(ctx context.Context) {
-	_ = c.call(ctx, func() { // it fails only when the node is stopping
-		now := c.now()
-		c.lead.Store(int64(c.builder.Time(now)) - now.Steady.Milliseconds())
-	})
+// follow tells the engine, from the loop, what the mesh knows: the chain, and the
+// machine's time, which peers have confirmed and the wall clock may contradict.
+func (c *chainSeat) follow(f *follower.Follower) {
+	now := c.now()
+	c.lead.Store(int64(c.builder.Time(now)) - now.Steady.Milliseconds())
+	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
+	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Fork: f.NotReady()})
+}
+
+// notVoting says why the builder votes for no block, or returns "".
+func (c *chainSeat) notVoting() string {
+	why := c.engine.Silent()
+	if err := c.app.Stuck(); why == "" && err != nil {
+		return "it lacks what the next batch depends on: " + err.Error()
+	}
+	return why
+}
+
+// history is an error once the builder can't tell which chain its batches are of.
+func (c *chainSeat) history() (validator.History, error) {
+	if fork := c.hearsay.Load().Fork; fork != "" {
+		return validator.History{}, core.Refuse(core.CodeNotReady, "%s", fork)
+	}
+	return c.app.History(), nil
 }
 
 func (c *chainSeat) time() item.Time { return item.Time(c.lead.Load()).Add(c.now().Steady) }
@@ -87,7 +104,7 @@ func (c *chainSeat) time() item.Time { return item.Time(c.lead.Load()).Add(c.now
 func (c *chainSeat) leave() {
 	c.stop()
 	c.running.Wait()
-	if err := errors.Join(c.notices.Close(), c.pledge.Close()); err != nil {
+	if err := errors.Join(c.notices.Close(), c.signed.Close()); err != nil {
 		c.log.Warn("cannot release the chain's files", "err", err)
 	}
 }

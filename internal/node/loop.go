@@ -37,6 +37,7 @@ func (n *node) loop(ctx context.Context) {
 		case <-n.alarm.C:
 			n.step(core.Wake{})
 			n.logChanges()
+			n.watchChain()
 		case event := <-n.posted:
 			n.step(event)
 		case news := <-n.host.Events():
@@ -190,7 +191,7 @@ func (n *node) logChanges() {
 
 // logLosses says when the node learns that items are lost, or that a twin may lose some.
 func (n *node) logLosses(was, is core.Status) {
-	if is.Damage > was.Damage {
+	if is.Role == "relay" && (is.Damage > was.Damage) {
 		n.log.Error("the disk lacks what it had synced; stories say which items must be sent again", "places", is.Damage, "items_lost", is.Lost)
 	}
 	for _, twin := range is.Twins {

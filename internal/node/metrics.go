@@ -124,12 +124,17 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	emit(counter, "ticks_total", "Ticks.", nil, float64(s.Ticks))
 	emit(counter, "ticks_skipped_total", "Ticks at which the last fold was still running.", nil, float64(s.Skipped))
 	emit(counter, "late_pulls_total", "Pulls that had to be sent to another peer.", nil, float64(s.LatePulls))
-	emit(gauge, "disk_damage", "Places where a relay's disk was found to lack what it had synced.", nil, float64(s.Damage))
+	emit(gauge, "disk_damage", "Places where the disk was found to lack what it had synced.", nil, float64(s.Damage))
 	emit(gauge, "items_lost", "Items whose story says that they are lost.", nil, float64(s.Lost))
 	const twins = "Keys that two processes have used at once in the last five minutes: this node's, or its peers'."
 	own := oneIf(slices.Contains(s.Twins, c.self))
 	emit(gauge, "twins", twins, prometheus.Labels{"of": "self"}, own)
 	emit(gauge, "twins", twins, prometheus.Labels{"of": "peer"}, float64(len(s.Twins))-own)
+	if c := s.Chain; c != nil {
+		emit(gauge, "chain_forked", "1 if the node has seen finalized batches that contradict each other.", nil, oneIf(c.Fork != ""))
+		emit(gauge, "chain_not_voting", "1 if the node is a builder that stays silent. Its status says why.", nil, oneIf(c.NotVoting != ""))
+		emit(gauge, "chain_batches_missing", "Finalized batches that a builder should serve, and lacks.", nil, float64(c.Missing))
+	}
 	peers := map[string]int{"healthy": 0} // alerts need this series most when it is 0
 	for _, link := range s.Links {
 		peers[link.State]++

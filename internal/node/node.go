@@ -23,6 +23,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/version"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
@@ -42,6 +43,8 @@ type role interface {
 	apply(core.Effect) bool
 	// expose adds the role's part of the API.
 	expose(*api.Config)
+	// follow is called on the loop, several times a tick, if there is a chain.
+	follow(*follower.Follower)
 	// drain winds the role's work up while the loop still runs.
 	drain()
 	// close releases the disk after the loop has ended.
@@ -53,6 +56,7 @@ type protocol interface {
 	core.Machine
 	Story(item.ID) (core.Story, bool)
 	Segment(set.Name) *set.Segment
+	Follower() *follower.Follower
 }
 
 type node struct {
@@ -69,6 +73,7 @@ type node struct {
 	role    role
 
 	diskFailing atomic.Bool
+	damage      atomic.Int64 // see noteDamage
 
 	posted  chan core.Event
 	calls   chan func()
@@ -80,6 +85,8 @@ type node struct {
 	links    map[genesis.Node]*p2p.Link
 	alarm    *time.Timer
 	logged   core.Status
+
+	forkLogged bool
 }
 
 // Find returns the place in the roster that belongs to the key.
@@ -247,6 +254,7 @@ func (n *node) Status(ctx context.Context) (status core.Status, err error) {
 func (n *node) status() core.Status {
 	s := n.machine.Status()
 	s.Twins = n.host.Twins(time.Now().Add(-twinMemory))
+	s.Damage, s.Chain = s.Damage+int(n.damage.Load()), n.chainStatus()
 	return s
 }
 

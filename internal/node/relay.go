@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
+	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -26,6 +28,7 @@ const (
 type relayRole struct {
 	*node
 	disk *store.Log
+	tip  *tipFile // nil if there is no chain
 
 	// These belong to the loop.
 	relay       *relay.Relay
@@ -38,8 +41,18 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		return nil, nil, err
 	}
 	r := &relayRole{node: n, disk: disk, relay: relay.New(cfg, recovered)}
+	if cfg.Commits != nil {
+		file, tip, err := openTip(n)
+		if err != nil {
+			return nil, nil, errors.Join(err, disk.Close())
+		}
+		r.tip = file
+		r.relay.Follower().Recall(tip)
+	}
 	return r, r.relay, nil
 }
+
+func (r *relayRole) follow(f *follower.Follower) { r.tip.save(f.Tip()) }
 
 func (r *relayRole) apply(effect core.Effect) bool {
 	switch e := effect.(type) {
@@ -68,7 +81,12 @@ func (r *relayRole) drain() {
 	time.Sleep(pullTime)
 }
 
-func (r *relayRole) close() error { return r.disk.Close() }
+func (r *relayRole) close() error {
+	if r.tip != nil {
+		return errors.Join(r.tip.close(), r.disk.Close())
+	}
+	return r.disk.Close()
+}
 
 // Screen implements api.Relay.
 func (r *relayRole) Screen(ctx context.Context, from fair.Source, body item.Body) error {

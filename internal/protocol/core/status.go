@@ -26,10 +26,19 @@ type Status struct {
 	Ticks     uint64         `json:"ticks"`
 	Skipped   uint64         `json:"ticks_skipped"` // because the last fold was still running
 	LatePulls uint64         `json:"late_pulls"`
-	Damage    int            `json:"disk_damage"`     // places where a relay's disk lacks what it had synced
+	Damage    int            `json:"disk_damage"`     // places where the disk lacks what it had synced
 	Lost      int            `json:"items_lost"`      // stories in StateLost
 	Twins     []genesis.Node `json:"twins,omitempty"` // nodes whose key two processes have lately used at once
 	Links     []LinkStatus   `json:"links"`
+
+	Chain *ChainStatus `json:"chain,omitempty"` // filled in by the node, if there is a chain
+}
+
+// ChainStatus is what may be wrong with a node's part in the chain.
+type ChainStatus struct {
+	Fork      string `json:"fork,omitempty"`       // two finalized batches that contradict each other
+	NotVoting string `json:"not_voting,omitempty"` // why a builder is silent
+	Missing   int    `json:"batches_missing"`      // finalized batches that a builder should serve, and lacks
 }
 
 // LinkStatus describes one link.

@@ -74,7 +74,7 @@ func (s *Server) batchPage(from uint64, limit int) (client.BatchPage, error) {
 		}
 		entry, read, err := s.describeBatch(height)
 		if errors.Is(err, ErrNotFound) {
-			continue // pruned just now
+			continue // pruned just now, or lost
 		}
 		if err != nil {
 			return page, fmt.Errorf("batch %d: %w", height, err)

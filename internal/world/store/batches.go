@@ -100,6 +100,22 @@ func (b *Batches) Get(height uint64) ([]byte, error) {
 	return encoded, missing(height, err)
 }
 
+// Has reports whether a height is stored.
+func (b *Batches) Has(height uint64) bool {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	_, found := slices.BinarySearch(b.heights, height)
+	return found
+}
+
+// Discard forgets a height whose file is damaged or gone.
+func (b *Batches) Discard(height uint64) {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	_ = b.dir.remove(batchName(height)) // or else it is found damaged again after a restart
+	b.retain(slices.DeleteFunc(b.Heights(), func(h uint64) bool { return h == height }), 0)
+}
+
 // Heights returns the heights that are stored, ascending.
 func (b *Batches) Heights() []uint64 {
 	b.mu.RLock()

@@ -36,7 +36,10 @@ func (b *Batches) Stage(height uint64, tag item.Hash, encoded []byte) error {
 	defer b.writing.Unlock()
 	s := staged{height, tag}
 	if slices.Contains(b.staged, s) {
-		return nil
+		if _, err := b.Staged(height, tag); err == nil {
+			return nil
+		}
+		b.staged = slices.DeleteFunc(b.staged, func(other staged) bool { return other == s })
 	}
 	if err := b.dir.prepare(s.name(), batchName(height), encoded); err != nil {
 		return fmt.Errorf("stage batch %d: %w", height, err)

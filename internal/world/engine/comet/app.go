@@ -3,7 +3,6 @@ package comet
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -51,23 +50,30 @@ func (a application) vet(request *abci.RequestProcessProposal) error {
 		return err
 	}
 	round := a.consensus.Round
-	if polka, _ := a.consensus.Votes.POLInfo(); a.signer.pledge.forbids(request.Height, request.Hash, polka) {
-		return errors.New("this builder is locked on another block")
+	if a.signing && a.lockedAgainst(request.Hash) {
+		return errLocked
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, 2*a.config.Propose(round))
 	defer cancel()
 	return a.App.Vet(ctx, chain.Proposal{
-		Block: *block, Round: int(round), Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsed(request.Hash),
+		Block: *block, Round: int(round), Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsedIn(request.Hash) >= 0,
 	})
 }
 
-func (a application) endorsed(blockHash []byte) bool {
-	for round := range a.consensus.Round + 1 {
-		if id, ok := a.consensus.Votes.Prevotes(round).TwoThirdsMajority(); ok && bytes.Equal(id.Hash, blockHash) {
-			return true
+// endorsedIn returns the latest round in which a quorum prevoted for a block, or -1.
+// Like lockedAgainst, it is for the consensus goroutine.
+func (s *session) endorsedIn(blockHash []byte) int32 {
+	round := s.consensus.Round
+	for ; round >= 0; round-- {
+		if id, ok := s.consensus.Votes.Prevotes(round).TwoThirdsMajority(); ok && bytes.Equal(id.Hash, blockHash) {
+			break
 		}
 	}
-	return false
+	return round
+}
+
+func (s *session) lockedAgainst(blockHash []byte) bool {
+	return s.signed.forbids(s.consensus.Height, blockHash, s.endorsedIn(blockHash))
 }
 
 func (a application) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {

@@ -10,11 +10,12 @@ package comet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"sync"
@@ -42,6 +43,16 @@ type Cell interface {
 	Save([]byte) error
 }
 
+// Hearsay is what a builder has from the mesh, where relays remember the chain whatever builders forget.
+type Hearsay struct {
+	// Tip is the highest notice that has been verified, or nil. It may be only one shard's
+	// part, which proves that the height is final, but is too little to go on from.
+	Tip *chain.Notice
+	// Heard says that Tip is no lower than its relays', and that they have confirmed the builder's clock.
+	Heard bool
+	Fork  string // the evidence of one, or ""
+}
+
 // Config is what an engine needs of its builder.
 type Config struct {
 	Genesis  *genesis.Genesis
@@ -50,27 +61,33 @@ type Config struct {
 	App      chain.App
 	Backbone *backbone.Backbone
 	Dir      string // for CometBFT's log
-	Pledge   Cell   // for what the builder has signed
-	Now      func() item.Time
+	Signed   Cell   // for what the builder has signed
 	Log      *slog.Logger
+	// These may be called from any goroutine, and must not block.
+	Now     func() item.Time
+	Relays  func() Hearsay
+	Damaged func(what string, err error)
 }
 
 // Engine is one builder's part in consensus.
 type Engine struct {
 	Config
 	interval time.Duration
+	key      crypto.PrivKey
 	public   crypto.PubKey
 	self     types.Address // of public
-	signer   *signer
+	lifeID   uint64
 	arrivals arrivals
 
+	// signed belongs to the consensus goroutine of a session that signs, and otherwise to Run.
+	signed signState
 	// life is Run's context. A failing disk is tried again until it ends.
 	life context.Context
 	// latest is the running session, or else the last: its votes are still testimony.
 	latest atomic.Pointer[session]
-	// muster is nil once the builder may sign.
-	muster *muster
-	// shown is the highest tip of the first quorum to answer the muster, and nil until one has.
+	// silent is why the builder does not sign yet, or "".
+	silent atomic.Pointer[string]
+	// shown is the highest tip when the relays and a quorum had first answered, and nil until then.
 	shown atomic.Pointer[uint64]
 }
 
@@ -81,24 +98,16 @@ func New(cfg Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Engine{Config: cfg, interval: cfg.Genesis.BlockInterval(), public: key.PubKey(), self: key.PubKey().Address()}
+	e := &Engine{
+		Config: cfg, interval: cfg.Genesis.BlockInterval(), lifeID: rand.Uint64(),
+		key: key, public: key.PubKey(), self: key.PubKey().Address(),
+	}
 	if !bytes.Equal(e.self, e.address(cfg.Backbone.Self())) {
 		return nil, fmt.Errorf("the validator_key of builder %d is not this key's", cfg.Backbone.Self())
 	}
 	e.arrivals.last = make([]arrival, len(cfg.Genesis.Builders))
-	e.signer = &signer{key: key, save: func(pledge []byte) error {
-		return e.insist("cannot record a vote", func() error { return cfg.Pledge.Save(pledge) })
-	}}
-	saved, err := cfg.Pledge.Load()
-	if err == nil && saved != nil {
-		err = json.Unmarshal(saved, &e.signer.pledge)
-	}
-	if err != nil {
-		cfg.Log.Warn("the record of this builder's votes is unreadable; relying on the other builders", "err", err)
-		e.signer.pledge = pledge{}
-	}
-	e.muster = &muster{known: e.signer.pledge, others: cfg.Backbone.Others()}
-	e.muster.awaitEverybody()
+	e.signed = e.load()
+	e.silent.Store(new("it is starting"))
 	cfg.Backbone.Handle(witnessService, e.testify)
 	cfg.Backbone.HandleStreams(consensusService, func(from int, stream net.Conn) {
 		if s := e.latest.Load(); s != nil {
@@ -115,69 +124,48 @@ func (e *Engine) address(builder int) types.Address {
 // Run takes part in consensus until ctx ends.
 func (e *Engine) Run(ctx context.Context) {
 	e.life = ctx
-	for ctx.Err() == nil {
-		if err := e.runSession(ctx); err != nil {
-			e.Log.Error("consensus stopped, and will start again", "err", err)
-			wait.For(ctx, time.Second)
-		}
+	if e.recover(ctx); ctx.Err() != nil {
+		return
 	}
+	e.Log.Info("voting", "from_height", e.App.Tip().Height()+1)
+	e.runSessions(ctx, true, func(s *session) (*chain.Notice, bool) { return e.awaitNewerTip(s.ctx), false })
+}
+
+// Silent says why the builder does not vote, or returns "". It may be called from any goroutine.
+func (e *Engine) Silent() string {
+	relays, behind := e.Relays(), ""
+	if relays.Tip.Height() > e.App.Tip().Height() && !relays.Tip.Settlement.Whole() {
+		behind = fmt.Sprintf("it lacks the notice of batch %d, of which relays have only a part", relays.Tip.Height())
+	}
+	return cmp.Or(relays.Fork, *e.silent.Load(), behind)
 }
 
 // CaughtUp reports whether a builder that has the batches up to a height has
-// all that were final when it started. Its disk can't tell it that, so the answer
-// is no until a quorum has testified. It may be called from any goroutine.
+// all that were final when it started. Its disk can't tell it that, so the answer is
+// no until its relays and a quorum have testified. It may be called from any goroutine.
 func (e *Engine) CaughtUp(height uint64) bool {
 	shown := e.shown.Load()
 	return shown != nil && height >= *shown
 }
 
-// runSession returns when the next session should begin from another tip, or should sign.
-func (e *Engine) runSession(ctx context.Context) error {
-	s, err := e.startSession(ctx, e.muster == nil)
-	if err != nil {
-		return err
-	}
-	var newer *chain.Notice
-	var cleared bool
-	if e.muster != nil {
-		newer, cleared = e.awaitMuster(s.ctx)
-	} else {
-		newer = e.awaitNewerTip(s.ctx)
-	}
-	if s.ctx.Err() != nil && ctx.Err() == nil {
-		err = errors.New("CometBFT has failed")
-	}
-	err = errors.Join(err, s.stop())
-	if newer.Height() > e.App.Tip().Height() {
-		e.Log.Info("catching up with the chain", "from", e.App.Tip().Height(), "to", newer.Height())
-		e.finalize(newer)
-	}
-	if cleared && ctx.Err() == nil {
-		e.signer.pledge, e.muster = e.muster.pledge(), nil
-		e.Log.Info("voting", "from_height", e.App.Tip().Height()+1)
-	}
-	return err
-}
-
-// awaitMuster returns when the builder may sign, or a witness has shown a newer tip.
-func (e *Engine) awaitMuster(ctx context.Context) (newer *chain.Notice, cleared bool) {
-	m := e.muster
-	for limit := patience; ; limit = min(2*limit, time.Minute) {
-		e.hear(ctx, m, limit)
-		if m.fence != 0 {
-			m.add(e.askAnybody(ctx)) // those who have answered are the ones who will pass the fence
+// runSessions runs a session for as long as attend does, and the next from the
+// newer tip that it returns, if any. It ends with ctx, or when attend is done.
+func (e *Engine) runSessions(ctx context.Context, signing bool, attend func(*session) (newer *chain.Notice, done bool)) {
+	for done := false; !done && ctx.Err() == nil; {
+		s, err := e.startSession(ctx, signing)
+		if err == nil {
+			var newer *chain.Notice
+			if newer, done = attend(s); s.ctx.Err() != nil && ctx.Err() == nil {
+				err = errors.New("CometBFT has failed")
+			}
+			if err = errors.Join(err, s.stop()); newer.Height() > e.App.Tip().Height() {
+				e.Log.Info("catching up with the chain", "from", e.App.Tip().Height(), "to", newer.Height())
+				e.finalize(newer)
+			}
 		}
-		tip := e.App.Tip().Height()
-		highest := max(tip, m.tip.Height())
-		cleared := m.clears(highest, e.overdue()+chain.ProposeTimeout(e.Genesis, 1))
-		if m.fence != 0 {
-			e.shown.CompareAndSwap(nil, &highest)
-		}
-		if cleared || highest > tip {
-			return m.tip, cleared
-		}
-		if !wait.For(ctx, retryPause) {
-			return nil, false
+		if err != nil {
+			e.Log.Error("consensus stopped, and will start again", "err", err)
+			wait.For(ctx, time.Second)
 		}
 	}
 }
@@ -190,8 +178,10 @@ func (e *Engine) awaitNewerTip(ctx context.Context) *chain.Notice {
 		if tip := e.App.Tip().Height(); tip != last {
 			last, since = tip, time.Now()
 		} else if time.Since(since) > e.overdue() {
-			if f := e.askAnybody(ctx); f.tip.Height() > e.App.Tip().Height() {
-				return f.tip
+			for _, newer := range []*chain.Notice{e.askAnybody(ctx), e.Relays().Tip} {
+				if newer.Height() > e.App.Tip().Height() && newer.Settlement.Whole() {
+					return newer
+				}
 			}
 		}
 	}
@@ -202,16 +192,16 @@ func (e *Engine) awaitNewerTip(ctx context.Context) *chain.Notice {
 func (e *Engine) overdue() time.Duration { return e.interval + chain.ProposeTimeout(e.Genesis, 0) }
 
 // askAnybody asks one builder with which there is a stream, for its tip alone.
-func (e *Engine) askAnybody(ctx context.Context) findings {
+func (e *Engine) askAnybody(ctx context.Context) *chain.Notice {
 	witness, ok := e.latest.Load().board.peers.Random().(*peer)
 	if !ok {
-		return findings{}
+		return nil
 	}
 	f, err := e.ask(ctx, witness.builder)
 	if err != nil {
 		e.Log.Debug("no testimony", "err", err)
 	}
-	return findings{tip: f.tip}
+	return f.tip
 }
 
 func (e *Engine) finalize(n *chain.Notice) {

@@ -81,7 +81,7 @@ func (h hooked) Vet(ctx context.Context, p chain.Proposal) error {
 func (c *council) cutAtFirstLock() (locked *seat, lock step) {
 	var once sync.Once
 	cut := make(chan struct{})
-	c.watch(func(builder int, p pledge) {
+	c.watch(func(builder int, p signState) {
 		if p.Last == p.Lock {
 			once.Do(func() {
 				c.partition(func(int, int) bool { return true })
@@ -326,11 +326,11 @@ func TestAWipedBuilderStaysSilentWhileAnAbsentOneMayHoldItsVote(t *testing.T) {
 	wiped.stop()
 	absent.stop()
 	var signed atomic.Bool
-	c.watch(func(builder int, _ pledge) { signed.CompareAndSwap(false, builder == wiped.index) })
+	c.watch(func(builder int, _ signState) { signed.CompareAndSwap(false, builder == wiped.index) })
 	wiped.wipe()
 	wiped.start()
 	c.await("it to catch up", func() bool { return wiped.height() > 0 })
-	if time.Sleep(patience + chain.ProposeTimeout(c.Genesis, 1)); signed.Load() {
+	if c.outwait(); signed.Load() {
 		t.Error("it signed")
 	}
 	absent.start()
@@ -416,7 +416,7 @@ func TestAVerifierTakesOnlyWhatAQuorumSigned(t *testing.T) {
 }
 
 func TestALockOutlivesTheLog(t *testing.T) {
-	var p pledge
+	var p signState
 	p.noteVote(&cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 7, Round: 1, BlockID: cmtproto.BlockID{Hash: []byte("x")}})
 	p.noteVote(&cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 7, Round: 2}) // for no block
 	for _, c := range []struct {

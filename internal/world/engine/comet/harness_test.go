@@ -2,6 +2,7 @@ package comet
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net"
@@ -41,6 +42,9 @@ type council struct {
 	began    time.Time
 	skipped  atomic.Int64 // milliseconds added to every clock
 	seats    []*seat
+	// With witnessed, relays hear of each batch. Without, they know of none.
+	witnessed atomic.Bool
+	damage    atomic.Int32
 
 	mu      sync.Mutex
 	pending []*set.Segment
@@ -48,8 +52,9 @@ type council struct {
 	pipes   []pipe
 	signed  map[signature]bool
 	heads   map[uint64]chain.Head
-	// onPledge, if set, runs after a builder has signed and before it has sent.
-	onPledge func(builder int, p pledge)
+	tip     *chain.Notice
+	// onSigned, if set, runs after a builder has signed and before it has sent.
+	onSigned func(builder int, p signState)
 }
 
 type signature struct {
@@ -102,6 +107,17 @@ func (c *council) now() item.Time {
 	return fixture.Now.Add(time.Since(c.began)) + item.Time(c.skipped.Load())
 }
 
+func (c *council) hearsay() Hearsay {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.witnessed.Load() {
+		return Hearsay{Heard: true}
+	}
+	return Hearsay{Tip: c.tip, Heard: true}
+}
+
+func (c *council) damaged(string, error) { c.damage.Add(1) }
+
 // start returns when every builder has signed. Until then a new builder cannot
 // be told from a wiped one, and counts as a fault beside the test's own.
 func (c *council) start() {
@@ -135,10 +151,10 @@ func (c *council) closePipes(which func(a, b int) bool) {
 	c.pipes = slices.DeleteFunc(c.pipes, func(p pipe) bool { return which(p.a, p.b) && p.Close() == nil })
 }
 
-func (c *council) watch(onPledge func(builder int, p pledge)) {
+func (c *council) watch(onSigned func(builder int, p signState)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.onPledge = onPledge
+	c.onSigned = onSigned
 }
 
 func (c *council) await(what string, done func() bool) {
@@ -149,6 +165,9 @@ func (c *council) await(what string, done func() bool) {
 		}
 	}
 }
+
+// outwait lasts longer than restarted builders take to go on without the absent.
+func (c *council) outwait() { time.Sleep(3 * chain.ProposeTimeout(c.Genesis, 1)) }
 
 // advance waits until each of the seats has applied n more batches than any had.
 func (c *council) advance(n uint64, seats ...*seat) {
@@ -206,12 +225,12 @@ func (s *seat) start() {
 		log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("builder", s.index)
 	}
 	s.batches = fixture.Must(store.OpenBatches(s.disk, "/batches"))
-	notices, cell := fixture.Must(store.OpenBatches(s.disk, "/notices")), fixture.Must(store.OpenCell(s.disk, "/pledge"))
+	notices, cell := fixture.Must(store.OpenBatches(s.disk, "/notices")), fixture.Must(store.OpenCell(s.disk, "/signed"))
 	builders := backbone.New(s.Genesis, relays+s.index, s)
 	v := validator.New(validator.Config{
 		Limits:  chain.LimitsOf(s.Genesis),
 		Network: s.ID, Pool: s, Prover: s.Prover, Verifier: s.verifier, Backbone: builders,
-		Batches: s.batches, Notices: notices, Keep: s.keep, Log: log,
+		Batches: s.batches, Notices: notices, Keep: s.keep, Log: log, Damaged: s.damaged,
 	})
 	var app chain.App = v
 	if s.wrap != nil {
@@ -220,9 +239,8 @@ func (s *seat) start() {
 	watched := &watchedCell{Cell: cell, seat: s}
 	s.engine = fixture.Must(New(Config{
 		Genesis: s.Genesis, Key: fixture.Key(relays + s.index), Verifier: s.verifier, App: app,
-		Backbone: builders, Dir: s.dir, Pledge: watched, Now: s.now, Log: log,
+		Backbone: builders, Dir: s.dir, Signed: watched, Now: s.now, Log: log, Relays: s.hearsay, Damaged: s.damaged,
 	}))
-	watched.signer = s.engine.signer
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { v.Run(ctx) })
@@ -243,21 +261,23 @@ func (s *seat) start() {
 type watchedCell struct {
 	Cell
 	*seat
-	signer *signer
 }
 
 func (w *watchedCell) Save(encoded []byte) error {
-	p := w.signer.pledge
+	var p signState
+	if err := json.Unmarshal(encoded, &p); err != nil || p.Doubt != "" { // that one is no signature
+		return errors.Join(err, w.Cell.Save(encoded))
+	}
 	w.mu.Lock()
-	at, onPledge := signature{w.index, p.Last}, w.onPledge
+	at, onSigned := signature{w.index, p.Last}, w.onSigned
 	if w.signed[at] {
 		w.t.Errorf("builder %d signed twice at %+v", w.index, p.Last)
 	}
 	w.signed[at] = true
 	w.mu.Unlock()
 	err := w.Cell.Save(encoded)
-	if onPledge != nil {
-		onPledge(w.index, p)
+	if onSigned != nil {
+		onSigned(w.index, p)
 	}
 	return err
 }
@@ -331,6 +351,9 @@ func (s *seat) Finalized(n *chain.Notice, _ *chain.Census) {
 	defer s.mu.Unlock()
 	if other, known := s.heads[n.Height()]; known && other != n.Head {
 		s.t.Errorf("two batches are final at height %d", n.Height())
+	}
+	if n.Height() > s.tip.Height() {
+		s.tip = n
 	}
 	s.heads[n.Height()], s.settled, s.applied = n.Head, append(s.settled, n.Settlement), n.Height()
 }

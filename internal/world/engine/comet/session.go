@@ -44,6 +44,7 @@ type session struct {
 	cancel context.CancelFunc
 
 	signing   bool
+	before    signState // as it was when a session that signs began
 	config    *config.ConsensusConfig
 	events    *types.EventBus
 	consensus *consensus.State
@@ -77,10 +78,8 @@ func (e *Engine) startSession(ctx context.Context, signing bool) (*session, erro
 		return nil, fmt.Errorf("consensus log: %w", err)
 	}
 	if signing {
-		s.consensus.SetPrivValidator(e.signer)
-		if vote, err := types.VoteFromProto(e.signer.pledge.Vote); err == nil && vote.Height == s.consensus.Height {
-			_, _ = s.consensus.AddVote(vote, "") // it only queues the vote
-		}
+		s.before = e.signed
+		s.consensus.SetPrivValidator(signer{s})
 	}
 	if err := s.events.Start(); err != nil {
 		return nil, err
@@ -123,16 +122,19 @@ func (s *session) assemble() error {
 	return nil
 }
 
-// admit notes when proposals arrive, and keeps the prevotes that this builder
-// has forgotten from a session that does not sign. CometBFT leaves the prevote
-// step only on adding a vote, and counts on its own to come last. If that one
-// were in the log already, a builder that the chain needs could wait for ever.
+// admit notes when proposals arrive, and keeps out the prevotes that the signer
+// will repeat. CometBFT leaves the prevote step only on adding a vote, and counts
+// on its own to come last. If that one had come back from a peer already, a
+// builder that the chain needs could wait for ever.
 func (s *session) admit(from int, message proto.Message) bool {
 	switch m := message.(type) {
 	case *cmtcons.Proposal:
 		s.arrivals.note(from, m.Proposal.BlockID.Hash, s.Now())
 	case *cmtcons.Vote:
-		return s.signing || m.Vote.GetType() != cmtproto.PrevoteType || !bytes.Equal(m.Vote.ValidatorAddress, s.self)
+		if m.Vote.GetType() == cmtproto.PrevoteType && bytes.Equal(m.Vote.ValidatorAddress, s.self) {
+			_, repeated := s.before.find(stepOf(m.Vote))
+			return s.signing && !repeated
+		}
 	}
 	return true
 }
@@ -154,12 +156,17 @@ func (s *session) restore(states sm.Store, blocks *store.BlockStore) (sm.State, 
 
 // alignLog makes the log's last finished height the tip's. CometBFT replays
 // what follows that mark; without it, it would forget its votes at a restart.
+// A log that goes further has outlived a notice, and will decide that height again.
 func alignLog(path string, tip int64) error {
 	wal, err := consensus.NewWAL(path)
 	if err != nil {
 		return err
 	}
+	var later []consensus.WALMessage
 	aligned := hasMark(wal, tip) && !hasMark(wal, tip+1)
+	if !aligned {
+		later = messagesAfter(wal, tip)
+	}
 	wal.Group().Close()
 	if err := wal.Group().Head.Close(); aligned || err != nil {
 		return err
@@ -170,9 +177,31 @@ func alignLog(path string, tip int64) error {
 	if wal, err = consensus.NewWAL(path); err != nil {
 		return err
 	}
-	err = wal.WriteSync(consensus.EndHeightMessage{Height: tip})
+	err = wal.Write(consensus.EndHeightMessage{Height: tip})
+	for _, message := range later {
+		err = errors.Join(err, wal.Write(message))
+	}
+	err = errors.Join(err, wal.FlushAndSync())
 	wal.Group().Close()
 	return errors.Join(err, wal.Group().Head.Close())
+}
+
+// messagesAfter returns what can be read after a height's mark, without the later marks.
+func messagesAfter(wal consensus.WAL, height int64) (messages []consensus.WALMessage) {
+	rest, found, err := wal.SearchForEndHeight(height, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
+	if err != nil || !found {
+		return nil
+	}
+	defer rest.Close()
+	for decoder := consensus.NewWALDecoder(rest); ; {
+		entry, err := decoder.Decode()
+		if err != nil {
+			return messages
+		}
+		if _, mark := entry.Msg.(consensus.EndHeightMessage); !mark {
+			messages = append(messages, entry.Msg)
+		}
+	}
 }
 
 func hasMark(wal consensus.WAL, height int64) bool {

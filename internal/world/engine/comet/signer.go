@@ -6,13 +6,20 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
 
-var errSignedAlready = errors.New("this builder has signed at this step, or a later one")
+// maxVotes of a builder's own are kept for one height: 32 rounds, which take over ten minutes to fail.
+const maxVotes = 64
+
+var (
+	errSignedAlready = errors.New("this builder has signed at this step, or a later one")
+	errLocked        = errors.New("this builder is locked on another block")
+)
 
 // step is a place in consensus at which a validator signs at most once.
 type step struct {
@@ -23,86 +30,150 @@ type step struct {
 
 func stepOf(v *cmtproto.Vote) step { return step{v.Height, v.Round, v.Type} }
 
-func (s step) after(t step) bool {
+func (s step) compare(t step) int {
 	rank := func(kind cmtproto.SignedMsgType) cmtproto.SignedMsgType {
 		if kind == cmtproto.ProposalType {
 			return 0 // it comes before the votes, but has a higher number
 		}
 		return kind
 	}
-	return cmp.Or(cmp.Compare(s.Height, t.Height), cmp.Compare(s.Round, t.Round), cmp.Compare(rank(s.Kind), rank(t.Kind))) > 0
+	return cmp.Or(cmp.Compare(s.Height, t.Height), cmp.Compare(s.Round, t.Round), cmp.Compare(rank(s.Kind), rank(t.Kind)))
 }
 
-// pledge is what a validator's past signatures bind it to.
-type pledge struct {
+func (s step) after(t step) bool { return s.compare(t) > 0 }
+
+// signState is what a validator's past signatures bind it to.
+type signState struct {
+	// Owner is the network and the validator. On any other's disk the state means nothing.
+	Owner string
+	// Doubt is why the state may lack signatures, once the builder has found that out.
+	Doubt string `json:",omitempty"`
 	// Last is the latest step at which it has signed.
 	Last step
-	// Vote is its latest vote, which a crash may have kept it from sending.
-	Vote *cmtproto.Vote
+	// Votes are its latest at that height, in order. It can't cast them again, and
+	// the others may need them: a crash may have kept one from being sent, and logs can be lost.
+	Votes []*cmtproto.Vote
 	// Lock is the step and the block of its latest precommit for a block.
 	Lock   step
 	Locked []byte
 }
 
-func (p *pledge) noteProposal(proposal *cmtproto.Proposal) {
-	if at := (step{proposal.Height, proposal.Round, proposal.Type}); at.after(p.Last) {
+func (p *signState) reach(at step) {
+	if at.Height > p.Last.Height {
+		p.Votes = nil
+	}
+	if at.after(p.Last) {
 		p.Last = at
 	}
 }
 
-func (p *pledge) noteVote(vote *cmtproto.Vote) {
+func (p *signState) noteProposal(proposal *cmtproto.Proposal) {
+	p.reach(step{proposal.Height, proposal.Round, proposal.Type})
+}
+
+func (p *signState) noteVote(vote *cmtproto.Vote) {
 	at := stepOf(vote)
-	if at.after(p.Last) {
-		p.Last, p.Vote = at, vote
+	p.reach(at)
+	if i, known := p.find(at); !known && at.Height == p.Last.Height {
+		p.Votes = slices.Insert(slices.Clone(p.Votes), i, vote) // copies of the state share the old slice
+		p.Votes = p.Votes[max(0, len(p.Votes)-maxVotes):]
 	}
 	if at.Kind == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 && at.after(p.Lock) {
 		p.Lock, p.Locked = at, vote.BlockID.Hash
 	}
 }
 
+func (p *signState) find(at step) (int, bool) {
+	return slices.BinarySearchFunc(p.Votes, at, func(v *cmtproto.Vote, at step) int { return stepOf(v).compare(at) })
+}
+
 // forbids reports whether the lock rules out a prevote for a block, given the
-// latest round in which two thirds prevoted alike. CometBFT keeps this rule
-// itself, but only for as long as its log survives.
-func (p *pledge) forbids(height int64, blockHash []byte, lastPolka int32) bool {
-	return p.Lock.Height == height && lastPolka <= p.Lock.Round && !bytes.Equal(p.Locked, blockHash)
+// latest round in which a quorum prevoted for that very block, or -1.
+//
+// CometBFT keeps locks itself, but only for as long as its log survives. It also
+// unlocks when a quorum prevotes for no block, which is safe only because the
+// locked never do that. Those that have lost their logs do, so that is no release here.
+func (p *signState) forbids(height int64, blockHash []byte, endorsedIn int32) bool {
+	return p.Lock.Height == height && endorsedIn <= p.Lock.Round && !bytes.Equal(p.Locked, blockHash)
 }
 
-// signer is a types.PrivValidator that lets no signature out before the pledge
-// that it makes is durable. It is not safe for concurrent use.
-type signer struct {
-	key    crypto.PrivKey
-	pledge pledge
-	save   func([]byte) error
-}
+// signer is a session's types.PrivValidator. It lets no signature out before the
+// state that binds the builder to it is durable. Only the consensus goroutine calls it.
+type signer struct{ *session }
 
-func (s *signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
+func (s signer) GetPubKey() (crypto.PubKey, error) { return s.public, nil }
 
-func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) (err error) {
-	if !stepOf(vote).after(s.pledge.Last) {
-		return errSignedAlready
+func (s signer) SignVote(chainID string, vote *cmtproto.Vote) (err error) {
+	if i, cast := s.signed.find(stepOf(vote)); cast {
+		s.repeat(s.signed.Votes[i])
+	}
+	if err := s.maySign(stepOf(vote)); err != nil {
+		return err
+	}
+	// An old log can make CometBFT prevote for a stale lock, without asking the App.
+	if hash := vote.BlockID.Hash; vote.Type == cmtproto.PrevoteType && len(hash) > 0 && s.lockedAgainst(hash) {
+		return errLocked
 	}
 	if vote.Signature, err = s.key.Sign(types.VoteSignBytes(chainID, vote)); err != nil {
 		return err
 	}
-	s.pledge.noteVote(vote)
-	return s.persist()
+	s.signed.noteVote(vote)
+	return s.record(s.signed)
 }
 
-func (s *signer) SignProposal(chainID string, proposal *cmtproto.Proposal) (err error) {
-	if !(step{proposal.Height, proposal.Round, proposal.Type}).after(s.pledge.Last) {
-		return errSignedAlready
+func (s signer) SignProposal(chainID string, proposal *cmtproto.Proposal) (err error) {
+	if err := s.maySign(step{proposal.Height, proposal.Round, proposal.Type}); err != nil {
+		return err
 	}
 	if proposal.Signature, err = s.key.Sign(types.ProposalSignBytes(chainID, proposal)); err != nil {
 		return err
 	}
-	s.pledge.noteProposal(proposal)
-	return s.persist()
+	s.signed.noteProposal(proposal)
+	return s.record(s.signed)
 }
 
-func (s *signer) persist() error {
-	encoded, err := json.Marshal(s.pledge)
-	if err != nil {
-		return fmt.Errorf("encode pledge: %w", err)
+func (s signer) maySign(at step) error {
+	switch relays := s.Relays(); {
+	case !at.after(s.signed.Last):
+		return errSignedAlready
+	case relays.Fork != "":
+		return errors.New(relays.Fork)
+	case uint64(at.Height) <= relays.Tip.Height():
+		return fmt.Errorf("batch %d is final already", at.Height)
 	}
-	return s.save(encoded)
+	return nil
+}
+
+// repeat hands consensus an earlier vote, in place of the one that it is asking for.
+func (s signer) repeat(earlier *cmtproto.Vote) {
+	if vote, err := types.VoteFromProto(earlier); err == nil {
+		_, _ = s.consensus.AddVote(vote, "") // it only queues the vote
+	}
+}
+
+func (e *Engine) owner() string { return fmt.Sprint(e.Verifier.genesis.ChainID, " ", e.self) }
+
+func (e *Engine) record(state signState) error {
+	encoded, err := json.Marshal(state)
+	if err != nil {
+		return fmt.Errorf("encode the record of votes: %w", err)
+	}
+	return e.insist("cannot record a vote", func() error { return e.Signed.Save(encoded) })
+}
+
+// load returns the state on the disk, or else one that says why there is none to rely on.
+func (e *Engine) load() signState {
+	state := signState{Owner: e.owner()}
+	saved, err := e.Signed.Load()
+	if err == nil && saved != nil {
+		err = json.Unmarshal(saved, &state)
+	}
+	switch {
+	case err != nil:
+		e.Damaged("the record of its votes", err)
+		return signState{Owner: e.owner(), Doubt: "the record of its votes is damaged"}
+	case state.Owner != e.owner():
+		return signState{Owner: e.owner(), Doubt: "its disk has another builder's votes"}
+	}
+	return state
 }

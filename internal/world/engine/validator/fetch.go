@@ -27,7 +27,7 @@ func (v *Validator) serve() {
 		if err := r.Finish(); err != nil {
 			return nil, err
 		}
-		return v.Notices.Get(height)
+		return v.read(v.Notices, height)
 	})
 	v.Backbone.Handle(batchService, func(_ int, request []byte) ([]byte, error) {
 		head, err := chain.ParseHead(request)
@@ -149,17 +149,23 @@ func (v *Validator) storedFile(head chain.Head) ([]byte, error) {
 	if file, err := v.Batches.Staged(head.Height, head.Hash()); err == nil {
 		return file, nil
 	}
-	return v.Batches.Get(head.Height)
+	return v.File(head.Height)
+}
+
+// open decodes a file that should be a head's batch.
+func (v *Validator) open(head chain.Head, file []byte) (*batch.Batch, error) {
+	b := new(batch.Batch)
+	if err := b.UnmarshalBinary(file); err != nil {
+		return nil, err
+	}
+	return b, head.Matches(b, v.Network, v.Prover)
 }
 
 // retrieve reads a head's batch from this builder's disk, or else another's.
-func (v *Validator) retrieve(ctx context.Context, head chain.Head) (*batch.Batch, error) {
-	b := new(batch.Batch)
-	accept := func(file []byte) error {
-		if err := b.UnmarshalBinary(file); err != nil {
-			return err
-		}
-		return head.Matches(b, v.Network, v.Prover)
+func (v *Validator) retrieve(ctx context.Context, head chain.Head) (b *batch.Batch, err error) {
+	accept := func(file []byte) (err error) {
+		b, err = v.open(head, file)
+		return err
 	}
 	if file, err := v.storedFile(head); err == nil && accept(file) == nil {
 		return b, nil
@@ -172,11 +178,15 @@ func (v *Validator) retrieve(ctx context.Context, head chain.Head) (*batch.Batch
 }
 
 func (v *Validator) storedNotice(height uint64) (*chain.Notice, error) {
-	encoded, err := v.Notices.Get(height)
+	encoded, err := v.read(v.Notices, height)
 	if err != nil {
 		return nil, err
 	}
-	return chain.OpenNotice(encoded, v.Verifier)
+	n, err := chain.OpenNotice(encoded, v.Verifier)
+	if err != nil {
+		v.discard(v.Notices, height, err)
+	}
+	return n, err
 }
 
 // notice returns the notice of a height, which is then on the disk.
@@ -190,8 +200,8 @@ func (v *Validator) notice(ctx context.Context, height uint64) (n *chain.Notice,
 	var w codec.Writer
 	w.Uint(height)
 	err = v.askAround(ctx, int(height%spread), noticeService, w.Buffer, v.Limits.NoticeBytes, func(reply []byte) (err error) {
-		if n, err = chain.OpenNotice(reply, v.Verifier); err == nil && n.Height() != height {
-			err = fmt.Errorf("got notice %d", n.Height())
+		if n, err = chain.OpenNotice(reply, v.Verifier); err == nil && (n.Height() != height || !n.Settlement.Whole()) {
+			err = fmt.Errorf("got notice %d, or a part of it", n.Height())
 		}
 		return err
 	})

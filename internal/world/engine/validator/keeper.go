@@ -27,23 +27,17 @@ const (
 func (v *Validator) Run(ctx context.Context) {
 	var filling sync.WaitGroup
 	defer filling.Wait()
-	gaps := make(chan struct{}, 1)
-	filling.Go(func() {
-		for {
-			select {
-			case <-gaps:
-				v.backfill(ctx)
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
+	filling.Go(func() { v.repair(ctx) })
 
 	for failures := 0; ctx.Err() == nil; {
 		tip, applied, changed := v.progress()
 		var retry <-chan time.Time
 		if tip.Height() > applied {
-			if err := v.catchUp(ctx, tip, gaps); err == nil {
+			err := v.catchUp(ctx, tip)
+			v.mu.Lock()
+			v.stuck = err
+			v.mu.Unlock()
+			if err == nil {
 				failures = 0
 				continue
 			} else if failures++; failures%20 == 1 && ctx.Err() == nil {
@@ -61,18 +55,14 @@ func (v *Validator) Run(ctx context.Context) {
 
 // catchUp applies batches up to the tip: all that follow the ledger's, or if
 // that is too long ago, those within the horizon to a new ledger.
-func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice, gaps chan<- struct{}) error {
+func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 	notices, err := v.noticesUpTo(ctx, tip)
 	if err != nil {
 		return err
 	}
 	if first := notices[0].Height(); first != v.ledger.Tip().Height+1 {
 		v.ledger, v.recent = new(chain.Ledger), nil
-		v.advance(func() { v.filling = first - 1 })
-		select {
-		case gaps <- struct{}{}:
-		default:
-		}
+		v.advance(func() { v.fillFrom(first - 1) })
 	}
 	for group := range slices.Chunk(notices, spread) {
 		batches, err := inParallel(len(group), func(i int) (*batch.Batch, error) { return v.keep(ctx, group[i].Head) })
@@ -138,8 +128,8 @@ func (v *Validator) keep(ctx context.Context, head chain.Head) (*batch.Batch, er
 		}
 		return c.Batch, v.put(c.Batch)
 	}
-	if file, err := v.Batches.Get(head.Height); err == nil {
-		if b := new(batch.Batch); b.UnmarshalBinary(file) == nil {
+	if file, err := v.File(head.Height); err == nil {
+		if b, err := v.open(head, file); err == nil {
 			return b, nil
 		}
 	}
@@ -168,6 +158,9 @@ func (v *Validator) prune(applied chain.Head) {
 	}
 	v.recent = v.recent[expired:]
 	oldest := min(v.recent[0].Height, v.oldestWanted(applied.Height))
+	v.mu.Lock()
+	v.pruned = max(v.pruned, oldest) // first, so that no reader takes a pruned file for a lost one
+	v.mu.Unlock()
 	v.Batches.Prune(oldest)
 	v.Notices.Prune(oldest)
 }
@@ -177,29 +170,4 @@ func (v *Validator) oldestWanted(tip uint64) uint64 {
 		return 1
 	}
 	return tip - uint64(v.Keep) + 1
-}
-
-// backfill fetches the older batches that this builder is set to retain, so
-// that each disk that is lost does not leave one copy fewer for good. It works
-// down from v.filling, until nobody has the next.
-func (v *Validator) backfill(ctx context.Context) {
-	top, stored := v.History().Filling, v.Batches.Heights()
-	for height := top; height >= v.oldestWanted(v.Tip().Height()); height-- {
-		if _, found := slices.BinarySearch(stored, height); found {
-			continue
-		}
-		n, err := v.notice(ctx, height)
-		if err == nil {
-			_, err = v.keep(ctx, n.Head)
-		}
-		if err != nil {
-			v.Log.Info("the history that this builder serves has a gap", "height", height, "err", err)
-			break
-		}
-	}
-	v.advance(func() {
-		if v.filling == top { // or else there is a newer gap, and another pass to come
-			v.filling = 0
-		}
-	})
 }

@@ -59,6 +59,8 @@ type Config struct {
 	// builder needs are retained whatever it says.
 	Keep int
 	Log  *slog.Logger
+	// Damaged is told of each file that is found damaged or gone. It may be called from any goroutine.
+	Damaged func(what string, err error)
 }
 
 // Validator implements chain.App.
@@ -68,13 +70,17 @@ type Validator struct {
 	// ledger belongs to the keeper while applied is below the tip, and to the
 	// engine's calls otherwise. Only the engine raises the tip.
 	ledger *chain.Ledger
-	recent []chain.Head // the keeper's: what it has applied, and may not prune yet
+	recent []chain.Head  // the keeper's: what it has applied, and may not prune yet
+	gaps   chan struct{} // wakes the backfill; sent to under mu
 
 	mu         sync.Mutex
 	tip        *chain.Notice
 	applied    uint64
 	changed    chan struct{} // closed when either of them does
 	filling    uint64        // see History
+	pruned     uint64        // what is below this height was deleted on purpose
+	lost       uint64        // the lowest batch that it has discarded, or 0
+	stuck      error         // why the keeper can't reach the tip, or nil
 	candidates []candidate   // newest last
 }
 
@@ -87,13 +93,11 @@ type candidate struct {
 // New returns a validator that resumes from the newest notice on its disk, and
 // answers other builders. It can vote only while Run runs.
 func New(cfg Config) *Validator {
-	v := &Validator{Config: cfg, ledger: new(chain.Ledger), changed: make(chan struct{})}
+	v := &Validator{Config: cfg, ledger: new(chain.Ledger), changed: make(chan struct{}), gaps: make(chan struct{}, 1)}
 	for _, height := range slices.Backward(cfg.Notices.Heights()) {
-		var err error
-		if v.tip, err = v.storedNotice(height); err == nil {
+		if v.tip, _ = v.storedNotice(height); v.tip != nil {
 			break
 		}
-		cfg.Log.Warn("skipping a damaged notice", "height", height, "err", err)
 	}
 	v.serve()
 	return v

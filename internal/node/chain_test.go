@@ -1,0 +1,183 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+)
+
+func (w *network) folder(n int) string { return filepath.Join(w.dir, strconv.Itoa(n)) }
+
+// wipe returns an empty disk. The engine's log is in the real folder, whatever disk a node is given.
+func (w *network) wipe(n int) vfs.FS {
+	if err := os.RemoveAll(w.folder(n)); err != nil {
+		w.t.Fatal(err)
+	}
+	return vfs.NewMem()
+}
+
+func (w *network) awaitStatus(what string, node *client.Node, want func(client.Status) bool) (status client.Status) {
+	w.t.Helper()
+	w.eventually(what, func(ctx context.Context) (err error) {
+		if status, err = node.Status(ctx); err == nil && !want(status) {
+			err = fmt.Errorf("it says %+v, %+v", status, status.Chain)
+		}
+		return err
+	})
+	return status
+}
+
+func (w *network) awaitHeight(node *client.Node, height uint64) uint64 {
+	w.t.Helper()
+	return w.awaitStatus("the height", node, func(s client.Status) bool { return s.Height >= height }).Height
+}
+
+func (w *network) wantMetric(node *client.Node, line string) {
+	w.t.Helper()
+	if metrics := fixture.Must(node.Metrics(w.t.Context())); !bytes.Contains(metrics, []byte("\n"+line+"\n")) {
+		w.t.Errorf("no metric says %s", line)
+	}
+}
+
+// newLoneChain has one builder, so that one lost disk is all of them.
+func newLoneChain(t *testing.T) *network {
+	return networkOf(t, fixture.NewChain(2, 1, 200*time.Millisecond))
+}
+
+func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testing.T) {
+	w := newLoneChain(t)
+	relay, stopRelay := w.start(0, vfs.Default)
+	_, stopBuilder := w.start(theBuilder, vfs.NewMem())
+	heard := w.awaitHeight(relay, 3)
+	stopBuilder()
+	stopRelay()
+
+	w.start(0, vfs.Default)
+	builder, _ := w.start(theBuilder, w.wipe(theBuilder))
+	status := w.awaitStatus("its reason", builder, func(s client.Status) bool {
+		return s.Chain != nil && strings.Contains(s.Chain.NotVoting, "it lacks")
+	})
+	if status.Height < heard || status.Chain.Missing < int(heard) {
+		t.Errorf("it knows height %d, and misses %d batches; the relay had heard of %d", status.Height, status.Chain.Missing, heard)
+	}
+	w.wantMetric(builder, "tidewater_chain_not_voting 1")
+	_, err := builder.BatchFile(t.Context(), 1)
+	wantNotReady(t, "the first batch", err)
+}
+
+// Here the relay that knows is away while the chain begins again, which no design could prevent.
+func TestARelayThatMeetsAChainBehindItsOwnIsNotReady(t *testing.T) {
+	w := newLoneChain(t)
+	relay, stopRelay := w.start(0, vfs.Default)
+	_, stopBuilder := w.start(theBuilder, vfs.NewMem())
+	w.awaitHeight(relay, 15)
+	stopBuilder()
+	stopRelay()
+
+	w.start(1, vfs.NewMem())
+	builder, _ := w.start(theBuilder, w.wipe(theBuilder))
+	w.awaitHeight(builder, 1)
+	relay, _ = w.start(0, vfs.Default)
+	w.awaitStatus("the alarm", relay, func(s client.Status) bool { return !s.Ready && strings.Contains(s.NotReady, "forked") })
+	w.wantMetric(relay, "tidewater_chain_forked 1")
+}
+
+func TestABuilderRefusesAnotherNetworksFolder(t *testing.T) {
+	w := newLoneChain(t)
+	w.start(0, vfs.NewMem())
+	builder, stop := w.start(theBuilder, vfs.Default)
+	w.awaitHeight(builder, 2)
+	stop()
+
+	other := *w.Genesis
+	other.Name = "another"
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	err := Run(ctx, Options{
+		Genesis: &other, Key: fixture.Key(theBuilder), Dir: w.folder(theBuilder), Log: slog.New(slog.NewTextHandler(io.Discard, nil)),
+		Seams: Seams{Dial: w.dial, Listen: w.listen, APIListener: fixture.Must(net.Listen("tcp", "127.0.0.1:0"))},
+	})
+	if err == nil || !strings.Contains(err.Error(), "belongs to network") {
+		t.Errorf("got %v, want a refusal", err)
+	}
+}
+
+// spoil flips one batch's file, truncates the next and deletes a third.
+func (w *network) spoil(builder int) {
+	file := func(height int) string { return filepath.Join(w.folder(builder), fmt.Sprintf("%020d.batch", height)) }
+	data := fixture.Must(os.ReadFile(file(1)))
+	data[len(data)/2] ^= 1
+	if err := errors.Join(os.WriteFile(file(1), data, 0o600), os.Truncate(file(2), 100), os.Remove(file(3))); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *network) awaitFile(builder *client.Node, height uint64) {
+	w.t.Helper()
+	w.eventually("a batch", func(ctx context.Context) error {
+		_, err := builder.BatchFile(ctx, height)
+		return err
+	})
+}
+
+func TestDamagedBatchesAreReportedAndFetchedAgain(t *testing.T) {
+	w, _ := newChain(t, 2)
+	w.start(theBuilder+1, vfs.NewMem())
+	builder, _ := w.start(theBuilder, vfs.Default)
+	w.awaitFile(builder, 5)
+	w.spoil(theBuilder)
+
+	var page client.BatchPage
+	w.eventually("the list", func(ctx context.Context) (err error) {
+		if page, err = builder.Batches(ctx, 0, 5); err != nil {
+			wantNotReady(t, "the batches", err)
+		}
+		return err
+	})
+	if len(page.Batches) != 5 || page.Batches[4].Height != 5 {
+		t.Errorf("want heights 1 to 5, got %v", page.Batches)
+	}
+	w.awaitStatus("the report", builder, func(s client.Status) bool { return s.Damage == 3 && s.Chain.Missing == 0 })
+}
+
+func TestDamagedBatchesThatNobodyElseHasAreReportedAndLeftOut(t *testing.T) {
+	t.Parallel()
+	for name, open := range map[string]func(*testing.T) *network{"with a chain": newLoneChain, "without": newNetwork} {
+		t.Run(name, func(t *testing.T) {
+			w := open(t)
+			relay, _ := w.start(0, vfs.NewMem())
+			w.start(1, vfs.NewMem())
+			builder, _ := w.start(theBuilder, vfs.Default)
+			for height := range uint64(4) {
+				w.submit(relay)
+				w.awaitFile(builder, height+1)
+			}
+			w.spoil(theBuilder)
+			w.eventually("the list", func(ctx context.Context) error {
+				page, err := builder.Batches(ctx, 0, 1)
+				if err == nil && (len(page.Batches) == 0 || page.Batches[0].Height != 4) {
+					t.Errorf("want height 4 first, got %v", page.Batches)
+				}
+				return err
+			})
+			w.awaitStatus("the report", builder, func(s client.Status) bool {
+				return s.Damage >= 2 && (s.Chain == nil || s.Chain.Missing == 3)
+			})
+		})
+	}
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+)
+
+// tipFile keeps a relay's newest notice on its disk, so that it is still a witness
+// of the chain's height after a power cut that makes builders restore theirs.
+type tipFile struct {
+	*node
+	cell    *store.Cell
+	writer  sync.WaitGroup
+	writing atomic.Bool
+	saved   uint64 // the height on the disk; it belongs to the writer while there is one
+}
+
+// openTip returns the file, and the notice that it holds, if any.
+func openTip(n *node) (*tipFile, *chain.Notice, error) {
+	cell, err := store.OpenCell(n.opts.FS, filepath.Join(n.opts.Dir, "tip"))
+	if err != nil {
+		return nil, nil, err
+	}
+	var tip *chain.Notice
+	encoded, err := cell.Load()
+	if encoded != nil {
+		tip, err = chain.OpenNotice(encoded, n.commits)
+	}
+	if err != nil {
+		n.noteDamage("the newest notice", err)
+	}
+	return &tipFile{node: n, cell: cell, saved: tip.Height()}, tip, nil
+}
+
+// save is called on the loop, again and again, and starts a write if one is due.
+func (f *tipFile) save(tip *chain.Notice) {
+	if f.writing.Load() || tip.Height() <= f.saved {
+		return
+	}
+	f.writing.Store(true)
+	f.writer.Go(func() {
+		defer f.writing.Store(false)
+		if f.noteWrite(f.cell.Save(tip.Bytes())) == nil {
+			f.saved = tip.Height()
+		}
+	})
+}
+
+func (f *tipFile) close() error {
+	f.writer.Wait()
+	return f.cell.Close()
+}
+
+// watchChain passes on, several times a tick, what the follower has seen.
+func (n *node) watchChain() {
+	if n.commits == nil {
+		return
+	}
+	follower := n.protocol.Follower()
+	if fork := follower.NotReady(); fork != "" && !n.forkLogged {
+		n.forkLogged = true
+		n.log.Error("two chains are final; this node stops until its operator has chosen one", "evidence", fork)
+	}
+	n.role.follow(follower)
+}
+
+// chainStatus is nil if there is no chain. It is called on the loop.
+func (n *node) chainStatus() *core.ChainStatus {
+	if n.commits == nil {
+		return nil
+	}
+	status := &core.ChainStatus{Fork: n.protocol.Follower().NotReady()}
+	if b, ok := n.role.(*builderRole); ok {
+		status.NotVoting, status.Missing = b.chain.notVoting(), b.chain.app.Missing()
+	}
+	return status
+}
+
+// noteDamage reports a file that does not hold what was synced to it. It may be called from any goroutine.
+func (n *node) noteDamage(what string, err error) {
+	n.damage.Add(1)
+	n.log.Error("a file is damaged or gone", "file", what, "err", err)
+}

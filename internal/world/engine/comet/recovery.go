@@ -1,0 +1,215 @@
+package comet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// askPause spaces out a recovering builder's questions to each of the others.
+	askPause = 500 * time.Millisecond
+	// sealSlack is how much later than the truth a batch's time can seem: two
+	// ticks that voters allow a proposer, and as much again for their clocks and this one's.
+	sealSlack = 4 * set.TickLength
+)
+
+// recovery is a starting builder's inquiry into its own past. An old disk looks
+// just like a good one, so every start has one.
+//
+// Tendermint can't fork while each honest builder's signatures are those of one
+// run of the algorithm. A signature that nobody holds any more is as good as
+// never made. So the invariant is: a builder signs nothing that conflicts with a
+// signature of its own that still exists, and nothing at a height for which it
+// can find a notice. It first hears out its relays, and then starts to sign when
+//
+//  1. a batch is final that was sealed after it started. Its earlier lives
+//     knew nothing of that batch, so they signed nothing above it; or
+//  2. every builder has testified. It then knows each signature that exists,
+//     and is bound by them as if its disk had kept them; or
+//  3. a quorum has testified for as long as a healthy chain takes to make a
+//     block, and nothing that they or the relays showed puts its disk in doubt.
+//
+// The first two keep the invariant whatever is on the disks. The third is what
+// lets a chain go on when a builder is gone for good, and it trusts the disk. It
+// is wrong only if all that the disk forgot is held by nodes that can't be
+// reached, and no design can tell that from a restart with those nodes gone.
+type recovery struct {
+	builders int
+	stall    time.Duration // a chain that makes no block for so long needs this builder
+
+	mu        sync.Mutex
+	state     signState     // the disk's, and all that witnesses have added
+	disk      step          // the last that the disk knew of
+	tip       *chain.Notice // the highest that anybody has shown
+	whole     *chain.Notice // the highest that the builder can go on from
+	witnesses map[int]attendance
+}
+
+// attendance is a stretch of one life of a witness. It has shown all that it held
+// at any moment in it: a builder forgets a vote only for a notice, or by restarting.
+type attendance struct {
+	life         uint64
+	since, until time.Time
+}
+
+func newRecovery(state signState, builders int, stall time.Duration) *recovery {
+	return &recovery{builders: builders, stall: stall, state: state, disk: state.Last, witnesses: make(map[int]attendance)}
+}
+
+func (r *recovery) learn(f findings) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if f.tip.Height() > r.tip.Height() {
+		r.tip = f.tip
+	}
+	if f.tip.Height() > r.whole.Height() && f.tip.Settlement.Whole() {
+		r.whole = f.tip
+	}
+	for _, vote := range f.votes {
+		r.state.noteVote(vote)
+	}
+	if f.proposal != nil {
+		r.state.noteProposal(f.proposal)
+	}
+	switch {
+	case r.disk == step{} && (r.tip != nil || r.state.Last != step{}):
+		r.state.Doubt = cmp.Or(r.state.Doubt, "its disk has no record of votes")
+	case r.state.Last.after(r.disk):
+		r.state.Doubt = cmp.Or(r.state.Doubt, "it has signed what its disk does not know of")
+	}
+}
+
+// hear takes a witness's answer to a question.
+func (r *recovery) hear(witness int, f findings, asked, answered time.Time) {
+	r.learn(f)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a, known := r.witnesses[witness]
+	if !known || a.life != f.life {
+		a = attendance{life: f.life, since: answered}
+	}
+	a.until = asked
+	r.witnesses[witness] = a
+}
+
+// together is the most builders, this one included, that were in attendance at
+// once for so long. One after another would not do: a vote could pass from one
+// that had not answered yet to one that had, and the first lose its disk.
+func (r *recovery) together(span time.Duration) int {
+	most := 0
+	for _, first := range r.witnesses {
+		n := 0
+		for _, a := range r.witnesses {
+			if !a.since.After(first.since) && a.until.Sub(first.since) >= span {
+				n++
+			}
+		}
+		most = max(most, n)
+	}
+	return most + 1
+}
+
+// verdict is what a recovery has come to so far.
+type verdict struct {
+	state  signState
+	whole  *chain.Notice
+	height uint64 // the highest that is known to be final
+	quorum bool   // has answered, so that height is as good as can be had
+	silent string // why the builder may not sign, or ""
+}
+
+// judge is given the time of the builder's start, by a clock that relays have confirmed if they have been heard.
+func (r *recovery) judge(relaysHeard bool, started item.Time) verdict {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	quorum, doubt := chain.Quorum(r.builders), r.state.Doubt
+	v := verdict{state: r.state, whole: r.whole, height: r.tip.Height(), quorum: relaysHeard && len(r.witnesses)+1 >= quorum}
+	switch present := r.together(0); {
+	case !relaysHeard:
+		v.silent = "its relays have not yet told it the chain's height, and confirmed its clock"
+	case r.tip != nil && r.tip.Head.Time > started.Add(sealSlack):
+	case doubt == "" && (present == r.builders || r.together(r.stall) >= quorum):
+	case doubt == "":
+		v.silent = fmt.Sprintf("%d of %d builders have confirmed its record of votes; it waits for all, or for %d and %v", present, r.builders, quorum, r.stall)
+	case r.together(r.stall) < r.builders: // it is in no hurry, and sits the height out if the chain can spare it
+		v.silent = fmt.Sprintf("%s, and %d of %d builders have answered; it waits for all, or for the chain to go on without it", doubt, present, r.builders)
+	}
+	return v
+}
+
+// question asks a witness again and again, until ctx ends.
+func (e *Engine) question(ctx context.Context, r *recovery, witness int) {
+	for {
+		asked, pause := time.Now(), askPause
+		if f, err := e.ask(ctx, witness); err == nil {
+			r.hear(witness, f, asked, time.Now())
+		} else {
+			pause = retryPause
+			e.Log.Debug("no testimony", "err", err)
+		}
+		if !wait.For(ctx, pause) {
+			return
+		}
+	}
+}
+
+// recover follows the chain without signing, until the builder may sign or ctx ends.
+func (e *Engine) recover(ctx context.Context) {
+	r := newRecovery(e.signed, len(e.Genesis.Builders), e.overdue()+chain.ProposeTimeout(e.Genesis, 1))
+	began := time.Now()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	for _, witness := range e.Backbone.Others() {
+		asking.Go(func() { e.question(ctx, r, witness) })
+	}
+	e.runSessions(ctx, false, func(s *session) (*chain.Notice, bool) {
+		for {
+			v := e.review(s, r, began)
+			if v.silent == "" {
+				e.signed, e.signed.Doubt = v.state, ""
+			}
+			if v.silent == "" || v.whole.Height() > e.App.Tip().Height() {
+				return v.whole, v.silent == ""
+			}
+			if !wait.For(s.ctx, retryPause) {
+				return nil, false
+			}
+		}
+	})
+}
+
+// review adds what the relays and the builder's own disk show, and acts on the verdict.
+func (e *Engine) review(s *session, r *recovery, began time.Time) verdict {
+	relays := e.Relays()
+	r.learn(e.own(s.signedBy(e.self))) // its log may have outlived its record
+	for _, tip := range []*chain.Notice{e.App.Tip(), relays.Tip} {
+		r.learn(findings{tip: tip, votes: e.Verifier.precommits(tip, e.self)})
+	}
+	v := r.judge(relays.Heard, e.Now().Add(-time.Since(began)))
+	if v.quorum || v.silent == "" {
+		e.shown.CompareAndSwap(nil, &v.height)
+	}
+	// What it has learnt must outlive the witnesses that showed it, and another restart.
+	if v.state.Doubt != "" && (e.signed.Doubt == "" || v.state.Last != e.signed.Last || v.state.Lock != e.signed.Lock) {
+		e.signed = v.state
+		_ = e.record(e.signed) // it fails only when the engine stops
+	}
+	if was := e.silent.Swap(&v.silent); v.silent != "" && v.silent != *was {
+		if v.state.Doubt != "" {
+			e.Log.Warn("not voting", "reason", v.silent)
+		} else {
+			e.Log.Info("not voting", "reason", v.silent)
+		}
+	}
+	return v
+}

@@ -1,0 +1,141 @@
+package comet
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+)
+
+const (
+	witnessService = "chain-witness"
+	// maxShown is the votes in one testimony: the latest, the lock, and one for the tip.
+	maxShown = maxVotes + 2
+	// voteBytes is more than a vote or a proposal takes.
+	voteBytes = 4 << 10
+)
+
+// testimony is what one builder knows that another may have missed or
+// forgotten. All that matters is signed, so a witness can only lie by omission.
+type testimony struct {
+	// Life changes when the witness restarts, and so may have forgotten something itself.
+	Life uint64
+	// Tip is the witness's newest notice, if that is above the asker's.
+	Tip []byte
+	// Votes are the asker's, oldest first: for the witness's tip, and at the height after.
+	Votes []*cmtproto.Vote
+	// Proposal is the one that the witness is considering, by whomever.
+	Proposal *cmtproto.Proposal
+}
+
+// testify answers a builder that has sent its tip's height.
+func (e *Engine) testify(from int, request []byte) ([]byte, error) {
+	s := e.latest.Load()
+	if s == nil || len(request) != 8 {
+		return nil, errors.New("not ready to testify")
+	}
+	// Votes are read before the tip, so that none is lost between two heights.
+	t := s.signedBy(e.address(from))
+	tip := e.App.Tip()
+	if tip.Height() > binary.BigEndian.Uint64(request) {
+		t.Tip = tip.Bytes()
+	}
+	t.Life, t.Votes = e.lifeID, append(e.Verifier.precommits(tip, e.address(from)), t.Votes...)
+	return json.Marshal(t)
+}
+
+// signedBy finds a validator's signatures among those that consensus holds: its lock, and its latest votes.
+func (s *session) signedBy(address types.Address) (t testimony) {
+	state := s.consensus.GetRoundState()
+	if state.Proposal != nil {
+		t.Proposal = state.Proposal.ToProto()
+	}
+	var lock *cmtproto.Vote
+	for round := range state.Votes.Round() + 1 {
+		if vote := state.Votes.Prevotes(round).GetByAddress(address); vote != nil {
+			t.Votes = append(t.Votes, vote.ToProto())
+		}
+		if vote := state.Votes.Precommits(round).GetByAddress(address); vote != nil {
+			if t.Votes = append(t.Votes, vote.ToProto()); !vote.BlockID.IsZero() {
+				lock = vote.ToProto()
+			}
+		}
+	}
+	if t.Votes = t.Votes[max(0, len(t.Votes)-maxVotes):]; lock != nil && stepOf(t.Votes[0]).after(stepOf(lock)) {
+		t.Votes = append([]*cmtproto.Vote{lock}, t.Votes...)
+	}
+	return t
+}
+
+// precommits returns a validator's vote in a notice's commit, if it has one there.
+func (v *Verifier) precommits(n *chain.Notice, address types.Address) []*cmtproto.Vote {
+	if n == nil {
+		return nil
+	}
+	signed, err := v.decodeCommit(n.Commit)
+	if err != nil {
+		return nil // not for a notice that was opened
+	}
+	i, _ := v.genesis.Validators.GetByAddress(address)
+	if i < 0 || int(i) >= len(signed.Commit.Signatures) || signed.Commit.Signatures[i].BlockIDFlag != types.BlockIDFlagCommit {
+		return nil
+	}
+	vote := signed.Commit.GetVote(i)
+	vote.ValidatorAddress = address // which no signature covers
+	return []*cmtproto.Vote{vote.ToProto()}
+}
+
+// findings is a testimony, checked.
+type findings struct {
+	life     uint64
+	tip      *chain.Notice
+	votes    []*cmtproto.Vote
+	proposal *cmtproto.Proposal
+}
+
+func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
+	mine := e.App.Tip().Height()
+	limit := 2 * (chain.LimitsOf(e.Genesis).NoticeBytes + (maxShown+1)*voteBytes) // in base 64
+	reply, err := e.Backbone.Call(ctx, witness, witnessService, binary.BigEndian.AppendUint64(nil, mine), limit)
+	if err != nil {
+		return findings{}, err
+	}
+	var t testimony
+	if err := json.Unmarshal(reply, &t); err != nil {
+		return findings{}, fmt.Errorf("testimony of builder %d: %w", witness, err)
+	}
+	f := e.own(t)
+	if t.Tip != nil {
+		if f.tip, err = chain.OpenNotice(t.Tip, e.Verifier); err != nil {
+			return findings{}, fmt.Errorf("tip of builder %d: %w", witness, err)
+		}
+	}
+	return f, nil
+}
+
+// own keeps of a testimony the signatures that are this builder's.
+func (e *Engine) own(t testimony) findings {
+	f, chainID := findings{life: t.Life}, e.Verifier.genesis.ChainID
+	for _, v := range t.Votes[:min(len(t.Votes), maxShown)] {
+		if v == nil {
+			continue
+		}
+		if vote, err := types.VoteFromProto(v); err == nil && vote.Verify(chainID, e.public) == nil {
+			// Only what is signed is taken on a witness's word.
+			v.ValidatorIndex, _ = e.Verifier.genesis.Validators.GetByAddress(e.self)
+			v.Extension, v.ExtensionSignature = nil, nil
+			f.votes = append(f.votes, v)
+		}
+	}
+	if _, err := types.ProposalFromProto(t.Proposal); err == nil &&
+		e.public.VerifySignature(types.ProposalSignBytes(chainID, t.Proposal), t.Proposal.Signature) {
+		f.proposal = t.Proposal
+	}
+	return f
+}

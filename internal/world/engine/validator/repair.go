@@ -1,0 +1,147 @@
+package validator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+)
+
+// maxRepairPause spaces out requests for batches that nobody may have any more.
+const maxRepairPause = time.Minute
+
+// File returns the stored batch of a height. One that turns out to be damaged or
+// gone is reported, is from then on not stored, and is fetched again.
+func (v *Validator) File(height uint64) ([]byte, error) { return v.read(v.Batches, height) }
+
+func (v *Validator) read(files *store.Batches, height uint64) ([]byte, error) {
+	listed := files.Has(height) // before the read, during which the file may come
+	file, err := files.Get(height)
+	_, corrupt := errors.AsType[*store.CorruptError](err)
+	if listed && (corrupt || errors.Is(err, store.ErrNoBatch) && !v.wasPruned(height)) {
+		v.discard(files, height, err)
+		return nil, fmt.Errorf("height %d: %w", height, store.ErrNoBatch)
+	}
+	return file, err
+}
+
+func (v *Validator) wasPruned(height uint64) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return height < v.pruned
+}
+
+// discard leaves what is above the applied height to the keeper, which is on its way there.
+func (v *Validator) discard(files *store.Batches, height uint64, why error) {
+	what := "batch"
+	if files == v.Notices {
+		what = "notice"
+	}
+	v.Damaged(fmt.Sprint(what, " ", height), why)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if files == v.Batches {
+		v.lost = min(cmp.Or(v.lost, height), height)
+	}
+	if files.Discard(height); height <= v.applied {
+		v.fillFrom(height)
+	}
+}
+
+// fillFrom asks for a pass of the backfill. The caller holds v.mu.
+func (v *Validator) fillFrom(height uint64) {
+	v.filling = max(v.filling, height)
+	select {
+	case v.gaps <- struct{}{}:
+	default:
+	}
+}
+
+// repair backfills whenever there is a new gap, and again with backoff while any is left.
+func (v *Validator) repair(ctx context.Context) {
+	var retry <-chan time.Time
+	for pause := retryPause; ; pause = min(2*pause, maxRepairPause) {
+		select {
+		case <-v.gaps:
+			pause = retryPause
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+		err := v.backfill(ctx)
+		if retry = nil; err != nil {
+			retry = time.After(pause)
+		}
+		if err != nil && pause == retryPause && ctx.Err() == nil {
+			v.Log.Warn("the history that this builder serves has a gap, which no other builder has filled", "err", err)
+		}
+		v.mu.Lock()
+		if len(v.gaps) == 0 { // or else there is a newer gap, and another pass to come
+			v.filling = 0
+		}
+		v.mu.Unlock()
+	}
+}
+
+// backfill fetches the older batches that this builder is set to retain, so that
+// each file that is lost does not leave one copy fewer for good. It works down each
+// gap until nobody has the next, and returns the highest failure.
+func (v *Validator) backfill(ctx context.Context) (failure error) {
+	v.mu.Lock()
+	top, wanted := max(v.filling, v.applied), v.oldestWanted(v.tip.Height())
+	v.mu.Unlock()
+	for height := top; height >= wanted && ctx.Err() == nil; height-- {
+		if v.Batches.Has(height) && v.Notices.Has(height) {
+			continue
+		}
+		n, err := v.notice(ctx, height)
+		if err == nil {
+			_, err = v.keep(ctx, n.Head)
+		}
+		if err == nil {
+			continue
+		}
+		if failure == nil {
+			failure = err
+		}
+		stored := v.Batches.Heights()
+		below, _ := slices.BinarySearch(stored, height)
+		if below == 0 {
+			break
+		}
+		height = stored[below-1] + 1
+	}
+	return failure
+}
+
+// Missing counts the batches that this builder should serve and can't: those that
+// are final, above the oldest that it has held, and not on its disk.
+func (v *Validator) Missing() int {
+	v.mu.Lock()
+	from, to, oldest := v.oldestWanted(v.tip.Height()), v.applied, v.lost
+	if v.stuck != nil {
+		to = v.tip.Height()
+	}
+	v.mu.Unlock()
+	stored := v.Batches.Heights()
+	if len(stored) > 0 {
+		from = max(from, min(stored[0], cmp.Or(oldest, stored[0])))
+	}
+	if from > to {
+		return 0
+	}
+	first, _ := slices.BinarySearch(stored, from)
+	end, _ := slices.BinarySearch(stored, to+1)
+	return int(to-from+1) - (end - first)
+}
+
+// Stuck returns why the builder can't vote for any block: it lacks a batch that the next depends on.
+func (v *Validator) Stuck() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.stuck
+}
