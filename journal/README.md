@@ -16,6 +16,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [admission](admission.md) | How do 4,000 relays agree on what to refuse, and what about those that won't? |
 | [repair](repair.md) | How does the overlay stay short while peers die? |
 | [chain](chain.md) | How does a relay know that an item is included? |
+| [restored-builders](restored-builders.md) | How can builders that have forgotten their votes be kept from forking the chain? |
 | [links](links.md), [api](api.md), [edges](edges.md) | How are peers and clients kept from hurting a node? |
 | [sharded-notices](sharded-notices.md) | How little of a block can a relay in a shard get by with? |
 | [evidence](evidence.md), [lookups](lookups.md) | How does a client check that, and find an item among 200 million? |

@@ -69,8 +69,10 @@ So a hostile proposer in round r can backdate by 2 + r ticks. An honest one is n
 
 ## Not signing twice
 
+*This was the first design, and it could fork. [restored-builders.md](restored-builders.md) has what replaced it.*
+
 A builder can't tell an old disk from a current one. Sitting out two heights after every start would be safe, and would halt the chain
-for good after a power cut. So each start asks the others what it has signed; `muster.go` has the argument. With the answers ignored,
+for good after a power cut. So each start asks the others what it has signed. With the answers ignored,
 `TestABuilderThatForgetsDoesNotSignTwice` fails every time. Running the tests in a loop on a loaded machine found three things:
 
 1. *Signed twice, 2 runs of 32.* A wiped builder voted as soon as everybody had answered, at a step for which its last life had signed

@@ -1,0 +1,56 @@
+# Builders that forget
+
+## The problem
+
+A review restored two builders of four from disks 10 s old, while the third that had voted with them was down and the fourth lagged. They asked
+each other what they had signed, heard of nothing, and finalized a second batch at one height (`scenarios/restored-builders.toml`).
+With every disk lost, builders began a second chain at height 1 while relays stood at 104, and everybody said `ready`.
+
+The [first design](chain.md#not-signing-twice) argued that "if it signed at height h, a quorum had reached h−1, and one of those is among any quorum that answers now".
+That is true, but the one may have forgotten too. The argument counted builders, and what matters is who still holds the evidence.
+
+## What can't be done
+
+Take two histories. In one, builders 0, 1 and 2 finalize a batch, 2 goes down with the only copy, and 0 and 1 are restored to just before their votes. In the other, nothing
+was finalized, 2 is gone for good, and 0 and 1 merely restart. Builders 0, 1 and 3 see the same bytes in both. We must go on in the second, so we fork in the first.
+The only cure is more places for the evidence to be.
+
+| option | why not, or why |
+| --- | --- |
+| after any restart, wait for every builder | safe, but one builder gone for good and one power cut end the chain |
+| count only witnesses that have not restarted, as Viewstamped Replication does | the same: after a power cut there are none |
+| judge a disk by the age of its last vote | an old disk looks like a long outage |
+| a counter in hardware | we can't assume one, and a restored virtual machine brings its own back |
+| write each vote to a majority of the builder's relays before sending it | it narrows the case to relays that forget too, but puts the mesh in the path of every vote; not built |
+| **relays witness the notices that they hold anyway** | costs a relay one synced file a block, and a builder 2 s at its start; leaves the second or so before they hear of a batch |
+
+## The design
+
+The invariant and the three ways to start signing are above `recovery` in `internal/world/engine/comet/recovery.go`. These are the parts that we didn't expect to need.
+
+- **A height is not enough.** Builders that learn the tip from a relay may still have forgotten votes above it. But the tip's commit has a quorum's signatures in it, so it
+  also tells most of them that their disks are old. Those then trust only everybody's testimony, or a chain that goes on without them.
+- **The doubt goes on the disk.** A restored builder catches up, and after one more restart its disk would look as good as any.
+- **"Two heights above the tip that was shown" was no fence.** If the forgetful set it, a relay's higher notice passes it at once. It is now a batch sealed after the builder's start.
+- **Testimony must overlap in time.** A vote can pass from a builder that has not answered to one that has, and the first be wiped. So each answer carries a number for the witness's life.
+- **Locks were weaker than they looked.** CometBFT unlocks when a quorum prevotes for no block. That is safe while the locked prevote for their block, but one that has lost its log has no
+  block to vote for. Three such builders would have unlocked each other. By reading, not by a run; now only a later quorum for the other block releases a lock.
+- **The record keeps all of a height's votes,** and the signer repeats them. With every log lost in a second round, nobody could otherwise vote in the first again, or leave it.
+- **A second chain is usually behind the first,** so no relay would pull from it. A node whose tip stands still now examines its peers' tips. Heads have no parent hash, but they have the parent's time, which does as well here.
+
+## Random faults on real builders
+
+`tidewater forks` was written first, and run against the old logic. It reads every notice on a disk before it tampers with that disk, so it sees a batch that was final for 10 ms on a disk that was then wiped.
+
+Its first 30 seeds on the new logic found four things:
+
+1. *Three halts, and probably a fourth of the same cause: builders with no relay.* In an idle network with as many builders as relays, each builder called all its feeds spare, and they took each other's places for ever,
+   60 times in a minute. The old logic suffered it too. The first survey of relays began again whenever it had none, and so never ended. It now keeps its count, and an idle builder keeps one feed.
+2. *A halt with every builder locked.* A notice had been damaged on all three disks that had it. Their logs still held the block and its commit, and **we deleted those at the start**, for being ahead of the tip.
+   Now the log decides the height again. The harness had called this stuck; where the logs are lost too, it now counts it as a lost notice, as its own definition said.
+3. *A second batch at height 20.* Five builders of seven finalized it some 10 ms before they were killed, and all five copies were destroyed. No relay had heard of it. That is the case above, and it is not rare
+   when blocks come every 500 ms and every disk is hit. The harness had set it apart, and then counted it again as a fork, having cleared its own marks. It now reports such heights under their own name.
+4. *We had expected* a builder to be able to go on from a relay's notice alone. It can't: the next batch depends on which items the last 130 s included, and only batches say that. So a chain that loses every copy of a recent batch stays halted, and says so.
+   It could resume once those items had expired, but its next census would then wrongly deny that they were included. That needs a way for a head to say "unknown", and is not built.
+
+A halt remains possible if a third of the builders are locked on an unfinalized block that is in no log. Releasing them automatically would trust every builder's word that it lacks the block, so it is left to operators.
