@@ -89,6 +89,8 @@ func (a *audit) checkLives() {
 		for _, life := range n.lives {
 			if life.Crash != "" && life.Ended < n.hostile {
 				a.found.add(Soundness, "a node crashed", "%s at %v: %s", a.name(i), life.Ended, life.Crash)
+			} else if life.Crash != "" {
+				a.found.add(Soundness, "an attacker crashed, and so did not attack", "%s at %v: %s", a.name(i), life.Ended, life.Crash)
 			} else if life.Ended < min(n.hostile, a.seen.Machine.End) && !a.killedAround(i, life.Ended) {
 				a.found.add(Soundness, "a node was down without a fault", "%s from %v", a.name(i), life.Ended)
 			}
