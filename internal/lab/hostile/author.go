@@ -123,7 +123,9 @@ func (a *author) columns(versions int, s shape) []proof.Aggregate {
 }
 
 // cell is this relay's own in a row.
-func (a *author) cell(tick set.Tick) set.Name { return cellOf(a.cfg.Node, tick, a.cfg.Node.Self) }
+func (a *author) cell(tick set.Tick) set.Name {
+	return cellOf(a.cfg.Node, tick, seat(a.cfg.Node).Origin)
+}
 
 // take claims the relay's cell in a row, unless that has been filled or claimed:
 // a cell that changed under a peer's eyes would convict the relay.
@@ -148,7 +150,7 @@ func (a *author) extend(owns ...*proof.Own) []proof.Aggregate {
 	}
 	maps.DeleteFunc(a.taken, func(tick set.Tick, _ bool) bool { return tick < oldest-wire.MaxRows })
 	untaken := func(n set.Name) bool { return !a.taken[n.Tick] }
-	a.past = []proof.Aggregate{a.fold(withCells(a.honest.Set, a.cell(0).Origin, untaken, column), a.now, nil, a.honest, a.column)}
+	a.past = []proof.Aggregate{a.fold(withCells(a.honest.Set, seat(a.cfg.Node).Origin, untaken, column), a.now, nil, a.honest, a.column)}
 	return slices.Clone(a.past)
 }
 
@@ -190,9 +192,9 @@ func setOf(rows []*set.Row) set.Set {
 
 // planted returns the honest set with an unproven segment in a cell that its
 // origin is about to fill, where it may get ahead of the true one.
-func (a *author) planted(relay int) set.Set {
-	s := a.invent(cellOf(a.cfg.Node, set.TickAt(a.now)+2, relay), shape{items: 3, lifetime: time.Minute})
-	return withCells(a.honest.Set, s.Name().Origin, func(set.Name) bool { return true }, []*set.Segment{s})
+func (a *author) planted(origin int) set.Set {
+	s := a.invent(cellOf(a.cfg.Node, set.TickAt(a.now)+2, origin), shape{items: 3, lifetime: time.Minute})
+	return withCells(a.honest.Set, origin, func(set.Name) bool { return true }, []*set.Segment{s})
 }
 
 // remembered returns the honest aggregate of so many ticks ago, or the oldest since the turn.

@@ -13,11 +13,11 @@ var censorAttacks = []*attack{
 // Nothing that it sends is false, and an honest relay that had not heard from them would send the same.
 func censor(a *author) []proof.Aggregate {
 	if a.victims == nil {
-		a.victims = a.cfg.Plan.Victims(a.cfg.Node.Genesis.Seat(a.cfg.Node.Self).Shard)
+		a.victims = a.cfg.Plan.Victims(seat(a.cfg.Node).Shard)
 	}
 	rest := a.honest.Set
 	for _, victim := range a.victims {
-		rest = withCells(rest, cellOf(a.cfg.Node, 0, victim).Origin, func(set.Name) bool { return false }, nil)
+		rest = withCells(rest, a.cfg.Node.Genesis.Seat(victim).Origin, func(set.Name) bool { return false }, nil)
 	}
 	return []proof.Aggregate{a.fold(rest, a.honest.Cutoff, nil, a.honest)}
 }

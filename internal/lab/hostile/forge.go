@@ -28,13 +28,13 @@ func flipBit(a *author) []proof.Aggregate {
 
 // plantUnderProof sends a good proof, of a set that lacks one of the segments offered.
 func plantUnderProof(a *author) []proof.Aggregate {
-	return []proof.Aggregate{{Set: a.planted(a.cfg.Node.Self), Cutoff: a.honest.Cutoff, Proof: a.honest.Proof}}
+	return []proof.Aggregate{{Set: a.planted(seat(a.cfg.Node).Origin), Cutoff: a.honest.Cutoff, Proof: a.honest.Proof}}
 }
 
 // plantUnproven offers and delivers false segments in other relays' names, and sends no
 // proof by which it could be convicted.
 func plantUnproven(a *author) []proof.Aggregate {
-	return []proof.Aggregate{{Set: a.planted(a.random.IntN(len(a.cfg.Node.Genesis.Relays))), Cutoff: a.now}}
+	return []proof.Aggregate{{Set: a.planted(a.random.IntN(origins(a.cfg.Node))), Cutoff: a.now}}
 }
 
 func passOffItemProof(a *author) []proof.Aggregate {

@@ -15,13 +15,15 @@ import (
 // oldestRow is the age, in ticks, of the oldest row in which an item can be alive.
 const oldestRow = set.Tick(item.MaxLifetime / set.TickLength)
 
-// cellOf is a relay's cell in a row.
-func cellOf(_ core.Config, tick set.Tick, relay genesis.Node) set.Name {
-	return set.Name{Tick: tick, Origin: relay}
+// cellOf is a cell of the grid of a relay's shard.
+func cellOf(cfg core.Config, tick set.Tick, origin int) set.Name {
+	return set.Name{Tick: tick, Shard: seat(cfg).Shard, Origin: origin}
 }
 
-// origins counts the columns of the grid that a relay may make offers in.
-func origins(cfg core.Config) int { return len(cfg.Genesis.Relays) }
+func seat(cfg core.Config) genesis.Seat { return cfg.Genesis.Seat(cfg.Self) }
+
+// origins counts the columns of that grid.
+func origins(cfg core.Config) int { return cfg.Genesis.ShardSize(seat(cfg).Shard) }
 
 // declaring makes a segment whose origin claims so much demand.
 func declaring(name set.Name, demand uint16, bodies []byte) *set.Segment {
@@ -124,11 +126,11 @@ func pullOf(offer *wire.Offer) *wire.Pull {
 const segmentOverhead = 96
 
 // answer returns the messages that answer a pull with whatever find has.
-func answer(pull *wire.Pull, find func(set.Name) *set.Segment) []*wire.Segments {
+func answer(cfg core.Config, pull *wire.Pull, find func(set.Name) *set.Segment) []*wire.Segments {
 	parts, bytes := []*wire.Segments{{}}, 0
 	for _, ask := range pull.Rows {
 		for origin := range ask.Whole.Or(ask.Stubs).All() {
-			s := find(set.Name{Tick: ask.Tick, Origin: origin})
+			s := find(cellOf(cfg, ask.Tick, origin))
 			if s == nil {
 				continue
 			}

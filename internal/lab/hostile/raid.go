@@ -60,7 +60,7 @@ func newRaider(t *traitor) *raider {
 	self, g := t.cfg.Node.Self, t.cfg.Node.Genesis
 	turn, _ := t.cfg.Plan.Turn(self)
 	r := &raider{traitor: t, onlyRaids: kinds[turn.Kind].onlyRaids, busy: map[genesis.Node]bool{}}
-	r.marks = t.cfg.Plan.Victims(g.Seat(self).Shard)
+	r.marks = t.cfg.Plan.Victims(seat(t.cfg.Node).Shard)
 	for builder := len(g.Relays); builder < g.Nodes(); builder++ {
 		r.marks = append(r.marks, builder)
 	}

@@ -220,7 +220,7 @@ func (d dice) plausible(like any) any {
 		if len(d.memory.segments) > 0 && d.random.IntN(4) > 0 {
 			return anyOf(d, d.memory.segments...)
 		}
-		return set.Stub(cellOf(d.cfg.Node, set.TickAt(d.now.Wall), d.cfg.Node.Self), item.Hash{1})
+		return set.Stub(cellOf(d.cfg.Node, set.TickAt(d.now.Wall), 0), item.Hash{1})
 	}
 	return nil
 }

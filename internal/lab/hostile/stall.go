@@ -63,7 +63,7 @@ func (h *holder) move() {
 		return
 	}
 	h.say(retraction(h.claim))
-	for _, part := range answer(h.pulls[0], h.worthless) {
+	for _, part := range answer(h.cfg.Node, h.pulls[0], h.worthless) {
 		if part.More = true; len(part.Segments) > 0 {
 			h.say(part)
 		}
@@ -126,7 +126,7 @@ type stuffer struct {
 
 func (s *stuffer) hear(message wire.Message) {
 	if pull, ok := message.(*wire.Pull); ok {
-		for _, part := range answer(pull, s.offerer.last.Segment) {
+		for _, part := range answer(s.cfg.Node, pull, s.offerer.last.Segment) {
 			s.say(part)
 		}
 	}
@@ -143,9 +143,7 @@ func (s *stuffer) move() {
 	bodies := slices.Repeat(s.authors[0].body(s.now.Wall.Add(item.MaxLifetime), 0, item.MaxPayload), items)
 	segments := slices.Collect(s.offerer.last.Segments())
 	for i := range cells {
-		name := cellOf(s.cfg.Node, tick, s.cfg.Node.Self)
-		name.Origin = i * width / cells
-		segments = append(segments, declaring(name, math.MaxUint16, bodies))
+		segments = append(segments, declaring(cellOf(s.cfg.Node, tick, i*width/cells), math.MaxUint16, bodies))
 	}
 	s.say(s.offerer.offer(must(set.Of(segments...)), s.now.Wall))
 }

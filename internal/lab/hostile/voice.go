@@ -104,7 +104,7 @@ func (t *traitor) serve(l *link, pull *wire.Pull) {
 		return
 	}
 	told := func(name set.Name) *set.Segment { return cmp.Or(l.told[0].Segment(name), l.told[1].Segment(name)) }
-	for _, part := range answer(pull, told) {
+	for _, part := range answer(t.cfg.Node, pull, told) {
 		t.twist(l, part)
 	}
 }
