@@ -22,4 +22,5 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [evidence](evidence.md), [lookups](lookups.md) | How does a client check that, and find an item among 200 million? |
 | [baseline](baseline.md), [relay-cost](relay-cost.md) | What does one relay cost, and where did that go? |
 | [audit](audit.md), [lab](lab.md), [simulator](simulator.md), [soak](soak.md) | How do we know? |
+| [attacks](attacks.md) | What would a clever tenth of the relays do, and which scenarios show it? |
 | [bugs](bugs.md) | What did that find? |
