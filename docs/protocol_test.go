@@ -18,8 +18,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -84,12 +84,12 @@ func (v *vectors) addMessages() {
 		w.Bitmap(b)
 		v.add(fmt.Sprint("bitmap of ", origins), "%x", w.Buffer())
 	}
-	offer := mesh.NewSender(set.Salt{5}).Offer(v.aggregate.Set, v.aggregate.Cutoff)
+	offer := publish.NewSender(set.Salt{5}).Whole(v.aggregate.Set, v.aggregate.Cutoff)
 	offer.Pushed = []*set.Segment{v.c}
 	for _, m := range []wire.Message{
 		&wire.Beat{Time: fixture.Now + 100, Echo: fixture.Now, Held: 40 * time.Millisecond, Offers: 3, Wanted: true},
 		offer,
-		&wire.Pull{Rows: []wire.RowPull{{Tick: fixture.Tick, Whole: set.Bitmap{1 << 0}, Stubs: set.Bitmap{1 << 2}}}},
+		&wire.Pull{Rows: []wire.RowPull{{RowID: set.RowID{Tick: fixture.Tick}, Whole: set.Bitmap{1 << 0}, Stubs: set.Bitmap{1 << 2}}}},
 		&wire.Segments{Segments: []*set.Segment{v.a, set.Stub(v.b.Name(), v.b.Digest())}},
 	} {
 		v.add(m.Kind().String(), "%x", wire.Append(nil, m))

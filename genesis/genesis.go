@@ -191,10 +191,10 @@ func (g *Genesis) RatedPerTick() float64 { return float64(g.RatedItemsPerS) * se
 // SegmentCeiling is the most items that a segment may hold. In a small network
 // one origin may carry the whole rating. In a large one the ceiling falls, so
 // that a hundredth of the origins flooding add less than the rated 10,000 a tick,
-// but never below twice what the busiest honest relay needs at that rating.
+// but never below twice what the busiest honest relay needs, which is 32 equal shares.
 func (g *Genesis) SegmentCeiling() int {
 	wholeRating := int(1.25 * g.RatedPerTick())
-	bySize := max(160, 640_000/len(g.Relays))
+	bySize := max(160, max(640_000, 64*int(g.RatedPerTick()))/len(g.Relays))
 	return max(64, min(wholeRating, bySize, 1024))
 }
 
@@ -206,3 +206,6 @@ func (g *Genesis) PoolLimit() int {
 	}
 	return min(150*g.RatedItemsPerS, max(1_250_000, 20*g.RatedItemsPerS))
 }
+
+// ShardPoolLimit is the number of pending items in its own shard at which a relay refuses. Shards are not equally busy.
+func (g *Genesis) ShardPoolLimit() int { return min(g.PoolLimit(), 2*g.PoolLimit()/g.ShardCount()) }

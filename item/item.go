@@ -14,8 +14,9 @@ import (
 const (
 	// HeaderSize is the length of an item with no payload.
 	HeaderSize = 107
-	// MaxSize keeps the largest item within a small factor of the 300 bytes
-	// that a network's rating assumes.
+	// TypicalSize is what a network's rating assumes.
+	TypicalSize = 300
+	// MaxSize keeps the largest item within a small factor of that.
 	MaxSize = 512
 	// MaxPayload is what MaxSize leaves for the payload.
 	MaxPayload = MaxSize - HeaderSize

@@ -7,7 +7,7 @@ import (
 )
 
 // Print is a short stand-in for a digest. It tells apart two segments with one
-// name, which only a hostile origin makes.
+// name, which only a hostile origin makes. It is never 0.
 type Print uint32
 
 // Salt keys prints. An origin that doesn't know it can't aim for a collision.
@@ -33,5 +33,5 @@ func (p *Printer) Print(s *Segment) Print {
 	for i, k := range p {
 		sum += k * uint64(binary.LittleEndian.Uint32(s.digest[4*i:]))
 	}
-	return Print(sum >> 32)
+	return max(1, Print(sum>>32))
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -32,8 +32,8 @@ type grid struct {
 	*world
 	rows    rowHash
 	decoder *wire.Decoder
-	theirs  [degree]*mesh.Sender
-	ours    [degree]*mesh.Sender
+	theirs  [degree]*publish.Sender
+	ours    [degree]*publish.Sender
 	claims  [degree]claim
 
 	own    set.Set
@@ -59,7 +59,7 @@ func newGrid(w *world, rows rowHash) *grid {
 	g := &grid{world: w, rows: rows, decoder: wire.NewDecoder(w.genesis), rivals: map[*set.Segment]bool{}}
 	for peer := range degree {
 		salt := set.Salt{byte(peer)}
-		g.theirs[peer], g.ours[peer] = mesh.NewSender(salt), mesh.NewSender(salt)
+		g.theirs[peer], g.ours[peer] = publish.NewSender(salt), publish.NewSender(salt)
 		g.claims[peer] = claim{set.NewPrinter(salt), map[set.Tick]*claimedRow{}}
 	}
 	return g
@@ -69,8 +69,8 @@ func (g *grid) offer(peer int, view set.Set) []byte {
 	return encode(g.theirs[peer], view, func(t set.Tick) item.Hash { return g.rows.offered(peer, view.Row(set.RowID{Tick: t})) })
 }
 
-func encode(sender *mesh.Sender, next set.Set, root func(set.Tick) item.Hash) []byte {
-	offer := sender.Offer(next, 0)
+func encode(sender *publish.Sender, next set.Set, root func(set.Tick) item.Hash) []byte {
+	offer := sender.Whole(next, 0)
 	for i, change := range offer.Rows {
 		if change.Root != (item.Hash{}) {
 			offer.Rows[i].Root = root(change.Tick)

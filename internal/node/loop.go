@@ -91,7 +91,7 @@ func (n *node) apply(effect core.Effect) {
 			link.Send(e.Message)
 		}
 	case core.Dial:
-		n.host.Dial(e.Peer, e.Need)
+		n.host.Dial(e.Peer, wire.NeedNone)
 	case core.Hangup:
 		n.hangup(e)
 	case core.Task:
@@ -125,7 +125,7 @@ func (n *node) hear(news p2p.Event) {
 	case news.Kind == p2p.Up:
 		n.links[peer] = news.Link
 		n.log.Debug("linked", "peer", n.opts.Genesis.Describe(peer))
-		n.step(core.Connected{Peer: peer, Need: news.Link.Need()})
+		n.step(core.Connected{Peer: peer})
 	case news.Link != n.links[peer]:
 		// Either the link was hung up, or a dial failed after the peer's succeeded.
 	case news.Kind == p2p.Received:

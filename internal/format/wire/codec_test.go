@@ -38,7 +38,7 @@ func every(step, first int) (b set.Bitmap) {
 }
 
 func added(t set.Tick, origins set.Bitmap) wire.RowChange {
-	return wire.RowChange{Tick: t, Added: origins, Prints: make([]set.Print, origins.Len())}
+	return wire.RowChange{Head: set.Head{RowID: set.RowID{Tick: t}, Root: item.Hash{1}}, Added: origins, Printed: origins, Prints: make([]set.Print, origins.Len())}
 }
 
 var (
@@ -58,18 +58,19 @@ var (
 
 func drawOffer(t *rapid.T) wire.Message {
 	m := &wire.Offer{
+		Reset:  true,
 		Salt:   rapid.Make[set.Salt]().Draw(t, "salt"),
 		Cutoff: rapid.Make[item.Time]().Draw(t, "cutoff"),
 		Pushed: segments.Draw(t, "pushed"),
 	}
 	for _, at := range slices.Sorted(slices.Values(rapid.SliceOfNDistinct(ticks, 1, 4, rapid.ID).Draw(t, "ticks"))) {
 		row := wire.RowChange{
-			Tick:    set.Tick(at),
-			Root:    rapid.Make[item.Hash]().Draw(t, "root"),
+			Head:    set.Head{RowID: set.RowID{Tick: set.Tick(at)}, Root: item.Hash{1, rapid.Byte().Draw(t, "root")}},
 			Added:   bitmaps.Draw(t, "added"),
 			Dropped: bitmaps.Draw(t, "dropped"),
 		}
-		for origin := range row.Added.All() {
+		row.Printed = row.Added.And(bitmaps.Draw(t, "printed"))
+		for origin := range row.Printed.All() {
 			row.Prints = append(row.Prints, set.Print(origin)*0x9e3779b9)
 		}
 		m.Rows = append(m.Rows, row)
@@ -80,14 +81,16 @@ func drawOffer(t *rapid.T) wire.Message {
 func drawPull(t *rapid.T) wire.Message {
 	m := new(wire.Pull)
 	for _, at := range rapid.SliceOfN(ticks, 1, 4).Draw(t, "ticks") {
-		m.Rows = append(m.Rows, wire.RowPull{Tick: set.Tick(at), Whole: bitmaps.Draw(t, "whole"), Stubs: bitmaps.Draw(t, "stubs")})
+		m.Rows = append(m.Rows, wire.RowPull{RowID: set.RowID{Tick: set.Tick(at)}, Whole: bitmaps.Draw(t, "whole"), Stubs: bitmaps.Draw(t, "stubs")})
 	}
 	return m
 }
 
 var messages = rapid.OneOf(
 	rapid.Map(rapid.Make[wire.Beat](), func(m wire.Beat) wire.Message {
-		m.Need %= wire.NeedFeed + 1
+		if m.Report != nil {
+			m.Report.Reached &= codec.MaxTick - 1
+		}
 		return &m
 	}),
 	rapid.Custom(drawOffer),
@@ -98,7 +101,7 @@ var messages = rapid.OneOf(
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message { return &wire.Inquiry{Expiry: 7, IDs: ids} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Verdict{Encoded: b} }),
 	rapid.Custom(func(t *rapid.T) wire.Message {
-		return &wire.Segments{More: rapid.Bool().Draw(t, "more"), Segments: segments.Draw(t, "segments")}
+		return &wire.Segments{Segments: segments.Draw(t, "segments")}
 	}),
 )
 
@@ -158,9 +161,9 @@ func TestEveryLimitIsEnforced(t *testing.T) {
 	for want, m := range map[string]wire.Message{
 		"rows: 513":                    &wire.Offer{Rows: make([]wire.RowChange, 2*wire.MaxRows+1)},
 		"rows: 257":                    &wire.Pull{Rows: make([]wire.RowPull, wire.MaxRows+1)},
-		"row 5 cannot follow row 5":    &wire.Offer{Rows: []wire.RowChange{{Tick: 5}, {Tick: 5}}},
-		"tick: -1":                     &wire.Pull{Rows: []wire.RowPull{{Tick: -1}}},
-		"tick: 1099511627777":          &wire.Pull{Rows: []wire.RowPull{{Tick: codec.MaxTick + 1}}},
+		"row 5 cannot follow row 5":    &wire.Offer{Rows: []wire.RowChange{added(5, nil), added(5, nil)}},
+		"tick: -1":                     &wire.Pull{Rows: []wire.RowPull{{RowID: set.RowID{Tick: -1}}}},
+		"tick: 1099511627777":          &wire.Pull{Rows: []wire.RowPull{{RowID: set.RowID{Tick: codec.MaxTick + 1}}}},
 		"gap to the next origin: 3997": &wire.Pull{Rows: []wire.RowPull{{Whole: outside}}},
 		"origin: 3997":                 &wire.Pull{Rows: []wire.RowPull{{Stubs: outside.Or(every(1, 0))}}},
 		"origin: 4000":                 &wire.Segments{Segments: []*set.Segment{network.Segment(tick, 4000, 1)}},
@@ -186,7 +189,7 @@ func TestANetworkWithNoChainTakesNoNotice(t *testing.T) {
 func TestTheLargestHonestOfferFits(t *testing.T) {
 	m := new(wire.Offer)
 	for row := range set.Tick(wire.MaxRows) {
-		m.Rows = append(m.Rows, wire.RowChange{Tick: tick + row, Dropped: every(1, 0)})
+		m.Rows = append(m.Rows, wire.RowChange{Head: set.Head{RowID: set.RowID{Tick: tick + row}}})
 	}
 	for row := range set.Tick(wire.MaxRows) {
 		m.Rows = append(m.Rows, added(tick+wire.MaxRows+row, every(1, 0)))

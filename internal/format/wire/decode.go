@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -18,12 +19,14 @@ var ErrMalformed = errors.New("malformed message")
 // Decoder reads one network's messages. It is safe for concurrent use.
 type Decoder struct {
 	limits      codec.SegmentLimits
+	shards      int
 	noticeBytes int // 0 if there is no chain
 }
 
 // NewDecoder returns a decoder that holds messages to the network's limits.
 func NewDecoder(g *genesis.Genesis) *Decoder {
-	d := &Decoder{limits: codec.SegmentLimits{Origins: len(g.Relays), Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}}
+	shards := g.ShardCount()
+	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}, shards: shards}
 	if g.BlockInterval() > 0 {
 		d.noticeBytes = max(chain.LimitsOf(g).NoticeBytes, chain.MaxVerdictBytes)
 	}
@@ -31,14 +34,10 @@ func NewDecoder(g *genesis.Genesis) *Decoder {
 }
 
 // MaxSize bounds a message, so that a transport can refuse one by its length.
-// The largest is an offer that replaces a full grid and pushes all it may: 6 MB
-// at 4,000 relays. In a small network with a chain, it is a notice.
+// The largest is an offer of a full grid that pushes all it may, or else a notice.
 func (d *Decoder) MaxSize() int {
-	const rowHeaderBytes = 48 // tick, root and two bitmap headers
-	rowBytes := rowHeaderBytes + 2*(d.limits.Origins/8+1)
-	printBytes := 4 * MaxRows * d.limits.Origins
-	offerBytes := 2*MaxRows*rowBytes + printBytes + MaxSegmentsBytes*3/2 // names add under half
-	return max(offerBytes, d.noticeBytes+rowHeaderBytes)
+	rowBytes := ChangeBytes + 3*(d.limits.Origins/8+4)
+	return max(MaxRows*d.shards*rowBytes+MaxSegmentsBytes*3/2, d.noticeBytes+MessageBytes) // names add under half
 }
 
 // Decode returns the message that data encodes. It shares no memory with data.
@@ -60,7 +59,11 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	case KindPull:
 		m = d.pull(&r)
 	case KindSegments:
-		m = &Segments{More: r.Bool(), Segments: r.PackedSegments(d.limits)}
+		m = &Segments{Segments: r.PackedSegments(d.limits)}
+	case KindHave:
+		m = &Have{Rows: d.cells(&r, MaxRows*d.shards)}
+	case KindWant:
+		m = &Want{Rows: d.cells(&r, MaxRows)}
 	case KindNoticePull:
 		m = &NoticePull{Height: r.Uint()}
 	case KindNotice:
@@ -79,56 +82,75 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 }
 
 func decodeBeat(r *codec.Reader) *Beat {
-	return &Beat{
-		Time:   item.Time(r.Int()),
-		Echo:   item.Time(r.Int()),
-		Held:   time.Duration(r.Int()),
-		Offers: r.Uint(),
-		Wanted: r.Bool(),
-		Need:   decodeNeed(r),
-		Spare:  r.Bool(),
-		Busy:   r.Bool(),
-		Height: r.Uint(),
+	m := &Beat{
+		Time:       item.Time(r.Int()),
+		Echo:       item.Time(r.Int()),
+		Held:       time.Duration(r.Int()),
+		Offers:     r.Uint(),
+		Wanted:     r.Bool(),
+		Subscribed: r.Bool(),
+		Height:     r.Uint(),
 	}
+	if r.Bool() {
+		m.Report = &Report{Reached: r.Tick(new(set.Tick)), Part: uint16(r.Index("part", math.MaxUint16+1))}
+	}
+	return m
 }
 
-func decodeNeed(r *codec.Reader) Need {
-	need := r.Uint()
-	if need > uint64(NeedFeed) {
-		r.Failf("need %d, at most %d", need, NeedFeed)
-	}
-	return Need(need)
-}
-
-// minRowBytes is a tick and two empty bitmaps.
+// minRowBytes is a row's name, and one byte more.
 const minRowBytes = 3
 
 func (d *Decoder) offer(r *codec.Reader) *Offer {
-	m := new(Offer)
-	r.Fill(m.Salt[:])
+	m := &Offer{Reset: r.Bool()}
+	if m.Reset {
+		r.Fill(m.Salt[:])
+	}
 	m.Cutoff = item.Time(r.Int())
 	m.Rows = make([]RowChange, r.Count("rows", 2*MaxRows, minRowBytes))
 	var last set.Tick
 	for i := range m.Rows {
-		row := &m.Rows[i]
-		row.Tick = r.Tick(&last)
-		if i > 0 && row.Tick <= m.Rows[i-1].Tick {
-			r.Failf("row %d cannot follow row %d", row.Tick, m.Rows[i-1].Tick)
+		m.Rows[i] = d.change(r, &last)
+		if i > 0 && m.Rows[i].Compare(m.Rows[i-1].RowID) <= 0 {
+			r.Failf("row %v cannot follow row %v", m.Rows[i].RowID, m.Rows[i-1].RowID)
 		}
-		row.Root = r.Hash()
-		row.Added = r.Bitmap(d.limits.Origins)
-		row.Dropped = r.Bitmap(d.limits.Origins)
-		row.Prints = r.Prints(row.Added.Len())
 	}
 	m.Pushed = r.Segments(d.limits)
 	return m
+}
+
+func (d *Decoder) change(r *codec.Reader, last *set.Tick) (c RowChange) {
+	c.RowID = r.Row(last, d.shards)
+	form := r.Index("form of a change", rowForms)
+	if form == rowRemoved {
+		return c
+	}
+	if form == somePrinted {
+		c.Printed = r.Bitmap(d.limits.Origins)
+	}
+	c.Root, c.Added, c.Dropped = r.Hash(), r.Bitmap(d.limits.Origins), r.Bitmap(d.limits.Origins)
+	if form == allPrinted {
+		c.Printed = c.Added
+	}
+	if c.Prints = r.Prints(c.Printed.Len()); c.Removes() {
+		r.Failf("row %v has a root of zeros", c.RowID)
+	}
+	return c
 }
 
 func (d *Decoder) pull(r *codec.Reader) *Pull {
 	m := &Pull{Rows: make([]RowPull, r.Count("rows", MaxRows, minRowBytes))}
 	var last set.Tick
 	for i := range m.Rows {
-		m.Rows[i] = RowPull{Tick: r.Tick(&last), Whole: r.Bitmap(d.limits.Origins), Stubs: r.Bitmap(d.limits.Origins)}
+		m.Rows[i] = RowPull{RowID: r.Row(&last, d.shards), Whole: r.Bitmap(d.limits.Origins), Stubs: r.Bitmap(d.limits.Origins)}
 	}
 	return m
+}
+
+func (d *Decoder) cells(r *codec.Reader, limit int) []Cells {
+	rows := make([]Cells, r.Count("rows", limit, minRowBytes))
+	var last set.Tick
+	for i := range rows {
+		rows[i] = Cells{RowID: r.Row(&last, d.shards), Origins: r.Bitmap(d.limits.Origins)}
+	}
+	return rows
 }

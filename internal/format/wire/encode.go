@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -26,7 +27,7 @@ func Size(m Message) int {
 // Bytes is a message's size, by what the bytes are for.
 type Bytes struct {
 	Proof  int
-	Set    int // saying which segments: offers, pulls and stubs
+	Set    int // saying which segments: offers, pulls, stubs, haves and wants
 	Bodies int // the items themselves
 	Other  int // beats, notices, and the names and lengths of whole segments
 }
@@ -37,7 +38,7 @@ func Split(m Message) Bytes {
 	switch m := m.(type) {
 	case *Proof:
 		return Bytes{Proof: proof.Size, Other: size - proof.Size}
-	case *Pull:
+	case *Pull, *Have, *Want:
 		return Bytes{Set: size}
 	case *Offer:
 		b := splitSegments(m.Pushed)
@@ -76,8 +77,11 @@ func encode(w *codec.Writer, m Message) {
 	case *Pull:
 		m.encode(w)
 	case *Segments:
-		w.Bool(m.More)
 		w.Segments(m.Segments)
+	case *Have:
+		writeCells(w, m.Rows)
+	case *Want:
+		writeCells(w, m.Rows)
 	case *NoticePull:
 		w.Uint(m.Height)
 	case *Notice:
@@ -97,34 +101,92 @@ func (m *Beat) encode(w *codec.Writer) {
 	w.Int(int64(m.Held))
 	w.Uint(m.Offers)
 	w.Bool(m.Wanted)
-	w.Uint(uint64(m.Need))
-	w.Bool(m.Spare)
-	w.Bool(m.Busy)
+	w.Bool(m.Subscribed)
 	w.Uint(m.Height)
+	if w.Bool(m.Report != nil); m.Report != nil {
+		w.Tick(m.Report.Reached, new(set.Tick))
+		w.Uint(uint64(m.Report.Part))
+	}
 }
 
 func (m *Offer) encode(w *codec.Writer) {
-	w.Bytes(m.Salt[:])
+	if w.Bool(m.Reset); m.Reset {
+		w.Bytes(m.Salt[:])
+	}
 	w.Int(int64(m.Cutoff))
 	w.Count(len(m.Rows))
 	var last set.Tick
 	for i := range m.Rows {
-		row := &m.Rows[i]
-		w.Tick(row.Tick, &last)
-		w.Bytes(row.Root[:])
-		w.Bitmap(row.Added)
-		w.Bitmap(row.Dropped)
-		w.Prints(row.Prints)
+		m.Rows[i].encode(w, &last)
 	}
 	w.Segments(m.Pushed)
+}
+
+// The forms of a change.
+const (
+	rowRemoved = iota
+	allPrinted
+	somePrinted
+	rowForms
+)
+
+// Removes reports whether the row ends up empty.
+func (c *RowChange) Removes() bool { return c.Root == item.Hash{} }
+
+func (c *RowChange) encode(w *codec.Writer, last *set.Tick) {
+	w.Row(c.RowID, last)
+	switch {
+	case c.Removes():
+		w.Count(rowRemoved)
+		return
+	case c.Printed.Equal(c.Added):
+		w.Count(allPrinted)
+	default:
+		w.Count(somePrinted)
+		w.Bitmap(c.Printed)
+	}
+	w.Bytes(c.Root[:])
+	w.Bitmap(c.Added)
+	w.Bitmap(c.Dropped)
+	w.Prints(c.Prints)
 }
 
 func (m *Pull) encode(w *codec.Writer) {
 	w.Count(len(m.Rows))
 	var last set.Tick
 	for _, row := range m.Rows {
-		w.Tick(row.Tick, &last)
+		w.Row(row.RowID, &last)
 		w.Bitmap(row.Whole)
 		w.Bitmap(row.Stubs)
 	}
+}
+
+func writeCells(w *codec.Writer, rows []Cells) {
+	w.Count(len(rows))
+	var last set.Tick
+	for _, row := range rows {
+		w.Row(row.RowID, &last)
+		w.Bitmap(row.Origins)
+	}
+}
+
+// Upper bounds on set encoding, for planning within a budget.
+const (
+	// MessageBytes is for all but a message's rows.
+	MessageBytes = 48
+	// RemovalBytes is for a change that removes a row.
+	RemovalBytes = 4
+	// ChangeBytes is for any other change, beyond its RowBytes and its prints.
+	ChangeBytes = 2 + len(item.Hash{})
+	// PrintBytes is for each print.
+	PrintBytes = 4
+)
+
+// RowBytes bounds a row's name and its bitmaps.
+func RowBytes(bitmaps ...set.Bitmap) int {
+	w := codec.Measure()
+	for _, b := range bitmaps {
+		w.Bitmap(b)
+	}
+	return RemovalBytes - 1 + w.Len()
 }

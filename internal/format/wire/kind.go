@@ -16,6 +16,8 @@ const (
 	KindNotice
 	KindInquiry
 	KindVerdict
+	KindHave
+	KindWant
 )
 
 var kindNames = map[Kind]string{
@@ -24,6 +26,8 @@ var kindNames = map[Kind]string{
 	KindProof:    "proof",
 	KindPull:     "pull",
 	KindSegments: "segments",
+	KindHave:     "have",
+	KindWant:     "want",
 
 	KindNoticePull: "notice_pull",
 	KindNotice:     "notice",
@@ -52,3 +56,9 @@ func (*Pull) Kind() Kind { return KindPull }
 
 // Kind implements Message.
 func (*Segments) Kind() Kind { return KindSegments }
+
+// Kind implements Message.
+func (*Have) Kind() Kind { return KindHave }
+
+// Kind implements Message.
+func (*Want) Kind() Kind { return KindWant }

@@ -1,28 +1,51 @@
 // Package wire defines what peers say to each other, and how it is encoded.
 //
-// A link is one ordered stream each way. Every tick both ends send a Beat, and
-// a relay sends an Offer, and then a Proof of it. The other end answers an
-// Offer with a Pull, and gets Segments. Messages are immutable once sent.
+// A link is one ordered stream each way. Every tick both ends send a Beat. To a
+// peer that subscribes, a relay also sends an Offer, and then a Proof of it. The
+// other end answers an Offer with a Pull, and gets Segments. Builders tell each
+// other what they Have, and offer only what the other end says that it Wants.
+// Messages are immutable once sent.
 package wire
 
 import (
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// MaxRows bounds the rows of a set: the longest lifetime, and slack for clocks.
-const MaxRows = 256
+const (
+	// MaxRows bounds the rows of a set that is offered: the longest lifetime, and slack for clocks.
+	MaxRows = 256
+	// MaxUnheardOffers is how far a peer may lag before it is skipped. Its next
+	// offer then takes in all that it missed, so nothing queues.
+	MaxUnheardOffers = 10
+	// MaxPullsPerTick is room to catch up over a short link.
+	MaxPullsPerTick = 64
+	// MaxSegmentsBytes bounds the bodies and digests in one message: a full answer, and the largest segment.
+	MaxSegmentsBytes = 3 << 19
+)
 
-// MaxSegmentsBytes bounds the bodies and digests in one message. It holds the largest segment.
-const MaxSegmentsBytes = 1 << 20
+// SetBudget is the most set encoding that goes on a link in a tick.
+func SetBudget(g *genesis.Genesis) int {
+	if g.ShardCount() > 1 {
+		return 4_000
+	}
+	return 32_000
+}
+
+// AnswerBytes is the size at which an answer is full. It is about a third of a
+// row, and so all that catching up can put ahead of a fresh answer.
+func AnswerBytes(g *genesis.Genesis) int {
+	return min(max(int(g.RatedPerTick())*item.TypicalSize/g.ShardCount()/3, 256<<10), 1<<20)
+}
 
 // Message is a pointer to one of this package's message types.
 type Message interface{ Kind() Kind }
 
-// Beat says that the sender is alive, and what it has heard.
+// Beat says that the sender is alive, what it has heard, and what it wants.
 type Beat struct {
 	Time item.Time // by the sender's clock
 	// Echo is the Time of the last Beat that the sender received (0 if none), and
@@ -33,42 +56,40 @@ type Beat struct {
 	Offers uint64
 	// Wanted says that the sender needs this link. A link that neither end wants is closed.
 	Wanted bool
-	// Need and Spare are how a builder is fed; Spare says that it has more than
-	// one feed that delivers. A relay with too many builders chooses by them.
-	Need  Need
-	Spare bool
-	// Busy says that the sender is serving far more than its share of pulls.
-	Busy bool
+	// Subscribed says that the sender takes offers. Without that, the link is a standby.
+	Subscribed bool
 	// Height is that of the newest notice that the sender has.
 	Height uint64
+	// Report is set by a builder that is ready, for a relay.
+	Report *Report
 }
 
-// Need is how badly a builder wants another feed.
-type Need uint8
-
-// The needs, from least to most.
-const (
-	NeedNone Need = iota
-	NeedNews      // its feeds bring nothing new: the network is idle, or they are hostile
-	NeedFeed      // it has no live feed
-)
+// Report is what a builder tells a feed.
+type Report struct {
+	// Reached is the newest row in which the builder has had the relay's segment.
+	Reached set.Tick
+	// Part is the shard's part of the rating, in thousandths of an equal one.
+	Part uint16
+}
 
 // Offer describes the sender's set, as changes from its last offer on this link.
 type Offer struct {
-	Salt   set.Salt // of the prints; the same in every offer on a link
+	// Reset says that the changes are from the empty set, as they are at the start of a subscription.
+	Reset  bool
+	Salt   set.Salt // of the prints; it counts only with Reset
 	Cutoff item.Time
-	Rows   []RowChange    // by rising tick; at most 2*MaxRows
+	Rows   []RowChange    // in order; at most 2*MaxRows
 	Pushed []*set.Segment // added segments so young that the receiver is unlikely to have them
 }
 
-// RowChange is how one row differs. A row that ends up empty has a zero Root,
-// and needs no Dropped.
+// RowChange is how one row differs. A row that ends up empty has a zero Root, and nothing else.
 type RowChange struct {
-	Tick    set.Tick
-	Root    item.Hash
+	set.Head
 	Added   set.Bitmap
 	Dropped set.Bitmap
-	Prints  []set.Print // one for each added origin, in order
+	// Printed is those of the added origins whose versions the sender has room to tell.
+	Printed set.Bitmap
+	Prints  []set.Print // one for each of them, in order
 }
 
 // Proof proves the statement of the last Offer on this link.
@@ -78,18 +99,41 @@ type Proof struct {
 
 // Pull asks for segments that the receiver has offered.
 type Pull struct {
-	Rows []RowPull // at most MaxRows
+	Rows []RowPull // at most MaxRows, the most urgent first
 }
 
 // RowPull is the part of a Pull that concerns one row.
 type RowPull struct {
-	Tick  set.Tick
+	set.RowID
 	Whole set.Bitmap // wanted with their items
-	Stubs set.Bitmap // wanted as digests only
+	Stubs set.Bitmap // wanted as digests, though they may come whole
 }
 
-// Segments answers the oldest unanswered Pull. It leaves out what the sender no longer has.
+// Segments answers the oldest unanswered Pull. It leaves out what the sender no
+// longer has, and all that comes after it is full.
 type Segments struct {
 	Segments []*set.Segment // whole or stubs
-	More     bool           // another message continues this answer
 }
+
+// Bytes is how full an answer is.
+func (m *Segments) Bytes() (n int) {
+	for _, s := range m.Segments {
+		n += Weight(s)
+	}
+	return n
+}
+
+// Weight is about what a segment takes in memory, and more than it takes in a message.
+func Weight(s *set.Segment) int { return 80 + len(s.Bodies()) }
+
+// Cells is some cells of one row.
+type Cells struct {
+	set.RowID
+	Origins set.Bitmap
+}
+
+// Have tells another builder of cells that have become live since the last Have on this link.
+type Have struct{ Rows []Cells }
+
+// Want asks another builder for an Offer of some cells that it has, and for its Proof.
+type Want struct{ Rows []Cells }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -80,7 +80,7 @@ func TestViewCatchesABadRelay(t *testing.T) {
 				p[0]++
 			}
 			v := &view{stage: s, rows: make(map[set.Tick]viewRow)}
-			v.offered(mesh.NewSender(set.Salt{}).Offer(held, at))
+			v.offered(publish.NewSender(set.Salt{}).Whole(held, at))
 			err := v.proved(p, at)
 			if (err != nil) != (c.err != "") || err != nil && !strings.Contains(err.Error(), c.err) {
 				t.Errorf("got error %v, want %q", err, c.err)
@@ -95,8 +95,8 @@ func TestViewCatchesABadRelay(t *testing.T) {
 func TestViewCatchesAShortAnswer(t *testing.T) {
 	s, at := testStage(), now()
 	v := &view{stage: s}
-	offer := mesh.NewSender(set.Salt{}).Offer(ideal(s).holds(at), at)
-	segments := ideal(s).pulled(v.pull(offer, func(int) bool { return true }))
+	offer := publish.NewSender(set.Salt{}).Whole(ideal(s).holds(at), at)
+	segments := publish.Answer(v.pull(offer, func(int) bool { return true }), ideal(s).find, wire.MaxSegmentsBytes, 0).Segments
 	if err := v.answered(&wire.Segments{Segments: segments[1:]}); err == nil || !strings.Contains(err.Error(), "left out 1 ") {
 		t.Errorf("got %v", err)
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -29,7 +29,7 @@ type peer struct {
 
 	link     *p2p.Link
 	outbox   chan letter
-	sender   *mesh.Sender
+	sender   *publish.Sender
 	heard    wire.Beat // the subject's latest
 	heardAt  time.Time
 	offersIn uint64
@@ -102,20 +102,20 @@ func (p *peer) tick(ctx context.Context, t set.Tick) bool {
 		return false
 	}
 	p.beat(ctx)
-	if !p.genesis.IsRelay(p.self) {
+	if !p.genesis.IsRelay(p.self) || !p.heard.Subscribed {
 		return false
 	}
 	at := p.tickTime(t)
 	held := p.holds(at)
-	offer := p.sender.Offer(held, at)
-	offer.Pushed = mesh.Pushed(offer, held, nil, p.genesis.IsRelay(p.subject), p.view.origins)
+	offer := p.sender.Offer(held, at, wire.SetBudget(p.genesis)*3/4, nil)
+	offer.Pushed = publish.Pushed(offer, held, nil, publish.PushBytes(p.genesis.IsRelay(p.subject)), func(id set.RowID) set.Bitmap { return p.view.origins(id.Tick) })
 	p.unproved = held.Statement(at)
 	p.send(ctx, offer)
-	return true
+	return p.sender.Current(held)
 }
 
 func (p *peer) beat(ctx context.Context) {
-	beat := &wire.Beat{Time: now(), Offers: p.offersIn, Wanted: true}
+	beat := &wire.Beat{Time: now(), Offers: p.offersIn, Wanted: true, Subscribed: p.genesis.IsRelay(p.subject)}
 	if p.heard.Time != 0 {
 		beat.Echo, beat.Held = p.heard.Time, time.Since(p.heardAt)
 	}
@@ -151,11 +151,11 @@ func (p *peer) handle(ctx context.Context, e p2p.Event) error {
 func (p *peer) receive(ctx context.Context, message wire.Message) error {
 	switch m := message.(type) {
 	case *wire.Beat:
-		p.heard, p.heardAt = *m, time.Now()
-	case *wire.Pull:
-		for _, answer := range mesh.Answer(p.pulled(m)) {
-			p.send(ctx, answer)
+		if p.heard, p.heardAt = *m, time.Now(); !m.Subscribed {
+			p.sender = publish.NewSender(set.Salt{byte(p.self), byte(p.self >> 8)})
 		}
+	case *wire.Pull:
+		p.send(ctx, publish.Answer(m, p.find, wire.AnswerBytes(p.genesis), wire.SetBudget(p.genesis)))
 	case *wire.Offer:
 		p.offersIn++
 		p.view.offered(m)
@@ -176,16 +176,6 @@ func (p *peer) receive(ctx context.Context, message wire.Message) error {
 // takes reports whether the subject is the first to offer this peer an origin's segments.
 func (p *peer) takes(origin int) bool { return p.routes[origin].lastHop == p.subject }
 
-func (p *peer) pulled(pull *wire.Pull) (segments []*set.Segment) {
-	for _, asked := range pull.Rows {
-		row := p.world.row(asked.Tick)
-		for origin := range asked.Whole.Or(asked.Stubs).And(row.Origins()).All() {
-			s := row.Segment(origin)
-			if !asked.Whole.Has(origin) {
-				s = set.Stub(s.Name(), s.Digest())
-			}
-			segments = append(segments, s)
-		}
-	}
-	return segments
+func (p *peer) find(id set.RowID, origins set.Bitmap) []*set.Segment {
+	return p.world.row(id.Tick).Pick(origins)
 }

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -112,11 +112,11 @@ func (s *stage) addPeer(r *routes, n genesis.Node) error {
 	if err != nil {
 		return err
 	}
-	dialledBySubject, _ := overlay.Start(s.genesis, overlay.NewLayout(s.genesis), s.subject).Plan(0, nil)
+	dialled := func(lane overlay.Lane) bool { return lane.Want > 0 && lane.Candidate(0) == n }
 	s.peers = append(s.peers, &peer{
-		stage: s, self: n, host: host, routes: r.to(n), dials: !slices.Contains(dialledBySubject, n),
+		stage: s, self: n, host: host, routes: r.to(n), dials: !slices.ContainsFunc(overlay.NewLayout(s.genesis).Lanes(s.subject), dialled),
 		view:   &view{stage: s, rows: make(map[set.Tick]viewRow)},
-		sender: mesh.NewSender(set.Salt{byte(n), byte(n >> 8)}),
+		sender: publish.NewSender(set.Salt{byte(n), byte(n >> 8)}),
 		outbox: make(chan letter, inFlight),
 	})
 	return nil

@@ -55,8 +55,8 @@ func (v *view) pull(offer *wire.Offer, takes func(origin int) bool) *wire.Pull {
 	pushed := must(set.Of(offer.Pushed...))
 	pull, owed := new(wire.Pull), 0
 	for _, change := range offer.Rows {
-		ask := wire.RowPull{Tick: change.Tick}
-		for origin := range change.Added.Minus(pushed.Row(set.RowID{Tick: change.Tick}).Origins()).All() {
+		ask := wire.RowPull{RowID: change.RowID}
+		for origin := range change.Added.Minus(pushed.Row(change.RowID).Origins()).All() {
 			if takes(origin) && offer.Cutoff.Sub(change.Tick.Start()) < longestRoute {
 				ask.Whole.Add(origin)
 			}
@@ -76,13 +76,10 @@ func (v *view) answered(answer *wire.Segments) error {
 	if len(v.pending) == 0 {
 		return errors.New("the relay answered no pull")
 	}
-	v.pending[0] -= len(answer.Segments)
-	if !answer.More {
-		if v.pending[0] != 0 {
-			return fmt.Errorf("the relay left out %d segments that it had just offered", v.pending[0])
-		}
-		v.pending = v.pending[1:]
+	if left := v.pending[0] - len(answer.Segments); left != 0 && answer.Bytes() < wire.AnswerBytes(v.genesis) {
+		return fmt.Errorf("the relay left out %d segments that it had just offered", left)
 	}
+	v.pending = v.pending[1:]
 	return v.delivered(answer.Segments)
 }
 

@@ -54,9 +54,9 @@ func sendMalformed(t *traitor, l *link) {
 	now, outside := set.TickAt(t.now.Wall), only(len(t.cfg.Node.Genesis.Relays)+64)
 	t.sendOneOf(l,
 		&wire.Proof{Proof: make(proof.Proof, 1000)},
-		&wire.Offer{Rows: []wire.RowChange{{Tick: now}, {Tick: now - 1}}},
-		&wire.Offer{Rows: []wire.RowChange{{Tick: now, Root: item.Hash{1}, Added: only(0)}}},
-		&wire.Pull{Rows: []wire.RowPull{{Tick: now, Whole: outside}}},
+		&wire.Offer{Rows: []wire.RowChange{removal(rowOf(t.cfg.Node, now)), removal(rowOf(t.cfg.Node, now-1))}},
+		&wire.Offer{Rows: []wire.RowChange{bluff(rowOf(t.cfg.Node, now), outside)}},
+		&wire.Pull{Rows: []wire.RowPull{{RowID: rowOf(t.cfg.Node, now), Whole: outside}}},
 	)
 }
 
@@ -80,9 +80,9 @@ func sendUnasked(t *traitor, l *link) {
 // sendExtremes looks for arithmetic that overflows.
 func sendExtremes(t *traitor, l *link) {
 	extreme := []int64{math.MinInt64, -1, 1, math.MaxInt64}[t.random.IntN(4)]
-	t.send(l, &wire.Beat{Time: item.Time(extreme), Echo: item.Time(^extreme), Held: math.MaxInt64, Offers: math.MaxUint64, Wanted: true})
-	t.send(l, &wire.Pull{Rows: []wire.RowPull{{Tick: set.Tick(extreme), Whole: only(0), Stubs: only(0)}}})
+	t.send(l, &wire.Beat{Time: item.Time(extreme), Echo: item.Time(^extreme), Held: math.MaxInt64, Offers: math.MaxUint64, Wanted: true, Subscribed: true})
+	t.send(l, &wire.Pull{Rows: []wire.RowPull{{RowID: rowOf(t.cfg.Node, set.Tick(extreme)), Whole: only(0), Stubs: only(0)}}})
 	t.send(l, &wire.Offer{Salt: l.salt, Cutoff: item.Time(extreme), Rows: []wire.RowChange{
-		{Tick: set.Tick(extreme), Root: item.Hash{1}, Added: only(0), Prints: []set.Print{0}},
+		bluff(rowOf(t.cfg.Node, set.Tick(extreme)), only(0)),
 	}})
 }

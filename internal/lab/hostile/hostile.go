@@ -56,12 +56,13 @@ type traitor struct {
 }
 
 type link struct {
-	peer    genesis.Node
-	attack  int
-	salt    set.Salt
-	offered []wire.RowPull // what the peer has added lately
-	kept    []kept         // messages held back, in order
-	lies    []falseTime    // the latest beats that lied
+	peer       genesis.Node
+	attack     int
+	salt       set.Salt
+	subscribed bool
+	offered    []wire.RowPull // what the peer has added lately
+	kept       []kept         // messages held back, in order
+	lies       []falseTime    // the latest beats that lied
 
 	// Once the traitor offers sets of its own making:
 	sender *offerer
@@ -134,9 +135,13 @@ func (t *traitor) hear(event core.Event, turned bool) core.Event {
 
 func (t *traitor) passes(l *link, message wire.Message, turned bool) bool {
 	switch m := message.(type) {
+	case *wire.Beat:
+		if l.subscribed = m.Subscribed; !m.Subscribed && l.sender != nil {
+			l.sender = newOfferer(l.salt)
+		}
 	case *wire.Offer:
 		for _, row := range m.Rows {
-			l.offered = append(l.offered, wire.RowPull{Tick: row.Tick, Whole: row.Added})
+			l.offered = append(l.offered, wire.RowPull{RowID: row.RowID, Whole: row.Added})
 		}
 		l.offered = l.offered[max(0, len(l.offered)-wire.MaxRows):]
 	case *wire.Pull:

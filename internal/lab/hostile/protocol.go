@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -25,13 +24,17 @@ func seat(cfg core.Config) genesis.Seat { return cfg.Genesis.Seat(cfg.Self) }
 // origins counts the columns of that grid.
 func origins(cfg core.Config) int { return cfg.Genesis.ShardSize(seat(cfg).Shard) }
 
+func rowOf(cfg core.Config, tick set.Tick) set.RowID { return cellOf(cfg, tick, 0).Row() }
+
 // declaring makes a segment whose origin claims so much demand.
 func declaring(name set.Name, demand uint16, bodies []byte) *set.Segment {
 	return must(set.NewSegment(name, demand, bodies))
 }
 
 // plainBeat keeps a link open, and asks for all that the peer will give.
-func plainBeat(now item.Time) *wire.Beat { return &wire.Beat{Time: now, Wanted: true} }
+func plainBeat(now item.Time) *wire.Beat {
+	return &wire.Beat{Time: now, Wanted: true, Subscribed: true}
+}
 
 // A pulse is what it takes to beat as an honest peer would.
 type pulse struct {
@@ -61,6 +64,7 @@ func (p *pulse) beat(now core.Now) *wire.Beat {
 type offerer struct {
 	salt    set.Salt
 	printer *set.Printer
+	begun   bool
 	last    set.Set
 }
 
@@ -68,10 +72,10 @@ func newOfferer(salt set.Salt) *offerer { return &offerer{salt: salt, printer: s
 
 // offer returns the changes from the last set to next.
 func (o *offerer) offer(next set.Set, cutoff item.Time) *wire.Offer {
-	offer := &wire.Offer{Salt: o.salt, Cutoff: cutoff}
+	offer := &wire.Offer{Reset: !o.begun, Salt: o.salt, Cutoff: cutoff}
 	for _, old := range o.last.Rows() {
 		if next.Row(old.ID()) == nil {
-			offer.Rows = append(offer.Rows, wire.RowChange{Tick: old.Tick()})
+			offer.Rows = append(offer.Rows, removal(old.ID()))
 		}
 	}
 	for _, row := range next.Rows() {
@@ -80,33 +84,36 @@ func (o *offerer) offer(next set.Set, cutoff item.Time) *wire.Offer {
 			continue
 		}
 		change := wire.RowChange{
-			Tick: row.Tick(), Root: row.Head().Root,
+			Head:  row.Head(),
 			Added: row.Origins().Minus(old.Origins()), Dropped: old.Origins().Minus(row.Origins()),
 		}
+		change.Printed = change.Added
 		for _, s := range row.Pick(change.Added) {
 			change.Prints = append(change.Prints, o.printer.Print(s))
 		}
 		offer.Rows = append(offer.Rows, change)
 	}
 	sortRows(offer)
-	o.last = next
+	o.last, o.begun = next, true
 	return offer
 }
 
 func sortRows(offer *wire.Offer) {
-	slices.SortFunc(offer.Rows, func(a, b wire.RowChange) int { return cmp.Compare(a.Tick, b.Tick) })
+	slices.SortFunc(offer.Rows, func(a, b wire.RowChange) int { return a.Compare(b.RowID) })
 }
 
-// bluff claims some cells of a row, under a made-up root and made-up prints.
-func bluff(tick set.Tick, cells set.Bitmap) wire.RowChange {
-	return wire.RowChange{Tick: tick, Root: item.Hash{1}, Added: cells, Prints: make([]set.Print, cells.Len())}
+// bluff claims some cells of a row, under a made-up root.
+func bluff(id set.RowID, cells set.Bitmap) wire.RowChange {
+	return wire.RowChange{Head: set.Head{RowID: id, Root: item.Hash{1}}, Added: cells}
 }
+
+func removal(id set.RowID) wire.RowChange { return wire.RowChange{Head: set.Head{RowID: id}} }
 
 // retraction takes back the rows of an offer.
 func retraction(of *wire.Offer) *wire.Offer {
 	offer := &wire.Offer{Salt: of.Salt, Cutoff: of.Cutoff}
 	for _, row := range of.Rows {
-		offer.Rows = append(offer.Rows, wire.RowChange{Tick: row.Tick})
+		offer.Rows = append(offer.Rows, removal(row.RowID))
 	}
 	return offer
 }
@@ -116,35 +123,29 @@ func pullOf(offer *wire.Offer) *wire.Pull {
 	pull := new(wire.Pull)
 	for _, row := range offer.Rows {
 		if !row.Added.Empty() && len(pull.Rows) < wire.MaxRows {
-			pull.Rows = append(pull.Rows, wire.RowPull{Tick: row.Tick, Whole: row.Added})
+			pull.Rows = append(pull.Rows, wire.RowPull{RowID: row.RowID, Whole: row.Added})
 		}
 	}
 	return pull
 }
 
-// segmentOverhead is more than a segment's name and length take in a message.
-const segmentOverhead = 96
-
-// answer returns the messages that answer a pull with whatever find has.
-func answer(cfg core.Config, pull *wire.Pull, find func(set.Name) *set.Segment) []*wire.Segments {
-	parts, bytes := []*wire.Segments{{}}, 0
+// answer answers a pull with whatever find has, up to the most that a message may hold.
+func answer(pull *wire.Pull, find func(set.Name) *set.Segment) *wire.Segments {
+	reply, bytes := new(wire.Segments), 0
 	for _, ask := range pull.Rows {
 		for origin := range ask.Whole.Or(ask.Stubs).All() {
-			s := find(cellOf(cfg, ask.Tick, origin))
+			s := find(ask.Cell(origin))
 			if s == nil {
 				continue
 			}
 			if !ask.Whole.Has(origin) {
 				s = set.Stub(s.Name(), s.Digest())
 			}
-			size := segmentOverhead + len(s.Bodies())
-			if bytes += size; bytes > wire.MaxSegmentsBytes {
-				parts[len(parts)-1].More = true
-				parts, bytes = append(parts, new(wire.Segments)), size
+			if bytes += wire.Weight(s); bytes > wire.MaxSegmentsBytes {
+				return reply
 			}
-			last := parts[len(parts)-1]
-			last.Segments = append(last.Segments, s)
+			reply.Segments = append(reply.Segments, s)
 		}
 	}
-	return parts
+	return reply
 }

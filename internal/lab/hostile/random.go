@@ -26,7 +26,7 @@ var randomAttacks = []*attack{
 
 var blanks = []wire.Message{
 	new(wire.Beat), new(wire.Offer), new(wire.Proof), new(wire.Pull), new(wire.Segments),
-	new(wire.NoticePull), new(wire.Notice), new(wire.Inquiry), new(wire.Verdict),
+	new(wire.NoticePull), new(wire.Notice), new(wire.Inquiry), new(wire.Verdict), new(wire.Have), new(wire.Want),
 }
 
 const (
@@ -148,7 +148,8 @@ func mended(message wire.Message) wire.Message {
 		offer.Rows = slices.Clone(offer.Rows)
 		sortRows(offer)
 		for i, row := range offer.Rows {
-			offer.Rows[i].Prints = make([]set.Print, row.Added.Len())
+			offer.Rows[i].Printed = row.Printed.And(row.Added)
+			offer.Rows[i].Prints = make([]set.Print, offer.Rows[i].Printed.Len())
 			copy(offer.Rows[i].Prints, row.Prints)
 		}
 	}

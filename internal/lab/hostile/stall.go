@@ -63,27 +63,22 @@ func (h *holder) move() {
 		return
 	}
 	h.say(retraction(h.claim))
-	for _, part := range answer(h.cfg.Node, h.pulls[0], h.worthless) {
-		if part.More = true; len(part.Segments) > 0 {
-			h.say(part)
-		}
+	for _, pull := range h.pulls {
+		h.say(answer(pull, h.worthless))
 	}
 	h.claimAnew()
-	for range h.pulls {
-		h.say(new(wire.Segments))
-	}
 	h.pulls = nil
 }
 
 func (h *holder) claimAnew() {
 	now, width := set.TickAt(h.now.Wall), origins(h.cfg.Node)
-	h.claim, h.claims = &wire.Offer{Cutoff: h.now.Wall}, h.claims+1
+	h.claim, h.claims = &wire.Offer{Reset: true, Cutoff: h.now.Wall}, h.claims+1
 	decoys := now - oldestRow + 10 + set.Tick(h.claims%2)*(decoyRows+14) // other rows than last time
 	for tick := decoys; tick < decoys+decoyRows; tick++ {
-		h.claim.Rows = append(h.claim.Rows, bluff(tick, firstCells(width)))
+		h.claim.Rows = append(h.claim.Rows, bluff(rowOf(h.cfg.Node, tick), firstCells(width)))
 	}
 	for tick := now - heldRows; tick <= now+2; tick++ {
-		h.claim.Rows = append(h.claim.Rows, bluff(tick, firstCells(min(heldCells, width))))
+		h.claim.Rows = append(h.claim.Rows, bluff(rowOf(h.cfg.Node, tick), firstCells(min(heldCells, width))))
 	}
 	h.say(h.claim)
 }
@@ -103,10 +98,10 @@ type boaster struct {
 
 func (b *boaster) move() {
 	now := set.TickAt(b.now.Wall)
-	offer, all := &wire.Offer{Cutoff: b.now.Wall}, firstCells(origins(b.cfg.Node))
+	offer, all := &wire.Offer{Reset: b.next == 0, Cutoff: b.now.Wall}, firstCells(origins(b.cfg.Node))
 	// The rows that it adds in linkLife must not take it over wire.MaxRows.
 	for b.next = max(b.next, now-oldestRow+4); b.next <= now+2; b.next++ {
-		offer.Rows = append(offer.Rows, bluff(b.next, all))
+		offer.Rows = append(offer.Rows, bluff(rowOf(b.cfg.Node, b.next), all))
 	}
 	if len(offer.Rows) > 0 {
 		b.say(offer)
@@ -126,9 +121,7 @@ type stuffer struct {
 
 func (s *stuffer) hear(message wire.Message) {
 	if pull, ok := message.(*wire.Pull); ok {
-		for _, part := range answer(s.cfg.Node, pull, s.offerer.last.Segment) {
-			s.say(part)
-		}
+		s.say(answer(pull, s.offerer.last.Segment))
 	}
 }
 

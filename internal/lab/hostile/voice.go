@@ -11,7 +11,7 @@ import (
 
 // voice is the state of a traitor that offers sets of its own making in place of
 // the honest machine's. It takes over between two ticks, when each peer has had
-// an offer and its proof, and so carries on from there on the same links.
+// an offer and its proof, and starts afresh on the same links.
 type voice struct {
 	honest    proof.Aggregate // the honest machine's latest
 	authors   []*author       // one for each attack; a running task owns them all
@@ -58,7 +58,6 @@ func (t *traitor) overhear(e overheard, turned bool) {
 	t.speaking = true
 	for _, l := range t.links {
 		l.sender, l.told[0] = newOfferer(l.salt), t.honest.Set
-		l.sender.offer(t.honest.Set, t.honest.Cutoff) // as the honest machine just has
 	}
 }
 
@@ -81,6 +80,9 @@ func (t *traitor) compose() {
 func (t *traitor) speak(versions composed) {
 	t.composing = false
 	for _, l := range t.links {
+		if !l.subscribed {
+			continue
+		}
 		a := versions[l.attack][l.peer%len(versions[l.attack])]
 		l.told = [2]set.Set{a.Set, l.told[0]}
 		t.twist(l, l.sender.offer(a.Set, a.Cutoff))
@@ -104,7 +106,5 @@ func (t *traitor) serve(l *link, pull *wire.Pull) {
 		return
 	}
 	told := func(name set.Name) *set.Segment { return cmp.Or(l.told[0].Segment(name), l.told[1].Segment(name)) }
-	for _, part := range answer(t.cfg.Node, pull, told) {
-		t.twist(l, part)
-	}
+	t.twist(l, answer(pull, told))
 }

@@ -34,12 +34,7 @@ func answering(answer func(*traitor, *link, *wire.Segments) wire.Message) func(*
 
 func ignore(*traitor, *link, *wire.Segments) wire.Message { return nil }
 
-func omit(_ *traitor, _ *link, m *wire.Segments) wire.Message {
-	if m.More {
-		return nil
-	}
-	return &wire.Segments{}
-}
+func omit(_ *traitor, _ *link, _ *wire.Segments) wire.Message { return new(wire.Segments) }
 
 func delay(by time.Duration) func(*traitor, *link, *wire.Segments) wire.Message {
 	return func(t *traitor, l *link, m *wire.Segments) wire.Message {
@@ -50,7 +45,7 @@ func delay(by time.Duration) func(*traitor, *link, *wire.Segments) wire.Message 
 
 // substitute changes the last byte of each segment's last item.
 func substitute(_ *traitor, _ *link, m *wire.Segments) wire.Message {
-	wrong := &wire.Segments{More: m.More}
+	wrong := new(wire.Segments)
 	for _, s := range m.Segments {
 		if bodies := slices.Clone(s.Bodies()); len(bodies) > 0 {
 			bodies[len(bodies)-1] ^= 1

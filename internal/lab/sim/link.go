@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
@@ -29,7 +28,6 @@ type socket struct {
 	other   *socket
 	process *process // nil until the connection is accepted
 	dialled bool
-	need    wire.Need // of the end that dialled
 
 	answered   bool // TCP's part of the handshake is over
 	linkedAt   time.Duration
@@ -41,8 +39,8 @@ type socket struct {
 	decoded, heard func() // handOver and hear, which would otherwise be allocated for each message
 }
 
-func newSocket(h *host, need wire.Need, now time.Duration) *socket {
-	s := &socket{host: h, need: need, outflow: outflow{lastLands: now}}
+func newSocket(h *host, now time.Duration) *socket {
+	s := &socket{host: h, outflow: outflow{lastLands: now}}
 	s.decoded, s.heard = s.handOver, s.hear
 	return s
 }
@@ -89,11 +87,11 @@ func (p *process) forget(s *socket) {
 	}
 }
 
-func (p *process) dial(peer genesis.Node, need wire.Need) {
+func (p *process) dial(peer genesis.Node) {
 	if p.conns[peer] != nil || p.dials[peer] != nil {
 		return
 	}
-	near, far := newSocket(p.host, need, p.now), newSocket(p.hosts[peer], need, p.now)
+	near, far := newSocket(p.host, p.now), newSocket(p.hosts[peer], p.now)
 	near.process, near.dialled, near.other, far.other = p, true, far, near
 	p.dials[peer], p.sockets = near, append(p.sockets, near)
 
@@ -167,7 +165,7 @@ func (p *process) adopt(s *socket) {
 	p.conns[peer], s.linkedAt = s, p.now
 	p.do(func() {
 		p.links[peer] = s
-		p.step(core.Connected{Peer: peer, Need: s.need})
+		p.step(core.Connected{Peer: peer})
 	})
 }
 

@@ -123,7 +123,7 @@ func (p *process) perform(effect core.Effect) {
 	case core.WakeAt:
 		p.later(p.started+e.Steady-p.now, func() { p.step(core.Wake{}) })
 	case core.Dial:
-		p.dial(e.Peer, e.Need)
+		p.dial(e.Peer)
 	case core.Hangup:
 		p.hangUp(e.Peer)
 	case core.Task:

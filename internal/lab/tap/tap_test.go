@@ -34,7 +34,7 @@ func watch() (_ *tap.Tap, seen *[]string) {
 	}), seen
 }
 
-var offer = &wire.Offer{Rows: []wire.RowChange{{Tick: 1}}}
+var offer = &wire.Offer{Rows: []wire.RowChange{{Head: set.Head{RowID: set.RowID{Tick: 1}, Root: [32]byte{1}}}}}
 
 func want(t *testing.T, seen *[]string, notes ...string) {
 	t.Helper()

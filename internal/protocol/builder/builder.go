@@ -1,6 +1,6 @@
 // Package builder is the protocol of a builder, as a state machine.
 //
-// A builder subscribes to many relays, and nobody subscribes to it. An item is
+// A builder subscribes to some relays in every shard. An item is
 // covered the moment that any feed's verified proof is opened down to its body.
 // Each tick the builder folds a few of those proofs into an aggregate of its
 // own, which lets it release the rest and makes sealing a short fold.
@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// tickInputs is how many feeds' proofs are folded in a tick. Any one of them
-	// covers nearly all that is a few ticks old, so more would only save a little memory.
-	tickInputs = 8
 	// sealTicks is how often a builder with no chain seals by itself.
 	sealTicks = 4
 	// forgetTicks spaces out a sweep that may visit a million entries.
@@ -130,7 +127,7 @@ type role struct{ *Builder }
 
 func (b role) Tick() {
 	if b.mesh.MayFold() {
-		b.mesh.Fold(nil, min(tickInputs, b.mesh.InputBudget()-1))
+		b.mesh.Fold(nil)
 	}
 	if b.cfg.Genesis.BlockInterval() == 0 && b.mesh.Ticks()%sealTicks == 0 && len(b.queue) == 0 {
 		b.request(core.Seal{})
@@ -197,6 +194,3 @@ func (b *Builder) await(h *holding) {
 }
 
 func (role) Folded() {}
-
-// Sheds is always false: the relays have rationed floods already, and a builder wants all that it can seal.
-func (role) Sheds(set.Name) bool { return false }

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -140,9 +140,9 @@ func TestAProofWithAFutureCutoffCoversNothing(t *testing.T) {
 	s.Start(1)
 	s.Ticks(4)
 
-	feed := mesh.NewSender(set.Salt{})
+	feed := publish.NewSender(set.Salt{})
 	claim := func(cutoff item.Time, p proof.Proof) (covered int) {
-		offer := feed.Offer(whole.Set, cutoff)
+		offer := feed.Whole(whole.Set, cutoff)
 		offer.Pushed = slices.Collect(whole.Set.Segments())
 		s.Post(1, core.Received{Peer: 0, Message: offer})
 		s.Post(1, core.Received{Peer: 0, Message: &wire.Proof{Proof: p}})

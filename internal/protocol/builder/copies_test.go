@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -17,7 +17,7 @@ func TestAnItemIsKnownWhileAnyCopyIsHeld(t *testing.T) {
 	const liar = relays - 1
 	s := stage.New(fixture.NewNetwork(relays, "free"))
 	a := s.Aggregate(s.Segment(set.TickAt(s.Time())-242, liar, 0))
-	offer := mesh.NewSender(set.Salt{1}).Offer(a.Set, a.Cutoff)
+	offer := publish.NewSender(set.Salt{1}).Whole(a.Set, a.Cutoff)
 	offer.Pushed = slices.Collect(a.Set.Segments())
 	s.Intercept = func(from int, e core.Effect) core.Effect {
 		if send, ok := e.(core.Send); ok && (from == liar || send.Peer == liar) {

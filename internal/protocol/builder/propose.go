@@ -1,10 +1,13 @@
 package builder
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -20,7 +23,7 @@ type proposed struct {
 	err error
 }
 
-// propose folds the oldest segments, whole, for the chain. Which of their items
+// propose folds the ripe segments, whole, for the chain. Which of their items
 // the batch includes is for the chain's ledger to say.
 func (b *Builder) propose(e core.Propose) {
 	why := b.mesh.NotReady()
@@ -32,21 +35,16 @@ func (b *Builder) propose(e core.Propose) {
 		return
 	}
 	b.proposing = true
-	gathering := b.mesh.Gather(min(sealInputs, b.mesh.InputBudget()-1))
+	gathering := b.gather()
 	limits := chain.LimitsOf(b.cfg.Genesis)
-	waiting := b.mesh.Page(set.Name{}, limits.Items)
+	waiting := b.mesh.Page(set.Name{}, math.MaxInt)
 	ripe := set.TickAt(b.mesh.Time()) - ripeTicks
 	drafting := time.Duration(min(b.mesh.Pending(), limits.Items)) * chain.DraftTime
 	at := b.mesh.Time().Add(b.mesh.FoldTime(len(gathering.Inputs)) + drafting) // when the block should go out
 	b.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
-		segments, items := 0, 0
-		waiting = slices.DeleteFunc(waiting, func(s *set.Segment) bool {
-			if s.Name().Tick > ripe || !gathering.Reaches(s.Name()) || !chain.Fits(s, at) {
-				return true
-			}
-			segments, items = segments+1, items+s.Len()
-			return segments > limits.Segments || items > limits.Items
-		})
+		waiting = share(slices.DeleteFunc(waiting, func(s *set.Segment) bool {
+			return s.Name().Tick > ripe || !gathering.Reaches(s.Name()) || !chain.Fits(s, at)
+		}), limits)
 		result := proposed{Proposed: core.Proposed{Request: e.Request, Aggregate: proof.Aggregate{Cutoff: at}}}
 		a := &result.Aggregate
 		if a.Set, result.err = set.Of(waiting...); result.err == nil {
@@ -54,6 +52,28 @@ func (b *Builder) propose(e core.Propose) {
 		}
 		return result
 	}})
+}
+
+// share returns as many of some segments, given oldest first, as fit in a block. A full one is
+// shared max-min among the origins, so one that has little waiting is never kept out by those that have much.
+func share(segments []*set.Segment, limits chain.Limits) []*set.Segment {
+	// An origin's place in the queue is the part of the block that it would then have.
+	places, taken, total := make(map[*set.Segment]float64, len(segments)), map[genesis.Seat]float64{}, 0.0
+	for _, s := range segments {
+		seat, part := genesis.Seat{Shard: s.Name().Shard, Origin: s.Name().Origin}, max(float64(s.Len())/float64(limits.Items), 1/float64(limits.Segments))
+		taken[seat], total = taken[seat]+part, total+part
+		places[s] = taken[seat]
+	}
+	if total > 1 {
+		slices.SortStableFunc(segments, func(a, b *set.Segment) int { return cmp.Compare(places[a], places[b]) })
+	}
+	items := 0
+	for n, s := range segments {
+		if items += s.Len(); n == limits.Segments || items > limits.Items {
+			return segments[:n]
+		}
+	}
+	return segments
 }
 
 func (b *Builder) proposed(e proposed) {

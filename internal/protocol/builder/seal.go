@@ -8,14 +8,15 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
-	// sealInputs is how many feeds' proofs a seal folds beside the builder's own
-	// aggregate. What they don't reach waits for the next batch.
+	// sealInputs is how many feeds' proofs a seal folds beside the builder's own aggregate
+	// and one for each shard. What they don't reach waits for the next batch.
 	sealInputs = 16
 	maxQueued  = 8
 	// staleAfter is how late a seal may finish. With the clock's tolerance it
@@ -96,7 +97,7 @@ func (b *Builder) seal(choice core.Choice) *core.Refusal {
 	if why := b.mesh.NotReady(); why != "" {
 		return core.Refuse(core.CodeNotReady, "this builder is not ready: %s; try again", why)
 	}
-	gathering := b.mesh.Gather(min(sealInputs, b.mesh.InputBudget()-1))
+	gathering := b.gather()
 	sources, refusal := b.sources(choice.IDs, gathering.Reaches)
 	if refusal != nil {
 		return refusal
@@ -112,6 +113,10 @@ func (b *Builder) seal(choice core.Choice) *core.Refusal {
 		return result
 	}})
 	return nil
+}
+
+func (b *Builder) gather() *fold.Gathering {
+	return b.mesh.Gather(sealInputs + b.cfg.Genesis.ShardCount())
 }
 
 // sources returns the given items, or else all unsealed ones that are in reach.

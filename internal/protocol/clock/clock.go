@@ -81,6 +81,9 @@ func (o Opinion) confirms(offset item.Time) bool {
 	return !o.denies(offset) && offset.Add(-maxError) <= o.least && o.most <= offset.Add(maxError)
 }
 
+// ConfirmedBy reports whether one opinion, if it is right, shows the time to be good enough.
+func (c *Clock) ConfirmedBy(o Opinion) bool { return o.confirms(c.offset) }
+
 // Review weighs the wall clock and the opinions of the live peers.
 func (c *Clock) Review(now core.Now, opinions []Opinion) {
 	// The node's own clock breaks a tie, so a minority can neither confirm nor deny.

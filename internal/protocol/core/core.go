@@ -65,10 +65,7 @@ type (
 // there is a Disconnected or a Hangup. Events of a link that was hung up stop at once.
 type (
 	// Dial is an effect: try once to connect. Connected or DialFailed follows.
-	Dial struct {
-		Peer genesis.Node
-		Need wire.Need // told in the handshake
-	}
+	Dial struct{ Peer genesis.Node }
 	// Hangup is an effect. No Disconnected follows.
 	Hangup struct {
 		Peer   genesis.Node
@@ -82,10 +79,7 @@ type (
 	}
 
 	// Connected is an event, whichever end dialled.
-	Connected struct {
-		Peer genesis.Node
-		Need wire.Need // of the end that dialled
-	}
+	Connected struct{ Peer genesis.Node }
 	// DialFailed is an event.
 	DialFailed struct{ Peer genesis.Node }
 	// Disconnected is an event.

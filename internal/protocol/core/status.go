@@ -44,7 +44,7 @@ type ChainStatus struct {
 // LinkStatus describes one link.
 type LinkStatus struct {
 	Peer      genesis.Node `json:"peer"`
-	State     string       `json:"state"` // "new", "healthy", "silent" or "useless"
+	State     string       `json:"state"` // "new", "healthy", "poor" or "silent"
 	ProofsIn  uint64       `json:"proofs_in"`
 	ProofsOut uint64       `json:"proofs_out"`
 }
@@ -87,10 +87,11 @@ const (
 	CodeUnknownItem  Code = "unknown_item" // a chosen item is not there to be sealed
 )
 
-// Codes for refusals, which may be retried. The first two are about load (HTTP
+// Codes for refusals, which may be retried. The first three are about load (HTTP
 // 429), and the others about this node (503).
 const (
 	CodeOverRating Code = "over_rating"
+	CodeRelayBusy  Code = "relay_busy"
 	CodeProverBusy Code = "prover_busy"
 	CodePoolFull   Code = "pool_full"
 	CodeDisk       Code = "disk_failing"

@@ -1,41 +1,36 @@
-// Package mesh is the part of the protocol that relays and builders share:
-// keeping links, pulling segments, checking peers' proofs, and folding them.
+// Package mesh is the part of the protocol that relays and builders share. It keeps
+// the tick, and joins the parts, each of which states its own invariant:
 //
-// A peer's segment passes through these stages, each in its own file:
+//	peers     who is linked, and what each may do
+//	fetch     what to ask of whom, and when it is proven
+//	pool      what the node holds
+//	credit    whose segments are carried now, and whose are deferred
+//	fold      what goes into the node's own proof
+//	publish   what each peer is told
+//	backfill  what builders get from each other
 //
-//	offered  an offer adds its name and print to the peer's claim   claim.go
-//	held     its bodies have come, pushed or pulled, from one peer   pull.go
-//	live     a verified claim was opened down to it                  cover.go
-//	folded   it is under this node's own aggregate                   fold.go
-//	offered  on, if this node is a relay                             send.go
-//	dropped  by this node's own clock, or on a finalized inclusion   pool.go, settle.go
-//
-// Two invariants hold throughout. A live segment is always under a verified
-// proof that the node keeps: its own aggregate, or else a cover. And nothing
-// that a peer says is believed, passed on or dropped before that point.
+// A relay's mesh has the rows of its own shard, and a builder's those of all.
 package mesh
 
 import (
-	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/backfill"
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fetch"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
-	// A row is of interest from futureTicks before its time until nothing in it can be alive.
-	futureTicks  = 2
-	horizonTicks = set.Tick(item.MaxLifetime/set.TickLength) + 4
-
 	// wakesPerTick is how often timeouts are looked at, when no event does it sooner.
 	wakesPerTick = 4
 	// phaseSlack is how far ticks may stray from their phase.
@@ -54,82 +49,77 @@ type Role interface {
 	Dropped([]*set.Segment)
 	// Folded reports that the last Fold is done, and is now the Aggregate.
 	Folded()
-	// Sheds reports whether to do without a segment that is on offer.
-	Sheds(set.Name) bool
 }
 
 // Mesh is one node's view of the network.
 type Mesh struct {
-	cfg      core.Config
-	role     Role
-	random   *rand.ChaCha8
-	shape    overlay.Shape
-	overlay  *overlay.Overlay
-	clock    clock.Clock
-	follower *follower.Follower
-	retrier  core.Retrier
-	effects  []core.Effect
+	cfg     core.Config
+	role    Role
+	phase   time.Duration
+	effects []core.Effect
 
-	now       core.Now
-	started   bool
-	tickAt    time.Duration // when the current tick was due
-	ticks     uint64
-	catching  catchUp
-	condemnAt uint64 // the tick from which another poor link may be replaced
-	feeding   feeding
+	clock     clock.Clock
+	peers     *peers.Table
+	pool      *pool.Pool
+	fetcher   *fetch.Fetcher
+	folder    *fold.Folder
+	publisher *publish.Publisher
+	backfill  *backfill.Backfill // nil in a relay
+	follower  *follower.Follower
+	retrier   core.Retrier
+	shards
 
-	links  []*link // by rising peer
-	pool   pool
-	covers []*claim // oldest first
-	gained int      // young segments that have become live, ever
-	late   uint64
-
-	folder
-	publisher
+	now      core.Now
+	started  bool
+	tickAt   time.Duration // when the current tick was due
+	provenAt time.Duration // when a fold's proof last went out
+	ticks    uint64
+	skipped  uint64
+	catching catchUp
 }
 
 // New returns a mesh with no links. Its first event starts it.
 func New(cfg core.Config, role Role) *Mesh {
-	shape := cfg.Shape
+	g, shape := cfg.Genesis, cfg.Shape
 	if shape == nil {
-		shape = overlay.NewLayout(cfg.Genesis)
+		shape = overlay.NewLayout(g)
 	}
-	m := &Mesh{
-		cfg:     cfg,
-		role:    role,
-		random:  rand.NewChaCha8(cfg.Random),
-		shape:   shape,
-		overlay: overlay.Start(cfg.Genesis, shape, cfg.Self),
-		pool:    pool{origins: len(cfg.Genesis.Relays)},
-		folder:  folder{slowdown: 1},
-	}
+	m := &Mesh{cfg: cfg, role: role, phase: shape.Phase(cfg.Self), pool: pool.New(g), shards: newShards(cfg)}
+	m.peers = peers.NewTable(g, shape, cfg.Self, m.Emit, m.unlinked)
+	m.fetcher = fetch.New(g, m.pool, len(m.carried), owner{m})
+	m.folder = fold.New(cfg, m.pool)
+	m.publisher = publish.New(g, m.pool, cfg.Random, m.fetcher.Offered)
 	m.follower = follower.New(cfg, m.Emit)
+	if !m.isRelay() {
+		m.backfill = backfill.New(g, m.pool)
+	}
 	return m
 }
 
+func (m *Mesh) isRelay() bool { return m.cfg.Genesis.IsRelay(m.cfg.Self) }
+
 // Advance moves the mesh to the present. Every step begins with it.
 func (m *Mesh) Advance(now core.Now) {
-	gap := now.Steady - m.now.Steady
-	m.now = now
-	switch {
-	case !m.started:
-		m.start()
-	case gap > stallAfter:
-		m.resume(gap)
+	stalled, starting := now.Steady-m.now.Steady, !m.started
+	if m.now = now; starting {
+		m.started, m.clock = true, clock.New(now)
+		m.tickAt = now.Steady - m.pastPhase(now.Steady)
+		m.provenAt = m.tickAt
 	}
-}
-
-func (m *Mesh) start() {
-	m.started = true
-	m.clock = clock.New(m.now)
-	m.tickAt = m.now.Steady - m.pastPhase(m.now.Steady)
-	m.sentAt = m.tickAt
-	m.fallBehind()
+	if starting || stalled <= stallAfter {
+		stalled = 0
+	}
+	m.peers.Advance(now.Steady, stalled)
+	m.fetcher.Advance(now.Steady, m.Time(), stalled)
+	m.pool.Advance(set.TickAt(m.Time()))
+	if starting || stalled > behindAfter {
+		m.fallBehind()
+	}
 }
 
 // pastPhase is how long after the node's phase, by its own time, a moment is.
 func (m *Mesh) pastPhase(steady time.Duration) time.Duration {
-	phased := m.clock.At(steady).Add(-m.shape.Phase(m.cfg.Self))
+	phased := m.clock.At(steady).Add(-m.phase)
 	return phased.Sub(set.TickAt(phased).Start())
 }
 
@@ -147,22 +137,26 @@ func (m *Mesh) Handle(event core.Event) {
 	case core.Wake:
 		m.wake()
 	case core.Connected:
-		m.connected(e.Peer, e.Need)
+		m.connected(e.Peer)
 	case core.DialFailed:
-		m.overlay.Lost(e.Peer)
-		m.replan()
+		m.peers.DialFailed(e.Peer)
+		m.peers.Plan()
 	case core.Disconnected:
-		m.disconnected(e)
+		m.peers.Disconnected(e)
+		m.replan()
 	case core.Received:
-		if l := m.link(e.Peer); l != nil {
-			m.receive(l, e.Message)
-		}
-	case checked:
-		m.checked(e)
-	case folded:
+		m.receive(e)
+	case fetch.Checked:
+		m.fetcher.Checked(e)
+	case fold.Folded:
 		m.folded(e)
+	case patched:
+		m.patched(e)
 	case core.ProverFailed:
 		m.retrier.Failed(e)
+	}
+	for _, offence := range m.fetcher.Offences() {
+		m.peers.Convict(offence.Peer, offence.Err)
 	}
 }
 
@@ -179,7 +173,6 @@ func (m *Mesh) Effects() []core.Effect {
 
 // wake does a tick's work if one is due. Ticks that were missed are not made up for.
 func (m *Mesh) wake() {
-	m.chasePulls()
 	if elapsed := m.now.Steady - m.tickAt; elapsed >= set.TickLength {
 		m.tickAt += elapsed.Truncate(set.TickLength)
 		m.tick()
@@ -187,6 +180,8 @@ func (m *Mesh) wake() {
 	} else {
 		m.replan()
 	}
+	m.fetcher.Chase()
+	m.fillGaps()
 	m.checkCaughtUp()
 	const period = set.TickLength / wakesPerTick
 	m.Emit(core.WakeAt{Steady: m.tickAt + (m.now.Steady - m.tickAt).Truncate(period) + period})
@@ -194,40 +189,19 @@ func (m *Mesh) wake() {
 
 func (m *Mesh) tick() {
 	m.ticks++
-	m.servedBytes -= m.servedBytes / servedMemory
 	m.reviewClock()
-	m.expire()
-	m.pool.sweep(m.ticks)
-	m.pool.padding.expire(m.Row())
-	for _, l := range m.links {
-		m.review(l)
-	}
-	m.replan()
-	for _, l := range m.links {
-		m.beat(l)
-	}
-	m.pullAll()
+	m.pool.Tick()
+	m.drop(m.pool.Expire(m.Time(), m.clock.Trusted()))
+	m.fetcher.Tick()
+	m.tickLedgers()
+	m.tickLinks()
 	m.follower.Tick()
 	m.retrier.Tick(m.Emit)
 	m.role.Tick()
 }
 
-// expire drops nothing by a clock that is in doubt. But whatever the clock says,
-// it drops the oldest rows before there are more than a peer would allow.
-func (m *Mesh) expire() {
-	now, oldest := item.Time(math.MinInt64), set.Tick(math.MinInt64)
-	if m.clock.Trusted() {
-		now, oldest = m.Time(), m.Row()-horizonTicks
-	}
-	if excess := len(m.pool.rows) - (wire.MaxRows - 2*futureTicks); excess > 0 {
-		oldest = max(oldest, m.pool.rows[excess].tick)
-	}
-	m.drop(m.pool.expire(now, oldest))
-}
-
 func (m *Mesh) drop(segments []*set.Segment) {
 	if len(segments) > 0 {
-		m.pool.linger(segments, m.ticks)
 		m.role.Dropped(segments)
 	}
 }
@@ -250,57 +224,31 @@ func (m *Mesh) Ticks() uint64 { return m.ticks }
 // UntilTick is the time left before the next tick.
 func (m *Mesh) UntilTick() time.Duration { return m.tickAt + set.TickLength - m.now.Steady }
 
-// current reports whether a row is neither too old to matter nor from the future.
-func (m *Mesh) current(t set.Tick) bool {
-	now := set.TickAt(m.Time())
-	return now-horizonTicks <= t && t <= now+futureTicks
-}
-
 // Pending counts the items in live segments.
-func (m *Mesh) Pending() int { return m.pool.items }
+func (m *Mesh) Pending() int { return m.pool.Total().Items }
 
 // Live returns the live segment with a name, or nil.
-func (m *Mesh) Live(name set.Name) *set.Segment {
-	if r := m.pool.find(name.Tick); r != nil && r.live.Has(name.Origin) {
-		return r.cells[name.Origin]
-	}
-	return nil
-}
+func (m *Mesh) Live(name set.Name) *set.Segment { return m.pool.Live(name) }
 
 // Page lists live segments in order from after a name, until they hold at least limit items.
-func (m *Mesh) Page(after set.Name, limit int) (page []*set.Segment) {
-	first, _ := m.pool.search(after.Tick)
-	for _, r := range m.pool.rows[first:] {
-		for origin := range r.live.All() {
-			if s := r.cells[origin]; s.Name().Compare(after) > 0 {
-				page = append(page, s)
-				if limit -= s.Len(); limit <= 0 {
-					return page
-				}
-			}
-		}
-	}
-	return page
-}
-
-// Aggregate is the node's own latest. Its proof is nil before the first fold.
-func (m *Mesh) Aggregate() proof.Aggregate { return m.aggregate }
+func (m *Mesh) Page(after set.Name, limit int) []*set.Segment { return m.pool.Page(after, limit) }
 
 // Status fills in all that the mesh knows. notReady is the role's verdict.
 func (m *Mesh) Status(notReady string) core.Status {
+	total, links := m.pool.Total(), m.peers.Linked()
 	s := core.Status{
 		Role: "relay", Index: m.cfg.Self, Network: m.cfg.Network, Ready: notReady == "", NotReady: notReady,
 		Clock: m.clock.String(), Time: m.Time(), Height: m.follower.Tip().Height(),
-		Items: m.pool.items, Segments: m.pool.segments, Bytes: m.pool.bytes,
-		Ticks: m.ticks, Skipped: m.skipped, LatePulls: m.late, Links: make([]core.LinkStatus, len(m.links)),
+		Items: total.Items, Segments: total.Segments, Bytes: total.Bytes,
+		Ticks: m.ticks, Skipped: m.skipped, LatePulls: m.fetcher.LatePulls(), Links: make([]core.LinkStatus, len(links)),
 	}
-	if !m.isRelay(m.cfg.Self) {
-		s.Role, s.Index = "builder", m.cfg.Self-m.pool.origins
+	if !m.isRelay() {
+		s.Role, s.Index = "builder", m.cfg.Self-len(m.cfg.Genesis.Relays)
 	}
-	for i, l := range m.links {
-		s.Links[i] = core.LinkStatus{Peer: l.peer, State: m.health(l).String(), ProofsIn: l.proofsIn, ProofsOut: l.proofsOut}
+	for i, p := range links {
+		s.Links[i] = core.LinkStatus{Peer: p.Node, State: p.Health().String(), ProofsIn: p.ProofsIn, ProofsOut: p.ProofsOut}
 	}
 	return s
 }
 
-func (m *Mesh) isRelay(n genesis.Node) bool { return m.cfg.Genesis.IsRelay(n) }
+func (m *Mesh) shardOf(relay genesis.Node) int { return m.cfg.Genesis.Seat(relay).Shard }

@@ -9,8 +9,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -152,7 +152,7 @@ func TestRivalSegmentsDoNotHoldUpTheirRow(t *testing.T) {
 	for victim := range liar {
 		// Each relay is told of its own version of the liar's segments, in every row that the item might be in.
 		a := s.Aggregate(s.Segment(tick-1, liar, 100+victim), s.Segment(tick, liar, 200+victim), s.Segment(tick+1, liar, 300+victim))
-		offer := mesh.NewSender(set.Salt{1}).Offer(a.Set, a.Cutoff)
+		offer := publish.NewSender(set.Salt{1}).Whole(a.Set, a.Cutoff)
 		offer.Pushed = slices.Collect(a.Set.Segments())
 		s.Post(victim, core.Disconnected{Peer: liar})
 		s.Post(victim, core.Connected{Peer: liar})
@@ -230,7 +230,7 @@ func TestTheRingsCloseOverDeadRelaysAndOpenAgain(t *testing.T) {
 // A receiver that applies offers to a plain map ends up with the sender's set.
 func TestOffersAgreeWithAPlainModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		sender, printer := mesh.NewSender(set.Salt{7}), set.NewPrinter(set.Salt{7})
+		sender, printer := publish.NewSender(set.Salt{7}), set.NewPrinter(set.Salt{7})
 		model := make(map[set.Name]set.Print)
 		names := rapid.Custom(func(t *rapid.T) set.Name {
 			return set.Name{Tick: set.Tick(rapid.IntRange(1, 4).Draw(t, "tick")), Origin: rapid.IntRange(0, 130).Draw(t, "origin")}
@@ -241,7 +241,7 @@ func TestOffersAgreeWithAPlainModel(t *testing.T) {
 				segments = append(segments, set.Stub(n, item.Hash{byte(n.Tick), byte(n.Origin)}))
 			}
 			next := fixture.Must(set.Of(segments...))
-			for _, change := range sender.Offer(next, 0).Rows {
+			for _, change := range sender.Whole(next, 0).Rows {
 				applyChange(model, change)
 			}
 			count := 0

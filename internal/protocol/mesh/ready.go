@@ -1,18 +1,19 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
-	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
 	// behindAfter is the stall after which a node's view is too old to act on.
 	behindAfter = 4 * set.TickLength
-	// A node has caught up when it holds what half its peers hold. After
-	// catchUpPatience one peer will do, so that liars can't keep it waiting.
+	// A node has caught up when it holds what half of its inputs hold. After catchUpPatience
+	// one will do, and those that have had as long to prove something and haven't no longer
+	// count. So liars can't keep it waiting.
 	catchUpPatience = 6 * set.TickLength
 )
 
@@ -23,27 +24,11 @@ type catchUp struct {
 }
 
 func (m *Mesh) fallBehind() {
+	was := m.catching.behind
 	m.catching = catchUp{behind: true, since: m.now.Steady}
-	m.forgetGoals()
-}
-
-func (m *Mesh) forgetGoals() {
-	for _, l := range m.links {
-		l.goal = nil
-	}
-}
-
-// resume follows a stall. The peers were not to blame for the quiet.
-func (m *Mesh) resume(gap time.Duration) {
-	for _, l := range m.links {
-		l.heardAt += gap
-		l.trial = trial{}
-		for _, p := range l.pending {
-			p.sentAt, p.deadline = p.sentAt+gap, p.deadline+gap
-		}
-	}
-	if gap > behindAfter {
-		m.fallBehind()
+	m.fetcher.ForgetGoals()
+	if !was {
+		m.tickLedgers()
 	}
 }
 
@@ -66,55 +51,46 @@ func (m *Mesh) NotReady() string {
 	return ""
 }
 
-func (m *Mesh) hasPeer() bool {
-	for _, l := range m.links {
-		if l.beat != nil && m.health(l) != overlay.Silent {
-			return true
-		}
-	}
-	return false
-}
+func (m *Mesh) hasPeer() bool { return slices.ContainsFunc(m.peers.Linked(), (*peers.Peer).Heard) }
 
 func (m *Mesh) checkCaughtUp() {
 	if !m.hasPeer() {
 		m.fallBehind()
+	} else if m.catching.behind {
+		m.catching.behind = slices.ContainsFunc(m.carried, m.behindIn)
 	}
-	if !m.catching.behind {
-		return
-	}
-	since := m.clock.At(m.catching.since)
-	sources, level := 0, 0
-	for _, l := range m.links {
-		if m.shape.Share(l.peer, m.cfg.Self) > 0 && m.health(l) != overlay.Silent {
-			sources++
-			if m.levelWith(l, since) {
+}
+
+func (m *Mesh) behindIn(shard int) bool {
+	inputs, level := m.levelInputs(shard)
+	if inputs == 0 { // a builder then goes by the others
+		for _, p := range m.builders() {
+			if inputs++; m.backfill.Level(p, m.Time()) {
 				level++
 			}
 		}
 	}
-	onlyRelay := m.pool.origins == 1 && m.isRelay(m.cfg.Self) // it has nobody to wait for
-	if m.now.Steady-m.catching.since < catchUpPatience && !onlyRelay {
-		m.catching.behind = level == 0 || 2*level < sources
-	} else {
-		m.catching.behind = level == 0 && sources > 0 // a relay may have only builders left
+	alone := m.isRelay() && m.cfg.Genesis.ShardSize(shard) == 1
+	if m.now.Steady-m.catching.since < catchUpPatience && !alone {
+		return level == 0 || 2*level < inputs
 	}
-	if !m.catching.behind {
-		m.forgetGoals() // each holds a peer's prints for a whole pool
-	}
+	return level == 0 && inputs > 0
 }
 
-// levelWith reports whether we have all that a peer held at some moment after since, and still holds.
-func (m *Mesh) levelWith(l *link, since item.Time) bool {
-	if l.goal == nil {
-		if l.offersIn == 0 || l.beat == nil || l.beat.Time < since.Add(-set.TickLength) {
-			return false
+// levelInputs counts the inputs in a shard, and those of them of which we have
+// all that they held at some moment since we fell behind.
+func (m *Mesh) levelInputs(shard int) (inputs, level int) {
+	since := m.clock.At(m.catching.since).Add(-set.TickLength)
+	for _, p := range m.peers.Linked() {
+		if !p.IsRelay() || m.shardOf(p.Node) != shard || !p.Subscribed || p.Beat != nil && !p.Heard() {
+			continue
 		}
-		l.goal = l.latest()
-	}
-	for _, cr := range l.goal.rows {
-		if pr := l.row(cr.Tick); pr != nil && m.current(cr.Tick) && !cr.origins.And(pr.origins).Within(m.pool.row(cr.Tick).known) {
-			return false
+		if m.now.Steady-max(p.SubscribedAt, m.catching.since) >= catchUpPatience && !m.fetcher.Trusted(p.Node) {
+			continue
+		}
+		if inputs++; p.Beat != nil && p.Beat.Time >= since && m.fetcher.Level(p.Node) {
+			level++
 		}
 	}
-	return true
+	return inputs, level
 }

@@ -21,8 +21,7 @@ func (m *Mesh) Finalized(e core.Finalized) {
 func (m *Mesh) Followered(e follower.Checked) *chain.Verdict {
 	outcome := m.follower.Checked(e)
 	if outcome.Offence != nil {
-		m.convict(m.link(outcome.Offender), outcome.Offence)
-		m.pullAll()
+		m.peers.Convict(outcome.Offender, outcome.Offence)
 	}
 	if outcome.Notice != nil {
 		m.settle(outcome.Notice.Settlement)
@@ -30,22 +29,11 @@ func (m *Mesh) Followered(e follower.Checked) *chain.Verdict {
 	return outcome.Verdict
 }
 
-// settle drops the segments of a finalized batch. Those that have not come yet
-// are marked as dropped too, so that a slower peer cannot bring them. A live
-// rival of a settled segment stays: its items were not in the batch.
+// settle drops the segments of a finalized batch.
 func (m *Mesh) settle(s *chain.Settlement) {
 	var dropped []*set.Segment
-	for _, settled := range s.Rows() {
-		if !m.current(settled.Tick) {
-			continue
-		}
-		r := m.pool.row(settled.Tick)
-		for origin := range settled.Origins.And(r.live).All() {
-			if s.Settles(r.cells[origin]) {
-				dropped = append(dropped, m.pool.drop(r, origin))
-			}
-		}
-		r.known = r.known.Or(settled.Origins)
+	for _, row := range s.Rows() {
+		dropped = append(dropped, m.pool.Settle(row.RowID, row.Origins, s.Settles)...)
 	}
 	m.drop(dropped)
 }

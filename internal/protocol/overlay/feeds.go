@@ -1,60 +1,78 @@
 package overlay
 
-import (
-	"cmp"
-	"slices"
-	"time"
+import "github.com/tidewater-chain/tidewater/genesis"
 
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/set"
-)
-
-// A relay feeds two builders at most. That is plenty until most relays are gone,
-// or in a network of a few; then builders compete for places, and these rules
-// keep any from going without.
+// Bounds on a relay's links.
 const (
-	// A builder in need can't tell an idle network from feeds that keep it in the
-	// dark, so it takes at least needyFeeds. It keeps them for needyFor, by when
-	// their trials have shown which are of no use.
-	needyFeeds = 8
-	needyFor   = 24 * set.TickLength
-	// turn is how long a builder keeps its last feed while another has none:
-	// enough to catch up, and short enough to be back within six ticks.
-	turn = set.TickLength
+	MaxRelayLinks   = 12 // its eight, and room to repair
+	MaxBuilderLinks = 2
 )
 
-// Needy notes that this builder has no news or no feed. An idle network keeps it
-// so for ever, so it backs off from full relays, but a new need starts afresh.
-func (o *Overlay) Needy(now time.Duration) {
-	if now >= o.needyUntil {
-		for _, c := range o.peers {
-			c.unsettled = 0
-		}
-	}
-	o.needyUntil = now + needyFor
+// A builder may have feedLinks for each feedsPer relays in the network.
+const feedLinks, feedsPer = 128, 4000
+
+// MaxFeeds is how many relays of one shard a builder links to.
+func MaxFeeds(g *genesis.Genesis) int {
+	return feedLinks * max(1, len(g.Relays)/feedsPer) / g.ShardCount()
 }
 
-// displaceable filters, in place, a relay's links to builders down to those that
-// may have to make room for one with the given need.
-func displaceable(now time.Duration, need wire.Need, links []Link) []Link {
-	return slices.DeleteFunc(links, func(l Link) bool {
-		switch {
-		case l.Health > New:
-			return false
-		case need == wire.NeedNone:
-			return l.Need != wire.NeedNone || !l.Spare
-		}
-		return l.Need >= need || !l.Spare && now-l.Since < turn
-	})
+// usualFeeds leaves an eighth of those places for the feeds of builders that have failed.
+func usualFeeds(g *genesis.Genesis) int { return ceilDiv(7*MaxFeeds(g), 8) }
+
+// feed is a relay's list of builders. The ring of feeds is cut into one run for each
+// builder, which heads the lists of that run. Their second choices all differ, so
+// that when a builder fails no other inherits more than its share.
+type feed struct {
+	g      *genesis.Genesis
+	first  int // its first choice, among the builders
+	offset int // its place in the run
+	want   int
 }
 
-// byClaim puts first the builder that has the weakest claim to its place.
-func byClaim(a, b Link) int {
-	lastFeed := func(l Link) int {
-		if l.Spare {
-			return 0
-		}
-		return 1
+func (l *Layout) feedOf(seat genesis.Seat) feed {
+	feeds, builders := l.shard(seat.Shard).feeds, len(l.g.Builders)
+	size, place := len(feeds.order), feeds.place(seat.Origin)
+	run := place * builders / size
+	f := feed{g: l.g, first: (run + seat.Shard) % builders, offset: place - ceilDiv(run*size, builders)}
+	switch usual := usualFeeds(l.g); {
+	case MaxBuilderLinks*ceilDiv(size, builders) <= usual:
+		f.want = min(MaxBuilderLinks, builders)
+	case f.offset < usual: // or else the builders are too few for every relay to have one
+		f.want = 1
 	}
-	return cmp.Or(cmp.Compare(b.Health, a.Health), lastFeed(a)-lastFeed(b), cmp.Compare(a.Need, b.Need), cmp.Compare(a.Since, b.Since))
+	return f
+}
+
+func (f feed) lane() Lane { return Lane{f.choice, len(f.g.Builders), f.want} }
+
+func (f feed) choice(step int) genesis.Node {
+	builders, index := len(f.g.Builders), f.first
+	if step > 0 {
+		index += 1 + (f.offset+step-1)%(builders-1)
+	}
+	return len(f.g.Relays) + index%builders
+}
+
+func (f feed) rank(builder genesis.Node) Rank {
+	builders, step := len(f.g.Builders), 0
+	if past := mod(builder-len(f.g.Relays)-f.first, builders); past > 0 {
+		step = 1 + mod(past-1-f.offset, builders-1)
+	}
+	return Rank{Detour: max(0, step+1-f.want), Order: step*len(f.g.Relays) + f.offset}
+}
+
+// builderLanes is every other builder, and in each shard a feed of last resort. Relays
+// dial their builders, so a builder dials one only when its first has failed.
+func (l *Layout) builderLanes(self genesis.Node) []Lane {
+	relays, builders := len(l.g.Relays), len(l.g.Builders)
+	other := func(step int) genesis.Node { return relays + (self-relays+1+step)%builders }
+	lanes := []Lane{{other, builders - 1, builders - 1}}
+	for shard := range l.shards {
+		feeds, run := l.shard(shard).feeds, mod(self-relays-shard, builders)
+		size := len(feeds.order)
+		start, end := ceilDiv(run*size, builders), ceilDiv((run+1)*size, builders)
+		fromStart := func(step int) genesis.Node { return l.relayAt(shard, feeds, start+step) }
+		lanes = append(lanes, Lane{fromStart, size, min(1, end-start)})
+	}
+	return lanes
 }

@@ -1,18 +1,18 @@
-// Package overlay decides who links to whom.
+// Package overlay says who should link to whom. It follows from genesis alone,
+// so nobody can choose their neighbours.
 //
-// The genesis seed shuffles the relays into four rings, on which even and odd
-// relays alternate. On each ring a relay links to its nearest healthy
-// successor, so it has eight relay links in all.
-// When peers die the rings close over them, and the graph is again a random one
-// of degree eight. When peers return, or a partition heals, nearer beats
-// farther and the old links come back. Nobody can choose their neighbours.
+// The seed shuffles each shard's relays into four rings, on which even and odd
+// columns alternate. On each ring a relay links to its nearest live successor,
+// so it has eight relay links in all. When peers die the rings close over them,
+// and the graph is again a random one of degree eight. When they return, or a
+// partition heals, nearer beats farther and the old links come back.
 //
-// A fifth ring holds the feeds: each builder starts at its own place on it, and
-// links to the nearest healthy relays from there. In a large network it first
-// tries those that are best placed to hear every relay soon.
+// A fifth ring deals each shard's relays out among the builders, as their feeds.
+// Every builder links to every other.
 package overlay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,72 +20,108 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-const (
-	relayRings = 4
-	// shufflePasses leaves hardly a repeated link among 64 relays. Under 16, some are unavoidable.
-	shufflePasses = 12
-	// maxFeeds is what fits in a builder's 45 MB/s at rated load. More feeds
-	// mean that an item need reach fewer relays before one of them is a feed.
-	maxFeeds = 112
-)
-
-// Shape is the part of an overlay that follows from genesis alone. Layout is the
-// one that ships; experiments/provers races others against it.
+// Shape is an overlay. Layout is the one that ships; experiments race others against it.
 type Shape interface {
 	// Lanes lists the peers that a node would dial.
 	Lanes(self genesis.Node) []Lane
-	// Distance is how many candidates from must pass over before it comes to the relay to.
-	Distance(from, to genesis.Node) int
-	// Share is how much of what to holds should come from a healthy link with
-	// from. If it is 0, nothing is offered that way.
-	Share(from, to genesis.Node) float64
+	// Rank says how good a claim a peer has to a link with self, if it may have one.
+	Rank(self, peer genesis.Node) (Rank, bool)
 	// Phase is how long after a tick's start a node does its tick's work.
 	Phase(self genesis.Node) time.Duration
 }
 
-// Lane is a list of candidates, of which a node links to the first Want that are healthy.
+// Lane is a list of candidates, of which a node links to the first Want that are alive.
 type Lane struct {
 	Candidate    func(step int) genesis.Node
 	Length, Want int
 }
 
+// Rank orders a node's links. Lower is better.
+type Rank struct {
+	// Detour is how many nearer candidates were passed over. It is 0 for the links of a healthy network.
+	Detour int
+	// Order breaks ties. Among relays, it is the order in which they are taken as inputs.
+	Order int
+}
+
+// Compare orders ranks, best first.
+func (r Rank) Compare(s Rank) int { return cmp.Or(r.Detour-s.Detour, r.Order-s.Order) }
+
 // Layout is the rings. It is not safe for concurrent use.
 type Layout struct {
 	g      *genesis.Genesis
-	rings  [relayRings]ring
-	feeds  ring
-	chosen [][]genesis.Node // for each builder; worked out when first needed, which for a relay is seldom
+	shards []*shard // drawn when first needed: a relay needs only its own
 }
 
-// NewLayout draws the rings.
-func NewLayout(g *genesis.Genesis) *Layout {
-	l := &Layout{g: g, feeds: newRing(g, relayRings, nil)}
-	for i := range l.rings {
-		l.rings[i] = newRing(g, i, l.rings[:i])
+type shard struct {
+	rings [genesis.Rings]ring
+	feeds ring
+}
+
+// NewLayout returns a network's layout.
+func NewLayout(g *genesis.Genesis) *Layout { return &Layout{g, make([]*shard, g.ShardCount())} }
+
+func (l *Layout) shard(index int) *shard {
+	if l.shards[index] == nil {
+		s := &shard{feeds: newRing(l.g, index, genesis.Rings, nil)}
+		for i := range s.rings {
+			s.rings[i] = newRing(l.g, index, i, s.rings[:i])
+		}
+		l.shards[index] = s
 	}
-	return l
+	return l.shards[index]
+}
+
+// Lanes implements Shape.
+func (l *Layout) Lanes(self genesis.Node) (lanes []Lane) {
+	if !l.g.IsRelay(self) {
+		return l.builderLanes(self)
+	}
+	seat := l.g.Seat(self)
+	for _, r := range l.shard(seat.Shard).rings {
+		successor := func(step int) genesis.Node { return l.relayAt(seat.Shard, r, r.place(seat.Origin)+1+step) }
+		lanes = append(lanes, Lane{successor, len(r.order) - 1, 1})
+	}
+	return append(lanes, l.feedOf(seat).lane())
+}
+
+func (l *Layout) relayAt(shard int, r ring, place int) genesis.Node {
+	return l.g.RelayAt(genesis.Seat{Shard: shard, Origin: r.at(place)})
+}
+
+// Rank implements Shape. A relay ranks its successors before its predecessors, so
+// with a fan-in of four each ring carries proofs one way.
+func (l *Layout) Rank(self, peer genesis.Node) (Rank, bool) {
+	switch g := l.g; {
+	case self == peer:
+		return Rank{}, false
+	case !g.IsRelay(self) && !g.IsRelay(peer):
+		return Rank{}, true
+	case !g.IsRelay(self):
+		return l.feedOf(g.Seat(peer)).rank(self), true
+	case !g.IsRelay(peer):
+		return l.feedOf(g.Seat(self)).rank(peer), true
+	}
+	ours, theirs := l.g.Seat(self), l.g.Seat(peer)
+	if ours.Shard != theirs.Shard {
+		return Rank{}, false
+	}
+	var ranks []Rank
+	for i, r := range l.shard(ours.Shard).rings {
+		ahead := r.place(theirs.Origin) - r.place(ours.Origin)
+		ranks = append(ranks, Rank{r.wrap(ahead - 1), i}, Rank{r.wrap(-ahead - 1), genesis.Rings + i})
+	}
+	return slices.MinFunc(ranks, Rank.Compare), true
 }
 
 // Peers lists a node's links when every node is healthy: relays first, then builders.
-func (l *Layout) Peers(self genesis.Node) []genesis.Node {
-	var peers []genesis.Node
-	for _, lane := range l.Lanes(self) {
-		for step := range min(lane.Want, lane.Length) {
-			peers = append(peers, lane.Candidate(step))
+func (l *Layout) Peers(self genesis.Node) (peers []genesis.Node) {
+	for peer := range l.g.Nodes() {
+		if rank, ok := l.Rank(self, peer); ok && rank.Detour == 0 {
+			peers = append(peers, peer)
 		}
 	}
-	if l.g.IsRelay(self) {
-		for _, r := range l.rings {
-			peers = append(peers, r.at(r.place(self)-1))
-		}
-		for b := len(l.g.Relays); b < l.g.Nodes(); b++ {
-			if l.Distance(b, self) < l.feedCount() {
-				peers = append(peers, b)
-			}
-		}
-	}
-	slices.Sort(peers)
-	return slices.DeleteFunc(slices.Compact(peers), func(p genesis.Node) bool { return p == self })
+	return peers
 }
 
 // Peers is NewLayout(g).Peers(self), for callers that ask about one node.
@@ -94,7 +130,7 @@ func Peers(g *genesis.Genesis, self genesis.Node) []genesis.Node { return NewLay
 // Phase is how long after a tick's start a node does its tick's work. A relay's
 // peers are half a tick from it, which is time for a fold and a pull over a long
 // link: so an item makes two hops a tick, and never just misses one. Builders
-// pass nothing on, and are merely spread out.
+// are merely spread out.
 //
 // A fold that takes over half a tick misses every such turn, and a hop then takes
 // three. In lockstep all relays have one phase, and a hop takes one tick.
@@ -103,104 +139,10 @@ func Phase(g *genesis.Genesis, self genesis.Node) time.Duration {
 	case g.IsRelay(self) && g.Lockstep:
 		return set.TickLength / 4
 	case g.IsRelay(self):
-		return set.TickLength/4 + time.Duration(self%2)*set.TickLength/2
+		return set.TickLength/4 + time.Duration(g.Seat(self).Origin%2)*set.TickLength/2
 	}
-	return time.Duration(draw(g.Seed, relayRings+1, self)%uint64(set.TickLength.Milliseconds())) * time.Millisecond
+	return time.Duration(g.Draw(genesis.Rings+1, self)%uint64(set.TickLength.Milliseconds())) * time.Millisecond
 }
 
 // Phase implements Shape.
 func (l *Layout) Phase(self genesis.Node) time.Duration { return Phase(l.g, self) }
-
-// Share implements Shape: every relay holds everything, and a builder offers nothing.
-func (l *Layout) Share(from, _ genesis.Node) float64 {
-	if l.g.IsRelay(from) {
-		return 1
-	}
-	return 0
-}
-
-// feedCount uses at most three quarters of the relays' places for builders, so
-// that a builder whose feeds fail has somewhere to go. But it is two if there
-// is room for that at all, so that no one relay decides what a builder sees.
-func (l *Layout) feedCount() int {
-	relays := len(l.g.Relays)
-	builders := len(l.g.Builders)
-	return min(maxFeeds, relays, max(3*relays/(2*builders), min(2, 2*relays/builders)))
-}
-
-// Lanes implements Shape.
-func (l *Layout) Lanes(self genesis.Node) []Lane {
-	relays := len(l.g.Relays)
-	if !l.g.IsRelay(self) {
-		return []Lane{l.feedLane(self)}
-	}
-	lanes := make([]Lane, relayRings)
-	for i, r := range l.rings {
-		lanes[i] = Lane{r.from(r.place(self) + 1), relays - 1, 1}
-	}
-	return lanes
-}
-
-func (l *Layout) firstFeed(builder genesis.Node) int {
-	return (builder - len(l.g.Relays)) * len(l.g.Relays) / len(l.g.Builders)
-}
-
-// Distance implements Shape.
-func (l *Layout) Distance(from, to genesis.Node) int {
-	if !l.g.IsRelay(from) {
-		return l.feedDistance(from, to)
-	}
-	nearest := len(l.g.Relays)
-	for _, r := range l.rings {
-		nearest = min(nearest, r.wrap(r.place(to)-r.place(from)-1))
-	}
-	return nearest
-}
-
-// ring is the relays in a shuffled order, with the even ones at the even places.
-type ring struct{ order, places []uint16 }
-
-// newRing shuffles the relays, and then again those that would follow a relay
-// they are already next to on an earlier ring: a repeated link is one link fewer.
-func newRing(g *genesis.Genesis, stream int, earlier []ring) ring {
-	n := len(g.Relays)
-	r := ring{make([]uint16, n), make([]uint16, n)}
-	for i := range n {
-		r.order[i], r.places[i] = uint16(i), uint16(i)
-	}
-	for pass := range shufflePasses {
-		for place := range n {
-			repeats := func(e ring) bool { return e.adjacent(r.at(place-1), r.at(place)) }
-			if pass == 0 || slices.ContainsFunc(earlier, repeats) {
-				alike := (n + 1 - place%2) / 2
-				r.swap(place, place%2+2*int(draw(g.Seed, stream, pass*n+place)%uint64(alike)))
-			}
-		}
-	}
-	return r
-}
-
-func (r ring) swap(i, j int) {
-	r.order[i], r.order[j] = r.order[j], r.order[i]
-	r.places[r.order[i]], r.places[r.order[j]] = uint16(i), uint16(j)
-}
-
-func (r ring) adjacent(a, b genesis.Node) bool {
-	return r.at(r.place(a)+1) == b || r.at(r.place(b)+1) == a
-}
-
-func (r ring) from(start int) func(step int) genesis.Node {
-	return func(step int) genesis.Node { return r.at(start + step) }
-}
-
-func (r ring) wrap(place int) int           { return (place%len(r.order) + len(r.order)) % len(r.order) }
-func (r ring) at(place int) genesis.Node    { return int(r.order[r.wrap(place)]) }
-func (r ring) place(relay genesis.Node) int { return int(r.places[relay]) }
-
-// draw is SplitMix64's output at a position, which any language can reproduce in a few lines.
-func draw(seed uint64, stream, index int) uint64 {
-	z := seed + (uint64(stream)<<32+uint64(index)+1)*0x9e3779b97f4a7c15
-	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
-	z = (z ^ z>>27) * 0x94d049bb133111eb
-	return z ^ z>>31
-}

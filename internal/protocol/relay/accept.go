@@ -85,7 +85,7 @@ func (r *Relay) screen(from fair.Source, id item.ID, body item.Body) *core.Refus
 		return nil
 	}
 	if why := r.notReady(); why != "" {
-		r.gate.Away(r.mesh.Steady())
+		r.gate.Away()
 		return core.Refuse(core.CodeNotReady, "this relay is not ready: %s; try again, or try another", why)
 	}
 	if rejection := checkLifetime(body.Expiry(), r.mesh.Time()); rejection != nil {
@@ -102,26 +102,6 @@ func checkLifetime(expiry, now item.Time) *core.Refusal {
 		return core.Reject(core.CodeExpiresSoon, "the item expires in %v; give it at least %v", expiry.Sub(now), item.MinLifetime)
 	case expiry > now.Add(item.MaxLifetime):
 		return core.Reject(core.CodeExpiresLate, "the item expires at %d, and it is %d; give it at most %v", expiry, now, item.MaxLifetime)
-	}
-	return nil
-}
-
-// admit asks the gate last, so that only what this relay could have carried counts as its demand.
-func (r *Relay) admit(from fair.Source) *core.Refusal {
-	g := r.cfg.Genesis
-	switch {
-	case r.mesh.Steady() < r.diskRetry:
-		r.gate.Away(r.mesh.Steady())
-		return r.diskRefusal()
-	case r.mesh.Pending() >= g.PoolLimit() && r.ownItems+len(r.unfolded) >= g.PoolLimit()/len(g.Relays):
-		// A relay keeps its equal share of the pool, whoever has filled the rest.
-		return core.Refuse(core.CodePoolFull, "%d items are pending, and the limit is %d; try again after the next block", r.mesh.Pending(), g.PoolLimit())
-	case r.proverBusy():
-		return core.Refuse(core.CodeProverBusy, "this relay could not prove the item in time, with %d ahead of it; try again, or try another", len(r.unfolded))
-	case !r.shares.Admits(from, r.gate.Room(r.mesh.Steady()), r.gate.PerTick()):
-		r.gate.Refused()
-		r.shares.Note(from, false)
-		return core.Refuse(core.CodeOverRating, "this relay may take %.1f items a second now, of the network's %d, and your address has had its share; try again, or try another", r.gate.Allowance(), g.RatedItemsPerS)
 	}
 	return nil
 }
@@ -180,7 +160,8 @@ func (r *Relay) itemChecked(e itemChecked) {
 			return
 		}
 		q.took = true
-		r.gate.Take()
+		r.gate.Take(len(q.Body))
+		r.window.taken++
 		r.shares.Note(q.Source, true)
 		r.logging[r.nextSeq], r.unfolded[r.nextSeq] = q, struct{}{}
 		r.mesh.Emit(core.Log{Seq: r.nextSeq, Body: q.Body, Proof: q.Proof})

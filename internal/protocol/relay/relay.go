@@ -13,8 +13,9 @@ package relay
 import (
 	"time"
 
-	"github.com/tidewater-chain/tidewater/internal/protocol/admission"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/item"
@@ -25,7 +26,9 @@ import (
 type Relay struct {
 	cfg       core.Config
 	mesh      *mesh.Mesh
-	gate      *admission.Gate
+	seat      genesis.Seat
+	gate      *credit.Gate
+	window    window
 	stories   stories
 	draining  bool
 	started   bool
@@ -40,8 +43,9 @@ type Relay struct {
 
 // New returns a relay that carries on from what its disk held.
 func New(cfg core.Config, recovered core.Recovered) *Relay {
-	r := &Relay{cfg: cfg, gate: admission.NewGate(cfg.Genesis, cfg.Self), stories: newStories()}
+	r := &Relay{cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), stories: newStories()}
 	r.mesh = mesh.New(cfg, role{r})
+	r.gate = credit.NewGate(r.mesh.Ledger(), r.seat.Origin)
 	r.intake = newIntake(recovered)
 	r.recovering = &recovered
 	r.stories.restore(recovered.Stories)
@@ -124,8 +128,9 @@ func (r *Relay) notReady() string {
 type role struct{ *Relay }
 
 func (r role) Tick() {
-	r.gate.Tick(r.mesh.Row())
-	r.shares.Tick(r.gate.PerTick())
+	r.gate.Tick()
+	r.window.tick(r.mesh.ShortOfCPU() || r.undelivered())
+	r.shares.Tick(r.perTick())
 	if r.mesh.Clock().Trusted() {
 		r.stories.sweep(r.mesh.Time(), r.cfg.Genesis.BlockInterval() == 0)
 	}
@@ -139,8 +144,7 @@ func (r role) Tick() {
 
 func (r role) Proven(segments []*set.Segment) {
 	for _, s := range segments {
-		r.gate.Observe(s)
-		if s.Name().Origin == r.cfg.Self {
+		if s.Name().Origin == r.seat.Origin {
 			r.ownItems += s.Len()
 			r.lastName = max(r.lastName, s.Name().Tick) // peers remember what a lost disk forgot
 			if s.Name() != r.closedName {
@@ -152,7 +156,7 @@ func (r role) Proven(segments []*set.Segment) {
 
 func (r role) Dropped(segments []*set.Segment) {
 	for _, s := range segments {
-		if s.Name().Origin == r.cfg.Self {
+		if s.Name().Origin == r.seat.Origin {
 			r.ownItems -= s.Len()
 			r.endStories(s)
 		}
@@ -160,5 +164,3 @@ func (r role) Dropped(segments []*set.Segment) {
 }
 
 func (r role) Folded() { r.segmentFolded() }
-
-func (r role) Sheds(name set.Name) bool { return r.gate.Sheds(name) }

@@ -56,8 +56,11 @@ func (r *Relay) enqueue(logged core.Log) {
 	r.waiting = append(r.waiting, run{part, []item.Body{logged.Body}, []uint64{logged.Seq}, r.mesh.Ticks()})
 }
 
-// ownInputs is how many parts one tick's fold takes at most: half of what the prover has time for.
-func (r *Relay) ownInputs() int { return max(1, (r.mesh.InputBudget()-1)/2) }
+// ownInputs is how many parts one tick's fold takes at most. The peers' proofs come first, for up to half of the time.
+func (r *Relay) ownInputs() int {
+	inputs := r.mesh.InputBudget() - 1
+	return inputs - min(r.cfg.Genesis.Inputs(), inputs/2)
+}
 
 func (r *Relay) maxBundlers() int { return min(max(r.cfg.Cores-1, 1), maxBundlers) }
 
@@ -135,12 +138,7 @@ func (r *Relay) bundled(e bundled) {
 
 // fold closes this tick's segment, and starts the tick's fold.
 func (r *Relay) fold() {
-	own := r.closeSegment()
-	inputs := r.mesh.InputBudget() - 1
-	if own != nil {
-		inputs -= len(own.Parts)
-	}
-	r.mesh.Fold(own, inputs)
+	r.mesh.Fold(r.closeSegment())
 	if len(r.waiting) == 0 && r.bundlers == 0 {
 		r.backlog = false
 	}
@@ -150,7 +148,7 @@ func (r *Relay) fold() {
 func (r *Relay) freshName() (set.Name, bool) {
 	clock, row := r.mesh.Clock(), r.mesh.Row()
 	used := max(r.lastName, set.TickAt(clock.At(r.startedAt))+restartGap)
-	return set.Name{Tick: max(row, used+1), Origin: r.cfg.Self}, clock.Confirmed() && used <= row
+	return set.Name{Tick: max(row, used+1), Shard: r.seat.Shard, Origin: r.seat.Origin}, clock.Confirmed() && used <= row
 }
 
 func (r *Relay) closeSegment() *proof.Own {
@@ -166,6 +164,7 @@ func (r *Relay) closeSegment() *proof.Own {
 	if err != nil {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
 	}
+	r.window.closed(name, r.mesh.Steady())
 	return &proof.Own{Segment: segment, Parts: parts, Secret: r.cfg.Key.Origin()}
 }
 

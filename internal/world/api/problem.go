@@ -39,7 +39,7 @@ func statusOf(r *core.Refusal) int {
 		return http.StatusMethodNotAllowed
 	case codeOversized:
 		return http.StatusRequestEntityTooLarge
-	case core.CodeOverRating, core.CodeProverBusy:
+	case core.CodeOverRating, core.CodeRelayBusy, core.CodeProverBusy:
 		return http.StatusTooManyRequests
 	case codeInternal:
 		return http.StatusInternalServerError

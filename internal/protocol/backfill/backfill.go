@@ -1,0 +1,233 @@
+// Package backfill lets builders fill each other's gaps.
+//
+// Invariant: a cell that is live at one honest builder is asked for by every other
+// that can reach it, as soon as the mesh should have brought it. So an item needs
+// no honest relay but its origin, which feeds a builder itself.
+//
+// Builders tell each other which cells they have. One that lacks some names them to a
+// builder that has them, which proves just those, and offers that small set like any peer.
+package backfill
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// A row is announced from announceAge, when most of it has come and one bitmap says it all.
+	// From dueAge, the mesh has brought 99 cells in 100, and there is still time for a patch.
+	announceAge = 2
+	dueAge      = 3 * set.TickLength
+	// patience is how long one builder has to deliver before another is asked too.
+	patience = set.TickLength
+	// maxAsked is how many builders are asked at once, for different cells.
+	maxAsked = 4
+)
+
+// Backfill is one builder's dealings with the others. Times are of the steady clock.
+type Backfill struct {
+	g       *genesis.Genesis
+	pool    *pool.Pool
+	members map[*peers.Peer]*member
+}
+
+// member is another builder.
+type member struct {
+	misses    int           // wants in a row that it did not fill in time
+	nextPatch time.Duration // when it may be sent one
+	proving   bool          // a patch for it
+
+	// These belong to a link.
+	told    map[set.RowID]set.Bitmap // nil before our first Have
+	has     map[set.RowID]set.Bitmap // that we may lack; nil before its first Have
+	asked   []wire.Cells
+	askedAt time.Duration
+	wants   []wire.Cells
+}
+
+// New returns the backfill of a builder with no links.
+func New(g *genesis.Genesis, p *pool.Pool) *Backfill {
+	return &Backfill{g: g, pool: p, members: map[*peers.Peer]*member{}}
+}
+
+func (b *Backfill) member(peer *peers.Peer) *member {
+	if b.members[peer] == nil {
+		b.members[peer] = new(member)
+	}
+	return b.members[peer]
+}
+
+// Unlinked forgets what was said on a link that has ended.
+func (b *Backfill) Unlinked(peer *peers.Peer) {
+	m := b.member(peer)
+	*m = member{misses: m.misses, nextPatch: m.nextPatch, proving: m.proving}
+}
+
+// Announce tells a builder of the cells that have become live, youngest first. The first
+// time on a link it tells all, and later it leaves a third of the link's budget for patches.
+func (b *Backfill) Announce(peer *peers.Peer) {
+	m, have := b.member(peer), new(wire.Have)
+	first, room := m.told == nil, peer.Room()-wire.SetBudget(b.g)/3
+	if first {
+		m.told = map[set.RowID]set.Bitmap{}
+	}
+	for _, r := range slices.Backward(b.pool.Rows()) {
+		if r.Live.Empty() {
+			delete(m.told, r.ID)
+			continue
+		}
+		news := r.Live.Minus(m.told[r.ID])
+		if news == nil || b.pool.Age(r.ID) < announceAge {
+			continue
+		}
+		if room -= wire.RowBytes(news); room < 0 && !first {
+			break
+		}
+		have.Rows, m.told[r.ID] = append(have.Rows, wire.Cells{RowID: r.ID, Origins: news}), slices.Clone(r.Live)
+	}
+	if len(m.told) > 2*len(b.pool.Rows()) {
+		maps.DeleteFunc(m.told, func(id set.RowID, _ set.Bitmap) bool { return !b.pool.Current(id) })
+	}
+	if first {
+		peer.SendWhole(have)
+	} else if len(have.Rows) > 0 {
+		peer.Send(have)
+	}
+}
+
+// Have takes a builder's announcement, and reports whether it has something that is due.
+func (b *Backfill) Have(peer *peers.Peer, have *wire.Have, at item.Time) (due bool) {
+	m := b.member(peer)
+	if m.has == nil {
+		m.has = map[set.RowID]set.Bitmap{}
+	}
+	for _, cells := range have.Rows {
+		if news := b.news(cells); news != nil {
+			m.has[cells.RowID] = m.has[cells.RowID].Or(news)
+			due = due || isDue(cells.RowID, at)
+		}
+	}
+	return due
+}
+
+func isDue(id set.RowID, at item.Time) bool { return id.Tick.Start().Add(dueAge) <= at }
+
+func (b *Backfill) news(cells wire.Cells) set.Bitmap {
+	if !b.pool.Current(cells.RowID) {
+		return nil
+	}
+	return b.pool.Find(cells.RowID).News(cells.Origins)
+}
+
+// Level reports whether we have all that a builder has announced, as far as it is due.
+func (b *Backfill) Level(peer *peers.Peer, at item.Time) bool {
+	m := b.member(peer)
+	return m.has != nil && len(b.due(m, at)) == 0
+}
+
+// due lists the cells that a builder has and that we should have by now, youngest first.
+func (b *Backfill) due(m *member, at item.Time) (rows []wire.Cells) {
+	for id, origins := range m.has {
+		switch news := b.news(wire.Cells{RowID: id, Origins: origins}); {
+		case news == nil:
+			delete(m.has, id)
+		case isDue(id, at):
+			rows = append(rows, wire.Cells{RowID: id, Origins: news})
+		}
+	}
+	slices.SortFunc(rows, func(x, y wire.Cells) int { return y.Compare(x.RowID) })
+	return rows
+}
+
+// Ask asks for the cells that are due, each of one builder, and the most reliable first.
+// Builders begin their search at different places, so that no one serves all.
+func (b *Backfill) Ask(now time.Duration, at item.Time, builders []*peers.Peer) {
+	awaited, asking := map[set.RowID]set.Bitmap{}, 0
+	await := func(rows []wire.Cells) {
+		asking++
+		for _, cells := range rows {
+			awaited[cells.RowID] = awaited[cells.RowID].Or(cells.Origins)
+		}
+	}
+	for _, peer := range builders {
+		if m := b.member(peer); b.awaits(m, now) {
+			await(m.asked)
+		}
+	}
+	slices.SortStableFunc(builders, func(p, q *peers.Peer) int { return cmp.Compare(b.member(p).misses, b.member(q).misses) })
+	for _, peer := range builders {
+		m := b.member(peer)
+		if asking >= maxAsked || now-m.askedAt < patience && m.askedAt != 0 {
+			continue
+		}
+		if want := b.want(m, at, awaited, peer.Room()); want != nil {
+			m.asked, m.askedAt = want, now
+			peer.Send(&wire.Want{Rows: want})
+			await(want)
+		}
+	}
+}
+
+// awaits reports whether a builder still has time to deliver what it was asked for.
+func (b *Backfill) awaits(m *member, now time.Duration) bool {
+	switch {
+	case m.asked == nil:
+		return false
+	case !slices.ContainsFunc(m.asked, func(cells wire.Cells) bool { return b.news(cells) != nil }):
+		m.misses = 0
+	case now-m.askedAt < patience:
+		return true
+	default:
+		m.misses++
+	}
+	m.asked = nil
+	return false
+}
+
+// want takes as many rows as the other end has room to offer.
+func (b *Backfill) want(m *member, at item.Time, awaited map[set.RowID]set.Bitmap, room int) (want []wire.Cells) {
+	theirRoom := wire.SetBudget(b.g)/3 - wire.MessageBytes
+	for _, cells := range b.due(m, at) {
+		if cells.Origins = cells.Origins.Minus(awaited[cells.RowID]); cells.Origins == nil {
+			continue
+		}
+		bytes := wire.RowBytes(cells.Origins, nil)
+		if room, theirRoom = room-bytes, theirRoom-bytes-wire.ChangeBytes; room < wire.MessageBytes || theirRoom < 0 || len(want) == wire.MaxRows {
+			break
+		}
+		want = append(want, cells)
+	}
+	return want
+}
+
+// Want takes a builder's request, in place of any that has not been served.
+func (b *Backfill) Want(peer *peers.Peer, want *wire.Want) { b.member(peer).wants = want.Rows }
+
+// Serve returns the cells to prove for a builder now, if any. Proven must follow.
+func (b *Backfill) Serve(now time.Duration, peer *peers.Peer) map[set.RowID]set.Bitmap {
+	m := b.member(peer)
+	if m.wants == nil || m.proving || now < m.nextPatch {
+		return nil
+	}
+	wanted := make(map[set.RowID]set.Bitmap, len(m.wants))
+	for _, cells := range m.wants {
+		wanted[cells.RowID] = cells.Origins
+	}
+	m.wants, m.proving = nil, true
+	return wanted
+}
+
+// Proven notes that a patch is done. Patches are a tick apart on average, and never less than half of one.
+func (b *Backfill) Proven(now time.Duration, peer *peers.Peer) {
+	m := b.member(peer)
+	m.proving, m.nextPatch = false, max(m.nextPatch, now-set.TickLength/2)+set.TickLength
+}

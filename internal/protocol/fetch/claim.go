@@ -1,0 +1,260 @@
+package fetch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// keptClaims is how many verified claims a source keeps: the newest, and one whose
+// bodies have had a tick longer to arrive.
+const keptClaims = 2
+
+// claimRow is one row of a claim. It is immutable, so claims share those that have not changed.
+type claimRow struct {
+	set.Head
+	origins set.Bitmap
+}
+
+// Claim is a peer's set as of one offer, and in time that offer's proof.
+type Claim struct {
+	fetcher *Fetcher
+	source  *source
+	view    *view
+	number  uint64
+	cutoff  item.Time
+	rows    []claimRow
+	proof   proof.Proof
+
+	unopened []claimRow // rows that may hold something that is wanted, oldest first
+	opened   []*set.Row // rows whose roots we have recomputed
+}
+
+// Peer says whose claim it is.
+func (c *Claim) Peer() genesis.Node { return c.source.peer }
+
+// Input returns the claim as the input of a fold, with no row open.
+func (c *Claim) Input() proof.Input {
+	heads := make([]set.Head, len(c.rows))
+	for i, r := range c.rows {
+		heads[i] = r.Head
+	}
+	return proof.Input{Proof: c.proof, Cutoff: c.cutoff, Heads: heads}
+}
+
+func (c *Claim) row(id set.RowID) claimRow {
+	if i, found := slices.BinarySearchFunc(c.rows, id, func(r claimRow, id set.RowID) int { return r.Compare(id) }); found {
+		return c.rows[i]
+	}
+	return claimRow{}
+}
+
+// Origins returns the cells of a row that Open is likely to give, at the cost of a few words.
+func (c *Claim) Origins(id set.RowID) set.Bitmap {
+	if c.source.shard != anyShard && c.source.shard != id.Shard {
+		return nil
+	}
+	if cr := c.row(id); cr.origins != nil && (c.cached(id) != nil || c.complete(cr)) {
+		return cr.origins
+	}
+	return nil
+}
+
+// Open recomputes a row from the pool, or returns nil if that can't be done now.
+func (c *Claim) Open(id set.RowID) *set.Row {
+	if cr := c.row(id); c.cached(id) == nil && cr.origins != nil && c.complete(cr) {
+		c.build(cr, nil)
+	}
+	return c.cached(id)
+}
+
+func (c *Claim) cached(id set.RowID) *set.Row {
+	for _, r := range c.opened {
+		if r.ID() == id {
+			return r
+		}
+	}
+	return nil
+}
+
+func (c *Claim) complete(cr claimRow) bool {
+	vr := c.view.row(cr.RowID)
+	return vr != nil && cr.origins.Common(vr.missing) == 0
+}
+
+func (c *Claim) reopen(id set.RowID) {
+	if cr := c.row(id); cr.origins != nil && !slices.ContainsFunc(c.unopened, func(r claimRow) bool { return r.RowID == id }) {
+		c.unopened = slices.Insert(c.unopened, 0, cr)
+	}
+}
+
+// build recomputes a row, with the given cells whole. If it fails, it returns the
+// cells that the pool lacks; or none, if it lacks none and the root is wrong.
+func (c *Claim) build(cr claimRow, whole set.Bitmap) (_ *set.Row, lacking set.Bitmap) {
+	vr, r := c.view.row(cr.RowID), c.fetcher.pool.Find(cr.RowID)
+	segments := make([]*set.Segment, 0, cr.origins.Len())
+	for origin := range cr.origins.All() {
+		s := c.view.version(vr, r, origin)
+		if s == nil || s.IsStub() && whole.Has(origin) {
+			lacking.Add(origin)
+		}
+		segments = append(segments, s)
+	}
+	if lacking != nil {
+		return nil, lacking
+	}
+	row, err := set.NewRow(segments)
+	if err != nil || row.Head() != cr.Head {
+		return nil, nil
+	}
+	c.opened = append(slices.DeleteFunc(c.opened, func(old *set.Row) bool { return old.ID() == cr.RowID }), row)
+	return row, nil
+}
+
+// Checked is the outcome of verifying a claim's proof. It is for Fetcher.Checked.
+type Checked struct {
+	claim *Claim
+	err   error
+}
+
+// Proof takes a peer's proof.
+func (f *Fetcher) Proof(peer genesis.Node, message *wire.Proof) error {
+	s := f.source(peer)
+	c := s.latest
+	switch {
+	case s.view == nil: // it was on its way when we unsubscribed
+		return nil
+	case c == nil:
+		return errors.New("there is no offer for it to prove")
+	}
+	s.latest, s.unproved, c.proof = nil, 0, message.Proof
+	f.check(c)
+	return nil
+}
+
+func (f *Fetcher) check(c *Claim) {
+	in := c.Input()
+	f.owner.Emit(core.Task{Lane: core.LanePeer, Run: func(system proof.System) core.Event {
+		return Checked{c, system.Verify(in.Statement(), in.Proof)}
+	}})
+}
+
+// Checked takes the outcome of a check.
+func (f *Fetcher) Checked(e Checked) {
+	c, s := e.claim, e.claim.source
+	switch {
+	case proof.Invalid(e.err):
+		f.convict(s, e.err)
+	case s.view != c.view:
+	case e.err != nil:
+		if s.recheck == nil || s.recheck.number < c.number {
+			s.recheck = c
+		}
+	default:
+		s.proved, c.unopened = true, slices.Clone(c.rows)
+		s.view.credit(c, f.pool)
+		s.verified = append(s.verified, c)
+		slices.SortFunc(s.verified, func(a, b *Claim) int { return cmp.Compare(a.number, b.number) })
+		s.verified = slices.Delete(s.verified, 0, max(0, len(s.verified)-keptClaims))
+		f.work(s, f.trusted(s))
+	}
+}
+
+// harvest opens those rows of a source's verified claims that hold something
+// wanted and have nothing missing, youngest first. What they hold becomes live.
+func (f *Fetcher) harvest(s *source) {
+	budget := stepCells
+	for _, c := range slices.Backward(s.verified) {
+		// A claim whose cutoff is in the future is true all the same. But it covers
+		// none of the items that expire before then, so it waits.
+		if c.cutoff > f.time.Add(set.TickLength) {
+			continue
+		}
+		var proven []*set.Segment
+		for i := len(c.unopened) - 1; i >= 0 && budget > 0 && !s.closed; i-- {
+			if f.harvestRow(c, c.unopened[i], &proven, &budget) {
+				c.unopened = slices.Delete(c.unopened, i, i+1)
+			}
+		}
+		if len(proven) > 0 {
+			f.owner.Proven(c, proven)
+		}
+	}
+}
+
+// harvestRow reports whether the claim has nothing more to give in a row.
+func (f *Fetcher) harvestRow(c *Claim, cr claimRow, proven *[]*set.Segment, budget *int) (done bool) {
+	if !f.pool.Current(cr.RowID) {
+		return f.pool.Age(cr.RowID) > 0
+	}
+	vr := c.view.row(cr.RowID)
+	if vr == nil {
+		return true
+	}
+	if cr.origins.Common(vr.missing) > 0 {
+		return false
+	}
+	r := f.pool.Row(cr.RowID)
+	news := r.News(cr.origins)
+	if news == nil {
+		return true
+	}
+	if !f.owner.Keeps(c) {
+		return false
+	}
+	*budget -= cr.origins.Len()
+	opened, lacking := c.build(cr, news.Minus(f.stubsWillDo(cr.RowID, r)))
+	if opened == nil && lacking == nil {
+		if lacking = vr.distrust(cr); lacking == nil {
+			f.convict(c.source, fmt.Errorf("row %v does not have the root that was claimed", cr.RowID))
+		}
+	}
+	if opened == nil {
+		vr.missing = vr.missing.Or(lacking).And(vr.origins)
+		if vr.missing.Empty() {
+			vr.missing = nil
+		}
+		return !lacking.Within(vr.origins) // what the peer has dropped since, it will leave out of its next claim
+	}
+	*proven = f.prove(r, opened, news, *proven)
+	return true
+}
+
+// distrust stops assuming versions in a row, and returns the cells of a claim for which it was.
+func (r *viewRow) distrust(cr claimRow) (assumed set.Bitmap) {
+	r.strict = true
+	for origin := range cr.origins.All() {
+		if r.print(origin) == 0 {
+			assumed.Add(origin)
+		}
+	}
+	return assumed
+}
+
+// prove makes live, or defers, the wanted cells of an opened row.
+func (f *Fetcher) prove(r *pool.Row, opened *set.Row, news set.Bitmap, proven []*set.Segment) []*set.Segment {
+	for _, s := range opened.Pick(r.Contested()) {
+		if origin := s.Name().Origin; r.Live.Has(origin) && r.Cell(origin).Digest() != s.Digest() {
+			f.pool.Shard(r.ID.Shard).Equivocators.Add(origin)
+		}
+	}
+	w := f.wish(r.ID)
+	for _, s := range opened.Pick(news) {
+		if w.resumed.Remove(s.Name().Origin); s.IsStub() || !f.owner.Carry(s) {
+			r.Defer(s)
+			continue
+		}
+		r.Prove(s)
+		proven = append(proven, s)
+	}
+	return proven
+}

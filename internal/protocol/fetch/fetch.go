@@ -1,0 +1,332 @@
+// Package fetch turns peers' offers into live segments: it decides what to ask of
+// whom, checks what comes, and opens peers' proofs down to it.
+//
+//	offered  an offer adds the cell to our view of the peer's set      view.go
+//	held     a version of it has come, pushed or pulled                 pull.go
+//	live     a verified claim was opened down to that version           claim.go
+//
+// Invariant: nothing unproven holds up anything proven. Whatever a peer offers,
+// sends or fails to send, a cell that a trusted peer offers is asked of it within
+// one patience, and is live once it has come and that peer's proof has verified.
+// A peer is trusted only while its offers get proven and its answers come in time.
+//
+// What a peer can cost is bounded: in bytes held on its word, which are counted by
+// identity, and in the cells that one step looks at.
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// stepCells bounds the cells that one peer's rows cost in one step: about a millisecond's work.
+	stepCells = 2 * set.MaxOrigins
+	// A peer that lets us down is not trusted for a tick, and twice as long each further
+	// time, up to maxStrikes. One strike is forgiven every forgiveTicks.
+	maxStrikes   = 6
+	forgiveTicks = 20
+	// What a peer delivers is held for unprovenTicks, and up to maxUnprovenBytes, on its word alone.
+	unprovenTicks    = 16
+	maxUnprovenBytes = 16 << 20
+)
+
+// Link is the way to one peer.
+type Link interface {
+	Send(wire.Message)
+	// Room is how many more bytes of set encoding may be sent in this tick.
+	Room() int
+}
+
+// Owner is the node that a fetcher works for.
+type Owner interface {
+	Emit(core.Effect)
+	// Waiting says which origins' new segments are to be fetched only as stubs, and deferred.
+	Waiting(shard int) set.Bitmap
+	// Carry decides whether a proven segment goes live now, or is deferred.
+	Carry(*set.Segment) bool
+	// Keeps reports whether there is room to keep a claim until what it proves is folded.
+	Keeps(*Claim) bool
+	// Proven reports segments that have become live under a claim.
+	Proven(*Claim, []*set.Segment)
+}
+
+// Offence is something that no honest peer does, however slow.
+type Offence struct {
+	Peer genesis.Node
+	Err  error
+}
+
+// Fetcher is one node's inbound side. Times are of the steady clock.
+type Fetcher struct {
+	g     *genesis.Genesis
+	pool  *pool.Pool
+	owner Owner
+
+	now   time.Duration
+	time  item.Time
+	ticks uint64
+
+	records  map[genesis.Node]*record // at most the roster
+	sources  []*source                // the least asked first, as of the last Chase
+	wishes   map[set.RowID]*wish
+	old      int           // pulls of old rows that are not late
+	shards   int           // that this node fetches
+	median   time.Duration // of the sources' reply times
+	offences []Offence
+	late     uint64
+}
+
+// record is what is known of a member of the roster. It outlives links.
+type record struct {
+	proved        bool // it has sent a proof that verified
+	strikes       int
+	struckAt      uint64
+	distrustUntil uint64
+	unproven      []delivery
+	unprovenBytes int
+}
+
+// delivery is a version that one peer put in the pool.
+type delivery struct {
+	segment *set.Segment
+	at      uint64
+}
+
+// source is a linked peer.
+type source struct {
+	*record
+	peer   genesis.Node
+	shard  int // or anyShard, for a builder
+	link   Link
+	closed bool
+
+	view     *view // nil until a subscription's first offer
+	offers   uint64
+	unproved int      // offers since the last proof
+	latest   *Claim   // the latest offer, until its proof comes
+	recheck  *Claim   // the newest claim on which our prover failed
+	verified []*Claim // oldest first
+
+	pending   []*pull // oldest first
+	pulls     int     // in this tick
+	ration    int     // fresh cells that it may yet be asked for before the next Chase
+	asked     int     // cells, fading with each tick
+	replyTime time.Duration
+}
+
+const anyShard = -1
+
+// New returns a fetcher of so many shards, with no sources.
+func New(g *genesis.Genesis, p *pool.Pool, shards int, owner Owner) *Fetcher {
+	return &Fetcher{g: g, pool: p, shards: shards, owner: owner, records: map[genesis.Node]*record{}, wishes: map[set.RowID]*wish{}}
+}
+
+// Advance moves the fetcher to the present. No peer is to blame for the time that this node was stalled.
+func (f *Fetcher) Advance(now time.Duration, at item.Time, stalled time.Duration) {
+	f.now, f.time = now, at
+	if stalled == 0 {
+		return
+	}
+	for _, s := range f.sources {
+		for _, p := range s.pending {
+			p.sentAt += stalled
+		}
+	}
+}
+
+// Add starts a source.
+func (f *Fetcher) Add(peer genesis.Node, link Link) {
+	if f.records[peer] == nil {
+		f.records[peer] = new(record)
+	}
+	s := &source{record: f.records[peer], peer: peer, shard: anyShard, link: link}
+	if f.g.IsRelay(peer) {
+		s.shard = f.g.Seat(peer).Shard
+	}
+	f.sources = append(f.sources, s)
+}
+
+// Remove ends a source. What it had been asked for is asked of others at the next Chase.
+func (f *Fetcher) Remove(peer genesis.Node) {
+	if s := f.source(peer); s != nil {
+		for _, p := range s.pending {
+			f.release(p)
+		}
+		s.close()
+		f.sources = slices.DeleteFunc(f.sources, func(other *source) bool { return other == s })
+	}
+}
+
+// Unsubscribe forgets a peer's set. Its offers are then ignored until one is a Reset.
+func (f *Fetcher) Unsubscribe(peer genesis.Node) { f.source(peer).forgetView() }
+
+func (s *source) forgetView() { s.view, s.latest, s.recheck, s.verified = nil, nil, nil, nil }
+
+func (s *source) close() {
+	s.closed = true
+	s.forgetView()
+}
+
+func (f *Fetcher) source(peer genesis.Node) *source {
+	for _, s := range f.sources {
+		if s.peer == peer {
+			return s
+		}
+	}
+	return nil
+}
+
+func (f *Fetcher) convict(s *source, err error) {
+	f.offences = append(f.offences, Offence{s.peer, err})
+	s.close()
+}
+
+// Offences returns those found since it was last called.
+func (f *Fetcher) Offences() (found []Offence) {
+	found, f.offences = f.offences, nil
+	return found
+}
+
+// Offers counts the offers that have come on a link.
+func (f *Fetcher) Offers(peer genesis.Node) uint64 { return f.source(peer).offers }
+
+// LatePulls counts the pulls that were given up on.
+func (f *Fetcher) LatePulls() uint64 { return f.late }
+
+// strike notes that a peer didn't deliver. That may not be its fault, so it is only asked last for a while.
+func (f *Fetcher) strike(r *record) {
+	if r.strikes == 0 || r.struckAt < f.ticks {
+		r.strikes, r.struckAt = min(r.strikes+1, maxStrikes), f.ticks
+		r.distrustUntil = f.ticks + 1<<(r.strikes-1)
+	}
+}
+
+// trusted reports whether asking a source keeps others from being asked. One offer may be ahead of its proof, and one proof lost.
+func (f *Fetcher) trusted(s *source) bool {
+	return s.proved && s.unproved <= 2 && f.ticks >= s.distrustUntil
+}
+
+// Trusted reports whether a peer's offers are being proven, and its answers are in time.
+func (f *Fetcher) Trusted(peer genesis.Node) bool { return f.trusted(f.source(peer)) }
+
+// Tick is the fetcher's housekeeping.
+func (f *Fetcher) Tick() {
+	f.ticks++
+	var replies []time.Duration
+	for _, s := range f.sources {
+		s.pulls, s.asked = 0, s.asked/2
+		if s.replyTime > 0 {
+			replies = append(replies, s.replyTime)
+		}
+		if len(s.pending) > 0 && s.pending[0].late {
+			f.strike(s.record)
+		}
+		if s.view != nil {
+			s.view.review(f.pool)
+		}
+		if c := s.recheck; c != nil {
+			s.recheck = nil
+			f.check(c)
+		}
+	}
+	if slices.Sort(replies); len(replies) > 0 {
+		f.median = replies[(len(replies)-1)/2]
+	}
+	for _, r := range f.records {
+		f.review(r)
+	}
+	for id, w := range f.wishes {
+		if w.asked.Empty() && w.resumed.Within(f.pool.Find(id).Known) || !f.pool.Current(id) {
+			delete(f.wishes, id)
+		}
+	}
+}
+
+// review stops counting against a peer what has been proven, and throws out what has waited too long.
+func (f *Fetcher) review(r *record) {
+	if r.strikes > 0 && f.ticks-r.struckAt >= forgiveTicks {
+		r.strikes, r.struckAt = r.strikes-1, f.ticks
+	}
+	r.unproven = slices.DeleteFunc(r.unproven, func(d delivery) bool {
+		name := d.segment.Name()
+		row := f.pool.Find(name.Row())
+		if !row.Known.Has(name.Origin) && !row.Deferred.Has(name.Origin) || row.Cell(name.Origin) != d.segment {
+			if f.ticks-d.at < unprovenTicks {
+				return false
+			}
+			if !d.segment.IsStub() && f.pool.Current(name.Row()) && !row.Known.Has(name.Origin) && !row.Deferred.Has(name.Origin) {
+				f.strike(r)
+			}
+			f.pool.Forget(d.segment)
+		} else if !row.Live.Has(name.Origin) {
+			f.pool.Linger([]*set.Segment{d.segment})
+		}
+		r.unprovenBytes -= wire.Weight(d.segment)
+		return true
+	})
+}
+
+// Chase gives up on late pulls, and asks for all that is missing: first of the
+// trusted sources that have been asked least, and only then of the others.
+func (f *Fetcher) Chase() {
+	for _, s := range f.sources {
+		s.ration = stepCells
+		for _, p := range s.pending {
+			if !p.late && f.now-p.sentAt > f.patience(s, p) {
+				f.release(p)
+				f.strike(s.record)
+				f.late++
+			}
+		}
+	}
+	standing := func(s *source) int {
+		if f.trusted(s) {
+			return 0
+		}
+		return 1 + s.strikes
+	}
+	slices.SortStableFunc(f.sources, func(a, b *source) int { return cmp.Or(standing(a)-standing(b), a.asked-b.asked) })
+	for _, s := range f.sources {
+		f.work(s, true)
+	}
+}
+
+// work asks a source for what it alone can now supply, and opens what is no longer missing.
+func (f *Fetcher) work(s *source, ask bool) {
+	if s.view == nil {
+		return
+	}
+	f.resolve(s)
+	if ask {
+		f.pull(s)
+	}
+	f.harvest(s)
+}
+
+// workAll follows a delivery, which may complete the rows of any source in that shard.
+func (f *Fetcher) workAll(from *source) {
+	for _, s := range f.sources {
+		if s == from || f.trusted(s) && (s.shard == from.shard || s.shard == anyShard || from.shard == anyShard) {
+			f.work(s, true)
+		}
+	}
+}
+
+// Claims lists the verified claims that are kept, each source's newest first.
+func (f *Fetcher) Claims() (claims []*Claim) {
+	for _, s := range f.sources {
+		for _, c := range slices.Backward(s.verified) {
+			claims = append(claims, c)
+		}
+	}
+	return claims
+}

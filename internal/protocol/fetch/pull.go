@@ -1,0 +1,308 @@
+package fetch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// A link has up to maxPulls outstanding. Old rows take at most oldPulls of them, and a
+	// node a few links' worth in all, so catching up puts little ahead of a fresh answer.
+	maxPulls, oldPulls = 6, 2
+	leastOldPulls      = 8
+
+	// The quickest peer's offer comes first every tick, and would be asked for all
+	// that the others are about to offer too: a well-placed relay would serve three
+	// times the average. So until the next Chase, it is asked for a part of a row only.
+	firstAskShare = 6
+	leastAsk      = 160
+
+	// A pull is late after a margin and a usual reply time. That follows the median
+	// peer, which a minority can't stretch, and which our own slowness does.
+	patienceMargin = 150 * time.Millisecond
+	longRoundTrip  = 300 * time.Millisecond
+	mostPatience   = 3 * set.TickLength
+)
+
+// pull is a request that has not been answered.
+type pull struct {
+	rows   []wire.RowPull
+	fresh  bool
+	firm   bool // of a trusted source
+	sentAt time.Duration
+	late   bool // others may be asked
+}
+
+// wish is what has been asked for in one row.
+type wish struct {
+	asked   set.Bitmap // of anybody, in a pull that is not late
+	firm    set.Bitmap // likewise, of a trusted source
+	resumed set.Bitmap // deferred once, and now wanted whole
+}
+
+func (f *Fetcher) wish(id set.RowID) *wish {
+	if f.wishes[id] == nil {
+		f.wishes[id] = new(wish)
+	}
+	return f.wishes[id]
+}
+
+func (f *Fetcher) firstAsk(s *source) int {
+	if s.shard == anyShard {
+		return stepCells
+	}
+	return max(leastAsk, f.g.ShardSize(s.shard)/firstAskShare)
+}
+
+func (f *Fetcher) patience(s *source, p *pull) time.Duration {
+	usual := max(2*f.median, min(cmp.Or(s.replyTime, longRoundTrip), longRoundTrip))
+	if !p.fresh {
+		return 2 * (patienceMargin + min(usual+longRoundTrip, mostPatience))
+	}
+	return patienceMargin + min(usual, mostPatience)
+}
+
+// pull asks a source for the missing cells that nobody better has been asked for, youngest first.
+func (f *Fetcher) pull(s *source) {
+	if !slices.ContainsFunc(s.view.rows, func(vr *viewRow) bool { return vr.missing != nil }) {
+		return
+	}
+	cellBytes := item.TypicalSize * max(2, int(f.g.RatedPerTick())/len(f.g.Relays))
+	cells := max(1, wire.AnswerBytes(f.g)/cellBytes)
+	for f.mayPull(s, true) && f.ask(s, true, min(cells, s.ration)) {
+	}
+	for f.mayPull(s, false) && f.ask(s, false, cells) {
+	}
+}
+
+func (f *Fetcher) mayPull(s *source, fresh bool) bool {
+	if len(s.pending) >= maxPulls || s.pulls >= wire.MaxPullsPerTick || s.unprovenBytes >= maxUnprovenBytes ||
+		slices.ContainsFunc(s.pending, func(p *pull) bool { return p.late }) {
+		return false
+	}
+	if fresh {
+		return true
+	}
+	if s.oldPulls() >= oldPulls || 4*s.pulls >= 3*wire.MaxPullsPerTick {
+		return false
+	}
+	if len(s.view.rows) == 0 || f.pool.Fresh(s.view.rows[0].RowID) {
+		return false
+	}
+	return f.old < max(leastOldPulls, f.shards*oldPulls)
+}
+
+func (s *source) oldPulls() (n int) {
+	for _, p := range s.pending {
+		if !p.fresh {
+			n++
+		}
+	}
+	return n
+}
+
+// ask sends one pull of up to so many cells, and reports whether there was anything to ask for.
+func (f *Fetcher) ask(s *source, fresh bool, cells int) bool {
+	p := pull{fresh: fresh, firm: f.trusted(s), sentAt: f.now}
+	room := s.link.Room() - wire.MessageBytes
+	if !fresh {
+		room -= wire.SetBudget(f.g) / 16 // for the fresh pulls that are still to come
+	}
+	taken := 0
+	for _, vr := range slices.Backward(s.view.rows) {
+		if taken >= cells {
+			break
+		}
+		if vr.missing == nil || f.pool.Fresh(vr.RowID) != fresh || !f.pool.Current(vr.RowID) {
+			continue
+		}
+		row, n := f.pick(vr, p.firm, cells-taken)
+		if n == 0 {
+			continue
+		}
+		if room -= wire.RowBytes(row.Whole, row.Stubs); room < 0 {
+			break
+		}
+		p.rows, taken = append(p.rows, row), taken+n
+	}
+	if taken == 0 {
+		return false
+	}
+	f.reserve(&p)
+	s.pending, s.pulls, s.asked = append(s.pending, &p), s.pulls+1, s.asked+taken
+	if fresh {
+		s.ration -= taken
+	}
+	s.link.Send(&wire.Pull{Rows: p.rows})
+	return true
+}
+
+// pick chooses up to so many of a row's missing cells. A trusted source yields only to another.
+func (f *Fetcher) pick(vr *viewRow, firm bool, most int) (row wire.RowPull, n int) {
+	free := vr.missing
+	if w := f.wishes[vr.RowID]; w != nil && firm {
+		free = free.Minus(w.firm)
+	} else if w != nil {
+		free = free.Minus(w.asked)
+	}
+	if free = free.Minus(vr.withheld); free == nil {
+		return row, 0
+	}
+	row.RowID = vr.RowID
+	stubs := f.stubsWillDo(vr.RowID, f.pool.Find(vr.RowID))
+	for origin := range free.All() {
+		if stubs.Has(origin) {
+			row.Stubs.Add(origin)
+		} else {
+			row.Whole.Add(origin)
+		}
+		if n++; n == most {
+			break
+		}
+	}
+	return row, n
+}
+
+func (f *Fetcher) reserve(p *pull) {
+	if !p.fresh {
+		f.old++
+	}
+	for _, row := range p.rows {
+		w, cells := f.wish(row.RowID), row.Whole.Or(row.Stubs)
+		if w.asked = w.asked.Or(cells); p.firm {
+			w.firm = w.firm.Or(cells)
+		}
+	}
+}
+
+// release lets other peers be asked for a pull's cells.
+func (f *Fetcher) release(p *pull) {
+	if p.late {
+		return
+	}
+	if p.late = true; !p.fresh {
+		f.old--
+	}
+	for _, row := range p.rows {
+		w, cells := f.wish(row.RowID), row.Whole.Or(row.Stubs)
+		if p.firm {
+			w.firm = w.firm.Minus(cells)
+		}
+		w.asked = w.asked.Minus(cells).Or(w.firm)
+	}
+}
+
+// Segments takes a peer's answer.
+func (f *Fetcher) Segments(peer genesis.Node, answer *wire.Segments) error {
+	s := f.source(peer)
+	if len(s.pending) == 0 {
+		return errors.New("it answers nothing")
+	}
+	p := s.pending[0]
+	omitted, err := p.less(answer.Segments)
+	if err != nil {
+		return err
+	}
+	s.pending = slices.Delete(s.pending, 0, 1)
+	if took := f.now - p.sentAt; p.fresh {
+		s.replyTime = max(1, (3*cmp.Or(s.replyTime, took)+took)/4)
+	}
+	f.release(p)
+	if err := f.hold(s, answer.Segments); err != nil {
+		return err
+	}
+	if answer.Bytes() < wire.AnswerBytes(f.g) {
+		f.noteOmissions(s, omitted)
+	}
+	f.workAll(s)
+	return nil
+}
+
+// less returns the cells of a pull that an answer leaves out.
+func (p *pull) less(answer []*set.Segment) ([]wire.Cells, error) {
+	left := make([]wire.Cells, len(p.rows))
+	for i, row := range p.rows {
+		left[i] = wire.Cells{RowID: row.RowID, Origins: row.Whole.Or(row.Stubs)}
+	}
+	i := 0
+	for _, s := range answer {
+		name := s.Name()
+		for i < len(left) && left[i].RowID != name.Row() {
+			i++
+		}
+		if i == len(left) || !left[i].Origins.Has(name.Origin) || s.IsStub() && !p.rows[i].Stubs.Has(name.Origin) {
+			return nil, fmt.Errorf("segment %v was not asked for, or not in that form or order", name)
+		}
+		left[i].Origins.Remove(name.Origin)
+	}
+	return left, nil
+}
+
+// noteOmissions deals with cells that a peer still offers, but left out of an answer that had room.
+func (f *Fetcher) noteOmissions(s *source, omitted []wire.Cells) {
+	for _, cells := range omitted {
+		if vr := s.view.row(cells.RowID); vr != nil && cells.Origins.Common(vr.origins) > 0 {
+			vr.withheld = vr.withheld.Or(cells.Origins)
+			f.strike(s.record)
+		}
+	}
+}
+
+// hold puts segments from a peer in the pool, unproven, unless they are no longer of use.
+func (f *Fetcher) hold(s *source, segments []*set.Segment) error {
+	for len(segments) > 0 {
+		id, n := segments[0].Name().Row(), 1
+		for n < len(segments) && segments[n].Name().Row() == id {
+			n++
+		}
+		if vr := s.view.row(id); vr != nil && f.pool.Current(id) {
+			if err := f.holdRow(s, vr, segments[:n]); err != nil {
+				return err
+			}
+		}
+		segments = segments[n:]
+	}
+	return nil
+}
+
+func (f *Fetcher) holdRow(s *source, vr *viewRow, segments []*set.Segment) error {
+	r, w, width := f.pool.Row(vr.RowID), f.wish(vr.RowID), f.g.ShardSize(vr.Shard)
+	for _, segment := range segments {
+		origin, print := segment.Name().Origin, s.view.printer.Print(segment)
+		if !vr.origins.Has(origin) {
+			continue // the peer has dropped it since
+		}
+		if offered := vr.print(origin); offered != 0 && offered != print {
+			return fmt.Errorf("segment %v is not the one that was offered", segment.Name())
+		}
+		vr.setPrint(origin, width, print)
+		wanted := !segment.IsStub() && !r.Known.Has(origin) && !r.Deferred.Has(origin)
+		have := r.Version(origin, s.view.printer, print)
+		if have != nil && !(wanted && have.IsStub()) || s.unprovenBytes >= 2*maxUnprovenBytes {
+			continue
+		}
+		switch {
+		case !wanted:
+			segment = set.Stub(segment.Name(), segment.Digest())
+		case s.strikes > 0:
+			segment = segment.Unpacked() // or one true segment could keep a whole answer of false ones in memory
+		}
+		if have != nil {
+			f.pool.Forget(have)
+		}
+		r.Put(segment)
+		w.asked.Remove(origin) // or a peer with another version would wait for an answer that has been overtaken
+		w.firm.Remove(origin)
+		s.unproven = append(s.unproven, delivery{segment, f.ticks})
+		s.unprovenBytes += wire.Weight(segment)
+	}
+	return nil
+}

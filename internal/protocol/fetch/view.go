@@ -1,0 +1,322 @@
+package fetch
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// view is a peer's set as of its latest offer.
+type view struct {
+	printer *set.Printer
+	// proven is all that it has proven in each fresh row, by tick, though it may have dropped it since.
+	proven map[set.Tick]set.Bitmap
+	rows   []*viewRow // in order
+	goal   []claimRow // what we must hold to have caught up with the peer
+}
+
+// viewRow is one row of a view.
+type viewRow struct {
+	claimRow
+	// prints says, by origin, which version the peer has. Where it is 0 we don't know, and
+	// assume ours. Once that has given the wrong root, the row is strict, and nothing is assumed.
+	prints []set.Print
+	strict bool
+	// missing is the cells for which the pool lacks the peer's version, as far as we have
+	// looked: whole if we want it, or else at least as a stub.
+	missing set.Bitmap
+	// withheld is those that the peer has left out of an answer in this tick.
+	withheld set.Bitmap
+}
+
+func (v *view) search(id set.RowID) (int, bool) {
+	return slices.BinarySearchFunc(v.rows, id, func(r *viewRow, id set.RowID) int { return r.Compare(id) })
+}
+
+// row returns nil if the peer does not offer the row.
+func (v *view) row(id set.RowID) *viewRow {
+	if v != nil {
+		if i, found := v.search(id); found {
+			return v.rows[i]
+		}
+	}
+	return nil
+}
+
+func (v *view) snapshot() []claimRow {
+	rows := make([]claimRow, len(v.rows))
+	for i, r := range v.rows {
+		rows[i] = r.claimRow
+	}
+	return rows
+}
+
+// review frees the prints of rows in which they have nothing more to tell.
+func (v *view) review(p *pool.Pool) {
+	maps.DeleteFunc(v.proven, func(t set.Tick, _ set.Bitmap) bool { return !p.Fresh(set.RowID{Tick: t + 1}) })
+	for _, r := range v.rows {
+		r.withheld = nil
+		if !p.Fresh(r.RowID) && r.missing == nil && !r.strict && r.origins.Common(p.Shard(r.Shard).Equivocators) == 0 {
+			r.prints = nil
+		}
+	}
+}
+
+// credit notes the fresh rows of a claim that has verified.
+func (v *view) credit(c *Claim, p *pool.Pool) {
+	for _, cr := range slices.Backward(c.rows) {
+		if !p.Fresh(cr.RowID) {
+			return
+		}
+		if p.Current(cr.RowID) && !cr.origins.Within(v.proven[cr.Tick]) {
+			v.proven[cr.Tick] = v.proven[cr.Tick].Or(cr.origins)
+		}
+	}
+}
+
+func (r *viewRow) print(origin int) set.Print {
+	if r.prints == nil {
+		return 0
+	}
+	return r.prints[origin]
+}
+
+func (r *viewRow) setPrint(origin, width int, p set.Print) {
+	if r.prints == nil {
+		r.prints = make([]set.Print, width)
+	}
+	r.prints[origin] = p
+}
+
+// version returns what the pool has of the peer's version of a cell, or nil.
+func (v *view) version(vr *viewRow, r *pool.Row, origin int) *set.Segment {
+	switch want := vr.print(origin); {
+	case want != 0:
+		return r.Version(origin, v.printer, want)
+	case vr.strict:
+		return nil
+	}
+	return r.Cell(origin)
+}
+
+// Offered returns the origins that a peer has in a row.
+func (f *Fetcher) Offered(peer genesis.Node) func(set.RowID) set.Bitmap {
+	v := f.source(peer).view
+	return func(id set.RowID) set.Bitmap {
+		if r := v.row(id); r != nil {
+			return r.origins
+		}
+		return nil
+	}
+}
+
+// Offer takes a peer's offer. One that we have not subscribed to is only counted.
+func (f *Fetcher) Offer(peer genesis.Node, offer *wire.Offer, subscribed bool) error {
+	s := f.source(peer)
+	s.offers++
+	if offer.Reset && subscribed {
+		s.forgetView()
+		s.view = &view{printer: set.NewPrinter(offer.Salt), proven: map[set.Tick]set.Bitmap{}}
+	}
+	if s.view == nil {
+		return nil
+	}
+	for _, change := range offer.Rows {
+		if err := f.apply(s, change); err != nil {
+			return fmt.Errorf("row %v: %w", change.RowID, err)
+		}
+	}
+	if len(s.view.rows) > wire.MaxRows {
+		return fmt.Errorf("%d rows, at most %d", len(s.view.rows), wire.MaxRows)
+	}
+	s.unproved++
+	s.latest = &Claim{fetcher: f, source: s, view: s.view, number: s.offers, cutoff: offer.Cutoff, rows: s.view.snapshot()}
+	if err := f.hold(s, offer.Pushed); err != nil {
+		return err
+	}
+	s.ration = f.firstAsk(s)
+	f.work(s, f.trusted(s))
+	return nil
+}
+
+func (f *Fetcher) apply(s *source, change wire.RowChange) error {
+	v := s.view
+	i, found := v.search(change.RowID)
+	switch {
+	case s.shard != anyShard && change.Shard != s.shard || change.Shard >= f.g.ShardCount():
+		return errors.New("it is of another shard")
+	case change.Removes() && found:
+		v.rows = slices.Delete(v.rows, i, i+1)
+		return nil
+	case change.Removes():
+		return nil
+	case !found:
+		v.rows = slices.Insert(v.rows, i, new(viewRow))
+	}
+	r, width := v.rows[i], f.g.ShardSize(change.Shard)
+	switch {
+	case change.Added.End() > width || !change.Printed.Within(change.Added) || change.Printed.Len() != len(change.Prints):
+		return errors.New("the added origins do not match the roster or the prints")
+	case change.Added.Common(r.origins) > 0 || !change.Dropped.Within(r.origins):
+		return errors.New("it adds what was there, or drops what was not")
+	}
+	r.claimRow = claimRow{change.Head, r.origins.Or(change.Added).Minus(change.Dropped)}
+	prints := change.Prints
+	for origin := range change.Printed.All() {
+		r.setPrint(origin, width, prints[0])
+		prints = prints[1:]
+	}
+	// A known cell is looked at only if its row is opened, unless it is likely to have a rival.
+	assumed := f.pool.Find(change.RowID).Known.Minus(f.pool.Shard(change.Shard).Equivocators)
+	r.missing = r.missing.Or(change.Added.Minus(assumed)).Minus(change.Dropped)
+	return nil
+}
+
+// resolve strikes from a source's missing cells those that the pool can now supply.
+func (f *Fetcher) resolve(s *source) {
+	budget := stepCells
+	for _, vr := range slices.Backward(s.view.rows) {
+		if vr.missing == nil {
+			continue
+		}
+		r := f.pool.Find(vr.RowID)
+		if !f.pool.Fresh(vr.RowID) && r.News(vr.origins) == nil {
+			vr.missing = nil // the row will not be opened
+			continue
+		}
+		if vr.missing.Common(r.Held) == 0 {
+			continue
+		}
+		stubs := f.stubsWillDo(vr.RowID, r)
+		for origin := range vr.missing.And(r.Held).All() {
+			if v := s.view.version(vr, r, origin); v != nil && (!v.IsStub() || stubs.Has(origin)) {
+				vr.missing.Remove(origin)
+			}
+			budget--
+		}
+		if vr.missing.Empty() {
+			vr.missing = nil
+		}
+		if budget <= 0 {
+			return
+		}
+	}
+}
+
+// stubsWillDo returns the cells of a row whose bodies are not wanted now.
+func (f *Fetcher) stubsWillDo(id set.RowID, r *pool.Row) set.Bitmap {
+	waiting := f.owner.Waiting(id.Shard)
+	if waiting.Empty() && r.Deferred.Empty() {
+		return r.Known
+	}
+	if w := f.wishes[id]; w != nil {
+		waiting = waiting.Minus(w.resumed)
+	}
+	return r.Known.Or(r.Deferred).Or(waiting)
+}
+
+// Deferred returns the origins in a shard that have a deferred segment which some peer offers.
+func (f *Fetcher) Deferred(shard int) (origins set.Bitmap) {
+	for _, r := range f.pool.Rows() {
+		if r.ID.Shard == shard && !r.Deferred.Within(origins) {
+			origins = origins.Or(f.onOffer(r))
+		}
+	}
+	return origins
+}
+
+func (f *Fetcher) onOffer(r *pool.Row) (deferred set.Bitmap) {
+	for _, s := range f.sources {
+		if vr := s.view.row(r.ID); vr != nil && f.trusted(s) {
+			deferred = deferred.Or(vr.origins.And(r.Deferred))
+		}
+	}
+	return deferred
+}
+
+// Resume has the oldest deferred segment of each of some origins fetched whole. An origin may be named more than once.
+func (f *Fetcher) Resume(shard int, turns []int) {
+	turns = slices.Clone(turns)
+	for _, r := range f.pool.Rows() {
+		if len(turns) == 0 {
+			return
+		}
+		if r.ID.Shard != shard || r.Deferred.Empty() {
+			continue
+		}
+		offered := f.onOffer(r)
+		turns = slices.DeleteFunc(turns, func(origin int) bool {
+			if !offered.Has(origin) {
+				return false
+			}
+			offered.Remove(origin)
+			f.resume(r, origin)
+			return true
+		})
+	}
+}
+
+func (f *Fetcher) resume(r *pool.Row, origin int) {
+	r.Resume(origin)
+	f.wish(r.ID).resumed.Add(origin)
+	for _, s := range f.sources {
+		if vr := s.view.row(r.ID); vr != nil && vr.origins.Has(origin) {
+			vr.missing.Add(origin)
+			for _, c := range s.verified {
+				c.reopen(r.ID)
+			}
+		}
+	}
+}
+
+// ForgetGoals starts catching up afresh.
+func (f *Fetcher) ForgetGoals() {
+	for _, s := range f.sources {
+		if s.view != nil {
+			s.view.goal = nil
+		}
+	}
+}
+
+// Level reports whether we have all that a peer had proven when this was first asked, and still offers.
+func (f *Fetcher) Level(peer genesis.Node) bool {
+	s := f.source(peer)
+	if len(s.verified) == 0 {
+		return false
+	}
+	if s.view.goal == nil {
+		s.view.goal = s.verified[len(s.verified)-1].rows
+	}
+	return !slices.ContainsFunc(s.view.goal, func(cr claimRow) bool {
+		vr := s.view.row(cr.RowID)
+		return vr != nil && f.pool.Current(cr.RowID) && f.pool.Find(cr.RowID).News(cr.origins.And(vr.origins)) != nil
+	})
+}
+
+// The rows by which a peer is judged are old enough to have crossed the mesh.
+const judgedFrom, judgedUntil = 5, pool.FreshTicks
+
+// Delivers reports whether a peer is keeping up: it is answering, and has proven half
+// of what we hold of the rows that everybody should have by now.
+func (f *Fetcher) Delivers(peer genesis.Node, now set.Tick) bool {
+	const leastCells = 4 // fewer prove nothing
+	s := f.source(peer)
+	if s.strikes > 1 && f.ticks < s.distrustUntil {
+		return false
+	}
+	ours, theirs := 0, 0
+	for age := judgedFrom; age <= judgedUntil; age++ {
+		id := set.RowID{Tick: now - set.Tick(age), Shard: s.shard}
+		live := f.pool.Find(id).Live
+		if ours += live.Len(); s.view != nil {
+			theirs += s.view.proven[id.Tick].Common(live)
+		}
+	}
+	return ours < leastCells || 2*theirs >= ours
+}

@@ -1,0 +1,241 @@
+// Package fold decides what goes into a node's proofs.
+//
+// Invariant: a live segment is always under a verified proof that the node keeps:
+// its own aggregate, or else a cover. So a fold cannot fail on what a peer sent.
+// And no cover waits for ever, whatever other peers bring: once it is overdue, half
+// of each fold's inputs go to the oldest such covers first.
+//
+// A fold is planned to fit its time by how fast recent folds really were, and
+// folds never queue.
+package fold
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// A relay's fold must leave its proof time to cross a link before its peers tick,
+	// half a tick later. In lockstep they tick a whole one later. A builder's has no such turn to catch.
+	relayTime    = set.TickLength * 2 / 5
+	lockstepTime = set.TickLength * 8 / 10
+	builderTime  = set.TickLength * 7 / 10
+	// leastInputs lets any prover make progress: the last aggregate, one peer's, and one part.
+	leastInputs = 3
+	// A builder folds only to let covers go. Any feed has nearly all of its shard that is a few ticks old.
+	builderInputs = 4
+	// maxCovers bounds the proofs that one peer can make us keep.
+	maxCovers = 24
+	// grace is for hashes and scheduling, which would swamp the price of a small fold.
+	grace       = 10 * time.Millisecond
+	maxSlowdown = 16
+)
+
+// Claim is a verified aggregate, whose rows are opened as they are needed.
+type Claim interface {
+	Peer() genesis.Node
+	// Input has no row open.
+	Input() proof.Input
+	// Origins returns the cells of a row that Open is likely to give.
+	Origins(set.RowID) set.Bitmap
+	// Open returns a row, or nil. Once it has returned one, it always does.
+	Open(set.RowID) *set.Row
+}
+
+// cover is a claim that some live segments depend on.
+type cover struct {
+	Claim
+	first  []*set.Segment // live on its word, and not yet folded
+	keptAt uint64
+}
+
+// Folder is a node's own proving.
+type Folder struct {
+	cfg  core.Config
+	pool *pool.Pool
+
+	aggregate proof.Aggregate
+	covers    []*cover // oldest first
+	waiting   map[set.RowID]uint64
+
+	ticks    uint64
+	folding  bool
+	slowdown float64 // how much longer than its price a fold takes here, of late
+
+	began, took, price time.Duration // of the latest fold
+}
+
+// Folded is the outcome of a tick's fold. It is for Folder.Folded.
+type Folded struct{ aggregate proof.Aggregate }
+
+// New returns a folder that has proven nothing yet.
+func New(cfg core.Config, p *pool.Pool) *Folder { return &Folder{cfg: cfg, pool: p, slowdown: 1} }
+
+// Aggregate is the node's own latest. Its proof is nil before the first fold.
+func (f *Folder) Aggregate() proof.Aggregate { return f.aggregate }
+
+// Folding reports whether a fold is running.
+func (f *Folder) Folding() bool { return f.folding }
+
+// Overran reports whether the latest fold has missed its turn, and for want of CPU: a slow prover alone doesn't count.
+func (f *Folder) Overran(now time.Duration) bool {
+	took := f.took
+	if f.folding {
+		took = now - f.began
+	}
+	return took > f.allowed()*3/2 && took > 2*f.price
+}
+
+// Time is how long a fold of so many inputs is likely to take on this machine, as busy as it is.
+func (f *Folder) Time(inputs int) time.Duration {
+	return time.Duration(float64(f.cfg.Profile.FoldCost(inputs, 0)) * f.slowdown)
+}
+
+func (f *Folder) allowed() time.Duration {
+	switch g := f.cfg.Genesis; {
+	case !g.IsRelay(f.cfg.Self):
+		return builderTime
+	case g.FoldMs > 0:
+		return time.Duration(g.FoldMs) * time.Millisecond
+	case g.Lockstep:
+		return lockstepTime
+	}
+	return relayTime
+}
+
+// Budget is how many inputs one tick's fold may have.
+func (f *Folder) Budget() int {
+	each := max(1, float64(f.cfg.Profile.PerInput)*f.slowdown)
+	return max(leastInputs, int(min(float64(f.allowed()-f.Time(0))/each, math.MaxInt16)))
+}
+
+// Keeps reports whether a claim is a cover, or could become one.
+func (f *Folder) Keeps(c Claim) bool {
+	kept := 0
+	for _, k := range f.covers {
+		if k.Claim == c {
+			return true
+		}
+		if k.Peer() == c.Peer() {
+			kept++
+		}
+	}
+	return kept < maxCovers
+}
+
+// Keep holds on to a claim until the segments that it has made live are folded or dropped.
+func (f *Folder) Keep(c Claim, proven []*set.Segment) {
+	i := slices.IndexFunc(f.covers, func(k *cover) bool { return k.Claim == c })
+	if i < 0 {
+		i, f.covers = len(f.covers), append(f.covers, &cover{Claim: c, keptAt: f.ticks})
+	}
+	f.covers[i].first = append(f.covers[i].first, proven...)
+}
+
+// Start plans this tick's fold: the last aggregate less what has been dropped, the
+// claims that add most, and own, if not nil, whose segment must be live. It returns
+// the next aggregate, and the task that proves it. If nothing has changed, there is no task.
+func (f *Folder) Start(now time.Duration, cutoff item.Time, own *proof.Own, claims []Claim) (proof.Aggregate, *core.Task) {
+	f.ticks++
+	most, parts := f.Budget()-1, 0
+	if own != nil {
+		parts = len(own.Parts)
+	}
+	usual, rewritten := most, f.rewritable()
+	if g := f.cfg.Genesis; !g.IsRelay(f.cfg.Self) {
+		usual = max(builderInputs, g.ShardCount())
+	}
+	gathering := f.begin(func(r *pool.Row) set.Bitmap {
+		if rewritten(r.ID) {
+			return r.Live
+		}
+		return nil
+	})
+	if own != nil {
+		gathering.supply(own.Segment.Name())
+	}
+	f.gather(gathering, claims, usual, most-parts)
+	next := proof.Aggregate{Set: f.assemble(gathering, rewritten), Cutoff: cutoff}
+	if f.aggregate.Proof != nil && slices.Equal(next.Set.Rows(), f.aggregate.Set.Rows()) {
+		f.took = 0
+		f.release()
+		return f.aggregate, nil
+	}
+	f.folding, f.began, f.price = true, now, f.cfg.Profile.FoldCost(len(gathering.Inputs)+parts, 0)
+	witness := proof.Fold{Inputs: gathering.Inputs, Own: own, Output: next.Set, Cutoff: cutoff}
+	result := Folded{next}
+	task := core.Required(core.LaneTick, func(system proof.System) (_ core.Event, err error) {
+		result.aggregate.Proof, err = system.Fold(witness)
+		return result, err
+	})
+	return next, &task
+}
+
+// Folded makes the fold's outcome the aggregate.
+func (f *Folder) Folded(now time.Duration, e Folded) {
+	f.took = now - f.began
+	f.slowdown += (min(max(float64(f.took)/float64(f.price+grace), 1), maxSlowdown) - f.slowdown) / 4
+	f.aggregate, f.folding = e.aggregate, false
+	f.release()
+}
+
+// release lets go of the covers that the node's own aggregate has made needless.
+func (f *Folder) release() {
+	at := set.RowID{Tick: -1} // segments come in runs of one row
+	var live, folded set.Bitmap
+	f.covers = slices.DeleteFunc(f.covers, func(c *cover) bool {
+		c.first = slices.DeleteFunc(c.first, func(s *set.Segment) bool {
+			name := s.Name()
+			if name.Row() != at {
+				at = name.Row()
+				live, folded = f.pool.Find(at).Live, f.aggregate.Set.Row(at).Origins()
+			}
+			return !live.Has(name.Origin) || folded.Has(name.Origin)
+		})
+		return len(c.first) == 0
+	})
+}
+
+// Coverage returns the evidence that a live segment is under a verified proof.
+func (f *Folder) Coverage(s *set.Segment) (*batch.Coverage, bool) {
+	id := s.Name().Row()
+	if a := f.aggregate; a.Set.Segment(s.Name()) == s {
+		return &batch.Coverage{Proof: a.Proof, Cutoff: a.Cutoff, Heads: a.Set.Heads(), Row: a.Set.Row(id), Segment: s}, true
+	}
+	for _, c := range f.covers {
+		if c.Origins(id).Has(s.Name().Origin) && slices.Contains(c.first, s) {
+			in := c.Input()
+			return &batch.Coverage{Proof: in.Proof, Cutoff: in.Cutoff, Heads: in.Heads, Row: c.Open(id), Segment: s}, true
+		}
+	}
+	return nil, false
+}
+
+// Whole is the claim of an aggregate that the node has entire, such as its own from disk.
+type Whole struct {
+	Aggregate proof.Aggregate
+	From      genesis.Node
+}
+
+// Peer implements Claim.
+func (w *Whole) Peer() genesis.Node { return w.From }
+
+// Input implements Claim.
+func (w *Whole) Input() proof.Input {
+	return proof.Input{Proof: w.Aggregate.Proof, Cutoff: w.Aggregate.Cutoff, Heads: w.Aggregate.Set.Heads()}
+}
+
+// Origins implements Claim.
+func (w *Whole) Origins(id set.RowID) set.Bitmap { return w.Open(id).Origins() }
+
+// Open implements Claim.
+func (w *Whole) Open(id set.RowID) *set.Row { return w.Aggregate.Set.Row(id) }

@@ -1,0 +1,91 @@
+package mesh
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// patchInputs is how many covers a patch folds beside the builder's own aggregate. What they don't reach is asked for again.
+const patchInputs = 8
+
+// patched is the proof of what another builder wanted.
+type patched struct {
+	to        *peers.Peer
+	aggregate proof.Aggregate
+}
+
+func (m *Mesh) betweenBuilders(p *peers.Peer) bool { return !m.isRelay() && !p.IsRelay() }
+
+// builders lists the other builders that are live, from the next after this one.
+func (m *Mesh) builders() (live []*peers.Peer) {
+	before := 0
+	for _, p := range m.peers.Linked() {
+		if m.betweenBuilders(p) && p.Live() {
+			if live = append(live, p); p.Node < m.cfg.Self {
+				before++
+			}
+		}
+	}
+	return slices.Concat(live[before:], live[:before])
+}
+
+func (m *Mesh) announce(p *peers.Peer) {
+	if m.betweenBuilders(p) && p.Beat != nil {
+		m.backfill.Announce(p)
+	}
+}
+
+func (m *Mesh) onGaps(p *peers.Peer, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Have:
+		if m.backfill.Have(p, message, m.Time()) {
+			m.backfill.Ask(m.now.Steady, m.Time(), m.builders())
+		}
+	case *wire.Want:
+		m.backfill.Want(p, message)
+		m.patch(p)
+	}
+}
+
+// fillGaps asks for what has fallen due, and serves the builders whose turns have come.
+func (m *Mesh) fillGaps() {
+	if m.isRelay() {
+		return
+	}
+	builders := m.builders()
+	m.backfill.Ask(m.now.Steady, m.Time(), builders)
+	for _, p := range builders {
+		m.patch(p)
+	}
+}
+
+func (m *Mesh) patch(p *peers.Peer) {
+	wanted := m.backfill.Serve(m.now.Steady, p)
+	if wanted == nil {
+		return
+	}
+	gathering := m.folder.Gather(func(r *pool.Row) set.Bitmap { return wanted[r.ID].And(r.Live) }, m.claims(), patchInputs)
+	result := patched{p, proof.Aggregate{Set: m.folder.Set(gathering), Cutoff: m.Time()}}
+	if len(result.aggregate.Set.Rows()) == 0 {
+		m.backfill.Proven(m.now.Steady, p)
+		return
+	}
+	witness := proof.Fold{Inputs: gathering.Inputs, Output: result.aggregate.Set, Cutoff: result.aggregate.Cutoff}
+	m.Emit(core.Required(core.LaneSpare, func(system proof.System) (_ core.Event, err error) {
+		result.aggregate.Proof, err = system.Fold(witness)
+		return result, err
+	}))
+}
+
+func (m *Mesh) patched(e patched) {
+	m.backfill.Proven(m.now.Steady, e.to)
+	if e.to.Live() {
+		m.publisher.Patch(e.to, e.aggregate)
+	}
+}

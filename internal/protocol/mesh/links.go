@@ -1,0 +1,160 @@
+package mesh
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// A link that comes up within lastWelcome of the next tick waits for it. Were this
+	// process held up for a moment, this tick's proof would leave in that one.
+	lastWelcome = set.TickLength / 4
+	// judgedAfter gives a new input time to describe its set and to prove it.
+	judgedAfter = 4 * set.TickLength
+)
+
+func (m *Mesh) connected(node genesis.Node) {
+	p := m.peers.Connected(node)
+	if p == nil {
+		return
+	}
+	m.fetcher.Add(node, p)
+	m.replan()
+	if p.Link != nil && !p.Subscribed { // or else that has sent it a beat
+		m.beat(p)
+	}
+}
+
+func (m *Mesh) unlinked(p *peers.Peer) {
+	m.fetcher.Remove(p.Node)
+	m.publisher.Unlinked(p)
+	m.follower.Forget(p.Node)
+	if m.backfill != nil {
+		m.backfill.Unlinked(p)
+	}
+}
+
+// replan acts on the health of the links, and tells those whose subscriptions change.
+func (m *Mesh) replan() {
+	for _, p := range m.resubscribe() {
+		m.beat(p)
+	}
+}
+
+func (m *Mesh) resubscribe() (changed []*peers.Peer) {
+	m.peers.Plan()
+	changed = m.peers.Subscribe()
+	for _, p := range changed {
+		if !p.Subscribed {
+			m.fetcher.Unsubscribe(p.Node)
+		}
+	}
+	return changed
+}
+
+func (m *Mesh) tickLinks() {
+	m.peers.Tick()
+	for _, p := range m.peers.Linked() {
+		if p.IsRelay() && p.Subscribed && m.now.Steady-p.SubscribedAt >= judgedAfter {
+			p.Delivers(m.fetcher.Delivers(p.Node, m.Row()))
+		}
+	}
+	m.resubscribe()
+	for _, p := range m.peers.Linked() {
+		m.beat(p)
+		m.announce(p)
+	}
+}
+
+func (m *Mesh) receive(e core.Received) {
+	p := m.peers.Find(e.Peer)
+	if p == nil {
+		return
+	}
+	offence := p.Hear(e.Message)
+	if offence == nil {
+		offence = m.dispatch(p, e.Message)
+	}
+	if offence != nil {
+		m.peers.Convict(p.Node, fmt.Errorf("%v: %w", e.Message.Kind(), offence))
+	}
+}
+
+func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
+	switch message := message.(type) {
+	case *wire.Beat:
+		m.onBeat(p, message)
+	case *wire.Offer:
+		return m.fetcher.Offer(p.Node, message, p.Subscribed)
+	case *wire.Proof:
+		return m.fetcher.Proof(p.Node, message)
+	case *wire.Pull:
+		m.publisher.Pull(m.now.Steady, p, message)
+	case *wire.Segments:
+		return m.fetcher.Segments(p.Node, message)
+	case *wire.Have, *wire.Want:
+		if !m.betweenBuilders(p) {
+			return errors.New("it is only for a link between builders")
+		}
+		m.onGaps(p, message)
+	default:
+		return m.follower.Receive(p.Node, message)
+	}
+	return nil
+}
+
+func (m *Mesh) beat(p *peers.Peer) {
+	b := &wire.Beat{
+		Time: m.Time(), Offers: m.fetcher.Offers(p.Node), Wanted: p.Wanted(), Subscribed: p.Subscribed,
+		Height: m.follower.Tip().Height(),
+	}
+	if p.Beat != nil {
+		b.Echo, b.Held = p.Beat.Time, m.now.Steady-p.BeatAt
+	}
+	if !m.isRelay() && p.IsRelay() && m.clock.Trusted() && !m.catching.behind {
+		b.Report = m.report(m.cfg.Genesis.Seat(p.Node))
+	}
+	p.Send(b)
+}
+
+func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
+	first := p.Beat == nil
+	p.HearBeat(b, m.Time())
+	if opinion, ok := m.clock.Hear(b, m.now.Steady); ok {
+		p.Opinion = &opinion
+	}
+	m.follower.Heard(p.Node, b.Height)
+	if first {
+		m.beat(p) // at once, so that the peer can confirm its clock
+		m.announce(p)
+	}
+	if m.isRelay() {
+		m.publisher.Heard(p, m.UntilTick() > lastWelcome)
+	}
+}
+
+// reviewClock asks only the peers that the layout chose. Most of a shard may be hostile, so
+// for a relay it is enough that a builder agrees, whose own clock a hundred others have confirmed.
+func (m *Mesh) reviewClock() {
+	var opinions, ofBuilders []clock.Opinion
+	for _, p := range m.peers.Linked() {
+		if p.Opinion == nil || !p.Chosen() || !p.Heard() {
+			continue
+		}
+		if opinions = append(opinions, *p.Opinion); m.isRelay() && !p.IsRelay() && p.Beat.Report != nil {
+			ofBuilders = append(ofBuilders, *p.Opinion)
+		}
+	}
+	if slices.ContainsFunc(ofBuilders, m.clock.ConfirmedBy) {
+		opinions = ofBuilders
+	}
+	m.clock.Review(m.now, opinions)
+}

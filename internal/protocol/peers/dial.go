@@ -1,0 +1,134 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// dialPatience is how long a dial stands in for a link before the next
+	// candidate is tried too: a handshake over a long round trip.
+	dialPatience = set.TickLength * 7 / 5
+	// Candidates near the front of a lane are dialled again every tick, because
+	// that is how a healed partition joins up. The rest are only substitutes.
+	nearRetry = set.TickLength * 9 / 10
+	farRetry  = 4 * set.TickLength
+	// A lane has up to spareDials in flight, and looks reach candidates ahead, beyond the
+	// links that it wants. With nine in ten relays gone, four lanes of 64 still find several.
+	spareDials = 7
+	reach      = 64
+	// A handshake that ends in "no room" is wasted at both ends, so each one doubles the wait, up to a point.
+	maxDoublings = 6
+	// With calmLinks healthy relays, a relay has standbys, and gives its ailing links time.
+	calmLinks = genesis.Rings
+)
+
+// dialling is our attempts to reach one peer.
+type dialling struct {
+	wanted    bool // some lane came to it, in the last Plan
+	active    bool
+	failed    bool // the last dial or link came to nothing
+	at        time.Duration
+	refusals  int // links in a row that ended before a beat
+	refusedAt time.Duration
+}
+
+func (d *dialling) refused(now time.Duration) { d.refusals, d.refusedAt = d.refusals+1, now }
+
+// DialFailed notes that a peer could not be reached.
+func (t *Table) DialFailed(node genesis.Node) {
+	if p := t.known[node]; p != nil {
+		p.dial.active, p.dial.failed = false, true
+	}
+}
+
+// Plan dials what the lanes lack, and closes the links that neither end wants.
+func (t *Table) Plan() {
+	healthy := 0
+	for _, p := range t.linked {
+		if p.IsRelay() && p.Health() == Healthy {
+			healthy++
+		}
+	}
+	for _, p := range t.wanted {
+		p.dial.wanted = false
+	}
+	t.wanted = t.wanted[:0]
+	for _, lane := range t.lanes {
+		t.walk(lane, healthy >= calmLinks)
+	}
+	for _, p := range t.linked {
+		if !p.dial.wanted && p.Beat != nil && !p.Beat.Wanted {
+			t.HangUp(p, "neither end needs it")
+		}
+	}
+}
+
+// walk goes down a lane until it has as many links as it wants, or enough hopes
+// of them. The more candidates have let it down, the more hopes it keeps at once,
+// so a long run of dead nodes is crossed in a few rounds.
+func (t *Table) walk(lane overlay.Lane, calm bool) {
+	var held, hopes, letDown, dials, refusals int
+	var refusedAt time.Duration
+	for step := range min(lane.Length, lane.Want+reach) {
+		p := t.peer(lane.Candidate(step))
+		patient, spares := calm && p.IsRelay(), min(letDown/2, spareDials)
+		if patient {
+			spares = 0 // every link that it makes may push out another node's
+		}
+		if held == lane.Want || held+hopes >= lane.Want+spares {
+			return
+		}
+		d := &p.dial
+		d.wanted, t.wanted = true, append(t.wanted, p)
+		if d.refusals > 0 {
+			refusals, refusedAt = refusals+d.refusals, max(refusedAt, d.refusedAt)
+		}
+		rested := refusals == 0 || t.now-refusedAt >= set.TickLength/8<<min(refusals, maxDoublings+2)
+		if rested && dials < lane.Want+spareDials && p.due(step <= lane.Want || !patient) {
+			d.active, d.at = true, t.now
+			t.emit(core.Dial{Peer: p.Node})
+		}
+		awaited := d.active && t.now-d.at < dialPatience
+		if awaited {
+			dials++
+		}
+		switch {
+		case p.Link != nil && p.holdsPlace(patient):
+			held++
+		case !d.failed && (awaited || p.Link != nil && p.Health() == New):
+			hopes++
+		default:
+			letDown++
+		}
+	}
+}
+
+// holdsPlace reports whether a link makes a substitute needless. Among 20,000 links some
+// are always waiting out a lost packet, so a patient node gives them until they are dead.
+func (p *Peer) holdsPlace(patient bool) bool {
+	switch p.Health() {
+	case Healthy:
+		return true
+	case Poor:
+		return patient || !p.IsRelay()
+	}
+	return patient && p.Beat != nil && !p.lagging
+}
+
+func (p *Peer) due(near bool) bool {
+	d, now := &p.dial, p.table.now
+	switch {
+	case p.Link != nil || d.active || now < p.bannedUntil:
+		return false
+	case !d.failed:
+		return true
+	case near:
+		return now-d.at >= nearRetry
+	}
+	return now-d.at >= farRetry
+}

@@ -1,0 +1,164 @@
+package peers
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// A peer is quiet when a beat is overdue, and a standby is woken then. It is silent after
+	// two. The link is kept until deadAfter, when a new connection would beat TCP's backoff.
+	quietAfter  = set.TickLength * 3 / 2
+	silentAfter = set.TickLength * 12 / 5
+	deadAfter   = 6 * set.TickLength
+	// poorFor is how long a peer that did not deliver is taken as an input only for want of better.
+	poorFor = 12 * set.TickLength
+)
+
+// Health is how a link is doing.
+type Health uint8
+
+// The healths, from best to worst.
+const (
+	Healthy Health = iota
+	New            // not heard from yet
+	Poor           // heard from, but late or behind
+	Silent         // or heard so late that it is as good as silent
+)
+
+func (h Health) String() string { return [...]string{"healthy", "new", "poor", "silent"}[h] }
+
+// Peer is a member of the roster. All that limits it is here, and outlives its links.
+type Peer struct {
+	Node  genesis.Node
+	Rank  overlay.Rank
+	*Link // nil unless it is linked
+
+	table *Table
+	dial  dialling
+
+	bannedUntil          time.Duration
+	beats, offers, pulls Bucket
+	setBytes             int // sent in this tick
+}
+
+// Link is one connection.
+type Link struct {
+	Since   time.Duration
+	Beat    *wire.Beat // the latest, or nil
+	BeatAt  time.Duration
+	Opinion *clock.Opinion // of our clock, or nil
+
+	Subscribed   bool // we take its proofs
+	SubscribedAt time.Duration
+
+	ProofsIn, ProofsOut uint64
+
+	heardAt   time.Duration
+	lagging   bool // by its latest beat, it does not hear us, or a round trip takes over silentAfter
+	poorUntil time.Duration
+}
+
+// Health says how a linked peer is doing.
+func (p *Peer) Health() Health {
+	switch now := p.table.now; {
+	case now-p.heardAt > silentAfter || p.lagging:
+		return Silent
+	case p.Beat == nil:
+		return New
+	case now-p.heardAt > quietAfter || now < p.poorUntil:
+		return Poor
+	}
+	return Healthy
+}
+
+// Heard reports whether the peer is linked, and its messages are coming, however late.
+func (p *Peer) Heard() bool {
+	return p.Link != nil && p.Beat != nil && p.table.now-p.heardAt <= silentAfter
+}
+
+// Live reports whether they are coming soon enough to count on.
+func (p *Peer) Live() bool { return p.Heard() && !p.lagging }
+
+// Chosen reports whether the layout gave us this peer, rather than the peer's own dialling.
+func (p *Peer) Chosen() bool { return p.Rank.Detour == 0 || p.dial.wanted }
+
+// Wanted reports whether this node needs the link.
+func (p *Peer) Wanted() bool { return p.dial.wanted }
+
+// IsRelay tells a relay from a builder.
+func (p *Peer) IsRelay() bool { return p.table.g.IsRelay(p.Node) }
+
+// Delivers records whether an input is keeping up.
+func (p *Peer) Delivers(well bool) {
+	if p.poorUntil = 0; !well {
+		p.poorUntil = p.table.now + poorFor
+	}
+}
+
+// Send sends a message, and counts its set encoding against the peer's Room.
+func (p *Peer) Send(m wire.Message) {
+	if _, isProof := m.(*wire.Proof); isProof {
+		p.ProofsOut++
+	}
+	p.setBytes += wire.Split(m).Set
+	p.table.emit(core.Send{Peer: p.Node, Message: m})
+}
+
+// SendWhole sends the description of a whole set, which a new link may have once beyond its Room.
+func (p *Peer) SendWhole(m wire.Message) { p.table.emit(core.Send{Peer: p.Node, Message: m}) }
+
+// Room is how many more bytes of set encoding the peer may be sent in this tick.
+func (p *Peer) Room() int { return wire.SetBudget(p.table.g) - p.setBytes }
+
+// ErrTooOften is the offence of a peer that empties one of its buckets.
+var ErrTooOften = errors.New("sent more often than the protocol allows")
+
+// Hear notes a message from a linked peer, and fails if it is one too many.
+// Bursts are generous, because messages bunch up whenever either end or the path stalls.
+func (p *Peer) Hear(m wire.Message) error {
+	now, within := p.table.now, true
+	p.heardAt = now
+	switch m.(type) {
+	case *wire.Beat, *wire.Have, *wire.Want:
+		within = p.beats.Spend(now, 1, 16, 512)
+	case *wire.Offer:
+		within = p.offers.Spend(now, 1, 1.1, 4*wire.MaxUnheardOffers)
+	case *wire.Pull:
+		within = p.pulls.Spend(now, 1, wire.MaxPullsPerTick, 4*wire.MaxPullsPerTick)
+	case *wire.Proof:
+		p.ProofsIn++
+	}
+	if !within {
+		return ErrTooOften
+	}
+	return nil
+}
+
+// HearBeat keeps a beat that came at a time of our clock.
+func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
+	p.Beat, p.BeatAt = b, p.table.now
+	p.lagging = b.Held > silentAfter || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-silentAfter)
+	p.dial.failed, p.dial.refusals = false, 0
+}
+
+// Bucket is a token bucket that starts full.
+type Bucket struct {
+	spent float64
+	at    time.Duration
+}
+
+// Spend takes n tokens, and reports whether they were there.
+func (b *Bucket) Spend(now time.Duration, n int, perTick, depth float64) bool {
+	b.spent = max(0, b.spent-perTick*float64(now-b.at)/float64(set.TickLength)) + float64(n)
+	b.at = now
+	return b.spent <= depth
+}

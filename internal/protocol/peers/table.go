@@ -1,0 +1,207 @@
+// Package peers keeps a node's links: whom to dial, who gets a place, who is taken as an input.
+//
+// Invariant: what a peer may do depends on who it is, and never on what it says or
+// how often it connects. Its limits belong to its place in the roster, and outlive
+// its links. A place at a full node goes by the layout's rank, so no live link
+// that the layout chose is ever closed to make room for one that it didn't.
+//
+// A peer is hung up on for an offence, for silence, or when neither end needs the
+// link; never for being slow, since when everybody is slow it is the load.
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+)
+
+const (
+	// banFor keeps out a peer that provably broke the protocol.
+	banFor = 10 * time.Minute
+	// A node takes proofs from up to spareInputs ailing peers beyond its fan-in, so that it sees them recover.
+	spareInputs = 2
+)
+
+// Table is one node's peers. Times are of the steady clock.
+type Table struct {
+	g        *genesis.Genesis
+	shape    overlay.Shape
+	self     genesis.Node
+	lanes    []overlay.Lane
+	emit     func(core.Effect)
+	unlinked func(*Peer)
+
+	now    time.Duration
+	known  map[genesis.Node]*Peer // at most the roster
+	linked []*Peer                // by rising node
+	wanted []*Peer                // as of the last Plan
+}
+
+// NewTable returns the table of a node that has no links yet. It calls unlinked whenever one ends.
+func NewTable(g *genesis.Genesis, shape overlay.Shape, self genesis.Node, emit func(core.Effect), unlinked func(*Peer)) *Table {
+	return &Table{g: g, shape: shape, self: self, lanes: shape.Lanes(self), emit: emit, unlinked: unlinked, known: map[genesis.Node]*Peer{}}
+}
+
+// Advance moves the table to the present. The peers are not to blame for the time that this node was stalled.
+func (t *Table) Advance(now, stalled time.Duration) {
+	t.now = now
+	if stalled > 0 {
+		for _, p := range t.linked {
+			p.heardAt += stalled
+		}
+	}
+}
+
+// Linked lists the linked peers, relays first. A link that ends leaves the slice as it was.
+func (t *Table) Linked() []*Peer { return t.linked }
+
+// Find returns a peer if it is linked, or else nil.
+func (t *Table) Find(node genesis.Node) *Peer {
+	if p := t.known[node]; p != nil && p.Link != nil {
+		return p
+	}
+	return nil
+}
+
+// peer returns nil for a node that the layout never links to this one.
+func (t *Table) peer(node genesis.Node) *Peer {
+	if t.known[node] == nil {
+		if rank, ok := t.shape.Rank(t.self, node); ok {
+			t.known[node] = &Peer{Node: node, Rank: rank, table: t}
+		}
+	}
+	return t.known[node]
+}
+
+// Connected decides on a new link, and returns its peer if it is kept.
+func (t *Table) Connected(node genesis.Node) *Peer {
+	p := t.peer(node)
+	if p == nil || t.now < p.bannedUntil {
+		t.emit(core.Hangup{Peer: node, Reason: "it may not link to this node"})
+		t.DialFailed(node)
+		return nil
+	}
+	p.Link, p.dial.active = &Link{Since: t.now, heardAt: t.now}, false
+	i, _ := slices.BinarySearchFunc(t.linked, node, func(p *Peer, node genesis.Node) int { return p.Node - node })
+	t.linked = slices.Concat(t.linked[:i], []*Peer{p}, t.linked[i:])
+	if rivals, room := t.class(p); len(rivals) > room {
+		t.HangUp(slices.MaxFunc(rivals, byClaim), "no room for this link")
+	}
+	return t.Find(node)
+}
+
+// class returns the links that compete with a peer's for places, itself included, and the number of places.
+func (t *Table) class(p *Peer) (rivals []*Peer, room int) {
+	for _, q := range t.linked {
+		if q.IsRelay() == p.IsRelay() && (!p.IsRelay() || t.g.Seat(q.Node).Shard == t.g.Seat(p.Node).Shard) {
+			rivals = append(rivals, q)
+		}
+	}
+	switch relay := t.g.IsRelay(t.self); {
+	case relay && p.IsRelay():
+		return rivals, overlay.MaxRelayLinks
+	case relay:
+		return rivals, overlay.MaxBuilderLinks
+	case p.IsRelay():
+		return rivals, overlay.MaxFeeds(t.g)
+	}
+	return rivals, len(t.g.Builders)
+}
+
+// byClaim puts last the link that should go first.
+func byClaim(a, b *Peer) int {
+	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), falseFirst(b.Chosen(), a.Chosen()), a.Rank.Compare(b.Rank))
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}
+
+// Disconnected notes that the other end closed a link, or sent what is no message.
+func (t *Table) Disconnected(e core.Disconnected) {
+	p := t.Find(e.Peer)
+	if p == nil {
+		return
+	}
+	if e.Malformed {
+		p.bannedUntil = t.now + banFor
+	}
+	if p.Beat == nil {
+		p.dial.refused(t.now)
+	}
+	t.unlink(p)
+}
+
+// HangUp ends a link.
+func (t *Table) HangUp(p *Peer, reason string) {
+	if p.Beat == nil {
+		p.dial.refused(t.now)
+	}
+	t.emit(core.Hangup{Peer: p.Node, Reason: reason})
+	t.unlink(p)
+}
+
+// Convict keeps out a peer that has done what no honest one could, however slow.
+func (t *Table) Convict(node genesis.Node, offence error) {
+	p := t.known[node]
+	if p.bannedUntil = t.now + banFor; p.Link != nil {
+		t.emit(core.Hangup{Peer: p.Node, Reason: offence.Error(), Guilty: true})
+		t.unlink(p)
+	}
+}
+
+func (t *Table) unlink(p *Peer) {
+	i := slices.Index(t.linked, p)
+	t.linked = slices.Concat(t.linked[:i], t.linked[i+1:])
+	p.Link, p.dial.failed = nil, true
+	t.unlinked(p)
+}
+
+// Tick begins a tick's budgets, and ends dead links. A link that lagged before it
+// fell silent has seconds of old messages ahead of any new one, so it is as good as dead.
+func (t *Table) Tick() {
+	for _, p := range t.known {
+		p.setBytes = 0
+	}
+	for _, p := range t.linked {
+		if quiet := t.now - p.heardAt; quiet > deadAfter || quiet > silentAfter && p.lagging {
+			t.HangUp(p, "silent")
+		}
+	}
+}
+
+// Subscribe chooses the inputs, and returns the peers for which that is a change.
+// A builder takes all of its links, and a relay the best of its relays.
+func (t *Table) Subscribe() (changed []*Peer) {
+	relay, taken := t.g.IsRelay(t.self), 0
+	ailing := func(p *Peer) bool { return p.Health() > New }
+	order := t.linked
+	if relay {
+		order = slices.SortedFunc(slices.Values(order), func(a, b *Peer) int {
+			return cmp.Or(falseFirst(ailing(a), ailing(b)), falseFirst(b.Wanted(), a.Wanted()), a.Rank.Compare(b.Rank))
+		})
+	}
+	for _, p := range order {
+		take := !relay
+		if relay && p.IsRelay() {
+			take = taken < t.g.Inputs() || ailing(p) && p.Subscribed && taken < t.g.Inputs()+spareInputs
+		}
+		if take {
+			taken++
+		}
+		if take != p.Subscribed {
+			p.Subscribed, p.SubscribedAt, changed = take, t.now, append(changed, p)
+		}
+	}
+	return changed
+}

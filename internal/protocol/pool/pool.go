@@ -1,0 +1,179 @@
+// Package pool holds every segment that a node has, proven or not.
+//
+// Invariant: a cell goes from unknown to live to dropped, or straight to dropped,
+// and never back; and a live cell keeps its one version. Deferring a cell is no
+// step on that way: it stays unknown, and is asked for later.
+package pool
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// A row is of interest from futureTicks before its time until nothing in it can be alive.
+	futureTicks  = 2
+	horizonTicks = set.Tick(item.MaxLifetime/set.TickLength) + 4
+	// FreshTicks is the age up to which a row may hold an item that is still within its six ticks.
+	FreshTicks = 8
+	// lingerTicks is how long a dropped segment is kept: peers' rows need its digest until they drop it too.
+	lingerTicks = 4
+)
+
+// Pool is the grid. It is not safe for concurrent use.
+type Pool struct {
+	g         *genesis.Genesis
+	now       set.Tick
+	rows      []*Row // in order
+	lingering [lingerTicks][]*set.Segment
+	ticks     int
+	shards    []Shard
+}
+
+// Shard is what the pool knows of one shard as a whole.
+type Shard struct {
+	Items, Segments, Bytes int        // that are live
+	Equivocators           set.Bitmap // origins that have proven two segments of one name
+}
+
+// New returns an empty pool.
+func New(g *genesis.Genesis) *Pool { return &Pool{g: g, shards: make([]Shard, g.ShardCount())} }
+
+// Advance tells the pool which tick it is.
+func (p *Pool) Advance(now set.Tick) { p.now = now }
+
+// Age is how many ticks ago a row began.
+func (p *Pool) Age(id set.RowID) int { return int(p.now - id.Tick) }
+
+// Fresh reports whether a row is young enough for its items to be in a hurry.
+func (p *Pool) Fresh(id set.RowID) bool { return p.Age(id) <= FreshTicks }
+
+// Current reports whether a row is neither too old to matter nor from the future.
+func (p *Pool) Current(id set.RowID) bool {
+	return p.now-horizonTicks <= id.Tick && id.Tick <= p.now+futureTicks
+}
+
+// Shard returns a shard's totals.
+func (p *Pool) Shard(shard int) *Shard { return &p.shards[shard] }
+
+// Total adds up the shards' totals.
+func (p *Pool) Total() (total Shard) {
+	for _, s := range p.shards {
+		total.Items, total.Segments, total.Bytes = total.Items+s.Items, total.Segments+s.Segments, total.Bytes+s.Bytes
+	}
+	return total
+}
+
+// Rows lists the rows in order. The caller must not change it.
+func (p *Pool) Rows() []*Row { return p.rows }
+
+func (p *Pool) search(id set.RowID) (int, bool) {
+	return slices.BinarySearchFunc(p.rows, id, func(r *Row, id set.RowID) int { return r.ID.Compare(id) })
+}
+
+// noRow stands for a row that has nothing. It is never changed.
+var noRow = new(Row)
+
+// Find returns a row to be read. If there is none, it returns an empty one.
+func (p *Pool) Find(id set.RowID) *Row {
+	if i, found := p.search(id); found {
+		return p.rows[i]
+	}
+	return noRow
+}
+
+// Row returns a row to be changed, making it if need be.
+func (p *Pool) Row(id set.RowID) *Row {
+	i, found := p.search(id)
+	if !found {
+		p.rows = slices.Insert(p.rows, i, &Row{ID: id, width: p.g.ShardSize(id.Shard), shard: &p.shards[id.Shard], firstExpiry: math.MaxInt64})
+	}
+	return p.rows[i]
+}
+
+// Live returns the live segment with a name, or nil.
+func (p *Pool) Live(name set.Name) *set.Segment {
+	if r := p.Find(name.Row()); r.Live.Has(name.Origin) {
+		return r.cells[name.Origin]
+	}
+	return nil
+}
+
+// Page lists live segments in order from after a name, until they hold at least limit items.
+func (p *Pool) Page(after set.Name, limit int) (page []*set.Segment) {
+	first, _ := p.search(after.Row())
+	for _, r := range p.rows[first:] {
+		for origin := range r.Live.All() {
+			if s := r.cells[origin]; s.Name().Compare(after) > 0 {
+				page = append(page, s)
+				if limit -= s.Len(); limit <= 0 {
+					return page
+				}
+			}
+		}
+	}
+	return page
+}
+
+// Expire drops the segments whose items have all expired, and the rows past the
+// horizon. By a clock that is in doubt it drops only what would not fit in a set.
+func (p *Pool) Expire(now item.Time, trusted bool) (dropped []*set.Segment) {
+	oldest := p.now - horizonTicks
+	if !trusted {
+		now, oldest = math.MinInt64, math.MinInt64
+	}
+	if len(p.rows) > 0 {
+		oldest = max(oldest, p.rows[len(p.rows)-1].ID.Tick-horizonTicks-futureTicks)
+	}
+	for _, r := range p.rows {
+		if r.ID.Tick < oldest {
+			dropped = r.expire(math.MaxInt64, dropped)
+		} else if r.firstExpiry <= now {
+			dropped = r.expire(now, dropped)
+		}
+	}
+	p.rows = slices.DeleteFunc(p.rows, func(r *Row) bool { return r.ID.Tick < oldest })
+	p.Linger(dropped)
+	return dropped
+}
+
+// Settle drops the cells of a row that a finalized batch has. Those that have not come
+// yet are marked as dropped too, so that a slower peer cannot bring them. A live
+// rival of a settled segment stays: its items were not in the batch.
+func (p *Pool) Settle(id set.RowID, origins set.Bitmap, settles func(*set.Segment) bool) (dropped []*set.Segment) {
+	if !p.Current(id) {
+		return nil
+	}
+	r := p.Row(id)
+	for origin := range origins.And(r.Live).All() {
+		if settles(r.cells[origin]) {
+			dropped = append(dropped, r.drop(origin))
+		}
+	}
+	r.Known, r.Deferred = r.Known.Or(origins), r.Deferred.Minus(origins)
+	p.Linger(dropped)
+	return dropped
+}
+
+// Linger has segments forgotten in a few ticks, unless they are live then.
+func (p *Pool) Linger(segments []*set.Segment) {
+	due := &p.lingering[p.ticks%lingerTicks]
+	*due = append(*due, segments...)
+}
+
+// Tick forgets what has lingered long enough.
+func (p *Pool) Tick() {
+	p.ticks++
+	due := &p.lingering[p.ticks%lingerTicks]
+	for _, s := range *due {
+		p.Forget(s)
+	}
+	*due = nil
+}
+
+// Forget frees a version, if it is there and is neither live nor the stub of a deferred cell.
+func (p *Pool) Forget(s *set.Segment) { p.Find(s.Name().Row()).forget(s) }

@@ -1,0 +1,179 @@
+// Package publish is a node's outbound side: offers, proofs and answers.
+//
+// Invariant: whatever a peer asks for and however often it connects, it is sent at
+// most one proof a tick, set encoding within the tick's budget, and bodies at a
+// bounded rate. Nothing queues for it: what it misses goes into its next offer.
+//
+// The one exception is a builder's first offer on a link, which is whole however
+// long it is. That is the short way for promise 3, and must be open at once.
+package publish
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// A peer is served servedAnswers full answers a tick, which is over twice the
+	// rated traffic, and at first a burst that is enough to catch up with.
+	servedAnswers = 8
+	servedBurst   = 256 << 20
+)
+
+// Publisher is what a node is telling its peers.
+type Publisher struct {
+	g       *genesis.Genesis
+	pool    *pool.Pool
+	random  *rand.ChaCha8
+	offered func(genesis.Node) func(set.RowID) set.Bitmap
+
+	current *proof.Aggregate // of this tick; its proof is nil while the fold runs
+	round   uint64
+	outlets map[*peers.Peer]*outlet
+}
+
+// outlet is what one member of the roster has been told.
+type outlet struct {
+	served peers.Bucket
+	round  uint64 // of its last offer
+
+	// These belong to a link.
+	sender    *Sender // nil unless it subscribes
+	before    set.Set // what it knew until the last offer
+	offers    uint64
+	owedProof bool
+}
+
+// New returns a publisher that has nothing to offer yet. Offered says what a peer has offered us.
+func New(g *genesis.Genesis, p *pool.Pool, seed [32]byte, offered func(genesis.Node) func(set.RowID) set.Bitmap) *Publisher {
+	return &Publisher{g: g, pool: p, random: rand.NewChaCha8(seed), offered: offered, outlets: map[*peers.Peer]*outlet{}}
+}
+
+func (p *Publisher) outlet(peer *peers.Peer) *outlet {
+	if p.outlets[peer] == nil {
+		p.outlets[peer] = new(outlet)
+	}
+	return p.outlets[peer]
+}
+
+// Unlinked forgets what a peer was told on a link that has ended.
+func (p *Publisher) Unlinked(peer *peers.Peer) {
+	o := p.outlet(peer)
+	*o = outlet{served: o.served, round: o.round}
+}
+
+// Publish offers this tick's aggregate to the subscribers among some peers. Its proof follows with Prove, if it has none yet.
+func (p *Publisher) Publish(a proof.Aggregate, own *set.Segment, to []*peers.Peer) {
+	p.current, p.round = &a, p.round+1
+	for _, peer := range to {
+		p.offer(peer, own)
+	}
+}
+
+// Heard acts on a peer's beat. A new subscriber gets this tick's offer and proof
+// at once, if there is time, unless it has had them before.
+func (p *Publisher) Heard(peer *peers.Peer, timeLeft bool) {
+	switch o := p.outlet(peer); {
+	case !peer.Beat.Subscribed:
+		o.sender, o.before, o.owedProof = nil, set.Set{}, false
+	case o.sender == nil && p.current != nil && timeLeft:
+		p.offer(peer, nil)
+	}
+}
+
+func (p *Publisher) offer(peer *peers.Peer, own *set.Segment) {
+	o, a := p.outlet(peer), p.current
+	if peer.Beat == nil || !peer.Beat.Subscribed || o.round == p.round || o.lags(peer) || o.sender != nil && o.sender.Current(a.Set) {
+		return
+	}
+	room := min(peer.Room(), wire.SetBudget(p.g)*3/4)
+	if !peer.IsRelay() && o.offers == 0 {
+		room = max(room, wholeBytes(a.Set))
+	}
+	if room > wire.MessageBytes {
+		o.round = p.round
+		p.send(peer, *a, own, room, PushBytes(peer.IsRelay()))
+	}
+}
+
+func (o *outlet) lags(peer *peers.Peer) bool {
+	return o.offers-min(peer.Beat.Offers, o.offers) >= wire.MaxUnheardOffers
+}
+
+// wholeBytes is the room for a set's first offer, with no prints.
+func wholeBytes(s set.Set) int {
+	bytes := wire.MessageBytes
+	for _, r := range s.Rows() {
+		bytes += wire.ChangeBytes + wire.RowBytes(r.Origins(), nil)
+	}
+	return bytes
+}
+
+func (p *Publisher) send(peer *peers.Peer, a proof.Aggregate, own *set.Segment, room, push int) {
+	o := p.outlet(peer)
+	if o.sender == nil {
+		var salt set.Salt
+		_, _ = p.random.Read(salt[:]) // never fails
+		o.sender = NewSender(salt)
+	}
+	o.before = o.sender.last
+	offer := o.sender.Offer(a.Set, a.Cutoff, room, func(shard int) set.Bitmap { return p.pool.Shard(shard).Equivocators })
+	offer.Pushed = Pushed(offer, a.Set, own, push, p.offered(peer.Node))
+	peer.Send(offer)
+	o.offers, o.owedProof = o.offers+1, o.sender.Current(a.Set) // part of a set has no proof
+	if a.Proof != nil {
+		o.prove(peer, &wire.Proof{Proof: a.Proof})
+	}
+}
+
+// Prove sends the proof of what was published to those that were offered it: builders first, since a thin line sends in turn.
+func (p *Publisher) Prove(proof proof.Proof, to []*peers.Peer) {
+	if p.current == nil {
+		return
+	}
+	p.current.Proof = proof
+	message := &wire.Proof{Proof: proof}
+	for _, peer := range slices.Backward(to) {
+		p.outlet(peer).prove(peer, message)
+	}
+}
+
+func (o *outlet) prove(peer *peers.Peer, message *wire.Proof) {
+	if o.owedProof {
+		o.owedProof = false
+		peer.Send(message)
+	}
+}
+
+// Patch offers a builder a proven set that was made for it alone, in place of any earlier one.
+func (p *Publisher) Patch(peer *peers.Peer, a proof.Aggregate) {
+	if o := p.outlet(peer); !o.lags(peer) && wholeBytes(a.Set) <= peer.Room() {
+		o.sender = nil
+		p.send(peer, a, nil, peer.Room(), wire.AnswerBytes(p.g))
+	}
+}
+
+// Pull answers a pull from what the peer was last offered, or the time before.
+func (p *Publisher) Pull(now time.Duration, peer *peers.Peer, pull *wire.Pull) {
+	o, full := p.outlet(peer), wire.AnswerBytes(p.g)
+	spend := func(bytes int) bool { return o.served.Spend(now, bytes, float64(servedAnswers*full), servedBurst) }
+	answer := new(wire.Segments)
+	if o.sender != nil && spend(0) {
+		answer = Answer(pull, o.find, full, peer.Room()-wire.SetBudget(p.g)/16)
+		spend(answer.Bytes())
+	}
+	peer.Send(answer)
+}
+
+func (o *outlet) find(id set.RowID, origins set.Bitmap) []*set.Segment {
+	last := o.sender.last.Row(id)
+	return append(last.Pick(origins), o.before.Row(id).Pick(origins.Minus(last.Origins()))...)
+}
