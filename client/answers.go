@@ -157,9 +157,10 @@ type SealRequest struct {
 
 // Status is what a node says about itself.
 type Status struct {
-	Version   string       `json:"version"`
-	Role      string       `json:"role"`  // "relay" or "builder"
-	Index     int          `json:"index"` // among the nodes of that role
+	Version   string       `json:"version"`  // its commit
+	Protocol  int          `json:"protocol"` // the newest version that it speaks with peers
+	Role      string       `json:"role"`     // "relay" or "builder"
+	Index     int          `json:"index"`    // among the nodes of that role
 	Network   item.Network `json:"network"`
 	Ready     bool         `json:"ready"`
 	NotReady  string       `json:"not_ready,omitempty"` // the reason

@@ -131,8 +131,8 @@ func TestTheVectorsAreWhatTheCodeMakes(t *testing.T) {
 		t.Fatal(err)
 	}
 	for n := range g.Nodes() {
-		if g.Member(n).PeerKey != fixture.Key(n).Relay("").PeerKey {
-			t.Errorf("node %d has another peer key than its secret gives", n)
+		if g.Member(n).MemberKey != fixture.Key(n).Relay("").MemberKey {
+			t.Errorf("node %d has another member key than its secret gives", n)
 		}
 	}
 	prover := fixture.Must(proof.NewStandIn(g))

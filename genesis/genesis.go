@@ -3,7 +3,6 @@ package genesis
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -24,7 +23,7 @@ const MaxFoldMs = 3000
 // Member is what the network knows about one node.
 type Member struct {
 	Address      string    `json:"address"`                 // host:port for peers
-	PeerKey      item.Hash `json:"peer_key"`                // Ed25519
+	MemberKey    item.Hash `json:"member_key"`              // SHA-256 of its PublicKey
 	OriginKey    item.Hash `json:"origin_key,omitzero"`     // relays: SHA-256 of the origin secret
 	ValidatorKey []byte    `json:"validator_key,omitempty"` // builders: ML-DSA-65
 }
@@ -114,7 +113,7 @@ func (g *Genesis) checkKeys() error {
 		if g.IsRelay(n) {
 			ofRole = key{"origin_key", string(m.OriginKey[:])}
 		}
-		for _, k := range []key{{"peer_key", string(m.PeerKey[:])}, ofRole} {
+		for _, k := range []key{{"member_key", string(m.MemberKey[:])}, ofRole} {
 			if other, repeated := owners[k]; repeated {
 				return fmt.Errorf("%s and %s have the same %s", g.Describe(other), g.Describe(n), k.kind)
 			}
@@ -141,7 +140,7 @@ func (g *Genesis) Network() item.Network {
 	}
 	for n := range g.Nodes() {
 		m := g.Member(n)
-		h.Write(m.PeerKey[:])
+		h.Write(m.MemberKey[:])
 		h.Write(m.OriginKey[:])
 		h.Write(m.ValidatorKey)
 	}
@@ -170,10 +169,10 @@ func (g *Genesis) Describe(n Node) string {
 	return fmt.Sprint("builder ", n-len(g.Relays))
 }
 
-// Find returns the node that has a peer key.
-func (g *Genesis) Find(key ed25519.PublicKey) (Node, bool) {
+// Find returns the node that has a member key, given its hash.
+func (g *Genesis) Find(key item.Hash) (Node, bool) {
 	for n := range g.Nodes() {
-		if bytes.Equal(g.Member(n).PeerKey[:], key) {
+		if g.Member(n).MemberKey == key {
 			return n, true
 		}
 	}

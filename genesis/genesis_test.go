@@ -2,7 +2,6 @@ package genesis_test
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"os"
@@ -44,11 +43,11 @@ func TestCheckNamesTheSetting(t *testing.T) {
 		"block_interval_ms: -1": func(g *genesis.Genesis) { g.BlockIntervalMs = -1 },
 		"fold_ms: 3001":         func(g *genesis.Genesis) { g.FoldMs = 3001 },
 		"pool_items: -1":        func(g *genesis.Genesis) { g.PoolItems = -1 },
-		"relay 1 and builder 0": func(g *genesis.Genesis) { g.Builders[0].PeerKey = g.Relays[1].PeerKey },
+		"relay 1 and builder 0": func(g *genesis.Genesis) { g.Builders[0].MemberKey = g.Relays[1].MemberKey },
 		"same origin_key":       func(g *genesis.Genesis) { g.Relays[2].OriginKey = g.Relays[0].OriginKey },
 		"same validator_key": func(g *genesis.Genesis) {
 			g.Builders = append(g.Builders, g.Builders[0])
-			g.Builders[1].PeerKey[0]++
+			g.Builders[1].MemberKey[0]++
 		},
 	} {
 		g := small()
@@ -75,7 +74,7 @@ func TestTheNetworkIsEverythingButAddresses(t *testing.T) {
 		"lockstep":        func(g *genesis.Genesis) { g.Lockstep = true },
 		"pool":            func(g *genesis.Genesis) { g.PoolItems++ },
 		"setup secret":    func(g *genesis.Genesis) { g.SetupSecret[31]++ },
-		"a peer key":      func(g *genesis.Genesis) { g.Relays[2].PeerKey[0]++ },
+		"a member key":    func(g *genesis.Genesis) { g.Relays[2].MemberKey[0]++ },
 		"an origin key":   func(g *genesis.Genesis) { g.Relays[2].OriginKey[0]++ },
 		"a validator key": func(g *genesis.Genesis) { g.Builders[0].ValidatorKey[0]++ },
 		"roster order":    func(g *genesis.Genesis) { g.Relays[0], g.Relays[1] = g.Relays[1], g.Relays[0] },
@@ -90,13 +89,13 @@ func TestTheNetworkIsEverythingButAddresses(t *testing.T) {
 func TestAKeyFindsItsPlace(t *testing.T) {
 	g := small()
 	for n := range g.Nodes() + 1 {
-		got, found := g.Find(fixture.Key(n).Peer().Public().(ed25519.PublicKey))
+		got, found := g.Find(fixture.Key(n).Signer().Public().Hash())
 		if found != (n < g.Nodes()) || found && got != n {
 			t.Errorf("key %d: got node %d, %t", n, got, found)
 		}
 	}
 	key := fixture.Key(0)
-	if item.Hash(key.Peer().Seed()) == key.Origin() || key.Origin() == key.ValidatorSeed() {
+	if item.NewKey(key.Origin()).Sender() == key.Signer().Public().Hash() || key.Origin() == key.ValidatorSeed() {
 		t.Error("two purposes share a secret")
 	}
 }
@@ -125,5 +124,29 @@ func TestTheSeedSurvivesAReaderWhoseNumbersAreFloats(t *testing.T) {
 	}
 	if copied.Network() != g.Network() {
 		t.Errorf("the seed became %d, which is another network", copied.Seed)
+	}
+}
+
+func TestASignatureHoldsForOneKeyContextAndMessage(t *testing.T) {
+	signer, message := fixture.Key(0).Signer(), []byte("hello")
+	signature := signer.Sign(genesis.ContextDial, message)
+	if !signer.Public().Verify(genesis.ContextDial, message, signature) {
+		t.Error("a good signature fails")
+	}
+	for what, passes := range map[string]bool{
+		"key":     fixture.Key(1).Signer().Public().Verify(genesis.ContextDial, message, signature),
+		"context": signer.Public().Verify(genesis.ContextAnswer, message, signature),
+		"message": signer.Public().Verify(genesis.ContextDial, message[1:], signature),
+		"length":  signer.Public().Verify(genesis.ContextDial, message, append(signature, 0)),
+	} {
+		if passes {
+			t.Errorf("it passes with another %s", what)
+		}
+	}
+}
+
+func BenchmarkRosterEntry(b *testing.B) {
+	for b.Loop() {
+		fixture.Key(0).Relay("")
 	}
 }

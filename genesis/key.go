@@ -1,7 +1,6 @@
 package genesis
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
@@ -15,12 +14,6 @@ func (k Key) derive(purpose string) [32]byte {
 	return sha256.Sum256(append([]byte("tidewater/key/"+purpose), k[:]...))
 }
 
-// Peer authenticates the node's links.
-func (k Key) Peer() ed25519.PrivateKey {
-	seed := k.derive("peer")
-	return ed25519.NewKeyFromSeed(seed[:])
-}
-
 // Origin is the secret whose knowledge lets a fold fill this relay's column.
 // It is only ever a private input of a proof, so a hash serves as its public key.
 func (k Key) Origin() item.Hash { return k.derive("origin") }
@@ -31,14 +24,12 @@ func (k Key) ValidatorSeed() [32]byte { return k.derive("validator") }
 // Relay returns the public half of the key, as a relay's entry in the roster.
 func (k Key) Relay(address string) Member {
 	origin := k.Origin()
-	return Member{Address: address, PeerKey: k.peerKey(), OriginKey: sha256.Sum256(origin[:])}
+	return Member{Address: address, MemberKey: k.Signer().Public().Hash(), OriginKey: sha256.Sum256(origin[:])}
 }
 
 // Builder returns the public half of the key, as a builder's entry in the roster.
 func (k Key) Builder(address string) Member {
 	seed := k.ValidatorSeed()
 	public, _ := mldsa65.NewKeyFromSeed(&seed)
-	return Member{Address: address, PeerKey: k.peerKey(), ValidatorKey: public.Bytes()}
+	return Member{Address: address, MemberKey: k.Signer().Public().Hash(), ValidatorKey: public.Bytes()}
 }
-
-func (k Key) peerKey() item.Hash { return item.Hash(k.Peer().Public().(ed25519.PublicKey)) }

@@ -59,7 +59,7 @@ func TestGenesisFromPublicHalves(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got, want := g.Member(node), key.Relay(name+":1"); got.PeerKey != want.PeerKey || got.Address != want.Address {
+		if got, want := g.Member(node), key.Relay(name+":1"); got.MemberKey != want.MemberKey || got.Address != want.Address {
 			t.Errorf("%s is %+v, want the holder of %s.key", g.Describe(node), got, name)
 		}
 	}

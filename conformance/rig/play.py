@@ -24,7 +24,7 @@ def play(scenario, binary, folder):
     subnet, claim = claim_subnet()
     with claim:
         genesis, nodes = make_network(binary, folder, subnet, scenario.block_interval)
-        run = _Run(Record(scenario.name, genesis), nodes, Tap(nodes))
+        run = _Run(Record(scenario.name, genesis), nodes, Tap(nodes, binary.with_name("unwrap")))
         asyncio.run(run.play(scenario, binary, folder))
     return run.record
 

@@ -1,7 +1,7 @@
 """The network between the nodes, in a process of its own.
 
 Each node's genesis file gives, for every other node, a port of the tap. The tap has the nodes' keys, so it
-ends TLS on both sides, reads what passes, and hands it on unchanged after half a round trip. Across a cut
+ends TLS on both sides (in unwrap/), reads what passes, and hands it on unchanged after half a round trip. Across a cut
 nothing passes, not even a close, until the cut heals.
 """
 
@@ -10,18 +10,18 @@ import gc
 import itertools
 import multiprocessing
 import random
-import ssl
+import socket
+import struct
+import subprocess
 from contextlib import closing, suppress
-from functools import partial
 
 from record import Flow, now
 from scenarios import ROUND_TRIP_MS, SEED
 
-from . import identity
 from .stalls import watch_stalls
 from .wire import Decoder
 
-SELECT_TLS = b"\x13/multistream/1.0.0\n\x0b/tls/1.0.0\n"
+RECORD_HEADER = struct.Struct(">II")
 BUFFER = 1 << 20
 BROKEN = (OSError, EOFError)
 
@@ -29,10 +29,10 @@ BROKEN = (OSError, EOFError)
 class Tap:
     """The handle by which a run controls the tap's process."""
 
-    def __init__(self, nodes):
+    def __init__(self, nodes, unwrap):
         self._pipe, theirs = multiprocessing.Pipe()
         ends = [(node.host, node.peer_port, node.tap_port, node.key_file) for node in nodes]
-        multiprocessing.Process(target=_main, args=(ends, theirs), daemon=True).start()
+        multiprocessing.Process(target=_main, args=(ends, unwrap, theirs), daemon=True).start()
         theirs.close()
         self._pipe.recv()
 
@@ -46,15 +46,17 @@ class Tap:
         return self._pipe.recv()
 
 
-def _main(ends, pipe):
+def _main(ends, unwrap, pipe):
     gc.disable()
-    asyncio.new_event_loop().run_until_complete(_Switch(ends).serve(pipe))
+    asyncio.new_event_loop().run_until_complete(_Switch(ends, unwrap).serve(pipe))
 
 
 class _Switch:
-    def __init__(self, ends):
+    def __init__(self, ends, unwrap):
         self.hosts, self.peer_ports, self.tap_ports, key_files = zip(*ends)
-        self.dial_as, self.answer_as = zip(*map(identity.contexts, key_files))
+        self.orders, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            subprocess.Popen([unwrap, *key_files], stdin=theirs)  # it ends when this process does
         self.open, self.delay, self.flows, self.tasks = {}, {}, [], set()
         draw = random.Random(SEED)
         for a, b in itertools.combinations(range(len(ends)), 2):
@@ -65,8 +67,8 @@ class _Switch:
         stalls = []
         self.tasks.add(asyncio.create_task(watch_stalls(stalls)))
         for dialler, target in self.open:
-            await asyncio.start_server(partial(self._join, dialler, target),
-                                       self.hosts[target], self.tap_ports[dialler], limit=BUFFER)
+            listener = socket.create_server((self.hosts[target], self.tap_ports[dialler]))
+            self.tasks.add(asyncio.create_task(self._accept(dialler, target, listener)))
         pipe.send("listening")
         side = set()
         while side is not None:
@@ -78,29 +80,46 @@ class _Switch:
             side = await asyncio.to_thread(pipe.recv)
         pipe.send(([flow() for flow in self.flows], stalls))
 
-    async def _join(self, dialler, target, *streams):
-        with suppress(*BROKEN), closing(_End(*streams)) as near:
-            await self.open[dialler, target].wait()
-            await asyncio.sleep(6 * self.delay[dialler, target] / 1000)  # TCP, multistream-select and TLS
-            streams = await asyncio.open_connection(self.hosts[target], self.peer_ports[target], limit=BUFFER)
-            with closing(_End(*streams)) as far:
-                await far.handshake(self.dial_as[dialler], server_side=False)
-                await near.handshake(self.answer_as[target], server_side=True)
-                await asyncio.gather(self._carry(dialler, target, near, far), self._carry(target, dialler, far, near))
+    async def _accept(self, dialler, target, listener):
+        listener.setblocking(False)
+        while True:
+            near, _ = await asyncio.get_running_loop().sock_accept(listener)
+            self.tasks.add(asyncio.create_task(self._join(dialler, target, near)))
 
-    async def _carry(self, sender, receiver, source, sink):
+    async def _join(self, dialler, target, raw):
+        with suppress(*BROKEN):
+            with raw:
+                await self.open[dialler, target].wait()
+                await asyncio.sleep(6 * self.delay[dialler, target] / 1000)  # TCP, TLS and the hellos
+                sockets = await self._unwrap(dialler, target, raw)
+            near, far = [_End(*await asyncio.open_connection(sock=plain, limit=BUFFER)) for plain in sockets]
+            with closing(near), closing(far):
+                (_, service), _ = await near.read(), await far.read()
+                await asyncio.gather(self._carry(dialler, target, service.decode(), near, far),
+                                     self._carry(target, dialler, service.decode(), far, near))
+
+    async def _unwrap(self, dialler, target, near):
+        """Calls the target, and returns a socket of plaintext for each of the two nodes."""
+        with socket.socket() as far:
+            far.setblocking(False)
+            await asyncio.get_running_loop().sock_connect(far, (self.hosts[target], self.peer_ports[target]))
+            ours, theirs = zip(socket.socketpair(), socket.socketpair())
+            with theirs[0], theirs[1]:
+                socket.send_fds(self.orders, [struct.pack(">HH", dialler, target)], [s.fileno() for s in (near, far, *theirs)])
+        return ours
+
+    async def _carry(self, sender, receiver, service, source, sink):
         """Reads at once, whatever the receiver does, so that the times recorded are those of sending."""
-        seen, queue, start, end = Decoder(), asyncio.Queue(), now(), None
+        seen, queue, start, end = Decoder(service), asyncio.Queue(), now(), None
         self.flows.append(lambda: Flow(sender, receiver, seen.protocol, start, end or now(),
                                        seen.reads, seen.offers, seen.proofs, seen.samples, seen.errors))
         delivery = asyncio.create_task(self._deliver((sender, receiver), queue, sink))
         with suppress(*BROKEN):
             while True:
-                data = source.decrypt()
+                size, data = await source.read()
+                seen.reads.append([round(now()), size])
                 seen.feed(data)
                 queue.put_nowait((now(), data))
-                size = await source.fill()
-                seen.reads.append([round(now()), size])
         end = now()
         queue.put_nowait((end, None))
         await delivery
@@ -117,46 +136,20 @@ class _Switch:
 
 
 class _End:
-    """A TLS connection to one node, driven by hand so that its bytes can be counted at the socket."""
+    """The plaintext of a connection with one node."""
 
     def __init__(self, reader, writer):
         self.reader, self.writer = reader, writer
-        self.incoming, self.outgoing, self.tls = ssl.MemoryBIO(), ssl.MemoryBIO(), None
 
-    async def handshake(self, context, server_side):
-        self.writer.write(SELECT_TLS)
-        await self.reader.readexactly(len(SELECT_TLS))
-        self.tls = context.wrap_bio(self.incoming, self.outgoing, server_side)
-        while True:
-            try:
-                self.tls.do_handshake()
-                return self._flush()
-            except ssl.SSLWantReadError:
-                self._flush()
-                await self.fill()
-
-    async def fill(self):
-        data = await self.reader.read(BUFFER)
-        if not data:
-            raise EOFError
-        return self.incoming.write(data)
-
-    def decrypt(self):
-        records = []
-        with suppress(ssl.SSLWantReadError):
-            while record := self.tls.read(1 << 14):
-                records.append(record)
-        return b"".join(records)
+    async def read(self):
+        """Returns a count of bytes at the node's socket, and what they held. The first is the service's name."""
+        size, length = RECORD_HEADER.unpack(await self.reader.readexactly(RECORD_HEADER.size))
+        return size, await self.reader.readexactly(length)
 
     def send(self, data):
-        if data:
-            self.tls.write(data)
-            self._flush()
+        if self.writer.is_closing():
+            raise EOFError
+        self.writer.write(data)
 
     def close(self):
         self.writer.close()
-
-    def _flush(self):
-        if self.writer.is_closing():
-            raise EOFError
-        self.writer.write(self.outgoing.read())

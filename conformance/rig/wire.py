@@ -1,53 +1,32 @@
-"""Follows one direction of a decrypted connection: yamux frames, the choice of protocol, and a link's messages."""
-
-import struct
+"""Follows one direction of a decrypted connection: a link's messages."""
 
 from record import now
 from spec.codec import PROOF_BYTES, Invalid, require
 from spec.commitments import sha256
 from spec.files import apply_offer
 
-YAMUX_HEADER, YAMUX_DATA = struct.Struct(">BBHII"), 0
 OFFER, PROOF, LAST_KIND = 2, 3, 9
 SAMPLE_EVERY = 100  # verifying every proof in Python would take minutes
 
 
 class Decoder:
-    def __init__(self):
-        self.protocol = ""
+    def __init__(self, service):
+        self.protocol = "/" + service
         self.reads, self.offers, self.proofs, self.samples, self.errors = [], [], [], [], []
-        self._frames, self._stream = bytearray(), bytearray()
+        self._stream = bytearray()
         self._heads, self._cutoff = {}, None
 
     def feed(self, data):
-        if self.errors or (self.protocol and "/link" not in self.protocol):
+        if self.errors or "/link" not in self.protocol:
             return
-        self._frames += data
+        self._stream += data
         try:
-            self._unframe()
-            self._negotiate()
             self._split()
         except Invalid as error:
             self.errors.append(str(error))
 
-    def _unframe(self):
-        while len(self._frames) >= YAMUX_HEADER.size:
-            _, kind, _, _, length = YAMUX_HEADER.unpack_from(self._frames)
-            end = YAMUX_HEADER.size + (length if kind == YAMUX_DATA else 0)
-            if len(self._frames) < end:
-                return
-            self._stream += self._frames[YAMUX_HEADER.size:end]
-            del self._frames[:end]
-
-    def _negotiate(self):
-        while not self.protocol and self._stream and len(self._stream) > self._stream[0]:
-            line = self._stream[1:1 + self._stream[0]].decode(errors="replace").strip()
-            del self._stream[:1 + self._stream[0]]
-            if line != "/multistream/1.0.0":
-                self.protocol = line
-
     def _split(self):
-        while "/link" in self.protocol and len(self._stream) >= 4:
+        while len(self._stream) >= 4:
             end = 4 + int.from_bytes(self._stream[:4], "big")
             if len(self._stream) < end:
                 return

@@ -27,7 +27,7 @@ class Domain(NamedTuple):
                  genesis["setup_secret"].lower(), len(genesis["relays"]), len(genesis["builders"])]
         data = "".join(f"{line}\n" for line in lines).encode()
         for node in genesis["relays"] + genesis["builders"]:
-            data += bytes.fromhex(node["peer_key"] + node.get("origin_key", "00" * 32))
+            data += bytes.fromhex(node["member_key"] + node.get("origin_key", "00" * 32))
             data += base64.b64decode(node.get("validator_key", ""))
         return cls(sha256(data)[:8], bytes.fromhex(genesis["setup_secret"]))
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net"
 	"slices"
@@ -50,7 +51,7 @@ func (n *node) newHost() (host.Host, error) {
 }
 
 func (n *node) identity(of genesis.Node) (crypto.PrivKey, multiaddr.Multiaddr, error) {
-	key, err := crypto.UnmarshalEd25519PrivateKey(n.keys[of].Peer())
+	key, err := crypto.UnmarshalEd25519PrivateKey(ed25519.NewKeyFromSeed(n.keys[of][:]))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -9,7 +9,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -91,10 +90,10 @@ type node struct {
 
 // Find returns the place in the roster that belongs to the key.
 func (o Options) Find() (genesis.Node, error) {
-	public := o.Key.Peer().Public().(ed25519.PublicKey)
+	public := o.Key.Signer().Public().Hash()
 	self, listed := o.Genesis.Find(public)
 	if !listed {
-		return 0, fmt.Errorf("no node of network %q has the peer key %x", o.Genesis.Name, public)
+		return 0, fmt.Errorf("no node of network %q has the member key %v", o.Genesis.Name, public)
 	}
 	return self, nil
 }

@@ -1,7 +1,14 @@
-// Package version says which source a binary was built from.
+// Package version says which source a binary was built from, and what it speaks.
 package version
 
 import "runtime/debug"
+
+// The versions of the protocol between peers that this build speaks. Two nodes
+// use the newest that both do. docs/protocol.md says when each must rise.
+const (
+	OldestProtocol = 2
+	Protocol       = 2
+)
 
 // Commit returns the abbreviated commit hash, followed by "-dirty" if the tree
 // had uncommitted changes. It returns "unknown" when the toolchain recorded

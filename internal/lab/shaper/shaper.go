@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/quiet"
 	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 )
 
 // A Meter counts the bytes that crossed a node's sockets.
@@ -101,7 +102,8 @@ func (l listener) Accept() (net.Conn, error) {
 }
 
 func (e *End) wrap(raw net.Conn, peer func() (int, error)) net.Conn {
-	// A node would make its bare connection quiet itself.
+	// A node would do these two things to its bare connection itself.
+	p2p.KeepUnsentSmall(raw)
 	bare := quiet.Conn(raw).(socket)
 	if e.Down != nil {
 		bare = throttle(bare, e.Down, e.Up)

@@ -55,11 +55,12 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	if status.Links == nil {
 		status.Links = []core.LinkStatus{}
 	}
-	return writeJSON(w, versionedStatus{version.Commit(), status})
+	return writeJSON(w, versionedStatus{version.Commit(), version.Protocol, status})
 }
 
 type versionedStatus struct {
-	Version string `json:"version"`
+	Version  string `json:"version"`
+	Protocol int    `json:"protocol"`
 	core.Status
 }
 

@@ -1,10 +1,8 @@
 // Package p2p carries messages between the nodes of a roster.
 //
-// A link is one libp2p connection (TCP, TLS 1.3, yamux) with one stream on it,
-// so the messages of a link arrive in the order in which they were sent. The
-// package uses libp2p's connection stack without its host: the roster already
-// says who exists and where, so there is nothing to discover, identify or
-// remember, and the caller decides when to dial again.
+// A link is one TCP connection under TLS 1.3, whose ends have proven their member
+// keys. The roster says who exists and where, so there is nothing to discover
+// or remember, and the caller decides when to dial again. Any member may dial any other.
 //
 // For each peer, the caller sees a strict sequence of [Up], any number of
 // [Received] and one [Down], and then perhaps the same for a newer link.
@@ -16,12 +14,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 
 const (
@@ -41,13 +39,6 @@ const (
 	// other direction counts as a simultaneous dial. A later one means that
 	// the peer has lost the link, as after a power cut, and replaces it.
 	crossingWindow = 2 * time.Second
-
-	// maxHandshakes bounds what strangers can make a node hold, at about 100 KB
-	// each. It is twice the links that any node has.
-	maxHandshakes = 256
-
-	// acceptPause keeps a listener that is out of descriptors from spinning.
-	acceptPause = 50 * time.Millisecond
 )
 
 // Config describes a host.
@@ -55,6 +46,8 @@ type Config struct {
 	Genesis *genesis.Genesis
 	Self    genesis.Node
 	Key     genesis.Key
+	// Versions are those of the protocol that the node speaks; by default, this build's.
+	Versions Versions
 	// Listener takes peers' connections. The host closes it.
 	Listener net.Listener
 	// Dial opens a raw connection to a roster address.
@@ -94,10 +87,11 @@ type Event struct {
 
 // Host is one node's end of all its links. Its methods never wait for a peer.
 type Host struct {
-	cfg      Config
-	upgrader *upgrader
-	decoder  *wire.Decoder
-	traffic  Traffic
+	cfg        Config
+	handshaker *handshaker
+	door       door
+	decoder    *wire.Decoder
+	traffic    Traffic
 	// events is unbuffered: a link has one message in memory at most, and
 	// links take turns, however fast one of them sends.
 	events chan Event
@@ -110,9 +104,9 @@ type Host struct {
 	links    map[genesis.Node]*Link
 	dials    map[genesis.Node]bool
 	spacings map[genesis.Node]*spacing // they outlast links; at most the roster
-	lobby    lobby                     // connections that have not said who they are
+	refusals map[genesis.Node]Refusal  // the last that was logged
 	services map[string]func(genesis.Node, net.Conn)
-	callers  map[genesis.Node]*lobby // each builder's connections to the services
+	callers  map[genesis.Node]*edge.Pool // each builder's connections to the services
 }
 
 // Start begins to accept peers.
@@ -124,12 +118,13 @@ func Start(cfg Config) (*Host, error) {
 		links:    make(map[genesis.Node]*Link),
 		spacings: make(map[genesis.Node]*spacing),
 		dials:    make(map[genesis.Node]bool),
-		lobby:    lobby{limit: maxHandshakes},
+		door:     newDoor(cfg.Genesis),
+		refusals: make(map[genesis.Node]Refusal),
 		services: make(map[string]func(genesis.Node, net.Conn)),
-		callers:  make(map[genesis.Node]*lobby),
+		callers:  make(map[genesis.Node]*edge.Pool),
 	}
 	var err error
-	if h.upgrader, err = newUpgrader(cfg, &h.traffic); err != nil {
+	if h.handshaker, err = newHandshaker(cfg, &h.traffic); err != nil {
 		return nil, errors.Join(err, cfg.Listener.Close())
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
@@ -182,7 +177,22 @@ func (h *Host) connect(ctx context.Context, peer genesis.Node, service string) (
 	if err != nil {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
-	return h.upgrader.outbound(ctx, raw, peer, service)
+	c, err := h.handshaker.outbound(ctx, raw, peer, service)
+	if refusal, refused := errors.AsType[Refusal](err); refused {
+		h.logRefusal(peer, refusal)
+	}
+	return c, err
+}
+
+// logRefusal tells the operator once, however often the peer is dialled.
+func (h *Host) logRefusal(peer genesis.Node, refusal Refusal) {
+	h.mu.Lock()
+	known := h.refusals[peer] == refusal
+	h.refusals[peer] = refusal
+	h.mu.Unlock()
+	if !known {
+		h.cfg.Log.Warn("cannot link", "peer", h.cfg.Genesis.Describe(peer), "reason", refusal)
+	}
 }
 
 // reach opens a raw connection. Of its two tries, the first to end decides.
@@ -207,44 +217,6 @@ func (h *Host) reach(ctx context.Context, address string) (raw net.Conn, err err
 	}
 	first.Wait()
 	return raw, err
-}
-
-func (h *Host) accept() {
-	for {
-		raw, err := h.cfg.Listener.Accept()
-		switch {
-		case err == nil:
-			h.greet(raw)
-		case h.ctx.Err() != nil:
-			return
-		default:
-			h.cfg.Log.Warn("cannot accept peers", "err", err)
-			time.Sleep(acceptPause)
-		}
-	}
-}
-
-func (h *Host) greet(raw net.Conn) {
-	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
-	visitor := &visitor{evict: cancel}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.lobby.enter(visitor)
-	h.tasks.Go(func() {
-		defer cancel()
-		c, err := h.upgrader.inbound(ctx, raw, h.offers)
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.lobby.leave(visitor)
-		switch {
-		case err != nil:
-			h.cfg.Log.Debug("handshake failed", "from", raw.RemoteAddr(), "err", err)
-		case slices.Contains(linkServices, c.service):
-			h.adopt(c)
-		default:
-			h.serve(c)
-		}
-	})
 }
 
 // adopt makes c the link with its peer, or closes it. The caller holds h.mu.

@@ -25,14 +25,15 @@ const patience = 20 * time.Second
 
 // The test network has relays 0 and 1, and builders 2 and 3.
 type network struct {
-	t         *testing.T
+	t         testing.TB
 	genesis   *genesis.Genesis
 	listeners []net.Listener
+	versions  Versions
 }
 
 func keyOf(n genesis.Node) genesis.Key { return genesis.Key{byte(n + 1)} }
 
-func newNetwork(t *testing.T) *network {
+func newNetwork(t testing.TB) *network {
 	w := &network{t: t, genesis: &genesis.Genesis{RatedItemsPerS: 100}}
 	for n := range 4 {
 		l := listen(t)
@@ -46,7 +47,7 @@ func newNetwork(t *testing.T) *network {
 	return w
 }
 
-func listen(t *testing.T) net.Listener {
+func listen(t testing.TB) net.Listener {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -56,7 +57,7 @@ func listen(t *testing.T) net.Listener {
 }
 
 func (w *network) start(n genesis.Node, changes ...func(*Config)) *Host {
-	cfg := Config{Genesis: w.genesis, Self: n, Key: keyOf(n), Listener: w.listeners[n], Dial: DialTCP, Log: slog.New(slog.DiscardHandler)}
+	cfg := Config{Genesis: w.genesis, Self: n, Key: keyOf(n), Versions: w.versions, Listener: w.listeners[n], Dial: DialTCP, Log: slog.New(slog.DiscardHandler)}
 	for _, change := range changes {
 		change(&cfg)
 	}
@@ -92,7 +93,7 @@ func TestMessagesArriveInOrderAndAreCounted(t *testing.T) {
 	w := newNetwork(t)
 	a, b := w.start(0, unspaced), w.start(1)
 	out, back := w.link(a, b)
-	const rounds = 100 // more than a window
+	const rounds = 100 // more than the sockets hold
 	p := &wire.Proof{Proof: bytes.Repeat([]byte{7}, proof.Size)}
 	for i := range rounds {
 		out.Send(&wire.Beat{Offers: uint64(i)})
@@ -184,32 +185,16 @@ func TestRestartedPeerReplacesItsStaleLink(t *testing.T) {
 	}
 }
 
-func TestOnlyTheRosterOfThisNetworkLinks(t *testing.T) {
-	for name, change := range map[string]func(*Config){
-		"unlisted key": func(c *Config) { c.Key = keyOf(9) },
-		"own key":      func(c *Config) { c.Key = keyOf(0) },
-		"other network": func(c *Config) {
-			other := *c.Genesis
-			other.Name = "other"
-			c.Genesis = &other
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newNetwork(t)
-			h, outsider := w.start(0), w.start(1, change)
-			outsider.Dial(0, wire.NeedNone)
-			for e := range outsider.Events() {
-				if e.Kind != Up { // a dialler learns only after its own half of the handshake
-					break
-				}
-				e.Link.Send(&wire.Beat{})
-			}
-			w.start(2).Dial(0, wire.NeedNone)
-			if e := w.expect(h, Up); e.Peer != 2 {
-				t.Fatalf("linked with %d", e.Peer)
-			}
-		})
+func TestANodeDoesNotLinkWithItsOwnKey(t *testing.T) {
+	w := newNetwork(t)
+	h, twin := w.start(0), w.start(1, func(c *Config) { c.Key = keyOf(0) })
+	twin.Dial(0, wire.NeedNone)
+	for e := range twin.Events() {
+		if e.Kind != Up { // the handshake is sound, and the host then hangs up
+			break
+		}
 	}
+	w.expectNoLinkYet(h)
 }
 
 func TestDialChecksWhoAnswers(t *testing.T) {
@@ -261,7 +246,7 @@ func TestPeerThatDoesNotReadIsHungUpOn(t *testing.T) {
 	a, b := w.start(0, unspaced), w.start(1)
 	link, _ := w.link(a, b)
 	p := &wire.Proof{Proof: make([]byte, proof.Size)}
-	for range (maxQueueBytes + 2*windowBytes) / proof.Size {
+	for range (maxQueueBytes + 16<<20) / proof.Size {
 		link.Send(p)
 	}
 	if e := w.expect(a, Down); !errors.Is(e.Err, ErrBacklog) {

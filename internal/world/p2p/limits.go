@@ -4,7 +4,7 @@ package p2p
 const (
 	QueueBytes    = maxQueueBytes
 	QueueMessages = maxQueueMessages
-	WindowBytes   = windowBytes
-	WriteBytes    = muxFrameBytes
+	WindowBytes   = 6 << 20 // the largest receive buffer that Linux gives a socket by default
+	WriteBytes    = maxRunBytes
 	SpacingMargin = spacingMargin
 )

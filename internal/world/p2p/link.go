@@ -20,13 +20,9 @@ const (
 	// prefixBytes is a frame's big-endian length, which the message follows.
 	prefixBytes = 4
 
-	// maxQueueBytes is five seconds of everything that the network carries at
-	// rated load. A peer that is further behind is better off starting afresh.
-	// Queued messages share their bodies with the pool, and cost little.
-	maxQueueBytes = 32 << 20
-
-	// maxQueueMessages bounds a queue of messages too small to fill it.
-	maxQueueMessages = 1 << 14
+	// writeTimeout ends a link to a host that has vanished. It is a
+	// backstop: the protocol notices a silent peer within a few ticks.
+	writeTimeout = 30 * time.Second
 )
 
 // Why a link went down, other than a failed connection or [wire.ErrMalformed].
@@ -57,14 +53,7 @@ type Link struct {
 	early    *wire.Proof
 	earlyDue <-chan time.Time
 
-	mu          sync.Mutex
-	queue       []queued
-	unsentBytes int // of the queue, and of what the writer has taken from it
-}
-
-type queued struct {
-	message    wire.Message
-	frameBytes int
+	queue sendQueue
 }
 
 func newLink(ctx context.Context, c *conn, decoder *wire.Decoder, traffic *Traffic) *Link {
@@ -76,25 +65,23 @@ func newLink(ctx context.Context, c *conn, decoder *wire.Decoder, traffic *Traff
 // Need returns what the dialling end said of itself.
 func (l *Link) Need() wire.Need { return wire.Need(slices.Index(linkServices, l.conn.service)) }
 
+// Version returns the version of the protocol that the two ends agreed on.
+func (l *Link) Version() int { return int(l.conn.version) }
+
 // Hangup ends the link and discards what is unsent. A [Down] follows.
 func (l *Link) Hangup() { l.cancel(errHungUp) }
 
 // Send queues a message, which must not change afterwards. It never blocks and
 // skips nothing but a proof that comes too soon after others (see passes): if the
-// queue is full, the link goes down.
+// queue is full, the link goes down. A [Bulk] message may be overtaken by others.
 func (l *Link) Send(m wire.Message) {
-	size := prefixBytes + wire.Size(m)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.unsentBytes+size > maxQueueBytes || len(l.queue) == maxQueueMessages {
-		l.cancel(fmt.Errorf("%w: %d bytes of %d, %d messages of %d",
-			ErrBacklog, l.unsentBytes+size, maxQueueBytes, len(l.queue)+1, maxQueueMessages))
-	}
 	if l.ctx.Err() != nil {
 		return
 	}
-	l.queue = append(l.queue, queued{m, size})
-	l.unsentBytes += size
+	if err := l.queue.push(m); err != nil {
+		l.cancel(err)
+		return
+	}
 	select {
 	case l.wake <- struct{}{}:
 	default:
@@ -152,37 +139,15 @@ func (l *Link) write() error {
 			return context.Cause(l.ctx)
 		case <-l.wake:
 		case <-l.earlyDue:
-			l.requeueEarly()
+			l.queue.putBack(l.early) // ahead of any newer offer
+			l.early, l.earlyDue = nil, nil
 		}
-		for run, size := l.take(); size > 0; run, size = l.take() {
+		for run, size := l.queue.take(); size > 0; run, size = l.queue.take() {
 			if err := l.writeRun(run, size); err != nil {
 				return err
 			}
 		}
 	}
-}
-
-// requeueEarly puts the proof that has waited ahead of any newer offer.
-func (l *Link) requeueEarly() {
-	q := queued{l.early, prefixBytes + wire.Size(l.early)}
-	l.early, l.earlyDue = nil, nil
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.queue, l.unsentBytes = slices.Insert(l.queue, 0, q), l.unsentBytes+q.frameBytes
-}
-
-// take removes from the queue the messages for one write: all that fit a mux
-// frame, and at least one.
-func (l *Link) take() (run []queued, size int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	n := 0
-	for n < len(l.queue) && (n == 0 || size+l.queue[n].frameBytes <= muxFrameBytes) {
-		size += l.queue[n].frameBytes
-		n++
-	}
-	run, l.queue = l.queue[:n:n], l.queue[n:]
-	return run, size
 }
 
 func (l *Link) writeRun(run []queued, size int) error {
@@ -201,6 +166,7 @@ func (l *Link) writeRun(run []queued, size int) error {
 		binary.BigEndian.PutUint32(buf[start:], uint32(len(buf)-start-prefixBytes))
 		l.traffic.Out.count(q.message)
 	}
+	_ = l.conn.stream.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only if the write will
 	_, err := l.conn.stream.Write(buf)
 	if err == nil && l.wrote != nil {
 		for _, q := range written {
@@ -210,8 +176,6 @@ func (l *Link) writeRun(run []queued, size int) error {
 	if proves && l.spacing != nil {
 		l.spacing.left(time.Now())
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.unsentBytes -= size
+	l.queue.done(size)
 	return err
 }

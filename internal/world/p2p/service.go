@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 
 // linkServices are the names of the protocol of a link, the only one that relays
@@ -27,8 +29,7 @@ func (h *Host) Handle(service string, handler func(peer genesis.Node, c net.Conn
 	h.services[service] = handler
 }
 
-// Open makes a new connection to another builder's service. If the peer does
-// not offer it, the first Read fails.
+// Open makes a new connection to another builder's service.
 func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
 	c, err := h.connect(ctx, peer, service)
 	if err != nil {
@@ -49,18 +50,11 @@ func (h *Host) offers(peer genesis.Node) []string {
 
 // serve hands a connection to its service. The caller holds h.mu.
 func (h *Host) serve(c *conn) {
-	calls := h.callers[c.peer]
-	if calls == nil {
-		calls = &lobby{limit: maxCalls}
-		h.callers[c.peer] = calls
+	if h.callers[c.peer] == nil {
+		h.callers[c.peer] = edge.NewPool(maxCalls)
 	}
-	caller := &visitor{evict: func() { _ = c.socket.Close() }}
-	calls.enter(caller)
-	handler, call := h.services[c.service], h.newCall(c, func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		calls.leave(caller)
-	})
+	slot := h.callers[c.peer].Enter(fair.Source{}, 1, c.close)
+	handler, call := h.services[c.service], h.newCall(c, func() { slot.Leave() })
 	h.tasks.Go(func() { handler(c.peer, call) })
 }
 
@@ -80,8 +74,8 @@ func (h *Host) newCall(c *conn, closed func()) *call {
 	}}
 }
 
-// Close discards whatever has not reached the socket yet, so a service should
-// leave closing to the end that reads last.
+// Close may reset the connection, and so cut short what was written. A service
+// should leave closing to the end that reads last.
 func (c *call) Close() error {
 	c.conn.close()
 	c.closed()

@@ -2,23 +2,48 @@ package p2p
 
 import (
 	"bufio"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 
 	pool "github.com/libp2p/go-buffer-pool"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater-chain/tidewater/internal/quiet"
 )
 
-// readAheadBytes is four TLS records. TLS alone reads one a system call.
-const readAheadBytes = 64 << 10
+const (
+	// readAheadBytes is four TLS records. TLS alone reads one a system call.
+	readAheadBytes = 64 << 10
+
+	// maxHandshakeBytes is all that is read from a stranger: a hello, and as much again for TLS.
+	maxHandshakeBytes = 2 * maxHelloBytes
+
+	// unsentBytes is about how much may wait in the kernel, where nothing can overtake it: 20 ms of
+	// a line of 25 Mbit/s. Bytes that are in flight don't count, so it does not limit a link's rate.
+	unsentBytes = 64 << 10
+)
+
+// KeepUnsentSmall has a TCP connection's writes wait while the kernel has unsentBytes
+// still to send. Whoever hands the host a wrapped connection should call it on the bare one.
+func KeepUnsentSmall(c net.Conn) {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	if raw, err := tcp.SyscallConn(); err == nil { // without it, a link is only slower to reorder
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+		})
+	}
+}
 
 // socket is a raw connection that counts its bytes and saves system calls.
 type socket struct {
 	net.Conn
-	ahead *bufio.Reader
-	meter atomic.Pointer[Meter]
+	source io.Reader
+	meter  atomic.Pointer[Meter]
 
 	// mu orders writes: TLS also writes, on its own account, while it reads.
 	mu sync.Mutex
@@ -27,14 +52,18 @@ type socket struct {
 }
 
 func newSocket(raw net.Conn, meter *Meter) *socket {
+	KeepUnsentSmall(raw)
 	raw = quiet.Conn(raw)
-	s := &socket{Conn: raw, ahead: bufio.NewReaderSize(raw, readAheadBytes)}
+	s := &socket{Conn: raw, source: io.LimitReader(raw, maxHandshakeBytes)}
 	s.meter.Store(meter)
 	return s
 }
 
+// trust ends the handshake's limit on reading. Only a member gets a buffer.
+func (s *socket) trust() { s.source = bufio.NewReaderSize(s.Conn, readAheadBytes) }
+
 func (s *socket) Read(p []byte) (int, error) {
-	n, err := s.ahead.Read(p)
+	n, err := s.source.Read(p)
 	s.meter.Load().In.Add(uint64(n))
 	return n, err
 }
@@ -76,11 +105,13 @@ func (s *socket) uncork() error {
 type corkedConn struct {
 	net.Conn
 	socket *socket
+	mu     sync.Mutex // one Write at a time has the cork
 }
 
-func (c corkedConn) Write(p []byte) (int, error) {
-	// A record adds 22 bytes, and a new connection's are as short as 1,200.
-	c.socket.cork(len(p) + len(p)/32 + 32)
+func (c *corkedConn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.socket.cork(len(p) + len(p)/512 + 32) // a record adds 22 bytes
 	n, err := c.Conn.Write(p)
 	if flushErr := c.socket.uncork(); flushErr != nil {
 		return 0, flushErr

@@ -1,16 +1,9 @@
 package p2p
 
 import (
-	"context"
-	"crypto/sha256"
-	"crypto/tls"
-	"net"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/libp2p/go-libp2p/core/peer"
-	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 )
@@ -18,14 +11,8 @@ import (
 // seekEvery spaces out a node's calls to itself, each of which costs two handshakes' CPU.
 const seekEvery = 10 * time.Second
 
-// A run is one start of a node. Each start makes a new TLS certificate and signs
-// it with the node's key, so its hash is a nonce that nobody else can show.
-type run [sha256.Size]byte
-
-func runOf(secured net.Conn) run {
-	state := secured.(interface{ ConnectionState() tls.ConnectionState }).ConnectionState()
-	return sha256.Sum256(state.PeerCertificates[0].RawSubjectPublicKeyInfo) // a handshake without one fails
-}
+// A run is one start of a node: a random number, which it signs in each hello.
+type run [16]byte
 
 // twins notices keys that two processes use at once. A restart replaces one run
 // of a peer with another for good, so if the earlier one comes back, both are alive.
@@ -43,21 +30,6 @@ type runs struct {
 	current, previous run
 	changed           time.Time // when current first finished a handshake
 	doubled           time.Time // when two runs were last seen to be alive
-}
-
-// newTwins learns this node's own run by shaking hands with itself, since libp2p keeps the certificate private.
-func newTwins(self genesis.Node, transport *libp2ptls.Transport, id peer.ID) (*twins, error) {
-	near, far := net.Pipe()
-	defer near.Close()
-	go func() {
-		_, _ = transport.SecureInbound(context.Background(), far, "") // its failure is the other end's too
-		far.Close()
-	}()
-	secured, err := transport.SecureOutbound(context.Background(), near, id)
-	if err != nil {
-		return nil, err
-	}
-	return &twins{self: self, own: runOf(secured), peers: make(map[genesis.Node]*runs)}, nil
 }
 
 // note takes a handshake that began at some time, and has just succeeded.
@@ -86,7 +58,7 @@ func (t *twins) note(peer genesis.Node, r run, began time.Time) {
 // SeekTwin dials this node's own address in the roster, unless it has just done so.
 // Of two twins, at most one listens there, and the handshake shows each to the other.
 func (h *Host) SeekTwin() {
-	t := h.upgrader.twins
+	t := h.handshaker.twins
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if time.Since(t.sought) < seekEvery {
@@ -102,7 +74,7 @@ func (h *Host) SeekTwin() {
 
 // Twins lists in order the nodes, this one included, that have been seen running twice at once since a time.
 func (h *Host) Twins(since time.Time) (peers []genesis.Node) {
-	t := h.upgrader.twins
+	t := h.handshaker.twins
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for peer, p := range t.peers {

@@ -1,0 +1,67 @@
+package p2p
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/crowd"
+)
+
+// farConn is a connection whose first round trip lasts as long as a function takes.
+type farConn struct {
+	net.Conn
+	roundTrip func()
+}
+
+func (c farConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.roundTrip()
+	return n, err
+}
+
+// A builder votes over a service, which takes the same handshake as a link.
+func TestEmptyConnectionsStopNoHandshake(t *testing.T) {
+	crowd.Each(t, func(t *testing.T, c crowd.Crowd) {
+		w := newNetwork(t)
+		victim := w.start(3)
+		peer := w.start(2, func(cfg *Config) {
+			cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				raw, err := DialTCP(ctx, address)
+				return farConn{raw, sync.OnceFunc(func() { c.Connect(t, address, 2000, nil) })}, err
+			}
+		})
+		w.link(peer, victim)
+	})
+}
+
+// A ClientHello costs its sender nothing, and the node a key exchange.
+func TestReplayedClientHellosStopNoHandshakeFromTheRoster(t *testing.T) {
+	crowd.Each(t, func(t *testing.T, c crowd.Crowd) {
+		if c(0).Equal(crowd.Neighbours(0)) {
+			t.Skip("at a member's own address, they look like the member")
+		}
+		w := newNetwork(t)
+		victim := w.start(3)
+		clientHello := firstFlight(victim.handshaker.tls)
+		peer := w.start(2, func(cfg *Config) {
+			cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				raw, err := DialTCP(ctx, address)
+				return farConn{raw, sync.OnceFunc(func() { c.Connect(t, address, 2000, clientHello) })}, err
+			}
+		})
+		c.Connect(t, w.genesis.Member(3).Address, 2000, clientHello)
+		w.link(peer, victim)
+	})
+}
+
+func firstFlight(config *tls.Config) []byte {
+	near, far := net.Pipe()
+	defer far.Close()
+	go tls.Client(near, config).Handshake()
+	flight := make([]byte, maxHandshakeBytes)
+	n, _ := far.Read(flight)
+	return flight[:n]
+}
