@@ -1,4 +1,6 @@
-# Links: libp2p's connections without its host
+# Links
+
+The first version used libp2p's connections without its host. [The second](#the-second-version-bare-tls-and-ml-dsa) uses TLS alone.
 
 ## The problem
 
@@ -36,7 +38,35 @@ time in a profile of `bench`.
 - **When 256 handshakes are open, the oldest goes.** Refusing the newest would let 256 silent sockets lock out every peer.
 - **The window is 8 MB from the start.** yamux begins at 256 KB, which is 1.3 MB/s over 200 ms, and a tick's bodies are 3 MB.
 
+## The second version: bare TLS, and ML-DSA
+
+Links were the one thing that was not post-quantum, and a node built 70 minutes earlier was banned for messages that it couldn't parse.
+libp2p's TLS has no ML-DSA identities, so after adding them no stock host could link either. That had been all that its layers bought.
+Both ends' CPU time on one core, three runs each, alternately (`BenchmarkLinkTick`, `BenchmarkHandshake`):
+
+| | a link's tick: a proof and three small messages | a handshake | round trips before the dialler can send |
+| --- | --- | --- | --- |
+| libp2p's TLS, multistream and yamux; Ed25519 | 335, 305, 305 µs | 1,315, 1,316, 1,285 µs | 2 |
+| **crypto/tls and a hello; ML-DSA-44** | 290, 278, 277 µs | 1,439, 1,403, 1,442 µs | 3 |
+
+**We expected more.** It is a tenth less, but four such links come to 0.0022 of a core where they were 0.0024: the links' layers were never
+where a relay's 0.03 goes. The reason to drop them is that there is less to understand, and that yamux's 8 MB window was a queue that nothing could overtake.
+
+- **The third round trip.** Go gives a server the exporter value only after the dialler's Finished, so the answer can't ride in TLS's own flight. The dialler could report the link up
+  and check the answer later. We kept "up means proven", since the simulator and the outside check had always charged three.
+- **The dialler signs first,** and the key's hash is looked up before any lattice arithmetic, so a stranger costs one key exchange and no signature.
+- **A hello names whom it is for.** Our first one didn't. A peer could then pass a dial on to a third node, which took it for a new link, and dropped the old one.
+- **The roster has a hash of each key.** The keys themselves would be 21 MB for 16,000 relays, in each process. A roster entry takes 71 µs to make, so a simulated
+  scenario of 20 nodes pays 1.4 ms and the largest network 1.1 s. We had planned a cache, and that is too little to need one.
+- **Handshakes are shared by source** ([edges.md](edges.md)), in four classes: from an address in the roster or not, and silent or not. At most 1,000 a second get their key exchange.
+
+### What may overtake
+
+A proof that waits behind a peer's catch-up costs every fresh item a tick. Separate connections or streams would need their own handshake or a multiplexer again, so there
+is one connection and two queues, and a bulk message is written only when nothing else waits. That helps only if the backlog is in our queue and not the kernel's. With 18 MB of
+segments for a peer that had stopped reading, a beat found **3,817 KB** ahead of it; with `TCP_NOTSENT_LOWAT` at 64 KiB, **175 KB**.
+
 ## What is not defended
 
-Handshakes are bounded in memory, not in rate. A stranger who completes them as fast as possible takes CPU from the
-node, so the peer port should be firewalled to the roster's addresses where that is possible.
+A flood of ClientHellos from a member's own address looks like that member. A roster address that is a host name is not resolved for this, so that
+member has only its network's share among the strangers. A flood of SYNs, or of bytes, is below what a node can see.

@@ -8,7 +8,9 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"os/signal"
 	"strconv"
+	"syscall"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/node"
@@ -109,6 +111,12 @@ func checkAddress(setting, address string) error {
 	return nil
 }
 
+// runNode outlives its terminal, and the log rotators that send SIGHUP to every daemon. It has nothing to reload.
+func runNode(ctx context.Context, opts node.Options) error {
+	signal.Ignore(syscall.SIGHUP)
+	return node.Run(ctx, opts)
+}
+
 type relayCmd struct{ nodeFlags }
 
 func (c *relayCmd) Run(ctx context.Context) error {
@@ -116,7 +124,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, opts)
+	return runNode(ctx, opts)
 }
 
 type builderCmd struct {
@@ -130,5 +138,5 @@ func (c *builderCmd) Run(ctx context.Context) error {
 		return err
 	}
 	opts.KeepBatches = int(c.KeepBatches)
-	return node.Run(ctx, opts)
+	return runNode(ctx, opts)
 }
