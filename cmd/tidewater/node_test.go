@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+)
+
+func TestANodeOutlivesSIGHUPAndStatusNamesItsNetworkAndVersion(t *testing.T) {
+	t.Chdir(t.TempDir())
+	n := fixture.NewNetwork(1, "free")
+	for node := range n.Genesis.Nodes() {
+		n.Genesis.Member(node).Address = "127.0.0.1:0"
+	}
+	if err := n.Genesis.Save("genesis.json"); err != nil || fixture.Key(0).Save("relay.key") != nil {
+		t.Fatal(err)
+	}
+	spare := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	api := spare.Addr().String()
+	spare.Close()
+
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	command := fixture.Must(newParser(ctx).Parse([]string{"relay", "--genesis", "genesis.json", "--key", "relay.key", "--dir", "data", "--api", api}))
+	running.Go(func() {
+		defer stop()
+		if err := command.Run(); err != nil {
+			t.Error(err)
+		}
+	})
+	for range 2 {
+		for out := ""; !strings.Contains(out, n.ID.String()) || !strings.Contains(out, ", protocol 2"); out, _ = execute(t, "status", api) {
+			if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
+				t.Fatalf("status says %q", out)
+			}
+		}
+		if err := syscall.Kill(os.Getpid(), syscall.SIGHUP); err != nil { // by default, this ends the test's process
+			t.Fatal(err)
+		}
+	}
+}
