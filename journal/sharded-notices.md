@@ -18,8 +18,8 @@ It is now 83% of a notice, so there is little left to gain until post-quantum si
   height as done, settle nothing, and carry a block's segments until they expire. `TestAnotherShardsNoticeCannotPassForAnEmptyOne` plays that.
 - **Repeats needed nothing new.** We expected a list of items included through other shards. But a repeat is already written in the row of the *later* copy,
   with how many heights ago it was included, by a ledger that sees every shard. Two copies in one batch are both told that batch's height.
-- **A builder that has only a part is safe.** It can learn the tip from a relay, and then asks other builders for the whole. If none has it, it proposes the
-  other shards' segments again, and the ledger settles them as repeats.
+- **A builder never adopts a part.** It can learn of a higher tip from a relay, but it settles every shard and serves every shard's relays. So a part only
+  tells it that it is behind, and it stays silent until another builder has given it the whole. In one mesh a part is the whole, and a relay's notice will do.
 
 ## A block's limits
 

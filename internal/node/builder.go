@@ -69,11 +69,12 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 			return nil, nil, errors.Join(err, batches.Close())
 		}
 		b.own = shelf{Batches: owners, keep: 1} // nobody is served them
-		if b.lookups, err = openLookups(n, batches); err != nil {
+		if b.chain, err = openChain(b, cfg.Network); err != nil {
 			return nil, nil, errors.Join(err, owners.Close(), batches.Close())
 		}
-		if b.chain, err = openChain(b, cfg.Network); err != nil {
-			return nil, nil, errors.Join(err, b.lookups.close(), owners.Close(), batches.Close())
+		if b.lookups, err = openLookups(b); err != nil {
+			b.chain.leave()
+			return nil, nil, errors.Join(err, owners.Close(), batches.Close())
 		}
 	}
 	b.own.recall(n.log, b.builder.Recall)

@@ -15,12 +15,12 @@ type lookups struct {
 	close func() error
 }
 
-func openLookups(n *node, batches *store.Batches) (*lookups, error) {
-	tables, err := store.OpenBatches(n.opts.FS, filepath.Join(n.opts.Dir, "index"))
+func openLookups(b *builderRole) (*lookups, error) {
+	tables, err := store.OpenBatches(b.opts.FS, filepath.Join(b.opts.Dir, "index"))
 	if err != nil {
 		return nil, err
 	}
-	x := index.New(batches, tables, n.log)
+	x := index.New(b.batches, tables, b.BatchFile, b.log)
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { x.Run(ctx) })

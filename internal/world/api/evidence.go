@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -68,6 +69,9 @@ func (s *Server) getInclusion(w http.ResponseWriter, r *http.Request) error {
 		return errNoChain
 	}
 	return s.search(w, r, "application/octet-stream", func(ctx context.Context) ([]byte, error) {
+		if err := s.vouch(math.MaxUint64); err != nil {
+			return nil, err
+		}
 		included, err := s.trees.get(height, s.readBatch)
 		if err != nil {
 			return nil, err

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 
 	"github.com/tidewater-chain/tidewater/client"
@@ -47,16 +49,30 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 	q := index.Query{Field: index.ID, Value: id}
 	if miss == nil {
 		q.Since = pending.Expiry.Add(-chain.Horizon)
-	} else if _, behind := s.Builder.Heights(0); behind != nil {
-		miss = behind // it may be in a batch that has not come yet
 	}
-	switch hits, err := s.Index.Find(ctx, q, 1); {
+	hits, incomplete, err := s.findIncluded(ctx, q, 1)
+	switch {
 	case err != nil:
 		return fullStory{}, err
 	case len(hits) > 0:
-		return includedStory(hits[0].Body, hits[0].Height), nil
+		return includedStory(hits[0].Body, hits[0].Height), s.vouch(math.MaxUint64)
+	case miss == nil:
+		return pending, nil
 	}
-	return pending, miss
+	return fullStory{}, cmp.Or(incomplete, miss)
+}
+
+// findIncluded also says why the hits may not be all: a batch that had not come when the search began, or was found damaged during it.
+func (s *Server) findIncluded(ctx context.Context, q index.Query, limit int) (hits []index.Hit, incomplete, err error) {
+	before := s.vouch(0)
+	hits, err = s.Index.Find(ctx, q, limit)
+	return hits, cmp.Or(before, s.vouch(0)), err
+}
+
+// vouch fails unless the builder is sure of the chain, and has all that it keeps of it from a height on.
+func (s *Server) vouch(from uint64) error {
+	_, err := s.Builder.Heights(from)
+	return err
 }
 
 func (s *Server) findPending(ctx context.Context, id item.ID) (fullStory, error) {
@@ -123,11 +139,8 @@ func (s *Server) getItems(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.search(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
-		if _, behind := s.Builder.Heights(0); behind != nil {
-			return nil, behind
-		}
-		hits, err := s.Index.Find(ctx, *q, limit)
-		if err != nil {
+		hits, incomplete, err := s.findIncluded(ctx, *q, limit)
+		if err := cmp.Or(incomplete, err); err != nil {
 			return nil, err
 		}
 		page := itemPage{Items: make([]fullStory, len(hits))}

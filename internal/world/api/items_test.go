@@ -17,10 +17,10 @@ import (
 )
 
 // newIndexedRig is a builder whose first three segments are in finalized batches, and whose last three are pending.
-func newIndexedRig(t *testing.T) *rig {
+func newIndexedRig(t *testing.T, adjust ...func(*Server)) *rig {
 	disk := vfs.NewMem()
 	batches, tables := must(store.OpenBatches(disk, "batches"))(t), must(store.OpenBatches(disk, "tables"))(t)
-	r := newRig(t, func(s *Server) { s.Relay, s.Index = nil, index.New(batches, tables, s.Log) })
+	r := newRig(t, append(adjust, func(s *Server) { s.Relay, s.Index = nil, index.New(batches, tables, batches.Get, s.Log) })...)
 	for i, s := range r.segments {
 		if i <= 2 {
 			b := batchOf(uint64(11+i), s)
@@ -131,4 +131,23 @@ func TestSearchesRestForLongerThanTheyWork(t *testing.T) {
 		}
 		free = read[1].Add(min(restFactor*read[1].Sub(read[0]), maxRest))
 	}
+}
+
+// unsure has met a second chain, or has not caught up with the first.
+type unsure struct{ Builder }
+
+func (unsure) Heights(uint64) ([]uint64, error) { return nil, core.Refuse(core.CodeNotReady, "unsure") }
+
+func TestABuilderThatIsUnsureOfTheChainTellsOnlyWhatIsPending(t *testing.T) {
+	r := newIndexedRig(t, func(s *Server) { s.Builder = unsure{s.Builder} })
+	must(r.client.Story(t.Context(), r.segments[4].IDs()[0]))(t)
+	included := r.segments[0].IDs()[0]
+	for _, id := range []item.ID{included, {1}} {
+		_, err := r.client.Story(t.Context(), id)
+		wantProblem(t, err, 503, core.CodeNotReady)
+	}
+	_, err := r.client.Included(t.Context(), client.From(item.Hash{}), "", 0)
+	wantProblem(t, err, 503, core.CodeNotReady)
+	_, err = r.client.Inclusion(t.Context(), 11, included)
+	wantProblem(t, err, 503, core.CodeNotReady)
 }

@@ -75,13 +75,15 @@ func (q Query) Matches(body item.Body) bool {
 // Index is safe for concurrent use.
 type Index struct {
 	batches, tables *store.Batches
+	load            func(height uint64) ([]byte, error)
 	log             *slog.Logger
 	building        chan struct{} // one batch at a time is in memory
 }
 
-// New returns the index of batches, which keeps its files in tables.
-func New(batches, tables *store.Batches, log *slog.Logger) *Index {
-	return &Index{batches: batches, tables: tables, log: log, building: make(chan struct{}, 1)}
+// New returns the index of batches, which keeps its files in tables. It reads a whole
+// batch only with load, so that whoever repairs batches gets to hear of a damaged one.
+func New(batches, tables *store.Batches, load func(height uint64) ([]byte, error), log *slog.Logger) *Index {
+	return &Index{batches: batches, tables: tables, load: load, log: log, building: make(chan struct{}, 1)}
 }
 
 // Run indexes batches as they come, and prunes as they go, until ctx ends.
@@ -118,7 +120,7 @@ func (x *Index) build(ctx context.Context, height uint64, again bool) error {
 	if _, done := slices.BinarySearch(x.tables.Heights(), height); done && !again {
 		return nil
 	}
-	file, err := x.batches.Get(height)
+	file, err := x.load(height)
 	if err != nil {
 		return err
 	}
@@ -136,8 +138,8 @@ func (x *Index) Find(ctx context.Context, q Query, limit int) (hits []Hit, err e
 			continue
 		}
 		found, tooOld, err := x.searchOrMend(ctx, height, q, limit-len(hits))
-		if errors.Is(err, store.ErrNoBatch) && !slices.Contains(x.batches.Heights(), height) {
-			continue // pruned just now
+		if err != nil && !x.batches.Has(height) {
+			continue // it is no longer stored
 		}
 		if err != nil {
 			return nil, fmt.Errorf("batch %d: %w", height, err)

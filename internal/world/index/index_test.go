@@ -25,7 +25,7 @@ func account(n int) (h item.Hash) {
 
 func open(disk vfs.FS, dir string) *Index {
 	batches, tables := fixture.Must(store.OpenBatches(disk, dir+"/batches")), fixture.Must(store.OpenBatches(disk, dir+"/tables"))
-	return New(batches, tables, slog.New(slog.DiscardHandler))
+	return New(batches, tables, batches.Get, slog.New(slog.DiscardHandler))
 }
 
 // finalize stores a batch of payments among so many accounts, and returns them.
