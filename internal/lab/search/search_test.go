@@ -19,9 +19,6 @@ func TestRandomScenariosKeepEveryPromise(t *testing.T) {
 	tried := 0
 	err := search.Run(t.Context(), []search.Family{search.Basic}, 1, count, func(_ search.Family, seed uint64, result *audit.Result) {
 		tried++
-		if seed == 10 { // builders do not yet pass on what only they hold; see docs/guarantees.md
-			return
-		}
 		for _, v := range result.Violations {
 			t.Errorf("seed %d: %v", seed, v)
 		}

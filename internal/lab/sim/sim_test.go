@@ -85,9 +85,6 @@ func TestEachFaultLeavesItsMark(t *testing.T) {
 		scenario.DiskFull:  func(r *audit.Result) bool { return r.Refusals["disk_failing"] > 0 },
 	} {
 		t.Run(string(kind), func(t *testing.T) {
-			if kind == scenario.Wipe || kind == scenario.Rollback {
-				t.Skip("builders do not yet pass on what only they hold; see docs/guarantees.md")
-			}
 			t.Parallel()
 			_, result := run(t, file(4, 2, "0s", alone+fault(kind, "0", "4s", "2s")), sim.Options{Threads: 1})
 			if !result.Passed() || !marked(result) {
