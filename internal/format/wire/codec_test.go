@@ -20,12 +20,13 @@ import (
 
 const (
 	tick   = fixture.Tick
-	relays = 3997 // neither whole bytes nor whole words
+	relays = 3997 // in a shard: neither whole bytes nor whole words
+	shards = 2
 )
 
 var (
 	network = fixture.NewNetwork(1, "free")
-	rated   = &genesis.Genesis{Relays: make([]genesis.Member, relays), RatedItemsPerS: 20_000, BlockIntervalMs: 1000}
+	rated   = &genesis.Genesis{Relays: make([]genesis.Member, shards*relays), Shards: shards, RatedItemsPerS: 20_000, BlockIntervalMs: 1000}
 	decoder = wire.NewDecoder(rated)
 )
 
@@ -42,13 +43,17 @@ func added(t set.Tick, origins set.Bitmap) wire.RowChange {
 }
 
 var (
-	ticks   = rapid.Int64Range(0, codec.MaxTick)
+	rows = rapid.Custom(func(t *rapid.T) set.RowID {
+		return set.RowID{Tick: set.Tick(rapid.Int64Range(0, codec.MaxTick).Draw(t, "tick")), Shard: rapid.IntRange(0, shards-1).Draw(t, "shard")}
+	})
 	bitmaps = rapid.Custom(func(t *rapid.T) set.Bitmap {
 		return every(rapid.IntRange(1, relays).Draw(t, "step"), rapid.IntRange(0, relays).Draw(t, "first"))
 	})
 	segments = rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *set.Segment {
-		s := network.Segment(set.Tick(ticks.Draw(t, "tick")), rapid.IntRange(0, relays-1).Draw(t, "origin"),
-			rapid.SliceOfN(rapid.IntRange(0, 99), 1, 3).Draw(t, "nonces")...)
+		id := rows.Draw(t, "row")
+		name := set.Name{Tick: id.Tick, Shard: id.Shard, Origin: rapid.IntRange(0, relays-1).Draw(t, "origin")}
+		bodies := network.Segment(0, 0, rapid.SliceOfN(rapid.IntRange(0, 99), 1, 3).Draw(t, "nonces")...).Bodies()
+		s := fixture.Must(set.NewSegment(name, rapid.Uint16().Draw(t, "demand"), bodies))
 		if rapid.Bool().Draw(t, "stub") {
 			return set.Stub(s.Name(), s.Digest())
 		}
@@ -58,30 +63,45 @@ var (
 
 func drawOffer(t *rapid.T) wire.Message {
 	m := &wire.Offer{
-		Reset:  true,
-		Salt:   rapid.Make[set.Salt]().Draw(t, "salt"),
+		Reset:  rapid.Bool().Draw(t, "reset"),
 		Cutoff: rapid.Make[item.Time]().Draw(t, "cutoff"),
 		Pushed: segments.Draw(t, "pushed"),
 	}
-	for _, at := range slices.Sorted(slices.Values(rapid.SliceOfNDistinct(ticks, 1, 4, rapid.ID).Draw(t, "ticks"))) {
-		row := wire.RowChange{
-			Head:    set.Head{RowID: set.RowID{Tick: set.Tick(at)}, Root: item.Hash{1, rapid.Byte().Draw(t, "root")}},
-			Added:   bitmaps.Draw(t, "added"),
-			Dropped: bitmaps.Draw(t, "dropped"),
-		}
-		row.Printed = row.Added.And(bitmaps.Draw(t, "printed"))
-		for origin := range row.Printed.All() {
-			row.Prints = append(row.Prints, set.Print(origin)*0x9e3779b9)
-		}
-		m.Rows = append(m.Rows, row)
+	if m.Reset {
+		m.Salt = rapid.Make[set.Salt]().Draw(t, "salt")
+	}
+	for _, id := range slices.SortedFunc(slices.Values(rapid.SliceOfNDistinct(rows, 1, 4, rapid.ID).Draw(t, "rows")), set.RowID.Compare) {
+		m.Rows = append(m.Rows, drawChange(t, id))
 	}
 	return m
 }
 
+func drawChange(t *rapid.T, id set.RowID) wire.RowChange {
+	c := wire.RowChange{Head: set.Head{RowID: id}}
+	form := rapid.SampledFrom([]string{"removed", "all printed", "some printed"}).Draw(t, "form")
+	if form == "removed" {
+		return c
+	}
+	c.Root, c.Added, c.Dropped = item.Hash{1, rapid.Byte().Draw(t, "root")}, bitmaps.Draw(t, "added"), bitmaps.Draw(t, "dropped")
+	printed := c.Added
+	if form == "some printed" {
+		printed = printed.And(bitmaps.Draw(t, "printed"))
+	}
+	for origin := range printed.All() {
+		c.Printed.Add(origin)
+		c.Prints = append(c.Prints, set.Print(origin)*0x9e3779b9)
+	}
+	return c
+}
+
+var cells = rapid.SliceOfN(rapid.Custom(func(t *rapid.T) wire.Cells {
+	return wire.Cells{RowID: rows.Draw(t, "row"), Origins: bitmaps.Draw(t, "origins")}
+}), 1, 4)
+
 func drawPull(t *rapid.T) wire.Message {
 	m := new(wire.Pull)
-	for _, at := range rapid.SliceOfN(ticks, 1, 4).Draw(t, "ticks") {
-		m.Rows = append(m.Rows, wire.RowPull{RowID: set.RowID{Tick: set.Tick(at)}, Whole: bitmaps.Draw(t, "whole"), Stubs: bitmaps.Draw(t, "stubs")})
+	for _, id := range rapid.SliceOfN(rows, 1, 4).Draw(t, "rows") {
+		m.Rows = append(m.Rows, wire.RowPull{RowID: id, Whole: bitmaps.Draw(t, "whole"), Stubs: bitmaps.Draw(t, "stubs")})
 	}
 	return m
 }
@@ -96,6 +116,8 @@ var messages = rapid.OneOf(
 	rapid.Custom(drawOffer),
 	rapid.Just[wire.Message](&wire.Proof{Proof: network.Aggregate().Proof}),
 	rapid.Custom(drawPull),
+	rapid.Map(cells, func(rows []wire.Cells) wire.Message { return &wire.Have{Rows: rows} }),
+	rapid.Map(cells, func(rows []wire.Cells) wire.Message { return &wire.Want{Rows: rows} }),
 	rapid.Map(rapid.Uint64(), func(height uint64) wire.Message { return &wire.NoticePull{Height: height} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Notice{Encoded: b} }),
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message { return &wire.Inquiry{Expiry: 7, IDs: ids} }),
@@ -134,8 +156,11 @@ func TestBytesAreSplitByPurpose(t *testing.T) {
 		want    wire.Bytes
 	}{
 		{&wire.Proof{Proof: make(proof.Proof, 32)}, wire.Bytes{Proof: proof.Size, Other: 1}}, // the simulator's
-		{&wire.Segments{Segments: list}, wire.Bytes{Set: 32, Bodies: 600, Other: 11}},
-		{&wire.Offer{Pushed: list[:1]}, wire.Bytes{Set: 19, Bodies: 600, Other: 6}},
+		{&wire.Segments{Segments: list}, wire.Bytes{Set: 32, Bodies: 600, Other: 10}},
+		{&wire.Offer{Pushed: list[:1]}, wire.Bytes{Set: 4, Bodies: 600, Other: 6}},
+		{&wire.Offer{Reset: true}, wire.Bytes{Set: 20, Other: 1}},
+		{&wire.Have{}, wire.Bytes{Set: 2}},
+		{&wire.Want{}, wire.Bytes{Set: 2}},
 		{&wire.Pull{}, wire.Bytes{Set: 2}},
 	} {
 		if got := wire.Split(c.message); got != c.want {
@@ -158,25 +183,51 @@ func TestEveryLimitIsEnforced(t *testing.T) {
 	outside.Add(relays)
 	ceiling := rated.SegmentCeiling()
 	full := network.Segment(tick, 0, make([]int, ceiling)...)
+	unprinted := added(tick, every(1, 0))
+	unprinted.Prints = nil
 	for want, m := range map[string]wire.Message{
-		"rows: 513":                    &wire.Offer{Rows: make([]wire.RowChange, 2*wire.MaxRows+1)},
-		"rows: 257":                    &wire.Pull{Rows: make([]wire.RowPull, wire.MaxRows+1)},
-		"row 5 cannot follow row 5":    &wire.Offer{Rows: []wire.RowChange{added(5, nil), added(5, nil)}},
-		"tick: -1":                     &wire.Pull{Rows: []wire.RowPull{{RowID: set.RowID{Tick: -1}}}},
-		"tick: 1099511627777":          &wire.Pull{Rows: []wire.RowPull{{RowID: set.RowID{Tick: codec.MaxTick + 1}}}},
-		"gap to the next origin: 3997": &wire.Pull{Rows: []wire.RowPull{{Whole: outside}}},
-		"origin: 3997":                 &wire.Pull{Rows: []wire.RowPull{{Stubs: outside.Or(every(1, 0))}}},
-		"origin: 4000":                 &wire.Segments{Segments: []*set.Segment{network.Segment(tick, 4000, 1)}},
-		"161 items, at most 160":       &wire.Offer{Pushed: []*set.Segment{network.Segment(tick, 0, make([]int, ceiling+1)...)}},
-		"bytes in all segments":        &wire.Segments{Segments: slices.Repeat([]*set.Segment{full}, 22)},
-		"15987 bytes are missing":      &wire.Offer{Rows: []wire.RowChange{{Added: every(1, 0)}}},
-		"1 bytes follow the end":       &wire.Proof{Proof: make(proof.Proof, proof.Size+1)},
-		"8388609 bytes, at most":       &wire.Proof{Proof: make(proof.Proof, 8<<20)},
+		"rows: 513":                          &wire.Offer{Rows: make([]wire.RowChange, 2*wire.MaxRows+1)},
+		"rows: 257":                          &wire.Pull{Rows: make([]wire.RowPull, wire.MaxRows+1)},
+		"row 5 cannot follow row 5":          &wire.Offer{Rows: []wire.RowChange{added(5, nil), added(5, nil)}},
+		"tick: -1":                           &wire.Pull{Rows: []wire.RowPull{{RowID: set.RowID{Tick: -1}}}},
+		"tick: 1099511627777":                &wire.Pull{Rows: []wire.RowPull{{RowID: set.RowID{Tick: codec.MaxTick + 1}}}},
+		"gap to the next origin: 3997":       &wire.Pull{Rows: []wire.RowPull{{Whole: outside}}},
+		"origin: 3997":                       &wire.Pull{Rows: []wire.RowPull{{Stubs: outside.Or(every(1, 0))}}},
+		"origin: 4000":                       &wire.Segments{Segments: []*set.Segment{network.Segment(tick, 4000, 1)}},
+		"161 items, at most 160":             &wire.Offer{Pushed: []*set.Segment{network.Segment(tick, 0, make([]int, ceiling+1)...)}},
+		"bytes in all segments":              &wire.Segments{Segments: slices.Repeat([]*set.Segment{full}, wire.MaxSegmentsBytes/len(full.Bodies())+1)},
+		"15987 bytes are missing":            &wire.Offer{Rows: []wire.RowChange{unprinted}},
+		"want: at byte 3 of 774: rows: 257":  &wire.Want{Rows: make([]wire.Cells, wire.MaxRows+1)},
+		"have: at byte 3 of 1542: rows: 513": &wire.Have{Rows: make([]wire.Cells, shards*wire.MaxRows+1)},
+		"shard: 2, at most 1":                &wire.Have{Rows: []wire.Cells{{RowID: set.RowID{Shard: shards}}}},
+		"1 bytes follow the end":             &wire.Proof{Proof: make(proof.Proof, proof.Size+1)},
+		"8388609 bytes, at most":             &wire.Proof{Proof: make(proof.Proof, 8<<20)},
 	} {
 		if _, err := decoder.Decode(wire.Append(nil, m)); !errors.Is(err, wire.ErrMalformed) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
 		}
 	}
+}
+
+// Senders plan by these bounds, so a message that passed them would pass its budget.
+func TestThePlanningBoundsHold(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m, bound := &wire.Offer{Reset: true, Cutoff: fixture.Now}, wire.MessageBytes
+		for _, age := range slices.Sorted(slices.Values(rapid.SliceOfNDistinct(rapid.IntRange(0, wire.MaxRows), 1, 6, rapid.ID).Draw(t, "ages"))) {
+			c := drawChange(t, set.RowID{Tick: tick + set.Tick(age), Shard: shards - 1})
+			switch m.Rows = append(m.Rows, c); {
+			case c.Removes():
+				bound += wire.RemovalBytes
+			case c.Printed.Equal(c.Added):
+				bound += wire.ChangeBytes + wire.RowBytes(c.Added, c.Dropped) + wire.PrintBytes*len(c.Prints)
+			default:
+				bound += wire.ChangeBytes + wire.RowBytes(c.Added, c.Dropped, c.Printed) + wire.PrintBytes*len(c.Prints)
+			}
+		}
+		if size := wire.Size(m); size > bound {
+			t.Fatalf("%d bytes, planned as at most %d", size, bound)
+		}
+	})
 }
 
 func TestANetworkWithNoChainTakesNoNotice(t *testing.T) {
@@ -192,7 +243,11 @@ func TestTheLargestHonestOfferFits(t *testing.T) {
 		m.Rows = append(m.Rows, wire.RowChange{Head: set.Head{RowID: set.RowID{Tick: tick + row}}})
 	}
 	for row := range set.Tick(wire.MaxRows) {
-		m.Rows = append(m.Rows, added(tick+wire.MaxRows+row, every(1, 0)))
+		change := added(tick+wire.MaxRows+row, every(1, 0))
+		if int(row)*relays*wire.PrintBytes > wire.SetBudget(rated) { // prints never pass the budget
+			change.Printed, change.Prints = nil, nil
+		}
+		m.Rows = append(m.Rows, change)
 	}
 	for i := range wire.MaxSegmentsBytes / len(item.Hash{}) {
 		m.Pushed = append(m.Pushed, set.Stub(set.Name{Tick: tick * set.Tick(i%2), Origin: relays - 1}, item.Hash{}))
@@ -203,7 +258,7 @@ func TestTheLargestHonestOfferFits(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	for seed := range 30 {
+	for seed := range 60 {
 		if m := messages.Example(seed); m.Kind() != wire.KindProof {
 			f.Add(wire.Append(nil, m))
 		}
