@@ -13,7 +13,7 @@ const (
 	behindAfter = 4 * set.TickLength
 	// A node has caught up when it holds what half of its inputs hold. After catchUpPatience
 	// one will do, and those that have had as long to prove something and haven't no longer
-	// count. So liars can't keep it waiting.
+	// count. So liars can't keep it waiting, unless it knows that it has forgotten something.
 	catchUpPatience = 6 * set.TickLength
 )
 
@@ -85,7 +85,7 @@ func (m *Mesh) levelInputs(shard int) (inputs, level int) {
 		if !p.IsRelay() || m.shardOf(p.Node) != shard || !p.Subscribed || p.Beat != nil && !p.Heard() {
 			continue
 		}
-		if m.now.Steady-max(p.SubscribedAt, m.catching.since) >= catchUpPatience && !m.fetcher.Trusted(p.Node) {
+		if m.now.Steady-max(p.SubscribedAt, m.catching.since) >= catchUpPatience && !m.fetcher.Trusted(p.Node) && !m.forgotten() {
 			continue
 		}
 		if inputs++; p.Beat != nil && p.Beat.Time >= since && m.fetcher.Level(p.Node) {
@@ -93,4 +93,13 @@ func (m *Mesh) levelInputs(shard int) (inputs, level int) {
 		}
 	}
 	return inputs, level
+}
+
+// forgotten reports whether a relay's builder has had a segment of its own that it knows nothing of.
+func (m *Mesh) forgotten() bool {
+	return slices.ContainsFunc(m.Reports(), func(r Report) bool {
+		seat := m.cfg.Genesis.Seat(m.cfg.Self)
+		id := set.RowID{Tick: r.Reached, Shard: seat.Shard}
+		return m.pool.Current(id) && !m.pool.Find(id).Known.Has(seat.Origin)
+	})
 }
