@@ -95,6 +95,9 @@ func (f *Folder) Overran(now time.Duration) bool {
 	return took > f.allowed()*3/2 && took > 2*f.price
 }
 
+// Retried times the running fold afresh. The prover has failed, which says nothing of how fast it is.
+func (f *Folder) Retried(now time.Duration) { f.began = now }
+
 // Time is how long a fold of so many inputs is likely to take on this machine, as busy as it is.
 func (f *Folder) Time(inputs int) time.Duration {
 	return time.Duration(float64(f.cfg.Profile.FoldCost(inputs, 0)) * f.slowdown)

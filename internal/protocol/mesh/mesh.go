@@ -196,7 +196,9 @@ func (m *Mesh) tick() {
 	m.tickLedgers()
 	m.tickLinks()
 	m.follower.Tick()
-	m.retrier.Tick(m.Emit)
+	if m.retrier.Tick(m.Emit); m.retrier.Err() != nil {
+		m.folder.Retried(m.now.Steady)
+	}
 	m.role.Tick()
 }
 

@@ -23,7 +23,7 @@ func (r *Relay) admit(from fair.Source) *core.Refusal {
 	case r.mesh.Pending() >= limit && r.ownItems+len(r.unfolded) >= g.PoolLimit()/len(g.Relays):
 		// A relay keeps its equal share of the pool, whoever has filled the rest.
 		return core.Refuse(core.CodePoolFull, "%d items are pending, and the limit is %d; try again after the next block", r.mesh.Pending(), limit)
-	case r.proverBusy():
+	case r.proverBusy(), !r.window.open() && r.mesh.ShortOfCPU():
 		return core.Refuse(core.CodeProverBusy, "this relay could not prove the item in time, with %d ahead of it; try again, or try another", len(r.unfolded))
 	case !r.window.open():
 		return core.Refuse(core.CodeRelayBusy, "this relay is short of CPU or bandwidth, and its items are arriving late; try again, or try another")
