@@ -192,7 +192,7 @@ type Chain struct {
 // A Link is a node's connection to one peer.
 type Link struct {
 	Peer      int    `json:"peer"`  // its place in the roster: the relays from 0, then the builders
-	State     string `json:"state"` // "new", "healthy", "silent" or "useless"
+	State     string `json:"state"` // "new", "healthy", "poor" or "silent"
 	ProofsIn  uint64 `json:"proofs_in"`
 	ProofsOut uint64 `json:"proofs_out"`
 }
