@@ -65,6 +65,7 @@ where a relay's 0.03 goes. The reason to drop them is that there is less to unde
 A proof that waits behind a peer's catch-up costs every fresh item a tick. Separate connections or streams would need their own handshake or a multiplexer again, so there
 is one connection and two queues, and a bulk message is written only when nothing else waits. That helps only if the backlog is in our queue and not the kernel's. With 18 MB of
 segments for a peer that had stopped reading, a beat found **3,817 KB** ahead of it; with `TCP_NOTSENT_LOWAT` at 64 KiB, **175 KB**.
+Our first writer looked at the timer of a proof that had come too early only when both queues were empty, so that proof still waited for the whole backlog.
 
 ## What is not defended
 

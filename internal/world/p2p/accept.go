@@ -17,7 +17,7 @@ const (
 	maxHandshakes = 1024
 
 	// A handshake's arithmetic waits for one of handshakeTurns, and keeps it for
-	// turnTime. That is 1,000 a second, which take under half of a core, and let
+	// turnTime. That is 1,000 a second, which bounds what a flood costs, and lets
 	// a builder that has restarted have all its links back in a tick.
 	handshakeTurns = 32
 	turnTime       = 32 * time.Millisecond

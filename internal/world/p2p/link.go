@@ -139,15 +139,25 @@ func (l *Link) write() error {
 			return context.Cause(l.ctx)
 		case <-l.wake:
 		case <-l.earlyDue:
-			l.queue.putBack(l.early) // ahead of any newer offer
-			l.early, l.earlyDue = nil, nil
+			l.requeueEarly()
 		}
 		for run, size := l.queue.take(); size > 0; run, size = l.queue.take() {
 			if err := l.writeRun(run, size); err != nil {
 				return err
 			}
+			select { // a backlog of bulk must not keep a proof whose time has come
+			case <-l.earlyDue:
+				l.requeueEarly()
+			default:
+			}
 		}
 	}
+}
+
+// requeueEarly puts the proof that has waited ahead of any newer offer.
+func (l *Link) requeueEarly() {
+	l.queue.putBack(l.early)
+	l.early, l.earlyDue = nil, nil
 }
 
 func (l *Link) writeRun(run []queued, size int) error {

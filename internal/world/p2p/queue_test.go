@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"bytes"
 	"net"
 	"slices"
 	"testing"
@@ -44,12 +45,8 @@ func TestBulkGoesOneAtATimeAndOnlyWhenNothingElseWaits(t *testing.T) {
 
 // The peer reads nothing until the beat is sent, so only the sockets' buffers can hold what is ahead of it.
 func TestABeatOvertakesABacklogOfSegments(t *testing.T) {
-	const backlog, items = 1000, 60 // 18 MB
-	nonces := make([]int, items)
-	for i := range nonces {
-		nonces[i] = i
-	}
-	bulk := &wire.Segments{Segments: []*set.Segment{fixture.NewNetwork(1, "free").Segment(fixture.Tick, 0, nonces...)}}
+	const backlog = 1000
+	bulk := bulkMessage()
 	w := newNetwork(t)
 	a, b := w.start(0), w.start(1)
 	a.Dial(1, wire.NeedNone)
@@ -93,4 +90,38 @@ func awaitStall(h *Host) {
 	for written := uint64(0); written != h.Traffic().Links.Out.Load(); time.Sleep(100 * time.Millisecond) {
 		written = h.Traffic().Links.Out.Load()
 	}
+}
+
+func TestAProofThatWasTooEarlyWaitsForNoBacklog(t *testing.T) {
+	const backlog = 1000
+	w := newNetwork(t)
+	a, b := w.start(0), w.start(1)
+	link, _ := w.link(a, b)
+	const proofs = 3 // no tick has room for the last
+	for i := range byte(proofs) {
+		link.Send(&wire.Proof{Proof: bytes.Repeat([]byte{i + 1}, proof.Size)})
+	}
+	bulk := bulkMessage()
+	for range backlog {
+		link.Send(bulk)
+	}
+	awaitStall(a)
+	time.Sleep(set.TickLength)
+	for ahead := 0; ; ahead++ {
+		if p, ok := w.expect(b, Received).Message.(*wire.Proof); ok && p.Proof[0] == proofs {
+			return
+		}
+		if ahead == backlog {
+			t.Fatal("the whole backlog went first")
+		}
+	}
+}
+
+// bulkMessage has 18 KB.
+func bulkMessage() wire.Message {
+	nonces := make([]int, 60)
+	for i := range nonces {
+		nonces[i] = i
+	}
+	return &wire.Segments{Segments: []*set.Segment{fixture.NewNetwork(1, "free").Segment(fixture.Tick, 0, nonces...)}}
 }
