@@ -13,7 +13,7 @@ const (
 	// A connection takes one round trip for TCP and two for TLS and the mux. The
 	// dialler sends the odd legs.
 	handshakeLegs  = 6
-	handshakeBytes = 600
+	handshakeBytes = 1750 // the mean: a key share of 1.2 KB each way, and a hello of 3.8
 
 	// These four are as in package p2p.
 	connectAgain     = 700 * time.Millisecond
@@ -49,7 +49,7 @@ func (s *socket) peer() genesis.Node { return s.other.host.node }
 
 // close discards what is unsent or unread, and tells the other end once, if the host has the power to.
 func (s *socket) close() {
-	s.closed, s.queue, s.early, s.inflow = true, fifo[frame]{}, nil, inflow{}
+	s.closed, s.queue, s.bulk, s.early, s.inflow = true, fifo[frame]{}, fifo[frame]{}, nil, inflow{}
 	if s.process != nil {
 		s.process.forget(s)
 	}

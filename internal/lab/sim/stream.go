@@ -17,14 +17,14 @@ import (
 //
 //	send queue → encrypt → window → uplink → distance → downlink → decode → the loop
 //
-// Each stage works on one thing at a time for each link, so a link keeps its order,
+// Each stage works on one thing at a time for each link, so a link keeps its order after the queue,
 // and links share a stage fairly. A slow stage fills the window, then the queue,
 // and then the link goes down.
 
 const (
 	// portSpeed is 1 Gbit/s, in bytes a second: each node's, each way, unless it is on a line.
 	portSpeed = 125e6
-	// frameBytes is the length prefix, the mux header and a TLS record's overhead.
+	// frameBytes is the length prefix and the overhead of TLS, which for a short message is a little less.
 	frameBytes = 40
 )
 
@@ -78,12 +78,12 @@ type burst struct {
 
 // outflow is the sending half of a socket.
 type outflow struct {
-	queue     fifo[frame]
-	unsent    int // bytes of the queue, and of the write in progress
-	writing   bool
-	unread    int           // bytes that were written, and that the far end has not said it has read
-	early     *frame        // a proof that came too soon after others
-	lastLands time.Duration // when the last bytes sent reach the other end
+	queue, bulk fifo[frame] // bulk goes only when the other is empty
+	unsent      int         // bytes of the queue, and of the write in progress
+	writing     bool
+	unread      int           // bytes that were written, and that the far end has not said it has read
+	early       *frame        // a proof that came too soon after others
+	lastLands   time.Duration // when the last bytes sent reach the other end
 }
 
 // inflow is the receiving half of a socket.
@@ -98,10 +98,13 @@ type inflow struct {
 func (s *socket) send(f frame) {
 	switch {
 	case s.closed:
-	case s.unsent+f.size() > p2p.QueueBytes || s.queue.len() == p2p.QueueMessages:
+	case s.unsent+f.size() > p2p.QueueBytes || s.queue.len()+s.bulk.len() == p2p.QueueMessages:
 		s.host.overflows++
 		s.host.note("the send queue to %d is full", s.peer())
 		s.fail(false)
+	case f.message != nil && p2p.Bulk(f.message.Kind()):
+		s.bulk.push(f)
+		s.unsent += f.size()
 	default:
 		s.queue.push(f)
 		s.unsent += f.size()
@@ -144,7 +147,7 @@ func (s *socket) wrote(b burst) {
 	}
 }
 
-// take removes from the queue all the frames that fit one write, and at least one.
+// take removes from the queue all the frames that fit one write and at least one, or else one of bulk.
 func (s *socket) take() (b burst) {
 	for s.queue.len() > 0 && (b.bytes == 0 || b.bytes+s.queue.peek().size() <= p2p.WriteBytes) {
 		if f := s.queue.pop(); s.passes(f) {
@@ -152,6 +155,10 @@ func (s *socket) take() (b burst) {
 		} else {
 			s.unsent -= f.size()
 		}
+	}
+	if b.bytes == 0 && s.bulk.len() > 0 {
+		f := s.bulk.pop()
+		b.frames, b.bytes = []frame{f}, f.size()
 	}
 	return b
 }
