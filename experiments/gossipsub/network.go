@@ -124,9 +124,10 @@ func play(ctx context.Context, s spec, plan *scenario.Plan, children []*child) (
 }
 
 func watchMachine(ctx context.Context, clock record.Clock, until time.Duration) (percents []uint8) {
+	cores, _ := launch.Cores() // without them the machine reads as idle
 	var last usage.MachineCPU
 	for at := time.Duration(0); at <= until && clock.SleepUntil(ctx, at); at += time.Second {
-		now := usage.ReadMachineCPU()
+		now := usage.ReadMachineCPU(cores)
 		if at > 0 {
 			percents = append(percents, now.PercentSince(last))
 		}

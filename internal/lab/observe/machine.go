@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/usage"
 	"github.com/tidewater-chain/tidewater/internal/wait"
@@ -18,9 +19,10 @@ import (
 // CPU records how busy this machine is in each second of the run, until ctx ends.
 func CPU(ctx context.Context, clock record.Clock, recorder *record.Recorder) {
 	clock.SleepUntil(ctx, 0)
-	last := usage.ReadMachineCPU()
+	cores, _ := launch.Cores() // the run's own; without them the machine reads as idle
+	last := usage.ReadMachineCPU(cores)
 	for second := max(0, int(clock.Elapsed()/time.Second)); clock.SleepUntil(ctx, time.Duration(second+1)*time.Second); second++ {
-		now := usage.ReadMachineCPU()
+		now := usage.ReadMachineCPU(cores)
 		recorder.With(func(r *record.Record) {
 			busy := &r.Machine.BusyPercent
 			*busy = append(append(*busy, make([]uint8, second-len(*busy))...), now.PercentSince(last))

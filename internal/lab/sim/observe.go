@@ -111,14 +111,13 @@ func (w *world) open(b *batch.Batch) record.Batch {
 }
 
 // wellFormed reports whether a real peer would read a message.
-func (w *world) wellFormed(m wire.Message) bool {
-	if p, ok := m.(*wire.Proof); ok {
-		return len(p.Proof) == proof.SimulatedSize
+func (p *process) wellFormed(m wire.Message) bool {
+	if m, ok := m.(*wire.Proof); ok {
+		return len(m.Proof) == proof.SimulatedSize
 	}
-	frame := wire.Append(nil, m)
-	decoder := wire.NewDecoder(w.genesis)
-	_, err := decoder.Decode(frame)
-	return err == nil && len(frame) <= decoder.MaxSize()
+	p.encoded = wire.Append(p.encoded[:0], m)
+	_, err := p.decoder.Decode(p.encoded)
+	return err == nil && len(p.encoded) <= p.decoder.MaxSize()
 }
 
 // putInOrder removes the trace that threads left on the order of a record's

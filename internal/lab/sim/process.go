@@ -34,8 +34,9 @@ type process struct {
 	builder *builder.Builder // likewise
 	prover  *proof.StandIn
 	tap     *tap.Tap
-	spaced  bool // its links hold its proofs to one a tick
-	decodes bool // what it sends goes through the codec
+	spaced  bool   // its links hold its proofs to one a tick
+	decodes bool   // what it sends goes through the codec
+	encoded []byte // the last message that did
 
 	started                 time.Duration
 	launched, paused, ended bool

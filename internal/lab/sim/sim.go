@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
@@ -84,6 +85,7 @@ type world struct {
 	keys      []genesis.Key
 	network   item.Network
 	standIn   *proof.StandIn // its charges are nobody's
+	decoder   *wire.Decoder
 	costs     *cost.Table
 	engine    *engine
 	machines  []*machine
@@ -193,6 +195,7 @@ func (w *world) writeGenesis() error {
 		return err
 	}
 	w.genesis, w.keys, w.network, w.standIn = g, keys, g.Network(), standIn.Simulated(standIn.Profile())
+	w.decoder = wire.NewDecoder(g)
 	return nil
 }
 

@@ -5,6 +5,8 @@ package usage
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -34,16 +36,22 @@ func ProcessRSS() int64 {
 	return resident * int64(os.Getpagesize())
 }
 
-// MachineCPU counts how all cores have spent their time, in the kernel's own unit.
+// MachineCPU counts how cores have spent their time, in the kernel's own unit.
 // Time that the hypervisor gave to others counts as busy: it was not to be had.
 type MachineCPU struct{ Busy, Idle int64 }
 
-// ReadMachineCPU returns the counts since the machine started.
-func ReadMachineCPU() MachineCPU {
-	var label string
-	var user, nice, system, idle, ioWait, irq, softIRQ, stolen int64
-	scan("/proc/stat", &label, &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ, &stolen)
-	return MachineCPU{Busy: user + nice + system + irq + softIRQ + stolen, Idle: idle + ioWait}
+// ReadMachineCPU returns the counts of some cores since the machine started.
+func ReadMachineCPU(cores []int) (c MachineCPU) {
+	stat, _ := os.ReadFile("/proc/stat")
+	for line := range strings.Lines(string(stat)) {
+		var core int
+		var user, nice, system, idle, ioWait, irq, softIRQ, stolen int64
+		n, _ := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &core, &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ, &stolen)
+		if n > 0 && !strings.HasPrefix(line, "cpu ") && slices.Contains(cores, core) {
+			c.Busy, c.Idle = c.Busy+user+nice+system+irq+softIRQ+stolen, c.Idle+idle+ioWait
+		}
+	}
+	return c
 }
 
 // PercentSince is how busy the machine has been since an earlier reading.
