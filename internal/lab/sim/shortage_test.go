@@ -69,13 +69,13 @@ func TestALineHoldsEachDirectionToItsRate(t *testing.T) {
 	}
 }
 
-// talker stands in for a builder. The first dials the second and sends it megabytes, all in one step.
+// talker stands in for a builder. The first dials the second and sends it megabytes and then a beat, all in one step.
 type talker struct {
 	core.Machine
-	peer, sends int
-	heard       int
-	lastHeard   time.Duration
-	lost        bool
+	peer, sends     int
+	heard           int
+	lastHeard       time.Duration
+	lost, overtaken bool
 }
 
 func (m *talker) Step(now core.Now, event core.Event) (effects []core.Effect) {
@@ -88,8 +88,13 @@ func (m *talker) Step(now core.Now, event core.Event) (effects []core.Effect) {
 		for i := 0; i < m.sends && e.Peer == m.peer; i++ {
 			effects = append(effects, core.Send{Peer: e.Peer, Message: &wire.Notice{Encoded: megabyte}})
 		}
+		if m.sends > 0 && e.Peer == m.peer {
+			effects = append(effects, core.Send{Peer: e.Peer, Message: new(wire.Beat)})
+		}
 	case core.Received:
-		if e.Peer == m.peer {
+		if e.Peer == m.peer && e.Message.Kind() == wire.KindBeat {
+			m.overtaken = m.heard == 0
+		} else if e.Peer == m.peer {
 			m.heard, m.lastHeard = m.heard+1, now.Steady
 		}
 	case core.Disconnected:
@@ -113,8 +118,8 @@ func TestALinkBetweenBuildersHasTheWindowAndTheQueueOfARealOne(t *testing.T) {
 		return talkers[2], talkers[3]
 	}
 	// The handshake takes three round trips, and each window after the first another.
-	if from, to := talk(31); from.lost || to.heard != 31 || to.lastHeard < 6*400*time.Millisecond {
-		t.Errorf("of 31 MiB, %d arrived by %v; the link was lost: %v", to.heard, to.lastHeard, from.lost)
+	if from, to := talk(31); from.lost || !to.overtaken || to.heard != 31 || to.lastHeard < 6*400*time.Millisecond {
+		t.Errorf("of 31 MiB, %d arrived by %v; the link was lost: %v; the beat came first: %v", to.heard, to.lastHeard, from.lost, to.overtaken)
 	}
 	if from, to := talk(32); !from.lost || !to.lost || to.heard > 0 {
 		t.Errorf("of 32 MiB, %d arrived; the ends lost the link: %v, %v", to.heard, from.lost, to.lost)

@@ -82,6 +82,7 @@ type outflow struct {
 	unsent      int         // bytes of the queue, and of the write in progress
 	writing     bool
 	unread      int           // bytes that were written, and that the far end has not said it has read
+	opened      int           // times that the far end has said so
 	early       *frame        // a proof that came too soon after others
 	lastLands   time.Duration // when the last bytes sent reach the other end
 }
@@ -120,7 +121,9 @@ func (s *socket) write() {
 	if b.bytes == 0 {
 		return
 	}
-	s.writing, s.unread = true, s.unread+b.bytes
+	if s.writing, s.unread = true, s.unread+b.bytes; s.unread >= p2p.WindowBytes {
+		s.awaitWindow()
+	}
 	s.process.network.start(h.charge(cost.Message, len(b.frames))+h.charge(cost.Byte, b.bytes), func() {
 		if s.closed {
 			return
@@ -134,6 +137,16 @@ func (s *socket) write() {
 				s.write()
 			}
 		})
+	})
+}
+
+// awaitWindow ends the link if its full window does not open in time.
+func (s *socket) awaitWindow() {
+	opened := s.opened
+	s.process.timer(p2p.WriteTimeout, func() {
+		if s.opened == opened && !s.closed {
+			s.fail(false)
+		}
 	})
 }
 
@@ -294,7 +307,7 @@ func (s *socket) openWindow(bytes int) {
 	read, sender := s.consumed, s.other
 	s.consumed = 0
 	s.transmit(frameBytes, func() {
-		sender.unread -= read
+		sender.unread, sender.opened = sender.unread-read, sender.opened+1
 		sender.write()
 	})
 }

@@ -6,5 +6,6 @@ const (
 	QueueMessages = maxQueueMessages
 	WindowBytes   = 6 << 20 // the largest receive buffer that Linux gives a socket by default
 	WriteBytes    = maxRunBytes
+	WriteTimeout  = writeTimeout
 	SpacingMargin = spacingMargin
 )
