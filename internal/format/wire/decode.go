@@ -86,6 +86,7 @@ func decodeBeat(r *codec.Reader) *Beat {
 		Time:       item.Time(r.Int()),
 		Echo:       item.Time(r.Int()),
 		Held:       time.Duration(r.Int()),
+		Sure:       r.Bool(),
 		Offers:     r.Uint(),
 		Wanted:     r.Bool(),
 		Subscribed: r.Bool(),

@@ -52,6 +52,8 @@ type Beat struct {
 	// Held how long ago that was. They let the receiver tell delay from a wrong clock.
 	Echo item.Time
 	Held time.Duration
+	// Sure says that the sender's peers have confirmed its clock.
+	Sure bool
 	// Offers counts the offers that the sender has received on this link.
 	Offers uint64
 	// Wanted says that the sender needs this link. A link that neither end wants is closed.

@@ -1,15 +1,17 @@
 // Package clock decides what time a node works by.
 //
 // A node's time is its steady clock plus an offset, taken from the wall clock
-// at start. The wall clock can't move it afterwards, beyond a slow slew, unless
-// peers agree with the wall clock. Peers can't move it at all: they can only
-// confirm it, or dispute it and so stop the node from acting on it.
+// at start. If that is wrong, it is learnt from relays and builders that are sure of
+// their own and agree. Once it has been confirmed, the wall clock can't move it, beyond a
+// slow slew, unless peers agree with the wall clock. And peers can't move it at all:
+// they can only dispute it, and so stop the node from acting on it.
 //
 // Once confirmed, the offset is always one that at least half of the peers have
 // shown to be within maxError of their own. A slow peer shows nothing either way.
 package clock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -83,6 +85,23 @@ func (o Opinion) confirms(offset item.Time) bool {
 
 // ConfirmedBy reports whether one opinion, if it is right, shows the time to be good enough.
 func (c *Clock) ConfirmedBy(o Opinion) bool { return o.confirms(c.offset) }
+
+// Learn sets a clock that has never been confirmed by groups of peers, if most of each
+// group find it wrong and over two thirds of each agree on another time.
+func (c *Clock) Learn(groups ...[]Opinion) {
+	if c.confirmed {
+		return
+	}
+	for _, o := range groups[0] {
+		offset := o.least + (o.most-o.least)/2
+		if !slices.ContainsFunc(groups, func(g []Opinion) bool {
+			return 2*count(g, Opinion.confirms, c.offset) >= len(g) || 3*count(g, Opinion.confirms, offset) <= 2*len(g)
+		}) {
+			c.offset = offset
+			return
+		}
+	}
+}
 
 // Review weighs the wall clock and the opinions of the live peers.
 func (c *Clock) Review(now core.Now, opinions []Opinion) {

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A link has up to maxPulls outstanding. Old rows take at most oldPulls of them, and a
-	// node a few links' worth in all, so catching up puts little ahead of a fresh answer.
+	// A link has up to maxPulls outstanding. Old rows take at most oldPulls of them, or one on a
+	// link that is slow, and a node a few links' worth in all, so catching up puts little ahead of a fresh answer.
 	maxPulls, oldPulls = 6, 2
 	leastOldPulls      = 8
 
@@ -91,7 +91,7 @@ func (f *Fetcher) mayPull(s *source, fresh bool) bool {
 	if fresh {
 		return true
 	}
-	if s.oldPulls() >= oldPulls || 4*s.pulls >= 3*wire.MaxPullsPerTick {
+	if old := s.oldPulls(); old >= oldPulls || old > 0 && s.replyTime > longRoundTrip || 4*s.pulls >= 3*wire.MaxPullsPerTick {
 		return false
 	}
 	if len(s.view.rows) == 0 || f.pool.Fresh(s.view.rows[0].RowID) {

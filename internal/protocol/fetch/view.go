@@ -302,14 +302,11 @@ func (f *Fetcher) Level(peer genesis.Node) bool {
 // The rows by which a peer is judged are old enough to have crossed the mesh.
 const judgedFrom, judgedUntil = 5, pool.FreshTicks
 
-// Delivers reports whether a peer is keeping up: it is answering, and has proven half
-// of what we hold of the rows that everybody should have by now.
-func (f *Fetcher) Delivers(peer genesis.Node, now set.Tick) bool {
+// Judge says whether a peer is behind, having proven under half of what we hold of the rows
+// that everybody should have by now; and whether it has been late more than once.
+func (f *Fetcher) Judge(peer genesis.Node, now set.Tick) (behind, late bool) {
 	const leastCells = 4 // fewer prove nothing
 	s := f.source(peer)
-	if s.strikes > 1 && f.ticks < s.distrustUntil {
-		return false
-	}
 	ours, theirs := 0, 0
 	for age := judgedFrom; age <= judgedUntil; age++ {
 		id := set.RowID{Tick: now - set.Tick(age), Shard: s.shard}
@@ -318,5 +315,5 @@ func (f *Fetcher) Delivers(peer genesis.Node, now set.Tick) bool {
 			theirs += s.view.proven[id.Tick].Common(live)
 		}
 	}
-	return ours < leastCells || 2*theirs >= ours
+	return ours >= leastCells && 2*theirs < ours, s.strikes > 1 && f.ticks < s.distrustUntil
 }

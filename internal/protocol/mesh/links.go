@@ -64,7 +64,7 @@ func (m *Mesh) tickLinks() {
 	m.peers.Tick()
 	for _, p := range m.peers.Linked() {
 		if p.IsRelay() && p.Subscribed && m.now.Steady-p.SubscribedAt >= judgedAfter {
-			p.Delivers(m.fetcher.Delivers(p.Node, m.Row()))
+			p.Judge(m.fetcher.Judge(p.Node, m.Row()))
 		}
 	}
 	m.resubscribe()
@@ -114,7 +114,7 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 func (m *Mesh) beat(p *peers.Peer) {
 	b := &wire.Beat{
 		Time: m.Time(), Offers: m.fetcher.Offers(p.Node), Wanted: p.Wanted(), Subscribed: p.Subscribed,
-		Height: m.follower.Tip().Height(),
+		Sure: m.clock.Trusted(), Height: m.follower.Tip().Height(),
 	}
 	if p.Beat != nil {
 		b.Echo, b.Held = p.Beat.Time, m.now.Steady-p.BeatAt
@@ -144,17 +144,27 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 // reviewClock asks only the peers that the layout chose. Most of a shard may be hostile, so
 // for a relay it is enough that a builder agrees, whose own clock a hundred others have confirmed.
 func (m *Mesh) reviewClock() {
-	var opinions, ofBuilders []clock.Opinion
+	var all, sureRelays, sureBuilders []clock.Opinion
 	for _, p := range m.peers.Linked() {
 		if p.Opinion == nil || !p.Chosen() || !p.Heard() {
 			continue
 		}
-		if opinions = append(opinions, *p.Opinion); m.isRelay() && !p.IsRelay() && p.Beat.Report != nil {
-			ofBuilders = append(ofBuilders, *p.Opinion)
+		switch all = append(all, *p.Opinion); {
+		case p.Beat.Sure && p.IsRelay():
+			sureRelays = append(sureRelays, *p.Opinion)
+		case p.Beat.Sure:
+			sureBuilders = append(sureBuilders, *p.Opinion)
 		}
 	}
-	if slices.ContainsFunc(ofBuilders, m.clock.ConfirmedBy) {
-		opinions = ofBuilders
+	if g := m.cfg.Genesis; !m.isRelay() && len(g.Builders) == 1 {
+		m.clock.Learn(sureRelays)
+	} else if m.isRelay() && g.ShardSize(m.carried[0]) == 1 {
+		m.clock.Learn(sureBuilders)
+	} else {
+		m.clock.Learn(sureBuilders, sureRelays)
 	}
-	m.clock.Review(m.now, opinions)
+	if m.isRelay() && slices.ContainsFunc(sureBuilders, m.clock.ConfirmedBy) {
+		all = sureBuilders
+	}
+	m.clock.Review(m.now, all)
 }

@@ -23,7 +23,7 @@ const (
 	reach      = 64
 	// A handshake that ends in "no room" is wasted at both ends, so each one doubles the wait, up to a point.
 	maxDoublings = 6
-	// With calmLinks healthy relays, a relay has standbys, and gives its ailing links time.
+	// While it hears calmLinks relays, a relay has standbys, and gives its silent links time.
 	calmLinks = genesis.Rings
 )
 
@@ -48,10 +48,10 @@ func (t *Table) DialFailed(node genesis.Node) {
 
 // Plan dials what the lanes lack, and closes the links that neither end wants.
 func (t *Table) Plan() {
-	healthy := 0
+	heard, eclipsed := 0, true // none of its own eight keeps up
 	for _, p := range t.linked {
-		if p.IsRelay() && p.Health() == Healthy {
-			healthy++
+		if p.IsRelay() && p.Heard() {
+			heard, eclipsed = heard+1, eclipsed && (p.behind || p.Rank.Detour > 0)
 		}
 	}
 	for _, p := range t.wanted {
@@ -59,7 +59,7 @@ func (t *Table) Plan() {
 	}
 	t.wanted = t.wanted[:0]
 	for _, lane := range t.lanes {
-		t.walk(lane, healthy >= calmLinks)
+		t.walk(lane, heard >= calmLinks, eclipsed)
 	}
 	for _, p := range t.linked {
 		if !p.dial.wanted && p.Beat != nil && !p.Beat.Wanted {
@@ -71,7 +71,7 @@ func (t *Table) Plan() {
 // walk goes down a lane until it has as many links as it wants, or enough hopes
 // of them. The more candidates have let it down, the more hopes it keeps at once,
 // so a long run of dead nodes is crossed in a few rounds.
-func (t *Table) walk(lane overlay.Lane, calm bool) {
+func (t *Table) walk(lane overlay.Lane, calm, eclipsed bool) {
 	var held, hopes, letDown, dials, refusals int
 	var refusedAt time.Duration
 	for step := range min(lane.Length, lane.Want+reach) {
@@ -98,7 +98,7 @@ func (t *Table) walk(lane overlay.Lane, calm bool) {
 			dials++
 		}
 		switch {
-		case p.Link != nil && p.holdsPlace(patient):
+		case p.Link != nil && p.holdsPlace(patient, eclipsed):
 			held++
 		case !d.failed && (awaited || p.Link != nil && p.Health() == New):
 			hopes++
@@ -108,16 +108,17 @@ func (t *Table) walk(lane overlay.Lane, calm bool) {
 	}
 }
 
-// holdsPlace reports whether a link makes a substitute needless. Among 20,000 links some
+// holdsPlace reports whether a link makes a substitute needless. A relay that is merely slow does:
+// when lines are full, more links would fill them further. And among 20,000 links some
 // are always waiting out a lost packet, so a patient node gives them until they are dead.
-func (p *Peer) holdsPlace(patient bool) bool {
-	switch p.Health() {
-	case Healthy:
-		return true
-	case Poor:
-		return patient || !p.IsRelay()
+func (p *Peer) holdsPlace(patient, eclipsed bool) bool {
+	switch {
+	case !p.IsRelay():
+		return p.Live()
+	case p.Heard():
+		return !eclipsed || !p.behind
 	}
-	return patient && p.Beat != nil && !p.lagging
+	return patient && p.Beat != nil
 }
 
 func (p *Peer) due(near bool) bool {

@@ -19,7 +19,7 @@ const (
 	quietAfter  = set.TickLength * 3 / 2
 	silentAfter = set.TickLength * 12 / 5
 	deadAfter   = 6 * set.TickLength
-	// poorFor is how long a peer that did not deliver is taken as an input only for want of better.
+	// poorFor is how long a peer that was late or behind is taken as an input only for want of better.
 	poorFor = 12 * set.TickLength
 )
 
@@ -64,6 +64,7 @@ type Link struct {
 
 	heardAt   time.Duration
 	lagging   bool // by its latest beat, it does not hear us, or a round trip takes over silentAfter
+	behind    bool // when it was last judged
 	poorUntil time.Duration
 }
 
@@ -97,9 +98,9 @@ func (p *Peer) Wanted() bool { return p.dial.wanted }
 // IsRelay tells a relay from a builder.
 func (p *Peer) IsRelay() bool { return p.table.g.IsRelay(p.Node) }
 
-// Delivers records whether an input is keeping up.
-func (p *Peer) Delivers(well bool) {
-	if p.poorUntil = 0; !well {
+// Judge records whether an input is behind with its proofs, and whether it is late with its answers.
+func (p *Peer) Judge(behind, late bool) {
+	if p.behind, p.poorUntil = behind, 0; behind || late {
 		p.poorUntil = p.table.now + poorFor
 	}
 }

@@ -22,6 +22,10 @@ import (
 )
 
 const (
+	// relayWindow is how many offers a relay may be yet to count. A round trip and the wait for its beat
+	// make two. With more, the line is full, and its proofs give way to the builders'.
+	relayWindow = 3
+
 	// A peer is served servedAnswers full answers a tick, which is over twice the
 	// rated traffic, and at first a burst that is enough to catch up with.
 	servedAnswers = 8
@@ -105,7 +109,11 @@ func (p *Publisher) offer(peer *peers.Peer, own *set.Segment) {
 }
 
 func (o *outlet) lags(peer *peers.Peer) bool {
-	return o.offers-min(peer.Beat.Offers, o.offers) >= wire.MaxUnheardOffers
+	window := uint64(wire.MaxUnheardOffers)
+	if peer.IsRelay() {
+		window = relayWindow
+	}
+	return o.offers-min(peer.Beat.Offers, o.offers) >= window
 }
 
 // wholeBytes is the room for a set's first offer, with no prints.
