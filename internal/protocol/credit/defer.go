@@ -20,6 +20,7 @@ type allowance struct {
 	rate    float64
 	balance float64
 	largest float64 // of its segments, since it has been waiting
+	usual   float64
 	turns   int
 }
 
@@ -64,63 +65,49 @@ func (l *Ledger) Carry(s *set.Segment) bool {
 	}
 	if l.waiting.Has(name.Origin) {
 		a.largest = max(a.largest, w)
+		return carried
 	}
+	a.usual = max(w, fade*a.usual)
 	if a.note(l.now, entry{name.Tick, float32(w), float32(s.Demand())}) {
-		a.trust += 2 * w
-		if a.balance >= 0 && !l.waiting.Has(name.Origin) {
-			l.arrived += w
-		}
+		a.trust += T.Trust * w
 	}
-	return carried
+	return true
 }
 
 func (l *Ledger) afford(a *account, name set.Name, w float64) bool {
-	old := name.Tick < l.now-maxLag
-	switch {
+	switch late := name.Tick < l.now-maxLag; {
 	case l.seen.CatchingUp:
 	case a.turns > 0:
 		a.turns--
 		l.pace -= w
 	case l.waiting.Has(name.Origin):
 		return false
-	case a.balance >= w:
+	case w <= a.balance:
 		a.balance -= w
-	case l.reserve < w || float64(l.seen.Pending) > 0.75*l.pool || !old && a.balance < 0:
-		return false
-	default:
+	case w <= l.reserve && (late || w <= 2*a.usual) && float64(l.seen.Pending) < 0.75*l.pool:
 		l.reserve -= w
-		if !old {
-			a.balance -= w
-		}
+	default:
+		return false
 	}
 	return true
 }
 
 func (l *Ledger) refill() {
-	crowded := float64(l.seen.Pending) > l.pool/2
-	var pace float64
+	l.waiting = slices.Clone(l.seen.Deferred)
 	for i := range l.accounts {
 		a := &l.accounts[i]
-		rate := min(l.level, max(l.share(), l.demand(a, a.heard(l.now)-fresh, fresh))+l.spare()/2)
-		if l.seen.Deferred.Has(i) && l.waiting.Has(i) {
-			if a.rate = max(l.share(), min(l.level, a.rate)); crowded {
-				a.rate = l.share()
-			}
-			pace += a.rate
+		if a.turns = 0; l.waiting.Has(i) {
 			continue
 		}
-		if l.waiting.Has(i) && a.turns == 0 {
-			l.waiting.Remove(i)
-			a.largest = 0
-		}
-		a.turns = 0
-		a.rate = max(rate, fade*a.rate)
+		rate := min(l.level, max(l.share(), l.demand(a, a.heard(l.now)-fresh, fresh))+l.spare()/2)
+		a.rate, a.largest = max(rate, fade*a.rate), 0
 		a.balance = min(a.balance+l.slack*a.rate, l.depth(a))
 	}
+	pace := l.share() * float64(l.waiting.Len())
 	drip := (l.slack - 1) * max(l.equalPart, 500)
 	if l.reserve += drip; l.reserve > l.reserveDepth {
-		if l.reserve = l.reserveDepth; !crowded {
-			pace += drip
+		if l.reserve = l.reserveDepth; float64(l.seen.Pending) < l.pool/2 {
+			pace = max(pace, drip)
 		}
 	}
 	l.pace = min(l.pace, 0) + pace*(l.slack-0.15)
@@ -129,12 +116,8 @@ func (l *Ledger) refill() {
 
 func (l *Ledger) deal() {
 	l.turns = l.turns[:0]
-	line := slices.Collect(l.seen.Deferred.All())
+	line := slices.Collect(l.waiting.All())
 	at, _ := slices.BinarySearch(line, l.cursor)
-	for _, origin := range line {
-		l.waiting.Add(origin)
-		l.accounts[origin].turns = 0
-	}
 	for n, room := 0, l.pace; room > 0 && n < mostTurns*len(line); n++ {
 		origin := line[(at+n)%len(line)]
 		a := &l.accounts[origin]

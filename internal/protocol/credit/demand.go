@@ -8,9 +8,10 @@ import (
 
 const (
 	// history is how many rows are kept. An older segment is catch-up, not news.
-	history = 16
+	history = 24
 	// maxLag is the age, in ticks, at which news has reached everyone in a network that keeps promise 3.
 	maxLag = 6
+	span   = 9
 	// fresh is the age of the news that nearby origins bring.
 	fresh = 2
 )
@@ -65,11 +66,10 @@ func (a *account) heard(now set.Tick) set.Tick {
 
 // demand is what an origin was asked for in the mean of n rows up to last, as far as it is believed.
 func (l *Ledger) demand(a *account, last set.Tick, n int) (d float64) {
-	least := min(l.level, max(l.share(), 4)) / 2 // half of what any gate lets in before it refuses
 	for t := last; t > last-set.Tick(n); t-- {
 		e := a.at(t)
-		if float64(e.used) >= least && a.doubted <= maxLag {
-			e.used += e.refused
+		if a.doubted <= maxLag {
+			e.used += min(e.refused, float32(T.K)*e.used)
 		}
 		d += min(float64(e.used), l.ceiling)
 	}
@@ -83,17 +83,17 @@ func (l *Ledger) trend(rows int) (since [history]float64) {
 	var voters float64
 	for i := range l.accounts {
 		a := &l.accounts[i]
-		if a.lag > fresh || a.newest <= l.now-history/2 {
+		if a.lag > fresh || a.newest <= l.now-span {
 			continue
 		}
 		var d [history]float64
 		most := 1.0
-		for age := fresh; age < history/2; age++ {
+		for age := fresh; age < span; age++ {
 			d[age] = l.demand(a, min(l.now-set.Tick(age), a.heard(l.now)), rows)
 			most = max(most, d[age])
 		}
 		for age := range index {
-			index[age] += d[min(max(age, fresh), history/2-1)] / most
+			index[age] += d[min(max(age, fresh), span-1)] / most
 		}
 		voters++
 	}

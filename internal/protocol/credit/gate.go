@@ -13,8 +13,7 @@ type Gate struct {
 
 	rate, depth, tokens float64
 	filledAt            time.Duration
-	held                bool // at the level
-	present             int  // ticks since the relay was last away
+	present             int // ticks since the relay was last away
 
 	asked         [history]float64 // in this tick, and then in those before
 	items, bytes  int              // taken in this tick
@@ -34,33 +33,45 @@ func (g *Gate) Tick() {
 	if g.present++; l.seen.CatchingUp {
 		g.Away()
 	}
-	known := math.Inf(1)
-	for age := range l.lag + 1 {
-		known = min(known, (g.asked[age]+g.asked[age+1])/2)
+	known := g.known()
+	spare, drip := max(0, max(T.Hot*l.part, T.Least)-l.debt)/float64(len(l.accounts)), 0.0
+	if min(l.calm, g.present) > maxLag {
+		spare = l.spare()
+		drip = T.Drip * spare
 	}
-	spare := max(0, T.Hot*l.part-l.debt)
-	if min(l.quiet, g.present) > maxLag {
-		spare = l.overbooking
+	g.rate = min(l.level, max(T.Floor*l.share(), known+T.Margin*math.Sqrt(known))+drip)
+	g.depth = T.Base + spare + T.MD*math.Sqrt(known)
+	if (g.asked[0]+g.asked[1])/2 > l.level {
+		g.depth = T.Held + math.Sqrt(l.level)
 	}
-	spare /= float64(len(l.accounts))
-	margin := T.Margin * math.Sqrt(known)
-	depth := 2 + T.Depth*spare + 2*margin
-	g.rate = min(l.level, max(T.Floor*l.share(), known+margin)+T.Drip*spare)
-	held := (g.asked[0]+g.asked[1])/2 > l.level
-	if held {
-		depth = min(depth, 2+math.Sqrt(l.level))
+	unheard := 0.0
+	for age := range int(T.W) {
+		unheard += g.asked[age] - g.rate
 	}
-	if !l.overloaded() && g.present > 1 {
-		g.tokens += max(0, depth-g.depth)
-		if g.held {
-			g.tokens = depth
-		}
+	if min(l.quiet, g.present) > int(T.Delay) {
+		g.tokens = max(g.tokens, g.depth-max(0, unheard))
 	}
-	g.depth, g.tokens, g.held = depth, min(g.tokens, depth), l.overloaded()
+	if drip == 0 && (l.overloaded() || unheard > T.Stop*g.depth) {
+		g.rate = min(g.rate, max(T.Floor2*l.share(), known*T.Grow))
+	}
 
 	copy(g.asked[1:], g.asked[:])
 	g.asked[0], g.items, g.bytes = 0, 0, 0
-	g.owed, g.refused = g.refused, 0
+	g.owed, g.refused = g.refused+int(T.Owed*float64(g.owed)), 0
+}
+
+func (g *Gate) known() float64 {
+	least := math.Inf(1)
+	for age := range g.ledger.lag + int(T.Span) {
+		least = min(least, (g.asked[age]+g.asked[age+1])/2)
+	}
+	var sum, n float64
+	for _, asked := range g.asked[:int(T.Mem)] {
+		if asked <= least+T.Ex*(1+math.Sqrt(least)) {
+			sum, n = sum+asked, n+1
+		}
+	}
+	return sum / n
 }
 
 // Away tells the gate that the relay has turned an item down without asking it, because it
@@ -72,13 +83,11 @@ func (g *Gate) Away() {
 
 // Open reports whether an item may be accepted now. A no counts as demand.
 func (g *Gate) Open(steady time.Duration) bool {
-	g.tokens = min(g.depth, g.tokens+g.rate*float64(steady-g.filledAt)/float64(set.TickLength))
-	g.filledAt = steady
-	if g.tokens < 1 {
-		g.refused++
-		g.asked[0]++
+	open := g.room(steady) > 0
+	if !open {
+		g.Refused()
 	}
-	return g.tokens >= 1
+	return open
 }
 
 // Take counts an item as accepted. Open must just have said yes.
@@ -89,8 +98,23 @@ func (g *Gate) Take(bodyBytes int) {
 	g.asked[0] += w
 }
 
-// Room is how many more items the gate would let in at once, as of the last Open.
+// Refused counts, as demand, an item that was turned down to leave room for other clients.
+func (g *Gate) Refused() {
+	g.refused++
+	g.asked[0]++
+}
+
+// Room is how many more items the gate would let in at once.
 func (g *Gate) Room() int { return int(max(0, g.tokens)) }
+
+func (g *Gate) room(steady time.Duration) int {
+	g.tokens = min(g.depth, g.tokens+g.rate*float64(steady-g.filledAt)/float64(set.TickLength))
+	g.filledAt = steady
+	return int(max(0, g.tokens))
+}
+
+// PerTick is what the relay may go on accepting, in items a tick.
+func (g *Gate) PerTick() float64 { return g.rate }
 
 // Declare returns the demand field of the segment that is being closed: how many items were refused since the last one.
 func (g *Gate) Declare() uint16 {

@@ -12,8 +12,9 @@ import (
 )
 
 // T holds the figures that are still being raced.
-var T = struct{ Vote, VoteZ, Rise, Target, Z, Rows, Shape, Pay, Margin, Drip, Depth, Hot, Floor, Grace, Low float64 }{
-	Vote: 0.1, VoteZ: 0.3, Rise: 4, Target: 1.12, Z: 4.5, Rows: 2, Shape: 3, Pay: 4, Margin: 1.5, Drip: 0.15, Depth: 0.7, Hot: 2.6, Floor: 1, Grace: 6, Low: 0.7,
+var T = struct{ Vote, VoteZ, Rise, Target, Z, Rows, Shape, Pay, Margin, Drip, Hot, Floor, Grace, Low, Least, MD, Base, Back, K, Trust, W, Delay, Owed, Held, Stop, Floor2, Grow, Span, Mem, Ex float64 }{
+	Vote: 0.1, VoteZ: 0.3, Rise: 4, Target: 1.12, Z: 4.5, Rows: 2, Shape: 3, Pay: 4, Margin: 1, Drip: 0.16, Hot: 2.2, Floor: 1, Grace: 7, Low: 1,
+	Least: 250, MD: 1.5, Base: 1, Back: 60, K: 3, Trust: 1.5, W: 2, Delay: 0, Owed: 0.5, Held: 2, Stop: 0.7, Floor2: 1, Grow: 1.1, Span: 0, Mem: 9, Ex: 3.5,
 }
 
 // itemBytes is the size up to which an item weighs one: the rated mean, and a tenth.
@@ -48,10 +49,10 @@ type Ledger struct {
 	total   float64 // of the demands
 	level   float64 // infinite unless the shard is overloaded
 	lag     int     // of the mean origin
-	arrived float64 // since the last tick
+	calm    int
 	debt    float64
-	quiet   int // ticks since the last overload
-	lasted  int // ticks since it began
+	quiet   int      // ticks since the last overload
+	charged set.Tick // the first row that counts
 
 	queue
 }
@@ -67,7 +68,6 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 		demands:   make([]float64, size),
 		level:     math.Inf(1),
 		lag:       fresh,
-		lasted:    history,
 	}
 	l.part, l.overbooking = l.equalPart, max(6*l.equalPart, min(6000, l.pool/2))
 	l.openQueue(g.ShardCount() > 1, builder)
@@ -82,11 +82,17 @@ func (l *Ledger) Tick(row set.Tick, s Situation) {
 	l.now, l.seen = row, s
 	l.part = min(max(cmp.Or(s.Part, l.equalPart), l.equalPart), mostParts*l.equalPart)
 	l.estimate()
-	l.charge()
 	l.level = math.Inf(1)
-	if beyond(l.total, l.part) {
+	surge := beyond(l.total, l.part)
+	if surge && l.quiet > maxLag {
+		l.charged = row + set.Tick(T.Grace)
+	}
+	if l.charge(); surge || l.debt > T.Back && l.total > T.Target*l.part {
 		l.sorted = append(l.sorted[:0], l.demands...)
 		l.level = fairLevel(l.sorted, max(T.Low*l.part, T.Target*l.part-l.debt/T.Pay))
+	}
+	if l.calm++; l.overloaded() || l.total > 1.04*l.part+2*math.Sqrt(l.part) {
+		l.calm = 0
 	}
 	if l.quiet++; l.overloaded() {
 		l.quiet = 0
@@ -110,7 +116,7 @@ func (l *Ledger) estimate() {
 	if l.equalPart > 500 {
 		rows = 1
 	}
-	shape := int(min(max(T.Shape, 2/l.share()), history/2))
+	shape := int(min(max(T.Shape, 2/l.share()), span))
 	trend := l.trend(rows)
 	var total, sum, lags, origins float64
 	for i := range l.accounts {
@@ -138,12 +144,16 @@ func (l *Ledger) estimate() {
 }
 
 func (l *Ledger) charge() {
-	if l.lasted++; l.quiet > maxLag {
-		l.lasted = 0
-	}
-	l.debt = min(max(0, l.debt+l.arrived-T.Target*l.part), T.Hot*l.part)
-	if l.arrived = 0; l.lasted < int(T.Grace) || l.seen.CatchingUp {
-		l.debt = 0
+	l.debt = 0
+	for t := max(l.charged, l.now-19); t < l.now; t++ {
+		excess := -T.Target * l.part
+		for i := range l.accounts {
+			excess += float64(l.accounts[i].at(t).used)
+		}
+		if t > l.now-set.Tick(l.lag) {
+			excess = max(0, excess)
+		}
+		l.debt = min(max(0, l.debt+excess), T.Hot*l.part)
 	}
 }
 

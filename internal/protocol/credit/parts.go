@@ -26,12 +26,12 @@ func (p *Parts) Tick() {
 		p.sorted[i] = min(l.total, T.Target*mostParts*equal)
 		total += p.sorted[i]
 	}
-	level := math.Inf(1)
+	level, scale := math.Inf(1), min(1, rating/max(total, 1))
 	if beyond(total, rating) {
-		level = fairLevel(p.sorted, T.Target*rating) / T.Target
+		level, scale = fairLevel(p.sorted, T.Target*rating)/T.Target, 1
 	}
 	for i, l := range p.ledgers {
-		p.parts[i] = max(equal, min(l.total, level, mostParts*equal))
+		p.parts[i] = max(equal, min(l.total*scale, level, mostParts*equal))
 	}
 }
 
