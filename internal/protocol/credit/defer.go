@@ -67,8 +67,12 @@ func (l *Ledger) Carry(s *set.Segment) bool {
 		a.largest = max(a.largest, w)
 		return carried
 	}
-	a.usual = max(w, fade*a.usual)
-	if a.note(l.now, entry{name.Tick, float32(w), float32(s.Demand())}) {
+	a.usual = (w + a.usual) / 2
+	oldest := set.Tick(maxLag + 1)
+	if l.behind {
+		oldest = fresh
+	}
+	if a.note(l.now, oldest, entry{name.Tick, float32(w), float32(s.Demand())}) {
 		a.trust += T.Trust * w
 	}
 	return true
@@ -84,7 +88,7 @@ func (l *Ledger) afford(a *account, name set.Name, w float64) bool {
 		return false
 	case w <= a.balance:
 		a.balance -= w
-	case w <= l.reserve && (late || w <= 2*a.usual) && float64(l.seen.Pending) < 0.75*l.pool:
+	case w <= l.reserve && (late || w <= 2*a.usual+8) && float64(l.seen.Pending) < 0.75*l.pool:
 		l.reserve -= w
 	default:
 		return false
@@ -99,7 +103,7 @@ func (l *Ledger) refill() {
 		if a.turns = 0; l.waiting.Has(i) {
 			continue
 		}
-		rate := min(l.level, max(l.share(), l.demand(a, a.heard(l.now)-fresh, fresh))+l.spare()/2)
+		rate := min(l.level, max(l.share(), l.demand(a, l.heard(a)-fresh, fresh))+l.spare()/2)
 		a.rate, a.largest = max(rate, fade*a.rate), 0
 		a.balance = min(a.balance+l.slack*a.rate, l.depth(a))
 	}

@@ -35,13 +35,13 @@ type entry struct {
 	used, refused float32
 }
 
-func (a *account) note(now set.Tick, e entry) (news bool) {
+func (a *account) note(now, oldest set.Tick, e entry) (news bool) {
 	if e.tick <= now-history+2 || e.tick > now+1 || a.at(e.tick).used > 0 {
 		return false
 	}
 	a.rows[uint64(e.tick)%history] = e
 	if e.tick > a.newest {
-		a.newest, a.lag = e.tick, max(1, now+1-e.tick)
+		a.newest, a.lag = e.tick, min(max(1, now+1-e.tick), oldest)
 	}
 	return true
 }
@@ -55,14 +55,21 @@ func (a *account) at(t set.Tick) entry {
 
 // heard is the last row of which there is news. Silence is news too, though a busy
 // origin's is first put down to a late segment.
-func (a *account) heard(now set.Tick) set.Tick {
-	const busy = 5 // Poisson arrivals of this mean leave one tick in 150 empty
-	due := now - a.lag
-	if a.at(a.newest).used >= busy {
+func (l *Ledger) heard(a *account) set.Tick {
+	due := l.now - a.lag
+	if a.busy() {
 		due--
+		if l.seen.Unheard {
+			due -= maxLag
+		}
+	}
+	if l.noisy() {
+		due = max(due, l.now-l.reach)
 	}
 	return max(a.newest, due)
 }
+
+func (a *account) busy() bool { e := a.at(a.newest); return e.used+e.refused >= 5 }
 
 // demand is what an origin was asked for in the mean of n rows up to last, as far as it is believed.
 func (l *Ledger) demand(a *account, last set.Tick, n int) (d float64) {
@@ -89,7 +96,7 @@ func (l *Ledger) trend(rows int) (since [history]float64) {
 		var d [history]float64
 		most := 1.0
 		for age := fresh; age < span; age++ {
-			d[age] = l.demand(a, min(l.now-set.Tick(age), a.heard(l.now)), rows)
+			d[age] = l.demand(a, min(l.now-set.Tick(age), l.heard(a)), rows)
 			most = max(most, d[age])
 		}
 		for age := range index {
@@ -99,7 +106,7 @@ func (l *Ledger) trend(rows int) (since [history]float64) {
 	}
 	for age, then := range index {
 		since[age] = 1
-		if math.Abs(index[fresh]-then) > T.Vote*voters+T.VoteZ*math.Sqrt(voters) {
+		if change := index[fresh] - then; change > T.Vote*voters+T.VoteZ*math.Sqrt(voters) || -change > T.Vote*voters+T.FallZ*math.Sqrt(voters) {
 			since[age] = min(index[fresh]/then, T.Rise)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 // Gate holds a relay to its own credit. It is a token bucket.
 type Gate struct {
 	ledger *Ledger
+	own    *account
 
 	rate, depth, tokens float64
 	filledAt            time.Duration
@@ -21,8 +22,8 @@ type Gate struct {
 }
 
 // NewGate returns the gate of the relay that keeps the ledger.
-func NewGate(l *Ledger, _ int) *Gate {
-	g := &Gate{ledger: l}
+func NewGate(l *Ledger, origin int) *Gate {
+	g := &Gate{ledger: l, present: maxLag, own: &l.accounts[origin]}
 	g.Tick()
 	return g
 }
@@ -30,12 +31,12 @@ func NewGate(l *Ledger, _ int) *Gate {
 // Tick takes up the credit that the ledger's Tick has worked out.
 func (g *Gate) Tick() {
 	l := g.ledger
-	if g.present++; l.seen.CatchingUp {
+	if g.present++; l.behind {
 		g.Away()
 	}
 	known := g.known()
 	spare, drip := max(0, max(T.Hot*l.part, T.Least)-l.debt)/float64(len(l.accounts)), 0.0
-	if min(l.calm, g.present) > maxLag {
+	if min(l.calm, g.present) > maxLag || l.noisy() && !l.overloaded() {
 		spare = l.spare()
 		drip = T.Drip * spare
 	}
@@ -44,11 +45,12 @@ func (g *Gate) Tick() {
 	if (g.asked[0]+g.asked[1])/2 > l.level {
 		g.depth = T.Held + math.Sqrt(l.level)
 	}
+	g.depth = max(2, g.depth*min(1, float64(g.present+1)/T.Ret))
 	unheard := 0.0
 	for age := range int(T.W) {
 		unheard += g.asked[age] - g.rate
 	}
-	if min(l.quiet, g.present) > int(T.Delay) {
+	if !l.overloaded() {
 		g.tokens = max(g.tokens, g.depth-max(0, unheard))
 	}
 	if drip == 0 && (l.overloaded() || unheard > T.Stop*g.depth) {
@@ -77,8 +79,19 @@ func (g *Gate) known() float64 {
 // Away tells the gate that the relay has turned an item down without asking it, because it
 // isn't ready or its disk has failed. An overload may then be going on that nobody hears of.
 func (g *Gate) Away() {
-	g.present = 0
-	g.tokens = min(g.tokens, 1)
+	if g.ledger.noisy() {
+		return
+	}
+	g.present, g.ledger.quiet = 0, 0
+	g.tokens = min(g.tokens, g.depth/T.Ret)
+	usual := T.Usual * g.own.usual * min(1, T.Target*g.ledger.part/max(1, g.ledger.usual))
+	if g.ledger.overloaded() {
+		usual, g.tokens = 0, min(g.tokens, 1)
+	}
+	for age := range g.asked {
+		g.asked[age] = usual
+	}
+	g.rate = min(g.rate, max(usual, T.Floor2*g.ledger.share()))
 }
 
 // Open reports whether an item may be accepted now. A no counts as demand.
@@ -127,4 +140,4 @@ func (g *Gate) Declare() uint16 {
 func (g *Gate) Allowance() float64 { return g.rate / set.TickLength.Seconds() }
 
 // Overloaded reports whether the relay believes that its shard is offered more than its part of the rating.
-func (g *Gate) Overloaded() bool { return g.ledger.overloaded() }
+func (g *Gate) Overloaded() bool { return g.ledger.overloaded() && !g.ledger.behind }

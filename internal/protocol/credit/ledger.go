@@ -12,9 +12,9 @@ import (
 )
 
 // T holds the figures that are still being raced.
-var T = struct{ Vote, VoteZ, Rise, Target, Z, Rows, Shape, Pay, Margin, Drip, Hot, Floor, Grace, Low, Least, MD, Base, Back, K, Trust, W, Delay, Owed, Held, Stop, Floor2, Grow, Span, Mem, Ex float64 }{
-	Vote: 0.1, VoteZ: 0.3, Rise: 4, Target: 1.12, Z: 4.5, Rows: 2, Shape: 3, Pay: 4, Margin: 1, Drip: 0.16, Hot: 2.2, Floor: 1, Grace: 7, Low: 1,
-	Least: 250, MD: 1.5, Base: 1, Back: 60, K: 3, Trust: 1.5, W: 2, Delay: 0, Owed: 0.5, Held: 2, Stop: 0.7, Floor2: 1, Grow: 1.1, Span: 0, Mem: 9, Ex: 3.5,
+var T = struct{ Vote, VoteZ, Rise, Target, Z, Rows, Shape, Pay, Margin, Drip, Hot, Floor, Grace, Low, Least, MD, Base, Back, K, Trust, W, Delay, Owed, Held, Stop, Floor2, Grow, Span, Mem, Ex, Ret, Usual, Late, FallZ, Cap float64 }{
+	Vote: 0.1, VoteZ: 0.7, Rise: 4, Target: 1.12, Z: 4.5, Rows: 2, Shape: 3, Pay: 4, Margin: 0.5, Drip: 0.16, Hot: 2.2, Floor: 1, Grace: 7, Low: 1,
+	Least: 250, MD: 1.5, Base: 1, Back: 60, K: 3, Trust: 1.5, W: 2, Delay: 0, Owed: 0.5, Held: 2, Stop: 0.7, Floor2: 0.6, Grow: 1.1, Span: 0, Mem: 9, Ex: 2.5, Ret: 3, Usual: 1, Late: 0.5, FallZ: 0.3, Cap: 4,
 }
 
 // itemBytes is the size up to which an item weighs one: the rated mean, and a tenth.
@@ -28,8 +28,9 @@ func weigh(items, bytes int) float64 {
 
 // Situation is what a Ledger needs to know of its node.
 type Situation struct {
-	Part       float64    // of the rating, in items a tick; 0 for the shard's equal part
-	CatchingUp bool       // the node has restarted or was cut off, and must take the whole pool now
+	Part       float64 // of the rating, in items a tick; 0 for the shard's equal part
+	CatchingUp bool    // the node has restarted or was cut off, and must take the whole pool now
+	Unheard    bool
 	Pending    int        // live items of this shard
 	Deferred   set.Bitmap // origins with deferred segments on offer
 }
@@ -49,6 +50,9 @@ type Ledger struct {
 	total   float64 // of the demands
 	level   float64 // infinite unless the shard is overloaded
 	lag     int     // of the mean origin
+	reach   set.Tick
+	usual   float64
+	behind  bool
 	calm    int
 	debt    float64
 	quiet   int      // ticks since the last overload
@@ -70,16 +74,23 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 		lag:       fresh,
 	}
 	l.part, l.overbooking = l.equalPart, max(6*l.equalPart, min(6000, l.pool/2))
+	l.reach = set.Tick(max(3, math.Ceil(math.Log2(float64(size))/2)))
 	l.openQueue(g.ShardCount() > 1, builder)
 	return l
 }
 
+func (l *Ledger) noisy() bool      { return l.equalPart < 50 }
 func (l *Ledger) share() float64   { return l.part / float64(len(l.accounts)) }
 func (l *Ledger) overloaded() bool { return !math.IsInf(l.level, 1) }
 
 // Tick works out the credit from what has been heard. Call it once a tick, with the row that is being closed.
 func (l *Ledger) Tick(row set.Tick, s Situation) {
-	l.now, l.seen = row, s
+	skipped := row > l.now+fresh && l.now != 0
+	l.now, l.seen, l.behind = row, s, skipped || s.CatchingUp
+	if skipped {
+		l.refill()
+		return
+	}
 	l.part = min(max(cmp.Or(s.Part, l.equalPart), l.equalPart), mostParts*l.equalPart)
 	l.estimate()
 	l.level = math.Inf(1)
@@ -87,7 +98,7 @@ func (l *Ledger) Tick(row set.Tick, s Situation) {
 	if surge && l.quiet > maxLag {
 		l.charged = row + set.Tick(T.Grace)
 	}
-	if l.charge(); surge || l.debt > T.Back && l.total > T.Target*l.part {
+	if l.charge(); surge || !l.noisy() && l.debt > T.Back && l.total > T.Target*l.part {
 		l.sorted = append(l.sorted[:0], l.demands...)
 		l.level = fairLevel(l.sorted, max(T.Low*l.part, T.Target*l.part-l.debt/T.Pay))
 	}
@@ -119,14 +130,19 @@ func (l *Ledger) estimate() {
 	shape := int(min(max(T.Shape, 2/l.share()), span))
 	trend := l.trend(rows)
 	var total, sum, lags, origins float64
+	l.usual = 0
 	for i := range l.accounts {
 		a := &l.accounts[i]
-		last := a.heard(l.now)
+		last := l.heard(a)
 		change := trend[min(max(l.now-last, 0), history-1)]
+		l.usual += a.usual
+		if last == a.newest && last < l.now-a.lag && !l.seen.Unheard {
+			change *= T.Late
+		}
 		latest := l.demand(a, last, rows)
 		total += latest * change
 		l.demands[i] = l.demand(a, last, shape) * change
-		if a.newest < last && a.at(a.newest).used >= 5 {
+		if a.newest < last && a.busy() {
 			l.demands[i] = 0
 		}
 		sum += l.demands[i]
@@ -153,7 +169,7 @@ func (l *Ledger) charge() {
 		if t > l.now-set.Tick(l.lag) {
 			excess = max(0, excess)
 		}
-		l.debt = min(max(0, l.debt+excess), T.Hot*l.part)
+		l.debt = min(max(0, l.debt+excess), T.Cap*l.part)
 	}
 }
 
