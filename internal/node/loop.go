@@ -91,7 +91,7 @@ func (n *node) apply(effect core.Effect) {
 			link.Send(e.Message)
 		}
 	case core.Dial:
-		n.host.Dial(e.Peer, wire.NeedNone)
+		n.host.Dial(e.Peer)
 	case core.Hangup:
 		n.hangup(e)
 	case core.Task:

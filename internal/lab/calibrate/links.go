@@ -53,7 +53,7 @@ func timeHosts(ctx context.Context, hosts []*p2p.Host, table *cost.Table) (err e
 	began := usage.ProcessCPU()
 	for to := range hosts {
 		for from := range to {
-			hosts[from].Dial(to, 0)
+			hosts[from].Dial(to)
 			if link, err = hear(ctx, hosts[from]); err == nil {
 				_, err = hear(ctx, hosts[to])
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -98,7 +97,7 @@ func (h *Host) greet(raw net.Conn) {
 		switch {
 		case c.peer == h.cfg.Self:
 			c.close()
-		case slices.Contains(linkServices, c.service):
+		case c.service == linkService:
 			h.adopt(c)
 		default:
 			h.serve(c)

@@ -19,7 +19,7 @@ import (
 // expectNoLinkYet requires that the host's next event is a builder's link, which is dialled now.
 func (w *network) expectNoLinkYet(h *Host) {
 	w.t.Helper()
-	w.start(2).Dial(h.cfg.Self, wire.NeedNone)
+	w.start(2).Dial(h.cfg.Self)
 	if e := w.expect(h, Up); e.Peer != 2 {
 		w.t.Fatalf("linked with %d", e.Peer)
 	}
@@ -41,7 +41,7 @@ func TestADiallerThatCannotLinkIsToldWhyAndLogsItOnce(t *testing.T) {
 			w.versions = Versions{5, 6}
 			h, outsider := w.start(0), w.start(1, change, func(c *Config) { c.Log = slog.New(slog.NewTextHandler(log, nil)) })
 			for range 2 {
-				outsider.Dial(0, wire.NeedNone)
+				outsider.Dial(0)
 				if refusal, _ := errors.AsType[Refusal](w.expect(outsider, DialFailed).Err); !strings.Contains(string(refusal), want) {
 					t.Errorf("it was told %q", refusal)
 				}
@@ -72,7 +72,7 @@ func TestADialThatReachesAnotherNodeReplacesNoLink(t *testing.T) {
 	})
 	b := w.start(2)
 	link, _ := w.link(a, b)
-	a.Dial(1, wire.NeedNone)
+	a.Dial(1)
 	w.expect(a, DialFailed)
 	link.Send(&wire.Beat{})
 	w.expect(b, Received)
@@ -114,7 +114,7 @@ func TestHellosThatArePassedOnInAnotherSessionAreRefused(t *testing.T) {
 	dialler := w.start(1, func(c *Config) {
 		c.Dial = func(ctx context.Context, _ string) (net.Conn, error) { return DialTCP(ctx, middle.Addr().String()) }
 	})
-	dialler.Dial(0, wire.NeedNone)
+	dialler.Dial(0)
 	if err := w.expect(dialler, DialFailed).Err; !strings.Contains(err.Error(), "not of this session") {
 		t.Errorf("the dial failed with %v", err)
 	}

@@ -149,7 +149,7 @@ func (h *Host) Close() error {
 
 // Dial makes one attempt to link with a peer, unless there is a link or an
 // attempt already. It ends in [Up] or [DialFailed].
-func (h *Host) Dial(peer genesis.Node, need wire.Need) {
+func (h *Host) Dial(peer genesis.Node) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if link := h.links[peer]; h.dials[peer] || link != nil && link.ctx.Err() == nil {
@@ -157,7 +157,7 @@ func (h *Host) Dial(peer genesis.Node, need wire.Need) {
 	}
 	h.dials[peer] = true
 	h.tasks.Go(func() {
-		c, err := h.connect(h.ctx, peer, linkServices[need])
+		c, err := h.connect(h.ctx, peer, linkService)
 		h.mu.Lock()
 		delete(h.dials, peer)
 		if err == nil {

@@ -85,7 +85,7 @@ func (w *network) expect(h *Host, kind EventKind) Event {
 
 func (w *network) link(from, to *Host) (dialled, accepted *Link) {
 	w.t.Helper()
-	from.Dial(to.cfg.Self, wire.NeedNone)
+	from.Dial(to.cfg.Self)
 	return w.expect(from, Up).Link, w.expect(to, Up).Link
 }
 
@@ -122,8 +122,8 @@ func TestCrossedDialsSettleOnOneLink(t *testing.T) {
 	for range 20 {
 		w := newNetwork(t)
 		a, b := w.start(0), w.start(1)
-		a.Dial(1, wire.NeedNone)
-		b.Dial(0, wire.NeedNone)
+		a.Dial(1)
+		b.Dial(0)
 		// Either end may use the losing connection first. Both must end on one that works.
 		links, heard := map[*Host]*Link{}, map[*Host]bool{}
 		for timeout := time.After(patience); !heard[a] || !heard[b]; {
@@ -170,7 +170,7 @@ func TestRestartedPeerReplacesItsStaleLink(t *testing.T) {
 
 			// The first life's connection stays open, as it would after a power cut.
 			reborn := w.start(1, func(c *Config) { c.Listener = listen(t) })
-			reborn.Dial(0, wire.NeedNone)
+			reborn.Dial(0)
 			w.expect(reborn, Up)
 			if e := w.expect(survivor, Down); e.Link != stale || !errors.Is(e.Err, errReplaced) {
 				t.Fatalf("got %+v, want the stale link replaced", e)
@@ -188,7 +188,7 @@ func TestRestartedPeerReplacesItsStaleLink(t *testing.T) {
 func TestANodeDoesNotLinkWithItsOwnKey(t *testing.T) {
 	w := newNetwork(t)
 	h, twin := w.start(0), w.start(1, func(c *Config) { c.Key = keyOf(0) })
-	twin.Dial(0, wire.NeedNone)
+	twin.Dial(0)
 	for e := range twin.Events() {
 		if e.Kind != Up { // the handshake is sound, and the host then hangs up
 			break
@@ -201,7 +201,7 @@ func TestDialChecksWhoAnswers(t *testing.T) {
 	w := newNetwork(t)
 	h := w.start(0)
 	w.start(2, func(c *Config) { c.Listener = w.listeners[1] })
-	h.Dial(1, wire.NeedNone)
+	h.Dial(1)
 	w.expect(h, DialFailed)
 }
 
@@ -218,7 +218,7 @@ func TestDialIntoABlackHoleEndsAndCanBeRepeated(t *testing.T) {
 			}
 		}
 	}), w.start(1)
-	a.Dial(1, wire.NeedNone)
+	a.Dial(1)
 	w.expect(a, DialFailed)
 	close(healed)
 	w.link(a, b)

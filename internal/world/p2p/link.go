@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -61,9 +60,6 @@ func newLink(ctx context.Context, c *conn, decoder *wire.Decoder, traffic *Traff
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	return l
 }
-
-// Need returns what the dialling end said of itself.
-func (l *Link) Need() wire.Need { return wire.Need(slices.Index(linkServices, l.conn.service)) }
 
 // Version returns the version of the protocol that the two ends agreed on.
 func (l *Link) Version() int { return int(l.conn.version) }

@@ -49,7 +49,7 @@ func TestABeatOvertakesABacklogOfSegments(t *testing.T) {
 	bulk := bulkMessage()
 	w := newNetwork(t)
 	a, b := w.start(0), w.start(1)
-	a.Dial(1, wire.NeedNone)
+	a.Dial(1)
 	link := w.expect(a, Up).Link
 	for range backlog {
 		link.Send(bulk)

@@ -7,15 +7,12 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 
-// linkServices are the names of the protocol of a link, the only one that relays
-// speak. The dialler tells its need by the name, so that a relay with no room
-// can choose before it has one link too many.
-var linkServices = []string{wire.NeedNone: "link", wire.NeedNews: "link/no-news", wire.NeedFeed: "link/no-feed"}
+// linkService names the protocol of a link, the only one that relays speak.
+const linkService = "link"
 
 // maxCalls bounds one builder's connections to another's services. A few are
 // in use at a time; the rest would be left over from its earlier lives.
@@ -39,7 +36,7 @@ func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net
 }
 
 func (h *Host) offers(peer genesis.Node) []string {
-	offered := slices.Clip(linkServices)
+	offered := []string{linkService}
 	if h.cfg.Genesis.IsRelay(peer) {
 		return offered
 	}

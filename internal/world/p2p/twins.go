@@ -66,7 +66,7 @@ func (h *Host) SeekTwin() {
 	}
 	t.sought = time.Now()
 	h.tasks.Go(func() {
-		if c, err := h.connect(h.ctx, t.self, linkServices[0]); err == nil {
+		if c, err := h.connect(h.ctx, t.self, linkService); err == nil {
 			c.close() // the other end has turned it away already
 		}
 	})
