@@ -90,8 +90,10 @@ func (c *circuit) checkOwn() error {
 		return fmt.Errorf("%w: %d items, at most %d", ErrCeiling, len(ids), c.genesis.SegmentCeiling())
 	case name.Shard >= c.genesis.ShardCount() || !c.genesis.IsRelay(origin) || c.genesis.Relays[origin].OriginKey != sha256.Sum256(c.Own.Secret[:]):
 		return fmt.Errorf("%w: %v", ErrNotOrigin, segment.Name())
-	case set.Digest(segment.Name(), segment.Demand(), ids) != segment.Digest():
-		return fmt.Errorf("%w: %v holds other items than were proven", ErrUnproven, segment.Name())
+	case segment.IsStub() || set.Digest(name, segment.Demand(), ids) != segment.Digest():
+		return fmt.Errorf("%w: %v holds other items than were proven", ErrUnproven, name)
+	case segment.Expiry() > name.Tick.Horizon():
+		return fmt.Errorf("%w: %v expires at %d, at most %d", ErrHorizon, name, segment.Expiry(), name.Tick.Horizon())
 	}
 	return nil
 }

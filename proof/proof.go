@@ -30,9 +30,10 @@ var (
 	ErrUnproven     = errors.New("segment comes from no input")
 	ErrNotOrigin    = errors.New("only an origin may fill its column")
 	ErrCeiling      = errors.New("segment is above the ceiling")
+	ErrHorizon      = errors.New("segment outlives its row's horizon")
 )
 
-var verdicts = []error{ErrInvalid, ErrOtherNetwork, ErrUnproven, ErrNotOrigin, ErrCeiling}
+var verdicts = []error{ErrInvalid, ErrOtherNetwork, ErrUnproven, ErrNotOrigin, ErrCeiling, ErrHorizon}
 
 // Invalid reports whether an error is a verdict. Nothing else is a reason to
 // delete an item, blame a peer or reject a client.

@@ -153,6 +153,26 @@ var forgeries = map[string]struct {
 		f.Own.Parts = slices.Repeat(f.Own.Parts[:1], n)
 		withOwn(f, network.Segment(tick, 0, slices.Repeat([]int{6}, n)...))
 	}, proof.ErrCeiling},
+	"a segment that outlives its row": {func(f *proof.Fold) {
+		f.Own = network.Own(network.Segment(tick, 0, 6, longestLived+1))
+		withOwn(f, f.Own.Segment)
+	}, proof.ErrHorizon},
+	"a stub that hides its expiry": {func(f *proof.Fold) {
+		f.Own = network.Own(network.Segment(tick, 0, 6, longestLived+1))
+		withOwn(f, set.Stub(f.Own.Segment.Name(), f.Own.Segment.Digest()))
+	}, proof.ErrUnproven},
+}
+
+// longestLived is the nonce of the fixture's item that expires at the horizon of its tick.
+const longestLived = 61_000
+
+func TestASegmentMayLiveUntilItsHorizon(t *testing.T) {
+	f := honestFold()
+	f.Own = network.Own(network.Segment(tick, 0, longestLived))
+	withOwn(&f, f.Own.Segment)
+	if _, err := network.Prover.Fold(f); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAFoldProvesNothingFalse(t *testing.T) {

@@ -40,6 +40,10 @@ func TickAt(t item.Time) Tick { return Tick(int64(t) / TickLength.Milliseconds()
 // Start returns the tick's first moment.
 func (t Tick) Start() item.Time { return item.Time(int64(t) * TickLength.Milliseconds()) }
 
+// Horizon is the latest that an item in the tick's rows may expire. A late tick may close a
+// segment with items that were accepted up to two ticks after its row began.
+func (t Tick) Horizon() item.Time { return (t + 2).Start().Add(item.MaxLifetime) }
+
 // Name is a segment's cell in the grid.
 type Name struct {
 	Tick   Tick `json:"tick"`

@@ -80,7 +80,7 @@ func openRelay(c config, n *fixture.Network, disk vfs.FS) (*relay, error) {
 		return nil, err
 	}
 	r := &relay{
-		design: c.design, prover: prover, log: log, column: recovered.Column, unfolded: make(map[uint64]bool),
+		design: c.design, tick: fixture.Tick, prover: prover, log: log, column: recovered.Column, unfolded: make(map[uint64]bool),
 		cores: make(chan struct{}, c.cores), room: make(chan struct{}, c.backlog()), work: make(chan struct{}, 1),
 	}
 	for s := range r.column.Set.Segments() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -75,7 +76,7 @@ func TestViewCatchesABadRelay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			at := now()
 			held := swap(ideal(s).holds(at), c.change)
-			p := forge(s.genesis.SetupSecret, s.world.network, held.Statement(at))
+			p := fixture.Forge(s.genesis.SetupSecret, s.world.network, held.Statement(at))
 			if c.badProof {
 				p[0]++
 			}

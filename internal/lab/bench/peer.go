@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/item"
@@ -59,7 +60,7 @@ func (p *peer) run(ctx context.Context) error {
 			next = max(next+1, set.TickAt(now().Add(-p.world.phases[p.self]))+1)
 			tick.Reset(until(p.tickTime(next)))
 		case <-folded.C:
-			p.send(ctx, &wire.Proof{Proof: forge(p.genesis.SetupSecret, p.world.network, p.unproved)})
+			p.send(ctx, &wire.Proof{Proof: fixture.Forge(p.genesis.SetupSecret, p.world.network, p.unproved)})
 		case e := <-p.host.Events():
 			if err := p.handle(ctx, e); err != nil {
 				return fmt.Errorf("%s: %w", p.genesis.Describe(p.self), err)
@@ -97,7 +98,7 @@ func carry(ctx context.Context, outbox <-chan letter, link *p2p.Link) {
 func (p *peer) tick(ctx context.Context, t set.Tick) bool {
 	if p.link == nil {
 		if p.dials {
-			p.host.Dial(p.subject, wire.NeedNone)
+			p.host.Dial(p.subject)
 		}
 		return false
 	}

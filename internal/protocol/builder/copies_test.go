@@ -9,14 +9,17 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // A hostile relay gets the first copy of an item to the builder, in a row that is about to age out.
+// The fold would refuse that segment, so its proof is forged: the builder does not rely on it.
 func TestAnItemIsKnownWhileAnyCopyIsHeld(t *testing.T) {
 	const liar = relays - 1
 	s := stage.New(fixture.NewNetwork(relays, "free"))
-	a := s.Aggregate(s.Segment(set.TickAt(s.Time())-242, liar, 0))
+	a := proof.Aggregate{Set: fixture.Must(set.Of(s.Segment(set.TickAt(s.Time())-242, liar, 0))), Cutoff: fixture.Now}
+	a.Proof = fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())
 	offer := publish.NewSender(set.Salt{1}).Whole(a.Set, a.Cutoff)
 	offer.Pushed = slices.Collect(a.Set.Segments())
 	s.Intercept = func(from int, e core.Effect) core.Effect {

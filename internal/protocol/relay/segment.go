@@ -36,6 +36,7 @@ type run struct {
 // lineup is the accepted items that are in no aggregate yet.
 type lineup struct {
 	waiting    []run
+	early      []run // would outlive this tick's row: they were accepted by a clock that has since been set back
 	bundlers   int
 	bundling   int // parts that the bundlers have
 	closed     run // what the running fold has
@@ -87,6 +88,18 @@ func (r *Relay) takeWaiting(n, room int) (parts []proof.Part, joined run) {
 	return parts, joined
 }
 
+// setAsideEarly leaves waiting just the runs that a row may have. The others hold up nothing until their rows come.
+func (r *Relay) setAsideEarly(row set.Tick) {
+	r.waiting, r.early = append(r.waiting, r.early...), nil
+	r.waiting = slices.DeleteFunc(r.waiting, func(w run) bool {
+		early := slices.ContainsFunc(w.bodies, func(b item.Body) bool { return b.Expiry() > row.Horizon() })
+		if early {
+			r.early = append(r.early, w)
+		}
+		return early
+	})
+}
+
 func (r *Relay) sortOldestFirst() {
 	slices.SortFunc(r.waiting, func(a, b run) int { return cmp.Compare(slices.Min(a.seqs), slices.Min(b.seqs)) })
 }
@@ -107,6 +120,9 @@ func (r *Relay) takeOverdue() []run {
 // bundle folds waiting parts on spare cores, so that the tick's fold stays short.
 // It leaves them for the tick if the tick could take them and would come first.
 func (r *Relay) bundle() {
+	if r.mesh.Clock().Confirmed() {
+		r.setAsideEarly(r.mesh.Row() + 1)
+	}
 	overdue := r.takeOverdue()
 	defer func() { r.waiting = append(r.waiting, overdue...) }()
 	size := min(bundleParts, r.ownInputs()+1)
@@ -153,7 +169,10 @@ func (r *Relay) freshName() (set.Name, bool) {
 
 func (r *Relay) closeSegment() *proof.Own {
 	name, fresh := r.freshName()
-	if len(r.waiting) == 0 || !fresh {
+	if !fresh {
+		return nil
+	}
+	if r.setAsideEarly(name.Tick); len(r.waiting) == 0 {
 		return nil
 	}
 	r.sortOldestFirst()
