@@ -121,7 +121,8 @@ func TestAGreedyClientGetsOnlyWhatOthersLeave(t *testing.T) {
 	before, refused := greedy.Load(), 0
 	for range items {
 		time.Sleep(apart)
-		if w.send(t.Context(), relay, w.liveBody(int(nonce.Add(1)))) != nil {
+		if err := w.send(t.Context(), relay, w.liveBody(int(nonce.Add(1)))); err != nil {
+			t.Log(err)
 			refused++
 		}
 	}

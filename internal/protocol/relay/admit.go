@@ -23,10 +23,13 @@ func (r *Relay) admit(from fair.Source) *core.Refusal {
 	case r.mesh.Pending() >= limit && r.ownItems+len(r.unfolded) >= g.PoolLimit()/len(g.Relays):
 		// A relay keeps its equal share of the pool, whoever has filled the rest.
 		return core.Refuse(core.CodePoolFull, "%d items are pending, and the limit is %d; try again after the next block", r.mesh.Pending(), limit)
-	case r.proverBusy(), !r.window.open() && r.mesh.ShortOfCPU():
+	case !r.proverHasRoom(from):
 		return core.Refuse(core.CodeProverBusy, "this relay could not prove the item in time, with %d ahead of it; try again, or try another", len(r.unfolded))
-	case !r.window.open():
-		return core.Refuse(core.CodeRelayBusy, "this relay is short of CPU or bandwidth, and its items are arriving late; try again, or try another")
+	case !r.window.limited || r.hasRoom(from, r.window.taken, int(r.window.limit)):
+	case r.mesh.ShortOfCPU():
+		return core.Refuse(core.CodeProverBusy, "this relay is short of CPU, and its proofs are late; try again, or try another")
+	default:
+		return core.Refuse(core.CodeRelayBusy, "this relay is short of bandwidth or CPU, and its items are arriving late; try again, or try another")
 	}
 	open := r.gate.Open(r.mesh.Steady())
 	if open && r.shares.Admits(from, r.gate.Room(), r.perTick()) {
@@ -37,6 +40,16 @@ func (r *Relay) admit(from fair.Source) *core.Refusal {
 		return core.Refuse(core.CodeOverRating, "the network is offered more than its %d items a second; this relay may take %.1f, and your address has had its share; try again", g.RatedItemsPerS, r.gate.Allowance())
 	}
 	return core.Refuse(core.CodeRelayBusy, "this relay has credit for %.1f items a second until the others hear of its demand, and your address has had its share; try again, or try another", r.gate.Allowance())
+}
+
+// hasRoom reports whether a client may have one more of some places. The last quarter is
+// kept from those above their share, so that a greedy one can't shut out the rest.
+func (r *Relay) hasRoom(from fair.Source, used, places int) bool {
+	admits := r.shares.Admits(from, places-used, float64(places/4))
+	if !admits {
+		r.shares.Note(from, false)
+	}
+	return admits
 }
 
 func (r *Relay) perTick() float64 { return r.gate.Allowance() * set.TickLength.Seconds() }
@@ -63,8 +76,6 @@ type sent struct {
 	name set.Name
 	at   time.Duration
 }
-
-func (w *window) open() bool { return !w.limited || float64(w.taken)+1 <= w.limit }
 
 func (w *window) tick(short bool) {
 	w.usual += (float64(w.taken) - w.usual) / 4

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -65,11 +66,11 @@ func (r *Relay) ownInputs() int {
 
 func (r *Relay) maxBundlers() int { return min(max(r.cfg.Cores-1, 1), maxBundlers) }
 
-// proverBusy reports whether another item would miss the next tick but one.
-func (r *Relay) proverBusy() bool {
+// proverHasRoom reports whether another item would make the next tick but one.
+func (r *Relay) proverHasRoom(from fair.Source) bool {
 	parts := len(r.logging) + len(r.waiting) + r.bundling
 	unclosed := len(r.unfolded) - len(r.closed.seqs)
-	return parts >= r.ownInputs()+r.maxBundlers()*r.mesh.InputBudget()/2 || unclosed >= r.cfg.Genesis.SegmentCeiling()*3/2
+	return r.hasRoom(from, parts, r.ownInputs()+r.maxBundlers()*r.mesh.InputBudget()/2) && r.hasRoom(from, unclosed, r.cfg.Genesis.SegmentCeiling()*3/2)
 }
 
 // takeWaiting removes up to n of the oldest runs that have at most room items, and joins them.
