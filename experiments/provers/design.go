@@ -1,5 +1,3 @@
-//go:build ignore
-
 package main
 
 import (
@@ -28,14 +26,12 @@ type design struct {
 }
 
 var designs = map[string]design{
-	"mesh":            {},
-	"random-phases":   {shape: newRandomPhases},
-	"few-inputs":      {foldMs: halfTickFoldMs},
-	"lockstep":        {lockstep: true},
-	"long-folds":      {foldMs: longFoldMs}, // pass-on's control: silent until its fold ends
-	"pass-on":         {foldMs: longFoldMs, wrap: passOn},
-	"funnel":          {shape: newFunnel},
-	"funnel-lockstep": {shape: newFunnel, lockstep: true},
+	"mesh":          {},
+	"random-phases": {shape: newRandomPhases},
+	"few-inputs":    {foldMs: halfTickFoldMs},
+	"lockstep":      {lockstep: true},
+	"long-folds":    {foldMs: longFoldMs}, // pass-on's control: silent until its fold ends
+	"pass-on":       {foldMs: longFoldMs, wrap: passOn},
 }
 
 // randomPhases is the rings, with each node ticking whenever it likes.

@@ -1,5 +1,3 @@
-//go:build ignore
-
 package main
 
 import (
@@ -7,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
-	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
 
 // small has few feeds for its relays, so that an item must cross several folds.
@@ -58,32 +54,5 @@ func TestPassingOnFillsTheTicksThatALongFoldLeavesEmpty(t *testing.T) {
 	passing := mustRun(t, heat{small, "pass-on", "laptop", "healthy"})
 	if passing.ProofsSent < silent.ProofsSent*5/4 || strings.Contains(passing.broken(), "4") {
 		t.Errorf("%d proofs against %d; broken: %s", passing.ProofsSent, silent.ProofsSent, passing.broken())
-	}
-}
-
-func TestTheFunnelKeepsToTheBoundsOnLinks(t *testing.T) {
-	g := &genesis.Genesis{Seed: 1, Relays: make([]genesis.Member, 4000), Builders: make([]genesis.Member, 40)}
-	f := newFunnel(g)
-	relayLinks, builderLinks := make([]int, g.Nodes()), make([]int, g.Nodes())
-	for node := range g.Nodes() {
-		for _, lane := range f.Lanes(node) {
-			for step := range lane.Want {
-				peer := lane.Candidate(step)
-				if relayLinks[node]++; g.IsRelay(node) {
-					relayLinks[peer]++
-				} else {
-					builderLinks[peer]++
-				}
-			}
-		}
-	}
-	for node := range g.Nodes() {
-		most := 8
-		if !g.IsRelay(node) {
-			most = overlay.MaxFeedLinks
-		}
-		if relayLinks[node] < 2 || relayLinks[node] > most || builderLinks[node] > overlay.MaxBuilderLinks {
-			t.Errorf("%s links to %d relays and %d builders", g.Describe(node), relayLinks[node], builderLinks[node])
-		}
 	}
 }

@@ -1,5 +1,3 @@
-//go:build ignore
-
 // Provers asks how slow a prover can keep promise 3, and races the mesh against
 // designs that might bear a slower one.
 //

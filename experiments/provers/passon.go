@@ -1,5 +1,3 @@
-//go:build ignore
-
 package main
 
 import (
@@ -10,7 +8,8 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -19,7 +18,7 @@ import (
 
 // passer is a relay whose folds may take several ticks. In each tick that its own
 // fold won't end in, it sends a peer's verified proof instead. It makes all the
-// offers itself, and the relay inside goes on answering the pulls.
+// offers and answers itself, and the relay inside does the rest.
 type passer struct {
 	*relay.Relay
 	cfg     core.Config
@@ -35,11 +34,13 @@ type passer struct {
 	sent    set.Set          // the last set that went out with a proof
 }
 
+// outlet is one subscription.
 type outlet struct {
-	peer    genesis.Node
-	sender  *mesh.Sender
-	greeted bool // with any offer
-	owed    bool // the proof of its last offer
+	peer         genesis.Node
+	sender       *publish.Sender
+	last, before set.Set // its last two offers
+	greeted      bool    // with any offer
+	owed         bool    // the proof of its last offer
 }
 
 // passOn leaves builders and hostile relays as they are.
@@ -53,11 +54,8 @@ func passOn(cfg core.Config, machine core.Machine) core.Machine {
 func (p *passer) Step(now core.Now, event core.Event) []core.Effect {
 	p.effects = nil
 	switch e := event.(type) {
-	case core.Connected:
-		p.unlink(e.Peer)
-		var salt set.Salt
-		copy(salt[:], p.cfg.Random[:])
-		p.links = append(p.links, &outlet{peer: e.Peer, sender: mesh.NewSender(salt)})
+	case core.Received:
+		p.hear(e.Peer, e.Message)
 	case core.Disconnected:
 		p.unlink(e.Peer)
 	}
@@ -70,11 +68,34 @@ func (p *passer) Step(now core.Now, event core.Event) []core.Effect {
 	return p.effects
 }
 
+func (p *passer) hear(peer genesis.Node, message wire.Message) {
+	i := slices.IndexFunc(p.links, func(l *outlet) bool { return l.peer == peer })
+	switch m := message.(type) {
+	case *wire.Beat:
+		if !m.Subscribed {
+			p.unlink(peer)
+		} else if i < 0 {
+			p.links = append(p.links, &outlet{peer: peer, sender: publish.NewSender(set.Salt(p.cfg.Random[:len(set.Salt{})]))})
+		}
+	case *wire.Pull:
+		answer := new(wire.Segments)
+		if g := p.cfg.Genesis; i >= 0 {
+			answer = publish.Answer(m, p.links[i].find, wire.AnswerBytes(g), wire.SetBudget(g)/4)
+		}
+		p.effects = append(p.effects, core.Send{Peer: peer, Message: answer})
+	}
+}
+
+func (l *outlet) find(id set.RowID, origins set.Bitmap) []*set.Segment {
+	last := l.last.Row(id)
+	return append(last.Pick(origins), l.before.Row(id).Pick(origins.Minus(last.Origins()))...)
+}
+
 func (p *passer) unlink(peer genesis.Node) {
 	p.links = slices.DeleteFunc(p.links, func(l *outlet) bool { return l.peer == peer })
 }
 
-// keeps notes what the relay inside is doing, and swallows its offers and proofs.
+// keeps notes what the relay inside is doing, and swallows its offers, proofs and answers.
 func (p *passer) keeps(effect core.Effect) bool {
 	switch e := effect.(type) {
 	case core.Hangup:
@@ -85,7 +106,7 @@ func (p *passer) keeps(effect core.Effect) bool {
 		}
 	case core.Send:
 		switch e.Message.(type) {
-		case *wire.Offer, *wire.Proof:
+		case *wire.Offer, *wire.Proof, *wire.Segments:
 			return false
 		}
 	}
@@ -138,11 +159,27 @@ func (p *passer) speak() {
 		p.offer(*p.next)
 		p.offered = true
 	default:
-		if best, ok := p.mostNews(m.PeerAggregates()); ok {
+		if best, ok := p.mostNews(peerAggregates(m.Claims())); ok {
 			p.offer(best)
 			p.prove(best)
 		}
 	}
+}
+
+// peerAggregates returns the claims of which the relay can open every row.
+func peerAggregates(claims []fold.Claim) (aggregates []proof.Aggregate) {
+	for _, c := range claims {
+		in := c.Input()
+		rows := make([]*set.Row, len(in.Heads))
+		for i, head := range in.Heads {
+			rows[i] = c.Open(head.RowID)
+		}
+		if !slices.Contains(rows, nil) {
+			whole, _ := set.FromRows(rows) // they are in order
+			aggregates = append(aggregates, proof.Aggregate{Set: whole, Cutoff: in.Cutoff, Proof: in.Proof})
+		}
+	}
+	return aggregates
 }
 
 // mostNews picks the aggregate that adds the most to what went out last.
@@ -160,11 +197,11 @@ func (p *passer) mostNews(aggregates []proof.Aggregate) (best proof.Aggregate, o
 	return best, most > 0
 }
 
-// agrees reports whether a set has no rival of a segment that the relay holds. An
-// offer can't change a cell, and the relay could not serve the rival.
+// agrees reports whether a set has no rival of a segment that the relay holds, since an
+// offer can't change a cell, and no stub, which the relay could not serve.
 func (p *passer) agrees(s set.Set) bool {
 	for segment := range s.Segments() {
-		if live := p.Segment(segment.Name()); live != nil && live != segment && live.Digest() != segment.Digest() {
+		if live := p.Segment(segment.Name()); segment.IsStub() || live != nil && live != segment && live.Digest() != segment.Digest() {
 			return false
 		}
 	}
@@ -173,9 +210,9 @@ func (p *passer) agrees(s set.Set) bool {
 
 func (p *passer) offer(a proof.Aggregate) {
 	for _, l := range p.links {
-		offer := l.sender.Offer(a.Set, a.Cutoff)
-		offer.Pushed = mesh.Pushed(offer, a.Set, nil, p.cfg.Genesis.IsRelay(l.peer), func(set.Tick) set.Bitmap { return nil })
-		l.greeted, l.owed = true, true
+		offer := l.sender.Whole(a.Set, a.Cutoff)
+		offer.Pushed = publish.Pushed(offer, a.Set, nil, publish.PushBytes(p.cfg.Genesis.IsRelay(l.peer)), func(set.RowID) set.Bitmap { return nil })
+		l.greeted, l.owed, l.last, l.before = true, true, a.Set, l.last
 		p.effects = append(p.effects, core.Send{Peer: l.peer, Message: offer})
 	}
 }

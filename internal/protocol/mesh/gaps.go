@@ -70,7 +70,7 @@ func (m *Mesh) patch(p *peers.Peer) {
 	if wanted == nil {
 		return
 	}
-	gathering := m.folder.Gather(func(r *pool.Row) set.Bitmap { return wanted[r.ID].And(r.Live) }, m.claims(), patchInputs)
+	gathering := m.folder.Gather(func(r *pool.Row) set.Bitmap { return wanted[r.ID].And(r.Live) }, m.Claims(), patchInputs)
 	result := patched{p, proof.Aggregate{Set: m.folder.Set(gathering), Cutoff: m.Time()}}
 	if len(result.aggregate.Set.Rows()) == 0 {
 		m.backfill.Proven(m.now.Steady, p)

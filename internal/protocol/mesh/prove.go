@@ -45,7 +45,7 @@ func (m *Mesh) Fold(own *proof.Own) {
 		m.pool.Row(segment.Name().Row()).Prove(segment)
 		m.role.Proven([]*set.Segment{segment})
 	}
-	next, task := m.folder.Start(m.now.Steady, m.Time(), own, m.claims())
+	next, task := m.folder.Start(m.now.Steady, m.Time(), own, m.Claims())
 	if task != nil {
 		m.Emit(*task)
 	}
@@ -61,7 +61,8 @@ func (m *Mesh) folded(e fold.Folded) {
 	m.role.Folded()
 }
 
-func (m *Mesh) claims() (claims []fold.Claim) {
+// Claims lists the peers' verified aggregates that are kept.
+func (m *Mesh) Claims() (claims []fold.Claim) {
 	for _, c := range m.fetcher.Claims() {
 		claims = append(claims, c)
 	}
@@ -70,7 +71,7 @@ func (m *Mesh) claims() (claims []fold.Claim) {
 
 // Gather chooses inputs that reach as much as they can of what is live: the node's own aggregate, and up to so many others.
 func (m *Mesh) Gather(most int) *fold.Gathering {
-	return m.folder.Gather(func(r *pool.Row) set.Bitmap { return r.Live }, m.claims(), min(most, m.InputBudget()-1))
+	return m.folder.Gather(func(r *pool.Row) set.Bitmap { return r.Live }, m.Claims(), min(most, m.InputBudget()-1))
 }
 
 // Adopt makes live the segments of an aggregate that the node has verified, such as its own from disk.
