@@ -161,7 +161,9 @@ func (f *Fetcher) Checked(e Checked) {
 		}
 	default:
 		s.proved, c.unopened = true, slices.Clone(c.rows)
-		s.view.credit(c, f.pool)
+		if f.usable(c) {
+			s.view.credit(c, f.pool)
+		}
 		s.verified = append(s.verified, c)
 		slices.SortFunc(s.verified, func(a, b *Claim) int { return cmp.Compare(a.number, b.number) })
 		s.verified = slices.Delete(s.verified, 0, max(0, len(s.verified)-keptClaims))
@@ -169,14 +171,16 @@ func (f *Fetcher) Checked(e Checked) {
 	}
 }
 
+// usable is false while a claim's cutoff is in the future. It is true all the same,
+// but it covers none of the items that expire before then.
+func (f *Fetcher) usable(c *Claim) bool { return c.cutoff <= f.time.Add(set.TickLength) }
+
 // harvest opens those rows of a source's verified claims that hold something
 // wanted and have nothing missing, youngest first. What they hold becomes live.
 func (f *Fetcher) harvest(s *source) {
 	budget := stepCells
 	for _, c := range slices.Backward(s.verified) {
-		// A claim whose cutoff is in the future is true all the same. But it covers
-		// none of the items that expire before then, so it waits.
-		if c.cutoff > f.time.Add(set.TickLength) {
+		if !f.usable(c) {
 			continue
 		}
 		var proven []*set.Segment
