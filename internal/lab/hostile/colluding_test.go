@@ -49,7 +49,7 @@ const watchFrom = 3500 * time.Millisecond
 
 // signs says what honest nodes must meet in each attack, from both colluders.
 var signs = map[string][]string{
-	"held-pulls":      {"uninvited", "redialled", "retraction", "unproven offer"},
+	"held-pulls":      {"uninvited", "redialled", "retraction", "rivals", "retraction proven"},
 	"huge-offer":      {"uninvited", "redialled", "whole grid"},
 	"unproven-bodies": {"uninvited", "redialled", "unproven offer", "large segment"},
 	"leeching":        {"uninvited", "redialled", "same pull twice"},
@@ -149,20 +149,26 @@ func (l *lookout) heard(node, from genesis.Node, message wire.Message) {
 		h.unproven++
 		l.note(from, "unproven offer", h.unproven > 3)
 		l.offered(from, m, set.TickAt(now))
+		l.delivered(from, m.Pushed)
 	case *wire.Proof:
 		l.note(from, "out of place", h.unproven == 0)
+		l.note(from, "retraction proven", l.seen[from]["retraction"])
 		h.unproven = 0
 	case *wire.Pull:
 		l.note(from, "out of place", l.plan.IsBuilder(node))
 		l.note(from, "same pull twice", len(m.Rows) > 0 && reflect.DeepEqual(m, h.pull))
 		h.pull = m
 	case *wire.Segments:
-		for _, s := range m.Segments {
-			other, known := l.digests[s.Name()]
-			l.note(from, "rivals", known && other != s.Digest())
-			l.digests[s.Name()] = s.Digest()
-			l.note(from, "large segment", len(s.Bodies()) >= 8*item.MaxSize)
-		}
+		l.delivered(from, m.Segments)
+	}
+}
+
+func (l *lookout) delivered(from genesis.Node, segments []*set.Segment) {
+	for _, s := range segments {
+		other, known := l.digests[s.Name()]
+		l.note(from, "rivals", known && other != s.Digest())
+		l.digests[s.Name()] = s.Digest()
+		l.note(from, "large segment", len(s.Bodies()) >= 8*item.MaxSize)
 	}
 }
 

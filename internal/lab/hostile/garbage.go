@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -71,18 +72,19 @@ func sendOversized(t *traitor, l *link) {
 // sendUnasked sends well-formed messages that answer nothing.
 func sendUnasked(t *traitor, l *link) {
 	stub := set.Stub(set.Name{Tick: set.TickAt(t.now.Wall)}, item.Hash{1})
-	t.send(l, &wire.Segments{Segments: []*set.Segment{stub}})
-	if t.honest.Proof != nil {
+	if t.honest.Proof != nil && l.peer%2 == 0 {
 		t.send(l, &wire.Proof{Proof: t.honest.Proof})
+	}
+	for range 2 { // the first may pass for an answer
+		t.send(l, &wire.Segments{Segments: []*set.Segment{stub}})
 	}
 }
 
-// sendExtremes looks for arithmetic that overflows.
+// sendExtremes looks for arithmetic that overflows, with the most that the decoder lets through.
 func sendExtremes(t *traitor, l *link) {
 	extreme := []int64{math.MinInt64, -1, 1, math.MaxInt64}[t.random.IntN(4)]
+	row := rowOf(t.cfg.Node, min(max(set.Tick(extreme), 0), codec.MaxTick))
 	t.send(l, &wire.Beat{Time: item.Time(extreme), Echo: item.Time(^extreme), Held: math.MaxInt64, Offers: math.MaxUint64, Wanted: true, Subscribed: true})
-	t.send(l, &wire.Pull{Rows: []wire.RowPull{{RowID: rowOf(t.cfg.Node, set.Tick(extreme)), Whole: only(0), Stubs: only(0)}}})
-	t.send(l, &wire.Offer{Salt: l.salt, Cutoff: item.Time(extreme), Rows: []wire.RowChange{
-		bluff(rowOf(t.cfg.Node, set.Tick(extreme)), only(0)),
-	}})
+	t.send(l, &wire.Pull{Rows: []wire.RowPull{{RowID: row, Whole: only(0), Stubs: only(0)}}})
+	t.send(l, &wire.Offer{Salt: l.salt, Cutoff: item.Time(extreme), Rows: []wire.RowChange{bluff(row, only(0))}})
 }

@@ -61,6 +61,8 @@ type link struct {
 	salt       set.Salt
 	subscribed bool
 	offered    []wire.RowPull // what the peer has added lately
+	latestPull *wire.Pull     // the honest machine's
+	pulls      []bool         // unanswered, oldest first: whether each is the honest machine's
 	kept       []kept         // messages held back, in order
 	lies       []falseTime    // the latest beats that lied
 
@@ -144,6 +146,13 @@ func (t *traitor) passes(l *link, message wire.Message, turned bool) bool {
 			l.offered = append(l.offered, wire.RowPull{RowID: row.RowID, Whole: row.Added})
 		}
 		l.offered = l.offered[max(0, len(l.offered)-wire.MaxRows):]
+	case *wire.Segments:
+		if len(l.pulls) > 0 {
+			honest := l.pulls[0]
+			if l.pulls = l.pulls[1:]; !honest {
+				return false // or the honest machine would convict the peer, and so end the attack
+			}
+		}
 	case *wire.Pull:
 		if l.sender != nil {
 			t.serve(l, m)
@@ -181,6 +190,8 @@ func (t *traitor) filterSend(l *link, message wire.Message, turned bool) {
 			return
 		}
 		l.salt = m.Salt
+	case *wire.Pull:
+		l.latestPull = m
 	case *wire.Proof:
 		if l.sender != nil {
 			return
@@ -204,6 +215,11 @@ func (t *traitor) twist(l *link, message wire.Message) {
 }
 
 func (t *traitor) send(l *link, message wire.Message) {
+	if pull, ok := message.(*wire.Pull); ok {
+		if l.pulls = append(l.pulls, pull == l.latestPull); pull == l.latestPull {
+			l.latestPull = nil
+		}
+	}
 	t.effects = append(t.effects, core.Send{Peer: l.peer, Message: message})
 }
 

@@ -51,7 +51,7 @@ max_refused_share = 0.0
 var marks = map[string]string{
 	"flipped-bit":    "guilty: proof does not verify",
 	"unproven-items": "guilty: proof does not verify",
-	"squatting":      "replaced",
+	"squatting":      "judged poor",
 	"item-proof":     "guilty: proof does not verify",
 	"false-prints":   "not the one that was offered",
 
@@ -60,26 +60,26 @@ var marks = map[string]string{
 	"late-answer":  "late pull",
 	"slow-answer":  "slow answer",
 	"wrong-answer": "not the one that was offered",
-	"no-proof":     "replaced",
+	"no-proof":     "judged poor",
 
 	"rival-segments": "rivals",
 
-	"old-proof":   "replaced",
+	"old-proof":   "judged poor",
 	"seesaw":      "stale offer",
 	"hoarding":    "stale offer",
-	"all-expired": "replaced",
+	"all-expired": "judged poor",
 
 	"full-segments": "own items",
 
-	"repeated-pulls": "again and again",
+	"repeated-pulls": "guilty: pull: sent more often",
 	"malformed":      "malformed",
 	"oversized":      "malformed",
 	"too-often":      "more often than",
-	"out-of-turn":    "guilty: *wire.Segments",
+	"out-of-turn":    "guilty: segments",
 	"extreme-values": "guilty",
 
 	"mute":       "silent",
-	"beats-only": "replaced",
+	"beats-only": "judged poor",
 }
 
 // witness notes what honest nodes see of the attacker.
@@ -129,6 +129,9 @@ func (w *witness) step(now time.Duration, node genesis.Node, event core.Event, e
 
 func (w *witness) heard(status core.Status, message wire.Message) {
 	w.seen["late pull"] = w.seen["late pull"] || status.LatePulls > 0
+	for _, link := range status.Links {
+		w.seen["judged poor"] = w.seen["judged poor"] || link.Peer == attacker && link.State == "poor"
+	}
 	switch m := message.(type) {
 	case *wire.Offer:
 		w.seen["stale offer"] = w.seen["stale offer"] || status.Time.Sub(m.Cutoff) > 5*time.Second

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// A liar about demand adds one item a tick, which is what it takes to declare anything.
+// A liar about demand declares refusals that never were, and adds as few items as it can.
 var lieAttacks = []*attack{
 	{name: "pulsed-demand", compose: pulseDemand},
 	{name: "steady-demand", compose: func(a *author) []proof.Aggregate { return a.declare(0, math.MaxUint16) }},
@@ -28,7 +28,16 @@ func (a *author) declare(late set.Tick, demand uint16) []proof.Aggregate {
 	if !a.taken[name.Tick] || a.column.Set.Segment(name) != nil {
 		return a.extend()
 	}
-	return a.extend(a.own(a.invent(name, shape{items: 1, lifetime: 10 * time.Second, demand: demand})))
+	return a.extend(a.own(a.invent(name, shape{items: a.credible(demand), lifetime: 10 * time.Second, demand: demand})))
+}
+
+// credible is how many items it takes to be believed: nobody is refused before using half of a share.
+func (a *author) credible(demand uint16) int {
+	const leastShare = 4
+	if g := a.cfg.Node.Genesis; demand > 1 {
+		return int(math.Ceil(max(g.RatedPerTick()/float64(len(g.Relays)), leastShare) / 2))
+	}
+	return 1
 }
 
 // pulseDemand declares the most in every third row, and sends that row three ticks

@@ -33,7 +33,7 @@ func declaring(name set.Name, demand uint16, bodies []byte) *set.Segment {
 
 // plainBeat keeps a link open, and asks for all that the peer will give.
 func plainBeat(now item.Time) *wire.Beat {
-	return &wire.Beat{Time: now, Wanted: true, Subscribed: true}
+	return &wire.Beat{Time: now, Wanted: true, Subscribed: true, Sure: true}
 }
 
 // A pulse is what it takes to beat as an honest peer would.

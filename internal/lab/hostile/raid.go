@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -20,6 +21,8 @@ const (
 	linkLife = 6 * time.Second
 	// Beside the builders and the victims, a raider calls on so many strangers, and then on others.
 	strangers = 2
+	// offerBurst is how far a raider runs ahead of one offer a tick: a little less than a peer allows.
+	offerBurst = 3 * wire.MaxUnheardOffers
 )
 
 // A raider dials nodes that never asked for it, and keeps those links from the
@@ -34,6 +37,7 @@ type raider struct {
 	intrusions []*intrusion          // to them, to the strangers, and from whoever called
 	busy       map[genesis.Node]bool // peers that the machine inside is dialling
 	refused    []genesis.Node        // its dials that are to fail
+	offered    []peers.Bucket        // by node, as that node counts them
 	out        []core.Effect
 }
 
@@ -42,6 +46,7 @@ type intrusion struct {
 	*raider
 	pulse
 	peer     genesis.Node
+	attack   *attack
 	intruder intruder // nil while there is no link
 	dialling bool
 	since    time.Duration // when it was last linked, or lost
@@ -59,7 +64,7 @@ type intruder interface {
 func newRaider(t *traitor) *raider {
 	self, g := t.cfg.Node.Self, t.cfg.Node.Genesis
 	turn, _ := t.cfg.Plan.Turn(self)
-	r := &raider{traitor: t, onlyRaids: kinds[turn.Kind].onlyRaids, busy: map[genesis.Node]bool{}}
+	r := &raider{traitor: t, onlyRaids: kinds[turn.Kind].onlyRaids, busy: map[genesis.Node]bool{}, offered: make([]peers.Bucket, g.Nodes())}
 	r.marks = t.cfg.Plan.Victims(seat(t.cfg.Node).Shard)
 	for builder := len(g.Relays); builder < g.Nodes(); builder++ {
 		r.marks = append(r.marks, builder)
@@ -118,8 +123,7 @@ func (r *raider) intercept(event core.Event) bool {
 			return false
 		}
 		if in := r.intrusion(e.Peer); in.intruder != nil {
-			in.pulse.hear(r.now, e.Message)
-			in.intruder.hear(e.Message)
+			in.receive(e.Message)
 		}
 	default:
 		return false
@@ -158,7 +162,7 @@ func (r *raider) chooseTargets() {
 	for _, peer := range r.marks {
 		r.intrusion(peer)
 	}
-	stranger := r.random.IntN(len(r.cfg.Node.Genesis.Relays))
+	stranger := r.cfg.Node.Genesis.RelayAt(genesis.Seat{Shard: seat(r.cfg.Node).Shard, Origin: r.random.IntN(origins(r.cfg.Node))})
 	if _, accomplice := r.cfg.Plan.Turn(stranger); !accomplice && len(r.intrusions) < len(r.marks)+strangers {
 		r.intrusion(stranger)
 	}
@@ -202,10 +206,27 @@ func (in *intrusion) due() bool {
 
 // begin tries the next of the relay's attacks, so that each peer meets them all in time.
 func (in *intrusion) begin() {
-	attack := in.attacks[(in.cfg.Node.Self+in.peer+in.turns)%len(in.attacks)]
-	*in = intrusion{raider: in.raider, peer: in.peer, since: in.now.Steady, beatAt: in.now.Steady, turns: in.turns + 1}
-	in.intruder = attack.intrude(in)
+	*in = intrusion{
+		raider: in.raider, peer: in.peer, since: in.now.Steady, beatAt: in.now.Steady, turns: in.turns + 1,
+		attack: in.attacks[(in.cfg.Node.Self+in.peer+in.turns)%len(in.attacks)],
+	}
+	in.intruder = in.attack.intrude(in)
 	in.advance()
+}
+
+// receive starts the attack afresh when a standby is woken: until then its offers were ignored.
+func (in *intrusion) receive(message wire.Message) {
+	if b, ok := message.(*wire.Beat); ok && b.Subscribed && in.heard != nil && !in.heard.Subscribed {
+		in.intruder = in.attack.intrude(in)
+	}
+	in.pulse.hear(in.now, message)
+	in.intruder.hear(message)
+}
+
+// mayOffer reports whether so many offers would be heard, and would not convict the raider.
+func (in *intrusion) mayOffer(n int) bool {
+	trial := in.offered[in.peer]
+	return (in.heard == nil || in.heard.Subscribed) && trial.Spend(in.now.Steady, n, 1, offerBurst)
 }
 
 func (in *intrusion) advance() {
@@ -236,6 +257,9 @@ func (in *intrusion) twistBeat(b *wire.Beat) *wire.Beat {
 func (in *intrusion) age() time.Duration { return in.now.Steady - in.since }
 
 func (in *intrusion) say(message wire.Message) {
+	if _, offer := message.(*wire.Offer); offer {
+		in.offered[in.peer].Spend(in.now.Steady, 1, 1, offerBurst)
+	}
 	in.out = append(in.out, core.Send{Peer: in.peer, Message: message})
 }
 

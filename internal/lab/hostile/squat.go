@@ -32,15 +32,16 @@ const (
 	forever       = 24 * time.Hour
 )
 
-// squatting fills the relay's free cells between two ages, the latest first, each
-// with as much and for as long as the fold allows.
+// squatting fills the relay's free cells between two ages, each with as much and for as long
+// as the fold allows. It takes them in any order, since only the first few are carried at once.
 func squatting(first, last set.Tick, lifetime time.Duration) func(*author) []proof.Aggregate {
 	return func(a *author) []proof.Aggregate {
 		var owns []*proof.Own
 		now, most := set.TickAt(a.now), a.allowed()
-		for tick := now + last; tick > now+first && len(owns) < squatsPerTick; tick-- {
+		for _, i := range a.random.Perm(int(last - first)) {
+			tick := now + last - set.Tick(i)
 			expiry := min(a.now.Add(lifetime), tick.Start().Add(most.reach))
-			if expiry > a.now && a.take(tick) {
+			if len(owns) < squatsPerTick && expiry > a.now && a.take(tick) {
 				owns = append(owns, a.filler(a.cell(tick), expiry, most.items))
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// None of these makes a proof, or does anything for which it could be convicted.
+// None of these does anything for which it could be convicted.
 var stallAttacks = []*attack{
 	{name: "held-pulls", intrude: func(in *intrusion) intruder { return &holder{intrusion: in} }},
 	{name: "huge-offer", intrude: func(in *intrusion) intruder { return &boaster{idler: idler{in}} }},
@@ -39,6 +39,7 @@ const (
 // A holder keeps a peer's asks on itself. It claims cells before their origins have
 // filled them. Just before the answer is late it takes the claim back, "delivers" what
 // is now of no use, and claims the cells anew, so that it is the first to be asked again.
+// In between it proves the empty set, and so is trusted as a peer whose offers get proven.
 type holder struct {
 	*intrusion
 	claim    *wire.Offer
@@ -56,23 +57,34 @@ func (h *holder) hear(message wire.Message) {
 }
 
 func (h *holder) move() {
-	if h.claim == nil {
-		h.claimAnew()
-	}
-	if len(h.pulls) == 0 || h.now.Steady < h.answerAt {
+	if h.claim != nil && (len(h.pulls) == 0 || h.now.Steady < h.answerAt) {
 		return
 	}
-	h.say(retraction(h.claim))
+	anew := h.mayOffer(2)
+	if anew {
+		h.proveNothing(h.claim)
+	}
 	for _, pull := range h.pulls {
 		h.say(answer(pull, h.worthless))
 	}
-	h.claimAnew()
-	h.pulls = nil
+	if h.pulls = nil; anew {
+		h.claimAnew()
+	}
+}
+
+// proveNothing takes back a claim, if there is one, and proves the empty set that is left.
+func (in *intrusion) proveNothing(claim *wire.Offer) {
+	offer := &wire.Offer{Reset: true, Cutoff: in.now.Wall}
+	if claim != nil {
+		offer = retraction(claim)
+	}
+	in.say(offer)
+	in.say(&wire.Proof{Proof: in.authors[0].fold(set.Set{}, offer.Cutoff, nil).Proof})
 }
 
 func (h *holder) claimAnew() {
 	now, width := set.TickAt(h.now.Wall), origins(h.cfg.Node)
-	h.claim, h.claims = &wire.Offer{Reset: true, Cutoff: h.now.Wall}, h.claims+1
+	h.claim, h.claims = &wire.Offer{Cutoff: h.now.Wall}, h.claims+1
 	decoys := now - oldestRow + 10 + set.Tick(h.claims%2)*(decoyRows+14) // other rows than last time
 	for tick := decoys; tick < decoys+decoyRows; tick++ {
 		h.claim.Rows = append(h.claim.Rows, bluff(rowOf(h.cfg.Node, tick), firstCells(width)))
@@ -97,6 +109,9 @@ type boaster struct {
 }
 
 func (b *boaster) move() {
+	if !b.mayOffer(1) {
+		return
+	}
 	now := set.TickAt(b.now.Wall)
 	offer, all := &wire.Offer{Reset: b.next == 0, Cutoff: b.now.Wall}, firstCells(origins(b.cfg.Node))
 	// The rows that it adds in linkLife must not take it over wire.MaxRows.
@@ -111,8 +126,8 @@ func (b *boaster) move() {
 // stuffedBytes is what a stuffer offers in a tick: a fair part of what a fast line carries.
 const stuffedBytes = 512 << 10
 
-// A stuffer offers large segments in cells that honest origins are about to fill, and
-// delivers them faithfully. They take the peer's memory and its asks, and no proof ever comes.
+// A stuffer pushes large segments into cells that honest origins are about to fill, and
+// answers faithfully. They take the peer's memory and its asks, and no proof ever comes.
 type stuffer struct {
 	*intrusion
 	offerer *offerer
@@ -127,7 +142,7 @@ func (s *stuffer) hear(message wire.Message) {
 
 func (s *stuffer) move() {
 	tick, width := set.TickAt(s.now.Wall)+2, origins(s.cfg.Node)
-	if tick < s.next {
+	if tick < s.next || !s.mayOffer(1) {
 		return
 	}
 	s.next = tick + 1
@@ -138,19 +153,27 @@ func (s *stuffer) move() {
 	for i := range cells {
 		segments = append(segments, declaring(cellOf(s.cfg.Node, tick, i*width/cells), math.MaxUint16, bodies))
 	}
-	s.say(s.offerer.offer(must(set.Of(segments...)), s.now.Wall))
+	offer := s.offerer.offer(must(set.Of(segments...)), s.now.Wall)
+	offer.Pushed = segments[len(segments)-cells:] // a peer is slow to ask those that it doesn't trust
+	s.say(offer)
 }
 
 // leechFor is long enough for a whole set to be offered, asked for and sent.
 const leechFor = 3 * set.TickLength
 
-// A leech pulls all that it is offered, twice, and then comes back as a peer that has nothing.
+// A leech pulls all that it is offered, twice whole and twice as digests, which count
+// as set encoding. Then it comes back as a peer that has nothing.
 type leech struct{ *intrusion }
 
 func (l *leech) hear(message wire.Message) {
 	if offer, ok := message.(*wire.Offer); ok {
-		l.say(pullOf(offer))
-		l.say(pullOf(offer))
+		whole, stubs := pullOf(offer), pullOf(offer)
+		for i, row := range stubs.Rows {
+			stubs.Rows[i] = wire.RowPull{RowID: row.RowID, Stubs: row.Whole}
+		}
+		for _, pull := range []*wire.Pull{stubs, stubs, whole, whole} {
+			l.say(pull)
+		}
 	}
 }
 
