@@ -41,7 +41,7 @@ Room for items is used up and not held, and a refusal should come before the upl
 | requests wait in the queue for room | Exactly max-min, but every item of an overload waits up to a tick more. Not built. |
 | a refused address gets a voucher | Clients that go to another relay waste their room. Not built. |
 | leave a reserve as large as what lighter addresses asked for | Raced, in seven variants. |
-| **whoever is above the max-min level leaves a fixed reserve** | Chosen. |
+| **whoever is above the max-min level leaves a reserve** | Chosen. |
 
 The race: a token bucket that holds a tick's allowance and 2 more, and three Poisson clients, which ask for 20, 0.2 and 0.5 of the allowance. The last
 has a new address each time. The second should get 0.20:
@@ -57,11 +57,13 @@ The second needs no level to be worked out: a client is above it if the others c
 It counts in items as well as ticks, since four ticks of a small allowance say nothing.
 
 At first a greedy client yielded only after somebody else had been refused, and the test on sockets lost one honest item to that. Now it yields as soon as it is
-itself refused and is not alone. In `TestRoomIsSharedMaxMinAndNoneIsWasted` every client is within 0.03 of its fair part at 2.5 items a tick,
-and within 0.08 at 0.3, and over 99% of the room is used.
+itself refused and is not alone.
 
-**What the gate must do:** carry unused room over, up to a tick's allowance and a few items more. With only 2 more, a load of 0.8 of the allowance
-got 0.59 at 2.5 items a tick; with 8 more, 0.79.
+**A second wrong guess.** The reserve was one tick's allowance, on the assumption that any gate saves up that much. The gate of the second design, when held to its
+level, saves up only 2 + √level. The reserve could never be reached, and the test on sockets lost 3 honest items of 20. The reserve is now half of whatever the
+bucket holds, which assumes nothing, and is fairer at small allowances too: at 0.3 items a tick, a light client that is due 0.20 gets 0.20, where it got 0.18.
+In `TestRoomIsSharedMaxMinAndNoneIsWasted` every client is within 0.04 of its fair part, and over 99% of the room is used. The price is a smaller burst for
+the heaviest client once it has been refused: of a load of 0.80 of an allowance of 0.3, 0.76 gets in.
 
 ## What is not solved
 

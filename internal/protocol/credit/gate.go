@@ -136,6 +136,9 @@ func (g *Gate) Declare() uint16 {
 	return uint16(refused)
 }
 
+// Depth is the most that Room can come to.
+func (g *Gate) Depth() int { return int(g.depth) }
+
 // Allowance is what the relay may go on accepting, in items a second.
 func (g *Gate) Allowance() float64 { return g.rate / set.TickLength.Seconds() }
 

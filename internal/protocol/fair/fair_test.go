@@ -152,8 +152,8 @@ type client struct {
 func host(address string) func(int) Source { return func(int) Source { return at(address) } }
 
 // share sets clients on a token bucket, and returns the part of its allowance that each got.
-func share(allowance float64, clients []client) []float64 {
-	const items, steps, burst = 10_000, 50, 8 // steps are to an item of the allowance
+func share(allowance, depth float64, clients []client) []float64 {
+	const items, steps = 10_000, 50 // steps are to an item of the allowance
 	var shares Shares
 	var tokens float64
 	random, got := rand.New(rand.NewPCG(1, 2)), make([]float64, len(clients))
@@ -161,11 +161,11 @@ func share(allowance float64, clients []client) []float64 {
 		if step%int(allowance*steps) == 0 {
 			shares.Tick(allowance)
 		}
-		tokens = min(tokens+1.0/steps, allowance+burst)
+		tokens = min(tokens+1.0/steps, depth)
 		for _, i := range random.Perm(len(clients)) {
 			if random.Float64() < clients[i].asks/steps {
 				from := clients[i].from(step)
-				accepted := shares.Admits(from, int(tokens), allowance)
+				accepted := shares.Admits(from, int(tokens), int(depth)/2)
 				if shares.Note(from, accepted); accepted {
 					tokens, got[i] = tokens-1, got[i]+1.0/items
 				}
@@ -187,9 +187,8 @@ func TestRoomIsSharedMaxMinAndNoneIsWasted(t *testing.T) {
 		"a site's hosts count one": {{site, 20, 0.5}, {b, 2, 0.5}},
 		"enough for everybody":     {{a, 0.5, 0.5}, {b, 0.2, 0.2}, {passersBy, 0.1, 0.1}},
 	} {
-		// A reserve of one item is often gone when a second light client comes.
-		for allowance, tolerance := range map[float64]float64{0.3: 0.08, 2.5: 0.03, 80: 0.02} {
-			got := share(allowance, clients)
+		for allowance, tolerance := range map[float64]float64{0.3: 0.04, 2.5: 0.03, 80: 0.02} {
+			got := share(allowance, allowance+8, clients)
 			t.Logf("%s, at %v a tick: %.2f", name, allowance, got)
 			var total, fair float64
 			for i, c := range clients {
@@ -200,6 +199,16 @@ func TestRoomIsSharedMaxMinAndNoneIsWasted(t *testing.T) {
 			if fair > 0.99 && total < 0.99 { // the reserve is left at the end
 				t.Errorf("%s, at %v a tick: only %.3f of the room was used", name, allowance, total)
 			}
+		}
+	}
+}
+
+// A gate that is held to its level may save up far less than a tick's allowance.
+func TestAShallowBucketIsSharedToo(t *testing.T) {
+	for _, allowance := range []float64{2.5, 10, 80} {
+		got := share(allowance, 2+math.Sqrt(allowance), []client{{from: host("192.0.2.1"), asks: 20}, {from: host("192.0.2.2"), asks: 0.2}})
+		if t.Logf("at %v a tick: %.3f", allowance, got); got[0]+got[1] < 0.99 || got[1] < 0.17 {
+			t.Error("want all of the room used, and 0.2 of it by the light client")
 		}
 	}
 }

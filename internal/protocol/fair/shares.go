@@ -1,7 +1,6 @@
 package fair
 
 import (
-	"math"
 	"slices"
 )
 
@@ -19,10 +18,10 @@ const (
 
 // Shares divides a relay's room for items among its clients' addresses, without making any wait.
 //
-// Invariant: a host that has lately had more than its max-min share, or whose network has, gets only the room
-// beyond a reserve of one tick's allowance, and any other gets whatever room there is. So nobody is
-// held back who is alone, or while nobody is refused, and no room is wasted as long as the
-// reserve and one more item can be carried over from tick to tick.
+// Invariant: a host that has lately had more than its max-min share, or whose network has,
+// gets only the room beyond a reserve, and any other gets whatever there is. So nobody is held
+// back who is alone, or while nobody is refused. No room is wasted, as long as more than the
+// reserve can be saved up.
 //
 // The zero value is ready to use. Classes are ignored.
 type Shares struct {
@@ -38,9 +37,8 @@ type account struct {
 }
 
 // Admits reports whether a source may have one of the items that the relay has room for now.
-// The allowance is the rate at which room comes, in items a tick.
-func (s *Shares) Admits(from Source, room int, allowance float64) bool {
-	return room > 0 && (float64(room) > math.Ceil(allowance) || !s.aboveShare(from))
+func (s *Shares) Admits(from Source, room, reserve int) bool {
+	return room > 0 && (room > reserve || !s.aboveShare(from))
 }
 
 func (s *Shares) aboveShare(from Source) bool {
@@ -90,7 +88,7 @@ func (s *Shares) Note(from Source, accepted bool) {
 	}
 }
 
-// Tick lets the past fade.
+// Tick lets the past fade. The allowance is the rate at which room comes, in items a tick.
 func (s *Shares) Tick(allowance float64) {
 	s.accounts = s.root.fade(1 - min(1.0/memoryTicks, allowance/memoryItems))
 }

@@ -32,8 +32,11 @@ func (r *Relay) admit(from fair.Source) *core.Refusal {
 		return core.Refuse(core.CodeRelayBusy, "this relay is short of bandwidth or CPU, and its items are arriving late; try again, or try another")
 	}
 	open := r.gate.Open(r.mesh.Steady())
-	if open && r.shares.Admits(from, r.gate.Room(), r.perTick()) {
+	if open && r.shares.Admits(from, r.gate.Room(), r.gate.Depth()/2) {
 		return nil
+	}
+	if open { // the gate has counted its own refusals
+		r.gate.Refused()
 	}
 	r.shares.Note(from, false)
 	if r.gate.Overloaded() {
@@ -45,7 +48,7 @@ func (r *Relay) admit(from fair.Source) *core.Refusal {
 // hasRoom reports whether a client may have one more of some places. The last quarter is
 // kept from those above their share, so that a greedy one can't shut out the rest.
 func (r *Relay) hasRoom(from fair.Source, used, places int) bool {
-	admits := r.shares.Admits(from, places-used, float64(places/4))
+	admits := r.shares.Admits(from, places-used, places/4)
 	if !admits {
 		r.shares.Note(from, false)
 	}
