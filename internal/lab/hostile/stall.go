@@ -99,7 +99,7 @@ func (h *holder) worthless(name set.Name) *set.Segment {
 	if name.Tick < set.TickAt(h.now.Wall)-2*heldRows {
 		return nil
 	}
-	return declaring(name, 1, h.authors[0].body(h.now.Wall.Add(time.Minute), 0, 0))
+	return declaring(name, 1, h.authors[0].body(name.Tick.Start().Add(time.Minute), 0, 0))
 }
 
 // A boaster claims every cell of the grid, and each tick the next row. It answers nothing.
