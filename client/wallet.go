@@ -56,6 +56,7 @@ type Wallet struct {
 	key     *item.Key
 	network item.Network
 	chain   bool
+	minLife time.Duration // that relays accept
 	prover  proof.System
 	relays  []*Node
 	first   atomic.Int64 // index of the relay that accepted last
@@ -68,12 +69,12 @@ func NewWallet(g *genesis.Genesis, key *item.Key, relays ...*Node) (*Wallet, err
 	if err != nil {
 		return nil, err
 	}
-	return &Wallet{key: key, network: g.Network(), chain: g.BlockInterval() > 0, prover: prover, relays: relays}, nil
+	return &Wallet{key: key, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), prover: prover, relays: relays}, nil
 }
 
 // WithKey returns a wallet like w for another sender.
 func (w *Wallet) WithKey(key *item.Key) *Wallet {
-	return &Wallet{OnFailure: w.OnFailure, key: key, network: w.network, chain: w.chain, prover: w.prover, relays: w.relays}
+	return &Wallet{OnFailure: w.OnFailure, key: key, network: w.network, chain: w.chain, minLife: w.minLife, prover: w.prover, relays: w.relays}
 }
 
 // A Submission is an item with its proof.
@@ -118,7 +119,7 @@ func (w *Wallet) Submit(ctx context.Context, s Submission) (Receipt, error) {
 		undecided = undecided || r.undecided
 		pause := max(r.pause, minPause)
 		pause += rand.N(pause / 2) // so that refused wallets don't all come back together
-		if !r.hopeless && lifeLeft(s.Body) > item.MinLifetime+pause && wait.For(ctx, pause) {
+		if !r.hopeless && lifeLeft(s.Body) > w.minLife+pause && wait.For(ctx, pause) {
 			continue
 		}
 		if undecided {
@@ -201,7 +202,7 @@ func (w *Wallet) Wait(ctx context.Context, r Receipt, progress func(Story)) (Sto
 		}
 		news, ok := ask(ctx, holders, story.ID)
 		gone := news.State == StateLost || !ok && time.Since(heard) > patience
-		if gone && lifeLeft(r.Body) > item.MinLifetime {
+		if gone && lifeLeft(r.Body) > w.minLife {
 			if again := w.offer(ctx, r.Submission); again.err == nil {
 				news, ok = again.receipt.Story, true
 				if !slices.Contains(holders, again.receipt.Relay) {

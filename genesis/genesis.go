@@ -3,6 +3,7 @@ package genesis
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -17,8 +18,16 @@ import (
 // relay's Node is also its origin in the grid.
 type Node = int
 
-// MaxFoldMs is six ticks: no longer fold could be in time.
-const MaxFoldMs = 3000
+// The bounds of a tick. A shorter one would give the longest lifetime more rows than an offer can name,
+// and be less than a long round trip and the error that peers allow a clock. Two longer ones,
+// by which a batch's time may be off, would not fit the 10 s of slack in the chain's horizon.
+const (
+	ShortestTick = set.DefaultTick
+	LongestTick  = 4 * time.Second
+)
+
+// Delivery is how long the network has to bring an accepted item to every builder.
+const Delivery set.Ticks = 6
 
 // Member is what the network knows about one node.
 type Member struct {
@@ -35,6 +44,8 @@ type Genesis struct {
 	Seed           uint64 `json:"seed,string"` // draws the overlay and the phases; a string, since JavaScript would round a number
 	Prover         string `json:"prover"`      // the stand-in's cost profile
 	RatedItemsPerS int    `json:"rated_items_per_s"`
+	// TickMs is the period at which every node folds and sends; 0 for 500.
+	TickMs int64 `json:"tick_ms,omitempty"`
 	// BlockIntervalMs is 0 for no chain: builders then seal by themselves, and items leave by expiry.
 	BlockIntervalMs int64 `json:"block_interval_ms"`
 	// PoolItems is the number of pending items at which relays refuse; 0 derives it from the rating.
@@ -91,8 +102,10 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("rated_items_per_s: %d, want at least 1", g.RatedItemsPerS)
 	case g.BlockIntervalMs < 0:
 		return fmt.Errorf("block_interval_ms: %d, want 0 or more", g.BlockIntervalMs)
-	case g.FoldMs < 0 || g.FoldMs > MaxFoldMs:
-		return fmt.Errorf("fold_ms: %d, want 0 to %d", g.FoldMs, MaxFoldMs)
+	case g.TickMs != 0 && (g.TickMs < ShortestTick.Milliseconds() || g.TickMs > LongestTick.Milliseconds()):
+		return fmt.Errorf("tick_ms: %d, want %d to %d", g.TickMs, ShortestTick.Milliseconds(), LongestTick.Milliseconds())
+	case g.FoldMs < 0 || g.FoldMs > g.Tick().Of(Delivery).Milliseconds():
+		return fmt.Errorf("fold_ms: %d, want 0 to %d", g.FoldMs, g.Tick().Of(Delivery).Milliseconds())
 	case g.Shards < 0 || g.Shards > min(relays, set.MaxShards):
 		return fmt.Errorf("shards: %d, want 1 to %d", g.Shards, min(relays, set.MaxShards))
 	case g.Inputs() < Rings || g.Inputs() > 2*Rings:
@@ -131,6 +144,9 @@ func (g *Genesis) Network() item.Network {
 		g.RatedItemsPerS, g.BlockIntervalMs, g.PoolItems, g.SetupSecret, len(g.Relays), len(g.Builders))
 	if g.ShardCount() != 1 || g.Inputs() != 2*Rings {
 		fmt.Fprintf(h, "shards %d fan_in %d\n", g.ShardCount(), g.Inputs())
+	}
+	if g.Tick() != set.DefaultCadence {
+		fmt.Fprintf(h, "tick_ms %d\n", g.TickMs)
 	}
 	if g.Lockstep {
 		fmt.Fprint(h, "lockstep\n")
@@ -179,13 +195,23 @@ func (g *Genesis) Find(key item.Hash) (Node, bool) {
 	return 0, false
 }
 
+// Tick is the length of the network's tick.
+func (g *Genesis) Tick() set.Cadence {
+	return cmp.Or(set.Cadence(time.Duration(g.TickMs)*time.Millisecond), set.DefaultCadence)
+}
+
+// MinLifetime is the least time that an item must have left when it is submitted.
+func (g *Genesis) MinLifetime() time.Duration { return g.Tick().Of(Delivery) }
+
 // BlockInterval is the time between blocks, or 0 if there is no chain.
 func (g *Genesis) BlockInterval() time.Duration {
 	return time.Duration(g.BlockIntervalMs) * time.Millisecond
 }
 
 // RatedPerTick is the rating in items a tick.
-func (g *Genesis) RatedPerTick() float64 { return float64(g.RatedItemsPerS) * set.TickLength.Seconds() }
+func (g *Genesis) RatedPerTick() float64 {
+	return float64(g.RatedItemsPerS) * g.Tick().Length().Seconds()
+}
 
 // SegmentCeiling is the most items that a segment may hold. In a small network
 // one origin may carry the whole rating. In a large one the ceiling falls, so

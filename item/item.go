@@ -21,8 +21,8 @@ const (
 	// MaxPayload is what MaxSize leaves for the payload.
 	MaxPayload = MaxSize - HeaderSize
 
-	// MinLifetime is six ticks: an item that expires sooner could not be
-	// promised to a builder.
+	// MinLifetime is six of the shortest ticks: an item that expires sooner could not be
+	// promised to a builder. A network with a longer tick asks for more.
 	MinLifetime = 3 * time.Second
 	// MaxLifetime bounds how long any node must hold or remember an item.
 	MaxLifetime = 120 * time.Second

@@ -92,8 +92,8 @@ func (c *circuit) checkOwn() error {
 		return fmt.Errorf("%w: %v", ErrNotOrigin, segment.Name())
 	case segment.IsStub() || set.Digest(name, segment.Demand(), ids) != segment.Digest():
 		return fmt.Errorf("%w: %v holds other items than were proven", ErrUnproven, name)
-	case segment.Expiry() > name.Tick.Horizon():
-		return fmt.Errorf("%w: %v expires at %d, at most %d", ErrHorizon, name, segment.Expiry(), name.Tick.Horizon())
+	case segment.Expiry() > c.genesis.Tick().Horizon(name.Tick):
+		return fmt.Errorf("%w: %v expires at %d, at most %d", ErrHorizon, name, segment.Expiry(), c.genesis.Tick().Horizon(name.Tick))
 	}
 	return nil
 }

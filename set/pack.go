@@ -11,7 +11,7 @@ import (
 // between them, which stays until the last of them goes. So packing at most
 // doubles how long a segment that is kept until it expires takes memory, and
 // the garbage collector has a few thousand objects to visit instead of two a segment.
-func Pack(segments []*Segment) {
+func Pack(segments []*Segment, cadence Cadence) {
 	type class struct {
 		tick         Tick
 		lifetimeBits int
@@ -20,7 +20,7 @@ func Pack(segments []*Segment) {
 	for i, s := range segments {
 		c := class{tick: s.tick}
 		if !s.IsStub() {
-			c.lifetimeBits = bits.Len64(uint64(s.expiry - c.tick.Start()))
+			c.lifetimeBits = bits.Len64(uint64(s.expiry - cadence.Start(c.tick)))
 		}
 		places[c] = append(places[c], i)
 	}

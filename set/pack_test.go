@@ -12,7 +12,7 @@ import (
 
 func TestPackSharesMemoryOnlyAmongSegmentsThatLeaveTogether(t *testing.T) {
 	living := func(tick Tick, origin int, lifetime time.Duration) *Segment {
-		body, _ := item.Item{Kind: item.Transaction, Expiry: tick.Start().Add(lifetime), Nonce: uint64(origin)}.Encode()
+		body, _ := item.Item{Kind: item.Transaction, Expiry: DefaultCadence.Start(tick).Add(lifetime), Nonce: uint64(origin)}.Encode()
 		s, err := NewSegment(Name{Tick: tick, Origin: origin}, 1, body)
 		if err != nil {
 			t.Fatal(err)
@@ -27,7 +27,7 @@ func TestPackSharesMemoryOnlyAmongSegmentsThatLeaveTogether(t *testing.T) {
 		living(8, 0, 20*time.Second),
 	}
 	packed := slices.Clone(originals)
-	Pack(packed)
+	Pack(packed, DefaultCadence)
 	for i, s := range packed {
 		if !reflect.DeepEqual(s.Unpacked(), originals[i]) || s.Packed() != (i == 0 || i == 3) {
 			t.Fatalf("packing changed %v, or it is wrong that Packed is %v", s.Name(), s.Packed())

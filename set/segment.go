@@ -17,32 +17,15 @@ import (
 	"fmt"
 	"iter"
 	"math"
-	"time"
 
 	"github.com/tidewater-chain/tidewater/item"
 )
-
-// TickLength is the period at which every node folds and sends.
-const TickLength = 500 * time.Millisecond
 
 // MaxOrigins is the most relays that a roster may have.
 const MaxOrigins = 1 << 14
 
 // MaxShards is the most meshes that they may be split into.
 const MaxShards = 1 << 7
-
-// Tick counts periods of TickLength since the Unix epoch.
-type Tick int64
-
-// TickAt returns the tick that t falls in.
-func TickAt(t item.Time) Tick { return Tick(int64(t) / TickLength.Milliseconds()) }
-
-// Start returns the tick's first moment.
-func (t Tick) Start() item.Time { return item.Time(int64(t) * TickLength.Milliseconds()) }
-
-// Horizon is the latest that an item in the tick's rows may expire. A late tick may close a
-// segment with items that were accepted up to two ticks after its row began.
-func (t Tick) Horizon() item.Time { return (t + 2).Start().Add(item.MaxLifetime) }
 
 // Name is a segment's cell in the grid.
 type Name struct {

@@ -25,6 +25,7 @@ type genesisCmd struct {
 	Name          string        `default:"tidewater" help:"The network's name."`
 	Prover        string        `default:"rated" enum:"free,rated,laptop,core" help:"The stand-in prover's cost profile: ${enum}."`
 	Rating        int           `default:"1000" help:"Items a second that the whole network is to carry."`
+	Tick          time.Duration `default:"500ms" help:"The period at which every node folds and sends, from 500ms to 4s. A slow prover needs a long one."`
 	BlockInterval time.Duration `default:"2s" help:"Time between blocks; 0s for no chain."`
 	Lockstep      bool          `help:"Have all relays tick together: better for a prover over four times slower than rated, and worse for a faster one."`
 	Fold          time.Duration `help:"The longest that a relay plans its fold to take; 0s for the default. 170ms suits a prover three or four times slower than rated."`
@@ -62,7 +63,7 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	g := &genesis.Genesis{
 		Name: c.Name, Seed: mathrand.Uint64(),
 		Prover: c.Prover, RatedItemsPerS: c.Rating, BlockIntervalMs: c.BlockInterval.Milliseconds(), Lockstep: c.Lockstep,
-		FoldMs: c.Fold.Milliseconds(),
+		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(),
 	}
 	rand.Read(g.SetupSecret[:])
 	for _, file := range c.Members {

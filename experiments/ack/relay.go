@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -26,8 +27,8 @@ type design struct {
 }
 
 var designs = []design{
-	{"log first", true, set.TickLength},
-	{"fold each tick", false, set.TickLength},
+	{"log first", true, set.DefaultTick},
+	{"fold each tick", false, set.DefaultTick},
 	{"fold at once", false, 0},
 }
 
@@ -251,7 +252,7 @@ func (r *relay) release(seqs []uint64) uint64 {
 // meshUntil spends on the relay's cores what folding its peers' proofs costs.
 func (r *relay) meshUntil(ctx context.Context, peer proof.Aggregate) {
 	fold := proof.Fold{Inputs: slices.Repeat([]proof.Input{peer.Input()}, peerInputs)}
-	for ticks := time.Tick(set.TickLength); ; {
+	for ticks := time.Tick(set.DefaultTick); ; {
 		select {
 		case <-ctx.Done():
 			return

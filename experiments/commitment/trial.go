@@ -91,7 +91,7 @@ func (t trial) filled() time.Duration {
 	if t.blockInterval > 0 {
 		return 2 * t.blockInterval
 	}
-	return t.lives.longest + time.Duration(t.sweep)*set.TickLength
+	return t.lives.longest + time.Duration(t.sweep)*set.DefaultTick
 }
 
 func (t trial) plan(s size) (*scenario.Plan, error) {
@@ -114,7 +114,7 @@ relay_skew = 0.5
 lifetime = [%[5]q, %q]
 
 %s
-`, s.relays, s.itemsPerS, t.blockInterval, t.filled()+time.Duration(s.ticks+1)*set.TickLength, t.lives.shortest, t.lives.longest, t.trouble))
+`, s.relays, s.itemsPerS, t.blockInterval, t.filled()+time.Duration(s.ticks+1)*set.DefaultTick, t.lives.shortest, t.lives.longest, t.trouble))
 }
 
 // result is one design's figures in one trial. The first tick, in which all links
@@ -163,7 +163,7 @@ func (t trial) run(s size) ([]result, error) {
 	if err != nil {
 		return nil, err
 	}
-	frames, pending := w.frames(set.Tick(t.filled()/set.TickLength), s.ticks+1), 0
+	frames, pending := w.frames(set.Tick(t.filled()/set.DefaultTick), s.ticks+1), 0
 	for _, f := range frames {
 		pending = max(pending, w.count(f.next))
 	}

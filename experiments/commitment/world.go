@@ -74,7 +74,7 @@ func (w *world) absent(n genesis.Node) bool {
 // fill closes the plan's sends into segments. The clients of a dead relay go to the next live one.
 func (w *world) fill() {
 	relays := w.plan.Network.Relays
-	bodies := make([][][]byte, w.plan.End()/set.TickLength+2)
+	bodies := make([][][]byte, w.plan.End()/set.DefaultTick+2)
 	for tick := range bodies {
 		bodies[tick] = make([][]byte, relays)
 	}
@@ -125,12 +125,12 @@ func (w *world) count(s set.Set) (items int) {
 }
 
 func (w *world) tickTime(n genesis.Node, tick set.Tick) time.Duration {
-	return time.Duration(tick)*set.TickLength + overlay.Phase(w.genesis, n)
+	return time.Duration(tick)*set.DefaultTick + overlay.Phase(w.genesis, n)
 }
 
 // lastTick is a node's last tick at or before a time, which may be up to an hour before 0.
 func (w *world) lastTick(n genesis.Node, at time.Duration) set.Tick {
-	return set.Tick((at-overlay.Phase(w.genesis, n)+time.Hour)/set.TickLength - time.Hour/set.TickLength)
+	return set.Tick((at-overlay.Phase(w.genesis, n)+time.Hour)/set.DefaultTick - time.Hour/set.DefaultTick)
 }
 
 // transit is the time from a relay's tick until a peer has its proof and has pulled its bodies.
@@ -219,8 +219,8 @@ func (w *world) dropped(lags []time.Duration, now time.Duration) func(*set.Segme
 	return func(s *set.Segment) bool {
 		swept := item.Time(0).Add(now)
 		if w.sweep > 0 { // rows take turns, by their age
-			tick := set.TickAt(swept)
-			swept = (tick - (tick-s.Name().Tick)%w.sweep).Start()
+			tick := set.DefaultCadence.At(swept)
+			swept = set.DefaultCadence.Start(tick - (tick-s.Name().Tick)%w.sweep)
 		}
 		return s.Expiry() <= swept || w.tickTime(s.Name().Origin, s.Name().Tick) <= included
 	}

@@ -45,6 +45,6 @@ func newRandomPhases(g *genesis.Genesis) overlay.Shape {
 }
 
 func (r randomPhases) Phase(self genesis.Node) time.Duration {
-	ms := rand.New(rand.NewPCG(r.seed, uint64(self))).Int64N(set.TickLength.Milliseconds())
+	ms := rand.New(rand.NewPCG(r.seed, uint64(self))).Int64N(set.DefaultTick.Milliseconds())
 	return time.Duration(ms) * time.Millisecond
 }

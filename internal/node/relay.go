@@ -19,10 +19,10 @@ import (
 const (
 	// drainLimit is enough for a healthy relay to fold all that it has accepted.
 	// One that stops sooner loses nothing, but the items wait for its return.
-	drainLimit = 6 * set.TickLength
-	drainPoll  = set.TickLength / 10
+	drainLimit set.Ticks = 6
+	drainPoll  set.Ticks = 0.1
 	// pullTime lets the last proof reach the peers, and their pulls be answered.
-	pullTime = set.TickLength
+	pullTime set.Ticks = 1
 )
 
 type relayRole struct {
@@ -71,14 +71,14 @@ func (r *relayRole) apply(effect core.Effect) bool {
 func (r *relayRole) expose(cfg *api.Config) { cfg.Relay = r }
 
 func (r *relayRole) drain() {
-	for deadline, drained := time.Now().Add(drainLimit), false; !drained && time.Now().Before(deadline); {
+	for deadline, drained := time.Now().Add(r.opts.Genesis.Tick().Of(drainLimit)), false; !drained && time.Now().Before(deadline); {
 		_ = r.call(context.Background(), func() { // fails only once the loop has ended
 			r.relay.Drain()
 			drained = r.relay.Drained()
 		})
-		time.Sleep(drainPoll)
+		time.Sleep(r.opts.Genesis.Tick().Of(drainPoll))
 	}
-	time.Sleep(pullTime)
+	time.Sleep(r.opts.Genesis.Tick().Of(pullTime))
 }
 
 func (r *relayRole) close() error {

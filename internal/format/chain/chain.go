@@ -68,10 +68,10 @@ type Proposal struct {
 // An endorsed block may be any age: builders can be bound to it, so refusing it
 // would halt the chain for good. A block may be a little older with each round
 // that fails, or a network slower than the allowance would do the same.
-func (p Proposal) Timely() bool {
-	const allowance = 2 * set.TickLength
+func (p Proposal) Timely(tick set.Cadence) bool {
+	allowance := tick.Of(2)
 	age := p.Arrived.Sub(p.Head.Time)
-	return p.Endorsed || -allowance <= age && age <= allowance+time.Duration(p.Round)*set.TickLength
+	return p.Endorsed || -allowance <= age && age <= allowance+tick.Of(set.Ticks(p.Round))
 }
 
 // ProposeTimeout is how long builders wait for a round's proposal before they

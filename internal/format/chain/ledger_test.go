@@ -158,8 +158,8 @@ func TestTimeliness(t *testing.T) {
 		{2000, 2, false, true}, {2001, 2, false, false}, {3_600_000, 1, true, true},
 	} {
 		p := chain.Proposal{Round: c.round, Arrived: fixture.Now + c.age, Endorsed: c.endorsed}
-		if p.Head.Time = fixture.Now; p.Timely() != c.want {
-			t.Errorf("%+v: timely is %v", c, p.Timely())
+		if p.Head.Time = fixture.Now; p.Timely(set.DefaultCadence) != c.want {
+			t.Errorf("%+v: timely is %v", c, p.Timely(set.DefaultCadence))
 		}
 	}
 }
@@ -205,7 +205,7 @@ func BenchmarkRatedBlock(b *testing.B) {
 		}
 		segments := make([]*set.Segment, len(bodies))
 		for i := range segments {
-			segments[i] = fixture.Must(set.NewSegment(set.Name{Tick: set.TickAt(at) - set.Tick(i/origins), Origin: i % origins}, 3, bodies[i]))
+			segments[i] = fixture.Must(set.NewSegment(set.Name{Tick: set.DefaultCadence.At(at) - set.Tick(i/origins), Origin: i % origins}, 3, bodies[i]))
 		}
 		return proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: at, Proof: make(proof.Proof, proof.Size)}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -35,7 +34,7 @@ type Limits struct {
 func LimitsOf(g *genesis.Genesis) (l Limits) {
 	ratedIn := func(d time.Duration) int { return g.RatedItemsPerS * int(d.Milliseconds()) / 1000 }
 	alive := ratedIn(item.MaxLifetime) * 5 / 4 // admission allows 125%
-	cells := len(g.Relays) * int(2*g.BlockInterval()/set.TickLength)
+	cells := len(g.Relays) * int(2*g.BlockInterval()/g.Tick().Length())
 	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems))
 	l.Segments = min(l.Items, max(cells, quickSegments))
 	l.NoticeBytes = settledBytes*l.Segments + repeatBytes*l.Items + signatureBytes*len(g.Builders) + 8<<10

@@ -214,9 +214,9 @@ func (r *Reader) Segments(limits SegmentLimits) []*set.Segment {
 }
 
 // PackedSegments is Segments for a list that is likely to be kept whole: see set.Pack.
-func (r *Reader) PackedSegments(limits SegmentLimits) []*set.Segment {
+func (r *Reader) PackedSegments(limits SegmentLimits, cadence set.Cadence) []*set.Segment {
 	segments := r.segments(limits, func(bodies []byte) []byte { return bodies })
-	set.Pack(segments)
+	set.Pack(segments, cadence)
 	return segments
 }
 

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -15,7 +17,6 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
-	"pgregory.net/rapid"
 )
 
 const (
@@ -138,7 +139,7 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 			t.Fatalf("a part of it: %v", err)
 		}
 		if answer, ok := m.(*wire.Segments); ok {
-			set.Pack(answer.Segments) // as the decoder does
+			set.Pack(answer.Segments, set.DefaultCadence) // as the decoder does
 		}
 		got, err := decoder.Decode(data)
 		clear(data) // the transport reuses its buffer

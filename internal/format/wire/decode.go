@@ -19,6 +19,7 @@ var ErrMalformed = errors.New("malformed message")
 // Decoder reads one network's messages. It is safe for concurrent use.
 type Decoder struct {
 	limits      codec.SegmentLimits
+	cadence     set.Cadence
 	shards      int
 	noticeBytes int // 0 if there is no chain
 }
@@ -26,7 +27,7 @@ type Decoder struct {
 // NewDecoder returns a decoder that holds messages to the network's limits.
 func NewDecoder(g *genesis.Genesis) *Decoder {
 	shards := g.ShardCount()
-	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}, shards: shards}
+	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}, cadence: g.Tick(), shards: shards}
 	if g.BlockInterval() > 0 {
 		d.noticeBytes = max(chain.LimitsOf(g).NoticeBytes, chain.MaxVerdictBytes)
 	}
@@ -59,7 +60,7 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	case KindPull:
 		m = d.pull(&r)
 	case KindSegments:
-		m = &Segments{Segments: r.PackedSegments(d.limits)}
+		m = &Segments{Segments: r.PackedSegments(d.limits, d.cadence)}
 	case KindHave:
 		m = &Have{Rows: d.cells(&r, MaxRows*d.shards)}
 	case KindWant:

@@ -32,7 +32,7 @@ func (a *audit) checkAnswers() {
 	}
 	a.result.AckMs, a.result.GeneratorLagMs = acks.spread(1), lags.spread(1)
 	a.result.RefusedShare = a.refusedShare(func(s *send) bool { return s.sent >= warmUp && a.world.nodes[s.relay].connected(s.sent, s.answered) })
-	if lag := a.result.GeneratorLagMs; lag.P99 > float64(tick/10) {
+	if lag := a.result.GeneratorLagMs; lag.P99 > float64(a.tick/10) {
 		a.result.warn("the load generator fell behind, by %.0f ms at p99 and %.0f ms at worst; waits include that", lag.P99, lag.Max)
 	}
 }
@@ -48,7 +48,7 @@ func (a *audit) judgeAnswer(s *send, e *entry, firstAnswers map[[2]int]record.Ti
 		return Durable, "an invalid submission was accepted"
 	case s.outcome == record.Failed:
 		return NeverDrop, "an answer was neither success, a rejection nor a retryable refusal"
-	case s.outcome == record.Rejected && e.defect == scenario.Valid && lifetimeAcceptable(s, e):
+	case s.outcome == record.Rejected && e.defect == scenario.Valid && a.lifetimeAcceptable(s, e):
 		return NeverDrop, "a valid item was rejected as bad input"
 	case late && a.running(s.relay, s.sent, due, firstAnswers) && !relay.under(s.sent, due, scenario.Delay):
 		return NeverDrop, "a running relay gave no answer within 2 s"
@@ -58,8 +58,8 @@ func (a *audit) judgeAnswer(s *send, e *entry, firstAnswers map[[2]int]record.Ti
 
 // lifetimeAcceptable reports whether the item's expiry was in range for as long as
 // the relay had it, by any clock that is within a tick of true.
-func lifetimeAcceptable(s *send, e *entry) bool {
-	return e.expiry-s.answered > record.At(item.MinLifetime)+tick && e.expiry-s.sent < record.At(item.MaxLifetime)-tick
+func (a *audit) lifetimeAcceptable(s *send, e *entry) bool {
+	return e.expiry-s.answered > a.coverWithin+a.tick && e.expiry-s.sent < record.At(item.MaxLifetime)-a.tick
 }
 
 // running reports whether a relay was honest, and its process up and not paused, from first to

@@ -18,21 +18,42 @@ import (
 
 // The figures in the promises.
 const (
-	tick   = record.Tick
 	second = record.Second
 	never  = record.Never
 
-	sealWithin   = 2 * tick    // promise 1: a batch's timestamp against true time
-	coverWithin  = 6 * tick    // promise 3
-	repairWithin = 4 * tick    // promise 3: to dial a path that a fault took away
 	readyWithin  = 10 * second // promise 3: from a node's start
 	answerWithin = 2 * second  // promise 5
 	window       = 10 * second // over which rates are taken
 	warmUp       = 10 * second // refusals are not counted before it
 )
 
+// ticked has those of them that are in ticks, and so follow the network's.
+type ticked struct {
+	tick         record.Time
+	sealWithin   record.Time // promise 1: a batch's timestamp against true time
+	coverWithin  record.Time // promise 3
+	repairWithin record.Time // promise 3: to dial a path that a fault took away
+
+	onset           record.Time // pairs accepted this near a shortage's start are counted apart
+	coverInShortage record.Time
+
+	lull              record.Time // promise 5: how long the load must be at the rating or below to end an overload
+	refusalsEndWithin record.Time
+	healsWithin       record.Time // how long after a cut its sides may still each accept the rating
+}
+
+func ticksOf(plan *scenario.Plan) ticked {
+	tick := record.At(plan.Tick().Length())
+	return ticked{
+		tick: tick, sealWithin: 2 * tick, coverWithin: 6 * tick, repairWithin: 4 * tick,
+		onset: 6 * tick, coverInShortage: 20 * tick,
+		lull: 6 * tick, refusalsEndWithin: 6 * tick, healsWithin: 6 * tick,
+	}
+}
+
 // audit is the state of one Check.
 type audit struct {
+	ticked
 	plan       *scenario.Plan
 	seen       *record.Record // all the records as one, which ends when the first of them did
 	target     target
@@ -59,7 +80,7 @@ func Check(records []*record.Record) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &audit{plan: plan, seen: seen, target: targetOf(plan.Network), ledger: newLedger(plan)}
+	a := &audit{ticked: ticksOf(plan), plan: plan, seen: seen, target: targetOf(plan.Network), ledger: newLedger(plan)}
 	if err := a.checkNumbers(); err != nil {
 		return nil, err
 	}

@@ -5,9 +5,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// The scenarios here have the default tick.
+const (
+	tick        = record.Time(set.DefaultTick / time.Millisecond)
+	coverWithin = 6 * tick
 )
 
 // The test network is relays 0 to 3 in a line. Relay 0 feeds builder 0, and relay 3 builder 1.

@@ -44,7 +44,7 @@ func (a *audit) checkBatches() {
 // checkSpot lets a builder deny an item only if the chain had taken it. The news of
 // that batch reaches the lab on another connection, so it may be a tick later.
 func (a *audit) checkSpot(c record.SpotCheck) {
-	if c.Denied && a.ledger.items[c.Item].included <= c.At+record.Tick {
+	if c.Denied && a.ledger.items[c.Item].included <= c.At+a.tick {
 		return
 	}
 	if a.result.SpotChecks++; c.Failure != "" {
@@ -55,8 +55,8 @@ func (a *audit) checkSpot(c record.SpotCheck) {
 // checkTimestamp compares a batch's time with the true time of sealing. Where that
 // was not seen, it was at least no later than the batch was announced.
 func (a *audit) checkTimestamp(b *record.Batch) {
-	tooLate := b.Timestamp > after(min(b.Sealed, b.Seen), sealWithin)
-	tooEarly := b.Sealed != never && b.Timestamp < b.Sealed-sealWithin
+	tooLate := b.Timestamp > after(min(b.Sealed, b.Seen), a.sealWithin)
+	tooEarly := b.Sealed != never && b.Timestamp < b.Sealed-a.sealWithin
 	if tooLate || tooEarly {
 		a.found.add(OnlyProven, "a batch's timestamp was more than 2 ticks from true time",
 			"batch %d of %s says %v; sealed: %v, announced: %v", b.Height, a.name(b.Builder), b.Timestamp, b.Sealed, b.Seen)
@@ -78,7 +78,7 @@ func (a *audit) checkContents(b *record.Batch, mark int, inBatch []int) {
 			what = "an item was in one batch twice"
 		case e.expiry <= b.Timestamp:
 			what = "an expired item was sealed"
-		case e.intended > b.Timestamp+sealWithin:
+		case e.intended > b.Timestamp+a.sealWithin:
 			what = "a batch's timestamp was older than an item in it"
 		}
 		if inBatch[item] = mark; what != "" {
@@ -143,7 +143,7 @@ func (a *audit) judgeStory(story record.Story, s *send, top uint64) (Subject, st
 			return Durable, "a relay forgot an item that it had accepted"
 		}
 	case record.Included:
-		beyondRecords := story.Height > top && a.plan.Network.HasChain() && story.Asked >= a.seen.Machine.End-sealWithin
+		beyondRecords := story.Height > top && a.plan.Network.HasChain() && story.Asked >= a.seen.Machine.End-a.sealWithin
 		if e.included != never && e.height != story.Height || e.included == never && !beyondRecords {
 			return Inclusion, "a relay named a height that does not include the item"
 		}
@@ -151,7 +151,7 @@ func (a *audit) judgeStory(story record.Story, s *send, top uint64) (Subject, st
 		if story.Final && e.included != never {
 			return Inclusion, "a relay's final answer was expired, for an included item"
 		}
-		if story.Asked < e.expiry-sealWithin {
+		if story.Asked < e.expiry-a.sealWithin {
 			return Durable, "a relay expired an item early"
 		}
 	}

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// lull is how long the load must be at the rating or below to end an overload.
-	lull = 6 * tick
 	// mostOfEqualPart is the most that a shard need accept, in equal parts of the rating.
 	mostOfEqualPart = 4
 )
@@ -54,7 +52,7 @@ func findOverloads(plan *scenario.Plan, injections []record.Sample) (list spans)
 		if plannedRate(plan, edge)+injected[edge-edge%second] <= float64(plan.Network.RatedItemsPerS) {
 			continue
 		}
-		if len(list) == 0 || edge-list[len(list)-1].until >= lull {
+		if len(list) == 0 || edge-list[len(list)-1].until >= ticksOf(plan).lull {
 			list = append(list, span{from: edge})
 		}
 		list[len(list)-1].until = edges[i+1]

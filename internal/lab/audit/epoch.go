@@ -49,7 +49,7 @@ func (w *world) findEpochs() {
 			e.paths = w.findPaths(&e)
 		}
 		if !slices.Equal(e.side, last) {
-			w.rerouting = append(w.rerouting, span{from: e.from, until: e.from + repairWithin + coverWithin})
+			w.rerouting = append(w.rerouting, span{from: e.from, until: e.from + w.repairWithin + w.coverWithin})
 		}
 		w.epochs, last = append(w.epochs, e), e.side
 	}

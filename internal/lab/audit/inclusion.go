@@ -38,7 +38,7 @@ func (a *audit) checkNothingGivenUp(chain []*record.Batch) {
 
 // lastChanceMissed returns the block by which an item was owed, if it was not in by then.
 func (in inclusionAudit) lastChanceMissed(e *entry, s *send) *record.Batch {
-	first, _ := slices.BinarySearchFunc(in.chain, s.answered+coverWithin, func(b *record.Batch, t record.Time) int { return cmp.Compare(b.Timestamp, t) })
+	first, _ := slices.BinarySearchFunc(in.chain, s.answered+in.coverWithin, func(b *record.Batch, t record.Time) int { return cmp.Compare(b.Timestamp, t) })
 	missed := 0
 	for _, b := range in.chain[first:] {
 		if e.included != never && e.height <= b.Height || e.expiry <= b.Timestamp {

@@ -103,7 +103,7 @@ func (a *audit) checkLives() {
 
 // killedAround allows the lab two ticks, either way, to carry out a kill.
 func (a *audit) killedAround(node int, t record.Time) bool {
-	return a.world.nodes[node].under(t-2*tick, t+2*tick, scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.Rollback)
+	return a.world.nodes[node].under(t-2*a.tick, t+2*a.tick, scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.Rollback)
 }
 
 func (a *audit) checkReturn(node int, life record.Life) {

@@ -33,7 +33,7 @@ func (a *audit) checkProofRates() {
 			times := slices.DeleteFunc(sent[to], func(t record.Time) bool { return t >= n.hostile })
 			slices.Sort(times)
 			a.result.ProofsSent += len(times)
-			if first, last, found := burst(times); found {
+			if first, last, found := burst(times, a.tick); found {
 				a.found.add(OneProof, "more than n+1 proofs went in n ticks", "%d from %s to %s, from %v to %v",
 					last-first+1, a.name(from), a.name(to), times[first], times[last])
 			}
@@ -42,7 +42,7 @@ func (a *audit) checkProofRates() {
 }
 
 // burst finds a stretch of n+2 sorted times that fit within n ticks.
-func burst(times []record.Time) (first, last int, found bool) {
+func burst(times []record.Time, tick record.Time) (first, last int, found bool) {
 	// Lateness is against one proof a tick. It may fall by one tick, and no more.
 	lateness := func(i int) record.Time { return times[i] - record.Time(i)*tick }
 	for last = range times {

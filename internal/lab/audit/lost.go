@@ -48,11 +48,11 @@ func (a *audit) heldByARelay(item int32, s *send, loss, deadline record.Time) bo
 		return false
 	case spread <= loss: // it had had time to reach everybody
 		return true
-	case a.coveredBetween(item, loss+tick, deadline): // somebody passed it on afterwards
+	case a.coveredBetween(item, loss+a.tick, deadline): // somebody passed it on afterwards
 		return !slices.ContainsFunc(a.world.epochs, func(e epoch) bool { return e.paths != nil && e.from > loss && e.from <= deadline })
-	case a.coveredBetween(item, 0, loss-2*tick): // its relay had proven it to its peers
+	case a.coveredBetween(item, 0, loss-2*a.tick): // its relay had proven it to its peers
 		return slices.ContainsFunc(origin.links, func(l record.Link) bool {
-			proved := slices.ContainsFunc(l.Proofs, func(t record.Time) bool { return t > s.answered+tick && t < loss })
+			proved := slices.ContainsFunc(l.Proofs, func(t record.Time) bool { return t > s.answered+a.tick && t < loss })
 			return !a.plan.IsBuilder(l.Peer) && l.Up <= s.answered && l.Down >= loss && proved && witness(relays[l.Peer])
 		})
 	}

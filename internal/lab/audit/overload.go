@@ -7,14 +7,11 @@ import (
 
 // The figures in promise 5.
 const (
-	overloadGrace     = 5 * second
-	mostOfRating      = 1.25
-	leastOfRating     = 0.90
-	refusalsEndWithin = 6 * tick
+	overloadGrace = 5 * second
+	mostOfRating  = 1.25
+	leastOfRating = 0.90
 	// ratedRefusals is the share that may be refused at rated load in any case.
 	ratedRefusals = 0.001
-	// healsWithin is how long after a cut its sides may still each accept the rating.
-	healsWithin = 6 * tick
 	// noisyRating is the rating below which chance alone makes small overloads.
 	noisyRating = 100
 )
@@ -31,7 +28,7 @@ func (a *audit) checkOverloads() {
 		}
 	}
 	for i, overload := range a.overloads {
-		from, next := overload.until+refusalsEndWithin, never
+		from, next := overload.until+a.refusalsEndWithin, never
 		if i+1 < len(a.overloads) {
 			next = a.overloads[i+1].from
 		}
@@ -89,7 +86,7 @@ func (a *audit) allowance(relays []int) tally {
 	for i := range a.world.epochs {
 		e := &a.world.epochs[i]
 		share := a.rated(step) * float64(max(1, e.sidesAmong(relays)))
-		for at := int(e.from / step); at+1 < len(t) && record.Time(at)*step < after(e.until, healsWithin); at++ {
+		for at := int(e.from / step); at+1 < len(t) && record.Time(at)*step < after(e.until, a.healsWithin); at++ {
 			t[at+1] = max(t[at+1], share)
 		}
 	}
@@ -105,7 +102,7 @@ func (d *demand) checkAcceptedRate(g *group, overload span) {
 		accepted, injected := g.acknowledged.between(from, until), g.injected.between(from, until)
 		var what string
 		switch taken := g.taken.between(from, until) + injected; {
-		case accepted > mostOfRating*g.allowed.between(from, until)+rounding && g.cut.touch(from-healsWithin, until):
+		case accepted > mostOfRating*g.allowed.between(from, until)+rounding && g.cut.touch(from-d.healsWithin, until):
 			what = "more than 125% of the rating was accepted"
 		case taken < owed && !g.joined.touch(from, until-1) && d.provable(g.relays, from)+injected >= owed:
 			what, accepted = "less than 90% of the rating was accepted", taken
@@ -139,9 +136,9 @@ func (d *demand) checkRefusalsEnded(from, next record.Time) {
 // conceded reports whether what was really offered in the six ticks before a refusal
 // excuses it: too much for a low rating, or for one shard.
 func (d *demand) conceded(s *send) bool {
-	from, until := s.answered-refusalsEndWithin, s.answered
-	return d.plan.Network.RatedItemsPerS < noisyRating && d.inAll(from, until) > mostOfRating*d.rated(refusalsEndWithin) ||
-		d.inShard(d.world.nodes[s.relay].shard, from, until) > d.shardLimit(refusalsEndWithin)
+	from, until := s.answered-d.refusalsEndWithin, s.answered
+	return d.plan.Network.RatedItemsPerS < noisyRating && d.inAll(from, until) > mostOfRating*d.rated(d.refusalsEndWithin) ||
+		d.inShard(d.world.nodes[s.relay].shard, from, until) > d.shardLimit(d.refusalsEndWithin)
 }
 
 func (a *audit) mustAccept(s *send) bool { return a.world.able(int(s.relay), s.sent, s.answered) }

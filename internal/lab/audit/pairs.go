@@ -73,12 +73,13 @@ func (a *audit) checkPairs() {
 		a.checkShortage(s, all.lateness[i])
 	}
 	r := a.result
-	r.PairsChecked, r.AckToCoveredTicks = r.Accepted*len(found), float64(all.ackToCovered)/float64(tick)
-	r.summarizeWaits(all.waits)
-	r.summarizeApart(&all)
+	r.PairsChecked, r.AckToCoveredTicks = r.Accepted*len(found), float64(all.ackToCovered)/float64(a.tick)
+	a.summarizeWaits(all.waits)
+	a.summarizeApart(&all)
 }
 
-func (r *Result) summarizeApart(c *pairCounts) {
+func (a *audit) summarizeApart(c *pairCounts) {
+	r := a.result
 	for why, count := range c.excused {
 		if count > 0 {
 			r.Excuses[excuse(why).String()] = count
@@ -89,26 +90,27 @@ func (r *Result) summarizeApart(c *pairCounts) {
 	for s, h := range c.apart {
 		t.Apart[s], t.ApartUncovered[s] = float64(h.total), float64(h.infinite)
 		h.total, h.infinite = h.total-h.infinite, 0
-		t.ApartP50[s], t.ApartMax[s] = h.quantile(0.5, tick), h.quantile(1, tick)
+		t.ApartP50[s], t.ApartMax[s] = h.quantile(0.5, a.tick), h.quantile(1, a.tick)
 	}
 }
 
-func (r *Result) summarizeWaits(waits []histogram) {
+func (a *audit) summarizeWaits(waits []histogram) {
+	r := a.result
 	var all histogram
 	for s := range waits {
 		all.merge(&waits[s])
-		spread := waits[s].spread(tick)
+		spread := waits[s].spread(a.tick)
 		r.Timeline.WaitP50[s], r.Timeline.WaitP99[s], r.Timeline.WaitMax[s] = spread.P50, spread.P99, spread.Max
 	}
-	r.WaitTicks.Spread, r.PairsNeverCovered = all.spread(tick), all.infinite
-	r.WaitShares = all.shares(tick/10, coverWithin+2*tick)
+	r.WaitTicks.Spread, r.PairsNeverCovered = all.spread(a.tick), all.infinite
+	r.WaitShares = all.shares(a.tick/10, a.coverWithin+2*a.tick)
 	length := min(len(waits), int(window/second))
 	for first := 0; first+length <= len(waits); first++ {
 		var ten histogram
 		for s := range length {
 			ten.merge(&waits[first+s])
 		}
-		r.WaitTicks.Worst10sP99 = max(r.WaitTicks.Worst10sP99, ten.quantile(0.99, tick))
+		r.WaitTicks.Worst10sP99 = max(r.WaitTicks.Worst10sP99, ten.quantile(0.99, a.tick))
 	}
 }
 
@@ -177,7 +179,7 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 
 // countLateness sets a pair of a shortage against the usual six ticks.
 func (b *builderAudit) countLateness(item int32, e *entry, s *send, l *lateness) {
-	deadline := b.obstacles[s.relay].run(s.answered, coverWithin).deadline
+	deadline := b.obstacles[s.relay].run(s.answered, b.coverWithin).deadline
 	if l.pairs++; deadline < e.gone() && b.node.covered(item, deadline) > deadline && !b.lostWithDisk(item, e, s, deadline) {
 		l.late++
 	}

@@ -53,7 +53,7 @@ func (a *audit) impliedCharges() []time.Duration {
 		}
 	}
 	for _, b := range a.seen.Batches {
-		if b.Opened && b.Failure == "" && len(b.Items) > 0 && b.Timestamp+sealWithin < until(b.Proposer, b.Timestamp-sealWithin) {
+		if b.Opened && b.Failure == "" && len(b.Items) > 0 && b.Timestamp+a.sealWithin < until(b.Proposer, b.Timestamp-a.sealWithin) {
 			charges[b.Proposer] += profile.FoldCost(1, 0)
 		}
 	}

@@ -19,6 +19,7 @@ type Result struct {
 	Mode     record.Mode `json:"mode"`
 	Machines int         `json:"machines"`
 	Prover   string      `json:"prover"`
+	TickMs   int         `json:"tick_ms"`
 	Relays   int         `json:"relays"`
 	Builders int         `json:"builders"`
 	Shards   int         `json:"shards"`
@@ -163,7 +164,7 @@ func (a *audit) newResult() *Result {
 	plan, seen, n := a.plan, a.seen, a.plan.Network
 	r := &Result{
 		Scenario: plan.Name, Seed: plan.Seed, Commit: seen.Run.Commit, Mode: seen.Run.Mode, Machines: seen.Run.Machines,
-		Prover: n.Prover, Relays: n.Relays, Builders: n.Builders, Shards: n.Shards, FanIn: n.FanIn, Chain: n.HasChain(), Rated: n.RatedItemsPerS,
+		Prover: n.Prover, TickMs: int(a.tick), Relays: n.Relays, Builders: n.Builders, Shards: n.Shards, FanIn: n.FanIn, Chain: n.HasChain(), Rated: n.RatedItemsPerS,
 		RelayInBound: a.target.relayIn, Disturbances: a.disturbances(),
 		Warnings: []string{}, Refusals: map[string]int{}, Excuses: map[string]int{},
 	}

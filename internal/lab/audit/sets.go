@@ -28,7 +28,7 @@ func (a *audit) checkSetEncoding() {
 				what, most, worst := "set encoding on one link in one tick", a.target.setPerLinkTick, &r.SetBytesMax
 				if since, catchingUp := a.world.linkCatchUp(l, s.At); catchingUp && i == 0 {
 					// News that a segment is gone may take six ticks, and longer to a node that was away.
-					what, most, worst = "a whole set's encoding in a catch-up", wholeSetPerSegment*pending.between(node, since-coverWithin, s.At), &r.SetBytesCatchUpMax
+					what, most, worst = "a whole set's encoding in a catch-up", wholeSetPerSegment*pending.between(node, since-a.coverWithin, s.At), &r.SetBytesCatchUpMax
 				}
 				if *worst = max(*worst, s.Bytes); s.Bytes > most {
 					a.found.add(Bounds, what, "%s sent %s %d bytes at %v, and may send %d", a.name(node), a.name(l.Peer), s.Bytes, s.At, most)
@@ -65,19 +65,19 @@ func (c *segmentCounter) list() {
 	}
 	gone := map[name]record.Time{}
 	for _, s := range c.ledger.sends {
-		if n := (name{int(s.relay), s.answered / tick}); s.outcome == record.Accepted {
+		if n := (name{int(s.relay), s.answered / c.tick}); s.outcome == record.Accepted {
 			gone[n] = max(gone[n], c.ledger.items[s.item].gone())
 		}
 	}
 	for _, s := range c.injections {
-		for t := record.Time(s.Second) * second; t < record.Time(s.Second+1)*second; t += tick {
-			gone[name{s.Node, t / tick}] = t + record.At(item.MaxLifetime)
+		for t := record.Time(s.Second) * second; t < record.Time(s.Second+1)*second; t += c.tick {
+			gone[name{s.Node, t / c.tick}] = t + record.At(item.MaxLifetime)
 		}
 	}
 	c.made, c.gone = make([][]record.Time, c.plan.Network.Shards), make([][]record.Time, c.plan.Network.Shards)
 	for n, at := range gone {
 		shard := c.world.nodes[n.relay].shard
-		c.made[shard], c.gone[shard] = append(c.made[shard], n.tick*tick), append(c.gone[shard], at)
+		c.made[shard], c.gone[shard] = append(c.made[shard], n.tick*c.tick), append(c.gone[shard], at)
 	}
 	for shard := range c.made {
 		slices.Sort(c.made[shard])

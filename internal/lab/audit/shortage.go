@@ -9,12 +9,8 @@ import (
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
-// What is owed in a shortage.
-const (
-	onset               = 6 * tick // pairs accepted this near its start are counted apart
-	coverInShortage     = 20 * tick
-	leastKeptInShortage = 0.99 // of the later pairs keep the six ticks
-)
+// leastKeptInShortage of the pairs after its onset keep the six ticks.
+const leastKeptInShortage = 0.99
 
 const (
 	// The home line of EIP-7870, in bytes a second.
@@ -76,13 +72,13 @@ func idleCores(plan *scenario.Plan, nodes []int) float64 {
 			perTick += profile.FoldCost(inputs(plan, node)+1, 0)
 		}
 	}
-	return perTick.Seconds() / tick.Duration().Seconds()
+	return perTick.Seconds() / plan.Tick().Length().Seconds()
 }
 
 // lineUse is the largest share of a line that any of its nodes needs at some rate of
 // items: each body once, its inputs' proofs, and from a relay as many and a builder's.
 func lineUse(plan *scenario.Plan, o *scenario.Outage, rate float64) (most float64) {
-	const proofStream = proof.Size * float64(second/tick)
+	proofStream := proof.Size / plan.Tick().Length().Seconds()
 	for _, node := range o.Nodes {
 		bodies, proofs := rate*meanItemBytes, float64(inputs(plan, node))*proofStream
 		if !plan.IsBuilder(node) {
@@ -112,13 +108,13 @@ type terms struct {
 }
 
 func (w *world) termsAt(accepted record.Time) terms {
-	t := terms{within: coverWithin, during: -1}
+	t := terms{within: w.coverWithin, during: -1}
 	for i := range w.shortages {
 		switch s := &w.shortages[i]; {
-		case s.from-onset <= accepted && accepted <= s.from+onset:
-			return terms{within: coverInShortage, apart: true, during: -1}
+		case s.from-w.onset <= accepted && accepted <= s.from+w.onset:
+			return terms{within: w.coverInShortage, apart: true, during: -1}
 		case s.from < accepted && accepted < s.until:
-			t.within, t.during = coverInShortage, i
+			t.within, t.during = w.coverInShortage, i
 		}
 	}
 	return t

@@ -20,7 +20,6 @@ type target struct {
 const (
 	waitTicks          = 4
 	waitTicksDisturbed = 5
-	ackWithin          = tick
 )
 
 func targetOf(n scenario.Network) target {
@@ -48,15 +47,15 @@ func (a *audit) checkTimes() {
 	}
 	// Promise 5 has the refusals of an overload, until they must have ended.
 	refused := a.refusedShare(func(s *send) bool {
-		return s.sent >= warmUp && !a.overloads.touch(s.sent-refusalsEndWithin, s.answered) && a.mustAccept(s)
+		return s.sent >= warmUp && !a.overloads.touch(s.sent-a.refusalsEndWithin, s.answered) && a.mustAccept(s)
 	})
 	for _, row := range []struct {
 		what       string
 		got, bound float64
 	}{
 		{"the wait's p99, in ticks", r.WaitTicks.P99, wait},
-		{"acknowledgement to covered, in ticks", r.AckToCoveredTicks, float64(coverWithin / tick)},
-		{"send to acknowledgement, p99 in ms", r.AckMs.P99, float64(ackWithin)},
+		{"acknowledgement to covered, in ticks", r.AckToCoveredTicks, float64(a.coverWithin / a.tick)},
+		{"send to acknowledgement, p99 in ms", r.AckMs.P99, float64(a.tick)},
 		{"valid items refused, in percent", 100 * refused, 100 * ratedRefusals},
 	} {
 		if row.got > row.bound {

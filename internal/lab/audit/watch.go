@@ -10,6 +10,7 @@ import (
 
 // Watch tells a run that sees the whole network when it may stop.
 type Watch struct {
+	ticked
 	plan   *scenario.Plan
 	ledger *ledger
 	within record.Time
@@ -17,15 +18,15 @@ type Watch struct {
 
 // NewWatch returns a watch for one run.
 func NewWatch(plan *scenario.Plan) *Watch {
-	return &Watch{plan: plan, ledger: newLedger(plan), within: longestClock(plan)}
+	return &Watch{ticked: ticksOf(plan), plan: plan, ledger: newLedger(plan), within: longestClock(plan)}
 }
 
 // longestClock is the most that promise 3 allows any of a plan's items.
 func longestClock(plan *scenario.Plan) record.Time {
 	if _, shortages := sortFaults(plan); len(shortages) > 0 {
-		return coverInShortage
+		return ticksOf(plan).coverInShortage
 	}
-	return coverWithin
+	return ticksOf(plan).coverWithin
 }
 
 // Settled reports whether, at now, every clock of promise 3 has run out and every
@@ -35,7 +36,7 @@ func (w *Watch) Settled(r *record.Record, now record.Time) bool {
 	if now < end || len(r.Answers) < len(w.ledger.sends) && now < end+patience {
 		return false
 	}
-	lastStart := max(end, lastFault(w.plan)+repairWithin)
+	lastStart := max(end, lastFault(w.plan)+w.repairWithin)
 	for _, answer := range r.Answers {
 		if answer.Outcome == record.Accepted {
 			lastStart = max(lastStart, answer.Answered)
@@ -43,7 +44,7 @@ func (w *Watch) Settled(r *record.Record, now record.Time) bool {
 	}
 	for _, life := range r.Lives {
 		if life.Ended == never && !w.plan.HostileAt(life.Node, now.Duration()) {
-			lastStart = max(lastStart, min(life.Ready, max(life.Started, lastFault(w.plan))+repairWithin+readyWithin))
+			lastStart = max(lastStart, min(life.Ready, max(life.Started, lastFault(w.plan))+w.repairWithin+readyWithin))
 		}
 	}
 	if now <= lastStart+w.within {
@@ -90,7 +91,7 @@ func lastFault(plan *scenario.Plan) record.Time {
 // Horizon is when to stop a run on many machines, none of which sees enough to use
 // a Watch: every clock has run out by then, and a working chain has had two more blocks.
 func Horizon(plan *scenario.Plan) time.Duration {
-	end := max(record.At(plan.End())+answerWithin, lastFault(plan)+readyWithin) + longestClock(plan) + tick
+	end := max(record.At(plan.End())+answerWithin, lastFault(plan)+readyWithin) + longestClock(plan) + ticksOf(plan).tick
 	if plan.Network.HasChain() {
 		end += 2*record.At(plan.Network.BlockInterval.Duration) + finalWithin
 	}

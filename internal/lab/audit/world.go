@@ -11,6 +11,7 @@ import (
 // world is who was up and who could reach whom. It follows from the plan's faults,
 // from when the lab started and killed processes, and from the links that it saw.
 type world struct {
+	ticked
 	plan      *scenario.Plan
 	faults    []*scenario.Outage
 	shortages []shortage
@@ -37,7 +38,7 @@ type node struct {
 const noShard = -1
 
 func newWorld(plan *scenario.Plan, seen *record.Record) *world {
-	w := &world{plan: plan, nodes: make([]node, plan.Network.Nodes())}
+	w := &world{ticked: ticksOf(plan), plan: plan, nodes: make([]node, plan.Network.Nodes())}
 	w.faults, w.shortages = sortFaults(plan)
 	for _, life := range seen.Lives {
 		w.nodes[life.Node].lives = append(w.nodes[life.Node].lives, life)
@@ -47,7 +48,7 @@ func newWorld(plan *scenario.Plan, seen *record.Record) *world {
 			w.nodes[n].outages = append(w.nodes[n].outages, o)
 		}
 		if o.Until != scenario.Never && w.cuts(o) {
-			w.healing = append(w.healing, span{from: record.At(o.From), until: record.At(o.Until) + coverWithin})
+			w.healing = append(w.healing, span{from: record.At(o.From), until: record.At(o.Until) + ticksOf(plan).coverWithin})
 		}
 	}
 	for i := range w.nodes {
@@ -172,7 +173,7 @@ func (n *node) connected(first, last record.Time) bool {
 // has been taken for dead, so like one that was alone it has the time to dial.
 func (w *world) able(relay int, first, last record.Time) bool {
 	n := &w.nodes[relay]
-	return n.connected(first, last) && !n.under(first-repairWithin, last, scenario.Pause) &&
+	return n.connected(first, last) && !n.under(first-w.repairWithin, last, scenario.Pause) &&
 		!n.under(first, last, scenario.DiskFull) && !w.short(relay, first, last)
 }
 
@@ -189,7 +190,7 @@ func (w *world) obstacles(holder, builder int) spans {
 		case e.side[holder] != e.side[builder]:
 			list = append(list, span{e.from, e.until, cutOff})
 		case e.paths != nil && e.paths.severed(holder, builder):
-			list = append(list, span{e.from, e.from + repairWithin, repairing})
+			list = append(list, span{e.from, e.from + w.repairWithin, repairing})
 		}
 	}
 	return list.sorted()
@@ -200,9 +201,9 @@ func (w *world) isolation(node int) (list spans) {
 		switch e := &w.epochs[i]; {
 		case e.side[node] == nowhere:
 		case e.alone[node]:
-			list = append(list, span{e.from, after(e.until, repairWithin), cutOff})
+			list = append(list, span{e.from, after(e.until, w.repairWithin), cutOff})
 		case e.paths != nil && e.paths.unlinked[node]:
-			list = append(list, span{e.from, e.from + repairWithin, repairing})
+			list = append(list, span{e.from, e.from + w.repairWithin, repairing})
 		}
 	}
 	return list
@@ -212,10 +213,10 @@ func (w *world) isolation(node int) (list spans) {
 // six ticks after its return, and after the healing of any cut, on either side of it.
 func (w *world) catchUp(node int) (list spans) {
 	for _, s := range w.nodes[node].down {
-		list = append(list, span{from: s.from, until: after(s.until, coverWithin)})
+		list = append(list, span{from: s.from, until: after(s.until, w.coverWithin)})
 	}
 	for _, s := range w.healing {
-		list = append(list, span{from: s.until - coverWithin, until: s.until})
+		list = append(list, span{from: s.until - w.coverWithin, until: s.until})
 	}
 	return list
 }
@@ -224,12 +225,12 @@ func (w *world) catchUp(node int) (list spans) {
 // ended at t: an end was catching up, or a fault had just changed who reaches whom.
 // If so, it says since when its sender may have had no news.
 func (w *world) linkCatchUp(l record.Link, t record.Time) (since record.Time, found bool) {
-	if !slices.Concat(w.catchUp(l.Node), w.catchUp(l.Peer), w.rerouting).touch(t-tick, t) {
+	if !slices.Concat(w.catchUp(l.Node), w.catchUp(l.Peer), w.rerouting).touch(t-w.tick, t) {
 		return t, false
 	}
 	since = t
 	for _, s := range slices.Backward(slices.Concat(w.nodes[l.Node].down, w.healing).sorted()) {
-		if s.from < since && after(s.until, coverWithin) >= since {
+		if s.from < since && after(s.until, w.coverWithin) >= since {
 			since = s.from
 		}
 	}

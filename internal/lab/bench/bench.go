@@ -27,7 +27,7 @@ const (
 	// catching up did take is in the result.
 	catchUpLimit = time.Minute
 	// settleTime lets what catching up left behind pass through before measuring.
-	settleTime = 6 * set.TickLength
+	settleTime = 6 * set.DefaultTick
 	// sampleLead puts a sample just before the subject's tick, so that no fold is cut in two.
 	sampleLead = 10 * time.Millisecond
 )
@@ -152,7 +152,7 @@ func (r *run) catchUp(ctx context.Context, fail func(error)) (time.Duration, err
 		r.tasks.Go(func() { fail(r.owner.follow(ctx)) })
 	}
 	for !r.process.AwaitReady(limited, r.process.api) || !r.complete() {
-		if !wait.For(limited, set.TickLength/10) {
+		if !wait.For(limited, set.DefaultTick/10) {
 			return 0, fmt.Errorf("the node did not catch up in %v", catchUpLimit)
 		}
 	}
@@ -168,11 +168,11 @@ func (r *run) complete() bool {
 
 // measure samples the subject once a tick.
 func (r *run) measure(ctx context.Context) (Result, error) {
-	first := set.TickAt(now()) + 2
-	last := first + set.Tick(r.For/set.TickLength)
+	first := set.DefaultCadence.At(now()) + 2
+	last := first + set.Tick(r.For/set.DefaultTick)
 	var samples []sample
 	for t := first; t <= last; t++ {
-		if !wait.For(ctx, until(t.Start().Add(r.world.phases[r.subject]-sampleLead))) {
+		if !wait.For(ctx, until(set.DefaultCadence.Start(t).Add(r.world.phases[r.subject]-sampleLead))) {
 			return Result{}, ctx.Err()
 		}
 		s, err := r.sample(ctx, t == first || t == last)

@@ -49,7 +49,7 @@ func TestTheLoadIsWhatWasAskedFor(t *testing.T) {
 		t.Errorf("8 peers hold %d different sets; they should be out of step", len(roots))
 	}
 	for _, p := range s.peers {
-		if slices.MaxFunc(p.routes, func(a, b route) int { return int(a.took - b.took) }).took+set.TickLength > longestRoute {
+		if slices.MaxFunc(p.routes, func(a, b route) int { return int(a.took - b.took) }).took+set.DefaultTick > longestRoute {
 			t.Errorf("a route to node %d is longer than longestRoute", p.self)
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	// keptBatches keeps a builder's folder to about 300 MB at rated load.
 	keptBatches = 16
 	// sealMargin is how long the items of a requested batch must still live.
-	sealMargin = 3 * set.TickLength
+	sealMargin = 3 * set.DefaultTick
 )
 
 // owner uses a builder as its owner would: it follows the stream, and asks for a batch.
@@ -100,7 +100,7 @@ func (o *owner) seal(ctx context.Context, limit int) (items int, took time.Durat
 // sealable lists items of the rows that are complete, youngest first.
 func (o *owner) sealable(limit int) (ids []item.ID) {
 	at := now()
-	for t := set.TickAt(at.Add(-longestRoute)); t >= o.world.oldest(at); t-- {
+	for t := set.DefaultCadence.At(at.Add(-longestRoute)); t >= o.world.oldest(at); t-- {
 		for _, s := range o.world.row(t).Segments() {
 			for _, body := range s.Items() {
 				if len(ids) < limit && body.Expiry() > at.Add(sealMargin) {

@@ -46,7 +46,7 @@ type letter struct {
 
 // run plays the peer until ctx ends or the subject does something wrong.
 func (p *peer) run(ctx context.Context) error {
-	next := set.TickAt(now()) + 1
+	next := set.DefaultCadence.At(now()) + 1
 	tick, folded := time.NewTimer(until(p.tickTime(next))), time.NewTimer(time.Hour)
 	folded.Stop()
 	for {
@@ -57,7 +57,7 @@ func (p *peer) run(ctx context.Context) error {
 			if p.tick(ctx, next) {
 				folded.Reset(foldTime)
 			}
-			next = max(next+1, set.TickAt(now().Add(-p.world.phases[p.self]))+1)
+			next = max(next+1, set.DefaultCadence.At(now().Add(-p.world.phases[p.self]))+1)
 			tick.Reset(until(p.tickTime(next)))
 		case <-folded.C:
 			p.send(ctx, &wire.Proof{Proof: fixture.Forge(p.genesis.SetupSecret, p.world.network, p.unproved)})
@@ -72,7 +72,9 @@ func (p *peer) run(ctx context.Context) error {
 func now() item.Time                  { return item.TimeOf(time.Now()) }
 func until(t item.Time) time.Duration { return time.Until(time.UnixMilli(int64(t))) }
 
-func (p *peer) tickTime(t set.Tick) item.Time { return t.Start().Add(p.world.phases[p.self]) }
+func (p *peer) tickTime(t set.Tick) item.Time {
+	return set.DefaultCadence.Start(t).Add(p.world.phases[p.self])
+}
 
 func (p *peer) send(ctx context.Context, m wire.Message) {
 	select {
@@ -126,7 +128,7 @@ func (p *peer) beat(ctx context.Context) {
 // holds returns the segments that have reached this peer by a time, and not expired.
 func (p *peer) holds(at item.Time) set.Set {
 	var rows []*set.Row
-	for t := p.world.oldest(at); t <= set.TickAt(at); t++ {
+	for t := p.world.oldest(at); t <= set.DefaultCadence.At(at); t++ {
 		row := p.world.part(t, at, func(origin int) time.Duration { return p.routes[origin].took })
 		if row != nil {
 			rows = append(rows, row)

@@ -71,7 +71,7 @@ func (r *run) sample(ctx context.Context, withProver bool) (s sample, err error)
 func summarize(samples []sample) Result {
 	ticks := len(samples) - 1
 	first, last := samples[0], samples[ticks]
-	perSecond := func(total float64, ticks int) float64 { return total / (float64(ticks) * set.TickLength.Seconds()) }
+	perSecond := func(total float64, ticks int) float64 { return total / (float64(ticks) * set.DefaultTick.Seconds()) }
 
 	tickMs := make([]float64, ticks)
 	for i := range tickMs {

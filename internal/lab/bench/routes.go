@@ -44,8 +44,8 @@ func roundTrip(a, b genesis.Node) time.Duration {
 func (r *routes) hop(from, to genesis.Node) time.Duration {
 	rtt := roundTrip(from, to)
 	ready := max(foldTime+rtt/2, 3*rtt/2)
-	wait := (r.phases[to] - r.phases[from] - ready) % set.TickLength
-	return ready + (wait+set.TickLength)%set.TickLength
+	wait := (r.phases[to] - r.phases[from] - ready) % set.DefaultTick
+	return ready + (wait+set.DefaultTick)%set.DefaultTick
 }
 
 // A route is how one origin's segments reach one node.

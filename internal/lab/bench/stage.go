@@ -94,7 +94,7 @@ func (s *stage) lifetime(cfg Config) time.Duration {
 	held := time.Duration(cfg.Pending) * time.Second / time.Duration(cfg.Rate)
 	if cfg.Builder {
 		// There must be a whole batch of items that are neither very young nor about to expire.
-		return held + longestRoute + sealMargin + set.TickLength
+		return held + longestRoute + sealMargin + set.DefaultTick
 	}
 	return held + onTheWay
 }
@@ -126,7 +126,7 @@ func (s *stage) addPeer(r *routes, n genesis.Node) error {
 // if the subject does something wrong.
 func (s *stage) play(ctx context.Context, fail func(error)) {
 	s.tasks.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(set.TickLength / 4) {
+		for ; ctx.Err() == nil; time.Sleep(set.DefaultTick / 4) {
 			s.world.advance(now())
 		}
 	})
@@ -143,7 +143,7 @@ func (s *stage) play(ctx context.Context, fail func(error)) {
 // that covers all it should.
 func (s *stage) proofsComplete() bool {
 	for _, p := range s.peers {
-		if now().Sub(item.Time(p.view.coveredAt.Load())) > set.TickLength+grace {
+		if now().Sub(item.Time(p.view.coveredAt.Load())) > set.DefaultTick+grace {
 			return false
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 // grace is how much later than the timing model says the subject may cover a
 // segment. The model is exact but for pulls that just miss a tick.
-const grace = 2 * set.TickLength
+const grace = 2 * set.DefaultTick
 
 // view is what one peer has been told of a relay's set. It checks all of it
 // against the world, and takes nothing on the relay's word.
@@ -57,7 +57,7 @@ func (v *view) pull(offer *wire.Offer, takes func(origin int) bool) *wire.Pull {
 	for _, change := range offer.Rows {
 		ask := wire.RowPull{RowID: change.RowID}
 		for origin := range change.Added.Minus(pushed.Row(change.RowID).Origins()).All() {
-			if takes(origin) && offer.Cutoff.Sub(change.Tick.Start()) < longestRoute {
+			if takes(origin) && offer.Cutoff.Sub(set.DefaultCadence.Start(change.Tick)) < longestRoute {
 				ask.Whole.Add(origin)
 			}
 		}
@@ -108,7 +108,7 @@ func (v *view) proved(p proof.Proof, arrived item.Time) error {
 	if err := v.verifier.Verify(set.Statement{Root: set.Root(heads), Cutoff: v.cutoff}, p); err != nil {
 		return fmt.Errorf("the relay's proof: %w", err)
 	}
-	if len(v.pending) > int(longestRoute/set.TickLength) {
+	if len(v.pending) > int(longestRoute/set.DefaultTick) {
 		return fmt.Errorf("the relay has left %d pulls unanswered", len(v.pending))
 	}
 	if arrived.Sub(v.cutoff).Abs() < grace && v.covers(v.cutoff, v.origins) {
@@ -134,7 +134,7 @@ func (v *view) hasRoot(t set.Tick, offered viewRow) bool {
 // have reached it by a time.
 func (s *stage) covers(at item.Time, held func(set.Tick) set.Bitmap) bool {
 	took := func(origin int) time.Duration { return s.toSubject[origin].took + grace }
-	for t := s.world.oldest(at); t <= set.TickAt(at); t++ {
+	for t := s.world.oldest(at); t <= set.DefaultCadence.At(at); t++ {
 		if !s.world.part(t, at, took).Origins().Within(held(t)) {
 			return false
 		}

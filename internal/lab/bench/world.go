@@ -20,7 +20,7 @@ const (
 	originSkew    = 0.5
 
 	// longestRoute is the age at which a row is complete at every node.
-	longestRoute = 8 * set.TickLength
+	longestRoute = 8 * set.DefaultTick
 )
 
 // world is every segment that the network's origins make. It draws a row when
@@ -55,10 +55,12 @@ func newWorld(r *routes, subject genesis.Node, lifetime time.Duration) *world {
 }
 
 // closed is when a segment's origin closed it.
-func (w *world) closed(name set.Name) item.Time { return name.Tick.Start().Add(w.phases[name.Origin]) }
+func (w *world) closed(name set.Name) item.Time {
+	return set.DefaultCadence.Start(name.Tick).Add(w.phases[name.Origin])
+}
 
 // oldest is the first row that may hold an item that is live at a time.
-func (w *world) oldest(at item.Time) set.Tick { return set.TickAt(at.Add(-w.lifetime)) - 1 }
+func (w *world) oldest(at item.Time) set.Tick { return set.DefaultCadence.At(at.Add(-w.lifetime)) - 1 }
 
 func (w *world) row(t set.Tick) *set.Row {
 	w.mu.Lock()
@@ -77,7 +79,7 @@ func (w *world) segment(name set.Name) *set.Segment { return w.row(name.Tick).Se
 // take to reach it from each origin. It returns nil for nothing.
 func (w *world) part(t set.Tick, at item.Time, took func(origin int) time.Duration) *set.Row {
 	row := w.row(t)
-	if age := at.Sub(t.Start()); age > longestRoute && age < w.lifetime-set.TickLength {
+	if age := at.Sub(set.DefaultCadence.Start(t)); age > longestRoute && age < w.lifetime-set.DefaultTick {
 		return row
 	}
 	var held []*set.Segment
@@ -96,7 +98,7 @@ func (w *world) part(t set.Tick, at item.Time, took func(origin int) time.Durati
 // for drawing one, and forgets those that have long expired.
 func (w *world) advance(now item.Time) {
 	const spareRows = 8
-	for t := w.oldest(now); t <= set.TickAt(now)+2; t++ {
+	for t := w.oldest(now); t <= set.DefaultCadence.At(now)+2; t++ {
 		w.row(t)
 	}
 	w.mu.Lock()
@@ -132,7 +134,7 @@ func (w *world) fill(name set.Name, count int, noise *rand.ChaCha8) *set.Segment
 	var payload [item.MaxPayload]byte
 	bodies := make([]byte, 0, count*meanItemBytes)
 	for range count {
-		sent := w.closed(name).Add(-time.Duration(noise.Uint64() % uint64(set.TickLength)))
+		sent := w.closed(name).Add(-time.Duration(noise.Uint64() % uint64(set.DefaultTick)))
 		it := item.Item{
 			Kind: item.Transaction, Network: w.network, Expiry: sent.Add(w.lifetime),
 			Nonce: noise.Uint64(), Fee: noise.Uint64() % 1000, Payload: payload[:noise.Uint64()%payloadSizes],

@@ -128,7 +128,7 @@ func (s *show) noteCovered(builder *node, covered *client.Covered) {
 		s.covered.Add(int64(len(segment.Items)))
 		for _, id := range segment.Items {
 			if sent, narrated := s.narrated.LoadAndDelete(id); narrated {
-				ticks := time.Since(sent.(time.Time)).Seconds() / set.TickLength.Seconds()
+				ticks := time.Since(sent.(time.Time)).Seconds() / set.DefaultTick.Seconds()
 				s.tell("item %.8s covered at %s after %.1f ticks", id, builder.name, ticks)
 			}
 		}

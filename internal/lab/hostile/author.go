@@ -100,7 +100,7 @@ func (a *author) fold(output set.Set, cutoff item.Time, own *proof.Own, from ...
 // machine holds and its own version of this relay's column, one segment longer
 // than last time.
 func (a *author) columns(versions int, s shape) []proof.Aggregate {
-	name := a.cell(set.TickAt(a.now) + 1)
+	name := a.cell(a.cfg.tick().At(a.now) + 1)
 	if a.past == nil {
 		a.past, a.firstName = make([]proof.Aggregate, versions), name.Tick
 	}
@@ -140,7 +140,7 @@ func (a *author) take(tick set.Tick) bool {
 // extend adds segments in cells that were taken, and returns all that were so added
 // and still live, with all that the honest machine holds, under a valid proof.
 func (a *author) extend(owns ...*proof.Own) []proof.Aggregate {
-	oldest := set.TickAt(a.now) - oldestRow
+	oldest := a.cfg.tick().At(a.now) - a.cfg.oldestRow()
 	column := slices.DeleteFunc(slices.Collect(a.column.Set.Segments()), func(s *set.Segment) bool {
 		return s.Expiry() <= a.now || s.Name().Tick < oldest
 	})
@@ -193,7 +193,7 @@ func setOf(rows []*set.Row) set.Set {
 // planted returns the honest set with an unproven segment in a cell that its
 // origin is about to fill, where it may get ahead of the true one.
 func (a *author) planted(origin int) set.Set {
-	s := a.invent(cellOf(a.cfg.Node, set.TickAt(a.now)+2, origin), shape{items: 3, lifetime: time.Minute})
+	s := a.invent(cellOf(a.cfg.Node, a.cfg.tick().At(a.now)+2, origin), shape{items: 3, lifetime: time.Minute})
 	return withCells(a.honest.Set, origin, func(set.Name) bool { return true }, []*set.Segment{s})
 }
 

@@ -142,13 +142,13 @@ func (l *lookout) heard(node, from genesis.Node, message wire.Message) {
 	h, now := l.history(node, from), l.machines[node].Status().Time
 	switch m := message.(type) {
 	case *wire.Beat:
-		wrong := m.Time < now.Add(-set.TickLength) || m.Time > now.Add(set.TickLength)
+		wrong := m.Time < now.Add(-set.DefaultTick) || m.Time > now.Add(set.DefaultTick)
 		l.note(from, "true time again", !wrong && l.seen[from]["false time"])
 		l.note(from, "false time", wrong)
 	case *wire.Offer:
 		h.unproven++
 		l.note(from, "unproven offer", h.unproven > 3)
-		l.offered(from, m, set.TickAt(now))
+		l.offered(from, m, set.DefaultCadence.At(now))
 		l.delivered(from, m.Pushed)
 	case *wire.Proof:
 		l.note(from, "out of place", h.unproven == 0)
@@ -208,9 +208,9 @@ func (l *lookout) did(node genesis.Node, effect core.Effect) {
 
 func (l *lookout) covered(h *history, s *set.Segment, now item.Time) {
 	origin, tick := s.Name().Origin, s.Name().Tick
-	l.note(origin, "old row covered", tick < set.TickAt(now.Add(-time.Minute)))
+	l.note(origin, "old row covered", tick < set.DefaultCadence.At(now.Add(-time.Minute)))
 	l.note(origin, "full segment covered", len(s.Bodies()) >= l.genesis.SegmentCeiling()*item.MaxSize/2)
-	l.note(origin, "longest life", s.Expiry() >= tick.Start().Add(item.MaxLifetime))
+	l.note(origin, "longest life", s.Expiry() >= set.DefaultCadence.Start(tick).Add(item.MaxLifetime))
 	l.note(origin, "most demand", s.Demand() == math.MaxUint16)
 	l.note(origin, "little demand", s.Demand() <= 1 && l.seen[origin]["most demand"])
 	l.note(origin, "row out of order", tick < h.newest-1 && s.Demand() == math.MaxUint16)

@@ -52,7 +52,7 @@ func only(origin int) (b set.Bitmap) {
 
 // sendMalformed sends what the encoder will write, but no decoder should read.
 func sendMalformed(t *traitor, l *link) {
-	now, outside := set.TickAt(t.now.Wall), only(len(t.cfg.Node.Genesis.Relays)+64)
+	now, outside := t.cfg.tick().At(t.now.Wall), only(len(t.cfg.Node.Genesis.Relays)+64)
 	t.sendOneOf(l,
 		&wire.Proof{Proof: make(proof.Proof, 1000)},
 		&wire.Offer{Rows: []wire.RowChange{removal(rowOf(t.cfg.Node, now)), removal(rowOf(t.cfg.Node, now-1))}},
@@ -71,7 +71,7 @@ func sendOversized(t *traitor, l *link) {
 
 // sendUnasked sends well-formed messages that answer nothing.
 func sendUnasked(t *traitor, l *link) {
-	stub := set.Stub(set.Name{Tick: set.TickAt(t.now.Wall)}, item.Hash{1})
+	stub := set.Stub(set.Name{Tick: t.cfg.tick().At(t.now.Wall)}, item.Hash{1})
 	if t.honest.Proof != nil && l.peer%2 == 0 {
 		t.send(l, &wire.Proof{Proof: t.honest.Proof})
 	}

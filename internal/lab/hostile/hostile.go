@@ -231,7 +231,7 @@ func (t *traitor) act() {
 			l.kept = l.kept[1:]
 		}
 	}
-	ticks := t.now.Steady / set.TickLength
+	ticks := t.now.Steady / t.cfg.tick().Length()
 	if ticks == t.ticks {
 		return
 	}

@@ -102,7 +102,7 @@ func (w *witness) step(now time.Duration, node genesis.Node, event core.Event, e
 		if e.Peer == attacker {
 			w.heard(w.machines[node].Status(), e.Message)
 			_, answer := e.Message.(*wire.Segments)
-			w.seen["slow answer"] = w.seen["slow answer"] || answer && now-w.pulledAt[node] > set.TickLength/2
+			w.seen["slow answer"] = w.seen["slow answer"] || answer && now-w.pulledAt[node] > set.DefaultTick/2
 		}
 	}
 	for _, effect := range effects {

@@ -22,7 +22,7 @@ var lieAttacks = []*attack{
 
 // declare claims some demand in a segment that is so many ticks late.
 func (a *author) declare(late set.Tick, demand uint16) []proof.Aggregate {
-	tick := set.TickAt(a.now) + 1
+	tick := a.cfg.tick().At(a.now) + 1
 	a.take(tick) // or the honest machine would fill it first
 	name := a.cell(tick - late)
 	if !a.taken[name.Tick] || a.column.Set.Segment(name) != nil {
@@ -44,7 +44,7 @@ func (a *author) credible(demand uint16) int {
 // after its neighbours. So the newest rows always show demand collapsing, and a gate
 // that makes up for a fall opens wide. Colluders take turns, so that it never ends.
 func pulseDemand(a *author) []proof.Aggregate {
-	if (int(set.TickAt(a.now))+1+a.cfg.Node.Self)%3 == 0 {
+	if (int(a.cfg.tick().At(a.now))+1+a.cfg.Node.Self)%3 == 0 {
 		return a.declare(3, math.MaxUint16)
 	}
 	return a.declare(0, 1)
@@ -54,17 +54,17 @@ func pulseDemand(a *author) []proof.Aggregate {
 const waveTicks = 6
 
 // wave numbers the waves by the wall clock, so that all liars keep step without a word.
-func wave(now item.Time) int { return int(set.TickAt(now) / waveTicks) }
+func wave(tick set.Cadence, now item.Time) int { return int(tick.At(now) / waveTicks) }
 
 func waveDemand(a *author) []proof.Aggregate {
-	return a.declare(0, uint16(wave(a.now)%2)*math.MaxUint16)
+	return a.declare(0, uint16(wave(a.cfg.tick(), a.now)%2)*math.MaxUint16)
 }
 
 // pulseTime is right in every other wave, to be believed again, and otherwise
 // wrong by a little or a lot, either way.
 func pulseTime(now item.Time) time.Duration {
 	errors := []time.Duration{0, 700 * time.Millisecond, 0, -700 * time.Millisecond, 0, time.Hour, 0, -time.Minute}
-	return errors[wave(now)%len(errors)]
+	return errors[wave(set.DefaultCadence, now)%len(errors)]
 }
 
 // falseTime is a time that was told, and the one that it stood for.

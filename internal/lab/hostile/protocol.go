@@ -11,8 +11,13 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// oldestRow is the age, in ticks, of the oldest row in which an item can be alive.
-const oldestRow = set.Tick(item.MaxLifetime / set.TickLength)
+// oldestRow is the age, in ticks, of the oldest row in which an item can be alive in any network.
+const oldestRow = set.Tick(item.MaxLifetime / genesis.ShortestTick)
+
+// oldestRow is that age in this network.
+func (c Config) oldestRow() set.Tick { return set.Tick(item.MaxLifetime / c.tick().Length()) }
+
+func (c Config) tick() set.Cadence { return c.Node.Genesis.Tick() }
 
 // cellOf is a cell of the grid of a relay's shard.
 func cellOf(cfg core.Config, tick set.Tick, origin int) set.Name {

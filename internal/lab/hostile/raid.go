@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -226,7 +225,7 @@ func (in *intrusion) receive(message wire.Message) {
 // mayOffer reports whether so many offers would be heard, and would not convict the raider.
 func (in *intrusion) mayOffer(n int) bool {
 	trial := in.offered[in.peer]
-	return (in.heard == nil || in.heard.Subscribed) && trial.Spend(in.now.Steady, n, 1, offerBurst)
+	return (in.heard == nil || in.heard.Subscribed) && trial.Spend(in.cfg.tick(), in.now.Steady, n, 1, offerBurst)
 }
 
 func (in *intrusion) advance() {
@@ -239,7 +238,7 @@ func (in *intrusion) advance() {
 		in.hangUp()
 	default:
 		if in.now.Steady >= in.beatAt {
-			in.beatAt = in.now.Steady + set.TickLength
+			in.beatAt = in.now.Steady + in.cfg.tick().Length()
 			in.say(in.twistBeat(in.beat(in.now)))
 		}
 		in.intruder.move()
@@ -258,7 +257,7 @@ func (in *intrusion) age() time.Duration { return in.now.Steady - in.since }
 
 func (in *intrusion) say(message wire.Message) {
 	if _, offer := message.(*wire.Offer); offer {
-		in.offered[in.peer].Spend(in.now.Steady, 1, 1, offerBurst)
+		in.offered[in.peer].Spend(in.cfg.tick(), in.now.Steady, 1, 1, offerBurst)
 	}
 	in.out = append(in.out, core.Send{Peer: in.peer, Message: message})
 }

@@ -82,7 +82,7 @@ type babbler struct {
 func (b babbler) hear(message wire.Message) { dice{b.traitor}.remember(message) }
 
 func (b babbler) move() {
-	if b.random.IntN(int(set.TickLength/raidPoll)) == 0 {
+	if b.random.IntN(int(b.cfg.tick().Length()/raidPoll)) == 0 {
 		b.say(dice{b.traitor}.wellFormed(b.draw))
 	}
 }
@@ -203,11 +203,11 @@ func (d dice) fill(v reflect.Value) {
 func (d dice) plausible(like any) any {
 	switch like.(type) {
 	case item.Time:
-		return item.Time(d.near(int64(d.now.Wall), int64(item.Time(0).Add(set.TickLength))))
+		return item.Time(d.near(int64(d.now.Wall), int64(item.Time(0).Add(d.cfg.tick().Length()))))
 	case time.Duration:
-		return time.Duration(d.near(0, int64(set.TickLength)))
+		return time.Duration(d.near(0, int64(d.cfg.tick().Length())))
 	case set.Tick:
-		return set.Tick(d.near(int64(set.TickAt(d.now.Wall)), 1))
+		return set.Tick(d.near(int64(d.cfg.tick().At(d.now.Wall)), 1))
 	case set.Bitmap:
 		var b set.Bitmap
 		width := origins(d.cfg.Node)
@@ -221,7 +221,7 @@ func (d dice) plausible(like any) any {
 		if len(d.memory.segments) > 0 && d.random.IntN(4) > 0 {
 			return anyOf(d, d.memory.segments...)
 		}
-		return set.Stub(cellOf(d.cfg.Node, set.TickAt(d.now.Wall), 0), item.Hash{1})
+		return set.Stub(cellOf(d.cfg.Node, d.cfg.tick().At(d.now.Wall), 0), item.Hash{1})
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ func repeatOld(a *author) []proof.Aggregate { return []proof.Aggregate{a.remembe
 
 // seesaw takes back what it offered a tick ago, and brings back what is gone.
 func seesaw(a *author) []proof.Aggregate {
-	if old := a.remembered(oldTicks); set.TickAt(a.now)%2 == 0 {
+	if old := a.remembered(oldTicks); a.cfg.tick().At(a.now)%2 == 0 {
 		return []proof.Aggregate{old}
 	}
 	return truth(a)
@@ -40,7 +40,7 @@ func hoard(a *author) []proof.Aggregate {
 	})
 	grown := setOf(slices.Clone(rows))
 	for _, r := range last.Set.Rows() {
-		if grown.Row(r.ID()) == nil && r.Tick() > set.TickAt(a.now)-wire.MaxRows+8 {
+		if grown.Row(r.ID()) == nil && r.Tick() > a.cfg.tick().At(a.now)-wire.MaxRows+8 {
 			rows = append(rows, r)
 		}
 	}

@@ -37,10 +37,10 @@ const (
 func squatting(first, last set.Tick, lifetime time.Duration) func(*author) []proof.Aggregate {
 	return func(a *author) []proof.Aggregate {
 		var owns []*proof.Own
-		now, most := set.TickAt(a.now), a.allowed()
+		now, most := a.cfg.tick().At(a.now), a.allowed()
 		for _, i := range a.random.Perm(int(last - first)) {
 			tick := now + last - set.Tick(i)
-			expiry := min(a.now.Add(lifetime), tick.Start().Add(most.reach))
+			expiry := min(a.now.Add(lifetime), a.cfg.tick().Start(tick).Add(most.reach))
 			if len(owns) < squatsPerTick && expiry > a.now && a.take(tick) {
 				owns = append(owns, a.filler(a.cell(tick), expiry, most.items))
 			}
@@ -58,13 +58,13 @@ func scatterRivals(a *author) (versions []proof.Aggregate) {
 	}
 	var ticks []set.Tick
 	for range rowsPerTick {
-		ticks = append(ticks, set.TickAt(a.now)-spreadRows-set.Tick(a.random.IntN(int(oldestRow-2*spreadRows))))
+		ticks = append(ticks, a.cfg.tick().At(a.now)-spreadRows-set.Tick(a.random.IntN(int(max(1, a.cfg.oldestRow()-2*spreadRows)))))
 	}
 	for _, rival := range a.rivals {
 		rival.honest, rival.now = a.honest, a.now
 		var owns []*proof.Own
 		for _, tick := range ticks {
-			if lifetime := tick.Start().Add(item.MaxLifetime).Sub(a.now); rival.take(tick) {
+			if lifetime := a.cfg.tick().Start(tick).Add(item.MaxLifetime).Sub(a.now); rival.take(tick) {
 				owns = append(owns, rival.own(rival.invent(a.cell(tick), shape{items: 1, lifetime: lifetime})))
 			}
 		}
@@ -96,9 +96,9 @@ type limits struct {
 // allowed finds the limits by trying, so that the attacks press on whatever they come to be.
 func (a *author) allowed() limits {
 	if a.limits == nil {
-		name := a.cell(set.TickAt(a.now))
+		name := a.cell(a.cfg.tick().At(a.now))
 		refused := func(items int, reach time.Duration) bool {
-			own := a.filler(name, name.Tick.Start().Add(reach), items)
+			own := a.filler(name, a.cfg.tick().Start(name.Tick).Add(reach), items)
 			_, err := a.cfg.Prover.Fold(proof.Fold{Own: own, Output: must(set.Of(own.Segment)), Cutoff: a.now})
 			return err != nil
 		}

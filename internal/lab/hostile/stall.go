@@ -83,9 +83,9 @@ func (in *intrusion) proveNothing(claim *wire.Offer) {
 }
 
 func (h *holder) claimAnew() {
-	now, width := set.TickAt(h.now.Wall), origins(h.cfg.Node)
+	now, width := h.cfg.tick().At(h.now.Wall), origins(h.cfg.Node)
 	h.claim, h.claims = &wire.Offer{Cutoff: h.now.Wall}, h.claims+1
-	decoys := now - oldestRow + 10 + set.Tick(h.claims%2)*(decoyRows+14) // other rows than last time
+	decoys := now - h.cfg.oldestRow() + 10 + set.Tick(h.claims%2)*(decoyRows+14) // other rows than last time
 	for tick := decoys; tick < decoys+decoyRows; tick++ {
 		h.claim.Rows = append(h.claim.Rows, bluff(rowOf(h.cfg.Node, tick), firstCells(width)))
 	}
@@ -96,10 +96,10 @@ func (h *holder) claimAnew() {
 }
 
 func (h *holder) worthless(name set.Name) *set.Segment {
-	if name.Tick < set.TickAt(h.now.Wall)-2*heldRows {
+	if name.Tick < h.cfg.tick().At(h.now.Wall)-2*heldRows {
 		return nil
 	}
-	return declaring(name, 1, h.authors[0].body(name.Tick.Start().Add(time.Minute), 0, 0))
+	return declaring(name, 1, h.authors[0].body(h.cfg.tick().Start(name.Tick).Add(time.Minute), 0, 0))
 }
 
 // A boaster claims every cell of the grid, and each tick the next row. It answers nothing.
@@ -112,10 +112,10 @@ func (b *boaster) move() {
 	if !b.mayOffer(1) {
 		return
 	}
-	now := set.TickAt(b.now.Wall)
+	now := b.cfg.tick().At(b.now.Wall)
 	offer, all := &wire.Offer{Reset: b.next == 0, Cutoff: b.now.Wall}, firstCells(origins(b.cfg.Node))
 	// The rows that it adds in linkLife must not take it over wire.MaxRows.
-	for b.next = max(b.next, now-oldestRow+4); b.next <= now+2; b.next++ {
+	for b.next = max(b.next, now-b.cfg.oldestRow()+4); b.next <= now+2; b.next++ {
 		offer.Rows = append(offer.Rows, bluff(rowOf(b.cfg.Node, b.next), all))
 	}
 	if len(offer.Rows) > 0 {
@@ -141,7 +141,7 @@ func (s *stuffer) hear(message wire.Message) {
 }
 
 func (s *stuffer) move() {
-	tick, width := set.TickAt(s.now.Wall)+2, origins(s.cfg.Node)
+	tick, width := s.cfg.tick().At(s.now.Wall)+2, origins(s.cfg.Node)
 	if tick < s.next || !s.mayOffer(1) {
 		return
 	}
@@ -159,7 +159,7 @@ func (s *stuffer) move() {
 }
 
 // leechFor is long enough for a whole set to be offered, asked for and sent.
-const leechFor = 3 * set.TickLength
+const leechFor set.Ticks = 3
 
 // A leech pulls all that it is offered, twice whole and twice as digests, which count
 // as set encoding. Then it comes back as a peer that has nothing.
@@ -178,7 +178,7 @@ func (l *leech) hear(message wire.Message) {
 }
 
 func (l *leech) move() {
-	if l.age() > leechFor {
+	if l.age() > l.cfg.tick().Of(leechFor) {
 		l.hangUp()
 	}
 }

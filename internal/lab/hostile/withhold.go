@@ -2,7 +2,6 @@ package hostile
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/set"
@@ -11,8 +10,8 @@ import (
 var withholdAttacks = []*attack{
 	{name: "no-answer", rewrite: answering(ignore)},
 	{name: "empty-answer", rewrite: answering(omit)},
-	{name: "late-answer", rewrite: answering(delay(4 * set.TickLength))},
-	{name: "slow-answer", rewrite: answering(delay(set.TickLength / 2))},
+	{name: "late-answer", rewrite: answering(delay(4))},
+	{name: "slow-answer", rewrite: answering(delay(0.5))},
 	{name: "wrong-answer", rewrite: answering(substitute)},
 	{name: "no-proof", rewrite: dropProofs},
 }
@@ -36,9 +35,9 @@ func ignore(*traitor, *link, *wire.Segments) wire.Message { return nil }
 
 func omit(_ *traitor, _ *link, _ *wire.Segments) wire.Message { return new(wire.Segments) }
 
-func delay(by time.Duration) func(*traitor, *link, *wire.Segments) wire.Message {
+func delay(by set.Ticks) func(*traitor, *link, *wire.Segments) wire.Message {
 	return func(t *traitor, l *link, m *wire.Segments) wire.Message {
-		l.kept = append(l.kept, kept{m, t.now.Steady + by})
+		l.kept = append(l.kept, kept{m, t.now.Steady + t.cfg.tick().Of(by)})
 		return nil
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -34,6 +35,7 @@ const (
 // Builders observes one machine's builders.
 type Builders struct {
 	Network  item.Network
+	Tick     set.Cadence
 	Relays   int // in the network; builders are numbered after them
 	Verifier proof.System
 	Index    *scenario.Index
@@ -124,7 +126,7 @@ func (l *life) checkSpot(ctx context.Context, s spot) {
 		if err = coverage.UnmarshalBinary(encoded); err == nil {
 			err = coverage.Verify(s.id, l.Verifier)
 		}
-	} else if !denied(err) || l.Clock.Now()+record.Tick >= l.Expiry[s.number] {
+	} else if !denied(err) || l.Clock.Now()+record.At(l.Tick.Length()) >= l.Expiry[s.number] {
 		return
 	}
 	l.Recorder.SpotCheck(record.SpotCheck{Builder: l.builder, Item: s.number, At: l.Clock.Now(), Failure: text(err), Denied: denied(err)})

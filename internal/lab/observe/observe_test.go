@@ -62,7 +62,7 @@ func TestABuildersWordIsChecked(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	segment := fixture.Must(set.NewSegment(set.Name{Tick: set.TickAt(start)}, 0, body))
+	segment := fixture.Must(set.NewSegment(set.Name{Tick: set.DefaultCadence.At(start)}, 0, body))
 	own := &proof.Own{Segment: segment, Parts: []proof.Part{{IDs: segment.IDs(), Proof: itemProof}}, Secret: fixture.Key(0).Origin()}
 	honest := proof.Aggregate{Set: fixture.Must(set.Of(segment)), Cutoff: start}
 	honest.Proof = fixture.Must(n.Prover.Fold(proof.Fold{Own: own, Output: honest.Set, Cutoff: start}))
@@ -73,7 +73,7 @@ func TestABuildersWordIsChecked(t *testing.T) {
 		recorder := record.NewRecorder(record.Run{}, record.Machine{})
 		recorder.Started(1, 0)
 		b := &Builders{
-			Network: n.ID, Verifier: n.Prover, Index: items.Index(start), Expiry: []record.Time{120 * record.Second},
+			Network: n.ID, Tick: n.Genesis.Tick(), Verifier: n.Prover, Index: items.Index(start), Expiry: []record.Time{120 * record.Second},
 			Clock: record.NewClock(start), Recorder: recorder,
 		}
 		ctx, enough := context.WithTimeout(t.Context(), time.Minute)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/proof"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 // The prover's share of the estimate follows from its profile. The rest scales the
@@ -41,11 +40,11 @@ func estimate(plan *scenario.Plan) ([]float64, error) {
 		total += rate
 	}
 	carried := min(total, admitted*float64(plan.Network.RatedItemsPerS))
-	perTick := func(d time.Duration) float64 { return d.Seconds() / set.TickLength.Seconds() }
+	perTick := func(d time.Duration) float64 { return d.Seconds() / plan.Tick().Length().Seconds() }
 
 	// carrying is the cost of folding so many peers, with so many items a second in their sets.
 	carrying := func(peers int, items float64) float64 {
-		fold := profile.FoldCost(peers+1, int(hashesPerItem*items*set.TickLength.Seconds()))
+		fold := profile.FoldCost(peers+1, int(hashesPerItem*items*plan.Tick().Length().Seconds()))
 		// A tick's fold has one core: a prover that is too slow folds less.
 		proving := min(1, perTick(fold+time.Duration(peers)*profile.Check))
 		return idleCores + inputCores*float64(peers) + fullRelayCores*items/fullRate + proving

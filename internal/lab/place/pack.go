@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 // A group is nodes that may share machines with each other and with no others.
@@ -74,7 +73,7 @@ func (l *Layout) pack(g *group, plan *scenario.Plan) {
 		sign := 1.0
 		if plan.IsBuilder(n) {
 			sign = 0
-		} else if plan.Phase(n) >= set.TickLength/2 {
+		} else if plan.Phase(n) >= plan.Tick().Length()/2 {
 			sign = -1
 		}
 		fullness := func(h int) float64 {

@@ -195,7 +195,7 @@ func (c *columns) link(l, previous *Link) {
 	code(c, colLinkTime, &l.Up, previous.Up)
 	code(c, colLinkTime, &l.Down, previous.Down)
 	code(c, colLength, &l.ItemProofs, 0)
-	each(c, colProof, &l.Proofs, func(t, previous *Time) { code(c, colProof, t, *previous+Tick) })
+	each(c, colProof, &l.Proofs, func(t, previous *Time) { code(c, colProof, t, *previous+usualTick) })
 	for i := range l.Sets {
 		code(c, colSetTime, &l.Sets[i].At, 0)
 		code(c, colSetBytes, &l.Sets[i].Bytes, previous.Sets[i].Bytes)
@@ -241,7 +241,7 @@ func (c *columns) coverage(cov *Coverage, l *layout) {
 		}
 		code(c, colRank, &r.rank, predicted)
 		if c.check(r.rank > 0 && r.rank <= len(moments)) {
-			predicted, _ = slices.BinarySearch(moments, moments[r.rank-1]+Tick)
+			predicted, _ = slices.BinarySearch(moments, moments[r.rank-1]+usualTick)
 		}
 	})
 	if c.reading && c.err == nil {

@@ -35,9 +35,9 @@ func busyBuilder(t *testing.T) (rec *Recorder, segments int) {
 	rec.Started(200, -Second)
 	rng, covered := rand.New(rand.NewPCG(1, 2)), map[[2]int32]Time{}
 	for s := range plan.Sends() {
-		name := [2]int32{int32(At(s.At) / Tick), s.Relay}
+		name := [2]int32{int32(At(s.At) / usualTick), s.Relay}
 		if covered[name] == 0 {
-			covered[name] = Time(name[0]+2)*Tick + 5*Time(rng.IntN(200))
+			covered[name] = Time(name[0]+2)*usualTick + 5*Time(rng.IntN(200))
 		}
 		if s.Defect == scenario.Valid {
 			rec.Covered(200, covered[name], []int32{s.Item})

@@ -19,11 +19,11 @@ type Time int32
 // Never is the time of something that was not seen to happen.
 const Never Time = math.MaxInt32
 
-// Tick and Second are lengths of time.
-const (
-	Tick   = Time(set.TickLength / time.Millisecond)
-	Second = Time(1000)
-)
+// Second is a length of time.
+const Second = Time(1000)
+
+// usualTick only helps to predict times, so that a record is small.
+const usualTick = Time(set.DefaultTick / time.Millisecond)
 
 // At converts a time of the plan, rounding down. scenario.Never becomes Never.
 func At(d time.Duration) Time { return Time(min(d.Milliseconds(), int64(Never))) }

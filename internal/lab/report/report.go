@@ -10,9 +10,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // WriteJSON writes the whole result, one top-level key to a line.
@@ -69,6 +71,9 @@ func setting(r *audit.Result) string {
 	where := "simulated"
 	if r.Mode == record.Processes {
 		where = "real processes on " + plural(r.Machines, "machine")
+	}
+	if tick := time.Duration(r.TickMs) * time.Millisecond; tick > set.DefaultTick {
+		where += fmt.Sprint(", a tick of ", tick)
 	}
 	return fmt.Sprintf("%s and %s, %s, stand-in prover at the %q profile", plural(r.Relays, "relay"), plural(r.Builders, "builder"), where, r.Prover)
 }

@@ -57,7 +57,7 @@ func (m *machine) newSession(start item.Time) *session {
 	}
 	if slices.ContainsFunc(m.here.Nodes, m.Plan.IsBuilder) {
 		s.builders = &observe.Builders{
-			Network: m.genesis.Network(), Relays: m.Plan.Network.Relays, Verifier: m.prover,
+			Network: m.genesis.Network(), Tick: m.genesis.Tick(), Relays: m.Plan.Network.Relays, Verifier: m.prover,
 			Index: m.items.Index(start), Clock: s.clock, Recorder: s.recorder,
 		}
 		for send := range m.Plan.Sends() {

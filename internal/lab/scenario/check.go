@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -85,7 +86,10 @@ func (c *checker) checkNetwork(n Network) {
 	c.require(err == nil, "network.prover", "is unknown (%v)", err)
 	within(c, "network.rated_items_per_s", n.RatedItemsPerS, 1, maxSends)
 	within(c, "network.block_interval", n.BlockInterval.Duration, 0, maxTime)
-	within(c, "network.fold_ms", n.FoldMs, 0, genesis.MaxFoldMs)
+	tick := cmp.Or(n.Tick.Duration, set.DefaultTick)
+	within(c, "network.tick", tick, genesis.ShortestTick, genesis.LongestTick)
+	c.require(tick%time.Millisecond == 0, "network.tick", "is %v, which is not whole milliseconds", tick)
+	within(c, "network.fold_ms", n.FoldMs, 0, set.Cadence(tick).Of(genesis.Delivery).Milliseconds())
 	within(c, "network.pool_items", n.PoolItems, 0, maxSends)
 	within(c, "network.keep_batches", n.KeepBatches, 0, maxSends)
 	if n.RoundTrip != nil {

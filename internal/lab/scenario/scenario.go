@@ -7,8 +7,11 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Scenario is a checked scenario file, with defaults filled in.
@@ -33,6 +36,7 @@ type Network struct {
 	FanIn          int        `toml:"fan_in"`
 	Prover         string     `toml:"prover"`
 	RatedItemsPerS int        `toml:"rated_items_per_s"`
+	Tick           Duration   `toml:"tick"`           // zero: 500 ms
 	BlockInterval  Duration   `toml:"block_interval"` // zero: no chain
 	RoundTrip      []Duration `toml:"round_trip"`     // empty, or least and most
 	PoolItems      int        `toml:"pool_items"`     // zero: the nodes' default
@@ -43,6 +47,11 @@ type Network struct {
 
 // Nodes counts relays and builders. Relays are numbered first.
 func (n Network) Nodes() int { return n.Relays + n.Builders }
+
+// Tick is the length of the network's tick.
+func (s *Scenario) Tick() set.Cadence {
+	return cmp.Or(set.Cadence(s.Network.Tick.Duration), set.DefaultCadence)
+}
 
 // HasChain reports whether the builders finalize batches.
 func (n Network) HasChain() bool { return n.BlockInterval.Duration > 0 }

@@ -123,7 +123,7 @@ func (c *consensus) vet(e core.Proposed, sealed time.Duration) {
 		return
 	}
 	arrived := wallAt(c.now + c.plan.Condition(c.builder(c.turn), c.now).Delay + leg)
-	if (chain.Proposal{Block: draft.Block, Round: c.round, Arrived: arrived}).Timely() {
+	if (chain.Proposal{Block: draft.Block, Round: c.round, Arrived: arrived}).Timely(c.genesis.Tick()) {
 		c.attempt++
 		c.after(agreementLegs*leg+time.Duration(draft.Head.Items)*vetPerItem, func() { c.finalize(draft, sealed) })
 	}

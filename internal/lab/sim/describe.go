@@ -17,42 +17,42 @@ import (
 const longestList = 12
 
 // describe puts a value on one line. It leaves out zero fields, and shows times and ticks from the run's time 0.
-func describe(what any) string { return describeTyped(reflect.ValueOf(what)) }
+func (w *world) describe(what any) string { return w.describeTyped(reflect.ValueOf(what)) }
 
-func describeTyped(v reflect.Value) string {
+func (w *world) describeTyped(v reflect.Value) string {
 	if s := reflect.Indirect(v); s.Kind() == reflect.Struct {
-		return s.Type().Name() + describeValue(v)
+		return s.Type().Name() + w.describeValue(v)
 	}
-	return describeValue(v)
+	return w.describeValue(v)
 }
 
-func describeValue(v reflect.Value) string {
+func (w *world) describeValue(v reflect.Value) string {
 	if !v.IsValid() || v.Kind() == reflect.Pointer && v.IsNil() {
 		return "nil"
 	}
 	if v.CanInterface() {
-		if text, known := describeKnown(v.Interface()); known {
+		if text, known := w.describeKnown(v.Interface()); known {
 			return text
 		}
 	}
 	switch v.Kind() {
 	case reflect.Interface:
-		return describeTyped(v.Elem())
+		return w.describeTyped(v.Elem())
 	case reflect.Pointer:
-		return describeValue(v.Elem())
+		return w.describeValue(v.Elem())
 	case reflect.Struct:
-		return describeFields(v)
+		return w.describeFields(v)
 	case reflect.Slice, reflect.Array:
 		if v.Type().Elem().Kind() == reflect.Uint8 {
 			return fmt.Sprintf("(%d bytes)", v.Len())
 		}
-		return describeList(v.Len(), func(i int) string { return describeValue(v.Index(i)) })
+		return describeList(v.Len(), func(i int) string { return w.describeValue(v.Index(i)) })
 	}
 	return fmt.Sprint(v)
 }
 
-func describeKnown(value any) (text string, known bool) {
-	firstTick := set.TickAt(wallAt(0))
+func (w *world) describeKnown(value any) (text string, known bool) {
+	firstTick := w.genesis.Tick().At(wallAt(0))
 	switch v := value.(type) {
 	case item.Time:
 		return v.Sub(wallAt(0)).String(), true
@@ -80,12 +80,12 @@ func describeKnown(value any) (text string, known bool) {
 }
 
 // describeFields shows only numbers and flags of a private field: the rest may be a machine's whole state.
-func describeFields(v reflect.Value) string {
+func (w *world) describeFields(v reflect.Value) string {
 	var fields []string
 	for field, value := range v.Fields() {
 		simple := value.Kind() <= reflect.Float64
 		if shown := field.IsExported() && value.Kind() != reflect.Func || simple; shown && (!value.IsZero() || field.Name == "Peer") {
-			fields = append(fields, field.Name+":"+describeValue(value))
+			fields = append(fields, field.Name+":"+w.describeValue(value))
 		}
 	}
 	return "{" + strings.Join(fields, " ") + "}"

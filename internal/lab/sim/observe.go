@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -60,7 +59,7 @@ func (w *world) numbersOf(s *set.Segment) []int32 {
 
 // spotCheck asks for the evidence behind a segment's longest-lived item, and verifies it.
 func (p *process) spotCheck(s *set.Segment) {
-	if s.Expiry() <= wallAt(p.now+item.MinLifetime) {
+	if s.Expiry() <= wallAt(p.now+p.genesis.MinLifetime()) {
 		return
 	}
 	for _, body := range s.Items() {

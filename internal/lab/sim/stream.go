@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 // A message goes the way that it does in package p2p:
@@ -190,7 +189,7 @@ func (s *socket) passes(f frame) bool {
 			return false
 		}
 		if p.spaced {
-			p.soonestProof[s.peer()] = max(soonest+set.TickLength, steady+p2p.SpacingMargin)
+			p.soonestProof[s.peer()] = max(soonest+s.process.genesis.Tick().Length(), steady+p2p.SpacingMargin)
 		}
 	}
 	return true
@@ -199,7 +198,7 @@ func (s *socket) passes(f frame) bool {
 func (s *socket) holdBack(f frame) {
 	s.host.note("the link holds back a proof to %d for a tick", s.peer())
 	s.early = &f
-	s.process.timer(set.TickLength, func() {
+	s.process.timer(s.process.genesis.Tick().Length(), func() {
 		if s.early == &f {
 			s.early, s.unsent = nil, s.unsent+f.size()
 			s.queue = fifo[frame]{items: append([]frame{f}, s.queue.items[s.queue.head:]...)}

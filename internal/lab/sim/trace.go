@@ -40,7 +40,7 @@ func (h *host) traced() bool {
 // trace notes an event or an effect, with a remark on what it took.
 func (h *host) trace(arrow string, what any, format string, args ...any) {
 	if item := h.options.Tracing.Item; item == nil || h.carries(what, *item) {
-		text := fmt.Sprintf("%11.6f %-12s %s %s  %s", h.now.Seconds(), h.genesis.Describe(h.node), arrow, describe(what), fmt.Sprintf(format, args...))
+		text := fmt.Sprintf("%11.6f %-12s %s %s  %s", h.now.Seconds(), h.genesis.Describe(h.node), arrow, h.describe(what), fmt.Sprintf(format, args...))
 		h.lines = append(h.lines, traceLine{h.now, strings.TrimSpace(text)})
 	}
 }

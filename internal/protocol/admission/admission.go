@@ -93,7 +93,7 @@ func NewGate(g *genesis.Genesis, self genesis.Node) *Gate {
 		self:     self,
 		rated:    g.RatedPerTick(),
 		share:    g.RatedPerTick() / relays,
-		headroom: max(g.RatedPerTick(), leastSurge*set.TickLength.Seconds()) / relays,
+		headroom: max(g.RatedPerTick(), leastSurge*set.DefaultTick.Seconds()) / relays,
 		lag:      set.Tick(max(2, math.Round(math.Log(relays)/math.Log(5)))),
 		sparsest: set.Tick(min(math.Ceil(relays/g.RatedPerTick()), history)),
 		demands:  make([]float64, len(g.Relays)),
@@ -111,7 +111,7 @@ func NewGate(g *genesis.Genesis, self genesis.Node) *Gate {
 
 // Room returns how many items may be accepted now.
 func (g *Gate) Room(now time.Duration) int {
-	g.tokens = min(g.depth(), g.tokens+g.rate*float64(now-g.filledAt)/float64(set.TickLength))
+	g.tokens = min(g.depth(), g.tokens+g.rate*float64(now-g.filledAt)/float64(set.DefaultTick))
 	g.filledAt = now
 	return int(g.tokens)
 }
@@ -146,7 +146,7 @@ func (g *Gate) Declare() uint16 {
 }
 
 // Allowance is what the relay may accept, in items a second.
-func (g *Gate) Allowance() float64 { return g.rate / set.TickLength.Seconds() }
+func (g *Gate) Allowance() float64 { return g.rate / set.DefaultTick.Seconds() }
 
 // Observe notes a segment that has been proven, the relay's own included.
 func (g *Gate) Observe(s *set.Segment) {

@@ -51,7 +51,7 @@ func (t *town) run(ticks int, rate func(relay int) float64) (accepted, refused [
 		for r, g := range t.gates {
 			taken := 0
 			for at := t.random.ExpFloat64() / rate(r); at < 1; at += t.random.ExpFloat64() / rate(r) {
-				if g.Open(time.Duration((float64(t.tick-fixture.Tick) + at) * float64(set.TickLength))) {
+				if g.Open(time.Duration((float64(t.tick-fixture.Tick) + at) * float64(set.DefaultTick))) {
 					g.Take()
 					taken++
 				} else {

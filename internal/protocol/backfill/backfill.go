@@ -25,10 +25,10 @@ import (
 const (
 	// A row is announced from announceAge, when most of it has come and one bitmap says it all.
 	// From dueAge, the mesh has brought 99 cells in 100, and there is still time for a patch.
-	announceAge = 2
-	dueAge      = 3 * set.TickLength
+	announceAge           = 2
+	dueAge      set.Ticks = 3
 	// patience is how long one builder has to deliver before another is asked too.
-	patience = set.TickLength
+	patience set.Ticks = 1
 	// maxAsked is how many builders are asked at once, for different cells.
 	maxAsked = 4
 )
@@ -113,13 +113,15 @@ func (b *Backfill) Have(peer *peers.Peer, have *wire.Have, at item.Time) (due bo
 	for _, cells := range have.Rows {
 		if news := b.news(cells); news != nil {
 			m.has[cells.RowID] = m.has[cells.RowID].Or(news)
-			due = due || isDue(cells.RowID, at)
+			due = due || b.isDue(cells.RowID, at)
 		}
 	}
 	return due
 }
 
-func isDue(id set.RowID, at item.Time) bool { return id.Tick.Start().Add(dueAge) <= at }
+func (b *Backfill) isDue(id set.RowID, at item.Time) bool {
+	return b.g.Tick().Start(id.Tick).Add(b.g.Tick().Of(dueAge)) <= at
+}
 
 func (b *Backfill) news(cells wire.Cells) set.Bitmap {
 	if !b.pool.Current(cells.RowID) {
@@ -140,7 +142,7 @@ func (b *Backfill) due(m *member, at item.Time) (rows []wire.Cells) {
 		switch news := b.news(wire.Cells{RowID: id, Origins: origins}); {
 		case news == nil:
 			delete(m.has, id)
-		case isDue(id, at):
+		case b.isDue(id, at):
 			rows = append(rows, wire.Cells{RowID: id, Origins: news})
 		}
 	}
@@ -166,7 +168,7 @@ func (b *Backfill) Ask(now time.Duration, at item.Time, builders []*peers.Peer) 
 	slices.SortStableFunc(builders, func(p, q *peers.Peer) int { return cmp.Compare(b.member(p).misses, b.member(q).misses) })
 	for _, peer := range builders {
 		m := b.member(peer)
-		if asking >= maxAsked || now-m.askedAt < patience && m.askedAt != 0 {
+		if asking >= maxAsked || now-m.askedAt < b.g.Tick().Of(patience) && m.askedAt != 0 {
 			continue
 		}
 		if want := b.want(m, at, awaited, peer.Room()); want != nil {
@@ -184,7 +186,7 @@ func (b *Backfill) awaits(m *member, now time.Duration) bool {
 		return false
 	case !slices.ContainsFunc(m.asked, func(cells wire.Cells) bool { return b.news(cells) != nil }):
 		m.misses = 0
-	case now-m.askedAt < patience:
+	case now-m.askedAt < b.g.Tick().Of(patience):
 		return true
 	default:
 		m.misses++
@@ -229,5 +231,5 @@ func (b *Backfill) Serve(now time.Duration, peer *peers.Peer) map[set.RowID]set.
 // Proven notes that a patch is done. Patches are a tick apart on average, and never less than half of one.
 func (b *Backfill) Proven(now time.Duration, peer *peers.Peer) {
 	m := b.member(peer)
-	m.proving, m.nextPatch = false, max(m.nextPatch, now-set.TickLength/2)+set.TickLength
+	m.proving, m.nextPatch = false, max(m.nextPatch, now-b.g.Tick().Length()/2)+b.g.Tick().Length()
 }

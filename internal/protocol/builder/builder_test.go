@@ -133,7 +133,7 @@ func TestAProofWithAFutureCutoffCoversNothing(t *testing.T) {
 		}
 		return e
 	}
-	whole := s.Aggregate(s.Segment(set.TickAt(s.Time()), 0, 1))
+	whole := s.Aggregate(s.Segment(set.DefaultCadence.At(s.Time()), 0, 1))
 	cutoff := s.Time().Add(time.Hour)
 	denial := fixture.Must(s.Prover.Fold(proof.Fold{Inputs: []proof.Input{whole.Input()}, Output: whole.Set, Cutoff: cutoff}))
 	s.Kill(1)

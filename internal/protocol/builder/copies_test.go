@@ -18,7 +18,7 @@ import (
 func TestAnItemIsKnownWhileAnyCopyIsHeld(t *testing.T) {
 	const liar = relays - 1
 	s := stage.New(fixture.NewNetwork(relays, "free"))
-	a := proof.Aggregate{Set: fixture.Must(set.Of(s.Segment(set.TickAt(s.Time())-242, liar, 0))), Cutoff: fixture.Now}
+	a := proof.Aggregate{Set: fixture.Must(set.Of(s.Segment(set.DefaultCadence.At(s.Time())-242, liar, 0))), Cutoff: fixture.Now}
 	a.Proof = fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())
 	offer := publish.NewSender(set.Salt{1}).Whole(a.Set, a.Cutoff)
 	offer.Pushed = slices.Collect(a.Set.Segments())

@@ -38,7 +38,7 @@ func (b *Builder) propose(e core.Propose) {
 	gathering := b.gather()
 	limits := chain.LimitsOf(b.cfg.Genesis)
 	waiting := b.mesh.Page(set.Name{}, math.MaxInt)
-	ripe := set.TickAt(b.mesh.Time()) - ripeTicks
+	ripe := b.cfg.Genesis.Tick().At(b.mesh.Time()) - ripeTicks
 	drafting := time.Duration(min(b.mesh.Pending(), limits.Items)) * chain.DraftTime
 	at := b.mesh.Time().Add(b.mesh.FoldTime(len(gathering.Inputs)) + drafting) // when the block should go out
 	b.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {

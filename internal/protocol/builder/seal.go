@@ -21,7 +21,7 @@ const (
 	maxQueued  = 8
 	// staleAfter is how late a seal may finish. With the clock's tolerance it
 	// keeps a batch's time within two ticks of its sealing, even across a pause.
-	staleAfter = set.TickLength
+	staleAfter set.Ticks = 1
 )
 
 // sealer seals one batch at a time.
@@ -198,7 +198,7 @@ func (b *Builder) sealed(e sealed) {
 		b.finish(nil, core.RefuseForProver(e.err))
 	case e.err != nil: // the inputs were verified, and reach every segment
 		panic(fmt.Sprint("builder: sealing failed: ", e.err))
-	case off.Abs() > staleAfter || !b.mesh.Clock().Trusted():
+	case off.Abs() > b.cfg.Genesis.Tick().Of(staleAfter) || !b.mesh.Clock().Trusted():
 		b.finish(nil, core.Refuse(core.CodeProverBusy, "the seal ended %v from the batch's time; try again", off))
 	default:
 		for _, c := range e.taken {

@@ -3,8 +3,6 @@ package credit
 import (
 	"math"
 	"time"
-
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Gate holds a relay to its own credit. It is a token bucket.
@@ -121,7 +119,7 @@ func (g *Gate) Refused() {
 func (g *Gate) Room() int { return int(max(0, g.tokens)) }
 
 func (g *Gate) room(steady time.Duration) int {
-	g.tokens = min(g.depth, g.tokens+g.rate*float64(steady-g.filledAt)/float64(set.TickLength))
+	g.tokens = min(g.depth, g.tokens+g.rate*float64(steady-g.filledAt)/float64(g.ledger.cadence.Length()))
 	g.filledAt = steady
 	return int(max(0, g.tokens))
 }
@@ -140,7 +138,7 @@ func (g *Gate) Declare() uint16 {
 func (g *Gate) Depth() int { return int(g.depth) }
 
 // Allowance is what the relay may go on accepting, in items a second.
-func (g *Gate) Allowance() float64 { return g.rate / set.TickLength.Seconds() }
+func (g *Gate) Allowance() float64 { return g.rate / g.ledger.cadence.Length().Seconds() }
 
 // Overloaded reports whether the relay believes that its shard is offered more than its part of the rating.
 func (g *Gate) Overloaded() bool { return g.ledger.overloaded() && !g.ledger.behind }

@@ -37,6 +37,7 @@ type Situation struct {
 
 // Ledger is one shard's demand and credit, as one node sees them. Rates are weights a tick.
 type Ledger struct {
+	cadence                  set.Cadence
 	equalPart, ceiling, pool float64
 	overbooking              float64
 
@@ -65,6 +66,7 @@ type Ledger struct {
 func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 	size, shards := g.ShardSize(shard), float64(g.ShardCount())
 	l := &Ledger{
+		cadence:   g.Tick(),
 		equalPart: g.RatedPerTick() / shards,
 		ceiling:   weigh(g.SegmentCeiling(), g.SegmentCeiling()*item.MaxSize),
 		pool:      float64(g.PoolLimit()) / shards,

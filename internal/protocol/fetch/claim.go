@@ -173,7 +173,7 @@ func (f *Fetcher) Checked(e Checked) {
 
 // usable is false while a claim's cutoff is in the future. It is true all the same,
 // but it covers none of the items that expire before then.
-func (f *Fetcher) usable(c *Claim) bool { return c.cutoff <= f.time.Add(set.TickLength) }
+func (f *Fetcher) usable(c *Claim) bool { return c.cutoff <= f.time.Add(f.g.Tick().Length()) }
 
 // harvest opens those rows of a source's verified claims that hold something
 // wanted and have nothing missing, youngest first. What they hold becomes live.

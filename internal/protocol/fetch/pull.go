@@ -27,9 +27,9 @@ const (
 
 	// A pull is late after a margin and a usual reply time. That follows the median
 	// peer, which a minority can't stretch, and which our own slowness does.
-	patienceMargin = 150 * time.Millisecond
-	longRoundTrip  = 300 * time.Millisecond
-	mostPatience   = 3 * set.TickLength
+	patienceMargin           = 150 * time.Millisecond
+	longRoundTrip            = 300 * time.Millisecond
+	mostPatience   set.Ticks = 3
 )
 
 // pull is a request that has not been answered.
@@ -65,9 +65,9 @@ func (f *Fetcher) firstAsk(s *source) int {
 func (f *Fetcher) patience(s *source, p *pull) time.Duration {
 	usual := max(2*f.median, min(cmp.Or(s.replyTime, longRoundTrip), longRoundTrip))
 	if !p.fresh {
-		return 2 * (patienceMargin + min(usual+longRoundTrip, mostPatience))
+		return 2 * (patienceMargin + min(usual+longRoundTrip, f.g.Tick().Of(mostPatience)))
 	}
-	return patienceMargin + min(usual, mostPatience)
+	return patienceMargin + min(usual, f.g.Tick().Of(mostPatience))
 }
 
 // pull asks a source for the missing cells that nobody better has been asked for, youngest first.

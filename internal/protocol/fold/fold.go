@@ -26,9 +26,9 @@ import (
 const (
 	// A relay's fold must leave its proof time to cross a link before its peers tick,
 	// half a tick later. In lockstep they tick a whole one later. A builder's has no such turn to catch.
-	relayTime    = set.TickLength * 2 / 5
-	lockstepTime = set.TickLength * 8 / 10
-	builderTime  = set.TickLength * 7 / 10
+	relayTime    set.Ticks = 0.4
+	lockstepTime set.Ticks = 0.8
+	builderTime  set.Ticks = 0.7
 	// leastInputs lets any prover make progress: the last aggregate, one peer's, and one part.
 	leastInputs = 3
 	// A builder folds only to let covers go. Any feed has nearly all of its shard that is a few ticks old.
@@ -104,15 +104,16 @@ func (f *Folder) Time(inputs int) time.Duration {
 }
 
 func (f *Folder) allowed() time.Duration {
-	switch g := f.cfg.Genesis; {
+	g := f.cfg.Genesis
+	switch {
 	case !g.IsRelay(f.cfg.Self):
-		return builderTime
+		return g.Tick().Of(builderTime)
 	case g.FoldMs > 0:
 		return time.Duration(g.FoldMs) * time.Millisecond
 	case g.Lockstep:
-		return lockstepTime
+		return g.Tick().Of(lockstepTime)
 	}
-	return relayTime
+	return g.Tick().Of(relayTime)
 }
 
 // Budget is how many inputs one tick's fold may have.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -33,7 +32,7 @@ type witness struct {
 }
 
 func newWitness(h *Follower) witness {
-	return witness{stallTicks: lateTicks + stallBlocks*uint64(h.genesis.BlockInterval()/set.TickLength+1)}
+	return witness{stallTicks: lateTicks + stallBlocks*uint64(h.genesis.BlockInterval()/h.genesis.Tick().Length()+1)}
 }
 
 // NotReady says why the node can't tell what is final, or returns "". It lasts until the node is restarted.

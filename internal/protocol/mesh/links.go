@@ -16,9 +16,9 @@ import (
 const (
 	// A link that comes up within lastWelcome of the next tick waits for it. Were this
 	// process held up for a moment, this tick's proof would leave in that one.
-	lastWelcome = set.TickLength / 4
+	lastWelcome set.Ticks = 0.25
 	// judgedAfter gives a new input time to describe its set and to prove it.
-	judgedAfter = 4 * set.TickLength
+	judgedAfter set.Ticks = 4
 )
 
 func (m *Mesh) connected(node genesis.Node) {
@@ -63,7 +63,7 @@ func (m *Mesh) resubscribe() (changed []*peers.Peer) {
 func (m *Mesh) tickLinks() {
 	m.peers.Tick()
 	for _, p := range m.peers.Linked() {
-		if p.IsRelay() && p.Subscribed && m.now.Steady-p.SubscribedAt >= judgedAfter {
+		if p.IsRelay() && p.Subscribed && m.now.Steady-p.SubscribedAt >= m.cadence.Of(judgedAfter) {
 			p.Judge(m.fetcher.Judge(p.Node, m.Row()))
 		}
 	}
@@ -137,7 +137,7 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 		m.announce(p)
 	}
 	if m.isRelay() {
-		m.publisher.Heard(p, m.UntilTick() > lastWelcome)
+		m.publisher.Heard(p, m.UntilTick() > m.cadence.Of(lastWelcome))
 	}
 }
 

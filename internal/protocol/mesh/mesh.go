@@ -36,7 +36,7 @@ const (
 	// phaseSlack is how far ticks may stray from their phase.
 	phaseSlack = 25 * time.Millisecond
 	// stallAfter is the gap between steps that means this process was not running.
-	stallAfter = set.TickLength
+	stallAfter set.Ticks = 1
 )
 
 // Role is the relay or builder that a mesh works for. Its methods may call the mesh.
@@ -55,6 +55,7 @@ type Role interface {
 type Mesh struct {
 	cfg     core.Config
 	role    Role
+	cadence set.Cadence
 	phase   time.Duration
 	effects []core.Effect
 
@@ -84,7 +85,7 @@ func New(cfg core.Config, role Role) *Mesh {
 	if shape == nil {
 		shape = overlay.NewLayout(g)
 	}
-	m := &Mesh{cfg: cfg, role: role, phase: shape.Phase(cfg.Self), pool: pool.New(g), shards: newShards(cfg)}
+	m := &Mesh{cfg: cfg, role: role, cadence: g.Tick(), phase: shape.Phase(cfg.Self), pool: pool.New(g), shards: newShards(cfg)}
 	m.peers = peers.NewTable(g, shape, cfg.Self, m.Emit, m.unlinked)
 	m.fetcher = fetch.New(g, m.pool, len(m.carried), owner{m})
 	m.folder = fold.New(cfg, m.pool)
@@ -106,13 +107,13 @@ func (m *Mesh) Advance(now core.Now) {
 		m.tickAt = now.Steady - m.pastPhase(now.Steady)
 		m.provenAt = m.tickAt
 	}
-	if starting || stalled <= stallAfter {
+	if starting || stalled <= m.cadence.Of(stallAfter) {
 		stalled = 0
 	}
 	m.peers.Advance(now.Steady, stalled)
 	m.fetcher.Advance(now.Steady, m.Time(), stalled)
-	m.pool.Advance(set.TickAt(m.Time()))
-	if starting || stalled > behindAfter {
+	m.pool.Advance(m.cadence.At(m.Time()))
+	if starting || stalled > m.cadence.Of(behindAfter) {
 		m.fallBehind()
 	}
 }
@@ -120,14 +121,14 @@ func (m *Mesh) Advance(now core.Now) {
 // pastPhase is how long after the node's phase, by its own time, a moment is.
 func (m *Mesh) pastPhase(steady time.Duration) time.Duration {
 	phased := m.clock.At(steady).Add(-m.phase)
-	return phased.Sub(set.TickAt(phased).Start())
+	return phased.Sub(m.cadence.Start(m.cadence.At(phased)))
 }
 
 // keepPhase brings the ticks back in step after the clock has been corrected.
 // It only ever lengthens a tick: a short one could put two proofs in one.
 func (m *Mesh) keepPhase() {
-	if past := m.pastPhase(m.tickAt); phaseSlack < past && past < set.TickLength-phaseSlack {
-		m.tickAt += min(set.TickLength-past, 2*phaseSlack)
+	if past := m.pastPhase(m.tickAt); phaseSlack < past && past < m.cadence.Length()-phaseSlack {
+		m.tickAt += min(m.cadence.Length()-past, 2*phaseSlack)
 	}
 }
 
@@ -173,8 +174,8 @@ func (m *Mesh) Effects() []core.Effect {
 
 // wake does a tick's work if one is due. Ticks that were missed are not made up for.
 func (m *Mesh) wake() {
-	if elapsed := m.now.Steady - m.tickAt; elapsed >= set.TickLength {
-		m.tickAt += elapsed.Truncate(set.TickLength)
+	if elapsed := m.now.Steady - m.tickAt; elapsed >= m.cadence.Length() {
+		m.tickAt += elapsed.Truncate(m.cadence.Length())
 		m.tick()
 		m.keepPhase()
 	} else {
@@ -183,7 +184,7 @@ func (m *Mesh) wake() {
 	m.fetcher.Chase()
 	m.fillGaps()
 	m.checkCaughtUp()
-	const period = set.TickLength / wakesPerTick
+	period := m.cadence.Length() / wakesPerTick
 	m.Emit(core.WakeAt{Steady: m.tickAt + (m.now.Steady - m.tickAt).Truncate(period) + period})
 }
 
@@ -218,13 +219,13 @@ func (m *Mesh) Time() item.Time { return m.clock.At(m.now.Steady) }
 func (m *Mesh) Clock() *clock.Clock { return &m.clock }
 
 // Row is the tick in which the node's current tick began.
-func (m *Mesh) Row() set.Tick { return set.TickAt(m.clock.At(m.tickAt)) }
+func (m *Mesh) Row() set.Tick { return m.cadence.At(m.clock.At(m.tickAt)) }
 
 // Ticks counts the node's ticks since it started.
 func (m *Mesh) Ticks() uint64 { return m.ticks }
 
 // UntilTick is the time left before the next tick.
-func (m *Mesh) UntilTick() time.Duration { return m.tickAt + set.TickLength - m.now.Steady }
+func (m *Mesh) UntilTick() time.Duration { return m.tickAt + m.cadence.Length() - m.now.Steady }
 
 // Pending counts the items in live segments.
 func (m *Mesh) Pending() int { return m.pool.Total().Items }

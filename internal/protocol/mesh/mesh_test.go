@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
@@ -14,7 +16,6 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
-	"pgregory.net/rapid"
 )
 
 func newStage(relays int) *stage.Stage { return stage.New(fixture.NewNetwork(relays, "free")) }
@@ -148,7 +149,7 @@ func TestRivalSegmentsDoNotHoldUpTheirRow(t *testing.T) {
 	const relays, liar = 8, 7
 	s := newStage(relays)
 	s.Submit(0, s.Body(0))
-	tick := set.TickAt(s.Time())
+	tick := set.DefaultCadence.At(s.Time())
 	for victim := range liar {
 		// Each relay is told of its own version of the liar's segments, in every row that the item might be in.
 		a := s.Aggregate(s.Segment(tick-1, liar, 100+victim), s.Segment(tick, liar, 200+victim), s.Segment(tick+1, liar, 300+victim))

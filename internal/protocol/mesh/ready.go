@@ -10,11 +10,11 @@ import (
 
 const (
 	// behindAfter is the stall after which a node's view is too old to act on.
-	behindAfter = 4 * set.TickLength
+	behindAfter set.Ticks = 4
 	// A node has caught up when it holds what half of its inputs hold. After catchUpPatience
 	// one will do, and those that have had as long to prove something and haven't no longer
 	// count. So liars can't keep it waiting, unless it knows that it has forgotten something.
-	catchUpPatience = 6 * set.TickLength
+	catchUpPatience set.Ticks = 6
 )
 
 // catchUp is the state of a node that has started, stalled or been cut off.
@@ -71,7 +71,7 @@ func (m *Mesh) behindIn(shard int) bool {
 		}
 	}
 	alone := m.isRelay() && m.cfg.Genesis.ShardSize(shard) == 1
-	if m.now.Steady-m.catching.since < catchUpPatience && !alone {
+	if m.now.Steady-m.catching.since < m.cadence.Of(catchUpPatience) && !alone {
 		return level == 0 || 2*level < inputs
 	}
 	return level == 0 && inputs > 0
@@ -80,12 +80,12 @@ func (m *Mesh) behindIn(shard int) bool {
 // levelInputs counts the inputs in a shard, and those of them of which we have
 // all that they held at some moment since we fell behind.
 func (m *Mesh) levelInputs(shard int) (inputs, level int) {
-	since := m.clock.At(m.catching.since).Add(-set.TickLength)
+	since := m.clock.At(m.catching.since).Add(-m.cadence.Length())
 	for _, p := range m.peers.Linked() {
 		if !p.IsRelay() || m.shardOf(p.Node) != shard || !p.Subscribed || p.Beat != nil && !p.Heard() {
 			continue
 		}
-		if m.now.Steady-max(p.SubscribedAt, m.catching.since) >= catchUpPatience && !m.fetcher.Trusted(p.Node) && !m.forgotten() {
+		if m.now.Steady-max(p.SubscribedAt, m.catching.since) >= m.cadence.Of(catchUpPatience) && !m.fetcher.Trusted(p.Node) && !m.forgotten() {
 			continue
 		}
 		if inputs++; p.Beat != nil && p.Beat.Time >= since && m.fetcher.Level(p.Node) {

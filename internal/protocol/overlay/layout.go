@@ -137,11 +137,11 @@ func Peers(g *genesis.Genesis, self genesis.Node) []genesis.Node { return NewLay
 func Phase(g *genesis.Genesis, self genesis.Node) time.Duration {
 	switch {
 	case g.IsRelay(self) && g.Lockstep:
-		return set.TickLength / 4
+		return g.Tick().Of(0.25)
 	case g.IsRelay(self):
-		return set.TickLength/4 + time.Duration(g.Seat(self).Origin%2)*set.TickLength/2
+		return g.Tick().Of(0.25 + set.Ticks(g.Seat(self).Origin%2)/2)
 	}
-	return time.Duration(g.Draw(genesis.Rings+1, self)%uint64(set.TickLength.Milliseconds())) * time.Millisecond
+	return time.Duration(g.Draw(genesis.Rings+1, self)%uint64(g.Tick().Length().Milliseconds())) * time.Millisecond
 }
 
 // Phase implements Shape.

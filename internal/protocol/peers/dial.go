@@ -12,11 +12,11 @@ import (
 const (
 	// dialPatience is how long a dial stands in for a link before the next
 	// candidate is tried too: a handshake over a long round trip.
-	dialPatience = set.TickLength * 7 / 5
+	dialPatience set.Ticks = 1.4
 	// Candidates near the front of a lane are dialled again every tick, because
 	// that is how a healed partition joins up. The rest are only substitutes.
-	nearRetry = set.TickLength * 9 / 10
-	farRetry  = 4 * set.TickLength
+	nearRetry set.Ticks = 0.9
+	farRetry  set.Ticks = 4
 	// A lane has up to spareDials in flight, and looks reach candidates ahead, beyond the
 	// links that it wants. With nine in ten relays gone, four lanes of 64 still find several.
 	spareDials = 7
@@ -88,12 +88,12 @@ func (t *Table) walk(lane overlay.Lane, calm, eclipsed bool) {
 		if d.refusals > 0 {
 			refusals, refusedAt = refusals+d.refusals, max(refusedAt, d.refusedAt)
 		}
-		rested := refusals == 0 || t.now-refusedAt >= set.TickLength/8<<min(refusals, maxDoublings+2)
+		rested := refusals == 0 || t.now-refusedAt >= t.cadence.Length()/8<<min(refusals, maxDoublings+2)
 		if rested && dials < lane.Want+spareDials && p.due(step <= lane.Want || !patient) {
 			d.active, d.at = true, t.now
 			t.emit(core.Dial{Peer: p.Node})
 		}
-		awaited := d.active && t.now-d.at < dialPatience
+		awaited := d.active && t.now-d.at < t.cadence.Of(dialPatience)
 		if awaited {
 			dials++
 		}
@@ -129,7 +129,7 @@ func (p *Peer) due(near bool) bool {
 	case !d.failed:
 		return true
 	case near:
-		return now-d.at >= nearRetry
+		return now-d.at >= p.table.cadence.Of(nearRetry)
 	}
-	return now-d.at >= farRetry
+	return now-d.at >= p.table.cadence.Of(farRetry)
 }

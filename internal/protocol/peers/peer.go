@@ -16,11 +16,11 @@ import (
 const (
 	// A peer is quiet when a beat is overdue, and a standby is woken then. It is silent after
 	// two. The link is kept until deadAfter, when a new connection would beat TCP's backoff.
-	quietAfter  = set.TickLength * 3 / 2
-	silentAfter = set.TickLength * 12 / 5
-	deadAfter   = 6 * set.TickLength
+	quietAfter  set.Ticks = 1.5
+	silentAfter set.Ticks = 2.4
+	deadAfter   set.Ticks = 6
 	// poorFor is how long a peer that was late or behind is taken as an input only for want of better.
-	poorFor = 12 * set.TickLength
+	poorFor set.Ticks = 12
 )
 
 // Health is how a link is doing.
@@ -71,11 +71,11 @@ type Link struct {
 // Health says how a linked peer is doing.
 func (p *Peer) Health() Health {
 	switch now := p.table.now; {
-	case now-p.heardAt > silentAfter || p.lagging:
+	case now-p.heardAt > p.table.cadence.Of(silentAfter) || p.lagging:
 		return Silent
 	case p.Beat == nil:
 		return New
-	case now-p.heardAt > quietAfter || now < p.poorUntil:
+	case now-p.heardAt > p.table.cadence.Of(quietAfter) || now < p.poorUntil:
 		return Poor
 	}
 	return Healthy
@@ -83,7 +83,7 @@ func (p *Peer) Health() Health {
 
 // Heard reports whether the peer is linked, and its messages are coming, however late.
 func (p *Peer) Heard() bool {
-	return p.Link != nil && p.Beat != nil && p.table.now-p.heardAt <= silentAfter
+	return p.Link != nil && p.Beat != nil && p.table.now-p.heardAt <= p.table.cadence.Of(silentAfter)
 }
 
 // Live reports whether they are coming soon enough to count on.
@@ -101,7 +101,7 @@ func (p *Peer) IsRelay() bool { return p.table.g.IsRelay(p.Node) }
 // Judge records whether an input is behind with its proofs, and whether it is late with its answers.
 func (p *Peer) Judge(behind, late bool) {
 	if p.behind, p.poorUntil = behind, 0; behind || late {
-		p.poorUntil = p.table.now + poorFor
+		p.poorUntil = p.table.now + p.table.cadence.Of(poorFor)
 	}
 }
 
@@ -126,15 +126,15 @@ var ErrTooOften = errors.New("sent more often than the protocol allows")
 // Hear notes a message from a linked peer, and fails if it is one too many.
 // Bursts are generous, because messages bunch up whenever either end or the path stalls.
 func (p *Peer) Hear(m wire.Message) error {
-	now, within := p.table.now, true
+	tick, now, within := p.table.cadence, p.table.now, true
 	p.heardAt = now
 	switch m.(type) {
 	case *wire.Beat, *wire.Have, *wire.Want:
-		within = p.beats.Spend(now, 1, 16, 512)
+		within = p.beats.Spend(tick, now, 1, 16, 512)
 	case *wire.Offer:
-		within = p.offers.Spend(now, 1, 1.1, 4*wire.MaxUnheardOffers)
+		within = p.offers.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
 	case *wire.Pull:
-		within = p.pulls.Spend(now, 1, wire.MaxPullsPerTick, 4*wire.MaxPullsPerTick)
+		within = p.pulls.Spend(tick, now, 1, wire.MaxPullsPerTick, 4*wire.MaxPullsPerTick)
 	case *wire.Proof:
 		p.ProofsIn++
 	}
@@ -147,7 +147,8 @@ func (p *Peer) Hear(m wire.Message) error {
 // HearBeat keeps a beat that came at a time of our clock.
 func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
 	p.Beat, p.BeatAt = b, p.table.now
-	p.lagging = b.Held > silentAfter || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-silentAfter)
+	late := p.table.cadence.Of(silentAfter)
+	p.lagging = b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late)
 	p.dial.failed, p.dial.refusals = false, 0
 }
 
@@ -158,8 +159,8 @@ type Bucket struct {
 }
 
 // Spend takes n tokens, and reports whether they were there.
-func (b *Bucket) Spend(now time.Duration, n int, perTick, depth float64) bool {
-	b.spent = max(0, b.spent-perTick*float64(now-b.at)/float64(set.TickLength)) + float64(n)
+func (b *Bucket) Spend(tick set.Cadence, now time.Duration, n int, perTick, depth float64) bool {
+	b.spent = max(0, b.spent-perTick*float64(now-b.at)/float64(tick)) + float64(n)
 	b.at = now
 	return b.spent <= depth
 }

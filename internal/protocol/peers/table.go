@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -29,6 +30,7 @@ const (
 // Table is one node's peers. Times are of the steady clock.
 type Table struct {
 	g        *genesis.Genesis
+	cadence  set.Cadence
 	shape    overlay.Shape
 	self     genesis.Node
 	lanes    []overlay.Lane
@@ -43,7 +45,7 @@ type Table struct {
 
 // NewTable returns the table of a node that has no links yet. It calls unlinked whenever one ends.
 func NewTable(g *genesis.Genesis, shape overlay.Shape, self genesis.Node, emit func(core.Effect), unlinked func(*Peer)) *Table {
-	return &Table{g: g, shape: shape, self: self, lanes: shape.Lanes(self), emit: emit, unlinked: unlinked, known: map[genesis.Node]*Peer{}}
+	return &Table{g: g, cadence: g.Tick(), shape: shape, self: self, lanes: shape.Lanes(self), emit: emit, unlinked: unlinked, known: map[genesis.Node]*Peer{}}
 }
 
 // Advance moves the table to the present. The peers are not to blame for the time that this node was stalled.
@@ -174,7 +176,7 @@ func (t *Table) Tick() {
 		p.setBytes = 0
 	}
 	for _, p := range t.linked {
-		if quiet := t.now - p.heardAt; quiet > deadAfter || quiet > silentAfter && p.lagging {
+		if quiet := t.now - p.heardAt; quiet > t.cadence.Of(deadAfter) || quiet > t.cadence.Of(silentAfter) && p.lagging {
 			t.HangUp(p, "silent")
 		}
 	}

@@ -16,8 +16,8 @@ import (
 
 const (
 	// A row is of interest from futureTicks before its time until nothing in it can be alive.
-	futureTicks  = 2
-	horizonTicks = set.Tick(item.MaxLifetime/set.TickLength) + 4
+	futureTicks = 2
+	spareTicks  = 4
 	// FreshTicks is the age up to which a row may hold an item that is still within its six ticks.
 	FreshTicks = 8
 	// lingerTicks is how long a dropped segment is kept: peers' rows need its digest until they drop it too.
@@ -28,7 +28,8 @@ const (
 type Pool struct {
 	g         *genesis.Genesis
 	now       set.Tick
-	rows      []*Row // in order
+	horizon   set.Tick // the age of the oldest row of interest
+	rows      []*Row   // in order
 	lingering [lingerTicks][]*set.Segment
 	ticks     int
 	shards    []Shard
@@ -41,7 +42,9 @@ type Shard struct {
 }
 
 // New returns an empty pool.
-func New(g *genesis.Genesis) *Pool { return &Pool{g: g, shards: make([]Shard, g.ShardCount())} }
+func New(g *genesis.Genesis) *Pool {
+	return &Pool{g: g, horizon: set.Tick(item.MaxLifetime/g.Tick().Length()) + spareTicks, shards: make([]Shard, g.ShardCount())}
+}
 
 // Advance tells the pool which tick it is.
 func (p *Pool) Advance(now set.Tick) { p.now = now }
@@ -54,7 +57,7 @@ func (p *Pool) Fresh(id set.RowID) bool { return p.Age(id) <= FreshTicks }
 
 // Current reports whether a row is neither too old to matter nor from the future.
 func (p *Pool) Current(id set.RowID) bool {
-	return p.now-horizonTicks <= id.Tick && id.Tick <= p.now+futureTicks
+	return p.now-p.horizon <= id.Tick && id.Tick <= p.now+futureTicks
 }
 
 // Shard returns a shard's totals.
@@ -122,12 +125,12 @@ func (p *Pool) Page(after set.Name, limit int) (page []*set.Segment) {
 // Expire drops the segments whose items have all expired, and the rows past the
 // horizon. By a clock that is in doubt it drops only what would not fit in a set.
 func (p *Pool) Expire(now item.Time, trusted bool) (dropped []*set.Segment) {
-	oldest := p.now - horizonTicks
+	oldest := p.now - p.horizon
 	if !trusted {
 		now, oldest = math.MinInt64, math.MinInt64
 	}
 	if len(p.rows) > 0 {
-		oldest = max(oldest, p.rows[len(p.rows)-1].ID.Tick-horizonTicks-futureTicks)
+		oldest = max(oldest, p.rows[len(p.rows)-1].ID.Tick-p.horizon-futureTicks)
 	}
 	for _, r := range p.rows {
 		if r.ID.Tick < oldest {

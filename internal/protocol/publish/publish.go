@@ -172,7 +172,9 @@ func (p *Publisher) Patch(peer *peers.Peer, a proof.Aggregate) {
 // Pull answers a pull from what the peer was last offered, or the time before.
 func (p *Publisher) Pull(now time.Duration, peer *peers.Peer, pull *wire.Pull) {
 	o, full := p.outlet(peer), wire.AnswerBytes(p.g)
-	spend := func(bytes int) bool { return o.served.Spend(now, bytes, float64(servedAnswers*full), servedBurst) }
+	spend := func(bytes int) bool {
+		return o.served.Spend(p.g.Tick(), now, bytes, float64(servedAnswers*full), servedBurst)
+	}
 	answer := new(wire.Segments)
 	if o.sender != nil && spend(0) {
 		answer = Answer(pull, o.find, full, peer.Room()-wire.SetBudget(p.g)/16)

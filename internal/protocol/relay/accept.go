@@ -20,7 +20,7 @@ const (
 	// come back, and is all that a client may find ahead of it once it has its turn.
 	checksPerCore = 4
 	// diskRest is how long a relay refuses without trying, after its disk has failed.
-	diskRest = set.TickLength / 2
+	diskRest set.Ticks = 0.5
 )
 
 // intake is the submissions that have not been answered yet.
@@ -88,18 +88,18 @@ func (r *Relay) screen(from fair.Source, id item.ID, body item.Body) *core.Refus
 		r.gate.Away()
 		return core.Refuse(core.CodeNotReady, "this relay is not ready: %s; try again, or try another", why)
 	}
-	if rejection := checkLifetime(body.Expiry(), r.mesh.Time()); rejection != nil {
+	if rejection := checkLifetime(body.Expiry(), r.mesh.Time(), r.cfg.Genesis.MinLifetime()); rejection != nil {
 		return rejection
 	}
 	return r.admit(from)
 }
 
-func checkLifetime(expiry, now item.Time) *core.Refusal {
+func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
 	switch {
 	case expiry <= now:
 		return core.Reject(core.CodeExpired, "the item expired at %d, and it is %d; sign it again with a later expiry", expiry, now)
-	case expiry < now.Add(item.MinLifetime):
-		return core.Reject(core.CodeExpiresSoon, "the item expires in %v; give it at least %v", expiry.Sub(now), item.MinLifetime)
+	case expiry < now.Add(least):
+		return core.Reject(core.CodeExpiresSoon, "the item expires in %v; give it at least %v", expiry.Sub(now), least)
 	case expiry > now.Add(item.MaxLifetime):
 		return core.Reject(core.CodeExpiresLate, "the item expires at %d, and it is %d; give it at most %v", expiry, now, item.MaxLifetime)
 	}
@@ -185,7 +185,7 @@ func (r *Relay) logged(e core.Logged) {
 	var refusal *core.Refusal
 	if e.Err != nil {
 		delete(r.unfolded, e.Seq)
-		r.diskError, r.diskRetry = e.Err, r.mesh.Steady()+diskRest
+		r.diskError, r.diskRetry = e.Err, r.mesh.Steady()+r.cfg.Genesis.Tick().Of(diskRest)
 		refusal = r.diskRefusal()
 	} else {
 		r.enqueue(core.Log{Seq: e.Seq, Body: first.Body, Proof: first.Proof})

@@ -55,12 +55,14 @@ func (r *Relay) hasRoom(from fair.Source, used, places int) bool {
 	return admits
 }
 
-func (r *Relay) perTick() float64 { return r.gate.Allowance() * set.TickLength.Seconds() }
+func (r *Relay) perTick() float64 {
+	return r.gate.Allowance() * r.cfg.Genesis.Tick().Length().Seconds()
+}
 
 const (
 	// receiptWithin is how long a segment may take over the one link to the relay's own
 	// builder. Any longer, and the other builders could not have it in time.
-	receiptWithin = set.TickLength * 5 / 2
+	receiptWithin set.Ticks = 2.5
 	// sentKept is how many segments are remembered: more than can be late before the window has shut.
 	sentKept = 16
 )
@@ -106,7 +108,7 @@ func (r *Relay) undelivered() bool {
 	current := func(report mesh.Report) bool {
 		return !slices.ContainsFunc(r.window.sent, func(s sent) bool {
 			return s.name.Tick > report.Reached && s.at >= report.Since && r.mesh.Live(s.name) != nil &&
-				r.mesh.Clock().At(s.at+receiptWithin) < report.At
+				r.mesh.Clock().At(s.at+r.cfg.Genesis.Tick().Of(receiptWithin)) < report.At
 		})
 	}
 	reports := r.mesh.Reports()

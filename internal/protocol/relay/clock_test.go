@@ -57,4 +57,4 @@ func TestAnItemWaitsForItsRowAfterTheClockIsSetBack(t *testing.T) {
 	}
 }
 
-func ticksIn(d time.Duration) int { return int(d / set.TickLength) }
+func ticksIn(d time.Duration) int { return int(d / set.DefaultTick) }

@@ -93,7 +93,7 @@ func (r *Relay) takeWaiting(n, room int) (parts []proof.Part, joined run) {
 func (r *Relay) setAsideEarly(row set.Tick) {
 	r.waiting, r.early = append(r.waiting, r.early...), nil
 	r.waiting = slices.DeleteFunc(r.waiting, func(w run) bool {
-		early := slices.ContainsFunc(w.bodies, func(b item.Body) bool { return b.Expiry() > row.Horizon() })
+		early := slices.ContainsFunc(w.bodies, func(b item.Body) bool { return b.Expiry() > r.cfg.Genesis.Tick().Horizon(row) })
 		if early {
 			r.early = append(r.early, w)
 		}
@@ -164,7 +164,7 @@ func (r *Relay) fold() {
 // freshName returns a name for this tick's segment that no life of the relay has used, if there is one.
 func (r *Relay) freshName() (set.Name, bool) {
 	clock, row := r.mesh.Clock(), r.mesh.Row()
-	used := max(r.lastName, set.TickAt(clock.At(r.startedAt))+restartGap)
+	used := max(r.lastName, r.cfg.Genesis.Tick().At(clock.At(r.startedAt))+restartGap)
 	return set.Name{Tick: max(row, used+1), Shard: r.seat.Shard, Origin: r.seat.Origin}, clock.Confirmed() && used <= row
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/wait"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -19,7 +18,7 @@ const (
 	maxFollowers = 512
 	// lookInterval is how often a follower looks. The relay keeps no list of
 	// them, so that the items which nobody follows cost nothing.
-	lookInterval = set.TickLength / 2
+	lookInterval = 250 * time.Millisecond
 	// maxWait is three rated blocks, and less than proxies commonly allow.
 	maxWait = 30 * time.Second
 )

@@ -229,7 +229,7 @@ func (h *Host) adopt(c *conn) {
 	link := newLink(h.ctx, c, h.decoder, &h.traffic)
 	link.wrote = h.cfg.Wrote
 	if h.spacings[c.peer] == nil && !h.cfg.Unspaced {
-		h.spacings[c.peer] = new(spacing)
+		h.spacings[c.peer] = &spacing{tick: h.cfg.Genesis.Tick().Length()}
 	}
 	link.spacing, h.links[c.peer] = h.spacings[c.peer], link
 	if old != nil {

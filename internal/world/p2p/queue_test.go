@@ -106,7 +106,7 @@ func TestAProofThatWasTooEarlyWaitsForNoBacklog(t *testing.T) {
 		link.Send(bulk)
 	}
 	awaitStall(a)
-	time.Sleep(set.TickLength)
+	time.Sleep(set.DefaultTick)
 	for ahead := 0; ; ahead++ {
 		if p, ok := w.expect(b, Received).Message.(*wire.Proof); ok && p.Proof[0] == proofs {
 			return

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 // spacingMargin allows for the time between the end of a write and the socket.
@@ -15,6 +14,7 @@ const spacingMargin = 20 * time.Millisecond
 // The protocol sends one a tick, but by the time at which its step began: a stall
 // in the step, or in the queue after it, can put several close together.
 type spacing struct {
+	tick    time.Duration
 	mu      sync.Mutex
 	soonest time.Time
 }
@@ -26,7 +26,7 @@ func (s *spacing) admit(now time.Time) bool {
 	if now.Before(s.soonest) {
 		return false
 	}
-	s.soonest = later(s.soonest.Add(set.TickLength), now.Add(spacingMargin))
+	s.soonest = later(s.soonest.Add(s.tick), now.Add(spacingMargin))
 	return true
 }
 
@@ -54,7 +54,7 @@ func (l *Link) passes(m wire.Message) bool {
 		l.early, l.earlyDue = nil, nil
 	case *wire.Proof:
 		if l.spacing != nil && !l.spacing.admit(time.Now()) {
-			l.early, l.earlyDue = m, time.After(set.TickLength)
+			l.early, l.earlyDue = m, time.After(l.spacing.tick)
 			return false
 		}
 	}

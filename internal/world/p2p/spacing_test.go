@@ -20,7 +20,7 @@ func TestNoStallPutsTooManyProofsInAWindow(t *testing.T) {
 		pause := func(what string) time.Duration {
 			return time.Duration(rapid.IntRange(0, 1200).Draw(t, what)) * time.Millisecond
 		}
-		var s spacing
+		s := spacing{tick: set.DefaultTick}
 		var ends []time.Time
 		now := time.Unix(1e9, 0)
 		for range 30 {
@@ -28,7 +28,7 @@ func TestNoStallPutsTooManyProofsInAWindow(t *testing.T) {
 				continue
 			}
 			for i, end := range ends {
-				if proofs := len(ends) - i + 1; now.Sub(end) < time.Duration(proofs-2)*set.TickLength {
+				if proofs := len(ends) - i + 1; now.Sub(end) < time.Duration(proofs-2)*set.DefaultTick {
 					t.Fatalf("%d proofs in %v", proofs, now.Sub(end))
 				}
 			}
@@ -41,10 +41,10 @@ func TestNoStallPutsTooManyProofsInAWindow(t *testing.T) {
 
 func TestProofsOneInEachTickAreNeverHeld(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var s spacing
+		s := spacing{tick: set.DefaultTick}
 		for tick := range time.Duration(30) {
-			fold := time.Duration(rapid.Int64Range(0, int64(set.TickLength-spacingMargin)).Draw(t, "fold"))
-			if !s.admit(time.Unix(1e9, 0).Add(tick*set.TickLength + fold)) {
+			fold := time.Duration(rapid.Int64Range(0, int64(set.DefaultTick-spacingMargin)).Draw(t, "fold"))
+			if !s.admit(time.Unix(1e9, 0).Add(tick*set.DefaultTick + fold)) {
 				t.Fatalf("the proof of tick %d was held", tick)
 			}
 		}
@@ -75,7 +75,7 @@ func TestBunchedProofsAreThinnedAndTheLastStillArrives(t *testing.T) {
 		if proven = int(p.Proof[0]); proven != offers {
 			t.Fatalf("the proof of offer %d followed offer %d", proven, offers)
 		}
-		if proofs++; time.Since(began) < time.Duration(proofs-2)*set.TickLength {
+		if proofs++; time.Since(began) < time.Duration(proofs-2)*set.DefaultTick {
 			t.Fatalf("%d proofs in %v", proofs, time.Since(began))
 		}
 	}

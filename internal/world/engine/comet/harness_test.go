@@ -228,6 +228,7 @@ func (s *seat) start() {
 	notices, cell := fixture.Must(store.OpenBatches(s.disk, "/notices")), fixture.Must(store.OpenCell(s.disk, "/signed"))
 	builders := backbone.New(s.Genesis, relays+s.index, s)
 	v := validator.New(validator.Config{
+		Tick:    set.DefaultCadence,
 		Limits:  chain.LimitsOf(s.Genesis),
 		Network: s.ID, Pool: s, Prover: s.Prover, Verifier: s.verifier, Backbone: builders,
 		Batches: s.batches, Notices: notices, Keep: s.keep, Log: log, Damaged: s.damaged,

@@ -18,7 +18,7 @@ const (
 	askPause = 500 * time.Millisecond
 	// sealSlack is how much later than the truth a batch's time can seem: two
 	// ticks that voters allow a proposer, and as much again for their clocks and this one's.
-	sealSlack = 4 * set.TickLength
+	sealSlack set.Ticks = 4
 )
 
 // recovery is a starting builder's inquiry into its own past. An old disk looks
@@ -127,7 +127,7 @@ type verdict struct {
 }
 
 // judge is given the time of the builder's start, by a clock that relays have confirmed if they have been heard.
-func (r *recovery) judge(relaysHeard bool, started item.Time) verdict {
+func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) verdict {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	quorum, doubt := chain.Quorum(r.builders), r.state.Doubt
@@ -135,7 +135,7 @@ func (r *recovery) judge(relaysHeard bool, started item.Time) verdict {
 	switch present := r.together(0); {
 	case !relaysHeard:
 		v.silent = "its relays have not yet told it the chain's height, and confirmed its clock"
-	case r.tip != nil && r.tip.Head.Time > started.Add(sealSlack):
+	case r.tip != nil && r.tip.Head.Time > started.Add(tick.Of(sealSlack)):
 	case doubt == "" && (present == r.builders || r.together(r.stall) >= quorum):
 	case doubt == "":
 		v.silent = fmt.Sprintf("%d of %d builders have confirmed its record of votes; it waits for all, or for %d and %v", present, r.builders, quorum, r.stall)
@@ -195,7 +195,7 @@ func (e *Engine) review(s *session, r *recovery, began time.Time) verdict {
 	for _, tip := range []*chain.Notice{e.App.Tip(), relays.Tip} {
 		r.learn(findings{tip: tip, votes: e.Verifier.precommits(tip, e.self)})
 	}
-	v := r.judge(relays.Heard, e.Now().Add(-time.Since(began)))
+	v := r.judge(relays.Heard, e.Now().Add(-time.Since(began)), e.Genesis.Tick())
 	if v.quorum || v.silent == "" {
 		e.shown.CompareAndSwap(nil, &v.height)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 func (s *seat) backup() *vfs.MemFS { return s.disk.CrashClone(vfs.CrashCloneCfg{}) }
@@ -208,7 +209,7 @@ func TestWhenARecoveringBuilderMaySign(t *testing.T) {
 			at := time.Unix(0, 0).Add(a.second * time.Second)
 			r.hear(a.witness, findings{life: a.life}, at, at)
 		}
-		if v := r.judge(!c.deaf, fixture.Now); (v.silent == "") != c.want {
+		if v := r.judge(!c.deaf, fixture.Now, set.DefaultCadence); (v.silent == "") != c.want {
 			t.Errorf("%s: may sign is %v (%s)", name, !c.want, v.silent)
 		}
 	}

@@ -48,6 +48,7 @@ type Pool interface {
 // Config is what a validator needs of its builder.
 type Config struct {
 	Network  item.Network
+	Tick     set.Cadence
 	Limits   chain.Limits
 	Pool     Pool
 	Prover   proof.System
@@ -172,7 +173,7 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 
 // Vet implements chain.App.
 func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
-	if !p.Timely() {
+	if !p.Timely(v.Tick) {
 		return fmt.Errorf("%w: it arrived at age %v in round %d", ErrUntimely, p.Arrived.Sub(p.Head.Time), p.Round)
 	}
 	if err := v.Prover.Verify(p.Head.Statement(), p.Proof); err != nil {
