@@ -65,6 +65,9 @@ bucket holds, which assumes nothing, and is fairer at small allowances too: at 0
 In `TestRoomIsSharedMaxMinAndNoneIsWasted` every client is within 0.04 of its fair part, and over 99% of the room is used. The price is a smaller burst for
 the heaviest client once it has been refused: of a load of 0.80 of an allowance of 0.3, 0.76 gets in.
 
+The same test then lost one item in another way. The prover's room comes back only at a tick, and a burst took all 96 places before its first refusal. So a client that has had
+32 items more than all the others together leaves the reserve from then on, unless it is alone.
+
 ## What is not solved
 
 - An attacker who opens a new connection for each request, from the newcomer's own address or from more networks than there

@@ -213,6 +213,20 @@ func TestAShallowBucketIsSharedToo(t *testing.T) {
 	}
 }
 
+func TestABurstLeavesTheReserveToAKnownClientBeforeAnybodyIsRefused(t *testing.T) {
+	const places, reserve = 96, 24
+	var shares Shares
+	light, greedy := at("192.0.2.1"), at("192.0.2.2")
+	shares.Note(light, true)
+	room := places
+	for ; shares.Admits(greedy, room, reserve); room-- {
+		shares.Note(greedy, true)
+	}
+	if room != reserve || !shares.Admits(light, room, reserve) {
+		t.Errorf("the burst left %d places, want %d for the other client", room, reserve)
+	}
+}
+
 func TestAnAddressAloneMayTakeTheLastOfTheRoom(t *testing.T) {
 	var shares Shares
 	for i := range 100 {

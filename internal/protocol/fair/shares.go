@@ -20,7 +20,7 @@ const (
 //
 // Invariant: a host that has lately had more than its max-min share, or whose network has,
 // gets only the room beyond a reserve, and any other gets whatever there is. So nobody is held
-// back who is alone, or while nobody is refused. No room is wasted, as long as more than the
+// back who is alone, and while nobody is refused, only one that has most of the room. No room is wasted, as long as more than the
 // reserve can be saved up.
 //
 // The zero value is ready to use. Classes are ignored.
@@ -58,9 +58,13 @@ func (s *Shares) aboveShare(from Source) bool {
 
 // exceeds reports whether one more item would put a child above the max-min level: that is,
 // whether its siblings could not all have had as much, or all that they asked for, out of what they got.
-// A child that asks for more than there is can't wait for their refusals: they are taken to want one more.
+// A child that is being refused, or has had far more than all of them together, can't wait for their
+// refusals, since the room may not come back for a tick: they are taken to want one more.
 func (a *account) exceeds(own *account) bool {
 	short, more := 0.0, min(1, own.asked-own.taken)
+	if 2*own.taken > a.taken+memoryItems {
+		more = 1
+	}
 	for _, other := range a.children {
 		if other != own {
 			short += min(other.asked+more, own.taken+1) - other.taken
@@ -72,6 +76,9 @@ func (a *account) exceeds(own *account) bool {
 // Note records the end of one request for room.
 func (s *Shares) Note(from Source, accepted bool) {
 	group := &s.root
+	if accepted {
+		group.taken++
+	}
 	for _, key := range from.address() {
 		own := group.find(key)
 		if own == nil {
