@@ -44,13 +44,21 @@ func (v *vectors) item(n int) item.Body {
 	}.Encode())
 }
 
-func (v *vectors) segment(tick set.Tick, origin int, items ...item.Body) *set.Segment {
-	return fixture.Must(set.NewSegment(set.Name{Tick: tick, Origin: origin}, uint16(len(items)), slices.Concat(items...)))
+// segment is one of a relay's, in whatever seat it has.
+func (v *vectors) segment(tick set.Tick, relay int, items ...item.Body) *set.Segment {
+	seat := v.Genesis.Seat(relay)
+	return fixture.Must(set.NewSegment(set.Name{Tick: tick, Shard: seat.Shard, Origin: seat.Origin}, uint16(len(items)), slices.Concat(items...)))
+}
+
+func newVectors(g *genesis.Genesis) *vectors {
+	prover := fixture.Must(proof.NewStandIn(g))
+	v := &vectors{Network: &fixture.Network{Genesis: g, ID: g.Network(), Prover: prover, Sender: item.NewKey([32]byte{2})}}
+	v.add("network ID", "%v", v.ID)
+	return v
 }
 
 func (v *vectors) addItem() {
 	body := v.item(1)
-	v.add("network ID", "%v", v.ID)
 	v.add("origin secret of node 0", "%v", fixture.Key(0).Origin())
 	v.add("sender", "%v", v.Sender.Sender())
 	v.add("item 1", "%x", []byte(body))
@@ -65,16 +73,17 @@ func (v *vectors) addSet() {
 	all := v.Aggregate(v.a, v.b, v.c)
 	v.aggregate = proof.Aggregate{Set: all.Set, Cutoff: fixture.Now + 1000}
 	v.aggregate.Proof = fixture.Must(v.Prover.Fold(proof.Fold{Inputs: []proof.Input{all.Input()}, Output: all.Set, Cutoff: v.aggregate.Cutoff}))
-	v.add("digest of A", "%v", v.a.Digest())
-	v.add("print of A", "%08x", set.NewPrinter(set.Salt{5}).Print(v.a))
-	v.add("root of row T", "%v", all.Set.Heads()[0].Root)
+	v.add("names of A, B and C", "%v %v %v", v.a.Name(), v.b.Name(), v.c.Name())
+	v.add("digest of C", "%v", v.c.Digest())
+	v.add("print of C", "%08x", set.NewPrinter(set.Salt{5}).Print(v.c))
+	v.add("root of the first row", "%v", all.Set.Heads()[0].Root)
 	v.add("root", "%v", all.Statement().Root)
-	v.add("root of the empty set", "%v", set.Root(nil))
 	v.add("aggregate's first bytes", "%x", []byte(v.aggregate.Proof[:32]))
 	v.add("aggregate's SHA-256", "%x", sha256.Sum256(v.aggregate.Proof))
 }
 
-func (v *vectors) addMessages() {
+func (v *vectors) addNotation() {
+	v.add("root of the empty set", "%v", set.Root(nil))
 	for _, origins := range [][]int{{3, 200}, {0, 1, 2, 9}} {
 		var b set.Bitmap
 		for _, origin := range origins {
@@ -84,16 +93,18 @@ func (v *vectors) addMessages() {
 		w.Bitmap(b)
 		v.add(fmt.Sprint("bitmap of ", origins), "%x", w.Buffer())
 	}
-	offer := publish.NewSender(set.Salt{5}).Whole(v.aggregate.Set, v.aggregate.Cutoff)
-	offer.Pushed = []*set.Segment{v.c}
-	for _, m := range []wire.Message{
-		&wire.Beat{Time: fixture.Now + 100, Echo: fixture.Now, Held: 40 * time.Millisecond, Offers: 3, Wanted: true},
-		offer,
-		&wire.Pull{Rows: []wire.RowPull{{RowID: set.RowID{Tick: fixture.Tick}, Whole: set.Bitmap{1 << 0}, Stubs: set.Bitmap{1 << 2}}}},
-		&wire.Segments{Segments: []*set.Segment{v.a, set.Stub(v.b.Name(), v.b.Digest())}},
-	} {
+}
+
+func (v *vectors) addMessages(messages ...wire.Message) {
+	for _, m := range messages {
 		v.add(m.Kind().String(), "%x", wire.Append(nil, m))
 	}
+}
+
+func (v *vectors) offer() *wire.Offer {
+	offer := publish.NewSender(set.Salt{5}).Whole(v.aggregate.Set, v.aggregate.Cutoff)
+	offer.Pushed = []*set.Segment{v.c}
+	return offer
 }
 
 func (v *vectors) addFiles() {
@@ -107,27 +118,70 @@ func (v *vectors) addFiles() {
 		sealed.Parts = append(sealed.Parts, batch.NewPart(s, func(id item.ID, _ item.Body) bool { return id != v.item(2).ID() }))
 	}
 	add("batch", sealed)
-	add("coverage", &batch.Coverage{Proof: a.Proof, Cutoff: a.Cutoff, Heads: a.Set.Heads(), Row: a.Set.Row(set.RowID{Tick: fixture.Tick}), Segment: v.b})
+	add("coverage", &batch.Coverage{Proof: a.Proof, Cutoff: a.Cutoff, Heads: a.Set.Heads(), Row: a.Set.Row(v.c.Name().Row()), Segment: v.c})
 }
 
-func (v *vectors) addOverlay() {
-	g := &genesis.Genesis{Seed: 1, Relays: make([]genesis.Member, 20), Builders: make([]genesis.Member, 6)}
+func (v *vectors) addOverlay(relays, builders int) {
+	g := &genesis.Genesis{Seed: 1, Shards: v.Genesis.Shards, Relays: make([]genesis.Member, relays), Builders: make([]genesis.Member, builders)}
 	v.add("links of node 0", "%v", overlay.Peers(g, 0))
-	v.add("links of node 21", "%v", overlay.Peers(g, 21))
+	v.add("links of builder 1", "%v", overlay.Peers(g, relays+1))
 	v.add("phase of node 0", "%v", overlay.Phase(g, 0))
 }
 
-// block returns the contents of the page's first code block in a language.
-func block(page, language string) string {
-	_, after, _ := strings.Cut(page, "```"+language+"\n")
-	contents, _, _ := strings.Cut(after, "\n```")
-	return contents
+func oneMesh(g *genesis.Genesis) *vectors {
+	v := newVectors(g)
+	v.addItem()
+	v.addSet()
+	v.addNotation()
+	v.addMessages(
+		&wire.Beat{Time: fixture.Now + 100, Echo: fixture.Now, Held: 40 * time.Millisecond, Offers: 3, Wanted: true},
+		v.offer(),
+		&wire.Pull{Rows: []wire.RowPull{{RowID: v.a.Name().Row(), Whole: set.Bitmap{1 << 0}, Stubs: set.Bitmap{1 << 2}}}},
+		&wire.Segments{Segments: []*set.Segment{v.a, set.Stub(v.b.Name(), v.b.Digest())}},
+	)
+	v.addFiles()
+	v.addOverlay(20, 6)
+	return v
+}
+
+func twoShards(g genesis.Genesis) *vectors {
+	g.Shards, g.FanIn = 2, 4
+	v := newVectors(&g)
+	v.addSet()
+	offer := v.offer()
+	offer.Rows[0].Printed, offer.Rows[0].Prints = nil, nil
+	var all []wire.Cells
+	for _, r := range v.aggregate.Set.Rows() {
+		all = append(all, wire.Cells{RowID: r.ID(), Origins: r.Origins()})
+	}
+	v.addMessages(
+		&wire.Beat{Time: fixture.Now + 100, Sure: true, Subscribed: true, Height: 300, Report: &wire.Report{Reached: fixture.Tick, Part: 1500}},
+		&wire.Have{Rows: all}, &wire.Want{Rows: all}, offer,
+	)
+	v.addFiles()
+	v.addOverlay(40, 6)
+	var seats []string
+	for relay := range 12 {
+		seat := (&genesis.Genesis{Seed: 1, Shards: 3}).Seat(relay)
+		seats = append(seats, fmt.Sprint(seat.Shard, "/", seat.Origin))
+	}
+	v.add("seats in 3 shards", "%s", strings.Join(seats, " "))
+	return v
+}
+
+// blocks returns the contents of the page's code blocks in a language.
+func blocks(page, language string) []string {
+	all := strings.Split(page, "```"+language+"\n")[1:]
+	for i := range all {
+		all[i], _, _ = strings.Cut(all[i], "\n```")
+	}
+	return all
 }
 
 func TestTheVectorsAreWhatTheCodeMakes(t *testing.T) {
 	_, page, _ := strings.Cut(string(fixture.Must(os.ReadFile("protocol.md"))), "\n## Test vectors\n")
 	g := new(genesis.Genesis)
-	if err := json.Unmarshal([]byte(block(page, "json")), g); err != nil {
+	if err := json.Unmarshal([]byte(blocks(page, "json")[0]), g); err != nil {
 		t.Fatal(err)
 	}
 	for n := range g.Nodes() {
@@ -135,14 +189,9 @@ func TestTheVectorsAreWhatTheCodeMakes(t *testing.T) {
 			t.Errorf("node %d has another member key than its secret gives", n)
 		}
 	}
-	prover := fixture.Must(proof.NewStandIn(g))
-	v := vectors{Network: &fixture.Network{Genesis: g, ID: g.Network(), Prover: prover, Sender: item.NewKey([32]byte{2})}}
-	v.addItem()
-	v.addSet()
-	v.addMessages()
-	v.addFiles()
-	v.addOverlay()
-	if want := strings.Join(v.lines, "\n"); block(page, "text") != want {
-		t.Errorf("a format has changed. If that is meant, describe it in protocol.md, and put these there:\n%s", want)
+	for i, v := range []*vectors{oneMesh(g), twoShards(*g)} {
+		if want := strings.Join(v.lines, "\n"); blocks(page, "text")[i] != want {
+			t.Errorf("a format has changed. If that is meant, describe it in protocol.md, and put these in block %d:\n%s", i+1, want)
+		}
 	}
 }
