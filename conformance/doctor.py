@@ -3,10 +3,11 @@
 import copy
 
 from checks import admission, chain, delivery, evidence, sealing, stories, traffic
-from checks.facts import Facts, group
+from checks.facts import Facts
 from record import NEVER
 from spec.codec import PROOF_BYTES, TICK, Reader, uint
-from spec.commitments import row_root
+from spec.commitments import heads_of
+from spec.seats import fan_in
 
 FORGERIES = []
 
@@ -48,8 +49,7 @@ def _reseal(record, facts, download, batch):
     """Adds a copy of a batch, with a new height or time and a proof that verifies."""
     reader = Reader(record.file(download.file))
     prefix, *_ = reader.raw(12), reader.uint(), reader.uint(), reader.int(), reader.raw(PROOF_BYTES)
-    rows = group(batch.parts, lambda name: name[0])
-    heads = {tick: row_root(tick, {name[1]: bytes.fromhex(batch.parts[name]) for name in row}) for tick, row in rows.items()}
+    heads = heads_of({name: bytes.fromhex(digest) for name, digest in batch.parts.items()})
     header = b"".join(map(uint, (batch.height, batch.builder, 2 * batch.time)))
     data = prefix + header + facts.domain.aggregate_proof(heads, batch.time) + reader.data[reader.at:]
     record.downloads.append(download._replace(file=record.keep(data)))
@@ -110,6 +110,11 @@ def a_name_used_twice(record, facts):
     record.announcements.append(record.announcements[0]._replace(digest="00" * 32))
 
 
+@caught_by(sealing.segments_keep_their_seats)
+def a_segment_in_another_shard(record, facts):
+    record.announcements.append(record.announcements[0]._replace(shard=127))
+
+
 @caught_by(sealing.sealed_once)
 def a_seal_repeated(record, facts):
     download, batch = _seal(facts)
@@ -141,6 +146,11 @@ def an_item_at_two_heights(record, facts):
     _reseal(record, facts, download, batch._replace(height=max(facts.chain) + 1))
 
 
+@caught_by(chain.included_in_two_blocks)
+def an_item_never_proposed(record, facts):
+    record.submissions.append(_calm_item(facts)._replace(id="00" * 32, expiry=record.end))
+
+
 @caught_by(chain.batch_lists_are_whole)
 def a_hole_in_a_list(record, facts):
     record.catalogues.append(record.catalogues[-1]._replace(heights=[max(facts.chain)]))
@@ -149,6 +159,12 @@ def a_hole_in_a_list(record, facts):
 @caught_by(stories.bad_input_is_rejected)
 def a_forgery_accepted(record, facts):
     _change(record.submissions, _calm_item(facts), flaw="forged")
+
+
+@caught_by(stories.bad_input_is_rejected)
+def a_forgery_called_too_old(record, facts):
+    item = _calm_item(facts)
+    _change(record.submissions, item, flaw="forged", expiry=item.answered + 3301, status=422, answer={"code": "expires_too_soon"})
 
 
 @caught_by(stories.never_denied)
@@ -221,6 +237,12 @@ def two_extra_proofs_on_a_second_connection(record, facts):
     record.tap_stalls = []
 
 
+@caught_by(traffic.one_proof_per_tick)
+def three_proofs_at_once_between_builders(record, facts):
+    record.flows.append(traffic.patches(facts)[0]._replace(proofs=[[record.start, ""]] * 3))
+    record.tap_stalls = []
+
+
 @caught_by(traffic.only_aggregates)
 def an_item_proof_passed_on(record, facts):
     record.flows.append(_link(facts)._replace(proofs=[[record.start, _calm_item(facts).proof_start]]))
@@ -230,23 +252,55 @@ def an_item_proof_passed_on(record, facts):
 def a_proof_of_another_set(record, facts):
     flow = next(flow for flow in facts.links if flow.samples)
     cutoff, heads, digest = flow.samples[0]
-    record.flows.append(flow._replace(samples=[[cutoff, heads + [[0, "01" * 32]], digest]]))
+    record.flows.append(flow._replace(samples=[[cutoff, heads + [[0, 0, "01" * 32]], digest]]))
 
 
 @caught_by(traffic.set_encoding)
 def a_plain_hash_list(record, facts):
-    record.flows.append(_link(facts)._replace(start=0, offers=[[facts.healthy[0], traffic.SET_BYTES + 1]]))
+    record.flows.append(_link(facts)._replace(encoding=[[facts.healthy[0], traffic.bounds(facts).set_bytes + 1, 10**6]]))
+
+
+@caught_by(traffic.set_encoding)
+def a_whole_set_twice(record, facts):
+    whole = [traffic.bounds(facts).set_bytes + 1, 10**6]
+    record.flows.append(_link(facts)._replace(encoding=[[record.faults[0].end + after, *whole] for after in (0, TICK)]))
+
+
+@caught_by(traffic.set_encoding)
+def a_whole_set_at_six_bytes(record, facts):
+    cells = traffic.bounds(facts).set_bytes
+    record.flows.append(_link(facts)._replace(encoding=[[record.faults[0].end, 6 * cells, cells]]))
 
 
 @caught_by(traffic.byte_rates)
 def a_flood_of_bytes(record, facts):
     flow = next(flow for flow in facts.links if flow.receiver in record.relays)
-    record.flows.append(flow._replace(reads=[[int(facts.healthy[0]), 10 * traffic.RELAY_IN]]))
+    record.flows.append(flow._replace(reads=[[int(facts.healthy[0]), 10 * traffic.bounds(facts).relay_in]]))
 
 
 @caught_by(traffic.link_counts)
 def a_third_builder(record, facts):
     record.flows += [_link(facts)._replace(receiver=builder) for builder in record.builders[:3]]
+
+
+@caught_by(traffic.link_counts)
+def a_ninth_relay_on_standby(record, facts):
+    record.flows += [_link(facts)._replace(sender=0, receiver=relay, proofs=[]) for relay in range(1, 10)]
+
+
+@caught_by(traffic.few_inputs)
+def standbys_that_send_proofs(record, facts):
+    record.flows += [_link(facts)._replace(receiver=0)] * (fan_in(record.genesis) + 2)
+
+
+@caught_by(traffic.links_keep_to_their_roles)
+def a_row_of_another_shard(record, facts):
+    record.flows.append(_link(facts)._replace(shards=[facts.seats[_link(facts).sender][0] + 1]))
+
+
+@caught_by(traffic.links_keep_to_their_roles)
+def a_builders_proof_to_a_relay(record, facts):
+    record.flows.append(_link(facts)._replace(sender=record.builders[0], receiver=0, shards=[]))
 
 
 @caught_by(admission.answered_in_time)
@@ -274,6 +328,12 @@ def refusals_within_the_rating(record, facts):
 def refusals_of_late_sends(record, facts):
     item = _calm_item(facts)
     record.submissions += [item._replace(meant=item.sent - 2 * TICK, status=429, answer={"code": "over_rating"})] * 3
+
+
+@caught_by(admission.refusals_end)
+def one_refusal_for_credit_after_an_overload(record, facts):
+    time = record.overloads[0].end + 7 * TICK
+    record.submissions.append(_calm_item(facts)._replace(sent=time, answered=time, status=429, answer={"code": "relay_busy"}))
 
 
 @caught_by(admission.overload_is_held)

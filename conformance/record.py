@@ -50,9 +50,14 @@ class Announcement(NamedTuple):
     builder: int
     at: float
     tick: int
+    shard: int
     origin: int
     digest: str
     items: list
+
+    @property
+    def name(self):
+        return self.tick, self.shard, self.origin
 
 
 class Listing(NamedTuple):
@@ -86,9 +91,14 @@ class Lookup(NamedTuple):
     """A segment asked of a restarted node, before or just after it says that it is ready."""
     node: int
     tick: int
+    shard: int
     origin: int
     answered: float
     status: int
+
+    @property
+    def name(self):
+        return self.tick, self.shard, self.origin
 
 
 class Fault(NamedTuple):
@@ -115,11 +125,14 @@ class Flow(NamedTuple):
     protocol: str
     start: float
     end: float
-    reads: list    # [time, bytes at the socket]
-    offers: list   # [time, bytes of set encoding]
-    proofs: list   # [time, the first 16 bytes]
-    samples: list  # [cutoff, [[tick, row root], ...], SHA-256 of the proof] for some of the proofs
-    errors: list   # what could not be decoded
+    reads: list      # [time, bytes at the socket]
+    beats: list      # their times
+    encoding: list   # [time, bytes of set encoding, cells that it tells of] for each message that has any
+    proofs: list     # [time, the first 16 bytes]
+    samples: list    # [cutoff, [[tick, shard, row root], ...], SHA-256 of the proof] for some of the proofs
+    shards: list     # of the rows and segments that were named
+    backfills: bool  # it had a Have or a Want
+    errors: list     # what could not be decoded
 
 
 class Span(NamedTuple):

@@ -47,6 +47,7 @@ def _figures(facts):
     yield (f"healthy p99 wait {waits[len(waits) * 99 // 100] / TICK:.1f} ticks; "
            f"slowest return {max(life.ready - life.start for life in record.lives) / 1000:.1f} s; "
            f"most into a relay {inflow / 1e6:.1f} MB/s; {len(record.flows) // 2} connections between nodes")
+    yield f"proofs between builders: {sum(len(flow.proofs) for flow in traffic.patches(facts))}"
     if shares := list(admission.overload_shares(facts)):
         yield f"overload: {min(s[2] for s in shares):.0%} to {max(s[1] for s in shares):.0%} of the rating accepted"
     stalls = [span.end - span.start for span in record.stalls + record.tap_stalls]

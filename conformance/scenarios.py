@@ -25,12 +25,25 @@ class Load(NamedTuple):
     skew: float = 0.5  # Zipf exponent over the relays
 
 
+class Shape(NamedTuple):
+    relays: int
+    rating: int
+    settings: dict  # of the genesis file
+
+
+ONE_MESH = Shape(RELAYS, RATING, {})
+# Shards of 13 and 12, so that relays have standbys; and 5 items a second each, so that the bounds for shards apply.
+SHARDS = Shape(25, 125, {"shards": 2, "fan_in": 4})
+S0, S1, S2, S3 = range(SHARDS.relays, SHARDS.relays + BUILDERS)  # its builders
+
+
 class Scenario(NamedTuple):
     name: str
     block_interval: str
     lifetime: tuple  # of an item: least and most
     loads: list
     steps: list
+    shape: Shape = ONE_MESH
 
 
 SCENARIOS = [
@@ -76,4 +89,23 @@ SCENARIOS = [
         Step(24, 3, "kill", [4, B0]),
         Step(31, 3, "pause", [7]),
     ]),
+    Scenario("shards", "2s", (4, 25), [Load(100, 95), Load(124, 3 * SHARDS.rating, skew=0), Load(140, 95)], [
+        Step(24, 3, "kill", [0, 5, 9, S0]),
+        Step(31, 4, "pause", [1, 2, S1]),
+        Step(38, 3, "cut", [0]),
+        Step(40, 2, "kill", [0]),
+        # The only honest paths go through other builders: to a builder, and then from a relay.
+        Step(47, 6, "sever", [S2]),
+        Step(55, 6, "sever", [0, 3]),
+        Step(63, 2, "kill", list(range(SHARDS.relays + BUILDERS))),
+        # Each side has a part of each shard, and neither has a quorum.
+        Step(73, 6, "cut", [*range(12), S0, S1]),
+        # The chain halts, so that items stay pending while relays lose their disks.
+        Step(81, 10, "pause", [S2, S3]),
+        Step(83, 2, "rollback", [1, S1]),
+        Step(87, 2, "wipe", [0]),
+        Step(92, 5, "kill", list(range(1, SHARDS.relays, 3))),
+        Step(109, 3, "kill", [4, S0]),
+        Step(116, 3, "pause", [7]),
+    ], SHARDS),
 ]

@@ -4,12 +4,13 @@ from bisect import bisect_left
 
 from record import Span
 
-from .facts import CLOCK_SLACK, REFUSALS, SIX_TICKS, WINDOW
+from .facts import CLOCK_SLACK, REFUSALS, SIX_TICKS, WINDOW, aged
 
 ANSWER_WITHIN = 2000
-LEAST_LIFETIME = 3000
 OVERLOAD_GRACE = 5000
 REFUSED_SHARE = 0.001
+# A relay that lacks credit may say either. From outside, an overload's aftermath can't be told from a shortage.
+CREDIT = {"over_rating", "relay_busy"}
 
 
 def answered_in_time(facts):
@@ -26,9 +27,7 @@ def refusals_are_explicit(facts):
     for s in facts.valid:
         code = s.answer.get("code")
         refused = REFUSALS.get(code) == s.status and s.retry_after.isdigit() and "retry_after_ms" in s.answer
-        left = s.expiry - s.answered - CLOCK_SLACK
-        aged = (code == "expires_too_soon" and left < LEAST_LIFETIME) or (code == "expired" and left <= 0)
-        if s.status not in (0, 200) and not refused and not aged:
+        if s.status not in (0, 200) and not refused and not aged(s):
             yield f"{facts.describe(s)}: {s.status} {s.answer}"
 
 
@@ -43,13 +42,24 @@ def resending_succeeds(facts):
 
 
 def few_refusals(facts):
-    """within the rating at most 0.1% are refused, and refusals end within 6 ticks of an overload"""
-    calm = [facts.healthy] + [(span.end + SIX_TICKS, span.end + SIX_TICKS + WINDOW) for span in facts.record.overloads]
-    for start, end in calm:
+    """within the rating at most 0.1% are refused, and so from 6 ticks after an overload"""
+    for start, end in [facts.healthy, *_aftermaths(facts)]:
         sent = [s for s in facts.valid if start <= s.sent and s.answered < end]
         codes = [s.answer["code"] for s in sent if s.answer.get("code") in REFUSALS]
-        if len(codes) > REFUSED_SHARE * len(sent) or (start > facts.healthy[0] and "over_rating" in codes):
+        if len(codes) > REFUSED_SHARE * len(sent):
             yield f"{len(codes)} of {len(sent)} refused from {facts.clock(start)}: {sorted(set(codes))}"
+
+
+def refusals_end(facts):
+    """from 6 ticks after an overload, nothing at all is refused for want of credit"""
+    for start, end in _aftermaths(facts):
+        for s in facts.valid:
+            if start <= s.sent and s.answered < end and s.answer.get("code") in CREDIT:
+                yield f"{facts.describe(s)}: {s.answer.get('detail')}"
+
+
+def _aftermaths(facts):
+    return [(span.end + SIX_TICKS, span.end + SIX_TICKS + WINDOW) for span in facts.record.overloads]
 
 
 def overload_is_held(facts):
@@ -88,4 +98,4 @@ def _unbroken_overloads(facts):
 
 
 CHECKS = [answered_in_time, refusals_are_explicit, resending_succeeds, few_refusals]
-OVERLOAD_CHECKS = [overload_is_held]
+OVERLOAD_CHECKS = [overload_is_held, refusals_end]

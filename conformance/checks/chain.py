@@ -1,8 +1,11 @@
 """What is promised only with a chain."""
 
+from collections import defaultdict
+
 from record import NEVER
 
-from .facts import SIX_TICKS
+from . import delivery
+from .facts import SIX_TICKS, group
 
 
 def included_once(facts):
@@ -20,6 +23,20 @@ def included_once(facts):
                 yield f"batch {height} settles {item[:12]} and does not include it"
 
 
+def included_in_two_blocks(facts):
+    """an item that lives that long is included within two blocks whose proposers were due to have it"""
+    proposals = group(facts.chain.values(), lambda batch: facts.record.builders[batch.builder])
+    chances = defaultdict(set)
+    for verdict, s, builder, due, _ in delivery.pairs(facts):
+        if verdict not in ("lost with a disk", "builder stopped first"):
+            chances[s.id].update(batch.height for batch in proposals[builder] if due < batch.time < s.expiry
+                                 and facts.life(builder, due - SIX_TICKS) == facts.life(builder, batch.time))
+    for item, heights in chances.items():
+        included = facts.inclusion[item].height if item in facts.inclusion else NEVER
+        if len(missed := sorted(height for height in heights if height < included)) >= 2:
+            yield f"{item[:12]} was left out of batches {missed}"
+
+
 def batch_lists_are_whole(facts):
     """a builder's list of batches has no hole, and after a lost disk has all that was final before"""
     for row in facts.record.catalogues:
@@ -32,4 +49,4 @@ def batch_lists_are_whole(facts):
                    f"at {facts.clock(row.sent)}")
 
 
-CHAIN_CHECKS = [included_once, batch_lists_are_whole]
+CHAIN_CHECKS = [included_once, included_in_two_blocks, batch_lists_are_whole]

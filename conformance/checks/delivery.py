@@ -14,17 +14,17 @@ P99_WAIT = 4 * TICK
 
 def six_ticks(facts):
     """every builder, in each of its lives, covers an accepted item within 6 ticks"""
-    for verdict, submission, builder, due, seen in _pairs(facts):
+    for verdict, submission, builder, due, seen in pairs(facts):
         if verdict == "late":
             yield (f"{facts.describe(submission)}: due at {facts.name(builder)} by {facts.clock(due)}, "
                    f"covered {facts.clock(seen)}")
 
 
 def tally(facts):
-    return Counter(verdict for verdict, *_ in _pairs(facts))
+    return Counter(verdict for verdict, *_ in pairs(facts))
 
 
-def _pairs(facts):
+def pairs(facts):
     holds = {}
     for s in facts.accepted:
         for builder in facts.record.builders:
@@ -74,17 +74,13 @@ def _returned(facts, node, restarted):
 
 
 def _connected(facts, relay, builder, time):
-    """Whether the links that carried proofs just before a fault still lead from the relay to the builder."""
-    gone = set()
-    for fault in facts.faults(time, time):
-        if fault.kind == "cut" and relay in fault.nodes:
-            gone |= facts.lives.keys() - set(fault.nodes)
-        elif fault.kind != "disk-full":
-            gone |= set(fault.nodes)
-    links = group((f for f in facts.links if f.proofs and f.proofs[0][0] < time <= f.end), lambda f: f.sender)
+    """Whether the links that were up just before a fault, standbys and those between builders too, still join the two."""
+    faults = facts.faults(time, time)
+    links = group((f for f in facts.links if f.beats and f.beats[0] < time <= f.end
+                   and not any(facts.parts(fault, f.sender, f.receiver) for fault in faults)), lambda f: f.sender)
     reached = [relay]
     for node in reached:
-        reached += {flow.receiver for flow in links[node]} - gone - set(reached)
+        reached += {flow.receiver for flow in links[node]} - set(reached)
     return builder in reached
 
 
@@ -114,16 +110,15 @@ def catches_up_first(facts):
     """a restarted node never denies what all its peers had long held, even before it is ready"""
     for lookup in owed_lookups(facts):
         if lookup.status == 404:
-            yield (f"{facts.name(lookup.node)} lacks segment {lookup.tick}/{lookup.origin} "
-                   f"at {facts.clock(lookup.answered)}")
+            yield f"{facts.name(lookup.node)} lacks segment {lookup.name} at {facts.clock(lookup.answered)}"
 
 
 def owed_lookups(facts):
     """Those of a pending segment that was six ticks old at the node's start, while no other relay was in trouble."""
-    announced = group(facts.record.announcements, lambda a: (a.tick, a.origin))
+    announced = group(facts.record.announcements, lambda a: a.name)
     settled = {name: batch.time for batch in facts.chain.values() for name in batch.parts}
     for lookup in facts.record.lookups:
-        name, start = (lookup.tick, lookup.origin), facts.life(lookup.node, lookup.answered).start
+        name, start = lookup.name, facts.life(lookup.node, lookup.answered).start
         # When all relays die at once, items come back from their origins' logs, perhaps under new names.
         blackout = max((f.end for f in facts.faults(0, start, kinds=DOWN) if set(facts.record.relays) <= set(f.nodes)),
                        default=0)

@@ -1,6 +1,6 @@
 """What was not observed is not passed."""
 
-from . import admission, delivery
+from . import admission, delivery, traffic
 
 ENOUGH = 100
 
@@ -9,7 +9,7 @@ def enough_was_seen(facts):
     """the run gave every check something to judge"""
     record = facts.record
     for what, count in counts(facts).items():
-        if count == 0 and (what != "segments owed after a restart" or not record.overloads):
+        if count == 0 and (what != "segments owed after a restart" or record.scenario != "overload"):
             yield f"no {what}"
     if len(facts.accepted) < len(facts.valid) / 4:
         yield f"only {len(facts.accepted)} of {len(facts.valid)} valid items were accepted"
@@ -17,6 +17,8 @@ def enough_was_seen(facts):
         yield "no overload lasted long enough"
     for span in admission.lapses(facts):
         yield f"the clients fell to the rating during the overload from {facts.clock(span.start)}"
+    if any(fault.kind == "sever" for fault in record.faults) and not any(flow.samples for flow in traffic.patches(facts)):
+        yield "no proof between builders was verified"
     for relay in record.relays:
         if sum(len(flow.proofs) for flow in facts.links if flow.sender == relay) < ENOUGH:
             yield f"the proofs of relay {relay} did not pass the tap"

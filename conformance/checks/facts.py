@@ -7,12 +7,14 @@ from record import NEVER
 from spec.codec import TICK, Invalid
 from spec.commitments import Domain
 from spec.files import verify_batch
+from spec.seats import seat, shards
 
 SIX_TICKS = 6 * TICK
 WARM_UP = 10_000
 WINDOW = 10_000
+LEAST_LIFETIME = 3000
 CLOCK_SLACK = 300  # "honest clocks agree within 300 ms"
-REFUSALS = {"over_rating": 429, "prover_busy": 429, "pool_full": 503, "disk_failing": 503,
+REFUSALS = {"over_rating": 429, "relay_busy": 429, "prover_busy": 429, "pool_full": 503, "disk_failing": 503,
             "not_ready": 503, "upload_too_slow": 503, "timeout": 503}
 DOWN = {"kill", "stop", "wipe", "rollback"}
 
@@ -22,6 +24,13 @@ def group(rows, key):
     for row in rows:
         groups[key(row)].append(row)
     return groups
+
+
+def aged(s):
+    """Whether a submission was rejected for its expiry, and had indeed too little time left."""
+    left = s.expiry - s.answered - CLOCK_SLACK
+    code = s.answer.get("code")
+    return s.status == 422 and (code == "expires_too_soon" and left < LEAST_LIFETIME or code == "expired" and left <= 0)
 
 
 def overlap(spans, start, end):
@@ -35,6 +44,8 @@ class Facts:
         self.accepted = [s for s in self.valid if s.status == 200]
         self.sent = group(self.valid, lambda s: s.id)
         self.lives = group(record.lives, lambda life: life.node)
+        self.seats = {relay: seat(record.genesis, relay) for relay in record.relays}
+        self.sharded = shards(record.genesis) > 1
 
     def name(self, node):
         return f"relay {node}" if node in self.record.relays else f"builder {node - len(self.record.relays)}"
@@ -54,6 +65,14 @@ class Facts:
     def faults(self, start, end, node=None, kinds=None):
         return [f for f in self.record.faults if f.start <= end and start <= f.end
                 and (node is None or node in f.nodes) and (kinds is None or f.kind in kinds)]
+
+    def parts(self, fault, a, b):
+        """Whether a fault stops all traffic between two nodes."""
+        if fault.kind == "cut":
+            return (a in fault.nodes) != (b in fault.nodes)
+        if fault.kind == "sever":
+            return any(one in fault.nodes and other in self.record.relays for one, other in ((a, b), (b, a)))
+        return fault.kind != "disk-full" and (a in fault.nodes or b in fault.nodes)
 
     def life(self, node, time):
         """The last process of the node that had started by then."""

@@ -61,11 +61,19 @@ def coverage_verifies(facts):
 def one_segment_per_name(facts):
     """a segment's name always stands for the same items, whatever befell its relay's disk"""
     digests = {}
-    seen = [((a.tick, a.origin), a.digest) for a in facts.record.announcements]
+    seen = [(a.name, a.digest) for a in facts.record.announcements]
     seen += [part for _, batch in facts.batches for part in batch.parts.items()]
     for name, digest in seen:
         if digests.setdefault(name, digest) != digest:
             yield f"segment {name} has two digests"
+
+
+def segments_keep_their_seats(facts):
+    """a segment has only items that were sent to the relay whose seat it is in"""
+    for a in facts.record.announcements:
+        for item in a.items:
+            if item in facts.sent and (a.shard, a.origin) not in {facts.seats[s.relay] for s in facts.sent[item]}:
+                yield f"segment {a.name} has {item[:12]}"
 
 
 def sealed_once(facts):
@@ -116,5 +124,5 @@ def batches_are_kept(facts):
                 yield f"{where} is missing from {facts.name(builder)} in the end"
 
 
-CHECKS = [batches_verify, only_valid_items, timestamps, coverage_verifies, one_segment_per_name, sealed_once,
-          sealed_once_across_restarts, batches_are_kept]
+CHECKS = [batches_verify, only_valid_items, timestamps, coverage_verifies, one_segment_per_name,
+          segments_keep_their_seats, sealed_once, sealed_once_across_restarts, batches_are_kept]

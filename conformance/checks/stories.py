@@ -2,7 +2,7 @@
 
 from record import NEVER, Story
 
-from .facts import CLOCK_SLACK, REFUSALS, group
+from .facts import CLOCK_SLACK, REFUSALS, aged, group
 
 REJECTIONS = {
     "forged": (422, "bad_proof"), "borrowed-proof": (422, "bad_proof"), "altered": (422, "bad_proof"),
@@ -15,8 +15,9 @@ def bad_input_is_rejected(facts):
     """bad input is never accepted, and gets its documented code"""
     for s in facts.record.submissions:
         code = s.answer.get("code")
-        aged = s.flaw == "too-soon" and code == "expired" and s.expiry <= s.answered + CLOCK_SLACK
-        if s.flaw and s.status and code not in REFUSALS and not aged and (s.status, code) != REJECTIONS[s.flaw]:
+        # The expiry is checked before the proof, and a client that was held up may have let it come too near.
+        excused = (s.flaw == "too-soon" or REJECTIONS.get(s.flaw) == (422, "bad_proof")) and aged(s)
+        if s.flaw and s.status and code not in REFUSALS and not excused and (s.status, code) != REJECTIONS[s.flaw]:
             yield f"{s.flaw} {facts.describe(s)}: {s.status} {code}"
 
 

@@ -1,19 +1,39 @@
 """Promise 4, and the bounds on bytes and links, from what the tap saw."""
 
 from collections import Counter
+from typing import NamedTuple
 
 from spec.codec import TICK
 from spec.commitments import sha256
+from spec.seats import fan_in
 
 from .facts import SIX_TICKS, WINDOW, group, overlap
 
-SET_BYTES = 32_000
-RELAY_IN, RELAY_IN_TROUBLED, RELAY_OUT, BUILDER_IN = 8.9e6, 13e6, 20e6, 45e6
+
+class Bounds(NamedTuple):
+    set_bytes: int
+    relay_in: float
+    relay_in_troubled: float
+    relay_out: float
+
+
+ONE_MESH, SHARDS = Bounds(32_000, 8.9e6, 13e6, 20e6), Bounds(4_000, 1.9e6, 4e6, 3.1e6)
+BUILDER_IN = 45e6
+WHOLE_SET_BYTES = 5  # for each segment
 RELAY_LINKS, RELAY_LINKS_TROUBLED, BUILDER_LINKS = 8, 12, 2
 
 
+def bounds(facts):
+    return SHARDS if facts.sharded else ONE_MESH
+
+
+def patches(facts):
+    """The flows from one builder to another."""
+    return [flow for flow in facts.links if min(flow.sender, flow.receiver) in facts.record.builders]
+
+
 def one_proof_per_tick(facts):
-    """at most n+1 proofs go from one node to another in any n ticks, over all their connections"""
+    """at most n+1 proofs go from one node to another, builders too, in any n ticks, over all their connections"""
     for (sender, receiver), flows in group(facts.links, lambda f: (f.sender, f.receiver)).items():
         # Proofs i and j are too close if t[j] - t[i] < (j - i - 1) ticks. `soonest` is that bound over all i.
         soonest = 0
@@ -34,21 +54,35 @@ def only_aggregates(facts):
         if any(start in item_proofs for _, start in flow.proofs):
             yield f"{where}: an item's proof"
         for cutoff, heads, digest in flow.samples:
-            proof = facts.domain.aggregate_proof({tick: bytes.fromhex(root) for tick, root in heads}, cutoff)
+            proof = facts.domain.aggregate_proof({(tick, shard): bytes.fromhex(root) for tick, shard, root in heads}, cutoff)
             if sha256(proof).hex() != digest:
                 yield f"{where}: a proof that does not verify"
 
 
-def set_encoding(facts):
-    """set encoding takes at most 32,000 B on a link in a tick"""
+def links_keep_to_their_roles(facts):
+    """a relay hears and tells only of its own shard, and gets no proof from a builder"""
     for flow in facts.links:
-        sizes = Counter()
-        for time, size in flow.offers:
-            if time > flow.start + SIX_TICKS:
-                sizes[time // TICK] += size
-        for tick, size in sizes.items():
-            if size > SET_BYTES and not _catching_up(facts, tick * TICK, (tick + 1) * TICK):
+        where = f"{facts.name(flow.sender)} to {facts.name(flow.receiver)}, from {facts.clock(flow.start)}"
+        homes = {facts.seats[node][0] for node in (flow.sender, flow.receiver) if node in facts.seats}
+        if homes and len(homes | set(flow.shards)) > 1:
+            yield f"{where}: shards {sorted(homes | set(flow.shards))}"
+        if homes and (flow.backfills or flow.proofs and flow.sender not in facts.seats):
+            yield f"{where}: what is only for a link between builders"
+
+
+def set_encoding(facts):
+    """set encoding keeps its bound on a link in a tick, but for one whole set in a catch-up, at 5 B a segment"""
+    for flow in facts.links:
+        ticks = group(flow.encoding, lambda message: message[0] // TICK)
+        spared = False
+        for tick, messages in ticks.items():
+            size = sum(size for _, size, _ in messages)
+            if size <= bounds(facts).set_bytes:
+                continue
+            whole = max((size for _, size, cells in messages if size <= WHOLE_SET_BYTES * cells), default=0)
+            if spared or size - whole > bounds(facts).set_bytes or not _catching_up(facts, tick * TICK, (tick + 1) * TICK):
                 yield f"{facts.name(flow.sender)} to {facts.name(flow.receiver)} at {facts.clock(tick * TICK)}: {size} B"
+            spared = True
 
 
 def byte_rates(facts):
@@ -58,9 +92,9 @@ def byte_rates(facts):
         if node in facts.record.builders:
             bound = BUILDER_IN if healthy and direction == "in" else None
         elif direction == "in":
-            bound = RELAY_IN if healthy else RELAY_IN_TROUBLED
+            bound = bounds(facts).relay_in if healthy else bounds(facts).relay_in_troubled
         else:
-            bound = RELAY_OUT if healthy else None
+            bound = bounds(facts).relay_out if healthy else None
         if bound and rate > bound:
             yield f"{facts.name(node)}, {direction}, from {facts.clock(start)}: {rate / 1e6:.1f} MB/s"
 
@@ -83,14 +117,23 @@ def rates(facts):
 
 
 def link_counts(facts):
-    """a relay serves at most 8 relays, 12 during repair, and 2 builders"""
-    for relay, flows in group((f for f in facts.links if f.proofs), lambda f: f.sender).items():
+    """a relay links to at most 8 relays, 12 during repair, and 2 builders"""
+    for relay, flows in group((f for f in facts.links if f.beats and f.sender in facts.seats), lambda f: f.sender).items():
         for time in range(int(facts.healthy[0]), int(facts.record.end), TICK):
-            peers = {f.receiver for f in flows if f.proofs[0][0] < time - TICK and time + TICK < f.proofs[-1][0]}
+            peers = {f.receiver for f in flows if f.beats[0] < time - TICK and time + TICK < f.beats[-1]}
             builders = len(peers & set(facts.record.builders))
             most = RELAY_LINKS if time < facts.healthy[1] else RELAY_LINKS_TROUBLED
             if len(peers) - builders > most or builders > BUILDER_LINKS:
                 yield f"{facts.name(relay)} at {facts.clock(time)}: {sorted(peers)}"
+
+
+def few_inputs(facts):
+    """in a healthy network a relay is sent the proofs of only as many peers as its fan-in"""
+    start, end = facts.healthy
+    for relay, flows in group((f for f in facts.links if f.receiver in facts.seats), lambda f: f.receiver).items():
+        proofs = sum(start <= time < end for flow in flows for time, _ in flow.proofs)
+        if proofs > fan_in(facts.record.genesis) * ((end - start) // TICK + 2):
+            yield f"{facts.name(relay)}: {proofs} proofs in {(end - start) / TICK:.0f} ticks"
 
 
 def _catching_up(facts, start, end):
@@ -98,4 +141,4 @@ def _catching_up(facts, start, end):
     return any(time < end and start < time + SIX_TICKS for time in returns)
 
 
-CHECKS = [one_proof_per_tick, only_aggregates, set_encoding, byte_rates, link_counts]
+CHECKS = [one_proof_per_tick, only_aggregates, links_keep_to_their_roles, set_encoding, byte_rates, link_counts, few_inputs]

@@ -5,7 +5,7 @@ import json
 import random
 
 from record import Span, Submission, now
-from scenarios import RATING, SEED
+from scenarios import SEED
 from spec.codec import PROOF_BYTES, Reader
 from spec.commitments import ITEM_HEADER, Item
 
@@ -62,7 +62,7 @@ class Clients:
         at = until = self.record.start
         for load in scenario.loads:
             since, until = until, self.record.start + 1000 * load.until
-            if load.per_second > RATING:
+            if load.per_second > scenario.shape.rating:
                 continued = overloads and overloads[-1].end == since
                 overloads.append(Span(overloads.pop().start if continued else since, until))
             weights = [(rank + 1) ** -load.skew for rank in range(len(self.relays))]

@@ -55,9 +55,17 @@ async def pause(_tap, nodes):
 
 @asynccontextmanager
 async def cut(tap, nodes):
-    tap.cut(node.number for node in nodes)
+    tap.cut([node.number for node in nodes], [other.number for other in tap.nodes if other not in nodes])
     yield
-    tap.cut([])
+    tap.cut([], [])
+
+
+@asynccontextmanager
+async def sever(tap, nodes):
+    """Parts the nodes from every relay, and leaves them the builders."""
+    tap.cut([node.number for node in nodes], [other.number for other in tap.nodes if other.role == "relay"])
+    yield
+    tap.cut([], [])
 
 
 @asynccontextmanager
@@ -82,4 +90,4 @@ async def _destroy(nodes):
 
 
 KINDS = {"kill": kill, "stop": stop, "wipe": wipe, "rollback": rollback, "pause": pause, "cut": cut,
-         "disk-full": disk_full}
+         "sever": sever, "disk-full": disk_full}

@@ -8,7 +8,7 @@ import socket
 import subprocess
 
 from record import NEVER, Life, now
-from scenarios import BUILDERS, RATING, RELAYS, SEED
+from scenarios import BUILDERS, SEED
 
 from .api import Api
 
@@ -32,13 +32,15 @@ def claim_subnet():
     raise OSError(f"port {API_PORT} is not free on any loopback address")
 
 
-def make_network(binary, folder, subnet, block_interval):
+def make_network(binary, folder, subnet, scenario):
     """Returns the genesis and the nodes, not yet started."""
-    nodes = [Node(binary, folder, subnet, number) for number in range(RELAYS + BUILDERS)]
-    subprocess.run([binary, "genesis", "--dir", folder, "--prover", "rated", "--rating", str(RATING),
-                    "--block-interval", block_interval, *(node.keygen() for node in nodes)],
+    shape = scenario.shape
+    nodes = [Node(binary, folder, subnet, number, role)
+             for number, role in enumerate(["relay"] * shape.relays + ["builder"] * BUILDERS)]
+    subprocess.run([binary, "genesis", "--dir", folder, "--prover", "rated", "--rating", str(shape.rating),
+                    "--block-interval", scenario.block_interval, *(node.keygen() for node in nodes)],
                    check=True, capture_output=True)
-    genesis = json.loads((folder / "genesis.json").read_text()) | {"seed": str(SEED)}
+    genesis = json.loads((folder / "genesis.json").read_text()) | {"seed": str(SEED)} | shape.settings
     (folder / "genesis.json").write_text(json.dumps(genesis))
     for node in nodes:
         for member, other in zip(genesis["relays"] + genesis["builders"], nodes):
@@ -48,9 +50,8 @@ def make_network(binary, folder, subnet, block_interval):
 
 
 class Node:
-    def __init__(self, binary, folder, subnet, number):
-        self.binary, self.number = binary, number
-        self.role = "relay" if number < RELAYS else "builder"
+    def __init__(self, binary, folder, subnet, number, role):
+        self.binary, self.number, self.role = binary, number, role
         self.host, self.peer_port = f"{subnet}.{number + 1}", PEER_PORT
         self.tap_port = FIRST_TAP_PORT + number  # where this node finds each of the others
         self.disk = folder / f"node{number}"

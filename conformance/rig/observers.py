@@ -6,6 +6,7 @@ import random
 
 from record import Announcement, Catalogue, Download, Listing, Lookup, Story, now
 from scenarios import SEED
+from spec.seats import seat
 
 RETRY_S = 0.05
 
@@ -25,10 +26,11 @@ class Observers:
     async def look_up_segments(self, node, count):
         """Asks a node for some of the segments that builders announced in the 20 s before it started."""
         start = node.lives[-1].start
-        names = sorted({(a.tick, a.origin) for a in self.record.announcements if start - 20000 < a.at < start})
-        for tick, origin in self.draw.sample(names, min(count, len(names))):
-            reply = await node.api.call(f"/v1/segments/{tick}/{origin}")
-            self.record.lookups.append(Lookup(node.number, tick, origin, reply.answered, reply.status))
+        names = sorted({a.name for a in self.record.announcements if start - 20000 < a.at < start
+                        and (node.role == "builder" or a.shard == seat(self.record.genesis, node.number)[0])})
+        for tick, shard, origin in self.draw.sample(names, min(count, len(names))):
+            reply = await node.api.call(f"/v1/segments/{f'{tick}.{shard}' if shard else tick}/{origin}")
+            self.record.lookups.append(Lookup(node.number, tick, shard, origin, reply.answered, reply.status))
 
     async def sweep_stories(self, relay):
         """Asks for the story of every item that a relay accepted. Returns whether all that it has are final."""
@@ -51,7 +53,7 @@ class Observers:
                 cursor = event.get("id", cursor)
                 if event.get("event") == "covered":
                     self.record.announcements += [
-                        Announcement(builder.number, now(), s["tick"], s["origin"], s["digest"], s["items"])
+                        Announcement(builder.number, now(), s["tick"], s.get("shard", 0), s["origin"], s["digest"], s["items"])
                         for s in json.loads(event["data"])["segments"]]
                 elif event.get("event") == "batch":
                     self._list(builder, json.loads(event["data"]))

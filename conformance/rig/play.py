@@ -23,7 +23,7 @@ def play(scenario, binary, folder):
     gc.disable()  # a collection would stall the clients
     subnet, claim = claim_subnet()
     with claim:
-        genesis, nodes = make_network(binary, folder, subnet, scenario.block_interval)
+        genesis, nodes = make_network(binary, folder, subnet, scenario)
         run = _Run(Record(scenario.name, genesis), nodes, Tap(nodes, binary.with_name("unwrap")))
         asyncio.run(run.play(scenario, binary, folder))
     return run.record

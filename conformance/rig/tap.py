@@ -30,15 +30,16 @@ class Tap:
     """The handle by which a run controls the tap's process."""
 
     def __init__(self, nodes, unwrap):
+        self.nodes = nodes
         self._pipe, theirs = multiprocessing.Pipe()
         ends = [(node.host, node.peer_port, node.tap_port, node.key_file) for node in nodes]
         multiprocessing.Process(target=_main, args=(ends, unwrap, theirs), daemon=True).start()
         theirs.close()
         self._pipe.recv()
 
-    def cut(self, side):
-        """Parts these nodes from the rest. An empty side heals the cut."""
-        self._pipe.send(set(side))
+    def cut(self, side, others):
+        """Parts some nodes from some others, in place of the last cut. An empty side heals it."""
+        self._pipe.send({pair for a in side for b in others for pair in ((a, b), (b, a))})
 
     def finish(self):
         """Returns the flows, and the tap's own stalls."""
@@ -70,14 +71,14 @@ class _Switch:
             listener = socket.create_server((self.hosts[target], self.tap_ports[dialler]))
             self.tasks.add(asyncio.create_task(self._accept(dialler, target, listener)))
         pipe.send("listening")
-        side = set()
-        while side is not None:
-            for (a, b), gate in self.open.items():
-                if (a in side) == (b in side):
-                    gate.set()
-                else:
+        parted = set()
+        while parted is not None:
+            for pair, gate in self.open.items():
+                if pair in parted:
                     gate.clear()
-            side = await asyncio.to_thread(pipe.recv)
+                else:
+                    gate.set()
+            parted = await asyncio.to_thread(pipe.recv)
         pipe.send(([flow() for flow in self.flows], stalls))
 
     async def _accept(self, dialler, target, listener):
@@ -111,8 +112,7 @@ class _Switch:
     async def _carry(self, sender, receiver, service, source, sink):
         """Reads at once, whatever the receiver does, so that the times recorded are those of sending."""
         seen, queue, start, end = Decoder(service), asyncio.Queue(), now(), None
-        self.flows.append(lambda: Flow(sender, receiver, seen.protocol, start, end or now(),
-                                       seen.reads, seen.offers, seen.proofs, seen.samples, seen.errors))
+        self.flows.append(lambda: Flow(sender, receiver, seen.protocol, start, end or now(), *seen.notes()))
         delivery = asyncio.create_task(self._deliver((sender, receiver), queue, sink))
         with suppress(*BROKEN):
             while True:

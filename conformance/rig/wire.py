@@ -1,20 +1,24 @@
 """Follows one direction of a decrypted connection: a link's messages."""
 
 from record import now
-from spec.codec import PROOF_BYTES, Invalid, require
+from spec.codec import Invalid
 from spec.commitments import sha256
-from spec.files import apply_offer
+from spec.messages import BEAT, HAVE, PROOF, WANT, Speaker
 
-OFFER, PROOF, LAST_KIND = 2, 3, 9
-SAMPLE_EVERY = 100  # verifying every proof in Python would take minutes
+# Verifying every proof in Python would take minutes. Those between builders are few.
+SAMPLE_EVERY, SAMPLE_EVERY_PATCH = 100, 5
 
 
 class Decoder:
     def __init__(self, service):
         self.protocol = "/" + service
-        self.reads, self.offers, self.proofs, self.samples, self.errors = [], [], [], [], []
-        self._stream = bytearray()
-        self._heads, self._cutoff = {}, None
+        self.reads, self.beats, self.encoding, self.proofs, self.samples, self.errors = [], [], [], [], [], []
+        self._stream, self._speaker = bytearray(), Speaker()
+
+    def notes(self):
+        """The fields of a Flow that follow its end."""
+        said = self._speaker
+        return self.reads, self.beats, self.encoding, self.proofs, self.samples, sorted(said.shards), self._backfills(), self.errors
 
     def feed(self, data):
         if self.errors or "/link" not in self.protocol:
@@ -34,15 +38,16 @@ class Decoder:
             del self._stream[:end]
 
     def _message(self, message):
-        require(message and 1 <= message[0] <= LAST_KIND, "a message of no known kind")
-        if message[0] == OFFER:
-            self._cutoff, size = apply_offer(self._heads, message)
-            self.offers.append([now(), size])
+        size, cells = self._speaker.says(message)
+        if size:
+            self.encoding.append([now(), size, cells])
+        if message[0] == BEAT:
+            self.beats.append(round(now()))
         elif message[0] == PROOF:
-            require(len(message) == 1 + PROOF_BYTES, "a Proof of the wrong size")
-            require(self._cutoff is not None, "a Proof with no Offer of its own")
             self.proofs.append([now(), message[1:17].hex()])
-            if int.from_bytes(message[1:5], "big") % SAMPLE_EVERY == 0:
-                heads = [[tick, root.hex()] for tick, root in self._heads.items()]
-                self.samples.append([self._cutoff, heads, sha256(message[1:]).hex()])
-            self._cutoff = None
+            if int.from_bytes(message[1:5], "big") % (SAMPLE_EVERY_PATCH if self._backfills() else SAMPLE_EVERY) == 0:
+                heads = [[*row, root.hex()] for row, root in self._speaker.heads.items()]
+                self.samples.append([self._speaker.cutoff, heads, sha256(message[1:]).hex()])
+
+    def _backfills(self):
+        return self._speaker.kinds[HAVE] + self._speaker.kinds[WANT] > 0

@@ -2,6 +2,7 @@
 
 PROOF_BYTES = 131072
 TICK = 500
+MAX_ORIGINS, MAX_SHARDS = 16384, 128
 
 
 class Invalid(Exception):
@@ -56,6 +57,20 @@ class Reader:
             tick += self.int()
             require(0 <= tick <= 1 << 40, "a tick is out of range")
             yield tick
+
+    def rows(self):
+        """Likewise for a list whose elements start with a row: (tick, shard)."""
+        for tick in self.ticked():
+            shard = self.uint()
+            require(shard < MAX_SHARDS, "a shard is out of range")
+            yield tick, shard
+
+    def names(self):
+        """Likewise for a name: (tick, shard, origin)."""
+        for tick in self.ticked():
+            shard, origin = divmod(self.uint(), MAX_ORIGINS)
+            require(shard < MAX_SHARDS, "a shard is out of range")
+            yield tick, shard, origin
 
     def bitmap(self):
         header = self.uint()

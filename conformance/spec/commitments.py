@@ -7,6 +7,7 @@ from typing import NamedTuple
 from .aes import keystream
 from .blake3 import blake3
 from .codec import PROOF_BYTES, i64, require
+from .seats import fan_in, shards
 
 ITEM_HEADER, MAX_PAYLOAD = 107, 405
 
@@ -25,6 +26,8 @@ class Domain(NamedTuple):
         lines = ["tidewater/genesis", genesis["name"].encode().hex(), genesis["seed"], genesis["prover"],
                  genesis["rated_items_per_s"], genesis["block_interval_ms"], genesis.get("pool_items", 0),
                  genesis["setup_secret"].lower(), len(genesis["relays"]), len(genesis["builders"])]
+        if (shards(genesis), fan_in(genesis)) != (1, 8):
+            lines.append(f"shards {shards(genesis)} fan_in {fan_in(genesis)}")
         data = "".join(f"{line}\n" for line in lines).encode()
         for node in genesis["relays"] + genesis["builders"]:
             data += bytes.fromhex(node["member_key"] + node.get("origin_key", "00" * 32))
@@ -51,18 +54,30 @@ class Item(NamedTuple):
         return cls(sha256(header + reader.raw(length)), header[1:9], int.from_bytes(header[9:17], "big", signed=True))
 
 
-def segment_digest(tick, origin, demand, ids):
-    require(ids and demand <= 0xFFFF and origin < 16384, "a segment is malformed")
-    return sha256(b"S" + i64(tick) + origin.to_bytes(4, "big") + demand.to_bytes(2, "big") + b"".join(ids))
+def segment_digest(name, demand, ids):
+    require(ids and demand <= 0xFFFF, "a segment is malformed")
+    return sha256(b"S" + _hashed(name[:2]) + name[2].to_bytes(4, "big") + demand.to_bytes(2, "big") + b"".join(ids))
 
 
-def row_root(tick, digests):
+def row_root(row, digests):
     """digests maps each origin to its segment's digest."""
     words = max(digests) // 64 + 1
     origins = sum(1 << origin for origin in digests).to_bytes(8 * words, "little")
-    return blake3(b"R" + i64(tick) + words.to_bytes(2, "big") + origins + b"".join(digests[o] for o in sorted(digests)))
+    return blake3(b"R" + _hashed(row) + words.to_bytes(2, "big") + origins + b"".join(digests[o] for o in sorted(digests)))
+
+
+def heads_of(digests):
+    """Maps each row to its root, given the digest of each name."""
+    rows = {}
+    for (tick, shard, origin), digest in digests.items():
+        rows.setdefault((tick, shard), {})[origin] = digest
+    return {row: row_root(row, cells) for row, cells in rows.items()}
 
 
 def set_root(heads):
-    """heads maps each tick to its row's root."""
-    return blake3(b"T" + b"".join(i64(tick) + heads[tick] for tick in sorted(heads)))
+    return blake3(b"T" + b"".join(_hashed(row) + heads[row] for row in sorted(heads)))
+
+
+def _hashed(row):
+    tick, shard = row
+    return shard.to_bytes(2, "big") + tick.to_bytes(6, "big")

@@ -7,7 +7,9 @@ from .aes import keystream
 from .blake3 import blake3
 from .codec import Reader
 from .commitments import Domain, Item, set_root, sha256
-from .files import apply_offer, verify_batch, verify_coverage
+from .files import verify_batch, verify_coverage
+from .messages import Speaker
+from .seats import seat
 
 # From the BLAKE3 team's test_vectors.json. The input of length n is the bytes 0, 1, ... 250, 0, 1, ...
 BLAKE3 = {
@@ -31,23 +33,33 @@ def _comparisons(page):
     yield "AES-256", keystream(bytes(32), 16), AES_256_OF_ZEROS
 
     section = page.split("\n## Test vectors\n")[1]
-    domain = Domain.of(json.loads(re.search(r"```json\n(.*?)```", section, re.S)[1]))
-    vectors = dict(re.findall(r"^(\S.*?)  +([0-9a-f.]+)$", section, re.M))
-    item = Item.read(Reader(bytes.fromhex(vectors["item 1"])))
-    heads = {}
-    cutoff, _ = apply_offer(heads, bytes.fromhex(vectors["offer"]))
-    proof = domain.aggregate_proof(heads, cutoff)
+    genesis = json.loads(re.search(r"```json\n(.*?)```", section, re.S)[1])
+    plain, sharded = (dict(re.findall(r"^(\S.*?)  +(\S.*)$", block, re.M))
+                      for block in re.findall(r"```text\n(.*?)```", section, re.S))
+    domain, item = Domain.of(genesis), Item.read(Reader(bytes.fromhex(plain["item 1"])))
+    yield "item 1", item.id, plain["its ID"]
+    yield "its proof", sha256(domain.item_proof(item.id)), plain["its proof's SHA-256"]
+    yield "the empty set", set_root({}), plain["root of the empty set"]
+    yield from _network("one mesh", genesis, plain)
+    genesis |= {"shards": 2, "fan_in": 4}
+    yield from _network("shards", genesis, sharded)
+    seats = " ".join("{}/{}".format(*seat(genesis | {"shards": 3}, relay)) for relay in range(12))
+    yield "seats", seats.encode(), sharded["seats in 3 shards"].encode().hex()
+
+
+def _network(title, genesis, vectors):
+    domain, speaker = Domain.of(genesis), Speaker()
+    for kind in vectors.keys() & {"beat", "offer", "pull", "segments", "have", "want"}:
+        speaker.says(bytes.fromhex(vectors[kind]))
+    proof = domain.aggregate_proof(speaker.heads, speaker.cutoff)
     batch_file, coverage = (bytes.fromhex(vectors[name].replace("...", proof.hex())) for name in ("batch", "coverage"))
     batch = verify_batch(domain, batch_file)
-    verify_coverage(domain, coverage, bytes.fromhex(batch.included[1]))
+    verify_coverage(domain, coverage, bytes.fromhex(batch.included[-1]))
     computed = {
         "network ID": domain.network,
-        "its ID": item.id,
-        "its proof's SHA-256": sha256(domain.item_proof(item.id)),
-        "digest of A": bytes.fromhex(batch.parts[min(batch.parts)]),
-        "root": set_root(heads),
-        "root of the empty set": set_root({}),
+        "digest of C": bytes.fromhex(batch.parts[max(batch.parts)]),
+        "root": set_root(speaker.heads),
         "aggregate's SHA-256": sha256(proof),
     }
     for name, got in computed.items():
-        yield name, got, vectors[name]
+        yield f"{title}: {name}", got, vectors[name]

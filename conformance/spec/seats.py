@@ -1,0 +1,25 @@
+"""Section 2: which shard a relay is in, and which column it fills there."""
+
+MASK = (1 << 64) - 1
+CUTS = 6  # the stream that they are drawn from
+
+
+def shards(genesis):
+    return genesis.get("shards") or 1
+
+
+def fan_in(genesis):
+    return genesis.get("fan_in") or 8
+
+
+def seat(genesis, relay):
+    """Returns (shard, origin)."""
+    origin = relay // shards(genesis)
+    return (relay + _draw(int(genesis["seed"]), CUTS, origin)) % shards(genesis), origin
+
+
+def _draw(seed, stream, i):
+    z = (seed + ((stream << 32) + i + 1) * 0x9E3779B97F4A7C15) & MASK
+    z = (z ^ z >> 30) * 0xBF58476D1CE4E5B9 & MASK
+    z = (z ^ z >> 27) * 0x94D049BB133111EB & MASK
+    return z ^ z >> 31
