@@ -141,4 +141,7 @@ func (d *demand) conceded(s *send) bool {
 		d.inShard(d.world.nodes[s.relay].shard, from, until) > d.shardLimit(d.refusalsEndWithin)
 }
 
-func (a *audit) mustAccept(s *send) bool { return a.world.able(int(s.relay), s.sent, s.answered) }
+// mustAccept gives a relay that was paused the time to dial: like one that was alone, it has been taken for dead.
+func (a *audit) mustAccept(s *send) bool {
+	return a.world.able(int(s.relay), s.sent, s.answered) && !a.world.nodes[s.relay].under(s.sent-a.world.repairWithin, s.answered, scenario.Pause)
+}

@@ -54,6 +54,11 @@ func TestPromise5BoundsWhatIsAcceptedInAnOverload(t *testing.T) {
 	overloaded(t, 80, fault("skew", "10s", "20s", "relays = \"0-2\"\nby = \"2s\"")).breaks(NeverDrop, "less than 90%")
 }
 
+// The time to dial excuses a resumed relay's refusals, but not too few items in a whole window.
+func TestARelayOwesItsPartOfThe90PercentFromWhenItIsResumed(t *testing.T) {
+	overloaded(t, 80, fault("pause", "18s", "1s", `relays = "0-2"`)).breaks(NeverDrop, "less than 90%")
+}
+
 func TestAFullPoolExcusesNoRefusal(t *testing.T) {
 	flawlessOn(t, strings.Replace(testNetwork, "[network]", "[network]\npool_items = 1000", 1), "0s", load("10s", "30s", 200, "")).
 		admit(80, 10*second, 33*second).breaks(NeverDrop, "less than 90%")
@@ -94,6 +99,7 @@ func TestRefusalsMustEnd(t *testing.T) {
 		}
 		return r
 	}
+	overloaded(t, 105).admit(105, 33*second, 33*second+tick).breaks(NeverDrop, "refusals went on")
 	late("over_rating", 1).breaks(NeverDrop, "refusals went on")
 	late("prover_busy", 1).breaks(NeverDrop, "refusals went on") // 0.1% of 700 is none
 	for _, trouble := range []string{

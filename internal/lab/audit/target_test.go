@@ -48,7 +48,12 @@ func TestTheFirstTargetsBounds(t *testing.T) {
 		{"too many links", links(builder0, 1, 128, second)},
 	})
 
-	r := flawless(t, "0s", fault("pause", "20s", "1s", `relays = "2"`))
+	r := flawless(t, "0s")
+	samples(func(s *record.Sample) { s.In, s.Out = 8.9e6, 20e6 }, 1)(r)
+	sets(25*second, 32_000)(r)
+	r.passes()
+
+	r = flawless(t, "0s", fault("pause", "20s", "1s", `relays = "2"`))
 	samples(func(s *record.Sample) { s.In, s.InHostile = 20e6, 7e6 }, 1)(r)
 	links(builder0, builder1, 200, second)(r)
 	r.Samples[40*2+21].In = 100e6

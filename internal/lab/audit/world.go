@@ -169,12 +169,10 @@ func (n *node) connected(first, last record.Time) bool {
 }
 
 // able reports whether a relay was connected, and no other promise bound it to refuse:
-// promise 2 does while its disk is full, and promise 3 in a shortage. One that was paused
-// has been taken for dead, so like one that was alone it has the time to dial.
+// promise 2 does while its disk is full, and promise 3 in a shortage.
 func (w *world) able(relay int, first, last record.Time) bool {
 	n := &w.nodes[relay]
-	return n.connected(first, last) && !n.under(first-w.repairWithin, last, scenario.Pause) &&
-		!n.under(first, last, scenario.DiskFull) && !w.short(relay, first, last)
+	return n.connected(first, last) && !n.under(first, last, scenario.DiskFull) && !w.short(relay, first, last)
 }
 
 // obstacles lists, in order, all that restarts the clock between a node that holds
