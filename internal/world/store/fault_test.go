@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"reflect"
@@ -213,6 +214,18 @@ func TestACopyOfALiveFolderOpens(t *testing.T) {
 		return nil
 	}))
 	new(confirmed).work(l, 1)
+	for _, moment := range moments { // a snapshot lacks nothing, whatever its manifest says
+		copied := folder{vfs.NewMem(), dir}
+		if err := copied.make(); err != nil {
+			t.Fatal(err)
+		}
+		for name, data := range moment {
+			fixture.Must(fixture.Must(copied.create(name)).Write(slices.Clone(data)))
+		}
+		if _, corrupt, err := recoverFrom(copied.fs); err != nil || corrupt > 0 {
+			t.Fatalf("a snapshot of %v: %d corrupt, %v", files(copied.fs, ""), corrupt, err)
+		}
+	}
 	rng := rand.New(rand.NewPCG(4, 4))
 	for range 200 {
 		copied := folder{vfs.NewMem(), dir}
@@ -225,7 +238,7 @@ func TestACopyOfALiveFolderOpens(t *testing.T) {
 			if !there {
 				continue
 			}
-			if name != checkpointFile && name != manifestFile { // the others may be in the middle of a write
+			if name != checkpointFile { // the others may be in the middle of a write
 				data = data[:len(data)-rng.IntN(2)*rng.IntN(len(data)+1)]
 			}
 			fixture.Must(fixture.Must(copied.create(name)).Write(slices.Clone(data)))
@@ -239,8 +252,8 @@ func TestACopyOfALiveFolderOpens(t *testing.T) {
 
 func lacksWhatItLists(d folder) bool {
 	m := manifest{dir: d}
-	if m.load() != nil {
-		return len(files(d.fs, ".items")) > 0
+	if err := m.load(); err != nil {
+		return !errors.Is(err, fs.ErrNotExist) || len(files(d.fs, ".items")) > 0
 	}
 	for id, length := range m.lengths {
 		names := files(d.fs, []string{".items", ".stories"}[id.journal])
