@@ -153,3 +153,41 @@ before, and ten of those are the builder that holds an item and passes nothing o
 
 `go test -bench Check ./internal/lab/audit` on made-up records, on three shared cores, once: 2.4 ms for a run of 1,300 items, 1.4 s for `sharded-faults.toml`,
 and 2.1 s for `scale-out.toml` (16,000 relays, 64 million pairs). The process peaked at 1.3 GB, records included.
+
+## A second reader of the changed tests
+
+A fault test may be replaced only by one as strict, and somebody else must check that. These are the verdicts of a reader who wrote none of the changes, on every
+test that was changed or deleted between e85e5e5 and the second design's landing.
+
+| test | verdict |
+| --- | --- |
+| `TestReview/slow_peers` | **Stands.** It demanded that an 8 s round trip confirm a clock, which confirms a wrong one too. What was right in it, that delay never disputes a right clock, has two stricter tests. |
+| `TestACopyOfALiveFolderOpens` | **Weaker, and mended.** It asked the manifest what to expect, so one that always listed too much would have passed; and it no longer tore every file but the checkpoint. Now each exact snapshot must report nothing, and the manifest is torn too. |
+| `TestFaultsHappenToTheirNodes` | **Stands.** Forgotten stories showed that the lab had wiped a disk, and peers now give them back. Exactly two reports of loss, the wiped relay's first, and two lives each, show the same. |
+| `TestALogThatFilledItsDisk…` | **Stands.** The count of files is still exact, and one higher for the manifest. |
+| the audit's overload tests | **Weaker in one case, and mended.** A refusal in the seventh tick after an overload was no longer tried, only one in the ninth. The flooder's cases are stricter, and the rest were kept. |
+| the audit's bounds | **Stands.** Every record that failed still does. The flawless one fell from 8 to 1.5 MB/s, so we added one that passes at the very bounds. |
+| "the only path dies" | **Stricter.** It now kills both paths. Its old fault is still there, with the earlier deadline that a path through another builder earns. |
+| `TestInclusionIsOnceAndToldTruly` | **Stands.** Its second batch must now hold what is due, or the new rule on two blocks would fail it. The count is still exact. |
+| `TestHonestClientsGetThroughAFloodOfBadProofs` | **Stands, as three tests:** no refusal on real sockets, at most one check ahead beside those under way, and half of the lane for wasted checks. |
+| a wiped builder stays silent; `TestTheAuditCatchesABrokenNode` | **Stand.** The first waits 6.1 s, not 3.5. The second turns off a spacing of proofs that the simulator didn't have before. |
+| the overlay's tests | **Deleted with nothing in their place.** The two on the layout are back, with shards. Those on places at a full node and on dialling are not, nor is the one on padded answers. |
+| `admission`'s tests | **No longer test the system,** since nothing imports that package. `credit` replaced it, and only scenarios test that. |
+| the outside check | **Stands.** A code was removed, a `lost` story now counts as a denial, and it fetches bare batches. |
+
+And on the readings that the audit chose, against the targets:
+
+| reading | verdict |
+| --- | --- |
+| repair ends 10 s after a fault | **Stands,** and is stricter than before. But repair also lasts as long as a relay stays dead or hostile, and the targets say that hostile relays suspend no check. So in those runs 8 links are not checked, only 12, and the results should say so. |
+| a line is thin above half full | **Too lenient, slightly.** The targets' own home line is no shortage, and by the audit's formula its way up is 54% full at rated load. That line is exempted by name, but one a little slower would be a shortage, in which nothing bounds refusals. The threshold should be no lower than 0.54. |
+| a delay of a tick is a cut | **Stands,** because the promise is for round trips of up to 200 ms. "No design can pass" is too strong: one slow origin adds a tick to a worst pair of 3.9. |
+| a lone relay is not a side | **Stands.** It earns no ceiling, and a node with no live peer need not be ready. |
+| a full disk may refuse | **Stands.** Promise 2 leaves it no other answer, and `over_rating` from it still counts. |
+| a resumed relay has 4 ticks to dial | **Stands for refusals, and was too wide.** It came after a seed failed, but the draft that failed contradicted catching up before answering, and the audit before that gave 6 ticks. It also spared the relay its part of the 90%, which the old audit did not. That is undone: `TestARelayOwesItsPartOfThe90PercentFromWhenItIsResumed`. |
+| a wrong clock excuses no slow return | **Stands.** The 10 s have no such exception. A relay restarted 5 s off passes, in the simulator, now that it learns the time. |
+
+**Is `relay_busy` a way round "refusals have ended"?** For a relay that lacks credit with no overload lately, it is the truth: `busy-again.toml` refuses 14% below the rating, and
+`over_rating` would tell those clients a falsehood. But credit stays narrow for some ticks after a relay stops believing in an overload. Those refusals are the overload's, they fall in
+the judged 10 s, and the new name moves them from an allowance of none to one of 0.1%. That is a way round, and the relay should say `over_rating` until its credit is whole again.
+So far it has hidden nothing: with every refusal for credit named `over_rating`, the simulator gave the same verdicts on seeds 1 to 300 and on 13 fixed scenarios. The outside check allows neither code there.
