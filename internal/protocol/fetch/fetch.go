@@ -88,6 +88,7 @@ type Fetcher struct {
 // record is what is known of a member of the roster. It outlives links.
 type record struct {
 	proved        bool // it has sent a proof that verified
+	unproved      int  // offers since the last proof
 	strikes       int
 	struckAt      uint64
 	distrustUntil uint64
@@ -111,7 +112,6 @@ type source struct {
 
 	view     *view // nil until a subscription's first offer
 	offers   uint64
-	unproved int      // offers since the last proof
 	latest   *Claim   // the latest offer, until its proof comes
 	recheck  *Claim   // the newest claim on which our prover failed
 	verified []*Claim // oldest first
@@ -156,10 +156,12 @@ func (f *Fetcher) Add(peer genesis.Node, link Link) {
 }
 
 // Remove ends a source. What it had been asked for is asked of others at the next Chase.
+// That counts against it, or it could hold a cell for ever by dialling again just before it was late.
 func (f *Fetcher) Remove(peer genesis.Node) {
 	if s := f.source(peer); s != nil {
 		for _, p := range s.pending {
 			f.release(p)
+			f.strike(s.record)
 		}
 		s.close()
 		f.sources = slices.DeleteFunc(f.sources, func(other *source) bool { return other == s })

@@ -1,0 +1,241 @@
+package fetch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/set"
+	"pgregory.net/rapid"
+)
+
+// A segment's one item says what it is.
+const (
+	genuine = iota
+	rival   // its origin has proven this one too
+	fake    // nobody can prove it
+)
+
+// equivocator is the one origin that makes rivals.
+const equivocator = relays - 1
+
+func as(kind int, s *set.Segment) *set.Segment {
+	return network.Segment(s.Name().Tick, s.Name().Origin, kind)
+}
+
+func fakes(segments []*set.Segment) (faked []*set.Segment) {
+	for _, s := range segments {
+		faked = append(faked, as(fake, s))
+	}
+	return faked
+}
+
+// adversary is a peer that sticks to one plan, since starving a cell takes persistence. It has every segment first.
+type adversary struct {
+	Lead      time.Duration // of its offers, before the honest peer's
+	Holds     string
+	Proves    bool // whenever it can
+	Unprinted bool
+	Pushes    bool // fakes
+	Answers   string
+	Redials   bool // before each offer
+}
+
+var adversaries = rapid.Custom(func(t *rapid.T) adversary {
+	return adversary{
+		Lead:      step * time.Duration(rapid.IntRange(1, 12).Draw(t, "lead")),
+		Holds:     rapid.SampledFrom([]string{"the same", "rivals", "fakes"}).Draw(t, "holds"),
+		Proves:    rapid.Bool().Draw(t, "proves"),
+		Unprinted: rapid.Bool().Draw(t, "unprinted"),
+		Pushes:    rapid.Bool().Draw(t, "pushes"),
+		Answers:   rapid.SampledFrom([]string{"never", "nothing", "one cell", "fakes", "slowly", "well"}).Draw(t, "answers"),
+		Redials:   rapid.Bool().Draw(t, "redials"),
+	}
+})
+
+func (a adversary) turn(p *peer) {
+	p.unprinted = a.Unprinted
+	if a.Pushes {
+		p.pushes = func(s set.Set) []*set.Segment { return fakes(slices.Collect(s.Segments())) }
+	}
+	switch a.Answers {
+	case "never":
+		p.delay = time.Hour
+	case "slowly":
+		p.delay = set.DefaultTick
+	case "nothing":
+		p.answers = func([]*set.Segment) []*set.Segment { return nil }
+	case "one cell":
+		p.answers = func(s []*set.Segment) []*set.Segment { return s[:min(1, len(s))] }
+	case "fakes":
+		p.answers = fakes
+	}
+}
+
+func (a adversary) offer(p *peer, made []*set.Segment) {
+	held := slices.Clone(made)
+	for i, s := range held {
+		if a.Holds == "fakes" {
+			held[i] = as(fake, s)
+		} else if a.Holds == "rivals" && s.Name().Origin == equivocator {
+			held[i] = as(rival, s)
+		}
+	}
+	if a.Redials && p.offence == nil {
+		p.connect()
+	}
+	p.offer(held, a.Proves && a.Holds != "fakes")
+}
+
+func TestNothingUnprovenHoldsUpAnythingProven(t *testing.T) {
+	const (
+		ticks = 16
+		// Each adversary may cost a patience and the wait for a Chase. A wrong guess of a version costs a round trip more.
+		alone, perAdversary = chaseEvery + 3*roundTrip, 450*time.Millisecond + chaseEvery
+	)
+	rapid.Check(t, func(t *rapid.T) {
+		w, plans := newWorld(), rapid.SliceOfN(adversaries, 0, 3).Draw(t, "adversaries")
+		for i := range plans {
+			w.link(1+i).offer(nil, true) // each earns trust first
+		}
+		honest := w.link(0)
+		honest.unprinted = rapid.Bool().Draw(t, "unprinted")
+		honest.offer(nil, true)
+		w.run(set.DefaultTick + step*time.Duration(rapid.IntRange(0, 19).Draw(t, "phase")))
+		for i, a := range plans {
+			a.turn(w.peers[1+i])
+		}
+		var made []*set.Segment
+		for range ticks {
+			row := w.row()
+			for _, origin := range rapid.SliceOfNDistinct(rapid.IntRange(equivocator-5, equivocator), 1, 6, rapid.ID).Draw(t, "origins") {
+				made = append(made, network.Segment(row, origin, genuine))
+			}
+			offered, within := made, alone+perAdversary*time.Duration(len(plans))
+			for i, a := range plans {
+				w.after(set.DefaultTick-a.Lead, func() { a.offer(w.peers[1+i], offered) })
+			}
+			w.after(set.DefaultTick, func() { honest.offer(offered, true) })
+			w.after(set.DefaultTick+within, func() {
+				if i := slices.IndexFunc(offered, func(s *set.Segment) bool { return w.pool.Live(s.Name()) == nil }); i >= 0 {
+					t.Fatalf("at %v, %v is not live, %v after it was offered", w.now, offered[i].Name(), within)
+				}
+			})
+			w.run(set.DefaultTick)
+		}
+		if honest.offence != nil {
+			t.Fatalf("the honest peer was convicted: %v", honest.offence)
+		}
+		for _, s := range w.proven {
+			if s.IsStub() || s.Digest() == as(fake, s).Digest() {
+				t.Fatalf("%v went live with no proof, or no items", s.Name())
+			}
+		}
+	})
+}
+
+func TestARivalWithNoPrintCostsARoundTripAndConvictsNobody(t *testing.T) {
+	w := newWorld()
+	first, second := w.link(0), w.link(1)
+	second.unprinted = true
+	ours, beside := network.Segment(w.row(), equivocator, genuine), network.Segment(w.row(), 2, genuine)
+	first.offer([]*set.Segment{ours}, true)
+	w.run(set.DefaultTick)
+	second.offer([]*set.Segment{as(rival, ours), beside}, true)
+	w.run(set.DefaultTick)
+
+	if w.pool.Live(ours.Name()) != ours || w.pool.Live(beside.Name()) != beside || second.offence != nil {
+		t.Errorf("%d segments are live, want the first version and its neighbour; the offence is %v", len(w.proven), second.offence)
+	}
+	if second.whole != 1 || !w.pool.Shard(0).Equivocators.Has(equivocator) {
+		t.Errorf("%d bodies were pulled, want only the neighbour's; the equivocators are %v", second.whole, w.pool.Shard(0).Equivocators)
+	}
+}
+
+func TestAPeerThatServesWhatItDidNotProveIsConvicted(t *testing.T) {
+	for _, unprinted := range []bool{false, true} {
+		w := newWorld()
+		liar := w.link(0)
+		liar.unprinted, liar.answers = unprinted, fakes
+		liar.offer([]*set.Segment{network.Segment(w.row(), 2, genuine)}, true)
+		if w.run(set.DefaultTick); liar.offence == nil || len(w.proven) > 0 {
+			t.Errorf("unprinted is %v: %d segments are live, and the offence is %v", unprinted, len(w.proven), liar.offence)
+		}
+	}
+}
+
+func TestAFirstOfferSpreadOverTicksIsFetchedMeanwhileAndLiveOnlyOnceProven(t *testing.T) {
+	const rows, perOffer = 20, 4
+	w := newWorld()
+	p := w.link(0)
+	p.room = wire.MessageBytes + perOffer*(wire.ChangeBytes+wire.RowBytes(set.Bitmap{1}, nil))
+	var held []*set.Segment
+	for age := range set.Tick(rows) {
+		held = append(held, network.Segment(fixture.Tick-age, 0, genuine))
+	}
+	for offers := 1; offers < rows/perOffer; offers++ {
+		p.offer(held, true)
+		if w.run(set.DefaultTick); len(w.proven) > 0 || p.whole != offers*perOffer {
+			t.Fatalf("after %d offers, %d segments are live and %d were pulled", offers, len(w.proven), p.whole)
+		}
+	}
+	p.offer(held, true)
+	if w.run(set.DefaultTick); len(w.proven) != rows || p.whole != rows || !w.Level(0) || !w.Trusted(0) {
+		t.Errorf("%d of %d segments are live, and %d were pulled", len(w.proven), rows, p.whole)
+	}
+}
+
+func TestADeferredSegmentIsFetchedOnItsTurnAndHoldsUpNoOther(t *testing.T) {
+	const flooder = 3
+	w := newWorld()
+	w.waiting.Add(flooder)
+	p := w.link(0)
+	older, newer, beside := network.Segment(w.row()-1, flooder, genuine), network.Segment(w.row(), flooder, genuine), network.Segment(w.row(), 2, genuine)
+	p.offer([]*set.Segment{older, newer, beside}, true)
+	w.run(20 * set.DefaultTick) // the rows are old by then, and the peer has had nothing new to offer
+	if !slices.Equal(w.proven, []*set.Segment{beside}) || p.whole != 1 || !w.Deferred(0).Has(flooder) {
+		t.Fatalf("%d segments are live and %d were pulled whole, want only the neighbour", len(w.proven), p.whole)
+	}
+	for _, want := range []*set.Segment{older, newer} {
+		before := len(w.proven)
+		w.Resume(0, []int{flooder})
+		if w.run(set.DefaultTick); !slices.Equal(w.proven[before:], []*set.Segment{want}) {
+			t.Fatalf("a turn made %d segments live, want just %v", len(w.proven)-before, want.Name())
+		}
+	}
+	if !w.Deferred(0).Empty() {
+		t.Error("something is still deferred")
+	}
+}
+
+func TestWhatOnePeerCanMakeUsHoldOutlivesItsLinks(t *testing.T) {
+	const most = 33 << 20 // twice what it may be asked for, and one segment
+	w := newWorld()
+	p := w.link(0)
+	p.pushes = func(s set.Set) []*set.Segment { return slices.Collect(s.Segments()) }
+	for age := range set.Tick(60) {
+		var row []*set.Segment
+		for origin := range relays {
+			row = append(row, network.Segment(w.row()-age, origin, make([]int, 160)...))
+		}
+		p.connect()
+		p.offer(row, false)
+	}
+	held := func() (bytes int) {
+		for _, r := range w.pool.Rows() {
+			for origin := range r.Held.All() {
+				bytes += len(r.Cell(origin).Bodies())
+			}
+		}
+		return bytes
+	}
+	if held() == 0 || held() > most {
+		t.Errorf("%d bytes are held on one peer's word", held())
+	}
+	w.Remove(0)
+	if w.run(20 * set.DefaultTick); held() > 0 {
+		t.Errorf("%d bytes were never proven, and are still held", held())
+	}
+}
