@@ -132,7 +132,7 @@ func (f *Folder) overdue(g *Gathering) *set.Segment {
 }
 
 // best returns the index of the candidate that adds most, or -1. If there is a segment that it must have,
-// any claim that has it will do: the old cover itself would add little else.
+// any claim that has that very version will do: the old cover itself would add little else.
 func (g *Gathering) best(candidates []candidate, must *set.Segment) int {
 	best, most := -1, 0
 	for i := range candidates {
@@ -140,11 +140,16 @@ func (g *Gathering) best(candidates []candidate, must *set.Segment) int {
 		if c.gain <= most || must != nil && !c.Origins(must.Name().Row()).Has(must.Name().Origin) {
 			continue // gains only fall, so most need not be counted again
 		}
-		if c.gain = g.gain(c); c.gain > most {
+		if c.gain = g.gain(c); c.gain > most && (must == nil || has(c, must)) {
 			best, most = i, c.gain
 		}
 	}
 	return best
+}
+
+func has(c Claim, s *set.Segment) bool {
+	theirs := c.Open(s.Name().Row()).Segment(s.Name().Origin)
+	return theirs != nil && theirs.Digest() == s.Digest()
 }
 
 func (g *Gathering) gain(c Claim) (cells int) {
