@@ -45,6 +45,7 @@ type Peer struct {
 	table *Table
 	dial  dialling
 
+	shortLinks           int // in a row, on which it was heard
 	bannedUntil          time.Duration
 	beats, offers, pulls Bucket
 	setBytes             int // sent in this tick
@@ -88,6 +89,12 @@ func (p *Peer) Heard() bool {
 
 // Live reports whether they are coming soon enough to count on.
 func (p *Peer) Live() bool { return p.Heard() && !p.lagging }
+
+// flaps reports whether a peer keeps starting new links. It is judged only on one that has
+// lasted, so it could otherwise stay an input for ever. One short link may be chance.
+func (p *Peer) flaps() bool { return p.shortLinks > 1 && p.young() }
+
+func (p *Peer) young() bool { return p.table.now-p.Since < p.table.cadence.Of(poorFor) }
 
 // Chosen reports whether the layout gave us this peer, rather than the peer's own dialling.
 func (p *Peer) Chosen() bool { return p.Rank.Detour == 0 || p.dial.wanted }

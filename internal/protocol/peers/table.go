@@ -165,6 +165,11 @@ func (t *Table) Convict(node genesis.Node, offence error) {
 func (t *Table) unlink(p *Peer) {
 	i := slices.Index(t.linked, p)
 	t.linked = slices.Concat(t.linked[:i], t.linked[i+1:])
+	if !p.young() {
+		p.shortLinks = 0
+	} else if p.Beat != nil {
+		p.shortLinks++
+	}
 	p.Link, p.dial.failed = nil, true
 	t.unlinked(p)
 }
@@ -190,7 +195,8 @@ func (t *Table) Subscribe() (changed []*Peer) {
 	order := t.linked
 	if relay {
 		order = slices.SortedFunc(slices.Values(order), func(a, b *Peer) int {
-			return cmp.Or(falseFirst(ailing(a), ailing(b)), falseFirst(b.Wanted(), a.Wanted()), a.Rank.Compare(b.Rank))
+			return cmp.Or(falseFirst(ailing(a), ailing(b)), falseFirst(a.flaps(), b.flaps()),
+				falseFirst(b.Wanted(), a.Wanted()), a.Rank.Compare(b.Rank))
 		})
 	}
 	for _, p := range order {
