@@ -2,7 +2,8 @@
 //
 // Invariant: a cell that is live at one honest builder is asked for by every other
 // that can reach it, as soon as the mesh should have brought it. So an item needs
-// no honest relay but its origin, which feeds a builder itself.
+// no honest relay but its origin, which feeds a builder itself. A builder that
+// doesn't deliver a cell is not asked again until all who have it have had a turn.
 //
 // Builders tell each other which cells they have. One that lacks some names them to a
 // builder that has them, which proves just those, and offers that small set like any peer.
@@ -42,16 +43,17 @@ type Backfill struct {
 
 // member is another builder.
 type member struct {
-	misses    int           // wants in a row that it did not fill in time
+	failing   bool                     // it did not fill its last want in time
+	missed    map[set.RowID]set.Bitmap // cells that it has had its turn at
+	askedAt   time.Duration
 	nextPatch time.Duration // when it may be sent one
 	proving   bool          // a patch for it
 
 	// These belong to a link.
-	told    map[set.RowID]set.Bitmap // nil before our first Have
-	has     map[set.RowID]set.Bitmap // that we may lack; nil before its first Have
-	asked   []wire.Cells
-	askedAt time.Duration
-	wants   []wire.Cells
+	told  map[set.RowID]set.Bitmap // nil before our first Have
+	has   map[set.RowID]set.Bitmap // that we may lack; nil before its first Have
+	asked []wire.Cells
+	wants []wire.Cells
 }
 
 // New returns the backfill of a builder with no links.
@@ -61,7 +63,7 @@ func New(g *genesis.Genesis, p *pool.Pool) *Backfill {
 
 func (b *Backfill) member(peer *peers.Peer) *member {
 	if b.members[peer] == nil {
-		b.members[peer] = new(member)
+		b.members[peer] = &member{missed: map[set.RowID]set.Bitmap{}}
 	}
 	return b.members[peer]
 }
@@ -69,7 +71,16 @@ func (b *Backfill) member(peer *peers.Peer) *member {
 // Unlinked forgets what was said on a link that has ended.
 func (b *Backfill) Unlinked(peer *peers.Peer) {
 	m := b.member(peer)
-	*m = member{misses: m.misses, nextPatch: m.nextPatch, proving: m.proving}
+	m.miss()
+	m.told, m.has, m.wants = nil, nil, nil
+}
+
+// miss gives up on what a builder was asked for, if anything.
+func (m *member) miss() {
+	for _, cells := range m.asked {
+		m.failing, m.missed[cells.RowID] = true, m.missed[cells.RowID].Or(cells.Origins)
+	}
+	m.asked = nil
 }
 
 // Announce tells a builder of the cells that have become live, youngest first. The first
@@ -150,8 +161,8 @@ func (b *Backfill) due(m *member, at item.Time) (rows []wire.Cells) {
 	return rows
 }
 
-// Ask asks for the cells that are due, each of one builder, and the most reliable first.
-// Builders begin their search at different places, so that no one serves all.
+// Ask asks for the cells that are due, each of one builder: first the reliable ones, and then the
+// others in turn. Builders begin their search at different places, so that no one serves all.
 func (b *Backfill) Ask(now time.Duration, at item.Time, builders []*peers.Peer) {
 	awaited, asking := map[set.RowID]set.Bitmap{}, 0
 	await := func(rows []wire.Cells) {
@@ -165,7 +176,8 @@ func (b *Backfill) Ask(now time.Duration, at item.Time, builders []*peers.Peer) 
 			await(m.asked)
 		}
 	}
-	slices.SortStableFunc(builders, func(p, q *peers.Peer) int { return cmp.Compare(b.member(p).misses, b.member(q).misses) })
+	b.renewTurns(builders)
+	slices.SortStableFunc(builders, func(p, q *peers.Peer) int { return cmp.Compare(b.member(p).turn(), b.member(q).turn()) })
 	for _, peer := range builders {
 		m := b.member(peer)
 		if asking >= maxAsked || now-m.askedAt < b.g.Tick().Of(patience) && m.askedAt != 0 {
@@ -179,17 +191,43 @@ func (b *Backfill) Ask(now time.Duration, at item.Time, builders []*peers.Peer) 
 	}
 }
 
+func (m *member) turn() time.Duration {
+	if m.failing {
+		return m.askedAt
+	}
+	return 0
+}
+
+// renewTurns lets builders be asked again for the cells they have missed, once no other has yet to try.
+func (b *Backfill) renewTurns(builders []*peers.Peer) {
+	untried := map[set.RowID]set.Bitmap{}
+	for _, peer := range builders {
+		m := b.member(peer)
+		for id, origins := range m.has {
+			untried[id] = untried[id].Or(origins.Minus(m.missed[id]))
+		}
+	}
+	for _, peer := range builders {
+		m := b.member(peer)
+		for id, origins := range m.missed {
+			if m.missed[id] = origins.And(untried[id]); m.missed[id].Empty() {
+				delete(m.missed, id)
+			}
+		}
+	}
+}
+
 // awaits reports whether a builder still has time to deliver what it was asked for.
 func (b *Backfill) awaits(m *member, now time.Duration) bool {
 	switch {
 	case m.asked == nil:
 		return false
 	case !slices.ContainsFunc(m.asked, func(cells wire.Cells) bool { return b.news(cells) != nil }):
-		m.misses = 0
+		m.failing = false
 	case now-m.askedAt < b.g.Tick().Of(patience):
 		return true
 	default:
-		m.misses++
+		m.miss()
 	}
 	m.asked = nil
 	return false
@@ -199,7 +237,7 @@ func (b *Backfill) awaits(m *member, now time.Duration) bool {
 func (b *Backfill) want(m *member, at item.Time, awaited map[set.RowID]set.Bitmap, room int) (want []wire.Cells) {
 	theirRoom := wire.SetBudget(b.g)/3 - wire.MessageBytes
 	for _, cells := range b.due(m, at) {
-		if cells.Origins = cells.Origins.Minus(awaited[cells.RowID]); cells.Origins == nil {
+		if cells.Origins = cells.Origins.Minus(awaited[cells.RowID]).Minus(m.missed[cells.RowID]); cells.Origins == nil {
 			continue
 		}
 		bytes := wire.RowBytes(cells.Origins, nil)
