@@ -6,8 +6,9 @@
 //	live     a verified claim was opened down to that version           claim.go
 //
 // Invariant: nothing unproven holds up anything proven. Whatever a peer offers,
-// sends or fails to send, a cell that a trusted peer offers is asked of it within
-// one patience, and is live once it has come and that peer's proof has verified.
+// sends or fails to send, a cell that a trusted peer offers is asked of it at once,
+// or after a patience for each other trusted peer that is asked first and fails. It
+// is live once it has come and that peer's proof has verified.
 // A peer is trusted only while its offers get proven and its answers come in time.
 //
 // What a peer can cost is bounded: in bytes held on its word, which are counted by

@@ -106,7 +106,7 @@ func TestTheRatedNetworkHasEightPeersHalfATickApartAndABuilderForEach(t *testing
 				t.Fatalf("in %d shards, relay %d has the peers %v", shards, self, peers)
 			}
 			for _, peer := range peers[:8] {
-				if apart := (l.Phase(self) - l.Phase(peer)).Abs(); apart != set.TickLength/2 {
+				if apart := (l.Phase(self) - l.Phase(peer)).Abs(); apart != set.DefaultTick/2 {
 					t.Fatalf("in %d shards, relays %d and %d tick %v apart", shards, self, peer, apart)
 				}
 			}
