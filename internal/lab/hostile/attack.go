@@ -47,7 +47,7 @@ var kinds = map[scenario.HostileKind]kind{
 	scenario.Withhold:   {attacks: withholdAttacks},
 	scenario.Equivocate: {attacks: equivocateAttacks},
 	scenario.Replay:     {attacks: replayAttacks},
-	scenario.Flood:      {attacks: floodAttacks},
+	scenario.Flood:      {attacks: floodAttacks, oneEach: true},
 	scenario.Garbage:    {attacks: garbageAttacks},
 	scenario.Silent:     {attacks: silentAttacks},
 	scenario.Stall:      {attacks: stallAttacks, onlyRaids: true},

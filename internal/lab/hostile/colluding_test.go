@@ -53,6 +53,9 @@ var signs = map[string][]string{
 	"huge-offer":      {"uninvited", "redialled", "whole grid"},
 	"unproven-bodies": {"uninvited", "redialled", "unproven offer", "large segment"},
 	"leeching":        {"uninvited", "redialled", "same pull twice"},
+	"planted-rivals":  {"uninvited", "rivals", "unproven offer"},
+	"flapping":        {"uninvited", "redialled often"},
+	"private-cells":   {"uninvited", "old row covered"},
 
 	"old-rows":    {"old row covered", "full segment covered", "longest life"},
 	"future-rows": {"old row covered", "full segment covered", "future row offered"},
@@ -122,6 +125,7 @@ func (l *lookout) step(now time.Duration, node genesis.Node, event core.Event, e
 			h.links++
 			l.note(e.Peer, "uninvited", !h.dialled && l.plan.IsBuilder(node))
 			l.note(e.Peer, "redialled", !h.dialled && h.links > 1)
+			l.note(e.Peer, "redialled often", h.links > 24)
 			h.dialled = false
 		}
 	case core.Disconnected:

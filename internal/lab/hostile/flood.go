@@ -10,12 +10,18 @@ import (
 
 var floodAttacks = []*attack{
 	{name: "full-segments", compose: flood},
+	{name: "full-rivals", compose: floodRivals},
 }
 
 // flood fills every segment to the ceiling with the largest, longest-lived
 // items. Half of the flooders overstate their demand, and the others hide it.
-func flood(a *author) []proof.Aggregate {
-	return a.columns(1, shape{
+func flood(a *author) []proof.Aggregate { return a.fullColumns(1) }
+
+// floodRivals gives its peers different versions. Each must then be told from the others, and may be fetched whole before that.
+func floodRivals(a *author) []proof.Aggregate { return a.fullColumns(3) }
+
+func (a *author) fullColumns(versions int) []proof.Aggregate {
+	return a.columns(versions, shape{
 		items: a.allowed().items, payload: item.MaxPayload, lifetime: item.MaxLifetime - time.Second,
 		demand: uint16(a.cfg.Node.Self%2) * math.MaxUint16,
 	})

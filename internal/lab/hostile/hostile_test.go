@@ -70,6 +70,7 @@ var marks = map[string]string{
 	"all-expired": "judged poor",
 
 	"full-segments": "own items",
+	"full-rivals":   "rivals",
 
 	"repeated-pulls": "guilty: pull: sent more often",
 	"malformed":      "malformed",

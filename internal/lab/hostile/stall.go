@@ -16,6 +16,9 @@ var stallAttacks = []*attack{
 	{name: "huge-offer", intrude: func(in *intrusion) intruder { return &boaster{idler: idler{in}} }},
 	{name: "unproven-bodies", intrude: func(in *intrusion) intruder { return &stuffer{intrusion: in, offerer: newOfferer(set.Salt{})} }},
 	{name: "leeching", intrude: func(in *intrusion) intruder { return &leech{intrusion: in} }},
+	{name: "planted-rivals", intrude: func(in *intrusion) intruder { return &planter{idler: idler{in}} }},
+	{name: "flapping", intrude: func(in *intrusion) intruder { return flapper{idler{in}} }},
+	{name: "private-cells", intrude: newConfider},
 }
 
 // firstCells is the bitmap of the first n origins.

@@ -8,14 +8,21 @@ var Attacks = map[HostileKind][]string{
 	Withhold:   {"no-answer", "empty-answer", "late-answer", "slow-answer", "wrong-answer", "no-proof"},
 	Equivocate: {"rival-segments"},
 	Replay:     {"old-proof", "seesaw", "hoarding", "all-expired"},
-	Flood:      {"full-segments"},
+	Flood:      {"full-segments", "full-rivals"},
 	Garbage:    {"repeated-pulls", "malformed", "oversized", "too-often", "out-of-turn", "extreme-values"},
 	Silent:     {"mute", "beats-only"},
-	Stall:      {"held-pulls", "huge-offer", "unproven-bodies", "leeching"},
+	Stall:      {"held-pulls", "huge-offer", "unproven-bodies", "leeching", "planted-rivals", "flapping", "private-cells"},
 	Squat:      {"old-rows", "future-rows", "full-blocks", "fresh-rows", "old-rivals"},
 	Lie:        {"pulsed-demand", "steady-demand", "demand-in-waves", "steady-time", "pulsed-time"},
 	Censor:     {"few-origins"},
 	Random:     {"altered", "misdirected", "invented", "unprovable"},
+}
+
+// FirstAttacks returns those that a kind had when the search's seeds were given their meaning.
+// A scenario that names no attack has the later ones too.
+func FirstAttacks(kind HostileKind) []string {
+	later := map[HostileKind]int{Flood: 1, Stall: 3}
+	return Attacks[kind][:len(Attacks[kind])-later[kind]]
 }
 
 // Rank counts the relays below a hostile one that are of its kind.

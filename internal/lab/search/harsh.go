@@ -101,7 +101,7 @@ func (d *draft) gang(shards int, kind scenario.HostileKind) {
 	)
 	d.tables += fmt.Sprintf("\n[[hostile]]\nkind = %q\nrelays = %q\nfrom = %q\n", kind, relays, from)
 	if d.oneIn(2) {
-		d.tables += fmt.Sprintf("attack = %q\n", pick(d, scenario.Attacks[kind]...))
+		d.tables += fmt.Sprintf("attack = %q\n", pick(d, scenario.FirstAttacks(kind)...))
 	}
 }
 

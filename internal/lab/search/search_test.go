@@ -106,7 +106,7 @@ func TestTheHarshDrawsReachEveryKindOfTrouble(t *testing.T) {
 	}
 	want := []string{"1 shards", "4 shards", "fan-in 4", "fan-in 8", "starve", "line", "kill", "stall rated 2000", "squat rated 2000"}
 	for _, kind := range scenario.ColludingKinds {
-		want = append(want, scenario.Attacks[kind]...)
+		want = append(want, scenario.FirstAttacks(kind)...)
 		want = append(want, string(kind)+" at 0", string(kind)+" at 25")
 	}
 	for _, what := range want {

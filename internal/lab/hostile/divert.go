@@ -1,0 +1,106 @@
+package hostile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// These are stalls that cost the attacker almost no bytes. They turn a node's own machinery against it.
+
+// A planter pushes a tiny false version of every cell of a row, just before its origins
+// fill it. A node that is not told which version a peer has will assume the false one.
+type planter struct {
+	idler
+	next set.Tick
+}
+
+func (p *planter) hear(message wire.Message) {
+	if _, ok := message.(*wire.Pull); ok {
+		p.say(new(wire.Segments))
+	}
+}
+
+func (p *planter) move() {
+	tick, width := p.cfg.tick().At(p.now.Wall)+1, origins(p.cfg.Node)
+	if tick < p.next || !p.mayOffer(1) {
+		return
+	}
+	p.next = tick + 1
+	offer := &wire.Offer{Reset: true, Cutoff: p.now.Wall, Rows: []wire.RowChange{bluff(rowOf(p.cfg.Node, tick), firstCells(width))}}
+	body := p.authors[0].body(p.now.Wall.Add(time.Minute), 0, 0)
+	for origin := range width {
+		offer.Pushed = append(offer.Pushed, declaring(cellOf(p.cfg.Node, tick, origin), 0, body))
+	}
+	p.say(offer)
+}
+
+// A flapper hangs up as soon as it has been given a place as an input, and comes back for it again.
+type flapper struct{ idler }
+
+func (f flapper) move() {
+	if f.heard != nil && f.heard.Subscribed {
+		f.hangUp()
+	}
+}
+
+// confidedPerTick is more cells than an honest origin can have waiting, and leaves a column enough for a run.
+const confidedPerTick = 6
+
+// A confider proves small segments of its own, in old rows, to its first victim's builders and to
+// nobody else. Each proof is then the only one of its cells, and the other builders want them all.
+type confider struct {
+	*intrusion
+	offerer *offerer
+	next    set.Tick
+}
+
+func newConfider(in *intrusion) intruder {
+	victims := in.cfg.Plan.Victims(seat(in.cfg.Node).Shard)
+	switch {
+	case in.cfg.Plan.IsBuilder(in.peer) && len(victims) > 0 && slices.Contains(overlay.Peers(in.cfg.Node.Genesis, victims[0]), in.peer):
+		return &confider{intrusion: in, offerer: newOfferer(set.Salt{})}
+	case len(in.attacks) > 1: // a relay that has other attacks wastes no link
+		return &holder{intrusion: in}
+	}
+	return idler{in}
+}
+
+func (c *confider) hear(message wire.Message) {
+	if pull, ok := message.(*wire.Pull); ok {
+		c.say(answer(pull, c.offerer.last.Segment))
+	}
+}
+
+func (c *confider) move() {
+	if now := c.cfg.tick().At(c.now.Wall); now >= c.next && c.mayOffer(1) {
+		c.next = now + 1
+		secrets := c.authors[0].secrets(c.now.Wall)
+		c.say(c.offerer.offer(secrets.Set, secrets.Cutoff))
+		c.say(&wire.Proof{Proof: secrets.Proof})
+	}
+}
+
+// secrets returns the relay's column, with a few more cells in each tick. They are in rows from
+// before it turned, the same for all colluders, so that one request has room to name them all.
+func (a *author) secrets(now item.Time) proof.Aggregate {
+	row := a.cfg.tick().At(now)
+	if row == a.cfg.tick().At(a.now) {
+		return a.column
+	}
+	a.now = now
+	var owns []*proof.Own
+	for i := range set.Tick(confidedPerTick) {
+		tick := row - 2*spreadRows - (row*(confidedPerTick+1)+i)%(a.cfg.oldestRow()*3/4)
+		if a.take(tick) {
+			owns = append(owns, a.own(a.invent(a.cell(tick), shape{items: 1, lifetime: 8 * time.Second})))
+		}
+	}
+	a.extend(owns...)
+	return a.column
+}
