@@ -52,7 +52,7 @@ func (f flapper) move() {
 // confidedPerTick is more cells than an honest origin can have waiting, and leaves a column enough for a run.
 const confidedPerTick = 6
 
-// A confider proves small segments of its own, in old rows, to its first victim's builders and to
+// A confider proves small segments of its own, in old rows, to the first victim's builders and to
 // nobody else. Each proof is then the only one of its cells, and the other builders want them all.
 type confider struct {
 	*intrusion
@@ -61,7 +61,7 @@ type confider struct {
 }
 
 func newConfider(in *intrusion) intruder {
-	victims := in.cfg.Plan.Victims(seat(in.cfg.Node).Shard)
+	victims := in.cfg.Plan.Victims(0)
 	switch {
 	case in.cfg.Plan.IsBuilder(in.peer) && len(victims) > 0 && slices.Contains(overlay.Peers(in.cfg.Node.Genesis, victims[0]), in.peer):
 		return &confider{intrusion: in, offerer: newOfferer(set.Salt{})}
