@@ -86,6 +86,12 @@ func (o Opinion) confirms(offset item.Time) bool {
 // ConfirmedBy reports whether one opinion, if it is right, shows the time to be good enough.
 func (c *Clock) ConfirmedBy(o Opinion) bool { return o.confirms(c.offset) }
 
+// DecidedBy reports whether most of some opinions confirm the time, or most deny it. One alone can't deny it.
+func (c *Clock) DecidedBy(opinions []Opinion) bool {
+	return 2*count(opinions, Opinion.confirms, c.offset) > len(opinions) ||
+		2*count(opinions, Opinion.denies, c.offset) > max(len(opinions), 2)
+}
+
 // Learn sets a clock that has never been confirmed by groups of peers, if most of each
 // group find it wrong and over two thirds of each agree on another time.
 func (c *Clock) Learn(groups ...[]Opinion) {

@@ -141,8 +141,8 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 	}
 }
 
-// reviewClock asks only the peers that the layout chose. Most of a shard may be hostile, so
-// for a relay it is enough that a builder agrees, whose own clock a hundred others have confirmed.
+// reviewClock asks only the peers that the layout chose. Most of a shard, or of a builder's feeds, may
+// be hostile. So builders that are sure of the time outvote any number of relays, and for a relay one that agrees is enough.
 func (m *Mesh) reviewClock() {
 	var all, sureRelays, sureBuilders []clock.Opinion
 	for _, p := range m.peers.Linked() {
@@ -158,12 +158,12 @@ func (m *Mesh) reviewClock() {
 	}
 	if g := m.cfg.Genesis; !m.isRelay() && len(g.Builders) == 1 {
 		m.clock.Learn(sureRelays)
-	} else if m.isRelay() && g.ShardSize(m.carried[0]) == 1 {
+	} else if len(sureBuilders) > 1 || m.isRelay() && g.ShardSize(m.carried[0]) == 1 {
 		m.clock.Learn(sureBuilders)
 	} else {
 		m.clock.Learn(sureBuilders, sureRelays)
 	}
-	if m.isRelay() && slices.ContainsFunc(sureBuilders, m.clock.ConfirmedBy) {
+	if m.isRelay() && slices.ContainsFunc(sureBuilders, m.clock.ConfirmedBy) || m.clock.DecidedBy(sureBuilders) {
 		all = sureBuilders
 	}
 	m.clock.Review(m.now, all)
