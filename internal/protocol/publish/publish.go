@@ -4,8 +4,8 @@
 // most one proof a tick, set encoding within the tick's budget, and bodies at a
 // bounded rate. Nothing queues for it: what it misses goes into its next offer.
 //
-// The one exception is a builder's first offer on a link, which is whole however
-// long it is. That is the short way for promise 3, and must be open at once.
+// The one exception is a builder's first offer on a link, which is whole unless its
+// rows are nearly empty. That is the short way for promise 3, and must be open at once.
 package publish
 
 import (
@@ -30,6 +30,9 @@ const (
 	// rated traffic, and at first a burst that is enough to catch up with.
 	servedAnswers = 8
 	servedBurst   = 256 << 20
+	// A whole set may take 5 bytes for each pending segment, and ours may have as many again that are gone.
+	// Full rows take under one. Sparse ones are mostly roots, and are described over a few ticks.
+	wholePerSegment = 2
 )
 
 // Publisher is what a node is telling its peers.
@@ -100,7 +103,7 @@ func (p *Publisher) offer(peer *peers.Peer, own *set.Segment) {
 	}
 	room := min(peer.Room(), wire.SetBudget(p.g)*3/4)
 	if !peer.IsRelay() && o.offers == 0 {
-		room = max(room, wholeBytes(a.Set))
+		room = max(room, min(wholeBytes(a.Set), wholePerSegment*segments(a.Set)))
 	}
 	if room > wire.MessageBytes {
 		o.round = p.round
@@ -114,6 +117,13 @@ func (o *outlet) lags(peer *peers.Peer) bool {
 		window = relayWindow
 	}
 	return o.offers-min(peer.Beat.Offers, o.offers) >= window
+}
+
+func segments(s set.Set) (n int) {
+	for _, r := range s.Rows() {
+		n += len(r.Segments())
+	}
+	return n
 }
 
 // wholeBytes is the room for a set's first offer, with no prints.
