@@ -204,13 +204,7 @@ func TestAWipedNodeCatchesUpBeforeItIsReady(t *testing.T) {
 func TestTheRingsCloseOverDeadRelaysAndOpenAgain(t *testing.T) {
 	const relays, dead = 40, 32
 	s := newStage(relays)
-	links := func() (peers []int) {
-		for _, l := range s.Relay(relays - 1).Status().Links {
-			peers = append(peers, l.Peer)
-		}
-		return peers
-	}
-	before := links()
+	before := linksOf(s, relays-1)
 	for r := range dead {
 		s.Kill(r)
 	}
@@ -223,7 +217,7 @@ func TestTheRingsCloseOverDeadRelaysAndOpenAgain(t *testing.T) {
 	}
 	s.Ticks(10)
 	wantEverywhere(t, s, 1)
-	if after := links(); !slices.Equal(before, after) {
+	if after := linksOf(s, relays-1); !slices.Equal(before, after) {
 		t.Errorf("the links were %v, and are %v", before, after)
 	}
 }
@@ -289,11 +283,12 @@ func TestANewLinkGetsNoProofAtTheVeryEndOfATick(t *testing.T) {
 	}
 }
 
-func TestALinkThatLagsGetsASubstitute(t *testing.T) {
-	s := newStage(24)
-	before := len(s.Nodes[0].Status().Links)
-	rewrite(s, func(_, to int, m wire.Message) wire.Message {
-		if b, ok := m.(*wire.Beat); ok && to == 0 && b.Echo != 0 {
+// When lines are full, more links to relays would fill them further. But the link to a builder is an item's short way.
+func TestABuilderThatLagsGetsASubstituteAndARelayKeepsItsPlace(t *testing.T) {
+	s := stage.New(fixture.NewChain(24, 4, time.Second))
+	before := linksOf(s, 0)
+	rewrite(s, func(from, to int, m wire.Message) wire.Message {
+		if b, ok := m.(*wire.Beat); ok && to == 0 && slices.Contains(before, from) && b.Echo != 0 {
 			late := *b
 			late.Time, late.Echo = b.Time.Add(-2*time.Second), b.Echo.Add(-2*time.Second)
 			return &late
@@ -301,8 +296,41 @@ func TestALinkThatLagsGetsASubstitute(t *testing.T) {
 		return m
 	})
 	s.Ticks(2)
-	if after := len(s.Nodes[0].Status().Links); after <= before {
-		t.Errorf("relay 0 had %d links, and has %d now that all of them lag", before, after)
+	after, relays := linksOf(s, 0), len(before)-overlay.MaxBuilderLinks
+	if len(after) != len(before) || !slices.Equal(after[:relays], before[:relays]) || slices.Equal(after, before) {
+		t.Errorf("relay 0 had the links %v, and has %v now that all of those lag", before, after)
+	}
+	s.Nodes[0].Effects = nil
+	if s.Ticks(8); stage.Effects[core.Hangup](s.Nodes[0]) != nil {
+		t.Errorf("the substitutes did not last: %v", stage.Effects[core.Hangup](s.Nodes[0]))
+	}
+}
+
+func linksOf(s *stage.Stage, node int) (peers []int) {
+	for _, l := range s.Nodes[node].Status().Links {
+		peers = append(peers, l.Peer)
+	}
+	return peers
+}
+
+// The origin feeds two of the builders, and no other relay passes anything on.
+func TestAnItemNeedsNoHonestRelayButItsOrigin(t *testing.T) {
+	const relays, builders = 8, 4
+	n := fixture.NewChain(relays, builders, time.Second)
+	n.Genesis.Shards = 2
+	s := stage.New(n)
+	rewrite(s, func(from, _ int, m wire.Message) wire.Message {
+		if from > 0 && from < relays && m.Kind() != wire.KindBeat {
+			return nil
+		}
+		return m
+	})
+	s.Submit(0, s.Body(0))
+	s.Ticks(6)
+	for builder := relays; builder < relays+builders; builder++ {
+		if items := s.Nodes[builder].Status().Items; items != 1 {
+			t.Errorf("node %d holds %d items after six ticks", builder, items)
+		}
 	}
 }
 

@@ -35,6 +35,7 @@ type dialling struct {
 	at        time.Duration
 	refusals  int // links in a row that ended before a beat
 	refusedAt time.Duration
+	restUntil time.Duration // it lagged, and lost its place
 }
 
 func (d *dialling) refused(now time.Duration) { d.refusals, d.refusedAt = d.refusals+1, now }
@@ -124,7 +125,7 @@ func (p *Peer) holdsPlace(patient, eclipsed bool) bool {
 func (p *Peer) due(near bool) bool {
 	d, now := &p.dial, p.table.now
 	switch {
-	case p.Link != nil || d.active || now < p.bannedUntil:
+	case p.Link != nil || d.active || now < max(p.bannedUntil, d.restUntil):
 		return false
 	case !d.failed:
 		return true

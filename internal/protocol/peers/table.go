@@ -91,7 +91,11 @@ func (t *Table) Connected(node genesis.Node) *Peer {
 	i, _ := slices.BinarySearchFunc(t.linked, node, func(p *Peer, node genesis.Node) int { return p.Node - node })
 	t.linked = slices.Concat(t.linked[:i], []*Peer{p}, t.linked[i:])
 	if rivals, room := t.class(p); len(rivals) > room {
-		t.HangUp(slices.MaxFunc(rivals, byClaim), "no room for this link")
+		loser := slices.MaxFunc(rivals, byClaim)
+		if loser.lagging { // dialled again at once, it would push out its substitute, and no link would last
+			loser.dial.restUntil = t.now + t.cadence.Of(poorFor)
+		}
+		t.HangUp(loser, "no room for this link")
 	}
 	return t.Find(node)
 }
