@@ -7,9 +7,39 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
+
+// unsurePeers keeps relay 0 from learning the time from its peers.
+func unsurePeers(_ int, e core.Effect) core.Effect {
+	if send, ok := e.(core.Send); ok && send.Peer == 0 {
+		if b, ok := send.Message.(*wire.Beat); ok {
+			unsure := *b
+			unsure.Sure = false
+			return core.Send{Peer: 0, Message: &unsure}
+		}
+	}
+	return e
+}
+
+func TestARelayStartedWithAWrongClockLearnsTheTimeFromPeersThatAreSure(t *testing.T) {
+	for _, skew := range []time.Duration{time.Minute, -time.Minute} {
+		s := newStage(4)
+		before := lasting(s, 30*time.Second)
+		accept(t, s, 0, before)
+		s.Kill(0)
+		s.Nodes[0].Skew = skew
+		s.Start(0)
+		s.Ticks(10)
+		accept(t, s, 0, s.Body(1))
+		s.Ticks(3)
+		if wrong := s.Relay(0).Status().Time.Sub(s.Time()); !s.Covered(before) || !s.Covered(s.Body(1)) || wrong.Abs() > 200*time.Millisecond {
+			t.Errorf("started %v wrong, it is %v wrong; the items are covered: %v and %v", skew, wrong, s.Covered(before), s.Covered(s.Body(1)))
+		}
+	}
+}
 
 func TestARelayWhoseClockIsNeverConfirmedIsNeverBanned(t *testing.T) {
 	for _, skew := range []time.Duration{400 * time.Millisecond, -400 * time.Millisecond, time.Minute, -time.Minute} {
@@ -17,7 +47,7 @@ func TestARelayWhoseClockIsNeverConfirmedIsNeverBanned(t *testing.T) {
 			t.Parallel()
 			s := stage.New(fixture.NewNetwork(2, "free"))
 			s.Kill(0)
-			s.Nodes[0].Skew = skew
+			s.Nodes[0].Skew, s.Intercept = skew, unsurePeers
 			s.Start(0)
 			for range wire.MaxRows + 20 {
 				s.Submit(1, lasting(s, 100*time.Second))

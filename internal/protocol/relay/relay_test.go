@@ -185,7 +185,7 @@ func TestARelayStartedWithAWrongClockDoesNothingByIt(t *testing.T) {
 	body := lasting(s, 30*time.Second)
 	accept(t, s, 0, body)
 	s.Kill(0)
-	s.Nodes[0].Skew = time.Minute
+	s.Nodes[0].Skew, s.Intercept = time.Minute, unsurePeers
 	s.Start(0)
 	s.Ticks(10)
 	if got := answer(t)(s.Submit(0, s.Body(1))); got != core.CodeNotReady {

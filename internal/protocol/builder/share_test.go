@@ -1,0 +1,43 @@
+package builder
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/set"
+	"pgregory.net/rapid"
+)
+
+func TestAFullBlockKeepsOutNobodyWhoIsWithinAnEqualShare(t *testing.T) {
+	const origins, shards = 2, 2
+	limits, body := chain.Limits{Items: 80, Segments: 16}, fixture.NewNetwork(1, "free").Body(0)
+	rapid.Check(t, func(t *rapid.T) {
+		var waiting, modest []*set.Segment
+		for seat := range origins * shards {
+			sizes := rapid.SliceOfN(rapid.IntRange(1, 20), 0, 20).Draw(t, "segments")
+			if rapid.Bool().Draw(t, "modest") {
+				sizes = rapid.SliceOfN(rapid.IntRange(1, 5), 0, 4).Draw(t, "segments")
+			}
+			for age, items := range sizes {
+				name := set.Name{Tick: fixture.Tick - set.Tick(age), Shard: seat / origins, Origin: seat % origins}
+				waiting = append(waiting, fixture.Must(set.NewSegment(name, 0, slices.Repeat(body, items))))
+			}
+			if len(sizes) > 0 && len(sizes) <= 4 && slices.Max(sizes) <= 5 { // a quarter of the block
+				modest = append(modest, waiting[len(waiting)-len(sizes):]...)
+			}
+		}
+		block, items := share(slices.Collect(fixture.Must(set.Of(waiting...)).Segments()), limits), 0
+		for _, s := range block {
+			items += s.Len()
+		}
+		full := len(block) == limits.Segments || items > limits.Items-20
+		if items > limits.Items || len(block) > limits.Segments || len(block) < len(waiting) && !full {
+			t.Fatalf("the block has %d items in %d of %d segments", items, len(block), len(waiting))
+		}
+		if i := slices.IndexFunc(modest, func(s *set.Segment) bool { return !slices.Contains(block, s) }); i >= 0 {
+			t.Fatalf("%v was kept out", modest[i].Name())
+		}
+	})
+}

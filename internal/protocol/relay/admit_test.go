@@ -1,0 +1,89 @@
+package relay_test
+
+import (
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+)
+
+// client sends relay 0 a few items in every tick.
+type client struct {
+	*testing.T
+	s    *stage.Stage
+	sent int
+}
+
+// send returns the answers of the last of so many ticks, by their codes.
+func (c *client) send(ticks int) (codes map[core.Code]int) {
+	for range ticks {
+		codes = map[core.Code]int{}
+		for range 4 {
+			c.sent++
+			codes[answer(c.T)(c.s.Submit(0, c.s.Body(c.sent)))]++
+		}
+		c.s.Ticks(1)
+	}
+	return codes
+}
+
+// clog holds up all that relay 0 sends but its beats, until the function that it returns is called.
+func clog(s *stage.Stage) (unclog func()) {
+	var held []core.Send
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && from == 0 && send.Message.Kind() != wire.KindBeat {
+			held = append(held, send)
+			return nil
+		}
+		return e
+	}
+	return func() {
+		s.Intercept = nil
+		for _, send := range held {
+			s.Post(send.Peer, core.Received{Peer: 0, Message: send.Message})
+		}
+	}
+}
+
+func TestTheWindowShutsWhileSegmentsDoNotArriveAndOpensWhenTheyDo(t *testing.T) {
+	c := &client{T: t, s: newStage(3)}
+	c.send(4)
+	unclog := clog(c.s)
+	if codes := c.send(10); codes[core.CodeRelayBusy] != 4 {
+		t.Fatalf("nothing has reached the builder for 10 ticks, and the answers are %v", codes)
+	}
+	unclog()
+	if codes := c.send(7); codes[""] != 4 {
+		t.Errorf("7 ticks after the line cleared, the answers are %v", codes)
+	}
+}
+
+func TestOneLateReceiptRefusesNothing(t *testing.T) {
+	c := &client{T: t, s: newStage(3)}
+	c.send(4)
+	unclog := clog(c.s)
+	for tick := range 10 {
+		if tick == 4 {
+			unclog()
+		}
+		if codes := c.send(1); codes[""] != 4 {
+			t.Fatalf("in tick %d the answers are %v", tick, codes)
+		}
+	}
+}
+
+func TestARelayWithNoBuilderInReachGoesOnAccepting(t *testing.T) {
+	c := &client{T: t, s: newStage(3)}
+	c.send(4)
+	c.s.Kill(3)
+	if codes := c.send(12); codes[""] != 4 {
+		t.Fatalf("with the builder gone, the answers are %v", codes)
+	}
+	c.s.Start(3)
+	for range 10 {
+		if codes := c.send(1); codes[""] != 4 {
+			t.Fatalf("with the builder back, the answers are %v", codes)
+		}
+	}
+}
