@@ -10,7 +10,9 @@ import (
 )
 
 // overdueTicks is how long a cover may wait for some newer claim to take in all that it has.
-const overdueTicks = 4
+// By the time that other builders ask for a cell it must be in the aggregate: a patch takes
+// only a few covers, and hostile feeds can always offer more.
+const overdueTicks = 2
 
 // Gathering is a choice of inputs, and the live segments that they reach.
 type Gathering struct {
