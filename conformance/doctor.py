@@ -48,10 +48,10 @@ def _seal(facts):
 def _reseal(record, facts, download, batch):
     """Adds a copy of a batch, with a new height or time and a proof that verifies."""
     reader = Reader(record.file(download.file))
-    prefix, *_ = reader.raw(12), reader.uint(), reader.uint(), reader.int(), reader.raw(PROOF_BYTES)
+    prefix, *_ = reader.raw(12), reader.uint(), reader.uint(), reader.int(), reader.raw(reader.uint())
     heads = heads_of({name: bytes.fromhex(digest) for name, digest in batch.parts.items()})
     header = b"".join(map(uint, (batch.height, batch.builder, 2 * batch.time)))
-    data = prefix + header + facts.domain.aggregate_proof(heads, batch.time) + reader.data[reader.at:]
+    data = prefix + header + uint(PROOF_BYTES) + facts.domain.aggregate_proof(heads, batch.time) + reader.data[reader.at:]
     record.downloads.append(download._replace(file=record.keep(data)))
 
 

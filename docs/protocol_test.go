@@ -59,7 +59,6 @@ func newVectors(g *genesis.Genesis) *vectors {
 
 func (v *vectors) addItem() {
 	body := v.item(1)
-	v.add("origin secret of node 0", "%v", fixture.Key(0).Origin())
 	v.add("sender", "%v", v.Sender.Sender())
 	v.add("item 1", "%x", []byte(body))
 	v.add("its ID", "%v", body.ID())

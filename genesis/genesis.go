@@ -33,7 +33,6 @@ const Delivery set.Ticks = 6
 type Member struct {
 	Address      string    `json:"address"`                 // host:port for peers
 	MemberKey    item.Hash `json:"member_key"`              // SHA-256 of its PublicKey
-	OriginKey    item.Hash `json:"origin_key,omitzero"`     // relays: SHA-256 of the origin secret
 	ValidatorKey []byte    `json:"validator_key,omitempty"` // builders: ML-DSA-65
 }
 
@@ -42,8 +41,14 @@ type Member struct {
 type Genesis struct {
 	Name           string `json:"name"`
 	Seed           uint64 `json:"seed,string"` // draws the overlay and the phases; a string, since JavaScript would round a number
-	Prover         string `json:"prover"`      // the stand-in's cost profile
+	Prover         string `json:"prover"`      // the stand-in's cost profile; for another system, a first guess at its speed
 	RatedItemsPerS int    `json:"rated_items_per_s"`
+	// ProofSystem names the proof system, which a prover must say that it is; empty for the stand-in.
+	ProofSystem string `json:"proof_system,omitempty"`
+	// MaxProofBytes is the size of its largest proof; 0 for 128 KiB.
+	MaxProofBytes int `json:"max_proof_bytes,omitempty"`
+	// MinProofBytes is the size of its smallest; 0 if all are as large as the largest.
+	MinProofBytes int `json:"min_proof_bytes,omitempty"`
 	// TickMs is the period at which every node folds and sends; 0 for 500.
 	TickMs int64 `json:"tick_ms,omitempty"`
 	// BlockIntervalMs is 0 for no chain: builders then seal by themselves, and items leave by expiry.
@@ -113,7 +118,7 @@ func (g *Genesis) Check() error {
 	case g.PoolItems < 0:
 		return fmt.Errorf("pool_items: %d, want 0 or more", g.PoolItems)
 	}
-	return g.checkKeys()
+	return cmp.Or(g.ProofSizes().Check(), g.checkKeys())
 }
 
 // checkKeys fails if two nodes share a key: each could then speak, fill a column or vote as the other.
@@ -122,11 +127,11 @@ func (g *Genesis) checkKeys() error {
 	owners := make(map[key]Node, 2*g.Nodes())
 	for n := range g.Nodes() {
 		m := g.Member(n)
-		ofRole := key{"validator_key", string(m.ValidatorKey)}
-		if g.IsRelay(n) {
-			ofRole = key{"origin_key", string(m.OriginKey[:])}
+		keys := []key{{"member_key", string(m.MemberKey[:])}}
+		if !g.IsRelay(n) {
+			keys = append(keys, key{"validator_key", string(m.ValidatorKey)})
 		}
-		for _, k := range []key{{"member_key", string(m.MemberKey[:])}, ofRole} {
+		for _, k := range keys {
 			if other, repeated := owners[k]; repeated {
 				return fmt.Errorf("%s and %s have the same %s", g.Describe(other), g.Describe(n), k.kind)
 			}
@@ -145,6 +150,9 @@ func (g *Genesis) Network() item.Network {
 	if g.ShardCount() != 1 || g.Inputs() != 2*Rings {
 		fmt.Fprintf(h, "shards %d fan_in %d\n", g.ShardCount(), g.Inputs())
 	}
+	if sizes := g.ProofSizes(); g.System() != StandIn || sizes != (Sizes{DefaultProofBytes, DefaultProofBytes}) {
+		fmt.Fprintf(h, "proof_system %x %d %d\n", g.System(), sizes.Least, sizes.Most)
+	}
 	if g.Tick() != set.DefaultCadence {
 		fmt.Fprintf(h, "tick_ms %d\n", g.TickMs)
 	}
@@ -157,7 +165,6 @@ func (g *Genesis) Network() item.Network {
 	for n := range g.Nodes() {
 		m := g.Member(n)
 		h.Write(m.MemberKey[:])
-		h.Write(m.OriginKey[:])
 		h.Write(m.ValidatorKey)
 	}
 	return item.Network(h.Sum(nil))

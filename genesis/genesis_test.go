@@ -36,17 +36,18 @@ func TestAFileLoadsAsItWasSaved(t *testing.T) {
 
 func TestCheckNamesTheSetting(t *testing.T) {
 	for want, change := range map[string]func(*genesis.Genesis){
-		"relays: 0":             func(g *genesis.Genesis) { g.Relays = nil },
-		"builders: 0":           func(g *genesis.Genesis) { g.Builders = nil },
-		"builders: 7":           func(g *genesis.Genesis) { g.Builders = make([]genesis.Member, 7) },
-		"rated_items_per_s: 0":  func(g *genesis.Genesis) { g.RatedItemsPerS = 0 },
-		"tick_ms: 499":          func(g *genesis.Genesis) { g.TickMs = 499 },
-		"tick_ms: 4001":         func(g *genesis.Genesis) { g.TickMs = 4001 },
-		"block_interval_ms: -1": func(g *genesis.Genesis) { g.BlockIntervalMs = -1 },
-		"fold_ms: 3001":         func(g *genesis.Genesis) { g.FoldMs = 3001 },
-		"pool_items: -1":        func(g *genesis.Genesis) { g.PoolItems = -1 },
-		"relay 1 and builder 0": func(g *genesis.Genesis) { g.Builders[0].MemberKey = g.Relays[1].MemberKey },
-		"same origin_key":       func(g *genesis.Genesis) { g.Relays[2].OriginKey = g.Relays[0].OriginKey },
+		"relays: 0":               func(g *genesis.Genesis) { g.Relays = nil },
+		"builders: 0":             func(g *genesis.Genesis) { g.Builders = nil },
+		"builders: 7":             func(g *genesis.Genesis) { g.Builders = make([]genesis.Member, 7) },
+		"rated_items_per_s: 0":    func(g *genesis.Genesis) { g.RatedItemsPerS = 0 },
+		"tick_ms: 499":            func(g *genesis.Genesis) { g.TickMs = 499 },
+		"tick_ms: 4001":           func(g *genesis.Genesis) { g.TickMs = 4001 },
+		"block_interval_ms: -1":   func(g *genesis.Genesis) { g.BlockIntervalMs = -1 },
+		"fold_ms: 3001":           func(g *genesis.Genesis) { g.FoldMs = 3001 },
+		"pool_items: -1":          func(g *genesis.Genesis) { g.PoolItems = -1 },
+		"relay 1 and builder 0":   func(g *genesis.Genesis) { g.Builders[0].MemberKey = g.Relays[1].MemberKey },
+		"max_proof_bytes: 524289": func(g *genesis.Genesis) { g.MaxProofBytes = 524289 },
+		"min_proof_bytes: 131073": func(g *genesis.Genesis) { g.MinProofBytes = 131073 },
 		"same validator_key": func(g *genesis.Genesis) {
 			g.Builders = append(g.Builders, g.Builders[0])
 			g.Builders[1].MemberKey[0]++
@@ -78,7 +79,9 @@ func TestTheNetworkIsEverythingButAddresses(t *testing.T) {
 		"pool":            func(g *genesis.Genesis) { g.PoolItems++ },
 		"setup secret":    func(g *genesis.Genesis) { g.SetupSecret[31]++ },
 		"a member key":    func(g *genesis.Genesis) { g.Relays[2].MemberKey[0]++ },
-		"an origin key":   func(g *genesis.Genesis) { g.Relays[2].OriginKey[0]++ },
+		"proof system":    func(g *genesis.Genesis) { g.ProofSystem = "flock" },
+		"largest proof":   func(g *genesis.Genesis) { g.MaxProofBytes = 200_000 },
+		"smallest proof":  func(g *genesis.Genesis) { g.MinProofBytes = 100_000 },
 		"a validator key": func(g *genesis.Genesis) { g.Builders[0].ValidatorKey[0]++ },
 		"roster order":    func(g *genesis.Genesis) { g.Relays[0], g.Relays[1] = g.Relays[1], g.Relays[0] },
 	} {
@@ -98,7 +101,7 @@ func TestAKeyFindsItsPlace(t *testing.T) {
 		}
 	}
 	key := fixture.Key(0)
-	if item.NewKey(key.Origin()).Sender() == key.Signer().Public().Hash() || key.Origin() == key.ValidatorSeed() {
+	if item.NewKey(key.ValidatorSeed()).Sender() == key.Signer().Public().Hash() {
 		t.Error("two purposes share a secret")
 	}
 }

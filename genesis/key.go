@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
-	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Key is a node's one secret, from which all of its keys derive.
@@ -14,17 +13,12 @@ func (k Key) derive(purpose string) [32]byte {
 	return sha256.Sum256(append([]byte("tidewater/key/"+purpose), k[:]...))
 }
 
-// Origin is the secret whose knowledge lets a fold fill this relay's column.
-// It is only ever a private input of a proof, so a hash serves as its public key.
-func (k Key) Origin() item.Hash { return k.derive("origin") }
-
 // ValidatorSeed is the seed of a builder's ML-DSA-65 key.
 func (k Key) ValidatorSeed() [32]byte { return k.derive("validator") }
 
 // Relay returns the public half of the key, as a relay's entry in the roster.
 func (k Key) Relay(address string) Member {
-	origin := k.Origin()
-	return Member{Address: address, MemberKey: k.Signer().Public().Hash(), OriginKey: sha256.Sum256(origin[:])}
+	return Member{Address: address, MemberKey: k.Signer().Public().Hash()}
 }
 
 // Builder returns the public half of the key, as a builder's entry in the roster.

@@ -19,8 +19,9 @@ type Context string
 
 // The contexts in which a member signs.
 const (
-	ContextDial   Context = "tidewater/link/dial"
-	ContextAnswer Context = "tidewater/link/answer"
+	ContextDial    Context = "tidewater/link/dial"
+	ContextAnswer  Context = "tidewater/link/answer"
+	ContextSegment Context = "tidewater/segment"
 )
 
 // A PublicKey is a member's. The roster has only its hash, which keeps the genesis

@@ -1,7 +1,6 @@
 package proof
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -80,7 +79,7 @@ func (c *circuit) checkInput(in Input) error {
 func (c *circuit) checkOwn() error {
 	segment := c.Own.Segment
 	ids, hashes, err := c.checkParts(c.Own.Parts)
-	c.hashes += hashes + 1 // and one for the origin secret
+	c.hashes += hashes + bodyHashes(segment) + SignatureHashes
 	name := segment.Name()
 	origin := c.genesis.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
 	switch {
@@ -88,14 +87,24 @@ func (c *circuit) checkOwn() error {
 		return err
 	case len(ids) > c.genesis.SegmentCeiling():
 		return fmt.Errorf("%w: %d items, at most %d", ErrCeiling, len(ids), c.genesis.SegmentCeiling())
-	case name.Shard >= c.genesis.ShardCount() || !c.genesis.IsRelay(origin) || c.genesis.Relays[origin].OriginKey != sha256.Sum256(c.Own.Secret[:]):
+	case name.Shard >= c.genesis.ShardCount() || !c.genesis.IsRelay(origin):
 		return fmt.Errorf("%w: %v", ErrNotOrigin, segment.Name())
 	case segment.IsStub() || set.Digest(name, segment.Demand(), ids) != segment.Digest():
 		return fmt.Errorf("%w: %v holds other items than were proven", ErrUnproven, name)
 	case segment.Expiry() > c.genesis.Tick().Horizon(name.Tick):
 		return fmt.Errorf("%w: %v expires at %d, at most %d", ErrHorizon, name, segment.Expiry(), c.genesis.Tick().Horizon(name.Tick))
+	case !c.signedBy(origin, c.Own):
+		return fmt.Errorf("%w: %v is not signed by relay %d", ErrNotOrigin, name, origin)
 	}
 	return nil
+}
+
+// bodyHashes is SHA-256's work on each item of a segment, whose ID must be opened for its expiry.
+func bodyHashes(s *set.Segment) (hashes int) {
+	for _, body := range s.Items() {
+		hashes += (len(body) + 9 + 63) / 64
+	}
+	return hashes
 }
 
 // checkRow finds a source for each segment of an output row, opening the

@@ -15,11 +15,13 @@ type Profile struct {
 	PerInput time.Duration // for each proof folded
 	PerHash  time.Duration // for each 64-byte hash in the circuit
 	Floor    time.Duration // the least that a fold of two or more inputs takes
+
+	ProofBytes int // what a genesis should name as the size of its proofs
 }
 
-// ProfileNamed returns one of the four profiles. "core" and "laptop" are
-// published timings. "rated" is "core" with proving 200 times and checking 10
-// times faster, which no real prover is. "free" is for tests.
+// ProfileNamed returns one of the five profiles. "core", "laptop" and "flock" are
+// published timings; for the last two, a core is a whole laptop. "rated" is "core" with
+// proving 200 times and checking 10 times faster, which no real prover is. "free" is for tests.
 //
 // It also knows the provers between "rated" and "laptop": "rated*4" proves four
 // times more slowly than "rated", and checks in proportion between the two.
@@ -27,20 +29,22 @@ func ProfileNamed(name string) (Profile, error) {
 	const ms = time.Millisecond
 	switch name {
 	case "core":
-		return Profile{name, 10 * ms, 250 * ms, 1000 * ms, 15 * time.Microsecond, 0}, nil
+		return Profile{name, 10 * ms, 250 * ms, 1000 * ms, 15 * time.Microsecond, 0, Size}, nil
 	case "laptop":
-		return Profile{name, 9 * ms, 26 * ms, 108 * ms, 1700 * time.Nanosecond, 303 * ms}, nil
+		return Profile{name, 9 * ms, 26 * ms, 108 * ms, 1700 * time.Nanosecond, 303 * ms, Size}, nil
+	case "flock":
+		return Profile{name, 8500 * time.Microsecond, 0, 89 * ms, 1700 * time.Nanosecond, 0, 255 << 10}, nil
 	case "rated":
-		return Profile{name, ms, 1250 * time.Microsecond, 5 * ms, 75 * time.Nanosecond, 0}, nil
+		return Profile{name, ms, 1250 * time.Microsecond, 5 * ms, 75 * time.Nanosecond, 0, Size}, nil
 	case "free":
-		return Profile{Name: name}, nil
+		return Profile{Name: name, ProofBytes: Size}, nil
 	}
 	if factor, ok := strings.CutPrefix(name, "rated*"); ok {
 		if n, err := strconv.Atoi(factor); err == nil && 1 < n && n <= maxFactor {
 			return slower(name, time.Duration(n)), nil
 		}
 	}
-	return Profile{}, fmt.Errorf("prover: %q is none of free, rated, laptop, core and rated*2 to rated*%d", name, maxFactor)
+	return Profile{}, fmt.Errorf("prover: %q is none of free, rated, flock, laptop, core and rated*2 to rated*%d", name, maxFactor)
 }
 
 // maxFactor is the last whole multiple of "rated" that is faster than "laptop".
@@ -49,7 +53,7 @@ const maxFactor = 21
 func slower(name string, factor time.Duration) Profile {
 	rated, _ := ProfileNamed("rated")
 	laptop, _ := ProfileNamed("laptop")
-	p := Profile{Name: name, Base: factor * rated.Base, PerInput: factor * rated.PerInput, PerHash: factor * rated.PerHash}
+	p := Profile{Name: name, Base: factor * rated.Base, PerInput: factor * rated.PerInput, PerHash: factor * rated.PerHash, ProofBytes: Size}
 	p.Check = rated.Check + (laptop.Check-rated.Check)*(p.PerInput-rated.PerInput)/(laptop.PerInput-rated.PerInput)
 	return p
 }

@@ -32,6 +32,8 @@ func TestProfilesCostWhatIsPublished(t *testing.T) {
 		{"laptop", 9, 60_000, 9 * ms, 1100 * ms},
 		{"laptop", 2, 0, 9 * ms, 303 * ms},
 		{"laptop", 1, 0, 9 * ms, 134 * ms},
+		{"flock", 2, 0, 8500 * time.Microsecond, 178 * ms},
+		{"flock", 9, 60_000, 8500 * time.Microsecond, 903 * ms},
 		{"rated", 9, 60_000, ms, 50_750 * time.Microsecond},
 		{"rated*4", 9, 60_000, 2_165_048, 203 * ms},
 		{"free", 9, 60_000, 0, 0},
@@ -94,8 +96,8 @@ func ratedFold(n *fixture.Network) proof.Fold {
 		merge := proof.Fold{Inputs: []proof.Input{whole}}
 		for origin := range origins {
 			name := set.Name{Tick: tick - rows + row, Origin: origin}
-			s := set.Stub(name, set.Digest(name, 0, part.IDs))
-			own := &proof.Own{Segment: s, Parts: []proof.Part{part}, Secret: fixture.Key(origin).Origin()}
+			s := fixture.Must(set.NewSegment(name, 0, n.Body(0)))
+			own := &proof.Own{Segment: s, Parts: []proof.Part{part}, Signature: n.Sign(s)}
 			merge.Inputs, all = append(merge.Inputs, prove(proof.Fold{Own: own, Output: of(s)})), append(all, s)
 		}
 		merge.Output = of(all...)

@@ -10,18 +10,27 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Size is the length of every proof.
-const Size = 128 << 10
+// Size is the length of every proof, in a network whose genesis names no other.
+const Size = genesis.DefaultProofBytes
 
-// SimulatedSize is the length of the proofs that stand for those in a simulator.
-const SimulatedSize = 32
-
-// Proof is Size bytes that nobody may change.
+// Proof is bytes that nobody may change. Genesis bounds its length.
 type Proof []byte
+
+// simulatedScale is how many bytes each byte of a simulator's proof stands for.
+const simulatedScale = 1 << 10
+
+// Size is how many bytes the proof has, or stands for if it is a simulator's.
+func (p Proof) Size() int {
+	if len(p) <= genesis.LargestProof/simulatedScale {
+		return len(p) * simulatedScale
+	}
+	return len(p)
+}
 
 // Verdicts: what was to be checked or proven is false, and will be false again.
 var (
@@ -98,9 +107,9 @@ func (in Input) Statement() set.Statement {
 
 // Own is a new segment, with what entitles the folder to add it.
 type Own struct {
-	Segment *set.Segment
-	Parts   []Part    // the segment's items, in order
-	Secret  item.Hash // the origin secret
+	Segment   *set.Segment
+	Parts     []Part    // the segment's items, in order
+	Signature Signature // its origin's
 }
 
 // Fold is the witness for an aggregate. It holds if every input and part

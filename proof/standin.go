@@ -23,10 +23,12 @@ type StandIn struct {
 	genesis *genesis.Genesis
 	network item.Network
 	profile Profile
-	size    int
+	sizes   genesis.Sizes
 	meter   meter
 	charged *atomic.Int64
 	space   Proof // where to make a proof, if not in new memory
+
+	simulated bool
 }
 
 // A meter runs work, which returns its price, and then pays that price.
@@ -38,7 +40,10 @@ func NewStandIn(g *genesis.Genesis) (*StandIn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &StandIn{genesis: g, network: g.Network(), profile: profile, size: Size, meter: burn, charged: new(atomic.Int64)}, nil
+	if g.System() != genesis.StandIn {
+		return nil, fmt.Errorf("proof_system: %q is not built in, and needs a prover of its own", g.System())
+	}
+	return &StandIn{genesis: g, network: g.Network(), profile: profile, sizes: g.ProofSizes(), meter: burn, charged: new(atomic.Int64)}, nil
 }
 
 // Unmetered returns a prover for the same network that does no more work than
@@ -50,11 +55,11 @@ func (s *StandIn) Unmetered() *StandIn {
 	return &u
 }
 
-// Simulated returns an unmetered prover whose proofs are 32 bytes that stand
-// for Size. A simulator reads Charged, and lets that much virtual time pass.
+// Simulated returns an unmetered prover whose proofs have a byte for each KiB that
+// they stand for. A simulator reads Charged, and lets that much virtual time pass.
 func (s *StandIn) Simulated(profile Profile) *StandIn {
 	u := s.Unmetered()
-	u.size, u.profile = SimulatedSize, profile
+	u.simulated, u.profile = true, profile
 	return u
 }
 
@@ -78,7 +83,7 @@ func (s *StandIn) Watched(watch func(operation func() time.Duration)) *StandIn {
 // one. It spares a load generator 128 KB of garbage for each item.
 func (s *StandIn) Into(space Proof) *StandIn {
 	into := *s
-	into.space = space[:s.size]
+	into.space = space[:s.sizes.Most]
 	return &into
 }
 
@@ -110,7 +115,7 @@ func (s *StandIn) ProveItem(signed item.Signed) (Proof, error) {
 // Vouch returns what ProveItem would if the item were properly signed. It spares a
 // simulator the signatures, which no node ever sees, and works with its proofs only.
 func (s *StandIn) Vouch(id item.ID) Proof {
-	if s.size != SimulatedSize {
+	if !s.simulated {
 		panic("proof: only a simulated prover vouches for items")
 	}
 	return s.stamp(s.itemsKey(id))
@@ -192,11 +197,23 @@ func (s *StandIn) keyPrefix(kind byte) []byte {
 	return append(append(b, s.network[:]...), kind)
 }
 
+// length is that of the proof that belongs to a key. It is spread evenly over what genesis allows.
+func (s *StandIn) length(key item.Hash) int {
+	least, most := s.sizes.Least, s.sizes.Most
+	if s.simulated {
+		least, most = (least+simulatedScale-1)/simulatedScale, (most+simulatedScale-1)/simulatedScale
+	}
+	return least + int(binary.BigEndian.Uint32(key[:])%uint32(most-least+1))
+}
+
 // stamp returns the proof that belongs to a statement's key.
 func (s *StandIn) stamp(key item.Hash) Proof {
 	p := s.space
-	if clear(p); p == nil {
-		p = make(Proof, s.size)
+	if p == nil {
+		p = make(Proof, s.length(key))
+	} else {
+		p = p[:s.length(key)]
+		clear(p)
 	}
 	keystream(key).XORKeyStream(p, p)
 	return p
@@ -204,12 +221,13 @@ func (s *StandIn) stamp(key item.Hash) Proof {
 
 // check compares every byte of p with what stamp would return.
 func (s *StandIn) check(key item.Hash, p Proof) error {
-	if len(p) != s.size {
-		return fmt.Errorf("%w: it has %d bytes, not %d", ErrInvalid, len(p), s.size)
+	if length := s.length(key); len(p) != length {
+		return fmt.Errorf("%w: it has %d bytes, not %d", ErrInvalid, len(p), length)
 	}
 	stream := keystream(key)
-	want := make([]byte, min(s.size, 4096))
+	want := make([]byte, min(len(p), 4096))
 	for ; len(p) > 0; p = p[len(want):] {
+		want = want[:min(len(want), len(p))]
 		clear(want)
 		stream.XORKeyStream(want, want)
 		if !bytes.Equal(want, p[:len(want)]) {

@@ -7,11 +7,12 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
-	"pgregory.net/rapid"
 )
 
 const tick = fixture.Tick
@@ -137,9 +138,18 @@ var forgeries = map[string]struct {
 	"another origin's column": {func(f *proof.Fold) { withOwn(f, network.Segment(tick, 1, 6, 7)) }, proof.ErrNotOrigin},
 	"a builder's column": {func(f *proof.Fold) {
 		withOwn(f, network.Segment(tick, 4, 6, 7))
-		f.Own.Secret = fixture.Key(4).Origin()
+		f.Own.Signature = proof.NewSigner(network.ID, fixture.Key(4))(f.Own.Segment)
 	}, proof.ErrNotOrigin},
-	"the public key for the secret": {func(f *proof.Fold) { f.Own.Secret = network.Genesis.Relays[0].OriginKey }, proof.ErrNotOrigin},
+	"no signature": {func(f *proof.Fold) { f.Own.Signature = proof.Signature{} }, proof.ErrNotOrigin},
+	"the origin's signature of another segment": {func(f *proof.Fold) {
+		f.Own.Signature = network.Own(network.Segment(tick+1, 0, 6, 7)).Signature
+	}, proof.ErrNotOrigin},
+	"the origin's signature for another network": {func(f *proof.Fold) {
+		f.Own.Signature = proof.NewSigner(elsewhere.ID, fixture.Key(0))(f.Own.Segment)
+	}, proof.ErrNotOrigin},
+	"the origin's key with another's signature": {func(f *proof.Fold) {
+		f.Own.Signature.Bytes = proof.NewSigner(network.ID, fixture.Key(1))(f.Own.Segment).Bytes
+	}, proof.ErrNotOrigin},
 	"another network's aggregate": {func(f *proof.Fold) {
 		foreign := elsewhere.Aggregate(elsewhere.Segment(tick-1, 1, 4))
 		f.Inputs, f.Output = []proof.Input{foreign.Input()}, foreign.Set

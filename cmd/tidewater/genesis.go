@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 type genesisCmd struct {
@@ -23,7 +25,10 @@ type genesisCmd struct {
 	Dir     string   `default:"." placeholder:"DIR" help:"Where to write genesis.json."`
 
 	Name          string        `default:"tidewater" help:"The network's name."`
-	Prover        string        `default:"rated" enum:"free,rated,laptop,core" help:"The stand-in prover's cost profile: ${enum}."`
+	Prover        string        `default:"rated" enum:"free,rated,flock,laptop,core" help:"The stand-in prover's cost profile: ${enum}."`
+	ProofSystem   string        `placeholder:"NAME" help:"The proof system, if it is not the stand-in. Nodes then need --prover-socket, and --prover is only a first guess at its speed."`
+	MaxProofBytes int           `placeholder:"N" help:"The size of its largest proof; by default, the profile's."`
+	MinProofBytes int           `placeholder:"N" help:"The size of its smallest, if they vary."`
 	Rating        int           `default:"1000" help:"Items a second that the whole network is to carry."`
 	Tick          time.Duration `default:"500ms" help:"The period at which every node folds and sends, from 500ms to 4s. A slow prover needs a long one."`
 	BlockInterval time.Duration `default:"2s" help:"Time between blocks; 0s for no chain."`
@@ -60,9 +65,14 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	if _, err := os.Stat(path); err == nil {
 		return fmt.Errorf("%s exists, and a new one would be another network: remove it, or choose another --dir", path)
 	}
+	profile, err := proof.ProfileNamed(c.Prover)
+	if err != nil {
+		return err
+	}
 	g := &genesis.Genesis{
 		Name: c.Name, Seed: mathrand.Uint64(),
 		Prover: c.Prover, RatedItemsPerS: c.Rating, BlockIntervalMs: c.BlockInterval.Milliseconds(), Lockstep: c.Lockstep,
+		ProofSystem: c.ProofSystem, MaxProofBytes: cmp.Or(c.MaxProofBytes, profile.ProofBytes), MinProofBytes: c.MinProofBytes,
 		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(),
 	}
 	rand.Read(g.SetupSecret[:])
@@ -97,11 +107,10 @@ func enrol(g *genesis.Genesis, file string) error {
 	}
 	var m genesis.Member
 	err = json.Unmarshal(text, &m)
-	relay, builder := m.OriginKey != item.Hash{}, len(m.ValidatorKey) > 0
 	switch {
-	case err != nil || relay == builder:
+	case err != nil || m.MemberKey == item.Hash{}:
 		return errors.New("this is not what `tidewater keygen` prints")
-	case relay:
+	case len(m.ValidatorKey) == 0:
 		g.Relays = append(g.Relays, m)
 	default:
 		g.Builders = append(g.Builders, m)

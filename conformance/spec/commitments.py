@@ -30,7 +30,7 @@ class Domain(NamedTuple):
             lines.append(f"shards {shards(genesis)} fan_in {fan_in(genesis)}")
         data = "".join(f"{line}\n" for line in lines).encode()
         for node in genesis["relays"] + genesis["builders"]:
-            data += bytes.fromhex(node["member_key"] + node.get("origin_key", "00" * 32))
+            data += bytes.fromhex(node["member_key"])
             data += base64.b64decode(node.get("validator_key", ""))
         return cls(sha256(data)[:8], bytes.fromhex(genesis["setup_secret"]))
 

@@ -3,7 +3,7 @@
 from functools import cache
 from typing import NamedTuple
 
-from .codec import PROOF_BYTES, Reader, require
+from .codec import Reader, require
 from .commitments import Item, heads_of, segment_digest
 
 
@@ -28,7 +28,7 @@ def verify_batch(domain, data):
     require(reader.raw(4) == b"TWB1", "it is not a batch")
     require(reader.raw(8) == domain.network, "it is for another network")
     batch = Batch(reader.uint(), reader.uint(), reader.int(), {}, [], [])
-    proof = reader.raw(PROOF_BYTES)
+    proof = reader.raw(reader.uint())
     digests, last = {}, ()
     for name in reader.names():
         require(name > last, "its parts do not rise")
@@ -57,7 +57,7 @@ def _entry(reader, domain, batch):
 def verify_coverage(domain, data, item_id):
     reader = Reader(data)
     require(reader.raw(4) == b"TWC1", "it is not coverage")
-    cutoff, proof = reader.int(), reader.raw(PROOF_BYTES)
+    cutoff, proof = reader.int(), reader.raw(reader.uint())
     heads = {row: reader.raw(32) for row in reader.rows()}
     stubs, whole = _segments(reader), _segments(reader)
     reader.end()

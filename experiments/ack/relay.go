@@ -53,6 +53,7 @@ type waiting struct {
 // folds submissions into its own column, with the real store and prover. Its
 // peers are there only as the cost of folding their proofs each tick.
 type relay struct {
+	sign proof.Signer
 	design
 	prover proof.System
 	log    *store.Log
@@ -80,7 +81,7 @@ func openRelay(c config, n *fixture.Network, disk vfs.FS) (*relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &relay{
+	r := &relay{sign: n.Sign,
 		design: c.design, tick: fixture.Tick, prover: prover, log: log, column: recovered.Column, unfolded: make(map[uint64]bool),
 		cores: make(chan struct{}, c.cores), room: make(chan struct{}, c.backlog()), work: make(chan struct{}, 1),
 	}
@@ -201,7 +202,7 @@ func (r *relay) foldColumn(now item.Time) waiting {
 	segment := fixture.Must(set.NewSegment(set.Name{Tick: r.tick}, 0, taken.bodies))
 	live := slices.DeleteFunc(slices.Collect(r.column.Set.Segments()), func(s *set.Segment) bool { return s.Expiry() <= now })
 	fold := proof.Fold{
-		Own:    &proof.Own{Segment: segment, Parts: parts, Secret: fixture.Key(0).Origin()},
+		Own:    &proof.Own{Segment: segment, Parts: parts, Signature: r.sign(segment)},
 		Output: fixture.Must(set.Of(append(live, segment)...)),
 	}
 	if r.column.Proof != nil {

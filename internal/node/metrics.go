@@ -37,17 +37,19 @@ type metrics struct {
 	proverErrors prometheus.Counter
 }
 
-func newMetrics(prover *proof.StandIn) *metrics {
+func newMetrics(g *genesis.Genesis, prover proof.System) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m := &metrics{registry: registry, with: promauto.With(prometheus.WrapRegistererWithPrefix("tidewater_", registry))}
 	m.with.NewGauge(prometheus.GaugeOpts{
 		Name: "build_info", Help: "Always 1.",
-		ConstLabels: prometheus.Labels{"commit": version.Commit(), "prover": prover.Profile().Name},
+		ConstLabels: prometheus.Labels{"commit": version.Commit(), "prover": g.Prover},
 	}).Set(1)
-	m.with.NewCounterFunc(prometheus.CounterOpts{
-		Name: "prover_seconds_total", Help: "CPU time that the prover's cost profile has charged.",
-	}, func() float64 { return prover.Charged().Seconds() })
+	if metered, ok := prover.(interface{ Charged() time.Duration }); ok {
+		m.with.NewCounterFunc(prometheus.CounterOpts{
+			Name: "prover_seconds_total", Help: "CPU time that the prover's cost profile has charged.",
+		}, func() float64 { return metered.Charged().Seconds() })
+	}
 	m.stepSeconds = m.with.NewHistogram(prometheus.HistogramOpts{
 		Name: "step_seconds", Help: "Time for which one event held up all others.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, 4, 7),

@@ -64,7 +64,7 @@ type node struct {
 	log     *slog.Logger
 	started time.Time
 
-	prover  *proof.StandIn
+	prover  proof.System
 	commits *comet.Verifier // nil if there is no chain
 	workers *workers
 	host    *p2p.Host
@@ -140,7 +140,7 @@ func newNode(opts Options) (*node, error) {
 		log:     cmp.Or(opts.Log, slog.Default()).With("node", opts.Genesis.Describe(self)),
 		started: time.Now(),
 		prover:  prover,
-		metrics: newMetrics(prover),
+		metrics: newMetrics(opts.Genesis, prover),
 		posted:  make(chan core.Event, postedEvents),
 		calls:   make(chan func()),
 		stopped: make(chan struct{}),
@@ -172,9 +172,11 @@ func (n *node) openRole() (err error) {
 		Genesis: n.opts.Genesis,
 		Network: n.opts.Genesis.Network(),
 		Self:    n.self,
-		Key:     n.opts.Key,
-		Profile: n.prover.Profile(),
 		Cores:   n.opts.Cores,
+	}
+	cfg.Sign = proof.NewSigner(cfg.Network, n.opts.Key)
+	if cfg.Profile, err = proof.ProfileNamed(cfg.Genesis.Prover); err != nil {
+		return err
 	}
 	rand.Read(cfg.Random[:])
 	if cfg.Genesis.BlockInterval() > 0 {
@@ -201,7 +203,7 @@ func (n *node) openRole() (err error) {
 func (n *node) serve(ctx context.Context, clients net.Listener) error {
 	server := api.New(n.apiConfig())
 	n.log.Info("started", "commit", version.Commit(), "network", n.opts.Genesis.Name,
-		"prover", n.prover.Profile().Name, "cores", n.opts.Cores, "api", clients.Addr())
+		"prover", n.opts.Genesis.Prover, "cores", n.opts.Cores, "api", clients.Addr())
 
 	looping, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	go n.loop(looping)

@@ -55,8 +55,8 @@ type Seams struct {
 	// Wall reads the wall clock. The steady clock is always real.
 	Wall func() time.Time
 	FS   vfs.FS
-	// Prover is the network's stand-in, for a caller that wants to read its charges.
-	Prover *proof.StandIn
+	// Prover takes the place of the stand-in.
+	Prover proof.System
 	// Unspaced takes away the links' own limit on proofs, for a Machine that is to misbehave.
 	Unspaced bool
 	// Wrote is told of each message that a link has written, by that link's goroutine.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -144,8 +145,10 @@ func (r *Reader) Name(last *set.Tick, origins int) set.Name {
 // Demand reads a segment's demand.
 func (r *Reader) Demand() uint16 { return uint16(r.Index("demand", math.MaxUint16+1)) }
 
-// Proof reads proof.Size bytes.
-func (r *Reader) Proof() proof.Proof { return bytes.Clone(r.Bytes(proof.Size)) }
+// Proof reads a proof's length and its bytes.
+func (r *Reader) Proof() proof.Proof {
+	return bytes.Clone(r.Bytes(r.Count("bytes in the proof", genesis.LargestProof, 1)))
+}
 
 // Body reads one item.
 func (r *Reader) Body() item.Body {

@@ -84,12 +84,18 @@ func (w *Writer) Name(name set.Name, last *set.Tick) {
 	w.Count(name.Shard*set.MaxOrigins + name.Origin)
 }
 
-// Proof writes p. A short one is measured as a whole one, since the
-// simulator's proofs only stand for their bytes.
+// Proof writes a proof's length and its bytes.
 func (w *Writer) Proof(p proof.Proof) {
+	w.Count(len(p))
+	w.LastProof(p)
+}
+
+// LastProof writes a proof that nothing follows, and so needs no length.
+// A simulator's is measured as the bytes that it stands for.
+func (w *Writer) LastProof(p proof.Proof) {
 	w.Bytes(p)
 	if w.measure {
-		w.length += max(0, proof.Size-len(p))
+		w.length += p.Size() - len(p)
 	}
 }
 

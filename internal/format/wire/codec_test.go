@@ -156,7 +156,7 @@ func TestBytesAreSplitByPurpose(t *testing.T) {
 		message wire.Message
 		want    wire.Bytes
 	}{
-		{&wire.Proof{Proof: make(proof.Proof, 32)}, wire.Bytes{Proof: proof.Size, Other: 1}}, // the simulator's
+		{&wire.Proof{Proof: make(proof.Proof, 128)}, wire.Bytes{Proof: proof.Size, Other: 1}}, // the simulator's
 		{&wire.Segments{Segments: list}, wire.Bytes{Set: 32, Bodies: 600, Other: 10}},
 		{&wire.Offer{Pushed: list[:1]}, wire.Bytes{Set: 4, Bodies: 600, Other: 6}},
 		{&wire.Offer{Reset: true}, wire.Bytes{Set: 20, Other: 1}},
@@ -201,7 +201,8 @@ func TestEveryLimitIsEnforced(t *testing.T) {
 		"want: at byte 3 of 774: rows: 257":  &wire.Want{Rows: make([]wire.Cells, wire.MaxRows+1)},
 		"have: at byte 3 of 1542: rows: 513": &wire.Have{Rows: make([]wire.Cells, shards*wire.MaxRows+1)},
 		"shard: 2, at most 1":                &wire.Have{Rows: []wire.Cells{{RowID: set.RowID{Shard: shards}}}},
-		"1 bytes follow the end":             &wire.Proof{Proof: make(proof.Proof, proof.Size+1)},
+		"a proof of 131071 bytes":            &wire.Proof{Proof: make(proof.Proof, proof.Size-1)},
+		"a proof of 131073 bytes":            &wire.Proof{Proof: make(proof.Proof, proof.Size+1)},
 		"8388609 bytes, at most":             &wire.Proof{Proof: make(proof.Proof, 8<<20)},
 	} {
 		if _, err := decoder.Decode(wire.Append(nil, m)); !errors.Is(err, wire.ErrMalformed) || !strings.Contains(err.Error(), want) {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -20,6 +21,7 @@ var ErrMalformed = errors.New("malformed message")
 type Decoder struct {
 	limits      codec.SegmentLimits
 	cadence     set.Cadence
+	proofs      genesis.Sizes
 	shards      int
 	noticeBytes int // 0 if there is no chain
 }
@@ -27,7 +29,7 @@ type Decoder struct {
 // NewDecoder returns a decoder that holds messages to the network's limits.
 func NewDecoder(g *genesis.Genesis) *Decoder {
 	shards := g.ShardCount()
-	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}, cadence: g.Tick(), shards: shards}
+	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}, cadence: g.Tick(), proofs: g.ProofSizes(), shards: shards}
 	if g.BlockInterval() > 0 {
 		d.noticeBytes = max(chain.LimitsOf(g).NoticeBytes, chain.MaxVerdictBytes)
 	}
@@ -56,7 +58,7 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	case KindOffer:
 		m = d.offer(&r)
 	case KindProof:
-		m = &Proof{Proof: r.Proof()}
+		m = d.proof(&r)
 	case KindPull:
 		m = d.pull(&r)
 	case KindSegments:
@@ -137,6 +139,14 @@ func (d *Decoder) change(r *codec.Reader, last *set.Tick) (c RowChange) {
 		r.Failf("row %v has a root of zeros", c.RowID)
 	}
 	return c
+}
+
+func (d *Decoder) proof(r *codec.Reader) *Proof {
+	p := bytes.Clone(r.Rest())
+	if !d.proofs.Has(len(p)) {
+		r.Failf("a proof of %d bytes, want %v", len(p), d.proofs)
+	}
+	return &Proof{Proof: p}
 }
 
 func (d *Decoder) pull(r *codec.Reader) *Pull {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -37,7 +36,7 @@ func Split(m Message) Bytes {
 	size := Size(m)
 	switch m := m.(type) {
 	case *Proof:
-		return Bytes{Proof: proof.Size, Other: size - proof.Size}
+		return Bytes{Proof: m.Proof.Size(), Other: size - m.Proof.Size()}
 	case *Pull, *Have, *Want:
 		return Bytes{Set: size}
 	case *Offer:
@@ -73,7 +72,7 @@ func encode(w *codec.Writer, m Message) {
 	case *Offer:
 		m.encode(w)
 	case *Proof:
-		w.Proof(m.Proof)
+		w.LastProof(m.Proof)
 	case *Pull:
 		m.encode(w)
 	case *Segments:

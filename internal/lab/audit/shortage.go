@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
-	"github.com/tidewater-chain/tidewater/proof"
 )
 
 // leastKeptInShortage of the pairs after its onset keep the six ticks.
@@ -78,7 +77,7 @@ func idleCores(plan *scenario.Plan, nodes []int) float64 {
 // lineUse is the largest share of a line that any of its nodes needs at some rate of
 // items: each body once, its inputs' proofs, and from a relay as many and a builder's.
 func lineUse(plan *scenario.Plan, o *scenario.Outage, rate float64) (most float64) {
-	proofStream := proof.Size / plan.Tick().Length().Seconds()
+	proofStream := float64(plan.ProofSizes().Mean()) / plan.Tick().Length().Seconds()
 	for _, node := range o.Nodes {
 		bodies, proofs := rate*meanItemBytes, float64(inputs(plan, node))*proofStream
 		if !plan.IsBuilder(node) {

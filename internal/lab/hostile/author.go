@@ -72,7 +72,7 @@ func (a *author) body(expiry item.Time, nonce uint64, payload int) item.Body {
 
 // own proves a segment's items, as their sender.
 func (a *author) own(s *set.Segment) *proof.Own {
-	own := &proof.Own{Segment: s, Secret: a.cfg.Node.Key.Origin()}
+	own := &proof.Own{Segment: s, Signature: a.cfg.Node.Sign(s)}
 	for _, body := range s.Items() {
 		own.Parts = append(own.Parts, proof.Part{IDs: []item.ID{body.ID()}, Proof: a.prove(body)})
 	}

@@ -76,7 +76,8 @@ func scatterRivals(a *author) (versions []proof.Aggregate) {
 // filler is one item of the largest size, over and over: a full segment for the price of one signature.
 func (a *author) filler(name set.Name, expiry item.Time, items int) *proof.Own {
 	body := a.body(expiry, uint64(name.Tick), item.MaxPayload)
-	own := &proof.Own{Segment: declaring(name, 0, slices.Repeat(body, items)), Secret: a.cfg.Node.Key.Origin()}
+	s := declaring(name, 0, slices.Repeat(body, items))
+	own := &proof.Own{Segment: s, Signature: a.cfg.Node.Sign(s)}
 	part := proof.Part{IDs: []item.ID{body.ID()}, Proof: a.prove(body)}
 	for ; items > 0; items /= 2 {
 		if items%2 == 1 {

@@ -20,7 +20,6 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/tidewater-chain/tidewater/proof"
 )
 
 //go:embed web
@@ -70,7 +69,7 @@ func New(g *genesis.Genesis, urls []string) (*Page, error) {
 		genesis: g, wallet: wallet, transport: &http.Transport{MaxIdleConnsPerHost: 8},
 		requests: make(chan genesis.Node, 1), opened: make(chan struct{}, 1), probes: make(map[item.ID]*probe),
 		state: state{
-			Prover: g.Prover, ProofBytes: proof.Size, Chain: g.BlockInterval() > 0,
+			Prover: g.Prover, ProofBytes: g.ProofSizes().Mean(), Chain: g.BlockInterval() > 0,
 			Waits: []delay{}, Rates: []rate{}, Batches: []batchRow{},
 		},
 	}

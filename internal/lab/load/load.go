@@ -51,7 +51,7 @@ type Generator struct {
 
 // spaces recycles the memory of proofs. At thousands a second, faulting in new
 // pages took three quarters of the generator's CPU, and more the further it fell behind.
-var spaces = sync.Pool{New: func() any { return new([proof.Size]byte) }}
+var spaces sync.Pool
 
 // Send makes the plan's sends to the generator's relays, and returns when each
 // has its answer in the record.
@@ -73,8 +73,11 @@ func (g *Generator) Send(ctx context.Context) {
 
 func (g *Generator) submit(ctx context.Context, relay *client.Node, send scenario.Send) {
 	g.provers <- struct{}{}
-	space := spaces.Get().(*[proof.Size]byte)
-	body, itemProof, err := g.Items.Submission(send, g.Clock.Start(), g.Prover.Into(space[:]))
+	space, _ := spaces.Get().(*proof.Proof)
+	if most := g.Plan.ProofSizes().Most; space == nil || len(*space) < most {
+		space = new(make(proof.Proof, most))
+	}
+	body, itemProof, err := g.Items.Submission(send, g.Clock.Start(), g.Prover.Into(*space))
 	<-g.provers
 	if err != nil {
 		g.Recorder.Problem(err.Error())

@@ -63,7 +63,7 @@ func TestABuildersWordIsChecked(t *testing.T) {
 		t.Fatal(err)
 	}
 	segment := fixture.Must(set.NewSegment(set.Name{Tick: set.DefaultCadence.At(start)}, 0, body))
-	own := &proof.Own{Segment: segment, Parts: []proof.Part{{IDs: segment.IDs(), Proof: itemProof}}, Secret: fixture.Key(0).Origin()}
+	own := &proof.Own{Segment: segment, Parts: []proof.Part{{IDs: segment.IDs(), Proof: itemProof}}, Signature: n.Sign(segment)}
 	honest := proof.Aggregate{Set: fixture.Must(set.Of(segment)), Cutoff: start}
 	honest.Proof = fixture.Must(n.Prover.Fold(proof.Fold{Own: own, Output: honest.Set, Cutoff: start}))
 

@@ -90,6 +90,10 @@ func (c *checker) checkNetwork(n Network) {
 	within(c, "network.tick", tick, genesis.ShortestTick, genesis.LongestTick)
 	c.require(tick%time.Millisecond == 0, "network.tick", "is %v, which is not whole milliseconds", tick)
 	within(c, "network.fold_ms", n.FoldMs, 0, set.Cadence(tick).Of(genesis.Delivery).Milliseconds())
+	if kib := n.ProofKiB; kib != nil {
+		c.require(len(kib) == 2 && genesis.SmallestProof>>10 <= kib[0] && kib[0] <= kib[1] && kib[1] <= genesis.LargestProof>>10,
+			"network.proof_kib", "is %v, want the least and the most, from %d to %d", kib, genesis.SmallestProof>>10, genesis.LargestProof>>10)
+	}
 	within(c, "network.pool_items", n.PoolItems, 0, maxSends)
 	within(c, "network.keep_batches", n.KeepBatches, 0, maxSends)
 	if n.RoundTrip != nil {

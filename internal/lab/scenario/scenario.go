@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -41,6 +43,7 @@ type Network struct {
 	RoundTrip      []Duration `toml:"round_trip"`     // empty, or least and most
 	PoolItems      int        `toml:"pool_items"`     // zero: the nodes' default
 	KeepBatches    int        `toml:"keep_batches"`   // zero: builders keep them all
+	ProofKiB       []int      `toml:"proof_kib"`      // least and most; empty: the profile's size
 	Lockstep       bool       `toml:"lockstep"`
 	FoldMs         int64      `toml:"fold_ms"` // zero: the nodes' default
 }
@@ -51,6 +54,15 @@ func (n Network) Nodes() int { return n.Relays + n.Builders }
 // Tick is the length of the network's tick.
 func (s *Scenario) Tick() set.Cadence {
 	return cmp.Or(set.Cadence(s.Network.Tick.Duration), set.DefaultCadence)
+}
+
+// ProofSizes bounds the network's proofs.
+func (s *Scenario) ProofSizes() genesis.Sizes {
+	if kib := s.Network.ProofKiB; len(kib) == 2 {
+		return genesis.Sizes{Least: kib[0] << 10, Most: kib[1] << 10}
+	}
+	profile, _ := proof.ProfileNamed(s.Network.Prover) // it has been checked
+	return genesis.Sizes{Least: profile.ProofBytes, Most: profile.ProofBytes}
 }
 
 // HasChain reports whether the builders finalize batches.

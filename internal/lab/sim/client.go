@@ -11,12 +11,9 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/tidewater-chain/tidewater/proof"
 )
 
 const (
-	// uploadTime is from a client's sending to its relay's having the request.
-	uploadTime = (item.MaxSize + proof.Size) * time.Second / portSpeed
 	// headStart is as in package load, and the other two as in package api.
 	headStart     = 100 * time.Millisecond
 	answerTimeout = 1800 * time.Millisecond
@@ -44,9 +41,14 @@ func (h *host) awaitClient() {
 		h.awaitClient()
 		h.chargeLab(cost.Send, 1, func() {
 			r.sent = max(r.At, h.now)
-			h.after(r.sent+uploadTime-h.now, func() { h.serveClient(r) })
+			h.after(r.sent+h.uploadTime()-h.now, func() { h.serveClient(r) })
 		})
 	})
+}
+
+// uploadTime is from a client's sending to its relay's having the request.
+func (h *host) uploadTime() time.Duration {
+	return time.Duration(item.MaxSize+h.genesis.ProofSizes().Mean()) * time.Second / portSpeed
 }
 
 // serveClient does what the HTTP API does with a request.
@@ -69,7 +71,7 @@ func (h *host) serveClient(r *request) {
 
 func (p *process) submit(r *request) {
 	body, request := p.items.Body(*r.Send, wallAt(0)), uint64(r.Seq)
-	p.usage.Uploads += int64(len(body) + proof.Size)
+	p.usage.Uploads += int64(len(body) + p.genesis.ProofSizes().Mean())
 	if r.timedOut != 0 {
 		delete(p.requests, request)
 		p.reply(r, record.Refused, codeTimeout)

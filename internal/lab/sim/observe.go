@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -112,7 +111,7 @@ func (w *world) open(b *batch.Batch) record.Batch {
 // wellFormed reports whether a real peer would read a message.
 func (p *process) wellFormed(m wire.Message) bool {
 	if m, ok := m.(*wire.Proof); ok {
-		return len(m.Proof) == proof.SimulatedSize
+		return p.genesis.ProofSizes().Has(m.Proof.Size()) && m.Proof.Size() != len(m.Proof)
 	}
 	p.encoded = wire.Append(p.encoded[:0], m)
 	_, err := p.decoder.Decode(p.encoded)

@@ -87,7 +87,7 @@ func (h *host) start() {
 
 func (p *process) boot() {
 	config := core.Config{
-		Genesis: p.genesis, Network: p.world.network, Self: p.node, Key: p.keys[p.node],
+		Genesis: p.genesis, Network: p.world.network, Self: p.node, Sign: p.standIn.SimulatedSigner(p.node),
 		Profile: p.prover.Profile(), Cores: p.cores, Random: p.secret("salts", p.node, p.lives),
 	}
 	if p.options.Shape != nil {

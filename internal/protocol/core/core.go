@@ -32,8 +32,8 @@ type Config struct {
 	Genesis *genesis.Genesis
 	Network item.Network // Genesis.Network()
 	Self    genesis.Node
-	Key     genesis.Key
-	Profile proof.Profile  // what proving is expected to cost
+	Sign    proof.Signer   // a relay's
+	Profile proof.Profile  // a first guess at what proving costs, until folds have been measured
 	Cores   int            // how many folds may run at once
 	Commits chain.Verifier // nil if there is no chain
 	Random  [32]byte       // secret and new at every start; the source of salts

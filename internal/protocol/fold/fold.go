@@ -10,7 +10,6 @@
 package fold
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -35,9 +34,6 @@ const (
 	builderInputs = 4
 	// maxCovers bounds the proofs that one peer can make us keep.
 	maxCovers = 24
-	// grace is for hashes and scheduling, which would swamp the price of a small fold.
-	grace       = 10 * time.Millisecond
-	maxSlowdown = 16
 )
 
 // Claim is a verified aggregate, whose rows are opened as they are needed.
@@ -67,18 +63,22 @@ type Folder struct {
 	covers    []*cover // oldest first
 	waiting   map[set.RowID]uint64
 
-	ticks    uint64
-	folding  bool
-	slowdown float64 // how much longer than its price a fold takes here, of late
+	ticks   uint64
+	folding bool
+	pace    pace
 
-	began, took, price time.Duration // of the latest fold
+	// Of the latest fold.
+	began, took time.Duration
+	inputs      int
 }
 
 // Folded is the outcome of a tick's fold. It is for Folder.Folded.
 type Folded struct{ aggregate proof.Aggregate }
 
 // New returns a folder that has proven nothing yet.
-func New(cfg core.Config, p *pool.Pool) *Folder { return &Folder{cfg: cfg, pool: p, slowdown: 1} }
+func New(cfg core.Config, p *pool.Pool) *Folder {
+	return &Folder{cfg: cfg, pool: p, pace: newPace(cfg.Profile)}
+}
 
 // Aggregate is the node's own latest. Its proof is nil before the first fold.
 func (f *Folder) Aggregate() proof.Aggregate { return f.aggregate }
@@ -92,16 +92,14 @@ func (f *Folder) Overran(now time.Duration) bool {
 	if f.folding {
 		took = now - f.began
 	}
-	return took > f.allowed()*3/2 && took > 2*f.price
+	return took > f.allowed()*3/2 && took > 2*f.pace.best(f.inputs)
 }
 
 // Retried times the running fold afresh. The prover has failed, which says nothing of how fast it is.
 func (f *Folder) Retried(now time.Duration) { f.began = now }
 
 // Time is how long a fold of so many inputs is likely to take on this machine, as busy as it is.
-func (f *Folder) Time(inputs int) time.Duration {
-	return time.Duration(float64(f.cfg.Profile.FoldCost(inputs, 0)) * f.slowdown)
-}
+func (f *Folder) Time(inputs int) time.Duration { return f.pace.likely(inputs) }
 
 func (f *Folder) allowed() time.Duration {
 	g := f.cfg.Genesis
@@ -117,10 +115,7 @@ func (f *Folder) allowed() time.Duration {
 }
 
 // Budget is how many inputs one tick's fold may have.
-func (f *Folder) Budget() int {
-	each := max(1, float64(f.cfg.Profile.PerInput)*f.slowdown)
-	return max(leastInputs, int(min(float64(f.allowed()-f.Time(0))/each, math.MaxInt16)))
-}
+func (f *Folder) Budget() int { return max(leastInputs, f.pace.within(f.allowed())) }
 
 // Keeps reports whether a claim is a cover, or could become one.
 func (f *Folder) Keeps(c Claim) bool {
@@ -174,7 +169,7 @@ func (f *Folder) Start(now time.Duration, cutoff item.Time, own *proof.Own, clai
 		f.release()
 		return f.aggregate, nil
 	}
-	f.folding, f.began, f.price = true, now, f.cfg.Profile.FoldCost(len(gathering.Inputs)+parts, 0)
+	f.folding, f.began, f.inputs = true, now, len(gathering.Inputs)+parts
 	witness := proof.Fold{Inputs: gathering.Inputs, Own: own, Output: next.Set, Cutoff: cutoff}
 	result := Folded{next}
 	task := core.Required(core.LaneTick, func(system proof.System) (_ core.Event, err error) {
@@ -187,7 +182,7 @@ func (f *Folder) Start(now time.Duration, cutoff item.Time, own *proof.Own, clai
 // Folded makes the fold's outcome the aggregate.
 func (f *Folder) Folded(now time.Duration, e Folded) {
 	f.took = now - f.began
-	f.slowdown += (min(max(float64(f.took)/float64(f.price+grace), 1), maxSlowdown) - f.slowdown) / 4
+	f.pace.measure(f.inputs, f.took)
 	f.aggregate, f.folding = e.aggregate, false
 	f.release()
 }

@@ -25,7 +25,7 @@ type columnProven struct{ proof proof.Proof }
 // checkpoint saves the relay's own column under one proof, if that is due and
 // would let the log shrink or a story stand.
 func (r *Relay) checkpoint() {
-	period := max(checkpointTicks, uint64(checkpointShare*r.cfg.Profile.FoldCost(2, 0)/r.cfg.Genesis.Tick().Length()))
+	period := max(checkpointTicks, uint64(checkpointShare*r.mesh.FoldTime(2)/r.cfg.Genesis.Tick().Length()))
 	if r.recovering != nil || r.saving != nil || r.mesh.Ticks()-r.savedAt < period {
 		return
 	}

@@ -185,7 +185,7 @@ func (r *Relay) closeSegment() *proof.Own {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
 	}
 	r.window.closed(name, r.mesh.Steady())
-	return &proof.Own{Segment: segment, Parts: parts, Secret: r.cfg.Key.Origin()}
+	return &proof.Own{Segment: segment, Parts: parts, Signature: r.cfg.Sign(segment)}
 }
 
 func (r *Relay) segmentFolded() {

@@ -68,7 +68,7 @@ func (s *Server) submit(r *http.Request, upload io.Reader) (core.Story, error) {
 		return core.Story{}, err
 	}
 	if r.ContentLength >= 0 {
-		if err := checkProofLength(body, r.ContentLength-int64(len(body))); err != nil {
+		if err := s.checkProofLength(body, r.ContentLength-int64(len(body))); err != nil {
 			return core.Story{}, err
 		}
 	}
@@ -142,30 +142,30 @@ func (s *Server) readProof(c *caller, upload io.Reader, body item.Body) (proof.P
 		s.metrics.evictions.WithLabelValues("upload").Inc()
 		_ = c.conn.SetReadDeadline(time.Now()) // fails only if the read is failing anyway
 	})
-	p := make(proof.Proof, proof.Size)
+	p := make(proof.Proof, s.Genesis.ProofSizes().Most)
 	n, err := fill(upload, p)
-	if err == nil && n == proof.Size {
+	if err == nil && n == len(p) {
 		// A chunked body declares no length, so look for its end.
 		var extra int
 		extra, err = fill(upload, make([]byte, 1))
 		n += extra
 	}
 	if !slot.Leave() {
-		return nil, core.Refuse(codeSlowUpload, "%d uploads were in progress and this was the oldest from the busiest source, at %d of %d bytes; send it faster, or try another relay", maxUploads, n, proof.Size)
+		return nil, core.Refuse(codeSlowUpload, "%d uploads were in progress and this was the oldest from the busiest source, at %d bytes; send it faster, or try another relay", maxUploads, n)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return p, checkProofLength(body, int64(n))
+	return p[:min(n, len(p))], s.checkProofLength(body, int64(n))
 }
 
-func checkProofLength(body item.Body, length int64) error {
-	const advice = "the %d-byte item must be followed by a proof of exactly %d bytes"
-	switch {
-	case length < proof.Size:
-		return core.Reject(codeTruncated, advice+", but only %d follow", len(body), proof.Size, length)
-	case length > proof.Size:
-		return core.Reject(codeOversized, advice+", but more follow", len(body), proof.Size)
+func (s *Server) checkProofLength(body item.Body, length int64) error {
+	const advice = "the %d-byte item must be followed by a proof of %v bytes"
+	switch sizes := s.Genesis.ProofSizes(); {
+	case length < int64(sizes.Least):
+		return core.Reject(codeTruncated, advice+", but only %d follow", len(body), sizes, length)
+	case length > int64(sizes.Most):
+		return core.Reject(codeOversized, advice+", but more follow", len(body), sizes)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -19,7 +20,7 @@ func itemRecord(entry core.Log) record {
 
 func decodeItem(payload []byte) (core.Log, error) {
 	r := codec.NewReader(payload)
-	entry := core.Log{Seq: r.Uint(), Body: r.Body(), Proof: r.Proof()}
+	entry := core.Log{Seq: r.Uint(), Body: r.Body(), Proof: bytes.Clone(r.Rest())}
 	return entry, r.Finish()
 }
 

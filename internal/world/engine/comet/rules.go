@@ -17,22 +17,25 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 )
 
 // A block has exactly these transactions.
 const (
 	txHead = iota
-	txRest // the proof, and then the settlement
+	txRest // the proof with its length, and then the settlement
 	txCount
 )
 
 func encodeBlock(b *chain.Block) [][]byte {
-	return [][]byte{txHead: b.Head.Append(nil), txRest: slices.Concat(b.Proof, b.Settlement.Bytes())}
+	w := codec.AppendTo(nil)
+	w.Proof(b.Proof)
+	w.Bytes(b.Settlement.Bytes())
+	return [][]byte{txHead: b.Head.Append(nil), txRest: w.Buffer()}
 }
 
 func decodeBlock(height int64, txs [][]byte) (*chain.Block, error) {
-	if len(txs) != txCount || len(txs[txRest]) < proof.Size {
+	if len(txs) != txCount {
 		return nil, errors.New("the block has no batch")
 	}
 	head, err := chain.ParseHead(txs[txHead])
@@ -42,9 +45,14 @@ func decodeBlock(height int64, txs [][]byte) (*chain.Block, error) {
 	if head.Height != uint64(height) {
 		return nil, fmt.Errorf("block %d has the head of batch %d", height, head.Height)
 	}
+	r := codec.NewReader(txs[txRest])
+	p := r.Proof()
+	if !r.OK() {
+		return nil, r.Finish()
+	}
 	// A copy, since the notice is kept for minutes, and must not keep the proof with it.
-	settlement, err := chain.ParseSettlement(head, slices.Clone(txs[txRest][proof.Size:]))
-	return &chain.Block{Head: head, Settlement: settlement, Proof: txs[txRest][:proof.Size:proof.Size]}, err
+	settlement, err := chain.ParseSettlement(head, slices.Clone(r.Rest()))
+	return &chain.Block{Head: head, Settlement: settlement, Proof: p}, err
 }
 
 // results is what every block's transactions come to: there is nothing to execute.

@@ -1,0 +1,70 @@
+package proof
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Signature is an origin's consent to one segment. It is in the witness of the
+// fold that adds the segment, and nowhere else. Whoever learns it can prove only
+// that same segment again, so the prover need be neither trusted nor zero-knowledge.
+type Signature struct {
+	Key   *genesis.PublicKey // the origin's member key
+	Bytes []byte
+}
+
+// A Signer signs segments as one relay. The same segment always gets the same signature.
+type Signer func(*set.Segment) Signature
+
+// NewSigner returns the signer of the relay that has the key.
+func NewSigner(network item.Network, key genesis.Key) Signer {
+	member := key.Signer()
+	return func(s *set.Segment) Signature {
+		return Signature{member.Public(), member.Sign(genesis.ContextSegment, signed(network, s))}
+	}
+}
+
+// signed is the message. The digest binds the segment's name as well as its items.
+func signed(network item.Network, s *set.Segment) []byte {
+	digest := s.Digest()
+	return slices.Concat(network[:], digest[:])
+}
+
+// SimulatedSigner returns a relay's signer whose signatures are mere hashes,
+// and convince only a simulated prover. That charges for them as for real ones.
+func (s *StandIn) SimulatedSigner(relay genesis.Node) Signer {
+	return func(segment *set.Segment) Signature {
+		token := sha256.Sum256(append(signed(s.network, segment), s.genesis.Relays[relay].MemberKey[:]...))
+		return Signature{Bytes: token[:]}
+	}
+}
+
+func (s *StandIn) signedBy(relay genesis.Node, own *Own) bool {
+	signature := own.Signature
+	if s.simulated {
+		return bytes.Equal(signature.Bytes, s.SimulatedSigner(relay)(own.Segment).Bytes)
+	}
+	return signature.Key != nil && signature.Key.Hash() == s.genesis.Relays[relay].MemberKey &&
+		signature.Key.Verify(genesis.ContextSegment, signed(s.network, own.Segment), signature.Bytes)
+}
+
+// SignatureHashes is what a circuit does to check one ML-DSA-44 signature and its
+// key, in 64-byte hashes. Other work is converted by its AND gates in a binary circuit.
+const SignatureHashes = keyHashes + (keccaks*keccakGates+products*productGates)/hashGates
+
+const (
+	keyHashes = (genesis.PublicKeySize + 9 + 63) / 64 // SHA-256, for the roster's entry
+	// Keccak permutations: to expand the matrix, and to hash the key, the message, the challenge and the commitment.
+	keccaks = 16*5 + 10 + 1 + 1 + 7
+	// Products modulo a 23-bit prime: 13 transforms, and 20 polynomials multiplied point by point.
+	products = 13*1024 + 20*256
+
+	hashGates    = 10_400 // a BLAKE3 compression
+	keccakGates  = 24 * 1600
+	productGates = 2000 // an estimate: 2 × 23² for the product, and nearly as much to reduce it
+)
