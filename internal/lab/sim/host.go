@@ -45,10 +45,13 @@ type host struct {
 }
 
 func (w *world) newHost(node genesis.Node, m *machine, cores int) *host {
-	clock := m.cpu.clock
+	clock, speed := m.cpu.clock, portSpeed
+	if w.plan.IsBuilder(node) {
+		speed *= float64(builderSize(w.plan))
+	}
 	return &host{
 		world: w, actor: clock, machine: m, node: node, cores: cores,
-		disk: disk{clock: clock}, uplink: newPort(clock), downlink: newPort(clock),
+		disk: disk{clock: clock}, uplink: newPort(clock, speed), downlink: newPort(clock, speed),
 	}
 }
 

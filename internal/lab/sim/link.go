@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -27,6 +26,7 @@ type socket struct {
 	host    *host
 	other   *socket
 	process *process // nil until the connection is accepted
+	place   int      // among the process's sockets
 	dialled bool
 
 	answered   bool // TCP's part of the handshake is over
@@ -82,9 +82,14 @@ func (p *process) forget(s *socket) {
 	if p.dials[s.peer()] == s {
 		delete(p.dials, s.peer())
 	}
-	if i := slices.Index(p.sockets, s); i >= 0 {
-		p.sockets = slices.Delete(p.sockets, i, i+1)
+	if last := len(p.sockets) - 1; s.place <= last && p.sockets[s.place] == s {
+		p.sockets[s.place], p.sockets[last].place = p.sockets[last], s.place
+		p.sockets[last], p.sockets = nil, p.sockets[:last]
 	}
+}
+
+func (p *process) own(s *socket) {
+	s.process, s.place, p.sockets = p, len(p.sockets), append(p.sockets, s)
 }
 
 func (p *process) dial(peer genesis.Node) {
@@ -92,8 +97,8 @@ func (p *process) dial(peer genesis.Node) {
 		return
 	}
 	near, far := newSocket(p.host, p.now), newSocket(p.hosts[peer], p.now)
-	near.process, near.dialled, near.other, far.other = p, true, far, near
-	p.dials[peer], p.sockets = near, append(p.sockets, near)
+	near.dialled, near.other, far.other, p.dials[peer] = true, far, near, near
+	p.own(near)
 
 	p.timer(connectAgain, func() {
 		if !near.answered && !near.closed { // it may have come to a host without power
@@ -120,7 +125,8 @@ func (s *socket) accept() {
 	case p == nil:
 		s.close()
 	default:
-		s.process, s.closed, p.sockets = p, false, append(p.sockets, s)
+		s.closed = false
+		p.own(s)
 		s.shake(1)
 	}
 }

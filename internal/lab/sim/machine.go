@@ -13,8 +13,9 @@ import (
 
 // These size the machine of a node that has one to itself.
 const (
-	// builderCores is the bound in the table of targets.
-	builderCores = 2
+	// builderCores is the bound in the table of targets, which is for a network of the target's size.
+	builderCores               = 2
+	targetRelays, targetRating = 4000, 20_000
 	// A relay has a core for its ticks, and one more for each itemsPerCore a second
 	// that it is offered. At the rated profile a core does 150 when flat out; with
 	// a slower prover, the cores are more in proportion.
@@ -55,12 +56,18 @@ func sharedMachines(plan *scenario.Plan, count, cores int) ([]*machine, []berth,
 	return machines, berths, nil
 }
 
+// builderSize is how many times the target's a builder's cores and its port are.
+func builderSize(plan *scenario.Plan) int {
+	n := plan.Network
+	return int(math.Ceil(max(float64(n.Relays)/targetRelays, float64(n.RatedItemsPerS)/targetRating)))
+}
+
 // ownMachines gives each node a machine that is ample for it.
 func ownMachines(plan *scenario.Plan, profile proof.Profile) (machines []*machine, berths []berth) {
 	rated, _ := proof.ProfileNamed("rated")
 	offered, slowness := plan.PeakRates(), max(1, float64(profile.PerInput)/float64(rated.PerInput))
 	for node := range plan.Network.Nodes() {
-		cores := builderCores
+		cores := builderCores * builderSize(plan)
 		if !plan.IsBuilder(node) {
 			cores = min(maxRelayCores, 1+int(math.Ceil(slowness*offered[node]/itemsPerCore)))
 		}

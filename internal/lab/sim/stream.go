@@ -30,15 +30,16 @@ const (
 // A port is one direction of a node's line.
 type port struct {
 	pool
+	speed     float64 // with no line, in bytes a second
 	idleSince time.Duration
 }
 
-func newPort(clock *actor) *port {
-	return &port{pool: pool{tenant: &tenant{on: newResource(clock, 1, portSpeed/1e9)}, free: math.MaxInt}, idleSince: clock.now}
+func newPort(clock *actor, speed float64) *port {
+	return &port{pool: pool{tenant: &tenant{on: newResource(clock, 1, speed/1e9)}, free: math.MaxInt}, speed: speed, idleSince: clock.now}
 }
 
 func (p *port) limit(bytesPerS float64) {
-	p.tenant.on.setSpeed(min(portSpeed, cmp.Or(bytesPerS, portSpeed)) / 1e9)
+	p.tenant.on.setSpeed(min(p.speed, cmp.Or(bytesPerS, p.speed)) / 1e9)
 }
 
 // catchUp returns how many of some bytes have still to pass a downlink. They were
