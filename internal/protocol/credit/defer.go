@@ -1,95 +1,97 @@
 package credit
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
-	// savedTicks is for how long an origin that isn't heard saves up its equal share, for a heal.
+	// A relay and a builder allow an origin these multiples of the credit that they think it has, since no two ledgers quite agree.
+	relaySlack, builderSlack = 1.15, 1.5
+	// savedTicks of its equal share are kept for an origin that isn't heard. A hostile tenth can spend three ticks of the rating so.
 	savedTicks = 32
-	// fade is how fast an allowance follows the level down. Its origin hears of an overload up to maxLag ticks later.
-	fade = 1 - 1.0/maxLag
-	// mostTurns in a tick bounds what an origin gains by looking small.
+	// reserveBytes is for a heal's backlog beyond that. It is a third of what 13 MB/s leaves
+	// over 10 s at rated load. A shard has half as much, of its 4 MB/s.
+	reserveBytes = 15e6
+	// leastDrip, in items a tick, is 200 KB/s: the least at which the reserve fills, and deferred segments are fetched.
+	leastDrip = 300
+	// mostTurns in a tick bounds what an origin gains by sending small segments before large ones.
 	mostTurns = 8
 )
 
 // An allowance is what a node lets one origin's segments cost it.
 type allowance struct {
-	rate    float64
-	balance float64
-	largest float64 // of its segments, since it has been waiting
-	usual   float64
-	turns   int
+	exempt        bool // the node's own
+	rate, balance float64
+	largest       float64 // of its segments, since it has been waiting
+	turns         int     // paid for at that weight, and not yet taken
+	turnsUntil    set.Tick
 }
 
-// queue is the room that origins share, beyond their own allowances.
+// A queue decides which segments are carried now.
+//
+// Invariant: outside catch-up, all that is carried has been paid for from its origin's allowance or from the
+// reserve. Both fill at bounded rates. A waiting origin's fills too, so every deferred segment gets its turn.
 type queue struct {
-	slack, reserveDepth float64
-	reserve             float64 // for origins that aren't waiting
-	pace                float64 // for those that are
-	waiting             set.Bitmap
-	turns               []int
-	cursor              int
+	slack                float64
+	reserve, fullReserve float64
+	waiting              set.Bitmap
+	turns                []int
 }
 
-func (l *Ledger) openQueue(sharded, builder bool) {
-	l.slack, l.reserveDepth = 1.15, 15e6/itemBytes
-	if sharded {
-		l.reserveDepth /= 2
+func (l *Ledger) openQueue(builder bool) {
+	l.slack, l.fullReserve = relaySlack, reserveBytes/itemBytes
+	if l.sharded {
+		l.fullReserve /= 2
 	}
 	if builder {
-		l.slack, l.reserveDepth = 1.5, 2*l.reserveDepth
+		l.slack, l.fullReserve = builderSlack, 2*l.fullReserve
 	}
-	l.reserve = l.reserveDepth
+	l.reserve = l.fullReserve
 	for i := range l.accounts {
-		l.accounts[i].balance = l.depth(&l.accounts[i])
+		l.accounts[i].balance = l.savings(&l.accounts[i])
 	}
 }
 
-func (l *Ledger) spare() float64 { return l.overbooking / float64(len(l.accounts)) }
-
-func (l *Ledger) depth(a *account) float64 {
-	return l.slack * (max(savedTicks*l.share(), 2*l.spare()) + fresh*a.rate + 8)
+// savings is the most that an origin's balance may be. It is always more than its gate's depth.
+func (l *Ledger) savings(a *account) float64 {
+	saved := max(savedTicks*l.share(), min(l.fullReserve, 2*l.pool)/l.origins())
+	return l.slack * (saved + fresh*a.rate + 4*leastDepth)
 }
 
 // Carry counts a segment that has just been proven, the node's own too. It reports
 // whether the segment goes live. If not it is deferred, and kept as a stub.
 func (l *Ledger) Carry(s *set.Segment) bool {
-	name, w := s.Name(), weigh(s.Len(), len(s.Bodies()))
+	name, weight := s.Name(), weigh(s.Len(), len(s.Bodies()))
 	a := &l.accounts[name.Origin]
-	carried := l.afford(a, name, w)
+	carried := l.pay(a, name, weight)
 	if !carried {
 		l.waiting.Add(name.Origin)
 	}
-	if l.waiting.Has(name.Origin) {
-		a.largest = max(a.largest, w)
-		return carried
+	if l.waiting.Has(name.Origin) { // its demand isn't counted, so a flood takes no credit from the others
+		a.largest = max(a.largest, weight)
+	} else {
+		l.note(a, entry{name.Tick, float32(weight), float32(s.Demand())})
 	}
-	a.usual = (w + a.usual) / 2
-	oldest := set.Tick(maxLag + 1)
-	if l.behind {
-		oldest = fresh
-	}
-	if a.note(l.now, oldest, entry{name.Tick, float32(w), float32(s.Demand())}) {
-		a.trust += T.Trust * w
-	}
-	return true
+	return carried
 }
 
-func (l *Ledger) afford(a *account, name set.Name, w float64) bool {
-	switch late := name.Tick < l.now-maxLag; {
-	case l.seen.CatchingUp:
-	case a.turns > 0:
+func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
+	// A young segment that leaps far over its origin's last ones is deferred at the first honest node, and spreads no further.
+	backlog := name.Tick < l.now-maxLag || weight <= 2*a.usual+4*leastDepth
+	switch {
+	case a.exempt || l.situation.CatchingUp:
+	case a.turns > 0 && l.now <= a.turnsUntil:
 		a.turns--
-		l.pace -= w
+		a.balance -= max(0, weight-a.largest)
 	case l.waiting.Has(name.Origin):
 		return false
-	case w <= a.balance:
-		a.balance -= w
-	case w <= l.reserve && (late || w <= 2*a.usual+8) && float64(l.seen.Pending) < 0.75*l.pool:
-		l.reserve -= w
+	case weight <= a.balance:
+		a.balance -= weight
+	case backlog && weight <= l.reserve && float64(l.situation.Pending) < l.pool*3/4:
+		l.reserve -= weight
 	default:
 		return false
 	}
@@ -97,45 +99,49 @@ func (l *Ledger) afford(a *account, name set.Name, w float64) bool {
 }
 
 func (l *Ledger) refill() {
-	l.waiting = slices.Clone(l.seen.Deferred)
-	for i := range l.accounts {
-		a := &l.accounts[i]
-		if a.turns = 0; l.waiting.Has(i) {
+	l.waiting, l.turns = slices.Clone(l.situation.Deferred), l.turns[:0]
+	drip, pace := (l.slack-1)*max(l.equalPart, leastDrip/(relaySlack-1)), l.slack*l.share()
+	if l.reserve = min(l.reserve+drip, l.fullReserve); l.reserve == l.fullReserve && float64(l.situation.Pending) < l.pool/2 {
+		pace = max(pace, drip/float64(max(1, l.waiting.Len())))
+	}
+	for origin := range l.accounts {
+		a := &l.accounts[origin]
+		if l.now > a.turnsUntil {
+			a.turns = 0
+		}
+		if l.waiting.Has(origin) {
+			l.serve(a, origin, pace)
 			continue
 		}
-		rate := min(l.level, max(l.share(), l.demand(a, l.heard(a)-fresh, fresh))+l.spare()/2)
-		a.rate, a.largest = max(rate, fade*a.rate), 0
-		a.balance = min(a.balance+l.slack*a.rate, l.depth(a))
-	}
-	pace := l.share() * float64(l.waiting.Len())
-	drip := (l.slack - 1) * max(l.equalPart, 500)
-	if l.reserve += drip; l.reserve > l.reserveDepth {
-		if l.reserve = l.reserveDepth; float64(l.seen.Pending) < l.pool/2 {
-			pace = max(pace, drip)
+		// An allowance rises no sooner than a gate can, and falls slowly, since the gate may hear of an overload later.
+		credit := min(l.level, max(l.share(), l.demand(a, l.heard(a)-fresh, fresh))+l.calmSpare()/2)
+		a.rate = max(credit, a.rate*(1-1.0/maxLag))
+		a.balance = min(a.balance+l.slack*a.rate, l.savings(a))
+		if a.turns == 0 {
+			a.largest = 0
 		}
 	}
-	l.pace = min(l.pace, 0) + pace*(l.slack-0.15)
-	l.deal()
 }
 
-func (l *Ledger) deal() {
-	l.turns = l.turns[:0]
-	line := slices.Collect(l.waiting.All())
-	at, _ := slices.BinarySearch(line, l.cursor)
-	for n, room := 0, l.pace; room > 0 && n < mostTurns*len(line); n++ {
-		origin := line[(at+n)%len(line)]
-		a := &l.accounts[origin]
-		if a.largest == 0 {
-			a.largest = l.ceiling
-		}
-		a.turns++
-		room -= a.largest
-		l.turns, l.cursor = append(l.turns, origin), origin+1
+// serve gives a waiting origin the turns that it can pay for. Those that must save up
+// for theirs take them in different ticks, though they began together.
+func (l *Ledger) serve(a *account, origin int, pace float64) {
+	a.largest = max(a.largest, 1)
+	a.balance = min(a.balance+pace, l.savings(a)+pace+2*a.largest)
+	period := set.Tick(math.Ceil(a.largest / pace))
+	if a.largest > l.savings(a)/2 && (l.now+set.Tick(origin))%period != 0 {
+		return
+	}
+	for n := 0; n < mostTurns && a.balance >= a.largest; n++ {
+		a.balance -= a.largest
+		a.turns, a.turnsUntil = min(a.turns+1, fresh*mostTurns), l.now+maxLag
+		l.turns = append(l.turns, origin)
 	}
 }
 
 // Waiting returns the origins whose new segments should be fetched only as stubs for now. The caller must not change it.
 func (l *Ledger) Waiting() set.Bitmap { return l.waiting }
 
-// Turns lists, after Tick, the origins whose oldest deferred segment is to be fetched whole now, once for each segment.
+// Turns lists, after Tick, the origins whose oldest deferred segment is to be fetched whole
+// now, once for each segment. Carry takes those that come within six ticks.
 func (l *Ledger) Turns() []int { return l.turns }

@@ -7,108 +7,180 @@ import (
 )
 
 const (
-	// history is how many rows are kept. An older segment is catch-up, not news.
-	history = 24
-	// maxLag is the age, in ticks, at which news has reached everyone in a network that keeps promise 3.
-	maxLag = 6
-	span   = 9
-	// fresh is the age of the news that nearby origins bring.
+	// history is how many rows are kept: a window, and the next rows, which come early from fast clocks.
+	history = window + 4
+	// fresh is the age, in ticks, of the news that nearby origins bring.
 	fresh = 2
+	// span is how far back demand is looked at: the latest news, and a few rows before it.
+	span = maxLag + 3
+	// busy is a demand at which Poisson arrivals leave only one tick in 150 empty.
+	busy = 5
+	// mostRefused is how many refusals are believed for each item carried. It lets the level
+	// rise fivefold in one step, as it must when four relays of five have died.
+	mostRefused = 4
+	// benefit is how much room is left to an origin in the long run, for each item that it carries.
+	benefit = 1.5
 )
-
-// An account is what a node has heard from one origin. Nothing that an origin sends touches another's.
-type account struct {
-	rows   [history]entry // by tick
-	newest set.Tick
-	lag    set.Tick // how old the newest was when it came
-	// trust is twice what the origin has used, less what the others left for it. Its
-	// refusals are believed while that is positive, and for maxLag ticks more, since
-	// an honest origin can't use its credit any sooner.
-	trust   float64
-	doubted int // ticks for which trust has been negative
-
-	allowance
-}
 
 type entry struct {
 	tick          set.Tick
 	used, refused float32
 }
 
-func (a *account) note(now, oldest set.Tick, e entry) (news bool) {
-	if e.tick <= now-history+2 || e.tick > now+1 || a.at(e.tick).used > 0 {
-		return false
-	}
-	a.rows[uint64(e.tick)%history] = e
-	if e.tick > a.newest {
-		a.newest, a.lag = e.tick, min(max(1, now+1-e.tick), oldest)
-	}
-	return true
-}
+// rows keeps an entry for each of the latest ticks.
+type rows [history]entry
 
-func (a *account) at(t set.Tick) entry {
-	if e := a.rows[uint64(t)%history]; e.tick == t {
+func (r *rows) put(e entry) { r[uint64(e.tick)%history] = e }
+
+func (r *rows) at(t set.Tick) entry {
+	if e := r[uint64(t)%history]; e.tick == t {
 		return e
 	}
-	return entry{}
+	return entry{tick: t}
 }
 
-// heard is the last row of which there is news. Silence is news too, though a busy
-// origin's is first put down to a late segment.
+// An account is what a node has heard from one origin.
+//
+// Invariant: an origin's word counts only as a multiple of the items that it has really had proven.
+type account struct {
+	rows
+	newest set.Tick
+	lag    set.Tick // how old the newest was when it came
+	usual  float64  // the weight of its last few segments
+
+	trust   float64 // the benefit of what it has used, less the room that was left to it
+	doubted int     // ticks for which that has been negative
+
+	allowance
+}
+
+func (a *account) busy() bool {
+	e := a.at(a.newest)
+	return e.used+e.refused >= busy
+}
+
+// A survey is what the accounts added up to, at the last tick.
+type survey struct {
+	demands []float64 // by origin, over a few rows: who gets the room
+	total   float64   // over the latest rows only: whether there is too little
+	lag     int       // of the mean origin
+	live    float64   // origins whose latest segment has come
+	usual   float64   // of all origins together, silent ones too
+}
+
+// note records a segment that was carried within its origin's allowance.
+func (l *Ledger) note(a *account, e entry) {
+	a.usual = (a.usual + float64(e.used)) / 2
+	if e.tick < l.now-window || e.tick > l.now+1 || a.at(e.tick).used > 0 {
+		return
+	}
+	a.put(e)
+	a.trust += benefit * float64(e.used)
+	lawful := min(e.used, float32(max(a.rate, l.share())+l.spare())) // the rest passed no gate, and is no debt of the others
+	l.used.put(entry{tick: e.tick, used: l.used.at(e.tick).used + lawful})
+	if e.tick > a.newest || a.newest > l.now+1 {
+		a.newest, a.lag = e.tick, min(max(1, l.now+1-e.tick), maxLag+1)
+		if l.behind() { // the delay was this node's
+			a.lag = min(a.lag, fresh)
+		}
+	}
+}
+
+// heard is the last row of which there is news from an origin. Silence is news too,
+// but a busy origin's is first put down to a late segment.
 func (l *Ledger) heard(a *account) set.Tick {
 	due := l.now - a.lag
 	if a.busy() {
-		due--
-		if l.seen.Unheard {
+		if due--; l.situation.Unheard {
 			due -= maxLag
 		}
 	}
-	if l.noisy() {
-		due = max(due, l.now-l.reach)
+	if l.noisy() { // nothing would show that delayed news was out of date: wait as long as a healthy mesh takes
+		due = max(due, l.now-set.Tick(max(3, math.Ceil(math.Log2(l.origins())/2))))
 	}
 	return max(a.newest, due)
 }
 
-func (a *account) busy() bool { e := a.at(a.newest); return e.used+e.refused >= 5 }
-
-// demand is what an origin was asked for in the mean of n rows up to last, as far as it is believed.
-func (l *Ledger) demand(a *account, last set.Tick, n int) (d float64) {
+// demand is what an origin was asked for, as far as it is believed, in the mean of n rows up to last.
+func (l *Ledger) demand(a *account, last set.Tick, n int) (sum float64) {
 	for t := last; t > last-set.Tick(n); t-- {
 		e := a.at(t)
-		if a.doubted <= maxLag {
-			e.used += min(e.refused, float32(T.K)*e.used)
+		if a.doubted <= maxLag { // an honest origin can't take up its room any sooner
+			e.used += min(e.refused, mostRefused*e.used)
 		}
-		d += min(float64(e.used), l.ceiling)
+		sum += min(float64(e.used), l.ceiling)
 	}
-	return d / float64(n)
+	return sum / float64(n)
 }
 
-// trend returns, by age, how demand has changed since then at the origins that are
-// heard soonest. They are a fair sample, since the mesh is drawn at random, and each has one vote.
-func (l *Ledger) trend(rows int) (since [history]float64) {
-	var index [history]float64
+// estimate surveys the demand of this moment, from each origin's latest news and the trend since.
+func (l *Ledger) estimate() {
+	short := sample(l.equalPart)
+	long := int(min(max(3, 2/l.share()), span)) // enough for two items at an equal share
+	trend, s := l.trend(short), survey{demands: l.demands, lag: l.lag}
+	var sum, lags, active float64
+	for i := range l.accounts {
+		a := &l.accounts[i]
+		last := l.heard(a)
+		change := trend[min(max(l.now-last, 0), span-1)]
+		if latest := l.demand(a, last, short); latest > 0 {
+			s.total += change * latest
+			lags, active = lags+float64(min(a.lag, maxLag)), active+1
+		}
+		if s.demands[i] = 0; a.newest == last || !a.busy() {
+			s.demands[i] = change * l.demand(a, last, long)
+		}
+		if sum, s.usual = sum+s.demands[i], s.usual+a.usual; a.newest >= l.now-a.lag {
+			s.live++
+		}
+	}
+	if active > 0 {
+		s.lag = int(math.Ceil(lags / active))
+	}
+	for i := 0; i < len(s.demands) && s.total > sum && sum > 0; i++ { // a rise shows in the latest rows first
+		s.demands[i] *= s.total / sum
+	}
+	l.survey = s
+}
+
+// trend returns, by age, the factor by which demand has changed since then at the origins that are heard
+// soonest. They are a fair sample, since the mesh is drawn at random, and each has one vote. So a change
+// is either broad, and seen in two ticks at any size, or narrow, and can spend only a narrow part of the spare.
+func (l *Ledger) trend(rows int) (since [span]float64) {
+	var index [span]float64
 	var voters float64
 	for i := range l.accounts {
 		a := &l.accounts[i]
 		if a.lag > fresh || a.newest <= l.now-span {
 			continue
 		}
-		var d [history]float64
+		var demands [span]float64
 		most := 1.0
-		for age := fresh; age < span; age++ {
-			d[age] = l.demand(a, min(l.now-set.Tick(age), l.heard(a)), rows)
-			most = max(most, d[age])
+		for age := range demands {
+			demands[age] = l.demand(a, min(l.now-set.Tick(max(age, fresh)), l.heard(a)), rows)
+			most = max(most, demands[age])
 		}
-		for age := range index {
-			index[age] += d[min(max(age, fresh), span-1)] / most
+		for age, d := range demands {
+			index[age] += d / most
 		}
 		voters++
 	}
+	doubt := voters/10 + 0.3*math.Sqrt(voters) // a hostile tenth, and chance
 	for age, then := range index {
-		since[age] = 1
-		if change := index[fresh] - then; change > T.Vote*voters+T.VoteZ*math.Sqrt(voters) || -change > T.Vote*voters+T.FallZ*math.Sqrt(voters) {
-			since[age] = min(index[fresh]/then, T.Rise)
+		if since[age] = 1; math.Abs(index[fresh]-then) > doubt {
+			since[age] = min(index[fresh]/then, mostRefused)
 		}
 	}
 	return since
+}
+
+// reviewClaims charges each origin for the room that the others have just left to it.
+func (l *Ledger) reviewClaims() {
+	for i := range l.accounts {
+		a, room := &l.accounts[i], min(l.demands[i], l.level)
+		a.doubted++
+		if a.trust = min(a.trust, maxLag*max(room, 1)) - room; a.trust >= 0 {
+			a.doubted = 0
+		}
+	}
 }

@@ -1,8 +1,19 @@
 // Package credit decides how many items each relay may accept, and whose segments a node carries at once.
+//
+// Every node keeps a Ledger of what each origin has used and refused, from proven segments. Relays
+// that hear the same news work out the same credit, so no message is needed to agree on it:
+//
+//	credit = min(level, the demand that others have had time to hear) + a part of the spare
+//
+// The level is the max-min share of 112% of the rating. The spare is all that can be accepted
+// before anyone has heard of it. It is what the lines can carry once, in a calm network, and what
+// promise 5 leaves, after an overload. A Gate holds a relay to its own credit, Ledger.Carry holds
+// the others to theirs, and Parts shares the rating among shards. journal/credit.md has the races.
+//
+// Rates are in weights a tick. An item of ordinary size weighs one.
 package credit
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -11,14 +22,37 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// T holds the figures that are still being raced.
-var T = struct{ Vote, VoteZ, Rise, Target, Z, Rows, Shape, Pay, Margin, Drip, Hot, Floor, Grace, Low, Least, MD, Base, Back, K, Trust, W, Delay, Owed, Held, Stop, Floor2, Grow, Span, Mem, Ex, Ret, Usual, Late, FallZ, Cap float64 }{
-	Vote: 0.1, VoteZ: 0.7, Rise: 4, Target: 1.12, Z: 4.5, Rows: 2, Shape: 3, Pay: 4, Margin: 0.5, Drip: 0.16, Hot: 2.2, Floor: 1, Grace: 7, Low: 1,
-	Least: 250, MD: 1.5, Base: 1, Back: 60, K: 3, Trust: 1.5, W: 2, Delay: 0, Owed: 0.5, Held: 2, Stop: 0.7, Floor2: 0.6, Grow: 1.1, Span: 0, Mem: 9, Ex: 2.5, Ret: 3, Usual: 1, Late: 0.5, FallZ: 0.3, Cap: 4,
-}
+const (
+	// itemBytes is the size that weighs one: the rated mean, and a tenth.
+	itemBytes = 330
+	// maxLag is promise 3's six ticks: how late news may be, and how long a lull must be to end an overload.
+	maxLag = 6
+	// window is the ticks over which promise 5 is judged.
+	window = 20
+	// uncharged is the ticks of an overload's first 5 s that are left when it is noticed.
+	uncharged = 7
 
-// itemBytes is the size up to which an item weighs one: the rated mean, and a tenth.
-const itemBytes = 330
+	// target is the multiple of its rating that an overloaded shard aims at. Most relays
+	// can die, and take three ticks to be missed, before a window falls to the promised 90%.
+	target = 1.12
+	// floor is the least that it aims at while it pays a debt.
+	floor = 0.9
+	// mostDebt, in ticks of the rating, can be paid back within a window that still has its 90%.
+	mostDebt = 3.2
+	// deviations of Poisson noise are passed by chance in one tick of 300,000.
+	deviations = 4.5
+
+	// hotSpare, in ticks of the rating, is what 125% of a window leaves over the target, less the gates' own margins.
+	hotSpare = 1.5
+	// leastHotSpare, in items, rides out chance at 32 relays that may refuse next to nothing.
+	leastHotSpare = 300
+	// calmSpare, in ticks of the rating, fits in the bound on a relay's bytes over 10 s.
+	calmSpare = 6
+	// leastCalmSpare, in items, is 2 MB, which any line carries.
+	leastCalmSpare = 6000
+	// noisyRating is 100 items a second. Below it chance hides a mild overload, and we err towards accepting.
+	noisyRating = 50
+)
 
 // weigh counts items, or their bytes if they are large. One item of any size weighs one,
 // or chance would make small segments of ordinary items heavy.
@@ -28,166 +62,155 @@ func weigh(items, bytes int) float64 {
 
 // Situation is what a Ledger needs to know of its node.
 type Situation struct {
-	Part       float64 // of the rating, in items a tick; 0 for the shard's equal part
-	CatchingUp bool    // the node has restarted or was cut off, and must take the whole pool now
-	Unheard    bool
-	Pending    int        // live items of this shard
-	Deferred   set.Bitmap // origins with deferred segments on offer
+	// Part is the shard's part of the rating, in items a tick, as a builder has said; 0 for the equal part.
+	Part float64
+	// CatchingUp is set while the node has restarted or was cut off, and must take the whole pool now.
+	CatchingUp bool
+	// Unheard is set while no peer or builder has echoed a beat of the last two ticks. The
+	// others' silence may then be this node's own delay, and their credit is not taken over.
+	Unheard bool
+	// Pending counts the shard's live items.
+	Pending int
+	// Deferred is the origins with deferred segments on offer.
+	Deferred set.Bitmap
 }
 
-// Ledger is one shard's demand and credit, as one node sees them. Rates are weights a tick.
+// Ledger is one shard's demand and credit, as one node sees them.
+//
+// Invariant: while the shard is overloaded, the believed demands, each cut at the level, add
+// up to the target at most. What is accepted beyond that is a debt, which comes out of the spare
+// first and then out of the level, until it has left the window.
 type Ledger struct {
-	cadence                  set.Cadence
-	equalPart, ceiling, pool float64
-	overbooking              float64
+	cadence         set.Cadence
+	equalPart, pool float64
+	ceiling         float64 // the weight of the largest segment
+	sharded         bool
 
-	now      set.Tick
-	seen     Situation
-	accounts []account
-	demands  []float64 // by origin
-	sorted   []float64 // scratch
+	now       set.Tick
+	situation Situation
+	skipped   bool // ticks, just now: the node was paused, and has yet to hear what happened
+	accounts  []account
+	used      rows // by all origins together
+	survey
 
-	part    float64
-	total   float64 // of the demands
-	level   float64 // infinite unless the shard is overloaded
-	lag     int     // of the mean origin
-	reach   set.Tick
-	usual   float64
-	behind  bool
-	calm    int
-	debt    float64
-	quiet   int      // ticks since the last overload
-	charged set.Tick // the first row that counts
+	part, level float64  // the level is infinite unless the shard is overloaded
+	debt        float64  // the worst excess over the target, of any run of rows up to now
+	chargedFrom set.Tick // the first row that counts towards it
+	quiet       int      // ticks since the shard was overloaded
+	calm        int      // and since it may have been
 
 	queue
 }
 
-// NewLedger returns a ledger that has heard nothing. A builder's has more slack, so that it takes all that honest relays pass on.
+// NewLedger returns a ledger that has heard nothing, and carries everything until its first Tick.
+// A builder's has more slack, so that it takes all that honest relays pass on.
 func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 	size, shards := g.ShardSize(shard), float64(g.ShardCount())
 	l := &Ledger{
 		cadence:   g.Tick(),
 		equalPart: g.RatedPerTick() / shards,
-		ceiling:   weigh(g.SegmentCeiling(), g.SegmentCeiling()*item.MaxSize),
 		pool:      float64(g.PoolLimit()) / shards,
+		ceiling:   weigh(g.SegmentCeiling(), g.SegmentCeiling()*item.MaxSize),
+		sharded:   shards > 1,
+		situation: Situation{CatchingUp: true},
 		accounts:  make([]account, size),
-		demands:   make([]float64, size),
+		survey:    survey{demands: make([]float64, size), lag: fresh},
+		part:      g.RatedPerTick() / shards,
 		level:     math.Inf(1),
-		lag:       fresh,
+		quiet:     window,
 	}
-	l.part, l.overbooking = l.equalPart, max(6*l.equalPart, min(6000, l.pool/2))
-	l.reach = set.Tick(max(3, math.Ceil(math.Log2(float64(size))/2)))
-	l.openQueue(g.ShardCount() > 1, builder)
+	l.openQueue(builder)
 	return l
 }
 
-func (l *Ledger) noisy() bool      { return l.equalPart < 50 }
-func (l *Ledger) share() float64   { return l.part / float64(len(l.accounts)) }
-func (l *Ledger) overloaded() bool { return !math.IsInf(l.level, 1) }
-
 // Tick works out the credit from what has been heard. Call it once a tick, with the row that is being closed.
 func (l *Ledger) Tick(row set.Tick, s Situation) {
-	skipped := row > l.now+fresh && l.now != 0
-	l.now, l.seen, l.behind = row, s, skipped || s.CatchingUp
-	if skipped {
-		l.refill()
-		return
-	}
-	l.part = min(max(cmp.Or(s.Part, l.equalPart), l.equalPart), mostParts*l.equalPart)
-	l.estimate()
-	l.level = math.Inf(1)
-	surge := beyond(l.total, l.part)
-	if surge && l.quiet > maxLag {
-		l.charged = row + set.Tick(T.Grace)
-	}
-	if l.charge(); surge || !l.noisy() && l.debt > T.Back && l.total > T.Target*l.part {
-		l.sorted = append(l.sorted[:0], l.demands...)
-		l.level = fairLevel(l.sorted, max(T.Low*l.part, T.Target*l.part-l.debt/T.Pay))
-	}
-	if l.calm++; l.overloaded() || l.total > 1.04*l.part+2*math.Sqrt(l.part) {
-		l.calm = 0
-	}
-	if l.quiet++; l.overloaded() {
-		l.quiet = 0
-	}
-	for i := range l.accounts {
-		l.accounts[i].judge(min(l.demands[i], l.level))
+	l.skipped = l.now != 0 && row > l.now+fresh
+	l.now, l.situation = row, s
+	l.part = min(max(s.Part, l.equalPart), mostParts*l.equalPart)
+	if !l.skipped {
+		l.estimate()
+		l.setLevel()
+		l.reviewClaims()
 	}
 	l.refill()
 }
 
-func (a *account) judge(left float64) {
-	if a.trust = min(a.trust, maxLag*max(left, 1)) - left; a.trust < 0 {
-		a.doubted++
-	} else {
-		a.doubted = 0
+func (l *Ledger) setLevel() {
+	surge := beyond(l.total, l.part)
+	if surge && l.quiet > maxLag {
+		l.chargedFrom = l.now + uncharged
+	}
+	l.charge()
+	// An excess that one tick can't tell from chance adds up. At the rating, a debt of 60 items
+	// is as unlikely as the deviations, whatever the rating is. Up to 120% needs no curing.
+	creeping := !l.noisy() && l.debt > 60 && l.total > 1.2*l.part
+
+	if l.level = math.Inf(1); surge || creeping {
+		// A small debt is left to the spare, and the rest is spread over as long as news takes.
+		payment := max(0, l.debt-0.7*l.part) / 4
+		l.level = fairLevel(l.demands, max(floor*l.part, target*l.part-payment))
+	}
+	if l.quiet++; l.overloaded() {
+		l.quiet = 0
+	}
+	// Repeats and large items make rated load weigh up to 4% more.
+	if l.calm++; l.overloaded() || l.total > 1.04*l.part+2*math.Sqrt(l.part) {
+		l.calm = 0
 	}
 }
 
-func (l *Ledger) estimate() {
-	rows := int(T.Rows)
-	if l.equalPart > 500 {
-		rows = 1
-	}
-	shape := int(min(max(T.Shape, 2/l.share()), span))
-	trend := l.trend(rows)
-	var total, sum, lags, origins float64
-	l.usual = 0
-	for i := range l.accounts {
-		a := &l.accounts[i]
-		last := l.heard(a)
-		change := trend[min(max(l.now-last, 0), history-1)]
-		l.usual += a.usual
-		if last == a.newest && last < l.now-a.lag && !l.seen.Unheard {
-			change *= T.Late
-		}
-		latest := l.demand(a, last, rows)
-		total += latest * change
-		l.demands[i] = l.demand(a, last, shape) * change
-		if a.newest < last && a.busy() {
-			l.demands[i] = 0
-		}
-		sum += l.demands[i]
-		if latest > 0 {
-			lags, origins = lags+float64(min(a.lag, maxLag)), origins+1
-		}
-	}
-	for i := range l.demands {
-		l.demands[i] *= max(1, total/max(sum, 1e-9))
-	}
-	l.total = total
-	if origins > 0 {
-		l.lag = int(math.Ceil(lags / origins))
-	}
-}
-
+// charge goes by rows, not by arrival, so that news that comes in a bunch is no burst.
 func (l *Ledger) charge() {
 	l.debt = 0
-	for t := max(l.charged, l.now-19); t < l.now; t++ {
-		excess := -T.Target * l.part
-		for i := range l.accounts {
-			excess += float64(l.accounts[i].at(t).used)
+	for t := max(l.chargedFrom, l.now-window+1); t < l.now; t++ {
+		used := float64(l.used.at(t).used)
+		if t > l.now-set.Tick(l.lag) { // the row is still on its way
+			used = max(used, target*l.part)
 		}
-		if t > l.now-set.Tick(l.lag) {
-			excess = max(0, excess)
-		}
-		l.debt = min(max(0, l.debt+excess), T.Cap*l.part)
+		l.debt = min(max(0, l.debt+used-target*l.part), mostDebt*l.part)
 	}
 }
 
-// beyond reports whether a demand is over a rating by more than the target and chance allow.
-func beyond(demand, rating float64) bool {
-	rows := T.Rows
+func (l *Ledger) origins() float64 { return float64(len(l.accounts)) }
+func (l *Ledger) share() float64   { return l.part / l.origins() }
+func (l *Ledger) overloaded() bool { return !math.IsInf(l.level, 1) }
+func (l *Ledger) noisy() bool      { return l.equalPart < noisyRating }
+func (l *Ledger) behind() bool     { return l.skipped || l.situation.CatchingUp && l.now != 0 }
+
+// overbooked reports whether a burst would begin a new overload, whose first 5 s are not judged.
+func (l *Ledger) overbooked() bool { return l.calm > maxLag || l.noisy() && !l.overloaded() }
+
+// calmSpare is one origin's part of the spare in a calm network.
+func (l *Ledger) calmSpare() float64 {
+	return max(calmSpare*l.equalPart, min(leastCalmSpare, l.pool/2)) / l.origins()
+}
+
+// spare is one origin's part of the spare now.
+func (l *Ledger) spare() float64 {
+	if l.overbooked() {
+		return l.calmSpare()
+	}
+	return max(0, max(hotSpare*l.part, leastHotSpare)-l.debt) / l.origins()
+}
+
+// sample is over how many rows a total is taken. More than two would keep refusals
+// going for over six ticks, and one is enough where it has hundreds of items.
+func sample(rating float64) int {
 	if rating > 500 {
-		rows = 1
+		return 1
 	}
-	return demand > max(T.Target*rating, rating+T.Z*math.Sqrt(rating/rows)+1)
+	return 2
 }
 
-// fairLevel returns the most that any one may have, so that all together have the budget. It sorts the demands.
+// beyond reports whether a total is further over a rating than the target and chance allow.
+func beyond(total, rating float64) bool {
+	return total > max(target*rating, rating+1+deviations*math.Sqrt(rating/float64(sample(rating))))
+}
+
+// fairLevel returns the most that any one may have, if all together may have the budget.
 func fairLevel(demands []float64, budget float64) float64 {
-	slices.Sort(demands)
-	for i, d := range demands {
+	for i, d := range slices.Sorted(slices.Values(demands)) {
 		if level := budget / float64(len(demands)-i); d > level {
 			return level
 		}
