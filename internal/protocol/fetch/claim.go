@@ -175,6 +175,15 @@ func (f *Fetcher) Checked(e Checked) {
 // but it covers none of the items that expire before then.
 func (f *Fetcher) usable(c *Claim) bool { return c.cutoff <= f.time.Add(f.g.Tick().Length()) }
 
+func (f *Fetcher) newestUsable(s *source) *Claim {
+	for _, c := range slices.Backward(s.verified) {
+		if f.usable(c) {
+			return c
+		}
+	}
+	return nil
+}
+
 // harvest opens those rows of a source's verified claims that hold something
 // wanted and have nothing missing, youngest first. What they hold becomes live.
 func (f *Fetcher) harvest(s *source) {

@@ -218,8 +218,11 @@ func (f *Fetcher) trusted(s *source) bool {
 	return s.proved && s.unproved <= 2 && f.ticks >= s.distrustUntil
 }
 
-// Trusted reports whether a peer's offers are being proven, and its answers are in time.
-func (f *Fetcher) Trusted(peer genesis.Node) bool { return f.trusted(f.source(peer)) }
+// Trusted reports whether a peer has proven a set that can be opened, goes on proving, and answers in time.
+func (f *Fetcher) Trusted(peer genesis.Node) bool {
+	s := f.source(peer)
+	return f.trusted(s) && f.newestUsable(s) != nil
+}
 
 // Tick is the fetcher's housekeeping.
 func (f *Fetcher) Tick() {

@@ -287,11 +287,12 @@ func (f *Fetcher) ForgetGoals() {
 // Level reports whether we have all that a peer had proven when this was first asked, and still offers.
 func (f *Fetcher) Level(peer genesis.Node) bool {
 	s := f.source(peer)
-	if len(s.verified) == 0 {
+	c := f.newestUsable(s)
+	if c == nil {
 		return false
 	}
 	if s.view.goal == nil {
-		s.view.goal = s.verified[len(s.verified)-1].rows
+		s.view.goal = c.rows
 	}
 	return !slices.ContainsFunc(s.view.goal, func(cr claimRow) bool {
 		vr := s.view.row(cr.RowID)
