@@ -3,7 +3,6 @@ package fetch
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -228,7 +227,7 @@ func (f *Fetcher) harvestRow(c *Claim, cr claimRow, proven *[]*set.Segment, budg
 	opened, lacking := c.build(cr, news.Minus(f.stubsWillDo(cr.RowID, r)))
 	if opened == nil && lacking == nil {
 		if lacking = vr.distrust(cr); lacking == nil {
-			f.convict(c.source, fmt.Errorf("row %v does not have the root that was claimed", cr.RowID))
+			f.mismatch(c.source, cr.RowID)
 		}
 	}
 	if opened == nil {

@@ -17,6 +17,7 @@ package fetch
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -64,6 +65,8 @@ type Owner interface {
 type Offence struct {
 	Peer genesis.Node
 	Err  error
+	// Doubtful says that chance could explain it, once. The link must end, but the peer may come back.
+	Doubtful bool
 }
 
 // Fetcher is one node's inbound side. Times are of the steady clock.
@@ -90,6 +93,7 @@ type Fetcher struct {
 type record struct {
 	proved        bool // it has sent a proof that verified
 	unproved      int  // offers since the last proof
+	mismatched    bool // a row of its has had the wrong root
 	strikes       int
 	struckAt      uint64
 	distrustUntil uint64
@@ -189,7 +193,15 @@ func (f *Fetcher) source(peer genesis.Node) *source {
 }
 
 func (f *Fetcher) convict(s *source, err error) {
-	f.offences = append(f.offences, Offence{s.peer, err})
+	f.offences = append(f.offences, Offence{Peer: s.peer, Err: err})
+	s.close()
+}
+
+// mismatch ends a link on which a row's versions, all told by their prints, gave the wrong root. Somebody else's false
+// version may have had the same print: at the rated load that can be had every few minutes. The next link has another salt.
+func (f *Fetcher) mismatch(s *source, id set.RowID) {
+	err := fmt.Errorf("row %v does not have the root that was claimed", id)
+	f.offences, s.mismatched = append(f.offences, Offence{s.peer, err, !s.mismatched}), true
 	s.close()
 }
 

@@ -154,6 +154,26 @@ func TestARivalWithNoPrintCostsARoundTripAndConvictsNobody(t *testing.T) {
 	}
 }
 
+func TestAFalseVersionWithTheSamePrintConvictsNobodyOnce(t *testing.T) {
+	w := newWorld()
+	planter, honest := w.link(0), w.link(1)
+	printer, seen := set.NewPrinter(set.Salt{byte(honest.node)}), map[set.Print]*set.Segment{}
+	var honestOne, planted *set.Segment
+	for n := 0; planted == nil; n++ { // the test knows the salt, so a birthday search stands for a long run
+		honestOne = network.Segment(w.row(), 2, n)
+		planted, seen[printer.Print(honestOne)] = seen[printer.Print(honestOne)], honestOne
+	}
+	planter.offer([]*set.Segment{planted}, false)
+	w.run(set.DefaultTick)
+	for _, doubted := range []bool{true, false} { // unlike a real one, this peer comes back with the same salt
+		honest.connect()
+		honest.offer([]*set.Segment{honestOne}, true)
+		if w.run(set.DefaultTick); honest.offence == nil || honest.doubted != doubted || len(w.proven) > 0 {
+			t.Errorf("%d segments are live, and the offence is %v; doubtful is %v, want %v", len(w.proven), honest.offence, honest.doubted, doubted)
+		}
+	}
+}
+
 func TestAPeerThatServesWhatItDidNotProveIsConvicted(t *testing.T) {
 	for _, unprinted := range []bool{false, true} {
 		w := newWorld()

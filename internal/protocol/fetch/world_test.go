@@ -64,6 +64,7 @@ func (w *world) run(d time.Duration) {
 			w.due[w.now][i]()
 			for _, offence := range w.Offences() {
 				w.peers[offence.Peer].convict(offence.Err)
+				w.peers[offence.Peer].doubted = offence.Doubtful
 			}
 		}
 	}
@@ -102,6 +103,7 @@ type peer struct {
 	holds   set.Set
 	whole   int // cells that it has been asked for with their items
 	offence error
+	doubted bool // its latest offence
 }
 
 func (w *world) link(node genesis.Node) *peer {

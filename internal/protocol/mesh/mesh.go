@@ -157,7 +157,11 @@ func (m *Mesh) Handle(event core.Event) {
 		m.retrier.Failed(e)
 	}
 	for _, offence := range m.fetcher.Offences() {
-		m.peers.Convict(offence.Peer, offence.Err)
+		if !offence.Doubtful {
+			m.peers.Convict(offence.Peer, offence.Err)
+		} else if p := m.peers.Find(offence.Peer); p != nil {
+			m.peers.HangUp(p, offence.Err.Error())
+		}
 	}
 }
 
