@@ -210,6 +210,7 @@ def items_lost_in_a_crash(record, facts):
 @caught_by(delivery.ready_in_time)
 def a_slow_return(record, facts):
     _change(record.lives, record.lives[0], ready=NEVER)
+    record.stalls, record.tap_stalls = [], []
 
 
 @caught_by(delivery.catches_up_first)

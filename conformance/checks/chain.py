@@ -28,7 +28,7 @@ def included_in_two_blocks(facts):
     proposals = group(facts.chain.values(), lambda batch: facts.record.builders[batch.builder])
     chances = defaultdict(set)
     for verdict, s, builder, due, _ in delivery.pairs(facts):
-        if verdict not in ("lost with a disk", "builder stopped first"):
+        if verdict != "builder stopped first" and not delivery.lost_with_disk(facts, s, due):
             chances[s.id].update(batch.height for batch in proposals[builder] if due < batch.time < s.expiry
                                  and facts.life(builder, due - SIX_TICKS) == facts.life(builder, batch.time))
     for item, heights in chances.items():

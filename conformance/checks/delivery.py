@@ -50,7 +50,7 @@ def _judge(facts, s, life, holds):
         verdict = "included or expired first"
     elif life.end <= due:
         verdict = "builder stopped first"
-    elif _lost_with_disk(facts, s, due):
+    elif lost_with_disk(facts, s, due):
         verdict = "lost with a disk"
     else:
         verdict = "late"
@@ -84,7 +84,7 @@ def _connected(facts, relay, builder, time):
     return builder in reached
 
 
-def _lost_with_disk(facts, s, due):
+def lost_with_disk(facts, s, due):
     """Whether the relay's disk was lost, and nothing shows that a relay that stayed up held the item."""
     loss = facts.disk_loss(s.relay, s.answered, due)
     if loss == NEVER:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from spec.codec import TICK
 from spec.commitments import sha256
-from spec.seats import fan_in
+from spec.seats import fan_in, phase
 
 from .facts import SIX_TICKS, WINDOW, group, overlap
 
@@ -19,6 +19,7 @@ class Bounds(NamedTuple):
 
 ONE_MESH, SHARDS = Bounds(32_000, 8.9e6, 13e6, 20e6), Bounds(4_000, 1.9e6, 4e6, 3.1e6)
 BUILDER_IN = 45e6
+EARLY = 50  # a node may tick a little before its phase
 WHOLE_SET_BYTES = 5  # for each segment
 RELAY_LINKS, RELAY_LINKS_TROUBLED, BUILDER_LINKS = 8, 12, 2
 
@@ -71,17 +72,16 @@ def links_keep_to_their_roles(facts):
 
 
 def set_encoding(facts):
-    """set encoding keeps its bound on a link in a tick, but for one whole set in a catch-up, at 5 B a segment"""
+    """set encoding keeps its bound on a link in each of its sender's ticks, but for one whole set in a catch-up, at 5 B a segment"""
     for flow in facts.links:
-        ticks = group(flow.encoding, lambda message: message[0] // TICK)
-        spared = False
-        for tick, messages in ticks.items():
+        began, spared = phase(facts.record.genesis, flow.sender) - EARLY, False
+        for start, messages in group(flow.encoding, lambda m: (m[0] - began) // TICK * TICK + began).items():
             size = sum(size for _, size, _ in messages)
             if size <= bounds(facts).set_bytes:
                 continue
             whole = max((size for _, size, cells in messages if size <= WHOLE_SET_BYTES * cells), default=0)
-            if spared or size - whole > bounds(facts).set_bytes or not _catching_up(facts, tick * TICK, (tick + 1) * TICK):
-                yield f"{facts.name(flow.sender)} to {facts.name(flow.receiver)} at {facts.clock(tick * TICK)}: {size} B"
+            if spared or size - whole > bounds(facts).set_bytes or not _catching_up(facts, start, start + TICK):
+                yield f"{facts.name(flow.sender)} to {facts.name(flow.receiver)} at {facts.clock(start)}: {size} B"
             spared = True
 
 

@@ -1,7 +1,7 @@
-"""Section 2: which shard a relay is in, and which column it fills there."""
+"""Sections 2 and 9: which shard a relay is in, which column it fills there, and when a node ticks."""
 
 MASK = (1 << 64) - 1
-CUTS = 6  # the stream that they are drawn from
+PHASES, CUTS = 5, 6  # the streams that they are drawn from
 
 
 def shards(genesis):
@@ -16,6 +16,13 @@ def seat(genesis, relay):
     """Returns (shard, origin)."""
     origin = relay // shards(genesis)
     return (relay + _draw(int(genesis["seed"]), CUTS, origin)) % shards(genesis), origin
+
+
+def phase(genesis, node):
+    """In milliseconds after the start of each tick."""
+    if node < len(genesis["relays"]):
+        return 375 if seat(genesis, node)[1] % 2 else 125
+    return _draw(int(genesis["seed"]), PHASES, node) % 500
 
 
 def _draw(seed, stream, i):
