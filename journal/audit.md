@@ -157,7 +157,7 @@ and 2.1 s for `scale-out.toml` (16,000 relays, 64 million pairs). The process pe
 ## A second reader of the changed tests
 
 A fault test may be replaced only by one as strict, and somebody else must check that. These are the verdicts of a reader who wrote none of the changes, on every
-test that was changed or deleted between e85e5e5 and the second design's landing.
+test that was changed or deleted between the reviewed commit, e85e5e5, and the first fixes to the second design.
 
 | test | verdict |
 | --- | --- |
@@ -171,7 +171,10 @@ test that was changed or deleted between e85e5e5 and the second design's landing
 | `TestInclusionIsOnceAndToldTruly` | **Stands.** Its second batch must now hold what is due, or the new rule on two blocks would fail it. The count is still exact. |
 | `TestHonestClientsGetThroughAFloodOfBadProofs` | **Stands, as three tests:** no refusal on real sockets, at most one check ahead beside those under way, and half of the lane for wasted checks. |
 | a wiped builder stays silent; `TestTheAuditCatchesABrokenNode` | **Stand.** The first waits 6.1 s, not 3.5. The second turns off a spacing of proofs that the simulator didn't have before. |
-| the overlay's tests | **Deleted with nothing in their place.** The two on the layout are back, with shards. Those on places at a full node and on dialling are not, nor is the one on padded answers. |
+| the overlay's tests | **Deleted with nothing in their place,** for a while. The two on the layout are back, with shards, and `peers` and `fetch` now have tests of their invariants. Nothing replaces the one on padded answers. |
+| `TestALinkThatLagsGetsASubstitute` | **Reversed for relays, on purpose.** That was policy and no promise. The new test is as exact about the new policy, and also demands that a builder's substitute lasts. |
+| two tests of a relay with a wrong clock | **Stand.** Their peers are now made unsure, so that the clock stays wrong, and a new test has it learnt. |
+| the marks of five attacks, from "replaced" to "judged poor" | **Stand,** as a slow peer now keeps its link. The mark only shows that the attack was felt, and every promise is still audited. |
 | `admission`'s tests | **No longer test the system,** since nothing imports that package. `credit` replaced it, and only scenarios test that. |
 | the outside check | **Stands.** A code was removed, a `lost` story now counts as a denial, and it fetches bare batches. |
 
@@ -190,4 +193,5 @@ And on the readings that the audit chose, against the targets:
 **Is `relay_busy` a way round "refusals have ended"?** For a relay that lacks credit with no overload lately, it is the truth: `busy-again.toml` refuses 14% below the rating, and
 `over_rating` would tell those clients a falsehood. But credit stays narrow for some ticks after a relay stops believing in an overload. Those refusals are the overload's, they fall in
 the judged 10 s, and the new name moves them from an allowance of none to one of 0.1%. That is a way round, and the relay should say `over_rating` until its credit is whole again.
-So far it has hidden nothing: with every refusal for credit named `over_rating`, the simulator gave the same verdicts on seeds 1 to 300 and on 13 fixed scenarios. The outside check allows neither code there.
+It is also untrue in shards, where a relay goes by its own shard's demand: with 128 relays in 4 shards offered 148% of the rating, 1,996 of 3,495 refusals said `relay_busy`, which
+the API defines as "the network has room" (simulated). So far it has hidden no failure: with every refusal for credit named `over_rating`, the simulator gave the same verdicts on seeds 1 to 300 and on 13 fixed scenarios. The outside check allows neither code there.
