@@ -43,7 +43,7 @@ const (
 	deviations = 4.5
 
 	// hotSpare, in ticks of the rating, is what 125% of a window leaves over the target, less the gates' own margins.
-	hotSpare = 1.5
+	hotSpare = 1.9
 	// leastHotSpare, in items, rides out chance at 32 relays that may refuse next to nothing.
 	leastHotSpare = 300
 	// calmSpare, in ticks of the rating, fits in the bound on a relay's bytes over 10 s.
@@ -66,7 +66,7 @@ type Situation struct {
 	Part float64
 	// CatchingUp is set while the node has restarted or was cut off, and must take the whole pool now.
 	CatchingUp bool
-	// Unheard is set while no peer or builder has echoed a beat of the last two ticks. The
+	// Unheard is set while no peer or builder echoes this node's beats in time. The
 	// others' silence may then be this node's own delay, and their credit is not taken over.
 	Unheard bool
 	// Pending counts the shard's live items.
@@ -191,7 +191,8 @@ func (l *Ledger) spare() float64 {
 	if l.overbooked() {
 		return l.calmSpare()
 	}
-	return max(0, max(hotSpare*l.part, leastHotSpare)-l.debt) / l.origins()
+	unused := fresh * max(0, l.part-l.total) // in the ticks that nobody has heard of, if they are like the last
+	return max(0, max(hotSpare*l.part, leastHotSpare)+unused-l.debt) / l.origins()
 }
 
 // sample is over how many rows a total is taken. More than two would keep refusals

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fetch"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -61,6 +63,7 @@ func (m *Mesh) tickLedgers() {
 		ledger := m.ledgers[shard]
 		ledger.Tick(m.Row(), credit.Situation{
 			Part: part, CatchingUp: m.catching.behind, Pending: m.pool.Shard(shard).Items, Deferred: m.fetcher.Deferred(shard),
+			Unheard: !slices.ContainsFunc(m.peers.Linked(), (*peers.Peer).Live),
 		})
 		m.fetcher.Resume(shard, ledger.Turns())
 	}

@@ -1,0 +1,294 @@
+package credit
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Whole networks of gates are tested in experiments/admission. These tests are of one node.
+
+func network(relays, shards, rating int) *genesis.Genesis {
+	return &genesis.Genesis{Relays: make([]genesis.Member, relays), Shards: shards, RatedItemsPerS: rating}
+}
+
+func bodies(size int) []byte {
+	body := item.Item{Kind: item.Transaction, Expiry: fixture.Now, Payload: make([]byte, size-item.HeaderSize)}
+	return bytes.Repeat(fixture.Must(body.Encode()), 1024)
+}
+
+var ordinary, largest = bodies(300), bodies(item.MaxSize)
+
+func segment(tick set.Tick, origin, items, refused int) *set.Segment {
+	return fixture.Must(set.NewSegment(set.Name{Tick: tick, Origin: origin}, uint16(refused), ordinary[:300*items]))
+}
+
+// A node keeps a ledger, and what the ledger has deferred.
+type node struct {
+	*Ledger
+	row      set.Tick
+	deferred map[int][]*set.Segment
+	carried  []int // bytes, by tick
+}
+
+func newNode(g *genesis.Genesis, builder bool) *node {
+	n := &node{Ledger: NewLedger(g, 0, builder), row: fixture.Tick, deferred: map[int][]*set.Segment{}}
+	n.tick()
+	return n
+}
+
+func (n *node) hear(s *set.Segment) bool {
+	origin := s.Name().Origin
+	if n.Waiting().Has(origin) || !n.Carry(s) {
+		n.deferred[origin] = append(n.deferred[origin], s)
+		return false
+	}
+	n.carried[len(n.carried)-1] += len(s.Bodies())
+	return true
+}
+
+func (n *node) tick() {
+	var s Situation
+	for origin, queue := range n.deferred {
+		if len(queue) > 0 {
+			s.Deferred.Add(origin)
+		}
+	}
+	n.row, n.carried = n.row+1, append(n.carried, 0)
+	n.Tick(n.row, s)
+	for _, origin := range n.Turns() {
+		if queue := n.deferred[origin]; len(queue) > 0 && n.Carry(queue[0]) {
+			n.carried[len(n.carried)-1] += len(queue[0].Bodies())
+			n.deferred[origin] = queue[1:]
+		}
+	}
+}
+
+// run has every origin carry and refuse so many items in each tick.
+func (n *node) run(ticks int, load func(origin int) (items, refused int)) {
+	for range ticks {
+		for origin := range n.accounts {
+			if items, refused := load(origin); items > 0 {
+				n.hear(segment(n.row, origin, items, refused))
+			}
+		}
+		n.tick()
+	}
+}
+
+func cutAt(level float64, demands []float64) (total float64) {
+	for _, d := range demands {
+		total += min(d, level)
+	}
+	return total
+}
+
+func TestFairLevelSpendsTheBudgetExactly(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		demands := rapid.SliceOfN(rapid.Float64Range(0, 1000), 1, 50).Draw(t, "demands")
+		budget := rapid.Float64Range(1, 20_000).Draw(t, "budget")
+		want := min(budget, cutAt(math.Inf(1), demands))
+		if got := cutAt(fairLevel(demands, budget), demands); math.Abs(got-want) > 1e-6 {
+			t.Fatalf("%v is given out, want %v", got, want)
+		}
+	})
+}
+
+// Origins send anything, for any row, while the node's clock jumps and it falls behind.
+func TestInvariantsHoldWhateverIsHeard(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		relays := rapid.IntRange(1, 12).Draw(t, "relays")
+		l := NewLedger(network(relays, 1, rapid.SampledFrom([]int{10, 200, 2000}).Draw(t, "rating")), 0, false)
+		g, row, steady := NewGate(l, 0), fixture.Tick, time.Duration(0)
+		for range 30 {
+			row += rapid.SampledFrom([]set.Tick{1, 1, 1, 1, 1, 9, -40}).Draw(t, "step")
+			odd := rapid.IntRange(0, 9).Draw(t, "situation")
+			l.Tick(row, Situation{CatchingUp: odd == 1, Unheard: odd == 2})
+			g.Tick()
+			if l.overloaded() && cutAt(l.level, l.demands) > target*l.part+1e-6 {
+				t.Fatalf("%v is given out, of %v", cutAt(l.level, l.demands), l.part)
+			}
+			if !(g.rate > 0 && g.rate <= l.level && g.tokens <= g.depth && l.debt <= mostDebt*l.part) {
+				t.Fatalf("rate %v at level %v, %v tokens of %v, debt %v", g.rate, l.level, g.tokens, g.depth, l.debt)
+			}
+			most, taken := g.depth+g.rate, 0.0
+			for range 50 {
+				for steady += 10 * time.Millisecond; g.Open(steady); taken++ {
+					g.Take(300)
+				}
+			}
+			if taken > most {
+				t.Fatalf("%v items were taken in a tick, of %v", taken, most)
+			}
+			for range rapid.IntRange(0, 2*relays).Draw(t, "segments") {
+				age, origin := set.Tick(rapid.IntRange(-3, 30).Draw(t, "age")), rapid.IntRange(0, relays-1).Draw(t, "origin")
+				l.Carry(segment(row-age, origin, rapid.IntRange(1, 64).Draw(t, "items"), int(rapid.Uint16().Draw(t, "refused"))))
+			}
+		}
+	})
+}
+
+func TestALiarIsLeftLittleMoreThanItUses(t *testing.T) {
+	const ticks = 200
+	rapid.Check(t, func(t *rapid.T) {
+		n, room := newNode(network(4, 1, 500), false), 0.0
+		items, period := rapid.IntRange(1, 20).Draw(t, "items"), rapid.IntRange(1, 30).Draw(t, "period")
+		for tick := range ticks {
+			n.hear(segment(n.row, 0, items, math.MaxUint16*min(1, tick/period%3)))
+			n.tick()
+			room += n.demands[0]
+		}
+		// On top of the benefit, it can be believed on trust once more, until it is found out.
+		if most := float64(items) * (benefit*ticks + 2*maxLag*(1+mostRefused)); room > most {
+			t.Fatalf("room was left for %v items, want at most %v", room, most)
+		}
+	})
+}
+
+func TestLargeItemsUseMoreCredit(t *testing.T) {
+	taken := func(size int) (items float64) {
+		for g := NewGate(newNode(network(4, 1, 500), false).Ledger, 0); g.Open(time.Second); items++ {
+			g.Take(size)
+		}
+		return items
+	}
+	if small, large := taken(300), taken(item.MaxSize); math.Abs(large*item.MaxSize-small*itemBytes) > 2*item.MaxSize {
+		t.Errorf("%v ordinary items were let in, and %v of the largest", small, large)
+	}
+}
+
+func TestSilenceFreesCreditUnlessTheNodeIsUnheard(t *testing.T) {
+	for _, unheard := range []bool{false, true} {
+		n := newNode(network(10, 1, 200), false)
+		n.run(20, func(int) (int, int) { return 11, 30 })
+		for range 4 {
+			n.hear(segment(n.row, 0, 11, 30))
+			n.row++
+			n.Tick(n.row, Situation{Unheard: unheard})
+		}
+		if held := n.level < 12; held != unheard {
+			t.Errorf("unheard %v: the level is %v", unheard, n.level)
+		}
+	}
+}
+
+// At full size and rated load, a tenth of the origins start to fill every cell that they can, at once.
+func TestAFloodIsHeldToTheBoundAndDefersNobodyElse(t *testing.T) {
+	const proofs = 8 * 2 * 131_072 // bytes a second
+	for _, c := range []struct {
+		shards, oldRows int
+		bound           float64
+	}{{1, 0, 13e6}, {1, 2, 13e6}, {16, 0, 4e6}, {16, 2, 4e6}} {
+		g := network(4000, c.shards, 20_000)
+		n, size := newNode(g, false), g.ShardSize(0)
+		full := func(tick set.Tick, origin int) *set.Segment {
+			return fixture.Must(set.NewSegment(set.Name{Tick: tick, Origin: origin}, 0, largest[:g.SegmentCeiling()*item.MaxSize]))
+		}
+		for tick := range 26 {
+			for origin := range size {
+				if origin%10 > 0 || tick < 4 {
+					if !n.hear(segment(n.row, origin, 2+(origin+tick)%2, 0)) {
+						t.Fatalf("%+v: honest origin %d was deferred", c, origin)
+					}
+					continue
+				}
+				for old := c.oldRows; old >= 0; old-- {
+					if n.Waiting().Has(origin) && len(n.deferred[origin]) > 2 {
+						break // it has enough on offer
+					}
+					n.hear(full(n.row-set.Tick(100*old), origin))
+				}
+			}
+			n.tick()
+		}
+		for from := 0; from+window <= len(n.carried); from++ {
+			total := 0
+			for _, b := range n.carried[from : from+window] {
+				total += b
+			}
+			if rate := float64(total)/10 + proofs; rate > c.bound {
+				t.Errorf("%+v: %.1f MB/s", c, rate/1e6)
+			}
+		}
+	}
+}
+
+func TestEveryDeferredSegmentGetsItsTurn(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		n, weight := newNode(network(40, 1, 20), rapid.Bool().Draw(t, "builder")), 0
+		n.reserve = 0
+		for origin := range rapid.IntRange(1, 8).Draw(t, "origins") {
+			items := rapid.SliceOfN(rapid.IntRange(1, 64), 8, 12).Draw(t, "items")
+			for i, count := range items {
+				n.hear(segment(n.row-set.Tick(i), origin, count, 0))
+			}
+			weight = max(weight, len(items)*slices.Max(items))
+		}
+		// An origin pays for each segment as for its largest, at an equal share or more, and may wait as long again for its tick.
+		for range int(2 * float64(weight+64) / n.share()) {
+			if n.tick(); n.Waiting().Empty() {
+				return
+			}
+		}
+		t.Fatalf("origins %v are still waiting", slices.Collect(n.Waiting().All()))
+	})
+}
+
+func TestATurnWaitsForItsSegment(t *testing.T) {
+	l, s := newNode(network(4000, 1, 20_000), false).Ledger, segment(fixture.Tick, 7, 150, 0)
+	if l.Carry(s) {
+		t.Fatal("a leap from nothing to 150 items was carried")
+	}
+	var waiting Situation
+	waiting.Deferred.Add(7)
+	row := fixture.Tick + 1
+	for ; !slices.Contains(l.Turns(), 7); row++ {
+		l.Tick(row, waiting)
+	}
+	if l.Tick(row, waiting); !l.Carry(s) {
+		t.Error("a segment that took over a tick to fetch lost its turn")
+	}
+}
+
+func TestAHealsBacklogIsCarriedAtOnce(t *testing.T) {
+	n := newNode(network(64, 1, 500), false)
+	half := func(origin int) (int, int) { return 8 * (origin % 2), 0 }
+	n.run(80, half)
+	for age := range set.Tick(80) {
+		for origin := 0; origin < 64; origin += 2 {
+			if !n.hear(segment(n.row-age, origin, 1+40/(1+origin), 0)) {
+				t.Fatalf("origin %d was deferred, %d ticks into its backlog", origin, age)
+			}
+		}
+	}
+}
+
+func TestPartsAddUpInAnOverload(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		g := network(64, rapid.IntRange(1, 16).Draw(t, "shards"), 20_000)
+		var ledgers []*Ledger
+		for shard := range g.ShardCount() {
+			l := NewLedger(g, shard, true)
+			l.total, ledgers = l.equalPart*rapid.Float64Range(0, 6).Draw(t, "load"), append(ledgers, l)
+		}
+		parts, accepted := NewParts(ledgers), 0.0
+		for shard, l := range ledgers {
+			if part := parts.Of(shard); part < l.equalPart || part > mostParts*l.equalPart {
+				t.Fatalf("shard %d has %v equal parts", shard, part/l.equalPart)
+			}
+			accepted += min(l.total, target*parts.Of(shard))
+		}
+		if accepted > target*g.RatedPerTick()+1e-6 {
+			t.Fatalf("the shards would accept %v, of %v", accepted, g.RatedPerTick())
+		}
+	})
+}
