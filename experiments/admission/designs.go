@@ -1,0 +1,107 @@
+package main
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/experiments/admission/estimator"
+	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+type gate interface {
+	Tick()
+	Open(time.Duration) bool
+	Take(bytes int)
+	Away(time.Duration)
+	Declare() uint16
+	Overloaded() bool
+}
+
+type ledger interface {
+	gate(origin int) gate
+	tick(set.Tick) (turns []int)
+	carry(*set.Segment) bool
+	waits(origin int) bool
+}
+
+// A design is one contestant.
+type design struct {
+	open   func(*world, *view) ledger
+	share  func(*world) // the builder's turn to share the rating among shards
+	shared bool         // relays can share a ledger
+}
+
+var designs = map[string]design{
+	"credit":      {openCredit, shareParts, true},
+	"fixed-parts": {openCredit, func(*world) {}, true},
+	"estimator":   {openEstimator, func(*world) {}, false},
+	"lease":       {openLease, func(*world) {}, true},
+}
+
+type creditLedger struct {
+	*credit.Ledger
+	world      *world
+	view       *view
+	part, next float64
+}
+
+func openCredit(w *world, v *view) ledger {
+	return &creditLedger{Ledger: credit.NewLedger(w.genesis, v.shard, v.home < 0), world: w, view: v}
+}
+
+func (l *creditLedger) gate(origin int) gate      { return creditGate{credit.NewGate(l.Ledger, origin)} }
+func (l *creditLedger) carry(s *set.Segment) bool { return l.Carry(s) }
+func (l *creditLedger) waits(origin int) bool     { return l.Waiting().Has(origin) }
+
+func (l *creditLedger) tick(row set.Tick) []int {
+	s := credit.Situation{Part: l.part, CatchingUp: l.view.catchUp, Unheard: l.world.unechoed(l.view.home), Pending: l.view.live(l.world.step / steps)}
+	for origin, queue := range l.view.deferred {
+		if len(queue) > 0 {
+			s.Deferred.Add(origin)
+		}
+	}
+	l.Tick(row, s)
+	return l.Turns()
+}
+
+// shareParts tells the relays what the builder worked out a tick ago.
+func shareParts(w *world) {
+	var builder []*credit.Ledger
+	for _, views := range w.views {
+		builder = append(builder, views[len(views)-1].ledger.(*creditLedger).Ledger)
+	}
+	if w.parts == nil {
+		w.parts = credit.NewParts(builder)
+	}
+	w.parts.Tick()
+	for shard, views := range w.views {
+		for _, v := range views {
+			l := v.ledger.(*creditLedger)
+			if l.part, l.next = l.next, w.parts.Of(shard); v.home < 0 {
+				l.part = l.next
+			}
+		}
+	}
+}
+
+type creditGate struct{ *credit.Gate }
+
+func (g creditGate) Away(time.Duration) { g.Gate.Away() }
+
+// estimatorLedger is the first gate, which knows no shards. Its flood control is left out.
+type estimatorLedger struct{ *estimator.Gate }
+
+func openEstimator(w *world, v *view) ledger {
+	return estimatorLedger{estimator.NewGate(w.genesis, max(0, v.home))}
+}
+
+func (l estimatorLedger) gate(int) gate             { return estimatorGate(l) }
+func (l estimatorLedger) tick(row set.Tick) []int   { l.Tick(row); return nil }
+func (l estimatorLedger) carry(s *set.Segment) bool { l.Observe(s); return true }
+func (l estimatorLedger) waits(int) bool            { return false }
+
+type estimatorGate struct{ *estimator.Gate }
+
+func (g estimatorGate) Tick()            {}
+func (g estimatorGate) Take(int)         { g.Gate.Take() }
+func (g estimatorGate) Overloaded() bool { return true }
