@@ -303,7 +303,7 @@ func (f *Fetcher) Level(peer genesis.Node) bool {
 // The rows by which a peer is judged are old enough to have crossed the mesh.
 const judgedFrom, judgedUntil = 5, pool.FreshTicks
 
-// Judge says whether a peer is behind, having proven under half of what we hold of the rows
+// Judge says whether a peer is behind, having proven nothing, or under half of what we hold of the rows
 // that everybody should have by now; and whether it has been late more than once.
 func (f *Fetcher) Judge(peer genesis.Node, now set.Tick) (behind, late bool) {
 	const leastCells = 4 // fewer prove nothing
@@ -316,5 +316,5 @@ func (f *Fetcher) Judge(peer genesis.Node, now set.Tick) (behind, late bool) {
 			theirs += s.view.proven[id.Tick].Common(live)
 		}
 	}
-	return ours >= leastCells && 2*theirs < ours, s.strikes > 1 && f.ticks < s.distrustUntil
+	return f.newestUsable(s) == nil || ours >= leastCells && 2*theirs < ours, s.strikes > 1 && f.ticks < s.distrustUntil
 }
