@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 const (
@@ -30,7 +31,9 @@ const (
 	recovery = 45 * time.Second
 	// relayGrace lets a relay write down what it has just heard, which it does once a tick.
 	relayGrace = time.Second
-	poll       = 250 * time.Millisecond
+	// hearingTime is the longest that a batch is excused for not having reached a relay.
+	hearingTime = 3 * time.Second // six ticks
+	poll        = 250 * time.Millisecond
 )
 
 // An Ending is how a seed's run ended.
@@ -161,9 +164,9 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 }
 
 // noteWhatWasHeard reads the disks of the builders that are down, and sets apart
-// the batches that no relay knows, and no builder that is about to return unharmed.
+// the newest batches, if no relay knows them, and no builder that will return unharmed.
 func (r *run) noteWhatWasHeard(ctx context.Context, e episode) error {
-	heard := highest(ctx, r.relays)
+	struck, heard := item.TimeOf(time.Now()), highest(ctx, r.relays)
 	for i, n := range r.builders {
 		if n.process != nil {
 			if !n.frozen {
@@ -181,7 +184,7 @@ func (r *run) noteWhatWasHeard(ctx context.Context, e episode) error {
 	}
 	clear(r.unheard)
 	for height := heard + 1; height <= r.Height; height++ {
-		r.unheard[height] = true
+		r.unheard[height] = struck.Sub(r.final[height].Time) < hearingTime
 	}
 	return nil
 }
