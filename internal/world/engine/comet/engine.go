@@ -163,7 +163,7 @@ func (e *Engine) runSessions(ctx context.Context, signing bool, attend func(*ses
 				e.finalize(newer)
 			}
 		}
-		if err != nil {
+		if err != nil && ctx.Err() == nil {
 			e.Log.Error("consensus stopped, and will start again", "err", err)
 			wait.For(ctx, time.Second)
 		}
@@ -207,6 +207,9 @@ func (e *Engine) askAnybody(ctx context.Context) *chain.Notice {
 func (e *Engine) finalize(n *chain.Notice) {
 	if e.insist("cannot record a finalized batch", func() error { return e.App.Finalize(n) }) != nil {
 		return
+	}
+	if e.latest.Load() == nil {
+		return // it is deciding heights again, from that log
 	}
 	if err := removeOldLogs(filepath.Join(e.Dir, "wal")); err != nil {
 		e.Log.Warn("cannot prune the consensus log", "err", err)

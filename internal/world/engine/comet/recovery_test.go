@@ -167,6 +167,29 @@ func TestANoticeThatEveryBuilderHasLostIsDecidedAgainFromTheLog(t *testing.T) {
 	c.advance(2, c.seats...)
 }
 
+func TestDecidingAHeightAgainLosesNoVoteOfTheNext(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.start()
+	c.advance(3, c.seats...)
+	stuckAt, witness := c.halt(), c.seats[1]
+	c.isolate(witness.index)
+	witness.stop()
+	notices := fixture.Must(store.OpenBatches(witness.disk, "/notices"))
+	notices.Discard(uint64(stuckAt.Height) - 1)
+	if err := notices.Close(); err != nil {
+		t.Fatal(err)
+	}
+	for life := range 2 {
+		witness.start()
+		c.await("its session", func() bool { return witness.engine.latest.Load() != nil })
+		votes := witness.engine.latest.Load().signedBy(c.seats[0].engine.self).Votes
+		if len(votes) == 0 || stepOf(votes[len(votes)-1]) != stuckAt {
+			t.Errorf("after restart %d it shows %d votes of builder 0, and not the one at %+v", life+1, len(votes), stuckAt)
+		}
+		witness.stop()
+	}
+}
+
 func TestWhenARecoveringBuilderMaySign(t *testing.T) {
 	const stall = 4 * time.Second
 	type answer struct {

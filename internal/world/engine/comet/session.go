@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -56,7 +55,6 @@ type session struct {
 
 func (e *Engine) consensusConfig() *config.ConsensusConfig {
 	c := config.DefaultConsensusConfig()
-	c.SetWalFile(filepath.Join(e.Dir, "wal"))
 	c.TimeoutPropose = chain.ProposeTimeout(e.Genesis, 0)
 	c.TimeoutProposeDelta = chain.ProposeTimeout(e.Genesis, 1) - c.TimeoutPropose
 	// These wait for votes that could still make a majority, which take as long as vetting does.
@@ -70,12 +68,33 @@ func (e *Engine) consensusConfig() *config.ConsensusConfig {
 // startSession replays the log and joins the other builders. A session that
 // does not sign still follows the chain.
 func (e *Engine) startSession(ctx context.Context, signing bool) (*session, error) {
-	s := &session{Engine: e, signing: signing, config: e.consensusConfig(), events: types.NewEventBus()}
-	if err := s.assemble(); err != nil {
+	path := filepath.Join(e.Dir, "wal")
+	err := e.decideAgain(ctx, path)
+	if err == nil {
+		err = alignLog(path, int64(e.App.Tip().Height()))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("consensus log: %w", err)
+	}
+	s, err := e.replay(ctx, path, signing)
+	if err != nil {
 		return nil, err
 	}
-	if err := alignLog(s.config.WalFile(), s.consensus.Height-1); err != nil {
-		return nil, fmt.Errorf("consensus log: %w", err)
+	e.latest.Store(s)
+	for _, builder := range e.Backbone.Others() {
+		if builder > e.Backbone.Self() {
+			s.spawn(func() { s.keepDialling(builder) })
+		}
+	}
+	return s, nil
+}
+
+// replay starts consensus on a log that is aligned with the tip.
+func (e *Engine) replay(ctx context.Context, path string, signing bool) (*session, error) {
+	s := &session{Engine: e, signing: signing, config: e.consensusConfig(), events: types.NewEventBus()}
+	s.config.SetWalFile(path)
+	if err := s.assemble(); err != nil {
+		return nil, err
 	}
 	if signing {
 		s.before = e.signed
@@ -93,12 +112,6 @@ func (e *Engine) startSession(ctx context.Context, signing bool) (*session, erro
 		s.consensus.Wait() // it stops by itself if its log cannot be written
 		s.cancel()
 	}()
-	e.latest.Store(s)
-	for _, builder := range e.Backbone.Others() {
-		if builder > e.Backbone.Self() {
-			s.spawn(func() { s.keepDialling(builder) })
-		}
-	}
 	return s, nil
 }
 
@@ -152,71 +165,6 @@ func (s *session) restore(states sm.Store, blocks *store.BlockStore) (sm.State, 
 	}
 	state := s.Verifier.stateAfter(signed)
 	return state, errors.Join(states.Bootstrap(state), blocks.SaveSeenCommit(signed.Height, signed.Commit))
-}
-
-// alignLog makes the log's last finished height the tip's. CometBFT replays
-// what follows that mark; without it, it would forget its votes at a restart.
-// A log that goes further has outlived a notice, and will decide that height again.
-func alignLog(path string, tip int64) error {
-	wal, err := consensus.NewWAL(path)
-	if err != nil {
-		return err
-	}
-	var later []consensus.WALMessage
-	aligned := hasMark(wal, tip) && !hasMark(wal, tip+1)
-	if !aligned {
-		later = messagesAfter(wal, tip)
-	}
-	wal.Group().Close()
-	if err := wal.Group().Head.Close(); aligned || err != nil {
-		return err
-	}
-	if err := errors.Join(removeOldLogs(path), os.RemoveAll(path)); err != nil {
-		return err
-	}
-	if wal, err = consensus.NewWAL(path); err != nil {
-		return err
-	}
-	err = wal.Write(consensus.EndHeightMessage{Height: tip})
-	for _, message := range later {
-		err = errors.Join(err, wal.Write(message))
-	}
-	err = errors.Join(err, wal.FlushAndSync())
-	wal.Group().Close()
-	return errors.Join(err, wal.Group().Head.Close())
-}
-
-// messagesAfter returns what can be read after a height's mark, without the later marks.
-func messagesAfter(wal consensus.WAL, height int64) (messages []consensus.WALMessage) {
-	rest, found, err := wal.SearchForEndHeight(height, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
-	if err != nil || !found {
-		return nil
-	}
-	defer rest.Close()
-	for decoder := consensus.NewWALDecoder(rest); ; {
-		entry, err := decoder.Decode()
-		if err != nil {
-			return messages
-		}
-		if _, mark := entry.Msg.(consensus.EndHeightMessage); !mark {
-			messages = append(messages, entry.Msg)
-		}
-	}
-}
-
-func hasMark(wal consensus.WAL, height int64) bool {
-	rest, found, err := wal.SearchForEndHeight(height, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
-	return err == nil && found && rest.Close() == nil
-}
-
-// removeOldLogs deletes the files that the log has rotated out. CometBFT would
-// keep a gigabyte, and read through it at each start.
-func removeOldLogs(path string) error {
-	old, err := filepath.Glob(path + ".*")
-	for _, name := range old {
-		err = errors.Join(err, os.Remove(name))
-	}
-	return err
 }
 
 // spawn runs a stream's goroutine, unless the session is stopping.
