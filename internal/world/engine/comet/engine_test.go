@@ -348,7 +348,7 @@ func TestABuilderJoinsAfterPruning(t *testing.T) {
 	c.advance(2, old...)
 	const later = 300_000 // milliseconds, and the nonce of an item that is alive then
 	c.skipped.Add(later)
-	c.offer(c.Segment(fixture.Tick, 0, later))
+	c.offer(c.Segment(fixture.Tick+later/500, 0, later))
 	for _, s := range old {
 		s.awaitIncluded(later)
 	}
@@ -364,7 +364,7 @@ func TestABuilderJoinsAfterPruning(t *testing.T) {
 	c.await("it to vote", func() bool { return c.signedAbove(joiner.index, 0) })
 	// Only a joiner that knows what was included can agree on the next batch.
 	old[0].stop()
-	c.offer(c.Segment(fixture.Tick+1, 1, later, later+1))
+	c.offer(c.Segment(fixture.Tick+later/500+1, 1, later, later+1))
 	joiner.awaitIncluded(later + 1)
 	if heights := joiner.inclusions()[c.Body(later).ID()]; len(heights) != 1 {
 		t.Errorf("the joiner has the earlier item at heights %v, want one", heights)
