@@ -29,13 +29,14 @@ type design struct {
 	open   func(*world, *view) ledger
 	share  func(*world) // the builder's turn to share the rating among shards
 	shared bool         // relays can share a ledger
+	idles  bool         // it makes something of ticks without news
 }
 
 var designs = map[string]design{
-	"credit":      {openCredit, shareParts, true},
-	"fixed-parts": {openCredit, func(*world) {}, true},
-	"estimator":   {openEstimator, func(*world) {}, false},
-	"lease":       {openLease, func(*world) {}, true},
+	"credit":      {openCredit, shareParts, true, true},
+	"fixed-parts": {openCredit, func(*world) {}, true, true},
+	"estimator":   {openEstimator, func(*world) {}, false, false},
+	"lease":       {openLease, func(*world) {}, true, false},
 }
 
 type creditLedger struct {

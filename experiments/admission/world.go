@@ -99,7 +99,11 @@ func (w *world) build() {
 func (w *world) newView(shard, home int, hops []int) *view {
 	v := &view{home: home, shard: shard, hops: hops, deferred: make([][]*set.Segment, len(hops))}
 	v.pending, v.bytes = make([]int, w.ticks), make([]int, w.ticks)
-	if v.ledger = w.design.open(w, v); home >= 0 {
+	v.ledger = w.design.open(w, v)
+	for row := fixture.Tick - 8; row < fixture.Tick && w.design.idles; row++ { // nodes run for a while before the load starts
+		v.tick(row)
+	}
+	if home >= 0 {
 		v.phase = w.random.IntN(steps)
 	}
 	return v

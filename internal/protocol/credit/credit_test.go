@@ -259,6 +259,20 @@ func TestATurnWaitsForItsSegment(t *testing.T) {
 	}
 }
 
+func TestAnHonestOriginThatWasDeferredOnceStopsWaiting(t *testing.T) {
+	n := newNode(network(5, 1, 200), false)
+	var s Situation
+	s.Deferred.Add(2) // in every tick, since its newest segment is fetched as a stub
+	for range 3 {
+		n.row++
+		n.Tick(n.row, s)
+		n.Carry(segment(n.row-1, 2, 20, 0))
+	}
+	if n.Waiting().Has(2) {
+		t.Error("it is still waiting, well within its allowance")
+	}
+}
+
 func TestAHealsBacklogIsCarriedAtOnce(t *testing.T) {
 	n := newNode(network(64, 1, 500), false)
 	half := func(origin int) (int, int) { return 8 * (origin % 2), 0 }

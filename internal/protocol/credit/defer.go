@@ -25,8 +25,8 @@ const (
 type allowance struct {
 	exempt        bool // the node's own
 	rate, balance float64
-	largest       float64 // of its segments, since it has been waiting
-	turns         int     // paid for at that weight, and not yet taken
+	largest       float64 // of its segments, since it last had none deferred
+	turns         int     // given, and not yet taken
 	turnsUntil    set.Tick
 }
 
@@ -70,9 +70,7 @@ func (l *Ledger) Carry(s *set.Segment) bool {
 	if !carried {
 		l.waiting.Add(name.Origin)
 	}
-	if l.waiting.Has(name.Origin) { // its demand isn't counted, so a flood takes no credit from the others
-		a.largest = max(a.largest, weight)
-	} else {
+	if a.largest = max(a.largest, weight); !l.waiting.Has(name.Origin) { // so a flood takes no credit from the others
 		l.note(a, entry{name.Tick, float32(weight), float32(s.Demand())})
 	}
 	return carried
@@ -85,7 +83,7 @@ func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
 	case a.exempt || l.situation.CatchingUp:
 	case a.turns > 0 && l.now <= a.turnsUntil:
 		a.turns--
-		a.balance -= max(0, weight-a.largest)
+		a.balance -= weight
 	case l.waiting.Has(name.Origin):
 		return false
 	case weight <= a.balance:
@@ -109,33 +107,36 @@ func (l *Ledger) refill() {
 		if l.now > a.turnsUntil {
 			a.turns = 0
 		}
-		if l.waiting.Has(origin) {
+		if l.situation.Deferred.Has(origin) {
 			l.serve(a, origin, pace)
+		} else if a.turns == 0 {
+			a.largest = 0
+		}
+		if l.waiting.Has(origin) {
 			continue
 		}
 		// An allowance rises no sooner than a gate can, and falls slowly, since the gate may hear of an overload later.
 		credit := min(l.level, max(l.share(), l.demand(a, l.heard(a)-fresh, fresh))+l.calmSpare()/2)
 		a.rate = max(credit, a.rate*(1-1.0/maxLag))
 		a.balance = min(a.balance+l.slack*a.rate, l.savings(a))
-		if a.turns == 0 {
-			a.largest = 0
-		}
 	}
 }
 
-// serve gives a waiting origin the turns that it can pay for. Those that must save up
-// for theirs take them in different ticks, though they began together.
+// serve gives an origin the turns that it can pay for. Those that must save up for theirs take them in different
+// ticks, though they began together. One that could pay for more stops waiting, or each new segment would keep it in line.
 func (l *Ledger) serve(a *account, origin int, pace float64) {
-	a.largest = max(a.largest, 1)
-	a.balance = min(a.balance+pace, l.savings(a)+pace+2*a.largest)
-	period := set.Tick(math.Ceil(a.largest / pace))
-	if a.largest > l.savings(a)/2 && (l.now+set.Tick(origin))%period != 0 {
+	size := max(a.largest, 1)
+	a.balance = min(a.balance+pace, l.savings(a)+pace+2*size)
+	saving, period := size > l.savings(a)/2, set.Tick(math.Ceil(size/pace))
+	if saving && (l.now+set.Tick(origin))%period != 0 {
 		return
 	}
-	for n := 0; n < mostTurns && a.balance >= a.largest; n++ {
-		a.balance -= a.largest
+	for range min(int(a.balance/size), mostTurns) {
 		a.turns, a.turnsUntil = min(a.turns+1, fresh*mostTurns), l.now+maxLag
 		l.turns = append(l.turns, origin)
+	}
+	if !saving && a.balance >= l.savings(a)/2+size {
+		l.waiting.Remove(origin)
 	}
 }
 

@@ -48,6 +48,9 @@ type account struct {
 	lag    set.Tick // how old the newest was when it came
 	usual  float64  // the weight of its last few segments
 
+	slowest   set.Tick // the greatest lag of any segment lately
+	slowUntil set.Tick
+
 	trust   float64 // the benefit of what it has used, less the room that was left to it
 	doubted int     // ticks for which that has been negative
 
@@ -74,15 +77,23 @@ func (l *Ledger) note(a *account, e entry) {
 	if e.tick < l.now-window || e.tick > l.now+1 || a.at(e.tick).used > 0 {
 		return
 	}
-	a.put(e)
-	a.trust += benefit * float64(e.used)
 	lawful := min(e.used, float32(max(a.rate, l.share())+l.spare())) // the rest passed no gate, and is no debt of the others
 	l.used.put(entry{tick: e.tick, used: l.used.at(e.tick).used + lawful})
+	a.trust += benefit * float64(e.used)
+	if e.tick > a.newest+fresh+1 { // a relay that restarts has gathered items for some ticks before it may name a segment
+		e.used = max(1, e.used/(fresh+2))
+	}
+	a.put(e)
+
+	lag := min(max(1, l.now+1-e.tick), maxLag+1)
+	if l.behind() { // the delay was this node's
+		lag = min(lag, fresh)
+	}
+	if lag >= a.slowest || l.now > a.slowUntil {
+		a.slowest, a.slowUntil = lag, l.now+maxLag
+	}
 	if e.tick > a.newest || a.newest > l.now+1 {
-		a.newest, a.lag = e.tick, min(max(1, l.now+1-e.tick), maxLag+1)
-		if l.behind() { // the delay was this node's
-			a.lag = min(a.lag, fresh)
-		}
+		a.newest, a.lag = e.tick, lag
 	}
 }
 
@@ -91,7 +102,7 @@ func (l *Ledger) note(a *account, e entry) {
 func (l *Ledger) heard(a *account) set.Tick {
 	due := l.now - a.lag
 	if a.busy() {
-		if due--; l.situation.Unheard {
+		if due = min(due-1, l.now-a.slowest); l.situation.Unheard {
 			due -= maxLag
 		}
 	}
@@ -129,6 +140,9 @@ func (l *Ledger) estimate() {
 		}
 		if s.demands[i] = 0; a.newest == last || !a.busy() {
 			s.demands[i] = change * l.demand(a, last, long)
+		}
+		if l.noisy() && l.waiting.Has(i) { // only a gate that is shut keeps chance within 125%, in the overload that a flood is
+			s.demands[i], s.total = l.ceiling, s.total+l.ceiling
 		}
 		if sum, s.usual = sum+s.demands[i], s.usual+a.usual; a.newest >= l.now-a.lag {
 			s.live++

@@ -117,7 +117,7 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 		survey:    survey{demands: make([]float64, size), lag: fresh},
 		part:      g.RatedPerTick() / shards,
 		level:     math.Inf(1),
-		quiet:     window,
+		quiet:     fresh,
 	}
 	l.openQueue(builder)
 	return l
