@@ -154,6 +154,17 @@ func TestALiarIsLeftLittleMoreThanItUses(t *testing.T) {
 	})
 }
 
+func TestAnOriginThatNamesItsSegmentsEarlyIsHeard(t *testing.T) {
+	n := newNode(network(5, 1, 200), false)
+	for range 10 {
+		n.hear(segment(n.row+2, 1, 40, 100))
+		n.tick()
+	}
+	if !n.overloaded() {
+		t.Errorf("a demand of 140 was taken for %v", n.total)
+	}
+}
+
 func TestLargeItemsUseMoreCredit(t *testing.T) {
 	taken := func(size int) (items float64) {
 		for g := NewGate(newNode(network(4, 1, 500), false).Ledger, 0); g.Open(time.Second); items++ {

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// history is how many rows are kept: a window, and the next rows, which come early from fast clocks.
-	history = window + 4
+	// early is how many rows ahead an honest segment can be: by its origin's phase, its clock, and a restart.
+	early = 3
+	// history is how many rows are kept.
+	history = window + 1 + early
 	// fresh is the age, in ticks, of the news that nearby origins bring.
 	fresh = 2
 	// span is how far back demand is looked at: the latest news, and a few rows before it.
@@ -74,7 +76,7 @@ type survey struct {
 // note records a segment that was carried within its origin's allowance.
 func (l *Ledger) note(a *account, e entry) {
 	a.usual = (a.usual + float64(e.used)) / 2
-	if e.tick < l.now-window || e.tick > l.now+1 || a.at(e.tick).used > 0 {
+	if e.tick < l.now-window || e.tick > l.now+early || a.at(e.tick).used > 0 {
 		return
 	}
 	lawful := min(e.used, float32(max(a.rate, l.share())+l.spare())) // the rest passed no gate, and is no debt of the others
@@ -92,17 +94,18 @@ func (l *Ledger) note(a *account, e entry) {
 	if lag >= a.slowest || l.now > a.slowUntil {
 		a.slowest, a.slowUntil = lag, l.now+maxLag
 	}
-	if e.tick > a.newest || a.newest > l.now+1 {
+	if e.tick > a.newest || a.newest > l.now+early {
 		a.newest, a.lag = e.tick, lag
 	}
 }
 
 // heard is the last row of which there is news from an origin. Silence is news too,
-// but a busy origin's is first put down to a late segment.
+// but a busy origin's is first put down to a late segment, and for longer if some have just been late.
 func (l *Ledger) heard(a *account) set.Tick {
 	due := l.now - a.lag
 	if a.busy() {
-		if due = min(due-1, l.now-a.slowest); l.situation.Unheard {
+		jitter := max(0, a.slowest-a.lag)
+		if due -= max(1, jitter+jitter/2); l.situation.Unheard {
 			due -= maxLag
 		}
 	}

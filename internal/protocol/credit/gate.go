@@ -103,7 +103,8 @@ func (g *Gate) trickle() float64 {
 // the others show that there is none, the relay comes back with what it used to carry, and earns the spare again.
 func (g *Gate) Away() {
 	l := g.ledger
-	if l.noisy() || l.usual == 0 {
+	if l.noisy() || l.usual == 0 { // there is nothing to go by, but nor has an overload's start been seen
+		l.quiet = min(l.quiet, fresh)
 		return
 	}
 	resume := l.part
