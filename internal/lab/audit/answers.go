@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/item"
@@ -143,6 +145,17 @@ func (a *audit) countFate(item int32, e *entry) {
 	default:
 		a.result.Expired++
 	}
+	if e.included == never && !a.owedByAnHonestRelay(e) {
+		a.result.Betrayed++
+	}
+}
+
+// owedByAnHonestRelay reports whether some relay that accepted an item was still honest
+// when it was due. Any other was only ever a hostile relay's word.
+func (a *audit) owedByAnHonestRelay(e *entry) bool {
+	return slices.ContainsFunc(a.ledger.sendsOf(e), func(s send) bool {
+		return s.outcome == record.Accepted && a.world.nodes[s.relay].hostile > s.answered+a.coverWithin
+	})
 }
 
 func (a *audit) countPending() {

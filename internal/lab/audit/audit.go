@@ -177,8 +177,8 @@ func (a *audit) checkExpectations() {
 	if e.MaxRefusedShare != nil && r.RefusedShare > *e.MaxRefusedShare {
 		a.found.add(Expectations, "max_refused_share", "%.4f refused, want at most %v", r.RefusedShare, *e.MaxRefusedShare)
 	}
-	if e.MaxExpired != nil && r.Expired+r.Undecided > *e.MaxExpired {
-		a.found.add(Expectations, "max_expired", "%d expired and %d still pending, want at most %d", r.Expired, r.Undecided, *e.MaxExpired)
+	if e.MaxExpired != nil && r.Expired+r.Undecided-r.Betrayed > *e.MaxExpired {
+		a.found.add(Expectations, "max_expired", "%d expired and %d still pending, %d of them at hostile relays; want at most %d others", r.Expired, r.Undecided, r.Betrayed, *e.MaxExpired)
 	}
 	if e.P99Ticks != nil && r.WaitTicks.P99 > *e.P99Ticks {
 		a.found.add(Expectations, "p99_ticks", "%.2f ticks, want at most %v", r.WaitTicks.P99, *e.P99Ticks)

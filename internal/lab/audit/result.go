@@ -41,6 +41,9 @@ type Result struct {
 	Included   int `json:"included"`
 	Expired    int `json:"expired"`
 	Undecided  int `json:"undecided"`
+	// Betrayed is those of the last two that only hostile relays had accepted. No network
+	// can carry what its relay keeps to itself, so max_expired leaves them out.
+	Betrayed int `json:"accepted_by_hostile_and_not_included"`
 
 	InvalidSent int            `json:"invalid_sent"`
 	Refusals    map[string]int `json:"refusals"` // of valid submissions, by code

@@ -150,6 +150,9 @@ func fates(r *audit.Result) string {
 	if !r.Chain {
 		return "no chain to include them"
 	}
+	if r.Betrayed > 0 {
+		return fmt.Sprintf("%s, %s expired (%s were a hostile relay's)", included(r), count(r.Expired), count(r.Betrayed))
+	}
 	return fmt.Sprintf("%s, %s expired", included(r), count(r.Expired))
 }
 
