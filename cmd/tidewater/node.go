@@ -29,6 +29,7 @@ type nodeFlags struct {
 	TLSCert     string     `name:"tls-cert" env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"Serve the API over TLS, with this PEM certificate chain. It is read at the start."`
 	TLSKey      string     `name:"tls-key" env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"The certificate's PEM key."`
 	Cores       int        `env:"TIDEWATER_CORES" placeholder:"N" help:"Cores that the prover may use; all by default."`
+	UplinkMbit  float64    `env:"TIDEWATER_UPLINK_MBIT" placeholder:"N" help:"What the line can send, in Mbit/s. Set it on a home line, so that proofs take turns on it."`
 	Pprof       bool       `env:"TIDEWATER_PPROF" help:"Serve Go's profiles to the owner, under /debug/pprof/."`
 	LogLevel    slog.Level `env:"TIDEWATER_LOG_LEVEL" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
 	LogFormat   string     `env:"TIDEWATER_LOG_FORMAT" default:"text" enum:"text,json" placeholder:"FORMAT" help:"text or json (${default})."`
@@ -37,7 +38,7 @@ type nodeFlags struct {
 // options checks the settings and reads the files that they name. It also sets
 // the Go runtime up for a node, so the process should run one node and no more.
 func (f *nodeFlags) options() (node.Options, error) {
-	opts := node.Options{Dir: f.Dir, Address: f.Listen, API: f.API, Token: f.Token, Origins: f.AllowOrigin, Cores: f.Cores, Pprof: f.Pprof, Log: f.logger()}
+	opts := node.Options{Dir: f.Dir, Address: f.Listen, API: f.API, Token: f.Token, Origins: f.AllowOrigin, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: f.logger()}
 	err := f.check()
 	if err != nil {
 		return opts, err
@@ -60,6 +61,9 @@ func (f *nodeFlags) options() (node.Options, error) {
 }
 
 func (f *nodeFlags) check() error {
+	if f.UplinkMbit != 0 && !(f.UplinkMbit >= 0.01) {
+		return fmt.Errorf("--uplink-mbit: %v, want at least 0.01, or 0 for an ample line", f.UplinkMbit)
+	}
 	if f.Cores < 0 {
 		return fmt.Errorf("--cores: %d, want 1 or more, or 0 for all", f.Cores)
 	}

@@ -172,6 +172,7 @@ func (n *node) openRole() (err error) {
 		Genesis: n.opts.Genesis,
 		Network: n.opts.Genesis.Network(),
 		Self:    n.self,
+		Uplink:  n.opts.Uplink,
 		Cores:   n.opts.Cores,
 	}
 	cfg.Sign = proof.NewSigner(cfg.Network, n.opts.Key)

@@ -35,6 +35,8 @@ type Options struct {
 	Certificate *tls.Certificate
 	// Cores is how many cores the prover may use; by default, GOMAXPROCS.
 	Cores int
+	// Uplink is what the node's line can send, in bytes a second, or 0 if that is ample.
+	Uplink float64
 	// KeepBatches is how many of its newest batches a builder keeps at least; 0 is all.
 	KeepBatches int
 	// Pprof serves Go's profiles under /debug/pprof/ of the API.
@@ -57,8 +59,8 @@ type Seams struct {
 	FS   vfs.FS
 	// Prover takes the place of the stand-in.
 	Prover proof.System
-	// Unspaced takes away the links' own limit on proofs, for a Machine that is to misbehave.
-	Unspaced bool
+	// Unspaced takes away the links' own limit on proofs while it is true, for a Machine that is to misbehave.
+	Unspaced func() bool
 	// Wrote is told of each message that a link has written, by that link's goroutine.
 	Wrote func(genesis.Node, wire.Message)
 	// Machine wraps the protocol, to watch it or to make it misbehave.

@@ -106,7 +106,7 @@ func (s *stage) addPeer(r *routes, n genesis.Node) error {
 	}
 	s.genesis.Member(n).Address = listener.Addr().String()
 	host, err := p2p.Start(p2p.Config{
-		Genesis: s.genesis, Self: n, Key: keyOf(n), Listener: listener, Dial: p2p.DialTCP, Unspaced: true,
+		Genesis: s.genesis, Self: n, Key: keyOf(n), Listener: listener, Dial: p2p.DialTCP, Unspaced: func() bool { return true },
 		Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {

@@ -108,13 +108,13 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 	end := s.shapers(g)
 	opts := node.Options{
 		Genesis: g, Key: spec.Key, Dir: spec.Dir, Address: spec.Listen,
-		Cores: spec.Cores, KeepBatches: plan.Network.KeepBatches, Pprof: true, Log: log,
+		Cores: spec.Cores, Uplink: plan.Uplink(s.self), KeepBatches: plan.Network.KeepBatches, Pprof: true, Log: log,
 		Seams: node.Seams{
 			Dial: end.Dial, Listen: end.Listen, APIListener: shaper.Metered(clients, &s.meters.clients),
 			Wall: s.wall, FS: s.disk(), Prover: prover.Watched(s.meters.prover.watch), Machine: s.wrap, Wrote: s.tap.Left,
 		},
 	}
-	_, opts.Unspaced = plan.Turn(s.self)
+	opts.Unspaced = func() bool { return s.hostile(s.self) }
 	for _, plant := range defects {
 		plant(&opts)
 	}

@@ -39,6 +39,18 @@ type Outage struct {
 	Nodes       []int // in order
 }
 
+// Uplink is what a node's operator would tell it of its line, in bytes a second: the speed of
+// one that it has throughout, or else 0. A line that comes or goes is a surprise.
+func (p *Plan) Uplink(node int) float64 {
+	var line Bandwidth
+	for _, o := range p.Outages {
+		if _, has := slices.BinarySearch(o.Nodes, node); has && o.Kind == Line && o.From == 0 && o.Until == Never {
+			line = line.within(o.Line)
+		}
+	}
+	return line.Up
+}
+
 // Bandwidth is what a node's line carries, in bytes a second. Zero is no limit.
 type Bandwidth struct{ Down, Up float64 }
 

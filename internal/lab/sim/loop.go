@@ -121,7 +121,13 @@ func (p *process) perform(effect core.Effect) {
 			s.send(frame{message: e.Message, parts: parts, malformed: p.decodes && !p.wellFormed(e.Message)})
 		}
 	case core.WakeAt:
-		p.later(p.started+e.Steady-p.now, func() { p.step(core.Wake{}) })
+		p.alarms++
+		alarm := p.alarms
+		p.later(p.started+e.Steady-p.now, func() {
+			if alarm == p.alarms {
+				p.step(core.Wake{})
+			}
+		})
 	case core.Dial:
 		p.dial(e.Peer)
 	case core.Hangup:

@@ -34,7 +34,6 @@ type process struct {
 	builder *builder.Builder // likewise
 	prover  *proof.StandIn
 	tap     *tap.Tap
-	spaced  bool   // its links hold its proofs to one a tick
 	decodes bool   // what it sends goes through the codec
 	encoded []byte // the last message that did
 
@@ -52,6 +51,7 @@ type process struct {
 	sockets      []*socket
 	dials, conns map[genesis.Node]*socket       // as the transport has them
 	links        map[genesis.Node]*socket       // as the loop has them, which hears later
+	alarms       int                            // that the machine has set; all but the last are void
 	soonestProof map[genesis.Node]time.Duration // by the steady clock
 	requests     map[uint64]*request            // that the machine has not answered
 	coverage     *record.Coverage
@@ -88,7 +88,7 @@ func (h *host) start() {
 func (p *process) boot() {
 	config := core.Config{
 		Genesis: p.genesis, Network: p.world.network, Self: p.node, Sign: p.standIn.SimulatedSigner(p.node),
-		Profile: p.prover.Profile(), Cores: p.cores, Random: p.secret("salts", p.node, p.lives),
+		Profile: p.prover.Profile(), Cores: p.cores, Uplink: p.plan.Uplink(p.node), Random: p.secret("salts", p.node, p.lives),
 	}
 	if p.options.Shape != nil {
 		config.Shape = p.options.Shape(p.genesis)
@@ -107,9 +107,7 @@ func (p *process) boot() {
 		p.machine = p.relay
 	}
 	p.tap, p.decodes = p.newTap(), p.options.Decode
-	p.spaced = !p.options.Unspaced
 	if turn, ok := p.plan.Turn(p.node); ok {
-		p.spaced = false
 		p.decodes = p.decodes || turn.Kind == scenario.Garbage
 		p.machine = hostile.New(p.machine, hostile.Config{
 			Plan: p.plan, Attack: p.options.Attack, Node: config, Prover: p.tap.AttackersProver(p.standIn), Vouch: p.standIn.Vouch,
@@ -131,6 +129,9 @@ func (p *process) newTap() *tap.Tap {
 		Injected:  func(items int) { p.usage.Injected += int64(items) },
 	})
 }
+
+// spaced reports whether its links hold its proofs to one a tick.
+func (p *process) spaced() bool { return !p.options.Unspaced && !p.plan.HostileAt(p.node, p.now) }
 
 func (p *process) awaitReady() {
 	if p.machine.Status().Ready {

@@ -154,7 +154,7 @@ func (s *socket) wrote(b burst) {
 	p := s.process
 	for _, f := range b.frames {
 		p.tap.Left(s.peer(), f.message)
-		if f.parts.Proof > 0 && p.spaced {
+		if f.parts.Proof > 0 && p.spaced() {
 			p.soonestProof[s.peer()] = max(p.soonestProof[s.peer()], p.now-p.started+p2p.SpacingMargin)
 		}
 	}
@@ -189,7 +189,7 @@ func (s *socket) passes(f frame) bool {
 			s.holdBack(f)
 			return false
 		}
-		if p.spaced {
+		if p.spaced() {
 			p.soonestProof[s.peer()] = max(soonest+s.process.genesis.Tick().Length(), steady+p2p.SpacingMargin)
 		}
 	}

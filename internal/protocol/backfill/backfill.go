@@ -5,8 +5,8 @@
 // no honest relay but its origin, which feeds a builder itself. A builder that
 // doesn't deliver a cell is not asked again until all who have it have had a turn.
 //
-// Builders tell each other which cells they have. One that lacks some names them to a
-// builder that has them, which proves just those, and offers that small set like any peer.
+// Builders tell each other which cells their aggregates have. One that lacks some names them to a
+// builder that has them, which proves just those, in a fold of one input, and offers that small set like any peer.
 package backfill
 
 import (
@@ -24,14 +24,12 @@ import (
 )
 
 const (
-	// A row is announced from announceAge, when most of it has come and one bitmap says it all.
-	// From dueAge, the mesh has brought 99 cells in 100, and there is still time for a patch.
-	announceAge           = 2
-	dueAge      set.Ticks = 3
+	// By dueAge, the mesh has brought nearly all cells, and there is still time for a patch. A row is
+	// announced no more than notice before that, so that most of it has come and one bitmap says it all.
+	dueAge set.Ticks = 2.75
+	notice set.Ticks = 1.25
 	// patience is how long one builder has to deliver before another is asked too.
 	patience set.Ticks = 1
-	// maxAsked is how many builders are asked at once, for different cells.
-	maxAsked = 4
 )
 
 // Backfill is one builder's dealings with the others. Times are of the steady clock.
@@ -83,30 +81,26 @@ func (m *member) miss() {
 	m.asked = nil
 }
 
-// Announce tells a builder of the cells that have become live, youngest first. The first
-// time on a link it tells all, and later it leaves a third of the link's budget for patches.
-func (b *Backfill) Announce(peer *peers.Peer) {
+// Announce tells a builder of the cells of our aggregate that will be due before we next can, youngest
+// first. The first time on a link it tells all, and later it leaves a third of the link's budget for patches.
+func (b *Backfill) Announce(peer *peers.Peer, folded set.Set, at item.Time) {
 	m, have := b.member(peer), new(wire.Have)
 	first, room := m.told == nil, peer.Room()-wire.SetBudget(b.g)/3
 	if first {
 		m.told = map[set.RowID]set.Bitmap{}
 	}
-	for _, r := range slices.Backward(b.pool.Rows()) {
-		if r.Live.Empty() {
-			delete(m.told, r.ID)
-			continue
-		}
-		news := r.Live.Minus(m.told[r.ID])
-		if news == nil || b.pool.Age(r.ID) < announceAge {
+	for _, r := range slices.Backward(folded.Rows()) {
+		news := r.Origins().Minus(m.told[r.ID()])
+		if news == nil || !b.isDue(r.ID(), at.Add(b.g.Tick().Of(notice))) {
 			continue
 		}
 		if room -= wire.RowBytes(news); room < 0 && !first {
 			break
 		}
-		have.Rows, m.told[r.ID] = append(have.Rows, wire.Cells{RowID: r.ID, Origins: news}), slices.Clone(r.Live)
+		have.Rows, m.told[r.ID()] = append(have.Rows, wire.Cells{RowID: r.ID(), Origins: news}), r.Origins()
 	}
-	if len(m.told) > 2*len(b.pool.Rows()) {
-		maps.DeleteFunc(m.told, func(id set.RowID, _ set.Bitmap) bool { return !b.pool.Current(id) })
+	if len(m.told) > 2*len(folded.Rows()) {
+		maps.DeleteFunc(m.told, func(id set.RowID, _ set.Bitmap) bool { return folded.Row(id) == nil })
 	}
 	if first {
 		peer.SendWhole(have)
@@ -164,9 +158,8 @@ func (b *Backfill) due(m *member, at item.Time) (rows []wire.Cells) {
 // Ask asks for the cells that are due, each of one builder: first the reliable ones, and then the
 // others in turn. Builders begin their search at different places, so that no one serves all.
 func (b *Backfill) Ask(now time.Duration, at item.Time, builders []*peers.Peer) {
-	awaited, asking := map[set.RowID]set.Bitmap{}, 0
+	awaited := map[set.RowID]set.Bitmap{}
 	await := func(rows []wire.Cells) {
-		asking++
 		for _, cells := range rows {
 			awaited[cells.RowID] = awaited[cells.RowID].Or(cells.Origins)
 		}
@@ -180,7 +173,7 @@ func (b *Backfill) Ask(now time.Duration, at item.Time, builders []*peers.Peer) 
 	slices.SortStableFunc(builders, func(p, q *peers.Peer) int { return cmp.Compare(b.member(p).turn(), b.member(q).turn()) })
 	for _, peer := range builders {
 		m := b.member(peer)
-		if asking >= maxAsked || now-m.askedAt < b.g.Tick().Of(patience) && m.askedAt != 0 {
+		if now-m.askedAt < b.g.Tick().Of(patience) && m.askedAt != 0 {
 			continue
 		}
 		if want := b.want(m, at, awaited, peer.Room()); want != nil {

@@ -120,7 +120,7 @@ func TestACellThatOneHonestBuilderHasIsAskedOfItWhateverTheOthersSay(t *testing.
 			}
 			us.wake()
 			if honest.wake(); honest.now%set.DefaultTick == 0 {
-				honest.Announce(toUs)
+				honest.Announce(toUs, fixture.Must(set.Of(wanted)), fixture.Now.Add(honest.now))
 			}
 			for _, send := range honest.take() {
 				us.hear(toHonest, send.Message.(*wire.Have))

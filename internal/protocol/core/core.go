@@ -35,6 +35,7 @@ type Config struct {
 	Sign    proof.Signer   // a relay's
 	Profile proof.Profile  // a first guess at what proving costs, until folds have been measured
 	Cores   int            // how many folds may run at once
+	Uplink  float64        // what its line can send, in bytes a second; 0 if that is ample
 	Commits chain.Verifier // nil if there is no chain
 	Random  [32]byte       // secret and new at every start; the source of salts
 	Shape   overlay.Shape  // nil in a node; experiments/provers races other overlays
@@ -55,7 +56,7 @@ type Effect any
 // Time.
 type (
 	// WakeAt is an effect: send one Wake when the steady clock reaches Steady.
-	// A machine has at most one outstanding.
+	// It replaces any that is outstanding.
 	WakeAt struct{ Steady time.Duration }
 	// Wake is an event.
 	Wake struct{}

@@ -206,7 +206,7 @@ func (f *Fetcher) harvest(s *source) {
 // harvestRow reports whether the claim has nothing more to give in a row.
 func (f *Fetcher) harvestRow(c *Claim, cr claimRow, proven *[]*set.Segment, budget *int) (done bool) {
 	if !f.pool.Current(cr.RowID) {
-		return f.pool.Age(cr.RowID) > 0
+		return false // it may be our clock that is wrong
 	}
 	vr := c.view.row(cr.RowID)
 	if vr == nil {

@@ -11,9 +11,6 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// patchInputs is how many covers a patch folds beside the builder's own aggregate. What they don't reach is asked for again.
-const patchInputs = 8
-
 // patched is the proof of what another builder wanted.
 type patched struct {
 	to        *peers.Peer
@@ -35,9 +32,16 @@ func (m *Mesh) builders() (live []*peers.Peer) {
 	return slices.Concat(live[before:], live[:before])
 }
 
+// announce waits for a builder to be sure of the time: by a wrong clock it would throw away what it was told.
 func (m *Mesh) announce(p *peers.Peer) {
-	if m.betweenBuilders(p) && p.Beat != nil {
-		m.backfill.Announce(p)
+	if m.betweenBuilders(p) && p.Beat != nil && p.Beat.Sure {
+		m.backfill.Announce(p, m.Aggregate().Set, m.Time())
+	}
+}
+
+func (m *Mesh) announceAll() {
+	for _, p := range m.peers.Linked() {
+		m.announce(p)
 	}
 }
 
@@ -70,7 +74,7 @@ func (m *Mesh) patch(p *peers.Peer) {
 	if wanted == nil {
 		return
 	}
-	gathering := m.folder.Gather(func(r *pool.Row) set.Bitmap { return wanted[r.ID].And(r.Live) }, m.Claims(), patchInputs)
+	gathering := m.folder.Gather(func(r *pool.Row) set.Bitmap { return wanted[r.ID].And(r.Live) }, nil, 0)
 	result := patched{p, proof.Aggregate{Set: m.folder.Set(gathering), Cutoff: m.Time()}}
 	if len(result.aggregate.Set.Rows()) == 0 {
 		m.backfill.Proven(m.now.Steady, p)

@@ -19,6 +19,8 @@ const (
 	lastWelcome set.Ticks = 0.25
 	// judgedAfter gives a new input time to describe its set and to prove it.
 	judgedAfter set.Ticks = 4
+	// builderWait is the ticks for which a starting relay waits to hear the time from a builder.
+	builderWait = 4
 )
 
 func (m *Mesh) connected(node genesis.Node) {
@@ -70,7 +72,6 @@ func (m *Mesh) tickLinks() {
 	m.resubscribe()
 	for _, p := range m.peers.Linked() {
 		m.beat(p)
-		m.announce(p)
 	}
 }
 
@@ -126,7 +127,7 @@ func (m *Mesh) beat(p *peers.Peer) {
 }
 
 func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
-	first := p.Beat == nil
+	first, unsure := p.Beat == nil, p.Beat == nil || !p.Beat.Sure
 	p.HearBeat(b, m.Time())
 	if opinion, ok := m.clock.Hear(b, m.now.Steady); ok {
 		p.Opinion = &opinion
@@ -134,6 +135,8 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 	m.follower.Heard(p.Node, b.Height)
 	if first {
 		m.beat(p) // at once, so that the peer can confirm its clock
+	}
+	if unsure {
 		m.announce(p)
 	}
 	if m.isRelay() {
@@ -155,6 +158,9 @@ func (m *Mesh) reviewClock() {
 		case p.Beat.Sure:
 			sureBuilders = append(sureBuilders, *p.Opinion)
 		}
+	}
+	if m.isRelay() && len(sureBuilders) == 0 && m.ticks < builderWait {
+		return // a clock that is confirmed stays so, and its peers may all be hostile
 	}
 	if g := m.cfg.Genesis; !m.isRelay() && len(g.Builders) == 1 {
 		m.clock.Learn(sureRelays)

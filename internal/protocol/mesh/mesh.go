@@ -73,6 +73,7 @@ type Mesh struct {
 	now      core.Now
 	started  bool
 	tickAt   time.Duration // when the current tick was due
+	wakeAt   time.Duration // when the timeouts are next looked at
 	provenAt time.Duration // when a fold's proof last went out
 	ticks    uint64
 	skipped  uint64
@@ -90,6 +91,9 @@ func New(cfg core.Config, role Role) *Mesh {
 	m.fetcher = fetch.New(g, m.pool, len(m.carried), owner{m})
 	m.folder = fold.New(cfg, m.pool)
 	m.publisher = publish.New(g, m.pool, cfg.Random, m.fetcher.Offered)
+	if cfg.Uplink > 0 {
+		m.publisher.SetUplink(cfg.Uplink)
+	}
 	m.follower = follower.New(cfg, m.Emit)
 	if !m.isRelay() {
 		m.backfill = backfill.New(g, m.pool)
@@ -136,7 +140,10 @@ func (m *Mesh) keepPhase() {
 func (m *Mesh) Handle(event core.Event) {
 	switch e := event.(type) {
 	case core.Wake:
-		m.wake()
+		if m.now.Steady >= m.wakeAt {
+			m.wake()
+		}
+		m.sleep()
 	case core.Connected:
 		m.connected(e.Peer)
 	case core.DialFailed:
@@ -189,7 +196,16 @@ func (m *Mesh) wake() {
 	m.fillGaps()
 	m.checkCaughtUp()
 	period := m.cadence.Length() / wakesPerTick
-	m.Emit(core.WakeAt{Steady: m.tickAt + (m.now.Steady - m.tickAt).Truncate(period) + period})
+	m.wakeAt = m.tickAt + (m.now.Steady - m.tickAt).Truncate(period) + period
+}
+
+// sleep asks to be woken for the next look at the timeouts, or for the next proof that is paced.
+func (m *Mesh) sleep() {
+	at := m.wakeAt
+	if next, more := m.publisher.Pace(m.now.Steady); more {
+		at = min(at, next)
+	}
+	m.Emit(core.WakeAt{Steady: at})
 }
 
 func (m *Mesh) tick() {
@@ -205,6 +221,9 @@ func (m *Mesh) tick() {
 		m.folder.Retried(m.now.Steady)
 	}
 	m.role.Tick()
+	if !m.folder.Folding() { // or else it is done when the fold is
+		m.announceAll()
+	}
 }
 
 func (m *Mesh) drop(segments []*set.Segment) {

@@ -57,7 +57,11 @@ func (m *Mesh) Fold(own *proof.Own) {
 func (m *Mesh) folded(e fold.Folded) {
 	m.folder.Folded(m.now.Steady, e)
 	m.provenAt = m.now.Steady
-	m.publisher.Prove(m.Aggregate().Proof, m.peers.Linked())
+	m.publisher.Prove(m.now.Steady, m.Aggregate().Proof, m.peers.Linked())
+	if _, more := m.publisher.Pace(m.now.Steady); more {
+		m.sleep()
+	}
+	m.announceAll()
 	m.role.Folded()
 }
 

@@ -53,10 +53,11 @@ type Peer struct {
 
 // Link is one connection.
 type Link struct {
-	Since   time.Duration
-	Beat    *wire.Beat // the latest, or nil
-	BeatAt  time.Duration
-	Opinion *clock.Opinion // of our clock, or nil
+	Since     time.Duration
+	Beat      *wire.Beat    // the latest, or nil
+	RoundTrip time.Duration // by that beat
+	BeatAt    time.Duration
+	Opinion   *clock.Opinion // of our clock, or nil
 
 	Subscribed   bool // we take its proofs
 	SubscribedAt time.Duration
@@ -155,6 +156,7 @@ func (p *Peer) Hear(m wire.Message) error {
 func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
 	p.Beat, p.BeatAt = b, p.table.now
 	late := p.table.cadence.Of(silentAfter)
+	p.RoundTrip = at.Sub(b.Echo) - b.Held
 	p.lagging = b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late)
 	p.dial.failed, p.dial.refusals = false, 0
 }

@@ -9,6 +9,7 @@
 package publish
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -42,8 +43,12 @@ type Publisher struct {
 	random  *rand.ChaCha8
 	offered func(genesis.Node) func(set.RowID) set.Bitmap
 
-	current *proof.Aggregate // of this tick; its proof is nil while the fold runs
-	round   uint64
+	current  *proof.Aggregate // of this tick; its proof is nil while the fold runs
+	round    uint64
+	uplink   float64       // in bytes a second, or 0 if it is no concern
+	lineFree time.Duration // when it will have sent the proofs and answers so far
+	line     []*peers.Peer // that may be owed this tick's proof, in turn
+
 	outlets map[*peers.Peer]*outlet
 }
 
@@ -64,6 +69,15 @@ func New(g *genesis.Genesis, p *pool.Pool, seed [32]byte, offered func(genesis.N
 	return &Publisher{g: g, pool: p, random: rand.NewChaCha8(seed), offered: offered, outlets: map[*peers.Peer]*outlet{}}
 }
 
+// SetUplink tells the publisher what the node's line can send, in bytes a second.
+func (p *Publisher) SetUplink(bytesPerS float64) { p.uplink = bytesPerS }
+
+func (p *Publisher) occupy(now time.Duration, bytes int) {
+	if p.uplink > 0 {
+		p.lineFree = max(p.lineFree, now) + time.Duration(float64(bytes)/p.uplink*float64(time.Second))
+	}
+}
+
 func (p *Publisher) outlet(peer *peers.Peer) *outlet {
 	if p.outlets[peer] == nil {
 		p.outlets[peer] = new(outlet)
@@ -79,6 +93,10 @@ func (p *Publisher) Unlinked(peer *peers.Peer) {
 
 // Publish offers this tick's aggregate to the subscribers among some peers. Its proof follows with Prove, if it has none yet.
 func (p *Publisher) Publish(a proof.Aggregate, own *set.Segment, to []*peers.Peer) {
+	for _, peer := range p.line { // that have not had their turns
+		p.outlet(peer).prove(peer, &wire.Proof{Proof: p.current.Proof})
+	}
+	p.line = nil
 	p.current, p.round = &a, p.round+1
 	for _, peer := range to {
 		p.offer(peer, own)
@@ -152,16 +170,38 @@ func (p *Publisher) send(peer *peers.Peer, a proof.Aggregate, own *set.Segment, 
 	}
 }
 
-// Prove sends the proof of what was published to those that were offered it: builders first, since a thin line sends in turn.
-func (p *Publisher) Prove(proof proof.Proof, to []*peers.Peer) {
+// Prove starts sending the proof of what was published to those that were offered it. Pace goes on with that.
+//
+// Proofs that share a thin line all arrive when the last does, which is too late for every peer's
+// tick. So they go one at a time: to builders first, and then to the nearest, who can still make it.
+func (p *Publisher) Prove(now time.Duration, proof proof.Proof, to []*peers.Peer) {
 	if p.current == nil {
 		return
 	}
-	p.current.Proof = proof
-	message := &wire.Proof{Proof: proof}
-	for _, peer := range slices.Backward(to) {
-		p.outlet(peer).prove(peer, message)
+	p.current.Proof, p.line = proof, slices.Clone(to)
+	slices.SortStableFunc(p.line, func(a, b *peers.Peer) int {
+		if a.IsRelay() != b.IsRelay() {
+			return b.Node - a.Node
+		}
+		return cmp.Compare(a.RoundTrip, b.RoundTrip)
+	})
+	p.lineFree = now
+	p.Pace(now)
+}
+
+// Pace sends the proofs whose turns have come, and says when the next one's will, if there is one.
+func (p *Publisher) Pace(now time.Duration) (next time.Duration, more bool) {
+	for ; len(p.line) > 0; p.line = p.line[1:] {
+		peer := p.line[0]
+		if o := p.outlet(peer); o.owedProof {
+			if now < p.lineFree {
+				return p.lineFree, true
+			}
+			o.prove(peer, &wire.Proof{Proof: p.current.Proof})
+			p.occupy(now, proof.Size)
+		}
 	}
+	return 0, false
 }
 
 func (o *outlet) prove(peer *peers.Peer, message *wire.Proof) {
@@ -189,6 +229,7 @@ func (p *Publisher) Pull(now time.Duration, peer *peers.Peer, pull *wire.Pull) {
 	if o.sender != nil && spend(0) {
 		answer = Answer(pull, o.find, full, peer.Room()-wire.SetBudget(p.g)/16)
 		spend(answer.Bytes())
+		p.occupy(now, answer.Bytes())
 	}
 	peer.Send(answer)
 }

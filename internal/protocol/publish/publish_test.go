@@ -124,7 +124,7 @@ func (l *link) tick(next set.Set) {
 func (l *link) fold() {
 	if l.current.Proof == nil {
 		l.current.Proof = proof.Proof{1}
-		l.Prove(l.current.Proof, l.table.Linked())
+		l.Prove(0, l.current.Proof, l.table.Linked())
 	}
 }
 

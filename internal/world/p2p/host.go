@@ -52,8 +52,8 @@ type Config struct {
 	Listener net.Listener
 	// Dial opens a raw connection to a roster address.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-	// Unspaced lets proofs go as fast as they are sent. It is for the lab's hostile and scripted peers.
-	Unspaced bool
+	// Unspaced, if set, lets proofs go as fast as they are sent while it is true. It is for the lab's hostile and scripted peers.
+	Unspaced func() bool
 	// Wrote, if set, is told of each message that has gone to a socket, by its link's writer.
 	Wrote func(genesis.Node, wire.Message)
 	Log   *slog.Logger
@@ -228,8 +228,8 @@ func (h *Host) adopt(c *conn) {
 	}
 	link := newLink(h.ctx, c, h.decoder, &h.traffic)
 	link.wrote = h.cfg.Wrote
-	if h.spacings[c.peer] == nil && !h.cfg.Unspaced {
-		h.spacings[c.peer] = &spacing{tick: h.cfg.Genesis.Tick().Length()}
+	if h.spacings[c.peer] == nil {
+		h.spacings[c.peer] = &spacing{tick: h.cfg.Genesis.Tick().Length(), lifted: h.cfg.Unspaced}
 	}
 	link.spacing, h.links[c.peer] = h.spacings[c.peer], link
 	if old != nil {

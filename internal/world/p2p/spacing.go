@@ -15,6 +15,7 @@ const spacingMargin = 20 * time.Millisecond
 // in the step, or in the queue after it, can put several close together.
 type spacing struct {
 	tick    time.Duration
+	lifted  func() bool // or nil
 	mu      sync.Mutex
 	soonest time.Time
 }
@@ -23,6 +24,9 @@ type spacing struct {
 func (s *spacing) admit(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.lifted != nil && s.lifted() {
+		return true
+	}
 	if now.Before(s.soonest) {
 		return false
 	}

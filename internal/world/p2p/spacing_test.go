@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-func unspaced(c *Config) { c.Unspaced = true }
+func unspaced(c *Config) { c.Unspaced = func() bool { return true } }
 
 func TestNoStallPutsTooManyProofsInAWindow(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
