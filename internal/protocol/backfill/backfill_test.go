@@ -113,7 +113,7 @@ func TestACellThatOneHonestBuilderHasIsAskedOfItWhateverTheOthersSay(t *testing.
 		wanted := network.Segment(fixture.Tick+set.Tick(rapid.IntRange(0, 20).Draw(t, "row")), 1, 0)
 		honest.prove(wanted)
 		// Each adversary may cost a patience, and the honest builder may then be busy for one more.
-		due := set.DefaultCadence.Start(wanted.Name().Tick).Sub(fixture.Now) + 3*set.DefaultTick
+		due := set.DefaultCadence.Start(wanted.Name().Tick).Sub(fixture.Now) + set.DefaultTick*11/4
 		for step := 0; us.pool.Live(wanted.Name()) == nil; step++ {
 			if us.now > due+time.Duration(len(plans)+1)*set.DefaultTick {
 				t.Fatalf("at %v, the cell that was due at %v has not been asked of the builder that has it", us.now, due)
