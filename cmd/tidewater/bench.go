@@ -14,7 +14,9 @@ import (
 type benchCmd struct {
 	Builder bool          `help:"Measure a builder with all its feeds, and one batch of --pending items."`
 	Rate    int           `default:"20000" help:"Items a second in the whole network."`
-	Pending int           `default:"200000" help:"Items that the node holds."`
+	Pending int           `default:"200000" help:"Items pending in the whole network. A relay holds its shard's."`
+	Shards  int           `default:"1" help:"How many meshes the relays are split into."`
+	FanIn   int           `default:"8" help:"How many of its 8 peers a relay takes proofs from."`
 	Prover  string        `default:"rated" enum:"free,rated,laptop,core" help:"The stand-in prover's cost profile: ${enum}."`
 	Cores   int           `default:"1" help:"The node's own --cores: those that its prover may use."`
 	For     time.Duration `default:"60s" help:"How long to measure, once the node has caught up."`
@@ -34,7 +36,7 @@ func (c *benchCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 	cfg := bench.Config{
 		Binary: binary, Builder: c.Builder, Prover: c.Prover, Rate: c.Rate, Pending: c.Pending,
-		Cores: c.Cores, For: c.For, Progress: k.Stdout,
+		Shards: c.Shards, FanIn: c.FanIn, Cores: c.Cores, For: c.For, Progress: k.Stdout,
 	}
 	if err := cfg.Check(); err != nil {
 		return exitError{err, usageStatus}

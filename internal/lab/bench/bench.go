@@ -4,6 +4,7 @@
 // network. This process plays its neighbours, over real links with wide-area
 // round trips. What each neighbour holds at each tick comes from a timing model
 // of the real overlay, so their sets are out of step and overlap as in the mesh.
+// The other builders only listen: the mesh leaves the subject no gap to fill.
 //
 // A run has no result unless, throughout, the subject covers all that it should.
 package bench
@@ -16,6 +17,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
@@ -30,6 +32,8 @@ const (
 	settleTime = 6 * set.DefaultTick
 	// sampleLead puts a sample just before the subject's tick, so that no fold is cut in two.
 	sampleLead = 10 * time.Millisecond
+	// mostShards leaves each shard enough relays for one to have eight different peers.
+	mostShards = 64
 )
 
 // Config describes a run.
@@ -37,12 +41,13 @@ type Config struct {
 	// Binary is the tidewater executable that the subject runs.
 	Binary string
 	// Builder makes the subject a builder, which also seals Pending items in one batch.
-	Builder bool
-	Prover  string
-	Rate    int // items a second
-	Pending int // items that the subject holds
-	Cores   int // for the subject's prover; 0 for all
-	For     time.Duration
+	Builder       bool
+	Prover        string
+	Rate          int // items a second
+	Pending       int // items in the whole network, of which a relay holds its shard's
+	Shards, FanIn int // as in genesis
+	Cores         int // for the subject's prover; 0 for all
+	For           time.Duration
 	// Progress gets a line for each stage of the run.
 	Progress io.Writer
 }
@@ -57,6 +62,10 @@ func (c Config) Check() error {
 		return fmt.Errorf("--rate: %d, want 2 to %d", c.Rate, mostRate)
 	case c.Pending < 2*c.Rate || c.Pending > longestHeld*c.Rate:
 		return fmt.Errorf("--pending: %d, want 2 to %d seconds of the rate: %d to %d", c.Pending, longestHeld, 2*c.Rate, longestHeld*c.Rate)
+	case c.Shards < 1 || c.Shards > mostShards:
+		return fmt.Errorf("--shards: %d, want 1 to %d", c.Shards, mostShards)
+	case c.FanIn < genesis.Rings || c.FanIn > 2*genesis.Rings:
+		return fmt.Errorf("--fan-in: %d, want %d to %d", c.FanIn, genesis.Rings, 2*genesis.Rings)
 	case c.For < time.Second:
 		return fmt.Errorf("--for: %v, want at least 1s", c.For)
 	}
@@ -96,8 +105,8 @@ func Run(ctx context.Context, cfg Config) (_ Result, err error) {
 		return Result{}, err
 	}
 	defer r.process.Kill()
-	fmt.Fprintf(r.Progress, "%s of %d relays and %d builders: %d links, %d items/s, the %s prover; API at %s\n",
-		r.genesis.Describe(r.subject), relays, builders, len(r.peers), r.Rate, r.Prover, r.process.api.URL())
+	fmt.Fprintf(r.Progress, "%s of %d relays and %d builders, with shards %d and fan-in %d: %d links, %d items/s, the %s prover; API at %s\n",
+		r.genesis.Describe(r.subject), relays, builders, r.Shards, r.FanIn, len(r.peers), r.Rate, r.Prover, r.process.api.URL())
 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -148,7 +157,7 @@ func (r *run) catchUp(ctx context.Context, fail func(error)) (time.Duration, err
 	for r.process.api.Live(limited) != nil && wait.For(limited, sampleLead) {
 	}
 	if r.Builder {
-		r.owner = &owner{stage: r.stage, api: r.process.api, covered: make(map[set.Tick]set.Bitmap)}
+		r.owner = &owner{stage: r.stage, api: r.process.api, covered: make(map[set.RowID]set.Bitmap)}
 		r.tasks.Go(func() { fail(r.owner.follow(ctx)) })
 	}
 	for !r.process.AwaitReady(limited, r.process.api) || !r.complete() {
@@ -186,5 +195,6 @@ func (r *run) measure(ctx context.Context) (Result, error) {
 	status, err := r.process.api.Status(ctx)
 	result := summarize(samples)
 	result.Role, result.Prover, result.ItemsPerS, result.Pending = status.Role, r.Prover, r.Rate, status.Items
+	result.Shards, result.FanIn = r.Shards, r.FanIn
 	return result, err
 }

@@ -34,7 +34,7 @@ func count(s set.Set) (items int) {
 }
 
 // ideal is the peer that holds what the subject should.
-func ideal(s *stage) *peer { return &peer{stage: s, routes: s.toSubject} }
+func ideal(s *stage) *peer { return &peer{stage: s, self: s.subject, routes: s.toSubject} }
 
 func TestTheLoadIsWhatWasAskedFor(t *testing.T) {
 	s, at := testStage(), now()
@@ -52,6 +52,19 @@ func TestTheLoadIsWhatWasAskedFor(t *testing.T) {
 		if slices.MaxFunc(p.routes, func(a, b route) int { return int(a.took - b.took) }).took+set.DefaultTick > longestRoute {
 			t.Errorf("a route to node %d is longer than longestRoute", p.self)
 		}
+	}
+}
+
+func TestARelayInAShardHoldsItsPartAndHasFourSubscribers(t *testing.T) {
+	s := must(newStage(Config{Prover: "free", Rate: 2000, Pending: 20_000, Shards: 16, FanIn: 4}, nowhere))
+	if err := s.close(); err != nil {
+		t.Fatal(err)
+	}
+	if got := count(ideal(s).holds(now())); got < 20_000/16*3/4 || got > 20_000/16*3/2 {
+		t.Errorf("the subject would hold %d items, want about a sixteenth of 20,000", got)
+	}
+	if subscribers := slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return !p.subscribes }); len(subscribers) != 4+1 {
+		t.Errorf("%d peers take the subject's proofs, want four relays and a builder", len(subscribers))
 	}
 }
 
@@ -80,7 +93,7 @@ func TestViewCatchesABadRelay(t *testing.T) {
 			if c.badProof {
 				p[0]++
 			}
-			v := &view{stage: s, rows: make(map[set.Tick]viewRow)}
+			v := &view{stage: s, rows: make(map[set.RowID]viewRow)}
 			v.offered(publish.NewSender(set.Salt{}).Whole(held, at))
 			err := v.proved(p, at)
 			if (err != nil) != (c.err != "") || err != nil && !strings.Contains(err.Error(), c.err) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +29,7 @@ type owner struct {
 	api *client.Node
 
 	mu      sync.Mutex
-	covered map[set.Tick]set.Bitmap
+	covered map[set.RowID]set.Bitmap
 }
 
 // follow records what the builder announces, until ctx ends.
@@ -61,9 +62,9 @@ func (o *owner) record(segments []client.Segment) error {
 		if made == nil || made.Digest() != set.Digest(s.Name, made.Demand(), s.Items) {
 			return fmt.Errorf("the builder announced a segment %v that its origin did not make", s.Name)
 		}
-		row := o.covered[s.Tick]
+		row := o.covered[s.Row()]
 		row.Add(s.Origin)
-		o.covered[s.Tick] = row
+		o.covered[s.Row()] = row
 	}
 	return nil
 }
@@ -73,8 +74,8 @@ func (o *owner) complete() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	at := now()
-	maps.DeleteFunc(o.covered, func(t set.Tick, _ set.Bitmap) bool { return t < o.world.oldest(at) })
-	return o.covers(at, func(t set.Tick) set.Bitmap { return o.covered[t] })
+	maps.DeleteFunc(o.covered, func(id set.RowID, _ set.Bitmap) bool { return id.Tick < o.world.oldest(at) })
+	return o.covers(at, func(id set.RowID) set.Bitmap { return o.covered[id] })
 }
 
 // seal asks for one batch of up to limit covered items, verifies it, and returns
@@ -101,7 +102,8 @@ func (o *owner) seal(ctx context.Context, limit int) (items int, took time.Durat
 func (o *owner) sealable(limit int) (ids []item.ID) {
 	at := now()
 	for t := set.DefaultCadence.At(at.Add(-longestRoute)); t >= o.world.oldest(at); t-- {
-		for _, s := range o.world.row(t).Segments() {
+		rows := slices.DeleteFunc(slices.Clone(o.world.tick(t)), func(r *set.Row) bool { return r == nil })
+		for s := range must(set.FromRows(rows)).Segments() {
 			for _, body := range s.Items() {
 				if len(ids) < limit && body.Expiry() > at.Add(sealMargin) {
 					ids = append(ids, body.ID())

@@ -22,11 +22,12 @@ const inFlight = 256
 // at each tick follows from its routes, so it needs no pool and no prover.
 type peer struct {
 	*stage
-	self   genesis.Node
-	host   *p2p.Host
-	dials  bool // or else it waits to be dialled
-	routes []route
-	view   *view // of the subject's set
+	self       genesis.Node
+	host       *p2p.Host
+	dials      bool // or else it waits to be dialled
+	subscribes bool
+	routes     []route
+	view       *view // of the subject's set
 
 	link     *p2p.Link
 	outbox   chan letter
@@ -111,14 +112,14 @@ func (p *peer) tick(ctx context.Context, t set.Tick) bool {
 	at := p.tickTime(t)
 	held := p.holds(at)
 	offer := p.sender.Offer(held, at, wire.SetBudget(p.genesis)*3/4, nil)
-	offer.Pushed = publish.Pushed(offer, held, nil, publish.PushBytes(p.genesis.IsRelay(p.subject)), func(id set.RowID) set.Bitmap { return p.view.origins(id.Tick) })
+	offer.Pushed = publish.Pushed(offer, held, nil, publish.PushBytes(p.genesis.IsRelay(p.subject)), p.view.origins)
 	p.unproved = held.Statement(at)
 	p.send(ctx, offer)
 	return p.sender.Current(held)
 }
 
 func (p *peer) beat(ctx context.Context) {
-	beat := &wire.Beat{Time: now(), Offers: p.offersIn, Wanted: true, Subscribed: p.genesis.IsRelay(p.subject)}
+	beat := &wire.Beat{Time: now(), Offers: p.offersIn, Wanted: true, Subscribed: p.subscribes}
 	if p.heard.Time != 0 {
 		beat.Echo, beat.Held = p.heard.Time, time.Since(p.heardAt)
 	}
@@ -129,7 +130,7 @@ func (p *peer) beat(ctx context.Context) {
 func (p *peer) holds(at item.Time) set.Set {
 	var rows []*set.Row
 	for t := p.world.oldest(at); t <= set.DefaultCadence.At(at); t++ {
-		row := p.world.part(t, at, func(origin int) time.Duration { return p.routes[origin].took })
+		row := p.world.part(set.RowID{Tick: t, Shard: p.genesis.Seat(p.self).Shard}, at, func(origin genesis.Node) time.Duration { return p.routes[origin].took })
 		if row != nil {
 			rows = append(rows, row)
 		}
@@ -170,6 +171,7 @@ func (p *peer) receive(ctx context.Context, message wire.Message) error {
 		return p.view.answered(m)
 	case *wire.Proof:
 		return p.view.proved(m.Proof, now())
+	case *wire.Have:
 	default:
 		return errors.New("the subject sent an unexpected " + message.Kind().String())
 	}
@@ -177,8 +179,8 @@ func (p *peer) receive(ctx context.Context, message wire.Message) error {
 }
 
 // takes reports whether the subject is the first to offer this peer an origin's segments.
-func (p *peer) takes(origin int) bool { return p.routes[origin].lastHop == p.subject }
+func (p *peer) takes(origin genesis.Node) bool { return p.routes[origin].lastHop == p.subject }
 
 func (p *peer) find(id set.RowID, origins set.Bitmap) []*set.Segment {
-	return p.world.row(id.Tick).Pick(origins)
+	return p.world.row(id).Pick(origins)
 }

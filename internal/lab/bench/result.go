@@ -40,6 +40,8 @@ type Result struct {
 	ItemsPerS int    `json:"items_per_s"`
 	Pending   int    `json:"pending"` // as the node counted them at the end
 	Ticks     int    `json:"ticks"`
+	Shards    int    `json:"shards"`
+	FanIn     int    `json:"fan_in"`
 }
 
 // sample is the subject's running totals at one moment.

@@ -3,6 +3,7 @@ package bench
 import (
 	"container/heap"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -22,6 +23,7 @@ const (
 type routes struct {
 	genesis *genesis.Genesis
 	peers   [][]genesis.Node
+	inputs  [][]genesis.Node // the relays among them whose proofs a node takes
 	phases  []time.Duration
 }
 
@@ -29,9 +31,33 @@ func newRoutes(g *genesis.Genesis) *routes {
 	r, layout := &routes{genesis: g}, overlay.NewLayout(g)
 	for n := range g.Nodes() {
 		r.peers = append(r.peers, layout.Peers(n))
+		r.inputs = append(r.inputs, inputs(g, layout, n, r.peers[n]))
 		r.phases = append(r.phases, overlay.Phase(g, n))
 	}
 	return r
+}
+
+func inputs(g *genesis.Genesis, layout *overlay.Layout, self genesis.Node, peers []genesis.Node) []genesis.Node {
+	relays := slices.DeleteFunc(slices.Clone(peers), func(n genesis.Node) bool { return !g.IsRelay(n) })
+	if !g.IsRelay(self) || len(relays) <= g.Inputs() {
+		return relays
+	}
+	rank := func(n genesis.Node) overlay.Rank {
+		r, _ := layout.Rank(self, n)
+		return r
+	}
+	slices.SortFunc(relays, func(a, b genesis.Node) int { return rank(a).Compare(rank(b)) })
+	return relays[:g.Inputs()]
+}
+
+// shards lists those whose segments a node holds.
+func shards(g *genesis.Genesis, n genesis.Node) (held []int) {
+	for shard := range g.ShardCount() {
+		if !g.IsRelay(n) || g.Seat(n).Shard == shard {
+			held = append(held, shard)
+		}
+	}
+	return held
 }
 
 func roundTrip(a, b genesis.Node) time.Duration {
@@ -54,7 +80,7 @@ type route struct {
 	lastHop genesis.Node  // the peer that it gets them from
 }
 
-// to returns the quickest route to a node from each origin, by Dijkstra's method.
+// to returns the quickest route to a node from each relay that has one, by Dijkstra's method.
 func (r *routes) to(node genesis.Node) []route {
 	best, settled := make([]route, len(r.peers)), make([]bool, len(r.peers))
 	for open := (&frontier{{node: node, route: route{lastHop: node}}}); open.Len() > 0; {
@@ -63,8 +89,8 @@ func (r *routes) to(node genesis.Node) []route {
 			continue
 		}
 		best[at.node], settled[at.node] = at.route, true
-		for _, peer := range r.peers[at.node] {
-			if settled[peer] || !r.genesis.IsRelay(peer) {
+		for _, peer := range r.inputs[at.node] {
+			if settled[peer] {
 				continue
 			}
 			next := reached{peer, route{at.took + r.hop(peer, at.node), at.lastHop}}

@@ -41,7 +41,7 @@ type stage struct {
 func keyOf(n genesis.Node) genesis.Key { return sha256.Sum256(fmt.Append(nil, "bench/", n)) }
 
 func newGenesis(cfg Config) *genesis.Genesis {
-	g := &genesis.Genesis{Name: "bench", Seed: 1, Prover: cfg.Prover, RatedItemsPerS: cfg.Rate}
+	g := &genesis.Genesis{Name: "bench", Seed: 1, Prover: cfg.Prover, RatedItemsPerS: cfg.Rate, Shards: cfg.Shards, FanIn: cfg.FanIn}
 	for n := range relays {
 		g.Relays = append(g.Relays, keyOf(n).Relay(nowhere))
 	}
@@ -87,14 +87,14 @@ func newStage(cfg Config, subjectAddress string) (*stage, error) {
 // lifetime is what makes the subject hold the asked number of items, which
 // spend part of their lives on the way to it.
 func (s *stage) lifetime(cfg Config) time.Duration {
-	var onTheWay time.Duration
-	for _, r := range s.toSubject {
-		onTheWay += r.took / relays
-	}
 	held := time.Duration(cfg.Pending) * time.Second / time.Duration(cfg.Rate)
 	if cfg.Builder {
 		// There must be a whole batch of items that are neither very young nor about to expire.
 		return held + longestRoute + sealMargin + set.DefaultTick
+	}
+	var onTheWay time.Duration
+	for _, r := range s.toSubject { // those of other shards are zero
+		onTheWay += r.took / time.Duration(s.genesis.ShardSize(s.genesis.Seat(s.subject).Shard))
 	}
 	return held + onTheWay
 }
@@ -112,14 +112,24 @@ func (s *stage) addPeer(r *routes, n genesis.Node) error {
 	if err != nil {
 		return err
 	}
-	dialled := func(lane overlay.Lane) bool { return lane.Want > 0 && lane.Candidate(0) == n }
 	s.peers = append(s.peers, &peer{
-		stage: s, self: n, host: host, routes: r.to(n), dials: !slices.ContainsFunc(overlay.NewLayout(s.genesis).Lanes(s.subject), dialled),
-		view:   &view{stage: s, rows: make(map[set.Tick]viewRow)},
+		stage: s, self: n, host: host, routes: r.to(n), dials: !s.subjectDials(n), subscribes: slices.Contains(r.inputs[n], s.subject),
+		view:   &view{stage: s, rows: make(map[set.RowID]viewRow)},
 		sender: publish.NewSender(set.Salt{byte(n), byte(n >> 8)}),
 		outbox: make(chan letter, inFlight),
 	})
 	return nil
+}
+
+func (s *stage) subjectDials(n genesis.Node) bool {
+	for _, lane := range overlay.NewLayout(s.genesis).Lanes(s.subject) {
+		for step := range lane.Want {
+			if lane.Candidate(step) == n {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // play starts the world and the peers. They stop when ctx ends, and call fail
@@ -139,11 +149,11 @@ func (s *stage) play(ctx context.Context, fail func(error)) {
 	}
 }
 
-// proofsComplete reports whether every peer has a recent proof from the subject
+// proofsComplete reports whether every subscriber has a recent proof from the subject
 // that covers all it should.
 func (s *stage) proofsComplete() bool {
 	for _, p := range s.peers {
-		if now().Sub(item.Time(p.view.coveredAt.Load())) > set.DefaultTick+grace {
+		if p.subscribes && now().Sub(item.Time(p.view.coveredAt.Load())) > set.DefaultTick+grace {
 			return false
 		}
 	}

@@ -1,13 +1,13 @@
 package bench
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -22,7 +22,7 @@ const grace = 2 * set.DefaultTick
 // against the world, and takes nothing on the relay's word.
 type view struct {
 	*stage
-	rows    map[set.Tick]viewRow
+	rows    map[set.RowID]viewRow
 	cutoff  item.Time
 	pending []int // how many segments each unanswered pull is still owed
 
@@ -36,28 +36,28 @@ type viewRow struct {
 	checked bool
 }
 
-func (v *view) origins(t set.Tick) set.Bitmap { return v.rows[t].origins }
+func (v *view) origins(id set.RowID) set.Bitmap { return v.rows[id].origins }
 
 func (v *view) offered(offer *wire.Offer) {
 	v.cutoff = offer.Cutoff
 	for _, change := range offer.Rows {
 		if change.Root == (item.Hash{}) {
-			delete(v.rows, change.Tick)
+			delete(v.rows, change.RowID)
 		} else {
-			v.rows[change.Tick] = viewRow{root: change.Root, origins: v.origins(change.Tick).Or(change.Added).Minus(change.Dropped)}
+			v.rows[change.RowID] = viewRow{root: change.Root, origins: v.origins(change.RowID).Or(change.Added).Minus(change.Dropped)}
 		}
 	}
 }
 
 // pull returns the request for the young segments of an offer that the peer
 // takes from this relay and was not pushed, or nil if there are none.
-func (v *view) pull(offer *wire.Offer, takes func(origin int) bool) *wire.Pull {
+func (v *view) pull(offer *wire.Offer, takes func(origin genesis.Node) bool) *wire.Pull {
 	pushed := must(set.Of(offer.Pushed...))
 	pull, owed := new(wire.Pull), 0
 	for _, change := range offer.Rows {
 		ask := wire.RowPull{RowID: change.RowID}
 		for origin := range change.Added.Minus(pushed.Row(change.RowID).Origins()).All() {
-			if takes(origin) && offer.Cutoff.Sub(set.DefaultCadence.Start(change.Tick)) < longestRoute {
+			if takes(v.world.relay(change.Cell(origin))) && offer.Cutoff.Sub(set.DefaultCadence.Start(change.Tick)) < longestRoute {
 				ask.Whole.Add(origin)
 			}
 		}
@@ -96,15 +96,15 @@ func (v *view) delivered(segments []*set.Segment) error {
 // itself, since a relay starts by catching up; it shows in coveredAt.
 func (v *view) proved(p proof.Proof, arrived item.Time) error {
 	var heads []set.Head
-	for t, row := range v.rows {
-		heads = append(heads, set.Head{RowID: set.RowID{Tick: t}, Root: row.root})
-		if !row.checked && !v.hasRoot(t, row) {
-			return fmt.Errorf("the root of the relay's row %d is not that of the segments it offered", t)
+	for id, row := range v.rows {
+		heads = append(heads, set.Head{RowID: id, Root: row.root})
+		if !row.checked && !v.hasRoot(id, row) {
+			return fmt.Errorf("the root of the relay's row %v is not that of the segments it offered", id)
 		}
 		row.checked = true
-		v.rows[t] = row
+		v.rows[id] = row
 	}
-	slices.SortFunc(heads, func(a, b set.Head) int { return cmp.Compare(a.Tick, b.Tick) })
+	slices.SortFunc(heads, func(a, b set.Head) int { return a.Compare(b.RowID) })
 	if err := v.verifier.Verify(set.Statement{Root: set.Root(heads), Cutoff: v.cutoff}, p); err != nil {
 		return fmt.Errorf("the relay's proof: %w", err)
 	}
@@ -117,8 +117,8 @@ func (v *view) proved(p proof.Proof, arrived item.Time) error {
 	return nil
 }
 
-func (v *view) hasRoot(t set.Tick, offered viewRow) bool {
-	made := v.world.row(t)
+func (v *view) hasRoot(id set.RowID, offered viewRow) bool {
+	made := v.world.row(id)
 	if !offered.origins.Within(made.Origins()) {
 		return false
 	}
@@ -132,11 +132,13 @@ func (v *view) hasRoot(t set.Tick, offered viewRow) bool {
 
 // covers reports whether the subject's rows have every live segment that should
 // have reached it by a time.
-func (s *stage) covers(at item.Time, held func(set.Tick) set.Bitmap) bool {
-	took := func(origin int) time.Duration { return s.toSubject[origin].took + grace }
+func (s *stage) covers(at item.Time, held func(set.RowID) set.Bitmap) bool {
+	took := func(origin genesis.Node) time.Duration { return s.toSubject[origin].took + grace }
 	for t := s.world.oldest(at); t <= set.DefaultCadence.At(at); t++ {
-		if !s.world.part(t, at, took).Origins().Within(held(t)) {
-			return false
+		for _, shard := range shards(s.genesis, s.subject) {
+			if id := (set.RowID{Tick: t, Shard: shard}); !s.world.part(id, at, took).Origins().Within(held(id)) {
+				return false
+			}
 		}
 	}
 	return true

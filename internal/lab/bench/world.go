@@ -26,23 +26,24 @@ const (
 // world is every segment that the network's origins make. It draws a row when
 // it is first asked for, and is safe for concurrent use.
 type world struct {
+	genesis  *genesis.Genesis
 	network  item.Network
 	phases   []time.Duration
 	perTick  int
 	ceiling  int
 	lifetime time.Duration
-	weights  []float64 // cumulative, by origin
+	weights  []float64 // cumulative, by relay
 
 	mu   sync.Mutex
-	rows map[set.Tick]func() *set.Row
+	rows map[set.Tick]func() []*set.Row // by shard
 }
 
 // newWorld gives every relay but the subject clients. Nobody submits to the subject.
 func newWorld(r *routes, subject genesis.Node, lifetime time.Duration) *world {
 	g := r.genesis
 	w := &world{
-		network: g.Network(), phases: r.phases, perTick: int(g.RatedPerTick()), ceiling: g.SegmentCeiling(),
-		lifetime: lifetime, rows: make(map[set.Tick]func() *set.Row),
+		genesis: g, network: g.Network(), phases: r.phases, perTick: int(g.RatedPerTick()), ceiling: g.SegmentCeiling(),
+		lifetime: lifetime, rows: make(map[set.Tick]func() []*set.Row),
 	}
 	sum := 0.0
 	for origin := range g.Relays {
@@ -54,37 +55,43 @@ func newWorld(r *routes, subject genesis.Node, lifetime time.Duration) *world {
 	return w
 }
 
+func (w *world) relay(name set.Name) genesis.Node {
+	return w.genesis.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
+}
+
 // closed is when a segment's origin closed it.
 func (w *world) closed(name set.Name) item.Time {
-	return set.DefaultCadence.Start(name.Tick).Add(w.phases[name.Origin])
+	return set.DefaultCadence.Start(name.Tick).Add(w.phases[w.relay(name)])
 }
 
 // oldest is the first row that may hold an item that is live at a time.
 func (w *world) oldest(at item.Time) set.Tick { return set.DefaultCadence.At(at.Add(-w.lifetime)) - 1 }
 
-func (w *world) row(t set.Tick) *set.Row {
+func (w *world) row(id set.RowID) *set.Row { return w.tick(id.Tick)[id.Shard] }
+
+func (w *world) tick(t set.Tick) []*set.Row {
 	w.mu.Lock()
 	draw := w.rows[t]
 	if draw == nil {
-		draw = sync.OnceValue(func() *set.Row { return w.draw(t) })
+		draw = sync.OnceValue(func() []*set.Row { return w.draw(t) })
 		w.rows[t] = draw
 	}
 	w.mu.Unlock()
 	return draw()
 }
 
-func (w *world) segment(name set.Name) *set.Segment { return w.row(name.Tick).Segment(name.Origin) }
+func (w *world) segment(name set.Name) *set.Segment { return w.row(name.Row()).Segment(name.Origin) }
 
 // part returns what a node holds of a row at a time, given how long segments
-// take to reach it from each origin. It returns nil for nothing.
-func (w *world) part(t set.Tick, at item.Time, took func(origin int) time.Duration) *set.Row {
-	row := w.row(t)
-	if age := at.Sub(set.DefaultCadence.Start(t)); age > longestRoute && age < w.lifetime-set.DefaultTick {
+// take to reach it from each relay. It returns nil for nothing.
+func (w *world) part(id set.RowID, at item.Time, took func(genesis.Node) time.Duration) *set.Row {
+	row := w.row(id)
+	if age := at.Sub(set.DefaultCadence.Start(id.Tick)); age > longestRoute && age < w.lifetime-set.DefaultTick {
 		return row
 	}
 	var held []*set.Segment
 	for _, s := range row.Segments() {
-		if w.closed(s.Name()).Add(took(s.Name().Origin)) <= at && s.Expiry() > at {
+		if w.closed(s.Name()).Add(took(w.relay(s.Name()))) <= at && s.Expiry() > at {
 			held = append(held, s)
 		}
 	}
@@ -99,15 +106,15 @@ func (w *world) part(t set.Tick, at item.Time, took func(origin int) time.Durati
 func (w *world) advance(now item.Time) {
 	const spareRows = 8
 	for t := w.oldest(now); t <= set.DefaultCadence.At(now)+2; t++ {
-		w.row(t)
+		w.tick(t)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	maps.DeleteFunc(w.rows, func(t set.Tick, _ func() *set.Row) bool { return t < w.oldest(now)-spareRows })
+	maps.DeleteFunc(w.rows, func(t set.Tick, _ func() []*set.Row) bool { return t < w.oldest(now)-spareRows })
 }
 
-// draw makes a row. The same tick always gives the same row.
-func (w *world) draw(t set.Tick) *set.Row {
+// draw makes a tick's rows, with nil for an empty one. The same tick always gives the same rows.
+func (w *world) draw(t set.Tick) []*set.Row {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], uint64(t))
 	noise := rand.NewChaCha8(seed)
@@ -120,13 +127,18 @@ func (w *world) draw(t set.Tick) *set.Row {
 			left--
 		}
 	}
-	var segments []*set.Segment
-	for origin, count := range counts {
-		if count > 0 {
-			segments = append(segments, w.fill(set.Name{Tick: t, Origin: origin}, count, noise))
+	segments, rows := make([][]*set.Segment, w.genesis.ShardCount()), make([]*set.Row, w.genesis.ShardCount())
+	for relay, count := range counts {
+		if seat := w.genesis.Seat(relay); count > 0 {
+			segments[seat.Shard] = append(segments[seat.Shard], w.fill(set.Name{Tick: t, Shard: seat.Shard, Origin: seat.Origin}, count, noise))
 		}
 	}
-	return must(set.NewRow(segments))
+	for shard := range rows {
+		if segments[shard] != nil {
+			rows[shard] = must(set.NewRow(segments[shard]))
+		}
+	}
+	return rows
 }
 
 func (w *world) fill(name set.Name, count int, noise *rand.ChaCha8) *set.Segment {
