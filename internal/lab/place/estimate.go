@@ -21,8 +21,6 @@ const (
 	uploadCost = time.Millisecond
 	// hashesPerItem is 60,000 for a tick of 10,000 new items.
 	hashesPerItem = 6
-	// A builder takes mostFeeds in all, or feedsPerShard from each shard if that is more.
-	mostFeeds, feedsPerShard = 112, 7
 	// mostUploadCores is where a relay is taken to refuse, not to use more cores.
 	mostUploadCores = 4
 	// admitted is the most that a network accepts, as a multiple of its rating.
@@ -59,7 +57,7 @@ func estimate(plan *scenario.Plan) ([]float64, error) {
 		need = append(need, relay+rate*uploadCost.Seconds()+min(mostUploadCores, proving))
 	}
 
-	feeds := min(max(mostFeeds, feedsPerShard*n.Shards), n.Relays, 2*n.Relays/n.Builders)
+	feeds := len(plan.neighbours(n.Relays)) // the first builder's
 	builder := carrying(max(peers, n.Shards), carried) + fullBuilderCores*carried/fullRate + perTick(time.Duration(feeds)*profile.Check)
 	for range plan.Network.Builders {
 		need = append(need, builder)
