@@ -15,6 +15,8 @@ import (
 type devnetCmd struct {
 	Relays      int           `default:"6" placeholder:"N" help:"How many relays (${default})."`
 	Builders    int           `default:"2" placeholder:"N" help:"How many builders (${default})."`
+	Shards      int           `default:"1" placeholder:"N" help:"How many meshes to split the relays into (${default})."`
+	FanIn       int           `default:"8" placeholder:"N" help:"How many of its 8 peers a relay takes proofs from (${default})."`
 	For         time.Duration `placeholder:"DURATION" help:"Stop this long after the nodes are ready; by default, at Ctrl-C."`
 	Dir         string        `placeholder:"DIR" help:"Keep genesis.json, endpoints.json, and the nodes' logs and disks here."`
 	Port        int           `placeholder:"N" help:"The first port, two for each node; by default, free ones are found."`
@@ -44,7 +46,7 @@ func (c *devnetCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 	return devnet.Run(ctx, devnet.Config{
 		Network: scenario.Network{
-			Relays: c.Relays, Builders: c.Builders, Prover: c.Prover, RatedItemsPerS: c.Rating,
+			Relays: c.Relays, Builders: c.Builders, Shards: c.Shards, FanIn: c.FanIn, Prover: c.Prover, RatedItemsPerS: c.Rating,
 			BlockInterval: scenario.Duration{Duration: c.BlockInterval},
 		},
 		ItemsPerS: c.Traffic, For: c.For, Dir: c.Dir, Port: c.Port, Page: c.Page, Origins: c.AllowOrigin, Program: self, Out: k.Stdout,

@@ -78,7 +78,9 @@ func (p *Page) follow(ctx context.Context, relay genesis.Node) {
 		if name := story.Segment; !looking && name != (set.Name{}) {
 			looking = true
 			for id := range p.nodes {
-				sightings.Go(func() { p.await(ctx, f, id, name) })
+				if !p.genesis.IsRelay(id) || p.genesis.Seat(id).Shard == name.Shard {
+					sightings.Go(func() { p.await(ctx, f, id, name) })
+				}
 			}
 		}
 	}

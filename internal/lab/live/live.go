@@ -75,7 +75,9 @@ func New(g *genesis.Genesis, urls []string) (*Page, error) {
 	}
 	for id, url := range urls {
 		n := node{ID: id, Role: "relay", Index: id, URL: url, Peers: []genesis.Node{}}
-		if !g.IsRelay(id) {
+		if g.IsRelay(id) {
+			n.Shard = g.Seat(id).Shard
+		} else {
 			n.Role, n.Index = "builder", id-len(g.Relays)
 		}
 		p.state.Nodes = append(p.state.Nodes, n)

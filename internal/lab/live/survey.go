@@ -22,6 +22,7 @@ type node struct {
 	ID    genesis.Node   `json:"id"`
 	Role  string         `json:"role"`
 	Index int            `json:"index"`
+	Shard int            `json:"shard"` // a relay's
 	URL   string         `json:"url"`
 	Ready bool           `json:"ready"`
 	Peers []genesis.Node `json:"peers"`

@@ -2,7 +2,7 @@
 
 import { byID, html, TICK_MS } from "./draw.js";
 import { drawBytes, drawSpread, drawWaits } from "./charts.js";
-import { createOverlay } from "./overlay.js";
+import { createOverlay, shardCount } from "./overlay.js";
 
 const POLL_MS = 200;
 
@@ -10,9 +10,14 @@ const count = (n) => Math.round(n).toLocaleString("en");
 const ticks = (ms) => `${(ms / TICK_MS).toFixed(1)} ticks`;
 const ofRole = (nodes, role) => nodes.filter((n) => n.role === role);
 
+// carriers lists the nodes that an item should reach: its own shard's relays, and every builder.
+const carriers = ({ nodes, followed }) =>
+  nodes.filter((n) => n.role === "builder" || !followed || n.shard === nodes[followed.relay].shard);
+
 function drawHeader({ nodes, prover, rates, waits }) {
+  const shards = shardCount(nodes) > 1 ? ` in ${shardCount(nodes)} shards,` : "";
   byID("about").textContent =
-    `${ofRole(nodes, "relay").length} relays and ${ofRole(nodes, "builder").length} builders · ` +
+    `${ofRole(nodes, "relay").length} relays${shards} and ${ofRole(nodes, "builder").length} builders · ` +
     `${TICK_MS} ms ticks · stand-in prover, profile “${prover}”`;
   const sorted = waits.map((w) => w.ms).sort((a, b) => a - b);
   const figures = {
@@ -37,7 +42,7 @@ function drawStory({ nodes, followed, chain }) {
   }
 
   const reach = (role) => {
-    const members = ofRole(nodes, role);
+    const members = ofRole(carriers({ nodes, followed }), role);
     const times = members.map((n) => followed?.covered_after_ms[n.id]).filter((ms) => ms !== undefined);
     const done = times.length === members.length;
     return [done, done ? `after ${ticks(Math.max(...times))}` : `${times.length} of ${members.length}`];
@@ -46,7 +51,7 @@ function drawStory({ nodes, followed, chain }) {
   const pending = story?.state === "expired" ? "no, it expired" : chain ? "not yet" : "no chain is running";
   const steps = {
     "Accepted": [Boolean(story), story ? `on disk after ${accepted} ms` : "not yet"],
-    "At every relay": reach("relay"),
+    [shardCount(nodes) > 1 ? "All over its shard" : "At every relay"]: reach("relay"),
     "At every builder": reach("builder"),
     "Included": [story?.state === "included", story?.state === "included" ? `at height ${story.height}` : pending],
   };
@@ -73,7 +78,7 @@ function whenChanged(select, draw) {
 const parts = [
   drawHeader, drawWaits, drawBytes,
   whenChanged((s) => s.batches, drawBatches),
-  whenChanged((s) => s.followed, (s) => { drawStory(s); drawSpread(s.nodes, s.followed); }),
+  whenChanged((s) => s.followed, (s) => { drawStory(s); drawSpread(carriers(s), s.followed); }),
 ];
 const submitAt = (relay) => fetch(`follow?relay=${relay}`, { method: "POST" });
 let updateOverlay;

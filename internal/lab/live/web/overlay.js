@@ -1,37 +1,57 @@
-// The picture of the network: relays on an ellipse, builders inside it.
+// The picture of the network: each shard's relays on an ellipse, and the builders in the middle.
 
 import { byID, html, svg, tickColour, TICK_COLOURS } from "./draw.js";
 
-function place(nodes) {
+const CENTRE = { x: 320, y: 210 };
+
+export const shardCount = (nodes) => 1 + Math.max(...nodes.map((n) => n.shard));
+
+// around returns the i'th of n spots on an ellipse.
+function around({ x, y, rx, ry }, i, n, start) {
+  const angle = start + (2 * Math.PI * i) / n;
+  return n > 1 ? { x: x + rx * Math.cos(angle), y: y + ry * Math.sin(angle) } : { x, y };
+}
+
+// ellipses returns one for each shard's relays. Several stand around the builders.
+function ellipses(shards) {
+  if (shards === 1) return [{ ...CENTRE, rx: 285, ry: 185 }];
+  const [rx, ry] = shards === 2 ? [88, 150] : [Math.min(62, 240 / shards), Math.min(44, 170 / shards)];
+  const orbit = { ...CENTRE, rx: 295 - rx, ry: 170 - ry };
+  return Array.from({ length: shards }, (_, i) => ({ ...around(orbit, i, shards, Math.PI), rx, ry }));
+}
+
+function place(nodes, shards) {
   const spots = new Map();
-  const ring = (role, radius) => {
-    const members = nodes.filter((n) => n.role === role);
-    members.forEach((node, i) => {
-      const angle = (2 * Math.PI * i) / members.length + (role === "relay" ? -Math.PI / 2 : Math.PI);
-      const r = members.length > 1 ? radius : 0;
-      spots.set(node.id, { x: 320 + 285 * r * Math.cos(angle), y: 210 + 185 * r * Math.sin(angle) });
-    });
-  };
-  ring("relay", 1);
-  ring("builder", 0.3);
+  const ring = (members, ellipse, start) => members.forEach((node, i) => spots.set(node.id, around(ellipse, i, members.length, start)));
+  shards.forEach((ellipse, shard) => ring(nodes.filter((n) => n.role === "relay" && n.shard === shard), ellipse, -Math.PI / 2));
+  const builders = nodes.filter((n) => n.role === "builder");
+  ring(builders, { ...CENTRE, ...(shards.length > 1 ? { rx: 55, ry: 28 } : { rx: 85, ry: 55 }) }, Math.PI);
   return spots;
+}
+
+function createShard({ x, y, rx, ry }, shard, size) {
+  return svg("g", { class: "shard" },
+    svg("ellipse", { cx: x, cy: y, rx: rx + size + 4, ry: ry + size + 4 }),
+    svg("text", { x, y: y - ry - size - 9 }, `shard ${shard}`));
 }
 
 // createOverlay draws the nodes once, so that they keep focus and take clicks
 // while their links and colours change. It returns the function that updates them.
 export function createOverlay(nodes, submitAt) {
-  const spots = place(nodes);
-  const size = Math.max(5, Math.min(18, 600 / nodes.length));
+  const shards = ellipses(shardCount(nodes));
+  const spots = place(nodes, shards);
+  const size = Math.max(5, Math.min(18, 600 / nodes.length, shards[0].ry / 3));
+  const outlines = shards.length > 1 ? shards.map((ellipse, shard) => createShard(ellipse, shard, size)) : [];
   const links = svg("g");
   const shapes = nodes.map((node) => createNode(node, spots.get(node.id), size, submitAt));
-  byID("overlay").replaceChildren(links, ...shapes);
+  byID("overlay").replaceChildren(svg("g", {}, ...outlines, links), ...shapes);
 
   const swatches = TICK_COLOURS.map(([ticks, colour]) => html("b", { style: `background: ${colour}` }, ticks));
   byID("tick-legend").replaceChildren("Ticks until the item was covered there: ", ...swatches);
 
   return (nodes, followed) => {
     const reached = followed?.covered_after_ms ?? {};
-    links.replaceChildren(...nodes.flatMap((node) => createLinks(node, spots, reached)));
+    links.replaceChildren(...nodes.flatMap((node) => createLinks(node, nodes, spots, reached)));
     nodes.forEach((node, i) => {
       shapes[i].classList.toggle("reached", node.id in reached);
       shapes[i].classList.toggle("origin", node.id === followed?.relay);
@@ -57,11 +77,11 @@ function createNode(node, { x, y }, size, submitAt) {
 }
 
 // Both ends report a link, so the end with the higher ID draws it. That is the builder, if there is one.
-function createLinks(node, spots, reached) {
+function createLinks(node, nodes, spots, reached) {
   return node.peers.filter((peer) => peer < node.id).map((peer) => {
     const [a, b] = [spots.get(node.id), spots.get(peer)];
     const link = svg("line", { class: "link", x1: a.x, y1: a.y, x2: b.x, y2: b.y });
-    link.classList.toggle("feed", node.role === "builder");
+    link.classList.toggle("feed", node.role === "builder" && nodes[peer].role === "relay");
     link.classList.toggle("reached", node.id in reached && peer in reached);
     return link;
   });
