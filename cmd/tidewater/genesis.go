@@ -32,6 +32,8 @@ type genesisCmd struct {
 	Rating        int           `default:"1000" help:"Items a second that the whole network is to carry."`
 	Tick          time.Duration `default:"500ms" help:"The period at which every node folds and sends, from 500ms to 4s. A slow prover needs a long one."`
 	BlockInterval time.Duration `default:"2s" help:"Time between blocks; 0s for no chain."`
+	Shards        int           `default:"1" help:"How many meshes to split the relays into. A relay carries only its own shard's items."`
+	FanIn         int           `default:"8" help:"How many of its 8 peers a relay takes proofs from, 4 to 8. The others are standbys."`
 	Lockstep      bool          `help:"Have all relays tick together: better for a prover over four times slower than rated, and worse for a faster one."`
 	Fold          time.Duration `help:"The longest that a relay plans its fold to take; 0s for the default. 170ms suits a prover three or four times slower than rated."`
 
@@ -73,7 +75,7 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 		Name: c.Name, Seed: mathrand.Uint64(),
 		Prover: c.Prover, RatedItemsPerS: c.Rating, BlockIntervalMs: c.BlockInterval.Milliseconds(), Lockstep: c.Lockstep,
 		ProofSystem: c.ProofSystem, MaxProofBytes: cmp.Or(c.MaxProofBytes, profile.ProofBytes), MinProofBytes: c.MinProofBytes,
-		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(),
+		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(), Shards: c.Shards, FanIn: c.FanIn,
 	}
 	rand.Read(g.SetupSecret[:])
 	for _, file := range c.Members {
@@ -89,6 +91,7 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 		return err
 	}
 	fmt.Fprintf(k.Stdout, "Wrote %s: network %v, relays: %d, builders: %d.\n", path, g.Network(), len(g.Relays), len(g.Builders))
+	describeShape(k.Stdout, g)
 	for n, key := range keys {
 		command, err := c.writeLocal(g, n, key)
 		if err != nil {
