@@ -157,10 +157,11 @@ type SealRequest struct {
 
 // Status is what a node says about itself.
 type Status struct {
-	Version   string       `json:"version"`  // its commit
-	Protocol  int          `json:"protocol"` // the newest version that it speaks with peers
-	Role      string       `json:"role"`     // "relay" or "builder"
-	Index     int          `json:"index"`    // among the nodes of that role
+	Version   string       `json:"version"`         // its commit
+	Protocol  int          `json:"protocol"`        // the newest version that it speaks with peers
+	Role      string       `json:"role"`            // "relay" or "builder"
+	Index     int          `json:"index"`           // among the nodes of that role
+	Shard     *int         `json:"shard,omitempty"` // nil for a builder
 	Network   item.Network `json:"network"`
 	Ready     bool         `json:"ready"`
 	NotReady  string       `json:"not_ready,omitempty"` // the reason
@@ -193,6 +194,7 @@ type Chain struct {
 type Link struct {
 	Peer      int    `json:"peer"`  // its place in the roster: the relays from 0, then the builders
 	State     string `json:"state"` // "new", "healthy", "poor" or "silent"
+	Use       string `json:"use"`   // "input" if the node takes this relay's proofs, "standby" if it could, or else "builder"
 	ProofsIn  uint64 `json:"proofs_in"`
 	ProofsOut uint64 `json:"proofs_out"`
 }

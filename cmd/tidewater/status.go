@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -24,7 +25,7 @@ func (statusCmd) Help() string { return "It exits with 0 only if every node is r
 func (c *statusCmd) Run(ctx context.Context, k *kong.Context) error {
 	table := tabwriter.NewWriter(k.Stdout, 0, 0, 2, ' ', 0)
 	if !c.JSON {
-		fmt.Fprintln(table, "API\tNODE\tNETWORK\tVERSION\tHEALTHY LINKS\tPENDING\tHEIGHT\tSKIPPED TICKS\tCLOCK\tSTATE")
+		fmt.Fprintln(table, "API\tNODE\tSHARD\tNETWORK\tVERSION\tHEALTHY LINKS\tINPUTS\tSTANDBYS\tPENDING\tHEIGHT\tSKIPPED TICKS\tCLOCK\tSTATE")
 	}
 	ready := 0
 	for _, address := range c.Nodes {
@@ -57,10 +58,13 @@ func (c *statusCmd) ask(ctx context.Context, address string) (client.Status, err
 
 func printStatus(table io.Writer, address string, s client.Status, err error) {
 	if err != nil {
-		fmt.Fprintf(table, "%s\t\t\t\t\t\t\t\t\tno answer: %v\n", address, err)
+		fmt.Fprintf(table, "%s\t\t\t\t\t\t\t\t\t\t\t\tno answer: %v\n", address, err)
 		return
 	}
-	healthy, state := 0, "ready"
+	healthy, shard, state := 0, "all", "ready"
+	if s.Shard != nil {
+		shard = fmt.Sprint(*s.Shard)
+	}
 	for _, link := range s.Links {
 		if link.State == "healthy" {
 			healthy++
@@ -77,6 +81,24 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	if len(s.Twins) > 0 {
 		state += fmt.Sprintf("; two processes have the key of node %v", s.Twins)
 	}
-	fmt.Fprintf(table, "%s\t%s %d\t%v\t%s, protocol %d\t%d of %d\t%d\t%d\t%d of %d\t%s\t%s\n",
-		address, s.Role, s.Index, s.Network, s.Version, s.Protocol, healthy, len(s.Links), s.Items, s.Height, s.Skipped, s.Ticks, s.Clock, state)
+	fmt.Fprintf(table, "%s\t%s %d\t%s\t%v\t%s, protocol %d\t%d of %d\t%s\t%s\t%d\t%d\t%d of %d\t%s\t%s\n",
+		address, s.Role, s.Index, shard, s.Network, s.Version, s.Protocol, healthy, len(s.Links),
+		relaysUsedAs("input", s), relaysUsedAs("standby", s), s.Items, s.Height, s.Skipped, s.Ticks, s.Clock, state)
+}
+
+// relaysUsedAs names a relay's few, and counts a builder's hundred.
+func relaysUsedAs(use string, s client.Status) string {
+	var relays []string
+	for _, link := range s.Links {
+		if link.Use == use {
+			relays = append(relays, fmt.Sprint(link.Peer))
+		}
+	}
+	switch {
+	case relays == nil:
+		return "-"
+	case s.Role == "builder":
+		return fmt.Sprint(len(relays), " feeds")
+	}
+	return strings.Join(relays, ",")
 }

@@ -11,8 +11,9 @@ import (
 
 // Status is what a node says about itself.
 type Status struct {
-	Role      string         `json:"role"`  // "relay" or "builder"
-	Index     int            `json:"index"` // among the nodes of that role
+	Role      string         `json:"role"`            // "relay" or "builder"
+	Index     int            `json:"index"`           // among the nodes of that role
+	Shard     *int           `json:"shard,omitempty"` // a relay's
 	Network   item.Network   `json:"network"`
 	Ready     bool           `json:"ready"`
 	NotReady  string         `json:"not_ready,omitempty"` // why
@@ -45,6 +46,7 @@ type ChainStatus struct {
 type LinkStatus struct {
 	Peer      genesis.Node `json:"peer"`
 	State     string       `json:"state"` // "new", "healthy", "poor" or "silent"
+	Use       string       `json:"use"`   // "input" or "standby" for a link to a relay, and "builder" for one to a builder
 	ProofsIn  uint64       `json:"proofs_in"`
 	ProofsOut uint64       `json:"proofs_out"`
 }

@@ -268,13 +268,25 @@ func (m *Mesh) Status(notReady string) core.Status {
 		Items: total.Items, Segments: total.Segments, Bytes: total.Bytes,
 		Ticks: m.ticks, Skipped: m.skipped, LatePulls: m.fetcher.LatePulls(), Links: make([]core.LinkStatus, len(links)),
 	}
-	if !m.isRelay() {
+	if m.isRelay() {
+		s.Shard = new(m.shardOf(m.cfg.Self))
+	} else {
 		s.Role, s.Index = "builder", m.cfg.Self-len(m.cfg.Genesis.Relays)
 	}
 	for i, p := range links {
-		s.Links[i] = core.LinkStatus{Peer: p.Node, State: p.Health().String(), ProofsIn: p.ProofsIn, ProofsOut: p.ProofsOut}
+		s.Links[i] = core.LinkStatus{Peer: p.Node, State: p.Health().String(), Use: use(p), ProofsIn: p.ProofsIn, ProofsOut: p.ProofsOut}
 	}
 	return s
+}
+
+func use(p *peers.Peer) string {
+	switch {
+	case !p.IsRelay():
+		return "builder"
+	case p.Subscribed:
+		return "input"
+	}
+	return "standby"
 }
 
 func (m *Mesh) shardOf(relay genesis.Node) int { return m.cfg.Genesis.Seat(relay).Shard }

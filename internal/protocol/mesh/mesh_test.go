@@ -354,3 +354,31 @@ func TestPeersThatLieAboutTheTimeCannotMakeASetOutgrowItsLimit(t *testing.T) {
 		t.Errorf("with its clock %s it holds %d segments, and %v were convicted", status.Clock, status.Segments, convicted(s))
 	}
 }
+
+func TestAStandbyBringsWhatSilentInputsDoNot(t *testing.T) {
+	n := fixture.NewNetwork(64, "free")
+	n.Genesis.FanIn = 4
+	s := stage.New(n)
+	usedAs := func(use string) (peers []int) {
+		for _, l := range s.Nodes[0].Status().Links {
+			if l.Use == use {
+				peers = append(peers, l.Peer)
+			}
+		}
+		return peers
+	}
+	inputs, standbys := usedAs("input"), usedAs("standby")
+	if len(inputs) != 4 || len(standbys) != 4 || *s.Nodes[0].Status().Shard != 0 {
+		t.Fatalf("the inputs are %v, and the standbys %v", inputs, standbys)
+	}
+	rewrite(s, func(from, to int, m wire.Message) wire.Message {
+		if to == 0 && slices.Contains(inputs, from) {
+			return nil
+		}
+		return m
+	})
+	s.Submit(inputs[0], s.Body(0))
+	if s.Ticks(4); s.Nodes[0].Status().Items != 1 || len(usedAs("standby")) > 2 {
+		t.Errorf("it holds %d items, with the inputs %v", s.Nodes[0].Status().Items, usedAs("input"))
+	}
+}
