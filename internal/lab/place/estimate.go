@@ -57,7 +57,7 @@ func estimate(plan *scenario.Plan) ([]float64, error) {
 		need = append(need, relay+rate*uploadCost.Seconds()+min(mostUploadCores, proving))
 	}
 
-	feeds := len(plan.neighbours(n.Relays)) // the first builder's
+	feeds := len(plan.Neighbours(n.Relays)) // the first builder's
 	builder := carrying(max(peers, n.Shards), carried) + fullBuilderCores*carried/fullRate + perTick(time.Duration(feeds)*profile.Check)
 	for range plan.Network.Builders {
 		need = append(need, builder)

@@ -167,7 +167,7 @@ func (p *Plan) selectRelays(c *checker, table string, s Selection, taken map[int
 			centres = span(p.Network.Relays, p.Network.Nodes())
 		}
 		c.require(s.centre < len(centres), key, "%q names index %d, but there are only %d, counted from 0", s, s.centre, len(centres))
-		pool = p.neighbours(centres[min(s.centre, len(centres)-1)])
+		pool = p.Neighbours(centres[min(s.centre, len(centres)-1)])
 	}
 	if s.inShard {
 		c.require(s.shard < p.Network.Shards, key, "%q names shard %d, but there are only %d, counted from 0", s, s.shard, p.Network.Shards)
@@ -178,8 +178,8 @@ func (p *Plan) selectRelays(c *checker, table string, s Selection, taken map[int
 	return relays
 }
 
-// neighbours lists the relays that a node links to while the network is healthy.
-func (p *Plan) neighbours(node int) []int {
+// Neighbours lists the relays that a node links to while the network is healthy.
+func (p *Plan) Neighbours(node int) []int {
 	return slices.DeleteFunc(overlay.Peers(p.seating, node), p.IsBuilder)
 }
 
