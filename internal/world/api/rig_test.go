@@ -56,7 +56,7 @@ func (f *fake) Status(context.Context) (core.Status, error) {
 	defer f.mu.Unlock()
 	return core.Status{
 		Role: "relay", Ready: f.notReady == "", NotReady: f.notReady, Clock: "ok", Allowance: 2.5,
-		Links: []core.LinkStatus{{Peer: 3, State: "healthy"}},
+		Links: []core.LinkStatus{{Peer: 3, State: "healthy", Use: "input"}},
 	}, nil
 }
 
