@@ -59,7 +59,7 @@ func TestTheSurroundedScenarioSurroundsWhomItSays(t *testing.T) {
 	honest := func(nodes []int) []int {
 		return slices.DeleteFunc(slices.Clone(nodes), func(n int) bool { return plan.HostileAt(n, plan.End()) })
 	}
-	peers, feeds := plan.Neighbours(0), plan.neighbours(plan.Network.Relays+2)
+	peers, feeds := plan.Neighbours(0), plan.Neighbours(plan.Network.Relays+2)
 	if len(honest([]int{0})) != 1 || len(peers) != 8 || len(honest(peers)) != 1 || 10*len(honest(feeds)) > len(feeds) || len(honest(feeds)) == 0 {
 		t.Errorf("relay 0 has peers %v, honest %v; builder 2 has feeds %v, honest %v", peers, honest(peers), feeds, honest(feeds))
 	}
