@@ -86,13 +86,15 @@ func (a adversary) offer(p *peer, made []*set.Segment) {
 	if a.Redials && p.offence == nil {
 		p.connect()
 	}
-	p.offer(held, a.Proves && a.Holds != "fakes")
+	p.offer(held, a.proves())
 }
+
+func (a adversary) proves() bool { return a.Proves && a.Holds != "fakes" }
 
 func TestNothingUnprovenHoldsUpAnythingProven(t *testing.T) {
 	const (
 		ticks = 16
-		// Each adversary may cost a patience and the wait for a Chase. A wrong guess of a version costs a round trip more.
+		// Each adversary that is trusted may cost a patience and the wait for a Chase. A wrong guess of a version costs a round trip more.
 		alone, perAdversary = chaseEvery + 3*roundTrip, 450*time.Millisecond + chaseEvery
 	)
 	rapid.Check(t, func(t *rapid.T) {
@@ -108,19 +110,22 @@ func TestNothingUnprovenHoldsUpAnythingProven(t *testing.T) {
 			a.turn(w.peers[1+i])
 		}
 		var made []*set.Segment
-		for range ticks {
-			row := w.row()
+		for tick := range ticks {
+			row, before := w.row(), len(made)
 			for _, origin := range rapid.SliceOfNDistinct(rapid.IntRange(equivocator-5, equivocator), 1, 6, rapid.ID).Draw(t, "origins") {
 				made = append(made, network.Segment(row, origin, genuine))
 			}
-			offered, within := made, alone+perAdversary*time.Duration(len(plans))
+			offered, news, within := made, made[before:], alone
 			for i, a := range plans {
+				if tick < 2 || a.proves() { // two offers may go unproven
+					within += perAdversary
+				}
 				w.after(set.DefaultTick-a.Lead, func() { a.offer(w.peers[1+i], offered) })
 			}
 			w.after(set.DefaultTick, func() { honest.offer(offered, true) })
 			w.after(set.DefaultTick+within, func() {
-				if i := slices.IndexFunc(offered, func(s *set.Segment) bool { return w.pool.Live(s.Name()) == nil }); i >= 0 {
-					t.Fatalf("at %v, %v is not live, %v after it was offered", w.now, offered[i].Name(), within)
+				if i := slices.IndexFunc(news, func(s *set.Segment) bool { return w.pool.Live(s.Name()) == nil }); i >= 0 {
+					t.Fatalf("at %v, %v is not live, %v after it was offered", w.now, news[i].Name(), within)
 				}
 			})
 			w.run(set.DefaultTick)

@@ -113,8 +113,8 @@ func TestALiveSegmentIsAlwaysCoveredAndNoCoverWaitsForEver(t *testing.T) {
 		plans, busy := rapid.SliceOfN(adversaries, 1, 4).Draw(t, "adversaries"), rapid.Bool().Draw(t, "has clients")
 		honest := []*set.Segment{network.Segment(n.row(), 1, 0), network.Segment(n.row(), 2, 0)}
 		n.receive(1, honest...)
-		// Its cover is overdue after four ticks. It is the oldest, and a fold of one peer gives it every other turn.
-		for range 4 + 2 {
+		// Its cover is overdue after two ticks. It is the oldest, and a fold of one peer gives it every other turn.
+		for range 2 + 2 {
 			for i, a := range plans {
 				n.receive(2+i, a.claim(2+i, n.row(), honest)...)
 			}

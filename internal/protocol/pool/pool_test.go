@@ -84,7 +84,7 @@ func (m *model) actions() map[string]func(*rapid.T) {
 		"defer": func(t *rapid.T) {
 			s := m.unknown(t)
 			m.Row(s.Name().Row()).Defer(s)
-			m.deferred[s.Name()] = s.Digest()
+			m.deferred[s.Name()], m.put = s.Digest(), append(m.put, m.Find(s.Name().Row()).Cell(s.Name().Origin))
 		},
 		"resume": func(t *rapid.T) {
 			name := version(t).Name()
