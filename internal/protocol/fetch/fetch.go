@@ -18,6 +18,7 @@ package fetch
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -97,6 +98,7 @@ type record struct {
 	strikes       int
 	struckAt      uint64
 	distrustUntil uint64
+	failed        map[set.RowID]set.Bitmap // cells that it was asked for, and left out or hung up on
 	unproven      []delivery
 	unprovenBytes int
 }
@@ -151,7 +153,7 @@ func (f *Fetcher) Advance(now time.Duration, at item.Time, stalled time.Duration
 // Add starts a source.
 func (f *Fetcher) Add(peer genesis.Node, link Link) {
 	if f.records[peer] == nil {
-		f.records[peer] = new(record)
+		f.records[peer] = &record{failed: map[set.RowID]set.Bitmap{}}
 	}
 	s := &source{record: f.records[peer], peer: peer, shard: anyShard, link: link}
 	if f.g.IsRelay(peer) {
@@ -166,7 +168,9 @@ func (f *Fetcher) Remove(peer genesis.Node) {
 	if s := f.source(peer); s != nil {
 		for _, p := range s.pending {
 			f.release(p)
-			f.strike(s.record)
+			for _, row := range p.rows {
+				f.fail(s.record, row.RowID, row.Whole.Or(row.Stubs))
+			}
 		}
 		s.close()
 		f.sources = slices.DeleteFunc(f.sources, func(other *source) bool { return other == s })
@@ -225,6 +229,12 @@ func (f *Fetcher) strike(r *record) {
 	}
 }
 
+// fail is a strike for cells that will not come. The peer may be asked for them again, but never in place of another.
+func (f *Fetcher) fail(r *record, id set.RowID, cells set.Bitmap) {
+	r.failed[id] = r.failed[id].Or(cells)
+	f.strike(r)
+}
+
 // trusted reports whether asking a source keeps others from being asked. One offer may be ahead of its proof, and one proof lost.
 func (f *Fetcher) trusted(s *source) bool {
 	return s.proved && s.unproved <= 2 && f.ticks >= s.distrustUntil
@@ -274,6 +284,9 @@ func (f *Fetcher) review(r *record) {
 	if r.strikes > 0 && f.ticks-r.struckAt >= forgiveTicks {
 		r.strikes, r.struckAt = r.strikes-1, f.ticks
 	}
+	maps.DeleteFunc(r.failed, func(id set.RowID, cells set.Bitmap) bool {
+		return !f.pool.Current(id) || f.pool.Find(id).News(cells) == nil
+	})
 	r.unproven = slices.DeleteFunc(r.unproven, func(d delivery) bool {
 		name := d.segment.Name()
 		row := f.pool.Find(name.Row())

@@ -50,7 +50,7 @@ var adversaries = rapid.Custom(func(t *rapid.T) adversary {
 		Proves:    rapid.Bool().Draw(t, "proves"),
 		Unprinted: rapid.Bool().Draw(t, "unprinted"),
 		Pushes:    rapid.Bool().Draw(t, "pushes"),
-		Answers:   rapid.SampledFrom([]string{"never", "nothing", "one cell", "fakes", "slowly", "well"}).Draw(t, "answers"),
+		Answers:   rapid.SampledFrom([]string{"never", "nothing", "one cell", "fakes", "slowly", "nothing, just in time", "well"}).Draw(t, "answers"),
 		Redials:   rapid.Bool().Draw(t, "redials"),
 	}
 })
@@ -65,6 +65,9 @@ func (a adversary) turn(p *peer) {
 		p.delay = time.Hour
 	case "slowly":
 		p.delay = set.DefaultTick
+	case "nothing, just in time":
+		p.delay = 400 * time.Millisecond
+		fallthrough
 	case "nothing":
 		p.answers = func([]*set.Segment) []*set.Segment { return nil }
 	case "one cell":

@@ -136,6 +136,7 @@ func (f *Fetcher) ask(s *source, fresh bool, cells int) bool {
 	if taken == 0 {
 		return false
 	}
+	p.firm = p.firm && !slices.ContainsFunc(p.rows, func(row wire.RowPull) bool { return s.failed[row.RowID].Common(row.Whole) > 0 })
 	f.reserve(&p)
 	s.pending, s.pulls, s.asked = append(s.pending, &p), s.pulls+1, s.asked+taken
 	if fresh {
@@ -251,7 +252,7 @@ func (f *Fetcher) noteOmissions(s *source, omitted []wire.Cells) {
 	for _, cells := range omitted {
 		if vr := s.view.row(cells.RowID); vr != nil && cells.Origins.Common(vr.origins) > 0 {
 			vr.withheld = vr.withheld.Or(cells.Origins)
-			f.strike(s.record)
+			f.fail(s.record, cells.RowID, cells.Origins)
 		}
 	}
 }
