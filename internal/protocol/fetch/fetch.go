@@ -249,12 +249,8 @@ func (f *Fetcher) Trusted(peer genesis.Node) bool {
 // Tick is the fetcher's housekeeping.
 func (f *Fetcher) Tick() {
 	f.ticks++
-	var replies []time.Duration
 	for _, s := range f.sources {
 		s.pulls, s.asked = 0, s.asked/2
-		if s.replyTime > 0 {
-			replies = append(replies, s.replyTime)
-		}
 		if len(s.pending) > 0 && s.pending[0].late {
 			f.strike(s.record)
 		}
@@ -266,9 +262,7 @@ func (f *Fetcher) Tick() {
 			f.check(c)
 		}
 	}
-	if slices.Sort(replies); len(replies) > 0 {
-		f.median = replies[(len(replies)-1)/2]
-	}
+	f.median = cmp.Or(f.medianReply(), f.median)
 	for _, r := range f.records {
 		f.review(r)
 	}
@@ -277,6 +271,20 @@ func (f *Fetcher) Tick() {
 			delete(f.wishes, id)
 		}
 	}
+}
+
+// medianReply is of all the inputs, or the few that have been asked would decide it. It is 0 if half have yet to reply.
+func (f *Fetcher) medianReply() time.Duration {
+	var replies []time.Duration
+	for _, s := range f.sources {
+		if s.view != nil && s.shard != anyShard {
+			replies = append(replies, s.replyTime)
+		}
+	}
+	if slices.Sort(replies); len(replies) == 0 {
+		return 0
+	}
+	return replies[(len(replies)-1)/2]
 }
 
 // review stops counting against a peer what has been proven, and throws out what has waited too long.

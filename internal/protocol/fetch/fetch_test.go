@@ -105,6 +105,9 @@ func TestNothingUnprovenHoldsUpAnythingProven(t *testing.T) {
 		for i := range plans {
 			w.link(1+i).offer(nil, true) // each earns trust first
 		}
+		for idle := range len(plans) { // so that the adversaries are a minority
+			w.link(4+idle).offer(nil, true)
+		}
 		honest := w.link(0)
 		honest.unprinted = rapid.Bool().Draw(t, "unprinted")
 		honest.offer(nil, true)
@@ -142,6 +145,23 @@ func TestNothingUnprovenHoldsUpAnythingProven(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheOnlyPeerThatHasRepliedCannotStretchThePatience(t *testing.T) {
+	w := newWorld()
+	for node := range 4 {
+		w.link(node).offer(nil, true)
+	}
+	w.run(set.DefaultTick)
+	slow, mute := w.peers[0], w.peers[1]
+	slow.delay, mute.delay = 2*set.DefaultTick, time.Hour
+	slow.offer([]*set.Segment{network.Segment(w.row(), 0, genuine)}, true)
+	w.run(4 * set.DefaultTick)
+	before := w.LatePulls()
+	mute.offer([]*set.Segment{network.Segment(w.row(), 1, genuine)}, true)
+	if w.run(set.DefaultTick + chaseEvery); w.LatePulls() == before {
+		t.Error("a pull is not late after more than a tick")
+	}
 }
 
 func TestARivalWithNoPrintCostsARoundTripAndConvictsNobody(t *testing.T) {
