@@ -157,11 +157,11 @@ func TestALiarIsLeftLittleMoreThanItUses(t *testing.T) {
 func TestAnOriginThatNamesItsSegmentsEarlyIsHeard(t *testing.T) {
 	n := newNode(network(5, 1, 200), false)
 	for range 10 {
-		n.hear(segment(n.row+2, 1, 40, 100))
+		n.hear(segment(n.row+2, 1, 110, 100))
 		n.tick()
 	}
 	if !n.overloaded() {
-		t.Errorf("a demand of 140 was taken for %v", n.total)
+		t.Errorf("a demand of 210 was taken for %v", n.total)
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 
 // An allowance is what a node lets one origin's segments cost it.
 type allowance struct {
-	exempt        bool // the node's own
+	asked         float64 // by its own word, in its last few segments
 	rate, balance float64
 	largest       float64 // of its segments, since it last had none deferred
 	turns         int     // given, and not yet taken
@@ -37,6 +37,7 @@ type allowance struct {
 type queue struct {
 	slack                float64
 	reserve, fullReserve float64
+	own                  *account // the relay's, or nil
 	waiting              set.Bitmap
 	turns                []int
 }
@@ -77,10 +78,10 @@ func (l *Ledger) Carry(s *set.Segment) bool {
 }
 
 func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
-	// A young segment that leaps far over its origin's last ones is deferred at the first honest node, and spreads no further.
-	backlog := name.Tick < l.now-maxLag || weight <= 2*a.usual+4*leastDepth
+	// A young segment that leaps far over what its origin has asked for is deferred at the first honest node, and spreads no further.
+	backlog := name.Tick < l.now-maxLag || weight <= 2*a.asked+4*leastDepth
 	switch {
-	case a.exempt || l.situation.CatchingUp:
+	case a == l.own || l.situation.CatchingUp:
 	case a.turns > 0 && l.now <= a.turnsUntil:
 		a.turns--
 		a.balance -= weight

@@ -75,14 +75,14 @@ type survey struct {
 
 // note records a segment that was carried within its origin's allowance.
 func (l *Ledger) note(a *account, e entry) {
-	a.usual = (a.usual + float64(e.used)) / 2
+	a.usual, a.asked = (a.usual+float64(e.used))/2, (a.asked+min(float64(e.used+e.refused), l.ceiling))/2
 	if e.tick < l.now-window || e.tick > l.now+early || a.at(e.tick).used > 0 {
 		return
 	}
 	lawful := min(e.used, float32(max(a.rate, l.share())+l.spare())) // the rest passed no gate, and is no debt of the others
 	l.used.put(entry{tick: e.tick, used: l.used.at(e.tick).used + lawful})
 	a.trust += benefit * float64(e.used)
-	if e.tick > a.newest+fresh+1 { // a relay that restarts has gathered items for some ticks before it may name a segment
+	if e.tick > a.newest+fresh+1 && e.refused == 0 { // a relay that restarts has gathered items for some ticks before it may name a segment
 		e.used = max(1, e.used/(fresh+2))
 	}
 	a.put(e)

@@ -38,7 +38,7 @@ type Gate struct {
 // NewGate returns the gate of the relay that keeps the ledger, whose own segments are then never deferred.
 func NewGate(l *Ledger, origin int) *Gate {
 	g := &Gate{ledger: l, own: &l.accounts[origin]}
-	g.own.exempt = true
+	l.own = g.own
 	g.Tick()
 	return g
 }
