@@ -175,7 +175,8 @@ test that was changed or deleted between the reviewed commit, e85e5e5, and the f
 | `TestALinkThatLagsGetsASubstitute` | **Reversed for relays, on purpose.** That was policy and no promise. The new test is as exact about the new policy, and also demands that a builder's substitute lasts. |
 | two tests of a relay with a wrong clock | **Stand.** Their peers are now made unsure, so that the clock stays wrong, and a new test has it learnt. |
 | the marks of five attacks, from "replaced" to "judged poor" | **Stand,** as a slow peer now keeps its link. The mark only shows that the attack was felt, and every promise is still audited. |
-| `admission`'s tests | **No longer test the system,** since nothing imports that package. `credit` replaced it, and only scenarios test that. |
+| `admission`'s tests | **Deleted with their package.** `credit` has tests of its own, and a race that is judged by promise 5. They were not compared case by case. |
+| `max_expired` leaves out items that only hostile relays accepted | **Looser than the scenario files' definition, but right:** no network can carry what a relay keeps to itself, and those files promise hostile relays nothing. The report counts them, and a result that rests on this should say so. |
 | the outside check | **Stands.** A code was removed, a `lost` story now counts as a denial, and it fetches bare batches. |
 
 And on the readings that the audit chose, against the targets:
