@@ -43,7 +43,7 @@ type Genesis struct {
 	Seed           uint64 `json:"seed,string"` // draws the overlay and the phases; a string, since JavaScript would round a number
 	Prover         string `json:"prover"`      // the stand-in's cost profile; for another system, a first guess at its speed
 	RatedItemsPerS int    `json:"rated_items_per_s"`
-	// ProofSystem names the proof system, which a prover must say that it is; empty for the stand-in.
+	// ProofSystem names the proof system; empty for the stand-in.
 	ProofSystem string `json:"proof_system,omitempty"`
 	// MaxProofBytes is the size of its largest proof; 0 for 128 KiB.
 	MaxProofBytes int `json:"max_proof_bytes,omitempty"`

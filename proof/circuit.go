@@ -47,14 +47,16 @@ func (f Fold) SetHashes() (int, error) {
 }
 
 func (c *circuit) checkOutput() error {
-	whole := make(map[set.Head]bool) // rows that some input vouches for as they are
+	whole := c.whole()
 	for _, in := range c.Inputs {
 		c.hashes += set.RootHashes(len(in.Heads))
-		for _, h := range in.Heads {
-			whole[h] = true
+	}
+	c.hashes += set.RootHashes(len(c.Output.Rows()) + len(c.Copied))
+	for i, h := range c.Copied {
+		if !whole[h] || c.Output.Row(h.RowID) != nil || i > 0 && c.Copied[i-1].Compare(h.RowID) >= 0 {
+			return fmt.Errorf("%w: row %v is in none as it is, or is repeated", ErrUnproven, h.RowID)
 		}
 	}
-	c.hashes += set.RootHashes(len(c.Output.Rows()))
 	for _, row := range c.Output.Rows() {
 		if whole[row.Head()] {
 			continue

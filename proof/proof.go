@@ -120,5 +120,45 @@ type Fold struct {
 	Inputs []Input
 	Own    *Own // or nil
 	Output set.Set
+	// Copied are further rows of the output, in order, which some input must have as they are.
+	Copied []set.Head
 	Cutoff item.Time
+}
+
+// Statement is what the fold's proof is about.
+func (f Fold) Statement() set.Statement {
+	return set.Statement{Root: set.Root(f.heads()), Cutoff: f.Cutoff}
+}
+
+func (f Fold) heads() []set.Head {
+	heads := f.Output.Heads()
+	if len(f.Copied) > 0 {
+		heads = append(heads, f.Copied...)
+		slices.SortFunc(heads, func(a, b set.Head) int { return a.Compare(b.RowID) })
+	}
+	return heads
+}
+
+// whole returns the rows that some input vouches for as they are.
+func (f Fold) whole() map[set.Head]bool {
+	whole := make(map[set.Head]bool)
+	for _, in := range f.Inputs {
+		for _, h := range in.Heads {
+			whole[h] = true
+		}
+	}
+	return whole
+}
+
+// Trimmed returns a witness of the same statement, at the same price, that has
+// the digests of no row but those that a circuit must hash.
+func (f Fold) Trimmed() Fold {
+	whole := f.whole()
+	built := f.Output.Filter(func(r *set.Row) bool { return !whole[r.Head()] })
+	trimmed := Fold{Inputs: slices.Clone(f.Inputs), Own: f.Own, Output: built, Cutoff: f.Cutoff}
+	trimmed.Copied = slices.DeleteFunc(f.heads(), func(h set.Head) bool { r := built.Row(h.RowID); return r != nil && r.Head() == h })
+	for i, in := range f.Inputs {
+		trimmed.Inputs[i].Open = in.Open.Filter(func(r *set.Row) bool { return built.Row(r.ID()) != nil })
+	}
+	return trimmed
 }

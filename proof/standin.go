@@ -153,7 +153,7 @@ func (s *StandIn) Fold(f Fold) (p Proof, err error) {
 	s.charge(func() time.Duration {
 		c := circuit{StandIn: s, Fold: f}
 		if err = c.run(); err == nil {
-			p = s.stamp(s.setKey(f.Output.Statement(f.Cutoff)))
+			p = s.stamp(s.setKey(f.Statement()))
 		}
 		return s.profile.FoldCost(c.inputs(), c.hashes)
 	})

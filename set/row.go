@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/zeebo/blake3"
+
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // RowID names a row.
@@ -123,6 +125,19 @@ func (r *Row) Segments() []*Segment {
 		return nil
 	}
 	return r.segments
+}
+
+// Stubs returns an equal row that keeps no bodies alive: r itself, if it has none.
+func (r *Row) Stubs() *Row {
+	if !slices.ContainsFunc(r.segments, func(s *Segment) bool { return !s.IsStub() }) {
+		return r
+	}
+	stubs, segments := make([]Segment, len(r.segments)), make([]*Segment, len(r.segments))
+	for i, s := range r.segments {
+		stubs[i] = *Stub(s.Name(), s.digest)
+		segments[i] = &stubs[i]
+	}
+	return &Row{head: r.head, origins: r.origins, segments: segments}
 }
 
 // Pick returns the segments that the row has from the given origins, in order.

@@ -5,8 +5,9 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/zeebo/blake3"
+
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Statement is a proof's whole public input. It says that every item under
@@ -73,6 +74,11 @@ func (s Set) Row(id RowID) *Row {
 		return nil
 	}
 	return s.rows[i]
+}
+
+// Filter returns the set of the rows that keep picks.
+func (s Set) Filter(keep func(*Row) bool) Set {
+	return Set{slices.DeleteFunc(slices.Clone(s.rows), func(r *Row) bool { return !keep(r) })}
 }
 
 // Segment returns the segment with a name, or nil.

@@ -21,6 +21,7 @@ type cli struct {
 	// Nodes.
 	Relay   relayCmd   `cmd:"" group:"Running a node" help:"Run a relay, which accepts items and spreads them."`
 	Builder builderCmd `cmd:"" group:"Running a node" help:"Run a builder, which gathers covered items and seals batches."`
+	Prover  proverCmd  `cmd:"" group:"Running a node" help:"Run the stand-in prover in a process of its own, or check another prover."`
 
 	// Operators.
 	Keygen  keygenCmd  `cmd:"" group:"Operating a network" help:"Make a node's or a sender's secret key, and print its public half."`

@@ -18,27 +18,28 @@ import (
 
 // nodeFlags are the settings that relays and builders share.
 type nodeFlags struct {
-	Config      configFile `env:"TIDEWATER_CONFIG" placeholder:"FILE" help:"A TOML file of these settings, with _ for -. Flags and the environment override it."`
-	Genesis     string     `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
-	Key         string     `env:"TIDEWATER_KEY" default:"node.key" placeholder:"FILE" help:"The secret key, which finds this node in the roster (${default})."`
-	Dir         string     `env:"TIDEWATER_DIR" default:"data" placeholder:"DIR" help:"The node's own folder (${default})."`
-	API         string     `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to listen for clients (${default})."`
-	Listen      string     `env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where to listen for peers, if not at the address in the roster."`
-	Token       string     `env:"TIDEWATER_TOKEN" help:"The owner's bearer token, for sealing and profiles. Without one, the owner is whoever connects over loopback, and may seal only if --api is on loopback."`
-	AllowOrigin []string   `env:"TIDEWATER_ALLOW_ORIGIN" placeholder:"ORIGIN" help:"Let the pages of these origins call the API, such as https://wallet.example.org, or * for all."`
-	TLSCert     string     `name:"tls-cert" env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"Serve the API over TLS, with this PEM certificate chain. It is read at the start."`
-	TLSKey      string     `name:"tls-key" env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"The certificate's PEM key."`
-	Cores       int        `env:"TIDEWATER_CORES" placeholder:"N" help:"Cores that the prover may use; all by default."`
-	UplinkMbit  float64    `env:"TIDEWATER_UPLINK_MBIT" placeholder:"N" help:"What the line can send, in Mbit/s. Set it on a home line, so that proofs take turns on it."`
-	Pprof       bool       `env:"TIDEWATER_PPROF" help:"Serve Go's profiles to the owner, under /debug/pprof/."`
-	LogLevel    slog.Level `env:"TIDEWATER_LOG_LEVEL" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
-	LogFormat   string     `env:"TIDEWATER_LOG_FORMAT" default:"text" enum:"text,json" placeholder:"FORMAT" help:"text or json (${default})."`
+	Config       configFile `env:"TIDEWATER_CONFIG" placeholder:"FILE" help:"A TOML file of these settings, with _ for -. Flags and the environment override it."`
+	Genesis      string     `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
+	Key          string     `env:"TIDEWATER_KEY" default:"node.key" placeholder:"FILE" help:"The secret key, which finds this node in the roster (${default})."`
+	Dir          string     `env:"TIDEWATER_DIR" default:"data" placeholder:"DIR" help:"The node's own folder (${default})."`
+	API          string     `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to listen for clients (${default})."`
+	Listen       string     `env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where to listen for peers, if not at the address in the roster."`
+	Token        string     `env:"TIDEWATER_TOKEN" help:"The owner's bearer token, for sealing and profiles. Without one, the owner is whoever connects over loopback, and may seal only if --api is on loopback."`
+	AllowOrigin  []string   `env:"TIDEWATER_ALLOW_ORIGIN" placeholder:"ORIGIN" help:"Let the pages of these origins call the API, such as https://wallet.example.org, or * for all."`
+	TLSCert      string     `name:"tls-cert" env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"Serve the API over TLS, with this PEM certificate chain. It is read at the start."`
+	TLSKey       string     `name:"tls-key" env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"The certificate's PEM key."`
+	ProverSocket string     `env:"TIDEWATER_PROVER_SOCKET" placeholder:"FILE" help:"The Unix socket of a prover in another process. Without one, the stand-in runs in this one."`
+	Cores        int        `env:"TIDEWATER_CORES" placeholder:"N" help:"Cores that the prover may use; all by default."`
+	UplinkMbit   float64    `env:"TIDEWATER_UPLINK_MBIT" placeholder:"N" help:"What the line can send, in Mbit/s. Set it on a home line, so that proofs take turns on it."`
+	Pprof        bool       `env:"TIDEWATER_PPROF" help:"Serve Go's profiles to the owner, under /debug/pprof/."`
+	LogLevel     slog.Level `env:"TIDEWATER_LOG_LEVEL" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
+	LogFormat    string     `env:"TIDEWATER_LOG_FORMAT" default:"text" enum:"text,json" placeholder:"FORMAT" help:"text or json (${default})."`
 }
 
 // options checks the settings and reads the files that they name. It also sets
 // the Go runtime up for a node, so the process should run one node and no more.
 func (f *nodeFlags) options() (node.Options, error) {
-	opts := node.Options{Dir: f.Dir, Address: f.Listen, API: f.API, Token: f.Token, Origins: f.AllowOrigin, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: f.logger()}
+	opts := node.Options{Dir: f.Dir, Address: f.Listen, API: f.API, Token: f.Token, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: f.logger()}
 	err := f.check()
 	if err != nil {
 		return opts, err

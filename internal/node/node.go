@@ -105,6 +105,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if err != nil {
 		return err
 	}
+	defer n.closeProver()
 	if err := n.openHost(); err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
@@ -126,11 +127,9 @@ func newNode(opts Options) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	prover := opts.Prover
-	if prover == nil {
-		if prover, err = proof.NewStandIn(opts.Genesis); err != nil {
-			return nil, err
-		}
+	prover, err := opts.openProver()
+	if err != nil {
+		return nil, err
 	}
 	opts.Seams = opts.withDefaults()
 	opts.Cores = cmp.Or(opts.Cores, runtime.GOMAXPROCS(0))
@@ -225,6 +224,7 @@ func (n *node) serve(ctx context.Context, clients net.Listener) error {
 	}
 	stopLoop()
 	<-n.stopped
+	n.closeProver() // or one that hangs would keep the node from ending
 	n.workers.running.Wait()
 	n.log.Info("stopped")
 	return err

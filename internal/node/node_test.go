@@ -34,6 +34,8 @@ type network struct {
 	*fixture.Network
 	t   *testing.T
 	dir string
+	// socket, if set, is that of relay 0's prover.
+	socket string
 
 	mu        sync.Mutex
 	addresses map[string]string // where each roster address listens in its present life
@@ -76,10 +78,11 @@ func (w *network) start(n genesis.Node, disk vfs.FS) (api *client.Node, stop fun
 	clients := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
 	ctx, cancel := context.WithCancel(context.Background())
 	dir := filepath.Join(w.dir, strconv.Itoa(n))
+	socket := map[genesis.Node]string{0: w.socket}[n]
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := Run(ctx, Options{
-			Genesis: w.Genesis, Key: fixture.Key(n), Dir: dir, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
+			Genesis: w.Genesis, Key: fixture.Key(n), Dir: dir, ProverSocket: socket, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
 			Seams: Seams{Dial: w.dial, Listen: w.listen, APIListener: clients, FS: disk},
 		}); err != nil {
 			w.t.Errorf("%s: %v", w.Genesis.Describe(n), err)

@@ -33,6 +33,8 @@ type Options struct {
 	Origins []string
 	// Certificate, if set, has the API served over TLS.
 	Certificate *tls.Certificate
+	// ProverSocket is the Unix socket of a prover in another process, or empty for the stand-in in this one.
+	ProverSocket string
 	// Cores is how many cores the prover may use; by default, GOMAXPROCS.
 	Cores int
 	// Uplink is what the node's line can send, in bytes a second, or 0 if that is ample.

@@ -6,10 +6,27 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tidewater-chain/tidewater/internal/world/prover"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
+
+func (o Options) openProver() (proof.System, error) {
+	switch {
+	case o.Prover != nil:
+		return o.Prover, nil
+	case o.ProverSocket != "":
+		return prover.Dial(o.Genesis, o.ProverSocket)
+	}
+	return proof.NewStandIn(o.Genesis)
+}
+
+func (n *node) closeProver() {
+	if remote, ok := n.prover.(*prover.Client); ok {
+		_ = remote.Close() // fails only the second time
+	}
+}
 
 // watchedProver counts a prover's failures, and says when they start and stop.
 type watchedProver struct {

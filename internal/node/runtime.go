@@ -32,8 +32,7 @@ const (
 // nothing else, and fills in o.Cores. It leaves the collector alone if the
 // operator has set GOGC.
 func (o *Options) TuneRuntime() {
-	o.Cores = cmp.Or(o.Cores, runtime.GOMAXPROCS(0))
-	runtime.GOMAXPROCS(o.Cores + spareThreads)
+	o.Cores = TuneThreads(o.Cores)
 	budget := relayHeapBytes
 	if self, err := o.Find(); err == nil && !o.Genesis.IsRelay(self) {
 		budget = builderHeapBytes
@@ -41,6 +40,13 @@ func (o *Options) TuneRuntime() {
 	if os.Getenv("GOGC") == "" {
 		paceCollector(budget)
 	}
+}
+
+// TuneThreads sets a process up to prove on so many cores, or on all for 0, and returns how many.
+func TuneThreads(cores int) int {
+	cores = cmp.Or(cores, runtime.GOMAXPROCS(0))
+	runtime.GOMAXPROCS(cores + spareThreads)
+	return cores
 }
 
 // paceCollector sets when the next collection starts, and runs again after it.

@@ -14,6 +14,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,8 @@ type Spec struct {
 	Listen   string
 	API      string
 	Cores    int
+	// ProverAt, a socket, makes the process a node's prover instead.
+	ProverAt string
 	// Start is the Unix time of the run's Time 0. On one machine that is fixed only
 	// once every node is ready: it is then 0 here, and follows as a second JSON value.
 	Start item.Time
@@ -79,6 +82,9 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 	if err != nil {
 		return err
 	}
+	if spec.ProverAt != "" {
+		return serveProver(ctx, spec, g, prover, out)
+	}
 	clients, err := net.Listen("tcp", spec.API)
 	if err != nil {
 		return err
@@ -115,6 +121,16 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 		},
 	}
 	opts.Unspaced = func() bool { return s.hostile(s.self) }
+	if plan.Network.ProverSocket {
+		// The name is short, as a socket's must be, and is in no folder that a fault may wipe or copy.
+		spec.ProverAt = filepath.Join(filepath.Dir(spec.Dir), fmt.Sprint(spec.Node, ".sock"))
+		opts.Prover, opts.ProverSocket = nil, spec.ProverAt
+		go func() {
+			if err := s.keepProver(ctx, spec, log); err != nil {
+				panic(err) // the run then reports a crash
+			}
+		}()
+	}
 	for _, plant := range defects {
 		plant(&opts)
 	}

@@ -58,15 +58,20 @@ type bill struct {
 }
 
 // watch times one operation of the prover, which returns its price.
-func (b *bill) watch(operation func() time.Duration) {
+func (b *bill) watch(operation func() time.Duration) { b.add(timed(operation)) }
+
+func timed(operation func() time.Duration) payment {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	before := usage.ThreadCPU()
 	price := operation()
-	used := usage.ThreadCPU() - before
+	return payment{Charged: price, Used: usage.ThreadCPU() - before}
+}
+
+func (b *bill) add(p payment) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.charged, b.used = b.charged+price, b.used+used
+	b.charged, b.used = b.charged+p.Charged, b.used+p.Used
 }
 
 // take returns the whole milliseconds since it was last called. What is left of
@@ -116,6 +121,9 @@ func (s *subject) sample(ctx context.Context, clock record.Clock) {
 			CPUMs: cpu.Milliseconds() - spent.Milliseconds(), RSSKB: usage.ProcessRSS() >> 10,
 		}
 		sample.ProverMs, sample.ProverUsedMs = m.prover.take()
+		if s.plan.Network.ProverSocket {
+			sample.CPUMs += sample.ProverUsedMs // it is counted as the node's, wherever it runs
+		}
 		// The first reading only marks where the first sample begins.
 		if next > 0 {
 			s.notes.add(time.Now(), Note{Kind: Sampled, Sample: &sample})

@@ -63,6 +63,7 @@ func (c *checker) checkScenario(s *Scenario) {
 	}
 	for i, fault := range s.Faults {
 		c.checkFault(tableKey("fault", i), fault)
+		c.require(fault.Kind != Starve || !s.Network.ProverSocket, tableKey("fault", i)+".kind", "would not starve a prover in its own process")
 	}
 	for i, hostile := range s.Hostile {
 		key := tableKey("hostile", i)
@@ -93,6 +94,10 @@ func (c *checker) checkNetwork(n Network) {
 	if kib := n.ProofKiB; kib != nil {
 		c.require(len(kib) == 2 && genesis.SmallestProof>>10 <= kib[0] && kib[0] <= kib[1] && kib[1] <= genesis.LargestProof>>10,
 			"network.proof_kib", "is %v, want the least and the most, from %d to %d", kib, genesis.SmallestProof>>10, genesis.LargestProof>>10)
+	}
+	if every := n.ProverKilledEvery.Duration; every != 0 {
+		c.require(n.ProverSocket, "network.prover_killed_every", "needs prover_socket")
+		within(c, "network.prover_killed_every", every, time.Second, maxTime)
 	}
 	within(c, "network.pool_items", n.PoolItems, 0, maxSends)
 	within(c, "network.keep_batches", n.KeepBatches, 0, maxSends)

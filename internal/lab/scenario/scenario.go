@@ -44,8 +44,11 @@ type Network struct {
 	PoolItems      int        `toml:"pool_items"`     // zero: the nodes' default
 	KeepBatches    int        `toml:"keep_batches"`   // zero: builders keep them all
 	ProofKiB       []int      `toml:"proof_kib"`      // least and most; empty: the profile's size
-	Lockstep       bool       `toml:"lockstep"`
-	FoldMs         int64      `toml:"fold_ms"` // zero: the nodes' default
+	// ProverSocket gives each node's prover a process of its own. The simulator has none.
+	ProverSocket      bool     `toml:"prover_socket"`
+	ProverKilledEvery Duration `toml:"prover_killed_every"` // on average; zero: never
+	Lockstep          bool     `toml:"lockstep"`
+	FoldMs            int64    `toml:"fold_ms"` // zero: the nodes' default
 }
 
 // Nodes counts relays and builders. Relays are numbered first.

@@ -1,0 +1,151 @@
+// Package prover puts a proof.System in another process, behind the gRPC service in pb/prover.proto.
+//
+// Invariant: only an explicit verdict of a prover for this very network is passed on as one.
+// Whatever else goes wrong is a failure, after which the same call may be made again.
+package prover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/world/prover/pb"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// patience is how long a call may take before it is given up for lost. It doubles each time that
+	// a fold is, and halves when one is quick, so a prover that has become slow still gets to finish.
+	patience     set.Ticks = 20
+	maxDoublings           = 6
+	// redialPause is well under a tick, so a prover that is back is used at the next one.
+	redialPause = 50 * time.Millisecond
+	// windowBytes lets a fold's proofs cross without waiting for flow control.
+	windowBytes = 16 << 20
+	// maxMessageBytes holds a builder's first fold at the rated load several times over.
+	maxMessageBytes = 1 << 30
+)
+
+// Client is a proof.System whose work is done at the other end of a socket.
+type Client struct {
+	network   item.Network
+	sizes     genesis.Sizes
+	patience  time.Duration
+	doublings atomic.Int32
+
+	conn   *grpc.ClientConn
+	remote pb.ProverClient
+	bases  bases // what the prover is believed to keep
+}
+
+// Dial returns a client of the prover at a Unix socket, which need not be there yet.
+func Dial(g *genesis.Genesis, socket string) (*Client, error) {
+	conn, err := grpc.NewClient("passthrough:///localhost",
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", socket)
+		}),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: redialPause, Multiplier: 1, MaxDelay: redialPause},
+			MinConnectTimeout: g.Tick().Of(patience),
+		}),
+		grpc.WithWriteBufferSize(bufferBytes), grpc.WithReadBufferSize(bufferBytes),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
+	)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{network: g.Network(), sizes: g.ProofSizes(), patience: g.Tick().Of(patience), conn: conn, remote: pb.NewProverClient(conn)}, nil
+}
+
+// Close makes every call fail, those in progress too.
+func (c *Client) Close() error { return c.conn.Close() }
+
+// VerifyItem implements proof.System.
+func (c *Client) VerifyItem(id item.ID, p proof.Proof) error {
+	_, err := call(c, c.remote.VerifyItem, &pb.VerifyItemRequest{Network: c.network[:], Id: id[:], Proof: p})
+	return err
+}
+
+// Verify implements proof.System.
+func (c *Client) Verify(s set.Statement, p proof.Proof) error {
+	_, err := call(c, c.remote.Verify, &pb.VerifyRequest{Network: c.network[:], Root: s.Root[:], Cutoff: int64(s.Cutoff), Proof: p})
+	return err
+}
+
+// ProveItem implements proof.System.
+func (c *Client) ProveItem(s item.Signed) (proof.Proof, error) {
+	request := &pb.ProveItemRequest{Network: c.network[:], Body: s.Body, Signature: s.Signature}
+	if s.Key != nil {
+		request.PublicKey = s.Key.Bytes()
+	}
+	return prove(c, c.remote.ProveItem, request)
+}
+
+// Bundle implements proof.System.
+func (c *Client) Bundle(parts []proof.Part) (bundle proof.Part, err error) {
+	if bundle.Proof, err = prove(c, c.remote.Bundle, &pb.BundleRequest{Network: c.network[:], Parts: encodeParts(parts)}); err != nil {
+		return proof.Part{}, err
+	}
+	for _, part := range parts {
+		bundle.IDs = append(bundle.IDs, part.IDs...)
+	}
+	return bundle, nil
+}
+
+// Fold implements proof.System.
+func (c *Client) Fold(f proof.Fold) (proof.Proof, error) {
+	f = f.Trimmed()
+	p, err := prove(c, c.remote.Fold, encodeFold(c.network, f, &c.bases))
+	if errors.Is(err, errUnknownBase) { // it has restarted, or two folds crossed on their way
+		c.bases.forget()
+		p, err = prove(c, c.remote.Fold, encodeFold(c.network, f, new(bases)))
+	}
+	return p, err
+}
+
+type method[R any] func(context.Context, R, ...grpc.CallOption) (*pb.Answer, error)
+
+// prove is call for the methods that make a proof.
+func prove[R any](c *Client, m method[R], request R) (proof.Proof, error) {
+	began, doublings := time.Now(), c.doublings.Load()
+	p, err := call(c, m, request)
+	switch took, allowed := time.Since(began), c.patience<<doublings; {
+	case took >= allowed:
+		c.doublings.Store(min(doublings+1, maxDoublings))
+	case err == nil && took < allowed/4:
+		c.doublings.CompareAndSwap(doublings, max(doublings-1, 0))
+	}
+	if err == nil && !c.sizes.Has(len(p)) { // peers would ban the node that sent it
+		return nil, fmt.Errorf("the prover made a proof of %d bytes, and genesis allows %v", len(p), c.sizes)
+	}
+	return p, err
+}
+
+func call[R any](c *Client, m method[R], request R) (proof.Proof, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.patience<<c.doublings.Load())
+	defer cancel()
+	answer, err := m(ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf("the prover's socket: %w", err)
+	}
+	switch answer.Verdict {
+	case pb.Verdict_VERDICT_VALID:
+		return answer.Proof, nil
+	case pb.Verdict_VERDICT_INVALID:
+		return nil, fmt.Errorf("%w, says the prover: %s", proof.ErrInvalid, answer.Detail)
+	case pb.Verdict_VERDICT_UNKNOWN_BASE:
+		return nil, errUnknownBase
+	}
+	return nil, fmt.Errorf("the prover gave no verdict (%v): %s", answer.Verdict, answer.Detail)
+}
