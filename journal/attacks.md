@@ -68,7 +68,7 @@ By default the search tries each seed in both. A harsh scenario costs about 0.7 
 The first draft cost 1.2 s and found nothing in 100 seeds. A third of that went on signing flooders' items, so large floods now repeat one item.
 And its ratings were too small for an attack on a window to work: it now draws high ratings with a light load, pairs liars with overloads,
 and bounds refusals where nothing excuses them. That found 3 failures in 200 seeds, at a commit that ignored `shards`. At a7d0fc55 the fold knows
-shards and relays don't, so half of the family crashes at once. **No attack has yet run in a network of several shards.**
+shards and relays don't, so half of the family crashes at once.
 
 ## Wrong guesses
 
@@ -77,6 +77,94 @@ shards and relays don't, so half of the family crashes at once. **No attack has 
 - That a disputed clock would show in the waits. It showed only with a chain, where items then expire.
 - That any move of the load is refused. From one relay to eight, nothing was; to four, 1.6%; to two, 7.7%.
 
+## Attacking the second design
+
+Somebody who had written none of it read it, and tried to break it. All figures are simulated.
+
+**First the attackers had to be repaired.** Ported field by field, several still ran and did nothing. Raiders made offers before they were subscribed, and called
+on strangers in other shards. The holder was never trusted, so it held nothing. A liar's one item was too few to be believed. Extreme ticks died in the decoder. And an
+attacker that sent pulls of its own convicted its victims for answering them. The tests' marks changed with the design: a useless peer is now *judged poor*, where it was
+replaced; and the holder now *proves* its retractions, where its offers were unproven.
+
+Four attacks are new: `planted-rivals`, `flapping` and `private-cells` in `stall`, and `full-rivals` in `flood`. The search names none of them, so that its seeds keep their files.
+
+| file in `scenarios/regressions` | what broke | cause | cure |
+| --- | --- | --- | --- |
+| `feeds-confirm-a-wrong-clock` | **promise 1:** 7 batches 2 s off | A tenth of the relays can be most of one builder's voters. They could also dispute a right clock for a whole run, which the audit doesn't notice. | Builders that are sure outvote relays. |
+| `private-cells-crowd-out-a-patch` | **promise 3:** 6.6 ticks, with a tenth hostile | A patch takes the 8 covers that add most, and 22 hostile feeds had more to add than a censored relay. | A cover is overdue after 2 ticks, not 4, so it is folded before it is asked for: 5.2 ticks. A healthy builder of 8 shards goes from 0.49 to 0.62 core. |
+| `future-cutoffs-keep-a-builder-unready`, `…-a-relay-unready` | **promise 3:** never ready | A true proof with a cutoff an hour ahead is never opened, but its sender was trusted and judged to keep up. | Only a claim that can be opened counts. |
+| `mute-peers-keep-a-wiped-relay-unready` | **promise 3:** never ready | Peers were judged against what the relay held, which was nothing. | An input that has proven nothing is behind. |
+| `sparse-rows-pass-the-whole-set-bound`, `crumbs-pass-…` | 6,457 bytes for a whole set, where 1,680 are allowed; the first has no attacker | A row's root is 32 bytes however few segments it has. | A first offer passes the budget by 2 bytes a segment at most. |
+| `censors-throttle-a-restarted-relay` | 0.85% refused | Not traced. With honest peers it refused nothing. | It passes since credit was reworked. |
+| `TestAFalseVersionWithTheSamePrintConvictsNobodyOnce` | an honest peer banned | A planted version has the true one's print once in 2^32 comparisons. By our estimate that is every few minutes at the rated load. | The first wrong root only ends the link, which changes the salt. |
+
+The second of these took about ten tries of size, seed and round trip. The others came to between 4.3 and 5.8 ticks.
+
+### Still open
+
+Both fail, and are in [experiments/hostile/open](../experiments/hostile/open).
+
+- `no-place-at-a-builder`: **items are never covered.** Eight relays of 336 leave out one origin, its builder dies, and the two others have 4 spare places for that shard's 14 homeless relays. Places go by rank,
+  not by need. The origin can't know its need, since censors can show its cells to it alone. A builder could: it might share its spare places over time, and first
+  evict a feed whose column others prove too. That would be late, but not never.
+- `peers-confirm-a-wrong-clock`: a relay starts 2 s wrong, and all 8 peers tell the same wrong time. It is not ready for 17 s, until its clock is put right.
+  Letting a *disputed* clock be learnt cured this, and we took that back: a test showed that liars could then move a right clock.
+
+### What held
+
+| attack | where | worst wait, in ticks |
+| --- | --- | --- |
+| 50 trusted holders, who answer late with false versions | one of two shards of 250 | 3.6 |
+| 25 planters and 25 with rivals in old rows, to leave no room for prints | the same | 4.3 (p99 3.1) |
+| 50 flooders with three versions each | the same | 3.6, and 3.3 MB/s in of the 4 allowed |
+| 40 flooders, or 40 stalls, while a builder restarts | one of eight shards of 50 | 3.6; 4.3 |
+| all of a relay's peers flapping, over short round trips | two shards of 50 | 2.1. Nobody honest was convicted of beating too often, but the victim's intake doubled, to 2.6 MB/s. |
+
+Four offers of the whole grid now take a builder's median wake from 27 to 383 µs in real time, where they took it to 17 ms.
+
+**Wrong guesses.** We expected most from holding pulls, and from planted rivals. Each costs about one round trip: a late peer is asked last, and prints nearly always fit.
+What broke was not the fetching but the *counting* of peers: who votes on a clock, who counts towards being ready, whose cover adds most.
+
+### Each kind alone
+
+[`experiments/hostile/run`](../experiments/hostile/run) prints this, here at commit 7c9f9405. The mesh has 100 relays, and the shards are 4 of 50 at a fan-in of 4; both have 4 builders, a chain,
+and their full rating of 5 items/s a relay. A tenth are hostile, at the lowest indexes or at random; or a third, at random. All 72 runs keep every promise, on one seed. These networks are small:
+every relay has two builders.
+
+Each cell is the p99 wait and the longest, in ticks; the share refused; and MB/s into the worst relay.
+
+| mesh | lowest | random | third |
+| --- | --- | --- | --- |
+| `forge` | 1.7 / 2 / 0% / 2.7 | 1.7 / 2 / 0% / 2.7 | 1.7 / 2.2 / 0% / 2.7 |
+| `withhold` | 1.7 / 2.2 / 0% / 2.8 | 1.8 / 2.3 / 0% / 2.8 | 1.9 / 2.8 / 0% / 2.5 |
+| `equivocate` | 1.7 / 2.2 / 0% / 2.7 | 1.7 / 2.2 / 0% / 2.8 | 2 / 2.5 / 0.8% / 2.5 |
+| `replay` | 1.7 / 2 / 0% / 2.7 | 1.7 / 2 / 0% / 2.8 | 1.8 / 2.3 / 0% / 2.4 |
+| `flood` | 1.8 / 2.8 / 0.9% / 4 | 1.8 / 2.7 / 0.9% / 3.5 | 2 / 3 / 1.1% / 5.2 |
+| `garbage` | 1.7 / 2 / 0% / 2.7 | 1.7 / 2 / 0% / 2.8 | 1.7 / 2.2 / 0% / 2.8 |
+| `silent` | 1.7 / 2 / 0% / 2.6 | 1.7 / 2 / 0% / 2.7 | 1.8 / 2.2 / 0% / 2.4 |
+| `stall` | 1.7 / 2.4 / 0% / 2.7 | 1.7 / 2.5 / 0% / 2.7 | 1.8 / 3 / 0% / 2.4 |
+| `squat` | 1.7 / 2 / 0.1% / 4.7 | 1.7 / 2 / 0% / 4.8 | 1.8 / 2.4 / 0% / 5.1 |
+| `lie` | 1.7 / 2 / 0% / 2.7 | 1.7 / 2 / 0% / 2.8 | 1.7 / 2.2 / 0.7% / 2.5 |
+| `censor` | 1.7 / 2 / 0% / 2.8 | 1.7 / 2 / 0% / 2.8 | 1.7 / 2.1 / 0% / 2.5 |
+| `random` | 1.7 / 2 / 0% / 2.8 | 1.7 / 2 / 0% / 2.8 | 1.7 / 2.4 / 0% / 2.7 |
+
+| shards | lowest | random | third |
+| --- | --- | --- | --- |
+| `forge` | 1.9 / 2.2 / 0% / 1.3 | 1.9 / 2.2 / 0% / 1.4 | 2 / 3.4 / 0% / 1.4 |
+| `withhold` | 1.9 / 2.6 / 0% / 1.4 | 1.9 / 2.3 / 0% / 1.4 | 2 / 3.3 / 0% / 1.4 |
+| `equivocate` | 1.9 / 2.5 / 0% / 1.3 | 1.9 / 2.4 / 0% / 1.4 | 2.1 / 2.7 / 0.7% / 1.4 |
+| `replay` | 1.8 / 2.2 / 0% / 1.4 | 1.9 / 2.2 / 0% / 1.4 | 2 / 3 / 0% / 1.4 |
+| `flood` | 1.9 / 2.2 / 0.1% / 1.9 | 1.9 / 2.4 / 1.3% / 1.9 | 2.1 / 2.7 / 0.9% / 2 |
+| `garbage` | 1.9 / 2.2 / 0% / 1.4 | 1.9 / 2.2 / 0% / 1.4 | 2 / 3 / 0% / 1.4 |
+| `silent` | 1.8 / 2.2 / 0% / 1.3 | 1.9 / 2.4 / 0% / 1.4 | 2 / 3.4 / 0% / 1.3 |
+| `stall` | 1.8 / 2.6 / 0% / 1.4 | 1.9 / 2.8 / 0% / 1.4 | 2 / 3.4 / 0% / 1.3 |
+| `squat` | 1.9 / 2.3 / 0% / 2.6 | 1.9 / 2.4 / 0.1% / 2.6 | 2.1 / 2.7 / 0% / 2.7 |
+| `lie` | 1.8 / 2.2 / 0% / 1.4 | 1.9 / 2.3 / 0% / 1.4 | 2 / 2.5 / 0% / 1.4 |
+| `censor` | 1.9 / 2.5 / 0% / 1.4 | 1.9 / 2.2 / 0% / 1.4 | 1.9 / 2.7 / 0% / 1.4 |
+| `random` | 1.9 / 2.3 / 0% / 1.4 | 1.9 / 2.4 / 0% / 1.4 | 2 / 2.6 / 0% / 1.4 |
+
+The table doesn't bound `expired`. That count includes what clients gave to relays that had turned hostile.
+
 ## Not attacked
 
-Hostile builders, and so false receipts and grants. A segment's declared credit, which does not exist yet. Feeds that fill a builder's folds with overdue covers.
+Hostile builders, and so false receipts and parts. Memory and CPU under attack on real processes: the simulator charges a step by its table. Any network of over 500 relays.
