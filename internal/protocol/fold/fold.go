@@ -86,13 +86,14 @@ func (f *Folder) Aggregate() proof.Aggregate { return f.aggregate }
 // Folding reports whether a fold is running.
 func (f *Folder) Folding() bool { return f.folding }
 
-// Overran reports whether the latest fold has missed its turn, and for want of CPU: a slow prover alone doesn't count.
+// Overran reports whether the latest fold has nearly run into the next, and for want of CPU: a slow prover alone
+// does not count. Merely missing the half tick is common on shared machines, and costs no item its deadline.
 func (f *Folder) Overran(now time.Duration) bool {
 	took := f.took
 	if f.folding {
 		took = now - f.began
 	}
-	return took > f.allowed()*3/2 && took > 2*f.pace.best(f.inputs)
+	return took > 2*f.allowed() && took > 2*f.pace.best(f.inputs)
 }
 
 // Retried times the running fold afresh. The prover has failed, which says nothing of how fast it is.
