@@ -89,7 +89,7 @@ func (*proveCmd) Help() string {
 
     tidewater prove --genesis genesis.json | curl --data-binary @- RELAY/v1/items
 
-With --stdin, each line is answered at once with one such body. To split them, read 107 bytes, whose last two are the payload's length (big-endian), and then that many and 131072 more. A line may set blob, target, amount, fee, nonce, payload, expiry_ms, and seed (another sender's key, 64 hexadecimal digits). The flags fill in the rest. A bad line is answered in the same shape, with 0 as the first byte and the reason as the payload.
+With --stdin, each line is answered at once with one such body. To split them, read 107 bytes, whose last two are the payload's length (big-endian), and then that many and a proof's 131072 more, or the genesis file's max_proof_bytes. (Where proofs vary in size, run this once for each item.) A line may set blob, target, amount, fee, nonce, payload, expiry_ms, and seed (another sender's key, 64 hexadecimal digits). The flags fill in the rest. A bad line is answered in the same shape, with 0 as the first byte and the reason as the payload.
 
     {"nonce": 7, "fee": 30, "payload": "cafe"}`
 }
