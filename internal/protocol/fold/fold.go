@@ -102,6 +102,9 @@ func (f *Folder) Retried(now time.Duration) { f.began = now }
 // Time is how long a fold of so many inputs is likely to take on this machine, as busy as it is.
 func (f *Folder) Time(inputs int) time.Duration { return f.pace.likely(inputs) }
 
+// Price is how long it takes when nothing is in its way.
+func (f *Folder) Price(inputs int) time.Duration { return f.pace.best(inputs) }
+
 func (f *Folder) allowed() time.Duration {
 	g := f.cfg.Genesis
 	switch {

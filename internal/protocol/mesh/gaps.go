@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -69,7 +70,17 @@ func (m *Mesh) fillGaps() {
 	}
 }
 
+// patchTime is how much proving a builder may give to patches in a tick: half of its cores, less its own fold.
+// With no bound and a slow prover, patches make builders late, and builders that are late ask for more of them.
+func (m *Mesh) patchTime() time.Duration {
+	own := m.folder.Price(m.cfg.Genesis.ShardCount() + 1)
+	return max(m.cadence.Of(set.Ticks(m.cfg.Cores)/2)-own, m.cadence.Of(0.25))
+}
+
 func (m *Mesh) patch(p *peers.Peer) {
+	if m.patching >= m.patchTime() {
+		return // the want waits for the next tick, and another builder is asked meanwhile
+	}
 	wanted := m.backfill.Serve(m.now.Steady, p)
 	if wanted == nil {
 		return
@@ -80,6 +91,7 @@ func (m *Mesh) patch(p *peers.Peer) {
 		m.backfill.Proven(m.now.Steady, p)
 		return
 	}
+	m.patching += m.folder.Price(len(gathering.Inputs))
 	witness := proof.Fold{Inputs: gathering.Inputs, Output: result.aggregate.Set, Cutoff: result.aggregate.Cutoff}
 	m.Emit(core.Required(core.LaneSpare, func(system proof.System) (_ core.Event, err error) {
 		result.aggregate.Proof, err = system.Fold(witness)

@@ -77,6 +77,7 @@ type Mesh struct {
 	provenAt time.Duration // when a fold's proof last went out
 	ticks    uint64
 	skipped  uint64
+	patching time.Duration // the price of the patches begun, less the time that past ticks had for them
 	catching catchUp
 }
 
@@ -210,6 +211,7 @@ func (m *Mesh) sleep() {
 
 func (m *Mesh) tick() {
 	m.ticks++
+	m.patching = max(0, m.patching-m.patchTime())
 	m.reviewClock()
 	m.pool.Tick()
 	m.drop(m.pool.Expire(m.Time(), m.clock.Trusted()))
