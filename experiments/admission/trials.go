@@ -69,6 +69,9 @@ func (s shape) trials(seed uint64) (all []*trial) {
 		{"steady liars", lieSteadily, 0.1}, {"pulsed liars", lieInPulses, 0.1}, {"dear liars", lieDearly, 0.1},
 	} {
 		attackers := some(random, s.relays, h.share)
+		if s.relays > 300 {
+			clear(attackers[:max(12, 3*s.shards)]) // the ledgers that others share are theirs
+		}
 		for _, t := range []*trial{add(h.name, 1), over("x3, "+h.name, 1, 2, 0.5, ticks, nil)} {
 			t.attack, t.attacker, t.attackAt = h.attack, attackers, start
 		}
@@ -88,7 +91,7 @@ func (s shape) trials(seed uint64) (all []*trial) {
 		t = add("a shard floods", 1)
 		t.attack, t.attacker, t.attackAt = flood, some(random, s.relays, 0.9), start
 		for r := range t.attacker {
-			t.attacker[r] = t.attacker[r] && in(0, 1)(r)
+			t.attacker[r] = t.attacker[r] && in(0, 1)(r) && r >= 3*s.shards
 		}
 	}
 	return all

@@ -92,6 +92,9 @@ func (w *world) build() {
 			r := &relay{Seat: seat, view: views[origin%count]}
 			r.gate, w.relays[index] = r.view.gate(origin), r
 		}
+		for origin, v := range views { // a ledger takes its last gate's origin for its own
+			w.relays[v.home].gate = v.gate(origin)
+		}
 		w.views = append(w.views, append(views, w.newView(shard, -1, distances(mesh, w.random.Perm(size)[:min(7, size)]...))))
 	}
 }
