@@ -109,7 +109,7 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 	l := &Ledger{
 		cadence:   g.Tick(),
 		equalPart: g.RatedPerTick() / shards,
-		pool:      float64(g.PoolLimit()) / shards,
+		pool:      float64(g.ShardPoolLimit()),
 		ceiling:   weigh(g.SegmentCeiling(), g.SegmentCeiling()*item.MaxSize),
 		sharded:   shards > 1,
 		situation: Situation{CatchingUp: true},
