@@ -19,11 +19,11 @@ import (
 type Node = int
 
 // The bounds of a tick. A shorter one would give the longest lifetime more rows than an offer can name,
-// and be less than a long round trip and the error that peers allow a clock. Two longer ones,
-// by which a batch's time may be off, would not fit the 10 s of slack in the chain's horizon.
+// and be less than a long round trip and the error that peers allow a clock. With a longer one,
+// a node could not be ready within 10 s of its start, which takes it about three ticks.
 const (
 	ShortestTick = set.DefaultTick
-	LongestTick  = 4 * time.Second
+	LongestTick  = 3 * time.Second
 )
 
 // Delivery is how long the network has to bring an accepted item to every builder.

@@ -41,7 +41,7 @@ func TestCheckNamesTheSetting(t *testing.T) {
 		"builders: 7":             func(g *genesis.Genesis) { g.Builders = make([]genesis.Member, 7) },
 		"rated_items_per_s: 0":    func(g *genesis.Genesis) { g.RatedItemsPerS = 0 },
 		"tick_ms: 499":            func(g *genesis.Genesis) { g.TickMs = 499 },
-		"tick_ms: 4001":           func(g *genesis.Genesis) { g.TickMs = 4001 },
+		"tick_ms: 3001":           func(g *genesis.Genesis) { g.TickMs = 3001 },
 		"block_interval_ms: -1":   func(g *genesis.Genesis) { g.BlockIntervalMs = -1 },
 		"fold_ms: 3001":           func(g *genesis.Genesis) { g.FoldMs = 3001 },
 		"pool_items: -1":          func(g *genesis.Genesis) { g.PoolItems = -1 },

@@ -145,3 +145,28 @@ func calibrate(b *testing.B, name string, prover *proof.StandIn, work func() err
 		b.ReportMetric((processTime()-used).Seconds()*1e3/float64(b.N), "cpu-ms/op")
 	})
 }
+
+func TestAFoldIsChargedForTheOriginsSignature(t *testing.T) {
+	n := fixture.NewNetwork(2, "rated")
+	own := n.Own(n.Segment(tick, 0, 1))
+	// The item's list and the segment's, its body of 300 bytes, the signature, the row and the root.
+	const hashes = 1 + 1 + 5 + 3931 + 1 + 1
+	before := n.Prover.Charged()
+	fixture.Must(n.Prover.Fold(proof.Fold{Own: own, Output: of(own.Segment)}))
+	if got, want := n.Prover.Charged()-before, n.Prover.Profile().FoldCost(1, hashes); got != want {
+		t.Errorf("charged %v, want %v", got, want)
+	}
+}
+
+func BenchmarkSigning(b *testing.B) {
+	for name, sign := range map[string]proof.Signer{
+		"real":      proof.NewSigner(network.ID, fixture.Key(0)),
+		"simulated": network.Prover.SimulatedSigner(0),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for i := set.Tick(0); b.Loop(); i++ { // how long ML-DSA takes depends on the message
+				sign(set.Stub(set.Name{}, set.Digest(set.Name{Tick: i}, 0, nil)))
+			}
+		})
+	}
+}

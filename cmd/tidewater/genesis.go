@@ -30,7 +30,7 @@ type genesisCmd struct {
 	MaxProofBytes int           `placeholder:"N" help:"The size of its largest proof; by default, the profile's."`
 	MinProofBytes int           `placeholder:"N" help:"The size of its smallest, if they vary."`
 	Rating        int           `default:"1000" help:"Items a second that the whole network is to carry."`
-	Tick          time.Duration `default:"500ms" help:"The period at which every node folds and sends, from 500ms to 4s. A slow prover needs a long one."`
+	Tick          time.Duration `default:"500ms" help:"The period at which every node folds and sends, from 500ms to 3s. A slow prover needs a long one."`
 	BlockInterval time.Duration `default:"2s" help:"Time between blocks; 0s for no chain."`
 	Shards        int           `default:"1" help:"How many meshes to split the relays into. A relay carries only its own shard's items."`
 	FanIn         int           `default:"8" help:"How many of its 8 peers a relay takes proofs from, 4 to 8. The others are standbys."`

@@ -3,8 +3,11 @@ package sim_test
 import (
 	"fmt"
 	"reflect"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
@@ -69,6 +72,20 @@ func TestARunReplaysExactlyOnAnyNumberOfThreads(t *testing.T) {
 	}
 	if again, _ := run(t, file(32, 4, "2s", trouble), sim.Options{Threads: 8}); !reflect.DeepEqual(first, again) {
 		t.Error("eight threads made another record than one did")
+	}
+}
+
+func TestASlowProverKeepsThePromisesOnALongTick(t *testing.T) {
+	for _, tick := range []time.Duration{1500 * time.Millisecond, genesis.LongestTick} {
+		t.Run(tick.String(), func(t *testing.T) {
+			t.Parallel() // networks with different ticks share nothing
+			more := fmt.Sprintf("prover = \"flock\"\nproof_kib = [200, 300]\ntick = %q\n", tick) + fault(scenario.Kill, "0-3", "5s", "2s")
+			long := strings.NewReplacer(`["12s", "14s"]`, `["60s", "70s"]`, `until = "10s"`, `until = "30s"`)
+			_, result := run(t, long.Replace(file(24, 2, "6s", more)), sim.Options{})
+			if !result.Passed() || result.Included < 600 || result.TickMs != int(tick.Milliseconds()) {
+				t.Errorf("%d items were included, with the violations %v", result.Included, result.Violations)
+			}
+		})
 	}
 }
 
