@@ -73,6 +73,7 @@ No honest segment was deferred in these, nor after half the relays of one mesh w
 ## Not solved
 
 - Of 4,000 random overloads at 200 items/s, on 1 to 32 relays with faults and on seeds not used for tuning, 3 had late refusals, 6 passed 125% and 2 fell under 90%. In earlier batches most had a fault on 80% of the relays or more.
+- In the simulator, 4 of about 1,900 fresh scenarios of the random search broke promise 5: seeds 910368, 911189, 920087 and 920219 of the basic family. Their causes have not been traced.
 - An overload that moves among shards finds each one calm. A builder's report should say that the *network* was overloaded lately, so that idle shards keep only the smaller spare.
 - Liars who carry two thirds of what they claim still take the other third from an overload's honest relays.
 - The package is three times the size that we set out to write, and several of its figures come from this race, not from an argument.
