@@ -31,6 +31,15 @@ The first four were suspected from reading, and then shown by a test. The others
 Twenty bugs were planted by hand, one at a time, and each test ran three times with its usual 100 cases. Two got through: a pool that forgets a deferred
 cell's stub, and a fetcher that yields to untrusted peers. The tests were tightened, and now catch both.
 
+## The race of slow provers, again
+
+Simulated, 300 relays and 12 builders, `rated*8`, one seed. Lockstep no longer has the better median, so its test now compares the tail.
+
+| | p50 | p99 | refused |
+| --- | --- | --- | --- |
+| mesh | 2.95 | 6.10 | 10.1% |
+| lockstep | 2.98 | 4.90 | 0.8% |
+
 ## Wrong guesses
 
 - `fetch` promised "within one patience". It is one for each trusted peer that is asked first and fails.

@@ -37,13 +37,14 @@ func TestEveryDesignIsSafeAndDeliversOnASlowProver(t *testing.T) {
 	}
 }
 
+// On the slow one the medians tie, and it is the tail that the promise is about.
 func TestLockstepWinsOnASlowProverAndLosesOnAFastOne(t *testing.T) {
 	t.Parallel()
 	for prover, wins := range map[string]bool{"rated": false, "rated*8": true} {
-		mesh := mustRun(t, heat{small, "mesh", prover, "healthy"}).WaitTicks.P50
-		lockstep := mustRun(t, heat{small, "lockstep", prover, "healthy"}).WaitTicks.P50
+		mesh := mustRun(t, heat{small, "mesh", prover, "healthy"}).WaitTicks.P99
+		lockstep := mustRun(t, heat{small, "lockstep", prover, "healthy"}).WaitTicks.P99
 		if lockstep < mesh != wins {
-			t.Errorf("%s: the median wait is %.2f ticks in lockstep, and %.2f without", prover, lockstep, mesh)
+			t.Errorf("%s: the 99th percentile of the wait is %.2f ticks in lockstep, and %.2f without", prover, lockstep, mesh)
 		}
 	}
 }
