@@ -22,6 +22,7 @@ The only cure is more places for the evidence to be.
 | judge a disk by the age of its last vote | an old disk looks like a long outage |
 | a counter in hardware | we can't assume one, and a restored virtual machine brings its own back |
 | write each vote to a majority of the builder's relays before sending it | it narrows the case to relays that forget too, but puts the mesh in the path of every vote; not built |
+| show clients a batch only once a relay has it | a client would then never see one of the replaced batches below, but every batch is shown up to two ticks later, and a hostile relay's word would do; not built |
 | **relays witness the notices that they hold anyway** | costs a relay one synced file a block, and a builder 2 s at its start; leaves the second or so before they hear of a batch |
 
 ## The design
@@ -42,15 +43,28 @@ The invariant and the three ways to start signing are above `recovery` in `inter
 
 `tidewater forks` was written first, and run against the old logic. It reads every notice on a disk before it tampers with that disk, so it sees a batch that was final for 10 ms on a disk that was then wiped.
 
-Its first 30 seeds on the new logic found four things:
+| `tidewater forks`, real processes, 3 or 5 shared cores | seeds | **forked** | stuck or crashed | replaced an unheard-of batch | lost every copy of a batch, and halted | recovered |
+| --- | --- | --- | --- | --- | --- | --- |
+| the old logic (the commit that added the command) | 30 | **6** | 1 | 1 | 5 | 17 |
+| the new, first run | 100 | 0 | 0 | 3 | 27 | 70 |
+| on the second design's mesh | 100 | 0 | 1 (see 5 below) | 3 | 25 | 71 |
+| after that was fixed: 268 episodes, 584 disks | 100 | 0 | 0 | 4 | 28 | 68 |
 
-1. *Three halts, and probably a fourth of the same cause: builders with no relay.* In an idle network with as many builders as relays, each builder called all its feeds spare, and they took each other's places for ever,
-   60 times in a minute. The old logic suffered it too. The first survey of relays began again whenever it had none, and so never ended. It now keeps its count, and an idle builder keeps one feed.
+"Forked" is a second batch at a height that a relay, or a builder that returned unharmed, had heard of. The fifth column is the case that can't be excluded, and the harness allows it
+only for a batch of the last six ticks. Both it and the sixth are so common because the draw often destroys every builder's disk at once. `restored-builders.toml` had two batches
+at one height on the old logic, and passes with seeds 1 to 10 on the new.
+
+What these runs, and 30 seeds before them, found:
+
+1. *Four halts: builders with no relay.* In an idle network with as many builders as relays, each builder called all its feeds spare, and they took each other's places for ever,
+   60 times in a minute. The old logic suffered it too. The first survey of relays began again whenever it had none, and so never ended. It now keeps its count. The mesh of that day was also made to keep an idle builder one feed.
 2. *A halt with every builder locked.* A notice had been damaged on all three disks that had it. Their logs still held the block and its commit, and **we deleted those at the start**, for being ahead of the tip.
    Now the log decides the height again. The harness had called this stuck; where the logs are lost too, it now counts it as a lost notice, as its own definition said.
 3. *A second batch at height 20.* Five builders of seven finalized it some 10 ms before they were killed, and all five copies were destroyed. No relay had heard of it. That is the case above, and it is not rare
    when blocks come every 500 ms and every disk is hit. The harness had set it apart, and then counted it again as a fork, having cleared its own marks. It now reports such heights under their own name.
 4. *We had expected* a builder to be able to go on from a relay's notice alone. It can't: the next batch depends on which items the last 130 s included, and only batches say that. So a chain that loses every copy of a recent batch stays halted, and says so.
    It could resume once those items had expired, but its next census would then wrongly deny that they were included. That needs a way for a head to say "unknown", and is not built.
+5. *A panic in CometBFT, from our fix for 2.* We replayed all the lost heights in one go, and CometBFT appended each one's end mark after the next one's votes. The next start skipped those votes,
+   met a timeout for a round that it had never entered, and panicked at every start. Each height is now decided from a copy, and a log is only ever replayed as an unbroken stretch of one height.
 
 A halt remains possible if a third of the builders are locked on an unfinalized block that is in no log. Releasing them automatically would trust every builder's word that it lacks the block, so it is left to operators.
