@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"maps"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -41,6 +42,24 @@ func (c *council) wantSilent(why string, seats ...*seat) {
 	}
 }
 
+// forgetUnwitnessed lets a builder sign again what it signed above the only
+// surviving witness's tip, and never got to that witness. No copy of it exists.
+func (c *council) forgetUnwitnessed(forgetful, witness *seat) {
+	shown, held := witness.engine.latest.Load().signedBy(forgetful.engine.self), map[step]bool{}
+	for _, vote := range shown.Votes {
+		held[stepOf(vote)] = true
+	}
+	if p := shown.Proposal; p != nil {
+		held[step{p.Height, p.Round, p.Type}] = true
+	}
+	tip := int64(witness.engine.App.Tip().Height())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.signed, func(at signature, _ bool) bool {
+		return at.builder == forgetful.index && at.Height > tip && !held[at.step]
+	})
+}
+
 // The council fails any test in which two batches are final at one height.
 func TestRelaysKeepRestoredBuildersFromFinalizingAgain(t *testing.T) {
 	c := newCouncil(t, 4)
@@ -54,6 +73,7 @@ func TestRelaysKeepRestoredBuildersFromFinalizingAgain(t *testing.T) {
 	newest.stop()
 	for i, s := range restored {
 		s.restore(backups[i])
+		c.forgetUnwitnessed(s, newest)
 	}
 	lagging.start()
 	c.wantSilent("what its disk does not know of", restored...)
