@@ -121,6 +121,15 @@ func (f *Folder) allowed() time.Duration {
 // Budget is how many inputs one tick's fold may have.
 func (f *Folder) Budget() int { return max(leastInputs, f.pace.within(f.allowed())) }
 
+// Shares splits the inputs of a relay's fold, beside its last aggregate, between its peers' proofs and
+// its own parts. The peers' come first, for up to half of the time. A machine that is merely busy keeps a
+// few of each whatever the time: leaving a peer out saves work, but parts that are left out must be bundled, which adds some.
+func (f *Folder) Shares() (leastPeers, mostParts int) {
+	const fewPeers, fewParts = 2, 8
+	inputs, atBest := f.Budget()-1, max(leastInputs, f.pace.atBestWithin(f.allowed()))-1
+	return min(fewPeers, atBest/2), max(inputs-min(f.cfg.Genesis.Inputs(), inputs/2), min(fewParts, atBest/2))
+}
+
 // Keeps reports whether a claim is a cover, or could become one.
 func (f *Folder) Keeps(c Claim) bool {
 	kept := 0
@@ -166,7 +175,8 @@ func (f *Folder) Start(now time.Duration, cutoff item.Time, own *proof.Own, clai
 	if own != nil {
 		gathering.supply(own.Segment.Name())
 	}
-	f.gather(gathering, claims, usual, most-parts)
+	leastPeers, _ := f.Shares()
+	f.gather(gathering, claims, max(usual, leastPeers), max(most-parts, leastPeers))
 	next := proof.Aggregate{Set: f.assemble(gathering, rewritten), Cutoff: cutoff}
 	if f.aggregate.Proof != nil && slices.Equal(next.Set.Rows(), f.aggregate.Set.Rows()) {
 		f.took = 0

@@ -49,7 +49,12 @@ func (p *pace) likely(inputs int) time.Duration {
 
 // within is how many inputs are likely to be folded in some time.
 func (p *pace) within(d time.Duration) int {
-	return int(min((float64(d)/p.slowdown-p.price.base)/max(1, p.price.perInput), math.MaxInt16))
+	return p.atBestWithin(time.Duration(float64(d) / p.slowdown))
+}
+
+// atBestWithin is how many would be, with nothing in the way.
+func (p *pace) atBestWithin(d time.Duration) int {
+	return int(min((float64(d)-p.price.base)/max(1, p.price.perInput), math.MaxInt16))
 }
 
 // measure learns from one fold.

@@ -16,6 +16,12 @@ func (m *Mesh) FoldTime(inputs int) time.Duration { return m.folder.Time(inputs)
 // InputBudget is how many inputs one tick's fold may have.
 func (m *Mesh) InputBudget() int { return m.folder.Budget() }
 
+// MostParts is how many parts a relay's own segment may have.
+func (m *Mesh) MostParts() int {
+	_, parts := m.folder.Shares()
+	return parts
+}
+
 // ShortOfCPU reports, at a tick, whether the last fold missed its turn for want of a core.
 func (m *Mesh) ShortOfCPU() bool { return m.folder.Overran(m.now.Steady) }
 

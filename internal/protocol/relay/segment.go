@@ -58,19 +58,13 @@ func (r *Relay) enqueue(logged core.Log) {
 	r.waiting = append(r.waiting, run{part, []item.Body{logged.Body}, []uint64{logged.Seq}, r.mesh.Ticks()})
 }
 
-// ownInputs is how many parts one tick's fold takes at most. The peers' proofs come first, for up to half of the time.
-func (r *Relay) ownInputs() int {
-	inputs := r.mesh.InputBudget() - 1
-	return inputs - min(r.cfg.Genesis.Inputs(), inputs/2)
-}
-
 func (r *Relay) maxBundlers() int { return min(max(r.cfg.Cores-1, 1), maxBundlers) }
 
 // proverHasRoom reports whether another item would make the next tick but one.
 func (r *Relay) proverHasRoom(from fair.Source) bool {
 	parts := len(r.logging) + len(r.waiting) + r.bundling
 	unclosed := len(r.unfolded) - len(r.closed.seqs)
-	return r.hasRoom(from, parts, r.ownInputs()+r.maxBundlers()*r.mesh.InputBudget()/2) && r.hasRoom(from, unclosed, r.cfg.Genesis.SegmentCeiling()*3/2)
+	return r.hasRoom(from, parts, r.mesh.MostParts()+r.maxBundlers()*r.mesh.InputBudget()) && r.hasRoom(from, unclosed, r.cfg.Genesis.SegmentCeiling()*3/2)
 }
 
 // takeWaiting removes up to n of the oldest runs that have at most room items, and joins them.
@@ -110,7 +104,7 @@ func (r *Relay) sortOldestFirst() {
 func (r *Relay) takeOverdue() []run {
 	r.sortOldestFirst()
 	n := 0
-	for n < min(len(r.waiting), r.ownInputs()) && r.waiting[n].since < r.mesh.Ticks() {
+	for n < min(len(r.waiting), r.mesh.MostParts()) && r.waiting[n].since < r.mesh.Ticks() {
 		n++
 	}
 	overdue := slices.Clone(r.waiting[:n])
@@ -126,10 +120,10 @@ func (r *Relay) bundle() {
 	}
 	overdue := r.takeOverdue()
 	defer func() { r.waiting = append(r.waiting, overdue...) }()
-	size := min(bundleParts, r.ownInputs()+1)
-	room := r.cfg.Genesis.SegmentCeiling() / min(bundlesPerSegment, r.ownInputs())
+	size := min(bundleParts, r.mesh.MostParts()+1)
+	room := r.cfg.Genesis.SegmentCeiling() / min(bundlesPerSegment, r.mesh.MostParts())
 	for len(r.waiting) >= size && r.bundlers < r.maxBundlers() {
-		if r.mesh.FoldTime(size)*3/2 > r.mesh.UntilTick() && len(r.waiting) <= min(r.ownInputs(), 3*size) {
+		if r.mesh.FoldTime(size)*3/2 > r.mesh.UntilTick() && len(r.waiting) <= min(r.mesh.MostParts(), 3*size) {
 			return
 		}
 		// Smallest first: those merge most evenly, and put the fewest items at risk of missing the tick.
@@ -179,7 +173,7 @@ func (r *Relay) closeSegment() *proof.Own {
 	r.sortOldestFirst()
 	var parts []proof.Part
 	r.closedName = name
-	parts, r.closed = r.takeWaiting(r.ownInputs(), r.cfg.Genesis.SegmentCeiling())
+	parts, r.closed = r.takeWaiting(r.mesh.MostParts(), r.cfg.Genesis.SegmentCeiling())
 	segment, err := set.NewSegment(name, r.gate.Declare(), slices.Concat(r.closed.bodies...))
 	if err != nil {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
