@@ -152,6 +152,9 @@ func (m *Mesh) reviewClock() {
 		if p.Opinion == nil || !p.Chosen() || !p.Heard() {
 			continue
 		}
+		if m.clock.Confirmed() && !p.Beat.Sure && !m.clock.ConfirmedBy(*p.Opinion) {
+			continue // one that has just started with a wrong clock must learn ours, and not unsettle it
+		}
 		switch all = append(all, *p.Opinion); {
 		case p.Beat.Sure && p.IsRelay():
 			sureRelays = append(sureRelays, *p.Opinion)

@@ -213,6 +213,7 @@ func (m *Mesh) tick() {
 	m.ticks++
 	m.patching = max(0, m.patching-m.patchTime())
 	m.reviewClock()
+	m.Advance(m.now) // the time may have been corrected
 	m.pool.Tick()
 	m.drop(m.pool.Expire(m.Time(), m.clock.Trusted()))
 	m.fetcher.Tick()

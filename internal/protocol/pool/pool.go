@@ -129,8 +129,14 @@ func (p *Pool) Expire(now item.Time, trusted bool) (dropped []*set.Segment) {
 	if !trusted {
 		now, oldest = math.MinInt64, math.MinInt64
 	}
-	if len(p.rows) > 0 {
-		oldest = max(oldest, p.rows[len(p.rows)-1].ID.Tick-p.horizon-futureTicks)
+	ticks, last := set.Tick(0), set.Tick(math.MaxInt64)
+	for _, r := range slices.Backward(p.rows) {
+		if r.ID.Tick < last && !r.Live.Empty() {
+			if ticks, last = ticks+1, r.ID.Tick; ticks > p.horizon+futureTicks {
+				oldest = max(oldest, last)
+				break
+			}
+		}
 	}
 	for _, r := range p.rows {
 		if r.ID.Tick < oldest {

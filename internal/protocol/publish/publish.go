@@ -23,9 +23,9 @@ import (
 )
 
 const (
-	// relayWindow is how many offers a relay may be yet to count. A round trip and the wait for its beat
-	// make two. With more, the line is full, and its proofs give way to the builders'.
-	relayWindow = 3
+	// relayWindow is how many offers a relay may be yet to count. Its beat counts one within the tick,
+	// so with two outstanding the line is full, and its proofs give way to the builders'.
+	relayWindow = 2
 
 	// A peer is served servedAnswers full answers a tick, which is over twice the
 	// rated traffic, and at first a burst that is enough to catch up with.
