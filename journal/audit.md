@@ -177,6 +177,8 @@ test that was changed or deleted between the reviewed commit, e85e5e5, and the f
 | the marks of five attacks, from "replaced" to "judged poor" | **Stand,** as a slow peer now keeps its link. The mark only shows that the attack was felt, and every promise is still audited. |
 | `admission`'s tests | **Deleted with their package.** `credit` has tests of its own, and a race that is judged by promise 5. They were not compared case by case. |
 | `max_expired` leaves out items that only hostile relays accepted | **Looser than the scenario files' definition, but right:** no network can carry what a relay keeps to itself, and those files promise hostile relays nothing. The report counts them, and a result that rests on this should say so. |
+| `TestRelaysKeepRestoredBuildersFromFinalizingAgain` | **Narrower, and stands.** It now lets a restored builder sign again what no surviving node ever saw, which nothing could prevent. That is just the guarantees' invariant, and a fork still fails it. |
+| lockstep wins on a slow prover | **Another claim,** at p99 and no longer at the median. It is a race's result and no fault test, and the journal says so. |
 | the outside check | **Stands.** A code was removed, a `lost` story now counts as a denial, and it fetches bare batches. |
 
 And on the readings that the audit chose, against the targets:
