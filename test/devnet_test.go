@@ -79,18 +79,24 @@ func withDevnet(run func() int) (int, error) {
 	return run(), nil
 }
 
-// awaitDevnet waits for the page's address, which is the last thing that a devnet announces.
-func awaitDevnet(process *launch.Process, log string) error {
-	for announcement := regexp.MustCompile(`Watch it live.*(http://\S+)\n`); devnet.page == ""; {
+// awaitPage waits for the page's address, which is the last thing that a devnet announces.
+func awaitPage(process *launch.Process, log string) (string, error) {
+	for announcement := regexp.MustCompile(`Watch it live.*(http://\S+)\n`); ; {
 		select {
 		case <-process.Done():
-			return fmt.Errorf("devnet: %s", launch.LastWords(process, log))
+			return "", fmt.Errorf("devnet: %s", launch.LastWords(process, log))
 		case <-time.After(50 * time.Millisecond):
 		}
 		said, _ := os.ReadFile(log)
 		if match := announcement.FindSubmatch(said); match != nil {
-			devnet.page = string(match[1])
+			return string(match[1]), nil
 		}
+	}
+}
+
+func awaitDevnet(process *launch.Process, log string) (err error) {
+	if devnet.page, err = awaitPage(process, log); err != nil {
+		return err
 	}
 	endpoints, err := os.ReadFile(filepath.Join(devnet.dir, "endpoints.json"))
 	if err != nil {

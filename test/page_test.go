@@ -2,11 +2,15 @@ package test
 
 import (
 	"context"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 )
 
 // openBrowser starts the test, and returns the context of a tab.
@@ -54,4 +58,55 @@ func await(ctx context.Context, t *testing.T, condition string) {
 	if _, err := chromedp.Run(ctx, chromedp.Poll[bool](expression, chromedp.WithPollingTimeout(patience))); err != nil {
 		t.Fatalf("%s: %v", condition, err)
 	}
+}
+
+func TestAVisitorLooksUpAPendingItemAndItsSender(t *testing.T) {
+	ctx := openBrowser(t)
+	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.page)))
+	await(ctx, t, click(`#pending a`))
+	await(ctx, t, `/included at height.*Amount, fee.*Payload/.test(all("#found")[0].textContent)`)
+	await(ctx, t, click(`#found a[title]`))
+	await(ctx, t, `all("#found td a").length > 0`)
+	for query, want := range map[string]string{"5f": "64 hexadecimal digits", strings.Repeat("5f", 32): "No running node knows"} {
+		await(ctx, t, `(all("#query")[0].value = "`+query+`") && `+click("#search button"))
+		await(ctx, t, `all("#found")[0].textContent.includes("`+want+`")`)
+	}
+}
+
+func TestAVisitorKillsAndRestartsNodes(t *testing.T) {
+	ctx := openBrowser(t)
+	check(t, chromedp.Do(ctx, chromedp.Navigate(privateDevnet(t))))
+	const fates = `[...all("#fates dd")].map(n => +n.textContent)`
+	for _, step := range []string{
+		fates + `[1] > 0`,
+		click(`#mode [value=power]`), click(`.node.relay`), click(`.node.builder`),
+		`all(".node.down").length == 2 && !all("#halted")[0].hidden && all("#pending-title")[0].textContent.includes("no builder")`,
+		// The other relays go on accepting, with no builder to pass anything to.
+		fates + `[2] >= 8 && (window.accepted = ` + fates + `[0]) > 0`,
+		click(`#down button`), `all(".node.down").length == 1`, click(`.node.down`),
+		`all(".node.unready").length == 0`,
+		fates + `[1] >= window.accepted && ` + fates + `[3] == 0 && all("#wait .excused").length > 0`,
+	} {
+		await(ctx, t, step)
+	}
+}
+
+// click is a condition that clicks an element, once there is one.
+func click(selector string) string {
+	return `all("` + selector + `")[0]?.dispatchEvent(new MouseEvent("click", {bubbles: true, cancelable: true})) !== undefined`
+}
+
+// privateDevnet starts a devnet that a test may break, and returns the address of its page.
+func privateDevnet(t *testing.T) string {
+	log, err := os.Create(filepath.Join(t.TempDir(), "devnet.log"))
+	check(t, err)
+	defer log.Close()
+	cmd := exec.Command(devnet.program, "devnet", "--relays", "3", "--builders", "1", "--prover", "free", "--block-interval", "1s", "--traffic", "0")
+	cmd.Stdout, cmd.Stderr = log, log
+	process, err := launch.Start(cmd)
+	check(t, err)
+	t.Cleanup(func() { process.Stop(patience) })
+	page, err := awaitPage(process, log.Name())
+	check(t, err)
+	return page
 }

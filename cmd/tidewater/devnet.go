@@ -20,7 +20,7 @@ type devnetCmd struct {
 	For         time.Duration `placeholder:"DURATION" help:"Stop this long after the nodes are ready; by default, at Ctrl-C."`
 	Dir         string        `placeholder:"DIR" help:"Keep genesis.json, endpoints.json, and the nodes' logs and disks here."`
 	Port        int           `placeholder:"N" help:"The first port, two for each node; by default, free ones are found."`
-	Page        string        `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"Where to serve the live page; by default, at a free port."`
+	Page        string        `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"Where to serve the live page; by default, at a free port. Whoever reaches it can kill nodes."`
 	AllowOrigin []string      `placeholder:"ORIGIN" help:"Let the pages of these origins call the nodes, or * for all."`
 
 	Traffic       float64       `default:"40" placeholder:"N" help:"Items a second to send, or 0 for none (${default})."`

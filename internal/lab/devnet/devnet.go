@@ -13,7 +13,6 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -62,14 +61,6 @@ type devnet struct {
 	nodes   []*node
 	// printing is held to print, since nodes end and items travel on goroutines of their own.
 	printing sync.Mutex
-}
-
-type node struct {
-	name    string
-	api     *client.Node
-	log     string
-	cmd     *exec.Cmd
-	process *launch.Process
 }
 
 // Run runs a devnet, and leaves nothing running when it returns.
@@ -167,11 +158,11 @@ func (d *devnet) start(ctx context.Context) error {
 	defer cancel()
 	for _, n := range d.nodes {
 		switch {
-		case n.process.AwaitReady(patience, n.api) || ctx.Err() != nil:
+		case n.latest().AwaitReady(patience, n.api) || ctx.Err() != nil:
 		case patience.Err() != nil:
 			return fmt.Errorf("%s was not ready after %v: %w", n.name, readyPatience, n.api.Ready(ctx))
 		default:
-			return fmt.Errorf("%s ended: %s", n.name, launch.LastWords(n.process, n.log))
+			return fmt.Errorf("%s ended: %s", n.name, launch.LastWords(n.latest(), n.log))
 		}
 	}
 	return nil
@@ -184,22 +175,17 @@ func (d *devnet) startNode(id genesis.Node, key genesis.Key) error {
 	if err := key.Save(base + ".key"); err != nil {
 		return err
 	}
-	log, err := os.Create(base + ".log")
-	if err != nil {
+	n := &node{name: name, api: client.NewNode(d.address(2*id), nil), log: base + ".log"}
+	n.command = []string{d.Program, role, "--genesis", d.path("genesis.json"), "--key", base + ".key",
+		"--dir", base, "--api", d.address(2 * id), "--cores", coresPerNode}
+	for _, origin := range d.Origins {
+		n.command = append(n.command, "--allow-origin", origin)
+	}
+	if err := n.Start(); err != nil {
 		return err
 	}
-	defer log.Close()
-	n := &node{name: name, api: client.NewNode(d.address(2*id), nil), log: log.Name()}
-	n.cmd = exec.Command(d.Program, role, "--genesis", d.path("genesis.json"), "--key", base+".key",
-		"--dir", base, "--api", d.address(2*id), "--cores", coresPerNode)
-	for _, origin := range d.Origins {
-		n.cmd.Args = append(n.cmd.Args, "--allow-origin", origin)
-	}
-	n.cmd.Stdout, n.cmd.Stderr = log, log
-	if n.process, err = launch.Start(n.cmd); err == nil {
-		d.nodes = append(d.nodes, n)
-	}
-	return err
+	d.nodes = append(d.nodes, n)
+	return nil
 }
 
 func (d *devnet) urls() (urls []string) {
@@ -230,7 +216,7 @@ func (d *devnet) announce() error {
 func (d *devnet) stop() {
 	var stopping sync.WaitGroup
 	for _, n := range d.nodes {
-		stopping.Go(func() { n.process.Stop(stopGrace) })
+		stopping.Go(n.retire)
 	}
 	stopping.Wait()
 }

@@ -11,7 +11,11 @@ import (
 
 // servePage serves the live page until stop is called.
 func (d *devnet) servePage(listener net.Listener) (stop func(), err error) {
-	page, err := live.New(d.genesis, d.urls())
+	var processes []live.Process
+	for _, n := range d.nodes {
+		processes = append(processes, n)
+	}
+	page, err := live.New(d.genesis, d.urls(), processes)
 	if err != nil {
 		return nil, err
 	}
@@ -20,7 +24,7 @@ func (d *devnet) servePage(listener net.Listener) (stop func(), err error) {
 	var running sync.WaitGroup
 	running.Go(func() { page.Run(ctx) })
 	running.Go(func() { _ = server.Serve(listener) }) // the network is of use without its page
-	d.say("\nWatch it live, and follow an item: http://%s/\n", listener.Addr())
+	d.say("\nWatch it live, follow an item, and kill a node: http://%s/\n", listener.Addr())
 	return func() {
 		cancel()
 		server.Close()

@@ -73,12 +73,14 @@ func (s *show) tell(format string, args ...any) {
 	s.say("%5.1fs  "+format, append([]any{time.Since(s.began).Seconds()}, args...)...)
 }
 
-// mourn says so if a node ends. The rest go on: killing one is a thing to try.
+// mourn says so whenever a node ends. The rest go on: killing one is a thing to try.
 func (s *show) mourn(ctx context.Context, n *node) {
-	select {
-	case <-n.process.Done():
-		s.tell("%s ended (%s). To start it again:\n        %v", n.name, launch.LastWords(n.process, n.log), n.cmd)
-	case <-ctx.Done():
+	var mourned *launch.Process
+	for wait.For(ctx, set.DefaultTick) {
+		if last := n.latest(); last != mourned && !n.Running() {
+			mourned = last
+			s.tell("%s ended (%s). Start it again from the page, or with:\n        %v", n.name, launch.LastWords(last, n.log), n)
+		}
 	}
 }
 

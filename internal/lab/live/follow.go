@@ -2,7 +2,6 @@ package live
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -38,12 +37,12 @@ func (p *Page) followItems(ctx context.Context) {
 	stop := func() {}
 	defer func() { stop() }()
 	for {
-		relay := rand.N(len(p.genesis.Relays))
+		var relay genesis.Node
 		select {
 		case <-ctx.Done():
 			return
 		case <-next:
-			next = time.After(showTime)
+			relay, next = p.anyRelay(), time.After(showTime)
 		case relay = <-p.requests:
 			next = nil
 		}

@@ -1,8 +1,9 @@
 // Package live serves the devnet's page: the overlay, one item on its way
-// through it, waits, bytes and batches.
+// through it, waits, bytes, what is pending, and batches. A visitor can look
+// items up, and kill and restart nodes.
 //
 // The page is an ordinary client of the nodes. All that it shows comes from
-// their public API, and all its times are taken on its own clock.
+// their public API, but for whether a process is running, and all its times are taken on its own clock.
 package live
 
 import (
@@ -39,6 +40,8 @@ type state struct {
 	Waits      []delay    `json:"waits"`
 	Rates      []rate     `json:"rates"`
 	Batches    []batchRow `json:"batches"`
+	Pending    *pending   `json:"pending"` // nil if no builder can say
+	Fates      fates      `json:"fates"`
 }
 
 // A Page watches one network. It is an http.Handler, and is empty until it is Run.
@@ -47,6 +50,7 @@ type Page struct {
 	genesis   *genesis.Genesis
 	transport *http.Transport
 	nodes     []*client.Node
+	processes []Process
 	wallet    *client.Wallet
 	requests  chan genesis.Node // relays at which a visitor wants to submit
 	opened    chan struct{}
@@ -54,11 +58,11 @@ type Page struct {
 	mu      sync.Mutex
 	state   state
 	probes  map[item.ID]*probe
-	covered int // items that the first builder has announced
+	covered []int // items that each builder has announced
 }
 
-// New returns the page of the network whose nodes have these base URLs, in the roster's order.
-func New(g *genesis.Genesis, urls []string) (*Page, error) {
+// New returns the page of the network whose nodes have these base URLs and processes, in the roster's order.
+func New(g *genesis.Genesis, urls []string, processes []Process) (*Page, error) {
 	var seed [32]byte
 	rand.Read(seed[:])
 	wallet, err := client.NewWallet(g, item.NewKey(seed))
@@ -66,7 +70,7 @@ func New(g *genesis.Genesis, urls []string) (*Page, error) {
 		return nil, err
 	}
 	p := &Page{
-		genesis: g, wallet: wallet, transport: &http.Transport{MaxIdleConnsPerHost: 8},
+		genesis: g, processes: processes, covered: make([]int, len(g.Builders)), wallet: wallet, transport: &http.Transport{MaxIdleConnsPerHost: 8},
 		requests: make(chan genesis.Node, 1), opened: make(chan struct{}, 1), probes: make(map[item.ID]*probe),
 		state: state{
 			Prover: g.Prover, ProofBytes: g.ProofSizes().Mean(), Chain: g.BlockInterval() > 0,
@@ -91,6 +95,9 @@ func New(g *genesis.Genesis, urls []string) (*Page, error) {
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("GET /state", p.getState)
 	mux.HandleFunc("POST /follow", p.postFollow)
+	mux.HandleFunc("GET /search", p.getSearch)
+	mux.HandleFunc("POST /kill", p.postKill)
+	mux.HandleFunc("POST /start", p.postStart)
 	p.Handler = http.NewCrossOriginProtection().Handler(mux)
 	return p, nil
 }

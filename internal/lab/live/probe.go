@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -25,11 +26,21 @@ const (
 type delay struct {
 	At item.Time `json:"at_ms"`
 	Ms int64     `json:"ms"`
+	// Excused means that the relay or the builder was away meanwhile, which restarts promise 3's clock.
+	Excused bool `json:"excused"`
 }
 
 func (d delay) time() item.Time { return d.At }
 
+// fates counts the probes that relays accepted, and how they ended.
+type fates struct {
+	Accepted int `json:"accepted"`
+	Arrived  int `json:"arrived"` // included, or if there is no chain, covered at a builder
+	Expired  int `json:"expired"`
+}
+
 type probe struct {
+	relay   genesis.Node
 	sent    item.Time
 	covered []bool // by builder
 }
@@ -43,9 +54,21 @@ type batchRow struct {
 func (p *Page) sendProbes(ctx context.Context) {
 	var probes sync.WaitGroup
 	for wait.For(ctx, rand.N(2*probeGap)) {
-		probes.Go(func() { p.probe(ctx, p.nodes[rand.N(len(p.genesis.Relays))]) })
+		probes.Go(func() { p.probe(ctx, p.anyRelay()) })
 	}
 	probes.Wait()
+}
+
+// anyRelay draws a relay that is ready, if there is one.
+func (p *Page) anyRelay() (relay genesis.Node) {
+	p.update(func(s *state) {
+		for _, relay = range rand.Perm(len(p.genesis.Relays)) {
+			if s.Nodes[relay].Ready {
+				return
+			}
+		}
+	})
+	return relay
 }
 
 // newItem makes an item of the usual 300 bytes.
@@ -54,21 +77,26 @@ func (p *Page) newItem() (client.Submission, error) {
 }
 
 // probe sends one item. If it is accepted, every builder yields exactly one wait for it.
-func (p *Page) probe(ctx context.Context, relay *client.Node) {
+func (p *Page) probe(ctx context.Context, relay genesis.Node) {
 	s, err := p.newItem()
 	if err != nil {
 		return
 	}
-	id, pending := s.Body.ID(), &probe{sent: now(), covered: make([]bool, len(p.genesis.Builders))}
+	id, pending := s.Body.ID(), &probe{relay: relay, sent: now(), covered: make([]bool, len(p.genesis.Builders))}
 	p.update(func(*state) { p.probes[id] = pending })
 	defer p.update(func(*state) { delete(p.probes, id) })
 
-	ctx, cancel := context.WithTimeout(ctx, giveUp)
+	patience, cancel := context.WithTimeout(ctx, giveUp)
 	defer cancel()
-	if _, err := relay.Submit(ctx, s.Body, s.Proof); err != nil {
+	story, err := p.nodes[relay].Submit(patience, s.Body, s.Proof)
+	if err != nil {
 		return
 	}
-	<-ctx.Done()
+	p.update(func(s *state) { s.Fates.Accepted++ })
+	var tracing sync.WaitGroup
+	defer tracing.Wait()
+	tracing.Go(func() { p.trace(ctx, story) })
+	<-patience.Done()
 	p.update(func(s *state) {
 		for builder := range pending.covered {
 			pending.end(s, builder)
@@ -76,10 +104,31 @@ func (p *Page) probe(ctx context.Context, relay *client.Node) {
 	})
 }
 
+// trace counts an accepted item's fate, by a builder's word and not its relay's.
+func (p *Page) trace(ctx context.Context, accepted client.Story) {
+	for wait.For(ctx, surveyInterval) {
+		id, ok := p.readyBuilder()
+		if !ok {
+			continue
+		}
+		story, err := p.nodes[id].Story(ctx, accepted.ID)
+		switch {
+		case err == nil && (story.State == client.StateIncluded || p.genesis.BlockInterval() == 0):
+			p.update(func(s *state) { s.Fates.Arrived++ })
+			return
+		case now().Sub(accepted.Expiry) > giveUp && (err == nil || client.AsProblem(err) != nil && !client.AsProblem(err).Refused()):
+			p.update(func(s *state) { s.Fates.Expired++ })
+			return
+		}
+	}
+}
+
 func (pr *probe) end(s *state, builder int) {
 	if !pr.covered[builder] {
 		pr.covered[builder] = true
-		s.Waits = recent(s.Waits, delay{At: now(), Ms: int64(now() - pr.sent)})
+		id := len(s.Nodes) - len(pr.covered) + builder
+		excused := s.Nodes[pr.relay].awaySince(pr.sent) || s.Nodes[id].awaySince(pr.sent)
+		s.Waits = recent(s.Waits, delay{At: now(), Ms: int64(now() - pr.sent), Excused: excused})
 	}
 }
 
@@ -93,9 +142,7 @@ func (p *Page) watchBuilder(ctx context.Context, builder int) {
 func (p *Page) note(s *state, builder int, node *client.Node, event client.Event) {
 	if event.Covered != nil {
 		for _, segment := range event.Covered.Segments {
-			if builder == 0 {
-				p.covered += len(segment.Items)
-			}
+			p.covered[builder] += len(segment.Items)
 			for _, id := range segment.Items {
 				if pending := p.probes[id]; pending != nil {
 					pending.end(s, builder)

@@ -3,6 +3,7 @@ package live
 import (
 	"bytes"
 	"context"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -25,7 +26,11 @@ type node struct {
 	Shard int            `json:"shard"` // a relay's
 	URL   string         `json:"url"`
 	Ready bool           `json:"ready"`
+	Down  bool           `json:"down"` // it has no process
 	Peers []genesis.Node `json:"peers"`
+
+	away     bool
+	returned item.Time
 }
 
 type rate struct {
@@ -39,7 +44,7 @@ func (r rate) time() item.Time { return r.At }
 // A reading is the network's counters at one moment.
 type reading struct {
 	at      item.Time
-	covered int
+	covered []int     // by builder
 	bytesIn []float64 // by relay; 0 if it didn't answer
 }
 
@@ -48,14 +53,15 @@ func (p *Page) survey(ctx context.Context) {
 	var readings []reading
 	for ok := true; ok; ok = wait.For(ctx, surveyInterval) {
 		r := reading{at: now(), bytesIn: make([]float64, len(p.genesis.Relays))}
-		p.update(func(*state) { r.covered = p.covered })
+		p.update(func(*state) { r.covered = slices.Clone(p.covered) })
 		var visits sync.WaitGroup
 		for id := range p.nodes {
 			visits.Go(func() { p.visit(ctx, id, &r) })
 		}
 		visits.Wait()
+		p.listPending(ctx)
 		if readings = append(readings, r); len(readings) > smoothing {
-			p.update(func(s *state) { s.Rates = recent(s.Rates, rateBetween(readings[0], r)) })
+			p.update(func(s *state) { s.Rates = recent(s.Rates, rateBetween(readings[0], r, s.Nodes[len(r.bytesIn):])) })
 			readings = readings[1:]
 		}
 	}
@@ -69,7 +75,10 @@ func (p *Page) visit(ctx context.Context, id genesis.Node, r *reading) {
 	for _, link := range status.Links {
 		peers = append(peers, link.Peer)
 	}
-	p.update(func(s *state) { s.Nodes[id].Ready, s.Nodes[id].Peers = status.Ready, peers })
+	p.update(func(s *state) {
+		s.Nodes[id].observe(p.processes[id].Running(), status.Ready)
+		s.Nodes[id].Peers = peers
+	})
 	if p.genesis.IsRelay(id) {
 		metrics, _ := p.nodes[id].Metrics(ctx)
 		_, rest, _ := bytes.Cut(metrics, []byte("\ntidewater_peer_socket_bytes_total{direction=\"in\"} "))
@@ -78,8 +87,8 @@ func (p *Page) visit(ctx context.Context, id genesis.Node, r *reading) {
 	}
 }
 
-// rateBetween leaves out relays that were down at either end, or restarted in between.
-func rateBetween(from, to reading) rate {
+// rateBetween leaves out nodes that were down at either end, or restarted in between.
+func rateBetween(from, to reading, builders []node) rate {
 	seconds := to.at.Sub(from.at).Seconds()
 	var total, relays float64
 	for i, before := range from.bytesIn {
@@ -87,5 +96,9 @@ func rateBetween(from, to reading) rate {
 			total, relays = total+after-before, relays+1
 		}
 	}
-	return rate{At: to.at, Items: float64(to.covered-from.covered) / seconds, RelayIn: total / max(relays, 1) / seconds}
+	items := 0
+	if b := slices.IndexFunc(builders, func(n node) bool { return !n.awaySince(from.at) }); b >= 0 {
+		items = to.covered[b] - from.covered[b]
+	}
+	return rate{At: to.at, Items: float64(items) / seconds, RelayIn: total / max(relays, 1) / seconds}
 }

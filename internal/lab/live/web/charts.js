@@ -37,7 +37,7 @@ export function drawWaits({ waits, now_ms }) {
   for (const wait of waits) {
     const ticks = wait.ms / TICK_MS;
     const cx = x(Math.max(SECONDS[0], (wait.at_ms - now_ms) / 1000));
-    add("circle", { cx, cy: y(Math.min(ticks, TOP_TICKS)), r: 2.2, class: ticks > PROMISED_TICKS ? "dot late" : "dot" });
+    add("circle", { cx, cy: y(Math.min(ticks, TOP_TICKS)), r: 2.2, class: wait.excused ? "dot excused" : ticks > PROMISED_TICKS ? "dot late" : "dot" });
   }
 }
 

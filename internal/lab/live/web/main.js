@@ -2,6 +2,7 @@
 
 import { byID, html, TICK_MS } from "./draw.js";
 import { drawBytes, drawSpread, drawWaits } from "./charts.js";
+import { drawPending, hashLink } from "./items.js";
 import { createOverlay, shardCount } from "./overlay.js";
 
 const POLL_MS = 200;
@@ -19,15 +20,38 @@ function drawHeader({ nodes, prover, rates, waits }) {
   byID("about").textContent =
     `${ofRole(nodes, "relay").length} relays${shards} and ${ofRole(nodes, "builder").length} builders · ` +
     `${TICK_MS} ms ticks · stand-in prover, profile “${prover}”`;
-  const sorted = waits.map((w) => w.ms).sort((a, b) => a - b);
+  const sorted = waits.filter((w) => !w.excused).map((w) => w.ms).sort((a, b) => a - b);
   const figures = {
     "Nodes ready": `${nodes.filter((n) => n.ready).length} of ${nodes.length}`,
     "Items covered": rates.length ? `${count(rates.at(-1).items_per_s)}/s` : "–",
     "Median wait": sorted.length ? ticks(sorted[sorted.length >> 1]) : "–",
     "Worst in the last minute": sorted.length ? ticks(sorted.at(-1)) : "–",
   };
-  byID("figures").replaceChildren(
+  drawFigures("figures", figures);
+}
+
+function drawFigures(id, figures) {
+  byID(id).replaceChildren(
     ...Object.entries(figures).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value))));
+}
+
+function drawFates({ fates: { accepted, arrived, expired }, chain, nodes }) {
+  drawFigures("fates", {
+    "Accepted": count(accepted),
+    [chain ? "Included" : "Covered"]: count(arrived),
+    "On their way": count(accepted - arrived - expired),
+    "Expired": count(expired),
+  });
+  const builders = ofRole(nodes, "builder");
+  byID("halted").hidden = !chain || 3 * builders.filter((n) => !n.down).length > 2 * builders.length;
+}
+
+function drawDown({ nodes }) {
+  byID("down").replaceChildren(...nodes.filter((n) => n.down).map((node) => {
+    const button = html("button", { type: "button", class: "small" }, `Restart ${node.role} ${node.index}`);
+    button.onclick = () => post(`start?node=${node.id}`);
+    return button;
+  }));
 }
 
 function drawStory({ nodes, followed, chain }) {
@@ -37,8 +61,7 @@ function drawStory({ nodes, followed, chain }) {
   } else if (followed.error) {
     byID("item").textContent = `Relay ${followed.relay} did not accept the item: ${followed.error}`;
   } else {
-    const link = html("a", { href: `${nodes[followed.relay].url}/v1/items/${followed.id}` }, html("code", {}, `${followed.id.slice(0, 16)}…`));
-    byID("item").replaceChildren("Item ", link, ` was signed, proven and sent to relay ${followed.relay}.`);
+    byID("item").replaceChildren("Item ", hashLink(followed.id, 16), ` was signed, proven and sent to relay ${followed.relay}.`);
   }
 
   const reach = (role) => {
@@ -76,17 +99,29 @@ function whenChanged(select, draw) {
 }
 
 const parts = [
-  drawHeader, drawWaits, drawBytes,
+  drawHeader, drawWaits, drawBytes, drawFates, drawPending,
+  whenChanged((s) => s.nodes.map((n) => n.down), drawDown),
   whenChanged((s) => s.batches, drawBatches),
   whenChanged((s) => s.followed, (s) => { drawStory(s); drawSpread(carriers(s), s.followed); }),
 ];
-const submitAt = (relay) => fetch(`follow?relay=${relay}`, { method: "POST" });
-let updateOverlay;
+const post = (path) => fetch(path, { method: "POST" });
+let latest, updateOverlay;
+
+function clicked(id) {
+  const node = latest.nodes[id];
+  if (byID("mode").elements.mode.value === "power") post(`${node.down ? "start" : "kill"}?node=${id}`);
+  else if (node.role === "relay") post(`follow?relay=${id}`);
+}
+
+byID("submit").onclick = () => {
+  const ready = ofRole(latest.nodes, "relay").filter((n) => n.ready);
+  post(`follow?relay=${ready[Math.floor(Math.random() * ready.length)]?.id ?? 0}`);
+};
 
 function draw(state) {
-  updateOverlay ??= createOverlay(state.nodes, submitAt);
+  latest = state;
+  updateOverlay ??= createOverlay(state.nodes, clicked);
   updateOverlay(state.nodes, state.followed);
-  byID("submit").onclick = () => submitAt(Math.floor(Math.random() * ofRole(state.nodes, "relay").length));
   for (const part of parts) part(state);
 }
 

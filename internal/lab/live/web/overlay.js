@@ -37,13 +37,13 @@ function createShard({ x, y, rx, ry }, shard, size) {
 
 // createOverlay draws the nodes once, so that they keep focus and take clicks
 // while their links and colours change. It returns the function that updates them.
-export function createOverlay(nodes, submitAt) {
+export function createOverlay(nodes, clicked) {
   const shards = ellipses(shardCount(nodes));
   const spots = place(nodes, shards);
   const size = Math.max(5, Math.min(18, 600 / nodes.length, shards[0].ry / 3));
   const outlines = shards.length > 1 ? shards.map((ellipse, shard) => createShard(ellipse, shard, size)) : [];
   const links = svg("g");
-  const shapes = nodes.map((node) => createNode(node, spots.get(node.id), size, submitAt));
+  const shapes = nodes.map((node) => createNode(node, spots.get(node.id), size, clicked));
   byID("overlay").replaceChildren(svg("g", {}, ...outlines, links), ...shapes);
 
   const swatches = TICK_COLOURS.map(([ticks, colour]) => html("b", { style: `background: ${colour}` }, ticks));
@@ -56,23 +56,22 @@ export function createOverlay(nodes, submitAt) {
       shapes[i].classList.toggle("reached", node.id in reached);
       shapes[i].classList.toggle("origin", node.id === followed?.relay);
       shapes[i].classList.toggle("unready", !node.ready);
-      shapes[i].firstChild.style.fill = node.id in reached ? tickColour(reached[node.id]) : "";
+      shapes[i].classList.toggle("down", node.down);
+      shapes[i].firstChild.style.fill = node.id in reached && !node.down ? tickColour(reached[node.id]) : "";
     });
   };
 }
 
-function createNode(node, { x, y }, size, submitAt) {
+function createNode(node, { x, y }, size, clicked) {
   const shape = node.role === "relay"
     ? svg("circle", { class: "shape", r: size })
     : svg("rect", { class: "shape", x: -size, y: -size, width: 2 * size, height: 2 * size, rx: 4 });
   const group = svg("g", { class: `node ${node.role}`, transform: `translate(${x} ${y})` },
     shape, svg("text", {}, size < 10 ? "" : node.index), svg("title", {}, `${node.role} ${node.index} at ${node.url}`));
-  if (node.role === "relay") {
-    group.setAttribute("tabindex", 0);
-    group.setAttribute("role", "button");
-    group.onclick = () => submitAt(node.id);
-    group.onkeydown = (event) => event.key === "Enter" && submitAt(node.id);
-  }
+  group.setAttribute("tabindex", 0);
+  group.setAttribute("role", "button");
+  group.onclick = () => clicked(node.id);
+  group.onkeydown = (event) => event.key === "Enter" && clicked(node.id);
   return group;
 }
 

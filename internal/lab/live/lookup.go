@@ -1,0 +1,84 @@
+package live
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// shownItems is how many items a list has.
+const shownItems = 7
+
+// pending is the oldest part of one builder's pool.
+type pending struct {
+	Builder genesis.Node      `json:"builder"`
+	Total   int               `json:"total"`
+	Items   []client.PoolItem `json:"items"`
+}
+
+// found is what one node knows of an item, or of a sender's latest items.
+type found struct {
+	Node    genesis.Node   `json:"node"`
+	Stories []client.Story `json:"stories"`
+}
+
+// readyBuilder returns the first builder that was ready at the last survey.
+func (p *Page) readyBuilder() (id genesis.Node, ok bool) {
+	p.update(func(s *state) {
+		id = slices.IndexFunc(s.Nodes, func(n node) bool { return n.Ready && !p.genesis.IsRelay(n.ID) })
+	})
+	return id, id >= 0
+}
+
+func (p *Page) listPending(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, surveyInterval)
+	defer cancel()
+	var list *pending
+	if id, ok := p.readyBuilder(); ok {
+		if page, err := p.nodes[id].Pool(ctx, "", shownItems); err == nil {
+			list = &pending{Builder: id, Total: len(page.Items), Items: page.Items[:min(len(page.Items), shownItems)]}
+			if status, err := p.nodes[id].Status(ctx); err == nil {
+				list.Total = max(list.Total, status.Items)
+			}
+		}
+	}
+	p.update(func(s *state) { s.Pending = list })
+}
+
+func (p *Page) getSearch(w http.ResponseWriter, r *http.Request) {
+	var hash item.Hash
+	if err := hash.UnmarshalText([]byte(r.URL.Query().Get("q"))); err != nil {
+		http.Error(w, "An item's ID, or a sender, is 64 hexadecimal digits.", http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), giveUp)
+	defer cancel()
+	result := p.search(ctx, hash)
+	if len(result.Stories) == 0 {
+		http.Error(w, "No running node knows such an item, and no builder has included one of such a sender.", http.StatusNotFound)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(result) // a failure means that the browser has gone
+}
+
+// search asks the builders first, who also tell an item's contents. Only its own
+// relay knows an item that has yet to reach them, or that has expired.
+func (p *Page) search(ctx context.Context, hash item.Hash) found {
+	for id, n := range slices.Backward(p.nodes) {
+		if story, err := n.Story(ctx, item.ID(hash)); err == nil {
+			return found{id, []client.Story{story}}
+		}
+	}
+	id, ok := p.readyBuilder()
+	if !ok {
+		return found{}
+	}
+	page, _ := p.nodes[id].Included(ctx, client.From(hash), "", shownItems) // empty if it can't say
+	return found{id, page.Items}
+}
