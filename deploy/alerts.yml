@@ -76,6 +76,13 @@ groups:
         annotations:
           summary: The node has under half of the healthy peers that it had.
 
+      - alert: TidewaterNoBuilder
+        expr: tidewater_healthy_peers{use="builder"} == 0 and on (job, instance) tidewater_ready{role="relay"}
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The relay has no healthy link to a builder, so its items depend on other relays.
+
       - alert: TidewaterProverBehind
         expr: rate(tidewater_ticks_skipped_total[5m]) / rate(tidewater_ticks_total[5m]) > 0.02
         for: 5m
@@ -99,6 +106,7 @@ groups:
         annotations:
           summary: Over 1% of acknowledgements take longer than a tick.
 
+      # The bound for one mesh at 20,000 items a second. For that load in 16 shards with a fan-in of 4, it is 4e6.
       - alert: TidewaterTrafficHigh
         expr: rate(tidewater_peer_socket_bytes_total{direction="in"}[5m]) > 13e6 and on (job, instance) tidewater_ready{role="relay"}
         for: 5m

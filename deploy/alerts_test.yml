@@ -255,3 +255,18 @@ tests:
           - exp_labels: {severity: ticket, job: tidewater, held: upload}
             exp_annotations:
               summary: The API is at a limit, and cuts clients off to serve others.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidewater_healthy_peers{use="builder",job="tidewater",instance="r"}', values: 1x5 0 1x3 0x20}
+      - {series: 'tidewater_ready{role="relay",job="tidewater",instance="r"}', values: 1x30}
+      - {series: 'tidewater_healthy_peers{use="builder",job="tidewater",instance="b"}', values: 0x30}
+      - {series: 'tidewater_ready{role="builder",job="tidewater",instance="b"}', values: 1x30}
+    alert_rule_test:
+      - {alertname: TidewaterNoBuilder, eval_time: 9m}
+      - alertname: TidewaterNoBuilder
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater, instance: r, use: builder}
+            exp_annotations:
+              summary: The relay has no healthy link to a builder, so its items depend on other relays.

@@ -138,8 +138,14 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		emit(gauge, "chain_batches_missing", "Finalized batches that a builder should serve, and lacks.", nil, float64(c.Missing))
 	}
 	peers := map[string]int{"healthy": 0} // alerts need this series most when it is 0
+	uses := map[string]int{"input": 0, "standby": 0, "builder": 0}
 	for _, link := range s.Links {
-		peers[link.State]++
+		if peers[link.State]++; link.State == "healthy" {
+			uses[link.Use]++
+		}
+	}
+	for use, n := range uses {
+		emit(gauge, "healthy_peers", "Healthy links: to relays whose proofs are taken, to those that stand by, and to builders.", prometheus.Labels{"use": use}, float64(n))
 	}
 	for state, n := range peers {
 		emit(gauge, "peers", "Links, by their state.", prometheus.Labels{"state": state}, float64(n))
