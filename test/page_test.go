@@ -64,7 +64,7 @@ func TestAVisitorLooksUpAPendingItemAndItsSender(t *testing.T) {
 	ctx := openBrowser(t)
 	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.page)))
 	await(ctx, t, click(`#pending a`))
-	await(ctx, t, `/included at height.*Amount, fee.*Payload/.test(all("#found")[0].textContent)`)
+	await(ctx, t, `/included at height.*with a fee of.*Payload/.test(all("#found")[0].textContent)`)
 	await(ctx, t, click(`#found a[title]`))
 	await(ctx, t, `all("#found td a").length > 0`)
 	for query, want := range map[string]string{"5f": "64 hexadecimal digits", strings.Repeat("5f", 32): "No running node knows"} {

@@ -37,6 +37,7 @@ type show struct {
 
 	narrated                  sync.Map // item.ID -> when it was sent
 	accepted, covered, sealed atomic.Int64
+	finalized                 uint64 // the last height told; a restarted builder announces earlier ones again
 }
 
 func (d *devnet) show(ctx context.Context) error {
@@ -138,11 +139,14 @@ func (s *show) noteCovered(builder *node, covered *client.Covered) {
 }
 
 func (s *show) noteBatch(builder *node, b *client.Batch) {
-	s.sealed.Add(int64(b.Items))
 	verb := "sealed"
 	if b.Final {
-		verb = "sealed and finalized"
+		if b.Height <= s.finalized {
+			return
+		}
+		s.finalized, verb = b.Height, "sealed and finalized"
 	}
+	s.sealed.Add(int64(b.Items))
 	if b.Items > 0 {
 		s.tell("batch %d %s: %d items under one proof, at %s/v1/batches/%d", b.Height, verb, b.Items, builder.api.URL(), b.Height)
 	}

@@ -24,7 +24,7 @@ export function hashLink(hash, digits = 8) {
 
 export function drawPending({ pending, now_ms, nodes: all }) {
   nodes = all;
-  if (byID("pending").matches(":hover, :focus-within")) return;
+  if (byID("pending").matches(":hover, :has(:focus-visible)")) return;
   byID("pending-title").textContent = pending ? `Pending at ${nameOf(pending.builder)}: ${pending.total}` : "Pending: no builder is ready";
   byID("pending").replaceChildren(...(pending?.items ?? []).map((it) =>
     row([hashLink(it.id), hashLink(it.sender), it.fee, `in ${Math.max(0, Math.round((it.expiry_ms - now_ms) / 1000))} s`])));
@@ -38,7 +38,7 @@ function describe(story, node) {
     ...(item && {
       "Sender": hashLink(item.sender, 16),
       [item.kind === 1 ? "Recipient" : "Blob root"]: html("code", {}, item.target),
-      "Amount, fee": `${item.amount}, ${item.fee}`,
+      "Amount": `${item.amount}, with a fee of ${item.fee}`,
       "Nonce": item.nonce,
       "Payload": html("code", {}, `${item.payload.length / 2} B ${item.payload}`),
     }),
