@@ -44,7 +44,7 @@ func (b *Batch) encode(w *codec.Writer) {
 	var last set.Tick
 	for _, p := range b.Parts {
 		w.Name(p.Name, &last)
-		w.Uint(uint64(p.Demand))
+		w.TermAndDemand(p.Term, p.Demand)
 		w.Count(len(p.Entries))
 		for i := range p.Entries {
 			e := &p.Entries[i]
@@ -100,7 +100,7 @@ func (b *Batch) UnmarshalBinary(file []byte) error {
 	for i := 0; i < len(read.Parts) && r.OK(); i++ {
 		p := &read.Parts[i]
 		p.Name = r.Name(&last, anyNetwork.Origins)
-		p.Demand = r.Demand()
+		p.Term, p.Demand = r.TermAndDemand()
 		p.Entries = make([]Entry, r.Count("entries", anyNetwork.Items, minEntryBytes))
 		for j := range p.Entries {
 			p.Entries[j] = decodeEntry(&r)

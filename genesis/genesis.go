@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/item"
@@ -29,15 +30,19 @@ const (
 // Delivery is how long the network has to bring an accepted item to every builder.
 const Delivery set.Ticks = 6
 
-// Member is what the network knows about one node.
+// Member is what the network knows about one node. The zero value is a spare seat.
 type Member struct {
-	Address      string    `json:"address"`                 // host:port for peers
-	MemberKey    item.Hash `json:"member_key"`              // SHA-256 of its PublicKey
+	Address      string    `json:"address,omitempty"`       // host:port for peers
+	MemberKey    item.Hash `json:"member_key,omitzero"`     // SHA-256 of its PublicKey
 	ValidatorKey []byte    `json:"validator_key,omitempty"` // builders: ML-DSA-65
 }
 
+// Vacant reports whether nobody has the seat.
+func (m *Member) Vacant() bool { return m.MemberKey == item.Hash{} }
+
 // Genesis is the same at every node of a network, except that addresses may
-// differ. It must not be changed once it is in use.
+// differ. It must not be changed once it is in use. It fixes the number of seats, and
+// names those who have them first; the chain records who has them later.
 type Genesis struct {
 	Name           string `json:"name"`
 	Seed           uint64 `json:"seed,string"` // draws the overlay and the phases; a string, since JavaScript would round a number
@@ -103,6 +108,8 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("relays: %d, want 1 to %d", relays, set.MaxOrigins)
 	case builders < 1 || builders > 2*relays:
 		return fmt.Errorf("builders: %d, want 1 to %d, since a relay feeds at most two", builders, 2*relays)
+	case !slices.ContainsFunc(g.Builders, func(m Member) bool { return !m.Vacant() }):
+		return fmt.Errorf("builders: all %d seats are spare", builders)
 	case g.RatedItemsPerS < 1:
 		return fmt.Errorf("rated_items_per_s: %d, want at least 1", g.RatedItemsPerS)
 	case g.BlockIntervalMs < 0:
@@ -127,6 +134,9 @@ func (g *Genesis) checkKeys() error {
 	owners := make(map[key]Node, 2*g.Nodes())
 	for n := range g.Nodes() {
 		m := g.Member(n)
+		if m.Vacant() {
+			continue
+		}
 		keys := []key{{"member_key", string(m.MemberKey[:])}}
 		if !g.IsRelay(n) {
 			keys = append(keys, key{"validator_key", string(m.ValidatorKey)})
@@ -141,7 +151,8 @@ func (g *Genesis) checkKeys() error {
 	return nil
 }
 
-// Network hashes everything but the addresses, so that a node can move. It
+// Network hashes everything but the addresses, so that a node can move. The first members are
+// in it, since all later ones are checked from them; no later change is. It
 // reads the whole roster: call it once and keep the result.
 func (g *Genesis) Network() item.Network {
 	h := sha256.New()
@@ -170,7 +181,7 @@ func (g *Genesis) Network() item.Network {
 	return item.Network(h.Sum(nil))
 }
 
-// Nodes counts the relays and the builders.
+// Nodes counts the seats of relays and of builders.
 func (g *Genesis) Nodes() int { return len(g.Relays) + len(g.Builders) }
 
 // IsRelay tells a relay from a builder.

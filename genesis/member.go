@@ -22,6 +22,7 @@ const (
 	ContextDial    Context = "tidewater/link/dial"
 	ContextAnswer  Context = "tidewater/link/answer"
 	ContextSegment Context = "tidewater/segment"
+	ContextRoster  Context = "tidewater/roster"
 )
 
 // A PublicKey is a member's. The roster has only its hash, which keeps the genesis

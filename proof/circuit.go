@@ -21,7 +21,8 @@ func (c *circuit) inputs() int {
 	if c.Own == nil {
 		return len(c.Inputs)
 	}
-	return len(c.Inputs) + len(c.Own.Parts)
+	titles := min(int(c.Own.Segment.Term()), 1) // see Titles
+	return len(c.Inputs) + len(c.Own.Parts) + titles
 }
 
 func (c *circuit) run() error {
@@ -91,7 +92,7 @@ func (c *circuit) checkOwn() error {
 		return fmt.Errorf("%w: %d items, at most %d", ErrCeiling, len(ids), c.genesis.SegmentCeiling())
 	case name.Shard >= c.genesis.ShardCount() || !c.genesis.IsRelay(origin):
 		return fmt.Errorf("%w: %v", ErrNotOrigin, segment.Name())
-	case segment.IsStub() || set.Digest(name, segment.Demand(), ids) != segment.Digest():
+	case segment.IsStub() || set.Digest(name, segment.Term(), segment.Demand(), ids) != segment.Digest():
 		return fmt.Errorf("%w: %v holds other items than were proven", ErrUnproven, name)
 	case segment.Expiry() > c.genesis.Tick().Horizon(name.Tick):
 		return fmt.Errorf("%w: %v expires at %d, at most %d", ErrHorizon, name, segment.Expiry(), c.genesis.Tick().Horizon(name.Tick))

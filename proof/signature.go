@@ -39,17 +39,47 @@ func signed(network item.Network, s *set.Segment) []byte {
 // and convince only a simulated prover. That charges for them as for real ones.
 func (s *StandIn) SimulatedSigner(relay genesis.Node) Signer {
 	return func(segment *set.Segment) Signature {
-		token := sha256.Sum256(append(signed(s.network, segment), s.genesis.Relays[relay].MemberKey[:]...))
+		key := s.title(relay, segment.Term())
+		token := sha256.Sum256(append(signed(s.network, segment), key[:]...))
 		return Signature{Bytes: token[:]}
 	}
 }
 
+// Titles returns the member key to which the chain gave a relay's seat for a term
+// after the first, or zeros. It must go by nothing but commits that it has verified.
+//
+// A title stays true for ever, so the relation needs no roster, and provers that have heard
+// of more or fewer changes agree on every proof. That a term has ended is for nodes to
+// see. A real system would prove a title once, from the commits, and take that proof
+// as one more input of each fold; the stand-in looks it up, and charges for the input.
+type Titles func(relay genesis.Node, term set.Term) item.Hash
+
+// WithTitles returns a prover that can also add the segments of relays that are not in genesis.
+func (s *StandIn) WithTitles(titles Titles) *StandIn {
+	with := *s
+	with.titles = titles
+	return &with
+}
+
+func (s *StandIn) title(relay genesis.Node, term set.Term) item.Hash {
+	switch {
+	case term == 0:
+		return s.genesis.Relays[relay].MemberKey
+	case s.titles == nil:
+		return item.Hash{}
+	}
+	return s.titles(relay, term)
+}
+
 func (s *StandIn) signedBy(relay genesis.Node, own *Own) bool {
-	signature := own.Signature
+	signature, key := own.Signature, s.title(relay, own.Segment.Term())
+	if key == (item.Hash{}) {
+		return false
+	}
 	if s.simulated {
 		return bytes.Equal(signature.Bytes, s.SimulatedSigner(relay)(own.Segment).Bytes)
 	}
-	return signature.Key != nil && signature.Key.Hash() == s.genesis.Relays[relay].MemberKey &&
+	return signature.Key != nil && signature.Key.Hash() == key &&
 		signature.Key.Verify(genesis.ContextSegment, signed(s.network, own.Segment), signature.Bytes)
 }
 

@@ -28,6 +28,7 @@ type StandIn struct {
 	charged *atomic.Int64
 	space   Proof // where to make a proof, if not in new memory
 
+	titles    Titles // nil if it knows only of genesis
 	simulated bool
 }
 

@@ -18,7 +18,7 @@ func Pack(segments []*Segment, cadence Cadence) {
 	}
 	places := make(map[class][]int)
 	for i, s := range segments {
-		c := class{tick: s.tick}
+		c := class{tick: s.Name().Tick}
 		if !s.IsStub() {
 			c.lifetimeBits = bits.Len64(uint64(s.expiry - cadence.Start(c.tick)))
 		}

@@ -44,11 +44,20 @@ func (n Name) Compare(m Name) int {
 	return cmp.Or(n.Row().Compare(m.Row()), cmp.Compare(n.Origin, m.Origin))
 }
 
+// A Term counts the keys that a seat has had since genesis. A segment names the
+// one whose key signed it, so that it can't pass for the work of a later holder.
+type Term uint32
+
+const termBits = 22
+
+// MaxTerm is the last that a seat can have.
+const MaxTerm Term = 1<<termBits - 1
+
 // Segment is a named list of items. A stub is a segment known by its digest
 // alone, which is enough to open the row that it is in.
 type Segment struct {
 	digest item.Hash
-	tick   Tick
+	stamp  int64 // the tick, and below it the term
 	expiry item.Time
 	origin uint16 // a pool has 100,000 segments, so they are kept small
 	count  uint16
@@ -61,6 +70,11 @@ type Segment struct {
 // NewSegment makes a segment of one or more concatenated bodies, and keeps the
 // slice. Demand is how many items the origin was asked to take in that tick.
 func NewSegment(name Name, demand uint16, bodies []byte) (*Segment, error) {
+	return NewSegmentInTerm(name, 0, demand, bodies)
+}
+
+// NewSegmentInTerm is NewSegment for an origin whose key need not be the one in genesis.
+func NewSegmentInTerm(name Name, term Term, demand uint16, bodies []byte) (*Segment, error) {
 	if len(bodies) == 0 {
 		return nil, errors.New("a segment needs at least one item")
 	}
@@ -75,24 +89,27 @@ func NewSegment(name Name, demand uint16, bodies []byte) (*Segment, error) {
 		ids, rest = append(ids, body.ID()), after
 		s.expiry = max(s.expiry, body.Expiry())
 	}
-	if len(ids) > math.MaxUint16 || s.Name() != name {
+	if len(ids) > math.MaxUint16 || s.Name() != name || term > MaxTerm {
 		return nil, fmt.Errorf("segment %v, of %d items, fits no grid", name, len(ids))
 	}
-	s.count, s.digest = uint16(len(ids)), Digest(name, demand, ids)
+	s.stamp, s.count, s.digest = s.stamp|int64(term), uint16(len(ids)), Digest(name, term, demand, ids)
 	return s, nil
 }
 
 // Stub returns the segment with this name and digest, without its items.
 func Stub(name Name, digest item.Hash) *Segment {
-	return &Segment{digest: digest, tick: name.Tick, shard: uint8(name.Shard), origin: uint16(name.Origin)}
+	return &Segment{digest: digest, stamp: int64(name.Tick) << termBits, shard: uint8(name.Shard), origin: uint16(name.Origin)}
 }
 
-// Digest binds a segment's name and demand, and the IDs of its items in order.
-func Digest(name Name, demand uint16, ids []item.ID) item.Hash {
+// Digest binds a segment's name, term and demand, and the IDs of its items in order.
+func Digest(name Name, term Term, demand uint16, ids []item.ID) item.Hash {
 	b := append(make([]byte, 0, 512), 'S')
 	b = name.Row().append(b)
 	b = binary.BigEndian.AppendUint32(b, uint32(name.Origin))
 	b = binary.BigEndian.AppendUint16(b, demand)
+	if term != 0 { // the length tells this from an ID
+		b = binary.BigEndian.AppendUint32(b, uint32(term))
+	}
 	for i := range ids {
 		b = append(b, ids[i][:]...)
 	}
@@ -100,7 +117,10 @@ func Digest(name Name, demand uint16, ids []item.ID) item.Hash {
 }
 
 // Name returns the segment's cell.
-func (s *Segment) Name() Name { return Name{s.tick, int(s.shard), int(s.origin)} }
+func (s *Segment) Name() Name { return Name{Tick(s.stamp >> termBits), int(s.shard), int(s.origin)} }
+
+// Term is that of the key that signed the segment. A stub does not tell, and returns 0.
+func (s *Segment) Term() Term { return Term(s.stamp) & MaxTerm }
 
 // Digest returns the hash that stands for the segment in its row.
 func (s *Segment) Digest() item.Hash { return s.digest }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
@@ -142,8 +141,15 @@ func (r *Reader) Name(last *set.Tick, origins int) set.Name {
 	return name
 }
 
-// Demand reads a segment's demand.
-func (r *Reader) Demand() uint16 { return uint16(r.Index("demand", math.MaxUint16+1)) }
+// TermAndDemand reads a segment's term and its demand.
+func (r *Reader) TermAndDemand() (set.Term, uint16) {
+	v := r.Uint()
+	if v>>16 > uint64(set.MaxTerm) {
+		r.Failf("term: %d, at most %d", v>>16, set.MaxTerm)
+		return 0, 0
+	}
+	return set.Term(v >> 16), uint16(v)
+}
 
 // Proof reads a proof's length and its bytes.
 func (r *Reader) Proof() proof.Proof {
@@ -248,7 +254,8 @@ func (r *Reader) segment(name set.Name, size, ceiling int, keep func([]byte) []b
 	if size == 0 {
 		return set.Stub(name, r.Hash())
 	}
-	s, err := set.NewSegment(name, r.Demand(), keep(r.Bytes(size)))
+	term, demand := r.TermAndDemand()
+	s, err := set.NewSegmentInTerm(name, term, demand, keep(r.Bytes(size)))
 	if err != nil {
 		r.Failf("%w", err)
 	} else if s.Len() > ceiling {

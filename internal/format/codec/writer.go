@@ -84,6 +84,11 @@ func (w *Writer) Name(name set.Name, last *set.Tick) {
 	w.Count(name.Shard*set.MaxOrigins + name.Origin)
 }
 
+// TermAndDemand writes them as one number, so that term 0 takes no room.
+func (w *Writer) TermAndDemand(term set.Term, demand uint16) {
+	w.Uint(uint64(term)<<16 | uint64(demand))
+}
+
 // Proof writes a proof's length and its bytes.
 func (w *Writer) Proof(p proof.Proof) {
 	w.Count(len(p))
@@ -147,7 +152,7 @@ func (w *Writer) Segments(segments []*set.Segment) {
 			digest := s.Digest()
 			w.Bytes(digest[:])
 		} else {
-			w.Uint(uint64(s.Demand()))
+			w.TermAndDemand(s.Term(), s.Demand())
 			w.Bytes(s.Bodies())
 		}
 	}
