@@ -1,4 +1,5 @@
-// Package verify checks what builders serve, offline, with nothing but the genesis file.
+// Package verify checks what builders serve, offline, with nothing but the genesis file
+// and, once the builders have changed, the amendments to the roster.
 //
 // It is apart from package client because checking a commit links CometBFT,
 // which a wallet that trusts its relay can do without.
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -21,12 +23,15 @@ var (
 	ErrNoCommit = errors.New("the batch claims a height, but has no commit")
 	// ErrNoChain means that a file claims to be final on a network where nothing is.
 	ErrNoChain = errors.New("this network has no chain, so nothing on it is final")
+	// ErrOldRoster means that a commit may be that of builders who came later than the verifier knows: see [Verifier.Amended].
+	ErrOldRoster = chain.ErrOldRoster
 )
 
 // A Verifier checks the files of one network. It is safe for concurrent use.
 type Verifier struct {
 	network item.Network
 	prover  proof.System
+	roster  *roster.Roster
 	commits chain.Verifier // nil if there is no chain
 }
 
@@ -36,13 +41,29 @@ func New(g *genesis.Genesis) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Verifier{network: g.Network(), prover: prover.Unmetered()}
+	v := &Verifier{network: g.Network(), prover: prover.Unmetered(), roster: roster.New(g)}
 	if g.BlockInterval() > 0 {
 		if v.commits, err = comet.NewVerifier(g); err != nil {
 			return nil, err
 		}
 	}
 	return v, nil
+}
+
+// Amended checks the next amendments to the roster, as client.Node.Amendments returns
+// them, and returns a verifier that knows which builders were to sign each batch up to then.
+func (v *Verifier) Amended(certificates [][]byte) (_ *Verifier, err error) {
+	next := *v
+	for _, certificate := range certificates {
+		if v.commits == nil {
+			return nil, ErrNoChain
+		}
+		if next.roster, err = chain.OpenAmendment(next.roster, certificate, v.commits); err != nil {
+			return nil, err
+		}
+		next.commits = v.commits.Under(next.roster)
+	}
+	return &next, nil
 }
 
 // A Batch has been checked: one proof covers its items, and none is repeated, or expired at its time.

@@ -16,7 +16,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -37,6 +37,9 @@ type genesisCmd struct {
 	Lockstep      bool          `help:"Have all relays tick together: better for a prover over four times slower than rated, and worse for a faster one."`
 	Fold          time.Duration `help:"The longest that a relay plans its fold to take; 0s for the default. 170ms suits a prover three or four times slower than rated."`
 
+	SpareRelays   uint16 `placeholder:"N" help:"Seats for relays that join later. The number of seats never changes."`
+	SpareBuilders uint16 `placeholder:"N" help:"Likewise, for builders."`
+
 	Relays   int `group:"A network on this machine" placeholder:"N" help:"Make keys and settings for this many relays."`
 	Builders int `group:"A network on this machine" default:"1" help:"And for this many builders."`
 	Port     int `group:"A network on this machine" default:"7400" help:"The first port. Each node takes two: for clients, then for peers."`
@@ -56,6 +59,8 @@ func (c *genesisCmd) Validate() error {
 	switch last := c.Port + 2*(c.Relays+c.Builders) - 1; {
 	case (len(c.Members) > 0) == (c.Relays > 0):
 		return errors.New("give either the members' files or --relays")
+	case c.BlockInterval == 0 && max(c.SpareRelays, c.SpareBuilders) > 0:
+		return errors.New("spare seats are filled by the chain, so they need a --block-interval")
 	case c.Port < 1 || last > math.MaxUint16:
 		return fmt.Errorf("--port: the nodes need %d to %d, and ports go from 1 to %d", c.Port, last, math.MaxUint16)
 	}
@@ -84,16 +89,20 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 		}
 	}
 	keys := c.enrolLocal(g)
+	relays, builders := len(g.Relays), len(g.Builders)
+	g.Relays = append(g.Relays, make([]genesis.Member, c.SpareRelays)...)
+	g.Builders = append(g.Builders, make([]genesis.Member, c.SpareBuilders)...)
 	if err := errors.Join(g.Check(), os.MkdirAll(c.Dir, 0o755)); err != nil {
 		return err
 	}
 	if err := g.Save(path); err != nil {
 		return err
 	}
-	fmt.Fprintf(k.Stdout, "Wrote %s: network %v, relays: %d, builders: %d.\n", path, g.Network(), len(g.Relays), len(g.Builders))
+	fmt.Fprintf(k.Stdout, "Wrote %s: network %v, relays: %d, builders: %d.\n", path, g.Network(), relays, builders)
 	describeShape(k.Stdout, g)
+	warnOfFewBuilders(k, g)
 	for n, key := range keys {
-		command, err := c.writeLocal(g, n, key)
+		command, err := c.writeLocal(n, key)
 		if err != nil {
 			return err
 		}
@@ -104,21 +113,31 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 
 // enrol adds the member in a file to the roster. Its keys show its role.
 func enrol(g *genesis.Genesis, file string) error {
-	text, err := os.ReadFile(file)
-	if err != nil {
-		return err
-	}
-	var m genesis.Member
-	err = json.Unmarshal(text, &m)
-	switch {
-	case err != nil || m.MemberKey == item.Hash{}:
-		return errors.New("this is not what `tidewater keygen` prints")
-	case len(m.ValidatorKey) == 0:
+	m, err := readMember(file)
+	if len(m.ValidatorKey) == 0 {
 		g.Relays = append(g.Relays, m)
-	default:
+	} else {
 		g.Builders = append(g.Builders, m)
 	}
-	return checkAddress("address", m.Address)
+	return err
+}
+
+func readMember(file string) (m genesis.Member, err error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return m, err
+	}
+	if json.Unmarshal(text, &m) != nil || m.Vacant() {
+		return m, errors.New("this is not what `tidewater keygen` prints")
+	}
+	return m, checkAddress("address", m.Address)
+}
+
+// warnOfFewBuilders speaks up when every builder is needed for a quorum.
+func warnOfFewBuilders(k *kong.Context, g *genesis.Genesis) {
+	if builders := roster.New(g).Builders(); g.BlockInterval() > 0 && roster.Quorum(builders) == builders {
+		fmt.Fprintf(k.Stderr, "Warning: the chain and the roster need every one of its builders (%d), and halt while any is down. Four survive one failure.\n", builders)
+	}
 }
 
 // enrolLocal fills the roster with new nodes on this machine, if any were asked for.
@@ -141,10 +160,10 @@ func (c *genesisCmd) enrolLocal(g *genesis.Genesis) []genesis.Key {
 func (c *genesisCmd) localAddress(offset int) string { return fmt.Sprint("127.0.0.1:", c.Port+offset) }
 
 // writeLocal writes one node's key and settings, and returns the command that starts it.
-func (c *genesisCmd) writeLocal(g *genesis.Genesis, n genesis.Node, key genesis.Key) (string, error) {
+func (c *genesisCmd) writeLocal(n int, key genesis.Key) (string, error) {
 	role, index := "relay", n
-	if !g.IsRelay(n) {
-		role, index = "builder", n-len(g.Relays)
+	if n >= c.Relays {
+		role, index = "builder", n-c.Relays
 	}
 	dir, err := filepath.Abs(c.Dir)
 	if err != nil {

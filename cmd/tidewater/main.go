@@ -26,6 +26,7 @@ type cli struct {
 	// Operators.
 	Keygen  keygenCmd  `cmd:"" group:"Operating a network" help:"Make a node's or a sender's secret key, and print its public half."`
 	Genesis genesisCmd `cmd:"" group:"Operating a network" help:"Make a network's genesis file."`
+	Roster  rosterCmd  `cmd:"" group:"Operating a network" help:"Show the members, or add, move, re-key or remove one."`
 	Status  statusCmd  `cmd:"" group:"Operating a network" help:"Show how running nodes are doing."`
 	Verify  verifyCmd  `cmd:"" group:"Operating a network" help:"Check a batch, or evidence that an item is included or covered, offline."`
 	Version versionCmd `cmd:"" group:"Operating a network" help:"Print the version."`

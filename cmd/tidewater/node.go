@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -24,6 +25,7 @@ type nodeFlags struct {
 	Dir          string     `env:"TIDEWATER_DIR" default:"data" placeholder:"DIR" help:"The node's own folder (${default})."`
 	API          string     `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to listen for clients (${default})."`
 	Listen       string     `env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where to listen for peers, if not at the address in the roster."`
+	Join         []string   `env:"TIDEWATER_JOIN" placeholder:"URL" help:"The API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one, and waits until it is admitted."`
 	Token        string     `env:"TIDEWATER_TOKEN" help:"The owner's bearer token, for sealing and profiles. Without one, the owner is whoever connects over loopback, and may seal only if --api is on loopback."`
 	AllowOrigin  []string   `env:"TIDEWATER_ALLOW_ORIGIN" placeholder:"ORIGIN" help:"Let the pages of these origins call the API, such as https://wallet.example.org, or * for all."`
 	TLSCert      string     `name:"tls-cert" env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"Serve the API over TLS, with this PEM certificate chain. It is read at the start."`
@@ -38,8 +40,8 @@ type nodeFlags struct {
 
 // options checks the settings and reads the files that they name. It also sets
 // the Go runtime up for a node, so the process should run one node and no more.
-func (f *nodeFlags) options() (node.Options, error) {
-	opts := node.Options{Dir: f.Dir, Address: f.Listen, API: f.API, Token: f.Token, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: f.logger()}
+func (f *nodeFlags) options(role string) (node.Options, error) {
+	opts := node.Options{Role: role, Join: f.Join, Dir: f.Dir, Address: f.Listen, API: f.API, Token: f.Token, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: f.logger()}
 	err := f.check()
 	if err != nil {
 		return opts, err
@@ -89,22 +91,6 @@ func (f *nodeFlags) logger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, level))
 }
 
-// optionsAs also checks that the key is of the role that the operator named.
-func (f *nodeFlags) optionsAs(relay bool) (node.Options, error) {
-	opts, err := f.options()
-	if err != nil {
-		return opts, exitError{err, usageStatus}
-	}
-	self, err := opts.Find()
-	if err == nil && opts.Genesis.IsRelay(self) != relay {
-		err = fmt.Errorf("%s belongs to %s", f.Key, opts.Genesis.Describe(self))
-	}
-	if err != nil {
-		return opts, exitError{fmt.Errorf("--key: %w", err), usageStatus}
-	}
-	return opts, nil
-}
-
 func checkAddress(setting, address string) error {
 	_, port, err := net.SplitHostPort(address)
 	if err == nil {
@@ -119,15 +105,19 @@ func checkAddress(setting, address string) error {
 // runNode outlives its terminal, and the log rotators that send SIGHUP to every daemon. It has nothing to reload.
 func runNode(ctx context.Context, opts node.Options) error {
 	signal.Ignore(syscall.SIGHUP)
-	return node.Run(ctx, opts)
+	err := node.Run(ctx, opts)
+	if errors.Is(err, node.ErrNoSeat) {
+		return exitError{fmt.Errorf("--key: %w", err), usageStatus}
+	}
+	return err
 }
 
 type relayCmd struct{ nodeFlags }
 
 func (c *relayCmd) Run(ctx context.Context) error {
-	opts, err := c.optionsAs(true)
+	opts, err := c.options("relay")
 	if err != nil {
-		return err
+		return exitError{err, usageStatus}
 	}
 	return runNode(ctx, opts)
 }
@@ -138,9 +128,9 @@ type builderCmd struct {
 }
 
 func (c *builderCmd) Run(ctx context.Context) error {
-	opts, err := c.optionsAs(false)
+	opts, err := c.options("builder")
 	if err != nil {
-		return err
+		return exitError{err, usageStatus}
 	}
 	opts.KeepBatches = int(c.KeepBatches)
 	return runNode(ctx, opts)

@@ -50,7 +50,7 @@ func (proverServeCmd) Run(ctx context.Context, c *proverCmd) error {
 	}
 	signal.Ignore(syscall.SIGHUP)
 	node.TuneThreads(0)
-	return prover.Serve(ctx, l, g.Network(), standIn)
+	return prover.Serve(ctx, l, g.Network(), prover.Titled(g, standIn))
 }
 
 type proverCheckCmd struct {

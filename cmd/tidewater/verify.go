@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
@@ -20,6 +23,26 @@ type verifyCmd struct {
 	File    *os.File  `arg:"" help:"A batch, or evidence of inclusion or of coverage, as a builder serves it; - for standard input."`
 	Item    []item.ID `placeholder:"ID" help:"Fail unless the file vouches for this item."`
 	Genesis string    `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
+	Roster  string    `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the builders have changed, and is checked from genesis."`
+}
+
+func (c *verifyCmd) verifier(g *genesis.Genesis) (*verify.Verifier, error) {
+	verifier, err := verify.New(g)
+	if err != nil || c.Roster == "" {
+		return verifier, err
+	}
+	var history client.RosterPage
+	file, err := os.ReadFile(c.Roster)
+	if err == nil {
+		err = json.Unmarshal(file, &history)
+	}
+	if err == nil {
+		verifier, err = verifier.Amended(history.Amendments)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--roster: %w", err)
+	}
+	return verifier, nil
 }
 
 // A finding is what a file has shown, in words, and of which items.
@@ -34,7 +57,7 @@ func (c *verifyCmd) Run(k *kong.Context) error {
 	if err != nil {
 		return exitError{fmt.Errorf("--genesis: %w", err), usageStatus}
 	}
-	verifier, err := verify.New(g)
+	verifier, err := c.verifier(g)
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
@@ -50,6 +73,9 @@ func (c *verifyCmd) Run(k *kong.Context) error {
 		check = checkCoverage
 	}
 	found, err := check(verifier, file)
+	if errors.Is(err, verify.ErrOldRoster) {
+		return fmt.Errorf("%s is not shown to be valid: %w; give --roster a newer `tidewater roster history`", c.File.Name(), err)
+	}
 	if err != nil {
 		return fmt.Errorf("%s is not valid: %w", c.File.Name(), err)
 	}

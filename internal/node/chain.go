@@ -51,7 +51,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	builders := backbone.New(b.opts.Genesis, b.self, b.host)
 	c.app = validator.New(validator.Config{
 		Tick:    b.opts.Genesis.Tick(),
-		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Verifier: b.commits, Backbone: builders,
+		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
 		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage,
 	})
 	b.builder.Follower().Recall(c.app.Tip())

@@ -94,6 +94,8 @@ func (n *node) apply(effect core.Effect) {
 		n.host.Dial(e.Peer)
 	case core.Hangup:
 		n.hangup(e)
+	case core.Reseated:
+		n.reseated(e)
 	case core.Task:
 		n.workers.start(e)
 	default:
@@ -177,7 +179,7 @@ func (n *node) logChanges() {
 	switch {
 	case is.Ready && !was.Ready:
 		n.log.Info("ready", "links", len(is.Links), "pool_items", is.Items)
-	case was.Ready && !is.Ready:
+	case was.Ready && !is.Ready && !n.draining.Load():
 		n.log.Warn("not ready", "reason", is.NotReady)
 	}
 	switch {

@@ -59,8 +59,8 @@ type protocol interface {
 }
 
 type node struct {
-	opts    Options
-	self    genesis.Node
+	opts Options
+	seat
 	log     *slog.Logger
 	started time.Time
 
@@ -71,6 +71,7 @@ type node struct {
 	metrics *metrics
 	role    role
 
+	draining    atomic.Bool
 	diskFailing atomic.Bool
 	damage      atomic.Int64 // see noteDamage
 
@@ -88,21 +89,12 @@ type node struct {
 	forkLogged bool
 }
 
-// Find returns the place in the roster that belongs to the key.
-func (o Options) Find() (genesis.Node, error) {
-	public := o.Key.Signer().Public().Hash()
-	self, listed := o.Genesis.Find(public)
-	if !listed {
-		return 0, fmt.Errorf("no node of network %q has the member key %v", o.Genesis.Name, public)
-	}
-	return self, nil
-}
-
 // Run runs a node until ctx ends. It then drains: a relay refuses new items and
 // passes on those it has accepted, and requests in progress are answered.
 func Run(ctx context.Context, opts Options) (err error) {
-	n, err := newNode(opts)
-	if err != nil {
+	n := newNode(opts)
+	defer func() { err = errors.Join(err, n.leaveSeat()) }()
+	if err := n.prepare(ctx); err != nil {
 		return err
 	}
 	defer n.closeProver()
@@ -122,42 +114,48 @@ func Run(ctx context.Context, opts Options) (err error) {
 	return errors.Join(n.serve(ctx, clients), n.role.close())
 }
 
-func newNode(opts Options) (*node, error) {
-	self, err := opts.Find()
-	if err != nil {
-		return nil, err
-	}
-	prover, err := opts.openProver()
-	if err != nil {
-		return nil, err
-	}
+func newNode(opts Options) *node {
 	opts.Seams = opts.withDefaults()
 	opts.Cores = cmp.Or(opts.Cores, runtime.GOMAXPROCS(0))
-	n := &node{
+	return &node{
 		opts:    opts,
-		self:    self,
-		log:     cmp.Or(opts.Log, slog.Default()).With("node", opts.Genesis.Describe(self)),
+		log:     cmp.Or(opts.Log, slog.Default()),
 		started: time.Now(),
-		prover:  prover,
-		metrics: newMetrics(opts.Genesis, prover),
 		posted:  make(chan core.Event, postedEvents),
 		calls:   make(chan func()),
 		stopped: make(chan struct{}),
 		links:   make(map[genesis.Node]*p2p.Link),
 	}
-	n.workers = newWorkers(&watchedProver{System: prover, log: n.log, failures: n.metrics.proverErrors}, opts.Cores, n.post, n.metrics.observeTask)
-	n.metrics.registry.MustRegister(statusCollector{n.Status, self})
-	return n, nil
+}
+
+// prepare finds out who the node is, and gives it a prover.
+func (n *node) prepare(ctx context.Context) (err error) {
+	if err := store.CheckFormat(n.opts.FS, n.opts.Dir, n.log); err != nil {
+		return fmt.Errorf("open %s: %w", n.opts.Dir, err)
+	}
+	if err := n.takeSeat(ctx); err != nil {
+		return err
+	}
+	n.log = n.log.With("node", n.opts.Genesis.Describe(n.self))
+	if n.prover, err = n.opts.openProver(); err != nil {
+		return err
+	}
+	n.entitle()
+	n.metrics = newMetrics(n.opts.Genesis, n.prover)
+	n.workers = newWorkers(&watchedProver{System: n.prover, log: n.log, failures: n.metrics.proverErrors}, n.opts.Cores, n.post, n.metrics.observeTask)
+	n.metrics.registry.MustRegister(statusCollector{n.Status, n.self})
+	return nil
 }
 
 func (n *node) openHost() error {
-	listener, err := n.opts.Listen(cmp.Or(n.opts.Address, n.opts.Genesis.Member(n.self).Address))
+	r := n.currentRoster()
+	listener, err := n.opts.Listen(cmp.Or(n.opts.Address, n.address(r)))
 	if err != nil {
 		return err
 	}
 	n.host, err = p2p.Start(p2p.Config{
-		Genesis: n.opts.Genesis, Self: n.self, Key: n.opts.Key, Listener: listener, Dial: n.opts.Dial,
-		Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Log: n.log,
+		Genesis: n.opts.Genesis, Members: r.Members(n.epoch()), Self: n.self, Key: n.opts.Key, Listener: listener, Dial: n.opts.Dial,
+		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Log: n.log,
 	})
 	if err != nil {
 		return err
@@ -170,7 +168,9 @@ func (n *node) openRole() (err error) {
 	cfg := core.Config{
 		Genesis: n.opts.Genesis,
 		Network: n.opts.Genesis.Network(),
+		Roster:  n.currentRoster(),
 		Self:    n.self,
+		Term:    n.term,
 		Uplink:  n.opts.Uplink,
 		Cores:   n.opts.Cores,
 	}
@@ -179,14 +179,8 @@ func (n *node) openRole() (err error) {
 		return err
 	}
 	rand.Read(cfg.Random[:])
-	if cfg.Genesis.BlockInterval() > 0 {
-		if n.commits, err = comet.NewVerifier(cfg.Genesis); err != nil {
-			return err
-		}
+	if n.commits != nil {
 		cfg.Commits = n.commits
-	}
-	if err := store.CheckFormat(n.opts.FS, n.opts.Dir, n.log); err != nil {
-		return fmt.Errorf("open %s: %w", n.opts.Dir, err)
 	}
 	open := openBuilder
 	if cfg.Genesis.IsRelay(n.self) {
@@ -218,6 +212,7 @@ func (n *node) serve(ctx context.Context, clients net.Listener) error {
 		n.role.drain()
 	case <-ctx.Done():
 		n.log.Info("draining")
+		n.draining.Store(true)
 		n.role.drain()
 		stopServing()
 		err = <-served
@@ -234,6 +229,9 @@ func (n *node) apiConfig() api.Config {
 	cfg := api.Config{
 		Node: n, Genesis: n.opts.Genesis, Registry: n.metrics.registry, Log: n.log,
 		Token: n.opts.Token, Origins: n.opts.Origins, Certificate: n.opts.Certificate,
+	}
+	if n.roster != nil {
+		cfg.Roster = rosterAPI{n.roster, n}
 	}
 	if n.opts.Pprof {
 		mux := http.NewServeMux()

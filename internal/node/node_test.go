@@ -74,17 +74,21 @@ func (w *network) dial(ctx context.Context, name string) (net.Conn, error) {
 }
 
 // start runs a node until stop is called, or the test ends.
-func (w *network) start(n genesis.Node, disk vfs.FS) (api *client.Node, stop func()) {
+func (w *network) start(n genesis.Node, disk vfs.FS, changes ...func(*Options)) (api *client.Node, stop func()) {
 	clients := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
 	ctx, cancel := context.WithCancel(context.Background())
 	dir := filepath.Join(w.dir, strconv.Itoa(n))
 	socket := map[genesis.Node]string{0: w.socket}[n]
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := Run(ctx, Options{
+		opts := Options{
 			Genesis: w.Genesis, Key: fixture.Key(n), Dir: dir, ProverSocket: socket, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
 			Seams: Seams{Dial: w.dial, Listen: w.listen, APIListener: clients, FS: disk},
-		}); err != nil {
+		}
+		for _, change := range changes {
+			change(&opts)
+		}
+		if err := Run(ctx, opts); err != nil {
 			w.t.Errorf("%s: %v", w.Genesis.Describe(n), err)
 		}
 	})

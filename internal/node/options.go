@@ -21,6 +21,10 @@ type Options struct {
 	Genesis *genesis.Genesis
 	// Key finds the node's place in the roster, and so its role.
 	Key genesis.Key
+	// Role, if set, is the only one that the key may have: "relay" or "builder".
+	Role string
+	// Join lists the API addresses of nodes to ask, at the start, for the roster's amendments.
+	Join []string
 	// Dir holds a relay's log, or a builder's batches.
 	Dir string
 	// Address is the host:port to listen at for peers; by default, the roster's.
@@ -61,6 +65,8 @@ type Seams struct {
 	FS   vfs.FS
 	// Prover takes the place of the stand-in.
 	Prover proof.System
+	// Versions are those of the protocol that the node offers, in place of this build's.
+	Versions p2p.Versions
 	// Unspaced takes away the links' own limit on proofs while it is true, for a Machine that is to misbehave.
 	Unspaced func() bool
 	// Wrote is told of each message that a link has written, by that link's goroutine.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// drainLimit is enough for a healthy relay to fold all that it has accepted.
+	// drainLimit is enough for a healthy relay to get all that it has accepted to a builder.
 	// One that stops sooner loses nothing, but the items wait for its return.
 	drainLimit set.Ticks = 6
 	drainPoll  set.Ticks = 0.1
@@ -71,12 +71,16 @@ func (r *relayRole) apply(effect core.Effect) bool {
 func (r *relayRole) expose(cfg *api.Config) { cfg.Relay = r }
 
 func (r *relayRole) drain() {
-	for deadline, drained := time.Now().Add(r.opts.Genesis.Tick().Of(drainLimit)), false; !drained && time.Now().Before(deadline); {
+	drained := false
+	for deadline := time.Now().Add(r.opts.Genesis.Tick().Of(drainLimit)); !drained && time.Now().Before(deadline); {
 		_ = r.call(context.Background(), func() { // fails only once the loop has ended
 			r.relay.Drain()
-			drained = r.relay.Drained()
+			drained = r.relay.HandedOn()
 		})
 		time.Sleep(r.opts.Genesis.Tick().Of(drainPoll))
+	}
+	if !drained {
+		r.log.Warn("stopping before a builder has confirmed its last items; they are on its disk")
 	}
 	time.Sleep(r.opts.Genesis.Tick().Of(pullTime))
 }

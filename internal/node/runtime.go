@@ -34,7 +34,7 @@ const (
 func (o *Options) TuneRuntime() {
 	o.Cores = TuneThreads(o.Cores)
 	budget := relayHeapBytes
-	if self, err := o.Find(); err == nil && !o.Genesis.IsRelay(self) {
+	if o.Role == "builder" {
 		budget = builderHeapBytes
 	}
 	if os.Getenv("GOGC") == "" {

@@ -66,6 +66,7 @@ func (n *node) watchChain() {
 		n.forkLogged = true
 		n.log.Error("two chains are final; this node stops until its operator has chosen one", "evidence", fork)
 	}
+	n.saveRoster()
 	n.role.follow(follower)
 }
 

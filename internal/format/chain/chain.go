@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -40,7 +41,10 @@ type App interface {
 // Verifier checks an engine's evidence that a head was finalized. It is safe
 // for concurrent use.
 type Verifier interface {
+	// Verify fails with ErrOldRoster, and not otherwise, if the commit may be that of builders that it does not know of.
 	Verify(head Head, commit []byte) error
+	// Under returns a verifier that takes its builders from a roster.
+	Under(*roster.Roster) Verifier
 }
 
 // Block is what builders vote on. The bodies are not in it: the mesh has
@@ -49,6 +53,7 @@ type Block struct {
 	Head       Head
 	Settlement *Settlement
 	Proof      proof.Proof
+	Requests   []byte // to change the roster, encoded; the head has what they come to
 }
 
 // Proposal is a block, and what the engine knows about how it came.
@@ -84,4 +89,4 @@ func ProposeTimeout(g *genesis.Genesis, round int) time.Duration {
 }
 
 // Quorum is how many builders it takes to finalize a block: more than two thirds.
-func Quorum(builders int) int { return 2*builders/3 + 1 }
+func Quorum(builders int) int { return roster.Quorum(builders) }

@@ -57,7 +57,7 @@ func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof
 	}
 	head := Head{
 		Height: l.tip.Height + 1, Time: a.Cutoff, Previous: l.tip.Time,
-		Builder: uint32(builder), Root: a.Statement().Root, Census: l.census(a.Cutoff).Root(),
+		Builder: uint32(builder), Root: a.Statement().Root, Census: l.census(a.Cutoff).Root(), Roster: l.tip.Roster,
 	}
 	b := &batch.Batch{Network: network, Height: head.Height, Builder: builder, Time: head.Time, Proof: a.Proof}
 	taken := make(map[item.ID]struct{}, items)
@@ -85,7 +85,7 @@ func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof
 	encoded, root := settler.finish()
 	head.Items, head.Included, head.Settlement = uint32(len(taken)), IncludedIn(b).Root(), root
 	settlement, err := ParseSettlement(head, encoded)
-	return &Draft{Block{head, settlement, a.Proof}, b}, err
+	return &Draft{Block{Head: head, Settlement: settlement, Proof: a.Proof}, b}, err
 }
 
 // measure counts an aggregate's items, and checks it against a batch's limits.

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -168,6 +169,8 @@ func TestTimeliness(t *testing.T) {
 type credulous struct{}
 
 func (credulous) Verify(chain.Head, []byte) error { return nil }
+
+func (c credulous) Under(*roster.Roster) chain.Verifier { return c }
 
 func FuzzOpen(f *testing.F) {
 	var ledger chain.Ledger

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -22,7 +23,7 @@ const (
 type Limits struct {
 	// Items counts those in a batch's segments, included or not.
 	Items, Segments int
-	// NoticeBytes holds the largest batch's settlement, even if all of its items were included before, and its commit.
+	// NoticeBytes holds the largest batch's settlement, even if all of its items were included before, its commit and an amendment.
 	NoticeBytes int
 	// BatchBytes holds its file, or its segments in any encoding.
 	BatchBytes int
@@ -37,7 +38,7 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 	cells := len(g.Relays) * int(2*g.BlockInterval()/g.Tick().Length())
 	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems))
 	l.Segments = min(l.Items, max(cells, quickSegments))
-	l.NoticeBytes = settledBytes*l.Segments + repeatBytes*l.Items + signatureBytes*len(g.Builders) + 8<<10
+	l.NoticeBytes = settledBytes*l.Segments + repeatBytes*l.Items + signatureBytes*len(g.Builders) + roster.MaxGrantBytes + 8<<10
 	l.BatchBytes = (item.MaxSize+1)*l.Items + 32*l.Segments + 1<<20
 	return l
 }

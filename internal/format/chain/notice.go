@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 	"github.com/zeebo/blake3"
@@ -28,10 +29,24 @@ type Head struct {
 	Included   item.Hash // see Included
 	Settlement item.Hash // of its parts, one for each shard
 	Census     item.Hash
+
+	Roster uint32 // counts the roster's amendments, with this block's
+	Grants string // this block's amendment, encoded; empty if it has none
 }
 
-// HeadBytes is the length of an encoded head.
+// HeadBytes is the length of an encoded head, until the roster first changes.
 const HeadBytes = 3*8 + 2*4 + 4*32
+
+// extended is the bit of an encoded Builder that says that Roster and Grants follow the rest.
+const extended = 1 << 31
+
+// fixedHead is the part of a head that is always encoded.
+type fixedHead struct {
+	Height                             uint64
+	Time, Previous                     item.Time
+	Builder, Items                     uint32
+	Root, Included, Settlement, Census item.Hash
+}
 
 // Statement is what the batch's proof is about.
 func (h Head) Statement() set.Statement { return set.Statement{Root: h.Root, Cutoff: h.Time} }
@@ -41,17 +56,42 @@ func (h Head) Hash() item.Hash { return blake3.Sum256(h.Append(nil)) }
 
 // Append encodes the head's fields in order, big-endian.
 func (h Head) Append(b []byte) []byte {
-	b, _ = binary.Append(b, binary.BigEndian, h) // fails only on a type with no fixed size
-	return b
+	fixed := fixedHead{h.Height, h.Time, h.Previous, h.Builder, h.Items, h.Root, h.Included, h.Settlement, h.Census}
+	if h.Roster > 0 {
+		fixed.Builder |= extended
+	}
+	b, _ = binary.Append(b, binary.BigEndian, fixed) // fails only on a type with no fixed size
+	w := codec.AppendTo(b)
+	if h.Roster > 0 {
+		w.Uint(uint64(h.Roster))
+		w.Count(len(h.Grants))
+		w.Bytes([]byte(h.Grants))
+	}
+	return w.Buffer()
 }
 
 // ParseHead decodes exactly one head.
-func ParseHead(b []byte) (h Head, err error) {
-	if len(b) != HeadBytes {
-		return h, fmt.Errorf("%w: a head of %d bytes, not %d", ErrMalformed, len(b), HeadBytes)
+func ParseHead(b []byte) (Head, error) {
+	r := codec.NewReader(b)
+	h := ReadHead(&r)
+	if err := r.Finish(); err != nil {
+		return Head{}, fmt.Errorf("%w: head: %w", ErrMalformed, err)
 	}
-	_, err = binary.Decode(b, binary.BigEndian, &h)
-	return h, err
+	return h, nil
+}
+
+// ReadHead decodes a head that other fields may follow.
+func ReadHead(r *codec.Reader) Head {
+	var f fixedHead
+	_, _ = binary.Decode(r.Bytes(HeadBytes), binary.BigEndian, &f) // the reader reports a head that is cut short
+	h := Head{f.Height, f.Time, f.Previous, f.Builder &^ extended, f.Items, f.Root, f.Included, f.Settlement, f.Census, 0, ""}
+	if f.Builder&extended != 0 {
+		if h.Roster = uint32(r.Index("roster", math.MaxInt32)); h.Roster == 0 {
+			r.Failf("a head is extended for a roster that has not changed")
+		}
+		h.Grants = string(r.Bytes(r.Count("bytes of grants", roster.MaxGrantBytes, 1)))
+	}
+	return h
 }
 
 // Notice tells a node which segments a finalized batch has settled. It has no
@@ -146,6 +186,5 @@ func writeCertified(head Head, commit []byte) codec.Writer {
 }
 
 func readCertified(r *codec.Reader) (head Head, commit []byte) {
-	head, _ = ParseHead(r.Bytes(HeadBytes)) // the reader reports a head that is cut short
-	return head, r.Bytes(r.Count("bytes in the commit", math.MaxInt32, 1))
+	return ReadHead(r), r.Bytes(r.Count("bytes in the commit", math.MaxInt32, 1))
 }

@@ -71,6 +71,10 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 		m = &NoticePull{Height: r.Uint()}
 	case KindNotice:
 		m = &Notice{Encoded: d.opaque(&r)}
+	case KindAmendmentPull:
+		m = &AmendmentPull{Number: uint32(r.Index("amendment", math.MaxInt32))}
+	case KindAmendment:
+		m = &Amendment{Certificate: d.opaque(&r)}
 	case KindInquiry:
 		m = decodeInquiry(&r)
 	case KindVerdict:

@@ -85,6 +85,10 @@ func encode(w *codec.Writer, m Message) {
 		w.Uint(m.Height)
 	case *Notice:
 		writeOpaque(w, m.Encoded)
+	case *AmendmentPull:
+		w.Uint(uint64(m.Number))
+	case *Amendment:
+		writeOpaque(w, m.Certificate)
 	case *Inquiry:
 		m.encode(w)
 	case *Verdict:

@@ -18,6 +18,8 @@ const (
 	KindVerdict
 	KindHave
 	KindWant
+	KindAmendmentPull
+	KindAmendment
 )
 
 var kindNames = map[Kind]string{
@@ -33,6 +35,9 @@ var kindNames = map[Kind]string{
 	KindNotice:     "notice",
 	KindInquiry:    "inquiry",
 	KindVerdict:    "verdict",
+
+	KindAmendmentPull: "amendment_pull",
+	KindAmendment:     "amendment",
 }
 
 func (k Kind) String() string {

@@ -24,6 +24,18 @@ type Inquiry struct {
 // Verdict holds a chain.Verdict, or nothing if the sender cannot give one.
 type Verdict struct{ Encoded []byte }
 
+// AmendmentPull asks for one of the roster's amendments, and gets exactly one Amendment.
+type AmendmentPull struct{ Number uint32 }
+
+// Amendment holds the certificate of the block that made it, or nothing if the sender does not have it.
+type Amendment struct{ Certificate []byte }
+
+// Kind implements Message.
+func (*AmendmentPull) Kind() Kind { return KindAmendmentPull }
+
+// Kind implements Message.
+func (*Amendment) Kind() Kind { return KindAmendment }
+
 // Kind implements Message.
 func (*NoticePull) Kind() Kind { return KindNoticePull }
 

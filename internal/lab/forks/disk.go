@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -88,9 +89,10 @@ func inspect(dir string) (h holdings, err error) {
 		if err != nil {
 			continue // damaged
 		}
-		head, err := chain.ParseHead(encoded[:min(len(encoded), chain.HeadBytes)])
-		if err != nil {
-			return h, err
+		r := codec.NewReader(encoded)
+		head := chain.ReadHead(&r)
+		if !r.OK() {
+			return h, r.Finish()
 		}
 		if _, err := batches.Staged(height, head.Hash()); err == nil {
 			h.whole[height] = true

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
@@ -30,8 +31,10 @@ type Machine interface {
 // Config is what a machine is told about itself.
 type Config struct {
 	Genesis *genesis.Genesis
-	Network item.Network // Genesis.Network()
+	Network item.Network   // Genesis.Network()
+	Roster  *roster.Roster // the newest that the node has verified; nil for genesis
 	Self    genesis.Node
+	Term    set.Term       // of its key, in that seat
 	Sign    proof.Signer   // a relay's
 	Profile proof.Profile  // a first guess at what proving costs, until folds have been measured
 	Cores   int            // how many folds may run at once
@@ -94,6 +97,13 @@ type (
 		Message wire.Message
 	}
 )
+
+// Reseated is an effect: the roster, or how much of it is in force, has changed. The
+// world keeps the roster, and from now on links only with the members of this epoch.
+type Reseated struct {
+	Roster *roster.Roster
+	Epoch  roster.Epoch
+}
 
 // Task is an effect: call Run on another core, and Step with what it returns.
 // Run touches nothing that the machine may change.

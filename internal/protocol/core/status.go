@@ -20,6 +20,7 @@ type Status struct {
 	Clock     string         `json:"clock"`               // "ok", "unconfirmed", "jumped" or "disputed"
 	Time      item.Time      `json:"time_ms"`
 	Height    uint64         `json:"height"` // of the last finalized batch that the node knows
+	Roster    uint32         `json:"roster"` // how many amendments to the roster it knows
 	Items     int            `json:"pool_items"`
 	Segments  int            `json:"pool_segments"`
 	Bytes     int            `json:"pool_bytes"`

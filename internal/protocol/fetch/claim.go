@@ -261,6 +261,9 @@ func (f *Fetcher) prove(r *pool.Row, opened *set.Row, news set.Bitmap, proven []
 	}
 	w := f.wish(r.ID)
 	for _, s := range opened.Pick(news) {
+		if !s.IsStub() && f.owner.Void(s) {
+			continue
+		}
 		if w.resumed.Remove(s.Name().Origin); s.IsStub() || !f.owner.Carry(s) {
 			r.Defer(s)
 			continue

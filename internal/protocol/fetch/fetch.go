@@ -54,6 +54,8 @@ type Owner interface {
 	Emit(core.Effect)
 	// Waiting says which origins' new segments are to be fetched only as stubs, and deferred.
 	Waiting(shard int) set.Bitmap
+	// Void reports whether a proven segment is by a key that had lost its seat. Its cell is still wanted.
+	Void(*set.Segment) bool
 	// Carry decides whether a proven segment goes live now, or is deferred.
 	Carry(*set.Segment) bool
 	// Keeps reports whether there is room to keep a claim until what it proves is folded.
@@ -174,6 +176,13 @@ func (f *Fetcher) Remove(peer genesis.Node) {
 		}
 		s.close()
 		f.sources = slices.DeleteFunc(f.sources, func(other *source) bool { return other == s })
+	}
+}
+
+// Forget drops what is held against a seat that has no link, for its new holder.
+func (f *Fetcher) Forget(peer genesis.Node) {
+	if r := f.records[peer]; r != nil {
+		*r = record{unproven: r.unproven, unprovenBytes: r.unprovenBytes}
 	}
 }
 

@@ -84,6 +84,7 @@ func (w *world) Emit(e core.Effect) {
 	w.after(step, func() { w.Checked(e.(core.Task).Run(rootsAsProofs{}).(fetch.Checked)) })
 }
 func (w *world) Waiting(int) set.Bitmap                  { return w.waiting }
+func (w *world) Void(*set.Segment) bool                  { return false }
 func (w *world) Carry(*set.Segment) bool                 { return true }
 func (w *world) Keeps(*fetch.Claim) bool                 { return true }
 func (w *world) Proven(_ *fetch.Claim, s []*set.Segment) { w.proven = append(w.proven, s...) }

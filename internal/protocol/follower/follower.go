@@ -14,12 +14,15 @@ package follower
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -39,7 +42,8 @@ const (
 // Follower is one node's notices, and what it knows of its peers'.
 type Follower struct {
 	genesis *genesis.Genesis
-	commits chain.Verifier
+	roster  *roster.Roster
+	commits chain.Verifier // under that roster
 	self    genesis.Node
 	relay   bool // a builder settles by the chain itself, and not by what it pulls
 	emit    func(core.Effect)
@@ -71,6 +75,8 @@ type peer struct {
 
 	inquiry    *inquiry // unanswered
 	answeredAt uint64   // when its last inquiry was taken up
+
+	amending
 }
 
 // Checked is what a Follower's tasks return. The machine passes it to Follower.Checked.
@@ -78,6 +84,10 @@ type Checked struct {
 	from   *peer
 	notice *chain.Notice
 	err    error
+	unread *unread // if the error may be for want of an amendment
+
+	amendment bool // it was one, and not a notice
+	roster    *roster.Roster
 
 	inquiry *inquiry // in place of the above
 	verdict *chain.Verdict
@@ -86,6 +96,9 @@ type Checked struct {
 // New returns a follower that starts its effects with emit. With no chain it never has any.
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
+	if h.roster = cmp.Or(cfg.Roster, roster.New(cfg.Genesis)); h.commits != nil {
+		h.commits = h.commits.Under(h.roster)
+	}
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
 		h.relay, h.witness = cfg.Genesis.IsRelay(cfg.Self), newWitness(h)
 		h.window = min(maxKept, uint64(chain.Horizon/interval)+1)
@@ -143,6 +156,7 @@ func (h *Follower) Tick() {
 		h.survey()
 	}
 	h.pull()
+	h.pullAmendment()
 	h.examine()
 }
 
@@ -154,6 +168,10 @@ func (h *Follower) Receive(from genesis.Node, m wire.Message) error {
 		h.serve(p, m.Height)
 	case *wire.Notice:
 		return h.receiveNotice(p, m.Encoded)
+	case *wire.AmendmentPull:
+		h.serveAmendment(p, m.Number)
+	case *wire.Amendment:
+		return h.receiveAmendment(p, m.Certificate)
 	case *wire.Inquiry:
 		h.answer(p, m)
 	case *wire.Verdict:
@@ -206,7 +224,9 @@ func (h *Follower) wants(p *peer, height uint64) bool {
 	return height == p.height && height > h.tip.Height()
 }
 
-func (h *Follower) idle(p *peer) bool { return p.asked == 0 && h.ticks >= p.restUntil }
+func (h *Follower) idle(p *peer) bool {
+	return p.asked == 0 && p.unread == nil && h.ticks >= p.restUntil
+}
 
 func (h *Follower) ask(p *peer, height uint64) {
 	if p.asked, p.askedAt = height, h.ticks; height == p.height {
@@ -236,17 +256,24 @@ func (h *Follower) receiveNotice(from *peer, encoded []byte) error {
 	case kept != nil && bytes.HasPrefix(encoded, kept.Head.Append(nil)):
 		from.asked = 0
 	default:
-		from.checking = true
-		open, asked := h.open, from.asked
-		h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
-			n, err := open(encoded)
-			if err == nil && n.Height() != asked {
-				return Checked{from: from, err: fmt.Errorf("notice %d in answer to a pull of %d", n.Height(), asked)}
-			}
-			return Checked{from: from, notice: n, err: err}
-		}})
+		h.check(from, encoded)
 	}
 	return nil
+}
+
+func (h *Follower) check(from *peer, encoded []byte) {
+	from.checking = true
+	commits, asked, under := h.commits, from.asked, h.roster.Number()
+	h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
+		n, err := h.open(encoded, commits)
+		switch {
+		case errors.Is(err, chain.ErrOldRoster):
+			return Checked{from: from, unread: &unread{encoded, asked, under}}
+		case err == nil && n.Height() != asked:
+			return Checked{from: from, err: fmt.Errorf("notice %d in answer to a pull of %d", n.Height(), asked)}
+		}
+		return Checked{from: from, notice: n, err: err}
+	}})
 }
 
 // Outcome is what a task has found. At most one of its parts is set.
@@ -264,19 +291,30 @@ func (h *Follower) Checked(c Checked) Outcome {
 		h.conclude(c.inquiry, c.verdict)
 		return Outcome{Verdict: c.verdict}
 	}
-	c.from.asked, c.from.checking = 0, false
+	if c.amendment {
+		return h.amendmentChecked(c)
+	}
+	c.from.asked, c.from.checking, c.from.unread = 0, false, c.unread
 	if c.err != nil {
-		if !h.linked(c.from) {
-			return Outcome{}
-		}
-		return Outcome{Offence: c.err, Offender: c.from.node}
+		return h.offence(c)
 	}
 	defer h.pull()
+	if c.unread != nil {
+		h.pullAmendment()
+		return Outcome{}
+	}
 	if !h.admit(c.notice) || !h.relay || h.kept[c.notice.Height()] != nil {
 		return Outcome{}
 	}
 	h.keep(c.notice)
 	return Outcome{Notice: c.notice}
+}
+
+func (h *Follower) offence(c Checked) Outcome {
+	if !h.linked(c.from) {
+		return Outcome{}
+	}
+	return Outcome{Offence: c.err, Offender: c.from.node}
 }
 
 // Finalized gives a builder's follower a batch's notice, and its census if there is one.

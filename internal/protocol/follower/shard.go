@@ -17,9 +17,9 @@ func (h *Follower) shardFor(peer genesis.Node) int {
 }
 
 // open checks a notice from a peer. It reads nothing that changes, so a task may call it.
-func (h *Follower) open(encoded []byte) (*chain.Notice, error) {
+func (h *Follower) open(encoded []byte, commits chain.Verifier) (*chain.Notice, error) {
 	if h.genesis.IsRelay(h.self) {
-		return chain.OpenPart(encoded, h.shardFor(h.self), h.commits)
+		return chain.OpenPart(encoded, h.shardFor(h.self), commits)
 	}
-	return chain.OpenNotice(encoded, h.commits)
+	return chain.OpenNotice(encoded, commits)
 }

@@ -61,6 +61,7 @@ func (h *Follower) admit(n *chain.Notice) bool {
 	if n.Height() > h.tip.Height() {
 		h.tip, h.tipAt = n, h.ticks
 	}
+	h.raiseRoster(n.Amend(h.roster))
 	return true
 }
 

@@ -56,6 +56,7 @@ type Mesh struct {
 	cfg     core.Config
 	role    Role
 	cadence set.Cadence
+	shape   overlay.Shape // with every seat taken
 	phase   time.Duration
 	effects []core.Effect
 
@@ -68,6 +69,7 @@ type Mesh struct {
 	backfill  *backfill.Backfill // nil in a relay
 	follower  *follower.Follower
 	retrier   core.Retrier
+	seats     core.Reseated // as last acted on
 	shards
 
 	now      core.Now
@@ -96,6 +98,8 @@ func New(cfg core.Config, role Role) *Mesh {
 		m.publisher.SetUplink(cfg.Uplink)
 	}
 	m.follower = follower.New(cfg, m.Emit)
+	m.shape = shape
+	m.peers.Reseat(m.seatedShape(), nil)
 	if !m.isRelay() {
 		m.backfill = backfill.New(g, m.pool)
 	}
@@ -119,6 +123,7 @@ func (m *Mesh) Advance(now core.Now) {
 	m.fetcher.Advance(now.Steady, m.Time(), stalled)
 	m.pool.Advance(m.cadence.At(m.Time()))
 	if starting || stalled > m.cadence.Of(behindAfter) {
+		m.reseat()
 		m.fallBehind()
 	}
 }
@@ -214,6 +219,7 @@ func (m *Mesh) tick() {
 	m.patching = max(0, m.patching-m.patchTime())
 	m.reviewClock()
 	m.Advance(m.now) // the time may have been corrected
+	m.reseat()
 	m.pool.Tick()
 	m.drop(m.pool.Expire(m.Time(), m.clock.Trusted()))
 	m.fetcher.Tick()
@@ -267,7 +273,7 @@ func (m *Mesh) Status(notReady string) core.Status {
 	total, links := m.pool.Total(), m.peers.Linked()
 	s := core.Status{
 		Role: "relay", Index: m.cfg.Self, Network: m.cfg.Network, Ready: notReady == "", NotReady: notReady,
-		Clock: m.clock.String(), Time: m.Time(), Height: m.follower.Tip().Height(),
+		Clock: m.clock.String(), Time: m.Time(), Height: m.follower.Tip().Height(), Roster: m.Roster().Number(),
 		Items: total.Items, Segments: total.Segments, Bytes: total.Bytes,
 		Ticks: m.ticks, Skipped: m.skipped, LatePulls: m.fetcher.LatePulls(), Links: make([]core.LinkStatus, len(links)),
 	}

@@ -37,6 +37,8 @@ func (m *Mesh) NotReady() string {
 	switch {
 	case m.follower.NotReady() != "":
 		return m.follower.NotReady()
+	case m.unseated() != "":
+		return m.unseated()
 	case m.retrier.Err() != nil:
 		return "its prover is failing: " + m.retrier.Err().Error()
 	case !m.hasPeer():

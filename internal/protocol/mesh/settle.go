@@ -14,6 +14,7 @@ func (m *Mesh) Follower() *follower.Follower { return m.follower }
 func (m *Mesh) Finalized(e core.Finalized) {
 	m.follower.Finalized(e)
 	m.settle(e.Notice.Settlement)
+	m.reseat()
 }
 
 // Followered takes the result of a follower's task, and drops what a new notice
@@ -26,6 +27,7 @@ func (m *Mesh) Followered(e follower.Checked) *chain.Verdict {
 	if outcome.Notice != nil {
 		m.settle(outcome.Notice.Settlement)
 	}
+	m.reseat()
 	return outcome.Verdict
 }
 

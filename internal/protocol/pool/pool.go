@@ -168,6 +168,19 @@ func (p *Pool) Settle(id set.RowID, origins set.Bitmap, settles func(*set.Segmen
 	return dropped
 }
 
+// DropAll drops the live segments that match.
+func (p *Pool) DropAll(match func(*set.Segment) bool) (dropped []*set.Segment) {
+	for _, r := range p.rows {
+		for origin := range r.Live.All() {
+			if match(r.cells[origin]) {
+				dropped = append(dropped, r.drop(origin))
+			}
+		}
+	}
+	p.Linger(dropped)
+	return dropped
+}
+
 // Linger has segments forgotten in a few ticks, unless they are live then.
 func (p *Pool) Linger(segments []*set.Segment) {
 	due := &p.lingering[p.ticks%lingerTicks]

@@ -65,7 +65,7 @@ func (r *Relay) column() (column set.Set, grown bool) {
 		}
 	}
 	for _, row := range r.mesh.Aggregate().Set.Rows() {
-		if s := row.Segment(r.seat.Origin); s != nil && r.mesh.Live(s.Name()) != nil && r.saved.Column.Set.Segment(s.Name()) == nil {
+		if s := row.Segment(r.seat.Origin); s != nil && s.Term() == r.cfg.Term && r.mesh.Live(s.Name()) != nil && r.saved.Column.Set.Segment(s.Name()) == nil {
 			segments, grown = append(segments, s), true
 		}
 	}

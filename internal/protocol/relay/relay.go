@@ -11,6 +11,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -110,12 +111,20 @@ func (r *Relay) Drain() { r.draining = true }
 // Drained reports whether every item that was accepted has gone out to the peers.
 func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && len(r.requests) == 0 }
 
+// HandedOn reports whether a builder has also had the last of them, so that none needs this relay any more.
+func (r *Relay) HandedOn() bool {
+	reached := func(report mesh.Report) bool { return report.Reached >= r.lastName }
+	return r.Drained() && (r.ownItems == 0 || slices.ContainsFunc(r.mesh.Reports(), reached))
+}
+
 func (r *Relay) notReady() string {
 	switch why := r.mesh.NotReady(); {
 	case r.draining:
 		return "it is shutting down"
 	case why != "":
 		return why
+	case !r.mesh.Roster().Latest(r.cfg.Self).Holds(r.cfg.Term):
+		return "its key is leaving the roster"
 	case r.recovering != nil || r.backlog:
 		return "it is proving again the items in its log"
 	case r.mesh.Ticks() <= restartGap || r.lastName > r.mesh.Row()+1:
@@ -146,8 +155,8 @@ func (r role) Proven(segments []*set.Segment) {
 	for _, s := range segments {
 		if s.Name().Origin == r.seat.Origin {
 			r.ownItems += s.Len()
-			r.lastName = max(r.lastName, s.Name().Tick) // peers remember what a lost disk forgot
-			if s.Name() != r.closedName {
+			r.lastName = max(r.lastName, s.Name().Tick)             // peers remember what a lost disk forgot
+			if s.Name() != r.closedName && s.Term() == r.cfg.Term { // or else the seat's last holder accepted it
 				r.returned(s)
 			}
 		}

@@ -164,7 +164,7 @@ func (r *Relay) freshName() (set.Name, bool) {
 
 func (r *Relay) closeSegment() *proof.Own {
 	name, fresh := r.freshName()
-	if !fresh {
+	if !fresh || !r.mesh.Roster().MaySign(r.cfg.Self, r.cfg.Term, name.Tick) {
 		return nil
 	}
 	if r.setAsideEarly(name.Tick); len(r.waiting) == 0 {
@@ -174,7 +174,7 @@ func (r *Relay) closeSegment() *proof.Own {
 	var parts []proof.Part
 	r.closedName = name
 	parts, r.closed = r.takeWaiting(r.mesh.MostParts(), r.cfg.Genesis.SegmentCeiling())
-	segment, err := set.NewSegment(name, r.gate.Declare(), slices.Concat(r.closed.bodies...))
+	segment, err := set.NewSegmentInTerm(name, r.cfg.Term, r.gate.Declare(), slices.Concat(r.closed.bodies...))
 	if err != nil {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
 	}

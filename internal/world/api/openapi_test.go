@@ -99,7 +99,7 @@ func TestSchemasHaveTheFieldsOfTheGoTypes(t *testing.T) {
 		"Segment": {client.Segment{}}, "Covered": {client.Covered{}}, "Batch": {client.Batch{}}, "Gap": {client.Gap{}},
 		"BatchPage": {client.BatchPage{}}, "PoolPage": {client.PoolPage{}}, "PoolItem": {client.PoolItem{}},
 		"Contents": {client.Contents{}}, "ItemPage": {client.ItemPage{}, itemPage{}}, "BatchContents": {client.BatchContents{}}, "BatchItem": {client.BatchItem{}},
-		"SealRequest": {client.SealRequest{}},
+		"SealRequest": {client.SealRequest{}}, "RosterPage": {client.RosterPage{}},
 	} {
 		want := slices.Sorted(maps.Keys(must(document())(t).Components.Schemas[name].Value.Properties))
 		for _, value := range values {

@@ -16,6 +16,7 @@ const (
 	codeOversized  core.Code = "oversized"
 	codeMalformed  core.Code = "malformed"
 	codeBadRequest core.Code = "bad_request"
+	codeBadChange  core.Code = "bad_change"
 	codeNotOwner   core.Code = "not_owner"
 	codeNotFound   core.Code = "not_found"
 	codeWrongRole  core.Code = "wrong_role"

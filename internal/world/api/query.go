@@ -15,6 +15,7 @@ var parameters = map[string][]string{
 	"POST /v1/items":                 {"wait"},
 	"GET /v1/items":                  {"sender", "recipient", "cursor", "limit"},
 	"GET /v1/pool":                   {"sender", "recipient", "cursor", "limit"},
+	"GET /v1/roster":                 {"after"},
 	"GET /v1/stream":                 {"cursor"},
 	"GET /v1/batches":                {"from", "limit"},
 	"GET /v1/batches/{height}":       {"commit"},

@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/internal/world/index"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 const (
@@ -67,6 +68,8 @@ type Config struct {
 	Final bool
 	// Index finds the items in those batches. It is nil if there is no chain.
 	Index *index.Index
+	// Roster is nil if there is no chain.
+	Roster Roster
 	// Genesis is served to clients.
 	Genesis *genesis.Genesis
 	// Token is the owner's. Without one, the owner is whoever connects over loopback,
@@ -96,6 +99,7 @@ type Server struct {
 	catalog     catalog
 	trees       trees
 	genesisFile func() ([]byte, error)
+	network     func() item.Network
 	exposed     bool // it listens beyond loopback
 	stopping    chan struct{}
 }
@@ -111,6 +115,7 @@ func New(config Config) *Server {
 		downloads:   edge.NewPool(maxDownloadBytes),
 		followers:   edge.NewPool(maxFollowers),
 		genesisFile: sync.OnceValues(func() ([]byte, error) { return jsonLine(config.Genesis) }),
+		network:     sync.OnceValue(config.Genesis.Network),
 		lookups:     edge.NewTurns(maxLookups, maxWaitingLookups),
 		searches:    edge.NewTurns(1, maxWaitingLookups),
 		stopping:    make(chan struct{}),
@@ -148,6 +153,8 @@ func (s *Server) routes() map[string]handler {
 		"GET /v1/batches/{height}/items":      builder(s.getBatchItems),
 		"POST /v1/batches":                    builder(s.owner(s.postBatch)),
 		"GET /v1/genesis":                     s.getGenesis,
+		"GET /v1/roster":                      s.getRoster,
+		"POST /v1/roster":                     builder(s.postRoster),
 		"GET /v1/status":                      s.getStatus,
 		"GET /v1/openapi.json":                getOpenAPI,
 		"GET /livez":                          getLive,

@@ -3,10 +3,8 @@ package p2p
 import (
 	"context"
 	"net"
-	"net/netip"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
@@ -34,25 +32,18 @@ const (
 
 // door shares the handshakes among those who have yet to say who they are.
 type door struct {
-	roster     map[fair.Source]bool
 	handshakes *edge.Pool
 	turns      *edge.Turns
 }
 
-func newDoor(g *genesis.Genesis) door {
-	d := door{make(map[fair.Source]bool), edge.NewPool(maxHandshakes), edge.NewTurns(handshakeTurns, maxHandshakes)}
-	for n := range g.Nodes() {
-		if address, err := netip.ParseAddrPort(g.Member(n).Address); err == nil {
-			d.roster[edge.SourceOf(net.TCPAddrFromAddrPort(address))] = true
-		}
-	}
-	return d
+func newDoor() door {
+	return door{edge.NewPool(maxHandshakes), edge.NewTurns(handshakeTurns, maxHandshakes)}
 }
 
 // enter gives a connection its slot, and returns the function with which it waits for its turn.
-func (d door) enter(ctx context.Context, remote net.Addr, evict func()) (slot *edge.Slot, admit func() error) {
+func (d door) enter(ctx context.Context, m *members, remote net.Addr, evict func()) (slot *edge.Slot, admit func() error) {
 	from, class := edge.SourceOf(remote), fair.Class(0)
-	if d.roster[from] {
+	if m.sources[from] {
 		class = listed
 	}
 	slot = d.handshakes.Enter(from.In(class), 1, evict)
@@ -83,7 +74,7 @@ func (h *Host) accept() {
 
 func (h *Host) greet(raw net.Conn) {
 	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
-	slot, admit := h.door.enter(ctx, raw.RemoteAddr(), cancel)
+	slot, admit := h.door.enter(ctx, h.handshaker.members.Load(), raw.RemoteAddr(), cancel)
 	h.tasks.Go(func() {
 		defer cancel()
 		c, err := h.handshaker.inbound(ctx, raw, admit, h.offers)

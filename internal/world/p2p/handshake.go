@@ -12,10 +12,12 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/version"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 const (
@@ -33,6 +35,7 @@ func (r Refusal) Error() string { return string(r) }
 // conn is a connection on which both ends have proven who they are.
 type conn struct {
 	peer    genesis.Node
+	key     item.Hash // that it proved
 	began   time.Time // its handshake
 	dialled bool      // by this end
 	service string
@@ -52,6 +55,7 @@ func (c *conn) close() { _ = c.socket.Close() }
 // pass. The dialler signs first, and a stranger never costs a node a signature.
 type handshaker struct {
 	genesis  *genesis.Genesis
+	members  atomic.Pointer[members]
 	preamble preamble
 	signer   *genesis.Signer
 	twins    *twins
@@ -81,6 +85,10 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 			DynamicRecordSizingDisabled: true, // a message is of no use until it is whole
 		},
 	}
+	if cfg.Members == nil {
+		cfg.Members = slices.Concat(cfg.Genesis.Relays, cfg.Genesis.Builders)
+	}
+	s.members.Store(newMembers(cfg.Members))
 	rand.Read(s.twins.own[:])
 	return s, nil
 }
@@ -158,7 +166,7 @@ func export(secured *tls.Conn) ([]byte, error) {
 
 func (s *handshaker) sign(context genesis.Context, exported []byte, to genesis.Node, note string) hello {
 	h := hello{preamble: s.preamble, note: note}
-	own := &credentials{To: s.genesis.Member(to).MemberKey, Run: s.twins.own, Key: *s.signer.Public()}
+	own := &credentials{To: s.members.Load().seats[to].MemberKey, Run: s.twins.own, Key: *s.signer.Public()}
 	copy(own.Signature[:], s.signer.Sign(context, h.signed(exported, own)))
 	h.credentials, _ = binary.Append(nil, binary.BigEndian, own) // it has a fixed size
 	return h
@@ -184,7 +192,7 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 	if theirs.To != s.signer.Public().Hash() {
 		return Refusal("another node is at this address than the dialler's roster says")
 	}
-	peer, listed := s.genesis.Find(theirs.Key.Hash())
+	peer, listed := s.members.Load().find(theirs.Key.Hash())
 	if !listed {
 		return Refusal(fmt.Sprintf("the key %v is not in the roster", theirs.Key.Hash()))
 	}
@@ -192,6 +200,6 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 		return errors.New("the signature is not of this session")
 	}
 	s.twins.note(peer, theirs.Run, c.began)
-	c.peer, c.version = peer, agreed
+	c.peer, c.key, c.version = peer, theirs.Key.Hash(), agreed
 	return nil
 }

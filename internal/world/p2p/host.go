@@ -44,6 +44,8 @@ const (
 // Config describes a host.
 type Config struct {
 	Genesis *genesis.Genesis
+	// Members has each seat's holder, by node, until Reseat; by default, those of genesis.
+	Members []genesis.Member
 	Self    genesis.Node
 	Key     genesis.Key
 	// Versions are those of the protocol that the node speaks; by default, this build's.
@@ -107,6 +109,7 @@ type Host struct {
 	refusals map[genesis.Node]Refusal  // the last that was logged
 	services map[string]func(genesis.Node, net.Conn)
 	callers  map[genesis.Node]*edge.Pool // each builder's connections to the services
+	calls    map[*conn]bool              // those, and this builder's to theirs
 }
 
 // Start begins to accept peers.
@@ -118,7 +121,8 @@ func Start(cfg Config) (*Host, error) {
 		links:    make(map[genesis.Node]*Link),
 		spacings: make(map[genesis.Node]*spacing),
 		dials:    make(map[genesis.Node]bool),
-		door:     newDoor(cfg.Genesis),
+		door:     newDoor(),
+		calls:    make(map[*conn]bool),
 		refusals: make(map[genesis.Node]Refusal),
 		services: make(map[string]func(genesis.Node, net.Conn)),
 		callers:  make(map[genesis.Node]*edge.Pool),
@@ -160,8 +164,8 @@ func (h *Host) Dial(peer genesis.Node) {
 		c, err := h.connect(h.ctx, peer, linkService)
 		h.mu.Lock()
 		delete(h.dials, peer)
-		if err == nil {
-			h.adopt(c)
+		if err == nil && !h.adopt(c) {
+			err = errUnseated
 		}
 		h.mu.Unlock()
 		if err != nil {
@@ -173,12 +177,17 @@ func (h *Host) Dial(peer genesis.Node) {
 func (h *Host) connect(ctx context.Context, peer genesis.Node, service string) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	raw, err := h.reach(ctx, h.cfg.Genesis.Member(peer).Address)
+	member := &h.handshaker.members.Load().seats[peer]
+	if member.Vacant() {
+		return nil, errVacant
+	}
+	raw, err := h.reach(ctx, member.Address)
 	if err != nil {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
 	c, err := h.handshaker.outbound(ctx, raw, peer, service)
-	if refusal, refused := errors.AsType[Refusal](err); refused {
+	// A builder that is starting refuses its services for a moment. What lasts shows on the link too.
+	if refusal, refused := errors.AsType[Refusal](err); refused && service == linkService {
 		h.logRefusal(peer, refusal)
 	}
 	return c, err
@@ -219,12 +228,12 @@ func (h *Host) reach(ctx context.Context, address string) (raw net.Conn, err err
 	return raw, err
 }
 
-// adopt makes c the link with its peer, or closes it. The caller holds h.mu.
-func (h *Host) adopt(c *conn) {
+// adopt makes c the link with its peer, or closes it. It reports whether there is one. The caller holds h.mu.
+func (h *Host) adopt(c *conn) bool {
 	old := h.links[c.peer]
-	if old != nil && h.keeps(old, c) {
+	if !h.seated(c) || old != nil && h.keeps(old, c) {
 		h.tasks.Go(c.close)
-		return
+		return h.seated(c)
 	}
 	link := newLink(h.ctx, c, h.decoder, &h.traffic)
 	link.wrote = h.cfg.Wrote
@@ -246,6 +255,7 @@ func (h *Host) adopt(c *conn) {
 			delete(h.links, c.peer)
 		}
 	})
+	return true
 }
 
 // keeps reports whether a link outlives a newer connection with the same peer.

@@ -32,6 +32,8 @@ func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net
 	if err != nil {
 		return nil, err
 	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	return h.newCall(c, func() {}), nil
 }
 
@@ -62,12 +64,19 @@ type call struct {
 	closed func()
 }
 
+// newCall is for a caller that holds h.mu.
 func (h *Host) newCall(c *conn, closed func()) *call {
+	if h.calls[c] = true; !h.seated(c) {
+		h.tasks.Go(c.close)
+	}
 	c.socket.meter.Store(&h.traffic.Services)
 	release := context.AfterFunc(h.ctx, c.close)
 	return &call{Conn: c.stream, conn: c, closed: func() {
 		release()
 		closed()
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.calls, c)
 	}}
 }
 

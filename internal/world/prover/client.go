@@ -46,6 +46,8 @@ type Client struct {
 	conn   *grpc.ClientConn
 	remote pb.ProverClient
 	bases  bases // what the prover is believed to keep
+
+	amendments [][]byte // see Entitle
 }
 
 // Dial returns a client of the prover at a Unix socket, which need not be there yet.
@@ -109,7 +111,11 @@ func (c *Client) Fold(f proof.Fold) (proof.Proof, error) {
 	p, err := prove(c, c.remote.Fold, encodeFold(c.network, f, &c.bases))
 	if errors.Is(err, errUnknownBase) { // it has restarted, or two folds crossed on their way
 		c.bases.forget()
-		p, err = prove(c, c.remote.Fold, encodeFold(c.network, f, new(bases)))
+		whole := encodeFold(c.network, f, new(bases))
+		if whole.Own != nil {
+			whole.Own.Amendments = c.amendments
+		}
+		p, err = prove(c, c.remote.Fold, whole)
 	}
 	return p, err
 }

@@ -132,7 +132,7 @@ func (d *decoder) own(o *pb.Own) *proof.Own {
 		own.Signature.Key = (*genesis.PublicKey)(o.PublicKey)
 	}
 	var err error
-	own.Segment, err = set.NewSegment(d.rowID(o.Tick, o.Shard).Cell(int(o.Origin)), uint16(o.Demand), o.Bodies)
+	own.Segment, err = set.NewSegmentInTerm(d.rowID(o.Tick, o.Shard).Cell(int(o.Origin)), set.Term(o.Term), uint16(o.Demand), o.Bodies)
 	d.fail(proof.ErrUnproven, err)
 	return own
 }

@@ -130,7 +130,7 @@ func encodeOwn(own *proof.Own) *pb.Own {
 	name := own.Segment.Name()
 	encoded := &pb.Own{
 		Tick: int64(name.Tick), Shard: uint32(name.Shard), Origin: uint32(name.Origin), Demand: uint32(own.Segment.Demand()),
-		Bodies: own.Segment.Bodies(), Parts: encodeParts(own.Parts), Signature: own.Signature.Bytes,
+		Bodies: own.Segment.Bodies(), Parts: encodeParts(own.Parts), Signature: own.Signature.Bytes, Term: uint32(own.Segment.Term()),
 	}
 	if key := own.Signature.Key; key != nil {
 		encoded.PublicKey = key[:]

@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 )
 
 // signatureBytes is one ML-DSA-65 precommit in a real commit.
@@ -31,6 +32,9 @@ func (c Commits) Verify(head chain.Head, commit []byte) error {
 	}
 	return nil
 }
+
+// Under implements chain.Verifier. The secret stands for whoever the builders are.
+func (c Commits) Under(*roster.Roster) chain.Verifier { return c }
 
 func (c Commits) tag(head chain.Head) []byte {
 	tag := sha256.Sum256(head.Append(c.Secret[:]))

@@ -76,8 +76,13 @@ func (s *session) lockedAgainst(blockHash []byte) bool {
 	return s.signed.forbids(s.consensus.Height, blockHash, s.endorsedIn(blockHash))
 }
 
-func (a application) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	return &abci.ResponseFinalizeBlock{TxResults: results()}, nil
+// FinalizeBlock comes after SaveBlock, so the roster has the block's amendment.
+func (a application) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	response := &abci.ResponseFinalizeBlock{TxResults: results()}
+	for _, update := range updatesIn(a.Verifier.roster(), uint64(request.Height)) {
+		response.ValidatorUpdates = append(response.ValidatorUpdates, types.TM2PB.ValidatorUpdate(update))
+	}
+	return response, nil
 }
 
 // Commit paces the chain. CometBFT pauses for a fixed time after each block, to

@@ -102,7 +102,7 @@ func New(cfg Config) (*Engine, error) {
 		Config: cfg, interval: cfg.Genesis.BlockInterval(), lifeID: rand.Uint64(),
 		key: key, public: key.PubKey(), self: key.PubKey().Address(),
 	}
-	if !bytes.Equal(e.self, e.address(cfg.Backbone.Self())) {
+	if n, founder := cfg.Genesis.Find(cfg.Key.Signer().Public().Hash()); founder && !bytes.Equal(e.public.Bytes(), cfg.Genesis.Member(n).ValidatorKey) {
 		return nil, fmt.Errorf("the validator_key of builder %d is not this key's", cfg.Backbone.Self())
 	}
 	e.arrivals.last = make([]arrival, len(cfg.Genesis.Builders))
@@ -117,8 +117,14 @@ func New(cfg Config) (*Engine, error) {
 	return e, nil
 }
 
+// address is that of whoever votes for a seat on the next block.
 func (e *Engine) address(builder int) types.Address {
-	return tmhash.SumTruncated(e.Genesis.Builders[builder].ValidatorKey)
+	return tmhash.SumTruncated(electorate(e.Verifier.roster(), e.App.Tip().Height())[builder].ValidatorKey)
+}
+
+// lacksRoster reports whether a notice counts amendments that the mesh has yet to bring. Without them it can't tell who votes next.
+func (e *Engine) lacksRoster(n *chain.Notice) bool {
+	return n != nil && n.Head.Roster > e.Verifier.roster().Number()
 }
 
 // Run takes part in consensus until ctx ends.
@@ -152,6 +158,10 @@ func (e *Engine) CaughtUp(height uint64) bool {
 // newer tip that it returns, if any. It ends with ctx, or when attend is done.
 func (e *Engine) runSessions(ctx context.Context, signing bool, attend func(*session) (newer *chain.Notice, done bool)) {
 	for done := false; !done && ctx.Err() == nil; {
+		if e.lacksRoster(e.App.Tip()) {
+			wait.For(ctx, retryPause)
+			continue
+		}
 		s, err := e.startSession(ctx, signing)
 		if err == nil {
 			var newer *chain.Notice

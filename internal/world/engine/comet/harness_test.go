@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
@@ -73,14 +74,17 @@ type seat struct {
 	index int
 	disk  *vfs.MemFS
 	dir   string
+	key   genesis.Key
 	keep  int
 	blind bool                      // the mesh brings it nothing
 	deaf  atomic.Bool               // it can call and be called, but has no consensus streams
 	wrap  func(chain.App) chain.App // or nil
 
-	stop    func() // nil while it is down
-	batches *store.Batches
-	engine  *Engine
+	stop      func() // nil while it is down
+	batches   *store.Batches
+	roster    *store.Roster
+	validator *validator.Validator
+	engine    *Engine
 
 	// These are under the council's mutex.
 	services map[string]func(genesis.Node, net.Conn)
@@ -88,15 +92,20 @@ type seat struct {
 	applied  uint64
 }
 
-func newCouncil(t *testing.T, builders int) *council {
+func newCouncil(t *testing.T, builders int, spare ...int) *council {
 	t.Parallel()
 	c := &council{
 		Network: fixture.NewChain(relays, builders, 200*time.Millisecond), t: t, began: time.Now(),
 		signed: map[signature]bool{}, heads: map[uint64]chain.Head{}, cut: func(int, int) bool { return false },
 	}
+	for _, i := range spare {
+		c.Genesis.Builders[i] = genesis.Member{}
+		c.ID = c.Genesis.Network()
+		c.Prover = fixture.Must(proof.NewStandIn(c.Genesis)).Unmetered()
+	}
 	c.verifier = fixture.Must(NewVerifier(c.Genesis))
 	for i := range builders {
-		s := &seat{council: c, index: i}
+		s := &seat{council: c, index: i, key: fixture.Key(relays + i)}
 		s.wipe()
 		c.seats = append(c.seats, s)
 	}
@@ -227,19 +236,22 @@ func (s *seat) start() {
 	s.batches = fixture.Must(store.OpenBatches(s.disk, "/batches"))
 	notices, cell := fixture.Must(store.OpenBatches(s.disk, "/notices")), fixture.Must(store.OpenCell(s.disk, "/signed"))
 	builders := backbone.New(s.Genesis, relays+s.index, s)
+	s.roster = fixture.Must(store.OpenRoster(s.disk, "/roster", roster.New(s.Genesis), s.verifier, func(err error) { s.damaged("", err) }))
+	verifier := s.verifier.Following(s.roster.Current)
 	v := validator.New(validator.Config{
 		Tick:    set.DefaultCadence,
 		Limits:  chain.LimitsOf(s.Genesis),
-		Network: s.ID, Pool: s, Prover: s.Prover, Verifier: s.verifier, Backbone: builders,
+		Network: s.ID, Pool: s, Prover: s.Prover, Roster: s.roster, Verifier: verifier, Backbone: builders,
 		Batches: s.batches, Notices: notices, Keep: s.keep, Log: log, Damaged: s.damaged,
 	})
+	s.validator = v
 	var app chain.App = v
 	if s.wrap != nil {
 		app = s.wrap(v)
 	}
 	watched := &watchedCell{Cell: cell, seat: s}
 	s.engine = fixture.Must(New(Config{
-		Genesis: s.Genesis, Key: fixture.Key(relays + s.index), Verifier: s.verifier, App: app,
+		Genesis: s.Genesis, Key: s.key, Verifier: verifier, App: app,
 		Backbone: builders, Dir: s.dir, Signed: watched, Now: s.now, Log: log, Relays: s.hearsay, Damaged: s.damaged,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())

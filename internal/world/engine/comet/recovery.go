@@ -1,13 +1,17 @@
 package comet
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -41,16 +45,23 @@ const (
 // lets a chain go on when a builder is gone for good, and it trusts the disk. It
 // is wrong only if all that the disk forgot is held by nodes that can't be
 // reached, and no design can tell that from a restart with those nodes gone.
+//
+// The builders here are those who vote on the block after the highest that is known to be
+// final. A builder that has the wrong idea of who they are has missed a notice, which
+// is what relays and witnesses are heard for; and when the idea changes, all testify afresh.
 type recovery struct {
-	builders int
-	stall    time.Duration // a chain that makes no block for so long needs this builder
+	stall  time.Duration         // a chain that makes no block for so long needs this builder
+	roster func() *roster.Roster // nil if the builders never change
+	key    []byte                // this builder's validator key
 
-	mu        sync.Mutex
-	state     signState     // the disk's, and all that witnesses have added
-	disk      step          // the last that the disk knew of
-	tip       *chain.Notice // the highest that anybody has shown
-	whole     *chain.Notice // the highest that the builder can go on from
-	witnesses map[int]attendance
+	mu         sync.Mutex
+	builders   int              // that have seats
+	electorate []genesis.Member // by seat; nil until it is known
+	state      signState        // the disk's, and all that witnesses have added
+	disk       step             // the last that the disk knew of
+	tip        *chain.Notice    // the highest that anybody has shown
+	whole      *chain.Notice    // the highest that the builder can go on from
+	witnesses  map[int]attendance
 }
 
 // attendance is a stretch of one life of a witness. It has shown all that it held
@@ -87,11 +98,34 @@ func (r *recovery) learn(f findings) {
 	}
 }
 
+// elect brings the builders up to date with the tip. It says why this one is not known to be among them, or returns "".
+func (r *recovery) elect() string {
+	if r.roster == nil {
+		return ""
+	}
+	by := r.roster()
+	seats := electorate(by, r.tip.Height())
+	if !slices.EqualFunc(seats, r.electorate, func(a, b genesis.Member) bool { return a.MemberKey == b.MemberKey }) {
+		r.electorate, r.builders = seats, len(slices.DeleteFunc(slices.Clone(seats), func(m genesis.Member) bool { return m.Vacant() }))
+		clear(r.witnesses)
+	}
+	switch {
+	case r.tip != nil && r.tip.Head.Roster > by.Number():
+		return "it is fetching amendments to the roster"
+	case !slices.ContainsFunc(seats, func(m genesis.Member) bool { return bytes.Equal(m.ValidatorKey, r.key) }):
+		return "its key has no vote on the next block"
+	}
+	return ""
+}
+
 // hear takes a witness's answer to a question.
 func (r *recovery) hear(witness int, f findings, asked, answered time.Time) {
 	r.learn(f)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.elect(); r.electorate != nil && r.electorate[witness].Vacant() {
+		return
+	}
 	a, known := r.witnesses[witness]
 	if !known || a.life != f.life {
 		a = attendance{life: f.life, since: answered}
@@ -130,11 +164,14 @@ type verdict struct {
 func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) verdict {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	unelected := r.elect()
 	quorum, doubt := chain.Quorum(r.builders), r.state.Doubt
-	v := verdict{state: r.state, whole: r.whole, height: r.tip.Height(), quorum: relaysHeard && len(r.witnesses)+1 >= quorum}
+	v := verdict{state: r.state, whole: r.whole, height: r.tip.Height(), quorum: relaysHeard && unelected == "" && len(r.witnesses)+1 >= quorum}
 	switch present := r.together(0); {
 	case !relaysHeard:
 		v.silent = "its relays have not yet told it the chain's height, and confirmed its clock"
+	case unelected != "":
+		v.silent = unelected
 	case r.tip != nil && r.tip.Head.Time > started.Add(tick.Of(sealSlack)):
 	case doubt == "" && (present == r.builders || r.together(r.stall) >= quorum):
 	case doubt == "":
@@ -164,6 +201,7 @@ func (e *Engine) question(ctx context.Context, r *recovery, witness int) {
 // recover follows the chain without signing, until the builder may sign or ctx ends.
 func (e *Engine) recover(ctx context.Context) {
 	r := newRecovery(e.signed, len(e.Genesis.Builders), e.overdue()+chain.ProposeTimeout(e.Genesis, 1))
+	r.roster, r.key = e.Verifier.roster, e.public.Bytes()
 	began := time.Now()
 	var asking sync.WaitGroup
 	defer asking.Wait()

@@ -18,18 +18,22 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 )
 
 // A block has exactly these transactions.
 const (
 	txHead = iota
-	txRest // the proof with its length, and then the settlement
+	txRest // the proof with its length, the requests with theirs if the head amends the roster, and then the settlement
 	txCount
 )
 
 func encodeBlock(b *chain.Block) [][]byte {
 	w := codec.AppendTo(nil)
-	w.Proof(b.Proof)
+	if w.Proof(b.Proof); b.Head.Amends() {
+		w.Count(len(b.Requests))
+		w.Bytes(b.Requests)
+	}
 	w.Bytes(b.Settlement.Bytes())
 	return [][]byte{txHead: b.Head.Append(nil), txRest: w.Buffer()}
 }
@@ -46,13 +50,16 @@ func decodeBlock(height int64, txs [][]byte) (*chain.Block, error) {
 		return nil, fmt.Errorf("block %d has the head of batch %d", height, head.Height)
 	}
 	r := codec.NewReader(txs[txRest])
-	p := r.Proof()
+	block := &chain.Block{Head: head, Proof: r.Proof()}
+	if head.Amends() {
+		block.Requests = r.Bytes(r.Count("bytes of requests", len(txs[txRest]), 1))
+	}
 	if !r.OK() {
 		return nil, r.Finish()
 	}
 	// A copy, since the notice is kept for minutes, and must not keep the proof with it.
-	settlement, err := chain.ParseSettlement(head, slices.Clone(r.Rest()))
-	return &chain.Block{Head: head, Settlement: settlement, Proof: p}, err
+	block.Settlement, err = chain.ParseSettlement(head, slices.Clone(r.Rest()))
+	return block, err
 }
 
 // results is what every block's transactions come to: there is nothing to execute.
@@ -61,17 +68,21 @@ func results() []*abci.ExecTxResult { return []*abci.ExecTxResult{txHead: {}, tx
 // Verifier checks CometBFT's commits. It is all that a relay needs of the engine.
 type Verifier struct {
 	genesis sm.State
+	roster  func() *roster.Roster
 }
 
-// NewVerifier makes the builders the validators, with one vote each.
+// NewVerifier returns one that knows the builders of genesis.
 func NewVerifier(g *genesis.Genesis) (*Verifier, error) {
 	doc := &types.GenesisDoc{ChainID: "tidewater-" + g.Network().String(), GenesisTime: time.Unix(0, 0).UTC()}
 	doc.ConsensusParams = types.DefaultConsensusParams()
-	doc.ConsensusParams.Block.MaxBytes = int64(chain.LimitsOf(g).NoticeBytes) + 1<<20 // the settlement, the last commit and the proof
+	doc.ConsensusParams.Block.MaxBytes = int64(chain.LimitsOf(g).NoticeBytes+roster.MaxRequestBytes(g)) + 1<<20 // the settlement, requests, the last commit and the proof
 	doc.ConsensusParams.Validator.PubKeyTypes = []string{mldsa65.KeyType}
 	// Nothing is staked, so evidence has no use, and no old block is kept for it.
 	doc.ConsensusParams.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: 1}
 	for i, builder := range g.Builders {
+		if builder.Vacant() {
+			continue
+		}
 		key, err := mldsa65.NewPubKeyFromBytes(builder.ValidatorKey)
 		if err != nil {
 			return nil, fmt.Errorf("validator_key of builder %d: %w", i, err)
@@ -79,7 +90,18 @@ func NewVerifier(g *genesis.Genesis) (*Verifier, error) {
 		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: key, Power: 1})
 	}
 	state, err := sm.MakeGenesisState(doc)
-	return &Verifier{state}, err
+	first := roster.New(g)
+	return &Verifier{state, func() *roster.Roster { return first }}, err
+}
+
+// Following returns a verifier that goes by whatever roster current returns, from any goroutine.
+func (v *Verifier) Following(current func() *roster.Roster) *Verifier {
+	return &Verifier{v.genesis, current}
+}
+
+// Under implements chain.Verifier.
+func (v *Verifier) Under(r *roster.Roster) chain.Verifier {
+	return v.Following(func() *roster.Roster { return r })
 }
 
 // encodeCommit returns the hash of the block's second transaction, which links
@@ -115,8 +137,11 @@ func (v *Verifier) open(head chain.Head, commit []byte) (*types.SignedHeader, er
 		return nil, fmt.Errorf("commit %d is not for the head of batch %d", signed.Height, head.Height)
 	}
 	// A validator set caches as it is read, so each caller has its own.
-	validators := v.genesis.Validators.Copy()
-	if err := validators.VerifyCommit(v.genesis.ChainID, signed.Commit.BlockID, signed.Height, signed.Commit); err != nil {
+	r := v.roster()
+	if err := v.validatorsAt(r, head.Height).VerifyCommit(v.genesis.ChainID, signed.Commit.BlockID, signed.Height, signed.Commit); err != nil {
+		if head.RosterBefore() > r.Number() {
+			return nil, fmt.Errorf("commit %d: %w: it has %d amendments of %d", head.Height, chain.ErrOldRoster, r.Number(), head.RosterBefore())
+		}
 		return nil, fmt.Errorf("commit %d: %.200s", head.Height, err.Error()) // the error quotes whole signatures
 	}
 	return signed, nil
@@ -138,19 +163,4 @@ func (v *Verifier) decodeCommit(commit []byte) (*types.SignedHeader, error) {
 		return nil, err
 	}
 	return signed, signed.ValidateBasic(v.genesis.ChainID)
-}
-
-// stateAfter returns CometBFT's state after a finalized block. The validators
-// never change and the blocks execute nothing, so the header says it all.
-func (v *Verifier) stateAfter(signed *types.SignedHeader) sm.State {
-	state := v.genesis.Copy()
-	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = signed.Height, signed.Commit.BlockID, signed.Time
-	state.LastResultsHash = sm.TxResultsHash(results())
-	state.LastHeightValidatorsChanged, state.LastHeightConsensusParamsChanged = signed.Height+2, signed.Height+1
-	// Equal validators propose in turn, so their priorities repeat.
-	for range 1 + (signed.Height-1)%int64(state.Validators.Size()) {
-		state.LastValidators, state.Validators = state.Validators, state.NextValidators
-		state.NextValidators = state.Validators.CopyIncrementProposerPriority(1)
-	}
-	return state
 }

@@ -163,7 +163,10 @@ func (s *session) restore(states sm.Store, blocks *store.BlockStore) (sm.State, 
 	if err != nil {
 		return sm.State{}, err
 	}
-	state := s.Verifier.stateAfter(signed)
+	state, err := s.Verifier.stateAfter(signed)
+	if err != nil {
+		return sm.State{}, err
+	}
 	return state, errors.Join(states.Bootstrap(state), blocks.SaveSeenCommit(signed.Height, signed.Commit))
 }
 

@@ -147,7 +147,8 @@ func (s signer) maySign(at step) error {
 // repeat hands consensus an earlier vote, in place of the one that it is asking for.
 func (s signer) repeat(earlier *cmtproto.Vote) {
 	if vote, err := types.VoteFromProto(earlier); err == nil {
-		_, _ = s.consensus.AddVote(vote, "") // it only queues the vote
+		vote.ValidatorIndex, _ = s.consensus.Validators.GetByAddress(s.self) // which no signature covers
+		_, _ = s.consensus.AddVote(vote, "")                                 // it only queues the vote
 	}
 }
 

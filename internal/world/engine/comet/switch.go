@@ -44,7 +44,7 @@ type switchboard struct {
 
 func (s *switchboard) Peers() p2p.IPeerSet { return s.peers }
 
-// MarkPeerAsGood has nothing to do: the roster is fixed.
+// MarkPeerAsGood has nothing to do: the roster says who the peers are.
 func (s *switchboard) MarkPeerAsGood(p2p.Peer) {}
 
 func (s *switchboard) StopPeerForError(p p2p.Peer, reason any) { p.(*peer).fail(reason) }

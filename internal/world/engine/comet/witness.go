@@ -41,12 +41,13 @@ func (e *Engine) testify(from int, request []byte) ([]byte, error) {
 		return nil, errors.New("not ready to testify")
 	}
 	// Votes are read before the tip, so that none is lost between two heights.
-	t := s.signedBy(e.address(from))
+	address := e.address(from)
+	t := s.signedBy(address)
 	tip := e.App.Tip()
 	if tip.Height() > binary.BigEndian.Uint64(request) {
 		t.Tip = tip.Bytes()
 	}
-	t.Life, t.Votes = e.lifeID, append(e.Verifier.precommits(tip, e.address(from)), t.Votes...)
+	t.Life, t.Votes = e.lifeID, append(e.Verifier.precommits(tip, address), t.Votes...)
 	return json.Marshal(t)
 }
 
@@ -55,6 +56,9 @@ func (s *session) signedBy(address types.Address) (t testimony) {
 	state := s.consensus.GetRoundState()
 	if state.Proposal != nil {
 		t.Proposal = state.Proposal.ToProto()
+	}
+	if !state.Validators.HasAddress(address) { // it has no vote at this height, and CometBFT would panic
+		return t
 	}
 	var lock *cmtproto.Vote
 	for round := range state.Votes.Round() + 1 {
@@ -82,7 +86,7 @@ func (v *Verifier) precommits(n *chain.Notice, address types.Address) []*cmtprot
 	if err != nil {
 		return nil // not for a notice that was opened
 	}
-	i, _ := v.genesis.Validators.GetByAddress(address)
+	i, _ := v.validatorsAt(v.roster(), n.Height()).GetByAddress(address)
 	if i < 0 || int(i) >= len(signed.Commit.Signatures) || signed.Commit.Signatures[i].BlockIDFlag != types.BlockIDFlagCommit {
 		return nil
 	}
@@ -128,8 +132,7 @@ func (e *Engine) own(t testimony) findings {
 		}
 		if vote, err := types.VoteFromProto(v); err == nil && vote.Verify(chainID, e.public) == nil {
 			// Only what is signed is taken on a witness's word.
-			v.ValidatorIndex, _ = e.Verifier.genesis.Validators.GetByAddress(e.self)
-			v.Extension, v.ExtensionSignature = nil, nil
+			v.ValidatorIndex, v.Extension, v.ExtensionSignature = 0, nil, nil // see signer.repeat
 			f.votes = append(f.votes, v)
 		}
 	}

@@ -20,6 +20,7 @@ const (
 )
 
 func (v *Validator) serve() {
+	v.Backbone.Handle(requestService, v.answerRequest)
 	v.Backbone.Handle(segmentsService, v.answerSegments)
 	v.Backbone.Handle(noticeService, func(_ int, request []byte) ([]byte, error) {
 		r := codec.NewReader(request)
@@ -183,7 +184,7 @@ func (v *Validator) storedNotice(height uint64) (*chain.Notice, error) {
 		return nil, err
 	}
 	n, err := chain.OpenNotice(encoded, v.Verifier)
-	if err != nil {
+	if err != nil && !errors.Is(err, chain.ErrOldRoster) {
 		v.discard(v.Notices, height, err)
 	}
 	return n, err

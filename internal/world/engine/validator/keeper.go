@@ -70,6 +70,7 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 			return err
 		}
 		for i, n := range group {
+			v.Roster.Raise(n.Amend(v.Roster.Current()))
 			v.Pool.Finalized(n, v.ledger.Apply(n.Head, batches[i]))
 			v.prune(n.Head)
 			v.advance(func() { v.applied = n.Height() })

@@ -52,7 +52,8 @@ type Config struct {
 	Limits   chain.Limits
 	Pool     Pool
 	Prover   proof.System
-	Verifier chain.Verifier
+	Roster   *store.Roster
+	Verifier chain.Verifier // following that roster
 	Backbone *backbone.Backbone
 	// Batches and Notices are the validator's to prune.
 	Batches, Notices *store.Batches
@@ -73,6 +74,8 @@ type Validator struct {
 	ledger *chain.Ledger
 	recent []chain.Head  // the keeper's: what it has applied, and may not prune yet
 	gaps   chan struct{} // wakes the backfill; sent to under mu
+
+	requests requests
 
 	mu         sync.Mutex
 	tip        *chain.Notice
@@ -100,6 +103,7 @@ func New(cfg Config) *Validator {
 			break
 		}
 	}
+	v.Roster.Raise(v.tip.Amend(v.Roster.Current()))
 	v.serve()
 	return v
 }
@@ -127,6 +131,11 @@ func (v *Validator) advance(change func()) {
 // Finalize implements chain.App. The batch is left to the keeper: builders that
 // voted for it have it on their disks, even if this one does not.
 func (v *Validator) Finalize(n *chain.Notice) error {
+	// The roster goes first, since the notice may be of builders that only it knows.
+	v.Roster.Raise(n.Amend(v.Roster.Current()))
+	if err := v.Roster.Sync(); err != nil {
+		return err
+	}
 	if err := v.Notices.Put(n.Head.Height, n.Bytes()); err != nil {
 		return err
 	}
@@ -164,6 +173,9 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 		return nil, err
 	}
 	draft, err := v.ledger.Draft(v.Network, v.Limits, v.Backbone.Self(), aggregate)
+	if err == nil {
+		err = v.grant(draft, aggregate.Set, v.nextRequests())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -206,6 +218,9 @@ func (v *Validator) derive(ctx context.Context, block chain.Block) (*batch.Batch
 		return nil, err
 	}
 	draft, err := v.ledger.Draft(v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
+	if err == nil {
+		err = v.grant(draft, segments, block.Requests)
+	}
 	if err != nil {
 		return nil, err
 	}

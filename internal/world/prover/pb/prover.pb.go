@@ -10,12 +10,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -33,7 +32,7 @@ const (
 	Verdict_VERDICT_VALID       Verdict = 1
 	// A proof does not verify, or the witness does not satisfy the relation.
 	Verdict_VERDICT_INVALID Verdict = 2
-	// A Row's base is not kept. This is no judgement: the node asks again with none.
+	// A Row's base, or the origin's title, is not kept. This is no judgement: the node asks again in full.
 	Verdict_VERDICT_UNKNOWN_BASE Verdict = 3
 )
 
@@ -772,8 +771,12 @@ type Own struct {
 	Bodies []byte  `protobuf:"bytes,5,opt,name=bodies,proto3" json:"bodies,omitempty"`
 	Parts  []*Part `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The origin's member key and its signature, ML-DSA-44.
-	PublicKey     []byte `protobuf:"bytes,7,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Signature     []byte `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`
+	PublicKey []byte `protobuf:"bytes,7,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Signature []byte `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`
+	// How many keys the seat has had since genesis. Above 0 the key needs a title, which the
+	// amendments to the roster show. They are sent, from the first on, only after VERDICT_UNKNOWN_BASE.
+	Term          uint32   `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
+	Amendments    [][]byte `protobuf:"bytes,10,rep,name=amendments,proto3" json:"amendments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +867,20 @@ func (x *Own) GetSignature() []byte {
 	return nil
 }
 
+func (x *Own) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Own) GetAmendments() [][]byte {
+	if x != nil {
+		return x.Amendments
+	}
+	return nil
+}
+
 var File_prover_proto protoreflect.FileDescriptor
 
 const file_prover_proto_rawDesc = "" +
@@ -917,7 +934,7 @@ const file_prover_proto_rawDesc = "" +
 	"\x04keep\x18\x04 \x01(\bR\x04keep\x12\x18\n" +
 	"\aremoved\x18\x05 \x01(\fR\aremoved\x12\x14\n" +
 	"\x05added\x18\x06 \x01(\fR\x05added\x12\x18\n" +
-	"\adigests\x18\a \x01(\fR\adigests\"\xe5\x01\n" +
+	"\adigests\x18\a \x01(\fR\adigests\"\x99\x02\n" +
 	"\x03Own\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x03R\x04tick\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -927,7 +944,12 @@ const file_prover_proto_rawDesc = "" +
 	"\x05parts\x18\x06 \x03(\v2\x19.tidewater.prover.v1.PartR\x05parts\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\a \x01(\fR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\b \x01(\fR\tsignature*d\n" +
+	"\tsignature\x18\b \x01(\fR\tsignature\x12\x12\n" +
+	"\x04term\x18\t \x01(\rR\x04term\x12\x1e\n" +
+	"\n" +
+	"amendments\x18\n" +
+	" \x03(\fR\n" +
+	"amendments*d\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVERDICT_VALID\x10\x01\x12\x13\n" +

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
+)
+
+// askPatience is for one answer of a node, and askPause is between questions.
+const askPatience, askPause = 10 * time.Second, 500 * time.Millisecond
+
+type rosterCmd struct {
+	Show    rosterShowCmd    `cmd:"" default:"withargs" help:"List who has each seat."`
+	Join    rosterJoinCmd    `cmd:"" help:"Print a request to admit new members to spare seats. The builders must sign it."`
+	Move    rosterMoveCmd    `cmd:"" help:"Print a request to change a member's address."`
+	Rekey   rosterRekeyCmd   `cmd:"" aliases:"replace" help:"Print a request to give a seat a new key."`
+	Leave   rosterLeaveCmd   `cmd:"" aliases:"remove" help:"Print a request to vacate seats."`
+	Sign    rosterSignCmd    `cmd:"" help:"Show a request, and add a member's signature to its file."`
+	Submit  rosterSubmitCmd  `cmd:"" help:"Give a signed request to a builder, and wait until it is in force."`
+	History rosterHistoryCmd `cmd:"" help:"Print every amendment since genesis, for verify --roster."`
+}
+
+func (rosterCmd) Help() string {
+	return `A change is a request that is signed and then submitted. A member may move, change its key or leave
+by itself. With the signatures of more than two thirds of the builders, any change can be made.
+
+    tidewater roster move relay7 new.example.org:7700 > request.json
+    tidewater roster sign request.json --key node.key
+    tidewater roster submit request.json --api builder0.example.org:7400`
+}
+
+// rosterSource is where a command hears of the roster. Nothing that the node says is taken on trust.
+type rosterSource struct {
+	Genesis string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
+	API     string `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"URL" help:"A node's API address (${default})."`
+
+	commits chain.Verifier
+}
+
+func (s *rosterSource) fetch(ctx context.Context) (*roster.Roster, error) {
+	g, err := genesis.Load(s.Genesis)
+	if err == nil && g.BlockInterval() == 0 {
+		err = fmt.Errorf("network %q has no chain, so its roster is the one in that file for good", g.Name)
+	}
+	if err == nil {
+		s.commits, err = comet.NewVerifier(g)
+	}
+	if err != nil {
+		return nil, exitError{fmt.Errorf("--genesis: %w", err), usageStatus}
+	}
+	return s.update(ctx, roster.New(g))
+}
+
+func (s *rosterSource) update(ctx context.Context, r *roster.Roster) (*roster.Roster, error) {
+	r, err := chain.CatchUp(r, s.commits, func(after uint32) ([][]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, askPatience)
+		defer cancel()
+		return client.NewNode(s.API, nil).Amendments(ctx, after)
+	})
+	if err != nil {
+		err = fmt.Errorf("--api %s: %w", s.API, err)
+	}
+	return r, err
+}
+
+// seatName is as genesis.Describe, but one word: relay7.
+func seatName(g *genesis.Genesis, n genesis.Node) string {
+	return strings.ReplaceAll(g.Describe(n), " ", "")
+}
+
+type rosterShowCmd struct{ rosterSource }
+
+func (c *rosterShowCmd) Run(ctx context.Context, k *kong.Context) error {
+	r, err := c.fetch(ctx)
+	if err != nil {
+		return err
+	}
+	g, table, spare := r.Genesis(), tabwriter.NewWriter(k.Stdout, 0, 0, 2, ' ', 0), map[bool]int{}
+	fmt.Fprintln(table, "SEAT\tADDRESS\tMEMBER KEY\tSINCE")
+	for n := range g.Nodes() {
+		h, since := r.Latest(n), "genesis"
+		if h.Since > 0 {
+			since = fmt.Sprint("amendment ", h.Since)
+		}
+		if h.Vacant() {
+			spare[g.IsRelay(n)]++
+		} else {
+			fmt.Fprintf(table, "%s\t%s\t%v\t%s\n", seatName(g, n), h.Address, h.MemberKey, since)
+		}
+	}
+	fmt.Fprintf(table, "Network %v, after %d amendments. Spare seats: %d for relays, %d for builders.\n", g.Network(), r.Number(), spare[true], spare[false])
+	return table.Flush()
+}
+
+type rosterHistoryCmd struct{ rosterSource }
+
+func (c *rosterHistoryCmd) Run(ctx context.Context, k *kong.Context) error {
+	r, err := c.fetch(ctx)
+	if err != nil {
+		return err
+	}
+	history := client.RosterPage{Number: r.Number()}
+	for _, a := range r.Amendments() {
+		history.Amendments = append(history.Amendments, a.Certificate)
+	}
+	return json.NewEncoder(k.Stdout).Encode(history)
+}
+
+type rosterSubmitCmd struct {
+	Request string `arg:"" type:"existingfile" help:"The request's file."`
+	rosterSource
+	Timeout time.Duration `default:"5m" help:"How long to wait."`
+}
+
+func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	q, file, err := readRequest(c.Request)
+	if err != nil {
+		return err
+	}
+	r, err := c.fetch(ctx)
+	if err != nil {
+		return err
+	}
+	builder := client.NewNode(c.API, nil)
+	for {
+		done, err := c.press(ctx, builder, r, q, file)
+		if done {
+			_, err := fmt.Fprintf(k.Stdout, "Granted by amendment %d, in block %d, and now in force.\n", r.Granting(q).Number, r.Granting(q).Height)
+			return err
+		}
+		if !wait.For(ctx, askPause) {
+			return fmt.Errorf("the request is not in force after %v, and may yet be; submitting it again is safe (last error: %v)", c.Timeout, err)
+		}
+		// A builder also turns a request down just after granting it, so its word is checked first.
+		next, _ := c.update(ctx, r)
+		if problem, ok := err.(*client.Problem); ok && !problem.Refused() && next.Granting(q) == nil {
+			return fmt.Errorf("--api %s: %w", c.API, err)
+		}
+		r = next
+	}
+}
+
+// press submits a request that has not been granted, and reports whether one that has is in force at the builder.
+func (c *rosterSubmitCmd) press(ctx context.Context, builder *client.Node, r *roster.Roster, q *roster.Request, file []byte) (bool, error) {
+	if r.Granting(q) == nil {
+		return false, builder.RequestChange(ctx, file)
+	}
+	status, err := builder.Status(ctx)
+	return err == nil && r.InForce(q, status.Time, status.Height), err
+}
+
+func readRequest(path string) (*roster.Request, []byte, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	q := new(roster.Request)
+	if err := json.Unmarshal(file, q); err != nil || len(q.Changes) == 0 {
+		return nil, nil, fmt.Errorf("%s is not a request that `tidewater roster` printed", path)
+	}
+	return q, file, nil
+}

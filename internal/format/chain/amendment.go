@@ -1,0 +1,96 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// ErrOldRoster means that a commit is not by the builders that a verifier knows of,
+// and that its head counts amendments that the verifier lacks. It may yet be true.
+var ErrOldRoster = errors.New("the roster here is older than the block's")
+
+// Amends reports whether the block changes the roster.
+func (h Head) Amends() bool { return h.Grants != "" }
+
+// RosterBefore counts the amendments in earlier blocks.
+func (h Head) RosterBefore() uint32 {
+	if h.Amends() {
+		return h.Roster - 1
+	}
+	return h.Roster
+}
+
+// Grant makes a draft grant some requests, or fails if the roster would not.
+func (d *Draft) Grant(r *roster.Roster, network item.Network, requests []byte) error {
+	if r.Number() != d.Head.RosterBefore() {
+		return fmt.Errorf("%w: it has %d amendments, and the chain %d", ErrOldRoster, r.Number(), d.Head.RosterBefore())
+	}
+	if limit := roster.MaxRequestBytes(r.Genesis()); len(requests) > limit {
+		return fmt.Errorf("%w: %d bytes of requests, at most %d", ErrUnfit, len(requests), limit)
+	}
+	parsed, err := roster.ParseRequests(requests)
+	if err != nil || len(parsed) == 0 {
+		return err
+	}
+	grants, err := r.Grant(network, parsed)
+	if err == nil {
+		d.Head.Roster, d.Head.Grants, d.Requests = r.Number()+1, roster.EncodeGrants(grants), requests
+	}
+	return err
+}
+
+// Amend returns the roster after a notice's block, if that has its next amendment, and otherwise r.
+func (n *Notice) Amend(r *roster.Roster) *roster.Roster {
+	if n == nil || !n.Head.Amends() {
+		return r
+	}
+	if next, err := amend(r, n.Head, n.Certificate()); err == nil {
+		return next
+	}
+	return r
+}
+
+// OpenAmendment checks that a certificate is of the block with a roster's next amendment, and
+// returns the roster after it. From genesis, one after another, they lead to the present roster.
+func OpenAmendment(r *roster.Roster, certificate []byte, v Verifier) (*roster.Roster, error) {
+	head, err := OpenCertificate(certificate, v.Under(r))
+	if err != nil {
+		return nil, fmt.Errorf("amendment %d: %w", r.Number()+1, err)
+	}
+	return amend(r, head, certificate)
+}
+
+func amend(r *roster.Roster, head Head, certificate []byte) (*roster.Roster, error) {
+	if !head.Amends() || head.Roster != r.Number()+1 {
+		return nil, fmt.Errorf("%w: block %d does not have amendment %d", ErrMalformed, head.Height, r.Number()+1)
+	}
+	g := r.Genesis()
+	grants, err := roster.ParseGrants(head.Grants, g.Nodes())
+	if err != nil {
+		return nil, fmt.Errorf("%w: amendment %d: %w", ErrMalformed, head.Roster, err)
+	}
+	return r.With(&roster.Amendment{
+		Number: head.Roster, Height: head.Height, From: g.Tick().At(head.Time) + roster.LeadTicks, Grants: grants, Certificate: certificate,
+	}), nil
+}
+
+// CatchUp verifies its way from a roster to the newest that a source has. It returns
+// as far as it came, even with an error. A source can lie only by stopping early.
+func CatchUp(r *roster.Roster, v Verifier, after func(number uint32) (certificates [][]byte, _ error)) (*roster.Roster, error) {
+	for {
+		certificates, err := after(r.Number())
+		if err != nil || len(certificates) == 0 {
+			return r, err
+		}
+		for _, certificate := range certificates {
+			next, err := OpenAmendment(r, certificate, v)
+			if err != nil {
+				return r, err
+			}
+			r = next
+		}
+	}
+}

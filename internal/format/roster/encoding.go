@@ -1,0 +1,119 @@
+package roster
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// MaxGrantBytes bounds an amendment, which every relay is sent: about a thousand relays, or thirty builders.
+	MaxGrantBytes = 64 << 10
+
+	maxAddressBytes = 255
+	maxNodes        = 3 * set.MaxOrigins
+	minChangeBytes  = 1 + 32 + 1 + 1
+	signatureBytes  = genesis.PublicKeySize + genesis.SignatureSize
+)
+
+// MaxRequestBytes bounds a block's requests: the largest with every builder's signature, or some tens of members' own.
+func MaxRequestBytes(g *genesis.Genesis) int { return 2*MaxGrantBytes + signatureBytes*len(g.Builders) }
+
+func writeChange(w *codec.Writer, c Change) {
+	w.Count(c.Node)
+	w.Bytes(c.Member.MemberKey[:])
+	for _, field := range [][]byte{[]byte(c.Member.Address), c.Member.ValidatorKey} {
+		w.Count(len(field))
+		w.Bytes(field)
+	}
+}
+
+func readChange(r *codec.Reader) (c Change) {
+	c.Node, c.Member.MemberKey = r.Index("node", maxNodes), r.Hash()
+	c.Member.Address = string(r.Bytes(r.Count("bytes in an address", maxAddressBytes, 1)))
+	c.Member.ValidatorKey = append(c.Member.ValidatorKey, r.Bytes(r.Count("bytes in a key", mldsa65.PublicKeySize, 1))...)
+	return c
+}
+
+func changesOf(changes []Change) []byte {
+	var w codec.Writer
+	w.Count(len(changes))
+	for _, c := range changes {
+		writeChange(&w, c)
+	}
+	return w.Buffer()
+}
+
+// signed is the request but for its signatures.
+func (q *Request) signed() []byte {
+	var w codec.Writer
+	w.Bytes(q.Network[:])
+	w.Uint(uint64(q.Since))
+	w.Bytes(changesOf(q.Changes))
+	return w.Buffer()
+}
+
+// AppendRequests encodes requests that have been checked, one after another.
+func AppendRequests(b []byte, requests ...*Request) []byte {
+	w := codec.AppendTo(b)
+	for _, q := range requests {
+		w.Bytes(q.signed())
+		w.Count(len(q.Signatures))
+		for _, s := range q.Signatures {
+			w.Bytes(s.Key)
+			w.Bytes(s.Bytes)
+		}
+	}
+	return w.Buffer()
+}
+
+// ParseRequests is the inverse of AppendRequests. It keeps the slice.
+func ParseRequests(encoded []byte) (requests []*Request, _ error) {
+	r := codec.NewReader(encoded)
+	for r.More() {
+		q := new(Request)
+		r.Fill(q.Network[:])
+		q.Since = uint32(r.Index("since", math.MaxInt32))
+		for range r.Count("changes", maxNodes, minChangeBytes) {
+			q.Changes = append(q.Changes, readChange(&r))
+		}
+		for range r.Count("signatures", maxNodes, signatureBytes) {
+			q.Signatures = append(q.Signatures, Signature{r.Bytes(genesis.PublicKeySize), r.Bytes(genesis.SignatureSize)})
+		}
+		requests = append(requests, q)
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("requests: %w", err)
+	}
+	return requests, nil
+}
+
+// EncodeGrants returns grants as a head has them. None take no bytes.
+func EncodeGrants(grants []Grant) string {
+	var w codec.Writer
+	for _, g := range grants {
+		writeChange(&w, g.Change)
+		w.Bool(g.ByBuilders)
+	}
+	return string(w.Buffer())
+}
+
+// ParseGrants is the inverse of EncodeGrants, for a network with so many seats.
+func ParseGrants(encoded string, seats int) (grants []Grant, _ error) {
+	r := codec.NewReader([]byte(encoded))
+	for r.More() {
+		g := Grant{readChange(&r), r.Bool()}
+		if grants = append(grants, g); g.Node >= seats {
+			r.Failf("node: %d, at most %d", g.Node, seats-1)
+		}
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("grants: %w", err)
+	}
+	return grants, nil
+}

@@ -1,0 +1,243 @@
+package roster
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Why a request is turned down.
+var (
+	ErrInvalid      = errors.New("the change can't be made")
+	ErrStale        = errors.New("the seat has changed since the request was made")
+	ErrUnauthorized = errors.New("the request lacks a signature")
+)
+
+// Change is a seat's new entry. Joining, moving, changing keys and leaving are all that.
+type Change struct {
+	Node   genesis.Node   `json:"node"`
+	Member genesis.Member `json:"member"`
+}
+
+// Request asks for changes, all or none. Each needs the signature of its seat's
+// holder, unless a quorum of the builders have signed.
+//
+// A request holds only while its seats are as they were at Since, and granting it changes
+// them, so it can't be replayed. For the builders' requests only their own changes
+// count, or a thief could stay ahead of its removal by moving.
+type Request struct {
+	Network    item.Network `json:"network"`
+	Since      uint32       `json:"since"` // the number of the roster that its signers saw
+	Changes    []Change     `json:"changes"`
+	Signatures []Signature  `json:"signatures"`
+}
+
+// Signature is one member's consent to a request.
+type Signature struct {
+	Key   []byte `json:"key"`
+	Bytes []byte `json:"signature"`
+}
+
+// Sign adds a member's signature, in place of any that it has given.
+func (q *Request) Sign(s *genesis.Signer) {
+	key := s.Public()[:]
+	q.Signatures = slices.DeleteFunc(q.Signatures, func(other Signature) bool { return bytes.Equal(other.Key, key) })
+	q.Signatures = append(q.Signatures, Signature{key, s.Sign(genesis.ContextRoster, q.signed())})
+}
+
+// Check returns nil if the roster would grant a request, and says whether that is on the builders' authority.
+func (r *Roster) Check(network item.Network, q *Request) (byBuilders bool, err error) {
+	if err := r.CheckChanges(network, q); err != nil {
+		return false, err
+	}
+	signers, builders, err := r.signers(q)
+	if err != nil {
+		return false, err
+	}
+	quorum := Quorum(r.Builders())
+	byBuilders = builders >= quorum
+	for _, c := range q.Changes {
+		switch h := r.Latest(c.Node); {
+		case byBuilders && h.decided > q.Since || !byBuilders && h.Since > q.Since:
+			return false, fmt.Errorf("%w: %s, by amendment %d", ErrStale, r.g.Describe(c.Node), h.Since)
+		case !byBuilders && !signers[c.Node]:
+			return false, fmt.Errorf("%w: a change to %s needs its holder's, or %d builders', and has %d", ErrUnauthorized, r.g.Describe(c.Node), quorum, builders)
+		}
+	}
+	return byBuilders, nil
+}
+
+// CheckChanges is Check for a request that is yet to be signed.
+func (r *Roster) CheckChanges(network item.Network, q *Request) error {
+	switch {
+	case q.Network != network:
+		return fmt.Errorf("%w: it is for network %v, and this is %v", ErrInvalid, q.Network, network)
+	case q.Since > r.Number():
+		return fmt.Errorf("%w: it follows amendment %d, and only %d are known here", ErrStale, q.Since, r.Number())
+	case len(q.Changes) == 0:
+		return fmt.Errorf("%w: the request has none", ErrInvalid)
+	}
+	for _, c := range q.Changes {
+		if c.Node < 0 || c.Node >= r.g.Nodes() {
+			return fmt.Errorf("%w: node %d, and genesis has seats 0 to %d", ErrInvalid, c.Node, r.g.Nodes()-1)
+		}
+		if h := r.Latest(c.Node); h.decided > q.Since {
+			return fmt.Errorf("%w: %s, by amendment %d", ErrStale, r.g.Describe(c.Node), h.decided)
+		}
+	}
+	return r.fit(q.Changes)
+}
+
+// signers returns the seats whose holders have signed, and how many of those are builders'. The
+// signature of a builder that has gone since counts for nothing, and any other stranger's is an error.
+func (r *Roster) signers(q *Request) (seats map[genesis.Node]bool, builders int, _ error) {
+	seats, seen, signed := make(map[genesis.Node]bool), make(map[item.Hash]bool), q.signed()
+	for i, s := range q.Signatures {
+		if len(s.Key) != genesis.PublicKeySize {
+			return nil, 0, fmt.Errorf("%w: signature %d has a key of %d bytes, not %d", ErrUnauthorized, i, len(s.Key), genesis.PublicKeySize)
+		}
+		key := (*genesis.PublicKey)(s.Key)
+		hash := key.Hash()
+		n, term, known := r.Find(hash)
+		concerned := known && (!r.g.IsRelay(n) || slices.ContainsFunc(q.Changes, func(c Change) bool { return c.Node == n }))
+		switch {
+		case !concerned || seen[hash]:
+			return nil, 0, fmt.Errorf("%w: the key %v is neither a builder's nor of a seat that would change, or has signed twice", ErrUnauthorized, hash)
+		case !key.Verify(genesis.ContextRoster, signed, s.Bytes):
+			return nil, 0, fmt.Errorf("%w: that of %s is not of this request", ErrUnauthorized, r.g.Describe(n))
+		}
+		seen[hash] = true
+		if r.Latest(n).Holds(term) {
+			if seats[n] = true; !r.g.IsRelay(n) {
+				builders++
+			}
+		}
+	}
+	return seats, builders, nil
+}
+
+// fit checks that changes can be made together. Addresses in genesis
+// may differ between nodes, so its verdict never depends on one.
+func (r *Roster) fit(changes []Change) error {
+	seats, keys, builders := make(map[genesis.Node]bool), r.keys(), r.Builders()
+	for _, c := range changes {
+		was := r.Latest(c.Node)
+		err := r.checkEntry(c, was, keys)
+		if seats[c.Node] {
+			err = errors.New("it is changed twice")
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %s: %w", ErrInvalid, r.g.Describe(c.Node), err)
+		}
+		seats[c.Node] = true
+		switch {
+		case r.g.IsRelay(c.Node):
+		case was.Vacant():
+			builders++
+		case c.Member.Vacant():
+			builders--
+		}
+	}
+	if builders == 0 {
+		return fmt.Errorf("%w: no builder would be left", ErrInvalid)
+	}
+	if size := len(changesOf(changes)); size > MaxGrantBytes-len(changes) {
+		return fmt.Errorf("%w: they take %d bytes, at most %d; make several requests", ErrInvalid, size+len(changes), MaxGrantBytes)
+	}
+	return nil
+}
+
+// checkEntry adds the entry's keys to those that have been used.
+func (r *Roster) checkEntry(c Change, was Holder, used map[string]bool) error {
+	m, validatorBytes := c.Member, mldsa65.PublicKeySize
+	if r.g.IsRelay(c.Node) || m.Vacant() {
+		validatorBytes = 0
+	}
+	switch {
+	case len(m.ValidatorKey) != validatorBytes:
+		return fmt.Errorf("validator_key: %d bytes, want %d", len(m.ValidatorKey), validatorBytes)
+	case m.Vacant() && (was.Vacant() || m.Address != ""):
+		return errors.New("it is vacant already, or would keep an address")
+	case m.Vacant():
+		return nil
+	case !isAddress(m.Address):
+		return fmt.Errorf("address: %.80q is not HOST:PORT", m.Address)
+	case m.MemberKey == was.MemberKey && bytes.Equal(m.ValidatorKey, was.ValidatorKey):
+		return nil
+	case was.Term == set.MaxTerm:
+		return fmt.Errorf("it has had %d keys, which is the most", set.MaxTerm)
+	case used[string(m.MemberKey[:])] || validatorBytes > 0 && used[string(m.ValidatorKey)]:
+		return errors.New("the key is in the roster, or has been; make a new one")
+	}
+	used[string(m.MemberKey[:])], used[string(m.ValidatorKey)] = true, true
+	return nil
+}
+
+func isAddress(address string) bool {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	return err == nil && len(address) <= maxAddressBytes
+}
+
+// keys returns every key that has ever had a seat.
+func (r *Roster) keys() map[string]bool {
+	used := make(map[string]bool, r.g.Nodes())
+	note := func(m *genesis.Member) { used[string(m.MemberKey[:])], used[string(m.ValidatorKey)] = true, true }
+	for n := range r.g.Nodes() {
+		note(r.g.Member(n))
+		for _, h := range r.history[n] {
+			note(&h.Member)
+		}
+	}
+	return used
+}
+
+// Grant returns what a block's requests come to. It fails if any can't be granted with the rest.
+func (r *Roster) Grant(network item.Network, requests []*Request) (grants []Grant, _ error) {
+	var changes []Change
+	for _, q := range requests {
+		byBuilders, err := r.Check(network, q)
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range q.Changes {
+			changes, grants = append(changes, c), append(grants, Grant{c, byBuilders})
+		}
+	}
+	if len(requests) < 2 {
+		return grants, nil
+	}
+	return grants, r.fit(changes)
+}
+
+// Granting returns the amendment that made a request's changes, or nil.
+func (r *Roster) Granting(q *Request) *Amendment {
+	for _, a := range r.amendments[min(q.Since, r.Number()):] {
+		lacks := func(c Change) bool {
+			return !slices.ContainsFunc(a.Grants, func(g Grant) bool {
+				return g.Node == c.Node && g.Member.MemberKey == c.Member.MemberKey && g.Member.Address == c.Member.Address
+			})
+		}
+		if !slices.ContainsFunc(q.Changes, lacks) {
+			return a
+		}
+	}
+	return nil
+}
+
+// InForce reports whether a request has been granted, and is acted on at a time, once the block at a height is final.
+func (r *Roster) InForce(q *Request, now item.Time, final uint64) bool {
+	a, epoch := r.Granting(q), r.Epoch(r.g.Tick().At(now), final)
+	return a != nil && !slices.ContainsFunc(q.Changes, func(c Change) bool { return r.Holder(c.Node, epoch).Since < a.Number })
+}

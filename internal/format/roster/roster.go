@@ -1,0 +1,204 @@
+// Package roster says who has each of a network's seats, and how that changes.
+//
+// Genesis fixes the seats, and so the shards and the rings: no change moves anybody
+// else. A [Request] asks for changes. The block that grants it carries an [Amendment],
+// and the roster is genesis with those in order. Nothing in this package does I/O.
+//
+// A relay's seat changes hands at a tick that the amendment names, and a builder's
+// when the next block is final. Nodes hear of an amendment at different moments, so
+// what a peer does by an older or a newer roster is never an offence.
+package roster
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// LeadTicks is from the time of an amendment's block until relays act on it: time
+// for the block to be final, for its notice to spread, and for a relay that leaves to hand on.
+const LeadTicks = 12
+
+// Amendment is what one block changed.
+type Amendment struct {
+	Number uint32 // from 1
+	Height uint64 // of the block
+	From   set.Tick
+	Grants []Grant
+	// Certificate is the block's head and its commit, which have all of the above.
+	Certificate []byte
+}
+
+// Grant is a change that was made.
+type Grant struct {
+	Change
+	ByBuilders bool // and not by the seat's own holder
+}
+
+// Roster is genesis and its first so many amendments. It is immutable.
+type Roster struct {
+	g          *genesis.Genesis
+	amendments []*Amendment
+	history    map[genesis.Node][]Holder // of the seats that have changed, after genesis
+}
+
+// Holder is a seat's entry, from one amendment until the next that changes it.
+type Holder struct {
+	genesis.Member
+	Term  set.Term
+	Since uint32 // the amendment's number, or 0 for genesis
+
+	decided uint32 // the last in which the builders changed the seat
+}
+
+// New returns the roster of genesis.
+func New(g *genesis.Genesis) *Roster { return &Roster{g: g} }
+
+// Genesis returns the network's genesis.
+func (r *Roster) Genesis() *genesis.Genesis { return r.g }
+
+// Number counts the amendments.
+func (r *Roster) Number() uint32 { return uint32(len(r.amendments)) }
+
+// Amendments lists them in order. The caller must not change it.
+func (r *Roster) Amendments() []*Amendment { return r.amendments }
+
+// With returns the roster after the next amendment, which must be final.
+func (r *Roster) With(a *Amendment) *Roster {
+	next := &Roster{r.g, append(slices.Clip(r.amendments), a), make(map[genesis.Node][]Holder, len(r.history)+len(a.Grants))}
+	maps.Copy(next.history, r.history)
+	for _, grant := range a.Grants {
+		h := r.Latest(grant.Node)
+		if !grant.Member.Vacant() && grant.Member.MemberKey != h.MemberKey {
+			h.Term++
+		}
+		if h.Member, h.Since = grant.Member, a.Number; grant.ByBuilders {
+			h.decided = a.Number
+		}
+		next.history[grant.Node] = append(slices.Clip(r.history[grant.Node]), h)
+	}
+	return next
+}
+
+// An Epoch is how many amendments are in force, for each role. The zero value is genesis.
+type Epoch struct{ Relays, Builders uint32 }
+
+// Epoch returns what is in force in a tick, once the block at a height is final.
+func (r *Roster) Epoch(tick set.Tick, final uint64) Epoch {
+	if n := len(r.amendments); n > 0 {
+		final = max(final, r.amendments[n-1].Height)
+	}
+	return Epoch{r.inForceAt(tick), r.InForceAfter(final)}
+}
+
+func (r *Roster) inForceAt(tick set.Tick) uint32 {
+	return uint32(sort.Search(len(r.amendments), func(i int) bool { return r.amendments[i].From > tick }))
+}
+
+// InForceAfter counts the amendments that decide which builders vote on the block after a height.
+func (r *Roster) InForceAfter(height uint64) uint32 {
+	return uint32(sort.Search(len(r.amendments), func(i int) bool { return r.amendments[i].Height >= height }))
+}
+
+// Holder returns a seat's entry in an epoch.
+func (r *Roster) Holder(n genesis.Node, e Epoch) Holder {
+	number := e.Builders
+	if r.g.IsRelay(n) {
+		number = e.Relays
+	}
+	for _, h := range slices.Backward(r.history[n]) {
+		if h.Since <= number {
+			return h
+		}
+	}
+	return Holder{Member: *r.g.Member(n)}
+}
+
+// Latest returns a seat's newest entry, which may not be in force yet.
+func (r *Roster) Latest(n genesis.Node) Holder { return r.Holder(n, Epoch{r.Number(), r.Number()}) }
+
+// Members lists every seat's entry in an epoch, by node.
+func (r *Roster) Members(e Epoch) []genesis.Member {
+	members := slices.Concat(r.g.Relays, r.g.Builders)
+	for n := range r.history {
+		members[n] = r.Holder(n, e).Member
+	}
+	return members
+}
+
+// Changed lists, in order, the seats that have another entry in one epoch than in another.
+func (r *Roster) Changed(a, b Epoch) (seats []genesis.Node) {
+	for n := range r.history {
+		if r.Holder(n, a).Since != r.Holder(n, b).Since {
+			seats = append(seats, n)
+		}
+	}
+	slices.Sort(seats)
+	return seats
+}
+
+// Find returns the seat and the term that a member key has, has had or is about to have.
+// No key is ever given a second.
+func (r *Roster) Find(key item.Hash) (genesis.Node, set.Term, bool) {
+	if key == (item.Hash{}) {
+		return 0, 0, false
+	}
+	for n, holders := range r.history {
+		for _, h := range holders {
+			if h.MemberKey == key {
+				return n, h.Term, true
+			}
+		}
+	}
+	n, found := r.g.Find(key)
+	return n, 0, found
+}
+
+// Holds reports whether the entry is that of a term.
+func (h Holder) Holds(term set.Term) bool { return h.Term == term && !h.Vacant() }
+
+// Follows reports whether a term is over when the entry is in force.
+func (h Holder) Follows(term set.Term) bool { return h.Term >= term && !h.Holds(term) }
+
+// Title is a proof.Titles.
+func (r *Roster) Title(relay genesis.Node, term set.Term) item.Hash {
+	for _, h := range r.history[relay] {
+		if h.Holds(term) {
+			return h.MemberKey
+		}
+	}
+	return item.Hash{}
+}
+
+// Void reports whether a whole, proven segment was signed by a key that did not have the seat
+// in its tick. Its proof shows a title, so a term that this roster has not heard of is a newer one.
+func (r *Roster) Void(s *set.Segment) bool {
+	if len(r.history) == 0 {
+		return false
+	}
+	name := s.Name()
+	relay := r.g.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
+	return r.history[relay] != nil && s.Term() <= r.Latest(relay).Term && !r.MaySign(relay, s.Term(), name.Tick)
+}
+
+// MaySign reports whether a relay's seat is in a term in a tick.
+func (r *Roster) MaySign(relay genesis.Node, term set.Term, tick set.Tick) bool {
+	return r.Holder(relay, Epoch{Relays: r.inForceAt(tick)}).Holds(term)
+}
+
+// Builders counts those in the newest roster.
+func (r *Roster) Builders() (seated int) {
+	for n := len(r.g.Relays); n < r.g.Nodes(); n++ {
+		if h := r.Latest(n); !h.Vacant() {
+			seated++
+		}
+	}
+	return seated
+}
+
+// Quorum is how many of so many builders it takes to decide anything: more than two thirds.
+func Quorum(builders int) int { return 2*builders/3 + 1 }

@@ -1,0 +1,183 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
+	"github.com/tidewater-chain/tidewater/internal/world/prover"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// joinPatience is for each page of amendments. A node that has a seat already starts without them after that.
+	joinPatience = 3 * time.Second
+	// joinPause spaces out the questions of a node that waits to be admitted.
+	joinPause = time.Second
+)
+
+// ErrNoSeat means that the key is not, or is no longer, that of a member with the role that was asked for.
+var ErrNoSeat = errors.New("this key has no seat")
+
+// seat is a node's place in the roster.
+type seat struct {
+	self   genesis.Node
+	term   set.Term
+	roster *store.Roster // nil if there is no chain
+
+	saving atomic.Bool
+	saver  sync.WaitGroup
+}
+
+func (n *node) currentRoster() *roster.Roster {
+	if n.roster == nil {
+		return roster.New(n.opts.Genesis)
+	}
+	return n.roster.Current()
+}
+
+// takeSeat finds the key in the roster: that of genesis, then the disk's, and then that of Options.Join.
+func (n *node) takeSeat(ctx context.Context) error {
+	g, key := n.opts.Genesis, n.opts.Key.Signer().Public().Hash()
+	if g.BlockInterval() > 0 {
+		first, err := comet.NewVerifier(g)
+		if err != nil {
+			return err
+		}
+		damaged := func(err error) { n.noteDamage("an amendment to the roster", err) }
+		if n.roster, err = store.OpenRoster(n.opts.FS, filepath.Join(n.opts.Dir, "roster"), roster.New(g), first, damaged); err != nil {
+			return fmt.Errorf("open %s: %w", n.opts.Dir, err)
+		}
+		n.commits = first.Following(n.roster.Current)
+		if err := n.join(ctx, key); err != nil {
+			return err
+		}
+	}
+	r, found := n.currentRoster(), false
+	if n.self, n.term, found = r.Find(key); !found {
+		return fmt.Errorf("no node of network %q has the member key %v, so %w; one that was admitted after genesis needs --join", g.Name, key, ErrNoSeat)
+	}
+	switch holder := r.Holder(n.self, n.epoch()); {
+	case holder.Follows(n.term):
+		return fmt.Errorf("%w: it was %s's until amendment %d", ErrNoSeat, g.Describe(n.self), holder.Since)
+	case n.opts.Role != "" && g.IsRelay(n.self) != (n.opts.Role == "relay"):
+		return fmt.Errorf("%w as a %s: it belongs to %s", ErrNoSeat, n.opts.Role, g.Describe(n.self))
+	}
+	return n.awaitSeat(ctx, r)
+}
+
+// awaitSeat keeps a new relay from dialling until each peer has had a tick with its key in force. A wrong clock can't make that long.
+func (n *node) awaitSeat(ctx context.Context, r *roster.Roster) error {
+	g, since := n.opts.Genesis, r.Latest(n.self).Since
+	if n.term == 0 || !g.IsRelay(n.self) || !r.Latest(n.self).Holds(n.term) {
+		return nil
+	}
+	left := g.Tick().Start(r.Amendments()[since-1].From + 1).Sub(item.TimeOf(n.opts.Wall()))
+	wait.For(ctx, min(left, g.Tick().Of(roster.LeadTicks+1)))
+	return ctx.Err()
+}
+
+// epoch is what is in force by the wall clock. It serves until the machine has spoken.
+func (n *node) epoch() roster.Epoch {
+	return n.currentRoster().Epoch(n.opts.Genesis.Tick().At(item.TimeOf(n.opts.Wall())), 0)
+}
+
+// address is the newest that the node's key has been given.
+func (n *node) address(r *roster.Roster) string {
+	if latest := r.Latest(n.self); latest.Holds(n.term) {
+		return latest.Address
+	}
+	return r.Holder(n.self, n.epoch()).Address
+}
+
+// join verifies the amendments that other nodes serve, again and again until the key has been admitted.
+func (n *node) join(ctx context.Context, key item.Hash) error {
+	for round := 0; len(n.opts.Join) > 0; round++ {
+		var failures []error
+		for _, address := range n.opts.Join {
+			r, err := chain.CatchUp(n.roster.Current(), n.commits, func(after uint32) ([][]byte, error) {
+				ctx, cancel := context.WithTimeout(ctx, joinPatience)
+				defer cancel()
+				return client.NewNode(address, nil).Amendments(ctx, after)
+			})
+			n.roster.Raise(r)
+			if _, _, found := r.Find(key); found && err == nil {
+				return nil
+			}
+			failures = append(failures, err)
+		}
+		if _, _, found := n.roster.Current().Find(key); found {
+			n.log.Warn("starting with the roster on the disk", "err", errors.Join(failures...))
+			return nil
+		}
+		if round%60 == 0 {
+			n.log.Info("waiting to be admitted", "member_key", key, "amendments", n.roster.Current().Number(), "err", errors.Join(failures...))
+		}
+		if !wait.For(ctx, joinPause) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// entitle lets the prover add the segments of a relay that came after genesis.
+func (n *node) entitle() {
+	if n.term == 0 {
+		return
+	}
+	switch p := n.prover.(type) {
+	case *proof.StandIn:
+		n.prover = p.WithTitles(n.currentRoster().Title)
+	case *prover.Client:
+		p.Entitle(n.currentRoster())
+	}
+}
+
+// reseated runs on the loop.
+func (n *node) reseated(e core.Reseated) {
+	n.roster.Raise(e.Roster)
+	n.host.Reseat(e.Roster.Members(e.Epoch))
+	n.log.Info("the roster has changed", "amendments", e.Roster.Number(), "in_force_for_relays", e.Epoch.Relays, "in_force_for_builders", e.Epoch.Builders)
+}
+
+// saveRoster is called on the loop, again and again, and starts a write if one is due.
+func (n *node) saveRoster() {
+	if !n.roster.Synced() && !n.saving.Swap(true) {
+		n.saver.Go(func() {
+			defer n.saving.Store(false)
+			_ = n.noteWrite(n.roster.Sync())
+		})
+	}
+}
+
+func (n *node) leaveSeat() error {
+	if n.roster == nil {
+		return nil
+	}
+	n.saver.Wait()
+	return n.roster.Close()
+}
+
+// rosterAPI implements api.Roster.
+type rosterAPI struct {
+	*store.Roster
+	*node
+}
+
+func (a rosterAPI) Request(ctx context.Context, q *roster.Request) error {
+	return a.role.(*builderRole).chain.app.Request(ctx, q)
+}

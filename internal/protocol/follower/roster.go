@@ -1,0 +1,103 @@
+package follower
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// An amendment comes in its block's notice. Every later head counts it, so a node that
+// missed it finds out from any of them, and pulls what it lacks in order.
+
+// amending is a peer's part in that.
+type amending struct {
+	pulled   uint32 // the amendment that it has been asked for, or 0
+	pulledAt uint64
+	opening  bool
+	given    uint32 // the last that it was served: none goes twice on one link
+
+	// unread is a notice of its that this node can't check until it knows of newer builders.
+	unread *unread
+}
+
+type unread struct {
+	encoded []byte
+	height  uint64
+	under   uint32 // the number of the roster that it was tried with
+}
+
+// Roster is the newest that the node has verified.
+func (h *Follower) Roster() *roster.Roster { return h.roster }
+
+func (h *Follower) raiseRoster(r *roster.Roster) {
+	if r.Number() > h.roster.Number() {
+		h.roster, h.commits = r, h.commits.Under(r)
+	}
+}
+
+// pullAmendment asks one peer at a time for the next, if anything shows that there is one.
+func (h *Follower) pullAmendment() {
+	for _, p := range h.peers {
+		if u := p.unread; u != nil && u.under < h.roster.Number() {
+			p.unread, p.asked = nil, u.height
+			h.check(p, u.encoded)
+		}
+	}
+	next := h.roster.Number() + 1
+	if slices.ContainsFunc(h.peers, func(p *peer) bool { return p.pulled == next && h.ticks-p.pulledAt < lateTicks }) {
+		return
+	}
+	behind := h.tip != nil && h.tip.Head.Roster >= next
+	for i := range h.peers {
+		p := h.peers[(i+int(h.ticks))%len(h.peers)]
+		if p.pulled == 0 && h.ticks >= p.restUntil && (p.unread != nil || behind && p.height > 0) {
+			p.pulled, p.pulledAt = next, h.ticks
+			h.send(p, &wire.AmendmentPull{Number: next})
+			return
+		}
+	}
+}
+
+func (h *Follower) serveAmendment(to *peer, number uint32) {
+	reply := new(wire.Amendment)
+	if to.given < number && number <= h.roster.Number() {
+		to.given, reply.Certificate = number, h.roster.Amendments()[number-1].Certificate
+	}
+	h.send(to, reply)
+}
+
+func (h *Follower) receiveAmendment(from *peer, certificate []byte) error {
+	switch {
+	case from.pulled == 0 || from.opening:
+		return errors.New("an amendment that was not asked for")
+	case from.pulled <= h.roster.Number():
+		from.pulled = 0
+	case len(certificate) == 0:
+		from.pulled, from.unread, from.restUntil = 0, nil, h.ticks+restTicks*(1+min(lateTicks, h.ticks-from.pulledAt))
+	default:
+		from.opening = true
+		r, commits := h.roster, h.commits
+		h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
+			next, err := chain.OpenAmendment(r, certificate, commits)
+			return Checked{from: from, amendment: true, roster: next, err: err}
+		}})
+	}
+	h.pullAmendment()
+	return nil
+}
+
+// amendmentChecked convicts for a false one: the amendments before it say who had to sign it.
+func (h *Follower) amendmentChecked(c Checked) Outcome {
+	c.from.pulled, c.from.opening = 0, false
+	if c.err != nil {
+		return h.offence(c)
+	}
+	h.raiseRoster(c.roster)
+	h.pullAmendment()
+	return Outcome{}
+}

@@ -1,0 +1,66 @@
+package mesh
+
+import (
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Roster is the newest that the node has verified. Its last amendments may not be in force yet.
+func (m *Mesh) Roster() *roster.Roster { return m.follower.Roster() }
+
+func (m *Mesh) seatedShape() overlay.Shape {
+	layout, ships := m.shape.(*overlay.Layout)
+	if !ships {
+		return m.shape // an experiment's takes a vacant seat for a dead node
+	}
+	return layout.Among(func(n genesis.Node) bool {
+		holder := m.Roster().Holder(n, m.seats.Epoch)
+		return !holder.Vacant()
+	})
+}
+
+// reseat acts on what has been heard, or has come into force, since it last did.
+func (m *Mesh) reseat() {
+	r, was := m.Roster(), m.seats
+	if r.Number() == 0 {
+		return
+	}
+	m.seats = core.Reseated{Roster: r, Epoch: r.Epoch(m.cadence.At(m.Time()), m.follower.Tip().Height())}
+	if m.seats == was {
+		return
+	}
+	m.Emit(m.seats)
+	if r != was.Roster { // only a node that hears of an amendment late can hold any
+		m.drop(m.pool.DropAll(r.Void))
+	}
+	changed := r.Changed(was.Epoch, m.seats.Epoch)
+	if len(changed) == 0 {
+		return
+	}
+	var newKeys []genesis.Node
+	for _, n := range changed {
+		if r.Holder(n, was.Epoch).MemberKey != r.Holder(n, m.seats.Epoch).MemberKey {
+			newKeys = append(newKeys, n)
+		}
+	}
+	m.peers.Reseat(m.seatedShape(), newKeys)
+	for _, n := range newKeys {
+		m.fetcher.Forget(n)
+	}
+}
+
+// unseated says why the node has no seat in this tick, or returns "".
+func (m *Mesh) unseated() string {
+	switch holder := m.Roster().Holder(m.cfg.Self, m.seats.Epoch); {
+	case holder.Follows(m.cfg.Term):
+		return "its key has left the roster"
+	case !holder.Holds(m.cfg.Term):
+		return "its place in the roster has not begun"
+	}
+	return ""
+}
+
+func (m owner) Void(s *set.Segment) bool { return m.Roster().Void(s) }

@@ -1,0 +1,80 @@
+package mesh_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// A thief has relay 0's key, and pays no heed to its removal. Relay 1 has not heard of that, and carries its segments on.
+func TestARemovedKeysSegmentsStopAtWhoeverKnowsAndNobodyIsConvicted(t *testing.T) {
+	const thief, behind, informed, builder = 0, 1, 2, 4
+	s := stage.New(fixture.NewChain(4, 1, time.Second))
+	deaf := map[genesis.Node]bool{thief: true, behind: true}
+	s.Intercept = func(from genesis.Node, effect core.Effect) core.Effect {
+		switch e := effect.(type) {
+		case core.Dial: // the links' part
+			if from == thief && !deaf[e.Peer] {
+				return nil
+			}
+		case core.Send:
+			if _, notice := e.Message.(*wire.Notice); notice && deaf[e.Peer] {
+				return core.Send{Peer: e.Peer, Message: new(wire.Notice)}
+			}
+		}
+		return effect
+	}
+	r := roster.New(s.Genesis)
+	var ledger chain.Ledger
+	d := fixture.Must(ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
+	if err := d.Grant(r, s.ID, roster.AppendRequests(nil, s.Request(r, thief, genesis.Member{}, fixture.Key(builder)))); err != nil {
+		t.Fatal(err)
+	}
+	s.Post(builder, core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block)})
+
+	before, after, bystanders := s.Body(1), s.Body(2), s.Body(3)
+	s.Submit(thief, before)
+	s.Ticks(roster.LeadTicks + 2)
+	s.Submit(thief, after)
+	s.Submit(behind, bystanders)
+	s.Ticks(6)
+	story, _ := s.Relay(thief).Story(after.ID())
+	switch {
+	case s.Relay(behind).Segment(story.Segment) == nil:
+		t.Fatal("the thief's segment did not even reach the relay that is behind")
+	case s.Covered(after) || s.Relay(informed).Segment(story.Segment) != nil:
+		t.Error("a node that knows of the removal took a segment from after it")
+	case !s.Covered(before) || !s.Covered(bystanders):
+		t.Errorf("covered: the removed relay's earlier item %v, and its carrier's own %v", s.Covered(before), s.Covered(bystanders))
+	}
+
+	deaf[behind] = false // and the next block shows that it has missed something
+	ledger.Apply(d.Head, d.Batch)
+	d = fixture.Must(ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
+	s.Post(builder, core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block)})
+	s.Ticks(12)
+	if s.Relay(behind).Segment(story.Segment) != nil {
+		t.Error("the relay has heard, and still carries the segment")
+	}
+	for self, n := range s.Nodes[1:] {
+		for _, link := range n.Status().Links {
+			if link.Peer == thief {
+				t.Errorf("node %d still has a link with the removed key", self+1)
+			}
+		}
+		for _, hangup := range stage.Effects[core.Hangup](n) {
+			if hangup.Guilty {
+				t.Errorf("node %d convicted %d: %s", self+1, hangup.Peer, hangup.Reason)
+			}
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+)
+
+const (
+	// pageAmendments is about a megabyte, with 40 builders.
+	pageAmendments = 8
+	// tellTimeout is how long a request's sender waits while the other builders are told of it.
+	tellTimeout = time.Second
+)
+
+// Roster is what the API needs of a node whose network has a chain.
+type Roster interface {
+	Current() *roster.Roster
+	// Request is called only at a builder. It returns once the other builders have been told, or ctx has ended.
+	Request(context.Context, *roster.Request) error
+}
+
+func (s *Server) getRoster(w http.ResponseWriter, r *http.Request) error {
+	after, err := strconv.ParseUint(r.URL.Query().Get("after"), 10, 32)
+	if err != nil && r.URL.Query().Has("after") {
+		return core.Reject(codeBadRequest, "after: want a number of amendments, got %.40q", r.URL.Query().Get("after"))
+	}
+	var amendments []*roster.Amendment
+	if s.Roster != nil {
+		amendments = s.Roster.Current().Amendments()
+	}
+	page := client.RosterPage{Number: uint32(len(amendments)), Amendments: [][]byte{}}
+	for i := after; i < min(after+pageAmendments, uint64(len(amendments))); i++ {
+		page.Amendments = append(page.Amendments, amendments[i].Certificate)
+	}
+	return s.lookup(w, r, "application/json", func(context.Context) ([]byte, error) { return jsonLine(page) })
+}
+
+func (s *Server) postRoster(w http.ResponseWriter, r *http.Request) error {
+	if s.Roster == nil {
+		return core.Reject(codeBadChange, "this network has no chain, so its roster can't change")
+	}
+	limit := 3 * roster.MaxRequestBytes(s.Genesis) // as JSON
+	slot := s.downloads.Enter(callerOf(r).address, limit, s.hangUp(callerOf(r), "download"))
+	defer slot.Leave()
+	q := new(roster.Request)
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, int64(limit)))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(q); err != nil {
+		return core.Reject(codeBadRequest, "the body is not a request to change the roster: %.200v", err)
+	}
+	// Strangers' requests cost only this check, in their turn.
+	current := s.Roster.Current()
+	err := s.inTurn(r, func(context.Context) error {
+		_, err := current.Check(s.network(), q)
+		return err
+	})
+	if err == nil {
+		ctx, cancel := context.WithTimeout(r.Context(), tellTimeout)
+		defer cancel()
+		err = s.Roster.Request(ctx, q)
+	}
+	switch {
+	case err != nil && q.Since > current.Number():
+		return core.Refuse(core.CodeNotReady, "%v; try again, or try another builder", err)
+	case errors.Is(err, roster.ErrInvalid), errors.Is(err, roster.ErrStale), errors.Is(err, roster.ErrUnauthorized):
+		return core.Reject(codeBadChange, "%v", err)
+	case err != nil:
+		return err
+	}
+	return getLive(w, r)
+}

@@ -1,0 +1,112 @@
+package comet
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/cometbft/cometbft/crypto/mldsa65"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+)
+
+// The validators are the roster's builders, with one vote each. CometBFT has an update in
+// block h take effect at h+2, which is where roster.InForceAfter puts it.
+
+// electorate lists the builders' seats as they vote on the block after a height. Some may be vacant.
+func electorate(r *roster.Roster, after uint64) []genesis.Member {
+	g, epoch := r.Genesis(), roster.Epoch{Builders: r.InForceAfter(after)}
+	seats := make([]genesis.Member, len(g.Builders))
+	for i := range seats {
+		seats[i] = r.Holder(len(g.Relays)+i, epoch).Member
+	}
+	return seats
+}
+
+func validatorOf(m genesis.Member, power int64) (*types.Validator, error) {
+	key, err := mldsa65.NewPubKeyFromBytes(m.ValidatorKey)
+	if err != nil {
+		return nil, err
+	}
+	return types.NewValidator(key, power), nil
+}
+
+// updatesIn returns what the block at a height changes in the validators.
+func updatesIn(r *roster.Roster, height uint64) (updates []*types.Validator) {
+	if r.InForceAfter(height) == r.InForceAfter(height+1) {
+		return nil
+	}
+	before, after := electorate(r, height), electorate(r, height+1)
+	for i := range before {
+		for power, m := range []genesis.Member{before[i], after[i]} {
+			if !m.Vacant() && !bytes.Equal(before[i].ValidatorKey, after[i].ValidatorKey) {
+				validator, _ := validatorOf(m, int64(power)) // any bytes of its length are a key, and the roster has checked that
+				updates = append(updates, validator)
+			}
+		}
+	}
+	return updates
+}
+
+// validatorsAt returns the set for a height, without the priorities that say who proposes. The caller may change it.
+func (v *Verifier) validatorsAt(r *roster.Roster, height uint64) *types.ValidatorSet {
+	if r.InForceAfter(max(height, 1)-1) == 0 {
+		return v.genesis.Validators.Copy()
+	}
+	var validators []*types.Validator
+	for _, m := range electorate(r, height-1) {
+		if validator, err := validatorOf(m, 1); err == nil {
+			validators = append(validators, validator)
+		}
+	}
+	return types.NewValidatorSet(validators)
+}
+
+// proposersAt is validatorsAt with the priorities that CometBFT would have come to, block by block.
+func (v *Verifier) proposersAt(r *roster.Roster, height uint64) (*types.ValidatorSet, error) {
+	validators, at := v.genesis.Validators.Copy(), uint64(1)
+	for _, a := range r.Amendments()[:r.InForceAfter(height-1)] {
+		if updates := updatesIn(r, a.Height); updates != nil {
+			rotate(validators, a.Height+1-at)
+			if err := validators.UpdateWithChangeSet(updates); err != nil {
+				return nil, fmt.Errorf("amendment %d: %w", a.Number, err)
+			}
+			at = a.Height + 1
+		}
+	}
+	rotate(validators, height-at)
+	return validators, nil
+}
+
+// rotate passes so many heights. Equal validators soon propose in turn, and from then on their priorities repeat.
+func rotate(validators *types.ValidatorSet, heights uint64) {
+	size := uint64(validators.Size())
+	for heights > 0 {
+		before, steps := validators.Copy(), min(heights, size)
+		for range steps {
+			validators.IncrementProposerPriority(1)
+		}
+		heights -= steps
+		if slices.EqualFunc(before.Validators, validators.Validators, func(a, b *types.Validator) bool { return a.ProposerPriority == b.ProposerPriority }) {
+			heights %= size
+		}
+	}
+}
+
+// stateAfter returns CometBFT's state after a finalized block. Blocks
+// execute nothing, so the header and the roster say it all.
+func (v *Verifier) stateAfter(signed *types.SignedHeader) (state sm.State, err error) {
+	state = v.genesis.Copy()
+	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = signed.Height, signed.Commit.BlockID, signed.Time
+	state.LastResultsHash = sm.TxResultsHash(results())
+	state.LastHeightValidatorsChanged, state.LastHeightConsensusParamsChanged = signed.Height+2, signed.Height+1
+	for i, validators := range []**types.ValidatorSet{&state.LastValidators, &state.Validators, &state.NextValidators} {
+		if *validators, err = v.proposersAt(v.roster(), uint64(signed.Height)+uint64(i)); err != nil {
+			break
+		}
+	}
+	return state, err
+}

@@ -1,0 +1,116 @@
+package comet
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+)
+
+// change has a seat's builder ask for a change to another's, and waits until it is in force.
+func (s *seat) change(builder int, m genesis.Member, signers ...*seat) {
+	s.t.Helper()
+	q := s.Request(s.roster.Current(), relays+builder, m)
+	for _, signer := range signers {
+		q.Sign(signer.key.Signer())
+	}
+	if err := s.validator.Request(s.t.Context(), q); err != nil {
+		s.t.Fatal(err)
+	}
+	s.await("a change to the builders", func() bool { return s.roster.Current().InForce(q, s.now(), s.height()) })
+}
+
+// startAfter stands in for the mesh, which brings a builder the amendments that it lacks.
+func (s *seat) startAfter(r *roster.Roster) {
+	s.start()
+	s.roster.Raise(r)
+}
+
+// requireSameProposers compares what CometBFT has come to, block by block, with what a builder that starts would work out.
+func (s *seat) requireSameProposers() {
+	s.t.Helper()
+	state := s.engine.latest.Load().consensus.GetState()
+	derived := fixture.Must(s.verifier.proposersAt(s.roster.Current(), uint64(state.LastBlockHeight)+2))
+	if !reflect.DeepEqual(derived.Validators, state.NextValidators.Validators) || !reflect.DeepEqual(derived.GetProposer(), state.NextValidators.GetProposer()) {
+		s.t.Errorf("after height %d, CometBFT has %v, and the roster gives %v", state.LastBlockHeight, state.NextValidators, derived)
+	}
+}
+
+func TestBuildersJoinChangeKeysAndLeave(t *testing.T) {
+	c := newCouncil(t, 5, 4)
+	a, b, third, fourth, joiner := c.seats[0], c.seats[1], c.seats[2], c.seats[3], c.seats[4]
+	for _, s := range c.seats[:4] {
+		s.start()
+	}
+	c.advance(2, c.seats[:4]...)
+
+	a.change(4, joiner.key.Builder("joiner:1"), a, b, third)
+	a.requireSameProposers()
+	joiner.startAfter(a.roster.Current())
+	c.await("the new builder's vote", func() bool { return c.signedAbove(4, 0) })
+
+	a.change(1, fixture.Key(100).Builder("b:1"), b)
+	b.stop()
+	b.key = fixture.Key(100)
+	rekeyedAt := a.height()
+	b.startAfter(a.roster.Current())
+	c.await("the new key's vote", func() bool { return c.signedAbove(1, rekeyedAt+2) })
+
+	a.change(2, genesis.Member{}, third)
+	third.stop()
+	fourth.stop() // three of the four are left, so both new keys are needed
+	c.advance(12, a, b, joiner)
+	a.requireSameProposers()
+
+	tip := a.validator.Tip()
+	if err := c.verifier.Verify(tip.Head, tip.Commit); !errors.Is(err, chain.ErrOldRoster) {
+		t.Errorf("by genesis alone: %v", err)
+	}
+	r := roster.New(c.Genesis)
+	for _, amendment := range a.roster.Current().Amendments() {
+		r = fixture.Must(chain.OpenAmendment(r, amendment.Certificate, c.verifier))
+	}
+	if err := c.verifier.Under(r).Verify(tip.Head, tip.Commit); err != nil {
+		t.Errorf("by the amendments: %v", err)
+	}
+}
+
+// Three of four builders go back to disks from before the fourth was replaced. By those disks they are a quorum.
+func TestOldDisksDoNotBringBackAnOldSetOfBuilders(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.witnessed.Store(true)
+	c.start()
+	var backups []*vfs.MemFS
+	for _, s := range c.seats[:3] {
+		backups = append(backups, s.disk.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	replaced := c.seats[3]
+	c.seats[0].change(3, fixture.Key(100).Builder("new:1"), c.seats[:3]...)
+	r := c.seats[0].roster.Current()
+	replaced.stop()
+	replaced.wipe()
+	replaced.key = fixture.Key(100)
+	replaced.startAfter(r)
+	c.advance(3, c.seats...)
+
+	for _, s := range c.seats {
+		s.stop()
+	}
+	for i, s := range c.seats[:3] {
+		s.wipe()
+		s.disk = backups[i]
+		s.start()
+	}
+	c.outwait() // the council fails the test on any second signature or batch
+	replaced.start()
+	for _, s := range c.seats[:3] {
+		s.roster.Raise(r)
+	}
+	c.advance(3, c.seats...)
+}

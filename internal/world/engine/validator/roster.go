@@ -1,0 +1,65 @@
+package validator
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// requestService passes on a request to change the roster, so that it need not wait for one builder's turn.
+const requestService = "roster-request"
+
+// requests are those that wait for a block. They are kept in memory only: whoever wants a change asks until it is final.
+type requests struct {
+	sync.Mutex
+	roster.Queue
+}
+
+// Request checks a request to change the roster, and has the next proposer put it in a block.
+func (v *Validator) Request(ctx context.Context, q *roster.Request) error {
+	if err := v.enqueue(q); err != nil {
+		return err
+	}
+	encoded := roster.AppendRequests(nil, q)
+	var telling sync.WaitGroup
+	for _, builder := range v.Backbone.Others() {
+		telling.Go(func() { _, _ = v.Backbone.Call(ctx, builder, requestService, encoded, 1<<10) }) // one that misses it can still vote for it
+	}
+	telling.Wait()
+	return nil
+}
+
+func (v *Validator) enqueue(q *roster.Request) error {
+	v.requests.Lock()
+	defer v.requests.Unlock()
+	return v.requests.Add(v.Roster.Current(), v.Network, q)
+}
+
+func (v *Validator) answerRequest(_ int, encoded []byte) ([]byte, error) {
+	parsed, err := roster.ParseRequests(encoded)
+	if limit := roster.MaxRequestBytes(v.Roster.Current().Genesis()); err != nil || len(parsed) != 1 || len(encoded) > limit {
+		return nil, fmt.Errorf("want one request, of at most %d bytes", limit)
+	}
+	return nil, v.enqueue(parsed[0])
+}
+
+func (v *Validator) nextRequests() []byte {
+	v.requests.Lock()
+	defer v.requests.Unlock()
+	return roster.AppendRequests(nil, v.requests.Next(v.Roster.Current(), v.Network)...)
+}
+
+// grant completes a draft by the roster, which also has a say in its segments.
+func (v *Validator) grant(draft *chain.Draft, segments set.Set, requests []byte) error {
+	r := v.Roster.Current()
+	for s := range segments.Segments() {
+		if r.Void(s) {
+			return fmt.Errorf("%w: segment %v is signed by a key that had left the roster", chain.ErrUnfit, s.Name())
+		}
+	}
+	return draft.Grant(r, v.Network, requests)
+}
