@@ -102,6 +102,9 @@ func (n *node) findDowntime(why excuse) {
 			n.down = append(n.down, spanOf(o, why))
 		}
 	}
+	if len(n.lives) > 0 && slices.ContainsFunc(n.outages, isJoin) { // the chain may admit it later than was planned
+		n.down = append(n.down, span{0, n.lives[0].Started, why})
+	}
 	for i := range n.lives {
 		life, next := &n.lives[i], never
 		if i+1 < len(n.lives) {
@@ -115,6 +118,8 @@ func (n *node) findDowntime(why excuse) {
 	}
 	n.down = slices.DeleteFunc(n.down, func(s span) bool { return s.until <= 0 })
 }
+
+func isJoin(o *scenario.Outage) bool { return o.Change != nil && o.Change.Kind == scenario.Join }
 
 // lifeAt returns the index of the last life that had started by t, or -1.
 func (n *node) lifeAt(t record.Time) int {

@@ -24,6 +24,8 @@ type Member struct {
 	// Log is the file that all its lives log to.
 	Log    string
 	Client *client.Node
+	// Joins says that its seat is spare at the start, so that it has no process until a change gives it one.
+	Joins bool
 }
 
 // A Fleet is one machine's nodes.
@@ -41,6 +43,8 @@ type Run struct {
 	Observe func(context.Context, genesis.Node)
 	// Sealed is told the true time at which a batch with some timestamp was sealed.
 	Sealed func(builder genesis.Node, claimed item.Time, at record.Time)
+	// Change returns once a change to a stopped node's seat is in force, with what its next process is to be told.
+	Change func(context.Context, *scenario.PlannedChange, labnode.Spec) (labnode.Spec, error)
 }
 
 // Launch starts each member with the command that runs a lab node. Whatever it
@@ -48,6 +52,10 @@ type Run struct {
 func Launch(command []string, members []Member) (*Fleet, error) {
 	f := new(Fleet)
 	for _, m := range members {
+		if m.Joins {
+			f.nodes = append(f.nodes, &node{Member: m, command: command})
+			continue
+		}
 		first, err := start(command, m)
 		if err != nil {
 			return f, fmt.Errorf("%s: %w", m.Name, err)
@@ -65,6 +73,9 @@ const mostNamed = 5
 func (f *Fleet) WaitReady(ctx context.Context) error {
 	var late []string
 	for _, n := range f.nodes {
+		if n.Joins {
+			continue
+		}
 		select {
 		case <-n.life.ready:
 		case <-n.life.process.Done():

@@ -28,11 +28,13 @@ type action struct {
 }
 
 func (n *node) follow(ctx context.Context) {
-	if n.Spec.Start == 0 {
-		n.Spec.Start = n.Clock.Start()
-		n.life.tell(n.Spec.Start)
+	told := n.Spec.Start != 0
+	if n.Spec.Start = n.Clock.Start(); n.life != nil {
+		if !told {
+			n.life.tell(n.Spec.Start)
+		}
+		n.watch(ctx)
 	}
-	n.watch(ctx)
 	for _, a := range n.actions() {
 		if !n.await(ctx, a.at) {
 			break
@@ -74,7 +76,11 @@ func (n *node) actions() []action {
 	var actions []action
 	for i, step := range n.Plan.Steps() {
 		o := step.Outage
-		if !o.Hits(n.Spec.Node) || !o.Kind.Stops() && o.Kind != scenario.Starve || n.Clock.Of(n.life.started).Duration() > o.Until {
+		if !o.Hits(n.Spec.Node) || !o.Kind.Stops() && o.Kind != scenario.Starve || n.life != nil && n.Clock.Of(n.life.started).Duration() > o.Until {
+			continue
+		}
+		if o.Change != nil && !step.Undo {
+			actions = append(actions, action{o.Change.At, func(ctx context.Context) error { return n.change(ctx, o.Change) }})
 			continue
 		}
 		copyDir := fmt.Sprintf("%s.copy-%d", n.Spec.Dir, i)
@@ -121,6 +127,20 @@ func (n *node) apply(ctx context.Context, step scenario.Step, copyDir string) (e
 		return n.life.process.Confine(n.Rations[n.Plan.Starving(n.Spec.Node, step.At)])
 	}
 	return nil
+}
+
+// change stops the node, and holds up its later actions until its seat has changed.
+func (n *node) change(ctx context.Context, change *scenario.PlannedChange) (err error) {
+	if n.life != nil {
+		if change.Kind != scenario.Remove {
+			n.life.process.Stop(n.Plan.Tick().Of(scenario.StopTicks))
+		}
+		n.end("")
+	}
+	if n.Spec, err = n.Change(ctx, change, n.Spec); err == nil && change.Kind == scenario.Replace {
+		err = os.RemoveAll(n.Spec.Dir)
+	}
+	return err
 }
 
 // end kills the node's process, if it has not crashed, and closes its life in the record.

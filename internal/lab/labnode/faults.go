@@ -26,7 +26,7 @@ func (o Outside) Has(kind scenario.FaultKind) bool { return slices.Contains(o, s
 // Inside returns what is left of a plan for the lab to apply.
 func (o Outside) Inside(plan *scenario.Plan) *scenario.Plan {
 	inside := *plan
-	inside.Outages = slices.DeleteFunc(slices.Clone(plan.Outages), func(f scenario.Outage) bool { return o.Has(f.Kind) })
+	inside.Outages = slices.DeleteFunc(slices.Clone(plan.Outages), func(f scenario.Outage) bool { return o.Has(f.Kind) && f.Change == nil })
 	if o.Has(RoundTrips) {
 		inside.Network.RoundTrip = nil
 	}

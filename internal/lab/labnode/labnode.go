@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"path/filepath"
 	"sync/atomic"
@@ -38,6 +39,8 @@ type Spec struct {
 	Node     genesis.Node
 	Key      genesis.Key
 	Dir      string
+	Join     []string                // as node.Options has it
+	Moves    map[string]genesis.Node // the addresses that nodes will have, beside those in genesis
 	Listen   string
 	API      string
 	Cores    int
@@ -111,9 +114,12 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 		}
 	}()
 
-	end := s.shapers(g)
+	end, role := s.shapers(g), "relay"
+	if maps.Copy(end.Nodes, spec.Moves); plan.IsBuilder(spec.Node) {
+		role = "builder"
+	}
 	opts := node.Options{
-		Genesis: g, Key: spec.Key, Dir: spec.Dir, Address: spec.Listen,
+		Genesis: g, Key: spec.Key, Role: role, Join: spec.Join, Dir: spec.Dir, Address: spec.Listen,
 		Cores: spec.Cores, Uplink: plan.Uplink(s.self), KeepBatches: plan.Network.KeepBatches, Pprof: true, Log: log,
 		Seams: node.Seams{
 			Dial: end.Dial, Listen: end.Listen, APIListener: shaper.Metered(clients, &s.meters.clients),

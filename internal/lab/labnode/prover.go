@@ -32,12 +32,12 @@ func serveProver(ctx context.Context, spec Spec, g *genesis.Genesis, standIn *pr
 	var mu sync.Mutex
 	payments := json.NewEncoder(out)
 	node.TuneThreads(spec.Cores)
-	return prover.Serve(ctx, l, g.Network(), standIn.Watched(func(operation func() time.Duration) {
+	return prover.Serve(ctx, l, g.Network(), prover.Titled(g, standIn.Watched(func(operation func() time.Duration) {
 		p := timed(operation)
 		mu.Lock()
 		defer mu.Unlock()
 		_ = payments.Encode(p) // or the audit finds it unpaid
-	}))
+	})))
 }
 
 // keepProver runs the node's prover as a child, which dies with it. It kills that when

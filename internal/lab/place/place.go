@@ -66,7 +66,7 @@ func New(plan *scenario.Plan, hosts []Host, apart []scenario.Outage) (*Layout, e
 	}
 	for i, m := range l.Machines {
 		slices.Sort(m.Nodes)
-		if last := m.Port + PortsPerNode*len(m.Nodes) - 1; last > 65535 {
+		if last := m.Port + (PortsPerNode+plan.MostMoves())*len(m.Nodes) - 1; last > 65535 {
 			return nil, fmt.Errorf("host %d (%s) would need ports %d to %d", i, m.Name, m.Port, last)
 		}
 	}
@@ -100,6 +100,16 @@ func (l *Layout) Fullest() Machine {
 
 // PeerAddress is where a node listens for its peers.
 func (l *Layout) PeerAddress(n genesis.Node) string { return l.address(n, 0) }
+
+// MovedAddress is where it listens for them after so many moves. Those ports follow all the others of its machine.
+func (l *Layout) MovedAddress(n genesis.Node, moves int) string {
+	if moves == 0 {
+		return l.PeerAddress(n)
+	}
+	m := l.Machines[l.machine[n]]
+	slot, _ := slices.BinarySearch(m.Nodes, n)
+	return net.JoinHostPort(m.Name, strconv.Itoa(m.Port+(PortsPerNode+moves-1)*len(m.Nodes)+slot))
+}
 
 // APIAddress is where a node listens for its clients.
 func (l *Layout) APIAddress(n genesis.Node) string { return l.address(n, 1) }

@@ -31,7 +31,7 @@ const (
 // or disk is left behind, except the disks at a power loss.
 func Run(ctx context.Context, c Config, save func(*record.Record) error) error {
 	if len(c.Hosts) == 0 && c.Port == 0 {
-		ports, err := launch.ReservePorts(place.PortsPerNode * c.Plan.Network.Nodes())
+		ports, err := launch.ReservePorts((place.PortsPerNode + c.Plan.MostMoves()) * c.Plan.Network.Nodes())
 		if err != nil {
 			return err
 		}

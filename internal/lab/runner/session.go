@@ -82,7 +82,7 @@ func (s *session) play(ctx context.Context, nodes *fleet.Fleet, failure error) e
 	var background sync.WaitGroup
 	background.Go(func() {
 		nodes.Follow(playing, fleet.Run{
-			Plan: s.inside, Rations: s.rations, Clock: s.clock, Recorder: s.recorder, Observe: s.observe, Sealed: s.builders.Sealed,
+			Plan: s.inside, Rations: s.rations, Clock: s.clock, Recorder: s.recorder, Observe: s.observe, Sealed: s.builders.Sealed, Change: s.change,
 		})
 	})
 	background.Go(func() { observe.CPU(playing, s.clock, s.recorder) })

@@ -28,16 +28,17 @@ const idleConnsPerNode = 64
 // machine is what this machine works out before anything runs.
 type machine struct {
 	Config
-	layout  *place.Layout
-	here    place.Machine
-	inside  *scenario.Plan // what the lab applies itself
-	rations fleet.Rations
-	folder  string
-	genesis *genesis.Genesis
-	keys    []genesis.Key
-	items   *scenario.Items
-	prover  *proof.StandIn
-	http    *http.Client
+	layout   *place.Layout
+	here     place.Machine
+	inside   *scenario.Plan // what the lab applies itself
+	rations  fleet.Rations
+	folder   string
+	genesis  *genesis.Genesis
+	keys     []genesis.Key
+	operator scenario.Operator
+	items    *scenario.Items
+	prover   *proof.StandIn
+	http     *http.Client
 }
 
 func newMachine(c Config) (*machine, error) {
@@ -70,6 +71,7 @@ func newMachine(c Config) (*machine, error) {
 		return nil, err
 	}
 	m.items, m.prover = scenario.NewItems(c.Plan, m.genesis.Network(), secret), standIn.Unmetered()
+	m.operator = scenario.Operator{Plan: c.Plan, Secret: secret, Network: m.genesis.Network(), Address: layout.MovedAddress}
 	m.folder = filepath.Join(c.Dir, fmt.Sprintf("tidewater-%x-%d", secret[:6], c.Index))
 	if m.Logs == "" {
 		m.Logs = m.folder
@@ -100,6 +102,7 @@ func (m *machine) client(n genesis.Node) *client.Node {
 // members describes this machine's nodes. start is 0 if it is not fixed yet.
 func (m *machine) members(start item.Time) []fleet.Member {
 	var members []fleet.Member
+	moves := m.moves()
 	for _, n := range m.here.Nodes {
 		name := m.genesis.Describe(n)
 		file := strings.ReplaceAll(name, " ", "-")
@@ -108,9 +111,9 @@ func (m *machine) members(start item.Time) []fleet.Member {
 				Scenario: m.Plan.Source, Outside: m.Outside, Genesis: m.genesisFile(), Start: start,
 				Node: n, Key: m.keys[n], Dir: filepath.Join(m.folder, file),
 				Listen: m.listenOn(m.layout.PeerAddress(n)), API: m.listenOn(m.layout.APIAddress(n)),
-				Cores: m.layout.Cores(n),
+				Cores: m.layout.Cores(n), Moves: moves,
 			},
-			Name: name, Log: filepath.Join(m.Logs, file+".log"), Client: m.client(n),
+			Name: name, Log: filepath.Join(m.Logs, file+".log"), Client: m.client(n), Joins: m.Plan.Joins(n),
 		})
 	}
 	return members

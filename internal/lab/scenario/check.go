@@ -74,6 +74,9 @@ func (c *checker) checkScenario(s *Scenario) {
 		c.require(hostile.Relays.isSet(), key+".relays", "is missing")
 		within(c, key+".from", hostile.From.Duration, 0, maxTime)
 	}
+	for i, change := range s.Changes {
+		c.checkChange(tableKey("change", i), change, s.Network)
+	}
 	c.checkExpect(s.Expect)
 }
 

@@ -29,7 +29,7 @@ func (s *Scenario) Genesis(secret [32]byte, address func(genesis.Node) string) (
 	}
 	keys := make([]genesis.Key, n.Nodes())
 	for node := range keys {
-		keys[node] = sha256.Sum256(fmt.Append(secret[:], "key", node))
+		keys[node] = keyOf(secret, node, 0)
 		if node < n.Relays {
 			g.Relays = append(g.Relays, keys[node].Relay(address(node)))
 		} else {
@@ -37,4 +37,15 @@ func (s *Scenario) Genesis(secret [32]byte, address func(genesis.Node) string) (
 		}
 	}
 	return g, keys, g.Check()
+}
+
+// Genesis is the scenario's, with spare seats for the relays that join.
+func (p *Plan) Genesis(secret [32]byte, address func(genesis.Node) string) (*genesis.Genesis, []genesis.Key, error) {
+	g, keys, err := p.Scenario.Genesis(secret, address)
+	for relay := range g.Relays {
+		if p.Joins(relay) {
+			g.Relays[relay] = genesis.Member{}
+		}
+	}
+	return g, keys, err
 }

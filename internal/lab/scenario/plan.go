@@ -21,9 +21,10 @@ const Never = time.Duration(math.MaxInt64)
 type Plan struct {
 	Scenario
 
-	// Outages has one entry for each of the scenario's faults, in the same order.
+	// Outages has one entry for each of the scenario's faults, in the same order, and then one for each of its changes.
 	Outages []Outage
 
+	changes    []*PlannedChange
 	seating    *genesis.Genesis
 	turns      map[int]Turn
 	loadRelays [][]int // for each load, its relays, busiest first
@@ -36,7 +37,8 @@ type Outage struct {
 	By          time.Duration
 	Cores       int // of a Starve
 	Line        Bandwidth
-	Nodes       []int // in order
+	Nodes       []int          // in order
+	Change      *PlannedChange // if the nodes are down for one
 }
 
 // Uplink is what a node's operator would tell it of its line, in bytes a second: the speed of
@@ -100,6 +102,7 @@ const (
 	streamHostile
 	streamRoundTrip
 	streamVictims
+	streamChange
 )
 
 func (p *Plan) stream(kind, index int) *rand.Rand {
@@ -127,6 +130,7 @@ func newPlan(s Scenario, c *checker) *Plan {
 		p.Outages = append(p.Outages, p.planOutage(c, i, fault))
 	}
 	p.planTurns(c)
+	p.planChanges(c)
 	return p
 }
 
@@ -319,6 +323,9 @@ func (p *Plan) End() time.Duration {
 	}
 	for _, step := range p.Steps() {
 		end = max(end, step.At)
+	}
+	for _, c := range p.changes {
+		end = max(end, c.At+c.For)
 	}
 	for _, h := range p.Hostile {
 		end = max(end, h.From.Duration)

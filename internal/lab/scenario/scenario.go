@@ -24,6 +24,7 @@ type Scenario struct {
 	Loads   []Load    `toml:"load"`
 	Faults  []Fault   `toml:"fault"`
 	Hostile []Hostile `toml:"hostile"`
+	Changes []Change  `toml:"change"`
 	Expect  Expect    `toml:"expect"`
 
 	// Source is the file's text. Records carry it, so that an audit needs nothing else.

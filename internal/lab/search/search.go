@@ -22,17 +22,21 @@ type Family string
 
 // The families.
 const (
-	Basic Family = "basic" // faults in one mesh, and relays that misbehave alone
-	Harsh Family = "harsh" // shards, shortages, large floods, and relays that collude
+	Basic   Family = "basic"   // faults in one mesh, and relays that misbehave alone
+	Harsh   Family = "harsh"   // shards, shortages, large floods, and relays that collude
+	Members Family = "members" // relays that join, leave, move and change keys, among faults
 )
 
 // Families lists them all.
-var Families = []Family{Basic, Harsh}
+var Families = []Family{Basic, Harsh, Members}
 
 // Scenario returns the scenario file that a seed stands for.
 func (f Family) Scenario(seed uint64) []byte {
-	if f == Harsh {
+	switch f {
+	case Harsh:
 		return harsh(seed)
+	case Members:
+		return members(seed)
 	}
 	return basic(seed)
 }

@@ -15,9 +15,16 @@ import (
 
 // "tidewater search" tries thousands; these are to notice a plain mistake at once.
 func TestRandomScenariosKeepEveryPromise(t *testing.T) {
-	const count = 12
-	tried := 0
-	err := search.Run(t.Context(), []search.Family{search.Basic}, 1, count, func(_ search.Family, seed uint64, result *audit.Result) {
+	keepEveryPromise(t, search.Basic, 12)
+}
+
+func TestRandomChangesToTheRosterKeepEveryPromise(t *testing.T) {
+	keepEveryPromise(t, search.Members, 6)
+}
+
+func keepEveryPromise(t *testing.T, family search.Family, count uint64) {
+	var tried uint64
+	err := search.Run(t.Context(), []search.Family{family}, 1, count, func(_ search.Family, seed uint64, result *audit.Result) {
 		tried++
 		for _, v := range result.Violations {
 			t.Errorf("seed %d: %v", seed, v)

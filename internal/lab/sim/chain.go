@@ -31,6 +31,7 @@ type consensus struct {
 	*world
 	*actor
 	ledger chain.Ledger
+	registry
 	// attempt numbers the requests for a proposal. All but the newest are void.
 	attempt uint64
 	turn    int
@@ -46,6 +47,7 @@ func (w *world) commits() chaintest.Commits {
 
 func (w *world) startChain(a *actor) {
 	w.consensus = &consensus{world: w, actor: a, told: make([]uint64, w.plan.Network.Builders)}
+	w.consensus.planErrands()
 	a.after(BootTime/2, w.consensus.askForProposal)
 }
 
@@ -53,7 +55,7 @@ func (c *consensus) builder(index int) genesis.Node { return c.plan.Network.Rela
 
 func (c *consensus) working(builder genesis.Node) bool {
 	condition := c.plan.Condition(builder, c.now)
-	return !condition.Killed && !condition.Paused && !condition.DiskFull
+	return !c.unseated(builder) && !condition.Killed && !condition.Paused && !condition.DiskFull
 }
 
 // quorum returns how long a trip between a builder and the slowest that it
@@ -119,7 +121,7 @@ func (c *consensus) vet(e core.Proposed, sealed time.Duration) {
 		return
 	}
 	draft, err := c.ledger.Draft(c.network, chain.LimitsOf(c.genesis), c.turn, e.Aggregate)
-	if err != nil {
+	if err != nil || c.grant(draft, e.Aggregate.Set) != nil {
 		return
 	}
 	arrived := wallAt(c.now + c.plan.Condition(c.builder(c.turn), c.now).Delay + leg)
@@ -136,6 +138,7 @@ func (c *consensus) finalize(draft *chain.Draft, sealed time.Duration) {
 	}
 	head := draft.Head
 	f := core.Finalized{Notice: c.commits().Sign(&draft.Block), Census: c.ledger.Apply(head, draft.Batch)}
+	c.roster = f.Notice.Amend(c.roster)
 	c.finalized, c.round = withinHorizon(c.finalized, f), 0
 
 	entry := c.open(draft.Batch)

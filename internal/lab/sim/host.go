@@ -28,6 +28,8 @@ type host struct {
 	disk      disk
 	backups   map[*scenario.Outage]contents // for rollbacks to come
 
+	tenure
+
 	uplink, downlink *port
 
 	sends     []scenario.Send // of its clients, in order
@@ -51,7 +53,8 @@ func (w *world) newHost(node genesis.Node, m *machine, cores int) *host {
 	}
 	return &host{
 		world: w, actor: clock, machine: m, node: node, cores: cores,
-		disk: disk{clock: clock}, uplink: newPort(clock, speed), downlink: newPort(clock, speed),
+		tenure: newTenure(w.genesis, node),
+		disk:   disk{clock: clock}, uplink: newPort(clock, speed), downlink: newPort(clock, speed),
 	}
 }
 
@@ -92,23 +95,25 @@ func (h *host) backUp(o *scenario.Outage) {
 	if h.backups == nil {
 		h.backups = map[*scenario.Outage]contents{}
 	}
-	h.backups[o] = h.disk.durable.snapshot()
+	h.backups[o], h.rosterBackups[o] = h.disk.durable.snapshot(), h.kept
 }
 
 // suffer applies the start or the undoing of an outage. Outages overlap, so
 // what lasts is worked out afresh from all of them.
 func (h *host) suffer(step scenario.Step) {
 	h.note("%s, undone: %v", step.Outage.Kind, step.Undo)
-	if kind := step.Outage.Kind; kind.Kills() && !step.Undo {
+	if change := step.Outage.Change; change != nil && !step.Undo {
+		h.stopFor(change)
+	} else if kind := step.Outage.Kind; kind.Kills() && !step.Undo {
 		h.unpowered = h.unpowered || kind == scenario.PowerLoss
 		if h.process != nil {
 			h.process.end("")
 		}
 		switch kind {
 		case scenario.Wipe:
-			h.disk.durable, h.shelf = contents{}, nil
+			h.wipe()
 		case scenario.Rollback:
-			h.disk.durable = h.backups[step.Outage]
+			h.disk.durable, h.kept = h.backups[step.Outage], h.rosterBackups[step.Outage]
 			h.shelf = slices.DeleteFunc(h.shelf, func(s shelved) bool { return s.at > h.now-scenario.RollbackAge })
 		}
 	}
@@ -116,13 +121,23 @@ func (h *host) suffer(step scenario.Step) {
 	h.skew, h.disk.full = c.Skew, c.DiskFull
 	h.uplink.limit(c.Line.Up)
 	h.downlink.limit(c.Line.Down)
-	if h.process == nil && !c.Killed && step.Outage.Kind.Kills() {
-		h.unpowered = false
-		h.start()
+	if step.Outage.Kind.Kills() {
+		h.restart()
 	}
 	if h.process != nil {
 		h.process.paused = c.Paused
 		h.process.reschedule()
+	}
+}
+
+func (h *host) wipe() { h.disk.durable, h.shelf, h.kept = contents{}, nil, nil }
+
+// restart starts a process if there is none, and neither a fault nor a change to its seat keeps it down.
+func (h *host) restart() {
+	if c := h.plan.Condition(h.node, h.now); h.process == nil && !c.Killed && h.changing == 0 {
+		h.unpowered = false
+		h.start()
+		h.process.paused = c.Paused
 	}
 }
 

@@ -28,6 +28,8 @@ type socket struct {
 	process *process // nil until the connection is accepted
 	place   int      // among the process's sockets
 	dialled bool
+	// These are set by the end that dials, and never change.
+	from, to genesis.Member
 
 	answered   bool // TCP's part of the handshake is over
 	linkedAt   time.Duration
@@ -98,6 +100,7 @@ func (p *process) dial(peer genesis.Node) {
 	}
 	near, far := newSocket(p.host, p.now), newSocket(p.hosts[peer], p.now)
 	near.dialled, near.other, far.other, p.dials[peer] = true, far, near, near
+	far.from, far.to = p.member, p.memberAt(peer)
 	p.own(near)
 
 	p.timer(connectAgain, func() {
@@ -122,7 +125,7 @@ func (p *process) dial(peer genesis.Node) {
 func (s *socket) accept() {
 	switch p := s.host.process; {
 	case s.process != nil || s.saidClosed: // the first try was answered
-	case p == nil:
+	case p == nil || p.member.Address != s.to.Address:
 		s.close()
 	default:
 		s.closed = false
@@ -137,6 +140,10 @@ func (s *socket) shake(leg int) {
 	s.answered = true
 	next := func() {
 		if s.closed {
+			return
+		}
+		if leg == handshakeLegs-1 && !s.process.admits(s) {
+			s.close()
 			return
 		}
 		if leg < handshakeLegs {

@@ -132,6 +132,8 @@ func (p *process) perform(effect core.Effect) {
 		p.dial(e.Peer)
 	case core.Hangup:
 		p.hangUp(e.Peer)
+	case core.Reseated:
+		p.seats, p.kept = e, e.Roster
 	case core.Task:
 		p.startTask(e)
 	case core.Log:

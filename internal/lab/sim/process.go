@@ -33,6 +33,8 @@ type process struct {
 	relay   *relay.Relay     // inside them, or nil
 	builder *builder.Builder // likewise
 	prover  *proof.StandIn
+	member  genesis.Member // who it is
+	seats   core.Reseated  // who it takes the others to be
 	tap     *tap.Tap
 	decodes bool   // what it sends goes through the codec
 	encoded []byte // the last message that did
@@ -61,10 +63,11 @@ type process struct {
 func (h *host) start() {
 	h.lives++
 	p := &process{
-		host: h, started: h.now, prover: h.standIn.Simulated(h.standIn.Profile()),
+		host: h, started: h.now, member: h.identity, seats: core.Reseated{Roster: h.rosterAtStart()},
 		dials: map[genesis.Node]*socket{}, conns: map[genesis.Node]*socket{}, links: map[genesis.Node]*socket{},
 		soonestProof: map[genesis.Node]time.Duration{}, requests: map[uint64]*request{},
 	}
+	p.prover = h.standIn.Simulated(h.standIn.Profile()).WithTitles(p.seats.Roster.Title)
 	threads := func(n int) pool { return pool{tenant: &p.tenant, free: n} }
 	p.thread, p.network, p.background, p.api = threads(1), threads(1), threads(1), threads(h.cores)
 	p.workers, p.checks = threads(h.cores+spareThreads), threads(max(1, h.cores/2))
@@ -87,7 +90,7 @@ func (h *host) start() {
 
 func (p *process) boot() {
 	config := core.Config{
-		Genesis: p.genesis, Network: p.world.network, Self: p.node, Sign: p.standIn.SimulatedSigner(p.node),
+		Genesis: p.genesis, Network: p.world.network, Roster: p.seats.Roster, Self: p.node, Term: p.term, Sign: p.prover.SimulatedSigner(p.node),
 		Profile: p.prover.Profile(), Cores: p.cores, Uplink: p.plan.Uplink(p.node), Random: p.secret("salts", p.node, p.lives),
 	}
 	if p.options.Shape != nil {

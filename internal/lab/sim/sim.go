@@ -82,7 +82,7 @@ type world struct {
 	plan      *scenario.Plan
 	options   Options
 	genesis   *genesis.Genesis
-	keys      []genesis.Key
+	operator  scenario.Operator
 	network   item.Network
 	standIn   *proof.StandIn // its charges are nobody's
 	decoder   *wire.Decoder
@@ -132,6 +132,9 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*record.Rec
 		if h.process != nil {
 			h.process.abandonRequests()
 		}
+	}
+	if w.consensus != nil {
+		w.consensus.reportErrands()
 	}
 	rec := w.recorder.Finish(record.At(e.now))
 	rec.Machine.Simulated, rec.Machine.Metrics = w.describeMachines(), w.metrics()
@@ -186,7 +189,7 @@ func newWorld(plan *scenario.Plan, options Options, e *engine) (*world, error) {
 }
 
 func (w *world) writeGenesis() error {
-	g, keys, err := w.plan.Genesis(w.secret("keys"), func(genesis.Node) string { return "" })
+	g, _, err := w.plan.Genesis(w.secret("keys"), func(n genesis.Node) string { return address(n, 0) })
 	if err != nil {
 		return err
 	}
@@ -194,7 +197,8 @@ func (w *world) writeGenesis() error {
 	if err != nil {
 		return err
 	}
-	w.genesis, w.keys, w.network, w.standIn = g, keys, g.Network(), standIn.Simulated(standIn.Profile())
+	w.genesis, w.network, w.standIn = g, g.Network(), standIn.Simulated(standIn.Profile())
+	w.operator = scenario.Operator{Plan: w.plan, Secret: w.secret("keys"), Network: w.network, Address: address}
 	w.decoder = wire.NewDecoder(g)
 	return nil
 }
@@ -206,7 +210,9 @@ func (w *world) secret(purpose string, numbers ...int) [32]byte {
 
 // begin starts a host's process, and schedules all that the plan has in store for it.
 func (h *host) begin() {
-	h.start()
+	if !h.plan.Joins(h.node) {
+		h.start()
+	}
 	for _, step := range h.plan.Steps() {
 		if !step.Outage.Hits(h.node) {
 			continue

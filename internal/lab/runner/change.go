@@ -1,0 +1,81 @@
+package runner
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/labnode"
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
+)
+
+// An operator gives each builder operatorPatience, and tries the next after operatorPause.
+const operatorPatience, operatorPause = 2 * time.Second, 250 * time.Millisecond
+
+func (m *machine) moves() map[string]genesis.Node {
+	moves := map[string]genesis.Node{}
+	for _, c := range m.Plan.PlannedChanges() {
+		for _, n := range c.Nodes {
+			moves[m.layout.MovedAddress(n, m.Plan.Moves(n, c))] = n
+		}
+	}
+	return moves
+}
+
+// change does what `tidewater roster` does, at each builder in turn.
+func (m *machine) change(ctx context.Context, c *scenario.PlannedChange, spec labnode.Spec) (labnode.Spec, error) {
+	commits, err := comet.NewVerifier(m.genesis)
+	if err != nil {
+		return spec, err
+	}
+	e := errand{machine: m, change: c, node: spec.Node, commits: commits, roster: roster.New(m.genesis)}
+	relays, builders := m.Plan.Network.Relays, m.Plan.Network.Builders
+	for turn, done := spec.Node, false; !done; turn++ {
+		if done, err = e.press(ctx, relays+turn%builders); !done && !wait.For(ctx, operatorPause) {
+			return spec, fmt.Errorf("its %s never came into force (%v)", c.Kind, err)
+		}
+	}
+	spec.Key, spec.Listen, spec.Join = m.operator.Key(spec.Node, c), m.listenOn(m.layout.MovedAddress(spec.Node, m.Plan.Moves(spec.Node, c))), nil
+	for builder := relays; builder < relays+builders; builder++ {
+		if builder != spec.Node {
+			spec.Join = append(spec.Join, m.layout.APIAddress(builder))
+		}
+	}
+	return spec, nil
+}
+
+// An errand is one node's request, on its way.
+type errand struct {
+	*machine
+	change  *scenario.PlannedChange
+	node    genesis.Node
+	commits chain.Verifier
+	roster  *roster.Roster
+	request *roster.Request
+}
+
+// press reports whether the change is in force at a builder, and submits it there if it has not been granted.
+func (e *errand) press(ctx context.Context, builder genesis.Node) (_ bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
+	defer cancel()
+	api := e.client(builder)
+	if e.roster, err = chain.CatchUp(e.roster, e.commits, func(after uint32) ([][]byte, error) { return api.Amendments(ctx, after) }); err != nil {
+		return false, err
+	}
+	if e.request != nil && e.roster.Granting(e.request) != nil {
+		status, err := api.Status(ctx)
+		return err == nil && e.roster.InForce(e.request, status.Time, status.Height), err
+	}
+	e.request = e.operator.Request(e.roster, e.change, e.node)
+	file, err := json.Marshal(e.request)
+	if err != nil {
+		return false, err
+	}
+	return false, api.RequestChange(ctx, file)
+}
