@@ -2,6 +2,7 @@ package comet
 
 import (
 	"errors"
+	"maps"
 	"reflect"
 	"testing"
 
@@ -99,18 +100,50 @@ func TestOldDisksDoNotBringBackAnOldSetOfBuilders(t *testing.T) {
 	replaced.startAfter(r)
 	c.advance(3, c.seats...)
 
-	for _, s := range c.seats {
+	for _, s := range c.seats[:3] {
 		s.stop()
 	}
+	c.outwait()
+	c.forgetSignaturesUnknownTo(replaced)
+	replaced.stop()
+	signatures := len(c.signed)
 	for i, s := range c.seats[:3] {
 		s.wipe()
 		s.disk = backups[i]
 		s.start()
 	}
-	c.outwait() // the council fails the test on any second signature or batch
+	c.outwait()
+	c.mu.Lock()
+	if len(c.signed) > signatures {
+		t.Error("a builder signed by a roster that its relays' notice shows to be old")
+	}
+	c.mu.Unlock()
 	replaced.start()
 	for _, s := range c.seats[:3] {
 		s.roster.Raise(r)
 	}
-	c.advance(3, c.seats...)
+	c.advance(3, c.seats...) // the council fails the test on any second signature or batch
+}
+
+// forgetSignaturesUnknownTo is for when all disks but one are about to be lost. A signature
+// that was on its way then exists nowhere, and is as good as never made.
+func (c *council) forgetSignaturesUnknownTo(survivor *seat) {
+	held := map[signature]bool{}
+	for _, s := range c.seats {
+		f := s.engine.own(survivor.engine.latest.Load().signedBy(s.engine.self))
+		for _, vote := range f.votes {
+			held[signature{s.index, stepOf(vote)}] = true
+		}
+		if p := f.proposal; p != nil {
+			held[signature{s.index, step{p.Height, p.Round, p.Type}}] = true
+		}
+	}
+	final := max(c.hearsay().Tip.Height(), survivor.validator.Tip().Height())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before := len(c.signed)
+	maps.DeleteFunc(c.signed, func(at signature, _ bool) bool {
+		return at.builder != survivor.index && uint64(at.Height) > final && !held[at]
+	})
+	c.t.Logf("above height %d, %d signatures are held and %d are not", final, len(held), before-len(c.signed))
 }
