@@ -7,7 +7,7 @@ builds:
     env: [CGO_ENABLED=0]
     goos: [linux, darwin]
     goarch: [amd64, arm64]
-    flags: [-trimpath]
+    flags: [-trimpath, -buildvcs=true] # --version prints the commit
     ldflags: [-s -w]
     mod_timestamp: "{{ .CommitTimestamp }}"
 
