@@ -22,13 +22,15 @@ func TestEveryTestThatTheGuaranteesNameExists(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	document, err := os.ReadFile("guarantees.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(document), -1) {
-		if !strings.Contains(sources.String(), "func "+name+"(") {
-			t.Errorf("guarantees.md names %s, which does not exist", name)
+	for _, path := range []string{"guarantees.md", "testing.md"} {
+		document, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(document), -1) {
+			if !strings.Contains(sources.String(), "func "+name+"(") {
+				t.Errorf("%s names %s, which does not exist", path, name)
+			}
 		}
 	}
 }
