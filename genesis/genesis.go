@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/item"
@@ -108,8 +107,8 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("relays: %d, want 1 to %d", relays, set.MaxOrigins)
 	case builders < 1 || builders > 2*relays:
 		return fmt.Errorf("builders: %d, want 1 to %d, since a relay feeds at most two", builders, 2*relays)
-	case !slices.ContainsFunc(g.Builders, func(m Member) bool { return !m.Vacant() }):
-		return fmt.Errorf("builders: all %d seats are spare", builders)
+	case seated(g.Builders) < 1 || seated(g.Builders) > 2*seated(g.Relays):
+		return fmt.Errorf("builders: %d in seats that are not spare, want 1 to %d", seated(g.Builders), 2*seated(g.Relays))
 	case g.RatedItemsPerS < 1:
 		return fmt.Errorf("rated_items_per_s: %d, want at least 1", g.RatedItemsPerS)
 	case g.BlockIntervalMs < 0:
@@ -126,6 +125,15 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("pool_items: %d, want 0 or more", g.PoolItems)
 	}
 	return cmp.Or(g.ProofSizes().Check(), g.checkKeys())
+}
+
+func seated(seats []Member) (n int) {
+	for _, m := range seats {
+		if !m.Vacant() {
+			n++
+		}
+	}
+	return n
 }
 
 // checkKeys fails if two nodes share a key: each could then speak, fill a column or vote as the other.

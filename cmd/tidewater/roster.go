@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // askPatience is for one answer of a node, and askPause is between questions.
@@ -136,6 +138,9 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return err
 	}
+	if byBuilders, err := r.Check(q.Network, q); err == nil && !byBuilders && r.OpenFrom() > item.TimeOf(time.Now().Add(c.Timeout)) {
+		return fmt.Errorf("the roster has changed so often that members' own requests must wait until %s; the builders can sign it sooner", utc(r.OpenFrom()))
+	}
 	builder := client.NewNode(c.API, nil)
 	for {
 		done, err := c.press(ctx, builder, r, q, file)
@@ -148,7 +153,7 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 		}
 		// A builder also turns a request down just after granting it, so its word is checked first.
 		next, _ := c.update(ctx, r)
-		if problem, ok := err.(*client.Problem); ok && !problem.Refused() && next.Granting(q) == nil {
+		if problem, ok := errors.AsType[*client.Problem](err); ok && !problem.Refused() && next.Granting(q) == nil {
 			return fmt.Errorf("--api %s: %w", c.API, err)
 		}
 		r = next

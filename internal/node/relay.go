@@ -52,7 +52,12 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 	return r, r.relay, nil
 }
 
-func (r *relayRole) follow(f *follower.Follower) { r.tip.save(f.Tip()) }
+// follow saves a notice only after the roster, without which it may not verify.
+func (r *relayRole) follow(f *follower.Follower) {
+	if r.roster.Synced() {
+		r.tip.save(f.Tip())
+	}
+}
 
 func (r *relayRole) apply(effect core.Effect) bool {
 	switch e := effect.(type) {

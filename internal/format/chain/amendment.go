@@ -35,7 +35,7 @@ func (d *Draft) Grant(r *roster.Roster, network item.Network, requests []byte) e
 	if err != nil || len(parsed) == 0 {
 		return err
 	}
-	grants, err := r.Grant(network, parsed)
+	grants, err := r.Grant(network, d.Head.Time, parsed)
 	if err == nil {
 		d.Head.Roster, d.Head.Grants, d.Requests = r.Number()+1, roster.EncodeGrants(grants), requests
 	}

@@ -33,12 +33,15 @@ func (w *Queue) Add(r *Roster, network item.Network, q *Request) error {
 	return nil
 }
 
-// Next returns requests that one block can grant together, and forgets those that have been
+// Next returns requests that a block of some time can grant together, and forgets those that have been
 // overtaken. The builders' come first, so that no holder can keep its removal out of a block.
-func (w *Queue) Next(r *Roster, network item.Network) (next []*Request) {
+func (w *Queue) Next(r *Roster, network item.Network, at item.Time) (next []*Request) {
 	var changes []Change
 	room := MaxRequestBytes(r.g)
 	for _, byBuilders := range []bool{true, false} {
+		if !byBuilders && at < r.OpenFrom() {
+			break
+		}
 		w.waiting = slices.DeleteFunc(w.waiting, func(q waiting) bool {
 			size := len(AppendRequests(nil, q.Request))
 			if q.byBuilders != byBuilders || size > room && len(next) > 0 {

@@ -203,13 +203,16 @@ func (r *Roster) keys() map[string]bool {
 	return used
 }
 
-// Grant returns what a block's requests come to. It fails if any can't be granted with the rest.
-func (r *Roster) Grant(network item.Network, requests []*Request) (grants []Grant, _ error) {
+// Grant returns what the requests in a block of some time come to. It fails if any can't be granted with the rest.
+func (r *Roster) Grant(network item.Network, at item.Time, requests []*Request) (grants []Grant, _ error) {
 	var changes []Change
 	for _, q := range requests {
 		byBuilders, err := r.Check(network, q)
 		if err != nil {
 			return nil, err
+		}
+		if !byBuilders && at < r.OpenFrom() {
+			return nil, fmt.Errorf("%w: members' own requests must wait until %d", ErrInvalid, r.OpenFrom())
 		}
 		for _, c := range q.Changes {
 			changes, grants = append(changes, c), append(grants, Grant{c, byBuilders})

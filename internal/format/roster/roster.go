@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
@@ -22,6 +23,14 @@ import (
 // LeadTicks is from the time of an amendment's block until relays act on it: time
 // for the block to be final, for its notice to spread, and for a relay that leaves to hand on.
 const LeadTicks = 12
+
+// Every node keeps every amendment's certificate, which is 90 KB with 40 builders. So members' own
+// requests are granted only while there have been fewer than paceAmendments within pacePeriod:
+// hostile ones then add 9 MB a day at most, until the builders remove them.
+const (
+	paceAmendments = 32
+	pacePeriod     = 8 * time.Hour
+)
 
 // Amendment is what one block changed.
 type Amendment struct {
@@ -66,6 +75,14 @@ func (r *Roster) Number() uint32 { return uint32(len(r.amendments)) }
 
 // Amendments lists them in order. The caller must not change it.
 func (r *Roster) Amendments() []*Amendment { return r.amendments }
+
+// OpenFrom is the earliest time of a block that may grant members' own requests. The builders' never wait.
+func (r *Roster) OpenFrom() item.Time {
+	if len(r.amendments) < paceAmendments {
+		return 0
+	}
+	return r.g.Tick().Start(r.amendments[len(r.amendments)-paceAmendments].From).Add(pacePeriod)
+}
 
 // With returns the roster after the next amendment, which must be final.
 func (r *Roster) With(a *Amendment) *Roster {

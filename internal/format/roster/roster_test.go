@@ -33,7 +33,7 @@ var (
 // grant makes amendment n in block 10n, to be in force from tick fixture.Tick + 10n.
 func grant(r *roster.Roster, requests ...*roster.Request) *roster.Roster {
 	n := r.Number() + 1
-	grants := fixture.Must(roster.ParseGrants(roster.EncodeGrants(fixture.Must(r.Grant(network.ID, requests))), network.Genesis.Nodes()))
+	grants := fixture.Must(roster.ParseGrants(roster.EncodeGrants(fixture.Must(r.Grant(network.ID, fixture.Now, requests))), network.Genesis.Nodes()))
 	return r.With(&roster.Amendment{Number: n, Height: 10 * uint64(n), From: fixture.Tick + 10*set.Tick(n), Grants: grants})
 }
 
@@ -90,7 +90,7 @@ func TestNoRequestIsGrantedTwice(t *testing.T) {
 	r = grant(r, network.Request(r, 0, newcomer, quorum...))
 	want(t, "a removal, against the next holder", r, removal, roster.ErrStale)
 	want(t, "the removed key's word", r, network.Request(r, 0, nobody, key(0)), roster.ErrUnauthorized)
-	if _, err := first.Grant(network.ID, []*roster.Request{away, away}); err == nil {
+	if _, err := first.Grant(network.ID, fixture.Now, []*roster.Request{away, away}); err == nil {
 		t.Error("one block granted a request twice")
 	}
 }
@@ -104,10 +104,26 @@ func TestAThiefCannotOutrunItsRemoval(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	r = grant(r, queue.Next(r, network.ID)...)
-	if h := r.Latest(0); !h.Vacant() || len(queue.Next(r, network.ID)) > 0 {
+	r = grant(r, queue.Next(r, network.ID, fixture.Now)...)
+	if h := r.Latest(0); !h.Vacant() || len(queue.Next(r, network.ID, fixture.Now)) > 0 {
 		t.Errorf("the seat is %+v, or a request still waits", h)
 	}
+}
+
+func TestMembersCannotMakeTheHistoryGrowFastNorDelayTheBuilders(t *testing.T) {
+	r := first
+	move := func() *roster.Request { return network.Request(r, 0, key(0).Relay("x:1"), key(0)) }
+	for r.OpenFrom() <= fixture.Now && r.Number() < 100 {
+		r = grant(r, move())
+	}
+	var queue roster.Queue
+	if _, err := r.Grant(network.ID, fixture.Now, []*roster.Request{move()}); err == nil || queue.Add(r, network.ID, move()) != nil {
+		t.Fatalf("after %d amendments at once, another move was granted, or not even queued", r.Number())
+	}
+	if len(queue.Next(r, network.ID, fixture.Now)) != 0 || len(queue.Next(r, network.ID, fixture.Now.Add(9*time.Hour))) != 1 {
+		t.Error("the move must wait, and then be granted")
+	}
+	grant(r, network.Request(r, 0, nobody, quorum...))
 }
 
 func TestBuildersThatHaveLeftHaveNoSayAndTheLastCannotLeave(t *testing.T) {
@@ -121,7 +137,7 @@ func TestBuildersThatHaveLeftHaveNoSayAndTheLastCannotLeave(t *testing.T) {
 	for builder := 3; builder <= 6; builder++ {
 		leaving = append(leaving, network.Request(first, builder, nobody, key(builder)))
 	}
-	if _, err := first.Grant(network.ID, leaving); !errors.Is(err, roster.ErrInvalid) {
+	if _, err := first.Grant(network.ID, fixture.Now, leaving); !errors.Is(err, roster.ErrInvalid) {
 		t.Errorf("all builders left in one block: %v", err)
 	}
 }
@@ -179,6 +195,6 @@ func FuzzRequests(f *testing.F) {
 		if err == nil && !bytes.Equal(roster.AppendRequests(nil, requests...), encoded) {
 			t.Error("two encodings for the same requests")
 		}
-		_, _ = first.Grant(network.ID, requests)
+		_, _ = first.Grant(network.ID, fixture.Now, requests)
 	})
 }

@@ -54,7 +54,7 @@ var (
 		id := rows.Draw(t, "row")
 		name := set.Name{Tick: id.Tick, Shard: id.Shard, Origin: rapid.IntRange(0, relays-1).Draw(t, "origin")}
 		bodies := network.Segment(0, 0, rapid.SliceOfN(rapid.IntRange(0, 99), 1, 3).Draw(t, "nonces")...).Bodies()
-		s := fixture.Must(set.NewSegment(name, rapid.Uint16().Draw(t, "demand"), bodies))
+		s := fixture.Must(set.NewSegmentInTerm(name, set.Term(rapid.Uint32Range(0, uint32(set.MaxTerm)).Draw(t, "term")), rapid.Uint16().Draw(t, "demand"), bodies))
 		if rapid.Bool().Draw(t, "stub") {
 			return set.Stub(s.Name(), s.Digest())
 		}
@@ -123,6 +123,8 @@ var messages = rapid.OneOf(
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Notice{Encoded: b} }),
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message { return &wire.Inquiry{Expiry: 7, IDs: ids} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Verdict{Encoded: b} }),
+	rapid.Map(rapid.Uint32Range(1, 1<<20), func(n uint32) wire.Message { return &wire.AmendmentPull{Number: n} }),
+	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Amendment{Certificate: b} }),
 	rapid.Custom(func(t *rapid.T) wire.Message {
 		return &wire.Segments{Segments: segments.Draw(t, "segments")}
 	}),

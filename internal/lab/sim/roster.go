@@ -159,7 +159,7 @@ func (c *consensus) grant(draft *chain.Draft, segments set.Set) error {
 			void = fmt.Errorf("%w: segment %v", chain.ErrUnfit, s.Name())
 		}
 	}
-	return cmp.Or(void, draft.Grant(c.roster, c.network, roster.AppendRequests(nil, c.queue.Next(c.roster, c.network)...)))
+	return cmp.Or(void, draft.Grant(c.roster, c.network, roster.AppendRequests(nil, c.queue.Next(c.roster, c.network, draft.Head.Time)...)))
 }
 
 func (c *consensus) reportErrands() {

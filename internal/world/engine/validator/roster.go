@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -47,10 +48,10 @@ func (v *Validator) answerRequest(_ int, encoded []byte) ([]byte, error) {
 	return nil, v.enqueue(parsed[0])
 }
 
-func (v *Validator) nextRequests() []byte {
+func (v *Validator) nextRequests(at item.Time) []byte {
 	v.requests.Lock()
 	defer v.requests.Unlock()
-	return roster.AppendRequests(nil, v.requests.Next(v.Roster.Current(), v.Network)...)
+	return roster.AppendRequests(nil, v.requests.Next(v.Roster.Current(), v.Network, at)...)
 }
 
 // grant completes a draft by the roster, which also has a say in its segments.

@@ -174,7 +174,7 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 	}
 	draft, err := v.ledger.Draft(v.Network, v.Limits, v.Backbone.Self(), aggregate)
 	if err == nil {
-		err = v.grant(draft, aggregate.Set, v.nextRequests())
+		err = v.grant(draft, aggregate.Set, v.nextRequests(draft.Head.Time))
 	}
 	if err != nil {
 		return nil, err

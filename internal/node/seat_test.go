@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/client/verify"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/world/prover"
+)
+
+func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
+	w := newLoneChain(t)
+	w.start(1, vfs.Default)
+	builder, _ := w.start(theBuilder, vfs.Default)
+	w.awaitHeight(builder, 1)
+	ask := func(signer int) error {
+		q := w.Request(roster.New(w.Genesis), 0, fixture.Key(100).Relay("new:1"), fixture.Key(signer))
+		return builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q)))
+	}
+	if problem, ok := errors.AsType[*client.Problem](ask(1)); !ok || problem.Code != "bad_change" {
+		t.Errorf("another relay's request got %v", problem)
+	}
+	if err := ask(0); err != nil {
+		t.Fatal(err)
+	}
+
+	stopProver := w.serveProver(prover.Titled(w.Genesis, w.Prover))
+	relay, stop := w.start(0, vfs.Default, func(o *Options) { o.Key, o.Join = fixture.Key(100), []string{builder.URL()} })
+	w.awaitStatus("the new key's seat", relay, func(s client.Status) bool { return s.Ready })
+	stopProver() // a prover that has restarted asks for the title again
+	w.serveProver(prover.Titled(w.Genesis, w.Prover))
+	id := w.submit(relay)
+	var story client.Story
+	w.eventually("inclusion", func(ctx context.Context) (err error) {
+		if story, err = relay.Story(ctx, id); err == nil && story.State != client.StateIncluded {
+			err = errUnready
+		}
+		return err
+	})
+	// The builders have not changed, so genesis is enough.
+	if _, err := fixture.Must(verify.New(w.Genesis)).Batch(fixture.Must(builder.FinalBatch(t.Context(), story.Height))); err != nil {
+		t.Error(err)
+	}
+
+	stop()
+	old := Options{Genesis: w.Genesis, Key: fixture.Key(0), Dir: w.folder(0), Log: slog.New(slog.DiscardHandler)}
+	if err := Run(t.Context(), old); !errors.Is(err, ErrNoSeat) {
+		t.Errorf("the old key's start: %v", err)
+	}
+}
