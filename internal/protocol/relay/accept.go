@@ -19,7 +19,7 @@ const (
 	// checksPerCore are under way at once. That keeps the lane busy while their results
 	// come back, and is all that a client may find ahead of it once it has its turn.
 	checksPerCore = 4
-	// diskRest is how long a relay refuses without trying, after its disk has failed.
+	// diskRest is how long a relay writes one item at a time, and refuses the rest, after its disk has failed.
 	diskRest set.Ticks = 0.5
 )
 
@@ -188,6 +188,7 @@ func (r *Relay) logged(e core.Logged) {
 		r.diskError, r.diskRetry = e.Err, r.mesh.Steady()+r.cfg.Genesis.Tick().Of(diskRest)
 		refusal = r.diskRefusal()
 	} else {
+		r.diskRetry = 0
 		r.enqueue(core.Log{Seq: e.Seq, Body: first.Body, Proof: first.Proof})
 		r.bundle()
 	}

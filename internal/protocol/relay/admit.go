@@ -17,7 +17,7 @@ import (
 func (r *Relay) admit(from fair.Source) *core.Refusal {
 	g := r.cfg.Genesis
 	switch limit := g.ShardPoolLimit(); {
-	case r.mesh.Steady() < r.diskRetry:
+	case r.mesh.Steady() < r.diskRetry && len(r.logging) > 0: // one item at a time tries the disk again
 		r.gate.Away()
 		return r.diskRefusal()
 	case r.mesh.Pending() >= limit && r.ownItems+len(r.unfolded) >= g.PoolLimit()/len(g.Relays):
