@@ -15,12 +15,17 @@ const (
 	// one will do, and those that have had as long to prove something and haven't no longer
 	// count. So liars can't keep it waiting, unless it knows that it has forgotten something.
 	catchUpPatience set.Ticks = 6
+	// soloAfter tells a relay whose shard has gone from one that loses all its peers at once, which it notices within a tick.
+	soloAfter set.Ticks = 2
 )
 
 // catchUp is the state of a node that has started, stalled or been cut off.
 type catchUp struct {
 	behind bool
 	since  time.Duration
+	// A relay that was going on with builders alone knows no less when it has lost those too, and waits for no other relay.
+	solo    bool
+	relayAt time.Duration // when it last heard one, or was behind
 }
 
 func (m *Mesh) fallBehind() {
@@ -56,10 +61,17 @@ func (m *Mesh) NotReady() string {
 func (m *Mesh) hasPeer() bool { return slices.ContainsFunc(m.peers.Linked(), (*peers.Peer).Heard) }
 
 func (m *Mesh) checkCaughtUp() {
-	if !m.hasPeer() {
+	switch c := &m.catching; {
+	case !m.hasPeer():
+		solo := c.solo
 		m.fallBehind()
-	} else if m.catching.behind {
-		m.catching.behind = slices.ContainsFunc(m.carried, m.behindIn)
+		c.solo = solo
+	case c.behind:
+		c.behind, c.relayAt = slices.ContainsFunc(m.carried, m.behindIn), m.now.Steady
+	case slices.ContainsFunc(m.peers.Linked(), func(p *peers.Peer) bool { return p.IsRelay() && p.Heard() }):
+		c.solo, c.relayAt = false, m.now.Steady
+	default:
+		c.solo = c.solo || m.now.Steady-c.relayAt >= m.cadence.Of(soloAfter)
 	}
 }
 
@@ -72,7 +84,7 @@ func (m *Mesh) behindIn(shard int) bool {
 			}
 		}
 	}
-	alone := m.isRelay() && m.cfg.Genesis.ShardSize(shard) == 1
+	alone := m.isRelay() && (m.cfg.Genesis.ShardSize(shard) == 1 || m.catching.solo && inputs == 0)
 	if m.now.Steady-m.catching.since < m.cadence.Of(catchUpPatience) && !alone {
 		return level == 0 || 2*level < inputs
 	}
