@@ -49,7 +49,7 @@ func (proverServeCmd) Run(ctx context.Context, c *proverCmd) error {
 		return exitError{fmt.Errorf("--socket: %w", err), usageStatus}
 	}
 	signal.Ignore(syscall.SIGHUP)
-	node.TuneThreads(0)
+	node.TuneProver(0)
 	return prover.Serve(ctx, l, g.Network(), prover.Titled(g, standIn))
 }
 

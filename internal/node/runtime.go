@@ -32,20 +32,22 @@ const (
 // nothing else, and fills in o.Cores. It leaves the collector alone if the
 // operator has set GOGC.
 func (o *Options) TuneRuntime() {
-	o.Cores = TuneThreads(o.Cores)
 	budget := relayHeapBytes
 	if o.Role == "builder" {
 		budget = builderHeapBytes
 	}
+	o.Cores = tune(o.Cores, budget)
+}
+
+// TuneProver is TuneRuntime for a process that only proves, on so many cores or on all for 0.
+func TuneProver(cores int) { tune(cores, builderHeapBytes) }
+
+func tune(cores int, budget float64) int {
+	cores = cmp.Or(cores, runtime.GOMAXPROCS(0))
+	runtime.GOMAXPROCS(cores + spareThreads)
 	if os.Getenv("GOGC") == "" {
 		paceCollector(budget)
 	}
-}
-
-// TuneThreads sets a process up to prove on so many cores, or on all for 0, and returns how many.
-func TuneThreads(cores int) int {
-	cores = cmp.Or(cores, runtime.GOMAXPROCS(0))
-	runtime.GOMAXPROCS(cores + spareThreads)
 	return cores
 }
 

@@ -31,7 +31,7 @@ func serveProver(ctx context.Context, spec Spec, g *genesis.Genesis, standIn *pr
 	}
 	var mu sync.Mutex
 	payments := json.NewEncoder(out)
-	node.TuneThreads(spec.Cores)
+	node.TuneProver(spec.Cores)
 	return prover.Serve(ctx, l, g.Network(), prover.Titled(g, standIn.Watched(func(operation func() time.Duration) {
 		p := timed(operation)
 		mu.Lock()

@@ -14,9 +14,13 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/prover/pb"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -28,8 +32,10 @@ const (
 	// a fold is, and halves when one is quick, so a prover that has become slow still gets to finish.
 	patience     set.Ticks = 20
 	maxDoublings           = 6
-	// redialPause is well under a tick, so a prover that is back is used at the next one.
-	redialPause = 50 * time.Millisecond
+	// restartTime is how long a call waits for a prover that has gone. One that a supervisor
+	// restarts at once then costs only that moment, where a failed call would cost a tick and refusals.
+	restartTime = 500 * time.Millisecond
+	redialPause = 25 * time.Millisecond
 	// windowBytes lets a fold's proofs cross without waiting for flow control.
 	windowBytes = 16 << 20
 	// maxMessageBytes holds a builder's first fold at the rated load several times over.
@@ -142,6 +148,9 @@ func call[R any](c *Client, m method[R], request R) (proof.Proof, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.patience<<c.doublings.Load())
 	defer cancel()
 	answer, err := m(ctx, request)
+	if status.Code(err) == codes.Unavailable && c.awaitRestart() {
+		answer, err = m(ctx, request) // once only, since it may be this request that kills it
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the prover's socket: %w", err)
 	}
@@ -154,4 +163,16 @@ func call[R any](c *Client, m method[R], request R) (proof.Proof, error) {
 		return nil, errUnknownBase
 	}
 	return nil, fmt.Errorf("the prover gave no verdict (%v): %s", answer.Verdict, answer.Detail)
+}
+
+// awaitRestart reports whether there is a prover at the socket within restartTime.
+func (c *Client) awaitRestart() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), restartTime)
+	defer cancel()
+	for wait.For(ctx, redialPause) {
+		if c.conn.Connect(); c.conn.GetState() == connectivity.Ready {
+			return true
+		}
+	}
+	return false
 }
