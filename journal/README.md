@@ -9,6 +9,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [tick](tick.md) | With one proof a tick, how soon can an item reach every builder? |
 | [stand-in](stand-in.md) | What does the model prover check, and does it cost what it should? |
 | [slow-provers](slow-provers.md) | How slow a prover can the design live with, and would another shape do better? |
+| [real-provers](real-provers.md) | What stood in a real prover's way, and what can the network do with the best published one? |
 | [gossipsub](gossipsub.md) | What would the usual alternative carry? |
 | [log](log.md), [acknowledgement](acknowledgement.md) | What goes on disk before a client is answered? |
 | [damage](damage.md) | How does a relay know what its disk has lost, and what does it tell clients? |
