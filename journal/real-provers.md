@@ -75,18 +75,20 @@ Simulated, with 4,000 relays, 40 builders, the chain on, and round trips of 20 t
 | 2 s, likewise | 5,000 | 4, 4, 800 | 3.8 / 7.3 / never | 7% | 0.85 | broken |
 | 2 s | 5,000 | 8, 4, 800 | 2.4 / 4.1 / 5.2 | 0.9% | 0.70 | kept |
 | 2 s | 5,000 | 8, 6, 900 | 2.3 / 3.9 / 5.3 | 0.7% | 0.96 | kept |
-| **2 s: `published-prover`** | **5,000** | **16, 4, 900** | **2.3 / 3.9 / 4.9** | **0.7%** | **0.63** | **kept** |
-| the same, another seed | 5,000 | 16, 4, 900 | 2.3 / 3.9 / 5.4 | 0.7% | 0.63 | kept |
-| the same, a third of the relays dead for 40 s | 5,000 | 16, 4, 900 | 2.4 / 4.1 / 5.9 | 0.8% | 0.54 | kept |
+| 2 s | 5,000 | 16, 4, 900 | 2.3 / 3.9 / 4.9 | 0.7% | 0.63 | kept |
 | 2 s | 5,000 | 16, 4, 1,250 | 2.4 / 4.6 / 6.0 | 0.08% | 0.62 | kept, barely |
 | 2 s | 10,000 | 16, 4, 900 | 2.5 / 4.1 / 5.3 | 1.8% | 0.70 | kept |
 | 1.5 s | 5,000 | 8, 4, 600 | 2.6 / 4.3 / 5.9 | 2.1% | 0.88 | kept |
 | 3 s | 5,000 | 16, 4, 1,350 | 2.2 / 3.5 / 4.7 | 0.07% | 0.44 | kept |
+| **2 s, with a longer queue: `published-prover`** | **5,000** | **16, 4, 900** | **2.3 / 3.9 / 5.4** | **0.04%** | **0.63** | **kept** |
+| the same, another seed | 5,000 | 16, 4, 900 | 2.3 / 3.9 / 5.2 | 0.02% | 0.63 | kept |
+| the same, a third of the relays dead for 40 s | 5,000 | 16, 4, 900 | 2.4 / 4.1 / 5.9 | 0.17% | 0.54 | kept |
 
-So at a 2 s tick the median wait is 4.6 s, p99 is 7.8 s and the worst 10.7 s. A relay takes in 0.63 MB/s and sends 0.76, and a builder takes in 14. The published simulation of this idea held 72 to 96 items a second.
+So at a 2 s tick the median wait is 4.6 s, p99 is 7.8 s and the worst 10.8 s. A relay takes in 0.63 MB/s and sends 0.76, and a builder takes in 14. The published simulation of this idea held 72 to 96 items a second.
 
-**The miss.** The audit holds any network of this shape to the target for shards, and 0.7% refused is above its 0.1%, so the run's verdict is a failure. A fold has room for only five of a relay's own
-proofs, and chance bursts overflow that. Longer folds refuse less, but miss the neighbour's tick. Only the 3 s row meets every bound. (So does a fan-in of 6, but only because the audit then asks for less.)
+**Refusals.** The audit holds any network of this shape to the target for shards, which allows 0.1%. A fold has room for only five of a relay's own proofs, and chance bursts overflowed
+the queue behind it. Longer folds refused less, but missed the neighbour's tick. What cured it was a change made for busy machines, which about doubled that queue; only the last three rows have it.
+The healthy runs now meet every bound, and the one with a third dead still misses this one.
 
 **The price.** A "core" of `flock` is a ten-thread M4. The simulator gives every node at least two; a builder used 1.2 and the busiest relay 4. Nothing here was run with hostile relays.
 

@@ -31,7 +31,7 @@ const (
 	// patience is how long a call may take before it is given up for lost. It doubles each time that
 	// a fold is, and halves when one is quick, so a prover that has become slow still gets to finish.
 	patience     set.Ticks = 20
-	maxDoublings           = 6
+	maxDoublings int32     = 6
 	// restartTime is how long a call waits for a prover that has gone. One that a supervisor
 	// restarts at once then costs only that moment, where a failed call would cost a tick and refusals.
 	restartTime = 500 * time.Millisecond

@@ -176,7 +176,7 @@ func TestAProverThatIsSlowerThanThePatienceGetsToFinish(t *testing.T) {
 	if !proof.Failed(err) {
 		t.Fatalf("the first try: %v", err)
 	}
-	for try := 0; err != nil && try < maxDoublings; try++ {
+	for try := int32(0); err != nil && try < maxDoublings; try++ {
 		_, err = client.Fold(proof.Fold{})
 	}
 	if err != nil {
