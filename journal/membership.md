@@ -60,7 +60,7 @@ which is the case that relays and witnesses were already there for. What is new 
 | an unchanged roster | `crashes-chain.toml` and `inclusion.toml`, simulated, gave the same reports before and after, byte for byte |
 | `membership.toml`, real processes, `rated` | 16 relays and 4 builders, eleven seats' changes among six faults: every promise kept, p99 1.67 ticks |
 | `turnover.toml`, simulated, `rated` | 400 of 4,000 relays replaced within 48 s at 20,000 items a second. All 1,151,924 accepted items were included; p99 3.27 ticks, and the worst 4.53 |
-| the search's `members` family | SEARCH |
+| the search's `members` family | seeds 1 to 1,000, simulated: none fails, after the two fixes below |
 | a healthy network of 16 processes, 45 s | no warning, and no link ended after the first second |
 
 The rolling upgrade's two versions differ only in their numbers, since there has been only one. It tests the agreement and the restarts.
@@ -70,6 +70,7 @@ The rolling upgrade's two versions differ only in their numbers, since there has
 - **A vacant seat is not just a dead relay.** In the guide's own rehearsal, 3 relays in 5 seats all fed builders 0 and 1. The other two had no feed, so they never heard the chain's height and never voted,
   and they dialled full relays for ever. The simulator doesn't model votes, and the random search had not seen it. Now a builder that no relay would choose is given one.
 - CometBFT panics when asked for the vote of somebody who is no validator. A new builder asks that about itself. The first run on processes found it.
+- When the only builder changed its key and stopped at once, its relays had not heard of the block that put the new key in force, and refused the one node that could tell them. A relay now lets a builder's next key link while the seat has no link.
 - A builder that was starting refused its services for a moment, and its peers logged that as a warning.
 - Of the family's first 1,000 seeds, 7 failed, each by refusing more than 0.1% of the items. Five were a relay that went on refusing for half a tick after its disk had room again, and needed no change of roster;
   now one item at a time tries the disk. Two were a relay, alone in its shard, that lost its builders for a moment and then waited 3 s for relays that it had been doing without.

@@ -150,8 +150,20 @@ func (n *node) entitle() {
 // reseated runs on the loop.
 func (n *node) reseated(e core.Reseated) {
 	n.roster.Raise(e.Roster)
-	n.host.Reseat(e.Roster.Members(e.Epoch))
+	n.host.Reseat(e.Roster.Members(e.Epoch), n.successors(e))
 	n.log.Info("the roster has changed", "amendments", e.Roster.Number(), "in_force_for_relays", e.Epoch.Relays, "in_force_for_builders", e.Epoch.Builders)
+}
+
+// successors are, for a relay, the builders whose seats begin with a block that it has not heard of.
+// If every builder has changed, or there is only one, nobody else can tell it of that block.
+func (n *node) successors(e core.Reseated) map[item.Hash]genesis.Node {
+	g, successors := n.opts.Genesis, map[item.Hash]genesis.Node{}
+	for builder := len(g.Relays); builder < g.Nodes() && g.IsRelay(n.self); builder++ {
+		if next := e.Roster.Latest(builder); !next.Vacant() && next.Term != e.Roster.Holder(builder, e.Epoch).Term {
+			successors[next.MemberKey] = builder
+		}
+	}
+	return successors
 }
 
 // saveRoster is called on the loop, again and again, and starts a write if one is due.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,4 +56,23 @@ func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
 	if err := Run(t.Context(), old); !errors.Is(err, ErrNoSeat) {
 		t.Errorf("the old key's start: %v", err)
 	}
+}
+
+// The relay hears of the amendment, and of no block after it, from a builder whose old key is gone.
+func TestARelayFindsTheOnlyBuilderUnderItsNewKey(t *testing.T) {
+	w := newLoneChain(t)
+	_, stopRelay := w.start(0, vfs.Default)
+	builder, stop := w.start(theBuilder, vfs.Default)
+	w.awaitHeight(builder, 1)
+	q := w.Request(roster.New(w.Genesis), theBuilder, fixture.Key(100).Builder("new:1"), fixture.Key(theBuilder))
+	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+		t.Fatal(err)
+	}
+	last := w.awaitStatus("the old key's end", builder, func(s client.Status) bool { return strings.Contains(s.NotReady, "left the roster") })
+	stop()
+	stopRelay()
+
+	builder, _ = w.start(theBuilder, vfs.Default, func(o *Options) { o.Key = fixture.Key(100) })
+	relay, _ := w.start(0, w.wipe(0), func(o *Options) { o.Join = []string{builder.URL()} })
+	w.awaitHeight(relay, last.Height+2)
 }

@@ -88,7 +88,7 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 	if cfg.Members == nil {
 		cfg.Members = slices.Concat(cfg.Genesis.Relays, cfg.Genesis.Builders)
 	}
-	s.members.Store(newMembers(cfg.Members))
+	s.members.Store(newMembers(cfg.Members, nil))
 	rand.Read(s.twins.own[:])
 	return s, nil
 }
@@ -96,7 +96,7 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node, service string) (*conn, error) {
 	c := &conn{dialled: true, service: service, socket: newSocket(raw, &s.traffic.Links)}
 	return c.shake(ctx, tls.Client(c.socket, s.tls), func(exported []byte) error {
-		if err := writeHello(c.stream, s.sign(genesis.ContextDial, exported, to, service)); err != nil {
+		if err := writeHello(c.stream, s.sign(genesis.ContextDial, exported, s.members.Load().seats[to].MemberKey, service)); err != nil {
 			return err
 		}
 		answer, err := readHello(c.stream)
@@ -133,7 +133,7 @@ func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func() err
 		if err != nil {
 			return errors.Join(err, writeHello(c.stream, hello{preamble: s.preamble, note: err.Error()}))
 		}
-		return writeHello(c.stream, s.sign(genesis.ContextAnswer, exported, c.peer, ""))
+		return writeHello(c.stream, s.sign(genesis.ContextAnswer, exported, c.key, ""))
 	})
 }
 
@@ -164,9 +164,9 @@ func export(secured *tls.Conn) ([]byte, error) {
 	return state.ExportKeyingMaterial(exporterLabel, nil, exportedBytes)
 }
 
-func (s *handshaker) sign(context genesis.Context, exported []byte, to genesis.Node, note string) hello {
+func (s *handshaker) sign(context genesis.Context, exported []byte, to item.Hash, note string) hello {
 	h := hello{preamble: s.preamble, note: note}
-	own := &credentials{To: s.members.Load().seats[to].MemberKey, Run: s.twins.own, Key: *s.signer.Public()}
+	own := &credentials{To: to, Run: s.twins.own, Key: *s.signer.Public()}
 	copy(own.Signature[:], s.signer.Sign(context, h.signed(exported, own)))
 	h.credentials, _ = binary.Append(nil, binary.BigEndian, own) // it has a fixed size
 	return h
@@ -192,14 +192,17 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 	if theirs.To != s.signer.Public().Hash() {
 		return Refusal("another node is at this address than the dialler's roster says")
 	}
-	peer, listed := s.members.Load().find(theirs.Key.Hash())
+	members := s.members.Load()
+	peer, listed := members.find(theirs.Key.Hash())
 	if !listed {
 		return Refusal(fmt.Sprintf("the key %v is not in the roster", theirs.Key.Hash()))
 	}
 	if !theirs.Key.Verify(context, h.signed(exported, theirs), theirs.Signature[:]) {
 		return errors.New("the signature is not of this session")
 	}
-	s.twins.note(peer, theirs.Run, c.began)
+	if members.seats[peer].MemberKey == theirs.Key.Hash() { // a successor is no twin
+		s.twins.note(peer, theirs.Run, c.began)
+	}
 	c.peer, c.key, c.version = peer, theirs.Key.Hash(), agreed
 	return nil
 }

@@ -127,7 +127,7 @@ func TestEveryByteOfAHelloIsSigned(t *testing.T) {
 	a, b, exported := w.start(0).handshaker, w.start(1).handshaker, make([]byte, exportedBytes)
 	for context, c := range map[genesis.Context]*conn{genesis.ContextDial: {}, genesis.ContextAnswer: {dialled: true}} {
 		var good bytes.Buffer
-		if err := writeHello(&good, a.sign(context, exported, 1, "link")); err != nil {
+		if err := writeHello(&good, a.sign(context, exported, w.genesis.Member(1).MemberKey, "link")); err != nil {
 			t.Fatal(err)
 		}
 		for i := -1; i < good.Len(); i += 1 + max(0, i)/100 {

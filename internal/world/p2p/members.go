@@ -19,12 +19,13 @@ var (
 
 // members is who has each seat. It is immutable.
 type members struct {
-	seats   []genesis.Member
-	sources map[fair.Source]bool // their addresses
+	seats      []genesis.Member
+	successors map[item.Hash]genesis.Node // keys that may link while their seats have no link
+	sources    map[fair.Source]bool       // the seats' addresses
 }
 
-func newMembers(seats []genesis.Member) *members {
-	m := &members{seats, make(map[fair.Source]bool)}
+func newMembers(seats []genesis.Member, successors map[item.Hash]genesis.Node) *members {
+	m := &members{seats, successors, make(map[fair.Source]bool)}
 	for _, member := range seats {
 		if address, err := netip.ParseAddrPort(member.Address); err == nil {
 			m.sources[edge.SourceOf(net.TCPAddrFromAddrPort(address))] = true
@@ -34,15 +35,19 @@ func newMembers(seats []genesis.Member) *members {
 }
 
 func (m *members) find(key item.Hash) (genesis.Node, bool) {
+	if n, succeeds := m.successors[key]; succeeds {
+		return n, true
+	}
 	n := slices.IndexFunc(m.seats, func(member genesis.Member) bool { return member.MemberKey == key })
 	return n, n >= 0
 }
 
 // Reseat says who has each seat from now on, and ends every connection with a key that has none.
-func (h *Host) Reseat(seats []genesis.Member) {
+// A successor's key is about to have a seat. It may dial this node, but never takes the holder's link.
+func (h *Host) Reseat(seats []genesis.Member, successors map[item.Hash]genesis.Node) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.handshaker.members.Store(newMembers(seats))
+	h.handshaker.members.Store(newMembers(seats, successors))
 	for _, link := range h.links {
 		if !h.seated(link.conn) {
 			link.cancel(errUnseated)
@@ -57,5 +62,7 @@ func (h *Host) Reseat(seats []genesis.Member) {
 
 // seated is asked again, under h.mu, when a handshake has ended: the roster may have changed during it.
 func (h *Host) seated(c *conn) bool {
-	return h.handshaker.members.Load().seats[c.peer].MemberKey == c.key
+	m, link := h.handshaker.members.Load(), h.links[c.peer]
+	_, succeeds := m.successors[c.key]
+	return m.seats[c.peer].MemberKey == c.key || succeeds && (link == nil || link.conn.key == c.key)
 }

@@ -27,7 +27,7 @@ func TestAKeyThatLeavesTheRosterLosesItsConnectionsAndItsSuccessorLinks(t *testi
 	w.listeners[2] = listen(t)
 	seats := slices.Concat(w.genesis.Relays, w.genesis.Builders)
 	seats[2] = keyOf(9).Builder(w.listeners[2].Addr().String())
-	other.Reseat(seats)
+	other.Reseat(seats, nil)
 	if e := w.expect(other, Down); !errors.Is(e.Err, errUnseated) {
 		t.Errorf("the link ended with %v", e.Err)
 	}
