@@ -58,3 +58,47 @@ Three questions, asked in turn:
 
 Every node also holds other origins to their credit, with slack. A segment within it is carried at once. Others share a bounded rate, and are **deferred** when that is
 used up: kept as a stub, and fetched in turn. A full block is shared max-min among origins.
+
+## The attack on paper
+
+Before any code, someone who had not written the page above was asked to break it. They found ten holes.
+
+| the hole | what we did |
+| --- | --- |
+| In a mostly hostile shard, every median is the attacker's | A shard's part of the rating comes only from a relay's own builders, and builders' clocks outrank peers'. |
+| Hostile relays can wake every standby at once, and 8 proofs a tick don't fit in 4 MB/s | The inputs beyond `fan_in` are capped. |
+| A receipt from a relay's own builder says nothing of the other 39 | Not cured: receipts are still that builder's alone. It holds in `starved.toml`, where the builders' feeds slow down together. |
+| 39 builders ask one for 39 different sets | A patch is a fold of one input, the holder's aggregate, so it costs the least that a fold can. |
+| A builder's 100 feeds are 500 ms of folding, and with a third of the builders dead some relays have none | A fold takes the covers that add most, and first choices evict second ones. A relay can still be left with no place: [open](attacks.md#still-open). |
+| Standbys wake slowly; old rows dirtied for nothing; equivocators outrun the prints; stubs of deferred cells; bodies dropped before their proof | Left for the simulator to confirm or dismiss. Each became a kind of hostile relay or a scenario in [attacks.md](attacks.md). |
+
+## What building it changed
+
+- **A slow peer keeps its place.** The page above says that nobody is hung up on for being slow, but the first code still replaced a peer whose link lagged. On starved machines every
+  link lags, so it redialled all of them, which is the collapse that it was meant to prevent.
+- **A node learns the time from its builders.** A relay restarted with a wrong clock among hostile peers had nobody else to ask. The first version of this **lost accepted items**:
+  the pool went on using the uncorrected time for a step, and dropped them as expired. The random search found it (seed 910695).
+- **Proofs are paced on a thin line,** and builders ask each other sooner: [thin-lines.md](thin-lines.md).
+- **The prover's budget counts the cores that a relay really gets,** and a fold is only too slow at twice its time: [real-machines.md](real-machines.md).
+- **Admission** went its own way: [credit.md](credit.md).
+
+## Lines and constants
+
+We expected both to fall. **Neither did.** Without tests; a constant is one with a number in it.
+
+| | e85e5e5 | | a455a83e | |
+| --- | --- | --- | --- | --- |
+| | lines | constants | lines | constants |
+| mesh and overlay; now eight packages | 3,119 | 71 | 4,698 | 70 |
+| admission; now `credit` | 691 | 28 | 789 | 31 |
+| relay and builder | 1,337 | 15 | 1,670 | 18 |
+
+What went: builders' turns, needs and mainstays, feeds chosen by set cover, shedding, and the rationing of pulls. What came: shards, subscriptions, backfill,
+budgets for offers and for folds, and limits by identity. The gain is that each constant now sits under one invariant with a property test of its own, in a package
+that can be read alone, and that most of them bound a cost where they used to decide whether an item arrives.
+
+## Wrong guesses
+
+- That a second path through the builders would be idle in a healthy network. On home lines it is what brings the p99 under 4 ticks.
+- That bigger patches would be cheaper than many small ones. They took builders to 4.5 cores.
+- That admission would shrink to a third once it had one rule. Moving load, liars and shards each needed their own term.

@@ -1,0 +1,35 @@
+# Home lines
+
+**Problem.** `sharded-home.toml` gives every relay 25 Mbit/s up, and asks for the healthy bounds. The first sharded code missed: p99 5.18 ticks, and a worst pair of 7.14.
+A trace showed why. A relay's five proofs, 640 KB, left together and shared the line, so each took 205 ms and **all** of them missed the half tick at which its peers fold.
+One alone takes 41 ms.
+
+All figures are simulated, on the scenario cut to 8 s of load; each row adds to the best one above it unless it says otherwise.
+
+| sending proofs | p99 | worst |
+| --- | --- | --- |
+| all at once | 5.18 | 7.14 |
+| in turn, each when the last write has returned | 4.67 | |
+| far peers first, the builder last | 4.58 | |
+| the builder first, then near peers | 4.31 | |
+| pushing 12 KB of fresh bodies with the offer, 96 KB, 160 KB | 4.52, 4.24, 4.71 | |
+| in turn by the clock, in the protocol and not the link | 4.54 | |
+| the same, counting answers against the line too | 4.32 | |
+
+A write returns when the kernel has the bytes, not when the line does, so turns by writes would not have worked on real sockets. We kept turns by the clock, which
+need the operator to say `--uplink-mbit`. The lab says it only for a line that lasts the whole run, as an operator would know.
+
+No order got under 4. The rest of the tail is items that take one hop too many, and only a shorter path helps those.
+
+| builders filling each other's gaps | p99 | worst | a builder's cores |
+| --- | --- | --- | --- |
+| patches of up to 32 covers, asked of 39 builders | 5.21 | | 4.5 |
+| a patch is a fold of one input, the aggregate | 4.08 | 5.22 | |
+| asked for at 2.75 ticks, of every builder that has something | **3.96** | 5.34 | 1.6; 1.1 on good lines |
+| at 2.5 ticks | 3.93 to 3.95 | | 1.42 on good lines |
+
+**Choice.** 2.75 ticks. Asking sooner buys 0.02 ticks, and makes healthy builders patch what the mesh was about to bring.
+
+**This has no slack.** 3.96 against 4 is one seed of a shortened scenario. The next things to try are a second builder for each relay, and smaller shards.
+
+**Wrong guess:** that far peers should be served first, since their proofs have further to go. They miss the half tick either way; near ones can be saved.
