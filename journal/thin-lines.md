@@ -1,10 +1,10 @@
 # Home lines
 
 **Problem.** `sharded-home.toml` gives every relay 25 Mbit/s up, and asks for the healthy bounds. The first sharded code missed: p99 5.18 ticks, and a worst pair of 7.14.
-A trace showed why. A relay's five proofs, 640 KB, left together and shared the line, so each took 205 ms and **all** of them missed the half tick at which its peers fold.
+A relay's five proofs, 640 KB, left together and shared the line, so each took 205 ms and **all** of them missed the half tick at which its peers fold.
 One alone takes 41 ms.
 
-All figures are simulated, on the scenario cut to 8 s of load; each row adds to the best one above it unless it says otherwise.
+All figures are simulated, on the scenario cut to 8 s of load.
 
 | sending proofs | p99 | worst |
 | --- | --- | --- |
