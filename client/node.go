@@ -15,8 +15,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
@@ -70,10 +72,22 @@ func (n *Node) SubmitAndWait(ctx context.Context, encodedItem, proof []byte, unt
 	return n.submit(ctx, "/v1/items?wait="+url.QueryEscape(string(until)), encodedItem, proof)
 }
 
+// submit tries once more if the relay had just closed the idle connection that the request was
+// written to. net/http does so only for a request small enough to be written before that shows.
 func (n *Node) submit(ctx context.Context, path string, encodedItem, proof []byte) (Story, error) {
+	var wasIdle atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { wasIdle.Store(c.WasIdle) }}
+	response, err := n.post(httptrace.WithClientTrace(ctx, trace), path, encodedItem, proof)
+	if err != nil && AsProblem(err) == nil && wasIdle.Load() && ctx.Err() == nil {
+		response, err = n.post(ctx, path, encodedItem, proof)
+	}
+	return decode[Story](response, err)
+}
+
+func (n *Node) post(ctx context.Context, path string, encodedItem, proof []byte) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, n.base+path, nil)
 	if err != nil {
-		return Story{}, err
+		return nil, err
 	}
 	req.GetBody = func() (io.ReadCloser, error) {
 		return io.NopCloser(&net.Buffers{encodedItem, proof}), nil
@@ -81,10 +95,8 @@ func (n *Node) submit(ctx context.Context, path string, encodedItem, proof []byt
 	req.Body, _ = req.GetBody()
 	req.ContentLength = int64(len(encodedItem) + len(proof))
 	req.Header.Set("Content-Type", "application/octet-stream")
-	// This is not sent. It lets net/http repeat the request when the relay had
-	// just closed the idle connection that it was written to.
-	req.Header["Idempotency-Key"] = nil
-	return decode[Story](n.do(req))
+	req.Header["Idempotency-Key"] = nil // not sent: it tells net/http that the request may be repeated
+	return n.do(req)
 }
 
 // Story tells what this node knows of an item. A relay knows the items that it accepted,
