@@ -11,7 +11,6 @@ package backfill
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -48,7 +47,7 @@ type member struct {
 	proving   bool          // a patch for it
 
 	// These belong to a link.
-	told  map[set.RowID]set.Bitmap // nil before our first Have
+	told  []*set.Row               // as they were then; nil before our first Have
 	has   map[set.RowID]set.Bitmap // that we may lack; nil before its first Have
 	asked []wire.Cells
 	wants []wire.Cells
@@ -86,27 +85,39 @@ func (m *member) miss() {
 func (b *Backfill) Announce(peer *peers.Peer, folded set.Set, at item.Time) {
 	m, have := b.member(peer), new(wire.Have)
 	first, room := m.told == nil, peer.Room()-wire.SetBudget(b.g)/3
-	if first {
-		m.told = map[set.RowID]set.Bitmap{}
-	}
-	for _, r := range slices.Backward(folded.Rows()) {
-		news := r.Origins().Minus(m.told[r.ID()])
-		if news == nil || !b.isDue(r.ID(), at.Add(b.g.Tick().Of(notice))) {
+	told := sameRows(m.told, folded.Rows())
+	for i, r := range slices.Backward(folded.Rows()) {
+		if told[i] == r || !b.isDue(r.ID(), at.Add(b.g.Tick().Of(notice))) {
 			continue
 		}
-		if room -= wire.RowBytes(news); room < 0 && !first {
-			break
+		if news := r.Origins().Minus(told[i].Origins()); news != nil {
+			if room -= wire.RowBytes(news); room < 0 && !first {
+				break
+			}
+			have.Rows = append(have.Rows, wire.Cells{RowID: r.ID(), Origins: news})
 		}
-		have.Rows, m.told[r.ID()] = append(have.Rows, wire.Cells{RowID: r.ID(), Origins: news}), r.Origins()
+		told[i] = r
 	}
-	if len(m.told) > 2*len(folded.Rows()) {
-		maps.DeleteFunc(m.told, func(id set.RowID, _ set.Bitmap) bool { return folded.Row(id) == nil })
-	}
+	m.told = slices.DeleteFunc(told, func(r *set.Row) bool { return r == nil })
 	if first {
 		peer.SendWhole(have)
 	} else if len(have.Rows) > 0 {
 		peer.Send(have)
 	}
+}
+
+// sameRows returns, for each of some rows, the earlier version of it or nil. Both lists are in order.
+func sameRows(earlier, rows []*set.Row) []*set.Row {
+	same := make([]*set.Row, len(rows))
+	for i, r := range rows {
+		for len(earlier) > 0 && earlier[0] != r && earlier[0].ID().Compare(r.ID()) < 0 {
+			earlier = earlier[1:]
+		}
+		if len(earlier) > 0 && (earlier[0] == r || earlier[0].ID() == r.ID()) {
+			same[i], earlier = earlier[0], earlier[1:]
+		}
+	}
+	return same
 }
 
 // Have takes a builder's announcement, and reports whether it has something that is due.
@@ -195,9 +206,16 @@ func (m *member) turn() time.Duration {
 func (b *Backfill) renewTurns(builders []*peers.Peer) {
 	untried := map[set.RowID]set.Bitmap{}
 	for _, peer := range builders {
+		for id := range b.member(peer).missed {
+			untried[id] = nil
+		}
+	}
+	for _, peer := range builders {
 		m := b.member(peer)
-		for id, origins := range m.has {
-			untried[id] = untried[id].Or(origins.Minus(m.missed[id]))
+		for id, origins := range untried {
+			if has := m.has[id]; has != nil {
+				untried[id] = origins.Or(has.Minus(m.missed[id]))
+			}
 		}
 	}
 	for _, peer := range builders {

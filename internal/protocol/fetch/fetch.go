@@ -360,10 +360,17 @@ func (f *Fetcher) work(s *source, ask bool) {
 	f.harvest(s)
 }
 
-// workAll follows a delivery, which may complete the rows of any source in that shard.
-func (f *Fetcher) workAll(from *source) {
+// workAll follows a delivery in some rows, which may complete them for any source.
+func (f *Fetcher) workAll(from *source, rows []set.RowID) {
 	for _, s := range f.sources {
-		if s == from || f.trusted(s) && (s.shard == from.shard || s.shard == anyShard || from.shard == anyShard) {
+		waits := func(id set.RowID) bool {
+			if s.shard != id.Shard && s.shard != anyShard {
+				return false
+			}
+			vr := s.view.row(id)
+			return vr != nil && vr.missing != nil
+		}
+		if s == from || f.trusted(s) && slices.ContainsFunc(rows, waits) {
 			f.work(s, true)
 		}
 	}

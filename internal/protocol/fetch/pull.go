@@ -223,7 +223,11 @@ func (f *Fetcher) Segments(peer genesis.Node, answer *wire.Segments) error {
 	if answer.Bytes() < wire.AnswerBytes(f.g) {
 		f.noteOmissions(s, omitted)
 	}
-	f.workAll(s)
+	rows := make([]set.RowID, len(p.rows))
+	for i, row := range p.rows {
+		rows[i] = row.RowID
+	}
+	f.workAll(s, rows)
 	return nil
 }
 

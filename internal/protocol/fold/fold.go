@@ -60,7 +60,8 @@ type Folder struct {
 	pool *pool.Pool
 
 	aggregate proof.Aggregate
-	covers    []*cover // oldest first
+	input     proof.Input // the same, for a fold
+	covers    []*cover    // oldest first
 	waiting   map[set.RowID]uint64
 
 	ticks   uint64
@@ -197,7 +198,7 @@ func (f *Folder) Start(now time.Duration, cutoff item.Time, own *proof.Own, clai
 func (f *Folder) Folded(now time.Duration, e Folded) {
 	f.took = now - f.began
 	f.pace.measure(f.inputs, f.took)
-	f.aggregate, f.folding = e.aggregate, false
+	f.aggregate, f.input, f.folding = e.aggregate, e.aggregate.Input(), false
 	f.release()
 }
 

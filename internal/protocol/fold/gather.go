@@ -2,9 +2,11 @@ package fold
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -52,7 +54,7 @@ func (f *Folder) begin(want func(*pool.Row) set.Bitmap) *Gathering {
 		}
 	}
 	if len(f.aggregate.Set.Rows()) > 0 {
-		g.Inputs = append(g.Inputs, f.aggregate.Input())
+		g.Inputs = append(g.Inputs, f.input)
 	}
 	return g
 }
@@ -191,9 +193,15 @@ func (g *Gathering) take(c Claim) bool {
 	return true
 }
 
-// Set returns the set of all that is in reach.
-func (f *Folder) Set(g *Gathering) set.Set {
-	return f.assemble(g, func(set.RowID) bool { return true })
+// Extract returns the witness for some cells of the node's aggregate, as far as they are live. It costs nothing for the other rows.
+func (f *Folder) Extract(wanted map[set.RowID]set.Bitmap, cutoff item.Time) proof.Fold {
+	var rows []*set.Row
+	for _, id := range slices.SortedFunc(maps.Keys(wanted), set.RowID.Compare) {
+		if segments := f.aggregate.Set.Row(id).Pick(wanted[id].And(f.pool.Find(id).Live)); len(segments) > 0 {
+			rows = append(rows, must(set.NewRow(segments)))
+		}
+	}
+	return proof.Fold{Inputs: []proof.Input{f.input}, Output: must(set.FromRows(rows)), Cutoff: cutoff}
 }
 
 // assemble returns what is in reach in the rows that may be rewritten, and the

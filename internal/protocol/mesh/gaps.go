@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
-	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -85,14 +84,13 @@ func (m *Mesh) patch(p *peers.Peer) {
 	if wanted == nil {
 		return
 	}
-	gathering := m.folder.Gather(func(r *pool.Row) set.Bitmap { return wanted[r.ID].And(r.Live) }, nil, 0)
-	result := patched{p, proof.Aggregate{Set: m.folder.Set(gathering), Cutoff: m.Time()}}
-	if len(result.aggregate.Set.Rows()) == 0 {
+	witness := m.folder.Extract(wanted, m.Time())
+	if len(witness.Output.Rows()) == 0 {
 		m.backfill.Proven(m.now.Steady, p)
 		return
 	}
-	m.patching += m.folder.Price(len(gathering.Inputs))
-	witness := proof.Fold{Inputs: gathering.Inputs, Output: result.aggregate.Set, Cutoff: result.aggregate.Cutoff}
+	m.patching += m.folder.Price(len(witness.Inputs))
+	result := patched{p, proof.Aggregate{Set: witness.Output, Cutoff: witness.Cutoff}}
 	m.Emit(core.Required(core.LaneSpare, func(system proof.System) (_ core.Event, err error) {
 		result.aggregate.Proof, err = system.Fold(witness)
 		return result, err

@@ -6,6 +6,7 @@
 package pool
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -30,6 +31,7 @@ type Pool struct {
 	now       set.Tick
 	horizon   set.Tick // the age of the oldest row of interest
 	rows      []*Row   // in order
+	byID      map[set.RowID]*Row
 	lingering [lingerTicks][]*set.Segment
 	ticks     int
 	shards    []Shard
@@ -43,7 +45,7 @@ type Shard struct {
 
 // New returns an empty pool.
 func New(g *genesis.Genesis) *Pool {
-	return &Pool{g: g, horizon: set.Tick(item.MaxLifetime/g.Tick().Length()) + spareTicks, shards: make([]Shard, g.ShardCount())}
+	return &Pool{g: g, byID: map[set.RowID]*Row{}, horizon: set.Tick(item.MaxLifetime/g.Tick().Length()) + spareTicks, shards: make([]Shard, g.ShardCount())}
 }
 
 // Advance tells the pool which tick it is.
@@ -83,19 +85,18 @@ var noRow = new(Row)
 
 // Find returns a row to be read. If there is none, it returns an empty one.
 func (p *Pool) Find(id set.RowID) *Row {
-	if i, found := p.search(id); found {
-		return p.rows[i]
-	}
-	return noRow
+	return cmp.Or(p.byID[id], noRow)
 }
 
 // Row returns a row to be changed, making it if need be.
 func (p *Pool) Row(id set.RowID) *Row {
-	i, found := p.search(id)
-	if !found {
-		p.rows = slices.Insert(p.rows, i, &Row{ID: id, width: p.g.ShardSize(id.Shard), shard: &p.shards[id.Shard], firstExpiry: math.MaxInt64})
+	r := p.byID[id]
+	if r == nil {
+		r = &Row{ID: id, width: p.g.ShardSize(id.Shard), shard: &p.shards[id.Shard], firstExpiry: math.MaxInt64}
+		i, _ := p.search(id)
+		p.rows, p.byID[id] = slices.Insert(p.rows, i, r), r
 	}
-	return p.rows[i]
+	return r
 }
 
 // Live returns the live segment with a name, or nil.
@@ -141,6 +142,7 @@ func (p *Pool) Expire(now item.Time, trusted bool) (dropped []*set.Segment) {
 	for _, r := range p.rows {
 		if r.ID.Tick < oldest {
 			dropped = r.expire(math.MaxInt64, dropped)
+			delete(p.byID, r.ID)
 		} else if r.firstExpiry <= now {
 			dropped = r.expire(now, dropped)
 		}
