@@ -58,8 +58,8 @@ which is the case that relays and witnesses were already there for. What is new 
 | | |
 | --- | --- |
 | an unchanged roster | `crashes-chain.toml` and `inclusion.toml`, simulated, gave the same reports before and after, byte for byte |
-| `membership.toml`, real processes, `rated` | 16 relays and 4 builders, eleven seats' changes among six faults: every promise kept, p99 1.67 ticks |
-| `turnover.toml`, simulated, `rated` | 400 of 4,000 relays replaced within 48 s at 20,000 items a second. All 1,151,924 accepted items were included; p99 3.27 ticks, and the worst 4.53 |
+| `membership.toml`, real processes, `rated` | 16 relays and 4 builders, twelve changes among six faults: every promise kept, p99 1.67 ticks |
+| `turnover.toml`, simulated, `rated` | 400 of 4,000 relays replaced within the minute at 20,000 items a second. All 1,151,924 accepted items were included; p99 3.27 ticks, and the worst 4.53 |
 | the search's `members` family | seeds 1 to 1,000, simulated: none fails, after the two fixes below |
 | a healthy network of 16 processes, 45 s | no warning, and no link ended after the first second |
 
