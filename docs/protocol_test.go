@@ -154,7 +154,7 @@ func twoShards(g genesis.Genesis) *vectors {
 		all = append(all, wire.Cells{RowID: r.ID(), Origins: r.Origins()})
 	}
 	v.addMessages(
-		&wire.Beat{Time: fixture.Now + 100, Sure: true, Subscribed: true, Height: 300, Report: &wire.Report{Reached: fixture.Tick, Part: 1500}},
+		&wire.Beat{Time: fixture.Now + 100, Sure: true, Subscribed: true, Height: 300, Report: &wire.Report{Reached: fixture.Tick, Level: 1500, Spare: wire.Unlimited}},
 		&wire.Have{Rows: all}, &wire.Want{Rows: all}, offer,
 	)
 	v.addFiles()

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/experiments/admission/estimator"
+	"github.com/tidewater-chain/tidewater/experiments/admission/forecast"
 	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -33,51 +35,107 @@ type design struct {
 }
 
 var designs = map[string]design{
-	"credit":      {openCredit, shareParts, true, true},
-	"fixed-parts": {openCredit, func(*world) {}, true, true},
+	"credit":      {openCredit, shareTerms, true, true},
+	"forecast":    {openForecast, shareParts, true, true},
+	"fixed-parts": {openForecast, func(*world) {}, true, true},
 	"estimator":   {openEstimator, func(*world) {}, false, false},
 	"lease":       {openLease, func(*world) {}, true, false},
 }
 
 type creditLedger struct {
 	*credit.Ledger
+	world *world
+	view  *view
+}
+
+func openCredit(w *world, v *view) ledger {
+	return &creditLedger{credit.NewLedger(w.genesis, v.shard, v.home < 0), w, v}
+}
+
+func (l *creditLedger) gate(origin int) gate {
+	return creditGate{credit.NewGate(l.Ledger, origin), l.world}
+}
+func (l *creditLedger) carry(s *set.Segment) bool { return l.Carry(s) }
+func (l *creditLedger) waits(origin int) bool     { return l.Waiting().Has(origin) }
+
+func (l *creditLedger) tick(row set.Tick) []int {
+	l.Tick(row, l.world.situation(l.view))
+	return l.Turns()
+}
+
+func (w *world) situation(v *view) credit.Situation {
+	s := credit.Situation{CatchingUp: v.catchUp, Unheard: w.unechoed(v.home), Pending: v.live(w.step / steps)}
+	for origin, queue := range v.deferred {
+		if len(queue) > 0 {
+			s.Deferred.Add(origin)
+		}
+	}
+	return s
+}
+
+// shareTerms tells the relays what the builder has just worked out.
+func shareTerms(w *world) {
+	if len(w.views) == 1 {
+		return
+	}
+	if w.budget == nil {
+		var builder []*credit.Ledger
+		for _, views := range w.views {
+			builder = append(builder, views[len(views)-1].ledger.(*creditLedger).Ledger)
+		}
+		w.budget = credit.NewBudget(builder...)
+	}
+	w.budget.Tick()
+	for _, v := range slices.Concat(w.views...) {
+		v.ledger.(*creditLedger).Heed(w.budget.Terms())
+	}
+}
+
+type creditGate struct {
+	*credit.Gate
+	world *world
+}
+
+func (g creditGate) Tick()              { g.Gate.Tick(g.world.steady(0)) }
+func (g creditGate) Away(time.Duration) { g.Gate.Away() }
+
+// forecastLedger is the first gate that had credit. It held each shard to a part of the rating.
+type forecastLedger struct {
+	*forecast.Ledger
 	world      *world
 	view       *view
 	part, next float64
 }
 
-func openCredit(w *world, v *view) ledger {
-	return &creditLedger{Ledger: credit.NewLedger(w.genesis, v.shard, v.home < 0), world: w, view: v}
+func openForecast(w *world, v *view) ledger {
+	return &forecastLedger{Ledger: forecast.NewLedger(w.genesis, v.shard, v.home < 0), world: w, view: v}
 }
 
-func (l *creditLedger) gate(origin int) gate      { return creditGate{credit.NewGate(l.Ledger, origin)} }
-func (l *creditLedger) carry(s *set.Segment) bool { return l.Carry(s) }
-func (l *creditLedger) waits(origin int) bool     { return l.Waiting().Has(origin) }
+func (l *forecastLedger) gate(origin int) gate {
+	return forecastGate{forecast.NewGate(l.Ledger, origin)}
+}
+func (l *forecastLedger) carry(s *set.Segment) bool { return l.Carry(s) }
+func (l *forecastLedger) waits(origin int) bool     { return l.Waiting().Has(origin) }
 
-func (l *creditLedger) tick(row set.Tick) []int {
-	s := credit.Situation{Part: l.part, CatchingUp: l.view.catchUp, Unheard: l.world.unechoed(l.view.home), Pending: l.view.live(l.world.step / steps)}
-	for origin, queue := range l.view.deferred {
-		if len(queue) > 0 {
-			s.Deferred.Add(origin)
-		}
-	}
-	l.Tick(row, s)
+func (l *forecastLedger) tick(row set.Tick) []int {
+	s := l.world.situation(l.view)
+	l.Tick(row, forecast.Situation{Part: l.part, CatchingUp: s.CatchingUp, Unheard: s.Unheard, Pending: s.Pending, Deferred: s.Deferred})
 	return l.Turns()
 }
 
 // shareParts tells the relays what the builder worked out a tick ago.
 func shareParts(w *world) {
-	var builder []*credit.Ledger
+	var builder []*forecast.Ledger
 	for _, views := range w.views {
-		builder = append(builder, views[len(views)-1].ledger.(*creditLedger).Ledger)
+		builder = append(builder, views[len(views)-1].ledger.(*forecastLedger).Ledger)
 	}
 	if w.parts == nil {
-		w.parts = credit.NewParts(builder)
+		w.parts = forecast.NewParts(builder)
 	}
 	w.parts.Tick()
 	for shard, views := range w.views {
 		for _, v := range views {
-			l := v.ledger.(*creditLedger)
+			l := v.ledger.(*forecastLedger)
 			if l.part, l.next = l.next, w.parts.Of(shard); v.home < 0 {
 				l.part = l.next
 			}
@@ -85,9 +143,9 @@ func shareParts(w *world) {
 	}
 }
 
-type creditGate struct{ *credit.Gate }
+type forecastGate struct{ *forecast.Gate }
 
-func (g creditGate) Away(time.Duration) { g.Gate.Away() }
+func (g forecastGate) Away(time.Duration) { g.Gate.Away() }
 
 // estimatorLedger is the first gate, which knows no shards. Its flood control is left out.
 type estimatorLedger struct{ *estimator.Gate }

@@ -17,7 +17,7 @@ import (
 
 func main() {
 	var (
-		names   = flag.String("designs", "credit", "any of credit, fixed-parts, estimator and lease")
+		names   = flag.String("designs", "credit", "any of credit, forecast, fixed-parts, estimator and lease")
 		network = flag.String("shape", "64", "14, 64, 250, 1000, 4000 or 16x250 relays")
 		only    = flag.String("only", "", "a pattern for the trials' names")
 		seed    = flag.Uint64("seed", 1, "the first seed")

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/experiments/admission/forecast"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
 	"github.com/tidewater-chain/tidewater/item"
@@ -25,7 +26,8 @@ type trial struct {
 	attacker []bool // by relay
 	attackAt float64
 
-	parts *credit.Parts
+	parts  *forecast.Parts
+	budget *credit.Budget
 }
 
 type span struct{ from, until float64 }

@@ -120,6 +120,9 @@ func draw(seed uint64, rating int) *trial {
 	t.overload.until = t.overload.from + length
 	t.ticks = int(max(t.overload.until+16, 48))
 	base, excess := pick(1, 1, 0.5), pick(1, 2, 9)
+	if base == 1 && random.IntN(4) == 0 {
+		excess = 0.5
+	}
 	if t.relays > 1 {
 		t.repeats, excess = 0.05/1.05, excess*1.05
 	}

@@ -100,7 +100,7 @@ func decodeBeat(r *codec.Reader) *Beat {
 		Height:     r.Uint(),
 	}
 	if r.Bool() {
-		m.Report = &Report{Reached: r.Tick(new(set.Tick)), Part: uint16(r.Index("part", math.MaxUint16+1))}
+		m.Report = &Report{Reached: r.Tick(new(set.Tick)), Level: uint32(r.Index("level", Unlimited+1)), Spare: uint32(r.Index("spare", Unlimited+1))}
 	}
 	return m
 }

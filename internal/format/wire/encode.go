@@ -109,7 +109,8 @@ func (m *Beat) encode(w *codec.Writer) {
 	w.Uint(m.Height)
 	if w.Bool(m.Report != nil); m.Report != nil {
 		w.Tick(m.Report.Reached, new(set.Tick))
-		w.Uint(uint64(m.Report.Part))
+		w.Uint(uint64(m.Report.Level))
+		w.Uint(uint64(m.Report.Spare))
 	}
 }
 

@@ -70,9 +70,12 @@ type Beat struct {
 type Report struct {
 	// Reached is the newest row in which the builder has had the relay's segment.
 	Reached set.Tick
-	// Part is the shard's part of the rating, in thousandths of an equal one.
-	Part uint16
+	// Level and Spare are the terms on which the relay may accept items, in thousandths of an item, or Unlimited.
+	Level, Spare uint32
 }
+
+// Unlimited is a level or a spare that doesn't bind.
+const Unlimited = 1<<31 - 2
 
 // Offer describes the sender's set, as changes from its last offer on this link.
 type Offer struct {

@@ -29,7 +29,7 @@ func bodies(size int) []byte {
 var ordinary, largest = bodies(300), bodies(item.MaxSize)
 
 func segment(tick set.Tick, origin, items, refused int) *set.Segment {
-	return fixture.Must(set.NewSegment(set.Name{Tick: tick, Origin: origin}, uint16(refused), ordinary[:300*items]))
+	return fixture.Must(set.NewSegment(set.Name{Tick: tick, Origin: origin}, uint16(min(items+refused, math.MaxUint16)), ordinary[:300*items]))
 }
 
 // A node keeps a ledger, and what the ledger has deferred.
@@ -113,12 +113,14 @@ func TestInvariantsHoldWhateverIsHeard(t *testing.T) {
 			row += rapid.SampledFrom([]set.Tick{1, 1, 1, 1, 1, 9, -40}).Draw(t, "step")
 			odd := rapid.IntRange(0, 9).Draw(t, "situation")
 			l.Tick(row, Situation{CatchingUp: odd == 1, Unheard: odd == 2})
-			g.Tick()
-			if l.overloaded() && cutAt(l.level, l.demands) > target*l.part+1e-6 {
-				t.Fatalf("%v is given out, of %v", cutAt(l.level, l.demands), l.part)
+			g.Tick(steady)
+			debt, shortfall := l.alone.balance(0)
+			level, budget := l.terms.Level, target*l.part+max(0, shortfall-borneShortfall*l.part)/fresh
+			if l.terms.overloaded() && !l.skipped && cutAt(level, l.demands) > budget+1e-6 {
+				t.Fatalf("%v is given out, of %v", cutAt(level, l.demands), budget)
 			}
-			if !(g.rate > 0 && g.rate <= l.level && g.tokens <= g.depth && l.debt <= mostDebt*l.part) {
-				t.Fatalf("rate %v at level %v, %v tokens of %v, debt %v", g.rate, l.level, g.tokens, g.depth, l.debt)
+			if !(g.rate > 0 && g.rate <= level && g.tokens <= g.depth && debt <= mostDebt*l.part) {
+				t.Fatalf("rate %v at level %v, %v tokens of %v, debt %v", g.rate, level, g.tokens, g.depth, debt)
 			}
 			most, taken := g.depth+g.rate, 0.0
 			for range 50 {
@@ -148,7 +150,7 @@ func TestALiarIsLeftLittleMoreThanItUses(t *testing.T) {
 			room += n.demands[0]
 		}
 		// On top of the benefit, it can be believed on trust once more, until it is found out.
-		if most := float64(items) * (benefit*ticks + 2*maxLag*(1+mostRefused)); room > most {
+		if most := float64(items) * (benefit*ticks + 2*maxLag*mostAsked); room > most {
 			t.Fatalf("room was left for %v items, want at most %v", room, most)
 		}
 	})
@@ -160,7 +162,7 @@ func TestAnOriginThatNamesItsSegmentsEarlyIsHeard(t *testing.T) {
 		n.hear(segment(n.row+2, 1, 110, 100))
 		n.tick()
 	}
-	if !n.overloaded() {
+	if !n.terms.overloaded() {
 		t.Errorf("a demand of 210 was taken for %v", n.total)
 	}
 }
@@ -186,8 +188,8 @@ func TestSilenceFreesCreditUnlessTheNodeIsUnheard(t *testing.T) {
 			n.row++
 			n.Tick(n.row, Situation{Unheard: unheard})
 		}
-		if held := n.level < 12; held != unheard {
-			t.Errorf("unheard %v: the level is %v", unheard, n.level)
+		if held := n.terms.Level < 12; held != unheard {
+			t.Errorf("unheard %v: the level is %v", unheard, n.terms.Level)
 		}
 	}
 }
@@ -297,23 +299,49 @@ func TestAHealsBacklogIsCarriedAtOnce(t *testing.T) {
 	}
 }
 
-func TestPartsAddUpInAnOverload(t *testing.T) {
+func TestShardsShareOneBudget(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		g := network(64, rapid.IntRange(1, 16).Draw(t, "shards"), 20_000)
 		var ledgers []*Ledger
 		for shard := range g.ShardCount() {
 			l := NewLedger(g, shard, true)
-			l.total, ledgers = l.equalPart*rapid.Float64Range(0, 6).Draw(t, "load"), append(ledgers, l)
+			l.total = l.equalPart * rapid.Float64Range(0, 6).Draw(t, "load")
+			for origin := range l.demands {
+				l.demands[origin] = l.total / l.origins()
+			}
+			l.capped, ledgers = fairLevel(l.demands, l.limit()), append(ledgers, l)
 		}
-		parts, accepted := NewParts(ledgers), 0.0
+		budget, accepted := NewBudget(ledgers...), 0.0
+		budget.Tick()
 		for shard, l := range ledgers {
-			if part := parts.Of(shard); part < l.equalPart || part > mostParts*l.equalPart {
+			l.Heed(budget.Terms())
+			part := cutAt(l.terms.Level, l.demands)
+			if accepted += part; part > target*mostParts*l.equalPart+1e-6 {
 				t.Fatalf("shard %d has %v equal parts", shard, part/l.equalPart)
 			}
-			accepted += min(l.total, target*parts.Of(shard))
 		}
-		if accepted > target*g.RatedPerTick()+1e-6 {
+		if accepted > 1.12*g.RatedPerTick()+1e-6 {
 			t.Fatalf("the shards would accept %v, of %v", accepted, g.RatedPerTick())
+		}
+	})
+}
+
+// Whatever has been accepted in an overload, the spare is no more than the window has left.
+func TestTheSpareFitsInTheWindow(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const origins = 20
+		n := newNode(network(origins, 1, 2000), false)
+		n.run(20, func(int) (int, int) { return 55, 100 })
+		var over []float64
+		for range 12 {
+			items := rapid.IntRange(50, 90).Draw(t, "items")
+			n.run(1, func(int) (int, int) { return items, 100 })
+			over = append(over, float64(origins*items)-target*n.part)
+			for from := range over {
+				if spare := origins * n.terms.Spare; spare > 0 && cutAt(math.Inf(1), over[from:])+spare > leeway*n.part {
+					t.Fatalf("a spare of %v, on top of %v", spare, over[from:])
+				}
+			}
 		}
 	})
 }

@@ -67,12 +67,13 @@ func (l *Ledger) savings(a *account) float64 {
 func (l *Ledger) Carry(s *set.Segment) bool {
 	name, weight := s.Name(), weigh(s.Len(), len(s.Bodies()))
 	a := &l.accounts[name.Origin]
+	afforded := weight <= a.balance
 	carried := l.pay(a, name, weight)
 	if !carried {
 		l.waiting.Add(name.Origin)
 	}
 	if a.largest = max(a.largest, weight); !l.waiting.Has(name.Origin) { // so a flood takes no credit from the others
-		l.note(a, entry{name.Tick, float32(weight), float32(s.Demand())})
+		l.note(a, afforded, entry{name.Tick, float32(weight), float32(weight) * float32(s.Demand()) / float32(s.Len())})
 	}
 	return carried
 }
@@ -117,7 +118,7 @@ func (l *Ledger) refill() {
 			continue
 		}
 		// An allowance rises no sooner than a gate can, and falls slowly, since the gate may hear of an overload later.
-		credit := min(l.level, max(l.share(), l.demand(a, l.heard(a)-fresh, fresh))+l.calmSpare()/2)
+		credit := min(l.terms.Level, max(l.share(), l.claim(a, l.heard(a)-fresh, fresh, mostAsked))+l.calmSpare()/2)
 		a.rate = max(credit, a.rate*(1-1.0/maxLag))
 		a.balance = min(a.balance+l.slack*a.rate, l.savings(a))
 	}

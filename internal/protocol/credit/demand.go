@@ -13,20 +13,25 @@ const (
 	history = window + 1 + early
 	// fresh is the age, in ticks, of the news that nearby origins bring.
 	fresh = 2
+	// current is how many rows can show that an overload has not been over for six ticks: one more
+	// goes to the origins' phases, and one to the tick for which the terms hold.
+	current = maxLag - 2
 	// span is how far back demand is looked at: the latest news, and a few rows before it.
 	span = maxLag + 3
 	// busy is a demand at which Poisson arrivals leave only one tick in 150 empty.
 	busy = 5
-	// mostRefused is how many refusals are believed for each item carried. It lets the level
-	// rise fivefold in one step, as it must when four relays of five have died.
-	mostRefused = 4
+	// mostAsked is how much demand is believed for each item carried: enough to show
+	// an overload at the floor, and to let the level rise in one step when four relays of five have died.
+	mostAsked = 8
+	// enough items for a total: chance moves them by 7%.
+	enough = 200
 	// benefit is how much room is left to an origin in the long run, for each item that it carries.
 	benefit = 1.5
 )
 
 type entry struct {
-	tick          set.Tick
-	used, refused float32
+	tick        set.Tick
+	used, asked float32
 }
 
 // rows keeps an entry for each of the latest ticks.
@@ -61,33 +66,41 @@ type account struct {
 
 func (a *account) busy() bool {
 	e := a.at(a.newest)
-	return e.used+e.refused >= busy
+	return e.asked >= busy
 }
 
 // A survey is what the accounts added up to, at the last tick.
 type survey struct {
-	demands []float64 // by origin, over a few rows: who gets the room
-	total   float64   // over the latest rows only: whether there is too little
-	lag     int       // of the mean origin
-	live    float64   // origins whose latest segment has come
-	usual   float64   // of all origins together, silent ones too
+	demands []float64     // by origin, over a few rows: who gets the room
+	total   float64       // over the latest rows only: whether there is too little
+	rows    float64       // how many those are, at the mean origin
+	leased  [span]float64 // by age: what origins may have taken in rows that are still on their way
+	lag     int           // of the mean origin
+	live    float64       // origins whose latest segment has come, and tells of demand
+	usual   float64       // of all origins together, silent ones too
 }
 
 // note records a segment that was carried within its origin's allowance.
-func (l *Ledger) note(a *account, e entry) {
-	a.usual, a.asked = (a.usual+float64(e.used))/2, (a.asked+min(float64(e.used+e.refused), l.ceiling))/2
+func (l *Ledger) note(a *account, afforded bool, e entry) {
+	a.usual, a.asked = (a.usual+float64(e.used))/2, (a.asked+min(float64(max(e.used, e.asked)), l.ceiling))/2
 	if e.tick < l.now-window || e.tick > l.now+early || a.at(e.tick).used > 0 {
 		return
 	}
-	lawful := min(e.used, float32(max(a.rate, l.share())+l.spare())) // the rest passed no gate, and is no debt of the others
-	l.used.put(entry{tick: e.tick, used: l.used.at(e.tick).used + lawful})
-	a.trust += benefit * float64(e.used)
-	if e.tick > a.newest+fresh+1 && e.refused == 0 { // a relay that restarts has gathered items for some ticks before it may name a segment
-		e.used = max(1, e.used/(fresh+2))
+	// What is beyond a lease passed no gate, and is no debt of the others. Far beyond, it isn't demand either.
+	// An origin that has savings gets the benefit of the doubt, since it may not have heard of an overload.
+	rate, spare := max(a.rate, l.share()), l.spare()
+	if afforded {
+		spare = l.calmSpare()
 	}
+	if float64(e.used) > 2*(rate+l.calmSpare())+4*leastDepth {
+		e.asked = 0
+	}
+	e.used = min(e.used, float32(rate+spare))
+	l.used.put(entry{tick: e.tick, used: l.used.at(e.tick).used + e.used})
+	a.trust += benefit * float64(e.used)
 	a.put(e)
 
-	lag := min(max(1, l.now+1-e.tick), maxLag+1)
+	lag := min(l.now+1-e.tick, maxLag+1)
 	if l.behind() { // the delay was this node's
 		lag = min(lag, fresh)
 	}
@@ -116,43 +129,49 @@ func (l *Ledger) heard(a *account) set.Tick {
 }
 
 // demand is what an origin was asked for, as far as it is believed, in the mean of n rows up to last.
-func (l *Ledger) demand(a *account, last set.Tick, n int) (sum float64) {
+// In a calm network an honest gate is open, so what it carries says enough.
+func (l *Ledger) demand(a *account, last set.Tick, n int) float64 {
+	if l.terms.calm() || a.doubted > maxLag { // an honest origin can't take up its room any sooner
+		return l.claim(a, last, n, 1)
+	}
+	return l.claim(a, last, n, mostAsked)
+}
+
+func (l *Ledger) claim(a *account, last set.Tick, n int, multiple float64) (sum float64) {
 	for t := last; t > last-set.Tick(n); t-- {
 		e := a.at(t)
-		if a.doubted <= maxLag { // an honest origin can't take up its room any sooner
-			e.used += min(e.refused, mostRefused*e.used)
-		}
-		sum += min(float64(e.used), l.ceiling)
+		sum += min(float64(e.asked), multiple*float64(e.used), l.ceiling)
 	}
 	return sum / float64(n)
 }
 
 // estimate surveys the demand of this moment, from each origin's latest news and the trend since.
 func (l *Ledger) estimate() {
-	short := sample(l.equalPart)
+	short := l.sample()
 	long := int(min(max(3, 2/l.share()), span)) // enough for two items at an equal share
-	trend, s := l.trend(short), survey{demands: l.demands, lag: l.lag}
-	var sum, lags, active float64
+	trend, s := l.trend(min(short, 2)), survey{demands: l.demands, lag: l.lag, rows: l.rows}
+	var sum, lags, rows, active float64
 	for i := range l.accounts {
 		a := &l.accounts[i]
 		last := l.heard(a)
-		change := trend[min(max(l.now-last, 0), span-1)]
-		if latest := l.demand(a, last, short); latest > 0 {
-			s.total += change * latest
-			lags, active = lags+float64(min(a.lag, maxLag)), active+1
+		age := int(min(max(l.now-last, 0), span-1))
+		n := min(short, max(2, current-age))
+		if latest := l.demand(a, last, n); latest > 0 {
+			s.total += trend[age] * latest
+			lags, rows, active = lags+float64(min(max(1, a.lag), maxLag)), rows+float64(n), active+1
 		}
 		if s.demands[i] = 0; a.newest == last || !a.busy() {
-			s.demands[i] = change * l.demand(a, last, long)
+			s.demands[i] = trend[age] * l.demand(a, last, long)
 		}
-		if l.noisy() && l.waiting.Has(i) { // only a gate that is shut keeps chance within 125%, in the overload that a flood is
-			s.demands[i], s.total = l.ceiling, s.total+l.ceiling
+		for unheard := range age {
+			s.leased[unheard] += min(l.lease(a, l.now-set.Tick(unheard)), s.demands[i])
 		}
-		if sum, s.usual = sum+s.demands[i], s.usual+a.usual; a.newest >= l.now-a.lag {
+		if sum, s.usual = sum+s.demands[i], s.usual+a.usual; a.newest >= l.now-a.lag && a.at(a.newest).asked > 0 {
 			s.live++
 		}
 	}
 	if active > 0 {
-		s.lag = int(math.Ceil(lags / active))
+		s.lag, s.rows = int(math.Ceil(lags/active)), rows/active
 	}
 	for i := 0; i < len(s.demands) && s.total > sum && sum > 0; i++ { // a rise shows in the latest rows first
 		s.demands[i] *= s.total / sum
@@ -160,9 +179,20 @@ func (l *Ledger) estimate() {
 	l.survey = s
 }
 
-// trend returns, by age, the factor by which demand has changed since then at the origins that are heard
-// soonest. They are a fair sample, since the mesh is drawn at random, and each has one vote. So a change
-// is either broad, and seen in two ticks at any size, or narrow, and can spend only a narrow part of the spare.
+// lease is the most that an origin is expected to have taken in a row, apart from its spare.
+func (l *Ledger) lease(a *account, t set.Tick) float64 {
+	if level := l.levels[uint64(t)%history]; !math.IsInf(level, 1) {
+		return level
+	}
+	return a.usual
+}
+
+// sample is over how many rows a total is taken at most. One is enough where it has hundreds of items.
+func (l *Ledger) sample() int { return int(min(math.Ceil(enough/l.rating), current-1)) }
+
+// trend returns, by age, the factor by which demand has fallen since then at the origins that are heard
+// soonest. They are a fair sample, since the mesh is drawn at random, and each has one vote. So an
+// overload's end is seen in two ticks at any size.
 func (l *Ledger) trend(rows int) (since [span]float64) {
 	var index [span]float64
 	var voters float64
@@ -184,19 +214,20 @@ func (l *Ledger) trend(rows int) (since [span]float64) {
 	}
 	doubt := voters/10 + 0.3*math.Sqrt(voters) // a hostile tenth, and chance
 	for age, then := range index {
-		if since[age] = 1; math.Abs(index[fresh]-then) > doubt {
-			since[age] = min(index[fresh]/then, mostRefused)
+		if since[age] = 1; then-index[fresh] > doubt {
+			since[age] = index[fresh] / then
 		}
 	}
 	return since
 }
 
-// reviewClaims charges each origin for the room that the others have just left to it.
+// reviewClaims charges each origin for the room that it has just asked the others to leave to it.
 func (l *Ledger) reviewClaims() {
 	for i := range l.accounts {
-		a, room := &l.accounts[i], min(l.demands[i], l.level)
+		a := &l.accounts[i]
+		room := min(l.claim(a, l.heard(a), fresh, mostAsked), l.terms.Level)
 		a.doubted++
-		if a.trust = min(a.trust, maxLag*max(room, 1)) - room; a.trust >= 0 {
+		if a.trust = min(max(a.trust, -maxLag*room), maxLag*max(room, 1)) - room; a.trust >= 0 || room == 0 {
 			a.doubted = 0
 		}
 	}

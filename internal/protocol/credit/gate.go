@@ -11,11 +11,9 @@ const (
 	// A relay that is busier than its share has margins for chance, in deviations of the
 	// excess. For the others the spare is enough. These two were chosen by a race.
 	rateMargin, depthMargin = 1.5, 3.5
-	// hottestShard is the multiple of its equal part that chance offers to one shard of 16, at rated load.
-	hottestShard = 1.15
 )
 
-// Gate holds a relay to its own credit. It is a token bucket, whose rate is the demand that
+// Gate holds a relay to its own lease. It is a token bucket, whose rate is the demand that
 // the others know of and whose depth is the spare.
 //
 // Invariant: tokens come at the rate, which is never over the level. The bucket is topped up beyond
@@ -23,55 +21,85 @@ const (
 // even its neighbours haven't heard of. So a surge spends the spare once, however long its news takes.
 type Gate struct {
 	ledger *Ledger
-	own    *account
+	origin int
+	terms  Terms // that the rate and the depth are for
 
 	rate, depth, tokens float64
-	filledAt            time.Duration
-	away                bool // since then
+	filledAt, tickedAt  time.Duration
+	away                bool // since it was filled
 	returning           int  // ticks until the others have surely heard that it is back
 
-	asked         [span]float64 // in this tick, and then in those before
-	items, bytes  int           // taken in this tick
-	refused, owed int           // and not yet declared: in this tick, and before it
+	asked        [span]float64 // in this tick, and then in those before
+	heard        float64       // the part of it that the others know of
+	unheard      float64       // and what even its neighbours don't, in all
+	items, bytes int           // taken in this tick
+	offered      int           // in this tick, taken or not
+	undeclared   float64       // in those before
+	stretch      float64       // the length of the last tick
 }
 
 // NewGate returns the gate of the relay that keeps the ledger, whose own segments are then never deferred.
 func NewGate(l *Ledger, origin int) *Gate {
-	g := &Gate{ledger: l, own: &l.accounts[origin]}
-	l.own = g.own
-	g.Tick()
+	g := &Gate{ledger: l, origin: origin, terms: unlimited}
+	l.own = &l.accounts[origin]
+	g.lease(true)
 	return g
 }
 
-// Tick takes up the credit that the ledger's Tick has just worked out.
-func (g *Gate) Tick() {
+// Tick renews the lease, after the ledger's Tick.
+func (g *Gate) Tick(steady time.Duration) {
 	l := g.ledger
+	g.fill(steady)
 	if g.returning--; l.behind() {
 		g.Away()
 	}
-	known := g.known()
-	noise := math.Sqrt(max(0, known-l.share()))
-	g.rate = max(l.share(), known) + rateMargin*noise
-	if l.overbooked() {
-		g.rate += l.spare() / maxLag
-	}
-	g.rate, g.depth = min(g.rate, l.level), leastDepth+l.spare()+depthMargin*noise
-	if (g.asked[0]+g.asked[1])/2 > l.level { // it would spend any depth at once
-		g.depth = leastDepth + math.Sqrt(l.level)
-	}
+	// What clients sent to a relay that was paused comes in a bunch, before its late tick or after it.
+	stretch := math.Round(float64(steady-g.tickedAt) / float64(l.cadence.Length()))
+	g.undeclared = g.undeclared/2 + float64(g.offered)/max(1, stretch, g.stretch) // old demand would be news of an overload that has ended
+	g.tickedAt, g.stretch = steady, stretch
 
-	unheard := max(0, g.asked[0]+g.asked[1]-fresh*g.rate)
-	if l.quiet > 1 || l.overbooked() { // one quiet tick may be a trough that is already over
+	g.heard, g.unheard = g.known(), g.asked[0]+g.asked[1]
+	copy(g.asked[1:], g.asked[:])
+	g.asked[0], g.items, g.bytes, g.offered = 0, 0, 0, 0
+	g.lease(true)
+}
+
+// lease sets the rate and the depth by the ledger's terms.
+func (g *Gate) lease(renew bool) {
+	l, was := g.ledger, g.terms
+	g.terms = l.terms
+	spare, noise := l.spare(), math.Sqrt(max(0, g.heard-l.share()))
+	calm := g.terms.calm() && g.returning <= 0 || l.noisy()
+	if g.returning > 0 {
+		spare = min(spare, max(2*l.equalPart, leastSpare)/l.origins())
+	}
+	g.rate, g.depth = max(l.share(), g.heard)+rateMargin*noise, leastDepth+spare+depthMargin*noise
+	unheard := max(0, g.unheard-fresh*g.rate)
+	switch {
+	case g.terms.overloaded():
+		g.narrow(!was.overloaded())
+	case calm:
+		g.rate += spare / maxLag
+		unheard = max(0, unheard-fresh*spare/maxLag)
+	case unheard > g.depth*2/3: // margins are for chance, and this is none
+		g.rate = min(g.rate, target*max(l.share(), g.heard))
+	}
+	if !g.terms.overloaded() && (renew || was.overloaded()) && g.returning < maxLag {
 		g.tokens = max(g.tokens, g.depth-unheard)
 	}
-	if !l.overbooked() && (l.overloaded() || unheard > g.depth*2/3) { // margins are for chance, and this is none
-		g.rate = min(g.rate, max(g.trickle(), target*known))
-	}
 	g.tokens = min(g.tokens, g.depth)
+}
 
-	copy(g.asked[1:], g.asked[:])
-	g.asked[0], g.items, g.bytes = 0, 0, 0
-	g.owed, g.refused = g.owed/2+g.refused, 0 // old refusals would be news of an overload that has ended
+// narrow holds the lease to the level, with just the depth that chance needs there. A relay that
+// is near the level gives up its spare at once. Those that have less than an item a tick take turns.
+func (g *Gate) narrow(first bool) {
+	level := g.terms.Level
+	chance := math.Sqrt(level)
+	g.rate, g.depth = min(level, max(g.rate, target*g.ledger.share(), chance/2)), min(g.depth, leastDepth+likely*chance)
+	if first && level < g.heard+leastDepth {
+		_, turn := math.Modf(float64(g.origin+int(g.ledger.now%1024)) * math.Phi)
+		g.tokens = min(g.tokens, turn+chance/2)
+	}
 }
 
 // known is this relay's demand, leaving out any rise that the others haven't had time to hear of, and any past crest.
@@ -89,44 +117,41 @@ func (g *Gate) known() float64 {
 	return sum / ticks
 }
 
-// trickle is the least rate in an overload. Relays that have just returned to one
-// come on top of the target until they are heard of, but must carry something to be.
-func (g *Gate) trickle() float64 {
-	if g.returning > 0 {
-		return g.ledger.share() / 2
-	}
-	return target * g.ledger.share()
-}
-
 // Away tells the gate that the relay has turned an item down without asking it, because it isn't ready
 // or its disk has failed. If many relays are away, an overload may be going on that nobody hears of. So unless
 // the others show that there is none, the relay comes back with what it used to carry, and earns the spare again.
 func (g *Gate) Away() {
 	l := g.ledger
-	if l.noisy() || l.usual == 0 { // there is nothing to go by, but nor has an overload's start been seen
-		l.quiet = min(l.quiet, fresh)
+	if l.noisy() {
 		return
 	}
-	resume := l.part
-	if l.overloaded() || l.skipped || l.live <= l.origins()/10 || l.total > 1.5*l.share()*l.live {
-		resume = g.own.usual * min(1, target*l.part/l.usual)
-		if g.tokens = min(g.tokens, leastDepth+l.share()); l.overloaded() {
+	resume := l.equalPart
+	if l.terms.overloaded() || l.skipped || l.live <= l.origins()/10 || l.total > 1.5*l.share()*l.live || l.usual == 0 {
+		resume = l.own.usual * min(1, target*l.part/max(1, l.usual))
+		if g.tokens = min(g.tokens, leastDepth+l.share()); l.terms.overloaded() {
 			resume, g.tokens = 0, min(g.tokens, 1)
 		}
-		l.quiet, l.calm, g.away, g.returning = 0, 0, true, maxLag
+		g.away, g.returning, l.alone.quiet, l.alone.calm = true, maxLag, 0, 0
 	}
 	for age := range g.asked {
 		g.asked[age] = resume
 	}
-	g.rate = min(max(resume, g.trickle()), l.level)
+	g.heard, g.unheard = resume, 0
+	g.rate = min(max(resume, l.share()), l.terms.Level)
 }
 
-// Open reports whether an item may be accepted now. A no counts as demand.
-func (g *Gate) Open(steady time.Duration) bool {
+func (g *Gate) fill(steady time.Duration) {
 	if !g.away {
 		g.tokens = min(g.depth, g.tokens+g.rate*float64(steady-g.filledAt)/float64(g.ledger.cadence.Length()))
 	}
 	g.filledAt, g.away = steady, false
+}
+
+// Open reports whether an item may be accepted now. A no counts as demand.
+func (g *Gate) Open(steady time.Duration) bool {
+	if g.fill(steady); g.terms != g.ledger.terms { // a builder's have come
+		g.lease(false)
+	}
 	if g.tokens < 1 {
 		g.Refused()
 	}
@@ -135,14 +160,14 @@ func (g *Gate) Open(steady time.Duration) bool {
 
 // Refused counts as demand an item that Open let in, but that was turned down to leave room for other clients.
 func (g *Gate) Refused() {
-	g.refused++
+	g.offered++
 	g.asked[0]++
 }
 
 // Take counts an item as accepted. Open must just have said yes.
 func (g *Gate) Take(bodyBytes int) {
 	weight := weigh(g.items+1, g.bytes+bodyBytes) - weigh(g.items, g.bytes)
-	g.items, g.bytes = g.items+1, g.bytes+bodyBytes
+	g.items, g.bytes, g.offered = g.items+1, g.bytes+bodyBytes, g.offered+1
 	g.tokens -= weight
 	g.asked[0] += weight
 }
@@ -153,19 +178,16 @@ func (g *Gate) Room() int { return int(max(0, g.tokens)) }
 // Depth is the most that Room can come to.
 func (g *Gate) Depth() int { return int(g.depth) }
 
-// Declare returns the demand field of the segment that is being closed: the items refused since the last one.
+// Declare returns the demand field of the segment that is being closed: the items offered in the
+// last tick, and a fading part of those before it that no segment has told of.
 func (g *Gate) Declare() uint16 {
-	refused := min(g.refused+g.owed, math.MaxUint16)
-	g.refused, g.owed = 0, 0
-	return uint16(refused)
+	demand := min(math.Round(g.undeclared), math.MaxUint16)
+	g.undeclared = 0
+	return uint16(demand)
 }
 
 // Allowance is what the relay may go on accepting, in items a second.
 func (g *Gate) Allowance() float64 { return g.rate / g.ledger.cadence.Length().Seconds() }
 
-// Overloaded reports whether the relay has good reason to believe that the network is offered more
-// than its rating. Other refusals last only until the relay's demand has been heard of.
-func (g *Gate) Overloaded() bool {
-	l := g.ledger
-	return l.overloaded() && !l.behind() && (!l.sharded || beyond(l.total, hottestShard*l.equalPart))
-}
+// Overloaded reports whether an overload is why the gate is shut. Other refusals last only until the relay's demand has been heard of.
+func (g *Gate) Overloaded() bool { return g.terms.overloaded() && !g.ledger.behind() }

@@ -1,21 +1,19 @@
 // Package credit decides how many items each relay may accept, and whose segments a node carries at once.
 //
-// Every node keeps a Ledger of what each origin has used and refused, from proven segments. Relays
-// that hear the same news work out the same credit, so no message is needed to agree on it:
+// Every node keeps a Ledger of what each origin has used and was asked for, from proven segments. A Budget
+// makes Terms of that, and a Gate holds a relay to its lease under them:
 //
-//	credit = min(level, the demand that others have had time to hear) + a part of the spare
+//	lease = min(level, the demand that others have had time to hear) a tick + the spare, once
 //
-// The level is the max-min share of 112% of the rating. The spare is all that can be accepted
-// before anyone has heard of it. It is what the lines can carry once, in a calm network, and what
-// promise 5 leaves, after an overload. A Gate holds a relay to its own credit, Ledger.Carry holds
-// the others to theirs, and Parts shares the rating among shards. journal/credit.md has the races.
+// In one mesh, relays that hear the same news work out the same terms, with no messages. Only builders hear
+// all shards, so with shards a relay takes its terms from them while it can. Ledger.Carry holds the other
+// origins to their leases. journal/credit.md has the races.
 //
 // Rates are in weights a tick. An item of ordinary size weighs one.
 package credit
 
 import (
 	"math"
-	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
@@ -29,28 +27,11 @@ const (
 	maxLag = 6
 	// window is the ticks over which promise 5 is judged.
 	window = 20
-	// uncharged is the ticks of an overload's first 5 s that are left when it is noticed.
-	uncharged = 7
-
-	// target is the multiple of its rating that an overloaded shard aims at. Most relays
-	// can die, and take three ticks to be missed, before a window falls to the promised 90%.
-	target = 1.12
-	// floor is the least that it aims at while it pays a debt.
-	floor = 0.9
-	// mostDebt, in ticks of the rating, can be paid back within a window that still has its 90%.
-	mostDebt = 3.2
-	// deviations of Poisson noise are passed by chance in one tick of 300,000.
-	deviations = 4.5
-
-	// hotSpare, in ticks of the rating, is what 125% of a window leaves over the target, less the gates' own margins.
-	hotSpare = 1.9
-	// leastHotSpare, in items, rides out chance at 32 relays that may refuse next to nothing.
-	leastHotSpare = 300
 	// calmSpare, in ticks of the rating, fits in the bound on a relay's bytes over 10 s.
 	calmSpare = 6
 	// leastCalmSpare, in items, is 2 MB, which any line carries.
 	leastCalmSpare = 6000
-	// noisyRating is 100 items a second. Below it chance hides a mild overload, and we err towards accepting.
+	// noisyRating is 100 items a second. Below it no lease that keeps the 125% leaves room for chance.
 	noisyRating = 50
 )
 
@@ -62,8 +43,6 @@ func weigh(items, bytes int) float64 {
 
 // Situation is what a Ledger needs to know of its node.
 type Situation struct {
-	// Part is the shard's part of the rating, in items a tick, as a builder has said; 0 for the equal part.
-	Part float64
 	// CatchingUp is set while the node has restarted or was cut off, and must take the whole pool now.
 	CatchingUp bool
 	// Unheard is set while no peer or builder echoes this node's beats in time. The
@@ -75,14 +54,14 @@ type Situation struct {
 	Deferred set.Bitmap
 }
 
-// Ledger is one shard's demand and credit, as one node sees them.
+// Ledger is one shard's demand and use, as one node sees them.
 //
-// Invariant: while the shard is overloaded, the believed demands, each cut at the level, add
-// up to the target at most. What is accepted beyond that is a debt, which comes out of the spare
-// first and then out of the level, until it has left the window.
+// Invariant: each row of each origin is charged once: as its segment says if that has come, at the origin's
+// lease while it may be on its way, and at nothing after that. Dead, delayed and cut off are all alike.
 type Ledger struct {
 	cadence         set.Cadence
 	equalPart, pool float64
+	rating          float64 // the whole network's
 	ceiling         float64 // the weight of the largest segment
 	sharded         bool
 
@@ -93,11 +72,12 @@ type Ledger struct {
 	used      rows // by all origins together
 	survey
 
-	part, level float64  // the level is infinite unless the shard is overloaded
-	debt        float64  // the worst excess over the target, of any run of rows up to now
-	chargedFrom set.Tick // the first row that counts towards it
-	quiet       int      // ticks since the shard was overloaded
-	calm        int      // and since it may have been
+	part   float64 // of the rating, that the shard's own budget has
+	alone  *Budget // the shard's own
+	heeded bool    // the terms are the whole network's
+	capped float64 // the level at which the shard has its limit
+	terms  Terms
+	levels [history]float64 // that were in force, by row
 
 	queue
 }
@@ -108,78 +88,81 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 	size, shards := g.ShardSize(shard), float64(g.ShardCount())
 	l := &Ledger{
 		cadence:   g.Tick(),
+		rating:    g.RatedPerTick(),
 		equalPart: g.RatedPerTick() / shards,
 		pool:      float64(g.ShardPoolLimit()),
 		ceiling:   weigh(g.SegmentCeiling(), g.SegmentCeiling()*item.MaxSize),
 		sharded:   shards > 1,
 		situation: Situation{CatchingUp: true},
 		accounts:  make([]account, size),
-		survey:    survey{demands: make([]float64, size), lag: fresh},
+		survey:    survey{demands: make([]float64, size), lag: fresh, rows: 1},
 		part:      g.RatedPerTick() / shards,
-		level:     math.Inf(1),
-		quiet:     fresh,
+		capped:    math.Inf(1),
 	}
+	l.alone = NewBudget(l)
+	l.terms = l.alone.terms
 	l.openQueue(builder)
 	return l
 }
 
-// Tick works out the credit from what has been heard. Call it once a tick, with the row that is being closed.
+// Tick works out the shard's own terms from what has been heard. Call it once a tick, with the row that is being closed.
 func (l *Ledger) Tick(row set.Tick, s Situation) {
 	l.skipped = l.now != 0 && row > l.now+fresh
 	l.now, l.situation = row, s
-	l.part = min(max(s.Part, l.equalPart), mostParts*l.equalPart)
+	l.levels[uint64(row)%history] = l.terms.Level
 	if !l.skipped {
 		l.estimate()
-		l.setLevel()
+		l.alone.Tick()
+		if l.capped = math.Inf(1); l.sharded && l.total > l.limit() {
+			l.capped = fairLevel(l.demands, l.limit())
+		}
+		if !l.heeded {
+			l.terms = l.alone.terms
+		}
 		l.reviewClaims()
 	}
 	l.refill()
 }
 
-func (l *Ledger) setLevel() {
-	surge := beyond(l.total, l.part)
-	if surge && l.quiet > maxLag {
-		l.chargedFrom = l.now + uncharged
-	}
-	l.charge()
-	// An excess that one tick can't tell from chance adds up. At the rating, a debt of 60 items
-	// is as unlikely as the deviations, whatever the rating is. Up to 120% needs no curing.
-	creeping := !l.noisy() && l.debt > 60 && l.total > 1.2*l.part
+// Heed replaces the shard's own terms with the whole network's, until Unheed. No terms can take the shard over its limit.
+func (l *Ledger) Heed(t Terms) {
+	l.heeded, l.part, l.terms = true, l.equalPart, Terms{min(t.Level, l.capped), t.Spare}
+}
 
-	if l.level = math.Inf(1); surge || creeping {
-		// A small debt is left to the spare, and the rest is spread over as long as news takes.
-		payment := max(0, l.debt-0.7*l.part) / 4
-		l.level = fairLevel(l.demands, max(floor*l.part, target*l.part-payment))
-	}
-	if l.quiet++; l.overloaded() {
-		l.quiet = 0
-	}
-	// Repeats and large items make rated load weigh up to 4% more.
-	if l.calm++; l.overloaded() || l.total > 1.04*l.part+2*math.Sqrt(l.part) {
-		l.calm = 0
+// Unheed leaves the shard to its own budget, of an equal part of the rating or what it had when it last was told.
+func (l *Ledger) Unheed() {
+	if l.heeded {
+		var used float64
+		for _, d := range l.demands {
+			used += min(d, l.terms.Level)
+		}
+		l.heeded, l.part = false, max(l.equalPart, used/target)
+		if l.terms.calm() { // whatever its own budget made of an equal part
+			l.alone.quiet, l.alone.calm = maxLag+1, maxLag+1
+		}
 	}
 }
 
-// charge goes by rows, not by arrival, so that news that comes in a bunch is no burst.
-func (l *Ledger) charge() {
-	l.debt = 0
-	for t := max(l.chargedFrom, l.now-window+1); t < l.now; t++ {
-		used := float64(l.used.at(t).used)
-		if t > l.now-set.Tick(l.lag) { // the row is still on its way
-			used = max(used, target*l.part)
-		}
-		l.debt = min(max(0, l.debt+used-target*l.part), mostDebt*l.part)
+// charged is what a row counts for.
+func (l *Ledger) charged(t set.Tick) float64 {
+	if age := l.now - t; age < span {
+		return float64(l.used.at(t).used) + l.leased[age]
 	}
+	return float64(l.used.at(t).used)
 }
 
 func (l *Ledger) origins() float64 { return float64(len(l.accounts)) }
-func (l *Ledger) share() float64   { return l.part / l.origins() }
-func (l *Ledger) overloaded() bool { return !math.IsInf(l.level, 1) }
-func (l *Ledger) noisy() bool      { return l.equalPart < noisyRating }
+func (l *Ledger) share() float64   { return l.equalPart / l.origins() }
+func (l *Ledger) noisy() bool      { return l.rating < noisyRating }
 func (l *Ledger) behind() bool     { return l.skipped || l.situation.CatchingUp && l.now != 0 }
 
-// overbooked reports whether a burst would begin a new overload, whose first 5 s are not judged.
-func (l *Ledger) overbooked() bool { return l.calm > maxLag || l.noisy() && !l.overloaded() }
+// limit is the most that a shard's relays may accept together.
+func (l *Ledger) limit() float64 {
+	if l.rating <= mostParts*l.equalPart {
+		return math.Inf(1)
+	}
+	return target * mostParts * l.equalPart
+}
 
 // calmSpare is one origin's part of the spare in a calm network.
 func (l *Ledger) calmSpare() float64 {
@@ -187,35 +170,4 @@ func (l *Ledger) calmSpare() float64 {
 }
 
 // spare is one origin's part of the spare now.
-func (l *Ledger) spare() float64 {
-	if l.overbooked() {
-		return l.calmSpare()
-	}
-	unused := fresh * max(0, l.part-l.total) // in the ticks that nobody has heard of, if they are like the last
-	return max(0, max(hotSpare*l.part, leastHotSpare)+unused-l.debt) / l.origins()
-}
-
-// sample is over how many rows a total is taken. More than two would keep refusals
-// going for over six ticks, and one is enough where it has hundreds of items.
-func sample(rating float64) int {
-	if rating > 500 {
-		return 1
-	}
-	return 2
-}
-
-// beyond reports whether a total is further over a rating than the target and chance allow.
-func beyond(total, rating float64) bool {
-	return total > max(target*rating, rating+1+deviations*math.Sqrt(rating/float64(sample(rating))))
-}
-
-// fairLevel returns the most that any one may have, if all together may have the budget.
-func fairLevel(demands []float64, budget float64) float64 {
-	for i, d := range slices.Sorted(slices.Values(demands)) {
-		if level := budget / float64(len(demands)-i); d > level {
-			return level
-		}
-		budget -= d
-	}
-	return math.Inf(1)
-}
+func (l *Ledger) spare() float64 { return min(l.terms.Spare, l.calmSpare()) }

@@ -133,6 +133,9 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 		p.Opinion = &opinion
 	}
 	m.follower.Heard(p.Node, b.Height)
+	if b.Report != nil {
+		m.heedBuilders()
+	}
 	if first {
 		m.beat(p) // at once, so that the peer can confirm its clock
 	}

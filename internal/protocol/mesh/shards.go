@@ -15,16 +15,13 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// wholePart is an equal part of the rating, in a Report.
-const wholePart = 1000
-
 // shards is what a node keeps for each shard that it carries.
 type shards struct {
 	carried []int
 	ledgers []*credit.Ledger // by shard; nil for the others
 
 	// These are a builder's.
-	parts   *credit.Parts
+	budget  *credit.Budget
 	reached [][]set.Tick // by shard and origin: the newest row that has been live
 }
 
@@ -40,7 +37,7 @@ func newShards(cfg core.Config) shards {
 		}
 	}
 	if builder {
-		s.parts = credit.NewParts(s.ledgers)
+		s.budget = credit.NewBudget(s.ledgers...)
 	}
 	return s
 }
@@ -48,28 +45,54 @@ func newShards(cfg core.Config) shards {
 // Ledger is a relay's account of its shard.
 func (m *Mesh) Ledger() *credit.Ledger { return m.ledgers[m.carried[0]] }
 
-func (m *Mesh) equalPart() float64 { return m.cfg.Genesis.RatedPerTick() / float64(len(m.ledgers)) }
-
 func (m *Mesh) tickLedgers() {
-	// Only builders see all shards. A relay hears its own, and not what its peers say of theirs: they may all be hostile.
-	part, reports := 0.0, m.Reports()
-	for _, r := range reports {
-		part += m.equalPart() * float64(r.Part) / wholePart / float64(len(reports))
-	}
+	m.heedBuilders()
 	for _, shard := range m.carried {
-		if m.parts != nil {
-			part = m.parts.Of(shard)
-		}
 		ledger := m.ledgers[shard]
 		ledger.Tick(m.Row(), credit.Situation{
-			Part: part, CatchingUp: m.catching.behind, Pending: m.pool.Shard(shard).Items, Deferred: m.fetcher.Deferred(shard),
+			CatchingUp: m.catching.behind, Pending: m.pool.Shard(shard).Items, Deferred: m.fetcher.Deferred(shard),
 			Unheard: !slices.ContainsFunc(m.peers.Linked(), (*peers.Peer).Live),
 		})
 		m.fetcher.Resume(shard, ledger.Turns())
 	}
-	if m.parts != nil {
-		m.parts.Tick()
+	if m.budget != nil {
+		m.budget.Tick()
+		for _, ledger := range m.ledgers {
+			ledger.Heed(m.budget.Terms())
+		}
 	}
+}
+
+// heedBuilders gives a relay's ledger the whole network's terms. Only builders see all shards. A relay hears
+// its own, and not what its peers say of theirs: they may all be hostile. Of two, it takes the easier terms,
+// so that one builder can't shut it.
+func (m *Mesh) heedBuilders() {
+	if !m.isRelay() || len(m.ledgers) == 1 {
+		return
+	}
+	terms, told := credit.Terms{}, false
+	for _, r := range m.Reports() {
+		if m.Time().Sub(r.At) <= m.cfg.Genesis.Tick().Of(termsLast) {
+			terms, told = credit.Terms{Level: max(terms.Level, fromWire(r.Level)), Spare: max(terms.Spare, fromWire(r.Spare))}, true
+		}
+	}
+	if told {
+		m.Ledger().Heed(terms)
+	} else {
+		m.Ledger().Unheed()
+	}
+}
+
+// termsLast until the next report is overdue. Older ones could keep an overload's refusals going after its end.
+const termsLast set.Ticks = 2
+
+func toWire(items float64) uint32 { return uint32(min(1000*items, wire.Unlimited)) }
+
+func fromWire(thousandths uint32) float64 {
+	if thousandths == wire.Unlimited {
+		return math.Inf(1)
+	}
+	return float64(thousandths) / 1000
 }
 
 func (m *Mesh) noteReached(segments []*set.Segment) {
@@ -82,8 +105,8 @@ func (m *Mesh) noteReached(segments []*set.Segment) {
 }
 
 func (m *Mesh) report(to genesis.Seat) *wire.Report {
-	part := min(wholePart*m.parts.Of(to.Shard)/m.equalPart(), math.MaxUint16)
-	return &wire.Report{Reached: m.reached[to.Shard][to.Origin], Part: uint16(part)}
+	terms := m.budget.Terms()
+	return &wire.Report{Reached: m.reached[to.Shard][to.Origin], Level: toWire(terms.Level), Spare: toWire(terms.Spare)}
 }
 
 // Report is the latest from one of a relay's builders.

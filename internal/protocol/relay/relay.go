@@ -137,7 +137,7 @@ func (r *Relay) notReady() string {
 type role struct{ *Relay }
 
 func (r role) Tick() {
-	r.gate.Tick()
+	r.gate.Tick(r.mesh.Steady())
 	r.window.tick(r.mesh.ShortOfCPU() || r.undelivered())
 	r.shares.Tick(r.perTick())
 	if r.mesh.Clock().Trusted() {

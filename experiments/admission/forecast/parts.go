@@ -1,4 +1,4 @@
-package credit
+package forecast
 
 import "math"
 

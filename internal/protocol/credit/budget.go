@@ -1,0 +1,170 @@
+package credit
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Amounts are in ticks of the rating, unless they say otherwise.
+const (
+	// target is what an overloaded network aims at: about the middle of promise 5's 90 to 125%, once repeats are taken off.
+	target = 1.1
+	// repeats is what a load of just the rating may weigh, with large items and those that are sent to two relays.
+	repeats = 1.05
+	// leeway is what 125% of a window leaves over the target.
+	leeway = (1.25 - target) * window
+	// ownMargins is the part of the leeway that gates keep for chance. The rest is the spare.
+	ownMargins = 0.9
+	// leastSpare, in items, rides out chance at 32 relays that may refuse next to nothing.
+	leastSpare = 300
+	// grace is the ticks of an overload's first 5 s that are left when it is noticed.
+	grace = 7
+
+	// A debt is repaid, and a shortfall made up, over the ticks that fresh news takes. A small debt is left to
+	// the spare. A shortfall is borne up to half of what 90% allows: the other half is for relays that die.
+	smallDebt, borneShortfall = 0.3, (target - 0.9) * window / 2
+	// mostDebt is remembered. Repaying more would take a window under 90%.
+	mostDebt = 5
+	// floor is the least that is accepted meanwhile. Demand is only heard of from relays that accept something.
+	floor = 0.6
+
+	// Chance passes sure deviations once in 30,000 ticks, and likely ones once in 40.
+	sure, likely = 4, 2
+	// longRun, in items, is an excess that rated load adds up to about once in 1,000 tries, whatever the rating is.
+	longRun = 35
+
+	// mostParts is how many equal parts of the rating one shard may have. More would pass the bound on its relays' bytes.
+	mostParts = 4
+)
+
+// Terms are what each relay may accept. They are the same for all.
+type Terms struct {
+	// Level is the most that one may accept in a tick. It is infinite unless the network is overloaded.
+	Level float64
+	// Spare is how far one may run ahead of the demand that the others have heard of. It is infinite
+	// in a calm network, where a burst would begin a new overload, and only the lines limit it.
+	Spare float64
+}
+
+var unlimited = Terms{math.Inf(1), math.Inf(1)}
+
+func (t Terms) overloaded() bool { return !math.IsInf(t.Level, 1) }
+func (t Terms) calm() bool       { return math.IsInf(t.Spare, 1) }
+
+// A Budget holds some shards together to their rating: all of them at a builder, and its own at a relay.
+//
+// Invariant: in an overload, the demands, each cut at the level, add up to the target, corrected by the window's
+// balance. After its first 5 s, and until it must have ended, the spare is what the window's debt leaves of the
+// leeway. So what has been heard of, what is leased and the spare are within 125% together.
+type Budget struct {
+	ledgers []*Ledger
+	terms   Terms
+
+	now    set.Tick
+	rating float64
+
+	onset       set.Tick // when the latest overload was noticed
+	troughs     float64  // what its lulls have lately left unused, which its crests may keep
+	quiet, calm int      // ticks since the network was overloaded, and since it may have been
+	run
+}
+
+// A run is demand that has been over the rating for some ticks on end.
+type run struct {
+	excess, ticks float64
+	lull          int // ticks since there was any to speak of
+}
+
+// NewBudget takes the ledgers of the shards that share a rating. Until it has heard otherwise, an overload may be going on.
+func NewBudget(ledgers ...*Ledger) *Budget {
+	return &Budget{ledgers: ledgers, terms: Terms{Level: math.Inf(1)}, quiet: fresh}
+}
+
+// Terms returns those of the last Tick.
+func (b *Budget) Terms() Terms { return b.terms }
+
+// Tick sets the terms by what the ledgers made of their last Tick.
+func (b *Budget) Tick() {
+	var demand, rows, origins float64
+	b.now, b.rating = b.ledgers[0].now, 0
+	for _, l := range b.ledgers {
+		b.rating, origins = b.rating+l.part, origins+l.origins()
+		demand, rows = demand+min(l.total, l.limit()), rows+l.rows/float64(len(b.ledgers))
+	}
+	if b.troughs *= 1 - 1.0/window; demand < 0.9*b.rating {
+		b.troughs = min(b.troughs+target*b.rating-demand, leeway*b.rating)
+	}
+
+	b.terms = unlimited
+	if debt, _ := b.balance(0); b.exceeds(demand, rows, debt) {
+		if b.quiet > maxLag {
+			b.onset, b.troughs = b.now, 0
+		}
+		b.terms.Level = b.level(debt)
+	}
+	b.quiet, b.calm = b.quiet+1, b.calm+1
+	if b.terms.overloaded() {
+		b.quiet, b.calm = 0, 0
+	} else if b.rating >= noisyRating && demand > repeats*b.rating+likely*math.Sqrt(b.rating) {
+		b.calm = 0
+	}
+	if b.calm <= maxLag {
+		debt, _ := b.balance(b.onset + grace)
+		unused := fresh * max(0, b.rating-demand) // in the ticks that nobody has heard of, if they are like the last
+		b.terms.Spare = max(0, max((leeway-ownMargins)*b.rating, leastSpare)+unused-debt) / origins
+	}
+}
+
+// exceeds reports whether the demand in the latest rows is an overload. Older rows can't say that it hasn't ended. But if
+// chance could explain the latest, it is enough that they are like a long run before them, and most of the leeway is spent.
+func (b *Budget) exceeds(demand, rows, debt float64) bool {
+	deviations := (demand - repeats*b.rating) / math.Sqrt(b.rating/rows)
+	over := demand - (repeats+0.1)*b.rating
+	if b.run = (run{b.excess + over, b.ticks + 1, b.lull + 1}); deviations > 1 {
+		b.lull = 0
+	}
+	if b.lull > fresh || b.excess <= 0 {
+		b.run = run{lull: b.lull}
+	}
+	lasting := b.excess > longRun && over > 0.6*b.excess/b.ticks && debt > (leeway-1)*b.rating
+	return demand > 1.12*b.rating && (deviations > sure || deviations > likely && lasting)
+}
+
+// level shares out, max-min, what the window's balance lets this tick have.
+func (b *Budget) level(debt float64) float64 {
+	_, shortfall := b.balance(b.onset)
+	correction := max(0, shortfall-borneShortfall*b.rating) - max(0, debt-b.troughs-smallDebt*b.rating)
+	var demands []float64
+	for _, l := range b.ledgers {
+		for _, d := range l.demands {
+			demands = append(demands, min(d, l.capped))
+		}
+	}
+	return fairLevel(demands, max(floor*b.rating, target*b.rating+correction/fresh))
+}
+
+// balance returns the most by which any run of the window's rows, from one on and up to now, has been
+// over the target, and under it. It goes by rows, not by arrival, so that news that comes in a bunch is no burst.
+func (b *Budget) balance(from set.Tick) (debt, shortfall float64) {
+	for t := max(from, b.now-window+1); t <= b.now; t++ {
+		over := -target * b.rating
+		for _, l := range b.ledgers {
+			over += l.charged(t)
+		}
+		debt, shortfall = min(max(0, debt+over), mostDebt*b.rating), min(max(0, shortfall-over), leeway*b.rating)
+	}
+	return debt, shortfall
+}
+
+// fairLevel returns the most that any one may have, if all together may have the budget.
+func fairLevel(demands []float64, budget float64) float64 {
+	for i, d := range slices.Sorted(slices.Values(demands)) {
+		if level := budget / float64(len(demands)-i); d > level {
+			return level
+		}
+		budget -= d
+	}
+	return math.Inf(1)
+}
