@@ -24,9 +24,9 @@ const (
 
 	// A debt is repaid, and a shortfall made up, over the ticks that fresh news takes. A small debt is left to
 	// the spare. A shortfall is borne up to half of what 90% allows: the other half is for relays that die.
-	smallDebt, borneShortfall = 0.3, (target - 0.9) * window / 2
-	// mostDebt is remembered. Repaying more would take a window under 90%.
-	mostDebt = 5
+	smallDebt, borneShortfall = 0.3, mostDebt / 2
+	// mostDebt is remembered: what a window may be under the target.
+	mostDebt = (target - 0.9) * window
 	// floor is the least that is accepted meanwhile. Demand is only heard of from relays that accept something.
 	floor = 0.6
 
