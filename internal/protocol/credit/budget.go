@@ -62,10 +62,10 @@ type Budget struct {
 	ledgers []*Ledger
 	terms   Terms
 
-	now    set.Tick
-	rating float64
+	now            set.Tick
+	rating, demand float64
 
-	onset       set.Tick // when the latest overload was noticed
+	onset       set.Tick // when the latest overload began to show
 	troughs     float64  // what its lulls have lately left unused, which its crests may keep
 	quiet, calm int      // ticks since the network was overloaded, and since it may have been
 	run
@@ -93,16 +93,21 @@ func (b *Budget) Tick() {
 		b.rating, origins = b.rating+l.part, origins+l.origins()
 		demand, rows = demand+min(l.total, l.limit()), rows+l.rows/float64(len(b.ledgers))
 	}
+	// Load that moves is heard of in both places for a tick. That can't end a calm.
+	before := b.demand
+	if b.demand = demand; b.terms.calm() && demand < 2*repeats*b.rating {
+		demand = min(demand, before)
+	}
 	if b.troughs *= 1 - 1.0/window; demand < 0.9*b.rating {
 		b.troughs = min(b.troughs+target*b.rating-demand, leeway*b.rating)
 	}
 
 	b.terms = unlimited
-	if debt, _ := b.balance(0); b.exceeds(demand, rows, debt) {
+	if b.exceeds(demand, rows) {
 		if b.quiet > maxLag {
-			b.onset, b.troughs = b.now, 0
+			b.onset, b.troughs = b.now+1-set.Tick(max(1, b.ticks)), 0
 		}
-		b.terms.Level = b.level(debt)
+		b.terms.Level = b.level()
 	}
 	b.quiet, b.calm = b.quiet+1, b.calm+1
 	if b.terms.overloaded() {
@@ -111,15 +116,14 @@ func (b *Budget) Tick() {
 		b.calm = 0
 	}
 	if b.calm <= maxLag {
-		debt, _ := b.balance(b.onset + grace)
 		unused := fresh * max(0, b.rating-demand) // in the ticks that nobody has heard of, if they are like the last
-		b.terms.Spare = max(0, max((leeway-ownMargins)*b.rating, leastSpare)+unused-debt) / origins
+		b.terms.Spare = max(0, max((leeway-ownMargins)*b.rating, leastSpare)+unused-b.spent()) / origins
 	}
 }
 
 // exceeds reports whether the demand in the latest rows is an overload. Older rows can't say that it hasn't ended. But if
 // chance could explain the latest, it is enough that they are like a long run before them, and most of the leeway is spent.
-func (b *Budget) exceeds(demand, rows, debt float64) bool {
+func (b *Budget) exceeds(demand, rows float64) bool {
 	deviations := (demand - repeats*b.rating) / math.Sqrt(b.rating/rows)
 	over := demand - (repeats+0.1)*b.rating
 	if b.run = (run{b.excess + over, b.ticks + 1, b.lull + 1}); deviations > 1 {
@@ -128,12 +132,13 @@ func (b *Budget) exceeds(demand, rows, debt float64) bool {
 	if b.lull > fresh || b.excess <= 0 {
 		b.run = run{lull: b.lull}
 	}
-	lasting := b.excess > longRun && over > 0.6*b.excess/b.ticks && debt > (leeway-1)*b.rating
+	lasting := b.excess > longRun && over > 0.6*b.excess/b.ticks && b.spent() > (leeway-1)*b.rating
 	return demand > 1.12*b.rating && (deviations > sure || deviations > likely && lasting)
 }
 
 // level shares out, max-min, what the window's balance lets this tick have.
-func (b *Budget) level(debt float64) float64 {
+func (b *Budget) level() float64 {
+	debt, _ := b.balance(0) // the first 5 s too, in case the overload began before it showed
 	_, shortfall := b.balance(b.onset)
 	correction := max(0, shortfall-borneShortfall*b.rating) - max(0, debt-b.troughs-smallDebt*b.rating)
 	var demands []float64
@@ -143,6 +148,12 @@ func (b *Budget) level(debt float64) float64 {
 		}
 	}
 	return fairLevel(demands, max(floor*b.rating, target*b.rating+correction/fresh))
+}
+
+// spent is the part of the leeway that is gone, in the rows that promise 5 judges.
+func (b *Budget) spent() float64 {
+	debt, _ := b.balance(b.onset + grace)
+	return debt
 }
 
 // balance returns the most by which any run of the window's rows, from one on and up to now, has been
