@@ -30,8 +30,8 @@ const (
 	// floor is the least that is accepted meanwhile. Demand is only heard of from relays that accept something.
 	floor = 0.6
 
-	// Chance passes sure deviations once in 30,000 ticks, and likely ones once in 40.
-	sure, likely = 4, 2
+	// Chance passes sure deviations once in 300,000 ticks, and likely ones once in 40.
+	sure, likely = 4.5, 2
 	// longRun, in items, is an excess that rated load adds up to about once in 1,000 tries, whatever the rating is.
 	longRun = 35
 
@@ -93,6 +93,7 @@ func (b *Budget) Tick() {
 		b.rating, origins = b.rating+l.part, origins+l.origins()
 		demand, rows = demand+min(l.total, l.limit()), rows+l.rows/float64(len(b.ledgers))
 	}
+	demand -= b.hearsay(origins)
 	// Load that moves is heard of in both places for a tick. That can't end a calm.
 	before := b.demand
 	if b.demand = demand; b.terms.calm() && demand < 2*repeats*b.rating {
@@ -119,6 +120,20 @@ func (b *Budget) Tick() {
 		unused := fresh * max(0, b.rating-demand) // in the ticks that nobody has heard of, if they are like the last
 		b.terms.Spare = max(0, max((leeway-ownMargins)*b.rating, leastSpare)+unused-b.spent()) / origins
 	}
+}
+
+// hearsay is the refusals that a hostile tenth may have made up. At a small rating an item or two is
+// all of a lease, so liars have paid for their word in full, and it would keep an overload from ending.
+func (b *Budget) hearsay(origins float64) (sum float64) {
+	var refusals []float64
+	for _, l := range b.ledgers {
+		refusals = append(refusals, l.refusals...)
+	}
+	slices.Sort(refusals)
+	for _, refused := range refusals[max(0, len(refusals)-max(1, int(origins/10))):] {
+		sum += refused
+	}
+	return sum
 }
 
 // exceeds reports whether the demand in the latest rows is an overload. Older rows can't say that it hasn't ended. But if

@@ -71,13 +71,14 @@ func (a *account) busy() bool {
 
 // A survey is what the accounts added up to, at the last tick.
 type survey struct {
-	demands []float64     // by origin, over a few rows: who gets the room
-	total   float64       // over the latest rows only: whether there is too little
-	rows    float64       // how many those are, at the mean origin
-	leased  [span]float64 // by age: what origins may have taken in rows that are still on their way
-	lag     int           // of the mean origin
-	live    float64       // origins whose latest segment has come, and tells of demand
-	usual   float64       // of all origins together, silent ones too
+	demands  []float64     // by origin, over a few rows: who gets the room
+	total    float64       // over the latest rows only: whether there is too little
+	refusals []float64     // in that total, of each other origin; only at a small rating
+	rows     float64       // how many those are, at the mean origin
+	leased   [span]float64 // by age: what origins may have taken in rows that are still on their way
+	lag      int           // of the mean origin
+	live     float64       // origins whose latest segment has come, and tells of demand
+	usual    float64       // of all origins together, silent ones too
 }
 
 // note records a segment that was carried within its origin's allowance.
@@ -157,7 +158,9 @@ func (l *Ledger) estimate() {
 		age := int(min(max(l.now-last, 0), span-1))
 		n := min(short, max(2, current-age))
 		if latest := l.demand(a, last, n); latest > 0 {
-			s.total += trend[age] * latest
+			if s.total += trend[age] * latest; l.noisy() && a != l.own {
+				s.refusals = append(s.refusals, trend[age]*(latest-l.claim(a, last, n, 1)))
+			}
 			lags, rows, active = lags+float64(min(max(1, a.lag), maxLag)), rows+float64(n), active+1
 		}
 		if s.demands[i] = 0; a.newest == last || !a.busy() {
