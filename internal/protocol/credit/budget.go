@@ -93,7 +93,7 @@ func (b *Budget) Tick() {
 		b.rating, origins = b.rating+l.part, origins+l.origins()
 		demand, rows = demand+min(l.total, l.limit()), rows+l.rows/float64(len(b.ledgers))
 	}
-	demand -= b.hearsay(origins)
+	demand = max(0, demand-b.hearsay(origins))
 	// Load that moves is heard of in both places for a tick. That can't end a calm.
 	before := b.demand
 	if b.demand = demand; b.terms.calm() && demand < 2*repeats*b.rating {
@@ -122,16 +122,18 @@ func (b *Budget) Tick() {
 	}
 }
 
-// hearsay is the refusals that a hostile tenth may have made up. At a small rating an item or two is
-// all of a lease, so liars have paid for their word in full, and it would keep an overload from ending.
+// hearsay is by how much a tenth of the origins claim more refusals than any other. At a small rating an item or
+// two is all of a lease, so liars have paid for their word in full, and it would keep an overload from ending.
 func (b *Budget) hearsay(origins float64) (sum float64) {
-	var refusals []float64
+	tenth := max(1, int(origins/10))
+	refusals := make([]float64, tenth+1)
 	for _, l := range b.ledgers {
 		refusals = append(refusals, l.refusals...)
 	}
 	slices.Sort(refusals)
-	for _, refused := range refusals[max(0, len(refusals)-max(1, int(origins/10))):] {
-		sum += refused
+	top := refusals[len(refusals)-tenth-1:]
+	for _, refused := range top {
+		sum += refused - top[0]
 	}
 	return sum
 }
@@ -139,7 +141,7 @@ func (b *Budget) hearsay(origins float64) (sum float64) {
 // exceeds reports whether the demand in the latest rows is an overload. Older rows can't say that it hasn't ended. But if
 // chance could explain the latest, it is enough that they are like a long run before them, and most of the leeway is spent.
 func (b *Budget) exceeds(demand, rows float64) bool {
-	deviations := (demand - repeats*b.rating) / math.Sqrt(b.rating/rows)
+	deviations := 2 * (math.Sqrt(rows*demand) - math.Sqrt(rows*repeats*b.rating)) // the root of a Poisson count is nearly normal
 	over := demand - (repeats+0.1)*b.rating
 	if b.run = (run{b.excess + over, b.ticks + 1, b.lull + 1}); deviations > 1 {
 		b.lull = 0
@@ -148,7 +150,8 @@ func (b *Budget) exceeds(demand, rows float64) bool {
 		b.run = run{lull: b.lull}
 	}
 	lasting := b.excess > longRun && over > 0.6*b.excess/b.ticks && b.spent() > (leeway-1)*b.rating
-	return demand > 1.12*b.rating && (deviations > sure || deviations > likely && lasting)
+	conceded := demand > 2*repeats*b.rating // in three rows, that is over 125% of six
+	return conceded || demand > 1.12*b.rating && (deviations > sure || deviations > likely && lasting)
 }
 
 // level shares out, max-min, what the window's balance lets this tick have.
