@@ -101,3 +101,20 @@ func inspect(dir string) (h holdings, err error) {
 	}
 	return h, nil
 }
+
+// unbroken is the height up to which some disk has each notice, and some disk each batch.
+func unbroken(disks []holdings) (height uint64) {
+	notices, batches := map[uint64]bool{}, map[uint64]bool{}
+	for _, disk := range disks {
+		for _, head := range disk.heads {
+			notices[head.Height] = true
+		}
+		for height, whole := range disk.whole {
+			batches[height] = batches[height] || whole
+		}
+	}
+	for notices[height+1] && batches[height+1] {
+		height++
+	}
+	return height
+}

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -43,7 +44,7 @@ type Ending string
 const (
 	// Recovered means that after each episode the chain went on, and every builder served all of it.
 	Recovered Ending = "recovered"
-	// Lost means that some finalized batch or its notice was on no builder's disk any more.
+	// Lost means that an episode left some finalized batch or its notice on no builder's disk.
 	Lost Ending = "lost every copy of a batch"
 	// Unheard means a second batch at a height that no relay had heard of, and no builder
 	// that came back on its own disk. No design can exclude it: see docs/guarantees.md.
@@ -77,8 +78,10 @@ type run struct {
 	final map[uint64]chain.Head
 	// unheard is the heights whose batches were known only to disks that were then lost or absent.
 	unheard map[uint64]bool
-	// replaced is those of them that have had a second batch.
-	replaced map[uint64]bool
+	// replaced has the second batch of those that have had one. A third is a fork.
+	replaced map[uint64]chain.Head
+	// kept is the height up to which the last episode spared a copy of every batch and notice.
+	kept uint64
 }
 
 // Run plays one seed with the tidewater binary at program. An error means that it could not.
@@ -94,7 +97,7 @@ func Run(ctx context.Context, program string, seed uint64) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	r := &run{random: rand.New(rand.NewPCG(seed, 1)), final: map[uint64]chain.Head{}, unheard: map[uint64]bool{}, replaced: map[uint64]bool{}}
+	r := &run{random: rand.New(rand.NewPCG(seed, 1)), final: map[uint64]chain.Head{}, unheard: map[uint64]bool{}, replaced: map[uint64]chain.Head{}}
 	nodes, err := newNodes(program, dir, builders, ports.First)
 	if err == nil {
 		r.relays, r.builders = nodes[:builders], nodes[builders:]
@@ -152,6 +155,7 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 	for _, builder := range slices.Sorted(maps.Keys(e.fates)) {
 		err = errors.Join(err, r.tamper(builder, e.fates[builder]))
 	}
+	err = errors.Join(err, r.noteWhatWasKept())
 	for _, n := range slices.Concat(r.relays, r.builders) {
 		if !slices.Contains(r.pick(e.absent), n) {
 			err = errors.Join(err, n.start())
@@ -189,6 +193,28 @@ func (r *run) noteWhatWasHeard(ctx context.Context, e episode) error {
 	return nil
 }
 
+// noteWhatWasKept looks before any builder starts, so that what the builders
+// then delete is not put down to the episode. It reads copies, to mend nothing.
+func (r *run) noteWhatWasKept() error {
+	var disks []holdings
+	for _, n := range r.builders {
+		if _, err := os.Stat(n.dir); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		copied := n.dir + ".copy"
+		if err := n.copyTo(copied); err != nil {
+			return err
+		}
+		disk, err := inspect(copied)
+		if err != nil {
+			return err
+		}
+		disks = append(disks, disk)
+	}
+	r.kept = unbroken(disks)
+	return nil
+}
+
 func highest(ctx context.Context, nodes []*node) (height uint64) {
 	for _, n := range nodes {
 		height = max(height, n.status(ctx).Height)
@@ -203,9 +229,9 @@ func (r *run) read(n *node) (holdings, error) {
 		switch first, known := r.final[head.Height]; {
 		case !known:
 			r.final[head.Height], r.Height = head, max(r.Height, head.Height)
-		case first == head || r.replaced[head.Height] || r.Ending == Forked:
-		case r.unheard[head.Height]:
-			r.replaced[head.Height] = true
+		case first == head || r.replaced[head.Height] == head || r.Ending == Forked:
+		case r.unheard[head.Height] && r.replaced[head.Height] == chain.Head{}:
+			r.replaced[head.Height] = head
 		default:
 			r.Ending = Forked
 			r.Detail = fmt.Sprintf("%s has a second batch at height %d, sealed %v from the first", n.name, head.Height, head.Time.Sub(first.Time).Abs())
@@ -254,23 +280,15 @@ func (r *run) judge(ctx context.Context, recovered bool) error {
 	}
 	reached := highest(ctx, r.relays)
 	kill(r.builders...)
-	notices, batches := map[uint64]bool{}, map[uint64]bool{}
+	var disks []holdings
 	for _, n := range r.builders {
 		disk, err := r.read(n)
 		if err != nil {
 			return err
 		}
-		for _, head := range disk.heads {
-			notices[head.Height] = true
-		}
-		for height, whole := range disk.whole {
-			batches[height] = batches[height] || whole
-		}
+		disks = append(disks, disk)
 	}
-	lost := uint64(1)
-	for notices[lost] && batches[lost] {
-		lost++
-	}
+	lost := unbroken(disks) + 1
 	switch {
 	case r.Ending != "":
 	case crash != "":
@@ -279,6 +297,8 @@ func (r *run) judge(ctx context.Context, recovered bool) error {
 		r.Ending, r.Detail = Unheard, fmt.Sprint("heights ", slices.Sorted(maps.Keys(r.replaced)))
 	case recovered:
 		r.Ending = Recovered
+	case lost <= r.kept:
+		r.Ending, r.Detail = Stuck, fmt.Sprintf("the builders themselves lost height %d, of which the episode had left a copy", lost)
 	case lost <= max(reached, r.Height):
 		r.Ending, r.Detail = Lost, fmt.Sprint("height ", lost)
 	default:

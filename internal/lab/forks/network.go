@@ -109,14 +109,18 @@ func (n *node) crash() string {
 	return ""
 }
 
-// backUp copies the node's disk as a crash would leave it.
-func (n *node) backUp() (err error) {
+func (n *node) backUp() error {
+	to := fmt.Sprintf("%s.backup%d", n.dir, len(n.backups))
+	n.backups = append(n.backups, to)
+	return n.copyTo(to)
+}
+
+// copyTo copies the node's disk as a crash would leave it.
+func (n *node) copyTo(to string) (err error) {
 	if n.process != nil && !n.frozen {
 		n.process.Pause()
 		defer n.process.Resume()
 	}
-	to := fmt.Sprintf("%s.backup%d", n.dir, len(n.backups))
-	n.backups = append(n.backups, to)
 	for range 3 { // a signal takes a moment to freeze a node, which may rename a file meanwhile
 		if err = copyFolder(to, n.dir); err == nil {
 			break
