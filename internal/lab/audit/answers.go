@@ -145,16 +145,17 @@ func (a *audit) countFate(item int32, e *entry) {
 	default:
 		a.result.Expired++
 	}
-	if e.included == never && !a.owedByAnHonestRelay(e) {
+	if e.included == never && !a.owedByAnHonestRelay(item, e) {
 		a.result.Betrayed++
 	}
 }
 
-// owedByAnHonestRelay reports whether some relay that accepted an item was still honest
-// when it was due. Any other was only ever a hostile relay's word.
-func (a *audit) owedByAnHonestRelay(e *entry) bool {
+// owedByAnHonestRelay reports whether some relay that accepted an item was still honest when it
+// was due, or when a builder got it. Any other was only ever a hostile relay's word.
+func (a *audit) owedByAnHonestRelay(item int32, e *entry) bool {
 	return slices.ContainsFunc(a.ledger.sendsOf(e), func(s send) bool {
-		return s.outcome == record.Accepted && a.world.nodes[s.relay].hostile > s.answered+a.coverWithin
+		turned := a.world.nodes[s.relay].hostile
+		return s.outcome == record.Accepted && (turned > s.answered+a.coverWithin || a.coveredBetween(item, 0, turned))
 	})
 }
 

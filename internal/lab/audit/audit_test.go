@@ -257,6 +257,30 @@ func TestExpectations(t *testing.T) {
 	r.breaks(Expectations, "max_refused_share")
 }
 
+func TestMaxExpiredLeavesOutOnlyWhatAHostileRelayCouldKeep(t *testing.T) {
+	const turned = 20 * second
+	r := flawless(t, "0s", hostile("withhold", "2", "20s"))
+	owed := map[int32]bool{}
+	for i, s := range r.sends {
+		if a := r.Answers[i]; a.Outcome == record.Accepted {
+			owed[s.Item] = owed[s.Item] || s.Relay != 2 || a.Answered+second < turned
+		}
+	}
+	var betrayed int
+	for _, isOwed := range owed {
+		if !isOwed {
+			betrayed++
+		}
+	}
+	expect := func(most int) *run {
+		return flawless(t, "0s", hostile("withhold", "2", "20s"), fmt.Sprint("[expect]\nmax_expired = ", most))
+	}
+	if got := expect(len(owed) - betrayed).passes().Betrayed; got != betrayed || got == 0 {
+		t.Errorf("%d items were left out, want %d", got, betrayed)
+	}
+	expect(len(owed)-betrayed-1).breaks(Expectations, "max_expired")
+}
+
 func TestAPairThatIsNeverCoveredWaitsForEver(t *testing.T) {
 	r := flawless(t, "0s")
 	r.Coverage = r.Coverage[:1]
