@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -52,6 +53,7 @@ type council struct {
 	cut     func(a, b int) bool
 	pipes   []pipe
 	signed  map[signature]bool
+	made    map[string]bool // each signature that was ever made, as madeIn names it
 	heads   map[uint64]chain.Head
 	tip     *chain.Notice
 	// onSigned, if set, runs after a builder has signed and before it has sent.
@@ -96,7 +98,7 @@ func newCouncil(t *testing.T, builders int, spare ...int) *council {
 	t.Parallel()
 	c := &council{
 		Network: fixture.NewChain(relays, builders, 200*time.Millisecond), t: t, began: time.Now(),
-		signed: map[signature]bool{}, heads: map[uint64]chain.Head{}, cut: func(int, int) bool { return false },
+		signed: map[signature]bool{}, made: map[string]bool{}, heads: map[uint64]chain.Head{}, cut: func(int, int) bool { return false },
 	}
 	for _, i := range spare {
 		c.Genesis.Builders[i] = genesis.Member{}
@@ -278,10 +280,20 @@ type watchedCell struct {
 
 func (w *watchedCell) Save(encoded []byte) error {
 	var p signState
-	if err := json.Unmarshal(encoded, &p); err != nil || p.Doubt != "" { // that one is no signature
-		return errors.Join(err, w.Cell.Save(encoded))
+	if err := json.Unmarshal(encoded, &p); err != nil {
+		return err
 	}
 	w.mu.Lock()
+	for _, name := range madeIn(w.index, p) {
+		if p.Doubt != "" && !w.made[name] {
+			w.t.Errorf("builder %d signed at %+v, though %s", w.index, p.Last, p.Doubt)
+		}
+		w.made[name] = true
+	}
+	if p.Doubt != "" { // it only notes what it has been shown
+		w.mu.Unlock()
+		return w.Cell.Save(encoded)
+	}
 	at, onSigned := signature{w.index, p.Last}, w.onSigned
 	if w.signed[at] {
 		w.t.Errorf("builder %d signed twice at %+v", w.index, p.Last)
@@ -293,6 +305,17 @@ func (w *watchedCell) Save(encoded []byte) error {
 		onSigned(w.index, p)
 	}
 	return err
+}
+
+// madeIn names the signatures in a builder's record: its last step, and each vote.
+func madeIn(builder int, p signState) (names []string) {
+	if p.Last != (step{}) {
+		names = append(names, fmt.Sprint(builder, p.Last))
+	}
+	for _, vote := range p.Votes {
+		names = append(names, string(vote.Signature))
+	}
+	return names
 }
 
 func (c *council) signedAbove(builder int, height uint64) bool {
