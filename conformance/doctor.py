@@ -151,6 +151,17 @@ def an_item_never_proposed(record, facts):
     record.submissions.append(_calm_item(facts)._replace(id="00" * 32, expiry=record.end))
 
 
+@caught_by(chain.included_in_two_blocks)
+def an_item_that_outlived_its_disk_never_proposed(record, facts):
+    item = _calm_item(facts)
+    record.submissions.append(item._replace(id="00" * 32, expiry=record.end))
+    record.announcements += [a._replace(items=["00" * 32]) for a in record.announcements if item.id in a.items]
+    life = facts.life(item.relay, item.answered)
+    at = record.lives.index(life)
+    loss = item.answered + 1
+    record.lives[at:at + 1] = life._replace(end=loss), life._replace(start=loss, ready=loss, lost_from=0)
+
+
 @caught_by(chain.batch_lists_are_whole)
 def a_hole_in_a_list(record, facts):
     record.catalogues.append(record.catalogues[-1]._replace(heights=[max(facts.chain)]))

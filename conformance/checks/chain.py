@@ -27,8 +27,9 @@ def included_in_two_blocks(facts):
     """an item that lives that long is included within two blocks whose proposers were due to have it"""
     proposals = group(facts.chain.values(), lambda batch: facts.record.builders[batch.builder])
     chances = defaultdict(set)
-    for verdict, s, builder, due, _ in delivery.pairs(facts):
-        if verdict != "builder stopped first" and not delivery.lost_with_disk(facts, s, due):
+    for verdict, s, builder, due, seen in delivery.pairs(facts):
+        # A lost disk excuses no proposer that had the item.
+        if verdict != "builder stopped first" and (seen <= due or not delivery.lost_with_disk(facts, s, due)):
             chances[s.id].update(batch.height for batch in proposals[builder] if due < batch.time < s.expiry
                                  and facts.life(builder, due - SIX_TICKS) == facts.life(builder, batch.time))
     for item, heights in chances.items():
