@@ -198,3 +198,27 @@ And on the readings that the audit chose, against the targets:
 the judged 10 s, and the new name moves them from an allowance of none to one of 0.1%. That is a way round, and the relay should say `over_rating` until its credit is whole again.
 It is also untrue in shards, where a relay goes by its own shard's demand: with 128 relays in 4 shards offered 148% of the rating, 1,996 of 3,495 refusals said `relay_busy`, which
 the API defines as "the network has room" (simulated). So far it has hidden no failure: with every refusal for credit named `over_rating`, the simulator gave the same verdicts on seeds 1 to 300 and on 13 fixed scenarios. The outside check allows neither code there.
+
+## A third reader
+
+The remaining changes were judged by a reviewer who had not written them. Four let more through than their reasons called for.
+
+| test | verdict |
+| --- | --- |
+| `max_expired` and hostile relays | **Too wide, and mended.** It also left out an item that a builder had covered before its relay turned, which that relay could no longer keep to itself. It had no test, and now has one. A tenth of `sharded-hostile.toml` still passes (simulated). |
+| the outside check: a lost disk excuses an item from two blocks | **Weaker, and mended.** It excused proposers that had the item in time, which the audit does not. A new forgery needs the strict form. |
+| the council skips saves that record doubt | **Weaker, and mended.** A builder that signed while in doubt would have gone unseen, by the very tests of its silence. Such a save may now hold only signatures that were made before. |
+| `forks`: a lost notice is not "stuck" | **Weaker, and mended.** It went by the disks at the end, so it excused builders that delete their own last copy, as ours once did. It now goes by the disks as the episode left them. |
+| `forks`: a replaced height is not recounted; only a batch under 3 s old is excused | **Stand.** The first also excused a third batch there, and no longer does. The second is stricter. |
+| restored builders may sign again what no survivor holds (two tests) | **Stand.** They ask the witness's own code what it holds, so they would pass one that shows nothing. We planted that, and three other tests failed. |
+| a wiped builder stays silent for longer; the backfill's earlier due time | **Stricter.** |
+| `TestABuilderJoinsAfterPruning` | **Stands.** Its items must now lie in rows that they don't outlive. It asks the same of the joiner. |
+| `TestAnOriginThatNamesItsSegmentsEarlyIsHeard` | **Stands.** The old origin left its room unused, and is disbelieved whether early or not. The new one is no overload without its refusals, so they must still be heard. |
+| the outside check: `expires_too_soon` for a bad proof; set encoding by its sender's ticks | **Stand.** The item is still rejected, and the reason is true. A sender's tick is the bound's own unit, and its phase comes from genesis, not from the node. |
+| the outside check: two builders paused in `shards`; stalls cleared in a forgery | **Stand.** The pause keeps items pending, so that a restarted relay owes something. But that scenario now loses no disk while the chain runs. Clearing stalls changes only a doctored copy. |
+| the screen's and the room's tests | **Stand,** as the tests of `edge`, `fair` and real floods. The screen's own end of a flood went with the screen. |
+| the attacks' marks; the lagging link; the wrong clocks; `Unspaced` | **Stand,** as above. `Unspaced` lifts a limit only for hostile, scripted and deliberately broken nodes. |
+| a builder's bounds in `scale-out.toml` | **Stand.** They grow with the relays alone, but apply only at 5 items/s a relay or less, and that file has four times both. |
+
+With the stricter `forks`, seeds 1001 to 1100 on real processes had no fork: 57 recovered, 40 lost every copy of a batch to an episode, and 2 replaced a batch that nobody had heard of.
+Seed 1042 failed because another network of the reviewer's took a builder's port while it was down. Run once more, alone, it recovered.
