@@ -71,6 +71,8 @@ func explain(story client.Story, relay *client.Node) string {
 		return fmt.Sprintf("under the relay's proof, in segment %v", story.Segment)
 	case client.StateIncluded:
 		return fmt.Sprint("in the finalized batch at height ", story.Height)
+	case client.StateLost:
+		return "a damaged disk lost it, or how it ended, and it could not be sent again"
 	}
 	return "its lifetime is over"
 }

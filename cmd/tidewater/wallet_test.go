@@ -7,6 +7,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -28,6 +29,13 @@ func TestSubmitGivesUpOnASilentRelay(t *testing.T) {
 	defer silent.Close()
 	if _, err := execute(t, "submit", "--relay", silent.Addr().String(), "--timeout", "100ms"); err == nil || !strings.Contains(err.Error(), "--timeout") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestSubmitDoesNotCallALostItemExpired(t *testing.T) {
+	relay := client.NewNode("relay.example:7400", nil)
+	if said := explain(client.Story{State: client.StateLost}, relay); !strings.Contains(said, "damaged") {
+		t.Errorf("of a lost item, it says %q", said)
 	}
 }
 
