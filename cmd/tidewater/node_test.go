@@ -48,3 +48,19 @@ func TestANodeOutlivesSIGHUPAndStatusNamesItsNetworkAndVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestAJSONLogGivesTheAPIAsAnAddress(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mustExecute(t, "genesis", "--relays", "1")
+	log, stderr := fixture.Must(os.Create("log")), os.Stderr
+	os.Stderr = log
+	defer func() { os.Stderr = stderr; log.Close() }()
+
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	args := strings.Fields("relay --config relay0.toml --log-format json --api 127.0.0.1:0 --listen 127.0.0.1:0")
+	err := fixture.Must(newParser(ctx).Parse(args)).Run()
+	if said := string(fixture.Must(os.ReadFile("log"))); !strings.Contains(said, `"api":"127.0.0.1:`) {
+		t.Errorf("it ended with %v, and logged %s", err, said)
+	}
+}

@@ -91,21 +91,24 @@ func TestMistakesAreNamed(t *testing.T) {
 	t.Chdir(t.TempDir())
 	mustExecute(t, "genesis", "--relays", "1")
 	writeFile(t, "stranger.json", mustExecute(t, "keygen", "relay", "--key", "stranger.key", "--address", "x:1"))
+	mustExecute(t, "genesis", "--relays", "1", "--dir", "foreign", "--proof-system", "mine")
 	writeFile(t, "open.key", strings.Repeat("0", 64))
 	writeFile(t, "typo.toml", "lisen = ':1'")
 	writeFile(t, "broken.toml", "cores = 1\napi =")
 	writeFile(t, "type.toml", "cores = 'many'")
 	for line, want := range map[string]string{
-		"relay --config typo.toml":                            `unknown setting "lisen"`,
-		"relay --config broken.toml":                          "broken.toml:2",
-		"relay --config type.toml":                            "--cores",
-		"relay --config relay0.toml --api 7400":               "--api",
-		"relay --config relay0.toml --log-level loud":         "--log-level",
-		"relay --config relay0.toml --genesis none":           "--genesis",
-		"relay --config relay0.toml --key open.key":           "chmod 600",
-		"relay --config relay0.toml --key stranger.key":       "--key: no node",
-		"relay --config relay0.toml --allow-origin a.example": "not an origin",
-		"relay --config relay0.toml --tls-cert none":          "--tls-key",
+		"relay --config typo.toml":                                                  `unknown setting "lisen"`,
+		"relay --config broken.toml":                                                "broken.toml:2",
+		"relay --config type.toml":                                                  "--cores",
+		"relay --config relay0.toml --api 7400":                                     "--api",
+		"relay --config relay0.toml --log-level loud":                               "--log-level",
+		"relay --config relay0.toml --genesis none":                                 "--genesis",
+		"relay --config relay0.toml --key open.key":                                 "chmod 600",
+		"relay --config relay0.toml --key stranger.key":                             "--key: no node",
+		"relay --config relay0.toml --allow-origin a.example":                       "not an origin",
+		"relay --config relay0.toml --tls-cert none":                                "--tls-key",
+		"relay --config foreign/relay0.toml --api 127.0.0.1:0 --listen 127.0.0.1:0": "--prover-socket",
+
 		"keygen relay":                                "--address",
 		"relay --config builder0.toml":                "belongs to builder 0",
 		"keygen relay --address x:1 --key relay0.key": "exists",

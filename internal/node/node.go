@@ -197,7 +197,7 @@ func (n *node) openRole() (err error) {
 func (n *node) serve(ctx context.Context, clients net.Listener) error {
 	server := api.New(n.apiConfig())
 	n.log.Info("started", "commit", version.Commit(), "network", n.opts.Genesis.Name,
-		"prover", n.opts.Genesis.Prover, "cores", n.opts.Cores, "api", clients.Addr())
+		"prover", n.opts.Genesis.Prover, "cores", n.opts.Cores, "api", clients.Addr().String())
 
 	looping, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	go n.loop(looping)

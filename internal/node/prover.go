@@ -1,11 +1,13 @@
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -18,6 +20,8 @@ func (o Options) openProver() (proof.System, error) {
 		return o.Prover, nil
 	case o.ProverSocket != "":
 		return prover.Dial(o.Genesis, o.ProverSocket)
+	case o.Genesis.System() != genesis.StandIn:
+		return nil, fmt.Errorf("the proof system %q is not built in: give its prover with --prover-socket", o.Genesis.System())
 	}
 	return proof.NewStandIn(o.Genesis)
 }
