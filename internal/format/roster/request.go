@@ -69,6 +69,8 @@ func (r *Roster) Check(network item.Network, q *Request) (byBuilders bool, err e
 		switch h := r.Latest(c.Node); {
 		case byBuilders && h.decided > q.Since || !byBuilders && h.Since > q.Since:
 			return false, fmt.Errorf("%w: %s, by amendment %d", ErrStale, r.g.Describe(c.Node), h.Since)
+		case !byBuilders && !signers[c.Node] && h.Vacant():
+			return false, fmt.Errorf("%w: filling the seat of %s needs %d builders', and has %d", ErrUnauthorized, r.g.Describe(c.Node), quorum, builders)
 		case !byBuilders && !signers[c.Node]:
 			return false, fmt.Errorf("%w: a change to %s needs its holder's, or %d builders', and has %d", ErrUnauthorized, r.g.Describe(c.Node), quorum, builders)
 		}

@@ -3,6 +3,7 @@ package roster_test
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,6 +76,13 @@ func TestOnlyAHolderOrAQuorumChangesASeat(t *testing.T) {
 		"a seat that genesis never had": {ask(7, newcomer, quorum...), roster.ErrInvalid},
 	} {
 		want(t, what, first, c.Request, c.verdict)
+	}
+}
+
+func TestAnAdmissionAsksForNoHoldersSignature(t *testing.T) {
+	_, err := first.Check(network.ID, network.Request(first, spare, newcomer, key(3)))
+	if !errors.Is(err, roster.ErrUnauthorized) || strings.Contains(err.Error(), "holder") {
+		t.Errorf("got %v", err)
 	}
 }
 
