@@ -176,7 +176,10 @@ func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) 
 	case doubt == "" && (present == r.builders || r.together(r.stall) >= quorum):
 	case doubt == "":
 		v.silent = fmt.Sprintf("%d of %d builders have confirmed its record of votes; it waits for all, or for %d and %v", present, r.builders, quorum, r.stall)
-	case r.together(r.stall) < r.builders: // it is in no hurry, and sits the height out if the chain can spare it
+	case r.together(r.stall) >= r.builders: // until then it is in no hurry, and sits the height out if the chain can spare it
+	case present == r.builders:
+		v.silent = fmt.Sprintf("%s; all have answered, and it gives the chain %v to go on without it", doubt, r.stall)
+	default:
 		v.silent = fmt.Sprintf("%s, and %d of %d builders have answered; it waits for all, or for the chain to go on without it", doubt, present, r.builders)
 	}
 	return v

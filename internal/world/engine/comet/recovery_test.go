@@ -257,3 +257,13 @@ func TestWhenARecoveringBuilderMaySign(t *testing.T) {
 		}
 	}
 }
+
+func TestABuilderThatAllHaveAnsweredDoesNotSayThatItWaitsForThem(t *testing.T) {
+	r := newRecovery(signState{Doubt: "its disk has no record of votes"}, 4, 4*time.Second)
+	for witness := 1; witness < 4; witness++ {
+		r.hear(witness, findings{life: 1}, time.Unix(0, 0), time.Unix(0, 0))
+	}
+	if v := r.judge(true, fixture.Now, set.DefaultCadence); !strings.Contains(v.silent, "all have answered") {
+		t.Errorf("it says %q", v.silent)
+	}
+}
