@@ -1,0 +1,59 @@
+# The second design on real machines
+
+**Problem.** The first version passed in the simulator and collapsed on real machines. So this time we went up in steps, and took each failure as a question.
+[performance.md](../docs/performance.md#every-run-on-real-machines) lists the runs. The machines were virtual, of 8 cores; hashing 300 MB took from 0.76 to 2.2 s on them.
+
+## One shard: refusals on a machine that was merely busy
+
+250 relays on 7 machines kept every promise, but refused 0.16% where 0.1% is allowed, and 0.57% with a power loss and a partition. Nearly all were `prover_busy`, on the slowest machine.
+
+Relays tick in two phases, so 18 of them fold at once on 8 cores, and a fold of 45 ms takes 120 on a machine that is only three quarters full. A relay took that for a
+shortage, and shrank its fold. Fewer parts in the fold meant more bundles, and bundles are *extra* work: the cure fed the disease. Now a fold keeps eight parts however slow the
+machine seems, and it is a shortage only when a fold takes twice its time. Simulated on 4 machines, refusals fell from 2.68% to 0.10%. On the same real ones they fell to 0.003%, and the run passed.
+
+## Full size: a tail of 323 pairs in 48 million
+
+`sharded.toml` on 1,024 cores met the p99, the bytes, the memory and the relays' CPU. But 323 pairs were late, the worst by a tick, and builders passed their 2 cores by up to 6%.
+We split each item's wait at the moment that its *first* builder had it:
+
+| ticks | p50 | p99 | p99.99 | worst |
+| --- | --- | --- | --- | --- |
+| from acknowledgement to the first builder | 0.90 | 1.80 | 2.97 | 4.56 |
+| from the first builder to the last | 2.20 | 3.08 | 3.76 | 4.13 |
+
+Nearly every late item had taken over 2.3 ticks to reach its own builder, so it had missed a tick at its relay. The relays' machines were 70 to 92% busy, and the slowest of them took 400 ms over single answers.
+After that the item spread at the usual speed. **So the design has about one tick of slack, and a stalled machine uses it up.**
+
+We tried to buy more, in the simulator on 128 machines of 6 cores, which gives about the same waits (p50 2.37, p99 3.70):
+
+| | p99 | pairs over 4.5 ticks | a builder's cores |
+| --- | --- | --- | --- |
+| as it is | 3.70 | 0.015% | 1.40 |
+| ask first the builder that has most of what is lacking | 3.69 | 0.015% | 1.40 |
+| also announce what is live but not yet folded, at 3.5 ticks, and patch it from up to 4 covers | 3.70 | 0.019% | 1.46 |
+| the same at 3 ticks | 3.70 | 0.019% | 1.48 |
+
+None helped, and none was kept. Each builder already makes 35 patches a tick, which is a third of its CPU. Not tried: taking a bundle's parts back when the tick comes first, and more machines.
+
+With a third killed there were 3 late pairs, and one submission that failed after 1 ms at a healthy relay. We could reproduce that by closing an idle connection just as the client wrote to it:
+Go repeats such a request only if it was small enough to be written first. The client now does so itself.
+
+## Full size under attack: slow builders fell behind
+
+`sharded-hostile.toml` had just passed in the simulator, with a worst wait of 5.08 ticks. On the real machines **promise 3 broke widely**: 820,690 pairs late, and 240,953 never covered before the chain included them.
+The relays were well. The builders on the slowest machines were not: a builder has one loop, it was busy 46% of the time on average, and on those machines it skipped ticks and its peers went silent.
+The simulator charges a step from a table measured on honest traffic, so it could not see this.
+
+A profile of the simulator's own process did. Three things walked every row or every source, and an attack multiplies both:
+
+| | was | is |
+| --- | --- | --- |
+| a patch | looked at each of up to 3,900 rows, 35 times a tick | looks at the rows that were asked for |
+| an announcement | looked up each row in a map, for each of 39 builders | compares pointers |
+| a delivery from a builder | woke all 140 sources | wakes those that lack one of its rows |
+
+In the first 16 s of that scenario the builders' steps fell from 0.88 of the relays' time to 0.56 (one profile each), and the gain should grow with the rows.
+**That is a likely cause and a partial cure; it has not been back on real machines.** Hostile relays also dialled each builder 125 times a second, and each such dial costs a handshake before it is turned away.
+And some honest relays passed the bound on set encoding to builders, which we have not traced.
+
+**Wrong guess:** that the busiest relay or the block would be the next bottleneck. It is the builder's loop.
