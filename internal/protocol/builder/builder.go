@@ -32,6 +32,7 @@ type Builder struct {
 	copies  map[item.ID][]*holding // the later segments that brought it, some of which may have been dropped
 	held    map[*set.Segment]*holding
 	waiting []*holding // with items that have not been sealed
+	arrived uint64     // segments so far
 
 	sealer
 	proposing bool
@@ -40,6 +41,7 @@ type Builder struct {
 // holding is a live segment.
 type holding struct {
 	segment  *set.Segment
+	arrival  uint64
 	ids      []item.ID
 	unsealed set.Bitmap // by position; never an item that an earlier segment brought
 	waiting  bool       // it is in Builder.waiting
@@ -139,7 +141,8 @@ func (b role) Tick() {
 
 func (b role) Proven(segments []*set.Segment) {
 	for _, s := range segments {
-		h := &holding{segment: s, ids: s.IDs()}
+		b.arrived++
+		h := &holding{segment: s, arrival: b.arrived, ids: s.IDs()}
 		for i, id := range h.ids {
 			if _, repeated := b.index[id]; repeated {
 				b.copies[id] = append(b.copies[id], h)

@@ -3,7 +3,7 @@ package builder
 import (
 	"cmp"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,12 +37,12 @@ func (b *Builder) propose(e core.Propose) {
 	b.proposing = true
 	gathering := b.gather()
 	limits := chain.LimitsOf(b.cfg.Genesis)
-	waiting := b.mesh.Page(set.Name{}, math.MaxInt)
+	held := slices.Collect(maps.Values(b.held))
 	ripe := b.cfg.Genesis.Tick().At(b.mesh.Time()) - ripeTicks
 	drafting := time.Duration(min(b.mesh.Pending(), limits.Items)) * chain.DraftTime
 	at := b.mesh.Time().Add(b.mesh.FoldTime(len(gathering.Inputs)) + drafting) // when the block should go out
 	b.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
-		waiting = share(slices.DeleteFunc(waiting, func(s *set.Segment) bool {
+		waiting := share(slices.DeleteFunc(byArrival(held), func(s *set.Segment) bool {
 			return s.Name().Tick > ripe || !gathering.Reaches(s.Name()) || !chain.Fits(s, at)
 		}), limits)
 		result := proposed{Proposed: core.Proposed{Request: e.Request, Aggregate: proof.Aggregate{Cutoff: at}}}
@@ -54,7 +54,17 @@ func (b *Builder) propose(e core.Propose) {
 	}})
 }
 
-// share returns as many of some segments, given oldest first, as fit in a block. A full one is
+// byArrival puts first the segments that came first. An origin chooses its rows, so by their order it could put off for ever what it had already sent.
+func byArrival(held []*holding) []*set.Segment {
+	slices.SortFunc(held, func(a, b *holding) int { return cmp.Compare(a.arrival, b.arrival) })
+	segments := make([]*set.Segment, len(held))
+	for i, h := range held {
+		segments[i] = h.segment
+	}
+	return segments
+}
+
+// share returns as many of some segments, given in the order of their claims, as fit in a block. A full one is
 // shared max-min among the origins, so one that has little waiting is never kept out by those that have much.
 func share(segments []*set.Segment, limits chain.Limits) []*set.Segment {
 	// An origin's place in the queue is the part of the block that it would then have.

@@ -1,11 +1,13 @@
 package builder
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/set"
 	"pgregory.net/rapid"
 )
@@ -40,4 +42,18 @@ func TestAFullBlockKeepsOutNobodyWhoIsWithinAnEqualShare(t *testing.T) {
 			t.Fatalf("%v was kept out", modest[i].Name())
 		}
 	})
+}
+
+func TestAnOriginCannotPutOffWhatItHasAlreadySent(t *testing.T) {
+	network := fixture.NewNetwork(1, "free")
+	b, body := New(core.Config{Genesis: network.Genesis, Self: 1}), network.Body(0)
+	segment := func(age set.Tick) *set.Segment {
+		return fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick - age}, 0, body))
+	}
+	first := segment(0)
+	role{b}.Proven([]*set.Segment{first, segment(30), segment(20), segment(10)})
+	block := share(byArrival(slices.Collect(maps.Values(b.held))), chain.Limits{Items: 2, Segments: 2})
+	if !slices.Contains(block, first) {
+		t.Error("later segments in older rows kept the first one out of the block")
+	}
 }
