@@ -30,6 +30,7 @@ No order got under 4. The rest of the tail is items that take one hop too many, 
 
 **Choice.** 2.75 ticks. Asking sooner buys 0.02 ticks, and makes healthy builders patch what the mesh was about to bring.
 
-**This has no slack.** 3.96 against 4 is one seed of a shortened scenario. The next things to try are a second builder for each relay, and smaller shards.
+**The whole scenario still fails, at 4.16.** We had tuned on its first 8 s, and the p99 goes on rising for 25. Its worst pair, 5.5, and its bytes are within bounds.
+Why it rises we don't yet know; the sets are growing in that time.
 
 **Wrong guess:** that far peers should be served first, since their proofs have further to go. They miss the half tick either way; near ones can be saved.
