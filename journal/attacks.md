@@ -100,13 +100,39 @@ Four attacks are new: `planted-rivals`, `flapping` and `private-cells` in `stall
 
 The second of these took about ten tries of size, seed and round trip. The others came to between 4.3 and 5.8 ticks.
 
+### Places by need
+
+In `no-place-at-a-builder`, 234 pairs were **never covered.** Eight relays of 336 leave out one origin, its builder dies, and the two others have 4 spare places for that shard's
+14 homeless relays. Places went by rank. The origin can't know its need, since censors can show its cells to it alone; a builder can, if it is told what to expect.
+Now a relay's hello names its live segments, and a builder that lacks one makes room. All figures are simulated.
+
+| what we first meant to do | why not (by argument; none was built) | what we did |
+| --- | --- | --- |
+| Say it in the first beat | A full builder would hold a 129th link meanwhile. | 32 bytes in the hello |
+| Name only the newest segment | Censors could pass on every other one. | a bit for each row |
+| Believe need at any builder: "a tenth will fit" | A liar can dial them all, and 16 would fill a shard's places everywhere. | only at the relay's first live builder, once in 4 ticks |
+| Never evict a link that came in need | Old and false needs would pile up until there was no room for a true one. | the oldest need goes first |
+| Answer "I have your column" | A busy relay must ask again in the next tick anyway. | eight refusals are a receipt |
+
+How old must a missing segment be? We tried six seeds with 25 more of the shard's 42 relays claiming need at every builder; and, for the cost, 1,000 honest relays
+in 4 shards, with 3 of 10 builders dead.
+
+| overdue after | seeds that fail | worst wait, in ticks | honest: evictions for need | p99 |
+| --- | --- | --- | --- | --- |
+| places by rank | 1, never covered | | | 2.54 |
+| 2 ticks | 2, one pair late in each | 6.45 | 0 | 2.54 |
+| 1.5 | 1, one pair late | 6.15 | 3 | 2.54 |
+| **1** | 0 | 5.53 | 53 | 2.54 |
+
+Two was our guess, and left too little for the handshake and the patch. Two of those seeds are now `liars-take-the-places` and `liars-evict-a-surrounded-relay`; every raider now shows a full column.
+
+**What it costs.** A busy relay with no builder makes a handshake every tick. Liars can now evict a first choice, one each, which must then come back in need: one seed's worst wait went from 4.2 to 5.5 ticks.
+**Not covered:** a home that is hostile, or that other builders reach and the relay can't; and many times more relays in need than their home has places, which would evict each other too soon.
+
 ### Still open
 
-Both fail, and are in [experiments/hostile/open](../experiments/hostile/open).
+It fails, and is in [experiments/hostile/open](../experiments/hostile/open).
 
-- `no-place-at-a-builder`: **items are never covered.** Eight relays of 336 leave out one origin, its builder dies, and the two others have 4 spare places for that shard's 14 homeless relays. Places go by rank,
-  not by need. The origin can't know its need, since censors can show its cells to it alone. A builder could: it might share its spare places over time, and first
-  evict a feed whose column others prove too. That would be late, but not never.
 - `peers-confirm-a-wrong-clock`: a relay starts 2 s wrong, and all 8 peers tell the same wrong time. It is not ready for 17 s, until its clock is put right.
   Letting a *disputed* clock be learnt cured this, and we took that back: a test showed that liars could then move a right clock.
 

@@ -91,7 +91,7 @@ func (n *node) apply(effect core.Effect) {
 			link.Send(e.Message)
 		}
 	case core.Dial:
-		n.host.Dial(e.Peer)
+		n.host.DialShowing(e.Peer, e.Column)
 	case core.Hangup:
 		n.hangup(e)
 	case core.Reseated:
@@ -127,7 +127,7 @@ func (n *node) hear(news p2p.Event) {
 	case news.Kind == p2p.Up:
 		n.links[peer] = news.Link
 		n.log.Debug("linked", "peer", n.opts.Genesis.Describe(peer))
-		n.step(core.Connected{Peer: peer})
+		n.step(core.Connected{Peer: peer, Column: news.Link.Column()})
 	case news.Link != n.links[peer]:
 		// Either the link was hung up, or a dial failed after the peer's succeeded.
 	case news.Kind == p2p.Received:

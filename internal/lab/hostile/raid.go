@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -23,6 +24,9 @@ const (
 	// offerBurst is how far a raider runs ahead of one offer a tick: a little less than a peer allows.
 	offerBurst = 3 * wire.MaxUnheardOffers
 )
+
+// everyRow is the column that a raider shows. No builder has it all, so the raider always seems in need.
+var everyRow = wire.Column(bytes.Repeat([]byte{0xff}, len(wire.Column{})))
 
 // A raider dials nodes that never asked for it, and keeps those links from the
 // machine inside. It ends each after linkLife and dials again, for whatever a new link is allowed.
@@ -232,7 +236,7 @@ func (in *intrusion) advance() {
 	switch {
 	case in.due() && in.link(in.peer) == nil && !in.busy[in.peer]:
 		in.dialling = true
-		in.out = append(in.out, core.Dial{Peer: in.peer})
+		in.out = append(in.out, core.Dial{Peer: in.peer, Column: everyRow})
 	case in.intruder == nil:
 	case in.age() > linkLife:
 		in.hangUp()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
@@ -30,6 +31,7 @@ type socket struct {
 	dialled bool
 	// These are set by the end that dials, and never change.
 	from, to genesis.Member
+	column   wire.Column
 
 	answered   bool // TCP's part of the handshake is over
 	linkedAt   time.Duration
@@ -94,13 +96,14 @@ func (p *process) own(s *socket) {
 	s.process, s.place, p.sockets = p, len(p.sockets), append(p.sockets, s)
 }
 
-func (p *process) dial(peer genesis.Node) {
+func (p *process) dial(e core.Dial) {
+	peer := e.Peer
 	if p.conns[peer] != nil || p.dials[peer] != nil {
 		return
 	}
 	near, far := newSocket(p.host, p.now), newSocket(p.hosts[peer], p.now)
 	near.dialled, near.other, far.other, p.dials[peer] = true, far, near, near
-	far.from, far.to = p.member, p.memberAt(peer)
+	far.from, far.to, far.column = p.member, p.memberAt(peer), e.Column
 	p.own(near)
 
 	p.timer(connectAgain, func() {
@@ -178,7 +181,7 @@ func (p *process) adopt(s *socket) {
 	p.conns[peer], s.linkedAt = s, p.now
 	p.do(func() {
 		p.links[peer] = s
-		p.step(core.Connected{Peer: peer})
+		p.step(core.Connected{Peer: peer, Column: s.column})
 	})
 }
 

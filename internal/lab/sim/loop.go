@@ -129,7 +129,7 @@ func (p *process) perform(effect core.Effect) {
 			}
 		})
 	case core.Dial:
-		p.dial(e.Peer)
+		p.dial(e)
 	case core.Hangup:
 		p.hangUp(e.Peer)
 	case core.Reseated:

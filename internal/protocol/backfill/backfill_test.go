@@ -51,7 +51,7 @@ func (b *builder) wake() {
 
 func (b *builder) link(index int) *peers.Peer {
 	b.table.Disconnected(core.Disconnected{Peer: relays + index})
-	return b.table.Connected(relays + index)
+	return b.table.Connected(relays+index, false)
 }
 
 func (b *builder) ask() { b.Ask(b.now, fixture.Now.Add(b.now), slices.Clone(b.table.Linked())) }

@@ -69,7 +69,10 @@ type (
 // there is a Disconnected or a Hangup. Events of a link that was hung up stop at once.
 type (
 	// Dial is an effect: try once to connect. Connected or DialFailed follows.
-	Dial struct{ Peer genesis.Node }
+	Dial struct {
+		Peer   genesis.Node
+		Column wire.Column // for the hello
+	}
 	// Hangup is an effect. No Disconnected follows.
 	Hangup struct {
 		Peer   genesis.Node
@@ -83,7 +86,10 @@ type (
 	}
 
 	// Connected is an event, whichever end dialled.
-	Connected struct{ Peer genesis.Node }
+	Connected struct {
+		Peer   genesis.Node
+		Column wire.Column // from the peer's hello; empty unless it dialled
+	}
 	// DialFailed is an event.
 	DialFailed struct{ Peer genesis.Node }
 	// Disconnected is an event.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -23,12 +22,12 @@ const (
 	builderWait = 4
 )
 
-func (m *Mesh) connected(node genesis.Node) {
-	p := m.peers.Connected(node)
+func (m *Mesh) connected(e core.Connected) {
+	p := m.peers.Connected(e.Peer, m.lacks(e.Peer, e.Column))
 	if p == nil {
 		return
 	}
-	m.fetcher.Add(node, p)
+	m.fetcher.Add(p.Node, p)
 	m.replan()
 	if p.Link != nil && !p.Subscribed { // or else that has sent it a beat
 		m.beat(p)

@@ -90,7 +90,7 @@ func New(cfg core.Config, role Role) *Mesh {
 		shape = overlay.NewLayout(g)
 	}
 	m := &Mesh{cfg: cfg, role: role, cadence: g.Tick(), phase: shape.Phase(cfg.Self), pool: pool.New(g), shards: newShards(cfg)}
-	m.peers = peers.NewTable(g, shape, cfg.Self, m.Emit, m.unlinked)
+	m.peers = peers.NewTable(g, shape, cfg.Self, m.emitForPeers, m.unlinked)
 	m.fetcher = fetch.New(g, m.pool, len(m.carried), owner{m})
 	m.folder = fold.New(cfg, m.pool)
 	m.publisher = publish.New(g, m.pool, cfg.Random, m.fetcher.Offered)
@@ -151,7 +151,7 @@ func (m *Mesh) Handle(event core.Event) {
 		}
 		m.sleep()
 	case core.Connected:
-		m.connected(e.Peer)
+		m.connected(e)
 	case core.DialFailed:
 		m.peers.DialFailed(e.Peer)
 		m.peers.Plan()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
 	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -48,6 +49,7 @@ func (m *Mesh) Fold(own *proof.Own) {
 	if own != nil {
 		segment = own.Segment
 		owner{m}.Carry(segment)
+		m.peers.HasSegment()
 		m.pool.Row(segment.Name().Row()).Prove(segment)
 		m.role.Proven([]*set.Segment{segment})
 	}
@@ -93,6 +95,9 @@ func (m *Mesh) Adopt(a proof.Aggregate) {
 			r.Prove(s)
 			proven = append(proven, s)
 		}
+	}
+	if m.isRelay() && m.column() != (wire.Column{}) {
+		m.peers.HasSegment()
 	}
 	if len(proven) > 0 {
 		m.proven(&fold.Whole{Aggregate: a, From: m.cfg.Self}, proven)

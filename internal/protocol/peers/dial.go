@@ -29,21 +29,33 @@ const (
 
 // dialling is our attempts to reach one peer.
 type dialling struct {
-	wanted    bool // some lane came to it, in the last Plan
-	active    bool
-	failed    bool // the last dial or link came to nothing
-	at        time.Duration
-	refusals  int // links in a row that ended before a beat
-	refusedAt time.Duration
-	restUntil time.Duration // it lagged, and lost its place
+	wanted      bool // some lane came to it, in the last Plan
+	active      bool
+	failed      bool // the last dial or link came to nothing
+	unreachable bool // the last dial made no link at all
+	asking      bool // it was made by ask
+	at          time.Duration
+	refusals    int // links in a row that ended before a beat
+	refusedAt   time.Duration
+	restUntil   time.Duration // it lagged, and lost its place
 }
 
-func (d *dialling) refused(now time.Duration) { d.refusals, d.refusedAt = d.refusals+1, now }
+func (t *Table) dial(p *Peer) {
+	p.dial.active, p.dial.asking, p.dial.at = true, false, t.now
+	t.emit(core.Dial{Peer: p.Node})
+}
+
+func (p *Peer) awaited() bool {
+	return p.dial.active && p.table.now-p.dial.at < p.table.cadence.Of(dialPatience)
+}
 
 // DialFailed notes that a peer could not be reached.
 func (t *Table) DialFailed(node genesis.Node) {
 	if p := t.known[node]; p != nil {
-		p.dial.active, p.dial.failed = false, true
+		p.dial.active, p.dial.failed, p.dial.unreachable = false, true, true
+		if !p.IsRelay() {
+			p.dial.refusals = 0 // when it is back, it will have room
+		}
 	}
 }
 
@@ -60,7 +72,13 @@ func (t *Table) Plan() {
 	}
 	t.wanted = t.wanted[:0]
 	for _, lane := range t.lanes {
-		t.walk(lane, heard >= calmLinks, eclipsed)
+		asking := t.asks > 0 && lane.Length > 0 && !t.g.IsRelay(lane.Candidate(0))
+		if asking {
+			lane.Want = max(1, lane.Want) // even where the layout has no builder to spare
+		}
+		if t.walk(lane, heard >= calmLinks, eclipsed); asking {
+			t.ask(lane)
+		}
 	}
 	for _, p := range t.linked {
 		if !p.dial.wanted && p.Beat != nil && !p.Beat.Wanted {
@@ -91,10 +109,9 @@ func (t *Table) walk(lane overlay.Lane, calm, eclipsed bool) {
 		}
 		rested := refusals == 0 || t.now-refusedAt >= t.cadence.Length()/8<<min(refusals, maxDoublings+2)
 		if rested && dials < lane.Want+spareDials && p.due(step <= lane.Want || !patient) {
-			d.active, d.at = true, t.now
-			t.emit(core.Dial{Peer: p.Node})
+			t.dial(p)
 		}
-		awaited := d.active && t.now-d.at < t.cadence.Of(dialPatience)
+		awaited := p.awaited()
 		if awaited {
 			dials++
 		}

@@ -47,6 +47,7 @@ type Peer struct {
 
 	shortLinks           int // in a row, on which it was heard
 	bannedUntil          time.Duration
+	nextNeed             time.Duration // when its need may be believed again
 	beats, offers, pulls Bucket
 	setBytes             int // sent in this tick
 }
@@ -68,6 +69,7 @@ type Link struct {
 	lagging   bool // by its latest beat, it does not hear us, or a round trip takes over silentAfter
 	behind    bool // when it was last judged
 	poorUntil time.Duration
+	needy     bool // it came in need, and this builder is still its home
 }
 
 // Health says how a linked peer is doing.

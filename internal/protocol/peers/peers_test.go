@@ -45,7 +45,7 @@ func newNode() *node {
 // connect replaces any link with a peer, which then sends a beat.
 func (n *node) connect(peer genesis.Node) {
 	n.Disconnected(core.Disconnected{Peer: peer})
-	if p := n.Connected(peer); p != nil {
+	if p := n.Connected(peer, false); p != nil {
 		n.beat(p, &wire.Beat{Wanted: true})
 	}
 }

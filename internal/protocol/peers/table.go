@@ -1,9 +1,10 @@
 // Package peers keeps a node's links: whom to dial, who gets a place, who is taken as an input.
 //
-// Invariant: what a peer may do depends on who it is, and never on what it says or
-// how often it connects. Its limits belong to its place in the roster, and outlive
-// its links. A place at a full node goes by the layout's rank, so no live link
-// that the layout chose is ever closed to make room for one that it didn't.
+// Invariant: a peer's limits belong to its place in the roster, and outlive its links,
+// whatever it says and however often it connects. A place at a full node goes to the
+// newest need, and then by the layout's rank. Only a relay whose segments are not arriving
+// is in need, only at its home (the first of its builders that is alive), and only once
+// in needEvery. So every relay can get to a builder, and a liar takes one place in all.
 //
 // A peer is hung up on for an offence, for silence, or when neither end needs the
 // link; never for being slow, since when everybody is slow it is the load.
@@ -41,6 +42,7 @@ type Table struct {
 	known  map[genesis.Node]*Peer // at most the roster
 	linked []*Peer                // by rising node
 	wanted []*Peer                // as of the last Plan
+	asks   int                    // how many more refusals a relay with no builder will take before it rests
 }
 
 // NewTable returns the table of a node that has no links yet. It calls unlinked whenever one ends.
@@ -80,14 +82,18 @@ func (t *Table) peer(node genesis.Node) *Peer {
 }
 
 // Connected decides on a new link, and returns its peer if it is kept.
-func (t *Table) Connected(node genesis.Node) *Peer {
+// Lacking says that this builder is overdue for a segment that the peer claims to have made.
+func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 	p := t.peer(node)
 	if p == nil || t.now < p.bannedUntil {
 		t.emit(core.Hangup{Peer: node, Reason: "it may not link to this node"})
 		t.DialFailed(node)
 		return nil
 	}
-	p.Link, p.dial.active = &Link{Since: t.now, heardAt: t.now}, false
+	p.Link, p.dial.active, p.dial.unreachable = &Link{Since: t.now, heardAt: t.now}, false, false
+	if lacking {
+		t.believeNeed(p)
+	}
 	i, _ := slices.BinarySearchFunc(t.linked, node, func(p *Peer, node genesis.Node) int { return p.Node - node })
 	t.linked = slices.Concat(t.linked[:i], []*Peer{p}, t.linked[i:])
 	if rivals, room := t.class(p); len(rivals) > room {
@@ -120,7 +126,8 @@ func (t *Table) class(p *Peer) (rivals []*Peer, room int) {
 
 // byClaim puts last the link that should go first.
 func byClaim(a, b *Peer) int {
-	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), falseFirst(b.Chosen(), a.Chosen()), a.Rank.Compare(b.Rank))
+	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), byNeed(a, b),
+		falseFirst(b.Chosen(), a.Chosen()), a.Rank.Compare(b.Rank))
 }
 
 func falseFirst(a, b bool) int {
@@ -143,7 +150,7 @@ func (t *Table) Disconnected(e core.Disconnected) {
 		p.bannedUntil = t.now + banFor
 	}
 	if p.Beat == nil {
-		p.dial.refused(t.now)
+		t.refused(p)
 	}
 	t.unlink(p)
 }
@@ -151,7 +158,7 @@ func (t *Table) Disconnected(e core.Disconnected) {
 // HangUp ends a link.
 func (t *Table) HangUp(p *Peer, reason string) {
 	if p.Beat == nil {
-		p.dial.refused(t.now)
+		t.refused(p)
 	}
 	t.emit(core.Hangup{Peer: p.Node, Reason: reason})
 	t.unlink(p)
@@ -185,6 +192,7 @@ func (t *Table) Tick() {
 		p.setBytes = 0
 	}
 	for _, p := range t.linked {
+		p.needy = p.needy && t.isHome(p)
 		if quiet := t.now - p.heardAt; quiet > t.cadence.Of(deadAfter) || quiet > t.cadence.Of(silentAfter) && p.lagging {
 			t.HangUp(p, "silent")
 		}

@@ -62,7 +62,7 @@ func newLink(to genesis.Node, fatalf func(string, ...any)) *link {
 		return func(set.RowID) set.Bitmap { return nil }
 	})
 	l.table = peers.NewTable(g, overlay.NewLayout(g), self, func(e core.Effect) { l.sent(e.(core.Send).Message) }, l.Unlinked)
-	l.peer = l.table.Connected(to)
+	l.peer = l.table.Connected(to, false)
 	return l
 }
 
@@ -142,7 +142,7 @@ func (l *link) pull(stubs bool) {
 
 func (l *link) connectAgain() {
 	l.table.Disconnected(core.Disconnected{Peer: l.peer.Node})
-	l.table.Connected(l.peer.Node)
+	l.table.Connected(l.peer.Node, false)
 	l.view, l.offers, l.unproved, l.proven = nil, 0, false, false
 }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/version"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -40,6 +41,7 @@ type conn struct {
 	dialled bool      // by this end
 	service string
 	version uint16
+	column  wire.Column // that it showed
 	socket  *socket
 	stream  net.Conn
 }
@@ -93,10 +95,10 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 	return s, nil
 }
 
-func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node, service string) (*conn, error) {
+func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node, service string, column wire.Column) (*conn, error) {
 	c := &conn{dialled: true, service: service, socket: newSocket(raw, &s.traffic.Links)}
 	return c.shake(ctx, tls.Client(c.socket, s.tls), func(exported []byte) error {
-		if err := writeHello(c.stream, s.sign(genesis.ContextDial, exported, s.members.Load().seats[to].MemberKey, service)); err != nil {
+		if err := writeHello(c.stream, s.sign(genesis.ContextDial, exported, s.members.Load().seats[to].MemberKey, service, column)); err != nil {
 			return err
 		}
 		answer, err := readHello(c.stream)
@@ -133,7 +135,7 @@ func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func() err
 		if err != nil {
 			return errors.Join(err, writeHello(c.stream, hello{preamble: s.preamble, note: err.Error()}))
 		}
-		return writeHello(c.stream, s.sign(genesis.ContextAnswer, exported, c.key, ""))
+		return writeHello(c.stream, s.sign(genesis.ContextAnswer, exported, c.key, "", wire.Column{}))
 	})
 }
 
@@ -164,9 +166,9 @@ func export(secured *tls.Conn) ([]byte, error) {
 	return state.ExportKeyingMaterial(exporterLabel, nil, exportedBytes)
 }
 
-func (s *handshaker) sign(context genesis.Context, exported []byte, to item.Hash, note string) hello {
+func (s *handshaker) sign(context genesis.Context, exported []byte, to item.Hash, note string, column wire.Column) hello {
 	h := hello{preamble: s.preamble, note: note}
-	own := &credentials{To: to, Run: s.twins.own, Key: *s.signer.Public()}
+	own := &credentials{To: to, Run: s.twins.own, Column: column, Key: *s.signer.Public()}
 	copy(own.Signature[:], s.signer.Sign(context, h.signed(exported, own)))
 	h.credentials, _ = binary.Append(nil, binary.BigEndian, own) // it has a fixed size
 	return h
@@ -203,6 +205,6 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 	if members.seats[peer].MemberKey == theirs.Key.Hash() { // a successor is no twin
 		s.twins.note(peer, theirs.Run, c.began)
 	}
-	c.peer, c.key, c.version = peer, theirs.Key.Hash(), agreed
+	c.peer, c.key, c.version, c.column = peer, theirs.Key.Hash(), agreed, theirs.Column
 	return nil
 }

@@ -94,7 +94,7 @@ func TestAClassicalKeyExchangeIsRefused(t *testing.T) {
 			}
 		}
 	}()
-	if _, err := w.start(2).connect(t.Context(), 1, "link"); err == nil {
+	if _, err := w.start(2).connect(t.Context(), 1, "link", wire.Column{}); err == nil {
 		t.Error("a node linked by it")
 	}
 }
@@ -127,7 +127,7 @@ func TestEveryByteOfAHelloIsSigned(t *testing.T) {
 	a, b, exported := w.start(0).handshaker, w.start(1).handshaker, make([]byte, exportedBytes)
 	for context, c := range map[genesis.Context]*conn{genesis.ContextDial: {}, genesis.ContextAnswer: {dialled: true}} {
 		var good bytes.Buffer
-		if err := writeHello(&good, a.sign(context, exported, w.genesis.Member(1).MemberKey, "link")); err != nil {
+		if err := writeHello(&good, a.sign(context, exported, w.genesis.Member(1).MemberKey, "link", wire.Column{})); err != nil {
 			t.Fatal(err)
 		}
 		for i := -1; i < good.Len(); i += 1 + max(0, i)/100 {
@@ -156,4 +156,15 @@ func FuzzHello(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestADiallersColumnComesWithItsLink(t *testing.T) {
+	w := newNetwork(t)
+	relay, builder := w.start(0), w.start(2)
+	var column wire.Column
+	column.Add(1234567)
+	relay.DialShowing(2, column)
+	if got := w.expect(builder, Up).Link.Column(); got != column || !got.Has(1234567) || got.Has(1234568) {
+		t.Errorf("the column came as %x, want %x", got, column)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -45,6 +46,7 @@ type credentials struct {
 	// on to a third node, where it would replace the dialler's link with that one.
 	To        item.Hash
 	Run       run
+	Column    wire.Column
 	Key       genesis.PublicKey
 	Signature [genesis.SignatureSize]byte
 }
@@ -58,7 +60,7 @@ func (h hello) encode() []byte {
 // signed returns what a hello's signature is of: the TLS session's exported
 // value, which no other session has, and the hello as far as the signature.
 func (h hello) signed(exported []byte, c *credentials) []byte {
-	h.credentials = slices.Concat(c.To[:], c.Run[:], c.Key[:])
+	h.credentials = slices.Concat(c.To[:], c.Run[:], c.Column[:], c.Key[:])
 	return slices.Concat(exported, h.encode())
 }
 

@@ -153,7 +153,10 @@ func (h *Host) Close() error {
 
 // Dial makes one attempt to link with a peer, unless there is a link or an
 // attempt already. It ends in [Up] or [DialFailed].
-func (h *Host) Dial(peer genesis.Node) {
+func (h *Host) Dial(peer genesis.Node) { h.DialShowing(peer, wire.Column{}) }
+
+// DialShowing is Dial, with a relay's column in the hello.
+func (h *Host) DialShowing(peer genesis.Node, column wire.Column) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if link := h.links[peer]; h.dials[peer] || link != nil && link.ctx.Err() == nil {
@@ -161,7 +164,7 @@ func (h *Host) Dial(peer genesis.Node) {
 	}
 	h.dials[peer] = true
 	h.tasks.Go(func() {
-		c, err := h.connect(h.ctx, peer, linkService)
+		c, err := h.connect(h.ctx, peer, linkService, column)
 		h.mu.Lock()
 		delete(h.dials, peer)
 		if err == nil && !h.adopt(c) {
@@ -174,7 +177,7 @@ func (h *Host) Dial(peer genesis.Node) {
 	})
 }
 
-func (h *Host) connect(ctx context.Context, peer genesis.Node, service string) (*conn, error) {
+func (h *Host) connect(ctx context.Context, peer genesis.Node, service string, column wire.Column) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	member := &h.handshaker.members.Load().seats[peer]
@@ -185,7 +188,7 @@ func (h *Host) connect(ctx context.Context, peer genesis.Node, service string) (
 	if err != nil {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
-	c, err := h.handshaker.outbound(ctx, raw, peer, service)
+	c, err := h.handshaker.outbound(ctx, raw, peer, service, column)
 	// A builder that is starting refuses its services for a moment. What lasts shows on the link too.
 	if refusal, refused := errors.AsType[Refusal](err); refused && service == linkService {
 		h.logRefusal(peer, refusal)

@@ -185,3 +185,6 @@ func (l *Link) writeRun(run []queued, size int) error {
 	l.queue.done(size)
 	return err
 }
+
+// Column returns what the peer showed in its hello.
+func (l *Link) Column() wire.Column { return l.conn.column }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
@@ -28,7 +29,7 @@ func (h *Host) Handle(service string, handler func(peer genesis.Node, c net.Conn
 
 // Open makes a new connection to another builder's service.
 func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
-	c, err := h.connect(ctx, peer, service)
+	c, err := h.connect(ctx, peer, service, wire.Column{})
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 )
 
 // seekEvery spaces out a node's calls to itself, each of which costs two handshakes' CPU.
@@ -66,7 +67,7 @@ func (h *Host) SeekTwin() {
 	}
 	t.sought = time.Now()
 	h.tasks.Go(func() {
-		if c, err := h.connect(h.ctx, t.self, linkService); err == nil {
+		if c, err := h.connect(h.ctx, t.self, linkService, wire.Column{}); err == nil {
 			c.close() // the other end has turned it away already
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 )
 
 func TestARestartIsNoTwinButARunThatComesBackIs(t *testing.T) {
@@ -16,7 +17,7 @@ func TestARestartIsNoTwinButARunThatComesBackIs(t *testing.T) {
 		builders = append(builders, w.start(2, func(c *Config) { c.Listener = listen(t) }))
 	}
 	for i, from := range []int{0, 0, 1, 2, 2, 1} {
-		c, err := builders[from].connect(t.Context(), 0, linkService)
+		c, err := builders[from].connect(t.Context(), 0, linkService, wire.Column{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -35,7 +36,7 @@ func TestARestartIsNoTwinButARunThatComesBackIs(t *testing.T) {
 func TestANodeThatCallsItsOwnAddressFindsItsTwin(t *testing.T) {
 	w := newNetwork(t)
 	listed := w.start(2)
-	if c, err := listed.connect(t.Context(), 2, linkService); err == nil {
+	if c, err := listed.connect(t.Context(), 2, linkService, wire.Column{}); err == nil {
 		c.close()
 	}
 	if listed.Twins(time.Time{}) != nil {

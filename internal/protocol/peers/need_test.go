@@ -1,0 +1,103 @@
+package peers_test
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// crowded has 42 relays in a shard, and 16 places for them at each of three builders.
+func crowded() (*genesis.Genesis, *overlay.Layout) {
+	g := &genesis.Genesis{Seed: 1, Shards: 8, Relays: make([]genesis.Member, 336), Builders: make([]genesis.Member, 3)}
+	return g, overlay.NewLayout(g)
+}
+
+// One builder is dead, and a shard's relays dial another, in need or not, as often as they like.
+func TestNeedWinsAPlaceOnlyAtHomeAndOnlyNowAndThen(t *testing.T) {
+	const builder, other, needEvery = 336, 337, 4 * set.DefaultTick
+	g, layout := crowded()
+	rapid.Check(t, func(t *rapid.T) {
+		n := &node{g: g, Table: peers.NewTable(g, layout, builder, func(core.Effect) {}, func(*peers.Peer) {})}
+		n.connect(other)
+		for origin := range g.ShardSize(0) {
+			n.connect(g.RelayAt(genesis.Seat{Origin: origin}))
+		}
+		believed := map[genesis.Node]time.Duration{}
+		for range 100 {
+			n.pass(time.Duration(rapid.Int64Range(1, int64(set.DefaultTick/4)).Draw(t, "time")))
+			relay := g.RelayAt(genesis.Seat{Origin: rapid.IntRange(0, g.ShardSize(0)-1).Draw(t, "origin")})
+			if n.Find(relay) != nil {
+				continue
+			}
+			here, _ := layout.Rank(builder, relay)
+			there, _ := layout.Rank(other, relay)
+			last, again := believed[relay]
+			lacking := rapid.Bool().Draw(t, "lacking")
+			entitled := lacking && here.Compare(there) < 0 && (!again || n.now-last >= needEvery)
+			before, p := n.Linked(), n.Connected(relay, lacking)
+			if entitled {
+				if believed[relay] = n.now; p == nil {
+					t.Fatalf("%d is in need at its home, and has no place", relay)
+				}
+			}
+			for _, q := range before {
+				if q.Link == nil && !entitled && q.Rank.Compare(here) < 0 {
+					t.Fatalf("%d took the place of %d, which has a better rank", relay, q.Node)
+				}
+			}
+			if feeds := len(n.Linked()) - 1; feeds > overlay.MaxFeeds(g) {
+				t.Fatalf("%d feeds", feeds)
+			}
+			if p != nil {
+				n.beat(p, &wire.Beat{Wanted: true})
+			}
+		}
+	})
+}
+
+func TestARelayWithNoBuilderAsksItsHomeEveryTickUntilItsSegmentsAreOld(t *testing.T) {
+	g, layout := crowded()
+	lane := layout.Lanes(self)[genesis.Rings]
+	dead, home := lane.Candidate(0), lane.Candidate(1)
+	var dials []genesis.Node
+	n := &node{g: g, Table: peers.NewTable(g, layout, self, func(e core.Effect) {
+		if dial, ok := e.(core.Dial); ok && !g.IsRelay(dial.Peer) {
+			dials = append(dials, dial.Peer)
+		}
+	}, func(*peers.Peer) {})}
+	asksIn := func(ticks int, busy bool) (asks int) {
+		for range ticks {
+			if dials = nil; busy {
+				n.HasSegment()
+			}
+			n.pass(set.DefaultTick)
+			for _, builder := range dials {
+				if builder == dead {
+					n.DialFailed(builder)
+					continue
+				}
+				if builder == home {
+					asks++
+				}
+				n.Connected(builder, false)
+				n.Disconnected(core.Disconnected{Peer: builder})
+			}
+		}
+		return asks
+	}
+	asksIn(100, false)
+	if asks := asksIn(40, true); asks != 40 {
+		t.Errorf("with a segment in each of 40 ticks, it asked %d times", asks)
+	}
+	if asks := asksIn(40, false); asks < 4 || asks > 10 {
+		t.Errorf("in 40 ticks after its last segment, it asked %d times", asks)
+	}
+}
