@@ -16,7 +16,7 @@ const (
 	// leeway is what 125% of a window leaves over the target.
 	leeway = (1.25 - target) * window
 	// ownMargins is the part of the leeway that gates keep for chance. The rest is the spare.
-	ownMargins = 0.9
+	ownMargins = 1
 	// leastSpare, in items, rides out chance at 32 relays that may refuse next to nothing.
 	leastSpare = 300
 	// grace is the ticks of an overload's first 5 s that are left when it is noticed.
@@ -28,10 +28,11 @@ const (
 	// mostDebt is remembered: what a window may be under the target.
 	mostDebt = (target - 0.9) * window
 	// floor is the least that is accepted meanwhile. Demand is only heard of from relays that accept something.
-	floor = 0.6
+	floor = 0.65
 
-	// Chance passes sure deviations once in 300,000 ticks, and likely ones once in 40.
-	sure, likely = 4.5, 2
+	// Chance passes sure deviations once in 300,000 ticks, and likely ones once in 40. An overload
+	// that is known goes on at fewer: it would take such a chance in just the tick when the refusals must end.
+	sure, still, likely = 4.5, 3, 2
 	// longRun, in items, is an excess that rated load adds up to about once in 1,000 tries, whatever the rating is.
 	longRun = 35
 
@@ -118,7 +119,11 @@ func (b *Budget) Tick() {
 	}
 	if b.calm <= maxLag {
 		unused := fresh * max(0, b.rating-demand) // in the ticks that nobody has heard of, if they are like the last
-		b.terms.Spare = max(0, max((leeway-ownMargins)*b.rating, leastSpare)+unused-b.spent()) / origins
+		spare := max((leeway-ownMargins)*b.rating, leastSpare) + unused - b.spent()
+		if b.quiet > fresh { // refusals may have to end now, even if a heal has shown a debt that nobody can repay in time
+			spare = max(spare, leastSpare/2)
+		}
+		b.terms.Spare = max(0, spare) / origins
 	}
 }
 
@@ -139,7 +144,7 @@ func (b *Budget) hearsay(origins float64) (sum float64) {
 }
 
 // exceeds reports whether the demand in the latest rows is an overload. Older rows can't say that it hasn't ended. But if
-// chance could explain the latest, it is enough that they are like a long run before them, and most of the leeway is spent.
+// chance could explain the latest, it is enough that they are like a long run before them, and a tick of the leeway is spent.
 func (b *Budget) exceeds(demand, rows float64) bool {
 	deviations := 2 * (math.Sqrt(rows*demand) - math.Sqrt(rows*repeats*b.rating)) // the root of a Poisson count is nearly normal
 	over := demand - (repeats+0.1)*b.rating
@@ -149,9 +154,9 @@ func (b *Budget) exceeds(demand, rows float64) bool {
 	if b.lull > fresh || b.excess <= 0 {
 		b.run = run{lull: b.lull}
 	}
-	lasting := b.excess > longRun && over > 0.6*b.excess/b.ticks && b.spent() > (leeway-1)*b.rating
+	lasting := b.excess > longRun && over > 0.6*b.excess/b.ticks && b.spent() > b.rating
 	conceded := demand > 2*repeats*b.rating // in three rows, that is over 125% of six
-	return conceded || demand > 1.12*b.rating && (deviations > sure || deviations > likely && lasting)
+	return conceded || demand > 1.12*b.rating && (deviations > sure || deviations > still && b.quiet == 0 || deviations > likely && lasting)
 }
 
 // level shares out, max-min, what the window's balance lets this tick have.

@@ -83,7 +83,9 @@ type survey struct {
 
 // note records a segment that was carried within its origin's allowance.
 func (l *Ledger) note(a *account, afforded bool, e entry) {
-	a.usual, a.asked = (a.usual+float64(e.used))/2, (a.asked+min(float64(max(e.used, e.asked)), l.ceiling))/2
+	// Far more than was just asked for is a restarted relay's log, which was charged when it was accepted.
+	used := min(e.used, 2*e.asked)
+	a.usual, a.asked = (a.usual+float64(used))/2, (a.asked+min(float64(max(e.used, e.asked)), l.ceiling))/2
 	if e.tick < l.now-window || e.tick > l.now+early || a.at(e.tick).used > 0 {
 		return
 	}
@@ -94,9 +96,9 @@ func (l *Ledger) note(a *account, afforded bool, e entry) {
 		spare = l.calmSpare()
 	}
 	if float64(e.used) > 2*(rate+l.calmSpare())+4*leastDepth {
-		e.asked = 0
+		used, e.asked = 0, 0
 	}
-	e.used = min(e.used, float32(rate+spare))
+	e.used = min(used, float32(rate+spare))
 	l.used.put(entry{tick: e.tick, used: l.used.at(e.tick).used + e.used})
 	a.trust += benefit * float64(e.used)
 	a.put(e)
@@ -132,7 +134,7 @@ func (l *Ledger) heard(a *account) set.Tick {
 // demand is what an origin was asked for, as far as it is believed, in the mean of n rows up to last.
 // In a calm network an honest gate is open, so what it carries says enough.
 func (l *Ledger) demand(a *account, last set.Tick, n int) float64 {
-	if l.terms.calm() || a.doubted > maxLag { // an honest origin can't take up its room any sooner
+	if l.terms.calm() || a.doubted > int(max(1, a.lag))+fresh { // an honest origin can't take up its room any sooner
 		return l.claim(a, last, n, 1)
 	}
 	return l.claim(a, last, n, mostAsked)

@@ -96,6 +96,9 @@ func (g *Gate) narrow(first bool) {
 	level := g.terms.Level
 	chance := math.Sqrt(level)
 	g.rate, g.depth = min(level, max(g.rate, target*g.ledger.share(), chance/2)), min(g.depth, leastDepth+likely*chance)
+	if g.returning > 0 { // the level was set for the others, but it must carry something to be heard of
+		g.rate = min(g.rate, max(g.heard, g.ledger.share()/2))
+	}
 	if first && level < g.heard+leastDepth {
 		_, turn := math.Modf(float64(g.origin+int(g.ledger.now%1024)) * math.Phi)
 		g.tokens = min(g.tokens, turn+chance/2)
