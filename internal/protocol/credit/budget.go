@@ -124,6 +124,8 @@ func (b *Budget) Tick() {
 			spare = max(spare, leastSpare/2)
 		}
 		b.terms.Spare = max(0, spare) / origins
+	} else if len(b.ledgers) > 1 && b.demand < b.rating/10 { // the relays may all be away, so it can't vouch for a calm
+		b.terms.Spare = 2 * b.ledgers[0].calmSpare()
 	}
 }
 

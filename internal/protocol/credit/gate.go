@@ -69,7 +69,7 @@ func (g *Gate) lease(renew bool) {
 	l, was := g.ledger, g.terms
 	g.terms = l.terms
 	spare, noise := l.spare(), math.Sqrt(max(0, g.heard-l.share()))
-	calm := g.terms.calm() && g.returning <= 0 || l.noisy()
+	calm := g.terms.Spare > l.calmSpare() && g.returning <= 0 || l.noisy()
 	if g.returning > 0 {
 		spare = min(spare, max(2*l.equalPart, leastSpare)/l.origins())
 	}
@@ -129,7 +129,10 @@ func (g *Gate) Away() {
 		return
 	}
 	resume := l.equalPart
-	if l.terms.overloaded() || l.skipped || l.live <= l.origins()/10 || l.total > 1.5*l.share()*l.live || l.usual == 0 {
+	doubtful := l.terms.overloaded() || l.live <= l.origins()/10 || l.total > 1.5*l.share()*l.live || l.usual == 0
+	if l.heeded && l.terms.calm() && !l.skipped { // a builder hears more than this relay's peers let it
+		g.returning = 0
+	} else if doubtful || l.skipped {
 		resume = l.own.usual * min(1, target*l.part/max(1, l.usual))
 		if g.tokens = min(g.tokens, leastDepth+l.share()); l.terms.overloaded() {
 			resume, g.tokens = 0, min(g.tokens, 1)
