@@ -125,6 +125,7 @@ in 4 shards, with 3 of 10 builders dead.
 | **1** | 0 | 5.53 | 53 | 2.54 |
 
 Two was our guess, and left too little for the handshake and the patch. Two of those seeds are now `liars-take-the-places` and `liars-evict-a-surrounded-relay`; every raider now shows a full column.
+Twelve fresh seeds, each with and without the liars, then all passed, with a worst wait of 5.68 ticks. With places by rank, 5 of those 24 fail.
 
 **What it costs.** A busy relay with no builder makes a handshake every tick. Liars can now evict a first choice, one each, which must then come back in need: one seed's worst wait went from 4.2 to 5.5 ticks.
 **Not covered:** a home that is hostile, or that other builders reach and the relay can't; and many times more relays in need than their home has places, which would evict each other too soon.

@@ -101,3 +101,31 @@ func TestARelayWithNoBuilderAsksItsHomeEveryTickUntilItsSegmentsAreOld(t *testin
 		t.Errorf("in 40 ticks after its last segment, it asked %d times", asks)
 	}
 }
+
+func TestDiallingAgainRenewsNoNeed(t *testing.T) {
+	const builder = 336
+	g, layout := crowded()
+	n := &node{g: g, Table: peers.NewTable(g, layout, builder, func(core.Effect) {}, func(*peers.Peer) {})}
+	fill := func() (refused genesis.Node) {
+		for origin := range g.ShardSize(0) {
+			if relay := g.RelayAt(genesis.Seat{Origin: origin}); n.Find(relay) == nil {
+				if n.connect(relay); n.Find(relay) == nil {
+					refused = relay
+				}
+			}
+		}
+		return refused
+	}
+	liar, evictions := fill(), 0
+	for range 40 {
+		if n.Connected(liar, true) != nil {
+			evictions++
+			n.Disconnected(core.Disconnected{Peer: liar})
+		}
+		fill()
+		n.pass(set.DefaultTick / 2)
+	}
+	if evictions != 5 {
+		t.Errorf("a liar took a place %d times in 20 ticks, want once in 4", evictions)
+	}
+}
