@@ -130,12 +130,11 @@ Twelve fresh seeds, each with and without the liars, then all passed, with a wor
 **What it costs.** A busy relay with no builder makes a handshake every tick. Liars can now evict a first choice, one each, which must then come back in need: one seed's worst wait went from 4.2 to 5.5 ticks.
 **Not covered:** a home that is hostile, or that other builders reach and the relay can't; and many times more relays in need than their home has places, which would evict each other too soon.
 
-### Still open
+### A wrong clock that all peers confirm
 
-It fails, and is in [experiments/hostile/open](../experiments/hostile/open).
-
-- `peers-confirm-a-wrong-clock`: a relay starts 2 s wrong, and all 8 peers tell the same wrong time. It is not ready for 17 s, until its clock is put right.
-  Letting a *disputed* clock be learnt cured this, and we took that back: a test showed that liars could then move a right clock.
+In `peers-confirm-a-wrong-clock` a relay starts 2 s wrong, and all 8 peers tell the same wrong time. It was not ready for 17 s, until its clock was put right. Letting a *disputed* clock be learnt
+cured this, and we took that back: a test showed that liars could then move a right clock. Waiting for a builder's opinion did not cure it either, because the first builder was outvoted before the second spoke.
+A starting relay now waits, for up to 4 ticks, until one builder confirms its time or two have spoken. With only one builder, which disagrees, its peers still decide.
 
 ### What held
 

@@ -69,7 +69,7 @@ Before any code, someone who had not written the page above was asked to break i
 | Hostile relays can wake every standby at once, and 8 proofs a tick don't fit in 4 MB/s | The inputs beyond `fan_in` are capped. |
 | A receipt from a relay's own builder says nothing of the other 39 | Not cured: receipts are still that builder's alone. It holds in `starved.toml`, where the builders' feeds slow down together. |
 | 39 builders ask one for 39 different sets | A patch is a fold of one input, the holder's aggregate, so it costs the least that a fold can. |
-| A builder's 100 feeds are 500 ms of folding, and with a third of the builders dead some relays have none | A fold takes the covers that add most, and first choices evict second ones. A relay can still be left with no place: [open](attacks.md#still-open). |
+| A builder's 100 feeds are 500 ms of folding, and with a third of the builders dead some relays have none | A fold takes the covers that add most, and first choices evict second ones. That still left some with no place, so [places now go by need](attacks.md). |
 | Standbys wake slowly; old rows dirtied for nothing; equivocators outrun the prints; stubs of deferred cells; bodies dropped before their proof | Left for runs to confirm or dismiss. [attacks.md](attacks.md) has those that were made. |
 
 ## What building it changed

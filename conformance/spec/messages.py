@@ -37,7 +37,7 @@ class Speaker:
         for field in (reader.int, reader.int, reader.int, reader.flag, reader.uint, reader.flag, reader.flag, reader.uint):
             field()
         if reader.flag():
-            reader.int(), reader.uint()
+            reader.int(), reader.uint(), reader.uint()
         return 0, 0
 
     def _offer(self, reader):

@@ -15,12 +15,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
-func awaitsTheSecondDesign(t *testing.T) {
-	if os.Getenv("TIDEWATER_REGRESSIONS") == "" {
-		t.Skip("it fails until the mesh and admission are rebuilt: see journal/attacks.md")
-	}
-}
-
 const tenth = `
 name = "a-tenth"
 seed = 1
@@ -47,7 +41,9 @@ p99_ticks = 5.0
 `
 
 func TestEachKindAloneWithATenth(t *testing.T) {
-	awaitsTheSecondDesign(t)
+	if os.Getenv("TIDEWATER_REGRESSIONS") == "" {
+		t.Skip("slow: .ci/run regressions runs it")
+	}
 	for _, kind := range slices.Concat(scenario.HostileKinds, scenario.ColludingKinds) {
 		for where, relays := range map[string]string{"lowest": "0-3", "random": "10%"} {
 			t.Run(string(kind)+"/"+where, func(t *testing.T) {
@@ -97,7 +93,9 @@ func (s *stopwatch) Step(now core.Now, event core.Event) []core.Effect {
 // A scenario can't show this, since the simulator charges a step by its table and not
 // by what it did. The test compares the builder with itself, so a slow machine passes too.
 func TestAnOfferDoesNotSlowEveryLaterStep(t *testing.T) {
-	awaitsTheSecondDesign(t)
+	if os.Getenv("TIDEWATER_REGRESSIONS") == "" {
+		t.Skip("slow: .ci/run regressions runs it")
+	}
 	const builder, mostSlowdown = 1000, 20
 	plan := fixture.Must(scenario.Parse([]byte(wideRoster)))
 	var watch stopwatch

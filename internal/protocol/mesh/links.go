@@ -164,7 +164,8 @@ func (m *Mesh) reviewClock() {
 			sureBuilders = append(sureBuilders, *p.Opinion)
 		}
 	}
-	if m.isRelay() && len(sureBuilders) == 0 && m.ticks < builderWait {
+	vouched := m.isRelay() && slices.ContainsFunc(sureBuilders, m.clock.ConfirmedBy)
+	if m.isRelay() && !vouched && len(sureBuilders) < 2 && m.ticks < builderWait {
 		return // a clock that is confirmed stays so, and its peers may all be hostile
 	}
 	if g := m.cfg.Genesis; !m.isRelay() && len(g.Builders) == 1 {
@@ -174,7 +175,7 @@ func (m *Mesh) reviewClock() {
 	} else {
 		m.clock.Learn(sureBuilders, sureRelays)
 	}
-	if m.isRelay() && slices.ContainsFunc(sureBuilders, m.clock.ConfirmedBy) || m.clock.DecidedBy(sureBuilders) {
+	if vouched || m.clock.DecidedBy(sureBuilders) {
 		all = sureBuilders
 	}
 	m.clock.Review(m.now, all)
