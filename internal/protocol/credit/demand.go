@@ -195,9 +195,9 @@ func (l *Ledger) lease(a *account, t set.Tick) float64 {
 // sample is over how many rows a total is taken at most. One is enough where it has hundreds of items.
 func (l *Ledger) sample() int { return int(min(math.Ceil(enough/l.rating), current-1)) }
 
-// trend returns, by age, the factor by which demand has fallen since then at the origins that are heard
+// trend returns, by age, the factor by which demand has changed since then at the origins that are heard
 // soonest. They are a fair sample, since the mesh is drawn at random, and each has one vote. So an
-// overload's end is seen in two ticks at any size.
+// overload's end, or its next crest, is seen in two ticks at any size. A rise in a calm network can wait for real news.
 func (l *Ledger) trend(rows int) (since [span]float64) {
 	var index [span]float64
 	var voters float64
@@ -219,8 +219,8 @@ func (l *Ledger) trend(rows int) (since [span]float64) {
 	}
 	doubt := voters/10 + 0.3*math.Sqrt(voters) // a hostile tenth, and chance
 	for age, then := range index {
-		if since[age] = 1; then-index[fresh] > doubt {
-			since[age] = index[fresh] / then
+		if since[age] = 1; then-index[fresh] > doubt || index[fresh]-then > doubt && !l.terms.calm() {
+			since[age] = min(index[fresh]/then, mostAsked)
 		}
 	}
 	return since
