@@ -17,6 +17,11 @@ import (
 
 // A thief has relay 0's key, and pays no heed to its removal. Relay 1 has not heard of that, and carries its segments on.
 func TestARemovedKeysSegmentsStopAtWhoeverKnowsAndNobodyIsConvicted(t *testing.T) {
+	t.Run("it hears of the block late, and there is no other", func(t *testing.T) { removeAThief(t, false) })
+	t.Run("it never gets the block's notice, but the next one's", func(t *testing.T) { removeAThief(t, true) })
+}
+
+func removeAThief(t *testing.T, noticeIsLost bool) {
 	const thief, behind, informed, builder = 0, 1, 2, 4
 	s := stage.New(fixture.NewChain(4, 1, time.Second))
 	deaf := map[genesis.Node]bool{thief: true, behind: true}
@@ -27,6 +32,11 @@ func TestARemovedKeysSegmentsStopAtWhoeverKnowsAndNobodyIsConvicted(t *testing.T
 				return nil
 			}
 		case core.Send:
+			if beat, ok := e.Message.(*wire.Beat); ok && deaf[e.Peer] && !noticeIsLost {
+				stale := *beat
+				stale.Height = 0
+				return core.Send{Peer: e.Peer, Message: &stale}
+			}
 			if _, notice := e.Message.(*wire.Notice); notice && deaf[e.Peer] {
 				return core.Send{Peer: e.Peer, Message: new(wire.Notice)}
 			}
@@ -57,10 +67,12 @@ func TestARemovedKeysSegmentsStopAtWhoeverKnowsAndNobodyIsConvicted(t *testing.T
 		t.Errorf("covered: the removed relay's earlier item %v, and its carrier's own %v", s.Covered(before), s.Covered(bystanders))
 	}
 
-	deaf[behind] = false // and the next block shows that it has missed something
-	ledger.Apply(d.Head, d.Batch)
-	d = fixture.Must(ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
-	s.Post(builder, core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block)})
+	deaf[behind] = false
+	if noticeIsLost { // no peer sends it twice on a link, so only the next block shows what was missed
+		ledger.Apply(d.Head, d.Batch)
+		d = fixture.Must(ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
+		s.Post(builder, core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block)})
+	}
 	s.Ticks(12)
 	if s.Relay(behind).Segment(story.Segment) != nil {
 		t.Error("the relay has heard, and still carries the segment")
