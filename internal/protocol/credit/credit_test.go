@@ -109,14 +109,18 @@ func TestInvariantsHoldWhateverIsHeard(t *testing.T) {
 		relays := rapid.IntRange(1, 12).Draw(t, "relays")
 		l := NewLedger(network(relays, 1, rapid.SampledFrom([]int{10, 200, 2000}).Draw(t, "rating")), 0, false)
 		g, row, steady := NewGate(l, 0), fixture.Tick, time.Duration(0)
+		var budget float64
 		for range 30 {
 			row += rapid.SampledFrom([]set.Tick{1, 1, 1, 1, 1, 9, -40}).Draw(t, "step")
 			odd := rapid.IntRange(0, 9).Draw(t, "situation")
 			l.Tick(row, Situation{CatchingUp: odd == 1, Unheard: odd == 2})
 			g.Tick(steady)
 			debt, shortfall := l.alone.balance(0)
-			level, budget := l.terms.Level, target*l.part+max(0, shortfall-borneShortfall*l.part)/fresh
-			if l.terms.overloaded() && !l.skipped && cutAt(level, l.demands) > budget+1e-6 {
+			if !l.skipped { // or else the last terms stand
+				budget = target*l.part + max(0, shortfall-borneShortfall*l.part)/fresh
+			}
+			level := l.terms.Level
+			if l.terms.overloaded() && cutAt(level, l.demands) > budget+1e-6 {
 				t.Fatalf("%v is given out, of %v", cutAt(level, l.demands), budget)
 			}
 			if !(g.rate > 0 && g.rate <= level && g.tokens <= g.depth && debt <= mostDebt*l.part) {
@@ -150,7 +154,8 @@ func TestALiarIsLeftLittleMoreThanItUses(t *testing.T) {
 			room += n.demands[0]
 		}
 		// On top of the benefit, it can be believed on trust once more, until it is found out.
-		if most := float64(items) * (benefit*ticks + 2*maxLag*mostAsked); room > most {
+		// The figure is written out, so that it can't follow the package's constants.
+		if most := float64(items) * (1.5*ticks + 60); room > most {
 			t.Fatalf("room was left for %v items, want at most %v", room, most)
 		}
 	})
@@ -318,6 +323,9 @@ func TestShardsShareOneBudget(t *testing.T) {
 			part := cutAt(l.terms.Level, l.demands)
 			if accepted += part; part > target*mostParts*l.equalPart+1e-6 {
 				t.Fatalf("shard %d has %v equal parts", shard, part/l.equalPart)
+			}
+			if owed := min(l.total, g.RatedPerTick()*l.origins()/64); part < owed-1e-6 {
+				t.Fatalf("shard %d has %v, and its relays' shares of the rating would give it %v", shard, part, owed)
 			}
 		}
 		if accepted > 1.12*g.RatedPerTick()+1e-6 {
