@@ -222,3 +222,21 @@ The remaining changes were judged by a reviewer who had not written them. Four l
 
 With the stricter `forks`, seeds 1001 to 1100 on real processes had no fork: 57 recovered, 40 lost every copy of a batch to an episode, and 2 replaced a batch that nobody had heard of.
 Seed 1042 failed because another network of the reviewer's took a builder's port while it was down. Run once more, alone, it recovered.
+
+## A fourth reader
+
+The last changes were judged by a reader who had not written them. Each old test that had failed was run again as it was, except that of old disks, which was only read.
+
+| test | verdict |
+| --- | --- |
+| `TestOldDisksDoNotBringBackAnOldSetOfBuilders` | **Stands.** It excuses only signatures above the last final block that the one surviving disk lacks, and never a second batch. That nobody signs at all by the old roster is stricter. |
+| the `members` family's second changes | **Weaker, and mended.** The old draws fail on 10 of seeds 1 to 80, all because a joiner was stopped before it had started, which the audit takes for a missing record. That is no broken promise, but the cure dropped every second change that vacates a seat or follows at once. `TestEveryChangeToTheRosterCanFollowAnotherAtOnce` has all 20 pairs, without faults. |
+| the removed key's second block | **Weaker, and mended.** The old test threw away a notice on a live link, which can't happen, and no peer sends one twice. But the new one no longer asked a relay to catch up while the chain stands still. Now both are asked. |
+| four forged signatures for one forged secret; the lengths of a proof on the wire | **Stricter.** Another origin's column and a builder's are still tried, and a proof one byte short is new. |
+| the third reader's four mends | **Stand.** Each only narrows an excuse. |
+| `TestALiarIsLeftLittleMoreThanItUses` | **Weaker, and mended.** Its bound followed a constant, from 360 to 396 items for each one carried in a tick. The code keeps the old bound, which is now written out. |
+| `TestShardsShareOneBudget` | **Weaker, and mended.** It kept both ceilings and lost the floor, so a budget of nothing passed. Each shard is owed its relays' shares again. |
+| `TestInvariantsHoldWhateverIsHeard` | **Looser on purpose, and mended in part.** A level may now make up a shortfall, by the budget's own account of it. It was not checked at all after a pause, and is again. `TestCreditKeepsPromiseFive` keeps its trials, its seed and promise 5's own figures. |
+| `TestTheSpareFitsInTheWindow` | **New, and narrower than its name.** It has one rating, 2,000 items/s. Scaled to 300 it passes, and **at 200 and at 100 it fails**, since the spare is at least 300 items. That figure suits the search, whose long overloads have 32 relays at most and a rating of 200. At such ratings the 125% rests on trials, and not on the budget's invariant. |
+| the model's random overloads | **Harder,** with mild ones added. But two thirds of the seeds now draw other trials, so counts from before and after can't be compared seed by seed. |
+| places by need: the raiders, two new scenarios, and two that had been open | **Stand.** The old scenarios changed only in a comment, and raiders claim more. The age of one tick was chosen on six seeds, two of which are now those new scenarios; twelve fresh seeds are its evidence. |
