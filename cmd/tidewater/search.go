@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"runtime/debug"
-	"slices"
 
 	"github.com/alecthomas/kong"
 
@@ -17,7 +16,6 @@ type searchCmd struct {
 	Seed   uint64          `default:"1" help:"The first seed."`
 	Count  uint64          `default:"100" help:"How many seeds to try, each in every family."`
 	Family []search.Family `default:"basic,harsh" enum:"basic,harsh,members" help:"The families of scenarios to draw from: ${enum}."`
-	Known  []uint64        `placeholder:"SEED" help:"Seeds that are known to fail. They are printed and counted, but leave the exit status alone."`
 	Print  bool            `help:"Only print the first seed's scenario file in the first family, for 'tidewater run'."`
 }
 
@@ -27,7 +25,7 @@ func (c *searchCmd) Run(ctx context.Context, k *kong.Context) error {
 		return err
 	}
 	debug.SetGCPercent(800) // many short runs, each with a tiny heap
-	var failed, surprises, accepted, pairs, excused int
+	var failed, accepted, pairs, excused int
 	tried, total := 0, int(c.Count)*len(c.Family)
 	meter := progress.New(k.Stderr, 0, float64(total))
 	err := search.Run(ctx, c.Family, c.Seed, c.Count, func(family search.Family, seed uint64, result *audit.Result) {
@@ -37,9 +35,6 @@ func (c *searchCmd) Run(ctx context.Context, k *kong.Context) error {
 		}
 		if !result.Passed() {
 			failed++
-			if !slices.Contains(c.Known, seed) {
-				surprises++
-			}
 		}
 		tried++
 		meter.Report(float64(tried), "%d of %d scenarios, %d failed", tried, total, failed)
@@ -49,8 +44,8 @@ func (c *searchCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 	fmt.Fprintf(k.Stdout, "seeds %d to %d of %v: %d failed; %d items accepted, %d (item, builder) pairs checked, %d of them counted apart\n",
 		c.Seed, c.Seed+c.Count-1, c.Family, failed, accepted, pairs, excused)
-	if surprises > 0 {
-		return fmt.Errorf("%d scenarios failed; 'tidewater search --print --family F --seed N' gives the file of one", surprises)
+	if failed > 0 {
+		return fmt.Errorf("%d scenarios failed; 'tidewater search --print --family F --seed N' gives the file of one", failed)
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -19,8 +18,6 @@ const (
 	// checksPerCore are under way at once. That keeps the lane busy while their results
 	// come back, and is all that a client may find ahead of it once it has its turn.
 	checksPerCore = 4
-	// diskRest is how long a relay writes one item at a time, and refuses the rest, after its disk has failed.
-	diskRest set.Ticks = 0.5
 )
 
 // intake is the submissions that have not been answered yet.
@@ -32,8 +29,6 @@ type intake struct {
 	logging   map[uint64]*request // by Seq
 	nextSeq   uint64
 	unfolded  map[uint64]struct{} // the Seq of every item that is in the log, or on its way, and in no aggregate
-	diskError error
-	diskRetry time.Duration
 }
 
 type request struct {
@@ -104,10 +99,6 @@ func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
 		return core.Reject(core.CodeExpiresLate, "the item expires at %d, and it is %d; give it at most %v", expiry, now, item.MaxLifetime)
 	}
 	return nil
-}
-
-func (r *Relay) diskRefusal() *core.Refusal {
-	return core.Refuse(core.CodeDisk, "this relay cannot write its log (%v); try another", r.diskError)
 }
 
 func (r *Relay) submitted(e core.Submitted) {
@@ -185,10 +176,9 @@ func (r *Relay) logged(e core.Logged) {
 	var refusal *core.Refusal
 	if e.Err != nil {
 		delete(r.unfolded, e.Seq)
-		r.diskError, r.diskRetry = e.Err, r.mesh.Steady()+r.cfg.Genesis.Tick().Of(diskRest)
-		refusal = r.diskRefusal()
+		r.gate.Away()
+		refusal = core.Refuse(core.CodeDisk, "this relay cannot write its log (%v); try another", e.Err)
 	} else {
-		r.diskRetry = 0
 		r.enqueue(core.Log{Seq: e.Seq, Body: first.Body, Proof: first.Proof})
 		r.bundle()
 	}

@@ -17,9 +17,6 @@ import (
 func (r *Relay) admit(from fair.Source) *core.Refusal {
 	g := r.cfg.Genesis
 	switch limit := g.ShardPoolLimit(); {
-	case r.mesh.Steady() < r.diskRetry && len(r.logging) > 0: // one item at a time tries the disk again
-		r.gate.Away()
-		return r.diskRefusal()
 	case r.mesh.Pending() >= limit && r.ownItems+len(r.unfolded) >= g.PoolLimit()/len(g.Relays):
 		// A relay keeps its equal share of the pool, whoever has filled the rest.
 		return core.Refuse(core.CodePoolFull, "%d items are pending, and the limit is %d; try again after the next block", r.mesh.Pending(), limit)
