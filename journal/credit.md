@@ -3,17 +3,22 @@
 **Problem.** The [first gate](admission.md) estimated demand with thirteen rules. One relay that lied in pulses had it accept 167% of the rating,
 six steady liars of 64 had 5.8% refused, and it shed an honest relay's acknowledged items for good. It knew nothing of shards.
 
-**The rule now.** A relay's credit is the demand that others have had time to hear, cut at a max-min level, plus a part of a spare. Whatever is
-accepted beyond 112% is a debt, paid from the spare and then from the level. Other origins are held to their credit, and their excess is deferred.
+The second, `forecast`, gave each shard a part of the rating and each relay credit within it. It failed 37 of 8,000 scenarios of the random search, and refused 0.38% in
+`sharded-faults.toml`. Each shard judged its own part, so chance looked like an overload, and an overload that moved found every shard calm.
 
-All figures are **from a model of gates alone** (`experiments/admission`): the real gates, Poisson arrivals, random rings, 0.7 ticks a hop, and no proofs, links or CPU.
-Each is one seed. From 1,000 relays up, gates share a dozen or so ledgers.
+**The rule now.** There is one budget, for the last 10 s and all shards. Each row is charged once: as its segments tell it, or at the origins' leases while it is on its way.
+A max-min level steers that sum to 110%, and the spare is what it leaves of 125%. With shards, builders work out both and report them. Other origins are held to their leases, and their excess is deferred.
 
-## The race
+That is nearer to a construction than before, but it is not a proof. A lease is an expectation, since gates keep margins for chance, and those add up when thousands of them are pressed at once.
+
+Unless they name a scenario or the search, figures are **from a model of gates alone** (`experiments/admission`): the real gates, Poisson arrivals, random rings, 0.7 ticks a hop, and no proofs, links or CPU.
+Each is one seed. From 1,000 relays up, gates share a dozen or so ledgers. Both losers are kept there.
+
+## The first race
 
 64 relays, 500 items/s. Accepted is the least and most in 10 s of the overload. Refused is in the 10 s from six ticks after it, or at rated load.
 
-| accepted / refused, % | first gate | strict lease | **credit** |
+| accepted / refused, % | first gate | strict lease | forecast |
 | --- | --- | --- | --- |
 | rated | 0 | 0.04 | 0 |
 | 80% of the rating moves to a tenth of the relays | 1.7 | 7.4 | 0.06 |
@@ -32,21 +37,33 @@ Each is one seed. From 1,000 relays up, gates share a dozen or so ledgers.
 
 The first gate ran without its shedding, and the lease has no flood control at all. The lease was told the network's lag.
 
-| credit, 20,000 items/s | 4,000 relays | 16 shards of 250 | the same, with fixed parts |
-| --- | --- | --- | --- |
-| rated | 0 | 0.05 | 0.07 |
-| ten times | 111 / 0.02 | 111 / 0.04 | |
-| a hot spot on a tenth | 110-112 / 0.05 | 110-111 / 0.06, **12 of them `over_rating`** | |
-| a third die and return | 0.04 | 0.06 | |
-| waves of 3, with 5 ticks at 1 | 111-**130** / 0.02 | 111-**131** / 0.1 | |
-| 80% moves to a tenth of the relays | **2.6** | **1.1** | |
-| three times, all in 4 shards | | 112 | **28** |
-| 0.7 everywhere, and twice the rating in 2 shards | | 113 | **75** |
-| three times, in 4 other shards every 5 s | | **150-155** | 111-116 |
-| a tenth flood: refused, and MB/s of bodies carried | 0, 6.8 | 0.01, 0.6 | |
-| a tenth fill old rows too | 0.3, 7.8 | 0.6, 1.2 | |
+## The second race
 
-No honest segment was deferred in these, nor after half the relays of one mesh were cut off for 15 s. The bytes leave out a segment that is fetched and then deferred.
+| accepted / refused, % | 64 relays: forecast | **budget** | 16 shards of 250: forecast | **budget** |
+| --- | --- | --- | --- | --- |
+| rated | 0 | 0 | 0.05 | 0 |
+| 80% of the rating moves to a tenth of the relays | 0.06 | 0 | **1.1** | **0.7** |
+| three times | 111-112 / 0 | 108-111 / 0 | 112 / 0.03 | 108-111 / 0.02 |
+| a hot spot on a tenth | 110-112 / 0 | 106-111 / 0 | 110-111 / 0.06, **12 `over_rating`** | 108-110 / 0.02 |
+| waves of 3, with 4 ticks at 1.1 | 104-118 / 0 | 97-119 / 0 | 110-**128** / **0.2** | 105-**126** / 0.02 |
+| waves of 3, with 5 ticks at 1 | 106-**127** / 0 | 96-120 / 0 | 111-**131** / 0.1 | 101-125 / 0.02 |
+| waves of 10, with 5 ticks at 1 | 95-114 / 0.02 | 93-118 / 0 | 95-117 / 0.03 | 93-119 / 0.02 |
+| waves of 10, with 5 ticks at 0.5 | **86**-109 / 0 | **85**-115 / 0 | **83**-107 / 0.01 | **85**-112 / 0 |
+| three times, and half are paused | 100-113 / 0 | 105-117 / 0 | 114-**144** / 0.03 | 103-**132** / 0.01 |
+| three times, and half are delayed | 109-119 / 0 | 99-112 / 0 | 109-120 / 0.06, **73 `over_rating`** | 98-**126** / 0.01 |
+| a tenth flood | 1.8 | 0 | 0.01 | 0 |
+| three times, in 4 other shards every 5 s | | | **150-155** | 93-99 |
+
+In one mesh of 4,000, waves of 3 are accepted at **132%**, against 130% before.
+
+| of 2,000 long overloads on 1 to 32 relays, with faults | 10 items/s | 20 | 40 | 100 | 200 |
+| --- | --- | --- | --- | --- | --- |
+| over 125%: forecast | 1,545 | 1,192 | 738 | 5 | 0 |
+| over 125%: budget | 1,268 | 754 | 176 | 4 | 1 |
+| late refusals, under 90%: forecast | 0, 2 | 0, 6 | 0, 2 | 1, 1 | 0, 0 |
+| late refusals, under 90%: budget | 1, 8 | 1, 6 | 1, 4 | 0, 1 | 0, 0 |
+
+In the simulator, `sharded-faults.toml` on 128 machines refuses 0.001%. In a sharded overload, refusals for want of credit now say `over_rating`.
 
 ## Options that lost
 
@@ -58,25 +75,34 @@ No honest segment was deferred in these, nor after half the relays of one mesh w
 - **Counting a debt by arrival** took every delay for a lull and then a burst: 82% accepted with half the relays delayed. It goes by rows.
 - **Making up for troughs** raised the least of those waves from 83 to 85%, and the most of others from 124 to 128%.
 - **A smaller spare** kept all waves that we tried within 122% at 1,000 relays, and refused 0.11 to 0.22% afterwards. The margins that we chose favour small networks, where three refusals fail a run.
+- **Refusing nearly everything while in debt** (a floor of 10%, not 50%, and twice as fast) took long overloads at 40 items/s from 59 in 1,000 over 125% to 545. Demand travels in segments, so a shut gate silences the news that keeps it shut.
+- **Repaying a crest's whole debt** held waves in shards to 126%, and put 25 of 1,200 small overloads under 90%, against 4. **Repaying less of every debt** let waves reach 132 to 136%. Now a crest may keep only what a real trough left unused.
+- **Ignoring a tenth's refusals** at small ratings, with a stricter test of chance, cut late refusals from 18 to 3 in 2,900, but let three times the rating in at 147% on 40 relays. Cutting them to the next largest claim does as much.
+- **Waiting a tick longer before a gate follows its own demand** changed nothing at 64 relays, and was no better at 4,000.
 
 ## What can't be had together
 
 - **Waves, and the end of refusals.** Until its sixth tick a trough looks like an overload's end. By then gates must be open enough to refuse under 0.1%, which takes
-  three to five ticks of the rating in spare and margins at 4,000 relays. If the crest comes just then, all of that is spent before anyone hears, and 125% leaves 2.6 over the target.
+  three to five ticks of the rating in spare and margins at 4,000 relays. If the crest comes just then, all of that is spent before anyone hears, and 125% leaves 3 over the target.
   A lower target would make room, but then a window in which most relays die falls under 90%.
 - **Moved load, and the lines.** A relay can't tell load that has moved to it from load that has come to everyone. Letting each of 4,000 take eight shares for the
   four ticks of news would let in 32 ticks of the rating.
-- **Small ratings.** At 10 items/s, twice the rating is under three deviations of two rows. We err towards accepting. Of 400 long overloads each at 10, 20, 40 and 100 items/s, none had a late refusal,
-  and **283, 200, 93 and 1 passed 125%**.
-- **Everyone returns at once.** Nobody has heard any demand, so a busy relay can't tell its own skew from a tenfold overload. It resumes at what it used to carry.
+- **Small ratings.** Only about three rows are both heard and young enough to show that an overload hasn't ended. At 10 items/s they hold 16 items at the rating, 22 at 1.5 times and 30 at twice:
+  1.5 and 3 deviations more. A gate that shuts in half the ticks of the first overload shuts in one tick of 15 after it, and one refusal fails a run. We err towards accepting.
+  With a long run of excess and a debt behind it, two deviations will do, which is what helped at 20 and 40.
+- **The rating, and a trickle more.** A hostile relay that adds an item every 3 s to a load of just the rating makes an overload without end. At 10 items/s that is 103 items in a window against 100,
+  a third of a deviation, and honest nodes can't tell whose they are. Yet one window in 150 has over 125 by chance, and must then be refused in one case and not in the other.
+  A real overload that begins meanwhile has no first 5 s, either. We repay its first burst at once, up to 4 ticks' worth, in case.
+- **Everyone returns at once.** Nobody has heard any demand, so a busy relay can't tell its own skew from a tenfold overload. It resumes at what it used to carry, unless a builder that hears the others says that they are calm.
 
 ## Not solved
 
-- Of 4,000 random overloads at 200 items/s, on 1 to 32 relays with faults and on seeds not used for tuning, 3 had late refusals, 6 passed 125% and 2 fell under 90%. In earlier batches most had a fault on 80% of the relays or more.
-- In the simulator, 4 of about 1,900 fresh scenarios of the random search broke promise 5: seeds 910368, 911189, 920087 and 920219 of the basic family. Their causes have not been traced.
-- An overload that moves among shards finds each one calm. A builder's report should say that the *network* was overloaded lately, so that idle shards keep only the smaller spare.
+- The bold figures of the second race, and the search's failures.
+- `busy-again.toml` still refuses 6%, with `relay_busy`: 40 idle relays leap to seven times their share, and the lines' spare is six.
+- When every link is delayed at once in a tenfold overload, silence looks like its end for three ticks: 149% in seed 2000898 of the basic family, and 146% with `forecast`.
+- Demand that travelled in beats would not fall silent when gates shut, and might halve the misses at small ratings. It would be unproven, and we have not tried it.
 - Liars who carry two thirds of what they claim still take the other third from an overload's honest relays.
-- The package is three times the size that we set out to write, and several of its figures come from this race, not from an argument.
+- The package has 970 lines, where we set out to write 250, and several of its figures come from these races, not from an argument.
 
 ## Wrong guesses
 
@@ -86,3 +112,6 @@ No honest segment was deferred in these, nor after half the relays of one mesh w
 - *Whatever was carried is everyone's debt.* One flooder of 64, living off the reserve, had 19% of honest items refused.
 - *With one shard, parts change nothing.* The part followed the demand, and a lone relay sat at 125% for good.
 - *Silence means that the others are dead.* When every relay is delayed, each then takes the whole rating. A node that nobody echoes doesn't believe it.
+- *A segment's items are its origin's demand.* A restarted relay's first segments are its log, and looked like a surge that everyone then repaid. A segment now declares what was offered in its own tick.
+- *Four and a half deviations are rare.* Not for 60 items, whose tail is longer: a regression seed had one. The test is now on the count's root.
+- *Load can't be in two places.* When it moves it is heard of in both for a tick, and that ended the calm just when the spare was needed.
