@@ -29,7 +29,17 @@ import (
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
 )
 
-const noteOffset = 12 // in a hello, after the versions and the network
+const (
+	noteOffset    = 12 // in a hello, after the versions and the network
+	answerContext = "tidewater/link/answer"
+)
+
+var errRefused = errors.New("the dialler was refused")
+
+// isRefusal reports whether a hello has a note and ends there. It then has no signature.
+func isRefusal(hello []byte) bool {
+	return len(hello) > noteOffset+1 && len(hello) == noteOffset+1+int(hello[noteOffset])
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -100,7 +110,7 @@ func newEnd(raw, tap net.Conn, key *mldsa44.PrivateKey, secure func(net.Conn, *t
 func join(dialler, target *end) {
 	service, err := passHello(dialler, target, "tidewater/link/dial")
 	if err == nil {
-		_, err = passHello(target, dialler, "tidewater/link/answer")
+		_, err = passHello(target, dialler, answerContext)
 	}
 	for _, e := range []*end{dialler, target} {
 		go func() {
@@ -122,6 +132,10 @@ func passHello(from, to *end, context string) (note []byte, err error) {
 	hello := make([]byte, size)
 	if _, err := io.ReadFull(from, hello); err != nil {
 		return nil, err
+	}
+	if context == answerContext && isRefusal(hello) {
+		_, err = to.Write(append(binary.BigEndian.AppendUint16(nil, size), hello...))
+		return nil, errors.Join(errRefused, err)
 	}
 	signed, signature := slices.Clip(hello[:max(0, len(hello)-mldsa44.SignatureSize)]), hello[max(0, len(hello)-mldsa44.SignatureSize):]
 	if !mldsa44.Verify(from.key.Public().(*mldsa44.PublicKey), append(from.exported(), signed...), []byte(context), signature) {
