@@ -64,6 +64,8 @@ In one mesh of 4,000, waves of 3 are accepted at **132%**, against 130% before.
 | late refusals, under 90%: budget | 1, 8 | 1, 6 | 1, 4 | 0, 1 | 0, 0 |
 
 In the simulator, `sharded-faults.toml` on 128 machines refuses 0.001%. In a sharded overload, refusals for want of credit now say `over_rating`.
+Of 15,000 scenarios of the search on seeds that had never been run (2,010,000 to 2,017,499, basic and harsh), 14 failed: 6 with late refusals, 3 under 90% (89.3 at worst),
+2 over 125% (130 at worst), 1 with refusals at rated load in shards, and 2 on promise 3.
 
 ## Options that lost
 
