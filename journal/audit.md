@@ -240,3 +240,5 @@ The last changes were judged by a reader who had not written them. Each old test
 | `TestTheSpareFitsInTheWindow` | **New, and narrower than its name.** It has one rating, 2,000 items/s. Scaled to 300 it passes, and **at 200 and at 100 it fails**, since the spare is at least 300 items. That figure suits the search, whose long overloads have 32 relays at most and a rating of 200. At such ratings the 125% rests on trials, and not on the budget's invariant. |
 | the model's random overloads | **Harder,** with mild ones added. But two thirds of the seeds now draw other trials, so counts from before and after can't be compared seed by seed. |
 | places by need: the raiders, two new scenarios, and two that had been open | **Stand.** The old scenarios changed only in a comment, and raiders claim more. The age of one tick was chosen on six seeds, two of which are now those new scenarios; twelve fresh seeds are its evidence. |
+| the model's reports from builders | **Slightly kinder.** The budget's terms reach relays at once, where `forecast`'s parts take a tick. A real relay heeds them on arrival, so the model leaves out one trip, of up to 100 ms. Only its figures for shards are touched, and no test. |
+| the search's `--known` seeds | **Stricter.** CI excused seed 179, and now excuses none. |
