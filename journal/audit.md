@@ -242,3 +242,9 @@ The last changes were judged by a reader who had not written them. Each old test
 | places by need: the raiders, two new scenarios, and two that had been open | **Stand.** The old scenarios changed only in a comment, and raiders claim more. The age of one tick was chosen on six seeds, two of which are now those new scenarios; twelve fresh seeds are its evidence. |
 | the model's reports from builders | **Slightly kinder.** The budget's terms reach relays at once, where `forecast`'s parts take a tick. A real relay heeds them on arrival, so the model leaves out one trip, of up to 100 ms. Only its figures for shards are touched, and no test. |
 | the search's `--known` seeds | **Stricter.** CI excused seed 179, and now excuses none. |
+
+## The tap that ended itself
+
+The outside check failed five ways on a healthy system. A builder that had just started turned down a chain service that it did not offer yet, in a hello that the protocol says is unsigned; the
+tap took that for a forgery and exited, which cut every link. It now passes a refusal on. A reader who had not written the change found it as strict, since nothing follows a refusal, and
+named two gaps that remain: refusals are not recorded, and the range of a beat's level and spare is not checked.

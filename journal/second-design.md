@@ -93,6 +93,8 @@ We expected both to fall. **Neither did.** Without tests; a constant is one with
 | admission; now `credit` | 691 | 28 | 789 | 31 |
 | relay and builder | 1,337 | 15 | 1,670 | 18 |
 
+A second race then replaced the gate with [one budget](credit.md), which fails a fifth as many random scenarios and is larger again: 967 lines and 39 constants.
+
 What went: builders' turns, needs and mainstays, feeds chosen by set cover, shedding, and the rationing of pulls. What came: shards, subscriptions, backfill,
 budgets for offers and for folds, and limits by identity. The gain is that each constant now sits under one invariant with a property test of its own, in a package
 that can be read alone, and that most of them bound a cost where they used to decide whether an item arrives.

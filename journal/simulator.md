@@ -178,4 +178,4 @@ None of the nine is shown to be impossible to pass. For 179 we tried letting the
 that was left. At tiny ratings no gate can keep both halves of promise 5 for certain, and we could have passed more seeds by missing the 125% more often,
 since the search draws no long overloads there. [admission.md](admission.md#small-ratings) has that trade.
 
-CI runs seeds 1 to 300, and names 179 as known. A change to the protocol's timing moves such marginal seeds in and out.
+CI ran seeds 1 to 300, and named 179 as known; since the second design it names none. A change to the protocol's timing moves such marginal seeds in and out.
