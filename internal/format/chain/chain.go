@@ -68,13 +68,16 @@ type Proposal struct {
 	Endorsed bool
 }
 
+// MaxAge is how far a batch's time may be from the true time of sealing.
+const MaxAge set.Ticks = 2
+
 // Timely reports whether a proposal's time can be the true time of sealing.
 //
 // An endorsed block may be any age: builders can be bound to it, so refusing it
 // would halt the chain for good. A block may be a little older with each round
 // that fails, or a network slower than the allowance would do the same.
 func (p Proposal) Timely(tick set.Cadence) bool {
-	allowance := tick.Of(2)
+	allowance := tick.Of(MaxAge)
 	age := p.Arrived.Sub(p.Head.Time)
 	return p.Endorsed || -allowance <= age && age <= allowance+tick.Of(set.Ticks(p.Round))
 }

@@ -87,10 +87,13 @@ func share(segments []*set.Segment, limits chain.Limits) []*set.Segment {
 }
 
 func (b *Builder) proposed(e proposed) {
-	if proof.Failed(e.err) {
+	switch age := b.mesh.Time().Sub(e.Aggregate.Cutoff); {
+	case proof.Failed(e.err):
 		e.Proposed = core.Proposed{Request: e.Request, Refusal: core.RefuseForProver(e.err)}
-	} else if e.err != nil { // the inputs were verified, and reach every segment
+	case e.err != nil: // the inputs were verified, and reach every segment
 		panic(fmt.Sprint("builder: proving a proposal failed: ", e.err))
+	case age > b.cfg.Genesis.Tick().Of(chain.MaxAge): // after a failed round, the others would vote for it
+		e.Proposed = core.Proposed{Request: e.Request, Refusal: core.Refuse(core.CodeProverBusy, "the proposal was proven %v after its time", age)}
 	}
 	b.proposing = false
 	b.mesh.Emit(e.Proposed)
