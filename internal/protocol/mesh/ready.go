@@ -99,7 +99,11 @@ func (m *Mesh) levelInputs(shard int) (inputs, level int) {
 		if !p.IsRelay() || m.shardOf(p.Node) != shard || !p.Subscribed || p.Beat != nil && !p.Heard() {
 			continue
 		}
-		if m.now.Steady-max(p.SubscribedAt, m.catching.since) >= m.cadence.Of(catchUpPatience) && !m.fetcher.Trusted(p.Node) && !m.forgotten() {
+		began := m.catching.since
+		if !p.Flaps() { // a new link is no new chance
+			began = max(began, p.SubscribedAt)
+		}
+		if m.now.Steady-began >= m.cadence.Of(catchUpPatience) && !m.fetcher.Trusted(p.Node) && !m.forgotten() {
 			continue
 		}
 		if inputs++; p.Beat != nil && p.Beat.Time >= since && m.fetcher.Level(p.Node) {

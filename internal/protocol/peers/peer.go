@@ -93,9 +93,9 @@ func (p *Peer) Heard() bool {
 // Live reports whether they are coming soon enough to count on.
 func (p *Peer) Live() bool { return p.Heard() && !p.lagging }
 
-// flaps reports whether a peer keeps starting new links. It is judged only on one that has
+// Flaps reports whether a peer keeps starting new links. It is judged only on one that has
 // lasted, so it could otherwise stay an input for ever. One short link may be chance.
-func (p *Peer) flaps() bool { return p.shortLinks > 1 && p.young() }
+func (p *Peer) Flaps() bool { return p.shortLinks > 1 && p.young() }
 
 func (p *Peer) young() bool { return p.table.now-p.Since < p.table.cadence.Of(poorFor) }
 

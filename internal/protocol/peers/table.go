@@ -207,7 +207,7 @@ func (t *Table) Subscribe() (changed []*Peer) {
 	order := t.linked
 	if relay {
 		order = slices.SortedFunc(slices.Values(order), func(a, b *Peer) int {
-			return cmp.Or(falseFirst(ailing(a), ailing(b)), falseFirst(a.flaps(), b.flaps()),
+			return cmp.Or(falseFirst(ailing(a), ailing(b)), falseFirst(a.Flaps(), b.Flaps()),
 				falseFirst(b.Wanted(), a.Wanted()), a.Rank.Compare(b.Rank))
 		})
 	}
