@@ -20,11 +20,11 @@ One mesh of 4,000 does not fit these machines. At 1,000 relays and the same load
 - **The number of shards hardly moves the wait.** A builder has about 100 feeds however they are divided, so an item is always as near to one.
 - **Beyond 16 there is little left to save.** Four proofs a tick are 1.05 MB/s whatever they cover. Eight shards miss the bound of 1.9.
 - **Each further input costs 0.27 MB/s and 0.012 core, and buys at most 0.1 tick.** Eight are no quicker than six, because their fold more often misses the half tick. What they do buy is fewer patches for builders.
-- **Refusals after a third is killed** depend on the shape, and were over 0.1% in half of the heats. That is admission's problem: [credit.md](credit.md).
+- **Refusals after a third is killed** depend on the shape, and were over 0.1% in half of the heats. That was admission's problem, and [its next design](credit.md) refuses 0.001% at 16 and 4.
 
 **Choice.** 16 and 4 stand: shards of about 250. Twenty-eight were as quick and a little cheaper, but refused 0.59% under attack where sixteen refused 0.09%, perhaps because a small shard has less credit to spare.
 
 **What the race found.** Five of the six hostile heats failed, on about 120 items that were never included. Their relays had accepted them while honest and had then filled their own share of
-each block with older rows, which went first. A share now goes to an origin's segments in the order that they came. The full scenario, with its later attack and longer lifetimes, had passed.
+each block with older rows, which went first. A share now goes to an origin's segments in the order that they came, and the heat of 16 and 4 passes. The full scenario, with its later attack and longer lifetimes, had passed.
 
 **Not raced:** slow provers against these shapes, beyond [the published one](real-provers.md). The ways to share the rating are in [credit.md](credit.md).

@@ -58,7 +58,7 @@ func (t Terms) calm() bool       { return math.IsInf(t.Spare, 1) }
 //
 // Invariant: in an overload, the demands, each cut at the level, add up to the target, corrected by the window's
 // balance. After its first 5 s, and until it must have ended, the spare is what the window's debt leaves of the
-// leeway. So what has been heard of, what is leased and the spare are within 125% together.
+// leeway. So what has been heard of, what is leased and the spare are within 125% together, unless the rating is so small that leastSpare is more.
 type Budget struct {
 	ledgers []*Ledger
 	terms   Terms
