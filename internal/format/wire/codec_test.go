@@ -111,6 +111,7 @@ var messages = rapid.OneOf(
 	rapid.Map(rapid.Make[wire.Beat](), func(m wire.Beat) wire.Message {
 		if m.Report != nil {
 			m.Report.Reached &= codec.MaxTick - 1
+			m.Report.Level, m.Report.Spare = min(m.Report.Level, wire.Unlimited), min(m.Report.Spare, wire.Unlimited)
 		}
 		return &m
 	}),
