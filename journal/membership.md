@@ -78,3 +78,8 @@ The rolling upgrade's two versions differ only in their numbers, since there has
   The test now asks the surviving builder what it holds, and excuses only the rest. It also requires that nobody signs at all by the old roster.
 - A relay that asks to leave, and is then cut off, doesn't know when its term ends, and what it accepts afterwards is void. Voiding only after a removal would let a leaver frame its successor.
   So the procedure stops the relay first, and [guarantees.md](../docs/guarantees.md#changes-to-the-roster) says so.
+
+## An open failure
+
+`TestOldDisksDoNotBringBackAnOldSetOfBuilders` failed once, on two cores that other work shared: the chain made no new block after the three old disks came back.
+Nothing was signed twice. The one good disk may have lacked the last batch, which would be the halt that the guarantees describe, but we have not traced it.
