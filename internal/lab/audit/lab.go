@@ -94,9 +94,8 @@ func (a *audit) checkLives() {
 			} else if life.Ended < min(n.hostile, a.seen.Machine.End) && !a.killedAround(i, life.Ended) {
 				a.found.add(Soundness, "a node was down without a fault", "%s from %v", a.name(i), life.Ended)
 			}
-			if life.Started > 0 {
-				a.checkReturn(i, life)
-			}
+			life.Started = max(life.Started, 0) // or a node that was never ready would be excused everything
+			a.checkReturn(i, life)
 		}
 	}
 }
