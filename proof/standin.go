@@ -25,12 +25,15 @@ type StandIn struct {
 	profile Profile
 	sizes   genesis.Sizes
 	meter   meter
-	charged *atomic.Int64
+	charged *charges
 	space   Proof // where to make a proof, if not in new memory
 
 	titles    Titles // nil if it knows only of genesis
 	simulated bool
 }
+
+// charges are sums of prices, in nanoseconds.
+type charges struct{ all, checks atomic.Int64 }
 
 // A meter runs work, which returns its price, and then pays that price.
 type meter func(work func() time.Duration)
@@ -44,7 +47,7 @@ func NewStandIn(g *genesis.Genesis) (*StandIn, error) {
 	if g.System() != genesis.StandIn {
 		return nil, fmt.Errorf("proof_system: %q is not built in, and needs a prover of its own", g.System())
 	}
-	return &StandIn{genesis: g, network: g.Network(), profile: profile, sizes: g.ProofSizes(), meter: burn, charged: new(atomic.Int64)}, nil
+	return &StandIn{genesis: g, network: g.Network(), profile: profile, sizes: g.ProofSizes(), meter: burn, charged: new(charges)}, nil
 }
 
 // Unmetered returns a prover for the same network that does no more work than
@@ -52,7 +55,7 @@ func NewStandIn(g *genesis.Genesis) (*StandIn, error) {
 // offline; a node that is being measured never has one.
 func (s *StandIn) Unmetered() *StandIn {
 	u := *s
-	u.meter, u.charged = func(work func() time.Duration) { work() }, new(atomic.Int64)
+	u.meter, u.charged = func(work func() time.Duration) { work() }, new(charges)
 	return &u
 }
 
@@ -92,12 +95,15 @@ func (s *StandIn) Into(space Proof) *StandIn {
 func (s *StandIn) Profile() Profile { return s.profile }
 
 // Charged is the total that the profile's formula has asked for so far.
-func (s *StandIn) Charged() time.Duration { return time.Duration(s.charged.Load()) }
+func (s *StandIn) Charged() time.Duration { return time.Duration(s.charged.all.Load()) }
+
+// ChargedForChecks is the part of that total that was for checking proofs, and not for making them.
+func (s *StandIn) ChargedForChecks() time.Duration { return time.Duration(s.charged.checks.Load()) }
 
 func (s *StandIn) charge(work func() time.Duration) {
 	s.meter(func() time.Duration {
 		cost := work()
-		s.charged.Add(int64(cost))
+		s.charged.all.Add(int64(cost))
 		return cost
 	})
 }
@@ -131,6 +137,7 @@ func (s *StandIn) Verify(st set.Statement, p Proof) error { return s.verify(s.se
 func (s *StandIn) verify(key item.Hash, p Proof) (err error) {
 	s.charge(func() time.Duration {
 		err = s.check(key, p)
+		s.charged.checks.Add(int64(s.profile.Check))
 		return s.profile.Check
 	})
 	return err

@@ -27,9 +27,10 @@ const clientsGCPercent = 400
 type runCmd struct {
 	Scenario string `arg:"" type:"existingfile" help:"The scenario file."`
 	reportFlags
-	Record   string  `placeholder:"FILE" help:"Keep what this machine observed, for 'tidewater audit'."`
-	Seed     *uint64 `placeholder:"N" help:"Use this seed in place of the file's."`
-	Simulate bool    `xor:"where" help:"Run the same protocol code in virtual time."`
+	Record   string        `placeholder:"FILE" help:"Keep what this machine observed, for 'tidewater audit'."`
+	Seed     *uint64       `placeholder:"N" help:"Use this seed in place of the file's."`
+	Until    time.Duration `placeholder:"TIME" help:"Run a short heat: stop the load at this time, and leave out what would begin later."`
+	Simulate bool          `xor:"where" help:"Run the same protocol code in virtual time."`
 	simulateFlags
 
 	Dir        string `group:"Real processes" placeholder:"DIR" help:"Where the nodes' disks go during the run; by default, with temporary files."`
@@ -97,6 +98,9 @@ func (c *runCmd) observe(ctx context.Context, k *kong.Context) (rec *record.Reco
 	plan, err := scenario.ReadFile(c.Scenario)
 	if err == nil && c.Seed != nil {
 		plan, err = plan.WithSeed(*c.Seed)
+	}
+	if err == nil && c.Until != 0 {
+		plan, err = plan.Until(c.Until)
 	}
 	// A run is too long to find out only at its end that its results have nowhere to go.
 	for _, path := range []string{c.Record, c.Report, c.HTML, c.Details} {

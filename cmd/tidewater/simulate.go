@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
+	"runtime/pprof"
 	"strconv"
 	"strings"
 	"time"
@@ -26,8 +27,10 @@ import (
 
 // simulateFlags are those of run that apply only with --simulate.
 type simulateFlags struct {
-	Machines int    `group:"The simulator" placeholder:"N" help:"Place the nodes and their clients on this many machines of --cores, which they share. By default each node has an ample one."`
-	Costs    string `group:"The simulator" placeholder:"FILE" help:"Use this table from 'tidewater calibrate' in place of the built-in one."`
+	Machines int     `group:"The simulator" placeholder:"N" help:"Place the nodes and their clients on this many machines of --cores, which they share. By default each node has an ample one."`
+	Costs    string  `group:"The simulator" placeholder:"FILE" help:"Use this table from 'tidewater calibrate' in place of the built-in one."`
+	Measured float64 `group:"The simulator" placeholder:"F" help:"Charge a builder's work F times the CPU time that it really takes here, in place of the table's price. Such a run can't be replayed."`
+	Profile  string  `group:"The simulator" placeholder:"FILE" help:"Write a CPU profile. With --measured, 'go tool pprof -tagfocus builder=step' shows builders' steps alone."`
 
 	Trace      string        `group:"The simulator" placeholder:"NODES" help:"Print a line for each event and effect of these nodes, such as 7,12,b0 for two relays and a builder, or all."`
 	TraceItem  *int32        `group:"The simulator" placeholder:"N" help:"Print only the lines that carry this item, by its number in the report."`
@@ -38,7 +41,9 @@ type simulateFlags struct {
 func (f *simulateFlags) validate(simulate bool, cores int) error {
 	switch {
 	case !simulate && *f != simulateFlags{}:
-		return errors.New("--machines, --costs and --trace need --simulate")
+		return errors.New("--machines, --measured, --costs, --profile and --trace need --simulate")
+	case !(f.Measured >= 0 && f.Measured <= 1000):
+		return fmt.Errorf("--measured is %v, and must be from 0 to 1000", f.Measured)
 	case simulate && (f.Machines < 0 || cores < 0 || (f.Machines == 0) != (cores == 0)):
 		return errors.New("--machines and --cores go together, and must be 1 or more")
 	}
@@ -49,7 +54,7 @@ func (f *simulateFlags) simulate(ctx context.Context, plan *scenario.Plan, cores
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(48 << 30) // or the collector lets a full-size run's heap double
 	}
-	options := sim.Options{Commit: version.Commit(), Machines: f.Machines, Cores: cores}
+	options := sim.Options{Commit: version.Commit(), Machines: f.Machines, Cores: cores, Measured: f.Measured}
 	if f.Costs != "" {
 		options.Costs = new(cost.Table)
 		text, err := os.ReadFile(f.Costs)
@@ -67,8 +72,22 @@ func (f *simulateFlags) simulate(ctx context.Context, plan *scenario.Plan, cores
 	// A run ends when every item's fate is known, which is mostly a little before this.
 	end := audit.Horizon(plan)
 	meter := progress.New(k.Stderr, -sim.BootTime.Seconds(), end.Seconds())
+	garbage := newCollector()
 	options.Progress = func(now time.Duration) {
+		garbage.collect()
 		meter.Report(now.Seconds(), "%s: %.0f s of about %.0f simulated", plan.Name, now.Seconds(), end.Seconds())
+	}
+	defer garbage.release()
+	if f.Profile != "" {
+		file, err := os.Create(f.Profile)
+		if err == nil {
+			defer file.Close()
+			err = pprof.StartCPUProfile(file)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--profile: %w", err)
+		}
+		defer pprof.StopCPUProfile()
 	}
 	return sim.Run(ctx, plan, options)
 }

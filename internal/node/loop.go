@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/quiet"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -35,17 +36,31 @@ func (n *node) loop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-n.alarm.C:
-			n.step(core.Wake{})
-			n.logChanges()
-			n.watchChain()
+			n.turn(n.wake)
 		case event := <-n.posted:
-			n.step(event)
+			n.turn(func() { n.step(event) })
 		case news := <-n.host.Events():
-			n.hear(news)
+			n.turn(func() { n.hear(news) })
 		case f := <-n.calls:
-			f()
+			n.turn(f)
 		}
 	}
+}
+
+// turn does one piece of the loop's work, and measures it.
+func (n *node) turn(work func()) {
+	n.stepped = "call" // unless it steps the machine
+	began := time.Now()
+	cpu := quiet.CPUTime(work)
+	took := time.Since(began)
+	n.metrics.observeStep(n.stepped, cpu, took)
+	n.opts.Stepped(n.stepped, cpu, took)
+}
+
+func (n *node) wake() {
+	n.step(core.Wake{})
+	n.logChanges()
+	n.watchChain()
 }
 
 // post hands the machine an event from any goroutine but the loop.
@@ -75,11 +90,10 @@ func (n *node) now() core.Now {
 }
 
 func (n *node) step(event core.Event) {
-	now := n.now()
-	for _, effect := range n.machine.Step(now, event) {
+	n.stepped = core.Kind(event)
+	for _, effect := range n.machine.Step(n.now(), event) {
 		n.apply(effect)
 	}
-	n.metrics.stepSeconds.Observe((time.Since(n.started) - now.Steady).Seconds())
 }
 
 func (n *node) apply(effect core.Effect) {

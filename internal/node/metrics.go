@@ -30,6 +30,7 @@ type metrics struct {
 	with     promauto.Factory
 
 	stepSeconds  prometheus.Histogram
+	steps        map[string]*stepMetrics // by kind of event; the loop's alone
 	taskSeconds  *prometheus.HistogramVec
 	dialsFailed  prometheus.Counter
 	linksEnded   *prometheus.CounterVec
@@ -40,15 +41,18 @@ type metrics struct {
 func newMetrics(g *genesis.Genesis, prover proof.System) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	m := &metrics{registry: registry, with: promauto.With(prometheus.WrapRegistererWithPrefix("tidewater_", registry))}
+	m := &metrics{registry: registry, steps: map[string]*stepMetrics{}, with: promauto.With(prometheus.WrapRegistererWithPrefix("tidewater_", registry))}
 	m.with.NewGauge(prometheus.GaugeOpts{
 		Name: "build_info", Help: "Always 1.",
 		ConstLabels: prometheus.Labels{"commit": version.Commit(), "prover": g.Prover},
 	}).Set(1)
-	if metered, ok := prover.(interface{ Charged() time.Duration }); ok {
+	if metered, ok := prover.(*proof.StandIn); ok {
 		m.with.NewCounterFunc(prometheus.CounterOpts{
 			Name: "prover_seconds_total", Help: "CPU time that the prover's cost profile has charged.",
 		}, func() float64 { return metered.Charged().Seconds() })
+		m.with.NewCounterFunc(prometheus.CounterOpts{
+			Name: "prover_check_seconds_total", Help: "The part of that for checking proofs, and not for making them.",
+		}, func() float64 { return metered.ChargedForChecks().Seconds() })
 	}
 	m.stepSeconds = m.with.NewHistogram(prometheus.HistogramOpts{
 		Name: "step_seconds", Help: "Time for which one event held up all others.",
@@ -66,6 +70,35 @@ func newMetrics(g *genesis.Genesis, prover proof.System) *metrics {
 	m.diskErrors = m.with.NewCounter(prometheus.CounterOpts{Name: "disk_errors_total", Help: "Writes that did not reach the disk."})
 	m.proverErrors = m.with.NewCounter(prometheus.CounterOpts{Name: "prover_errors_total", Help: "Calls on which the prover itself failed. An invalid proof is not one."})
 	return m
+}
+
+// stepMetrics are those of one kind of event.
+type stepMetrics struct {
+	cpu     prometheus.Counter
+	longest prometheus.Gauge
+	record  time.Duration // what longest shows
+	since   time.Time
+}
+
+// recordStands is how long a longest step is shown, so that any scraper sees it.
+const recordStands = time.Minute
+
+func (m *metrics) observeStep(event string, cpu, took time.Duration) {
+	s := m.steps[event]
+	if s == nil {
+		labels := prometheus.Labels{"event": event}
+		s = &stepMetrics{
+			cpu:     m.with.NewCounter(prometheus.CounterOpts{Name: "loop_cpu_seconds_total", Help: "CPU time of the loop's steps.", ConstLabels: labels}),
+			longest: m.with.NewGauge(prometheus.GaugeOpts{Name: "longest_step_seconds", Help: "CPU time of the longest recent step.", ConstLabels: labels}),
+		}
+		m.steps[event] = s
+	}
+	m.stepSeconds.Observe(took.Seconds())
+	s.cpu.Add(cpu.Seconds())
+	if cpu > s.record || time.Since(s.since) > recordStands {
+		s.record, s.since = cpu, time.Now()
+		s.longest.Set(cpu.Seconds())
+	}
 }
 
 func (m *metrics) observeTask(lane core.Lane, took time.Duration) {

@@ -85,6 +85,7 @@ type node struct {
 	links    map[genesis.Node]*p2p.Link
 	alarm    *time.Timer
 	logged   core.Status
+	stepped  string // the kind of event of the present turn
 
 	forkLogged bool
 }

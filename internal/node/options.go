@@ -71,6 +71,8 @@ type Seams struct {
 	Unspaced func() bool
 	// Wrote is told of each message that a link has written, by that link's goroutine.
 	Wrote func(genesis.Node, wire.Message)
+	// Stepped is told, on the loop, the CPU time of each of its turns, and the time that passed.
+	Stepped func(event string, cpu, took time.Duration)
 	// Machine wraps the protocol, to watch it or to make it misbehave.
 	Machine func(core.Machine, core.Config) core.Machine
 }
@@ -87,6 +89,9 @@ func (s Seams) withDefaults() Seams {
 	}
 	if s.FS == nil {
 		s.FS = vfs.Default
+	}
+	if s.Stepped == nil {
+		s.Stepped = func(string, time.Duration, time.Duration) {}
 	}
 	if s.Machine == nil {
 		s.Machine = func(m core.Machine, _ core.Config) core.Machine { return m }

@@ -67,7 +67,10 @@ func (a *audit) checkMeters() {
 	for _, m := range a.meters() {
 		a.checkMeter(m, samples)
 	}
-	a.plotBytes(samples[:a.plan.Network.Relays])
+	relays, builders := samples[:a.plan.Network.Relays], samples[a.plan.Network.Relays:]
+	a.result.RelayLoop, a.result.BuilderLoop = a.loops(relays, 0), a.loops(builders, len(relays))
+	a.result.BuilderCoresSplit = split(builders)
+	a.plotBytes(relays)
 }
 
 // average is a running mean.

@@ -17,6 +17,7 @@ type Result struct {
 	Seed     uint64      `json:"seed,string"`
 	Commit   string      `json:"commit"`
 	Mode     record.Mode `json:"mode"`
+	Measured float64     `json:"measured,omitempty"` // as in record.Run
 	Machines int         `json:"machines"`
 	Prover   string      `json:"prover"`
 	TickMs   int         `json:"tick_ms"`
@@ -79,6 +80,10 @@ type Result struct {
 	BuilderIn               Usage `json:"builder_in_bytes_per_s"`
 	BuilderCores            Usage `json:"builder_cores"`
 	BuilderRSSMB            Usage `json:"builder_rss_mb"`
+
+	BuilderCoresSplit Split `json:"builder_cores_split"`
+	RelayLoop         Loops `json:"relay_loop"`
+	BuilderLoop       Loops `json:"builder_loop"`
 
 	ProverSeconds float64 `json:"prover_seconds"` // what the formula charged all nodes
 	// RelayInBound is the bound on RelayIn in a healthy network of this shape.
@@ -166,7 +171,7 @@ func (r *Result) Passed() bool { return len(r.Violations) == 0 }
 func (a *audit) newResult() *Result {
 	plan, seen, n := a.plan, a.seen, a.plan.Network
 	r := &Result{
-		Scenario: plan.Name, Seed: plan.Seed, Commit: seen.Run.Commit, Mode: seen.Run.Mode, Machines: seen.Run.Machines,
+		Scenario: plan.Name, Seed: plan.Seed, Commit: seen.Run.Commit, Mode: seen.Run.Mode, Measured: seen.Run.Measured, Machines: seen.Run.Machines,
 		Prover: n.Prover, TickMs: int(a.tick), Relays: n.Relays, Builders: n.Builders, Shards: n.Shards, FanIn: n.FanIn, Chain: n.HasChain(), Rated: n.RatedItemsPerS,
 		RelayInBound: a.target.relayIn, Disturbances: a.disturbances(),
 		Warnings: []string{}, Refusals: map[string]int{}, Excuses: map[string]int{},

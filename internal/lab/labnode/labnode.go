@@ -123,7 +123,7 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 		Cores: spec.Cores, Uplink: plan.Uplink(s.self), KeepBatches: plan.Network.KeepBatches, Pprof: true, Log: log,
 		Seams: node.Seams{
 			Dial: end.Dial, Listen: end.Listen, APIListener: shaper.Metered(clients, &s.meters.clients),
-			Wall: s.wall, FS: s.disk(), Prover: prover.Watched(s.meters.prover.watch), Machine: s.wrap, Wrote: s.tap.Left,
+			Wall: s.wall, FS: s.disk(), Prover: prover.Watched(s.watchProver), Machine: s.wrap, Wrote: s.tap.Left, Stepped: s.meters.loop.add,
 		},
 	}
 	opts.Unspaced = func() bool { return s.hostile(s.self) }

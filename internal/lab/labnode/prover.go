@@ -21,7 +21,10 @@ import (
 )
 
 // A payment is what a prover in its own process writes for each operation, before it answers.
-type payment struct{ Charged, Used time.Duration }
+type payment struct {
+	Charged, Used time.Duration
+	Check         bool
+}
 
 // serveProver is the whole work of a process whose Spec has a socket.
 func serveProver(ctx context.Context, spec Spec, g *genesis.Genesis, standIn *proof.StandIn, out io.Writer) error {
@@ -33,7 +36,7 @@ func serveProver(ctx context.Context, spec Spec, g *genesis.Genesis, standIn *pr
 	payments := json.NewEncoder(out)
 	node.TuneProver(spec.Cores)
 	return prover.Serve(ctx, l, g.Network(), prover.Titled(g, standIn.Watched(func(operation func() time.Duration) {
-		p := timed(operation)
+		p := timed(operation, standIn.Profile())
 		mu.Lock()
 		defer mu.Unlock()
 		_ = payments.Encode(p) // or the audit finds it unpaid

@@ -2,7 +2,6 @@ package labnode
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/tap"
 	"github.com/tidewater-chain/tidewater/internal/lab/usage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/quiet"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 // meters hold what has happened since the last sample.
@@ -20,6 +21,25 @@ type meters struct {
 	honest, hostile, builders, clients shaper.Meter
 	injected, pending                  atomic.Int64
 	prover                             bill
+	loop                               loopMeter
+}
+
+type loopMeter struct {
+	mu   sync.Mutex
+	loop record.Loop
+}
+
+func (m *loopMeter) add(event string, cpu, took time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.loop.Add(event, cpu, took)
+}
+
+func (m *loopMeter) take() (loop record.Loop) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	loop, m.loop = m.loop, record.Loop{}
+	return loop
 }
 
 func (s *subject) meter(peer genesis.Node) *shaper.Meter {
@@ -55,33 +75,37 @@ func (s *subject) newTap() *tap.Tap {
 type bill struct {
 	mu            sync.Mutex
 	charged, used time.Duration
+	checks        time.Duration // of what was charged
 }
 
-// watch times one operation of the prover, which returns its price.
-func (b *bill) watch(operation func() time.Duration) { b.add(timed(operation)) }
+func (s *subject) watchProver(operation func() time.Duration) {
+	s.meters.prover.add(timed(operation, s.prover.Profile()))
+}
 
-func timed(operation func() time.Duration) payment {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	before := usage.ThreadCPU()
-	price := operation()
-	return payment{Charged: price, Used: usage.ThreadCPU() - before}
+// timed runs one operation of the prover, which returns its price. No fold is as cheap as a check.
+func timed(operation func() time.Duration, profile proof.Profile) (p payment) {
+	used := quiet.CPUTime(func() { p.Charged = operation() })
+	p.Used, p.Check = used, p.Charged == profile.Check
+	return p
 }
 
 func (b *bill) add(p payment) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.charged, b.used = b.charged+p.Charged, b.used+p.Used
+	if p.Check {
+		b.checks += p.Charged
+	}
 }
 
 // take returns the whole milliseconds since it was last called. What is left of
 // the charge is carried over, and the time used is rounded up, so rounding fails nobody.
-func (b *bill) take() (chargedMs, usedMs int64) {
+func (b *bill) take() (chargedMs, checksMs, usedMs int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	chargedMs, usedMs = b.charged.Milliseconds(), (b.used + time.Millisecond - 1).Milliseconds()
-	b.charged, b.used = b.charged%time.Millisecond, 0
-	return chargedMs, usedMs
+	chargedMs, checksMs, usedMs = b.charged.Milliseconds(), b.checks.Milliseconds(), (b.used + time.Millisecond - 1).Milliseconds()
+	b.charged, b.checks, b.used = b.charged%time.Millisecond, b.checks%time.Millisecond, 0
+	return chargedMs, checksMs, usedMs
 }
 
 // watched notes the true time at which each batch is sealed, and the size of the pool.
@@ -118,9 +142,9 @@ func (s *subject) sample(ctx context.Context, clock record.Clock) {
 			In: m.honest.In.Swap(0) + fromHostile, InHostile: fromHostile,
 			Out:     m.honest.Out.Swap(0) + m.hostile.Out.Swap(0),
 			Uploads: m.clients.In.Swap(0), Injected: m.injected.Swap(0), Pending: m.pending.Load(),
-			CPUMs: cpu.Milliseconds() - spent.Milliseconds(), RSSKB: usage.ProcessRSS() >> 10,
+			CPUMs: cpu.Milliseconds() - spent.Milliseconds(), RSSKB: usage.ProcessRSS() >> 10, Loop: m.loop.take(),
 		}
-		sample.ProverMs, sample.ProverUsedMs = m.prover.take()
+		sample.ProverMs, sample.ChecksMs, sample.ProverUsedMs = m.prover.take()
 		if s.plan.Network.ProverSocket {
 			sample.CPUMs += sample.ProverUsedMs // it is counted as the node's, wherever it runs
 		}

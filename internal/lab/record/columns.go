@@ -32,10 +32,11 @@ const (
 	colProof
 	colSetTime
 	colSetBytes
+	colEvent
 	colSample   // and one more for each further field of a sample
 	columnCount = colSample + sampleFields
 
-	sampleFields = 12
+	sampleFields = 16
 )
 
 var errDamaged = errors.New("a column is damaged, or names a send that the scenario does not have")
@@ -172,9 +173,13 @@ func (c *columns) answer(a, previous *Answer, l *layout) {
 	code(c, colAnswered, &a.Answered, a.Sent)
 	code(c, colOutcome, &a.Outcome, 0)
 	c.check(a.Outcome <= Failed)
-	text := []byte(a.Code)
-	each(c, colCode, &text, func(b, _ *byte) { code(c, colCode, b, 'a') })
-	a.Code = string(text)
+	c.text(colCode, &a.Code)
+}
+
+func (c *columns) text(column int, s *string) {
+	text := []byte(*s)
+	each(c, column, &text, func(b, _ *byte) { code(c, column, b, 'a') })
+	*s = string(text)
 }
 
 func (c *columns) story(s, previous *Story) {
@@ -209,10 +214,14 @@ func (c *columns) sample(s, previous *Sample) {
 	for i, amount := range s.amounts() {
 		code(c, colSample+2+i, amount, *predicted[i])
 	}
+	c.text(colEvent, &s.Loop.Event)
 }
 
 func (s *Sample) amounts() [sampleFields - 2]*int64 {
-	return [...]*int64{&s.In, &s.Out, &s.InHostile, &s.Uploads, &s.Injected, &s.CPUMs, &s.ProverMs, &s.ProverUsedMs, &s.RSSKB, &s.Pending}
+	return [...]*int64{
+		&s.In, &s.Out, &s.InHostile, &s.Uploads, &s.Injected, &s.CPUMs, &s.ProverMs, &s.ChecksMs, &s.ProverUsedMs, &s.RSSKB, &s.Pending,
+		&s.Loop.CPU, &s.Loop.Busy, &s.Loop.Longest,
+	}
 }
 
 // run is a stretch of layout.byRelay that was covered at one moment: a segment, as a rule.

@@ -69,6 +69,8 @@ type Run struct {
 	Mode     Mode
 	Machines int
 	StartMs  int64 // Unix time of Time 0
+	// Measured, if not 0, is how many times its real CPU time a simulated builder's work cost.
+	Measured float64
 }
 
 // Machine describes the machine that made a record.
@@ -246,8 +248,10 @@ type Sample struct {
 
 	CPUMs    int64 // all of the process's CPU time; in the simulator, by the table of costs
 	ProverMs int64 // what the prover's formula charged
+	ChecksMs int64 // the part of that for checking proofs
 	// ProverUsedMs is the CPU time that the lab saw the prover use, rounded up; zero in the simulator.
 	ProverUsedMs int64
 	RSSKB        int64
 	Pending      int64 // items in its pool
+	Loop         Loop
 }

@@ -71,6 +71,8 @@ func setting(r *audit.Result) string {
 	where := "simulated"
 	if r.Mode == record.Processes {
 		where = "real processes on " + plural(r.Machines, "machine")
+	} else if r.Measured > 0 {
+		where += fmt.Sprintf(" with builders' work at %v times its real CPU time", r.Measured)
 	}
 	if tick := time.Duration(r.TickMs) * time.Millisecond; tick > set.DefaultTick {
 		where += fmt.Sprint(", a tick of ", tick)
@@ -125,11 +127,21 @@ func figures(r *audit.Result) []figure {
 		list = append(list, figure{"relay cost", fmt.Sprintf("cores %s, without the prover %s, MB %s",
 			usage(r.RelayCores, 1), usage(r.RelayCoresWithoutProver, 1), usage(r.RelayRSSMB, 1))})
 	}
+	if s := r.BuilderCoresSplit; r.BuilderLoop.Cores.Max > 0 {
+		list = append(list, figure{"cores", fmt.Sprintf("a builder's %s: folds %.2f, checks %.2f, loop %.2f, the rest %.2f",
+			usage(r.BuilderCores, 1), s.Folds, s.Checks, s.Loop, s.Rest)})
+		list = append(list, figure{"loops", "builders: " + loops(r.BuilderLoop)}, figure{"", "relays: " + loops(r.RelayLoop)})
+	}
 	if r.PairsExcused > 0 {
 		list = append(list, figure{"apart", breakdown("", r.Excuses)})
 		list = append(list, figure{"", fmt.Sprintf("the longest wait of those that were covered was %s ticks", ticks(slices.Max(append([]float64{0}, r.Timeline.ApartMax...))))})
 	}
 	return list
+}
+
+func loops(l audit.Loops) string {
+	return fmt.Sprintf("cores %.3f (worst %.3f, %s), busy %.0f%% (worst %.0f%%); longest step %.1f ms (%s, %s at %d s), usually %.1f",
+		l.Cores.Mean, l.Cores.Max, l.Busiest, 100*l.Busy.Mean, 100*l.Busy.Max, l.Longest.Ms, l.Longest.Event, l.Longest.Node, l.Longest.Second, l.UsualLongestMs)
 }
 
 func wholeSets(r *audit.Result) string {

@@ -39,12 +39,16 @@ type host struct {
 	shelf     []shelved        // those of them that may have a live item
 	finalized []core.Finalized // a builder's, within the horizon
 
-	usage          record.Sample // of the current second
-	work           cost.Work     // likewise
-	spent, proving time.Duration // CPU time that no sample has yet: all of it, and the prover's part
-	overflows      int           // links that went down on a full send queue
-	lines          []traceLine   // not yet printed
+	usage          record.Sample         // of the current second
+	work           cost.Work             // likewise
+	spent, proving time.Duration         // CPU time that no sample has yet: all of it, and the prover's part
+	checking       time.Duration         // of the prover's part
+	steps          map[string]*stepTimes // a builder's, by kind of event
+	overflows      int                   // links that went down on a full send queue
+	lines          []traceLine           // not yet printed
 }
+
+type stepTimes struct{ all, longest time.Duration }
 
 func (w *world) newHost(node genesis.Node, m *machine, cores int) *host {
 	clock, speed := m.cpu.clock, portSpeed
@@ -53,16 +57,32 @@ func (w *world) newHost(node genesis.Node, m *machine, cores int) *host {
 	}
 	return &host{
 		world: w, actor: clock, machine: m, node: node, cores: cores,
-		tenure: newTenure(w.genesis, node),
-		disk:   disk{clock: clock}, uplink: newPort(clock, speed), downlink: newPort(clock, speed),
+		tenure: newTenure(w.genesis, node), steps: map[string]*stepTimes{},
+		disk: disk{clock: clock}, uplink: newPort(clock, speed), downlink: newPort(clock, speed),
 	}
 }
 
 // charge counts some of the node's work, and returns the CPU time that it takes.
 func (h *host) charge(term cost.Term, count int) time.Duration {
-	price := h.costs.Of(term, int64(count))
-	h.work[term], h.spent = h.work[term]+int64(count), h.spent+price
+	h.work[term] += int64(count)
+	return h.spend(h.costs.Of(term, int64(count)))
+}
+
+func (h *host) spend(price time.Duration) time.Duration {
+	h.spent += price
 	return price
+}
+
+// countStep notes a step that has been paid for.
+func (h *host) countStep(event string, price, took time.Duration) {
+	if h.usage.Loop.Add(event, price, took); !h.plan.IsBuilder(h.node) {
+		return
+	}
+	if h.steps[event] == nil {
+		h.steps[event] = new(stepTimes)
+	}
+	times := h.steps[event]
+	times.all, times.longest = times.all+price, max(times.longest, price)
 }
 
 // chargeLab has the lab do some work for the node, on the node's machine if that is shared.
@@ -172,6 +192,12 @@ func (p *process) tickOver() {
 	p.chargeLab(cost.Watch, 1, nothing)
 }
 
+// takeMs takes the whole milliseconds out of a sum.
+func takeMs(sum *time.Duration) (ms int64) {
+	ms, *sum = sum.Milliseconds(), *sum%time.Millisecond
+	return ms
+}
+
 // sample records the second that has just ended, and every one after it.
 func (h *host) sample() {
 	if p := h.process; p != nil {
@@ -180,8 +206,7 @@ func (h *host) sample() {
 			p.tickOver()
 		}
 	}
-	h.usage.CPUMs, h.usage.ProverMs = h.spent.Milliseconds(), h.proving.Milliseconds()
-	h.spent, h.proving = h.spent%time.Millisecond, h.proving%time.Millisecond
+	h.usage.CPUMs, h.usage.ProverMs, h.usage.ChecksMs = takeMs(&h.spent), takeMs(&h.proving), takeMs(&h.checking)
 	if h.now > 0 {
 		h.usage.Node, h.usage.Second = h.node, int(h.now/time.Second)-1
 		h.recorder.Sample(h.usage)

@@ -19,9 +19,12 @@ type loop struct {
 	paying  bool          // for a step
 	waited  time.Duration // by the present turn
 
-	effects []core.Effect
-	sizes   fifo[wire.Bytes] // of the messages among them, in order
-	paid    func()           // performAll
+	// These describe the present step.
+	event        string
+	began, price time.Duration
+	effects      []core.Effect
+	sizes        fifo[wire.Bytes] // of the messages among them, in order
+	paid         func()           // performAll
 }
 
 type turn struct {
@@ -75,14 +78,17 @@ func (p *process) step(event core.Event) { p.stepAfter(0, event) }
 func (p *process) stepAfter(spent time.Duration, event core.Event) {
 	p.effects = p.machine.Step(p.clocks(), event)
 	spent += p.charge(cost.Step, 1)
+	if p.watch != nil {
+		spent += p.spend(p.watch.take())
+	}
 	for _, effect := range p.effects {
 		switch e := effect.(type) {
 		case core.Send:
 			parts := wire.Split(e.Message)
 			p.sizes.push(parts)
-			spent += p.charge(cost.SetByteOut, parts.Set) + p.charge(cost.NameByteOut, parts.Other)
+			spent += p.estimate(cost.SetByteOut, parts.Set) + p.estimate(cost.NameByteOut, parts.Other)
 		case core.Covered:
-			spent += p.charge(cost.CoveredItem, itemsIn(e.Segments))
+			spent += p.estimate(cost.CoveredItem, itemsIn(e.Segments))
 		}
 	}
 	if p.options.Trace != nil {
@@ -91,13 +97,22 @@ func (p *process) stepAfter(spent time.Duration, event core.Event) {
 	if p.traced() {
 		p.traceEvent(event, spent)
 	}
-	p.paying = true
+	p.paying, p.event, p.began, p.price = true, core.Kind(event), p.now, spent
 	p.thread.start(spent, p.paid)
+}
+
+// estimate is charge, for a term that only stands for what a stopwatch would measure.
+func (p *process) estimate(term cost.Term, count int) time.Duration {
+	if p.watch != nil {
+		return 0
+	}
+	return p.charge(term, count)
 }
 
 // performAll starts the effects of the step that has been paid for, and goes on to the next.
 func (p *process) performAll() {
 	defer p.dieOnPanic()
+	p.countStep(p.event, p.price, p.now-p.began)
 	for _, effect := range p.effects {
 		if p.traced() {
 			p.traceEffect(effect)
@@ -156,13 +171,22 @@ func (p *process) perform(effect core.Effect) {
 
 func nothing() {}
 
+// runTask also returns what the task costs beyond the prover's charges.
+func (p *process) runTask(task core.Task) (core.Event, time.Duration) {
+	if p.watch != nil {
+		return p.watch.run(task, p.prover)
+	}
+	return task.Run(p.prover), 0
+}
+
 // startTask runs a task at once, and holds back its result until the cores have
 // paid what the prover charged for it.
 func (p *process) startTask(task core.Task) {
-	before := p.prover.Charged()
-	result := task.Run(p.prover)
-	price := p.prover.Charged() - before
-	p.proving, p.spent = p.proving+price, p.spent+price
+	before, checksBefore := p.prover.Charged(), p.prover.ChargedForChecks()
+	result, beyond := p.runTask(task)
+	charged := p.prover.Charged() - before
+	p.proving, p.checking = p.proving+charged, p.checking+p.prover.ChargedForChecks()-checksBefore
+	price := p.spend(charged + beyond)
 	if p.traced() {
 		p.trace("  ->", task, "(%v of proving, and then %T)", price, result)
 	}

@@ -32,6 +32,7 @@ type process struct {
 	machine core.Machine     // with the lab's wrappers
 	relay   *relay.Relay     // inside them, or nil
 	builder *builder.Builder // likewise
+	watch   *stopwatch       // around the builder, if its work is measured
 	prover  *proof.StandIn
 	member  genesis.Member // who it is
 	seats   core.Reseated  // who it takes the others to be
@@ -104,7 +105,10 @@ func (p *process) boot() {
 		for _, s := range slices.Backward(p.shelf) {
 			p.builder.Recall(s.Batch)
 		}
-		p.machine = p.builder
+		if p.machine = p.builder; p.options.Measured > 0 {
+			p.watch = &stopwatch{Machine: p.builder, factor: p.options.Measured}
+			p.machine = p.watch
+		}
 	} else {
 		p.relay = relay.New(config, p.disk.durable.recover())
 		p.machine = p.relay

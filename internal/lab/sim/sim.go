@@ -5,7 +5,7 @@
 // Nodes share messages and segments by pointer, and a proof is 32 bytes that
 // count as 128 KB. The result is a record like that of real processes, for the
 // same audit, and it depends on nothing but the scenario file, the machines and the
-// table of costs.
+// table of costs, unless builders' work is measured.
 //
 // journal/simulator.md says what is left out, and how much that matters.
 package sim
@@ -53,6 +53,9 @@ type Options struct {
 	Machines, Cores int
 	// Costs, if set, replaces the measured table.
 	Costs *cost.Table
+	// Measured, if not 0, prices builders' steps and tasks at this many times the CPU time that they
+	// really take. Such a run can't be replayed. Keep the garbage collector out of it, or steps assist that.
+	Measured float64
 	// Decode puts every message through the codec, to see whether a real peer
 	// would take it. That is too slow for large runs, where only the messages of
 	// relays that send garbage are tried.
@@ -149,7 +152,7 @@ func (w *world) settled(watch *audit.Watch, now time.Duration) (settled bool) {
 	return settled
 }
 
-// metrics has the one series of a real node that no record would otherwise show.
+// metrics has those series of a real node that no record would otherwise show.
 func (w *world) metrics() map[string]float64 {
 	metrics := map[string]float64{}
 	for _, h := range w.hosts {
@@ -161,6 +164,10 @@ func (w *world) metrics() map[string]float64 {
 		}
 		metrics[role+" nodes"]++
 		metrics[role+` links_ended_total{cause="backlog"}`] += float64(h.overflows)
+		for event, spent := range h.steps {
+			metrics[fmt.Sprintf("%s loop_cpu_seconds_total{event=%q}", role, event)] += spent.all.Seconds()
+			metrics[fmt.Sprintf("%s longest_step_seconds{event=%q}", role, event)] += spent.longest.Seconds()
+		}
 	}
 	return metrics
 }
@@ -171,7 +178,7 @@ func newWorld(plan *scenario.Plan, options Options, e *engine) (*world, error) {
 		return nil, err
 	}
 	w.recorder = record.NewRecorder(
-		record.Run{Scenario: plan.Source, Commit: options.Commit, Mode: record.Simulated, Machines: 1, StartMs: epoch.UnixMilli()},
+		record.Run{Scenario: plan.Source, Commit: options.Commit, Mode: record.Simulated, Machines: 1, StartMs: epoch.UnixMilli(), Measured: options.Measured},
 		record.Machine{Host: "simulator"},
 	)
 	if err := w.build(); err != nil {

@@ -294,7 +294,7 @@ func (s *socket) hear() {
 	case f.malformed:
 		s.fail(true)
 	case p.links[s.peer()] == s:
-		p.stepAfter(p.charge(cost.SetByteIn, f.parts.Set)+p.charge(cost.NameByteIn, f.parts.Other), core.Received{Peer: s.peer(), Message: f.message})
+		p.stepAfter(p.estimate(cost.SetByteIn, f.parts.Set)+p.estimate(cost.NameByteIn, f.parts.Other), core.Received{Peer: s.peer(), Message: f.message})
 	}
 	s.read()
 }

@@ -9,10 +9,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
-
-	"github.com/tidewater-chain/tidewater/internal/quiet"
 )
 
 // ProcessCPU is the CPU time that this process has used, in the kernel too.
@@ -20,13 +16,6 @@ func ProcessCPU() time.Duration {
 	var u syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // fails only on bad arguments
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
-}
-
-// ThreadCPU is the CPU time that the calling thread has used.
-func ThreadCPU() time.Duration {
-	var ts unix.Timespec
-	_ = quiet.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts) // a prover panics without this clock
-	return time.Duration(ts.Nano())
 }
 
 // ProcessRSS is this process's resident memory in bytes.
