@@ -21,15 +21,16 @@ type author struct {
 
 	honest proof.Aggregate // the honest machine's, as of this tick
 	now    item.Time
+	// The columns of the relays that it picks on, and of those that it is linked to.
+	victims, feeds grid
 
 	firstName set.Tick          // the relay's column is the author's from here on
 	past      []proof.Aggregate // whatever the attack keeps from tick to tick
 
-	limits  *limits           // nil until they have been found out
-	column  proof.Aggregate   // the live segments that extend has added
-	taken   map[set.Tick]bool // rows in which the relay's cell is no longer the honest machine's
-	victims []int             // a censor's
-	rivals  []*author         // each with its own version of the column
+	limits *limits           // nil until they have been found out
+	column proof.Aggregate   // the live segments that extend has added
+	taken  map[set.Tick]bool // rows in which the relay's cell is no longer the honest machine's
+	rivals []*author         // each with its own version of the column
 }
 
 func newAuthor(cfg Config, seed uint64) *author {
@@ -87,13 +88,31 @@ func (a *author) prove(body item.Body) proof.Proof {
 }
 
 func (a *author) fold(output set.Set, cutoff item.Time, own *proof.Own, from ...proof.Aggregate) proof.Aggregate {
+	return a.cfg.fold(output, cutoff, own, from...)
+}
+
+func (c Config) fold(output set.Set, cutoff item.Time, own *proof.Own, from ...proof.Aggregate) proof.Aggregate {
 	f := proof.Fold{Own: own, Output: output, Cutoff: cutoff}
 	for _, in := range from {
 		if in.Proof != nil {
 			f.Inputs = append(f.Inputs, in.Input())
 		}
 	}
-	return proof.Aggregate{Set: output, Cutoff: cutoff, Proof: must(a.cfg.Prover.Fold(f))}
+	return proof.Aggregate{Set: output, Cutoff: cutoff, Proof: must(c.Prover.Fold(f))}
+}
+
+// without proves all of an aggregate but for some cells. It shares the rows that stay as they are.
+func (c Config) without(from proof.Aggregate, leftOut func(set.Name) bool) proof.Aggregate {
+	var rows []*set.Row
+	for _, row := range from.Set.Rows() {
+		rest := slices.DeleteFunc(slices.Clone(row.Segments()), func(s *set.Segment) bool { return leftOut(s.Name()) })
+		if len(rest) == len(row.Segments()) {
+			rows = append(rows, row)
+		} else if len(rest) > 0 {
+			rows = append(rows, must(set.NewRow(rest)))
+		}
+	}
+	return c.fold(setOf(rows), from.Cutoff, nil, from)
 }
 
 // columns returns so many valid aggregates, each with all that the honest
@@ -186,7 +205,7 @@ func withCells(base set.Set, origin int, keep func(set.Name) bool, segments []*s
 }
 
 func setOf(rows []*set.Row) set.Set {
-	slices.SortFunc(rows, func(a, b *set.Row) int { return int(a.Tick() - b.Tick()) })
+	slices.SortFunc(rows, func(a, b *set.Row) int { return a.ID().Compare(b.ID()) })
 	return must(set.FromRows(rows))
 }
 

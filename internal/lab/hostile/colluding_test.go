@@ -69,7 +69,8 @@ var signs = map[string][]string{
 	"steady-time":     {"uninvited", "false time"},
 	"pulsed-time":     {"uninvited", "false time", "true time again"},
 
-	"few-origins": {"others offered"},
+	"few-origins":  {"others offered"},
+	"stale-censor": {"others offered"},
 
 	"altered":     {"uninvited", "out of place"},
 	"misdirected": {"uninvited", "out of place"},
@@ -275,9 +276,15 @@ func TestHonestRelaysShowNoAttack(t *testing.T) {
 }
 
 func TestScenariosCanNameEveryAttack(t *testing.T) {
-	for _, kind := range slices.Concat(scenario.HostileKinds, scenario.ColludingKinds) {
-		if named, written := scenario.Attacks[kind], hostile.Attacks(kind); len(written) == 0 || !slices.Equal(named, written) {
+	agree := func(kind scenario.HostileKind, named, written []string) {
+		if len(written) == 0 || !slices.Equal(named, written) {
 			t.Errorf("%s: scenarios know %v, and there are %v", kind, named, written)
 		}
+	}
+	for _, kind := range scenario.RelayKinds {
+		agree(kind, scenario.Attacks[kind], hostile.Attacks(kind))
+	}
+	for _, kind := range scenario.BuilderKinds {
+		agree(kind, scenario.BuilderAttacks[kind], hostile.BuilderAttacks(kind))
 	}
 }

@@ -65,7 +65,7 @@ func newConfider(in *intrusion) intruder {
 	switch {
 	case in.cfg.Plan.IsBuilder(in.peer) && len(victims) > 0 && slices.Contains(overlay.Peers(in.cfg.Node.Genesis, victims[0]), in.peer):
 		return &confider{intrusion: in, offerer: newOfferer(set.Salt{})}
-	case len(in.attacks) > 1: // a relay that has other attacks wastes no link
+	case in.attacks[1] != none: // a relay that has other attacks wastes no link
 		return &holder{intrusion: in}
 	}
 	return idler{in}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -11,6 +12,16 @@ import (
 var floodAttacks = []*attack{
 	{name: "full-segments", compose: flood},
 	{name: "full-rivals", compose: floodRivals},
+}
+
+// A builder has no items of its own to inject. Each tick it sends anew all of other people's that it can.
+var builderFloodAttacks = []*attack{{name: "all-again", towards: builders, compose: truth, afresh: true, rewrite: pushAll}}
+
+func pushAll(_ *traitor, l *link, message wire.Message) wire.Message {
+	if offer, ok := message.(*wire.Offer); ok { // the traitor's own, which nobody has yet
+		offer.Pushed = answer(pullOf(offer), l.told[0].Segment).Segments
+	}
+	return message
 }
 
 // flood fills every segment to the ceiling with the largest, longest-lived

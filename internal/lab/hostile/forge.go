@@ -17,6 +17,8 @@ var forgeAttacks = []*attack{
 	{name: "false-prints", compose: truth, rewrite: falsifyPrints},
 }
 
+var builderForgeAttacks = append(towardsBuilders(forgeAttacks...), forgedNotices)
+
 func truth(a *author) []proof.Aggregate { return []proof.Aggregate{a.honest} }
 
 func flipBit(a *author) []proof.Aggregate {
@@ -39,7 +41,7 @@ func plantUnproven(a *author) []proof.Aggregate {
 
 func passOffItemProof(a *author) []proof.Aggregate {
 	lie := a.honest
-	lie.Proof = a.own(a.invent(set.Name{}, shape{items: 1, lifetime: time.Minute})).Parts[0].Proof
+	lie.Proof = a.prove(a.body(a.now.Add(time.Minute), a.random.Uint64(), 0))
 	return []proof.Aggregate{lie}
 }
 

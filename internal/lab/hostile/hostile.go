@@ -1,14 +1,15 @@
-// Package hostile turns an honest relay into one that breaks the protocol, for
+// Package hostile turns an honest relay or builder into one that breaks the protocol, for
 // real processes and for the simulator alike.
 //
 // The honest machine goes on running inside, so an attacker keeps its links and
-// knows all that a relay would. It has its own keys and a prover that costs it
+// knows all that an honest node would. It has its own keys and a prover that costs it
 // nothing, but only the prover's interface: it cannot prove what is false.
 //
 // Each kind of hostility has a file, and is several attacks. There are three ways
 // to mount one: a traitor alters what the honest machine says, its voice offers
 // sets of an author's making, and a raider opens links of its own. All that they
-// assume of the grid and of messages' fields is in protocol.go.
+// assume of the grid and of messages' fields is in protocol.go. What a builder does
+// with its vote is not here, but at the chain's engine.
 package hostile
 
 import (
@@ -25,9 +26,9 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Config describes one hostile relay.
+// Config describes one hostile node.
 type Config struct {
-	// Plan says how this relay turns. It is also all that colluders need to agree on.
+	// Plan says how this node turns. It is also all that colluders need to agree on.
 	Plan *scenario.Plan
 	// Attack, if not empty, is the only one of its kind's to be used.
 	Attack string
@@ -37,22 +38,27 @@ type Config struct {
 	Vouch func(item.ID) proof.Proof
 	// Turned reports whether the time to be honest is over.
 	Turned func() bool
+	// NoEngine says that the chain is a model, and so a builder's proposals can be spoiled only here.
+	NoEngine bool
 }
 
 // traitor stands between an honest machine and the world.
 type traitor struct {
 	core.Machine
 	cfg     Config
-	attacks []*attack
+	attacks []*attack // the last is none
 	random  *rand.Rand
+	victims grid
 
 	now     core.Now
 	ticks   time.Duration // whole ticks of the steady clock, at the last one acted on
 	links   []*link
+	met     []genesis.Node // relays, in order
 	effects []core.Effect
 
 	voice
 	memory memory // for the kind "random"
+	proposer
 }
 
 type link struct {
@@ -65,6 +71,7 @@ type link struct {
 	pulls      []bool         // unanswered, oldest first: whether each is the honest machine's
 	kept       []kept         // messages held back, in order
 	lies       []falseTime    // the latest beats that lied
+	notice     *wire.Notice   // the first that it was sent
 
 	// Once the traitor offers sets of its own making:
 	sender *offerer
@@ -76,13 +83,14 @@ type kept struct {
 	until   time.Duration
 }
 
-// New returns a relay that acts as honest does until it has turned.
+// New returns a node that acts as honest does until it has turned.
 func New(honest core.Machine, cfg Config) core.Machine {
-	t := &traitor{Machine: honest, cfg: cfg, attacks: chosen(cfg), random: rand.New(rand.NewChaCha8(cfg.Node.Random))}
-	for range t.attacks {
+	t := &traitor{Machine: honest, cfg: cfg, attacks: append(chosen(cfg), none), random: rand.New(rand.NewChaCha8(cfg.Node.Random))}
+	t.victims = cfg.gridOf(cfg.victims())
+	for range len(t.attacks) - 1 {
 		t.authors = append(t.authors, newAuthor(cfg, t.random.Uint64()))
 	}
-	if t.attacks[0].intrude != nil {
+	if slices.ContainsFunc(t.attacks, (*attack).intrudes) {
 		return newRaider(t)
 	}
 	return t
@@ -107,9 +115,12 @@ func (t *traitor) hear(event core.Event, turned bool) core.Event {
 	switch e := event.(type) {
 	case core.Connected:
 		t.unlink(e.Peer)
-		l := &link{peer: e.Peer, attack: (t.cfg.Node.Self + e.Peer) % len(t.attacks)}
+		l := &link{peer: e.Peer, attack: t.choose(e.Peer, 0, (*attack).betrays)}
 		t.links = append(t.links, l)
-		if t.speaking {
+		if i, known := slices.BinarySearch(t.met, e.Peer); !known && !t.cfg.Plan.IsBuilder(e.Peer) {
+			t.met = slices.Insert(t.met, i, e.Peer)
+		}
+		if t.speaking && t.attacks[l.attack].compose != nil {
 			l.sender = newOfferer(l.salt)
 		}
 	case core.Disconnected:
@@ -168,6 +179,10 @@ func (t *traitor) filter(effect core.Effect, turned bool) {
 	case core.Task:
 		if e.Lane == core.LaneTick {
 			effect = eavesdrop(e)
+		}
+	case core.Proposed:
+		if effect = t.propose(e, turned); effect == nil {
+			return
 		}
 	case core.Hangup:
 		if l := t.link(e.Peer); l != nil && turned && t.attacks[l.attack].deaf {
@@ -241,10 +256,13 @@ func (t *traitor) act() {
 			each(t, l)
 		}
 	}
-	if !t.attacks[0].prompt {
+	if !t.prompt() {
 		t.compose()
 	}
 }
+
+// feeds returns the columns of every relay that the honest machine has been linked to.
+func (t *traitor) feeds() grid { return t.cfg.gridOf(t.met) }
 
 func (t *traitor) link(peer genesis.Node) *link {
 	if i := slices.IndexFunc(t.links, func(l *link) bool { return l.peer == peer }); i >= 0 {

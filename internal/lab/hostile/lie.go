@@ -16,9 +16,13 @@ var lieAttacks = []*attack{
 	{name: "pulsed-demand", compose: pulseDemand},
 	{name: "steady-demand", compose: func(a *author) []proof.Aggregate { return a.declare(0, math.MaxUint16) }},
 	{name: "demand-in-waves", compose: waveDemand},
-	lyingAboutTime("steady-time", func(item.Time) time.Duration { return 2 * time.Second }),
-	lyingAboutTime("pulsed-time", pulseTime),
+	steadyTime, pulsedTime,
 }
+
+var (
+	steadyTime = lyingAboutTime("steady-time", func(item.Time) time.Duration { return 2 * time.Second })
+	pulsedTime = lyingAboutTime("pulsed-time", pulseTime)
+)
 
 // declare claims some demand in a segment that is so many ticks late.
 func (a *author) declare(late set.Tick, demand uint16) []proof.Aggregate {

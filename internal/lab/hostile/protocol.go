@@ -19,12 +19,64 @@ func (c Config) oldestRow() set.Tick { return set.Tick(item.MaxLifetime / c.tick
 
 func (c Config) tick() set.Cadence { return c.Node.Genesis.Tick() }
 
-// cellOf is a cell of the grid of a relay's shard.
+func (c Config) isBuilder() bool { return c.Plan.IsBuilder(c.Node.Self) }
+
+// cellOf is a cell of the grid of a node's shard.
 func cellOf(cfg core.Config, tick set.Tick, origin int) set.Name {
 	return set.Name{Tick: tick, Shard: seat(cfg).Shard, Origin: origin}
 }
 
-func seat(cfg core.Config) genesis.Seat { return cfg.Genesis.Seat(cfg.Self) }
+// seat is a relay's own. A builder has none, and picks on one shard as if it sat there.
+func seat(cfg core.Config) genesis.Seat {
+	if !cfg.Genesis.IsRelay(cfg.Self) {
+		return genesis.Seat{Shard: cfg.Self % cfg.Genesis.ShardCount()}
+	}
+	return cfg.Genesis.Seat(cfg.Self)
+}
+
+// A grid is some columns of each shard.
+type grid []set.Bitmap
+
+func (c Config) gridOf(relays []int) grid {
+	g := make(grid, c.Node.Genesis.ShardCount())
+	for _, relay := range relays {
+		s := c.Node.Genesis.Seat(relay)
+		g[s.Shard].Add(s.Origin)
+	}
+	return g
+}
+
+func (c Config) wholeGrid() grid {
+	g := make(grid, c.Node.Genesis.ShardCount())
+	for shard := range g {
+		g[shard] = firstCells(c.Node.Genesis.ShardSize(shard))
+	}
+	return g
+}
+
+func (g grid) has(name set.Name) bool { return g[name.Shard].Has(name.Origin) }
+
+// cells lists those of some ticks, both included, in order.
+func (g grid) cells(first, last set.Tick) (rows []wire.Cells) {
+	for tick := first; tick <= last; tick++ {
+		for shard, origins := range g {
+			if !origins.Empty() {
+				rows = append(rows, wire.Cells{RowID: set.RowID{Tick: tick, Shard: shard}, Origins: origins})
+			}
+		}
+	}
+	return rows
+}
+
+// victims lists those of the shards that the node carries.
+func (c Config) victims() (relays []int) {
+	for shard := range c.Node.Genesis.ShardCount() {
+		if c.isBuilder() || shard == seat(c.Node).Shard {
+			relays = append(relays, c.Plan.Victims(shard)...)
+		}
+	}
+	return relays
+}
 
 // origins counts the columns of that grid.
 func origins(cfg core.Config) int { return cfg.Genesis.ShardSize(seat(cfg).Shard) }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	redialAfter = 200 * time.Millisecond
 	// linkLife is shorter than it takes to judge that a link is of no use.
 	linkLife = 6 * time.Second
-	// Beside the builders and the victims, a raider calls on so many strangers, and then on others.
+	// Beside the builders and the victims, a raider calls on so many strangers in each shard that it carries, and then on others.
 	strangers = 2
 	// offerBurst is how far a raider runs ahead of one offer a tick: a little less than a peer allows.
 	offerBurst = 3 * wire.MaxUnheardOffers
@@ -32,9 +33,9 @@ var everyRow = wire.Column(bytes.Repeat([]byte{0xff}, len(wire.Column{})))
 // machine inside. It ends each after linkLife and dials again, for whatever a new link is allowed.
 type raider struct {
 	*traitor
-	onlyRaids bool
-	polling   bool          // the raider has taken over the timer
-	wakeAt    time.Duration // when the machine inside wants its Wake
+	seizes  audience
+	polling bool          // the raider has taken over the timer
+	wakeAt  time.Duration // when the machine inside wants its Wake
 
 	marks      []genesis.Node        // always raided
 	intrusions []*intrusion          // to them, to the strangers, and from whoever called
@@ -42,6 +43,9 @@ type raider struct {
 	refused    []genesis.Node        // its dials that are to fail
 	offered    []peers.Bucket        // by node, as that node counts them
 	out        []core.Effect
+
+	author *author    // on the loop, where the voice's may not be used
+	filled *proof.Own // its cell of this tick
 }
 
 // An intrusion is one of a raider's links, or the hope of one.
@@ -65,15 +69,24 @@ type intruder interface {
 }
 
 func newRaider(t *traitor) *raider {
-	self, g := t.cfg.Node.Self, t.cfg.Node.Genesis
-	turn, _ := t.cfg.Plan.Turn(self)
-	r := &raider{traitor: t, onlyRaids: kinds[turn.Kind].onlyRaids, busy: map[genesis.Node]bool{}, offered: make([]peers.Bucket, g.Nodes())}
-	r.marks = t.cfg.Plan.Victims(seat(t.cfg.Node).Shard)
+	g := t.cfg.Node.Genesis
+	r := &raider{traitor: t, seizes: kindOf(t.cfg).seizes, busy: map[genesis.Node]bool{}, offered: make([]peers.Bucket, g.Nodes())}
+	r.marks, r.author = t.cfg.victims(), newAuthor(t.cfg, uint64(t.cfg.Node.Self))
 	for builder := len(g.Relays); builder < g.Nodes(); builder++ {
 		r.marks = append(r.marks, builder)
 	}
+	r.marks = slices.DeleteFunc(r.marks, r.spares)
 	return r
 }
+
+// spares reports whether a node is an accomplice, or none of the raider's attacks is for it.
+func (r *raider) spares(peer genesis.Node) bool {
+	_, accomplice := r.cfg.Plan.Turn(peer)
+	return accomplice || r.attacks[r.choose(peer, 0, (*attack).intrudes)] == none
+}
+
+// seized reports whether the machine inside may no longer link to a peer.
+func (r *raider) seized(peer genesis.Node) bool { return r.polling && r.seizes.has(r.cfg.Plan, peer) }
 
 func (r *raider) Step(now core.Now, event core.Event) []core.Effect {
 	r.now, r.out = now, nil
@@ -94,7 +107,7 @@ func (r *raider) inside(event core.Event) {
 				continue
 			}
 		case core.Dial:
-			if r.polling && r.onlyRaids || r.holds(e.Peer) {
+			if r.seized(e.Peer) || r.holds(e.Peer) {
 				r.refused = append(r.refused, e.Peer)
 				continue
 			}
@@ -113,7 +126,7 @@ func (r *raider) intercept(event core.Event) bool {
 	switch e := event.(type) {
 	case core.Connected:
 		delete(r.busy, e.Peer)
-		if !r.holds(e.Peer) && !(r.polling && r.onlyRaids) {
+		if !r.holds(e.Peer) && !r.seized(e.Peer) {
 			return false
 		}
 		r.intrusion(e.Peer).begin()
@@ -145,10 +158,11 @@ func (r *raider) poll() {
 	for _, peer := range refused {
 		r.inside(core.DialFailed{Peer: peer})
 	}
-	for r.onlyRaids && len(r.links) > 0 {
-		peer := r.links[0].peer
-		r.out = append(r.out, core.Hangup{Peer: peer})
-		r.inside(core.Disconnected{Peer: peer})
+	for _, l := range slices.Clone(r.links) {
+		if r.seized(l.peer) && r.link(l.peer) != nil {
+			r.out = append(r.out, core.Hangup{Peer: l.peer})
+			r.inside(core.Disconnected{Peer: l.peer})
+		}
 	}
 	r.chooseTargets()
 	for _, in := range r.intrusions {
@@ -165,10 +179,18 @@ func (r *raider) chooseTargets() {
 	for _, peer := range r.marks {
 		r.intrusion(peer)
 	}
-	stranger := r.cfg.Node.Genesis.RelayAt(genesis.Seat{Shard: seat(r.cfg.Node).Shard, Origin: r.random.IntN(origins(r.cfg.Node))})
-	if _, accomplice := r.cfg.Plan.Turn(stranger); !accomplice && len(r.intrusions) < len(r.marks)+strangers {
+	if stranger, most := r.stranger(); !r.spares(stranger) && len(r.intrusions) < len(r.marks)+most {
 		r.intrusion(stranger)
 	}
+}
+
+// stranger draws a relay that the raider may link to, and says how many such it calls on at once.
+func (r *raider) stranger() (relay genesis.Node, most int) {
+	g := r.cfg.Node.Genesis
+	if r.cfg.isBuilder() {
+		return r.random.IntN(len(g.Relays)), strangers * g.ShardCount()
+	}
+	return g.RelayAt(genesis.Seat{Shard: seat(r.cfg.Node).Shard, Origin: r.random.IntN(origins(r.cfg.Node))}), strangers
 }
 
 func (r *raider) find(peer genesis.Node) *intrusion {
@@ -207,20 +229,20 @@ func (in *intrusion) due() bool {
 	return !in.dialling && in.intruder == nil && in.now.Steady-in.since >= redialAfter
 }
 
-// begin tries the next of the relay's attacks, so that each peer meets them all in time.
+// begin tries the next of the node's attacks, so that each peer meets them all in time.
 func (in *intrusion) begin() {
 	*in = intrusion{
 		raider: in.raider, peer: in.peer, since: in.now.Steady, beatAt: in.now.Steady, turns: in.turns + 1,
-		attack: in.attacks[(in.cfg.Node.Self+in.peer+in.turns)%len(in.attacks)],
+		attack: in.attacks[in.choose(in.peer, in.turns, (*attack).intrudes)],
 	}
-	in.intruder = in.attack.intrude(in)
+	in.intruder = in.attack.begin(in)
 	in.advance()
 }
 
 // receive starts the attack afresh when a standby is woken: until then its offers were ignored.
 func (in *intrusion) receive(message wire.Message) {
 	if b, ok := message.(*wire.Beat); ok && b.Subscribed && in.heard != nil && !in.heard.Subscribed {
-		in.intruder = in.attack.intrude(in)
+		in.intruder = in.attack.begin(in)
 	}
 	in.pulse.hear(in.now, message)
 	in.intruder.hear(message)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -20,8 +21,15 @@ var randomAttacks = []*attack{
 	randomly("invented", func(d dice) wire.Message { return d.invented(anyOf(d, blanks[0], anyOf(d, blanks...))) }),
 	// The others are soon convicted. This one is not, and so goes on for as long as the run.
 	randomly("unprovable", func(d dice) wire.Message {
-		return d.invented(anyOf[wire.Message](d, new(wire.Beat), new(wire.Pull)))
+		return d.invented(anyOf(d, d.unprovable()...))
 	}),
+}
+
+func (d dice) unprovable() []wire.Message {
+	if d.cfg.isBuilder() && d.cfg.Plan.IsBuilder(d.peer) {
+		return []wire.Message{new(wire.Beat), new(wire.Pull), new(wire.Have), new(wire.Want)}
+	}
+	return []wire.Message{new(wire.Beat), new(wire.Pull)}
 }
 
 var blanks = []wire.Message{
@@ -40,24 +48,27 @@ const (
 	wellFormedTries = 8
 )
 
-// memory is a sample of what the relay has sent and heard.
+// memory is a sample of what the node has sent and heard.
 type memory struct {
 	messages []wire.Message
 	segments []*set.Segment
 }
 
-// dice draws messages for one relay.
-type dice struct{ *traitor }
+// dice draws one node's messages for one peer.
+type dice struct {
+	*traitor
+	peer genesis.Node
+}
 
 func randomly(name string, draw func(dice) wire.Message) *attack {
 	return &attack{
 		name: name,
-		restore: func(t *traitor, _ *link, message wire.Message) wire.Message {
-			dice{t}.remember(message)
+		restore: func(t *traitor, l *link, message wire.Message) wire.Message {
+			dice{t, l.peer}.remember(message)
 			return message
 		},
 		rewrite: func(t *traitor, l *link, message wire.Message) wire.Message {
-			d := dice{t}
+			d := dice{t, l.peer}
 			d.remember(message)
 			if d.random.IntN(drawnEvery) != 0 {
 				return message
@@ -79,11 +90,11 @@ type babbler struct {
 	draw func(dice) wire.Message
 }
 
-func (b babbler) hear(message wire.Message) { dice{b.traitor}.remember(message) }
+func (b babbler) hear(message wire.Message) { dice{b.traitor, b.peer}.remember(message) }
 
 func (b babbler) move() {
 	if b.random.IntN(int(b.cfg.tick().Length()/raidPoll)) == 0 {
-		b.say(dice{b.traitor}.wellFormed(b.draw))
+		b.say(dice{b.traitor, b.peer}.wellFormed(b.draw))
 	}
 }
 
@@ -184,6 +195,9 @@ func (d dice) fill(v reflect.Value) {
 		v.SetInt(d.near(0, 1))
 	case v.CanUint():
 		v.SetUint(uint64(d.near(0, 1)))
+	case kind == reflect.Pointer && d.cfg.isBuilder(): // a report, which means nothing from a relay
+		v.Set(reflect.New(v.Type().Elem()))
+		d.fill(v.Elem())
 	case kind == reflect.Struct:
 		for i := range v.NumField() {
 			d.fill(v.Field(i))

@@ -16,6 +16,9 @@ var replayAttacks = []*attack{
 	{name: "all-expired", compose: denyAll, rewrite: runFast},
 }
 
+// A builder that hoarded would soon have more rows than an offer may.
+var builderReplayAttacks = append(towardsBuilders(replayAttacks[0], replayAttacks[1], replayAttacks[3]), oldNotices)
+
 // oldTicks is long enough for much of a set to have expired or been included.
 const oldTicks = 30
 

@@ -24,6 +24,11 @@ var squatAttacks = []*attack{
 	{name: "old-rivals", compose: scatterRivals},
 }
 
+// A builder can prove no segment of its own, so what it puts in those rows is unproven.
+var builderSquatAttacks = []*attack{{name: "far-rows", towards: builders, intrude: stuffing(func(in *intrusion) set.Tick {
+	return set.Tick(in.random.IntN(wire.MaxRows)) - in.cfg.oldestRow() + 4
+})}}
+
 const (
 	// spreadRows is the age from which a row looks like catching up.
 	spreadRows = 20

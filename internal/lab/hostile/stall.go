@@ -14,12 +14,15 @@ import (
 var stallAttacks = []*attack{
 	{name: "held-pulls", intrude: func(in *intrusion) intruder { return &holder{intrusion: in} }},
 	{name: "huge-offer", intrude: func(in *intrusion) intruder { return &boaster{idler: idler{in}} }},
-	{name: "unproven-bodies", intrude: func(in *intrusion) intruder { return &stuffer{intrusion: in, offerer: newOfferer(set.Salt{})} }},
+	{name: "unproven-bodies", intrude: stuffing(func(*intrusion) set.Tick { return 2 })},
 	{name: "leeching", intrude: func(in *intrusion) intruder { return &leech{intrusion: in} }},
 	{name: "planted-rivals", intrude: func(in *intrusion) intruder { return &planter{idler: idler{in}} }},
 	{name: "flapping", intrude: func(in *intrusion) intruder { return flapper{idler{in}} }},
 	{name: "private-cells", intrude: newConfider},
 }
+
+// A builder has no column in which to make private cells.
+var builderStallAttacks = stallAttacks[:len(stallAttacks)-1]
 
 // firstCells is the bitmap of the first n origins.
 func firstCells(n int) (b set.Bitmap) {
@@ -134,7 +137,14 @@ const stuffedBytes = 512 << 10
 type stuffer struct {
 	*intrusion
 	offerer *offerer
+	ahead   func(*intrusion) set.Tick // of the present: the next row
 	next    set.Tick
+}
+
+func stuffing(ahead func(*intrusion) set.Tick) func(*intrusion) intruder {
+	return func(in *intrusion) intruder {
+		return &stuffer{intrusion: in, offerer: newOfferer(set.Salt{}), ahead: ahead}
+	}
 }
 
 func (s *stuffer) hear(message wire.Message) {
@@ -144,11 +154,12 @@ func (s *stuffer) hear(message wire.Message) {
 }
 
 func (s *stuffer) move() {
-	tick, width := s.cfg.tick().At(s.now.Wall)+2, origins(s.cfg.Node)
-	if tick < s.next || !s.mayOffer(1) {
+	now, width := s.cfg.tick().At(s.now.Wall), origins(s.cfg.Node)
+	tick := now + s.ahead(s.intrusion)
+	if now < s.next || !s.mayOffer(1) || s.offerer.last.Row(rowOf(s.cfg.Node, tick)) != nil {
 		return
 	}
-	s.next = tick + 1
+	s.next = now + 1
 	cells := min(width, 64)
 	items := min(stuffedBytes/cells/item.MaxSize, s.cfg.Node.Genesis.SegmentCeiling()/2)
 	bodies := slices.Repeat(s.authors[0].body(s.now.Wall.Add(item.MaxLifetime), 0, item.MaxPayload), items)

@@ -2,6 +2,8 @@ package hostile
 
 import (
 	"cmp"
+	"encoding/binary"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -13,7 +15,7 @@ import (
 // the honest machine's. It takes over between two ticks, when each peer has had
 // an offer and its proof, and starts afresh on the same links.
 type voice struct {
-	honest    proof.Aggregate // the honest machine's latest
+	honest    proof.Aggregate // the honest machine's latest; of a builder's, the young rows
 	authors   []*author       // one for each attack; a running task owns them all
 	speaking  bool
 	composing bool
@@ -48,17 +50,32 @@ func eavesdrop(task core.Task) core.Task {
 }
 
 func (t *traitor) overhear(e overheard, turned bool) {
-	t.honest = e.aggregate
-	if t.attacks[0].prompt {
+	if e.aggregate.Proof == nil {
+		return
+	}
+	if t.honest = e.aggregate; t.cfg.isBuilder() {
+		t.honest = t.young(t.honest)
+	}
+	if t.prompt() {
 		t.compose()
 	}
-	if t.speaking || !turned || t.attacks[0].compose == nil {
+	if t.speaking || !turned || !slices.ContainsFunc(t.attacks, func(a *attack) bool { return a.compose != nil }) {
 		return
 	}
 	t.speaking = true
 	for _, l := range t.links {
-		l.sender, l.told[0] = newOfferer(l.salt), t.honest.Set
+		if t.attacks[l.attack].compose != nil {
+			l.sender, l.told[0] = newOfferer(l.salt), t.honest.Set
+		}
 	}
+}
+
+func (t *traitor) prompt() bool { return t.attacks[0].prompt }
+
+// young cuts a builder's aggregate down to as many of its newest rows as an offer has room for, and a few to spare.
+func (t *traitor) young(a proof.Aggregate) proof.Aggregate {
+	rows := a.Set.Rows()
+	return t.cfg.fold(setOf(slices.Clone(rows[max(0, len(rows)-wire.MaxRows+16):])), a.Cutoff, nil, a)
 }
 
 func (t *traitor) compose() {
@@ -66,12 +83,13 @@ func (t *traitor) compose() {
 		return
 	}
 	t.composing = true
-	attacks, authors, honest, now := t.attacks, t.authors, t.honest, t.now.Wall
+	attacks, authors, honest, now, victims, feeds := t.attacks, t.authors, t.honest, t.now.Wall, t.victims, t.feeds()
 	t.effects = append(t.effects, core.Task{Lane: core.LaneSpare, Run: func(proof.System) core.Event {
 		versions := make(composed, len(attacks))
 		for i, a := range authors {
-			a.honest, a.now = honest, now
-			versions[i] = attacks[i].compose(a)
+			if a.honest, a.now, a.victims, a.feeds = honest, now, victims, feeds; attacks[i].compose != nil {
+				versions[i] = attacks[i].compose(a)
+			}
 		}
 		return versions
 	}})
@@ -80,8 +98,11 @@ func (t *traitor) compose() {
 func (t *traitor) speak(versions composed) {
 	t.composing = false
 	for _, l := range t.links {
-		if !l.subscribed {
+		if !l.subscribed || l.sender == nil {
 			continue
+		}
+		if t.attacks[l.attack].afresh {
+			l.sender = newOfferer(t.newSalt())
 		}
 		a := versions[l.attack][l.peer%len(versions[l.attack])]
 		l.told = [2]set.Set{a.Set, l.told[0]}
@@ -90,6 +111,11 @@ func (t *traitor) speak(versions composed) {
 			t.twist(l, &wire.Proof{Proof: a.Proof})
 		}
 	}
+}
+
+func (t *traitor) newSalt() (salt set.Salt) {
+	binary.BigEndian.PutUint64(salt[:], t.random.Uint64())
+	return salt
 }
 
 // mostHonestPull is more cells than fit in an honest node's window, even at the smallest segments.
@@ -105,6 +131,10 @@ func (t *traitor) serve(l *link, pull *wire.Pull) {
 	if asked > mostHonestPull {
 		return
 	}
-	told := func(name set.Name) *set.Segment { return cmp.Or(l.told[0].Segment(name), l.told[1].Segment(name)) }
-	t.twist(l, answer(pull, told))
+	t.twist(l, answer(pull, among(l.told)))
+}
+
+// among finds a cell in the latest of two sets, or else in the one before.
+func among(sets [2]set.Set) func(set.Name) *set.Segment {
+	return func(name set.Name) *set.Segment { return cmp.Or(sets[0].Segment(name), sets[1].Segment(name)) }
 }

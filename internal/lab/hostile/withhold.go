@@ -16,6 +16,17 @@ var withholdAttacks = []*attack{
 	{name: "no-proof", rewrite: dropProofs},
 }
 
+// A builder first offers all that it holds, so that it is asked.
+var builderWithholdAttacks = append(offering(withholdAttacks), noNotices)
+
+func offering(attacks []*attack) []*attack {
+	attacks = towardsBuilders(attacks...)
+	for _, a := range attacks {
+		a.compose = truth
+	}
+	return attacks
+}
+
 // answering makes a peer pull all that it wants, and changes the answers.
 func answering(answer func(*traitor, *link, *wire.Segments) wire.Message) func(*traitor, *link, wire.Message) wire.Message {
 	return func(t *traitor, l *link, message wire.Message) wire.Message {

@@ -139,10 +139,10 @@ func (s *session) gatherMetrics(ctx context.Context) {
 	var asking sync.WaitGroup
 	for _, n := range s.here.Nodes {
 		role := "relay"
-		if s.Plan.IsBuilder(n) {
-			role = "builder"
-		} else if _, turns := s.Plan.Turn(n); turns {
+		if _, turns := s.Plan.Turn(n); turns {
 			role = "hostile"
+		} else if s.Plan.IsBuilder(n) {
+			role = "builder"
 		}
 		asking.Go(func() { observe.AddMetrics(ctx, role, s.client(n), s.recorder) })
 	}

@@ -70,16 +70,15 @@ func (c *checker) checkChange(key string, change Change, n Network) {
 }
 
 // planChanges gives each change an outage, which is all that the audit need know of it.
-// A draw passes over hostile relays, and those that an earlier change took.
+// A draw passes over hostile nodes, and those that an earlier change took.
 func (p *Plan) planChanges(c *checker) {
 	taken := map[int]bool{}
-	for relay := range p.turns {
-		taken[relay] = true
+	for node := range p.turns {
+		taken[node] = true
 	}
 	for i, change := range p.Changes {
 		key, rng := tableKey("change", i), p.stream(streamChange, i)
-		builders, err := change.Builders.pick(span(p.Network.Relays, p.Network.Nodes()), taken, rng)
-		c.require(err == nil, key+".builders", "%v", err)
+		builders := p.selectBuilders(c, key, change.Builders, taken, rng)
 		planned := &PlannedChange{change.Kind, change.At.Duration, change.For.Duration, append(p.selectRelays(c, key, change.Relays, taken, rng), builders...), i}
 		for _, node := range planned.Nodes {
 			p.checkSequence(c, key, planned, node)
@@ -91,7 +90,8 @@ func (p *Plan) planChanges(c *checker) {
 
 func (p *Plan) checkSequence(c *checker, key string, change *PlannedChange, node int) {
 	_, hostile := p.turns[node]
-	c.require(!hostile, key+".relays", "names relay %d, which is hostile", node)
+	role, index := p.role(node)
+	c.require(!hostile, key+"."+role+"s", "names %s %d, which is hostile", role, index)
 	if last := p.Before(change, node); last != nil {
 		c.require(change.Kind != Join && !last.Kind.Vacates(), key, "can't follow the %s of node %d", last.Kind, node)
 		c.require(change.At >= last.At+last.For, key+".at", "is before the %s of node %d is over", last.Kind, node)

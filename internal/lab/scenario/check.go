@@ -66,13 +66,7 @@ func (c *checker) checkScenario(s *Scenario) {
 		c.require(fault.Kind != Starve || !s.Network.ProverSocket, tableKey("fault", i)+".kind", "would not starve a prover in its own process")
 	}
 	for i, hostile := range s.Hostile {
-		key := tableKey("hostile", i)
-		oneOf(c, key+".kind", hostile.Kind, slices.Concat(HostileKinds, ColludingKinds))
-		if hostile.Attack != "" || c.has(key+".attack") {
-			oneOf(c, key+".attack", hostile.Attack, Attacks[hostile.Kind])
-		}
-		c.require(hostile.Relays.isSet(), key+".relays", "is missing")
-		within(c, key+".from", hostile.From.Duration, 0, maxTime)
+		c.checkHostile(tableKey("hostile", i), hostile, s.Network)
 	}
 	for i, change := range s.Changes {
 		c.checkChange(tableKey("change", i), change, s.Network)
@@ -145,6 +139,20 @@ func (c *checker) checkFault(key string, f Fault) {
 	}
 	c.checkRate(key+".down_mbit", f.Kind, f.DownMbit)
 	c.checkRate(key+".up_mbit", f.Kind, f.UpMbit)
+}
+
+func (c *checker) checkHostile(key string, h Hostile, n Network) {
+	kinds, attacks := RelayKinds, Attacks
+	if h.Builders.isSet() {
+		kinds, attacks = BuilderKinds, BuilderAttacks
+	}
+	c.require(h.Relays.isSet() != h.Builders.isSet(), key, "needs either relays or builders")
+	oneOf(c, key+".kind", h.Kind, kinds)
+	c.require(h.Kind != Propose || n.HasChain(), key+".kind", "needs a chain to propose to, and network.block_interval is 0")
+	if h.Attack != "" || c.has(key+".attack") {
+		oneOf(c, key+".attack", h.Attack, attacks[h.Kind])
+	}
+	within(c, key+".from", h.From.Duration, 0, maxTime)
 }
 
 func (c *checker) checkRate(key string, kind FaultKind, mbit float64) {

@@ -2,7 +2,7 @@ package scenario
 
 import "slices"
 
-// Attacks names the ways in which each kind misbehaves. Package hostile has their code.
+// Attacks names the ways in which each kind of relay misbehaves. Package hostile has their code.
 var Attacks = map[HostileKind][]string{
 	Forge:      {"flipped-bit", "unproven-items", "squatting", "item-proof", "false-prints"},
 	Withhold:   {"no-answer", "empty-answer", "late-answer", "slow-answer", "wrong-answer", "no-proof"},
@@ -14,21 +14,43 @@ var Attacks = map[HostileKind][]string{
 	Stall:      {"held-pulls", "huge-offer", "unproven-bodies", "leeching", "planted-rivals", "flapping", "private-cells"},
 	Squat:      {"old-rows", "future-rows", "full-blocks", "fresh-rows", "old-rivals"},
 	Lie:        {"pulsed-demand", "steady-demand", "demand-in-waves", "steady-time", "pulsed-time"},
-	Censor:     {"few-origins"},
+	Censor:     {"few-origins", "stale-censor"},
 	Random:     {"altered", "misdirected", "invented", "unprovable"},
+	Amplify:    {"rival-stubs", "resets", "one-shot-cells", "redials", "nagging", "crumbs"},
+}
+
+// BuilderAttacks is the same for builders.
+var BuilderAttacks = map[HostileKind][]string{
+	Forge:      {"flipped-bit", "unproven-items", "squatting", "item-proof", "false-prints", "forged-notices"},
+	Withhold:   {"no-answer", "empty-answer", "late-answer", "slow-answer", "wrong-answer", "no-proof", "no-notices"},
+	Equivocate: {"split-sets"},
+	Replay:     {"old-proof", "seesaw", "all-expired", "old-notices"},
+	Flood:      {"all-again"},
+	Garbage:    Attacks[Garbage],
+	Silent:     Attacks[Silent],
+	Stall:      {"held-pulls", "huge-offer", "unproven-bodies", "leeching", "planted-rivals", "flapping"},
+	Squat:      {"far-rows"},
+	Lie: {
+		"false-haves", "victims-haves", "no-receipts", "early-receipts", "no-credit", "pulsed-credit", "all-credit",
+		"false-heights", "steady-time", "pulsed-time",
+	},
+	Censor:  {"all-feeds", "few-origins"},
+	Random:  Attacks[Random],
+	Amplify: Attacks[Amplify],
+	Propose: {"wrong-blocks", "forged-notices", "old-notices"},
 }
 
 // FirstAttacks returns those that a kind had when the search's seeds were given their meaning.
 // A scenario that names no attack has the later ones too.
 func FirstAttacks(kind HostileKind) []string {
-	later := map[HostileKind]int{Flood: 1, Stall: 3}
+	later := map[HostileKind]int{Flood: 1, Stall: 3, Censor: 1}
 	return Attacks[kind][:len(Attacks[kind])-later[kind]]
 }
 
-// Rank counts the relays below a hostile one that are of its kind.
-func (p *Plan) Rank(relay int) (rank int) {
+// Rank counts the nodes below a hostile one that are of its role and kind.
+func (p *Plan) Rank(node int) (rank int) {
 	for other, turn := range p.turns {
-		if other < relay && turn.Kind == p.turns[relay].Kind {
+		if other < node && p.IsBuilder(other) == p.IsBuilder(node) && turn.Kind == p.turns[node].Kind {
 			rank++
 		}
 	}
@@ -38,7 +60,7 @@ func (p *Plan) Rank(relay int) (rank int) {
 // maxVictims is few, so that a censor still passes on nearly all that an honest relay would.
 const maxVictims = 3
 
-// Victims lists the honest relays that all of a shard's hostile ones pick on: a tenth
+// Victims lists the honest relays that all hostile nodes pick on in a shard: a tenth
 // of them, up to maxVictims. Those whose peers were turned come first, and
 // then those that have clients.
 func (p *Plan) Victims(shard int) []int {

@@ -126,6 +126,11 @@ func TestErrorsNameTheLine(t *testing.T) {
 		{31, ``, "line 27: fault[1].by"},
 		{38, `relays = "99"`, "line 38: hostile[1].relays names relay 99, which is already hostile"},
 		{38, `relays = "95%"`, "line 38: hostile[1].relays \"95%\" asks for 95 nodes, but there are only 90"},
+		{38, `builders = "4"`, `line 38: hostile[1].builders "4" names index 4`},
+		{38, `builders = "shard 0"`, `line 38: hostile[1].builders cannot be "shard 0", which are relays`},
+		{38, ``, "line 36: hostile[1] needs either relays or builders"},
+		{35, `builders = "0"`, "line 32: hostile[0] needs either relays or builders"},
+		{37, `kind = "propose"`, "line 37: hostile[1].kind"},
 		{39, `[expects]`, "line 39: unknown key expects"},
 		{40, `max_expired = -1`, "line 40: expect.max_expired"},
 	} {

@@ -86,7 +86,7 @@ func (o *Outage) Cuts(from, to int) bool {
 	return false
 }
 
-// Turn is how and when a relay becomes hostile.
+// Turn is how and when a node becomes hostile.
 type Turn struct {
 	Kind   HostileKind
 	From   time.Duration
@@ -136,10 +136,7 @@ func newPlan(s Scenario, c *checker) *Plan {
 
 func (p *Plan) planOutage(c *checker, index int, f Fault) Outage {
 	key, rng := tableKey("fault", index), p.stream(streamFault, index)
-	relays := p.selectRelays(c, key, f.Relays, nil, rng)
-	c.require(f.Builders.around == everyone && !f.Builders.inShard, key+".builders", "cannot be %q, which are relays", f.Builders)
-	builders, err := f.Builders.pick(span(p.Network.Relays, p.Network.Nodes()), nil, rng)
-	c.require(err == nil, key+".builders", "%v", err)
+	relays, builders := p.selectRelays(c, key, f.Relays, nil, rng), p.selectBuilders(c, key, f.Builders, nil, rng)
 	o := Outage{
 		Kind: f.Kind, From: f.At.Duration, Until: Never, Nodes: append(relays, builders...),
 		By: f.By.Duration, Cores: f.Cores, Line: Bandwidth{f.DownMbit * bytesPerMbit, f.UpMbit * bytesPerMbit},
@@ -150,17 +147,34 @@ func (p *Plan) planOutage(c *checker, index int, f Fault) Outage {
 	return o
 }
 
-// planTurns gives each hostile relay one kind: a draw passes over relays that an
+// planTurns gives each hostile node one kind: a draw passes over nodes that an
 // earlier table took.
 func (p *Plan) planTurns(c *checker) {
 	taken := map[int]bool{}
 	for i, h := range p.Hostile {
-		key := tableKey("hostile", i)
-		for _, relay := range p.selectRelays(c, key, h.Relays, taken, p.stream(streamHostile, i)) {
-			c.require(!taken[relay], key+".relays", "names relay %d, which is already hostile", relay)
-			taken[relay], p.turns[relay] = true, Turn{Kind: h.Kind, From: h.From.Duration, Attack: h.Attack}
+		key, rng := tableKey("hostile", i), p.stream(streamHostile, i)
+		for _, node := range append(p.selectRelays(c, key, h.Relays, taken, rng), p.selectBuilders(c, key, h.Builders, taken, rng)...) {
+			role, index := p.role(node)
+			c.require(!taken[node], key+"."+role+"s", "names %s %d, which is already hostile", role, index)
+			taken[node], p.turns[node] = true, Turn{Kind: h.Kind, From: h.From.Duration, Attack: h.Attack}
 		}
 	}
+}
+
+// role names a node as a file does.
+func (p *Plan) role(node int) (role string, index int) {
+	if p.IsBuilder(node) {
+		return "builder", node - p.Network.Relays
+	}
+	return "relay", node
+}
+
+func (p *Plan) selectBuilders(c *checker, table string, s Selection, taken map[int]bool, rng *rand.Rand) []int {
+	key := table + ".builders"
+	c.require(s.around == everyone && !s.inShard, key, "cannot be %q, which are relays", s)
+	builders, err := s.pick(span(p.Network.Relays, p.Network.Nodes()), taken, rng)
+	c.require(err == nil, key, "%v", err)
+	return builders
 }
 
 func (p *Plan) selectRelays(c *checker, table string, s Selection, taken map[int]bool, rng *rand.Rand) []int {

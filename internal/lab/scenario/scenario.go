@@ -9,6 +9,7 @@ package scenario
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -100,12 +101,13 @@ type Fault struct {
 	UpMbit   float64   `toml:"up_mbit"`
 }
 
-// Hostile names relays that break the protocol from some moment on.
+// Hostile names relays, or else builders, that break the protocol from some moment on.
 type Hostile struct {
-	Kind   HostileKind `toml:"kind"`
-	Relays Selection   `toml:"relays"`
-	From   Duration    `toml:"from"`
-	Attack string      `toml:"attack"` // empty: all of the kind's Attacks
+	Kind     HostileKind `toml:"kind"`
+	Relays   Selection   `toml:"relays"`
+	Builders Selection   `toml:"builders"`
+	From     Duration    `toml:"from"`
+	Attack   string      `toml:"attack"` // empty: all of the kind's Attacks
 }
 
 // Expect holds the bounds that a file adds to the promises. Nil means no bound.
@@ -150,10 +152,10 @@ func (k FaultKind) Kills() bool { return k == Kill || k == PowerLoss || k == Wip
 // Stops reports whether the fault's nodes do nothing at all while it lasts.
 func (k FaultKind) Stops() bool { return k.Kills() || k == Pause }
 
-// HostileKind says how a hostile relay breaks the protocol.
+// HostileKind says how a hostile node breaks the protocol.
 type HostileKind string
 
-// The kinds of hostile relay.
+// The kinds of hostile node.
 const (
 	Forge      HostileKind = "forge"
 	Withhold   HostileKind = "withhold"
@@ -167,13 +169,21 @@ const (
 	Lie        HostileKind = "lie"
 	Censor     HostileKind = "censor"
 	Random     HostileKind = "random"
+	Amplify    HostileKind = "amplify"
+	Propose    HostileKind = "propose" // only a builder can
 )
 
 // ColludingKinds lists the kinds whose relays know each other, and act on one plan.
 var ColludingKinds = []HostileKind{Stall, Squat, Lie, Censor, Random}
 
-// HostileKinds lists every other kind.
+// HostileKinds lists those whose relays act alone. The search's seeds depend on both lists.
 var HostileKinds = []HostileKind{Forge, Withhold, Equivocate, Replay, Flood, Garbage, Silent}
+
+// RelayKinds lists every kind that a relay may be, and BuilderKinds every kind that a builder may.
+var (
+	RelayKinds   = slices.Concat(HostileKinds, ColludingKinds, []HostileKind{Amplify})
+	BuilderKinds = slices.Concat(RelayKinds, []HostileKind{Propose})
+)
 
 // Duration is a time.Duration written as a string, such as "500ms".
 type Duration struct{ time.Duration }

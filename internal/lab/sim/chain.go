@@ -26,7 +26,7 @@ const (
 // Builders propose in turn from their real pools, and the real ledger derives
 // each batch, so notices are real but for their signatures. Votes are not
 // modelled: a block is final some round trips after its proposal, once more
-// than two thirds of the builders are running and reach each other.
+// than two thirds of the builders are honest, are running and reach each other.
 type consensus struct {
 	*world
 	*actor
@@ -58,12 +58,17 @@ func (c *consensus) working(builder genesis.Node) bool {
 	return !c.unseated(builder) && !condition.Killed && !condition.Paused && !condition.DiskFull
 }
 
+// votes assumes the worst of a hostile builder, which is that it never does.
+func (c *consensus) votes(builder genesis.Node) bool {
+	return c.working(builder) && !c.plan.HostileAt(builder, c.now)
+}
+
 // quorum returns how long a trip between a builder and the slowest that it
 // needs takes, or false if it cannot reach enough of them.
 func (c *consensus) quorum(around genesis.Node) (leg time.Duration, reached bool) {
 	var legs []time.Duration
 	for i := range c.told {
-		if b := c.builder(i); c.working(b) && c.working(around) && !c.plan.Cut(b, around, c.now) && !c.plan.Cut(around, b, c.now) {
+		if b := c.builder(i); c.votes(b) && c.working(around) && !c.plan.Cut(b, around, c.now) && !c.plan.Cut(around, b, c.now) {
 			legs = append(legs, c.plan.Arrival(b, around, c.now)-c.now)
 		}
 	}

@@ -118,7 +118,7 @@ func (p *process) boot() {
 		p.decodes = p.decodes || turn.Kind == scenario.Garbage
 		p.machine = hostile.New(p.machine, hostile.Config{
 			Plan: p.plan, Attack: p.options.Attack, Node: config, Prover: p.tap.AttackersProver(p.standIn), Vouch: p.standIn.Vouch,
-			Turned: func() bool { return p.now >= turn.From },
+			Turned: func() bool { return p.now >= turn.From }, NoEngine: true,
 		})
 	}
 	if p.options.Wrap != nil {

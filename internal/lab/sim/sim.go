@@ -60,7 +60,7 @@ type Options struct {
 	// would take it. That is too slow for large runs, where only the messages of
 	// relays that send garbage are tried.
 	Decode bool
-	// Attack, if set, is the only one that hostile relays use; see hostile.Attacks.
+	// Attack, if set, is the only one that hostile nodes use; see hostile.Attacks.
 	Attack string
 	// Progress, if set, is called after each virtual second.
 	Progress func(now time.Duration)
@@ -157,10 +157,10 @@ func (w *world) metrics() map[string]float64 {
 	metrics := map[string]float64{}
 	for _, h := range w.hosts {
 		role := "relay"
-		if w.plan.IsBuilder(h.node) {
-			role = "builder"
-		} else if _, turns := w.plan.Turn(h.node); turns {
+		if _, turns := w.plan.Turn(h.node); turns {
 			role = "hostile"
+		} else if w.plan.IsBuilder(h.node) {
+			role = "builder"
 		}
 		metrics[role+" nodes"]++
 		metrics[role+` links_ended_total{cause="backlog"}`] += float64(h.overflows)

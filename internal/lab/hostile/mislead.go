@@ -1,0 +1,105 @@
+package hostile
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// These are a builder's lies. None can be proven, since an honest builder might have been as unlucky.
+
+var builderLieAttacks = []*attack{
+	announcing("false-haves", func(t *traitor) grid { return t.cfg.wholeGrid() }),
+	announcing("victims-haves", func(t *traitor) grid { return t.victims }),
+	// A feed that believes this takes less and less.
+	reporting("no-receipts", func(_ *traitor, b *wire.Beat) { b.Report.Reached = 0 }),
+	// A feed that believes this thinks that all is well, or that it has forgotten a segment.
+	reporting("early-receipts", func(t *traitor, b *wire.Beat) { b.Report.Reached = t.row() + 1 }),
+	reporting("no-credit", func(_ *traitor, b *wire.Beat) { b.Report.Level, b.Report.Spare = 0, 0 }),
+	// Each wave of it is too short for a feed to give up on its builder.
+	reporting("pulsed-credit", func(t *traitor, b *wire.Beat) {
+		if t.row()%waveTicks < waveTicks/2 {
+			b.Report.Level, b.Report.Spare, b.Report.Reached = 0, 0, 0
+		}
+	}),
+	reporting("all-credit", func(_ *traitor, b *wire.Beat) { b.Report.Level, b.Report.Spare = wire.Unlimited, wire.Unlimited }),
+	reporting("false-heights", func(t *traitor, b *wire.Beat) { b.Height += 1 << (10 * (t.row() / waveTicks % 3)) }),
+	steadyTime, pulsedTime,
+}
+
+// row is the present tick.
+func (t *traitor) row() set.Tick { return t.cfg.tick().At(t.now.Wall) }
+
+// announcing claims some columns in every young row, before anybody could have them, and supplies nothing.
+func announcing(name string, columns func(*traitor) grid) *attack {
+	return &attack{
+		name: name, towards: builders,
+		eachTick: func(t *traitor, l *link) { t.send(l, &wire.Have{Rows: columns(t).cells(t.row()-1, t.row()+1)}) },
+		rewrite: func(_ *traitor, _ *link, message wire.Message) wire.Message {
+			if kind := message.Kind(); kind == wire.KindOffer || kind == wire.KindProof {
+				return nil
+			}
+			return message
+		},
+	}
+}
+
+// reporting alters a builder's beats to its feeds, and to as many other relays as will take it for their second builder.
+func reporting(name string, lie func(*traitor, *wire.Beat)) *attack {
+	return &attack{
+		name: name, towards: relays,
+		rewrite: func(t *traitor, _ *link, message wire.Message) wire.Message {
+			b, ok := message.(*wire.Beat)
+			if !ok || b.Report == nil {
+				return message
+			}
+			told := *b
+			told.Report = new(*b.Report)
+			lie(t, &told)
+			return &told
+		},
+		intrude: func(in *intrusion) intruder { return reporter{idler{in}, lie} },
+	}
+}
+
+type reporter struct {
+	idler
+	lie func(*traitor, *wire.Beat)
+}
+
+func (r reporter) twist(b *wire.Beat) {
+	b.Height, b.Report = r.Status().Height, &wire.Report{Reached: r.row() - 1, Level: wire.Unlimited, Spare: wire.Unlimited}
+	r.lie(r.traitor, b)
+}
+
+// These claim to be a block ahead, so as to be asked for its notice before anybody who has it.
+var (
+	noNotices     = tampering("no-notices", func(*traitor, *link) wire.Message { return nil })
+	forgedNotices = tampering("forged-notices", func(t *traitor, l *link) wire.Message {
+		forged := slices.Clone(l.notice.Encoded)
+		if len(forged) > 0 {
+			forged[t.random.IntN(len(forged))] ^= 1
+		}
+		return &wire.Notice{Encoded: forged}
+	})
+	oldNotices = tampering("old-notices", func(_ *traitor, l *link) wire.Message { return l.notice })
+)
+
+// tampering has answer reply to every request for a notice. The link's notice is the first true one that it would have had.
+func tampering(name string, answer func(*traitor, *link) wire.Message) *attack {
+	return &attack{name: name, towards: relays, rewrite: func(t *traitor, l *link, message wire.Message) wire.Message {
+		switch m := message.(type) {
+		case *wire.Beat:
+			ahead := *m
+			ahead.Height++
+			return &ahead
+		case *wire.Notice:
+			if l.notice == nil || len(l.notice.Encoded) == 0 {
+				l.notice = m
+			}
+			return answer(t, l)
+		}
+		return message
+	}}
+}
