@@ -16,6 +16,9 @@ func (a *audit) checkBatches() {
 	chain := map[uint64]*record.Batch{}
 	for i := range a.seen.Batches {
 		b := &a.seen.Batches[i]
+		if !b.Final && a.world.nodes[b.Builder].hostile <= b.Seen {
+			continue
+		}
 		a.checkTimestamp(b)
 		if b.Opened {
 			a.checkContents(b, i+1, inBatch)
@@ -44,7 +47,7 @@ func (a *audit) checkBatches() {
 // checkSpot lets a builder deny an item only if the chain had taken it. The news of
 // that batch reaches the lab on another connection, so it may be a tick later.
 func (a *audit) checkSpot(c record.SpotCheck) {
-	if c.Denied && a.ledger.items[c.Item].included <= c.At+a.tick {
+	if a.world.nodes[c.Builder].hostile <= c.At || c.Denied && a.ledger.items[c.Item].included <= c.At+a.tick {
 		return
 	}
 	if a.result.SpotChecks++; c.Failure != "" {

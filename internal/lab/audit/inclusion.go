@@ -63,7 +63,7 @@ func (in inclusionAudit) owes(b *record.Batch, s *send) bool {
 		in.obstacles[pair] = obstacles
 	}
 	life := proposer.lifeAt(sealed)
-	if life < 0 {
+	if life < 0 || proposer.hostile <= sealed {
 		return false
 	}
 	deadline := obstacles.run(max(s.answered, proposer.lives[life].Started), in.world.termsAt(s.answered).within).deadline

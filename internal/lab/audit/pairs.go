@@ -132,7 +132,7 @@ func (b *builderAudit) checkItems() {
 		switch {
 		case e.defect == scenario.Valid:
 			b.checkPair(item, e, covered)
-		case covered != never && e.defect != scenario.Expired: // an expired item's proof is good
+		case covered < b.node.hostile && e.defect != scenario.Expired: // an expired item's proof is good
 			b.own.add(OnlyProven, "an unproven item was covered", "item %d (%v) at %s", item, e.defect, b.name(b.builder))
 		}
 	}

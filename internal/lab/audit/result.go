@@ -199,8 +199,8 @@ func (a *audit) disturbances() []Disturbance {
 		list = append(list, Disturbance{"overload", 0, o.from.Duration().Seconds(), o.until.Duration().Seconds()})
 	}
 	turned := map[float64]int{}
-	for relay := range plan.Network.Relays {
-		if turn, ok := plan.Turn(relay); ok {
+	for node := range plan.Network.Nodes() {
+		if turn, ok := plan.Turn(node); ok {
 			turned[turn.From.Seconds()]++
 		}
 	}

@@ -18,6 +18,7 @@ const (
 	cutOff
 	repairing
 	relayHostile
+	builderHostile
 	diskLost
 	scarce
 	includedFirst
@@ -29,7 +30,7 @@ const (
 func (e excuse) String() string {
 	return [...]string{
 		"", "its relay was down", "the builder was down", "relay and builder were cut apart", "a new path had to be dialled",
-		"its relay turned hostile", "its relay's disk was lost", "a shortage began",
+		"its relay turned hostile", "the builder turned hostile", "its relay's disk was lost", "a shortage began",
 		"included first", "expired first", "the run ended first",
 	}[e]
 }

@@ -187,6 +187,9 @@ func (w *world) obstacles(holder, builder int) spans {
 	if turn := w.nodes[holder].hostile; turn != never {
 		list = append(list, span{turn, never, relayHostile})
 	}
+	if turn := w.nodes[builder].hostile; turn != never {
+		list = append(list, span{turn, never, builderHostile})
+	}
 	for i := range w.epochs {
 		switch e := &w.epochs[i]; {
 		case e.side[holder] == nowhere || e.side[builder] == nowhere:
