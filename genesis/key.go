@@ -16,6 +16,25 @@ func (k Key) derive(purpose string) [32]byte {
 // ValidatorSeed is the seed of a builder's ML-DSA-65 key.
 func (k Key) ValidatorSeed() [32]byte { return k.derive("validator") }
 
+// SignAsValidator shows that a builder has its validator key. Votes have no context, so the result is never one.
+func (k Key) SignAsValidator(context Context, message []byte) []byte {
+	seed, signature := k.ValidatorSeed(), make([]byte, mldsa65.SignatureSize)
+	_, private := mldsa65.NewKeyFromSeed(&seed)
+	if err := mldsa65.SignTo(private, message, []byte(context), false, signature); err != nil {
+		panic(err) // the context is too long
+	}
+	return signature
+}
+
+// SignedAsValidator checks the result of SignAsValidator. A member with no validator key gives no signature.
+func (m *Member) SignedAsValidator(context Context, message, signature []byte) bool {
+	if len(m.ValidatorKey) == 0 {
+		return len(signature) == 0
+	}
+	var key mldsa65.PublicKey
+	return key.UnmarshalBinary(m.ValidatorKey) == nil && mldsa65.Verify(&key, message, []byte(context), signature)
+}
+
 // Relay returns the public half of the key, as a relay's entry in the roster.
 func (k Key) Relay(address string) Member {
 	return Member{Address: address, MemberKey: k.Signer().Public().Hash()}

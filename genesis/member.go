@@ -23,6 +23,7 @@ const (
 	ContextAnswer  Context = "tidewater/link/answer"
 	ContextSegment Context = "tidewater/segment"
 	ContextRoster  Context = "tidewater/roster"
+	ContextAccept  Context = "tidewater/roster/accept"
 )
 
 // A PublicKey is a member's. The roster has only its hash, which keeps the genesis

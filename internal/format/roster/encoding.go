@@ -21,8 +21,11 @@ const (
 	signatureBytes  = genesis.PublicKeySize + genesis.SignatureSize
 )
 
-// MaxRequestBytes bounds a block's requests: the largest with every builder's signature, or some tens of members' own.
-func MaxRequestBytes(g *genesis.Genesis) int { return 2*MaxGrantBytes + signatureBytes*len(g.Builders) }
+// MaxRequestBytes bounds a block's requests. It has room for the largest, with every builder's signature and every
+// acceptance. A validator's signature is under twice as long as its key, which the grants have.
+func MaxRequestBytes(g *genesis.Genesis) int {
+	return 4*MaxGrantBytes + signatureBytes*(len(g.Builders)+MaxNewcomers)
+}
 
 func writeChange(w *codec.Writer, c Change) {
 	w.Count(c.Node)
@@ -38,6 +41,15 @@ func readChange(r *codec.Reader) (c Change) {
 	c.Member.Address = string(r.Bytes(r.Count("bytes in an address", maxAddressBytes, 1)))
 	c.Member.ValidatorKey = append(c.Member.ValidatorKey, r.Bytes(r.Count("bytes in a key", mldsa65.PublicKeySize, 1))...)
 	return c
+}
+
+func writeSignature(w *codec.Writer, s Signature) {
+	w.Bytes(s.Key)
+	w.Bytes(s.Bytes)
+}
+
+func readSignature(r *codec.Reader) Signature {
+	return Signature{r.Bytes(genesis.PublicKeySize), r.Bytes(genesis.SignatureSize)}
 }
 
 func changesOf(changes []Change) []byte {
@@ -65,8 +77,13 @@ func AppendRequests(b []byte, requests ...*Request) []byte {
 		w.Bytes(q.signed())
 		w.Count(len(q.Signatures))
 		for _, s := range q.Signatures {
-			w.Bytes(s.Key)
-			w.Bytes(s.Bytes)
+			writeSignature(&w, s)
+		}
+		w.Count(len(q.Acceptances))
+		for _, a := range q.Acceptances {
+			writeSignature(&w, a.Signature)
+			w.Count(len(a.Validator))
+			w.Bytes(a.Validator)
 		}
 	}
 	return w.Buffer()
@@ -83,7 +100,10 @@ func ParseRequests(encoded []byte) (requests []*Request, _ error) {
 			q.Changes = append(q.Changes, readChange(&r))
 		}
 		for range r.Count("signatures", maxNodes, signatureBytes) {
-			q.Signatures = append(q.Signatures, Signature{r.Bytes(genesis.PublicKeySize), r.Bytes(genesis.SignatureSize)})
+			q.Signatures = append(q.Signatures, readSignature(&r))
+		}
+		for range r.Count("acceptances", MaxNewcomers, signatureBytes) {
+			q.Acceptances = append(q.Acceptances, Acceptance{readSignature(&r), r.Bytes(r.Count("bytes in a signature", mldsa65.SignatureSize, 1))})
 		}
 		requests = append(requests, q)
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
 
@@ -28,23 +29,39 @@ type Change struct {
 	Member genesis.Member `json:"member"`
 }
 
+func (c Change) same(d Change) bool {
+	a, b := c.Member, d.Member
+	return c.Node == d.Node && a.MemberKey == b.MemberKey && a.Address == b.Address && bytes.Equal(a.ValidatorKey, b.ValidatorKey)
+}
+
 // Request asks for changes, all or none. Each needs the signature of its seat's
-// holder, unless a quorum of the builders have signed.
+// holder, unless a quorum of the builders have signed. Each new key must accept its entry.
 //
-// A request holds only while its seats are as they were at Since, and granting it changes
-// them, so it can't be replayed. For the builders' requests only their own changes
-// count, or a thief could stay ahead of its removal by moving.
+// A request is void once an amendment after Since has made its changes, on whoever's signatures, so
+// it can't be replayed. It is also void once one of its seats has changed. For the builders' requests only
+// their own changes count, or a thief could stay ahead of its removal by moving, or spoil another's by leaving.
 type Request struct {
 	Network    item.Network `json:"network"`
 	Since      uint32       `json:"since"` // the number of the roster that its signers saw
 	Changes    []Change     `json:"changes"`
 	Signatures []Signature  `json:"signatures"`
+
+	Acceptances []Acceptance `json:"acceptances,omitempty"`
 }
 
 // Signature is one member's consent to a request.
 type Signature struct {
 	Key   []byte `json:"key"`
 	Bytes []byte `json:"signature"`
+}
+
+// key returns nil if the bytes are not a key.
+func (s Signature) key() (*genesis.PublicKey, item.Hash) {
+	if len(s.Key) != genesis.PublicKeySize {
+		return nil, item.Hash{}
+	}
+	key := (*genesis.PublicKey)(s.Key)
+	return key, key.Hash()
 }
 
 // Sign adds a member's signature, in place of any that it has given.
@@ -67,7 +84,7 @@ func (r *Roster) Check(network item.Network, q *Request) (byBuilders bool, err e
 	byBuilders = builders >= quorum
 	for _, c := range q.Changes {
 		switch h := r.Latest(c.Node); {
-		case byBuilders && h.decided > q.Since || !byBuilders && h.Since > q.Since:
+		case !byBuilders && h.Since > q.Since:
 			return false, fmt.Errorf("%w: %s, by amendment %d", ErrStale, r.g.Describe(c.Node), h.Since)
 		case !byBuilders && !signers[c.Node] && h.Vacant():
 			return false, fmt.Errorf("%w: filling the seat of %s needs %d builders', and has %d", ErrUnauthorized, r.g.Describe(c.Node), quorum, builders)
@@ -75,7 +92,7 @@ func (r *Roster) Check(network item.Network, q *Request) (byBuilders bool, err e
 			return false, fmt.Errorf("%w: a change to %s needs its holder's, or %d builders', and has %d", ErrUnauthorized, r.g.Describe(c.Node), quorum, builders)
 		}
 	}
-	return byBuilders, nil
+	return byBuilders, r.checkAcceptances(q) // last, since anybody can make hundreds
 }
 
 // CheckChanges is Check for a request that is yet to be signed.
@@ -88,13 +105,22 @@ func (r *Roster) CheckChanges(network item.Network, q *Request) error {
 	case len(q.Changes) == 0:
 		return fmt.Errorf("%w: the request has none", ErrInvalid)
 	}
+	if a := r.Granting(q); a != nil {
+		return fmt.Errorf("%w: amendment %d has made its changes", ErrStale, a.Number)
+	}
 	for _, c := range q.Changes {
 		if c.Node < 0 || c.Node >= r.g.Nodes() {
 			return fmt.Errorf("%w: node %d, and genesis has seats 0 to %d", ErrInvalid, c.Node, r.g.Nodes()-1)
 		}
-		if h := r.Latest(c.Node); h.decided > q.Since {
+		switch h := r.Latest(c.Node); {
+		case h.decided > q.Since:
 			return fmt.Errorf("%w: %s, by amendment %d", ErrStale, r.g.Describe(c.Node), h.decided)
+		case c.Member.Vacant() && h.Vacant() && h.Since <= q.Since:
+			return fmt.Errorf("%w: %s: it is vacant already", ErrInvalid, r.g.Describe(c.Node))
 		}
+	}
+	if n := len(r.Newcomers(q)); n > MaxNewcomers {
+		return fmt.Errorf("%w: it has %d new keys, at most %d; make several requests", ErrInvalid, n, MaxNewcomers)
 	}
 	return r.fit(q.Changes)
 }
@@ -104,11 +130,10 @@ func (r *Roster) CheckChanges(network item.Network, q *Request) error {
 func (r *Roster) signers(q *Request) (seats map[genesis.Node]bool, builders int, _ error) {
 	seats, seen, signed := make(map[genesis.Node]bool), make(map[item.Hash]bool), q.signed()
 	for i, s := range q.Signatures {
-		if len(s.Key) != genesis.PublicKeySize {
+		key, hash := s.key()
+		if key == nil {
 			return nil, 0, fmt.Errorf("%w: signature %d has a key of %d bytes, not %d", ErrUnauthorized, i, len(s.Key), genesis.PublicKeySize)
 		}
-		key := (*genesis.PublicKey)(s.Key)
-		hash := key.Hash()
 		n, term, known := r.Find(hash)
 		concerned := known && (!r.g.IsRelay(n) || slices.ContainsFunc(q.Changes, func(c Change) bool { return c.Node == n }))
 		switch {
@@ -142,10 +167,10 @@ func (r *Roster) fit(changes []Change) error {
 		}
 		seats[c.Node] = true
 		switch {
-		case r.g.IsRelay(c.Node):
+		case r.g.IsRelay(c.Node) || was.Vacant() == c.Member.Vacant():
 		case was.Vacant():
 			builders++
-		case c.Member.Vacant():
+		default:
 			builders--
 		}
 	}
@@ -167,8 +192,8 @@ func (r *Roster) checkEntry(c Change, was Holder, used map[string]bool) error {
 	switch {
 	case len(m.ValidatorKey) != validatorBytes:
 		return fmt.Errorf("validator_key: %d bytes, want %d", len(m.ValidatorKey), validatorBytes)
-	case m.Vacant() && (was.Vacant() || m.Address != ""):
-		return errors.New("it is vacant already, or would keep an address")
+	case m.Vacant() && m.Address != "":
+		return errors.New("it would be vacant, and keep an address")
 	case m.Vacant():
 		return nil
 	case !isAddress(m.Address):
@@ -184,12 +209,13 @@ func (r *Roster) checkEntry(c Change, was Holder, used map[string]bool) error {
 	return nil
 }
 
+// isAddress allows only visible ASCII, since operators' tools print what members choose.
 func isAddress(address string) bool {
 	_, port, err := net.SplitHostPort(address)
 	if err == nil {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
-	return err == nil && len(address) <= maxAddressBytes
+	return err == nil && len(address) <= maxAddressBytes && !strings.ContainsFunc(address, func(c rune) bool { return c <= ' ' || c > '~' })
 }
 
 // keys returns every key that has ever had a seat.
@@ -230,9 +256,7 @@ func (r *Roster) Grant(network item.Network, at item.Time, requests []*Request) 
 func (r *Roster) Granting(q *Request) *Amendment {
 	for _, a := range r.amendments[min(q.Since, r.Number()):] {
 		lacks := func(c Change) bool {
-			return !slices.ContainsFunc(a.Grants, func(g Grant) bool {
-				return g.Node == c.Node && g.Member.MemberKey == c.Member.MemberKey && g.Member.Address == c.Member.Address
-			})
+			return !slices.ContainsFunc(a.Grants, func(g Grant) bool { return g.same(c) })
 		}
 		if !slices.ContainsFunc(q.Changes, lacks) {
 			return a

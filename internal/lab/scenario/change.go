@@ -193,6 +193,9 @@ func (o Operator) Request(r *roster.Roster, change *PlannedChange, nodes ...int)
 	for _, node := range nodes {
 		q.Changes = append(q.Changes, roster.Change{Node: node, Member: o.Member(node, change)})
 	}
+	for _, c := range r.Newcomers(q) {
+		q.Accept(o.Key(c.Node, change))
+	}
 	signers := nodes
 	if change.Kind.ByBuilders() {
 		signers = span(o.Plan.Network.Relays, o.Plan.Network.Nodes())[:roster.Quorum(o.Plan.Network.Builders)]

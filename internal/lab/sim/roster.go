@@ -107,7 +107,7 @@ func (c *consensus) planErrands() {
 	for _, change := range c.plan.PlannedChanges() {
 		each, due := 1, change.At+c.genesis.Tick().Of(scenario.StopTicks)
 		if change.Kind.ByBuilders() {
-			each = 500 // one set of signatures serves for all that fit in an amendment
+			each = roster.MaxNewcomers // one set of signatures serves for all that fit in an amendment
 		}
 		for nodes := range slices.Chunk(change.Nodes, each) {
 			c.errands = append(c.errands, &errand{change: change, nodes: nodes, due: due})
