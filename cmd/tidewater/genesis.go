@@ -3,13 +3,16 @@ package main
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"math"
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"text/tabwriter"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -21,7 +24,7 @@ import (
 )
 
 type genesisCmd struct {
-	Members []string `arg:"" optional:"" type:"existingfile" help:"Public halves, as keygen printed them. Their order is the roster's."`
+	Members []string `arg:"" optional:"" help:"Public halves, as keygen printed them. One that is named as relay7.json gets that seat, and the others the rest, in order."`
 	Dir     string   `default:"." placeholder:"DIR" help:"Where to write genesis.json."`
 
 	Name          string        `default:"tidewater" help:"The network's name."`
@@ -57,7 +60,7 @@ To try nodes by hand on one machine, this makes everything, and prints how to st
 
 func (c *genesisCmd) Validate() error {
 	switch last := c.Port + 2*(c.Relays+c.Builders) - 1; {
-	case (len(c.Members) > 0) == (c.Relays > 0):
+	case (len(c.Members) > 0) == (c.Relays > 0) || c.Relays < 0:
 		return errors.New("give either the members' files or --relays")
 	case c.BlockInterval == 0 && max(c.SpareRelays, c.SpareBuilders) > 0:
 		return errors.New("spare seats are filled by the chain, so they need a --block-interval")
@@ -83,24 +86,26 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(), Shards: c.Shards, FanIn: c.FanIn,
 	}
 	rand.Read(g.SetupSecret[:])
-	for _, file := range c.Members {
-		if err := enrol(g, file); err != nil {
-			return fmt.Errorf("%s: %w", file, err)
-		}
+	applicants, keys, err := c.applicants()
+	if err != nil {
+		return err
 	}
-	keys := c.enrolLocal(g)
-	relays, builders := len(g.Relays), len(g.Builders)
-	g.Relays = append(g.Relays, make([]genesis.Member, c.SpareRelays)...)
-	g.Builders = append(g.Builders, make([]genesis.Member, c.SpareBuilders)...)
+	files, err := c.enrol(g, applicants)
+	if err != nil {
+		return err
+	}
 	if err := errors.Join(g.Check(), os.MkdirAll(c.Dir, 0o755)); err != nil {
 		return err
 	}
 	if err := g.Save(path); err != nil {
 		return err
 	}
-	fmt.Fprintf(k.Stdout, "Wrote %s: network %v, relays: %d, builders: %d.\n", path, g.Network(), relays, builders)
+	fmt.Fprintf(k.Stdout, "Wrote %s: network %v, relays: %d, builders: %d.\n", path, g.Network(), len(g.Relays)-int(c.SpareRelays), len(g.Builders)-int(c.SpareBuilders))
 	describeShape(k.Stdout, g)
 	warnOfFewBuilders(k, g)
+	if keys == nil {
+		return printSeats(k.Stdout, g, files)
+	}
 	for n, key := range keys {
 		command, err := c.writeLocal(n, key)
 		if err != nil {
@@ -111,26 +116,28 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	return nil
 }
 
-// enrol adds the member in a file to the roster. Its keys show its role.
-func enrol(g *genesis.Genesis, file string) error {
-	m, err := readMember(file)
-	if len(m.ValidatorKey) == 0 {
-		g.Relays = append(g.Relays, m)
-	} else {
-		g.Builders = append(g.Builders, m)
+// enrol gives every applicant a seat, and returns their files by seat.
+func (c *genesisCmd) enrol(g *genesis.Genesis, applicants []applicant) (map[genesis.Node]string, error) {
+	seats := map[string]int{"relay": int(c.SpareRelays), "builder": int(c.SpareBuilders)}
+	for _, a := range applicants {
+		seats[a.role()]++
 	}
-	return err
+	g.Relays, g.Builders = make([]genesis.Member, seats["relay"]), make([]genesis.Member, seats["builder"])
+	assigned, err := assignSeats(g, applicants, func(genesis.Node) bool { return true })
+	files := map[genesis.Node]string{}
+	for i, n := range assigned {
+		*g.Member(n), files[n] = applicants[i].Member, applicants[i].file
+	}
+	return files, err
 }
 
-func readMember(file string) (m genesis.Member, err error) {
-	text, err := os.ReadFile(file)
-	if err != nil {
-		return m, err
+func printSeats(out io.Writer, g *genesis.Genesis, files map[genesis.Node]string) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SEAT\tFILE\tADDRESS\tMEMBER KEY")
+	for _, n := range slices.Sorted(maps.Keys(files)) {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%v\n", seatName(g, n), files[n], g.Member(n).Address, g.Member(n).MemberKey)
 	}
-	if json.Unmarshal(text, &m) != nil || m.Vacant() {
-		return m, errors.New("this is not what `tidewater keygen` prints")
-	}
-	return m, checkAddress("address", m.Address)
+	return table.Flush()
 }
 
 // warnOfFewBuilders speaks up when every builder is needed for a quorum.
@@ -140,21 +147,22 @@ func warnOfFewBuilders(k *kong.Context, g *genesis.Genesis) {
 	}
 }
 
-// enrolLocal fills the roster with new nodes on this machine, if any were asked for.
-func (c *genesisCmd) enrolLocal(g *genesis.Genesis) []genesis.Key {
+// applicants are the members' files, or else new nodes on this machine, with their keys.
+func (c *genesisCmd) applicants() (applicants []applicant, keys []genesis.Key, err error) {
 	if c.Relays == 0 {
-		return nil
+		applicants, err = readApplicants(c.Members)
+		return applicants, nil, err
 	}
-	keys := make([]genesis.Key, c.Relays+max(c.Builders, 0))
+	keys = make([]genesis.Key, c.Relays+max(c.Builders, 0))
 	for n := range keys {
 		rand.Read(keys[n][:])
-		if address := c.localAddress(2*n + 1); n < c.Relays {
-			g.Relays = append(g.Relays, keys[n].Relay(address))
-		} else {
-			g.Builders = append(g.Builders, keys[n].Builder(address))
+		public := keys[n].Builder
+		if n < c.Relays {
+			public = keys[n].Relay
 		}
+		applicants = append(applicants, applicant{Member: public(c.localAddress(2*n + 1)), claim: -1})
 	}
-	return keys
+	return applicants, keys, nil
 }
 
 func (c *genesisCmd) localAddress(offset int) string { return fmt.Sprint("127.0.0.1:", c.Port+offset) }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -30,7 +29,8 @@ type rosterCmd struct {
 	Move    rosterMoveCmd    `cmd:"" help:"Print a request to change a member's address."`
 	Rekey   rosterRekeyCmd   `cmd:"" aliases:"replace" help:"Print a request to give a seat a new key."`
 	Leave   rosterLeaveCmd   `cmd:"" aliases:"remove" help:"Print a request to vacate seats."`
-	Sign    rosterSignCmd    `cmd:"" help:"Show a request, and add a member's signature to its file."`
+	Review  rosterReviewCmd  `cmd:"" help:"Show all that a request would change, and whose signature it lacks."`
+	Sign    rosterSignCmd    `cmd:"" help:"Show a request, and add a member's or a new key's signature to its file."`
 	Submit  rosterSubmitCmd  `cmd:"" help:"Give a signed request to a builder, and wait until it is in force."`
 	History rosterHistoryCmd `cmd:"" help:"Print every amendment since genesis, for verify --roster."`
 }
@@ -38,6 +38,7 @@ type rosterCmd struct {
 func (rosterCmd) Help() string {
 	return `A change is a request that is signed and then submitted. A member may move, change its key or leave
 by itself. With the signatures of more than two thirds of the builders, any change can be made.
+A new key always signs too.
 
     tidewater roster move relay7 new.example.org:7700 > request.json
     tidewater roster sign request.json --key node.key
@@ -76,11 +77,6 @@ func (s *rosterSource) update(ctx context.Context, r *roster.Roster) (*roster.Ro
 		err = fmt.Errorf("--api %s: %w", s.API, err)
 	}
 	return r, err
-}
-
-// seatName is as genesis.Describe, but one word: relay7.
-func seatName(g *genesis.Genesis, n genesis.Node) string {
-	return strings.ReplaceAll(g.Describe(n), " ", "")
 }
 
 type rosterShowCmd struct{ rosterSource }

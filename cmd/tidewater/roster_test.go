@@ -1,0 +1,94 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+)
+
+// keygen makes NAME.key and NAME.json.
+func keygen(t *testing.T, role, name string) {
+	writeFile(t, name+".json", mustExecute(t, "keygen", role, "--key", name+".key", "--address", name+":1"))
+}
+
+// unamended makes a network in the working folder, and has the commands ask a node that knows of no amendment.
+func unamended(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mustExecute(t, "genesis", "--relays", "3", "--builders", "4", "--spare-relays", "2")
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "{}") }))
+	t.Cleanup(node.Close)
+	t.Setenv("TIDEWATER_API", node.URL)
+}
+
+func TestGenesisGivesEachFileTheSeatInItsName(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for i := range 11 {
+		keygen(t, "relay", fmt.Sprint("relay", i))
+	}
+	keygen(t, "builder", "acme")
+	out := mustExecute(t, append([]string{"genesis"}, fixture.Must(filepath.Glob("*.json"))...)...) // relay10 comes before relay2
+	for n, m := range fixture.Must(genesis.Load("genesis.json")).Relays {
+		if m.Address != fmt.Sprintf("relay%d:1", n) {
+			t.Errorf("relay %d is %s", n, m.Address)
+		}
+	}
+	for _, line := range []string{`relay10 +relay10.json +relay10:1`, `builder0 +acme.json`} {
+		if !regexp.MustCompile(line).MatchString(out) {
+			t.Errorf("no line has %q in:\n%s", line, out)
+		}
+	}
+	if _, err := execute(t, "genesis", "--dir", "other", "relay1.json", "relay2.json", "acme.json"); err == nil || !strings.Contains(err.Error(), "relay0 to relay1") {
+		t.Errorf("names that count from 1 gave %v", err)
+	}
+}
+
+func TestJoinGivesEachFileTheSeatInItsName(t *testing.T) {
+	unamended(t)
+	for _, name := range []string{"acme", "relay1", "relay3"} {
+		os.Remove(name + ".key")
+		keygen(t, "relay", name)
+	}
+	out := mustExecute(t, "roster", "join", "acme.json", "relay3.json")
+	if !strings.Contains(out, "acme.json is to be relay4") || !strings.Contains(out, `"node":3,"member":{"address":"relay3:1"`) {
+		t.Errorf("printed %s", out)
+	}
+	if _, err := execute(t, "roster", "join", "relay1.json"); err == nil {
+		t.Error("relay1.json got another seat")
+	}
+}
+
+func TestASwappedValidatorKeyShowsAndTheNewMemberWillNotSign(t *testing.T) {
+	unamended(t)
+	keygen(t, "builder", "new")
+	keygen(t, "builder", "drafter")
+	swapped := fixture.Must(readApplicant("new.json")).Member
+	swapped.ValidatorKey = fixture.Must(readApplicant("drafter.json")).ValidatorKey
+	writeFile(t, "swapped.json", string(fixture.Must(json.Marshal(swapped))))
+
+	shown := map[string]string{}
+	for _, name := range []string{"new", "swapped"} {
+		writeFile(t, name, mustExecute(t, "roster", "replace", "builder2", name+".json"))
+		for _, key := range []string{"builder0.key", "builder1.key", "builder3.key"} {
+			shown[name] = mustExecute(t, "roster", "sign", name, "--key", key)
+		}
+		if !strings.Contains(shown[name], "Not ready to submit") {
+			t.Errorf("without the new member: %s", shown[name])
+		}
+		out, err := execute(t, "roster", "sign", name, "--key", "new.key")
+		if ready := err == nil && strings.Contains(out, "It can be submitted"); ready != (name == "new") {
+			t.Errorf("signing %s: %s, %v", name, out, err)
+		}
+	}
+	if shown["new"] == shown["swapped"] {
+		t.Errorf("both show as %s", shown["new"])
+	}
+}

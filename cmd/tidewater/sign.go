@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+)
+
+type rosterReviewCmd struct {
+	Request string `arg:"" type:"existingfile" help:"The request's file."`
+	rosterSource
+}
+
+func (c *rosterReviewCmd) Run(ctx context.Context, k *kong.Context) error {
+	r, q, err := c.review(ctx, k.Stdout)
+	if err == nil {
+		_, err = fmt.Fprintln(k.Stdout, readiness(r, q))
+	}
+	return err
+}
+
+// review prints all that a signature of the request would be of.
+func (c *rosterReviewCmd) review(ctx context.Context, out io.Writer) (*roster.Roster, *roster.Request, error) {
+	q, _, err := readRequest(c.Request)
+	if err != nil {
+		return nil, nil, err
+	}
+	r, err := c.fetch(ctx)
+	if err == nil {
+		err = r.CheckChanges(r.Genesis().Network(), q)
+	}
+	if err == nil {
+		describeRequest(out, r, q)
+	}
+	return r, q, err
+}
+
+func describeRequest(out io.Writer, r *roster.Roster, q *roster.Request) {
+	g, after := r.Genesis(), &roster.Amendment{Number: r.Number() + 1}
+	fmt.Fprintf(out, "In network %v, as it was after %d amendments:\n", q.Network, q.Since)
+	for _, c := range q.Changes {
+		fmt.Fprintln(out, seatName(g, c.Node))
+		was := fieldsOf(r.Latest(c.Node).Member)
+		for i, is := range fieldsOf(c.Member) {
+			if is != was[i] {
+				fmt.Fprintf(out, "  %-13s  was  %s\n  %13s  now  %s\n", fieldNames[i], was[i], "", is)
+			}
+		}
+		after.Grants = append(after.Grants, roster.Grant{Change: c})
+	}
+	if was, is := r.Builders(), r.With(after).Builders(); is != was {
+		fmt.Fprintf(out, "The builders go from %d to %d, and their quorum from %d to %d.\n", was, is, roster.Quorum(was), roster.Quorum(is))
+	}
+}
+
+var fieldNames = [...]string{"address", "member key", "validator key"}
+
+// fieldsOf is a whole entry, for people. A validator key is 1,952 bytes, so its SHA-256 stands for it.
+func fieldsOf(m genesis.Member) [len(fieldNames)]string {
+	fields := [...]string{"none", "none", "none"}
+	if !m.Vacant() {
+		fields[0], fields[1] = m.Address, m.MemberKey.String()
+	}
+	if len(m.ValidatorKey) > 0 {
+		fields[2] = fmt.Sprintf("%x", sha256.Sum256(m.ValidatorKey))
+	}
+	return fields
+}
+
+func readiness(r *roster.Roster, q *roster.Request) string {
+	if _, err := r.Check(q.Network, q); err != nil {
+		return fmt.Sprintf("Not ready to submit: %v.", err)
+	}
+	return "It can be submitted."
+}
+
+type rosterSignCmd struct {
+	rosterReviewCmd
+	Key string `env:"TIDEWATER_KEY" default:"node.key" placeholder:"FILE" help:"The secret key of the seat's holder, of its next holder, or of a builder (${default})."`
+}
+
+func (c *rosterSignCmd) Run(ctx context.Context, k *kong.Context) error {
+	key, err := genesis.LoadKey(c.Key)
+	if err != nil {
+		return exitError{fmt.Errorf("--key: %w", err), usageStatus}
+	}
+	r, q, err := c.review(ctx, k.Stdout)
+	if err != nil {
+		return err
+	}
+	as, err := c.sign(r, q, key)
+	if err != nil {
+		return err
+	}
+	file, _ := json.Marshal(q) // it was read as JSON
+	if err := os.WriteFile(c.Request, append(file, '\n'), 0o644); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(k.Stdout, "Signed as %s. %s\n", as, readiness(r, q))
+	return err
+}
+
+// sign says as whom the key has signed.
+func (c *rosterSignCmd) sign(r *roster.Roster, q *roster.Request, key genesis.Key) (string, error) {
+	g, signer := r.Genesis(), key.Signer()
+	hash := signer.Public().Hash()
+	if slices.ContainsFunc(r.Newcomers(q), func(c roster.Change) bool { return c.Member.MemberKey == hash }) {
+		if n, accepted := q.Accept(key); accepted {
+			return "the next " + seatName(g, n), nil
+		}
+		return "", fmt.Errorf("the request gives the member key in %s somebody else's validator key; ask for one with the entry that keygen printed", c.Key)
+	}
+	n, term, found := r.Find(hash)
+	if !found || !r.Latest(n).Holds(term) || g.IsRelay(n) && !slices.ContainsFunc(q.Changes, func(c roster.Change) bool { return c.Node == n }) {
+		return "", fmt.Errorf("--key: %s is not a builder's, nor the old or new key of a seat that the request changes", c.Key)
+	}
+	q.Sign(signer)
+	return seatName(g, n), nil
+}
