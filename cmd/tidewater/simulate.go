@@ -73,6 +73,7 @@ func (f *simulateFlags) simulate(ctx context.Context, plan *scenario.Plan, cores
 	end := audit.Horizon(plan)
 	meter := progress.New(k.Stderr, -sim.BootTime.Seconds(), end.Seconds())
 	garbage := newCollector()
+	preferHugePages(plan.Network.Nodes() * heapPerNode)
 	options.Progress = func(now time.Duration) {
 		garbage.collect()
 		meter.Report(now.Seconds(), "%s: %.0f s of about %.0f simulated", plan.Name, now.Seconds(), end.Seconds())

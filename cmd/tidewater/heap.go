@@ -13,8 +13,12 @@ type collector struct {
 	percent int // as it was before
 }
 
-// heapSlack is the least that the heap grows by between collections, in bytes.
-const heapSlack = 256 << 20
+const (
+	// heapSlack is the least that the heap grows by between collections, in bytes.
+	heapSlack = 256 << 20
+	// heapPerNode is more than a full-size run takes under attack.
+	heapPerNode = 8 << 20
+)
 
 func newCollector() *collector { return &collector{percent: debug.SetGCPercent(-1)} }
 
