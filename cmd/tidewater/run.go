@@ -35,6 +35,7 @@ type runCmd struct {
 
 	Dir        string `group:"Real processes" placeholder:"DIR" help:"Where the nodes' disks go during the run; by default, with temporary files."`
 	Logs       string `group:"Real processes" placeholder:"DIR" help:"Keep the nodes' logs in this folder."`
+	Profiles   string `group:"Real processes" placeholder:"DIR" help:"Keep CPU profiles in this folder: of each builder, and on the first machine of two relays and of the lab."`
 	Port       int    `group:"Real processes" xor:"port" placeholder:"N" help:"The first port, two for each node; by default, free ones are found."`
 	Overcommit bool   `group:"Real processes" help:"Run even if the scenario is estimated to need more cores than there are."`
 	DryRun     bool   `group:"Real processes" help:"Only show where the nodes would run, and whether they fit."`
@@ -135,7 +136,7 @@ func (c *runCmd) config(plan *scenario.Plan, progress io.Writer) (runner.Config,
 	config := runner.Config{
 		Plan: plan, Index: c.Index, Start: c.Start.at, WarmUp: c.WarmUp, Port: c.Port,
 		Outside: c.Outside, Resume: c.Resume, Overcommit: c.Overcommit,
-		Dir: c.Dir, Logs: c.Logs, NodeCommand: []string{self, "lab-node"}, Progress: progress,
+		Dir: c.Dir, Logs: c.Logs, Profiles: c.Profiles, NodeCommand: []string{self, "lab-node"}, Progress: progress,
 	}
 	if c.Dir == "" {
 		config.Dir = os.TempDir()

@@ -43,6 +43,8 @@ type Config struct {
 	Dir string
 	// Logs is a folder for the nodes' logs. Without one they go with the disks.
 	Logs string
+	// Profiles, if set, is a folder for CPU profiles.
+	Profiles string
 	// NodeCommand starts a lab node.
 	NodeCommand []string
 	Progress    io.Writer

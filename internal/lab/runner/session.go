@@ -86,6 +86,7 @@ func (s *session) play(ctx context.Context, nodes *fleet.Fleet, failure error) e
 		})
 	})
 	background.Go(func() { observe.CPU(playing, s.clock, s.recorder) })
+	background.Go(func() { s.profile(playing) })
 	background.Go(func() { s.showProgress(playing) })
 
 	if s.powerLoss != nil {

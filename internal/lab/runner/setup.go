@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net"
@@ -87,7 +88,7 @@ func (m *machine) makeFolder() error {
 	if _, err := os.Stat(m.folder); m.Resume && err != nil {
 		return fmt.Errorf("--resume needs the arguments of the run that lost power, --dir included: %w", err)
 	}
-	for _, dir := range []string{m.folder, m.Logs} {
+	for _, dir := range []string{m.folder, m.Logs, cmp.Or(m.Profiles, m.folder)} {
 		if err := os.MkdirAll(dir, 0o755); err != nil {
 			return err
 		}
@@ -99,13 +100,16 @@ func (m *machine) client(n genesis.Node) *client.Node {
 	return client.NewNode(m.layout.APIAddress(n), m.http)
 }
 
+func (m *machine) fileName(n genesis.Node) string {
+	return strings.ReplaceAll(m.genesis.Describe(n), " ", "-")
+}
+
 // members describes this machine's nodes. start is 0 if it is not fixed yet.
 func (m *machine) members(start item.Time) []fleet.Member {
 	var members []fleet.Member
 	moves := m.moves()
 	for _, n := range m.here.Nodes {
-		name := m.genesis.Describe(n)
-		file := strings.ReplaceAll(name, " ", "-")
+		name, file := m.genesis.Describe(n), m.fileName(n)
 		members = append(members, fleet.Member{
 			Spec: labnode.Spec{
 				Scenario: m.Plan.Source, Outside: m.Outside, Genesis: m.genesisFile(), Start: start,

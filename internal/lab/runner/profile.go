@@ -1,0 +1,80 @@
+package runner
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+)
+
+// profile takes CPU profiles for as long as there is load. Profiles only explain
+// a run, so one that is missing, as a killed node's will be, does not fail it.
+func (s *session) profile(ctx context.Context) {
+	if s.Profiles == "" || !s.clock.SleepUntil(ctx, 0) {
+		return
+	}
+	var taking sync.WaitGroup
+	defer taking.Wait()
+	take := func(name string, write func(io.Writer) error) {
+		taking.Go(func() {
+			if err := writeFile(filepath.Join(s.Profiles, name+".pprof"), write); err != nil {
+				s.say("there is no profile of %s: %v", name, err)
+			}
+		})
+	}
+	// Every builder has one. Relays are much alike, so the first machine's first and last stand for them.
+	relays, _ := slices.BinarySearch(s.here.Nodes, s.Plan.Network.Relays)
+	for i, n := range s.here.Nodes {
+		if s.Plan.IsBuilder(n) || s.Index == 0 && (i == 0 || i == relays-1) {
+			take(s.fileName(n), func(w io.Writer) error { return s.profileNode(ctx, n, w) })
+		}
+	}
+	if s.Index == 0 {
+		take("lab", func(w io.Writer) error { return s.profileLab(ctx, w) })
+	}
+}
+
+func (s *session) profileNode(ctx context.Context, n genesis.Node, w io.Writer) error {
+	seconds := max(1, (s.Plan.End()-s.clock.Elapsed()).Round(time.Second)/time.Second)
+	request, err := http.NewRequestWithContext(ctx, "GET", fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", s.client(n).URL(), seconds), nil)
+	if err != nil {
+		return err
+	}
+	response, err := s.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("it answered %s", response.Status)
+	}
+	_, err = io.Copy(w, response.Body)
+	return err
+}
+
+func (s *session) profileLab(ctx context.Context, w io.Writer) error {
+	if err := pprof.StartCPUProfile(w); err != nil {
+		return err
+	}
+	defer pprof.StopCPUProfile()
+	s.clock.SleepUntil(ctx, s.Plan.End())
+	return nil
+}
+
+// writeFile leaves no file if write fails.
+func writeFile(path string, write func(io.Writer) error) error {
+	var data bytes.Buffer
+	if err := write(&data); err != nil {
+		return err
+	}
+	return os.WriteFile(path, data.Bytes(), 0o644)
+}
