@@ -10,10 +10,17 @@ const (
 	Protocol       = 2
 )
 
+// stamp is the commit as '.ci/run build' gives it to the linker. The toolchain's own
+// record is missing in a linked worktree, and wherever -buildvcs is off.
+var stamp string
+
 // Commit returns the abbreviated commit hash, followed by "-dirty" if the tree
-// had uncommitted changes. It returns "unknown" when the toolchain recorded
-// none, as under `go run` and `go test`.
+// had uncommitted changes. It returns "unknown" when none was recorded,
+// as under `go run` and `go test`.
 func Commit() string {
+	if stamp != "" {
+		return stamp
+	}
 	info, ok := debug.ReadBuildInfo()
 	if !ok {
 		return "unknown"

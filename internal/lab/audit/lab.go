@@ -40,6 +40,9 @@ func (a *audit) checkLab(records []*record.Record) {
 			r.warn("some machines ran commit %s", rec.Run.Commit)
 		}
 	}
+	if r.Commit == "unknown" {
+		r.warn("the binary does not know its commit: build it with '.ci/run build'")
+	}
 	slices.SortStableFunc(r.Hosts, func(x, y Host) int { return x.Index - y.Index })
 	for index := range r.Machines {
 		if !present[index] {
