@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"os"
@@ -20,6 +21,7 @@ type benchCmd struct {
 	Prover  string        `default:"rated" enum:"free,rated,laptop,core" help:"The stand-in prover's cost profile: ${enum}."`
 	Cores   int           `default:"1" help:"The node's own --cores: those that its prover may use."`
 	For     time.Duration `default:"60s" help:"How long to measure, once the node has caught up."`
+	Binary  string        `type:"existingfile" placeholder:"FILE" help:"Measure this build of tidewater, which must speak the same protocol, in place of this one."`
 	Sweep   string        `placeholder:"DIR" help:"Instead, measure 50,000 to 1,000,000 pending and 5,000 to 80,000 items a second, and write the figures and plots here."`
 }
 
@@ -35,7 +37,7 @@ func (c *benchCmd) Run(ctx context.Context, k *kong.Context) error {
 		return exitError{err, usageStatus}
 	}
 	cfg := bench.Config{
-		Binary: binary, Builder: c.Builder, Prover: c.Prover, Rate: c.Rate, Pending: c.Pending,
+		Binary: cmp.Or(c.Binary, binary), Builder: c.Builder, Prover: c.Prover, Rate: c.Rate, Pending: c.Pending,
 		Shards: c.Shards, FanIn: c.FanIn, Cores: c.Cores, For: c.For, Progress: k.Stdout,
 	}
 	if err := cfg.Check(); err != nil {

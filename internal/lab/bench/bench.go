@@ -32,6 +32,8 @@ const (
 	settleTime = 6 * set.DefaultTick
 	// sampleLead puts a sample just before the subject's tick, so that no fold is cut in two.
 	sampleLead = 10 * time.Millisecond
+	// readEvery, in ticks, is within the minute for which a node shows its longest step.
+	readEvery = 100
 	// mostShards leaves each shard enough relays for one to have eight different peers.
 	mostShards = 64
 )
@@ -184,7 +186,7 @@ func (r *run) measure(ctx context.Context) (Result, error) {
 		if !wait.For(ctx, until(set.DefaultCadence.Start(t).Add(r.world.phases[r.subject]-sampleLead))) {
 			return Result{}, ctx.Err()
 		}
-		s, err := r.sample(ctx, t == first || t == last)
+		s, err := r.sample(ctx, (t-first)%readEvery == 0 || t == last)
 		if err != nil {
 			return Result{}, err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"encoding/xml"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -120,15 +121,16 @@ func TestSummaryAndItsStableKeys(t *testing.T) {
 	var samples []sample
 	for i := range 101 {
 		n := uint64(i)
-		s := sample{cpu: time.Duration(i) * 100 * time.Millisecond, proverSeconds: 0.06 * float64(i), in: 1000 * n, setBytes: []uint64{n, 7 * n}}
+		s := sample{cpu: time.Duration(i) * 100 * time.Millisecond, reading: reading{prover: 0.06 * float64(i)}, in: 1000 * n, setBytes: []uint64{n, 7 * n}}
 		if i > 50 { // two slow ticks in a hundred
+			s.loopCPU, s.longestStep, s.longestEvent = 1, 0.001*float64(100-i), fmt.Sprint("event", i)
 			s.cpu += time.Duration(min(i-50, 2)) * 50 * time.Millisecond
 		}
 		samples = append(samples, s)
 	}
 	line := string(must(json.Marshal(summarize(samples))))
 	want := `{"tick_ms_p99":150,"cores_without_prover":0.082,"rss_mb":0,"in_bytes_per_s":2000,"set_bytes_per_link_tick":7,"tick_ms_p50":100,`
-	if !strings.HasPrefix(line, want) {
+	if !strings.HasPrefix(line, want) || !strings.Contains(line, `"loop_cores":0.02,"loop_busy_share":0,"longest_step_ms":49,"longest_step":"event51"`) {
 		t.Errorf("got  %s\nwant %s", line, want)
 	}
 }

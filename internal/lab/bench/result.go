@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -35,6 +36,13 @@ type Result struct {
 	BatchItems            int     `json:"batch_items,omitempty"`
 	SealMs                float64 `json:"seal_ms,omitempty"` // from the request to the file's last byte
 
+	// LoopCores is the CPU time of the node's one loop, and LoopBusy the share of the time that it took.
+	LoopCores float64 `json:"loop_cores,omitempty"`
+	LoopBusy  float64 `json:"loop_busy_share"`
+	// LongestStepMs is in CPU time, and counts catching up too.
+	LongestStepMs float64 `json:"longest_step_ms,omitempty"`
+	LongestStep   string  `json:"longest_step,omitempty"` // its kind of event
+
 	Role      string `json:"role"`
 	Prover    string `json:"prover"`
 	ItemsPerS int    `json:"items_per_s"`
@@ -46,14 +54,14 @@ type Result struct {
 
 // sample is the subject's running totals at one moment.
 type sample struct {
-	cpu           time.Duration
-	proverSeconds float64 // in the first and last samples only: asking costs the subject CPU
-	in, out       uint64
+	cpu     time.Duration
+	reading // in the first and last samples, and a few others: asking costs the subject CPU
+	in, out uint64
 	// These have an entry for each link and direction.
 	setBytes, proofBytes []uint64
 }
 
-func (r *run) sample(ctx context.Context, withProver bool) (s sample, err error) {
+func (r *run) sample(ctx context.Context, withReading bool) (s sample, err error) {
 	if s.cpu, err = r.process.cpu(); err != nil {
 		return s, err
 	}
@@ -63,8 +71,8 @@ func (r *run) sample(ctx context.Context, withProver bool) (s sample, err error)
 		s.setBytes = append(s.setBytes, t.In.SetBytes.Load(), t.Out.SetBytes.Load())
 		s.proofBytes = append(s.proofBytes, t.In.ProofBytes.Load(), t.Out.ProofBytes.Load())
 	}
-	if withProver {
-		s.proverSeconds, err = r.process.proverSeconds(ctx)
+	if withReading {
+		s.reading, err = r.process.read(ctx)
 	}
 	return s, err
 }
@@ -85,11 +93,16 @@ func summarize(samples []sample) Result {
 		worstIn = max(worstIn, s.in-samples[i].in)
 	}
 	cpu := (last.cpu - first.cpu).Seconds()
+	longest := slices.MaxFunc(samples, func(a, b sample) int { return cmp.Compare(a.longestStep, b.longestStep) })
 	return Result{
+		LoopCores:             round(perSecond(last.loopCPU-first.loopCPU, ticks), 4),
+		LoopBusy:              round(perSecond(last.loopBusy-first.loopBusy, ticks), 4),
+		LongestStepMs:         round(1000*longest.longestStep, 1),
+		LongestStep:           longest.longestEvent,
 		TickMsP99:             round(quantile(tickMs, 0.99), 1),
 		TickMsP50:             round(quantile(tickMs, 0.5), 1),
 		Cores:                 round(perSecond(cpu, ticks), 4),
-		CoresWithoutProver:    round(perSecond(cpu-(last.proverSeconds-first.proverSeconds), ticks), 4),
+		CoresWithoutProver:    round(perSecond(cpu-(last.prover-first.prover), ticks), 4),
 		InBytesPerS:           int(perSecond(float64(last.in-first.in), ticks)),
 		InBytesPerSWorst10s:   int(perSecond(float64(worstIn), window)),
 		OutBytesPerS:          int(perSecond(float64(last.out-first.out), ticks)),

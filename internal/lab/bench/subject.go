@@ -71,13 +71,33 @@ func (s *subject) peakRSS() (float64, error) {
 	return kib * 1024, err
 }
 
-// proverSeconds is what the prover's formula has charged so far.
-func (s *subject) proverSeconds(ctx context.Context) (float64, error) {
+// A reading is some of the subject's own metrics, in seconds. An older build lacks the last three.
+type reading struct {
+	prover, loopBusy     float64
+	loopCPU, longestStep float64
+	longestEvent         string
+}
+
+var byEvent = regexp.MustCompile(`(?m)^tidewater_(loop_cpu_seconds_total|longest_step_seconds)\{event="(.*)"\} (\S+)`)
+
+func (s *subject) read(ctx context.Context) (r reading, err error) {
 	metrics, err := s.api.Metrics(ctx)
 	if err != nil {
-		return 0, err
+		return r, err
 	}
-	return numberAfter("tidewater_prover_seconds_total", metrics)
+	for _, series := range byEvent.FindAllStringSubmatch(string(metrics), -1) {
+		switch value, _ := strconv.ParseFloat(series[3], 64); {
+		case series[1] == "loop_cpu_seconds_total":
+			r.loopCPU += value
+		case value > r.longestStep:
+			r.longestStep, r.longestEvent = value, series[2]
+		}
+	}
+	if r.loopBusy, err = numberAfter("tidewater_step_seconds_sum", metrics); err != nil {
+		return r, err
+	}
+	r.prover, err = numberAfter("tidewater_prover_seconds_total", metrics)
+	return r, err
 }
 
 func numberAfter(label string, text []byte) (float64, error) {
