@@ -23,6 +23,14 @@ func (h Head) RosterBefore() uint32 {
 	return h.Roster
 }
 
+// lastAmendment is the next head's Amendment.
+func (h Head) lastAmendment() item.Hash {
+	if h.Amends() {
+		return h.Hash()
+	}
+	return h.Amendment
+}
+
 // Grant makes a draft grant some requests, or fails if the roster would not.
 func (d *Draft) Grant(r *roster.Roster, network item.Network, requests []byte) error {
 	if r.Number() != d.Head.RosterBefore() {

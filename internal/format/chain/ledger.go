@@ -59,6 +59,9 @@ func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof
 		Height: l.tip.Height + 1, Time: a.Cutoff, Previous: l.tip.Time,
 		Builder: uint32(builder), Root: a.Statement().Root, Census: l.census(a.Cutoff).Root(), Roster: l.tip.Roster,
 	}
+	if l.tip.Height > 0 {
+		head.Parent, head.Amendment = l.tip.Hash(), l.tip.lastAmendment()
+	}
 	b := &batch.Batch{Network: network, Height: head.Height, Builder: builder, Time: head.Time, Proof: a.Proof}
 	taken := make(map[item.ID]struct{}, items)
 	settler := settler{printer: printerFor(head.Root)}

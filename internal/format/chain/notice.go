@@ -29,23 +29,25 @@ type Head struct {
 	Included   item.Hash // see Included
 	Settlement item.Hash // of its parts, one for each shard
 	Census     item.Hash
+	Parent     item.Hash // the hash of the head before, or zeros
 
-	Roster uint32 // counts the roster's amendments, with this block's
-	Grants string // this block's amendment, encoded; empty if it has none
+	Roster    uint32    // counts the roster's amendments, with this block's
+	Grants    string    // this block's amendment, encoded; empty if it has none
+	Amendment item.Hash // the hash of the last earlier head that has one, or zeros
 }
 
 // HeadBytes is the length of an encoded head, until the roster first changes.
-const HeadBytes = 3*8 + 2*4 + 4*32
+const HeadBytes = 3*8 + 2*4 + 5*32
 
-// extended is the bit of an encoded Builder that says that Roster and Grants follow the rest.
+// extended is the bit of an encoded Builder that says that Roster and the fields after it follow the rest.
 const extended = 1 << 31
 
 // fixedHead is the part of a head that is always encoded.
 type fixedHead struct {
-	Height                             uint64
-	Time, Previous                     item.Time
-	Builder, Items                     uint32
-	Root, Included, Settlement, Census item.Hash
+	Height                                     uint64
+	Time, Previous                             item.Time
+	Builder, Items                             uint32
+	Root, Included, Settlement, Census, Parent item.Hash
 }
 
 // Statement is what the batch's proof is about.
@@ -56,7 +58,7 @@ func (h Head) Hash() item.Hash { return blake3.Sum256(h.Append(nil)) }
 
 // Append encodes the head's fields in order, big-endian.
 func (h Head) Append(b []byte) []byte {
-	fixed := fixedHead{h.Height, h.Time, h.Previous, h.Builder, h.Items, h.Root, h.Included, h.Settlement, h.Census}
+	fixed := fixedHead{h.Height, h.Time, h.Previous, h.Builder, h.Items, h.Root, h.Included, h.Settlement, h.Census, h.Parent}
 	if h.Roster > 0 {
 		fixed.Builder |= extended
 	}
@@ -66,6 +68,7 @@ func (h Head) Append(b []byte) []byte {
 		w.Uint(uint64(h.Roster))
 		w.Count(len(h.Grants))
 		w.Bytes([]byte(h.Grants))
+		w.Bytes(h.Amendment[:])
 	}
 	return w.Buffer()
 }
@@ -84,12 +87,13 @@ func ParseHead(b []byte) (Head, error) {
 func ReadHead(r *codec.Reader) Head {
 	var f fixedHead
 	_, _ = binary.Decode(r.Bytes(HeadBytes), binary.BigEndian, &f) // the reader reports a head that is cut short
-	h := Head{f.Height, f.Time, f.Previous, f.Builder &^ extended, f.Items, f.Root, f.Included, f.Settlement, f.Census, 0, ""}
+	h := Head{f.Height, f.Time, f.Previous, f.Builder &^ extended, f.Items, f.Root, f.Included, f.Settlement, f.Census, f.Parent, 0, "", item.Hash{}}
 	if f.Builder&extended != 0 {
 		if h.Roster = uint32(r.Index("roster", math.MaxInt32)); h.Roster == 0 {
 			r.Failf("a head is extended for a roster that has not changed")
 		}
 		h.Grants = string(r.Bytes(r.Count("bytes of grants", roster.MaxGrantBytes, 1)))
+		h.Amendment = r.Hash()
 	}
 	return h
 }

@@ -96,7 +96,7 @@ func leadsTo(a, b chain.Head) bool {
 	case 0:
 		return a == b
 	case 1:
-		return a.Time == b.Previous
+		return a.Hash() == b.Parent
 	}
 	return a.Time < b.Previous
 }
