@@ -103,32 +103,60 @@ func (b *Batch) Set() (set.Set, error) {
 // Verify checks that the proof covers every item, and that none is altered,
 // repeated, expired or for another network.
 func (b *Batch) Verify(network item.Network, system proof.System) error {
+	for id, body := range b.Items() {
+		if _, err := item.Parse(body); err != nil {
+			return fmt.Errorf("item %v: %w", id, err)
+		}
+		if body.ID() != id {
+			return fmt.Errorf("item %v: %w: the body has another ID", id, ErrMalformed)
+		}
+	}
+	_, err := b.verifyDecoded(network, system)
+	return err
+}
+
+// Open decodes a batch's file and verifies it, and returns the statement that its proof is about.
+// The batch shares the file's memory.
+//
+// Hashing the bodies is much of the work. A caller that has done it already, with NewPart, may
+// pass that batch as hashed: a body with the very same bytes in the same place then has the same ID.
+func Open(file []byte, network item.Network, system proof.System, hashed *Batch) (*Batch, set.Statement, error) {
+	b, err := decode(file, hashed)
+	if err != nil {
+		return nil, set.Statement{}, err
+	}
+	statement, err := b.verifyDecoded(network, system)
+	if err != nil {
+		return nil, set.Statement{}, err
+	}
+	return b, statement, nil
+}
+
+// verifyDecoded is Verify for a batch whose bodies are known to be well formed, and to have their IDs.
+func (b *Batch) verifyDecoded(network item.Network, system proof.System) (set.Statement, error) {
 	if b.Network != network {
-		return fmt.Errorf("%w: the batch is for %v, and this is %v", proof.ErrOtherNetwork, b.Network, network)
+		return set.Statement{}, fmt.Errorf("%w: the batch is for %v, and this is %v", proof.ErrOtherNetwork, b.Network, network)
 	}
 	seen := make(map[item.ID]struct{}, b.Len())
 	for id, body := range b.Items() {
-		if err := b.checkItem(id, body); err != nil {
-			return fmt.Errorf("item %v: %w", id, err)
+		if err := b.checkItem(body); err != nil {
+			return set.Statement{}, fmt.Errorf("item %v: %w", id, err)
 		}
-		if _, repeated := seen[id]; repeated {
-			return fmt.Errorf("item %v: %w", id, ErrRepeated)
+		before := len(seen)
+		if seen[id] = struct{}{}; len(seen) == before {
+			return set.Statement{}, fmt.Errorf("item %v: %w", id, ErrRepeated)
 		}
-		seen[id] = struct{}{}
 	}
 	s, err := b.Set()
 	if err != nil {
-		return err
+		return set.Statement{}, err
 	}
-	return system.Verify(s.Statement(b.Time), b.Proof)
+	statement := s.Statement(b.Time)
+	return statement, system.Verify(statement, b.Proof)
 }
 
-func (b *Batch) checkItem(id item.ID, body item.Body) error {
-	switch _, err := item.Parse(body); {
-	case err != nil:
-		return err
-	case body.ID() != id:
-		return fmt.Errorf("%w: the body has another ID", ErrMalformed)
+func (b *Batch) checkItem(body item.Body) error {
+	switch {
 	case body.Network() != b.Network:
 		return proof.ErrOtherNetwork
 	case body.Expiry() <= b.Time:

@@ -82,14 +82,23 @@ func CutCertificate(file []byte) (certificate, bare []byte, err error) {
 // UnmarshalBinary reads a batch's file, and passes over its certificate if it has one.
 // It checks the form only: call Verify next, or see package verify for finality.
 func (b *Batch) UnmarshalBinary(file []byte) error {
+	read, err := decode(bytes.Clone(file), nil)
+	if err == nil {
+		*b = *read
+	}
+	return err
+}
+
+// decode keeps the file. For hashed, which may be nil, see Open.
+func decode(file []byte, hashed *Batch) (*Batch, error) {
 	const minPartBytes, minEntryBytes = 4 + 33, 33
 	_, data, err := CutCertificate(file)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	r := codec.NewReader(data)
 	expect(&r, batchMagic)
-	var read Batch
+	read := new(Batch)
 	r.Fill(read.Network[:])
 	read.Height = r.Uint()
 	read.Builder = r.Index("builder", 2*set.MaxOrigins)
@@ -103,21 +112,31 @@ func (b *Batch) UnmarshalBinary(file []byte) error {
 		p.Term, p.Demand = r.TermAndDemand()
 		p.Entries = make([]Entry, r.Count("entries", anyNetwork.Items, minEntryBytes))
 		for j := range p.Entries {
-			p.Entries[j] = decodeEntry(&r)
+			p.Entries[j] = decodeEntry(&r, hashed.entry(i, j))
 		}
 	}
 	if err := r.Finish(); err != nil {
-		return fmt.Errorf("%w: %w", ErrMalformed, err)
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	*b = read
-	return nil
+	return read, nil
 }
 
-func decodeEntry(r *codec.Reader) Entry {
+// entry returns the zero value if there is no such entry, or no batch.
+func (b *Batch) entry(part, position int) Entry {
+	if b == nil || part >= len(b.Parts) || position >= len(b.Parts[part].Entries) {
+		return Entry{}
+	}
+	return b.Parts[part].Entries[position]
+}
+
+func decodeEntry(r *codec.Reader, hashed Entry) Entry {
 	if !r.Bool() {
 		return Entry{ID: r.Hash()}
 	}
-	body := r.Body()
+	body := r.SharedBody()
+	if bytes.Equal(body, hashed.Body) {
+		return Entry{ID: hashed.ID, Body: body}
+	}
 	return Entry{ID: body.ID(), Body: body}
 }
 
@@ -146,11 +165,7 @@ func Read(r io.Reader) (*Batch, error) {
 	if len(data) > MaxFileBytes {
 		return nil, fmt.Errorf("%w: it is longer than %d bytes", ErrMalformed, MaxFileBytes)
 	}
-	b := new(Batch)
-	if err := b.UnmarshalBinary(data); err != nil {
-		return nil, err
-	}
-	return b, nil
+	return decode(data, nil)
 }
 
 // MarshalBinary encodes the evidence. The row goes as digests only.

@@ -189,6 +189,9 @@ type Chain struct {
 	Fork      string `json:"fork,omitempty"`       // two finalized batches that contradict each other
 	NotVoting string `json:"not_voting,omitempty"` // why a builder is silent
 	Missing   int    `json:"batches_missing"`      // finalized batches that a builder should serve, and lacks
+	// LostHeight is the latest batch that the chain has had to go on without. It has since included no item that expires by LostUntil.
+	LostHeight uint64    `json:"lost_height,omitempty"`
+	LostUntil  item.Time `json:"lost_until,omitempty"`
 }
 
 // A Link is a node's connection to one peer.

@@ -74,36 +74,33 @@ type Batch struct {
 	Final bool
 }
 
-// Batch checks a batch's file. On a network with a chain, only a batch that a
+// Batch checks a batch's file, and keeps it. On a network with a chain, only a batch that a
 // builder sealed for its owner, which has height 0, may come without a commit.
 func (v *Verifier) Batch(file []byte) (Batch, error) {
 	certificate, bare, err := batch.CutCertificate(file)
 	if err != nil {
 		return Batch{}, err
 	}
-	b := new(batch.Batch)
-	switch err := b.UnmarshalBinary(bare); {
-	case err != nil:
-		return Batch{}, err
-	case certificate == nil && v.commits != nil && b.Height != 0:
-		return Batch{}, ErrNoCommit
-	case certificate == nil:
-		return Batch{b, false}.unless(b.Verify(v.network, v.prover))
-	case v.commits == nil:
+	if certificate == nil {
+		return v.uncertified(bare)
+	}
+	if v.commits == nil {
 		return Batch{}, ErrNoChain
 	}
 	head, err := chain.OpenCertificate(certificate, v.commits)
 	if err != nil {
 		return Batch{}, err
 	}
-	return Batch{b, true}.unless(head.Matches(b, v.network, v.prover))
+	b, err := head.Open(bare, v.network, v.prover, nil)
+	return Batch{b, err == nil}, err
 }
 
-func (b Batch) unless(err error) (Batch, error) {
-	if err != nil {
-		return Batch{}, err
+func (v *Verifier) uncertified(file []byte) (Batch, error) {
+	b, _, err := batch.Open(file, v.network, v.prover, nil)
+	if err == nil && v.commits != nil && b.Height != 0 {
+		return Batch{}, ErrNoCommit
 	}
-	return b, nil
+	return Batch{Batch: b}, err
 }
 
 // An Inclusion has been checked: a quorum of the builders finalized a batch with this item.

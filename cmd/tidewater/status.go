@@ -75,6 +75,9 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	} else if s.Chain != nil && s.Chain.NotVoting != "" {
 		state = "ready, but not voting: " + s.Chain.NotVoting
 	}
+	if c := s.Chain; c != nil && c.LostHeight > 0 {
+		state += fmt.Sprintf("; batch %d was lost, and since then no item that expires by %s is included", c.LostHeight, time.UnixMilli(int64(c.LostUntil)).UTC().Format(time.RFC3339))
+	}
 	if s.Damage > 0 {
 		state += fmt.Sprintf("; its disk was damaged, and %d items are lost", s.Lost)
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 func (w *network) folder(n int) string { return filepath.Join(w.dir, strconv.Itoa(n)) }
@@ -47,6 +48,18 @@ func (w *network) awaitHeight(node *client.Node, height uint64) uint64 {
 	return w.awaitStatus("the height", node, func(s client.Status) bool { return s.Height >= height }).Height
 }
 
+func (w *network) awaitFinal(builder *client.Node, id item.ID) {
+	w.t.Helper()
+	var height uint64
+	w.awaitIn(id, func(ctx context.Context) ([]byte, error) {
+		file, err := builder.BatchFile(ctx, height+1)
+		if err == nil {
+			height++
+		}
+		return file, err
+	})
+}
+
 func (w *network) wantMetric(node *client.Node, line string) {
 	w.t.Helper()
 	if metrics := fixture.Must(node.Metrics(w.t.Context())); !bytes.Contains(metrics, []byte("\n"+line+"\n")) {
@@ -62,22 +75,23 @@ func newLoneChain(t *testing.T) *network {
 func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testing.T) {
 	w := newLoneChain(t)
 	relay, stopRelay := w.start(0, vfs.Default)
-	_, stopBuilder := w.start(theBuilder, vfs.NewMem())
-	heard := w.awaitHeight(relay, 3)
+	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
+	w.awaitFinal(builder, w.submit(relay))
+	heard := w.awaitHeight(relay, w.awaitHeight(builder, 3))
 	stopBuilder()
 	stopRelay()
 
-	w.start(0, vfs.Default)
-	builder, _ := w.start(theBuilder, w.wipe(theBuilder))
-	status := w.awaitStatus("its reason", builder, func(s client.Status) bool {
-		return s.Chain != nil && strings.Contains(s.Chain.NotVoting, "it lacks")
-	})
-	if status.Height < heard || status.Chain.Missing < int(heard) {
-		t.Errorf("it knows height %d, and misses %d batches; the relay had heard of %d", status.Height, status.Chain.Missing, heard)
+	relay, _ = w.start(0, vfs.Default)
+	builder, _ = w.start(theBuilder, w.wipe(theBuilder))
+	w.awaitHeight(relay, heard+2)
+	status := w.awaitStatus("the report", builder, func(s client.Status) bool { return s.Chain != nil && s.Chain.LostHeight > 0 })
+	if status.Chain.LostHeight < heard || status.Chain.Missing < int(heard) || status.Chain.Fork != "" {
+		t.Errorf("it says %+v; the relay had heard of %d batches", status.Chain, heard)
 	}
-	w.wantMetric(builder, "tidewater_chain_not_voting 1")
-	_, err := builder.BatchFile(t.Context(), 1)
-	wantNotReady(t, "the first batch", err)
+	w.awaitStatus("the relay's report", relay, func(s client.Status) bool { return s.Ready && s.Chain.LostHeight == status.Chain.LostHeight })
+	if _, err := builder.BatchFile(t.Context(), heard); err == nil {
+		t.Errorf("it has a second batch at height %d", heard)
+	}
 }
 
 // Here the relay that knows is away while the chain begins again, which no design could prevent.

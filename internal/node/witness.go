@@ -76,6 +76,9 @@ func (n *node) chainStatus() *core.ChainStatus {
 		return nil
 	}
 	status := &core.ChainStatus{Fork: n.protocol.Follower().NotReady()}
+	if tip := n.protocol.Follower().Tip(); tip != nil {
+		status.LostHeight, status.LostUntil = tip.Head.Lost.Height, tip.Head.Lost.Until
+	}
 	if b, ok := n.role.(*builderRole); ok {
 		status.NotVoting, status.Missing = b.chain.notVoting(), b.chain.app.Missing()
 	}

@@ -61,10 +61,12 @@ type Proposal struct {
 	Block
 	// Round counts the attempts at this height that have failed.
 	Round int
+	// Proposer is the builder whose turn it is in this round.
+	Proposer int
 	// Arrived is when this builder first heard of the block, by its own clock.
 	Arrived item.Time
 	// Endorsed says that more than two thirds of the builders voted for this
-	// very block in an earlier round, and so found it timely then.
+	// very block in an earlier round, and so found it timely then, and its proposer's own.
 	Endorsed bool
 }
 

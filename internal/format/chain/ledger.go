@@ -27,8 +27,12 @@ var ErrUnfit = errors.New("not fit for the next batch")
 // Ledger is the chain's whole state: the included items that have not expired.
 // It follows from the batches within Horizon of the tip, so a builder that
 // joins needs those, and no snapshot. The zero value is the ledger at genesis.
+//
+// It may have had to skip a batch. The invariant is that it has every included
+// item that expires after both the tip's time and its losses, and drafts no other.
 type Ledger struct {
 	tip     Head
+	skipped Loss
 	live    []inclusion // in the chain's order
 	heights map[item.ID]uint64
 }
@@ -56,12 +60,16 @@ func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof
 		return nil, err
 	}
 	head := Head{
-		Height: l.tip.Height + 1, Time: a.Cutoff, Previous: l.tip.Time,
-		Builder: uint32(builder), Root: a.Statement().Root, Census: l.census(a.Cutoff).Root(), Roster: l.tip.Roster,
+		Height: l.tip.Height + 1, Time: a.Cutoff, Previous: l.tip.Time, LastExpiry: l.tip.LastExpiry, Lost: l.tip.Lost,
+		Builder: uint32(builder), Root: a.Statement().Root, Roster: l.tip.Roster,
 	}
 	if l.tip.Height > 0 {
 		head.Parent, head.Amendment = l.tip.Hash(), l.tip.lastAmendment()
 	}
+	if l.Lacks() != 0 {
+		head.Lost = l.skipped
+	}
+	head.Census = l.census(head).Root()
 	b := &batch.Batch{Network: network, Height: head.Height, Builder: builder, Time: head.Time, Proof: a.Proof}
 	taken := make(map[item.ID]struct{}, items)
 	settler := settler{printer: printerFor(head.Root)}
@@ -71,7 +79,7 @@ func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof
 			position := -1
 			b.Parts = append(b.Parts, batch.NewPart(s, func(id item.ID, body item.Body) bool {
 				position++
-				if body.Expiry() <= head.Time {
+				if head.tooLateFor(body.Expiry()) {
 					return false
 				}
 				if earlier, included := l.heights[id]; included {
@@ -79,7 +87,7 @@ func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof
 					return false
 				}
 				before := len(taken)
-				taken[id] = struct{}{}
+				taken[id], head.LastExpiry = struct{}{}, max(head.LastExpiry, body.Expiry())
 				return len(taken) > before
 			}))
 		}
@@ -114,10 +122,10 @@ func (l *Ledger) measure(limits Limits, a proof.Aggregate) (items int, err error
 // Fits reports whether a segment may be in a batch of that time.
 func Fits(s *set.Segment, at item.Time) bool { return !s.IsStub() && s.Expiry() <= at.Add(Horizon) }
 
-func (l *Ledger) census(at item.Time) *Census {
+func (l *Ledger) census(head Head) *Census {
 	c := new(Census)
 	for _, in := range l.live {
-		if in.expiry <= at {
+		if head.Lost.Until < in.expiry && in.expiry <= head.Time {
 			c.add(in.id, in.height)
 		}
 	}
@@ -129,7 +137,7 @@ func (l *Ledger) census(at item.Time) *Census {
 // its census. A ledger that begins in mid-chain cannot make the census until it
 // has applied Horizon's worth of batches, and returns nil until then.
 func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
-	census := l.census(head.Time)
+	census := l.census(head)
 	l.live = slices.DeleteFunc(l.live, func(in inclusion) bool {
 		if in.expiry > head.Time {
 			return false
@@ -151,19 +159,31 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	return census
 }
 
-// Matches checks that a batch from a disk or a peer is the one that the head stands for.
-func (h Head) Matches(b *batch.Batch, network item.Network, system proof.System) error {
-	s, err := b.Set()
-	if err != nil {
-		return err
+// Skip passes over a finalized batch that is not to be had.
+func (l *Ledger) Skip(head Head) { l.tip, l.skipped = head, Loss{head.Height, head.LastExpiry} }
+
+// Lacks returns the height of a skipped batch that still matters, and that the chain has not given up, or 0.
+// The ledger's drafts then give it up, and only a ledger that lacks it too derives the same.
+func (l *Ledger) Lacks() uint64 {
+	if l.tip.tooLateFor(l.skipped.Until) {
+		return 0
 	}
+	return l.skipped.Height
+}
+
+// Open decodes a file, and checks that it is a valid batch and the one that the head stands for. It is
+// all that a client checks beside the commit, so builders vote for no other. For hashed, see batch.Open.
+func (h Head) Open(file []byte, network item.Network, system proof.System, hashed *batch.Batch) (*batch.Batch, error) {
+	b, statement, err := batch.Open(file, network, system, hashed)
 	switch {
+	case err != nil:
+		return nil, err
 	case b.Height != h.Height || b.Builder != int(h.Builder):
-		return fmt.Errorf("%w: batch %d of builder %d, under the head of batch %d of builder %d", ErrMalformed, b.Height, b.Builder, h.Height, h.Builder)
-	case s.Statement(b.Time) != h.Statement():
-		return fmt.Errorf("%w: the batch's segments or time are not those of head %d", ErrMalformed, h.Height)
-	case IncludedIn(b).Root() != h.Included:
-		return fmt.Errorf("%w: the batch's %d items are not the %d of head %d", ErrMalformed, b.Len(), h.Items, h.Height)
+		return nil, fmt.Errorf("%w: batch %d of builder %d, under the head of batch %d of builder %d", ErrMalformed, b.Height, b.Builder, h.Height, h.Builder)
+	case statement != h.Statement():
+		return nil, fmt.Errorf("%w: the batch's segments or time are not those of head %d", ErrMalformed, h.Height)
+	case b.Len() != int(h.Items) || IncludedIn(b).Root() != h.Included:
+		return nil, fmt.Errorf("%w: the batch's %d items are not the %d of head %d", ErrMalformed, b.Len(), h.Items, h.Height)
 	}
-	return b.Verify(network, system)
+	return b, nil
 }

@@ -129,20 +129,24 @@ func TestAVerdictCannotHideAnInclusion(t *testing.T) {
 
 func TestOnlyTheHeadsOwnBatchMatchesIt(t *testing.T) {
 	d := fixture.Must(new(chain.Ledger).Draft(network.ID, chain.LimitsOf(network.Genesis), 0, network.Aggregate(network.Segment(fixture.Tick, 0, 1, 2))))
-	if err := d.Head.Matches(d.Batch, network.ID, network.Prover); err != nil {
+	open := func(b *batch.Batch) error {
+		return second(d.Head.Open(fixture.Must(b.MarshalBinary()), network.ID, network.Prover, d.Batch))
+	}
+	if err := open(d.Batch); err != nil {
 		t.Fatal(err)
 	}
-	// Each of these still verifies by itself.
+	// All but the last of these still verify by themselves. It must not pass for the body that was hashed.
 	for name, alter := range map[string]func(*batch.Batch){
 		"an item left out": func(b *batch.Batch) { b.Parts[0].Entries[1].Body = nil },
 		"another height":   func(b *batch.Batch) { b.Height++ },
 		"another builder":  func(b *batch.Batch) { b.Builder++ },
+		"another body":     func(b *batch.Batch) { b.Parts[0].Entries[1].Body = network.Body(3) },
 	} {
 		b := new(batch.Batch)
 		if err := b.UnmarshalBinary(fixture.Must(d.Batch.MarshalBinary())); err != nil {
 			t.Fatal(err)
 		}
-		if alter(b); d.Head.Matches(b, network.ID, network.Prover) == nil {
+		if alter(b); open(b) == nil {
 			t.Errorf("a batch with %s matches", name)
 		}
 	}
@@ -192,6 +196,11 @@ func FuzzOpen(f *testing.F) {
 	})
 }
 
+// trusting leaves the proof's check, which has its own price, out of a benchmark.
+type trusting struct{ proof.System }
+
+func (trusting) Verify(set.Statement, proof.Proof) error { return nil }
+
 // BenchmarkRatedBlock is a builder's work on one block at rated load: 200,000
 // items in 68,000 segments, with 800,000 in the ledger of which 200,000 expire.
 func BenchmarkRatedBlock(b *testing.B) {
@@ -216,7 +225,7 @@ func BenchmarkRatedBlock(b *testing.B) {
 		d := fixture.Must(ledger.Draft(network.ID, chain.LimitsOf(network.Genesis), 0, next()))
 		ledger.Apply(d.Head, d.Batch)
 	}
-	var drafting, encoding, applying time.Duration
+	var drafting, encoding, opening, afresh, applying time.Duration
 	timed := func(total *time.Duration, work func()) {
 		began := time.Now()
 		work()
@@ -226,10 +235,13 @@ func BenchmarkRatedBlock(b *testing.B) {
 	for b.Loop() {
 		a := next()
 		timed(&drafting, func() { d = fixture.Must(ledger.Draft(network.ID, chain.LimitsOf(network.Genesis), 0, a)) })
-		timed(&encoding, func() { fixture.Must(d.Batch.MarshalBinary()) })
+		var file []byte
+		timed(&encoding, func() { file = fixture.Must(d.Batch.MarshalBinary()) })
+		timed(&opening, func() { fixture.Must(d.Head.Open(file, network.ID, trusting{}, d.Batch)) })
+		timed(&afresh, func() { fixture.Must(d.Head.Open(file, network.ID, trusting{}, nil)) })
 		timed(&applying, func() { ledger.Apply(d.Head, d.Batch) })
 	}
-	for unit, total := range map[string]time.Duration{"draft-ms": drafting, "encode-ms": encoding, "apply-ms": applying} {
+	for unit, total := range map[string]time.Duration{"draft-ms": drafting, "encode-ms": encoding, "open-ms": opening, "open-afresh-ms": afresh, "apply-ms": applying} {
 		b.ReportMetric(float64(total.Milliseconds())/float64(b.N), unit)
 	}
 	b.ReportMetric(float64(len(commits.Sign(&d.Block).Bytes())), "notice-B")

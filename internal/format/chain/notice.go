@@ -25,6 +25,10 @@ type Head struct {
 	Builder  uint32    // the index of the one that sealed it
 	Items    uint32    // how many the batch includes
 
+	// LastExpiry is the latest of any item that this batch or an earlier one included, or 0.
+	LastExpiry item.Time
+	Lost       Loss // the latest that the chain has had
+
 	Root       item.Hash // of the batch's set
 	Included   item.Hash // see Included
 	Settlement item.Hash // of its parts, one for each shard
@@ -36,8 +40,15 @@ type Head struct {
 	Amendment item.Hash // the hash of the last earlier head that has one, or zeros
 }
 
+// A Loss is a finalized batch that the builders have had to go on without. They can't tell
+// which items it included, so they include none that it might have, and deny none.
+type Loss struct {
+	Height uint64
+	Until  item.Time // no item of that batch, or of an earlier one, expires after this
+}
+
 // HeadBytes is the length of an encoded head, until the roster first changes.
-const HeadBytes = 3*8 + 2*4 + 5*32
+const HeadBytes = 6*8 + 2*4 + 5*32
 
 // extended is the bit of an encoded Builder that says that Roster and the fields after it follow the rest.
 const extended = 1 << 31
@@ -47,18 +58,23 @@ type fixedHead struct {
 	Height                                     uint64
 	Time, Previous                             item.Time
 	Builder, Items                             uint32
+	LastExpiry                                 item.Time
+	Lost                                       Loss
 	Root, Included, Settlement, Census, Parent item.Hash
 }
 
 // Statement is what the batch's proof is about.
 func (h Head) Statement() set.Statement { return set.Statement{Root: h.Root, Cutoff: h.Time} }
 
+// tooLateFor reports whether the batch may not include an item with that expiry.
+func (h Head) tooLateFor(expiry item.Time) bool { return expiry <= max(h.Time, h.Lost.Until) }
+
 // Hash names the head, and so the whole block.
 func (h Head) Hash() item.Hash { return blake3.Sum256(h.Append(nil)) }
 
 // Append encodes the head's fields in order, big-endian.
 func (h Head) Append(b []byte) []byte {
-	fixed := fixedHead{h.Height, h.Time, h.Previous, h.Builder, h.Items, h.Root, h.Included, h.Settlement, h.Census, h.Parent}
+	fixed := fixedHead{h.Height, h.Time, h.Previous, h.Builder, h.Items, h.LastExpiry, h.Lost, h.Root, h.Included, h.Settlement, h.Census, h.Parent}
 	if h.Roster > 0 {
 		fixed.Builder |= extended
 	}
@@ -87,7 +103,7 @@ func ParseHead(b []byte) (Head, error) {
 func ReadHead(r *codec.Reader) Head {
 	var f fixedHead
 	_, _ = binary.Decode(r.Bytes(HeadBytes), binary.BigEndian, &f) // the reader reports a head that is cut short
-	h := Head{f.Height, f.Time, f.Previous, f.Builder &^ extended, f.Items, f.Root, f.Included, f.Settlement, f.Census, f.Parent, 0, "", item.Hash{}}
+	h := Head{f.Height, f.Time, f.Previous, f.Builder &^ extended, f.Items, f.LastExpiry, f.Lost, f.Root, f.Included, f.Settlement, f.Census, f.Parent, 0, "", item.Hash{}}
 	if f.Builder&extended != 0 {
 		if h.Roster = uint32(r.Index("roster", math.MaxInt32)); h.Roster == 0 {
 			r.Failf("a head is extended for a roster that has not changed")

@@ -213,10 +213,10 @@ func (s *Settlement) Settles(segment *set.Segment) bool {
 }
 
 // IncludedAt returns the height at which an item of a settled segment was
-// included. It returns 0 for an item that had expired by then, which is not to
+// included. It returns 0 for an item that the batch was too late for, which is not to
 // say that it was never included: only a [Verdict] can say that.
 func (s *Settlement) IncludedAt(segment set.Name, position int, expiry item.Time) uint64 {
-	if expiry <= s.head.Time {
+	if s.head.tooLateFor(expiry) {
 		return 0
 	}
 	repeats, key := s.row(segment.Row()).repeats, repeatKey(segment.Origin, position)

@@ -17,7 +17,7 @@ const MaxTick = 1 << 40
 
 // Reader takes fields off bytes that nobody vouches for. The first error
 // sticks, and every later read gives a zero, so a decoder checks once, with
-// Finish. Only Bytes and Rest return memory that is shared with the input.
+// Finish. Only Bytes, Rest and SharedBody return memory that is shared with the input.
 type Reader struct {
 	rest []byte
 	size int
@@ -157,13 +157,16 @@ func (r *Reader) Proof() proof.Proof {
 }
 
 // Body reads one item.
-func (r *Reader) Body() item.Body {
+func (r *Reader) Body() item.Body { return bytes.Clone(r.SharedBody()) }
+
+// SharedBody is Body without the copy.
+func (r *Reader) SharedBody() item.Body {
 	size, err := item.Size(r.rest)
 	if err != nil {
 		r.Failf("%w", err)
 		return nil
 	}
-	return bytes.Clone(r.Bytes(size))
+	return r.Bytes(size)
 }
 
 // Prints reads n prints.

@@ -4,17 +4,24 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/tmhash"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
 
 // keptBlocks is how many blocks stay in memory for builders that are a little
 // behind. One that is further behind goes straight to the tip.
 const keptBlocks = 4
+
+// Bound begins what [Engine.Silent] says while a lock keeps the builder from voting. That usually ends with
+// the height. It never does if the block or its batch is lost: operators must then release the locks.
+const Bound = "builders are bound to a block"
 
 // application presents a chain.App to CometBFT. The consensus goroutine calls
 // it with the consensus state locked, so it reads that state directly.
@@ -51,12 +58,29 @@ func (a application) vet(request *abci.RequestProcessProposal) error {
 	}
 	round := a.consensus.Round
 	if a.signing && a.lockedAgainst(request.Hash) {
+		a.hindered(fmt.Errorf("%s: it is locked on another than the proposal", Bound))
 		return errLocked
+	}
+	sealer := a.seatOf(request.ProposerAddress)
+	if sealer != int(block.Head.Builder) {
+		return fmt.Errorf("the header names builder %d, and the head builder %d", sealer, block.Head.Builder)
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, 2*a.config.Propose(round))
 	defer cancel()
-	return a.App.Vet(ctx, chain.Proposal{
-		Block: *block, Round: int(round), Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsedIn(request.Hash) >= 0,
+	p := chain.Proposal{
+		Block: *block, Round: int(round), Proposer: a.seatOf(a.consensus.Validators.GetProposer().Address),
+		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsedIn(request.Hash) >= 0,
+	}
+	if err = a.App.Vet(ctx, p); err != nil && p.Endorsed {
+		a.hindered(fmt.Errorf("%s: it can't check the one that a quorum prevoted for: %w", Bound, err))
+	}
+	return err
+}
+
+// seatOf returns the builder that votes on this block with an address, or -1.
+func (s *session) seatOf(address types.Address) int {
+	return slices.IndexFunc(electorate(s.Verifier.roster(), uint64(s.consensus.Height)-1), func(m genesis.Member) bool {
+		return bytes.Equal(tmhash.SumTruncated(m.ValidatorKey), address)
 	})
 }
 

@@ -45,8 +45,7 @@ type Cell interface {
 
 // Hearsay is what a builder has from the mesh, where relays remember the chain whatever builders forget.
 type Hearsay struct {
-	// Tip is the highest notice that has been verified, or nil. It may be only one shard's
-	// part, which proves that the height is final, but is too little to go on from.
+	// Tip is the highest notice that has been verified, or nil. It may be only one shard's part.
 	Tip *chain.Notice
 	// Heard says that Tip is no lower than its relays', and that they have confirmed the builder's clock.
 	Heard bool
@@ -87,6 +86,8 @@ type Engine struct {
 	latest atomic.Pointer[session]
 	// silent is why the builder does not sign yet, or "".
 	silent atomic.Pointer[string]
+	// hindrance is what else has kept it from voting since the last block, or "".
+	hindrance atomic.Pointer[string]
 	// shown is the highest tip when the relays and a quorum had first answered, and nil until then.
 	shown atomic.Pointer[uint64]
 }
@@ -108,6 +109,7 @@ func New(cfg Config) (*Engine, error) {
 	e.arrivals.last = make([]arrival, len(cfg.Genesis.Builders))
 	e.signed = e.load()
 	e.silent.Store(new("it is starting"))
+	e.hindered(nil)
 	cfg.Backbone.Handle(witnessService, e.testify)
 	cfg.Backbone.HandleStreams(consensusService, func(from int, stream net.Conn) {
 		if s := e.latest.Load(); s != nil {
@@ -139,11 +141,15 @@ func (e *Engine) Run(ctx context.Context) {
 
 // Silent says why the builder does not vote, or returns "". It may be called from any goroutine.
 func (e *Engine) Silent() string {
-	relays, behind := e.Relays(), ""
-	if relays.Tip.Height() > e.App.Tip().Height() && !relays.Tip.Settlement.Whole() {
-		behind = fmt.Sprintf("it lacks the notice of batch %d, of which relays have only a part", relays.Tip.Height())
+	return cmp.Or(e.Relays().Fork, *e.hindrance.Load(), *e.silent.Load())
+}
+
+func (e *Engine) hindered(by error) {
+	why := ""
+	if by != nil {
+		why = by.Error()
 	}
-	return cmp.Or(relays.Fork, *e.silent.Load(), behind)
+	e.hindrance.Store(&why)
 }
 
 // CaughtUp reports whether a builder that has the batches up to a height has
@@ -166,7 +172,7 @@ func (e *Engine) runSessions(ctx context.Context, signing bool, attend func(*ses
 		if err == nil {
 			var newer *chain.Notice
 			if newer, done = attend(s); s.ctx.Err() != nil && ctx.Err() == nil {
-				err = errors.New("CometBFT has failed")
+				err = context.Cause(s.ctx)
 			}
 			if err = errors.Join(err, s.stop()); newer.Height() > e.App.Tip().Height() {
 				e.Log.Info("catching up with the chain", "from", e.App.Tip().Height(), "to", newer.Height())
@@ -174,6 +180,7 @@ func (e *Engine) runSessions(ctx context.Context, signing bool, attend func(*ses
 			}
 		}
 		if err != nil && ctx.Err() == nil {
+			e.hindered(fmt.Errorf("consensus has stopped: %w", err))
 			e.Log.Error("consensus stopped, and will start again", "err", err)
 			wait.For(ctx, time.Second)
 		}
@@ -189,7 +196,7 @@ func (e *Engine) awaitNewerTip(ctx context.Context) *chain.Notice {
 			last, since = tip, time.Now()
 		} else if time.Since(since) > e.overdue() {
 			for _, newer := range []*chain.Notice{e.askAnybody(ctx), e.Relays().Tip} {
-				if newer.Height() > e.App.Tip().Height() && newer.Settlement.Whole() {
+				if newer.Height() > e.App.Tip().Height() {
 					return newer
 				}
 			}
@@ -218,7 +225,7 @@ func (e *Engine) finalize(n *chain.Notice) {
 	if e.insist("cannot record a finalized batch", func() error { return e.App.Finalize(n) }) != nil {
 		return
 	}
-	if e.latest.Load() == nil {
+	if e.hindered(nil); e.latest.Load() == nil {
 		return // it is deciding heights again, from that log
 	}
 	if err := removeOldLogs(filepath.Join(e.Dir, "wal")); err != nil {
@@ -231,9 +238,12 @@ func (e *Engine) finalize(n *chain.Notice) {
 // one that the others need to move on.
 func (e *Engine) insist(complaint string, write func() error) error {
 	err := write()
-	if err != nil {
-		e.Log.Error(complaint+"; consensus waits for the disk", "err", err)
+	if err == nil {
+		return nil
 	}
+	e.Log.Error(complaint+"; consensus waits for the disk", "err", err)
+	e.hindered(fmt.Errorf("its disk is failing: %s: %w", complaint, err))
+	defer e.hindered(nil)
 	for err != nil && wait.For(e.life, retryPause) {
 		err = write()
 	}

@@ -1,7 +1,8 @@
 package comet
 
 import (
-	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 
@@ -11,18 +12,30 @@ import (
 // logger passes on what CometBFT logs. Its running commentary, a dozen lines a
 // block, becomes debug output. So do its errors, which are mostly peers that
 // left and votes that were not cast, and which this package reports in its own
-// words. A panic is the exception.
-type logger struct{ log *slog.Logger }
+// words. A panic is the exception: it is how CometBFT stops when its log can't be
+// written, and the logger is the only one that it tells why.
+type logger struct {
+	log    *slog.Logger
+	failed func(error)
+}
 
 func (l logger) Debug(string, ...any)            {}
 func (l logger) Info(msg string, attrs ...any)   { l.log.Debug(msg, attrs...) }
 func (l logger) Warn(msg string, attrs ...any)   { l.log.Debug(msg, attrs...) }
-func (l logger) With(attrs ...any) cmtlog.Logger { return logger{l.log.With(attrs...)} }
+func (l logger) With(attrs ...any) cmtlog.Logger { return logger{l.log.With(attrs...), l.failed} }
 
 func (l logger) Error(msg string, attrs ...any) {
-	level := slog.LevelDebug
+	l.log.Debug(msg, attrs...)
 	if strings.HasPrefix(msg, "CONSENSUS FAILURE") {
-		level = slog.LevelError
+		l.failed(errors.New(brief(fmt.Sprint(attrs[1]))))
 	}
-	l.log.Log(context.Background(), level, msg, attrs...)
+}
+
+// brief cuts the middle out of a panic's text, which may quote a whole vote before it comes to the cause.
+func brief(text string) string {
+	const start, end = 40, 240
+	if len(text) <= start+end {
+		return text
+	}
+	return text[:start] + " ... " + text[len(text)-end:]
 }

@@ -60,7 +60,6 @@ type recovery struct {
 	state      signState        // the disk's, and all that witnesses have added
 	disk       step             // the last that the disk knew of
 	tip        *chain.Notice    // the highest that anybody has shown
-	whole      *chain.Notice    // the highest that the builder can go on from
 	witnesses  map[int]attendance
 }
 
@@ -80,9 +79,6 @@ func (r *recovery) learn(f findings) {
 	defer r.mu.Unlock()
 	if f.tip.Height() > r.tip.Height() {
 		r.tip = f.tip
-	}
-	if f.tip.Height() > r.whole.Height() && f.tip.Settlement.Whole() {
-		r.whole = f.tip
 	}
 	for _, vote := range f.votes {
 		r.state.noteVote(vote)
@@ -154,10 +150,9 @@ func (r *recovery) together(span time.Duration) int {
 // verdict is what a recovery has come to so far.
 type verdict struct {
 	state  signState
-	whole  *chain.Notice
-	height uint64 // the highest that is known to be final
-	quorum bool   // has answered, so that height is as good as can be had
-	silent string // why the builder may not sign, or ""
+	tip    *chain.Notice // the highest that is known
+	quorum bool          // has answered, so that the tip is as good as can be had
+	silent string        // why the builder may not sign, or ""
 }
 
 // judge is given the time of the builder's start, by a clock that relays have confirmed if they have been heard.
@@ -166,7 +161,7 @@ func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) 
 	defer r.mu.Unlock()
 	unelected := r.elect()
 	quorum, doubt := chain.Quorum(r.builders), r.state.Doubt
-	v := verdict{state: r.state, whole: r.whole, height: r.tip.Height(), quorum: relaysHeard && unelected == "" && len(r.witnesses)+1 >= quorum}
+	v := verdict{state: r.state, tip: r.tip, quorum: relaysHeard && unelected == "" && len(r.witnesses)+1 >= quorum}
 	switch present := r.together(0); {
 	case !relaysHeard:
 		v.silent = "its relays have not yet told it the chain's height, and confirmed its clock"
@@ -219,8 +214,8 @@ func (e *Engine) recover(ctx context.Context) {
 			if v.silent == "" {
 				e.signed, e.signed.Doubt = v.state, ""
 			}
-			if v.silent == "" || v.whole.Height() > e.App.Tip().Height() {
-				return v.whole, v.silent == ""
+			if v.silent == "" || v.tip.Height() > e.App.Tip().Height() {
+				return v.tip, v.silent == ""
 			}
 			if !wait.For(s.ctx, retryPause) {
 				return nil, false
@@ -238,7 +233,7 @@ func (e *Engine) review(s *session, r *recovery, began time.Time) verdict {
 	}
 	v := r.judge(relays.Heard, e.Now().Add(-time.Since(began)), e.Genesis.Tick())
 	if v.quorum || v.silent == "" {
-		e.shown.CompareAndSwap(nil, &v.height)
+		e.shown.CompareAndSwap(nil, new(v.tip.Height()))
 	}
 	// What it has learnt must outlive the witnesses that showed it, and another restart.
 	if v.state.Doubt != "" && (e.signed.Doubt == "" || v.state.Last != e.signed.Last || v.state.Lock != e.signed.Lock) {

@@ -89,22 +89,6 @@ func TestRelaysKeepRestoredBuildersFromFinalizingAgain(t *testing.T) {
 	c.advance(2, c.seats...)
 }
 
-// With shards a relay has only a part of each notice, which no builder can go on from.
-func TestAPartOfANoticeKeepsBuildersFromItsHeight(t *testing.T) {
-	c := newCouncil(t, 1)
-	only := c.seats[0]
-	c.offer(c.Segment(fixture.Tick, 0, 1))
-	c.start()
-	c.advance(1, only)
-	only.stop()
-	notices := fixture.Must(store.OpenBatches(only.disk, "/notices"))
-	first := fixture.Must(chain.OpenNotice(fixture.Must(notices.Get(1)), c.verifier))
-	c.tip = fixture.Must(chain.OpenPart(first.Part(1), 1, c.verifier))
-	c.witnessed.Store(true)
-	only.wipe()
-	c.wantSilent("only a part", only)
-}
-
 func TestTheChainResumesWhenEverybodyRestartsWithOneGoneForGood(t *testing.T) {
 	t.Parallel()
 	for name, lag := range map[string]uint64{"level": 0, "one had been away": 3} {
@@ -224,7 +208,7 @@ func TestWhenARecoveringBuilderMaySign(t *testing.T) {
 		return answers
 	}
 	sealed := func(after time.Duration) findings {
-		return findings{tip: &chain.Notice{Head: chain.Head{Height: 9, Time: fixture.Now.Add(after)}, Settlement: new(chain.Settlement)}}
+		return findings{tip: &chain.Notice{Head: chain.Head{Height: 9, Time: fixture.Now.Add(after)}}}
 	}
 	forgotten := findings{votes: []*cmtproto.Vote{{Type: cmtproto.PrevoteType, Height: 8}}}
 	for name, c := range map[string]struct {

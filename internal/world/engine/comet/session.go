@@ -40,7 +40,7 @@ type session struct {
 	*Engine
 	// ctx ends when the session should stop, or has.
 	ctx    context.Context
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 
 	signing   bool
 	before    signState // as it was when a session that signs began
@@ -93,25 +93,23 @@ func (e *Engine) startSession(ctx context.Context, signing bool) (*session, erro
 func (e *Engine) replay(ctx context.Context, path string, signing bool) (*session, error) {
 	s := &session{Engine: e, signing: signing, config: e.consensusConfig(), events: types.NewEventBus()}
 	s.config.SetWalFile(path)
-	if err := s.assemble(); err != nil {
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	err := s.assemble()
+	if err == nil {
+		err = s.events.Start()
+	}
+	if err != nil {
+		s.cancel(err)
 		return nil, err
 	}
 	if signing {
 		s.before = e.signed
 		s.consensus.SetPrivValidator(signer{s})
 	}
-	if err := s.events.Start(); err != nil {
-		return nil, err
-	}
-	s.ctx, s.cancel = context.WithCancel(ctx)
 	if err := s.board.reactor.Start(); err != nil {
-		s.cancel()
+		s.cancel(err)
 		return nil, errors.Join(err, s.events.Stop())
 	}
-	go func() {
-		s.consensus.Wait() // it stops by itself if its log cannot be written
-		s.cancel()
-	}()
 	return s, nil
 }
 
@@ -122,7 +120,7 @@ func (s *session) assemble() error {
 	if err != nil {
 		return err
 	}
-	log := logger{s.Log}
+	log := logger{s.Log, s.cancel}
 	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, application{session: s}), proxy.NopMetrics())
 	pool, evidence := &mempool.NopMempool{}, sm.EmptyEvidencePool{}
 	executor := sm.NewBlockExecutor(states, log, app, pool, evidence, blocks)
@@ -205,7 +203,7 @@ func (s *session) accept(builder int, stream net.Conn) {
 // stop ends the streams first: a reader would block for ever on a stopped consensus's queue.
 func (s *session) stop() error {
 	s.mu.Lock()
-	s.cancel()
+	s.cancel(nil)
 	s.mu.Unlock()
 	s.streams.Wait()
 	return errors.Join(s.board.reactor.Stop(), s.events.Stop())

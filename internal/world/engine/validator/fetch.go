@@ -9,10 +9,12 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // What builders ask of each other. No answer is trusted: each is checked against a head.
+// An empty one says that the builder lacks the thing.
 const (
 	segmentsService = "chain-segments" // some segments of a proposal
 	batchService    = "chain-batch"    // the file of a head, finalized or only staged
@@ -28,32 +30,22 @@ func (v *Validator) serve() {
 		if err := r.Finish(); err != nil {
 			return nil, err
 		}
-		return v.read(v.Notices, height)
+		return orNothing(v.read(v.Notices, height))
 	})
 	v.Backbone.Handle(batchService, func(_ int, request []byte) ([]byte, error) {
 		head, err := chain.ParseHead(request)
 		if err != nil {
 			return nil, err
 		}
-		return v.storedFile(head)
+		return orNothing(v.storedFile(head))
 	})
 }
 
-// askAround calls builders in turn until accept is content with what it has
-// had. It begins with the given one, counted among the others.
-func (v *Validator) askAround(ctx context.Context, first int, service string, request func() []byte, limit int, accept func([]byte) error) error {
-	others := v.Backbone.Others()
-	err := errors.New("there is no other builder")
-	for i := 0; i < len(others) && ctx.Err() == nil; i++ {
-		var reply []byte
-		if reply, err = v.Backbone.Call(ctx, others[(first+i)%len(others)], service, request(), limit); err == nil {
-			err = accept(reply)
-		}
-		if err == nil {
-			return nil
-		}
+func orNothing(file []byte, err error) ([]byte, error) {
+	if errors.Is(err, store.ErrNoBatch) {
+		return nil, nil
 	}
-	return errors.Join(err, ctx.Err())
+	return file, err
 }
 
 // gather finds a block's segments in the pool, and asks other builders for the
@@ -68,8 +60,11 @@ func (v *Validator) gather(ctx context.Context, block chain.Block) (set.Set, err
 	}
 	g := gathering{block: block, limits: v.Limits}
 	if err := g.add(held); err != nil {
-		proposer := max(0, slices.Index(v.Backbone.Others(), int(block.Head.Builder)))
-		if err := v.askAround(ctx, proposer, segmentsService, g.request, v.Limits.BatchBytes, g.accept); err != nil {
+		builders := v.suppliers.order(v.Backbone.Others(), 0)
+		if i := slices.Index(builders, int(block.Head.Builder)); i > 0 {
+			builders[0], builders[i] = builders[i], builders[0]
+		}
+		if err := v.askAround(ctx, builders, segmentsService, g.request, v.Limits.BatchBytes, g.accept); err != nil {
 			return set.Set{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
@@ -129,7 +124,7 @@ func (v *Validator) answerSegments(_ int, request []byte) ([]byte, error) {
 	r := codec.NewReader(request)
 	c, known := v.candidate(r.Hash())
 	if !known {
-		return nil, errors.New("this builder does not have that proposal")
+		return nil, nil
 	}
 	var segments []*set.Segment
 	var last set.Tick
@@ -155,11 +150,7 @@ func (v *Validator) storedFile(head chain.Head) ([]byte, error) {
 
 // open decodes a file that should be a head's batch.
 func (v *Validator) open(head chain.Head, file []byte) (*batch.Batch, error) {
-	b := new(batch.Batch)
-	if err := b.UnmarshalBinary(file); err != nil {
-		return nil, err
-	}
-	return b, head.Matches(b, v.Network, v.Prover)
+	return head.Open(file, v.Network, v.Prover, nil)
 }
 
 // retrieve reads a head's batch from this builder's disk, or else another's.
@@ -172,7 +163,7 @@ func (v *Validator) retrieve(ctx context.Context, head chain.Head) (b *batch.Bat
 		return b, nil
 	}
 	request := func() []byte { return head.Append(nil) }
-	if err := v.askAround(ctx, int(head.Height%spread), batchService, request, v.Limits.BatchBytes, accept); err != nil {
+	if err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), head.Height), batchService, request, v.Limits.BatchBytes, accept); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return b, nil
@@ -190,24 +181,47 @@ func (v *Validator) storedNotice(height uint64) (*chain.Notice, error) {
 	return n, err
 }
 
-// notice returns the notice of a height, which is then on the disk.
-func (v *Validator) notice(ctx context.Context, height uint64) (n *chain.Notice, err error) {
-	if tip := v.Tip(); tip.Height() == height {
-		return tip, nil
+// ownNotice returns the notice of a height if this builder has it, or nil.
+func (v *Validator) ownNotice(height uint64) *chain.Notice {
+	tip := v.Tip()
+	if tip.Height() == height && tip.Settlement.Whole() {
+		return tip
 	}
-	if n, err = v.storedNotice(height); err == nil {
-		return n, nil
+	n, err := v.storedNotice(height)
+	if err != nil && tip.Height() == height {
+		return tip
+	}
+	return n
+}
+
+// notice returns the notice of a height, which is then on the disk. If no builder supplies it whole, one
+// shard's part will do: the other shards' segments are then settled by a later batch, as repeats.
+func (v *Validator) notice(ctx context.Context, height uint64) (*chain.Notice, error) {
+	own := v.ownNotice(height)
+	if own != nil && own.Settlement.Whole() {
+		return own, nil
 	}
 	var w codec.Writer
 	w.Uint(height)
-	err = v.askAround(ctx, int(height%spread), noticeService, w.Buffer, v.Limits.NoticeBytes, func(reply []byte) (err error) {
-		if n, err = chain.OpenNotice(reply, v.Verifier); err == nil && (n.Height() != height || !n.Settlement.Whole()) {
-			err = fmt.Errorf("got notice %d, or a part of it", n.Height())
+	best := own
+	err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), height), noticeService, w.Buffer, v.Limits.NoticeBytes, func(reply []byte) error {
+		n, err := chain.OpenNotice(reply, v.Verifier)
+		if err != nil {
+			return err
 		}
-		return err
+		if n.Height() != height {
+			return fmt.Errorf("got notice %d", n.Height())
+		}
+		if best = n; !n.Settlement.Whole() {
+			return errors.New("got only a part")
+		}
+		return nil
 	})
-	if err != nil {
+	switch best {
+	case nil:
 		return nil, fmt.Errorf("notice %d: %w", height, err)
+	case own:
+		return own, nil
 	}
-	return n, v.Notices.Put(height, n.Bytes())
+	return best, v.Notices.Put(height, best.Bytes())
 }

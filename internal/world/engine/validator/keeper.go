@@ -2,12 +2,11 @@ package validator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -24,6 +23,11 @@ const (
 
 // Run is the keeper. Until ctx ends, it brings each finalized batch to the
 // disk, applies it to the ledger, tells the pool, and prunes.
+//
+// It skips a batch that a quorum lack. A quorum stored it before they voted, so
+// no hostile minority can bring that about: only lost disks can. Until the chain
+// has given the batch up, the keeper still asks for it, so that all builders
+// that reach each other come to lack the same, and derive the same head.
 func (v *Validator) Run(ctx context.Context) {
 	var filling sync.WaitGroup
 	defer filling.Wait()
@@ -44,6 +48,13 @@ func (v *Validator) Run(ctx context.Context) {
 				v.Log.Warn("cannot catch up with the chain yet", "height", tip.Height(), "err", err)
 			}
 			retry = time.After(retryPause)
+		} else if height := v.ledger.Lacks(); height != 0 {
+			if v.fetch(ctx, height) == nil {
+				v.Log.Info("a batch that seemed lost has turned up", "height", height)
+				v.advance(func() { v.ledger, v.recent, v.applied = new(chain.Ledger), nil, 0 })
+				continue
+			}
+			retry = time.After(retryPause)
 		}
 		select {
 		case <-changed:
@@ -54,70 +65,100 @@ func (v *Validator) Run(ctx context.Context) {
 }
 
 // catchUp applies batches up to the tip: all that follow the ledger's, or if
-// that is too long ago, those within the horizon to a new ledger.
+// that is too long ago, those that still matter to a new ledger.
 func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 	notices, err := v.noticesUpTo(ctx, tip)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrLost) {
 		return err
 	}
-	if first := notices[0].Height(); first != v.ledger.Tip().Height+1 {
-		v.ledger, v.recent = new(chain.Ledger), nil
-		v.advance(func() { v.fillFrom(first - 1) })
+	first := notices[0].Head
+	if first.Height != v.ledger.Tip().Height+1 {
+		v.advance(func() {
+			v.ledger, v.recent = new(chain.Ledger), nil
+			v.fillFrom(first.Height - 1)
+		})
+	}
+	if err != nil { // nobody has the head before the first, which tells enough of it
+		v.skip(chain.Head{Height: first.Height - 1, LastExpiry: first.LastExpiry})
 	}
 	for group := range slices.Chunk(notices, spread) {
-		batches, err := inParallel(len(group), func(i int) (*batch.Batch, error) { return v.keep(ctx, group[i].Head) })
-		if err != nil {
-			return err
-		}
+		batches, errs := inParallel(len(group), func(i int) (*batch.Batch, error) { return v.keep(ctx, group[i].Head) })
 		for i, n := range group {
-			v.Roster.Raise(n.Amend(v.Roster.Current()))
-			v.Pool.Finalized(n, v.ledger.Apply(n.Head, batches[i]))
-			v.prune(n.Head)
-			v.advance(func() { v.applied = n.Height() })
+			if errs[i] != nil && !errors.Is(errs[i], ErrLost) {
+				return errs[i]
+			}
+			v.apply(n, batches[i])
 		}
 	}
 	return nil
 }
 
-// noticesUpTo returns, oldest first, the notices that the ledger needs to reach the tip.
-func (v *Validator) noticesUpTo(ctx context.Context, tip *chain.Notice) ([]*chain.Notice, error) {
-	notices, floor := []*chain.Notice{tip}, v.ledger.Tip().Height+1
-	for {
-		oldest := notices[len(notices)-1].Head
-		if oldest.Height == floor || oldest.Previous.Add(chain.Horizon) <= tip.Head.Time {
-			slices.Reverse(notices)
-			return notices, nil
-		}
-		// The group may reach below what is needed, and so what anybody has kept.
-		group, err := inParallel(int(min(spread, oldest.Height-floor)), func(i int) (*chain.Notice, error) {
-			return v.notice(ctx, oldest.Height-1-uint64(i))
-		})
-		if group[0] == nil {
-			return nil, err
-		}
-		for _, n := range group {
-			if n == nil || n.Head.Time.Add(chain.Horizon) <= tip.Head.Time {
-				break
-			}
-			notices = append(notices, n)
-		}
+// apply moves the ledger on by one height. The batch is nil if it is lost.
+func (v *Validator) apply(n *chain.Notice, b *batch.Batch) {
+	v.Roster.Raise(n.Amend(v.Roster.Current()))
+	var census *chain.Census
+	if b == nil {
+		v.skip(n.Head)
+	} else {
+		census = v.ledger.Apply(n.Head, b)
 	}
+	if n.Height() > v.told {
+		v.told = n.Height()
+		v.Pool.Finalized(n, census)
+	}
+	v.prune(n.Head)
+	v.advance(func() { v.applied = n.Height() })
 }
 
-// inParallel returns the results of n calls, of which those that failed are nil, and the first error.
-func inParallel[T any](n int, call func(i int) (*T, error)) ([]*T, error) {
-	results := make([]*T, n)
-	var calls errgroup.Group
-	for i := range results {
-		calls.Go(func() error {
-			result, err := call(i)
-			if err == nil {
-				results[i] = result
-			}
-			return err
+func (v *Validator) skip(head chain.Head) {
+	v.Log.Error("a quorum of the builders lack a finalized batch or its notice; going on without it",
+		"height", head.Height, "its_items_expire_by", head.LastExpiry)
+	v.ledger.Skip(head)
+	v.advance(func() { v.fillFrom(head.Height) })
+}
+
+// noticesUpTo returns, oldest first, the notices that the ledger needs to reach the tip.
+// If it fails at one, it returns those above it.
+func (v *Validator) noticesUpTo(ctx context.Context, tip *chain.Notice) (notices []*chain.Notice, _ error) {
+	defer func() { slices.Reverse(notices) }()
+	floor := max(v.ledger.Tip().Height, tip.Head.Lost.Height)
+	for top := tip.Height(); top > floor; top = notices[len(notices)-1].Height() - 1 {
+		group, errs := inParallel(int(min(spread, top-floor)), func(i int) (*chain.Notice, error) {
+			return v.notice(ctx, top-uint64(i))
 		})
+		if errs[0] != nil {
+			return notices, errs[0]
+		}
+		for i, n := range group {
+			if errs[i] != nil {
+				break // it heads the next group
+			}
+			if notices = append(notices, n); n.Head.Previous.Add(chain.Horizon) <= tip.Head.Time {
+				return notices, nil
+			}
+		}
 	}
-	return results, calls.Wait()
+	return notices, nil
+}
+
+// inParallel returns the results of n calls.
+func inParallel[T any](n int, call func(i int) (T, error)) ([]T, []error) {
+	results, errs := make([]T, n), make([]error, n)
+	var calls sync.WaitGroup
+	for i := range results {
+		calls.Go(func() { results[i], errs[i] = call(i) })
+	}
+	calls.Wait()
+	return results, errs
+}
+
+// fetch brings a height's notice and batch to the disk.
+func (v *Validator) fetch(ctx context.Context, height uint64) error {
+	n, err := v.notice(ctx, height)
+	if err == nil {
+		_, err = v.keep(ctx, n.Head)
+	}
+	return err
 }
 
 // keep returns a finalized batch, which is then on the disk at its height.

@@ -98,10 +98,7 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 		if v.Batches.Has(height) && v.Notices.Has(height) {
 			continue
 		}
-		n, err := v.notice(ctx, height)
-		if err == nil {
-			_, err = v.keep(ctx, n.Head)
-		}
+		err := v.fetch(ctx, height)
 		if err == nil {
 			continue
 		}
@@ -123,6 +120,9 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 func (v *Validator) Missing() int {
 	v.mu.Lock()
 	from, to, oldest := v.oldestWanted(v.tip.Height()), v.applied, v.lost
+	if v.tip != nil && v.tip.Head.Lost.Height > 0 { // whatever went with that batch was not pruned either
+		oldest = 1
+	}
 	if v.stuck != nil {
 		to = v.tip.Height()
 	}

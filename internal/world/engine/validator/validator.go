@@ -7,6 +7,7 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,10 @@ const keptCandidates = 2
 // Reasons not to vote, beside those of packages chain and proof.
 var (
 	ErrUntimely    = errors.New("the batch's time is not close to this builder's")
+	ErrNotProposer = errors.New("the batch's sealer is not its proposer")
 	ErrUnavailable = errors.New("no builder supplied the batch's bodies")
 	ErrNotDerived  = errors.New("the head does not follow from the batch's segments")
+	ErrLost        = errors.New("a quorum of the builders lack it")
 	ErrBehind      = errors.New("this builder is still fetching earlier batches")
 )
 
@@ -69,15 +72,18 @@ type Config struct {
 type Validator struct {
 	Config
 
-	// ledger belongs to the keeper while applied is below the tip, and to the
-	// engine's calls otherwise. Only the engine raises the tip.
-	ledger *chain.Ledger
-	recent []chain.Head  // the keeper's: what it has applied, and may not prune yet
-	gaps   chan struct{} // wakes the backfill; sent to under mu
+	// These are the keeper's.
+	recent []chain.Head // what it has applied, and may not prune yet
+	told   uint64       // the highest batch that the pool has heard of
 
-	requests requests
+	gaps      chan struct{} // wakes the backfill; sent to under mu
+	requests  requests
+	suppliers suppliers
 
-	mu         sync.Mutex
+	mu sync.Mutex
+	// The keeper changes a ledger only while applied is below the tip, and the
+	// engine's calls read one only otherwise. Only the engine raises the tip.
+	ledger     *chain.Ledger
 	tip        *chain.Notice
 	applied    uint64
 	changed    chan struct{} // closed when either of them does
@@ -143,21 +149,23 @@ func (v *Validator) Finalize(n *chain.Notice) error {
 	return nil
 }
 
-// caughtUp waits for the keeper to apply the tip, unless it is far from it.
-func (v *Validator) caughtUp(ctx context.Context) error {
+// caughtUp waits for the keeper to apply the tip, unless it is far from it, and returns the ledger.
+func (v *Validator) caughtUp(ctx context.Context) (*chain.Ledger, error) {
 	for {
-		tip, applied, changed := v.progress()
+		v.mu.Lock()
+		ledger, tip, applied, changed := v.ledger, v.tip, v.applied, v.changed
+		v.mu.Unlock()
 		if tip.Height() == applied {
-			return nil
+			return ledger, nil
 		}
 		behind := fmt.Errorf("%w: it has %d of %d", ErrBehind, applied, tip.Height())
 		if tip.Height() > applied+2 {
-			return behind
+			return nil, behind
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return behind
+			return nil, behind
 		}
 	}
 }
@@ -165,14 +173,15 @@ func (v *Validator) caughtUp(ctx context.Context) error {
 // Propose implements chain.App. The batch goes to the disk when this builder
 // vets it like any other, so the block does not wait for that.
 func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
-	if err := v.caughtUp(ctx); err != nil {
+	ledger, err := v.caughtUp(ctx)
+	if err != nil {
 		return nil, err
 	}
 	aggregate, err := v.Pool.Aggregate(ctx)
 	if err != nil {
 		return nil, err
 	}
-	draft, err := v.ledger.Draft(v.Network, v.Limits, v.Backbone.Self(), aggregate)
+	draft, err := ledger.Draft(v.Network, v.Limits, v.Backbone.Self(), aggregate)
 	if err == nil {
 		err = v.grant(draft, aggregate.Set, v.nextRequests(draft.Head.Time))
 	}
@@ -183,19 +192,20 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 	return &draft.Block, nil
 }
 
-// Vet implements chain.App.
+// Vet implements chain.App. The proposer chooses a time, segments and requests. Each of those is
+// checked, the rest of the head is derived from them, and the file is then opened as a client would.
 func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 	if !p.Timely(v.Tick) {
 		return fmt.Errorf("%w: it arrived at age %v in round %d", ErrUntimely, p.Arrived.Sub(p.Head.Time), p.Round)
 	}
-	if err := v.Prover.Verify(p.Head.Statement(), p.Proof); err != nil {
+	if !p.Endorsed && int(p.Head.Builder) != p.Proposer {
+		return fmt.Errorf("%w: it names builder %d, in the turn of builder %d", ErrNotProposer, p.Head.Builder, p.Proposer)
+	}
+	if err := v.Prover.Verify(p.Head.Statement(), p.Proof); err != nil { // before anything is fetched for it
 		return err
 	}
-	var b *batch.Batch
-	var err error
-	if c, known := v.candidate(p.Head.Hash()); known {
-		b = c.Batch
-	} else if b, err = v.derive(ctx, p.Block); err != nil && p.Endorsed {
+	b, err := v.derive(ctx, p.Block)
+	if err != nil && p.Endorsed {
 		// Its segments may have left every memory, but a quorum derived it and has it on disk.
 		b, err = v.retrieve(ctx, p.Head)
 	}
@@ -206,18 +216,25 @@ func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 	if err != nil {
 		return err
 	}
+	if _, err := p.Head.Open(file, v.Network, v.Prover, b); err != nil {
+		return err
+	}
 	return v.Batches.Stage(p.Head.Height, p.Head.Hash(), file)
 }
 
 func (v *Validator) derive(ctx context.Context, block chain.Block) (*batch.Batch, error) {
-	if err := v.caughtUp(ctx); err != nil {
+	if c, known := v.candidate(block.Head.Hash()); known && bytes.Equal(c.Proof, block.Proof) && bytes.Equal(c.Requests, block.Requests) {
+		return c.Batch, nil
+	}
+	ledger, err := v.caughtUp(ctx)
+	if err != nil {
 		return nil, err
 	}
 	segments, err := v.gather(ctx, block)
 	if err != nil {
 		return nil, err
 	}
-	draft, err := v.ledger.Draft(v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
+	draft, err := ledger.Draft(v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
 	if err == nil {
 		err = v.grant(draft, segments, block.Requests)
 	}

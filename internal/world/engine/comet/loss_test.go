@@ -1,0 +1,216 @@
+package comet
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+)
+
+// An item's expiry rises with its nonce.
+const earlier, doomed, later = 1, 2, 3
+
+func (c *council) stopAll() {
+	for _, s := range c.seats {
+		s.stop()
+	}
+}
+
+// lose deletes a file of a builder that is down.
+func (s *seat) lose(folder string, height uint64) {
+	files := fixture.Must(store.OpenBatches(s.disk, folder))
+	files.Discard(height)
+	if err := files.Close(); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// includeDoomed runs the chain a little beyond the batch with the doomed item, and returns that batch's height.
+func (c *council) includeDoomed() uint64 {
+	c.start()
+	c.offer(c.Segment(fixture.Tick, 0, doomed))
+	c.seats[0].awaitIncluded(doomed)
+	c.advance(2, c.seats...)
+	return c.seats[0].inclusions()[c.Body(doomed).ID()][0]
+}
+
+// wantResumed submits the doomed item again, with one that a lost batch may have had and one that it can't have.
+func (c *council) wantResumed(lost uint64) {
+	c.t.Helper()
+	c.offer(c.Segment(fixture.Tick+1, 1, earlier, doomed, later))
+	for _, s := range c.seats {
+		s.awaitIncluded(later)
+		for _, nonce := range []int{earlier, doomed} {
+			for _, height := range s.inclusions()[c.Body(nonce).ID()] {
+				if height > lost {
+					c.t.Errorf("item %d is in batch %d, after the loss of batch %d", nonce, height, lost)
+				}
+			}
+		}
+		if said, want := s.validator.Tip().Head.Lost, (chain.Loss{Height: lost, Until: c.Body(doomed).Expiry()}); said != want {
+			c.t.Errorf("the chain says that it lost %+v, want %+v", said, want)
+		}
+	}
+}
+
+func TestTheChainGoesOnWithoutWhatEveryBuilderHasLost(t *testing.T) {
+	t.Parallel()
+	for _, folder := range []string{"/batches", "/notices"} {
+		t.Run(folder[1:], func(t *testing.T) {
+			c := newCouncil(t, 4)
+			lost := c.includeDoomed()
+			c.stopAll()
+			for _, s := range c.seats {
+				s.lose(folder, lost)
+			}
+			c.start()
+			c.wantResumed(lost)
+
+			// A builder that starts afterwards must not wait for it either, and must agree.
+			c.seats[0].stop()
+			c.seats[0].start()
+			c.seats[3].stop()
+			c.advance(2, c.seats[:3]...)
+		})
+	}
+}
+
+func TestABatchThatTurnsUpInTimeIsNotGivenUp(t *testing.T) {
+	c := newCouncil(t, 4)
+	lost := c.includeDoomed()
+	c.stopAll()
+	var held atomic.Bool
+	held.Store(true)
+	for _, s := range c.seats[:3] {
+		s.lose("/batches", lost)
+		s.wrap = func(app chain.App) chain.App {
+			return hooked{App: app, propose: func(ctx context.Context) (*chain.Block, error) {
+				if held.Load() {
+					return nil, errors.New("not yet")
+				}
+				return app.Propose(ctx)
+			}}
+		}
+		s.start()
+	}
+	for _, s := range c.seats[:3] {
+		c.await("it to skip the batch", func() bool { return s.height() > lost })
+	}
+	c.seats[3].start()
+	c.advance(1, c.seats...) // only the fourth proposes, and it has lost nothing
+	held.Store(false)
+	c.offer(c.Segment(fixture.Tick+1, 1, earlier, doomed))
+	c.seats[0].awaitIncluded(earlier)
+	if heights := c.seats[0].inclusions()[c.Body(doomed).ID()]; len(heights) != 1 || heights[0] != lost {
+		t.Errorf("the item of batch %d is in %v", lost, heights)
+	}
+}
+
+// With shards a relay has only a part of each notice.
+func TestWithEveryDiskLostBuildersGoOnFromAPartOfANotice(t *testing.T) {
+	c := newCouncil(t, 1)
+	only := c.seats[0]
+	c.includeDoomed()
+	only.stop()
+	heard := only.validator.Tip()
+	c.tip = fixture.Must(chain.OpenPart(heard.Part(1), 1, c.verifier))
+	c.witnessed.Store(true)
+	// No copy is left of what it signed above that. At or below it, the council fails the test on a second signature.
+	maps.DeleteFunc(c.signed, func(at signature, _ bool) bool { return uint64(at.Height) > heard.Height() })
+	only.wipe()
+	only.start()
+	c.wantResumed(heard.Height())
+}
+
+// This is the procedure in docs/operations.md.
+func TestOperatorsReleaseBuildersThatAreLockedOnALostBlock(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.witnessed.Store(true)
+	c.includeDoomed()
+	height := int64(c.hearsay().Tip.Height()) + 3
+	var locked atomic.Int32
+	both := make(chan struct{})
+	c.watch(func(_ int, p signState) {
+		if p.Lock.Height == height && p.Lock == p.Last {
+			if locked.Add(1) == 2 {
+				c.isolate(0, 1, 2, 3)
+				close(both)
+			}
+			<-both
+		}
+	})
+	<-both
+	restart := func(lose func(*seat)) {
+		c.stopAll()
+		c.watch(nil)
+		c.isolate()
+		for _, s := range c.seats {
+			s.dir = t.TempDir()
+			lose(s)
+		}
+		c.start()
+	}
+	restart(func(*seat) {})
+	c.await("a builder to say why it can't vote", func() bool {
+		return slices.ContainsFunc(c.seats, func(s *seat) bool { return strings.HasPrefix(s.engine.Silent(), Bound) })
+	})
+	restart(func(s *seat) {
+		maps.DeleteFunc(c.signed, func(at signature, _ bool) bool { return at.Height >= height }) // on purpose
+		if err := s.disk.RemoveAll("/signed"); err != nil {
+			t.Fatal(err)
+		}
+	})
+	c.offer(c.Segment(fixture.Tick+1, 1, earlier, doomed))
+	c.seats[0].awaitIncluded(earlier)
+	if heights := c.seats[0].inclusions()[c.Body(doomed).ID()]; len(heights) != 1 {
+		t.Errorf("an item is in batches %v", heights)
+	}
+}
+
+// fullDisk is an App whose Finalize fails while it is full.
+type fullDisk struct {
+	chain.App
+	full *atomic.Bool
+}
+
+func (d fullDisk) Finalize(n *chain.Notice) error {
+	if d.full.Load() {
+		return syscall.ENOSPC
+	}
+	return d.App.Finalize(n)
+}
+
+func TestABuilderWithAFullDiskSaysSo(t *testing.T) {
+	c := newCouncil(t, 1)
+	only := c.seats[0]
+	var full atomic.Bool
+	only.wrap = func(app chain.App) chain.App { return fullDisk{app, &full} }
+	c.start()
+	full.Store(true)
+	c.await("its reason", func() bool { return strings.Contains(only.engine.Silent(), syscall.ENOSPC.Error()) })
+	full.Store(false)
+	c.advance(2, only)
+	if why := only.engine.Silent(); why != "" {
+		t.Errorf("it votes again, and says %q", why)
+	}
+}
+
+func TestAFailureOfCometBFTsLogIsToldWithoutItsStack(t *testing.T) {
+	var logged strings.Builder
+	var cause error
+	log := logger{slog.New(slog.NewTextHandler(&logged, nil)), func(err error) { cause = err }}
+	panicked := "failed to write " + strings.Repeat("vote ", 1000) + ": " + syscall.ENOSPC.Error()
+	log.With("module", "consensus").Error("CONSENSUS FAILURE!!!", "err", panicked, "stack", "goroutine 1")
+	if logged.Len() > 0 || cause == nil || !strings.HasSuffix(cause.Error(), syscall.ENOSPC.Error()) || len(cause.Error()) > 300 {
+		t.Errorf("it logged %q, and gave the cause as %v", logged.String(), cause)
+	}
+}
