@@ -229,7 +229,8 @@ func (e *Engine) review(s *session, r *recovery, began time.Time) verdict {
 	relays := e.Relays()
 	r.learn(e.own(s.signedBy(e.self))) // its log may have outlived its record
 	for _, tip := range []*chain.Notice{e.App.Tip(), relays.Tip} {
-		r.learn(findings{tip: tip, votes: e.Verifier.precommits(tip, e.self)})
+		// By a roster that is older than the notice, the vote in this builder's place may be another's.
+		r.learn(findings{tip: tip, votes: e.own(testimony{Votes: e.Verifier.precommits(tip, e.self)}).votes})
 	}
 	v := r.judge(relays.Heard, e.Now().Add(-time.Since(began)), e.Genesis.Tick())
 	if v.quorum || v.silent == "" {
