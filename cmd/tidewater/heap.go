@@ -14,8 +14,8 @@ type collector struct {
 }
 
 const (
-	// heapSlack is the least that the heap grows by between collections, in bytes.
-	heapSlack = 256 << 20
+	// Between collections the heap doubles, as in any Go program, within these bounds in bytes.
+	leastGrowth, mostGrowth = 256 << 20, 6 << 30
 	// heapPerNode is more than a full-size run takes under attack.
 	heapPerNode = 8 << 20
 )
@@ -25,9 +25,9 @@ func newCollector() *collector { return &collector{percent: debug.SetGCPercent(-
 // release lets Go collect by itself again.
 func (c *collector) release() { debug.SetGCPercent(c.percent) }
 
-// collect does so if the heap has doubled, as Go would.
+// collect does so if the heap has grown enough.
 func (c *collector) collect() {
-	if heapBytes() > c.live+max(c.live, heapSlack) {
+	if heapBytes() > c.live+min(max(c.live, leastGrowth), mostGrowth) {
 		runtime.GC()
 		c.live = heapBytes()
 	}
