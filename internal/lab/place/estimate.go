@@ -15,7 +15,7 @@ const (
 	idleCores        = 0.01    // ticks
 	inputCores       = 0.00125 // a proof each way through TLS
 	fullRelayCores   = 0.10
-	fullBuilderCores = 2.5 // with its observer
+	fullBuilderCores = 2.0 // with its observer and its traffic; see journal/measured-steps.md
 
 	// uploadCost is signing and proving an item, both ends of HTTP, and the disk.
 	uploadCost = time.Millisecond

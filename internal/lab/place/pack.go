@@ -64,27 +64,69 @@ func shareHosts(groups []*group, hosts []Host) error {
 // least full. So builders and busy relays are spread out before the many light
 // relays level what is left.
 //
-// Some relays all fold in one half of a tick, and the rest in the other. So a
-// host counts as a little fuller to the kind of which it has more.
+// A relay does most of its work at one phase of the tick. So a host counts as
+// fuller to it by how much more than its share of the work is at that phase.
 func (l *Layout) pack(g *group, plan *scenario.Plan) {
-	need, surplusOfEarly := l.Need, make([]float64, len(l.Machines))
+	need, taken, crowds := l.room(plan), make([]float64, len(l.Machines)), make([]crowd, len(l.Machines))
+	var all crowd
+	for n := range plan.Network.Relays {
+		all.add(slotOf(plan, n), need[n])
+	}
 	slices.SortStableFunc(g.nodes, func(a, b int) int { return cmp.Compare(need[b], need[a]) })
 	for _, n := range g.nodes {
-		sign := 1.0
-		if plan.IsBuilder(n) {
-			sign = 0
-		} else if plan.Phase(n) >= plan.Tick().Length()/2 {
-			sign = -1
-		}
+		at := slotOf(plan, n)
 		fullness := func(h int) float64 {
-			return (l.Machines[h].Need + need[n] + sign*surplusOfEarly[h]/4) / float64(l.Machines[h].Cores)
+			cores := taken[h] + need[n]
+			if !plan.IsBuilder(n) {
+				cores += crowds[h].surplus(at, &all) / 4
+			}
+			return cores / float64(l.Machines[h].Cores)
 		}
 		h := slices.MinFunc(g.hosts, func(a, b int) int { return cmp.Compare(fullness(a), fullness(b)) })
-		surplusOfEarly[h] += sign * need[n]
-		l.Machines[h].Need += need[n]
+		if !plan.IsBuilder(n) {
+			crowds[h].add(at, need[n])
+		}
+		taken[h] += need[n]
+		l.Machines[h].Need += l.Need[n]
 		l.Machines[h].Nodes = append(l.Machines[h].Nodes, n)
 		l.machine[n] = h
 	}
+}
+
+// room is the cores to set aside for each node. A busy thread gets no more of a crowded machine
+// than an idle relay's fold does, so what a relay needs beyond twice the mean counts double.
+func (l *Layout) room(plan *scenario.Plan) []float64 {
+	room := slices.Clone(l.Need)
+	relays, usual := room[:plan.Network.Relays], 0.0
+	for _, need := range relays {
+		usual += 2 * need / float64(len(relays))
+	}
+	for n, need := range relays {
+		relays[n] += max(0, need-usual)
+	}
+	return room
+}
+
+// slots divides a tick into parts about as long as a fold.
+const slots = 8
+
+func slotOf(plan *scenario.Plan, n int) int {
+	return int(plan.Phase(n) * slots / plan.Tick().Length() % slots)
+}
+
+// A crowd is the cores that some relays need, by the slot in which they fold.
+type crowd struct {
+	bySlot [slots]float64
+	total  float64
+}
+
+func (c *crowd) add(slot int, need float64) {
+	c.bySlot[slot], c.total = c.bySlot[slot]+need, c.total+need
+}
+
+// surplus is how much larger the crowd would be if all its slots were as full as this one, beside the whole network's.
+func (c *crowd) surplus(slot int, all *crowd) float64 {
+	return c.bySlot[slot]*all.total/all.bySlot[slot] - c.total
 }
 
 // seatClients finds the clients of a group's relays machines that keep their power,

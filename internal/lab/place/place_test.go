@@ -65,6 +65,37 @@ func TestBuildersAndBusyRelaysWeighMore(t *testing.T) {
 	}
 }
 
+func TestTheBusiestRelaysMachineIsLeftRoom(t *testing.T) {
+	l, err := New(read(t, "sharded"), hosts(128, 8), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if busiest, usual := l.Machines[l.MachineOf(0)].Need, l.Machines[127].Need; busiest > usual-0.5 {
+		t.Errorf("its machine needs %.1f cores, and another %.1f", busiest, usual)
+	}
+}
+
+func TestEachMachineHasItsShareOfEveryPhase(t *testing.T) {
+	plan := read(t, "sharded")
+	l, err := New(plan, hosts(128, 8), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var all crowd
+	crowds := make([]crowd, len(l.Machines))
+	for n := range plan.Network.Relays {
+		all.add(slotOf(plan, n), l.Need[n])
+		crowds[l.MachineOf(n)].add(slotOf(plan, n), l.Need[n])
+	}
+	for i, c := range crowds { // each machine's first node is its busiest relay
+		for slot, need := range c.bySlot {
+			if share := c.total * all.bySlot[slot] / all.total; need > share+2*l.Need[l.Machines[i].Nodes[0]] {
+				t.Errorf("machine %d has %.2f cores of work in slot %d, and its share is %.2f", i, need, slot, share)
+			}
+		}
+	}
+}
+
 func TestShardsAndFewerFoldsFitHalfTheMachines(t *testing.T) {
 	for name, fits := range map[string]bool{"rated": false, "sharded": true} {
 		l, err := New(read(t, name), hosts(128, 8), nil)
