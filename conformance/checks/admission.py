@@ -10,7 +10,7 @@ ANSWER_WITHIN = 2000
 OVERLOAD_GRACE = 5000
 REFUSED_SHARE = 0.001
 # A relay that lacks credit may say either. From outside, an overload's aftermath can't be told from a shortage.
-CREDIT = {"over_rating", "relay_busy"}
+CREDIT = {"over_rating", "no_credit", "relay_busy"}
 
 
 def answered_in_time(facts):

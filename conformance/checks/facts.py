@@ -14,7 +14,7 @@ WARM_UP = 10_000
 WINDOW = 10_000
 LEAST_LIFETIME = 3000
 CLOCK_SLACK = 300  # "honest clocks agree within 300 ms"
-REFUSALS = {"over_rating": 429, "relay_busy": 429, "prover_busy": 429, "pool_full": 503, "disk_failing": 503,
+REFUSALS = {"over_rating": 429, "no_credit": 429, "relay_busy": 429, "prover_busy": 429, "pool_full": 503, "disk_failing": 503,
             "not_ready": 503, "upload_too_slow": 503, "timeout": 503}
 DOWN = {"kill", "stop", "wipe", "rollback"}
 

@@ -93,10 +93,11 @@ const (
 	CodeUnknownItem  Code = "unknown_item" // a chosen item is not there to be sealed
 )
 
-// Codes for refusals, which may be retried. The first three are about load (HTTP
+// Codes for refusals, which may be retried. The first four are about load (HTTP
 // 429), and the others about this node (503).
 const (
 	CodeOverRating Code = "over_rating"
+	CodeNoCredit   Code = "no_credit"
 	CodeRelayBusy  Code = "relay_busy"
 	CodeProverBusy Code = "prover_busy"
 	CodePoolFull   Code = "pool_full"

@@ -39,7 +39,7 @@ func (r *Relay) admit(from fair.Source) *core.Refusal {
 	if r.gate.Overloaded() {
 		return core.Refuse(core.CodeOverRating, "the network is offered more than its %d items a second; this relay may take %.1f, and your address has had its share; try again", g.RatedItemsPerS, r.gate.Allowance())
 	}
-	return core.Refuse(core.CodeRelayBusy, "this relay has credit for %.1f items a second until the others hear of its demand, and your address has had its share; try again, or try another", r.gate.Allowance())
+	return core.Refuse(core.CodeNoCredit, "this relay has credit for %.1f items a second until the others hear of its demand, and your address has had its share; try again, or try another", r.gate.Allowance())
 }
 
 // hasRoom reports whether a client may have one more of some places. The last quarter is

@@ -75,7 +75,7 @@ func TestRefusalsComeBeforeTheCheckAndKeepTheConnection(t *testing.T) {
 	r := newRig(t)
 	conn := r.dial()
 	for code, status := range map[core.Code]int{
-		core.CodeOverRating: 429, core.CodeRelayBusy: 429, core.CodeProverBusy: 429,
+		core.CodeOverRating: 429, core.CodeNoCredit: 429, core.CodeRelayBusy: 429, core.CodeProverBusy: 429,
 		core.CodePoolFull: 503, core.CodeDisk: 503, core.CodeNotReady: 503,
 	} {
 		r.change(func() { r.refusal = core.Refuse(code, "not now") })
