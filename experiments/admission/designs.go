@@ -96,6 +96,11 @@ type creditGate struct {
 	world *world
 }
 
+func (g creditGate) Open(now time.Duration) bool {
+	g.Offered()
+	return g.Room(now) > 0
+}
+
 func (g creditGate) Tick()              { g.Gate.Tick(g.world.steady(0)) }
 func (g creditGate) Away(time.Duration) { g.Gate.Away() }
 

@@ -128,7 +128,7 @@ func TestInvariantsHoldWhateverIsHeard(t *testing.T) {
 			}
 			most, taken := g.depth+g.rate, 0.0
 			for range 50 {
-				for steady += 10 * time.Millisecond; g.Open(steady); taken++ {
+				for steady += 10 * time.Millisecond; open(g, steady); taken++ {
 					g.Take(300)
 				}
 			}
@@ -174,7 +174,7 @@ func TestAnOriginThatNamesItsSegmentsEarlyIsHeard(t *testing.T) {
 
 func TestLargeItemsUseMoreCredit(t *testing.T) {
 	taken := func(size int) (items float64) {
-		for g := NewGate(newNode(network(4, 1, 500), false).Ledger, 0); g.Open(time.Second); items++ {
+		for g := NewGate(newNode(network(4, 1, 500), false).Ledger, 0); open(g, time.Second); items++ {
 			g.Take(size)
 		}
 		return items
@@ -352,4 +352,10 @@ func TestTheSpareFitsInTheWindow(t *testing.T) {
 			}
 		}
 	})
+}
+
+// open offers a gate one item.
+func open(g *Gate, steady time.Duration) bool {
+	g.Offered()
+	return g.Room(steady) > 0
 }

@@ -153,33 +153,27 @@ func (g *Gate) fill(steady time.Duration) {
 	g.filledAt, g.away = steady, false
 }
 
-// Open reports whether an item may be accepted now. A no counts as demand.
-func (g *Gate) Open(steady time.Duration) bool {
+// Room is how many items may be accepted now.
+func (g *Gate) Room(steady time.Duration) int {
 	if g.fill(steady); g.terms != g.ledger.terms { // a builder's have come
 		g.lease(false)
 	}
-	if g.tokens < 1 {
-		g.Refused()
-	}
-	return g.tokens >= 1
+	return int(max(0, g.tokens))
 }
 
-// Refused counts as demand an item that Open let in, but that was turned down to leave room for other clients.
-func (g *Gate) Refused() {
+// Offered counts an item as demand, whether it is then accepted, held or refused.
+func (g *Gate) Offered() {
 	g.offered++
 	g.asked[0]++
 }
 
-// Take counts an item as accepted. Open must just have said yes.
+// Take counts an item that was offered as accepted. There must be Room.
 func (g *Gate) Take(bodyBytes int) {
 	weight := weigh(g.items+1, g.bytes+bodyBytes) - weigh(g.items, g.bytes)
-	g.items, g.bytes, g.offered = g.items+1, g.bytes+bodyBytes, g.offered+1
+	g.items, g.bytes = g.items+1, g.bytes+bodyBytes
 	g.tokens -= weight
-	g.asked[0] += weight
+	g.asked[0] += weight - 1
 }
-
-// Room is how many more items the gate would let in at once, as of the last Open.
-func (g *Gate) Room() int { return int(max(0, g.tokens)) }
 
 // Depth is the most that Room can come to.
 func (g *Gate) Depth() int { return int(g.depth) }

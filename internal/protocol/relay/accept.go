@@ -13,6 +13,8 @@ import (
 const (
 	// answerWithin leaves time for the upload and the reply inside the promised two seconds.
 	answerWithin = 1250 * time.Millisecond
+	// syncWithin is the least that the disk is given, after an item has waited for room.
+	syncWithin = 250 * time.Millisecond
 	// maxUnchecked bounds the proofs that wait for their check, at 32 MB.
 	maxUnchecked = 256
 	// checksPerCore are under way at once. That keeps the lane busy while their results
@@ -38,7 +40,8 @@ type request struct {
 	repeat   bool // the relay had the item when it came
 	queued   *fair.Entry[*request]
 	checked  bool
-	took     bool // room, and a place in the log
+	obstacle core.Code // while it is in the lobby
+	took     bool      // room, and a place in the log
 	answered bool
 }
 
@@ -79,14 +82,16 @@ func (r *Relay) screen(from fair.Source, id item.ID, body item.Body) *core.Refus
 	if r.stories.saved(id) {
 		return nil
 	}
-	if why := r.notReady(); why != "" {
-		r.gate.Away()
-		return core.Refuse(core.CodeNotReady, "this relay is not ready: %s; try again, or try another", why)
+	obstacle := r.obstacle(from)
+	if obstacle != core.CodeNotReady {
+		if rejection := checkLifetime(body.Expiry(), r.mesh.Time(), r.cfg.Genesis.MinLifetime()); rejection != nil {
+			return rejection
+		}
 	}
-	if rejection := checkLifetime(body.Expiry(), r.mesh.Time(), r.cfg.Genesis.MinLifetime()); rejection != nil {
-		return rejection
+	if obstacle == "" || r.mayWait(from, obstacle) {
+		return nil
 	}
-	return r.admit(from)
+	return r.turnAway(from, obstacle)
 }
 
 func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
@@ -130,7 +135,7 @@ func (r *Relay) startChecks() {
 	}
 }
 
-// itemChecked admits an item for good. Only now does it take a token, so bad proofs use up nobody's share.
+// itemChecked admits an item. Only now may it take a token, so bad proofs use up nobody's share.
 func (r *Relay) itemChecked(e itemChecked) {
 	r.checks--
 	defer r.startChecks()
@@ -142,22 +147,31 @@ func (r *Relay) itemChecked(e itemChecked) {
 		r.answer(q, core.RefuseForProver(e.err))
 	case e.err != nil:
 		r.answer(q, core.Reject(core.CodeBadProof, "the proof does not verify for item %v; prove this exact body, for this network", q.id))
-	case r.stories.saved(q.id):
-		r.answer(q, nil)
-	case r.beingLogged(q.id):
-	default:
-		if refusal := r.admit(q.Source); refusal != nil {
-			r.answer(q, refusal)
-			return
-		}
-		q.took = true
-		r.gate.Take(len(q.Body))
-		r.window.taken++
-		r.shares.Note(q.Source, true)
-		r.logging[r.nextSeq], r.unfolded[r.nextSeq] = q, struct{}{}
-		r.mesh.Emit(core.Log{Seq: r.nextSeq, Body: q.Body, Proof: q.Proof})
-		r.nextSeq++
+	case !r.joins(q):
+		r.admit(q)
 	}
+}
+
+// joins reports whether an item needs no room, since the relay has it already or is logging it.
+func (r *Relay) joins(q *request) bool {
+	if r.stories.saved(q.id) {
+		r.answer(q, nil)
+	}
+	return q.answered || r.beingLogged(q.id)
+}
+
+// take accepts an item for good.
+func (r *Relay) take(q *request) {
+	if r.leaveLobby(q); r.joins(q) {
+		return
+	}
+	q.took, q.deadline = true, max(q.deadline, r.mesh.Steady()+syncWithin)
+	r.gate.Take(len(q.Body))
+	r.window.taken++
+	r.shares.Note(q.Source, true)
+	r.logging[r.nextSeq], r.unfolded[r.nextSeq] = q, struct{}{}
+	r.mesh.Emit(core.Log{Seq: r.nextSeq, Body: q.Body, Proof: q.Proof})
+	r.nextSeq++
 }
 
 func (r *Relay) beingLogged(id item.ID) bool {
@@ -192,10 +206,14 @@ func (r *Relay) logged(e core.Logged) {
 // answerOverdue refuses what has taken too long. An item that reaches the disk
 // after all is carried, so a client that tries again finds it accepted.
 func (r *Relay) answerOverdue() {
-	for len(r.requests) > 0 && r.mesh.Steady() >= r.requests[0].deadline {
-		if q := r.requests[0]; q.checked {
-			r.answer(q, core.Refuse(core.CodeDisk, "this relay's disk took over %v; try again, or try another", answerWithin))
-		} else {
+	for _, q := range slices.Clone(r.requests) {
+		switch {
+		case r.mesh.Steady() < q.deadline:
+		case q.obstacle != "":
+			r.answer(q, r.refuse(q.Source, q.obstacle))
+		case q.checked:
+			r.answer(q, core.Refuse(core.CodeDisk, "this relay's disk did not sync the item in time; try again, or try another"))
+		default:
 			r.answer(q, core.Refuse(core.CodeProverBusy, "this relay could not check the proof in %v; try again, or try another", answerWithin))
 		}
 	}
@@ -203,6 +221,7 @@ func (r *Relay) answerOverdue() {
 
 func (r *Relay) answer(q *request, refusal *core.Refusal) {
 	q.answered = true
+	r.leaveLobby(q)
 	if q.queued != nil {
 		q.queued.Remove()
 	}

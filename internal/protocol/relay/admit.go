@@ -6,108 +6,140 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
-	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
-// admit says why a relay that is ready can't take one more item, if it can't: it has
-// nowhere to keep it, it could not prove it by the next tick, its earlier items are not
-// arriving, or it has no credit. Credit comes last, so that only what this relay
-// could have carried counts as its demand.
-func (r *Relay) admit(from fair.Source) *core.Refusal {
+const (
+	// maxHeld bounds the proofs that wait for room, at 32 MB. The busiest relay of the target gets 200 while one may wait.
+	maxHeld = 256
+	// shortageOver is how long a relay must go without refusing before a want of room is taken for a new one. In
+	// one that lasts, the window grows until the receipts show it, and shrinks until they stop showing it.
+	shortageOver = 2 * receiptWithin
+)
+
+// lobby is the checked items that the relay has no room for yet.
+//
+// Invariant: an item is refused for want of room only if it has waited for all of its time, or waiting is
+// known to be in vain: the network is overloaded, the lobby is full, or the shortage has
+// outlasted any stall. So a stall or a leap costs a wait, and a lasting shortage leaves no standing queue.
+type lobby struct {
+	held       []*request    // oldest first
+	shortUntil time.Duration // the shortage is a lasting one
+}
+
+// obstacle says what keeps the relay from taking one more item now, or returns "". It is not ready, it has nowhere
+// to keep the item, it could not prove it by the next tick, its earlier items are not arriving, or it has
+// no credit. Credit comes last, so that only what this relay could have carried counts as its demand.
+func (r *Relay) obstacle(from fair.Source) core.Code {
 	g := r.cfg.Genesis
-	switch limit := g.ShardPoolLimit(); {
-	case r.mesh.Pending() >= limit && r.ownItems+len(r.unfolded) >= g.PoolLimit()/len(g.Relays):
-		// A relay keeps its equal share of the pool, whoever has filled the rest.
-		return core.Refuse(core.CodePoolFull, "%d items are pending, and the limit is %d; try again after the next block", r.mesh.Pending(), limit)
+	switch {
+	case r.notReady() != "":
+		return core.CodeNotReady
+	case r.mesh.Pending() >= g.ShardPoolLimit() && r.ownItems+len(r.unfolded) >= g.PoolLimit()/len(g.Relays):
+		return core.CodePoolFull // a relay keeps its equal share of the pool, whoever has filled the rest
 	case !r.proverHasRoom(from):
-		return core.Refuse(core.CodeProverBusy, "this relay could not prove the item in time, with %d ahead of it; try again, or try another", len(r.unfolded))
-	case !r.window.limited || r.hasRoom(from, r.window.taken, int(r.window.limit)):
-	case r.mesh.ShortOfCPU():
-		return core.Refuse(core.CodeProverBusy, "this relay is short of CPU, and its proofs are late; try again, or try another")
-	default:
-		return core.Refuse(core.CodeRelayBusy, "this relay is short of bandwidth or CPU, and its items are arriving late; try again, or try another")
+		return core.CodeProverBusy
+	case r.window.cause != "" && !r.hasRoom(from, r.window.taken, int(r.window.limit)):
+		return r.window.cause
 	}
-	open := r.gate.Open(r.mesh.Steady())
-	if open && r.shares.Admits(from, r.gate.Room(), r.gate.Depth()/2) {
-		return nil
+	switch {
+	case r.shares.Admits(from, r.gate.Room(r.mesh.Steady()), r.gate.Depth()/2):
+		return ""
+	case r.gate.Overloaded():
+		return core.CodeOverRating
 	}
-	if open { // the gate has counted its own refusals
-		r.gate.Refused()
-	}
-	r.shares.Note(from, false)
-	if r.gate.Overloaded() {
-		return core.Refuse(core.CodeOverRating, "the network is offered more than its %d items a second; this relay may take %.1f, and your address has had its share; try again", g.RatedItemsPerS, r.gate.Allowance())
-	}
-	return core.Refuse(core.CodeNoCredit, "this relay has credit for %.1f items a second until the others hear of its demand, and your address has had its share; try again, or try another", r.gate.Allowance())
+	return core.CodeNoCredit
 }
 
 // hasRoom reports whether a client may have one more of some places. The last quarter is
 // kept from those above their share, so that a greedy one can't shut out the rest.
 func (r *Relay) hasRoom(from fair.Source, used, places int) bool {
-	admits := r.shares.Admits(from, places-used, places/4)
-	if !admits {
+	return r.shares.Admits(from, places-used, places/4)
+}
+
+// mayWait reports whether an obstacle is worth waiting out.
+func (r *Relay) mayWait(from fair.Source, obstacle core.Code) bool {
+	switch {
+	case !r.hasRoom(from, len(r.held), maxHeld):
+		return false
+	case ofCredit(obstacle):
+		return obstacle == core.CodeNoCredit
+	case obstacle == core.CodeNotReady:
+		return false
+	case obstacle == r.window.cause && r.window.reopening():
+		return true
+	}
+	return r.mesh.Steady() >= r.shortUntil && r.window.short <= shortageOver
+}
+
+func ofCredit(c core.Code) bool { return c == core.CodeNoCredit || c == core.CodeOverRating }
+
+// admit takes an item whose proof is good, holds it, or refuses it. Its demand counts
+// now, or a lobby that empties would look like a surge.
+func (r *Relay) admit(q *request) {
+	obstacle := r.obstacle(q.Source)
+	if obstacle != "" && !r.mayWait(q.Source, obstacle) {
+		r.answer(q, r.turnAway(q.Source, obstacle))
+		return
+	}
+	if r.gate.Offered(); obstacle == "" {
+		r.take(q)
+	} else {
+		q.obstacle, r.held = obstacle, append(r.held, q)
+	}
+}
+
+// release takes the held items that there is room for now.
+func (r *Relay) release() {
+	var blocked []fair.Source // what has stopped one item stops the rest from its address
+	for _, q := range slices.Clone(r.held) {
+		if q.answered || slices.Contains(blocked, q.Source) {
+			continue
+		}
+		if q.obstacle = r.obstacle(q.Source); q.obstacle == "" {
+			r.take(q)
+		} else {
+			blocked = append(blocked, q.Source)
+		}
+	}
+}
+
+func (r *Relay) leaveLobby(q *request) {
+	q.obstacle, r.held = "", slices.DeleteFunc(r.held, func(other *request) bool { return other == q })
+}
+
+// turnAway refuses an item that has not waited.
+func (r *Relay) turnAway(from fair.Source, obstacle core.Code) *core.Refusal {
+	if ofCredit(obstacle) {
+		r.gate.Offered()
+	}
+	return r.refuse(from, obstacle)
+}
+
+// refuse gives up on an item.
+func (r *Relay) refuse(from fair.Source, obstacle core.Code) *core.Refusal {
+	if !ofCredit(obstacle) && obstacle != core.CodeNotReady {
+		r.shortUntil = r.mesh.Steady() + r.cfg.Genesis.Tick().Of(shortageOver)
+	}
+	if obstacle != core.CodeNotReady {
 		r.shares.Note(from, false)
 	}
-	return admits
+	const elsewhere = "; try again, or try another"
+	switch g := r.cfg.Genesis; obstacle {
+	case core.CodeNotReady:
+		r.gate.Away()
+		return core.Refuse(obstacle, "this relay is not ready: %s"+elsewhere, r.notReady())
+	case core.CodePoolFull:
+		return core.Refuse(obstacle, "%d items are pending, and the limit is %d; try again after the next block", r.mesh.Pending(), g.ShardPoolLimit())
+	case core.CodeProverBusy:
+		return core.Refuse(obstacle, "this relay is short of CPU, and could not prove the item in time, with %d ahead of it"+elsewhere, len(r.unfolded))
+	case core.CodeRelayBusy:
+		return core.Refuse(obstacle, "this relay's items are reaching its builders late, so it takes %d a tick"+elsewhere, int(r.window.limit))
+	case core.CodeOverRating:
+		return core.Refuse(obstacle, "the network is offered more than its %d items a second; this relay may take %.1f, and your address has had its share; try again", g.RatedItemsPerS, r.gate.Allowance())
+	}
+	return core.Refuse(obstacle, "this relay has credit for %.1f items a second until the others hear of its demand, and your address has had its share"+elsewhere, r.gate.Allowance())
 }
 
 func (r *Relay) perTick() float64 {
 	return r.gate.Allowance() * r.cfg.Genesis.Tick().Length().Seconds()
-}
-
-const (
-	// receiptWithin is how long a segment may take over the one link to the relay's own
-	// builder. Any longer, and the other builders could not have it in time.
-	receiptWithin set.Ticks = 2.5
-	// sentKept is how many segments are remembered: more than can be late before the window has shut.
-	sentKept = 16
-)
-
-// window is congestion control, as in TCP. The items that a relay takes in a tick are
-// halved at each tick that shows a shortage, and grow back at each that doesn't.
-type window struct {
-	limited bool
-	limit   float64
-	taken   int     // in this tick
-	usual   float64 // taken, in recent ticks
-	sent    []sent  // oldest first
-}
-
-type sent struct {
-	name set.Name
-	at   time.Duration
-}
-
-func (w *window) tick(short bool) {
-	w.usual += (float64(w.taken) - w.usual) / 4
-	w.taken = 0
-	// One bad tick halves this, and so refuses nothing: on shared machines there is always one somewhere.
-	ample := 4*w.usual + 16
-	switch {
-	case short && w.limited:
-		w.limit = min(w.limit, ample) / 2
-	case short:
-		w.limited, w.limit = true, ample/2
-	default:
-		w.limit += max(1, w.limit/4)
-		w.limited = w.limited && w.limit < ample
-	}
-}
-
-func (w *window) closed(name set.Name, at time.Duration) {
-	w.sent = append(w.sent[max(0, len(w.sent)-sentKept+1):], sent{name, at})
-}
-
-// undelivered reports whether all of the relay's builders are behind with its column. With none
-// in reach it can't tell a shortage from a partition, in which each side must go on accepting.
-func (r *Relay) undelivered() bool {
-	current := func(report mesh.Report) bool {
-		return !slices.ContainsFunc(r.window.sent, func(s sent) bool {
-			return s.name.Tick > report.Reached && s.at >= report.Since && r.mesh.Live(s.name) != nil &&
-				r.mesh.Clock().At(s.at+r.cfg.Genesis.Tick().Of(receiptWithin)) < report.At
-		})
-	}
-	reports := r.mesh.Reports()
-	return len(reports) > 0 && !slices.ContainsFunc(reports, current)
 }

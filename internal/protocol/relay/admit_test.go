@@ -21,26 +21,51 @@ func (c *client) send(ticks int) (codes map[core.Code]int) {
 		codes = map[core.Code]int{}
 		for range 4 {
 			c.sent++
-			codes[answer(c.T)(c.s.Submit(0, c.s.Body(c.sent)))]++
+			codes[answerOrHeld(c.T)(c.s.Submit(0, c.s.Body(c.sent)))]++
 		}
 		c.s.Ticks(1)
 	}
 	return codes
 }
 
+// held stands for the code of an item that is waiting for room.
+const held core.Code = "held"
+
+func answerOrHeld(t *testing.T) func(core.Answer, bool) core.Code {
+	return func(a core.Answer, answered bool) core.Code {
+		if !answered {
+			return held
+		}
+		return answer(t)(a, true)
+	}
+}
+
+// answers counts all that relay 0 has given, by their codes.
+func answers(s *stage.Stage) map[core.Code]int {
+	codes := map[core.Code]int{}
+	for _, a := range stage.Effects[core.Answer](s.Nodes[0]) {
+		if a.Refusal == nil {
+			codes[""]++
+		} else {
+			codes[a.Refusal.Code]++
+		}
+	}
+	return codes
+}
+
 // clog holds up all that relay 0 sends but its beats, until the function that it returns is called.
 func clog(s *stage.Stage) (unclog func()) {
-	var held []core.Send
+	var stuck []core.Send
 	s.Intercept = func(from int, e core.Effect) core.Effect {
 		if send, ok := e.(core.Send); ok && from == 0 && send.Message.Kind() != wire.KindBeat {
-			held = append(held, send)
+			stuck = append(stuck, send)
 			return nil
 		}
 		return e
 	}
 	return func() {
 		s.Intercept = nil
-		for _, send := range held {
+		for _, send := range stuck {
 			s.Post(send.Peer, core.Received{Peer: 0, Message: send.Message})
 		}
 	}
@@ -84,6 +109,33 @@ func TestARelayWithNoBuilderInReachGoesOnAccepting(t *testing.T) {
 	for range 10 {
 		if codes := c.send(1); codes[""] != 4 {
 			t.Fatalf("with the builder back, the answers are %v", codes)
+		}
+	}
+}
+
+func TestABriefShortageCostsAWaitAndNoRefusal(t *testing.T) {
+	c := &client{T: t, s: newStage(3)}
+	c.send(4)
+	unclog, waited := clog(c.s), 0
+	for waited == 0 && c.sent < 100 {
+		waited = c.send(1)[held]
+	}
+	unclog()
+	c.send(6)
+	c.s.Ticks(3)
+	if codes := answers(c.s); codes[""] != c.sent {
+		t.Errorf("of %d items, the answers are %v", c.sent, codes)
+	}
+}
+
+func TestEveryItemIsAnsweredInTimeInALastingShortage(t *testing.T) {
+	c := &client{T: t, s: newStage(3)}
+	clog(c.s)
+	for range 20 {
+		before := c.sent
+		c.send(1)
+		if codes, due := answers(c.s), before-2*4; codes[""]+codes[core.CodeRelayBusy] < due {
+			t.Fatalf("%d items were sent over three ticks ago, and the answers are %v", due, codes)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 // Package relay is the protocol of a relay, as a state machine.
 //
-// An item goes: screened, checked, logged, answered (accept.go); bundled if the
+// An item goes: screened, checked, logged, answered (accept.go), and held
+// on the way if there is no room for it yet (admit.go); bundled if the
 // relay is busy, closed into a segment, folded (segment.go); and checkpointed,
 // after which its own proof is no longer needed (checkpoint.go). A start takes
 // back what the disk and the peers still have (recover.go). Everything to
@@ -37,6 +38,7 @@ type Relay struct {
 	ownItems  int // in live segments of this relay's column
 
 	intake
+	lobby
 	lineup
 	checkpoints
 	recovery
@@ -78,11 +80,13 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 	case follower.Checked:
 		r.followered(e)
 	case core.Wake:
-		r.answerOverdue()
 		r.mesh.Handle(e)
+		r.release()
+		r.answerOverdue()
 	default:
 		r.mesh.Handle(e)
 	}
+	r.release()
 	return r.mesh.Effects()
 }
 
@@ -138,7 +142,7 @@ type role struct{ *Relay }
 
 func (r role) Tick() {
 	r.gate.Tick(r.mesh.Steady())
-	r.window.tick(r.mesh.ShortOfCPU() || r.undelivered())
+	r.window.tick(r.shortage())
 	r.shares.Tick(r.perTick())
 	if r.mesh.Clock().Trusted() {
 		r.stories.sweep(r.mesh.Time(), r.cfg.Genesis.BlockInterval() == 0)

@@ -171,8 +171,8 @@ func TestAStuckProverRefusesAndNeverQueues(t *testing.T) {
 		return e
 	}
 	var code core.Code
-	for i := 0; code == "" && i < 1000; i++ {
-		code = answer(t)(s.Submit(0, s.Body(i)))
+	for i := 0; (code == "" || code == held) && i < 1000; i++ {
+		code = answerOrHeld(t)(s.Submit(0, s.Body(i)))
 		s.Ticks(i % 20 / 19)
 	}
 	if code != core.CodeProverBusy || folds != 1 {
