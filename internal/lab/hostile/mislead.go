@@ -32,12 +32,13 @@ var builderLieAttacks = []*attack{
 func (t *traitor) row() set.Tick { return t.cfg.tick().At(t.now.Wall) }
 
 // announcing claims some columns in every young row, before anybody could have them, and supplies nothing.
+// It announces nothing else, so as not to be found out on cells that matter less.
 func announcing(name string, columns func(*traitor) grid) *attack {
 	return &attack{
 		name: name, towards: builders,
 		eachTick: func(t *traitor, l *link) { t.send(l, &wire.Have{Rows: columns(t).cells(t.row()-1, t.row()+1)}) },
 		rewrite: func(_ *traitor, _ *link, message wire.Message) wire.Message {
-			if kind := message.Kind(); kind == wire.KindOffer || kind == wire.KindProof {
+			if kind := message.Kind(); kind == wire.KindHave || kind == wire.KindOffer || kind == wire.KindProof {
 				return nil
 			}
 			return message
