@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
 
@@ -36,7 +37,7 @@ func harsh(seed uint64) []byte {
 	}
 	kind := d.kind()
 	if kind != "" {
-		d.gang(shards, kind)
+		d.gang(shards, kind, scenario.FirstAttacks(kind))
 	}
 	floods := kind == scenario.Flood || kind == scenario.Squat
 	overloaded := d.oneIn(10) || kind == scenario.Lie && d.oneIn(2) // lies about demand pay in an overload
@@ -85,7 +86,7 @@ func (d *draft) shortage() {
 }
 
 // gang turns up to a tenth of the relays, or one, all at once and in one way, wherever they would do most harm.
-func (d *draft) gang(shards int, kind scenario.HostileKind) {
+func (d *draft) gang(shards int, kind scenario.HostileKind, attacks []string) {
 	n, from := max(1, d.relays/10-d.IntN(2)), d.between(0, chaos/2)
 	d.healed = max(d.healed, from+chaos/2) // an attack never heals, and some take a while to tell
 	var anywhere []string
@@ -97,11 +98,11 @@ func (d *draft) gang(shards int, kind scenario.HostileKind) {
 		fmt.Sprint("0-", n-1),
 		fmt.Sprint(n, " of shard ", d.IntN(shards)),
 		fmt.Sprint(n, " feeds of builder ", d.IntN(d.builders)),
-		fmt.Sprint(n, " peers of relay ", d.IntN(d.relays)),
+		fmt.Sprint(min(n, 2*genesis.Rings), " peers of relay ", d.IntN(d.relays)),
 	)
 	d.tables += fmt.Sprintf("\n[[hostile]]\nkind = %q\nrelays = %q\nfrom = %q\n", kind, relays, from)
 	if d.oneIn(2) {
-		d.tables += fmt.Sprintf("attack = %q\n", pick(d, scenario.FirstAttacks(kind)...))
+		d.tables += fmt.Sprintf("attack = %q\n", pick(d, attacks...))
 	}
 }
 

@@ -22,13 +22,14 @@ type Family string
 
 // The families.
 const (
-	Basic   Family = "basic"   // faults in one mesh, and relays that misbehave alone
-	Harsh   Family = "harsh"   // shards, shortages, large floods, and relays that collude
-	Members Family = "members" // relays that join, leave, move and change keys, among faults
+	Basic    Family = "basic"    // faults in one mesh, and relays that misbehave alone
+	Harsh    Family = "harsh"    // shards, shortages, large floods, and relays that collude
+	Members  Family = "members"  // relays that join, leave, move and change keys, among faults
+	Traitors Family = "traitors" // hostile builders, with all of the above
 )
 
 // Families lists them all.
-var Families = []Family{Basic, Harsh, Members}
+var Families = []Family{Basic, Harsh, Members, Traitors}
 
 // Scenario returns the scenario file that a seed stands for.
 func (f Family) Scenario(seed uint64) []byte {
@@ -37,6 +38,8 @@ func (f Family) Scenario(seed uint64) []byte {
 		return harsh(seed)
 	case Members:
 		return members(seed)
+	case Traitors:
+		return traitors(seed)
 	}
 	return basic(seed)
 }

@@ -163,3 +163,38 @@ func TestTheHarshDrawsReachEveryKindOfTrouble(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTraitorsDrawsReachEveryKindOfTrouble(t *testing.T) {
+	drawn := map[string]bool{}
+	for seed := range uint64(3000) {
+		plan, err := scenario.Parse(search.Traitors.Scenario(seed))
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		n, hostile := plan.Network, map[bool]int{}
+		for node := range n.Nodes() {
+			if turn, ok := plan.Turn(node); ok {
+				hostile[plan.IsBuilder(node)]++
+				drawn[fmt.Sprint(turn.Kind, " ", plan.IsBuilder(node))] = true
+			}
+		}
+		for _, c := range plan.PlannedChanges() {
+			drawn[fmt.Sprint(c.Kind, " ", plan.IsBuilder(c.Nodes[0]))] = true
+		}
+		if hostile[true] == 0 || 3*hostile[true] >= n.Builders || hostile[false] > max(1, n.Relays/10) {
+			t.Errorf("seed %d: %d of %d builders and %d of %d relays are hostile", seed, hostile[true], n.Builders, hostile[false], n.Relays)
+		}
+	}
+	want := []string{"join false", "leave false", "rekey true", "replace true"}
+	for _, kind := range scenario.BuilderKinds {
+		want = append(want, string(kind)+" true")
+	}
+	for _, kind := range scenario.RelayKinds {
+		want = append(want, string(kind)+" false")
+	}
+	for _, what := range want {
+		if !drawn[what] {
+			t.Errorf("%q was never drawn", what)
+		}
+	}
+}
