@@ -184,8 +184,8 @@ func TestTheVectorsAreWhatTheCodeMakes(t *testing.T) {
 		t.Fatal(err)
 	}
 	for n := range g.Nodes() {
-		if g.Member(n).MemberKey != fixture.Key(n).Relay("").MemberKey {
-			t.Errorf("node %d has another member key than its secret gives", n)
+		if want := fixture.Key(n).Relay(""); g.Member(n).MemberKey != want.MemberKey || g.Member(n).DialKey != want.DialKey {
+			t.Errorf("node %d's secret gives the member key %v and the dial key %v", n, want.MemberKey, want.DialKey)
 		}
 	}
 	for i, v := range []*vectors{oneMesh(g), twoShards(*g)} {

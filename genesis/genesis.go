@@ -33,6 +33,7 @@ const Delivery set.Ticks = 6
 type Member struct {
 	Address      string    `json:"address,omitempty"`       // host:port for peers
 	MemberKey    item.Hash `json:"member_key,omitzero"`     // SHA-256 of its PublicKey
+	DialKey      item.Hash `json:"dial_key,omitzero"`       // X25519
 	ValidatorKey []byte    `json:"validator_key,omitempty"` // builders: ML-DSA-65
 }
 
@@ -145,6 +146,9 @@ func (g *Genesis) checkKeys() error {
 		if m.Vacant() {
 			continue
 		}
+		if m.DialKey == (item.Hash{}) {
+			return fmt.Errorf("%s has no dial_key", g.Describe(n))
+		}
 		keys := []key{{"member_key", string(m.MemberKey[:])}}
 		if !g.IsRelay(n) {
 			keys = append(keys, key{"validator_key", string(m.ValidatorKey)})
@@ -159,7 +163,7 @@ func (g *Genesis) checkKeys() error {
 	return nil
 }
 
-// Network hashes everything but the addresses, so that a node can move. The first members are
+// Network hashes everything but how nodes are dialled, so that one can move. The first members are
 // in it, since all later ones are checked from them; no later change is. It
 // reads the whole roster: call it once and keep the result.
 func (g *Genesis) Network() item.Network {

@@ -46,6 +46,7 @@ func TestCheckNamesTheSetting(t *testing.T) {
 		"fold_ms: 3001":           func(g *genesis.Genesis) { g.FoldMs = 3001 },
 		"pool_items: -1":          func(g *genesis.Genesis) { g.PoolItems = -1 },
 		"relay 1 and builder 0":   func(g *genesis.Genesis) { g.Builders[0].MemberKey = g.Relays[1].MemberKey },
+		"relay 1 has no dial_key": func(g *genesis.Genesis) { clear(g.Relays[1].DialKey[:]) },
 		"max_proof_bytes: 524289": func(g *genesis.Genesis) { g.MaxProofBytes = 524289 },
 		"min_proof_bytes: 131073": func(g *genesis.Genesis) { g.MinProofBytes = 131073 },
 		"same validator_key": func(g *genesis.Genesis) {

@@ -1,9 +1,12 @@
 package genesis
 
 import (
+	"crypto/ecdh"
 	"crypto/sha256"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
+
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Key is a node's one secret, from which all of its keys derive.
@@ -11,6 +14,13 @@ type Key [32]byte
 
 func (k Key) derive(purpose string) [32]byte {
 	return sha256.Sum256(append([]byte("tidewater/key/"+purpose), k[:]...))
+}
+
+// DialKey agrees with each other member on a secret, by which their dials are told from a stranger's before any handshake.
+func (k Key) DialKey() *ecdh.PrivateKey {
+	seed := k.derive("dial")
+	key, _ := ecdh.X25519().NewPrivateKey(seed[:]) // any 32 bytes will do
+	return key
 }
 
 // ValidatorSeed is the seed of a builder's ML-DSA-65 key.
@@ -37,12 +47,14 @@ func (m *Member) SignedAsValidator(context Context, message, signature []byte) b
 
 // Relay returns the public half of the key, as a relay's entry in the roster.
 func (k Key) Relay(address string) Member {
-	return Member{Address: address, MemberKey: k.Signer().Public().Hash()}
+	return Member{Address: address, MemberKey: k.Signer().Public().Hash(), DialKey: item.Hash(k.DialKey().PublicKey().Bytes())}
 }
 
 // Builder returns the public half of the key, as a builder's entry in the roster.
 func (k Key) Builder(address string) Member {
 	seed := k.ValidatorSeed()
 	public, _ := mldsa65.NewKeyFromSeed(&seed)
-	return Member{Address: address, MemberKey: k.Signer().Public().Hash(), ValidatorKey: public.Bytes()}
+	m := k.Relay(address)
+	m.ValidatorKey = public.Bytes()
+	return m
 }

@@ -150,6 +150,9 @@ func (n *node) prepare(ctx context.Context) (err error) {
 
 func (n *node) openHost() error {
 	r := n.currentRoster()
+	if listed, own := r.Latest(n.self), n.opts.Key.Relay(""); listed.MemberKey == own.MemberKey && listed.DialKey != own.DialKey {
+		n.log.Warn("the roster has another dial_key than this node's, so its links will be slow to come up", "dial_key", own.DialKey)
+	}
 	listener, err := n.opts.Listen(cmp.Or(n.opts.Address, n.address(r)))
 	if err != nil {
 		return err

@@ -69,8 +69,13 @@ func main() {
 			file.Close()
 		}
 		dialler := newEnd(conns[0], conns[2], keys[binary.BigEndian.Uint16(nodes)], tls.Server, config)
-		target := newEnd(conns[1], conns[3], keys[binary.BigEndian.Uint16(nodes[2:])], tls.Client, config)
-		go join(dialler, target)
+		go func() {
+			knocking := config.Clone()
+			if dialler.Handshake() == nil { // an error comes again
+				knocking.ServerName = dialler.ConnectionState().ServerName
+			}
+			join(dialler, newEnd(conns[1], conns[3], keys[binary.BigEndian.Uint16(nodes[2:])], tls.Client, knocking))
+		}()
 	}
 }
 

@@ -23,7 +23,7 @@ func (q *Request) Accept(key genesis.Key) (genesis.Node, bool) {
 	signer := key.Signer()
 	public, hash := signer.Public()[:], signer.Public().Hash()
 	i := slices.IndexFunc(q.Changes, func(c Change) bool { return c.Member.MemberKey == hash })
-	if i < 0 {
+	if i < 0 || q.Changes[i].Member.DialKey != key.Relay("").DialKey {
 		return 0, false
 	}
 	signed := q.signed()

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MaxGrantBytes bounds an amendment, which every relay is sent: about a thousand relays, or thirty builders.
+	// MaxGrantBytes bounds an amendment, which every relay is sent: about 700 relays, or thirty builders.
 	MaxGrantBytes = 64 << 10
 
 	maxAddressBytes = 255
@@ -30,6 +30,9 @@ func MaxRequestBytes(g *genesis.Genesis) int {
 func writeChange(w *codec.Writer, c Change) {
 	w.Count(c.Node)
 	w.Bytes(c.Member.MemberKey[:])
+	if !c.Member.Vacant() {
+		w.Bytes(c.Member.DialKey[:])
+	}
 	for _, field := range [][]byte{[]byte(c.Member.Address), c.Member.ValidatorKey} {
 		w.Count(len(field))
 		w.Bytes(field)
@@ -38,6 +41,9 @@ func writeChange(w *codec.Writer, c Change) {
 
 func readChange(r *codec.Reader) (c Change) {
 	c.Node, c.Member.MemberKey = r.Index("node", maxNodes), r.Hash()
+	if !c.Member.Vacant() {
+		c.Member.DialKey = r.Hash()
+	}
 	c.Member.Address = string(r.Bytes(r.Count("bytes in an address", maxAddressBytes, 1)))
 	c.Member.ValidatorKey = append(c.Member.ValidatorKey, r.Bytes(r.Count("bytes in a key", mldsa65.PublicKeySize, 1))...)
 	return c

@@ -31,7 +31,7 @@ type Change struct {
 
 func (c Change) same(d Change) bool {
 	a, b := c.Member, d.Member
-	return c.Node == d.Node && a.MemberKey == b.MemberKey && a.Address == b.Address && bytes.Equal(a.ValidatorKey, b.ValidatorKey)
+	return c.Node == d.Node && a.MemberKey == b.MemberKey && a.DialKey == b.DialKey && a.Address == b.Address && bytes.Equal(a.ValidatorKey, b.ValidatorKey)
 }
 
 // Request asks for changes, all or none. Each needs the signature of its seat's
@@ -192,10 +192,12 @@ func (r *Roster) checkEntry(c Change, was Holder, used map[string]bool) error {
 	switch {
 	case len(m.ValidatorKey) != validatorBytes:
 		return fmt.Errorf("validator_key: %d bytes, want %d", len(m.ValidatorKey), validatorBytes)
-	case m.Vacant() && m.Address != "":
-		return errors.New("it would be vacant, and keep an address")
+	case m.Vacant() && (m.Address != "" || m.DialKey != item.Hash{}):
+		return errors.New("it would be vacant, and keep an address or a dial_key")
 	case m.Vacant():
 		return nil
+	case m.DialKey == item.Hash{} || m.MemberKey == was.MemberKey && m.DialKey != was.DialKey:
+		return errors.New("dial_key: want the one that goes with the member_key")
 	case !isAddress(m.Address):
 		return fmt.Errorf("address: %.80q is not HOST:PORT", m.Address)
 	case m.MemberKey == was.MemberKey && bytes.Equal(m.ValidatorKey, was.ValidatorKey):

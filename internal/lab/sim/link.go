@@ -156,9 +156,13 @@ func (s *socket) shake(leg int) {
 			s.process.adopt(s)
 		}
 	}
-	if leg == 3 || leg == 4 {
-		s.process.network.start(s.host.charge(cost.Handshake, 1), next)
-	} else {
+	pay := func() { s.process.network.start(s.host.charge(cost.Handshake, 1), next) }
+	switch leg {
+	case 3:
+		s.process.knock(s, pay)
+	case 4:
+		pay()
+	default:
 		next()
 	}
 }

@@ -51,6 +51,7 @@ type process struct {
 	api        pool // reading uploads
 	background pool // whatever no event waits for
 
+	door         door
 	sockets      []*socket
 	dials, conns map[genesis.Node]*socket       // as the transport has them
 	links        map[genesis.Node]*socket       // as the loop has them, which hears later
@@ -72,7 +73,7 @@ func (h *host) start() {
 	threads := func(n int) pool { return pool{tenant: &p.tenant, free: n} }
 	p.thread, p.network, p.background, p.api = threads(1), threads(1), threads(1), threads(h.cores)
 	p.workers, p.checks = threads(h.cores+spareThreads), threads(max(1, h.cores/2))
-	p.paid = p.performAll
+	p.paid, p.door = p.performAll, newDoor(p)
 	h.process = p
 	h.recorder.Started(h.node, record.At(h.now))
 	p.do(func() {

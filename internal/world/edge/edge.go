@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 )
@@ -112,6 +113,15 @@ func (t *Turns) Take(ctx context.Context, from fair.Source) error {
 		}
 	})()
 	return <-turn
+}
+
+// TakeFor waits for a turn that ends by itself after d. So n turns are a rate of n in any d.
+func (t *Turns) TakeFor(ctx context.Context, from fair.Source, d time.Duration) error {
+	err := t.Take(ctx, from)
+	if err == nil {
+		time.AfterFunc(d, t.Release)
+	}
+	return err
 }
 
 func (t *Turns) join(from fair.Source, turn chan error) *fair.Entry[chan error] {

@@ -1,11 +1,13 @@
 package p2p
 
 import (
+	"math"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -40,6 +42,7 @@ func BenchmarkLinkTick(b *testing.B) {
 func BenchmarkHandshake(b *testing.B) {
 	w := newNetwork(b)
 	from, to := w.start(0), w.start(1)
+	to.door.spare = edge.NewTurns(math.MaxInt, 1)
 	defer reportCPU(b)()
 	for b.Loop() {
 		link, _ := w.link(from, to)

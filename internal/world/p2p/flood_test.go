@@ -40,9 +40,6 @@ func TestEmptyConnectionsStopNoHandshake(t *testing.T) {
 // A ClientHello costs its sender nothing, and the node a key exchange.
 func TestReplayedClientHellosStopNoHandshakeFromTheRoster(t *testing.T) {
 	crowd.Each(t, func(t *testing.T, c crowd.Crowd) {
-		if c(0).Equal(crowd.Neighbours(0)) {
-			t.Skip("at a member's own address, they look like the member")
-		}
 		w := newNetwork(t)
 		victim := w.start(3)
 		clientHello := firstFlight(victim.handshaker.tls)

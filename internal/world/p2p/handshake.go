@@ -60,6 +60,7 @@ type handshaker struct {
 	members  atomic.Pointer[members]
 	preamble preamble
 	signer   *genesis.Signer
+	knocks   *knocks
 	twins    *twins
 	tls      *tls.Config
 	traffic  *Traffic
@@ -75,6 +76,7 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 		genesis:  cfg.Genesis,
 		preamble: preamble{cmp.Or(cfg.Versions, Versions{version.OldestProtocol, version.Protocol}), cfg.Genesis.Network()},
 		signer:   cfg.Key.Signer(),
+		knocks:   &knocks{self: cfg.Self, key: cfg.Key.DialKey(), pairs: make(map[genesis.Node]*pair)},
 		twins:    &twins{self: cfg.Self, peers: make(map[genesis.Node]*runs)},
 		traffic:  traffic,
 		tls: &tls.Config{
@@ -97,7 +99,9 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 
 func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node, service string, column wire.Column) (*conn, error) {
 	c := &conn{dialled: true, service: service, socket: newSocket(raw, &s.traffic.Links)}
-	return c.shake(ctx, tls.Client(c.socket, s.tls), func(exported []byte) error {
+	knocking := s.tls.Clone()
+	knocking.ServerName = s.knocks.make(to, s.members.Load())
+	return c.shake(ctx, tls.Client(c.socket, knocking), func(exported []byte) error {
 		if err := writeHello(c.stream, s.sign(genesis.ContextDial, exported, s.members.Load().seats[to].MemberKey, service, column)); err != nil {
 			return err
 		}
@@ -120,9 +124,9 @@ func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node
 
 // inbound accepts a connection for one of the services that its peer is offered.
 // It calls admit when the dialler has spoken, and before that has cost any work.
-func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func() error, offers func(genesis.Node) []string) (*conn, error) {
+func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func(knock string) error, offers func(genesis.Node) []string) (*conn, error) {
 	c := &conn{socket: newSocket(raw, &s.traffic.Links)}
-	gate := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return s.tls, admit() }, SessionTicketsDisabled: true}
+	gate := &tls.Config{GetConfigForClient: func(first *tls.ClientHelloInfo) (*tls.Config, error) { return s.tls, admit(first.ServerName) }, SessionTicketsDisabled: true}
 	return c.shake(ctx, tls.Server(c.socket, gate), func(exported []byte) error {
 		theirs, err := readHello(c.stream)
 		if err != nil {

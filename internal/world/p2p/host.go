@@ -121,12 +121,12 @@ func Start(cfg Config) (*Host, error) {
 		links:    make(map[genesis.Node]*Link),
 		spacings: make(map[genesis.Node]*spacing),
 		dials:    make(map[genesis.Node]bool),
-		door:     newDoor(),
 		calls:    make(map[*conn]bool),
 		refusals: make(map[genesis.Node]Refusal),
 		services: make(map[string]func(genesis.Node, net.Conn)),
 		callers:  make(map[genesis.Node]*edge.Pool),
 	}
+	h.door = newDoor(NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))
 	var err error
 	if h.handshaker, err = newHandshaker(cfg, &h.traffic); err != nil {
 		return nil, errors.Join(err, cfg.Listener.Close())
