@@ -43,7 +43,10 @@ func itemsIn(segments []*set.Segment) (items int) {
 
 // numbersOf lists the plan's items in a segment. Every builder asks about the same segments.
 func (w *world) numbersOf(s *set.Segment) []int32 {
-	if known, ok := w.numbers.Load(s); ok {
+	if s.IsStub() {
+		return nil
+	}
+	if known, ok := w.numbers.Load(s.Digest()); ok {
 		return known.([]int32)
 	}
 	var numbers []int32
@@ -52,7 +55,7 @@ func (w *world) numbersOf(s *set.Segment) []int32 {
 			numbers = append(numbers, number)
 		}
 	}
-	w.numbers.Store(s, numbers)
+	w.numbers.Store(s.Digest(), numbers)
 	return numbers
 }
 

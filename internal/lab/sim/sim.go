@@ -99,7 +99,7 @@ type world struct {
 	recorder *record.Recorder
 	items    *scenario.Items
 	index    *scenario.Index
-	numbers  sync.Map // *set.Segment -> []int32
+	numbers  sync.Map // a segment's digest, which keeps no bodies alive -> []int32
 }
 
 // Run simulates a scenario until every accepted item's fate is known.
