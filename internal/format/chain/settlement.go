@@ -144,6 +144,7 @@ func (s *Settlement) readRows(shard int, part []byte) error {
 	r := codec.NewReader(part)
 	for last, before := set.Tick(0), set.Tick(-1); r.More(); before = last {
 		row := SettledRow{RowID: set.RowID{Tick: r.Tick(&last), Shard: shard}, Origins: r.Bitmap(set.MaxOrigins)}
+		row.Origins = slices.Clone(row.Origins) // it was read into room for every origin, 2 KB, and is kept for minutes
 		row.prints = r.Bytes(printBytes * row.Origins.Len())
 		row.repeats = r.Bytes(repeatBytes * r.Count("repeats", len(part), repeatBytes))
 		if row.Origins.Empty() || row.Tick <= before {
