@@ -106,8 +106,11 @@ func checkAddress(setting, address string) error {
 func runNode(ctx context.Context, opts node.Options) error {
 	signal.Ignore(syscall.SIGHUP)
 	err := node.Run(ctx, opts)
-	if errors.Is(err, node.ErrNoSeat) {
+	switch {
+	case errors.Is(err, node.ErrNoSeat):
 		return exitError{fmt.Errorf("--key: %w", err), usageStatus}
+	case errors.Is(err, node.ErrWrongFolder):
+		return exitError{fmt.Errorf("--dir: %w", err), usageStatus}
 	}
 	return err
 }

@@ -94,7 +94,7 @@ func checkNetwork(batches *store.Batches, network item.Network) error {
 			continue
 		}
 		if b.Network != network {
-			return fmt.Errorf("it belongs to network %v, and this is %v: use another folder", b.Network, network)
+			return fmt.Errorf("it belongs to network %v, and this is %v: %w", b.Network, network, ErrWrongFolder)
 		}
 		break
 	}

@@ -182,6 +182,9 @@ func (n *node) noteWrite(err error) error {
 	case err == nil && wasFailing:
 		n.log.Info("the disk works again")
 	}
+	if err == nil && n.unclaimed.Swap(false) {
+		n.claimFolder()
+	}
 	return err
 }
 

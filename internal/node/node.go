@@ -61,6 +61,7 @@ type protocol interface {
 type node struct {
 	opts Options
 	seat
+	owner   store.Owner
 	log     *slog.Logger
 	started time.Time
 
@@ -73,6 +74,7 @@ type node struct {
 
 	draining    atomic.Bool
 	diskFailing atomic.Bool
+	unclaimed   atomic.Bool  // see claimFolder
 	damage      atomic.Int64 // see noteDamage
 
 	posted  chan core.Event
@@ -131,10 +133,13 @@ func newNode(opts Options) *node {
 
 // prepare finds out who the node is, and gives it a prover.
 func (n *node) prepare(ctx context.Context) (err error) {
-	if err := store.CheckFormat(n.opts.FS, n.opts.Dir, n.log); err != nil {
-		return fmt.Errorf("open %s: %w", n.opts.Dir, err)
+	if err := n.checkFolder(); err != nil {
+		return err
 	}
 	if err := n.takeSeat(ctx); err != nil {
+		return err
+	}
+	if err := n.checkOwner(); err != nil {
 		return err
 	}
 	n.log = n.log.With("node", n.opts.Genesis.Describe(n.self))
@@ -191,8 +196,9 @@ func (n *node) openRole() (err error) {
 		open = openRelay
 	}
 	if n.role, n.protocol, err = open(n, cfg); err != nil {
-		return fmt.Errorf("open %s: %w", n.opts.Dir, err)
+		return n.inFolder(err)
 	}
+	n.claimFolder()
 	n.machine = n.opts.Machine(n.protocol, cfg)
 	return nil
 }

@@ -40,6 +40,9 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := n.checkColumn(recovered.Column.Set); err != nil {
+		return nil, nil, errors.Join(err, disk.Close())
+	}
 	r := &relayRole{node: n, disk: disk, relay: relay.New(cfg, recovered)}
 	if cfg.Commits != nil {
 		file, tip, err := openTip(n)

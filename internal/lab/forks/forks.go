@@ -16,6 +16,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -250,7 +251,8 @@ func (r *run) tamper(builder int, f fate) error {
 		return damage(r.random, n.dir)
 	case foreign:
 		from = r.builders[(builder+1+r.random.IntN(len(r.builders)-1))%len(r.builders)]
-		fallthrough
+		// A builder refuses a folder with another's mark, so the hard case is one that has lost it.
+		return errors.Join(copyFolder(n.dir, from.backups[r.random.IntN(len(from.backups))]), os.RemoveAll(filepath.Join(n.dir, "SEAT")))
 	default:
 		return copyFolder(n.dir, from.backups[r.random.IntN(len(from.backups))])
 	}

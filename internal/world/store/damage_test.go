@@ -88,6 +88,8 @@ func TestDamageIsReportedUntilACheckpointHasFollowed(t *testing.T) {
 	}
 }
 
+func formatLine(version int) string { return markLine(fmt.Sprintf(formatText, version)) }
+
 func TestAFolderOfAnotherFormatIsRefusedAndADamagedMarkIsNot(t *testing.T) {
 	mark := []byte(formatLine(Format + 1))
 	if err := CheckFormat(diskOf(map[string][]byte{formatFile: mark}), dir, quiet); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format ", Format+1)) {

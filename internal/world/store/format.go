@@ -6,45 +6,100 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"log/slog"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Format is the version of all that a node keeps in its folder. It rises with any change that an older program would misread.
 const Format = 1
 
-const formatFile = "FORMAT"
+// A mark is a file of one line of text, which no later format need change. One that is damaged
+// or can't be written keeps no node from starting: every record has checks of its own.
+const (
+	formatFile = "FORMAT"
+	seatFile   = "SEAT"
+)
 
-// formatLine is text, which no later format need change. Its checksum tells another version from a flipped bit.
-func formatLine(version int) string {
-	line := fmt.Sprint("tidewater data format ", version)
-	return fmt.Sprintf("%s, checksum %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
+// ErrWrongFolder means that a folder has data which this node must not use.
+var ErrWrongFolder = errors.New("use another folder")
+
+// markLine has a checksum, which tells another text from a flipped bit.
+func markLine(text string) string {
+	return fmt.Sprintf("%s, checksum %08x\n", text, crc32.ChecksumIEEE([]byte(text)))
 }
 
-// CheckFormat fails if a node's folder is of another version, and otherwise
-// marks it as of this one. A mark that is damaged or can't be written keeps no
-// node from starting: every record has checks of its own.
-func CheckFormat(disk vfs.FS, path string, logger *slog.Logger) error {
-	dir := folder{disk, path}
-	data, err := dir.read(formatFile)
-	var version int
-	_, _ = fmt.Sscanf(string(data), "tidewater data format %d,", &version) // the comparison below checks it
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
+// mark returns a mark's text, or "" if it is missing or damaged.
+func (d folder) mark(name string) (string, error) {
+	data, err := d.read(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	if text, _, _ := strings.Cut(string(data), ", checksum "); markLine(text) == string(data) {
+		return text, nil
+	}
+	return "", err
+}
+
+func (d folder) setMark(name, text string) error {
+	if err := d.write(name, []byte(markLine(text))); err != nil {
 		return err
-	case string(data) != formatLine(version):
-		logger.Warn("the folder's format mark is damaged, and is written again", "file", dir.join(formatFile))
-	case version != Format:
-		return fmt.Errorf("its data is in format %d, and this program reads only format %d: run the release that wrote it, or use an empty folder", version, Format)
-	default:
-		return nil
+	}
+	return d.sync()
+}
+
+const formatText = "tidewater data format %d"
+
+// CheckFormat fails if a node's folder is of another version, and otherwise marks it as of this one.
+func CheckFormat(disk vfs.FS, path string, logger *slog.Logger) error {
+	dir, ours := folder{disk, path}, fmt.Sprintf(formatText, Format)
+	switch text, err := dir.mark(formatFile); {
+	case err != nil || text == ours:
+		return err
+	case text != "":
+		return fmt.Errorf("it has %s, and this program reads only format %d: run the release that wrote it, or %w", text, Format, ErrWrongFolder)
 	}
 	if err := dir.make(); err != nil {
 		return err
 	}
-	if err := dir.write(formatFile, []byte(formatLine(Format))); err != nil {
+	if err := dir.setMark(formatFile, ours); err != nil {
 		logger.Warn("cannot mark the folder's format", "err", err)
 	}
 	return nil
+}
+
+// An Owner is the seat whose data a folder has. Its keys may change.
+type Owner struct {
+	Network item.Network
+	// Seat is such as "relay 7". A node that has yet to find its seat gives only its role, or nothing.
+	Seat string
+}
+
+func (o Owner) String() string { return fmt.Sprintf("%s of network %v", o.Seat, o.Network) }
+
+// Check fails if a folder is marked as another's. It writes nothing.
+func (o Owner) Check(disk vfs.FS, path string) error {
+	text, err := folder{disk, path}.mark(seatFile)
+	seat, network, _ := strings.Cut(text, " of network ")
+	role, _, _ := strings.Cut(seat, " ")
+	switch {
+	case text == "":
+		return err
+	case network != o.Network.String():
+		return fmt.Errorf("it belongs to network %s, and this is %v: %w", network, o.Network, ErrWrongFolder)
+	case o.Seat != seat && o.Seat != role && o.Seat != "":
+		return fmt.Errorf("it belongs to %s, and this is %s: %w", seat, o.Seat, ErrWrongFolder)
+	}
+	return nil
+}
+
+// Claim marks a folder that has passed Check, unless it is marked.
+func (o Owner) Claim(disk vfs.FS, path string) error {
+	dir := folder{disk, path}
+	if text, err := dir.mark(seatFile); text != "" || err != nil {
+		return err
+	}
+	return dir.setMark(seatFile, o.String())
 }

@@ -73,7 +73,7 @@ func (r *recovery) readCheckpoint() error {
 
 func (r *recovery) checkNetwork(network item.Network) error {
 	if network != r.network {
-		return fmt.Errorf("it belongs to network %v, and this is %v: use another folder", network, r.network)
+		return fmt.Errorf("it belongs to network %v, and this is %v: %w", network, r.network, ErrWrongFolder)
 	}
 	return nil
 }
