@@ -79,7 +79,7 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 		state += fmt.Sprintf("; batch %d was lost, and since then no item that expires by %s is included", c.LostHeight, time.UnixMilli(int64(c.LostUntil)).UTC().Format(time.RFC3339))
 	}
 	if s.Damage > 0 {
-		state += fmt.Sprintf("; its disk was damaged, and %d items are lost", s.Lost)
+		state += "; " + describeDamage(s)
 	}
 	if len(s.Twins) > 0 {
 		state += fmt.Sprintf("; two processes have the key of node %v", s.Twins)
@@ -87,6 +87,17 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	fmt.Fprintf(table, "%s\t%s %d\t%s\t%v\t%s, protocol %d\t%d of %d\t%s\t%s\t%d\t%d\t%d of %d\t%s\t%s\n",
 		address, s.Role, s.Index, shard, s.Network, s.Version, s.Protocol, healthy, len(s.Links),
 		relaysUsedAs("input", s), relaysUsedAs("standby", s), s.Items, s.Height, s.Skipped, s.Ticks, s.Clock, state)
+}
+
+// describeDamage gives no total, since a relay can count only the lost items whose stories it still has.
+func describeDamage(s client.Status) string {
+	switch {
+	case s.Role == "builder":
+		return "its disk was damaged"
+	case s.Lost == 0:
+		return "its disk was damaged, old or empty, and it can't tell which items are lost"
+	}
+	return fmt.Sprintf("its disk was damaged, old or empty, and %d items or more may be lost", s.Lost)
 }
 
 // relaysUsedAs names a relay's few, and counts a builder's hundred.

@@ -250,3 +250,20 @@ func TestAnItemThatWasToldAsIncludedIsNeverToldAsExpired(t *testing.T) {
 		}
 	}
 }
+
+// The copy has one item's beginning, and not its ending. A later item, which peers give back, shows that it is old.
+func TestARelayThatFindsItsDiskOldDoesNotSayThatItsItemsExpired(t *testing.T) {
+	d := newOnFiles(t, fixture.NewChain(2, 1, time.Second))
+	early := lasting(d.Stage, 15*time.Second)
+	accept(t, d.Stage, 0, early)
+	d.Ticks(7)
+	old := vfs.NewMem()
+	fixture.Must(vfs.Clone(d.files, old, folder, folder))
+	accept(t, d.Stage, 0, d.Body(1))
+	d.Ticks(2)
+	d.restart(false, func([]string) { d.files = old })
+	d.Ticks(30)
+	if story, _ := d.Relay(0).Story(early.ID()); story.State != core.StateLost {
+		t.Errorf("it can't know what became of the item, and says %+v", story)
+	}
+}

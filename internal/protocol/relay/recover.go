@@ -109,13 +109,12 @@ func (r *Relay) reconcile(disk core.Recovered) {
 			held[id] = true
 		}
 	}
+	if disk.Damage > 0 {
+		ss.doubtAll()
+	}
 	for _, s := range ss.open {
 		if s.Final {
 			continue
-		}
-		if disk.Damage > 0 {
-			s.doubted = true
-			ss.touch(s)
 		}
 		// A sound disk lets go of an item without an ending only when it has expired.
 		gone := !held[s.ID] && r.mesh.Live(s.Segment) == nil
@@ -131,9 +130,22 @@ func (r *Relay) returned(s *set.Segment) {
 	for _, body := range s.Items() {
 		id := body.ID()
 		if _, known := r.stories.tell(id); !known { // it was accepted under this key, and the disk has no trace of it
+			if r.damage == 0 { // so the disk is old or empty, and may lack any story's ending
+				r.damage = 1
+				r.stories.doubtAll()
+			}
 			r.stories.begin(id, body.Expiry()).doubted = true
-			r.damage = max(r.damage, 1)
 		}
 		r.stories.cover(id, s.Name())
+	}
+}
+
+// doubtAll is for a disk that has lost something, and can't say what.
+func (ss *stories) doubtAll() {
+	for _, s := range ss.open {
+		if !s.Final {
+			s.doubted = true
+			ss.touch(s)
+		}
 	}
 }

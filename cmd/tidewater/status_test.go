@@ -1,0 +1,16 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/client"
+)
+
+func TestStatusGivesNoCountOfWhatARestoredRelayCannotKnow(t *testing.T) {
+	var out strings.Builder
+	printStatus(&out, "x", client.Status{Role: "relay", Ready: true, Damage: 1}, nil)
+	if said := out.String(); strings.Contains(said, "0 items") || !strings.Contains(said, "can't tell") {
+		t.Error(said)
+	}
+}
