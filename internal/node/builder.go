@@ -152,6 +152,10 @@ func (b *builderRole) report(u unwritten, err error) {
 
 func (b *builderRole) follow(f *follower.Follower) { b.chain.follow(f) }
 
+func (b *builderRole) tend() {}
+
+func (b *builderRole) amend(*core.Status) {}
+
 func (b *builderRole) expose(cfg *api.Config) {
 	cfg.Builder, cfg.Feed, cfg.Final = b, b.feed, b.opts.Genesis.BlockInterval() > 0
 	if b.lookups != nil {

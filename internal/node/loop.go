@@ -59,6 +59,7 @@ func (n *node) turn(work func()) {
 
 func (n *node) wake() {
 	n.step(core.Wake{})
+	n.role.tend()
 	n.logChanges()
 	n.watchChain()
 }

@@ -44,6 +44,10 @@ type role interface {
 	expose(*api.Config)
 	// follow is called on the loop, several times a tick, if there is a chain.
 	follow(*follower.Follower)
+	// tend is called on the loop, several times a tick.
+	tend()
+	// amend adds to the machine's status, on the loop, what only the role knows.
+	amend(*core.Status)
 	// drain winds the role's work up while the loop still runs.
 	drain()
 	// close releases the disk after the loop has ended.
@@ -265,6 +269,7 @@ func (n *node) status() core.Status {
 	s := n.machine.Status()
 	s.Twins = n.host.Twins(time.Now().Add(-twinMemory))
 	s.Damage, s.Chain = s.Damage+int(n.damage.Load()), n.chainStatus()
+	n.role.amend(&s)
 	return s
 }
 

@@ -33,6 +33,7 @@ type relayRole struct {
 	// These belong to the loop.
 	relay       *relay.Relay
 	submissions requests[core.Answer]
+	probedAt    time.Time
 }
 
 func openRelay(n *node, cfg core.Config) (role, protocol, error) {
@@ -74,6 +75,23 @@ func (r *relayRole) apply(effect core.Effect) bool {
 		return false
 	}
 	return true
+}
+
+// tend tries the disk once a tick while any write fails, since no client may come to a relay that is not ready.
+func (r *relayRole) tend() {
+	g := r.opts.Genesis
+	if time.Since(r.probedAt) >= g.Tick().Length() && (r.diskFailing.Load() || r.disk.Trouble(relay.AnswerWithin) != nil) {
+		r.probedAt = time.Now()
+		r.disk.Probe(g.ProofSizes().Most, func(err error) { _ = r.noteWrite(err) })
+	}
+}
+
+// amend says that a relay which can't log is not ready. Its machine is: every item
+// still tries the disk, so refusals end as soon as their cause does.
+func (r *relayRole) amend(s *core.Status) {
+	if err := r.disk.Trouble(relay.AnswerWithin); err != nil && s.Ready {
+		s.Ready, s.NotReady, s.Code = false, "it cannot write to its disk: "+err.Error(), core.CodeDisk
+	}
 }
 
 func (r *relayRole) expose(cfg *api.Config) { cfg.Relay = r }

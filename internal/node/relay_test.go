@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -96,5 +97,41 @@ func TestNoNodeStartsOnAFolderOfAnotherFormat(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "format 999") {
 			t.Errorf("%s: %v", w.Genesis.Describe(n), err)
 		}
+	}
+}
+
+// No client comes once it is not ready, so it has to find out by itself that the disk has room.
+func TestARelayThatCannotLogIsNotReadyAndComesBackByItself(t *testing.T) {
+	for _, how := range []string{"full", "hung"} {
+		t.Run(how, func(t *testing.T) {
+			w := newNetwork(t)
+			var failing atomic.Bool
+			mended, mend := context.WithCancel(t.Context())
+			defer mend()
+			relay, _ := w.start(0, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind != errorfs.OpFileWrite || !failing.Load() || mended.Err() != nil {
+					return nil
+				} else if how == "full" {
+					return syscall.ENOSPC
+				}
+				<-mended.Done()
+				return nil
+			})))
+			w.start(1, vfs.NewMem())
+			w.eventually("readiness", relay.Ready)
+
+			failing.Store(true)
+			byDisk := func(err error) error {
+				if p := client.AsProblem(err); p == nil || p.Code != "disk_failing" || p.RetryAfterMs == 0 {
+					return errUnready
+				}
+				return nil
+			}
+			w.eventually("a refusal to retry", func(ctx context.Context) error { return byDisk(w.offer(ctx, relay)) })
+			w.eventually("/readyz", func(ctx context.Context) error { return byDisk(relay.Ready(ctx)) })
+			w.awaitStatus("its reason", relay, func(s client.Status) bool { return !s.Ready && strings.Contains(s.NotReady, "disk") })
+			mend()
+			w.eventually("readiness again", relay.Ready)
+		})
 	}
 }

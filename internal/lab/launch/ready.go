@@ -5,15 +5,22 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // readyPoll is how much later than the truth a node can be seen to be ready.
 const readyPoll = 40 * time.Millisecond
 
+// returned counts a relay as back when only its disk keeps it from being ready: a full disk excuses its refusals, and none of its pairs.
+func returned(unready error) bool {
+	problem := client.AsProblem(unready)
+	return unready == nil || problem != nil && problem.Code == string(core.CodeDisk)
+}
+
 // AwaitReady asks the node in the process until it is ready. It reports false if
 // the process or ctx ends first.
 func (p *Process) AwaitReady(ctx context.Context, api *client.Node) bool {
-	for api.Ready(ctx) != nil {
+	for !returned(api.Ready(ctx)) {
 		select {
 		case <-time.After(readyPoll):
 		case <-p.done:

@@ -17,6 +17,7 @@ type Status struct {
 	Network   item.Network   `json:"network"`
 	Ready     bool           `json:"ready"`
 	NotReady  string         `json:"not_ready,omitempty"` // why
+	Code      Code           `json:"-"`                   // for /readyz, if it is not CodeNotReady
 	Clock     string         `json:"clock"`               // "ok", "unconfirmed", "jumped" or "disputed"
 	Time      item.Time      `json:"time_ms"`
 	Height    uint64         `json:"height"` // of the last finalized batch that the node knows

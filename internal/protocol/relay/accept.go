@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// answerWithin leaves time for the upload and the reply inside the promised two seconds.
-	answerWithin = 1250 * time.Millisecond
+	// AnswerWithin leaves time for the upload and the reply inside the promised two seconds.
+	AnswerWithin = 1250 * time.Millisecond
 	// syncWithin is the least that the disk is given, after an item has waited for room.
 	syncWithin = 250 * time.Millisecond
 	// maxUnchecked bounds the proofs that wait for their check, at 32 MB.
@@ -107,7 +107,7 @@ func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
 }
 
 func (r *Relay) submitted(e core.Submitted) {
-	q := &request{Submitted: e, id: e.Body.ID(), deadline: r.mesh.Steady() + answerWithin}
+	q := &request{Submitted: e, id: e.Body.ID(), deadline: r.mesh.Steady() + AnswerWithin}
 	if refusal := r.screen(q.Source, q.id, q.Body); refusal != nil {
 		r.answer(q, refusal)
 		return
@@ -214,7 +214,7 @@ func (r *Relay) answerOverdue() {
 		case q.checked:
 			r.answer(q, core.Refuse(core.CodeDisk, "this relay's disk did not sync the item in time; try again, or try another"))
 		default:
-			r.answer(q, core.Refuse(core.CodeProverBusy, "this relay could not check the proof in %v; try again, or try another", answerWithin))
+			r.answer(q, core.Refuse(core.CodeProverBusy, "this relay could not check the proof in %v; try again, or try another", AnswerWithin))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -70,7 +71,7 @@ func (s *Server) getReady(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if !status.Ready {
-		return core.Refuse(core.CodeNotReady, "%s", status.NotReady)
+		return core.Refuse(cmp.Or(status.Code, core.CodeNotReady), "%s", status.NotReady)
 	}
 	return getLive(w, r)
 }

@@ -81,7 +81,9 @@ type Log struct {
 	closed      bool
 	appends     chan appendRequest
 	checkpoints chan func()
+	probes      chan func() // unbuffered, and never closed
 	running     sync.WaitGroup
+	trouble     trouble
 
 	stuck stall // the checkpoint goroutine's own
 	// storyRank is the latest expiry of any story so far, and each new record's rank.
@@ -92,6 +94,7 @@ type Log struct {
 type appendRequest struct {
 	entry core.Log
 	done  func(error)
+	came  time.Time
 }
 
 // OpenLog opens or creates the log in a folder, and returns what it holds. It
@@ -109,6 +112,7 @@ func OpenLog(disk vfs.FS, path string, network item.Network, logger *slog.Logger
 		stories:     &journal{dir: dir, manifest: m, index: storyJournal, suffix: ".stories", fileBytes: storyFileBytes},
 		appends:     make(chan appendRequest, maxWaiting),
 		checkpoints: make(chan func(), 1),
+		probes:      make(chan func()),
 	}
 	recovered, err := l.recover()
 	if err != nil {
@@ -126,7 +130,7 @@ func OpenLog(disk vfs.FS, path string, network item.Network, logger *slog.Logger
 // Append logs an item. It doesn't block: done is called once, on another
 // goroutine, with nil only if the item is synced. Items are synced in order.
 func (l *Log) Append(entry core.Log, done func(error)) {
-	enqueue(l, l.appends, appendRequest{entry, done}, done)
+	enqueue(l, l.appends, appendRequest{entry, done, time.Now()}, done)
 }
 
 // Checkpoint replaces the last checkpoint, and then deletes what is no longer
@@ -149,22 +153,34 @@ func enqueue[T any](l *Log, queue chan<- T, request T, done func(error)) {
 	}
 }
 
-// commitItems is the group commit. It has no timer: a group is whatever
-// arrived during the sync before it, so a lone item waits for nothing.
 func (l *Log) commitItems() {
-	for first := range l.appends {
-		group := []appendRequest{first}
-		for len(group) < maxGroup && len(l.appends) > 0 {
-			group = append(group, <-l.appends)
+	for {
+		select {
+		case probe := <-l.probes:
+			probe()
+		case first, open := <-l.appends:
+			if !open {
+				return
+			}
+			l.commit(first)
 		}
-		records := make([]record, len(group))
-		for i, request := range group {
-			records[i] = itemRecord(request.entry)
-		}
-		err := l.items.append(records)
-		for _, request := range group {
-			request.done(err)
-		}
+	}
+}
+
+// commit is the group commit. It has no timer: a group is whatever
+// arrived during the sync before it, so a lone item waits for nothing.
+func (l *Log) commit(first appendRequest) {
+	group := []appendRequest{first}
+	for len(group) < maxGroup && len(l.appends) > 0 {
+		group = append(group, <-l.appends)
+	}
+	records := make([]record, len(group))
+	for i, request := range group {
+		records[i] = itemRecord(request.entry)
+	}
+	err := l.trouble.watch(first.came, func() error { return l.items.append(records) })
+	for _, request := range group {
+		request.done(err)
 	}
 }
 
