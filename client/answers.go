@@ -176,9 +176,11 @@ type Status struct {
 	Ticks     uint64       `json:"ticks"`
 	Skipped   uint64       `json:"ticks_skipped"`
 	LatePulls uint64       `json:"late_pulls"`
-	Damage    int          `json:"disk_damage"`     // places where the disk lacks what it had synced
-	Lost      int          `json:"items_lost"`      // items whose story is StateLost
-	Twins     []int        `json:"twins,omitempty"` // places in the roster whose key two processes have lately used at once
+	Damage    int          `json:"disk_damage"`         // places where the disk lacks what it had synced
+	Lost      int          `json:"items_lost"`          // items whose story is StateLost
+	Twins     []int        `json:"twins,omitempty"`     // places in the roster whose key two processes have lately used at once
+	Bans      []Ban        `json:"bans,omitempty"`      // of peers, by this node
+	BannedBy  []Ban        `json:"banned_by,omitempty"` // of this node, as peers have told it
 	Links     []Link       `json:"links"`
 
 	Chain *Chain `json:"chain,omitempty"` // nil if the network has none
@@ -192,6 +194,13 @@ type Chain struct {
 	// LostHeight is the latest batch that the chain has had to go on without. It has since included no item that expires by LostUntil.
 	LostHeight uint64    `json:"lost_height,omitempty"`
 	LostUntil  item.Time `json:"lost_until,omitempty"`
+}
+
+// A Ban is one node's refusal to link with another, which broke the protocol.
+type Ban struct {
+	Peer   int       `json:"peer"` // the other of the two
+	Reason string    `json:"reason"`
+	Until  item.Time `json:"until_ms"`
 }
 
 // A Link is a node's connection to one peer.

@@ -120,6 +120,12 @@ groups:
         annotations:
           summary: A peer provably broke the protocol.
 
+      - alert: TidewaterBanned
+        expr: tidewater_banned_by_peers > 1
+        labels: {severity: ticket}
+        annotations:
+          summary: Several peers say that this node broke the protocol.
+
       - alert: TidewaterPeerRunsTwice
         expr: tidewater_twins{of="peer"} > 0
         labels: {severity: ticket}

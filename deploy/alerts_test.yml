@@ -64,6 +64,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tidewater_banned_by_peers{job="tidewater"}', values: 1x10 2x20}
+    alert_rule_test:
+      - {alertname: TidewaterBanned, eval_time: 9m}
+      - alertname: TidewaterBanned
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: tidewater}
+            exp_annotations:
+              summary: Several peers say that this node broke the protocol.
+
+  - interval: 1m
+    input_series:
       - {series: 'tidewater_twins{job="tidewater", of="peer"}', values: 0x10 1x20}
     alert_rule_test:
       - {alertname: TidewaterPeerRunsTwice, eval_time: 9m}

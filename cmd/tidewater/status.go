@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -80,6 +82,10 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	}
 	if s.Damage > 0 {
 		state += "; " + describeDamage(s)
+	}
+	if len(s.BannedBy) > 0 {
+		last := slices.MaxFunc(s.BannedBy, func(a, b client.Ban) int { return cmp.Compare(a.Until, b.Until) })
+		state += fmt.Sprintf("; banned by %d of its peers, the last until %s, for: %s", len(s.BannedBy), utc(last.Until), last.Reason)
 	}
 	if len(s.Twins) > 0 {
 		state += fmt.Sprintf("; two processes have the key of node %v", s.Twins)

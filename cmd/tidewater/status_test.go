@@ -14,3 +14,11 @@ func TestStatusGivesNoCountOfWhatARestoredRelayCannotKnow(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+func TestStatusSaysWhyANodeIsBannedAndUntilWhen(t *testing.T) {
+	var out strings.Builder
+	printStatus(&out, "x", client.Status{BannedBy: []client.Ban{{Reason: "a forged proof", Until: 1_800_000_000_000}}}, nil)
+	if said := out.String(); !strings.Contains(said, "a forged proof") || !strings.Contains(said, "2027-01-15") {
+		t.Error(said)
+	}
+}

@@ -141,6 +141,7 @@ func (n *node) hear(news p2p.Event) {
 	switch {
 	case news.Kind == p2p.Up:
 		n.links[peer] = news.Link
+		n.hearBan(peer, news.Link.Ban())
 		n.log.Debug("linked", "peer", n.opts.Genesis.Describe(peer))
 		n.step(core.Connected{Peer: peer, Column: news.Link.Column()})
 	case news.Link != n.links[peer]:
@@ -193,6 +194,7 @@ func (n *node) noteWrite(err error) error {
 func (n *node) logChanges() {
 	was, is := n.logged, n.status()
 	n.logged = is
+	n.told.Store(&is)
 	n.logLosses(was, is)
 	switch {
 	case is.Ready && !was.Ready:

@@ -161,6 +161,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	emit(counter, "late_pulls_total", "Pulls that had to be sent to another peer.", nil, float64(s.LatePulls))
 	emit(gauge, "disk_damage", "Places where the disk was found to lack what it had synced.", nil, float64(s.Damage))
 	emit(gauge, "items_lost", "Items whose story says that they are lost. Those whose stories are lost too can't be counted.", nil, float64(s.Lost))
+	emit(gauge, "banned_by_peers", "Peers that have told this node that they keep it out. Its status says why.", nil, float64(len(s.BannedBy)))
 	const twins = "Keys that two processes have used at once in the last five minutes: this node's, or its peers'."
 	own := oneIf(slices.Contains(s.Twins, c.self))
 	emit(gauge, "twins", twins, prometheus.Labels{"of": "self"}, own)

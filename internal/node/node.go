@@ -65,6 +65,7 @@ type protocol interface {
 type node struct {
 	opts Options
 	seat
+	bans
 	owner   store.Owner
 	log     *slog.Logger
 	started time.Time
@@ -126,6 +127,7 @@ func newNode(opts Options) *node {
 	opts.Cores = cmp.Or(opts.Cores, runtime.GOMAXPROCS(0))
 	return &node{
 		opts:    opts,
+		bans:    bans{bannedBy: make(map[genesis.Node]heardBan)},
 		log:     cmp.Or(opts.Log, slog.Default()),
 		started: time.Now(),
 		posted:  make(chan core.Event, postedEvents),
@@ -168,7 +170,7 @@ func (n *node) openHost() error {
 	}
 	n.host, err = p2p.Start(p2p.Config{
 		Genesis: n.opts.Genesis, Members: r.Members(n.epoch()), Self: n.self, Key: n.opts.Key, Listener: listener, Dial: n.opts.Dial,
-		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Log: n.log,
+		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Banned: n.banOf, Log: n.log,
 	})
 	if err != nil {
 		return err
@@ -270,6 +272,7 @@ func (n *node) status() core.Status {
 	s.Twins = n.host.Twins(time.Now().Add(-twinMemory))
 	s.Damage, s.Chain = s.Damage+int(n.damage.Load()), n.chainStatus()
 	n.role.amend(&s)
+	n.addBans(&s)
 	return s
 }
 

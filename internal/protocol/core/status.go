@@ -29,9 +29,11 @@ type Status struct {
 	Ticks     uint64         `json:"ticks"`
 	Skipped   uint64         `json:"ticks_skipped"` // because the last fold was still running
 	LatePulls uint64         `json:"late_pulls"`
-	Damage    int            `json:"disk_damage"`     // places where the disk lacks what it had synced
-	Lost      int            `json:"items_lost"`      // stories in StateLost
-	Twins     []genesis.Node `json:"twins,omitempty"` // nodes whose key two processes have lately used at once
+	Damage    int            `json:"disk_damage"`         // places where the disk lacks what it had synced
+	Lost      int            `json:"items_lost"`          // stories in StateLost
+	Twins     []genesis.Node `json:"twins,omitempty"`     // nodes whose key two processes have lately used at once
+	Bans      []Ban          `json:"bans,omitempty"`      // of peers, by this node
+	BannedBy  []Ban          `json:"banned_by,omitempty"` // of this node, as peers have told it
 	Links     []LinkStatus   `json:"links"`
 
 	Chain *ChainStatus `json:"chain,omitempty"` // filled in by the node, if there is a chain
@@ -45,6 +47,13 @@ type ChainStatus struct {
 	// LostHeight is the latest batch that the chain has had to go on without. It has since included no item that expires by LostUntil.
 	LostHeight uint64    `json:"lost_height,omitempty"`
 	LostUntil  item.Time `json:"lost_until,omitempty"`
+}
+
+// A Ban is one node's refusal to link with another, which broke the protocol.
+type Ban struct {
+	Peer   genesis.Node `json:"peer"` // the other of the two
+	Reason string       `json:"reason"`
+	Until  item.Time    `json:"until_ms"`
 }
 
 // LinkStatus describes one link.

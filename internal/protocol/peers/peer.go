@@ -47,6 +47,7 @@ type Peer struct {
 
 	shortLinks           int // in a row, on which it was heard
 	bannedUntil          time.Duration
+	offence              string        // for which it was
 	nextNeed             time.Duration // when its need may be believed again
 	beats, offers, pulls Bucket
 	setBytes             int // sent in this tick

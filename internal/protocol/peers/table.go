@@ -22,8 +22,6 @@ import (
 )
 
 const (
-	// banFor keeps out a peer that provably broke the protocol.
-	banFor = 10 * time.Minute
 	// A node takes proofs from up to spareInputs ailing peers beyond its fan-in, so that it sees them recover.
 	spareInputs = 2
 )
@@ -41,6 +39,7 @@ type Table struct {
 	now    time.Duration
 	known  map[genesis.Node]*Peer // at most the roster
 	linked []*Peer                // by rising node
+	banned []*Peer                // and those whose bans have lately ended
 	wanted []*Peer                // as of the last Plan
 	asks   int                    // how many more refusals a relay with no builder will take before it rests
 }
@@ -147,7 +146,7 @@ func (t *Table) Disconnected(e core.Disconnected) {
 		return
 	}
 	if e.Malformed {
-		p.bannedUntil = t.now + banFor
+		t.ban(p, "it sent bytes that are no message")
 	}
 	if p.Beat == nil {
 		t.refused(p)
@@ -167,7 +166,7 @@ func (t *Table) HangUp(p *Peer, reason string) {
 // Convict keeps out a peer that has done what no honest one could, however slow.
 func (t *Table) Convict(node genesis.Node, offence error) {
 	p := t.known[node]
-	if p.bannedUntil = t.now + banFor; p.Link != nil {
+	if t.ban(p, offence.Error()); p.Link != nil {
 		t.emit(core.Hangup{Peer: p.Node, Reason: offence.Error(), Guilty: true})
 		t.unlink(p)
 	}

@@ -42,6 +42,7 @@ type conn struct {
 	service string
 	version uint16
 	column  wire.Column // that it showed
+	ban     Ban         // that it answered with
 	socket  *socket
 	stream  net.Conn
 }
@@ -64,6 +65,7 @@ type handshaker struct {
 	twins    *twins
 	tls      *tls.Config
 	traffic  *Traffic
+	banned   func(genesis.Node) Ban // or nil
 }
 
 func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
@@ -79,6 +81,7 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 		knocks:   &knocks{self: cfg.Self, key: cfg.Key.DialKey(), pairs: make(map[genesis.Node]*pair)},
 		twins:    &twins{self: cfg.Self, peers: make(map[genesis.Node]*runs)},
 		traffic:  traffic,
+		banned:   cfg.Banned,
 		tls: &tls.Config{
 			MinVersion:                  tls.VersionTLS13,
 			CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
@@ -109,7 +112,7 @@ func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node
 		if err != nil {
 			return err
 		}
-		if answer.note != "" {
+		if len(answer.credentials) == 0 {
 			return Refusal(fmt.Sprintf("it refuses: %q", answer.note))
 		}
 		if err := s.identify(c, genesis.ContextAnswer, exported, answer); err != nil {
@@ -118,6 +121,7 @@ func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node
 		if c.peer != to {
 			return fmt.Errorf("%s answered in its place", s.genesis.Describe(c.peer))
 		}
+		c.ban = parseBan(answer.note)
 		return nil
 	})
 }
@@ -139,7 +143,11 @@ func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func(knock
 		if err != nil {
 			return errors.Join(err, writeHello(c.stream, hello{preamble: s.preamble, note: err.Error()}))
 		}
-		return writeHello(c.stream, s.sign(genesis.ContextAnswer, exported, c.key, "", wire.Column{}))
+		var ban Ban
+		if s.banned != nil && c.service == linkService {
+			ban = s.banned(c.peer)
+		}
+		return writeHello(c.stream, s.sign(genesis.ContextAnswer, exported, c.key, ban.note(), wire.Column{}))
 	})
 }
 

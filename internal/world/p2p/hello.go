@@ -29,7 +29,7 @@ func (v Versions) common(other Versions) (uint16, bool) {
 // its preamble and note alike, so that any two can tell each other why they can't link.
 type hello struct {
 	preamble
-	// note is the service that a dialler wants. In an answer, it is empty or a refusal.
+	// note is the service that a dialler wants. In an answer, it is empty, a refusal or a Ban.
 	note string
 	// credentials are signed with all that comes before. A refusal has none.
 	credentials []byte

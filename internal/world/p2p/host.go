@@ -58,7 +58,9 @@ type Config struct {
 	Unspaced func() bool
 	// Wrote, if set, is told of each message that has gone to a socket, by its link's writer.
 	Wrote func(genesis.Node, wire.Message)
-	Log   *slog.Logger
+	// Banned, if set, says what a peer that dials is to be told. Any goroutine may call it.
+	Banned func(genesis.Node) Ban
+	Log    *slog.Logger
 }
 
 // DialTCP is the ordinary Config.Dial.
