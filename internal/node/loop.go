@@ -214,7 +214,7 @@ func (n *node) logChanges() {
 // logLosses says when the node learns that items are lost, or that a twin may lose some.
 func (n *node) logLosses(was, is core.Status) {
 	if is.Role == "relay" && (is.Damage > was.Damage) {
-		n.log.Error("the disk is damaged, old or empty, and the relay can't tell all that it has lost; clients must send again what is lost or not found here", "places", is.Damage)
+		n.log.Error("the disk lacks what it had synced, and the relay can't tell how much; clients must send again what is lost or not found here", "places", is.Damage)
 	}
 	for _, twin := range is.Twins {
 		if !slices.Contains(was.Twins, twin) {
