@@ -188,9 +188,11 @@ type Status struct {
 
 // Chain is what may be wrong with a node's part in the chain.
 type Chain struct {
-	Fork      string `json:"fork,omitempty"`       // two finalized batches that contradict each other
-	NotVoting string `json:"not_voting,omitempty"` // why a builder is silent
-	Missing   int    `json:"batches_missing"`      // finalized batches that a builder should serve, and lacks
+	Fork         string `json:"fork,omitempty"`           // two finalized batches that contradict each other
+	TooFarBehind string `json:"too_far_behind,omitempty"` // why the node needs a checkpoint
+	Checkpoint   string `json:"checkpoint"`               // of the newest head that it believes
+	NotVoting    string `json:"not_voting,omitempty"`     // why a builder is silent
+	Missing      int    `json:"batches_missing"`          // finalized batches that a builder should serve, and lacks
 	// LostHeight is the latest batch that the chain has had to go on without. It has since included no item that expires by LostUntil.
 	LostHeight uint64    `json:"lost_height,omitempty"`
 	LostUntil  item.Time `json:"lost_until,omitempty"`

@@ -5,18 +5,30 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 )
 
 // RosterPage is some of the amendments to the roster, in order.
 type RosterPage struct {
 	Number     uint32   `json:"number"`     // how many the node knows in all
 	Amendments [][]byte `json:"amendments"` // their certificates, which package verify checks
+	// Tip is, on the last page, the certificate of the node's newest batch. It shows that no later amendment came before that.
+	Tip []byte `json:"tip,omitempty"`
 }
 
-// Amendments fetches from any node the next few after so many. It returns none at the end.
-func (n *Node) Amendments(ctx context.Context, after uint32) ([][]byte, error) {
+// After lists the page's certificates but for the first so many amendments', with the tip's last.
+func (p RosterPage) After(amendments uint32) [][]byte {
+	rest := slices.Clip(p.Amendments[min(int(amendments), len(p.Amendments)):])
+	if p.Tip != nil {
+		rest = append(rest, p.Tip)
+	}
+	return rest
+}
+
+// History fetches from any node the certificates of the next few amendments after so many, and at the end that of its newest batch.
+func (n *Node) History(ctx context.Context, after uint32) ([][]byte, error) {
 	page, err := decode[RosterPage](n.get(ctx, fmt.Sprint("/v1/roster?after=", after)))
-	return page.Amendments, err
+	return page.After(0), err
 }
 
 // RequestChange gives a builder a signed request to change the roster, as `tidewater roster`

@@ -40,6 +40,12 @@ groups:
         annotations:
           summary: The node has seen two finalized batches that can't be in one chain.
 
+      - alert: TidewaterTooFarBehind
+        expr: tidewater_chain_too_far_behind > 0
+        labels: {severity: page}
+        annotations:
+          summary: The node can't tell which chain is true, and needs a checkpoint.
+
       # Only a network with a chain has the second series, and it may be halted at height 0.
       - alert: TidewaterChainHalted
         expr: max by (job) (delta(tidewater_height[3m])) == 0 and count by (job) (tidewater_chain_forked)

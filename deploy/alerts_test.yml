@@ -112,6 +112,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tidewater_chain_too_far_behind{job="tidewater"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: TidewaterTooFarBehind, eval_time: 9m}
+      - alertname: TidewaterTooFarBehind
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidewater}
+            exp_annotations:
+              summary: The node can't tell which chain is true, and needs a checkpoint.
+
+  - interval: 1m
+    input_series:
       - {series: 'tidewater_chain_not_voting{job="tidewater"}', values: 0x8 1 0 1x20}
     alert_rule_test:
       - {alertname: TidewaterBuilderNotVoting, eval_time: 9m}

@@ -26,6 +26,9 @@ const (
 	LongestTick  = 3 * time.Second
 )
 
+// A trusting period must outlast a few failed rounds, and fit a time.Duration.
+const leastTrustedBlocks, longestTrust = 10, 100 * 365 * 24 * time.Hour
+
 // Delivery is how long the network has to bring an accepted item to every builder.
 const Delivery set.Ticks = 6
 
@@ -68,6 +71,10 @@ type Genesis struct {
 	Lockstep bool `json:"lockstep,omitempty"`
 	// FoldMs is how long a relay plans its tick's fold to take at most; 0 for the default.
 	FoldMs int64 `json:"fold_ms,omitempty"`
+	// TimeMs is when the file was made, in Unix time.
+	TimeMs int64 `json:"time_ms,omitempty"`
+	// TrustingPeriodMs is how long what is known of the builders stays good, this file's included; 0 for ever.
+	TrustingPeriodMs int64 `json:"trusting_period_ms,omitempty"`
 	// SetupSecret is all that the stand-in proof's soundness rests on.
 	SetupSecret item.Hash `json:"setup_secret"`
 	Relays      []Member  `json:"relays"`
@@ -122,6 +129,10 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("shards: %d, want 1 to %d", g.Shards, min(relays, set.MaxShards))
 	case g.Inputs() < Rings || g.Inputs() > 2*Rings:
 		return fmt.Errorf("fan_in: %d, want %d to %d", g.FanIn, Rings, 2*Rings)
+	case g.TrustingPeriodMs != 0 && (g.TrustingPeriodMs < leastTrustedBlocks*g.BlockIntervalMs || g.TrustingPeriodMs > longestTrust.Milliseconds()):
+		return fmt.Errorf("trusting_period_ms: %d, want %d to %d, or 0 for ever", g.TrustingPeriodMs, leastTrustedBlocks*g.BlockIntervalMs, longestTrust.Milliseconds())
+	case g.TimeMs < 0 || g.TimeMs == 0 && g.TrustingPeriodMs != 0:
+		return fmt.Errorf("time_ms: %d, want the time from which the first trusting period runs", g.TimeMs)
 	case g.PoolItems < 0:
 		return fmt.Errorf("pool_items: %d, want 0 or more", g.PoolItems)
 	}
@@ -185,6 +196,9 @@ func (g *Genesis) Network() item.Network {
 	if g.FoldMs != 0 {
 		fmt.Fprintf(h, "fold_ms %d\n", g.FoldMs)
 	}
+	if g.TimeMs != 0 {
+		fmt.Fprintf(h, "time_ms %d trusting_period_ms %d\n", g.TimeMs, g.TrustingPeriodMs)
+	}
 	for n := range g.Nodes() {
 		m := g.Member(n)
 		h.Write(m.MemberKey[:])
@@ -236,6 +250,11 @@ func (g *Genesis) MinLifetime() time.Duration { return g.Tick().Of(Delivery) }
 // BlockInterval is the time between blocks, or 0 if there is no chain.
 func (g *Genesis) BlockInterval() time.Duration {
 	return time.Duration(g.BlockIntervalMs) * time.Millisecond
+}
+
+// TrustingPeriod is how long builders who may have left are trusted not to misuse their keys, or 0 for ever.
+func (g *Genesis) TrustingPeriod() time.Duration {
+	return time.Duration(g.TrustingPeriodMs) * time.Millisecond
 }
 
 // RatedPerTick is the rating in items a tick.

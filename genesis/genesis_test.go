@@ -44,6 +44,8 @@ func TestCheckNamesTheSetting(t *testing.T) {
 		"tick_ms: 3001":           func(g *genesis.Genesis) { g.TickMs = 3001 },
 		"block_interval_ms: -1":   func(g *genesis.Genesis) { g.BlockIntervalMs = -1 },
 		"fold_ms: 3001":           func(g *genesis.Genesis) { g.FoldMs = 3001 },
+		"trusting_period_ms: -1":  func(g *genesis.Genesis) { g.TimeMs, g.TrustingPeriodMs = 1, -1 },
+		"time_ms: 0":              func(g *genesis.Genesis) { g.TrustingPeriodMs = 3_600_000 },
 		"pool_items: -1":          func(g *genesis.Genesis) { g.PoolItems = -1 },
 		"relay 1 and builder 0":   func(g *genesis.Genesis) { g.Builders[0].MemberKey = g.Relays[1].MemberKey },
 		"relay 1 has no dial_key": func(g *genesis.Genesis) { clear(g.Relays[1].DialKey[:]) },

@@ -46,7 +46,9 @@ func wantInvalid(ctx context.Context, t *testing.T, what string, file []byte, fl
 func TestVerifyFailsAFinalBatchThatWasChanged(t *testing.T) {
 	ctx := start(t)
 	file := finalBatch(ctx, t)
-	wantSaid(t, tidewater(ctx, t, file, "verify", "-"), "\nFinal: ")
+	wantSaid(t, tidewater(ctx, t, file, "verify", "-"), "\nNot shown to be final: without a checkpoint")
+	checkpoint := tidewater(ctx, t, nil, "checkpoint", "--api", devnet.Relays[0])
+	wantSaid(t, tidewater(ctx, t, file, "verify", "-", "--checkpoint", string(bytes.TrimSpace(checkpoint))), "\nFinal: ")
 	certificate, _, err := batch.CutCertificate(file)
 	check(t, err)
 
@@ -81,7 +83,7 @@ func TestEvidenceOfInclusionVouchesForItsItemAlone(t *testing.T) {
 	id := idsIn(t, file)[0]
 	evidence, err := builder(0).Inclusion(ctx, b.Height, id)
 	check(t, err)
-	if got, err := verifier.Inclusion(evidence); err != nil || got != (verify.Inclusion{ID: id, Height: b.Height, Time: b.Time}) {
+	if got, err := verifier.Inclusion(evidence); err != nil || got != (verify.Inclusion{ID: id, Height: b.Height, Time: b.Time, Finality: b.Finality}) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	wantSaid(t, tidewater(ctx, t, evidence, "verify", "-", "--item", id.String()), "includes item "+id.String())

@@ -40,6 +40,8 @@ type genesisCmd struct {
 	Lockstep      bool          `help:"Have all relays tick together: better for a prover over four times slower than rated, and worse for a faster one."`
 	Fold          time.Duration `help:"The longest that a relay plans its fold to take; 0s for the default. 170ms suits a prover three or four times slower than rated."`
 
+	TrustingPeriod time.Duration `default:"336h" help:"How long a node may be away, or the genesis file serve a new one, before it needs a checkpoint. Builders who leave are trusted for so long not to mislead those who haven't heard of it."`
+
 	SpareRelays   uint16 `placeholder:"N" help:"Seats for relays that join later. The number of seats never changes."`
 	SpareBuilders uint16 `placeholder:"N" help:"Likewise, for builders."`
 
@@ -84,6 +86,9 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 		Prover: c.Prover, RatedItemsPerS: c.Rating, BlockIntervalMs: c.BlockInterval.Milliseconds(), Lockstep: c.Lockstep,
 		ProofSystem: c.ProofSystem, MaxProofBytes: cmp.Or(c.MaxProofBytes, profile.ProofBytes), MinProofBytes: c.MinProofBytes,
 		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(), Shards: c.Shards, FanIn: c.FanIn,
+	}
+	if c.BlockInterval > 0 {
+		g.TimeMs, g.TrustingPeriodMs = time.Now().UnixMilli(), c.TrustingPeriod.Milliseconds()
 	}
 	rand.Read(g.SetupSecret[:])
 	applicants, keys, err := c.applicants()

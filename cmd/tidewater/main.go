@@ -24,12 +24,13 @@ type cli struct {
 	Prover  proverCmd  `cmd:"" group:"Running a node" help:"Run the stand-in prover in a process of its own, or check another prover."`
 
 	// Operators.
-	Keygen  keygenCmd  `cmd:"" group:"Operating a network" help:"Make a node's or a sender's secret key, and print its public half."`
-	Genesis genesisCmd `cmd:"" group:"Operating a network" help:"Make a network's genesis file."`
-	Roster  rosterCmd  `cmd:"" group:"Operating a network" help:"Show the members, or add, move, re-key or remove one."`
-	Status  statusCmd  `cmd:"" group:"Operating a network" help:"Show how running nodes are doing."`
-	Verify  verifyCmd  `cmd:"" group:"Operating a network" help:"Check a batch, or evidence that an item is included or covered, offline."`
-	Version versionCmd `cmd:"" group:"Operating a network" help:"Print the version."`
+	Keygen     keygenCmd     `cmd:"" group:"Operating a network" help:"Make a node's or a sender's secret key, and print its public half."`
+	Genesis    genesisCmd    `cmd:"" group:"Operating a network" help:"Make a network's genesis file."`
+	Roster     rosterCmd     `cmd:"" group:"Operating a network" help:"Show the members, or add, move, re-key or remove one."`
+	Status     statusCmd     `cmd:"" group:"Operating a network" help:"Show how running nodes are doing."`
+	Checkpoint checkpointCmd `cmd:"" group:"Operating a network" help:"Print what a node that you trust believes of the chain, for --checkpoint."`
+	Verify     verifyCmd     `cmd:"" group:"Operating a network" help:"Check a batch, or evidence that an item is included or covered, offline."`
+	Version    versionCmd    `cmd:"" group:"Operating a network" help:"Print the version."`
 
 	// Wallets.
 	Submit submitCmd `cmd:"" group:"Sending items" help:"Sign, prove and submit an item, and with --wait follow it until it is included."`

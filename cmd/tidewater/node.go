@@ -19,13 +19,14 @@ import (
 
 // nodeFlags are the settings that relays and builders share.
 type nodeFlags struct {
-	Config       configFile `env:"TIDEWATER_CONFIG" placeholder:"FILE" help:"A TOML file of these settings, with _ for -. Flags and the environment override it."`
-	Genesis      string     `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
-	Key          string     `env:"TIDEWATER_KEY" default:"node.key" placeholder:"FILE" help:"The secret key, which finds this node in the roster (${default})."`
-	Dir          string     `env:"TIDEWATER_DIR" default:"data" placeholder:"DIR" help:"The node's own folder (${default})."`
-	API          string     `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to listen for clients (${default})."`
-	Listen       string     `env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where to listen for peers, if not at the address in the roster."`
-	Join         []string   `env:"TIDEWATER_JOIN" placeholder:"URL" help:"The API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one, and waits until it is admitted."`
+	Config  configFile `env:"TIDEWATER_CONFIG" placeholder:"FILE" help:"A TOML file of these settings, with _ for -. Flags and the environment override it."`
+	Genesis string     `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
+	Key     string     `env:"TIDEWATER_KEY" default:"node.key" placeholder:"FILE" help:"The secret key, which finds this node in the roster (${default})."`
+	Dir     string     `env:"TIDEWATER_DIR" default:"data" placeholder:"DIR" help:"The node's own folder (${default})."`
+	API     string     `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to listen for clients (${default})."`
+	Listen  string     `env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where to listen for peers, if not at the address in the roster."`
+	Join    []string   `env:"TIDEWATER_JOIN" placeholder:"URL" help:"The API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one, and waits until it is admitted."`
+	checkpointFlag
 	Token        string     `env:"TIDEWATER_TOKEN" help:"The owner's bearer token, for sealing and profiles. Without one, the owner is whoever connects over loopback, and may seal only if --api is on loopback."`
 	AllowOrigin  []string   `env:"TIDEWATER_ALLOW_ORIGIN" placeholder:"ORIGIN" help:"Let the pages of these origins call the API, such as https://wallet.example.org, or * for all."`
 	TLSCert      string     `name:"tls-cert" env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"Serve the API over TLS, with this PEM certificate chain. It is read at the start."`
@@ -41,7 +42,7 @@ type nodeFlags struct {
 // options checks the settings and reads the files that they name. It also sets
 // the Go runtime up for a node, so the process should run one node and no more.
 func (f *nodeFlags) options(role string) (node.Options, error) {
-	opts := node.Options{Role: role, Join: f.Join, Dir: f.Dir, Address: f.Listen, API: f.API, Token: f.Token, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: f.logger()}
+	opts := node.Options{Role: role, Join: f.Join, Checkpoint: f.Checkpoint, Dir: f.Dir, Address: f.Listen, API: f.API, Token: f.Token, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: f.logger()}
 	err := f.check()
 	if err != nil {
 		return opts, err
@@ -107,6 +108,8 @@ func runNode(ctx context.Context, opts node.Options) error {
 	signal.Ignore(syscall.SIGHUP)
 	err := node.Run(ctx, opts)
 	switch {
+	case errors.Is(err, node.ErrCheckpoint):
+		return exitError{err, usageStatus}
 	case errors.Is(err, node.ErrNoSeat):
 		return exitError{fmt.Errorf("--key: %w", err), usageStatus}
 	case errors.Is(err, node.ErrWrongFolder):

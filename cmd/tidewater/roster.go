@@ -32,7 +32,7 @@ type rosterCmd struct {
 	Review  rosterReviewCmd  `cmd:"" help:"Show all that a request would change, and whose signature it lacks."`
 	Sign    rosterSignCmd    `cmd:"" help:"Show a request, and add a member's or a new key's signature to its file."`
 	Submit  rosterSubmitCmd  `cmd:"" help:"Give a signed request to a builder, and wait until it is in force."`
-	History rosterHistoryCmd `cmd:"" help:"Print every amendment since genesis, for verify --roster."`
+	History rosterHistoryCmd `cmd:"" help:"Print every amendment since genesis, and the newest head, for verify --roster."`
 }
 
 func (rosterCmd) Help() string {
@@ -45,12 +45,14 @@ A new key always signs too.
     tidewater roster submit request.json --api builder0.example.org:7400`
 }
 
-// rosterSource is where a command hears of the roster. Nothing that the node says is taken on trust.
+// rosterSource is where a command hears of the roster. It believes the node only as a light client would.
 type rosterSource struct {
 	Genesis string `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
 	API     string `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"URL" help:"A node's API address (${default})."`
+	checkpointFlag
 
 	commits chain.Verifier
+	trust   chain.Trust
 }
 
 func (s *rosterSource) fetch(ctx context.Context) (*roster.Roster, error) {
@@ -64,19 +66,20 @@ func (s *rosterSource) fetch(ctx context.Context) (*roster.Roster, error) {
 	if err != nil {
 		return nil, exitError{fmt.Errorf("--genesis: %w", err), usageStatus}
 	}
-	return s.update(ctx, roster.New(g))
+	s.trust = chain.TrustIn(roster.New(g))
+	return s.update(ctx)
 }
 
-func (s *rosterSource) update(ctx context.Context, r *roster.Roster) (*roster.Roster, error) {
-	r, err := chain.CatchUp(r, s.commits, func(after uint32) ([][]byte, error) {
+func (s *rosterSource) update(ctx context.Context) (_ *roster.Roster, err error) {
+	s.trust, err = s.trust.CatchUp(s.Checkpoint, s.commits, item.TimeOf(time.Now()), func(after uint32) ([][]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, askPatience)
 		defer cancel()
-		return client.NewNode(s.API, nil).Amendments(ctx, after)
+		return client.NewNode(s.API, nil).History(ctx, after)
 	})
 	if err != nil {
-		err = fmt.Errorf("--api %s: %w", s.API, err)
+		err = fmt.Errorf("--api %s: %w", s.API, withRemedy(err))
 	}
-	return r, err
+	return s.trust.Roster, err
 }
 
 type rosterShowCmd struct{ rosterSource }
@@ -110,7 +113,7 @@ func (c *rosterHistoryCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	history := client.RosterPage{Number: r.Number()}
+	history := client.RosterPage{Number: r.Number(), Tip: c.trust.Certificate()}
 	for _, a := range r.Amendments() {
 		history.Amendments = append(history.Amendments, a.Certificate)
 	}
@@ -148,7 +151,7 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 			return fmt.Errorf("the request is not in force after %v, and may yet be; submitting it again is safe (last error: %v)", c.Timeout, err)
 		}
 		// A builder also turns a request down just after granting it, so its word is checked first.
-		next, _ := c.update(ctx, r)
+		next, _ := c.update(ctx)
 		if problem, ok := errors.AsType[*client.Problem](err); ok && !problem.Refused() && next.Granting(q) == nil {
 			return fmt.Errorf("--api %s: %w", c.API, err)
 		}

@@ -23,24 +23,36 @@ type verifyCmd struct {
 	File    *os.File  `arg:"" help:"A batch, or evidence of inclusion or of coverage, as a builder serves it; - for standard input."`
 	Item    []item.ID `placeholder:"ID" help:"Fail unless the file vouches for this item."`
 	Genesis string    `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
-	Roster  string    `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the builders have changed, and is checked from genesis."`
+	Roster  string    `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the roster has changed, and may come from anybody."`
+	checkpointFlag
+}
+
+// unknownStatus is the exit status for a file that may be true or false.
+const unknownStatus = 3
+
+func (verifyCmd) Help() string {
+	return `Only with --checkpoint does it call anything final, since builders who have left can sign whatever they like.
+It exits with 0 if a light client would believe the file, with 1 if the file is false, and with 3 if it can't tell.`
 }
 
 func (c *verifyCmd) verifier(g *genesis.Genesis) (*verify.Verifier, error) {
 	verifier, err := verify.New(g)
-	if err != nil || c.Roster == "" {
+	if err != nil || c.Roster == "" && c.Checkpoint == (verify.Checkpoint{}) {
 		return verifier, err
 	}
 	var history client.RosterPage
-	file, err := os.ReadFile(c.Roster)
-	if err == nil {
-		err = json.Unmarshal(file, &history)
+	if c.Roster != "" {
+		file, err := os.ReadFile(c.Roster)
+		if err == nil {
+			err = json.Unmarshal(file, &history)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--roster: %w", err)
+		}
 	}
-	if err == nil {
-		verifier, err = verifier.Amended(history.Amendments)
-	}
+	verifier, err = verifier.Trusting(c.Checkpoint, func(after uint32) ([][]byte, error) { return history.After(after), nil })
 	if err != nil {
-		return nil, fmt.Errorf("--roster: %w", err)
+		return nil, fmt.Errorf("--roster and --checkpoint: %w", withRemedy(err))
 	}
 	return verifier, nil
 }
@@ -73,8 +85,9 @@ func (c *verifyCmd) Run(k *kong.Context) error {
 		check = checkCoverage
 	}
 	found, err := check(verifier, file)
-	if errors.Is(err, verify.ErrOldRoster) {
-		return fmt.Errorf("%s is not shown to be valid: %w; give --roster a newer `tidewater roster history`", c.File.Name(), err)
+	if errors.Is(err, verify.ErrUnknown) {
+		fmt.Fprint(k.Stdout, found.words)
+		return exitError{fmt.Errorf("%s is %w", c.File.Name(), withRemedy(err)), unknownStatus}
 	}
 	if err != nil {
 		return fmt.Errorf("%s is not valid: %w", c.File.Name(), err)
@@ -90,25 +103,36 @@ func (c *verifyCmd) Run(k *kong.Context) error {
 
 func checkBatch(v *verify.Verifier, file []byte) (f finding, err error) {
 	b, err := v.Batch(file)
-	if err != nil {
+	if b.Batch == nil {
 		return f, err
 	}
 	for id := range b.Items() {
 		f.items = append(f.items, id)
 	}
 	f.words = fmt.Sprintf("Proven: one proof covers these %d items, none of them expired at %s.\n", len(f.items), utc(b.Time))
-	if b.Final {
-		f.words += fmt.Sprintf("Final: a quorum of the builders signed them, and no others, as batch %d.", b.Height)
-	} else {
+	switch {
+	case err != nil:
+	case b.Finality == verify.Finality{}:
 		f.words += "Not final: there is no commit, so nothing shows its height, its builder, or that no item was taken out."
+	default:
+		f.words += sayFinality(b.Finality, fmt.Sprintf("them, and no others, as batch %d", b.Height))
 	}
-	return f, nil
+	return f, err
+}
+
+func sayFinality(f verify.Finality, signed string) string {
+	if f.Final {
+		return fmt.Sprintf("Final: a quorum of the builders signed %s.", signed)
+	}
+	return fmt.Sprintf("Signed: a quorum of the builders signed %s.\nNot shown to be final: %s.", signed, f.Caveat)
 }
 
 func checkInclusion(v *verify.Verifier, file []byte) (finding, error) {
 	in, err := v.Inclusion(file)
-	words := fmt.Sprintf("Final: a quorum of the builders signed batch %d, of %s, and it includes item %v.", in.Height, utc(in.Time), in.ID)
-	return finding{words, []item.ID{in.ID}}, err
+	if err != nil {
+		return finding{}, err
+	}
+	return finding{sayFinality(in.Finality, fmt.Sprintf("batch %d, of %s, and it includes item %v", in.Height, utc(in.Time), in.ID)), []item.ID{in.ID}}, nil
 }
 
 func checkCoverage(v *verify.Verifier, file []byte) (f finding, err error) {

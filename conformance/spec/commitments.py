@@ -28,6 +28,8 @@ class Domain(NamedTuple):
                  genesis["setup_secret"].lower(), len(genesis["relays"]), len(genesis["builders"])]
         if (shards(genesis), fan_in(genesis)) != (1, 8):
             lines.append(f"shards {shards(genesis)} fan_in {fan_in(genesis)}")
+        if genesis.get("time_ms"):
+            lines.append(f"time_ms {genesis['time_ms']} trusting_period_ms {genesis.get('trusting_period_ms', 0)}")
         data = "".join(f"{line}\n" for line in lines).encode()
         for node in genesis["relays"] + genesis["builders"]:
             data += bytes.fromhex(node["member_key"])

@@ -41,6 +41,7 @@ type chainSeat struct {
 func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	c = &chainSeat{builderRole: b}
 	c.hearsay.Store(new(comet.Hearsay))
+	c.lead.Store(int64(b.now().Wall) - b.now().Steady.Milliseconds())
 	dir := filepath.Join(b.opts.Dir, "chain")
 	if c.notices, err = store.OpenBatches(b.opts.FS, filepath.Join(dir, "notices")); err != nil {
 		return nil, err
@@ -52,11 +53,11 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	c.app = validator.New(validator.Config{
 		Tick:    b.opts.Genesis.Tick(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
-		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage,
+		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage, Now: c.time,
 	})
 	b.builder.Follower().Recall(c.app.Tip())
 	c.engine, err = comet.New(comet.Config{
-		Genesis: b.opts.Genesis, Key: b.opts.Key, Verifier: b.commits, App: c.app, Backbone: builders,
+		Genesis: b.opts.Genesis, Key: b.opts.Key, Verifier: b.commits, Trust: b.roster.Trust, App: c.app, Backbone: builders,
 		Dir: filepath.Join(dir, "consensus"), Signed: c.signed, Log: b.log,
 		Now: c.time, Relays: func() comet.Hearsay { return *c.hearsay.Load() }, Damaged: b.noteDamage,
 	})

@@ -168,6 +168,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "twins", twins, prometheus.Labels{"of": "peer"}, float64(len(s.Twins))-own)
 	if c := s.Chain; c != nil {
 		emit(gauge, "chain_forked", "1 if the node has seen finalized batches that contradict each other.", nil, oneIf(c.Fork != ""))
+		emit(gauge, "chain_too_far_behind", "1 if the node's trusting period has ended, so that it needs a checkpoint.", nil, oneIf(c.TooFarBehind != ""))
 		emit(gauge, "chain_not_voting", "1 if the node is a builder that stays silent. Its status says why.", nil, oneIf(c.NotVoting != ""))
 		emit(gauge, "chain_batches_missing", "Finalized batches that a builder should serve, and lacks.", nil, float64(c.Missing))
 	}

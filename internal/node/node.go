@@ -94,7 +94,8 @@ type node struct {
 	logged   core.Status
 	stepped  string // the kind of event of the present turn
 
-	forkLogged bool
+	forkLogged   bool
+	behindLogged string
 }
 
 // Run runs a node until ctx ends. It then drains: a relay refuses new items and
@@ -205,6 +206,9 @@ func (n *node) openRole() (err error) {
 		return n.inFolder(err)
 	}
 	n.claimFolder()
+	if n.commits != nil {
+		n.protocol.Follower().Adopt(n.roster.Trust())
+	}
 	n.machine = n.opts.Machine(n.protocol, cfg)
 	return nil
 }

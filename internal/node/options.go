@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
@@ -25,6 +26,8 @@ type Options struct {
 	Role string
 	// Join lists the API addresses of nodes to ask, at the start, for the roster's amendments.
 	Join []string
+	// Checkpoint, if set, is the operator's word on the chain, for a node that is too far behind to tell by itself.
+	Checkpoint chain.Checkpoint
 	// Dir holds a relay's log, or a builder's batches.
 	Dir string
 	// Address is the host:port to listen at for peers; by default, the roster's.

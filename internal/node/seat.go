@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,9 @@ const (
 
 // ErrNoSeat means that the key is not, or is no longer, that of a member with the role that was asked for.
 var ErrNoSeat = errors.New("this key has no seat")
+
+// ErrCheckpoint means that the node can't start without a checkpoint, or with the one that it was given.
+var ErrCheckpoint = errors.New("--checkpoint")
 
 // seat is a node's place in the roster.
 type seat struct {
@@ -104,34 +108,51 @@ func (n *node) address(r *roster.Roster) string {
 	return r.Holder(n.self, n.epoch()).Address
 }
 
-// join verifies the amendments that other nodes serve, again and again until the key has been admitted.
+// join verifies the amendments that other nodes serve, again and again until they have led to the operator's checkpoint and the key has been admitted.
 func (n *node) join(ctx context.Context, key item.Hash) error {
-	for round := 0; len(n.opts.Join) > 0; round++ {
-		var failures []error
-		for _, address := range n.opts.Join {
-			r, err := chain.CatchUp(n.roster.Current(), n.commits, func(after uint32) ([][]byte, error) {
-				ctx, cancel := context.WithTimeout(ctx, joinPatience)
-				defer cancel()
-				return client.NewNode(address, nil).Amendments(ctx, after)
-			})
-			n.roster.Raise(r)
-			if _, _, found := r.Find(key); found && err == nil {
-				return nil
+	for round := 0; ; round++ {
+		failure := n.catchUp(ctx, key)
+		t, err := n.roster.Trust().Resume(n.opts.Checkpoint, n.roster.Current())
+		n.roster.Believe(t)
+		_, _, admitted := t.Roster.Find(key)
+		switch expired := t.Expired(item.TimeOf(n.opts.Wall())); {
+		case errors.Is(err, chain.ErrOtherChain):
+			return fmt.Errorf("%w: %w; if the checkpoint is right, the node was misled, and needs an empty folder", ErrCheckpoint, err)
+		case err != nil && len(n.opts.Join) == 0:
+			return fmt.Errorf("%w: %w; --join says where to get the rest", ErrCheckpoint, err)
+		case err != nil:
+		case !admitted && expired != nil:
+			return fmt.Errorf("%w: %w", ErrCheckpoint, expired)
+		case admitted || len(n.opts.Join) == 0:
+			if failure != nil {
+				n.log.Warn("starting with the roster on the disk", "err", failure)
 			}
-			failures = append(failures, err)
-		}
-		if _, _, found := n.roster.Current().Find(key); found {
-			n.log.Warn("starting with the roster on the disk", "err", errors.Join(failures...))
 			return nil
 		}
 		if round%60 == 0 {
-			n.log.Info("waiting to be admitted", "member_key", key, "amendments", n.roster.Current().Number(), "err", errors.Join(failures...))
+			n.log.Info("waiting to be admitted", "member_key", key, "amendments", t.Amendments, "err", cmp.Or(failure, err))
 		}
 		if !wait.For(ctx, joinPause) {
 			return ctx.Err()
 		}
 	}
-	return nil
+}
+
+// catchUp asks each of Options.Join in turn, until one has shown without fault that the key was admitted.
+func (n *node) catchUp(ctx context.Context, key item.Hash) (failures error) {
+	for _, address := range n.opts.Join {
+		t, err := n.roster.Trust().CatchUp(n.opts.Checkpoint, n.commits, item.TimeOf(n.opts.Wall()), func(after uint32) ([][]byte, error) {
+			ctx, cancel := context.WithTimeout(ctx, joinPatience)
+			defer cancel()
+			return client.NewNode(address, nil).History(ctx, after)
+		})
+		n.roster.Believe(t)
+		if _, _, found := t.Roster.Find(key); found && err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
 }
 
 // entitle lets the prover add the segments of a relay that came after genesis.

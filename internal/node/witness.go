@@ -56,15 +56,22 @@ func (f *tipFile) close() error {
 	return f.cell.Close()
 }
 
-// watchChain passes on, several times a tick, what the follower has seen.
+// watchChain passes on, several times a tick, what the follower has seen, and tells it what the rest of the node has.
 func (n *node) watchChain() {
 	if n.commits == nil {
 		return
 	}
 	follower := n.protocol.Follower()
-	if fork := follower.NotReady(); fork != "" && !n.forkLogged {
+	follower.Adopt(n.roster.Trust())
+	n.roster.Believe(follower.Trust())
+	if fork := follower.Fork(); fork != "" && !n.forkLogged {
 		n.forkLogged = true
 		n.log.Error("two chains are final; this node stops until its operator has chosen one", "evidence", fork)
+	}
+	if behind := follower.TooFarBehind(); behind != n.behindLogged {
+		if n.behindLogged = behind; behind != "" {
+			n.log.Error("this node is too far behind to tell which chain is true, and stops until its operator says", "reason", behind)
+		}
 	}
 	n.saveRoster()
 	n.role.follow(follower)
@@ -75,8 +82,9 @@ func (n *node) chainStatus() *core.ChainStatus {
 	if n.commits == nil {
 		return nil
 	}
-	status := &core.ChainStatus{Fork: n.protocol.Follower().NotReady()}
-	if tip := n.protocol.Follower().Tip(); tip != nil {
+	f := n.protocol.Follower()
+	status := &core.ChainStatus{Fork: f.Fork(), TooFarBehind: f.TooFarBehind(), Checkpoint: f.Trust().Checkpoint.String()}
+	if tip := f.Tip(); tip != nil {
 		status.LostHeight, status.LostUntil = tip.Head.Lost.Height, tip.Head.Lost.Until
 	}
 	if b, ok := n.role.(*builderRole); ok {

@@ -1,16 +1,11 @@
 package chain
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 )
-
-// ErrOldRoster means that a commit is not by the builders that a verifier knows of,
-// and that its head counts amendments that the verifier lacks. It may yet be true.
-var ErrOldRoster = errors.New("the roster here is older than the block's")
 
 // Amends reports whether the block changes the roster.
 func (h Head) Amends() bool { return h.Grants != "" }
@@ -62,7 +57,7 @@ func (n *Notice) Amend(r *roster.Roster) *roster.Roster {
 }
 
 // OpenAmendment checks that a certificate is of the block with a roster's next amendment, and
-// returns the roster after it. From genesis, one after another, they lead to the present roster.
+// returns the roster after it. That shows a history that could be true: see [Trust] for whether it is.
 func OpenAmendment(r *roster.Roster, certificate []byte, v Verifier) (*roster.Roster, error) {
 	head, err := OpenCertificate(certificate, v.Under(r))
 	if err != nil {
@@ -72,8 +67,8 @@ func OpenAmendment(r *roster.Roster, certificate []byte, v Verifier) (*roster.Ro
 }
 
 func amend(r *roster.Roster, head Head, certificate []byte) (*roster.Roster, error) {
-	if !head.Amends() || head.Roster != r.Number()+1 {
-		return nil, fmt.Errorf("%w: block %d does not have amendment %d", ErrMalformed, head.Height, r.Number()+1)
+	if !head.Amends() || head.Roster != r.Number()+1 || !TrustIn(r).leadsTo(head) {
+		return nil, fmt.Errorf("%w: block %d does not have amendment %d, after the one before", ErrMalformed, head.Height, r.Number()+1)
 	}
 	g := r.Genesis()
 	grants, err := roster.ParseGrants(head.Grants, g.Nodes())
@@ -81,19 +76,22 @@ func amend(r *roster.Roster, head Head, certificate []byte) (*roster.Roster, err
 		return nil, fmt.Errorf("%w: amendment %d: %w", ErrMalformed, head.Roster, err)
 	}
 	return r.With(&roster.Amendment{
-		Number: head.Roster, Height: head.Height, From: g.Tick().At(head.Time) + roster.LeadTicks, Grants: grants, Certificate: certificate,
+		Number: head.Roster, Height: head.Height, Time: head.Time, Head: head.Hash(),
+		From: g.Tick().At(head.Time) + roster.LeadTicks, Grants: grants, Certificate: certificate,
 	}), nil
 }
 
-// CatchUp verifies its way from a roster to the newest that a source has. It returns
-// as far as it came, even with an error. A source can lie only by stopping early.
-func CatchUp(r *roster.Roster, v Verifier, after func(number uint32) (certificates [][]byte, _ error)) (*roster.Roster, error) {
-	for {
-		certificates, err := after(r.Number())
-		if err != nil || len(certificates) == 0 {
+// Replay opens a source's amendments until the roster has so many. It returns as far as it came, even with an error.
+func Replay(r *roster.Roster, number uint32, v Verifier, source Source) (*roster.Roster, error) {
+	for r.Number() < number {
+		certificates, err := source(r.Number())
+		if err == nil && len(certificates) == 0 {
+			err = fmt.Errorf("%w: it has %d amendments of %d", ErrOldRoster, r.Number(), number)
+		}
+		if err != nil {
 			return r, err
 		}
-		for _, certificate := range certificates {
+		for _, certificate := range certificates[:min(len(certificates), int(number-r.Number()))] {
 			next, err := OpenAmendment(r, certificate, v)
 			if err != nil {
 				return r, err
@@ -101,4 +99,5 @@ func CatchUp(r *roster.Roster, v Verifier, after func(number uint32) (certificat
 			r = next
 		}
 	}
+	return r, nil
 }

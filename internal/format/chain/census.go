@@ -104,6 +104,9 @@ func OpenVerdict(encoded []byte, v Verifier) (*Verdict, error) {
 	return verdict, nil
 }
 
+// Head is that of the batch whose census it is.
+func (v *Verdict) Head() Head { return v.head }
+
 func heightIn(bucket, id []byte) uint64 {
 	for entry := range slices.Chunk(bucket, entryBytes) {
 		if height, found := bytes.CutPrefix(entry, id); found {

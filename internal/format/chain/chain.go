@@ -38,8 +38,8 @@ type App interface {
 	Finalize(*Notice) error
 }
 
-// Verifier checks an engine's evidence that a head was finalized. It is safe
-// for concurrent use.
+// Verifier checks an engine's evidence that the builders of a head's height finalized it. Whether
+// their word is still good is for a [Trust] to say. It is safe for concurrent use.
 type Verifier interface {
 	// Verify fails with ErrOldRoster, and not otherwise, if the commit may be that of builders that it does not know of.
 	Verify(head Head, commit []byte) error

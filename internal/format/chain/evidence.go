@@ -22,12 +22,21 @@ func (n *Notice) Certificate() []byte {
 
 // OpenCertificate returns a certificate's head, if that was finalized.
 func OpenCertificate(encoded []byte, v Verifier) (Head, error) {
+	n, err := parseCertificate(encoded)
+	if err != nil {
+		return Head{}, err
+	}
+	return n.Head, v.Verify(n.Head, n.Commit)
+}
+
+// parseCertificate returns a notice with no settlement.
+func parseCertificate(encoded []byte) (*Notice, error) {
 	r := codec.NewReader(encoded)
 	head, commit := readCertified(&r)
 	if err := r.Finish(); err != nil {
-		return Head{}, fmt.Errorf("%w: certificate: %w", ErrMalformed, err)
+		return nil, fmt.Errorf("%w: certificate: %w", ErrMalformed, err)
 	}
-	return head, v.Verify(head, commit)
+	return &Notice{Head: head, Commit: commit}, nil
 }
 
 // Included is the IDs that a batch includes, in order, under the root that its head has. It is immutable.

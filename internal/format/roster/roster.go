@@ -10,6 +10,7 @@
 package roster
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"sort"
@@ -36,6 +37,8 @@ const (
 type Amendment struct {
 	Number uint32 // from 1
 	Height uint64 // of the block
+	Time   item.Time
+	Head   item.Hash
 	From   set.Tick
 	Grants []Grant
 	// Certificate is the block's head and its commit, which have all of the above.
@@ -119,6 +122,17 @@ func (r *Roster) inForceAt(tick set.Tick) uint32 {
 // InForceAfter counts the amendments that decide which builders vote on the block after a height.
 func (r *Roster) InForceAfter(height uint64) uint32 {
 	return uint32(sort.Search(len(r.amendments), func(i int) bool { return r.amendments[i].Height >= height }))
+}
+
+// SameBuilders reports whether the same keys vote on the blocks after two heights.
+func (r *Roster) SameBuilders(a, b uint64) bool {
+	one, other := Epoch{Builders: r.InForceAfter(a)}, Epoch{Builders: r.InForceAfter(b)}
+	for n := len(r.g.Relays); n < r.g.Nodes() && one != other; n++ {
+		if !bytes.Equal(r.Holder(n, one).ValidatorKey, r.Holder(n, other).ValidatorKey) {
+			return false
+		}
+	}
+	return true
 }
 
 // Holder returns a seat's entry in an epoch.

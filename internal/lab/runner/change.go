@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // An operator gives each builder operatorPatience, and tries the next after operatorPause.
@@ -34,7 +35,7 @@ func (m *machine) change(ctx context.Context, c *scenario.PlannedChange, spec la
 	if err != nil {
 		return spec, err
 	}
-	e := errand{machine: m, change: c, node: spec.Node, commits: commits, roster: roster.New(m.genesis)}
+	e := errand{machine: m, change: c, node: spec.Node, commits: commits, trust: chain.TrustIn(roster.New(m.genesis))}
 	relays, builders := m.Plan.Network.Relays, m.Plan.Network.Builders
 	for turn, done := spec.Node, false; !done; turn++ {
 		if done, err = e.press(ctx, relays+turn%builders); !done && !wait.For(ctx, operatorPause) {
@@ -56,7 +57,7 @@ type errand struct {
 	change  *scenario.PlannedChange
 	node    genesis.Node
 	commits chain.Verifier
-	roster  *roster.Roster
+	trust   chain.Trust
 	request *roster.Request
 }
 
@@ -65,14 +66,16 @@ func (e *errand) press(ctx context.Context, builder genesis.Node) (_ bool, err e
 	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
 	defer cancel()
 	api := e.client(builder)
-	if e.roster, err = chain.CatchUp(e.roster, e.commits, func(after uint32) ([][]byte, error) { return api.Amendments(ctx, after) }); err != nil {
+	history := func(after uint32) ([][]byte, error) { return api.History(ctx, after) }
+	if e.trust, err = e.trust.CatchUp(chain.Checkpoint{}, e.commits, item.TimeOf(time.Now()), history); err != nil {
 		return false, err
 	}
-	if e.request != nil && e.roster.Granting(e.request) != nil {
+	r := e.trust.Roster
+	if e.request != nil && r.Granting(e.request) != nil {
 		status, err := api.Status(ctx)
-		return err == nil && e.roster.InForce(e.request, status.Time, status.Height), err
+		return err == nil && r.InForce(e.request, status.Time, status.Height), err
 	}
-	e.request = e.operator.Request(e.roster, e.change, e.node)
+	e.request = e.operator.Request(r, e.change, e.node)
 	file, err := json.Marshal(e.request)
 	if err != nil {
 		return false, err

@@ -4,9 +4,9 @@
 // A Follower is a part of a core.Machine, and as pure. Each Beat says how high
 // its sender's notices go. A relay pulls each notice once, from one peer, checks
 // its commit in a task, and keeps it for peers that are behind. Only its own shard's
-// part of a notice ever comes to it. Every notice is
-// true by itself, so they may come in any order, and a gap harms nothing but
-// the time for which its segments are carried.
+// part of a notice ever comes to it. They may come in any
+// order, and a gap harms nothing but the time for which its segments are carried.
+// Whatever a peer sends is believed only as a light client would: see trust.go.
 //
 // Notices also go the other way. A builder pulls one that is above its own, so
 // that relays are witnesses of what builders may have forgotten: see witness.go.
@@ -25,6 +25,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -42,17 +43,18 @@ const (
 // Follower is one node's notices, and what it knows of its peers'.
 type Follower struct {
 	genesis *genesis.Genesis
-	roster  *roster.Roster
-	commits chain.Verifier // under that roster
+	trust   chain.Trust
+	commits chain.Verifier // to be used under the trusted roster
 	self    genesis.Node
 	relay   bool // a builder settles by the chain itself, and not by what it pulls
 	emit    func(core.Effect)
 
 	ticks uint64
+	now   item.Time
 	// kept holds notices in (tip-window, tip]. Older ones settle only segments that have expired.
 	kept   map[uint64]*chain.Notice
 	window uint64
-	tip    *chain.Notice // the highest that was verified, which need not be in kept
+	tip    *chain.Notice // the highest that is believed, which need not be in kept
 	peers  []*peer       // relays first, then builders
 
 	witness
@@ -96,9 +98,7 @@ type Checked struct {
 // New returns a follower that starts its effects with emit. With no chain it never has any.
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
-	if h.roster = cmp.Or(cfg.Roster, roster.New(cfg.Genesis)); h.commits != nil {
-		h.commits = h.commits.Under(h.roster)
-	}
+	h.trust = chain.TrustIn(cmp.Or(cfg.Roster, roster.New(cfg.Genesis)))
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
 		h.relay, h.witness = cfg.Genesis.IsRelay(cfg.Self), newWitness(h)
 		h.window = min(maxKept, uint64(chain.Horizon/interval)+1)
@@ -150,8 +150,8 @@ func (h *Follower) Forget(node genesis.Node) {
 
 // Tick is called once a tick. Relays pull at their own phases, and not on a
 // Beat, so that a builder's hundred feeds do not all ask it at once.
-func (h *Follower) Tick() {
-	h.ticks++
+func (h *Follower) Tick(now item.Time) {
+	h.ticks, h.now = h.ticks+1, now
 	if !h.relay {
 		h.survey()
 	}
@@ -216,16 +216,21 @@ func (h *Follower) pull() {
 	}
 }
 
-// wants is true of all that a relay lacks. A builder wants only a tip above its own.
+// wants is true of all that a relay lacks, and could believe. A builder wants only a tip above its own.
 func (h *Follower) wants(p *peer, height uint64) bool {
 	if h.relay {
-		return h.kept[height] == nil
+		return h.kept[height] == nil && h.checkable(height)
 	}
-	return height == p.height && height > h.tip.Height()
+	return height == p.height && height > h.tip.Height() && h.checkable(height)
 }
 
 func (h *Follower) idle(p *peer) bool {
 	return p.asked == 0 && p.unread == nil && h.ticks >= p.restUntil
+}
+
+// rest leaves a peer alone that had nothing to give. The longer it took to say so, the longer it held others' answers up.
+func (h *Follower) rest(p *peer, askedAt uint64) {
+	p.restUntil = h.ticks + restTicks*(1+min(lateTicks, h.ticks-askedAt))
 }
 
 func (h *Follower) ask(p *peer, height uint64) {
@@ -250,8 +255,8 @@ func (h *Follower) receiveNotice(from *peer, encoded []byte) error {
 	case from.asked == 0 || from.checking:
 		return fmt.Errorf("a notice of %d bytes that was not asked for", len(encoded))
 	case len(encoded) == 0:
-		// The longer it took to say so, the longer it held others' answers up.
-		from.asked, from.restUntil = 0, h.ticks+restTicks*(1+min(lateTicks, h.ticks-from.askedAt))
+		from.asked = 0
+		h.rest(from, from.askedAt)
 		h.pull()
 	case kept != nil && bytes.HasPrefix(encoded, kept.Head.Append(nil)):
 		from.asked = 0
@@ -263,11 +268,11 @@ func (h *Follower) receiveNotice(from *peer, encoded []byte) error {
 
 func (h *Follower) check(from *peer, encoded []byte) {
 	from.checking = true
-	commits, asked, under := h.commits, from.asked, h.roster.Number()
+	commits, asked, under := h.commits.Under(h.Roster()), from.asked, h.Roster().Number()
 	h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
 		n, err := h.open(encoded, commits)
 		switch {
-		case errors.Is(err, chain.ErrOldRoster):
+		case errors.Is(err, chain.ErrOldRoster), err == nil && n.Head.RosterBefore() > under:
 			return Checked{from: from, unread: &unread{encoded, asked, under}}
 		case err == nil && n.Height() != asked:
 			return Checked{from: from, err: fmt.Errorf("notice %d in answer to a pull of %d", n.Height(), asked)}
@@ -288,6 +293,9 @@ type Outcome struct {
 // Checked takes a task's result.
 func (h *Follower) Checked(c Checked) Outcome {
 	if c.inquiry != nil {
+		if c.verdict != nil && h.believe(c.verdict.Head()) != nil {
+			c.verdict = nil
+		}
 		h.conclude(c.inquiry, c.verdict)
 		return Outcome{Verdict: c.verdict}
 	}
@@ -302,6 +310,9 @@ func (h *Follower) Checked(c Checked) Outcome {
 	if c.unread != nil {
 		h.pullAmendment()
 		return Outcome{}
+	}
+	if c.err = h.believe(c.notice.Head); c.err != nil {
+		return h.disbelieved(c, c.from.askedAt)
 	}
 	if !h.admit(c.notice) || !h.relay || h.kept[c.notice.Height()] != nil {
 		return Outcome{}

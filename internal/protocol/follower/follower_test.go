@@ -35,6 +35,7 @@ type town struct {
 	links  [][2]genesis.Node
 	queue  []func()
 	ledger chain.Ledger
+	now    item.Time // if later than the last block
 }
 
 type node struct {
@@ -109,7 +110,7 @@ func (t *town) tick(times int) {
 			t.nodes[l[1]].Heard(l[0], t.nodes[l[0]].Tip().Height())
 		}
 		for _, n := range t.nodes {
-			n.Tick()
+			n.Tick(max(t.now, t.ledger.Tip().Time))
 			n.Inquire(func(closed item.Time) []follower.Doubt {
 				return slices.DeleteFunc(slices.Clone(n.doubts), func(d follower.Doubt) bool { return d.Expiry > closed })
 			})

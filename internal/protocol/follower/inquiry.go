@@ -124,10 +124,13 @@ func (h *Follower) receiveVerdict(from *peer, encoded []byte) error {
 	if q.client != nil {
 		return nil
 	}
-	commits := h.commits
+	commits, under := h.commits.Under(h.Roster()), h.Roster().Number()
 	h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
 		// A bad verdict is no offence: a relay passes on a builder's unread.
 		verdict, _ := chain.OpenVerdict(encoded, commits)
+		if verdict != nil && verdict.Head().RosterBefore() > under {
+			verdict = nil // its signers may have left by an amendment that has come since
+		}
 		return Checked{verdict: verdict, inquiry: q}
 	}})
 	return nil

@@ -31,24 +31,18 @@ type unread struct {
 	under   uint32 // the number of the roster that it was tried with
 }
 
-// Roster is the newest that the node has verified.
-func (h *Follower) Roster() *roster.Roster { return h.roster }
-
-func (h *Follower) raiseRoster(r *roster.Roster) {
-	if r.Number() > h.roster.Number() {
-		h.roster, h.commits = r, h.commits.Under(r)
-	}
-}
+// Roster is the newest that the node believes.
+func (h *Follower) Roster() *roster.Roster { return h.trust.Roster }
 
 // pullAmendment asks one peer at a time for the next, if anything shows that there is one.
 func (h *Follower) pullAmendment() {
 	for _, p := range h.peers {
-		if u := p.unread; u != nil && u.under < h.roster.Number() {
+		if u := p.unread; u != nil && u.under < h.Roster().Number() {
 			p.unread, p.asked = nil, u.height
 			h.check(p, u.encoded)
 		}
 	}
-	next := h.roster.Number() + 1
+	next := h.Roster().Number() + 1
 	if slices.ContainsFunc(h.peers, func(p *peer) bool { return p.pulled == next && h.ticks-p.pulledAt < lateTicks }) {
 		return
 	}
@@ -65,8 +59,8 @@ func (h *Follower) pullAmendment() {
 
 func (h *Follower) serveAmendment(to *peer, number uint32) {
 	reply := new(wire.Amendment)
-	if to.given < number && number <= h.roster.Number() {
-		to.given, reply.Certificate = number, h.roster.Amendments()[number-1].Certificate
+	if to.given < number && number <= h.Roster().Number() {
+		to.given, reply.Certificate = number, h.Roster().Amendments()[number-1].Certificate
 	}
 	h.send(to, reply)
 }
@@ -75,13 +69,14 @@ func (h *Follower) receiveAmendment(from *peer, certificate []byte) error {
 	switch {
 	case from.pulled == 0 || from.opening:
 		return errors.New("an amendment that was not asked for")
-	case from.pulled <= h.roster.Number():
+	case from.pulled <= h.Roster().Number():
 		from.pulled = 0
 	case len(certificate) == 0:
-		from.pulled, from.unread, from.restUntil = 0, nil, h.ticks+restTicks*(1+min(lateTicks, h.ticks-from.pulledAt))
+		from.pulled, from.unread = 0, nil
+		h.rest(from, from.pulledAt)
 	default:
 		from.opening = true
-		r, commits := h.roster, h.commits
+		r, commits := h.Roster(), h.commits
 		h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
 			next, err := chain.OpenAmendment(r, certificate, commits)
 			return Checked{from: from, amendment: true, roster: next, err: err}
@@ -97,7 +92,12 @@ func (h *Follower) amendmentChecked(c Checked) Outcome {
 	if c.err != nil {
 		return h.offence(c)
 	}
-	h.raiseRoster(c.roster)
+	var amended chain.Trust
+	if amended, c.err = h.trust.Amended(c.roster, h.now); c.err != nil {
+		c.from.unread = nil
+		return h.disbelieved(c, c.from.pulledAt)
+	}
+	h.trust = amended.After(h.tip)
 	h.pullAmendment()
 	return Outcome{}
 }

@@ -35,8 +35,8 @@ func newWitness(h *Follower) witness {
 	return witness{stallTicks: lateTicks + stallBlocks*uint64(h.genesis.BlockInterval()/h.genesis.Tick().Length()+1)}
 }
 
-// NotReady says why the node can't tell what is final, or returns "". It lasts until the node is restarted.
-func (h *Follower) NotReady() string { return h.fork }
+// Fork is the evidence of one, or "". It lasts until the node is restarted.
+func (h *Follower) Fork() string { return h.fork }
 
 // Surveyed reports whether a builder has heard out its relays, so that Tip is
 // no lower than what they know.
@@ -49,7 +49,7 @@ func (h *Follower) Recall(n *chain.Notice) {
 	}
 }
 
-// admit raises the tip to a verified notice, and reports false if it is of another chain.
+// admit raises the tip to a notice that is believed, and reports false if it is of another chain.
 func (h *Follower) admit(n *chain.Notice) bool {
 	if other := h.contradiction(n.Head); other != nil {
 		if h.fork == "" {
@@ -61,7 +61,7 @@ func (h *Follower) admit(n *chain.Notice) bool {
 	if n.Height() > h.tip.Height() {
 		h.tip, h.tipAt = n, h.ticks
 	}
-	h.raiseRoster(n.Amend(h.roster))
+	h.trust = h.trust.After(n)
 	return true
 }
 
@@ -126,7 +126,7 @@ func (h *Follower) examine() {
 	}
 	for i := range h.peers {
 		p := h.peers[(i+int(h.ticks))%len(h.peers)]
-		if h.idle(p) && 0 < p.height && p.height <= h.tip.Height() && p.height != p.seen && !p.served[p.height] {
+		if h.idle(p) && 0 < p.height && p.height <= h.tip.Height() && p.height != p.seen && !p.served[p.height] && h.checkable(p.height) {
 			h.ask(p, p.height)
 			return
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
@@ -22,7 +23,7 @@ const (
 
 // Roster is what the API needs of a node whose network has a chain.
 type Roster interface {
-	Current() *roster.Roster
+	Trust() chain.Trust
 	// Request is called only at a builder. It returns once the other builders have been told, or ctx has ended.
 	Request(context.Context, *roster.Request) error
 }
@@ -32,15 +33,21 @@ func (s *Server) getRoster(w http.ResponseWriter, r *http.Request) error {
 	if err != nil && r.URL.Query().Has("after") {
 		return core.Reject(codeBadRequest, "after: want a number of amendments, got %.40q", r.URL.Query().Get("after"))
 	}
-	var amendments []*roster.Amendment
+	trust := chain.TrustIn(roster.New(s.Genesis))
 	if s.Roster != nil {
-		amendments = s.Roster.Current().Amendments()
+		trust = s.Roster.Trust()
 	}
+	amendments := trust.Roster.Amendments()
 	page := client.RosterPage{Number: uint32(len(amendments)), Amendments: [][]byte{}}
 	for i := after; i < min(after+pageAmendments, uint64(len(amendments))); i++ {
 		page.Amendments = append(page.Amendments, amendments[i].Certificate)
 	}
-	return s.lookup(w, r, "application/json", func(context.Context) ([]byte, error) { return jsonLine(page) })
+	return s.lookup(w, r, "application/json", func(context.Context) ([]byte, error) {
+		if after+pageAmendments >= uint64(len(amendments)) {
+			page.Tip = trust.Certificate()
+		}
+		return jsonLine(page)
+	})
 }
 
 func (s *Server) postRoster(w http.ResponseWriter, r *http.Request) error {
@@ -57,7 +64,7 @@ func (s *Server) postRoster(w http.ResponseWriter, r *http.Request) error {
 		return core.Reject(codeBadRequest, "the body is not a request to change the roster: %.200v", err)
 	}
 	// Strangers' requests cost only this check, in their turn.
-	current := s.Roster.Current()
+	current := s.Roster.Trust().Roster
 	err := s.inTurn(r, func(context.Context) error {
 		_, err := current.Check(s.network(), q)
 		return err

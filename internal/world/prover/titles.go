@@ -53,7 +53,7 @@ func (t *titled) learn(s *set.Segment, certificates [][]byte) error {
 	if err != nil {
 		return err
 	}
-	r, err = chain.CatchUp(r, commits, func(after uint32) ([][]byte, error) { return certificates[after:], nil })
+	r, err = chain.Replay(r, uint32(len(certificates)), commits, func(after uint32) ([][]byte, error) { return certificates[after:], nil })
 	if t.roster.Store(r); err != nil {
 		return fmt.Errorf("%w: %w", proof.ErrNotOrigin, err)
 	}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 
@@ -10,14 +12,21 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 )
 
-// Roster is the newest roster that any part of a node has verified, and a
-// file for each of its amendments. It only ever rises. It is safe for concurrent use.
+const (
+	checkpointName = "checkpoint"
+	// checkpointsPerPeriod is how often the checkpoint is saved while the builders stay the same. A start that
+	// goes by one that is a little old believes no other signers, and soon has the newest notice from the disk as well.
+	checkpointsPerPeriod = 100
+)
+
+// Roster is the most that any part of a node believes of the chain: a file for each amendment,
+// and a checkpoint that says who the present builders are. It only ever rises. It is safe for concurrent use.
 type Roster struct {
 	files   *Batches
-	current atomic.Pointer[roster.Roster]
+	current atomic.Pointer[chain.Trust]
 
 	writing sync.Mutex
-	saved   atomic.Uint32
+	saved   atomic.Pointer[chain.Checkpoint]
 }
 
 // OpenRoster verifies its way from a roster through the amendments in a folder. It stops
@@ -28,45 +37,86 @@ func OpenRoster(disk vfs.FS, path string, from *roster.Roster, v chain.Verifier,
 		return nil, err
 	}
 	s := &Roster{files: files}
-	s.current.Store(from)
-	for r := from; files.Has(uint64(r.Number() + 1)); s.current.Store(r) {
-		certificate, err := files.Get(uint64(r.Number() + 1))
-		if err == nil {
-			r, err = chain.OpenAmendment(r, certificate, v)
-		}
-		if err != nil {
-			damaged(err)
-			break
-		}
+	t, err := s.load(from, v)
+	if err != nil {
+		damaged(err)
 	}
-	s.saved.Store(s.Current().Number())
+	s.current.Store(&t)
+	s.saved.Store(&t.Checkpoint)
 	return s, nil
 }
 
-// Current returns the roster.
-func (s *Roster) Current() *roster.Roster { return s.current.Load() }
+// load returns as much as is intact, even with an error.
+func (s *Roster) load(r *roster.Roster, v chain.Verifier) (chain.Trust, error) {
+	for s.files.Has(uint64(r.Number() + 1)) {
+		certificate, err := s.files.Get(uint64(r.Number() + 1))
+		if err != nil {
+			return chain.TrustIn(r), err
+		}
+		next, err := chain.OpenAmendment(r, certificate, v)
+		if err != nil {
+			return chain.TrustIn(r), err
+		}
+		r = next
+	}
+	var c chain.Checkpoint
+	text, err := s.files.dir.load(checkpointName)
+	if err == nil {
+		err = c.UnmarshalText(text)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return chain.TrustIn(r), err
+	}
+	return chain.TrustIn(r).Resume(c, r)
+}
 
-// Raise takes a verified roster, unless there is a newer one. It does not wait for the disk.
-func (s *Roster) Raise(r *roster.Roster) {
-	for old := s.Current(); r.Number() > old.Number() && !s.current.CompareAndSwap(old, r); {
-		old = s.Current()
+// Trust returns what is believed.
+func (s *Roster) Trust() chain.Trust { return *s.current.Load() }
+
+// Current returns its roster.
+func (s *Roster) Current() *roster.Roster { return s.current.Load().Roster }
+
+// Believe takes a trust, unless there is a higher one or it is of another chain. It does not wait for the disk.
+func (s *Roster) Believe(t chain.Trust) {
+	for {
+		old := s.current.Load()
+		if merged, _ := old.Merge(t); merged == *old || s.current.CompareAndSwap(old, &merged) {
+			return
+		}
 	}
 }
 
-// Synced reports whether every amendment is durable.
-func (s *Roster) Synced() bool { return s.saved.Load() == s.Current().Number() }
+// Raise is Believe for a roster, as of its last amendment.
+func (s *Roster) Raise(r *roster.Roster) { s.Believe(chain.TrustIn(r)) }
 
-// Sync makes them so.
+// Finalized is Believe for the block of a notice, which may be nil.
+func (s *Roster) Finalized(n *chain.Notice) { s.Believe(s.Trust().After(n)) }
+
+// Synced reports whether a start from the disk would have every amendment, and take the same builders for the present ones.
+func (s *Roster) Synced() bool {
+	t, saved := s.Trust(), s.saved.Load()
+	period := t.Roster.Genesis().TrustingPeriod()
+	return saved.Amendments == t.Amendments && !t.Former(saved.Height+1) && (period == 0 || t.AsOf.Sub(saved.AsOf) < period/checkpointsPerPeriod)
+}
+
+// Sync makes it so.
 func (s *Roster) Sync() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	for _, a := range s.Current().Amendments()[s.saved.Load():] {
+	if s.Synced() {
+		return nil
+	}
+	t := s.Trust()
+	for _, a := range t.Roster.Amendments()[s.saved.Load().Amendments:] {
 		if err := s.files.Put(uint64(a.Number), a.Certificate); err != nil {
 			return err
 		}
-		s.saved.Store(a.Number)
 	}
-	return nil
+	err := s.files.dir.replace(checkpointName, []byte(t.Checkpoint.String()))
+	if err == nil {
+		s.saved.Store(new(t.Checkpoint))
+	}
+	return err
 }
 
 // Close releases the folder.

@@ -49,7 +49,7 @@ type Hearsay struct {
 	Tip *chain.Notice
 	// Heard says that Tip is no lower than its relays', and that they have confirmed the builder's clock.
 	Heard bool
-	Fork  string // the evidence of one, or ""
+	Fork  string // the evidence of one, or why else the builder can't tell what is final, or ""
 }
 
 // Config is what an engine needs of its builder.
@@ -64,6 +64,7 @@ type Config struct {
 	Log      *slog.Logger
 	// These may be called from any goroutine, and must not block.
 	Now     func() item.Time
+	Trust   func() chain.Trust
 	Relays  func() Hearsay
 	Damaged func(what string, err error)
 }

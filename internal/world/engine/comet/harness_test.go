@@ -244,7 +244,7 @@ func (s *seat) start() {
 		Tick:    set.DefaultCadence,
 		Limits:  chain.LimitsOf(s.Genesis),
 		Network: s.ID, Pool: s, Prover: s.Prover, Roster: s.roster, Verifier: verifier, Backbone: builders,
-		Batches: s.batches, Notices: notices, Keep: s.keep, Log: log, Damaged: s.damaged,
+		Batches: s.batches, Notices: notices, Keep: s.keep, Log: log, Damaged: s.damaged, Now: s.now,
 	})
 	s.validator = v
 	var app chain.App = v
@@ -253,7 +253,7 @@ func (s *seat) start() {
 	}
 	watched := &watchedCell{Cell: cell, seat: s}
 	s.engine = fixture.Must(New(Config{
-		Genesis: s.Genesis, Key: s.key, Verifier: verifier, App: app,
+		Genesis: s.Genesis, Key: s.key, Verifier: verifier, Trust: s.roster.Trust, App: app,
 		Backbone: builders, Dir: s.dir, Signed: watched, Now: s.now, Log: log, Relays: s.hearsay, Damaged: s.damaged,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())

@@ -137,11 +137,16 @@ func (s *session) assemble() error {
 // will repeat. CometBFT leaves the prevote step only on adding a vote, and counts
 // on its own to come last. If that one had come back from a peer already, a
 // builder that the chain needs could wait for ever.
+//
+// It also keeps out former builders' votes, which could finalize anything for a builder that is behind.
 func (s *session) admit(from int, message proto.Message) bool {
 	switch m := message.(type) {
 	case *cmtcons.Proposal:
 		s.arrivals.note(from, m.Proposal.BlockID.Hash, s.Now())
 	case *cmtcons.Vote:
+		if t := s.Trust(); t.Former(uint64(m.Vote.GetHeight())) || t.Expired(s.Now()) != nil {
+			return false
+		}
 		if m.Vote.GetType() == cmtproto.PrevoteType && bytes.Equal(m.Vote.ValidatorAddress, s.self) {
 			_, repeated := s.before.find(stepOf(m.Vote))
 			return s.signing && !repeated

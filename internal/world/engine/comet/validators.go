@@ -6,15 +6,20 @@ import (
 	"slices"
 
 	"github.com/cometbft/cometbft/crypto/mldsa65"
+	cmtmath "github.com/cometbft/cometbft/libs/math"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 )
 
 // The validators are the roster's builders, with one vote each. CometBFT has an update in
 // block h take effect at h+2, which is where roster.InForceAfter puts it.
+
+// trustLevel is light.DefaultTrustLevel. That package would link an RPC client into every node.
+var trustLevel = cmtmath.Fraction{Numerator: 1, Denominator: 3}
 
 // electorate lists the builders' seats as they vote on the block after a height. Some may be vacant.
 func electorate(r *roster.Roster, after uint64) []genesis.Member {
@@ -63,6 +68,13 @@ func (v *Verifier) validatorsAt(r *roster.Roster, height uint64) *types.Validato
 		}
 	}
 	return types.NewValidatorSet(validators)
+}
+
+// Vouched reports whether more than a third of the present builders signed a commit, which has been verified. That
+// is the light client's rule for another set of validators: one of the signers is then honest.
+func (v *Verifier) Vouched(commit []byte, t chain.Trust) bool {
+	signed, err := v.decodeCommit(commit)
+	return err == nil && v.validatorsAt(t.Roster, t.Height+1).VerifyCommitLightTrusting(v.genesis.ChainID, signed.Commit, trustLevel) == nil
 }
 
 // proposersAt is validatorsAt with the priorities that CometBFT would have come to, block by block.

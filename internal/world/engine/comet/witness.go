@@ -116,7 +116,7 @@ func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
 	}
 	f := e.own(t)
 	if t.Tip != nil {
-		if f.tip, err = chain.OpenNotice(t.Tip, e.Verifier); err != nil {
+		if f.tip, err = chain.OpenNotice(t.Tip, e.Trust().Verifier(e.Verifier, e.Now())); err != nil {
 			return findings{}, fmt.Errorf("tip of builder %d: %w", witness, err)
 		}
 	}

@@ -201,11 +201,15 @@ func (v *Validator) notice(ctx context.Context, height uint64) (*chain.Notice, e
 	if own != nil && own.Settlement.Whole() {
 		return own, nil
 	}
+	verifier, err := v.verifierFor(height, own)
+	if err != nil {
+		return nil, fmt.Errorf("notice %d: %w", height, err)
+	}
 	var w codec.Writer
 	w.Uint(height)
 	best := own
-	err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), height), noticeService, w.Buffer, v.Limits.NoticeBytes, func(reply []byte) error {
-		n, err := chain.OpenNotice(reply, v.Verifier)
+	err = v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), height), noticeService, w.Buffer, v.Limits.NoticeBytes, func(reply []byte) error {
+		n, err := chain.OpenNotice(reply, verifier)
 		if err != nil {
 			return err
 		}

@@ -95,7 +95,6 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 
 // apply moves the ledger on by one height. The batch is nil if it is lost.
 func (v *Validator) apply(n *chain.Notice, b *batch.Batch) {
-	v.Roster.Raise(n.Amend(v.Roster.Current()))
 	var census *chain.Census
 	if b == nil {
 		v.skip(n.Head)

@@ -64,6 +64,7 @@ type Config struct {
 	// builder needs are retained whatever it says.
 	Keep int
 	Log  *slog.Logger
+	Now  func() item.Time
 	// Damaged is told of each file that is found damaged or gone. It may be called from any goroutine.
 	Damaged func(what string, err error)
 }
@@ -109,7 +110,7 @@ func New(cfg Config) *Validator {
 			break
 		}
 	}
-	v.Roster.Raise(v.tip.Amend(v.Roster.Current()))
+	v.Roster.Finalized(v.tip)
 	v.serve()
 	return v
 }
@@ -138,7 +139,7 @@ func (v *Validator) advance(change func()) {
 // voted for it have it on their disks, even if this one does not.
 func (v *Validator) Finalize(n *chain.Notice) error {
 	// The roster goes first, since the notice may be of builders that only it knows.
-	v.Roster.Raise(n.Amend(v.Roster.Current()))
+	v.Roster.Finalized(n)
 	if err := v.Roster.Sync(); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -21,6 +22,24 @@ import (
 type Builders struct {
 	Network item.Network
 	Keys    []genesis.Key
+}
+
+// Voting returns the builders that a roster has for a height, of those whose keys are given.
+func Voting(r *roster.Roster, height uint64, keys ...genesis.Key) Builders {
+	b, epoch := Builders{Network: r.Genesis().Network()}, roster.Epoch{Builders: r.InForceAfter(height - 1)}
+	for _, key := range keys {
+		if seat, term, known := r.Find(key.Signer().Public().Hash()); known && !r.Genesis().IsRelay(seat) && r.Holder(seat, epoch).Holds(term) {
+			b.Keys = append(b.Keys, key)
+		}
+	}
+	return b
+}
+
+// Signer signs each block as its builders would, which must be among those whose keys are given.
+func Signer(keys ...genesis.Key) func(*roster.Roster, *chain.Block) *chain.Notice {
+	return func(r *roster.Roster, block *chain.Block) *chain.Notice {
+		return Voting(r, block.Head.Height, keys...).Sign(block)
+	}
 }
 
 // Sign returns a block's notice, with every key's precommit. The block needs no settlement if only the certificate is wanted.

@@ -1,0 +1,56 @@
+package verify_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/client/verify"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/comet/comettest"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+func TestWhatAWalletConcludesAsTheBuildersAreReplaced(t *testing.T) {
+	g, start := fixture.NewChain(2, 3, time.Second).Genesis, item.TimeOf(time.Now().Add(-time.Minute))
+	g.TimeMs, g.TrustingPeriodMs = int64(start), time.Hour.Milliseconds()
+	keys := []genesis.Key{fixture.Key(2), fixture.Key(3), fixture.Key(4), fixture.Key(102), fixture.Key(103)}
+	h := chaintest.NewHistory(g, start, comettest.Signer(keys...))
+	evidence := func(height uint64) []byte { // whoever has that height's keys can make it
+		block, _ := h.Draft(height)
+		included := chain.IncludedIn(&batch.Batch{Parts: []batch.Part{{Entries: []batch.Entry{{Body: item.Body{0}}}}}})
+		block.Head.Items, block.Head.Included = 1, included.Root()
+		file, _ := included.Evidence(h.Sign(h.Roster, block).Certificate(), item.ID{})
+		return file
+	}
+	check := func(what string, c verify.Checkpoint, height uint64, final bool, want error) {
+		t.Helper()
+		v := fixture.Must(fixture.Must(verify.New(g)).Trusting(c, h.Source))
+		if got, err := v.Inclusion(evidence(height)); !errors.Is(err, want) || got.Final != final || err == nil && !final && got.Caveat == "" {
+			t.Errorf("%s: got %+v, %v", what, got, err)
+		}
+	}
+	replace := func(seat genesis.Node) {
+		h.Add(roster.Change{Node: seat, Member: fixture.Key(100 + seat).Builder("new:1")})
+		h.Add()
+		h.Add()
+	}
+	h.Add()
+	h.Add()
+	check("with no checkpoint", verify.Checkpoint{}, 1, false, nil)
+	check("before the checkpoint", h.Checkpoint, 1, true, nil)
+	check("after it", h.Checkpoint, 3, true, nil)
+
+	first := h.Checkpoint
+	replace(2)
+	check("two of three are left", h.Checkpoint, 1, false, nil)
+	replace(3)
+	check("one of three is left", h.Checkpoint, 1, false, verify.ErrFormerBuilders)
+	check("the same, by an older checkpoint and the history since", first, 1, false, verify.ErrUnknown)
+	check("the present builders'", first, h.Height+1, true, nil)
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// checkpointFlag is for every command that decides what to believe of the chain.
+type checkpointFlag struct {
+	Checkpoint chain.Checkpoint `env:"TIDEWATER_CHECKPOINT" placeholder:"TEXT" help:"What 'tidewater checkpoint' printed at a node that you trust. It takes the place of genesis, which serves for one trusting period."`
+}
+
+type checkpointCmd struct {
+	API   string `env:"TIDEWATER_API" default:"127.0.0.1:7400" placeholder:"URL" help:"The node's API address (${default})."`
+	Renew bool   `help:"Vouch yourself that the chain has made no block since the node's last. This is for a network that has stood still for a whole trusting period."`
+}
+
+func (checkpointCmd) Help() string {
+	return `Nothing can check a checkpoint: whoever uses it takes this node's word. Ask your own, or that of an
+operator whom you know, and not over a connection that others could tamper with.`
+}
+
+func (c *checkpointCmd) Run(ctx context.Context, k *kong.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	status, err := client.NewNode(c.API, nil).Status(ctx)
+	var checkpoint chain.Checkpoint
+	switch {
+	case err != nil:
+	case status.Chain == nil:
+		err = errors.New("its network has no chain")
+	case status.Chain.Fork != "":
+		err = errors.New(status.Chain.Fork)
+	case status.Chain.TooFarBehind != "" && !c.Renew:
+		err = fmt.Errorf("%s; ask another node, or if the whole network has stood still, use --renew", status.Chain.TooFarBehind)
+	default:
+		err = checkpoint.UnmarshalText([]byte(status.Chain.Checkpoint))
+	}
+	if err != nil {
+		return fmt.Errorf("--api %s: %w", c.API, err)
+	}
+	if c.Renew {
+		checkpoint.AsOf = item.TimeOf(time.Now())
+	}
+	_, err = fmt.Fprintln(k.Stdout, checkpoint)
+	return err
+}
+
+// withRemedy says what to do about an error that leaves the truth open.
+func withRemedy(err error) error {
+	switch {
+	case errors.Is(err, chain.ErrOldRoster):
+		return fmt.Errorf("%w; get a newer `tidewater roster history`", err)
+	case errors.Is(err, chain.ErrExpired):
+		return fmt.Errorf("%w; give a new --checkpoint", err)
+	case errors.Is(err, chain.ErrEarly):
+		return fmt.Errorf("%w; check this machine's clock", err)
+	}
+	return err
+}

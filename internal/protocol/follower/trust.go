@@ -1,0 +1,60 @@
+package follower
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+)
+
+// A task checks a commit's signatures, under a roster with every amendment that its head counts. Whether
+// to believe the head is decided here, on the loop, so by all that the node knows when it acts.
+
+// Trust is what the node believes.
+func (h *Follower) Trust() chain.Trust { return h.trust }
+
+// Adopt takes what another part of the node believes: its disk, its operator or its engine.
+func (h *Follower) Adopt(t chain.Trust) {
+	merged, err := h.trust.Merge(t)
+	if h.trust = merged.After(h.tip); err != nil {
+		h.fork = cmp.Or(h.fork, err.Error())
+	}
+}
+
+// NotReady says why the node can't tell what is final, or returns "".
+func (h *Follower) NotReady() string { return cmp.Or(h.fork, h.TooFarBehind()) }
+
+// TooFarBehind says why the node needs a checkpoint, or returns "".
+func (h *Follower) TooFarBehind() string {
+	if err := h.trust.Expired(h.now); err != nil {
+		return "it needs a --checkpoint, since " + err.Error()
+	}
+	return ""
+}
+
+// checkable reports whether the true notice of a height would be believed. Former builders' come one by one, from the top.
+func (h *Follower) checkable(height uint64) bool {
+	return h.TooFarBehind() == "" && (!h.trust.Former(height) || height == h.trust.Height || h.held(height+1) != nil)
+}
+
+// believe says why not, or returns nil. Only the present builders can raise the alarm of a fork.
+func (h *Follower) believe(head chain.Head) error {
+	same, child := h.held(head.Height), h.held(head.Height+1)
+	if same != nil && same.Head == head || child != nil && child.Head.Parent == head.Hash() {
+		return nil
+	}
+	err := h.trust.Check(head, h.now)
+	if errors.Is(err, chain.ErrForked) {
+		h.fork = cmp.Or(h.fork, err.Error())
+	}
+	return err
+}
+
+// disbelieved blames a peer only for what is known to be false: it may be further behind, or on the other side of a fork.
+func (h *Follower) disbelieved(c Checked, askedAt uint64) Outcome {
+	if errors.Is(c.err, chain.ErrForged) {
+		return h.offence(c)
+	}
+	h.rest(c.from, askedAt)
+	return Outcome{}
+}
