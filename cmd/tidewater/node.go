@@ -110,7 +110,7 @@ func runNode(ctx context.Context, opts node.Options) error {
 	switch {
 	case errors.Is(err, node.ErrCheckpoint):
 		return exitError{err, usageStatus}
-	case errors.Is(err, node.ErrNoSeat):
+	case errors.Is(err, node.ErrNoSeat), errors.Is(err, node.ErrRetired):
 		return exitError{fmt.Errorf("--key: %w", err), usageStatus}
 	case errors.Is(err, node.ErrWrongFolder):
 		return exitError{fmt.Errorf("--dir: %w", err), usageStatus}

@@ -10,9 +10,11 @@ import (
 	"slices"
 
 	"github.com/alecthomas/kong"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
 type rosterReviewCmd struct {
@@ -86,6 +88,9 @@ func readiness(r *roster.Roster, q *roster.Request) string {
 type rosterSignCmd struct {
 	rosterReviewCmd
 	Key string `env:"TIDEWATER_KEY" default:"node.key" placeholder:"FILE" help:"The secret key of the seat's holder, of its next holder, or of a builder (${default})."`
+
+	Dir        string `env:"TIDEWATER_DIR" default:"data" placeholder:"DIR" help:"The folder of a relay that signs its own leave or new key (${default}). It must have stopped and handed on its items, and won't start with this key again."`
+	FolderLost bool   `help:"Sign that without the folder. If the relay is running, what it accepts may never be included."`
 }
 
 func (c *rosterSignCmd) Run(ctx context.Context, k *kong.Context) error {
@@ -120,8 +125,14 @@ func (c *rosterSignCmd) sign(r *roster.Roster, q *roster.Request, key genesis.Ke
 		return "", fmt.Errorf("the request gives the member key in %s somebody else's validator key; ask for one with the entry that keygen printed", c.Key)
 	}
 	n, term, found := r.Find(hash)
-	if !found || !r.Latest(n).Holds(term) || g.IsRelay(n) && !slices.ContainsFunc(q.Changes, func(c roster.Change) bool { return c.Node == n }) {
+	own := slices.IndexFunc(q.Changes, func(c roster.Change) bool { return c.Node == n })
+	if !found || !r.Latest(n).Holds(term) || g.IsRelay(n) && own < 0 {
 		return "", fmt.Errorf("--key: %s is not a builder's, nor the old or new key of a seat that the request changes", c.Key)
+	}
+	if g.IsRelay(n) && q.Changes[own].Member.MemberKey != hash && !c.FolderLost {
+		if err := (store.Owner{Network: q.Network, Seat: g.Describe(n)}).Retire(vfs.Default, c.Dir, hash); err != nil {
+			return "", fmt.Errorf("not signed, since this ends the relay's key, and --dir must show that it has handed on its items: %w", err)
+		}
 	}
 	q.Sign(signer)
 	return seatName(g, n), nil

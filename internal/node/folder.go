@@ -8,8 +8,11 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// ErrWrongFolder means that Options.Dir has another node's data, or another release's.
-var ErrWrongFolder = store.ErrWrongFolder
+// Why a node won't start on its folder.
+var (
+	ErrWrongFolder = store.ErrWrongFolder // it has another node's data, or another release's
+	ErrRetired     = store.ErrRetired
+)
 
 // checkFolder is a node's first act. A key that came after genesis is known by its role alone, until takeSeat.
 func (n *node) checkFolder() error {

@@ -41,7 +41,10 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := n.checkColumn(recovered.Column.Set); err != nil {
+	if err = n.checkColumn(recovered.Column.Set); err == nil {
+		err = disk.Resume(n.opts.Key.Signer().Public().Hash())
+	}
+	if err != nil {
 		return nil, nil, errors.Join(err, disk.Close())
 	}
 	r := &relayRole{node: n, disk: disk, relay: relay.New(cfg, recovered)}
@@ -107,6 +110,8 @@ func (r *relayRole) drain() {
 	}
 	if !drained {
 		r.log.Warn("stopping before a builder has confirmed its last items; they are on its disk")
+	} else if err := r.disk.HandedOn(); err != nil {
+		r.log.Warn("cannot note that a builder has all its items", "err", err)
 	}
 	time.Sleep(r.opts.Genesis.Tick().Of(pullTime))
 }

@@ -118,7 +118,7 @@ func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && len(r.requests) 
 // HandedOn reports whether a builder has also had the last of them, so that none needs this relay any more.
 func (r *Relay) HandedOn() bool {
 	reached := func(report mesh.Report) bool { return report.Reached >= r.lastName }
-	return r.Drained() && (r.ownItems == 0 || slices.ContainsFunc(r.mesh.Reports(), reached))
+	return r.Drained() && r.recovering == nil && (r.ownItems == 0 || slices.ContainsFunc(r.mesh.Reports(), reached))
 }
 
 func (r *Relay) notReady() string {

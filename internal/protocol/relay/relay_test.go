@@ -234,3 +234,13 @@ func TestNoItemIsBundledAgainAndAgain(t *testing.T) {
 		t.Error("the first item has missed four ticks in a row")
 	}
 }
+
+func TestARelayThatHasYetToReadItsCheckpointHasNotHandedOn(t *testing.T) {
+	s := newStage(3)
+	accept(t, s, 0, s.Body(1))
+	s.Ticks(14)
+	restartAll(s, func() { s.Nodes[0].Outage = stage.Outage{Checks: true} })
+	if s.Ticks(1); s.Relay(0).HandedOn() {
+		t.Error("nobody else has its item")
+	}
+}
