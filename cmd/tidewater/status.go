@@ -60,7 +60,11 @@ func (c *statusCmd) ask(ctx context.Context, address string) (client.Status, err
 
 func printStatus(table io.Writer, address string, s client.Status, err error) {
 	if err != nil {
-		fmt.Fprintf(table, "%s\t\t\t\t\t\t\t\t\t\t\t\tno answer: %v\n", address, err)
+		state := fmt.Sprint("no answer: ", err)
+		if problem := client.AsProblem(err); problem != nil && problem.Refused() {
+			state = "not ready: " + problem.Detail
+		}
+		fmt.Fprintf(table, "%s\t\t\t\t\t\t\t\t\t\t\t\t%s\n", address, state)
 		return
 	}
 	healthy, shard, state := 0, "all", "ready"

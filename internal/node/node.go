@@ -103,7 +103,9 @@ type node struct {
 func Run(ctx context.Context, opts Options) (err error) {
 	n := newNode(opts)
 	defer func() { err = errors.Join(err, n.leaveSeat()) }()
-	if err := n.prepare(ctx); err != nil {
+	if err := n.prepare(ctx); ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		return nil // it was stopped while it waited for its seat
+	} else if err != nil {
 		return err
 	}
 	defer n.closeProver()
@@ -143,7 +145,10 @@ func (n *node) prepare(ctx context.Context) (err error) {
 	if err := n.checkFolder(); err != nil {
 		return err
 	}
-	if err := n.takeSeat(ctx); err != nil {
+	if err = n.takeSeat(ctx); n.stopWaiting != nil {
+		n.stopWaiting()
+	}
+	if err != nil {
 		return err
 	}
 	if err := n.checkOwner(); err != nil {

@@ -43,6 +43,8 @@ type seat struct {
 	term   set.Term
 	roster *store.Roster // nil if there is no chain
 
+	stopWaiting func() // nil unless it has had to wait to be admitted
+
 	saving atomic.Bool
 	saver  sync.WaitGroup
 }
@@ -128,6 +130,9 @@ func (n *node) join(ctx context.Context, key item.Hash) error {
 				n.log.Warn("starting with the roster on the disk", "err", failure)
 			}
 			return nil
+		}
+		if round == 0 {
+			n.stopWaiting = n.serveWaiting(ctx)
 		}
 		if round%60 == 0 {
 			n.log.Info("waiting to be admitted", "member_key", key, "amendments", t.Amendments, "err", cmp.Or(failure, err))

@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"net"
+	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -75,4 +78,35 @@ func TestARelayFindsTheOnlyBuilderUnderItsNewKey(t *testing.T) {
 	builder, _ = w.start(theBuilder, vfs.Default, func(o *Options) { o.Key = fixture.Key(100) })
 	relay, _ := w.start(0, w.wipe(0), func(o *Options) { o.Join = []string{builder.URL()} })
 	w.awaitHeight(relay, last.Height+2)
+}
+
+func TestARelayThatWaitsToBeAdmittedIsLiveAndNotReady(t *testing.T) {
+	w := newLoneChain(t)
+	builder, _ := w.start(theBuilder, vfs.NewMem())
+	spare := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	address := spare.Addr().String()
+	spare.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() {
+		opts := Options{Genesis: w.Genesis, Key: fixture.Key(100), Dir: w.folder(0), API: address, Join: []string{builder.URL()}, Log: slog.New(slog.DiscardHandler)}
+		if err := Run(ctx, opts); err != nil {
+			t.Errorf("it was told to stop, and ended with %v", err)
+		}
+	})
+	w.eventually("/livez", func(context.Context) error {
+		answer, err := http.Get("http://" + address + "/livez")
+		if err == nil && answer.Body.Close() == nil && answer.StatusCode != http.StatusOK {
+			err = errors.New(answer.Status)
+		}
+		return err
+	})
+	relay := client.NewNode(address, nil)
+	for _, err := range []error{relay.Ready(ctx), w.offer(ctx, relay)} {
+		if p := client.AsProblem(err); p == nil || !p.Refused() || !strings.Contains(p.Detail, "admitted") {
+			t.Errorf("got %v", err)
+		}
+	}
 }
