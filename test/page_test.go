@@ -110,3 +110,10 @@ func privateDevnet(t *testing.T) string {
 	check(t, err)
 	return page
 }
+
+func TestAVisitorTypesAShortIDAsThePageShowsIt(t *testing.T) {
+	ctx := openBrowser(t)
+	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.page)))
+	await(ctx, t, `(all("#query")[0].value = all("#pending a")[0]?.textContent ?? "") && `+click("#search button"))
+	await(ctx, t, `all("#found dl").length > 0`)
+}

@@ -53,7 +53,7 @@ func (p *Page) listPending(ctx context.Context) {
 func (p *Page) getSearch(w http.ResponseWriter, r *http.Request) {
 	var hash item.Hash
 	if err := hash.UnmarshalText([]byte(r.URL.Query().Get("q"))); err != nil {
-		http.Error(w, "An item's ID, or a sender, is 64 hexadecimal digits.", http.StatusBadRequest)
+		http.Error(w, "An item's ID, or a sender, is 64 hexadecimal digits. The first 8 will do for one that this page has shown.", http.StatusBadRequest)
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), giveUp)

@@ -3,6 +3,9 @@
 import { byID, html } from "./draw.js";
 
 const REFRESH_MS = 1000;
+const SHORTEST = 8; // digits
+const REMEMBERED = 10000; // about ten minutes of new IDs
+const shown = new Set(); // the IDs and senders whose starts the page has shown, oldest first
 let nodes = [];
 let searches = 0; // so that only the latest is shown, and kept fresh
 
@@ -11,7 +14,9 @@ const row = (cells) => html("tr", {}, ...cells.map((cell) => html("td", {}, cell
 const fate = (story) => (story.state === "included" ? `included at height ${story.height}` : story.state);
 
 // hashLink shows the start of an ID or a sender, and searches for it when clicked.
-export function hashLink(hash, digits = 8) {
+export function hashLink(hash, digits = SHORTEST) {
+  shown.delete(hash);
+  if (shown.add(hash).size > REMEMBERED) shown.delete(shown.values().next().value);
   const link = html("a", { href: "#query", title: hash }, html("code", {}, `${hash.slice(0, digits)}…`));
   link.onclick = (event) => {
     event.preventDefault();
@@ -63,7 +68,13 @@ async function search(query, turn) {
   if (!story.final) setTimeout(search, REFRESH_MS, query, turn);
 }
 
+// whole completes a start that the page has shown. Nodes look up only whole IDs.
+function whole(query) {
+  const start = query.replace(/(…|\.\.\.)$/, "");
+  return (start.length >= SHORTEST && [...shown].findLast((hash) => hash.startsWith(start))) || start;
+}
+
 byID("search").onsubmit = (event) => {
   event.preventDefault();
-  search(byID("query").value.trim().toLowerCase(), ++searches);
+  search(whole(byID("query").value.trim().toLowerCase()), ++searches);
 };
