@@ -14,7 +14,7 @@ import (
 
 type devnetCmd struct {
 	Relays      int           `default:"6" placeholder:"N" help:"How many relays (${default})."`
-	Builders    int           `default:"2" placeholder:"N" help:"How many builders (${default})."`
+	Builders    int           `default:"4" placeholder:"N" help:"How many builders (${default}). With fewer than four, the chain halts while any is down."`
 	Shards      int           `default:"1" placeholder:"N" help:"How many meshes to split the relays into (${default})."`
 	FanIn       int           `default:"8" placeholder:"N" help:"How many of its 8 peers a relay takes proofs from (${default})."`
 	For         time.Duration `placeholder:"DURATION" help:"Stop this long after the nodes are ready; by default, at Ctrl-C."`

@@ -67,12 +67,20 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	parser := newParser(ctx)
-	command, err := parser.Parse(os.Args[1:])
+	command, err := parser.Parse(withHelp(os.Args[1:]))
 	if parseErr, ok := errors.AsType[*kong.ParseError](err); ok {
 		err = exitError{parseErr.Unwrap(), usageStatus}
 	}
 	parser.FatalIfErrorf(err)
 	parser.FatalIfErrorf(command.Run())
+}
+
+// withHelp reads `tidewater help COMMAND` as `tidewater COMMAND --help`, and no command at all as help.
+func withHelp(args []string) []string {
+	if len(args) == 0 || args[0] == "help" {
+		return append(args[min(1, len(args)):], "--help")
+	}
+	return args
 }
 
 // newParser makes ctx available to every command's Run method.

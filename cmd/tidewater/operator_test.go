@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -137,5 +138,24 @@ func TestFlagBeatsEnvironmentBeatsFile(t *testing.T) {
 	got := parser.Model.Target.Interface().(cli).Builder
 	if got.Dir != "flag" || got.Key != "environment" || got.Genesis != "file" || got.KeepBatches != 3 || !got.Pprof {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestHelpIsACommandToo(t *testing.T) {
+	for line, want := range map[string]string{"help": "Running a node", "help roster sign": "--folder-lost", "": "Running a node"} {
+		var out bytes.Buffer
+		status := -1
+		_, _ = newParser(t.Context(), kong.Writers(&out, &out), kong.Exit(func(s int) { status = s })).Parse(withHelp(strings.Fields(line)))
+		if status != 0 || !strings.Contains(out.String(), want) {
+			t.Errorf("tidewater %s ended with %d, after %s", line, status, &out)
+		}
+	}
+}
+
+func TestTheDefaultDevnetsChainOutlivesAnyOneBuilder(t *testing.T) {
+	parser := newParser(t.Context())
+	fixture.Must(parser.Parse([]string{"devnet"}))
+	if builders := parser.Model.Target.Interface().(cli).Devnet.Builders; roster.Quorum(builders) == builders {
+		t.Errorf("it needs all of its %d", builders)
 	}
 }
