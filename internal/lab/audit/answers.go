@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -28,18 +29,16 @@ func (a *audit) checkAnswers() {
 		}
 	}
 	for _, answer := range a.seen.Answers {
-		if s := &a.ledger.sends[answer.Seq]; turnedDown(s) && a.ledger.items[s.item].defect == scenario.Valid {
+		if s := &a.ledger.sends[answer.Seq]; s.turnedDown() && a.ledger.items[s.item].defect == scenario.Valid {
 			a.result.Refusals[answer.Code]++
 		}
 	}
 	a.result.AckMs, a.result.GeneratorLagMs = acks.spread(1), lags.spread(1)
-	a.result.RefusedShare = a.refusedShare(func(s *send) bool { return s.sent >= warmUp && a.world.nodes[s.relay].connected(s.sent, s.answered) })
+	a.result.RefusedShare = a.refusedShare(func(s *send) bool { return s.sent >= warmUp && a.world.answerable(s) })
 	if lag := a.result.GeneratorLagMs; lag.P99 > float64(a.tick/10) {
 		a.result.warn("the load generator fell behind, by %.0f ms at p99 and %.0f ms at worst; waits include that", lag.P99, lag.Max)
 	}
 }
-
-func turnedDown(s *send) bool { return s.outcome != record.Accepted && s.outcome != record.Unanswered }
 
 func (a *audit) judgeAnswer(s *send, e *entry, firstAnswers map[[2]int]record.Time) (Subject, string) {
 	relay, due := &a.world.nodes[s.relay], s.sent+answerWithin
@@ -50,7 +49,7 @@ func (a *audit) judgeAnswer(s *send, e *entry, firstAnswers map[[2]int]record.Ti
 		return Durable, "an invalid submission was accepted"
 	case s.outcome == record.Failed:
 		return NeverDrop, "an answer was neither success, a rejection nor a retryable refusal"
-	case s.outcome == record.Rejected && e.defect == scenario.Valid && a.lifetimeAcceptable(s, e):
+	case s.outcome == record.Rejected && e.defect == scenario.Valid && !a.nearLifetimeLimit(s, e):
 		return NeverDrop, "a valid item was rejected as bad input"
 	case late && a.running(s.relay, s.sent, due, firstAnswers) && !relay.under(s.sent, due, scenario.Delay):
 		return NeverDrop, "a running relay gave no answer within 2 s"
@@ -58,22 +57,33 @@ func (a *audit) judgeAnswer(s *send, e *entry, firstAnswers map[[2]int]record.Ti
 	return "", ""
 }
 
-// lifetimeAcceptable reports whether the item's expiry was in range for as long as
-// the relay had it, by any clock that is within a tick of true.
-func (a *audit) lifetimeAcceptable(s *send, e *entry) bool {
-	return e.expiry-s.answered > a.coverWithin+a.tick && e.expiry-s.sent < record.At(item.MaxLifetime)-a.tick
+// nearLifetimeLimit reports whether a rejection named a limit on the item's lifetime, and the item
+// was within a tick of that limit, or past it, at some moment while the relay had it.
+func (a *audit) nearLifetimeLimit(s *send, e *entry) bool {
+	switch s.code {
+	case core.CodeExpired:
+		return e.expiry-s.answered <= a.tick
+	case core.CodeExpiresSoon:
+		return e.expiry-s.answered <= a.coverWithin+a.tick
+	case core.CodeExpiresLate:
+		return e.expiry-s.sent >= record.At(item.MaxLifetime)-a.tick
+	}
+	return false
 }
 
-// running reports whether a relay was honest, and its process up and not paused, from first to
-// last. One that is not ready is running once it has answered anybody; the lab can't tell sooner.
+// running reports whether a relay was honest, and its process up and not paused, from first to last.
+// One that is not ready is running once it has answered anybody, or has had the time for an answer.
 func (a *audit) running(relay int32, first, last record.Time, firstAnswers map[[2]int]record.Time) bool {
 	n := &a.world.nodes[relay]
-	if n.serving(first, last) {
-		return true
-	}
 	life := n.lifeAt(first)
-	answered, ever := firstAnswers[[2]int{int(relay), life}]
-	return ever && answered <= first && min(n.lives[life].Ended, n.hostile) > last &&
+	if life < 0 || n.serving(first, last) {
+		return life >= 0
+	}
+	since := n.spansOf(scenario.Pause).run(n.lives[life].Started, answerWithin).deadline
+	if answered, ever := firstAnswers[[2]int{int(relay), life}]; ever {
+		since = min(since, answered)
+	}
+	return since <= first && min(n.lives[life].Ended, n.hostile) > last &&
 		!n.under(first, last, scenario.Pause, scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.Rollback)
 }
 
@@ -92,21 +102,6 @@ func (a *audit) firstAnswers() map[[2]int]record.Time {
 	return first
 }
 
-// refusedShare is of the valid submissions that count.
-func (a *audit) refusedShare(counts func(*send) bool) float64 {
-	sent, refused := 0, 0
-	for seq := range a.ledger.sends {
-		s := &a.ledger.sends[seq]
-		if !s.recorded || a.ledger.items[s.item].defect != scenario.Valid || !counts(s) {
-			continue
-		}
-		if sent++; turnedDown(s) {
-			refused++
-		}
-	}
-	return float64(refused) / float64(max(sent, 1))
-}
-
 // countFates counts each valid item once, and how many were pending in each tick.
 func (a *audit) countFates() {
 	r, t := a.result, &a.result.Timeline
@@ -123,7 +118,7 @@ func (a *audit) countFates() {
 			r.Accepted++
 			t.Accepted[e.intended/second]++
 			a.countFate(int32(i), e)
-		case turnedDown(&sends[0]) || turnedDown(&sends[len(sends)-1]):
+		case sends[0].turnedDown() || sends[len(sends)-1].turnedDown():
 			r.Refused++
 			t.Refused[e.intended/second]++
 		default:

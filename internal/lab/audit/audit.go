@@ -3,7 +3,8 @@
 //
 // It takes no node's word for anything that would excuse it. Who could reach whom
 // is worked out from the scenario's faults, and what was promised from the answers
-// that clients got. docs/guarantees.md says how each sentence of a promise is read.
+// that clients got. docs/guarantees.md says how each sentence of a promise is read,
+// and docs/concessions.md lists all that is excused.
 package audit
 
 import (
@@ -34,6 +35,8 @@ type ticked struct {
 	coverWithin  record.Time // promise 3
 	repairWithin record.Time // promise 3: to dial a path that a fault took away
 
+	rerouteWithin record.Time // in which a link that a fault called for may describe a whole set
+
 	onset           record.Time // pairs accepted this near a shortage's start are counted apart
 	coverInShortage record.Time
 
@@ -45,7 +48,7 @@ type ticked struct {
 func ticksOf(plan *scenario.Plan) ticked {
 	tick := record.At(plan.Tick().Length())
 	return ticked{
-		tick: tick, sealWithin: 2 * tick, coverWithin: 6 * tick, repairWithin: 4 * tick,
+		tick: tick, sealWithin: 2 * tick, coverWithin: 6 * tick, repairWithin: 4 * tick, rerouteWithin: 10 * tick,
 		onset: 6 * tick, coverInShortage: 20 * tick,
 		lull: 6 * tick, refusalsEndWithin: 6 * tick, healsWithin: 6 * tick,
 	}
@@ -60,7 +63,8 @@ type audit struct {
 	world      *world
 	ledger     *ledger
 	injections []record.Sample
-	overloads  spans
+	// overloads leaves out the submissions that hostile relays turned away, and offered counts them.
+	overloads, offered spans
 
 	found  findings
 	result *Result
@@ -87,13 +91,15 @@ func Check(records []*record.Record) (*Result, error) {
 	a.ledger.enter(seen)
 	a.world = newWorld(plan, seen)
 	a.injections = injections(seen.Samples)
-	a.overloads = findOverloads(plan, a.injections)
+	a.overloads, a.offered = a.findOverloads(a.turnedAwayBySecond()), a.findOverloads(nil)
 	a.result = a.newResult()
 
 	a.checkLab(records)
 	a.checkLives()
+	a.checkLapses()
 	a.checkProversPaid()
 	a.checkBatches()
+	a.checkChainGoesOn()
 	a.checkAnswers()
 	a.checkStories()
 	a.countFates()
@@ -126,6 +132,8 @@ func merge(records []*record.Record) (*record.Record, error) {
 		all.Batches = append(all.Batches, r.Batches...)
 		all.Links = append(all.Links, r.Links...)
 		all.Samples = append(all.Samples, r.Samples...)
+		all.Lapses = append(all.Lapses, r.Lapses...)
+		all.Holdings = append(all.Holdings, r.Holdings...)
 	}
 	for _, end := range ends {
 		all.Machine.End = min(all.Machine.End, end)
@@ -148,6 +156,8 @@ func (a *audit) checkNumbers() error {
 		every("a spot check", a.seen.SpotChecks, func(v record.SpotCheck) bool { return builder(v.Builder) && item(v.Item) }),
 		every("a link", a.seen.Links, func(v record.Link) bool { return node(v.Node) && node(v.Peer) }),
 		every("a sample", a.seen.Samples, func(v record.Sample) bool { return node(v.Node) }),
+		every("a lapse", a.seen.Lapses, func(v record.Lapse) bool { return builder(v.Builder) }),
+		every("a holding", a.seen.Holdings, func(v record.Holding) bool { return node(v.Relay) }),
 		every("a batch", a.seen.Batches, func(v record.Batch) bool {
 			return builder(v.Builder) && (builder(v.Proposer) || !v.Opened || v.Failure != "") && every("", v.Items, item) == nil
 		}),

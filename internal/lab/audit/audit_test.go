@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -45,6 +46,8 @@ type run struct {
 	t     testing.TB
 	plan  *scenario.Plan
 	sends []scenario.Send
+	// wholeChain says that the record has every batch. Most have only those that they are about.
+	wholeChain bool
 }
 
 func fault(kind, at, lasting, who string) string {
@@ -159,6 +162,32 @@ func (r *run) cover(builder int, s scenario.Send, at record.Time) {
 	}
 }
 
+// unlink ends all of a node's links at some time.
+func (r *run) unlink(node int, at record.Time) *run {
+	for i := range r.Links {
+		if l := &r.Links[i]; l.Node == node || l.Peer == node {
+			l.Down = at
+		}
+	}
+	return r
+}
+
+// refuse turns down the first item that a relay gets at about some time.
+func (r *run) refuse(relay int, at record.Time, outcome record.Outcome, code core.Code) *run {
+	a := &r.Answers[r.accepted(relay, at).Seq]
+	a.Sent, a.Outcome, a.Code = at, outcome, string(code)
+	return r
+}
+
+// onProcesses makes it the record of real processes, whose provers were paid well.
+func (r *run) onProcesses() *run {
+	r.Run.Mode = record.Processes
+	for i := range r.Samples {
+		r.Samples[i].ProverUsedMs = 1000
+	}
+	return r
+}
+
 // seal adds a batch that verified, finalized if there is a chain.
 func (r *run) seal(height uint64, at record.Time, sends ...scenario.Send) *record.Batch {
 	first := r.plan.Network.Relays
@@ -195,6 +224,9 @@ func (r *run) check() *Result {
 	result, err := Check([]*record.Record{r.Record})
 	if err != nil {
 		r.t.Fatal(err)
+	}
+	if !r.wholeChain {
+		result.conclude(slices.DeleteFunc(result.Violations, func(v Violation) bool { return v.What == stoodStill }))
 	}
 	return result
 }

@@ -17,7 +17,7 @@ func (a *audit) checkBatches() {
 	for i := range a.seen.Batches {
 		b := &a.seen.Batches[i]
 		if !b.Final && a.world.nodes[b.Builder].hostile <= b.Seen {
-			continue
+			continue // it binds nobody
 		}
 		a.checkTimestamp(b)
 		if b.Opened {

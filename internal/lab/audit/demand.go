@@ -33,15 +33,36 @@ func injections(samples []record.Sample) (list []record.Sample) {
 	return list
 }
 
-// findOverloads lists when the plan's loads, and the items that hostile relays really
-// injected in that second, add up to more than the rating. Waves are one overload.
-func findOverloads(plan *scenario.Plan, injections []record.Sample) (list spans) {
+// turnedAway reports whether an item went only to hostile relays, and none accepted it.
+func (a *audit) turnedAway(e *entry) bool {
+	return !slices.ContainsFunc(a.ledger.sendsOf(e), func(s send) bool {
+		return s.outcome == record.Accepted || e.intended < a.world.nodes[s.relay].hostile
+	})
+}
+
+// turnedAwayBySecond counts the valid ones, by the start of their second.
+func (a *audit) turnedAwayBySecond() map[record.Time]float64 {
+	counts := map[record.Time]float64{}
+	for i := range a.ledger.items {
+		if e := &a.ledger.items[i]; e.defect == scenario.Valid && a.turnedAway(e) {
+			counts[e.intended-e.intended%second]++
+		}
+	}
+	return counts
+}
+
+// findOverloads lists when the plan's loads, and the items that hostile relays really injected
+// in that second, less some others, add up to more than the rating. Waves are one overload.
+func (a *audit) findOverloads(less map[record.Time]float64) (list spans) {
 	var edges []record.Time
-	for _, load := range plan.Loads {
+	for from := range less {
+		edges = append(edges, from, from+second)
+	}
+	for _, load := range a.plan.Loads {
 		edges = append(edges, record.At(load.From.Duration), record.At(load.Until.Duration))
 	}
 	injected := map[record.Time]float64{}
-	for _, s := range injections {
+	for _, s := range a.injections {
 		from := record.Time(s.Second) * second
 		injected[from] += float64(s.Injected)
 		edges = append(edges, from, from+second)
@@ -49,10 +70,10 @@ func findOverloads(plan *scenario.Plan, injections []record.Sample) (list spans)
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
 	for i, edge := range edges {
-		if plannedRate(plan, edge)+injected[edge-edge%second] <= float64(plan.Network.RatedItemsPerS) {
+		if from := edge - edge%second; plannedRate(a.plan, edge)+injected[from]-less[from] <= float64(a.plan.Network.RatedItemsPerS) {
 			continue
 		}
-		if len(list) == 0 || edge-list[len(list)-1].until >= ticksOf(plan).lull {
+		if len(list) == 0 || edge-list[len(list)-1].until >= a.lull {
 			list = append(list, span{from: edge})
 		}
 		list[len(list)-1].until = edges[i+1]
@@ -99,18 +120,22 @@ func (t tally) between(from, until record.Time) float64 {
 // demand is the valid items that were really offered, each once, and injected.
 type demand struct {
 	*audit
-	byRelay  [][]record.Time // sorted; a hostile relay was offered only what it took
-	byShard  [][]record.Time // sorted
-	injected []tally         // by shard
+	byRelay, byShard [][]record.Time // sorted; a hostile relay was offered only what it took
+	diskFull         [][]record.Time // by relay, sorted: the refusals that its disk excuses
+	injected         []tally         // by shard
 }
 
 func (a *audit) newDemand() *demand {
 	n := a.plan.Network
 	d := &demand{audit: a, byRelay: make([][]record.Time, n.Relays), byShard: make([][]record.Time, n.Shards), injected: make([]tally, n.Shards)}
+	d.diskFull = make([][]record.Time, n.Relays)
 	for i := range a.ledger.items {
 		e := &a.ledger.items[i]
 		s := &a.ledger.sends[e.first]
-		if relay := &a.world.nodes[s.relay]; e.defect == scenario.Valid {
+		if relay := &a.world.nodes[s.relay]; e.defect == scenario.Valid && !a.turnedAway(e) {
+			if a.world.refusedForItsDisk(s) {
+				d.diskFull[s.relay] = append(d.diskFull[s.relay], e.intended)
+			}
 			d.byShard[relay.shard] = append(d.byShard[relay.shard], e.intended)
 			if e.intended < relay.hostile || s.outcome == record.Accepted {
 				d.byRelay[s.relay] = append(d.byRelay[s.relay], e.intended)
@@ -161,7 +186,7 @@ func (d *demand) provable(relays []int, from record.Time) (total float64) {
 	shards := make([]float64, d.plan.Network.Shards)
 	for _, relay := range relays {
 		n, times := &d.world.nodes[relay], d.byRelay[relay]
-		if n.hostile <= from || d.world.able(relay, from, min(until, n.hostile-1)) {
+		if n.hostile <= from || d.able(relay, from, min(until, n.hostile-1)) {
 			shards[n.shard] += min(float64(before(times, until)-before(times, from)), capacity)
 		}
 	}
@@ -169,4 +194,10 @@ func (d *demand) provable(relays []int, from record.Time) (total float64) {
 		total += min(count, d.shardLimit(window))
 	}
 	return total
+}
+
+// able reports whether a relay owes its part of the 90% from first to last. It has no time to dial.
+func (d *demand) able(relay int, first, last record.Time) bool {
+	return d.world.nodes[relay].connected(first, last) && !d.world.short(relay, first, last) &&
+		before(d.diskFull[relay], first) == before(d.diskFull[relay], last)
 }

@@ -8,10 +8,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
 
-// cuttingDelay is the least delay that counts as a cut. An item takes several
-// messages a hop, and six ticks have no room for one more tick on each.
-const cuttingDelay = 500 * time.Millisecond
-
 // epoch is a stretch of time in which no fault starts or ends.
 type epoch struct {
 	from, until record.Time
@@ -22,21 +18,18 @@ type epoch struct {
 	side []int
 	// alone is set for a node whose side has nobody that it may link to.
 	alone []bool
-	// paths is set if a fault began the epoch.
 	paths *paths
 }
 
 const nowhere = -1
 
 func (w *world) findEpochs() {
-	faults := map[time.Duration]bool{}
 	starts := []time.Duration{0}
 	for _, step := range w.plan.Steps() {
 		starts = append(starts, step.At)
-		faults[step.At] = faults[step.At] || !step.Undo
 	}
 	for _, h := range w.plan.Hostile {
-		starts, faults[h.From.Duration] = append(starts, h.From.Duration), true
+		starts = append(starts, h.From.Duration)
 	}
 	slices.Sort(starts)
 	starts = append(slices.Compact(starts), scenario.Never)
@@ -45,14 +38,29 @@ func (w *world) findEpochs() {
 		e := epoch{from: record.At(start), until: record.At(starts[i+1])}
 		w.findSides(&e, start)
 		w.findAlone(&e)
-		if faults[start] {
-			e.paths = w.findPaths(&e)
-		}
-		if !slices.Equal(e.side, last) {
-			w.rerouting = append(w.rerouting, span{from: e.from, until: e.from + w.repairWithin + w.coverWithin})
+		e.paths = w.findPaths(&e, last)
+		if w.rerouted(&e, last) {
+			w.rerouting = append(w.rerouting, span{from: e.from, until: e.from + w.rerouteWithin})
 		}
 		w.epochs, last = append(w.epochs, e), e.side
 	}
+}
+
+// rerouted reports whether the honest nodes' sides differ from the last epoch's, in more than their numbers.
+func (w *world) rerouted(e *epoch, last []int) bool {
+	became, was := map[int]int{nowhere: nowhere}, map[int]int{nowhere: nowhere}
+	for n, side := range e.side {
+		if w.nodes[n].hostile <= e.from {
+			continue
+		}
+		to, seen := became[last[n]]
+		from, met := was[side]
+		if seen && to != side || met && from != last[n] {
+			return true
+		}
+		became[last[n]], was[side] = side, last[n]
+	}
+	return false
 }
 
 // findSides splits the nodes by each cut in force. A link needs both directions, so
@@ -74,11 +82,11 @@ func (w *world) findSides(e *epoch, at time.Duration) {
 	}
 	e.side = slices.Clone(e.region)
 	for n := range w.nodes {
-		crippled := func(s shortage) bool { return s.total && s.ActiveAt(at) && s.Hits(n) }
+		crippled := func(s shortage) bool { return s.total && s.ActiveAt(at) && s.hits(n) }
 		switch c := w.plan.Condition(n, at); {
 		case c.Killed || c.Paused || w.plan.HostileAt(n, at):
 			e.side[n] = nowhere
-		case c.Delay >= cuttingDelay || slices.ContainsFunc(w.shortages, crippled):
+		case record.At(c.Delay) >= w.tick || slices.ContainsFunc(w.shortages, crippled):
 			e.side[n], sides = sides, sides+1
 		}
 	}

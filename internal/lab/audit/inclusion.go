@@ -54,7 +54,7 @@ func (in inclusionAudit) lastChanceMissed(e *entry, s *send) *record.Batch {
 	return nil
 }
 
-// owes reports whether a block's proposer was bound to hold an item by then.
+// owes reports whether a block's proposer was honest, and bound to hold an item by then.
 func (in inclusionAudit) owes(b *record.Batch, s *send) bool {
 	pair, sealed, proposer := [2]int{int(s.relay), b.Proposer}, min(b.Sealed, b.Timestamp), &in.world.nodes[b.Proposer]
 	obstacles, known := in.obstacles[pair]
@@ -63,10 +63,10 @@ func (in inclusionAudit) owes(b *record.Batch, s *send) bool {
 		in.obstacles[pair] = obstacles
 	}
 	life := proposer.lifeAt(sealed)
-	if life < 0 || proposer.hostile <= sealed {
+	if life < 0 || proposer.hostile <= max(b.Timestamp, min(b.Sealed, b.Seen)) {
 		return false
 	}
-	deadline := obstacles.run(max(s.answered, proposer.lives[life].Started), in.world.termsAt(s.answered).within).deadline
+	deadline := obstacles.run(max(s.answered, proposer.lives[life].Started), in.world.termsAt(s.answered, b.Proposer).within).deadline
 	// Whether a lost disk excuses an item that the proposer lacks is for promise 2 to say.
 	return deadline <= sealed && (in.world.nodes[s.relay].diskLoss(s, deadline) == nil || proposer.covered(s.item, sealed) <= deadline)
 }

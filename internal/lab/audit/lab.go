@@ -107,20 +107,3 @@ func (a *audit) checkLives() {
 func (a *audit) killedAround(node int, t record.Time) bool {
 	return a.world.nodes[node].under(t-2*a.tick, t+2*a.tick, scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.Rollback)
 }
-
-func (a *audit) checkReturn(node int, life record.Life) {
-	n := &a.world.nodes[node]
-	hindrances := slices.Clone(n.isolated)
-	for _, o := range n.outages {
-		if o.Kind == scenario.Pause {
-			hindrances = append(hindrances, spanOf(o, relayDown))
-		}
-	}
-	c := hindrances.sorted().run(life.Started, readyWithin)
-	if life.Ready > c.deadline && c.deadline < min(life.Ended, n.hostile, a.seen.Machine.End) {
-		a.found.add(SixTicks, "a node took more than 10 s to return", "%s started at %v; ready: %v", a.name(node), life.Started, life.Ready)
-	}
-	if life.Ready != never && c.first.why == noExcuse {
-		a.result.ReturnMsMax = max(a.result.ReturnMsMax, int(life.Ready-life.Started))
-	}
-}

@@ -18,7 +18,11 @@ type send struct {
 	sent, answered record.Time
 	outcome        record.Outcome
 	recorded       bool
-	overRating     bool // the refusal's code
+	code           core.Code // of a refusal or a rejection
+}
+
+func (s *send) turnedDown() bool {
+	return s.outcome != record.Accepted && s.outcome != record.Unanswered
 }
 
 // entry is an item and its fate.
@@ -49,14 +53,9 @@ func (l *ledger) enter(r *record.Record) {
 	for _, a := range r.Answers {
 		s := &l.sends[a.Seq]
 		s.sent, s.answered, s.outcome, s.recorded = a.Sent, a.Answered, a.Outcome, true
-		s.overRating = a.Code == string(core.CodeOverRating)
+		s.code = core.Code(a.Code)
 	}
-	firstSeen := map[uint64]record.Time{}
-	for _, b := range r.Batches {
-		if seen, ok := firstSeen[b.Height]; b.Final && (!ok || b.Seen < seen) {
-			firstSeen[b.Height] = b.Seen
-		}
-	}
+	firstSeen := firstSeenFinal(r.Batches)
 	for _, b := range r.Batches {
 		if !b.Final {
 			continue
@@ -67,6 +66,17 @@ func (l *ledger) enter(r *record.Record) {
 			}
 		}
 	}
+}
+
+// firstSeenFinal gives, by height, when any builder first announced a finalized batch.
+func firstSeenFinal(batches []record.Batch) map[uint64]record.Time {
+	first := map[uint64]record.Time{}
+	for _, b := range batches {
+		if seen, ok := first[b.Height]; b.Final && (!ok || b.Seen < seen) {
+			first[b.Height] = b.Seen
+		}
+	}
+	return first
 }
 
 func (l *ledger) sendsOf(e *entry) []send { return l.sends[e.first:][:e.copies] }

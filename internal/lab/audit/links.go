@@ -13,9 +13,7 @@ const (
 	relayPeers         = 8
 	relayPeersInRepair = 12
 	relayBuilders      = 2
-	// repairEndsWithin is how long after a fault a relay may keep the links that it needed:
-	// as long as the fault's nodes may take to return.
-	repairEndsWithin = readyWithin
+	repairLasts        = 10 * second
 )
 
 // checkProofRates checks promise 4. Two nodes have one link between them, however
@@ -73,25 +71,31 @@ func (a *audit) checkLinkCounts() {
 	}
 }
 
-// outsideRepair lists when nothing called for a repair. The start does, since nodes come up
-// one by one, and so does any fault or hostile relay. An overload does not.
+// outsideRepair lists when nothing called for a repair within the last 10 s: the start,
+// a fault's beginning or end, a node's return, or a relay's turning hostile.
 func (a *audit) outsideRepair() (list spans) {
-	causes := spans{{from: 0, until: 0}}
+	causes := []record.Time{0, never}
 	for _, o := range a.world.faults {
-		causes = append(causes, spanOf(o, noExcuse))
-	}
-	for _, h := range a.plan.Hostile {
-		causes = append(causes, span{from: record.At(h.From.Duration), until: never})
+		causes = append(causes, record.At(o.From), record.At(o.Until))
 	}
 	for i := range a.world.nodes {
-		causes = append(causes, a.world.nodes[i].down...)
-	}
-	from := record.Time(0)
-	for _, c := range append(causes.sorted(), span{from: never, until: never}) {
-		if from < c.from {
-			list = append(list, span{from: from, until: c.from})
+		n := &a.world.nodes[i]
+		for _, s := range n.down {
+			if s.until < n.hostile {
+				causes = append(causes, s.until)
+			}
 		}
-		from = max(from, after(c.until, repairEndsWithin))
+		if !a.plan.IsBuilder(i) {
+			causes = append(causes, n.hostile)
+		}
+	}
+	slices.Sort(causes)
+	from := record.Time(0)
+	for _, cause := range causes {
+		if from < cause {
+			list = append(list, span{from: from, until: cause})
+		}
+		from = max(from, after(cause, repairLasts))
 	}
 	return list
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // The figures in promise 5.
@@ -17,15 +18,14 @@ const (
 )
 
 func (a *audit) checkOverloads() {
-	if len(a.overloads) == 0 {
+	if len(a.offered) == 0 {
 		return
 	}
 	d := a.newDemand()
 	for _, relays := range a.world.sides() {
 		g := a.newGroup(relays)
-		for _, overload := range a.overloads {
-			d.checkAcceptedRate(g, overload)
-		}
+		d.checkAccepted(g, a.offered, "more than 125% of the rating was accepted", d.tooMuch)
+		d.checkAccepted(g, a.overloads, "less than 90% of the rating was accepted", d.tooLittle)
 	}
 	for i, overload := range a.overloads {
 		from, next := overload.until+a.refusalsEndWithin, never
@@ -93,26 +93,33 @@ func (a *audit) allowance(relays []int) tally {
 	return t.summed()
 }
 
-// checkAcceptedRate slides the window over an overload.
-func (d *demand) checkAcceptedRate(g *group, overload span) {
-	const rounding = 1e-6 // of the sums, so that just 125% or 90% passes
-	owed := leastOfRating*d.rated(window) - rounding
-	for from := overload.from + overloadGrace; from+window <= min(overload.until, record.At(d.plan.End())); from += step {
-		until := from + window
-		accepted, injected := g.acknowledged.between(from, until), g.injected.between(from, until)
-		var what string
-		switch taken := g.taken.between(from, until) + injected; {
-		case accepted > mostOfRating*g.allowed.between(from, until)+rounding && g.cut.touch(from-d.healsWithin, until):
-			what = "more than 125% of the rating was accepted"
-		case taken < owed && !g.joined.touch(from, until-1) && d.provable(g.relays, from)+injected >= owed:
-			what, accepted = "less than 90% of the rating was accepted", taken
-		default:
-			continue
+// checkAccepted slides the window over each overload.
+func (d *demand) checkAccepted(g *group, overloads spans, what string, wrong func(*group, record.Time) (accepted float64, is bool)) {
+	for _, overload := range overloads {
+		for from := overload.from + overloadGrace; from+window <= min(overload.until, record.At(d.plan.End())); from += step {
+			if accepted, is := wrong(g, from); is {
+				d.found.add(NeverDrop, what, "%.0f items, %.1f%%, in the 10 s from %v, by %d of the %d relays",
+					accepted, 100*accepted/d.rated(window), from, len(g.relays), d.plan.Network.Relays)
+				from += second // one finding a second says enough
+			}
 		}
-		d.found.add(NeverDrop, what, "%.0f items, %.1f%%, in the 10 s from %v, by %d of the %d relays",
-			accepted, 100*accepted/d.rated(window), from, len(g.relays), d.plan.Network.Relays)
-		from += second // one finding a second says enough
 	}
+}
+
+// rounding is that of a tally's sums, so that just 125% or 90% passes.
+const rounding = 1e-6
+
+func (d *demand) tooMuch(g *group, from record.Time) (float64, bool) {
+	until := from + window
+	accepted := g.acknowledged.between(from, until)
+	return accepted, accepted > mostOfRating*g.allowed.between(from, until)+rounding && g.cut.touch(from-d.healsWithin, until)
+}
+
+func (d *demand) tooLittle(g *group, from record.Time) (float64, bool) {
+	until, owed := from+window, leastOfRating*d.rated(window)-rounding
+	injected := g.injected.between(from, until)
+	taken := g.taken.between(from, until) + injected
+	return taken, taken < owed && !g.joined.touch(from, until-1) && d.provable(g.relays, from)+injected >= owed
 }
 
 // checkRefusalsEnded allows, for 10 s or until the next overload, no refusal for being
@@ -121,14 +128,14 @@ func (d *demand) checkRefusalsEnded(from, next record.Time) {
 	const what = "refusals went on more than 6 ticks after an overload"
 	judged := func(s *send) bool {
 		return s.sent >= from && s.sent < from+window && s.answered < next && s.answered < d.world.nodes[s.relay].hostile &&
-			!(turnedDown(s) && d.conceded(s))
+			!(s.turnedDown() && d.conceded(s))
 	}
 	for i := range d.ledger.sends {
-		if s := &d.ledger.sends[i]; s.overRating && judged(s) {
+		if s := &d.ledger.sends[i]; s.code == core.CodeOverRating && judged(s) {
 			d.found.add(NeverDrop, what, "relay %d at %v: over_rating", s.relay, s.sent)
 		}
 	}
-	if share := d.refusedShare(func(s *send) bool { return judged(s) && d.mustAccept(s) }); share > ratedRefusals {
+	if share := d.refusedShare(func(s *send) bool { return judged(s) && d.world.mustAccept(s) }); share > ratedRefusals {
 		d.found.add(NeverDrop, what, "%.2f%% refused in the 10 s from %v", 100*share, from)
 	}
 }
@@ -139,9 +146,4 @@ func (d *demand) conceded(s *send) bool {
 	from, until := s.answered-d.refusalsEndWithin, s.answered
 	return d.plan.Network.RatedItemsPerS < noisyRating && d.inAll(from, until) > mostOfRating*d.rated(d.refusalsEndWithin) ||
 		d.inShard(d.world.nodes[s.relay].shard, from, until) > d.shardLimit(d.refusalsEndWithin)
-}
-
-// mustAccept gives a relay that was paused the time to dial: like one that was alone, it has been taken for dead.
-func (a *audit) mustAccept(s *send) bool {
-	return a.world.able(int(s.relay), s.sent, s.answered) && !a.world.nodes[s.relay].under(s.sent-a.world.repairWithin, s.answered, scenario.Pause)
 }

@@ -50,7 +50,14 @@ func TestPromise5BoundsWhatIsAcceptedInAnOverload(t *testing.T) {
 	overloaded(t, 105).passes()
 	overloaded(t, 135).breaks(NeverDrop, "more than 125%")
 	overloaded(t, 80).breaks(NeverDrop, "less than 90%")
-	overloaded(t, 80, fault("disk-full", "10s", "20s", `relays = "0-2"`)).passes()
+	full := overloaded(t, 80, fault("disk-full", "10s", "23s", `relays = "0-2"`))
+	full.breaks(NeverDrop, "less than 90%") // it says over_rating
+	for i := range full.Answers {
+		if a := &full.Answers[i]; a.Outcome == record.Refused {
+			a.Code = "disk_failing"
+		}
+	}
+	full.passes()
 	overloaded(t, 80, fault("skew", "10s", "20s", "relays = \"0-2\"\nby = \"2s\"")).breaks(NeverDrop, "less than 90%")
 }
 
@@ -108,8 +115,8 @@ func TestRefusalsMustEnd(t *testing.T) {
 	} {
 		late("prover_busy", 2, trouble).breaks(NeverDrop, "refusals went on")
 	}
-	late("not_ready", 1, fault("pause", "31s", "1500ms", `relays = "1"`)).passes()
-	late("not_ready", 2, fault("pause", "31s", "1500ms", `relays = "1"`)).breaks(NeverDrop, "refusals went on")
+	late("not_ready", 1, fault("pause", "31s", "1500ms", `relays = "1"`)).unlink(1, 32*second).passes()
+	late("not_ready", 2, fault("pause", "31s", "1500ms", `relays = "1"`)).unlink(1, 32*second).breaks(NeverDrop, "refusals went on")
 	full := fault("disk-full", "31s", "9s", `relays = "1"`)
 	late("disk_failing", 3, full).passes()
 	late("over_rating", 1, full).breaks(NeverDrop, "refusals went on")

@@ -148,7 +148,7 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 		if s.outcome != record.Accepted {
 			continue
 		}
-		t := b.world.termsAt(s.answered)
+		t := b.world.termsAt(s.answered, b.builder)
 		c := b.obstacles[s.relay].run(s.answered, t.within)
 		excuse := b.excuse(e, t, c, covered)
 		if !broken {
@@ -177,11 +177,15 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 	}
 }
 
-// countLateness sets a pair of a shortage against the usual six ticks.
+// countLateness sets a pair of a shortage against the usual six ticks. One that never
+// came due counts for neither side.
 func (b *builderAudit) countLateness(item int32, e *entry, s *send, l *lateness) {
 	deadline := b.obstacles[s.relay].run(s.answered, b.coverWithin).deadline
-	if l.pairs++; deadline < e.gone() && b.node.covered(item, deadline) > deadline && !b.lostWithDisk(item, e, s, deadline) {
-		l.late++
+	switch {
+	case deadline != never && b.node.covered(item, deadline) <= deadline:
+		l.pairs++
+	case deadline < e.gone() && !b.lostWithDisk(item, e, s, deadline):
+		l.pairs, l.late = l.pairs+1, l.late+1
 	}
 }
 

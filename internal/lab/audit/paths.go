@@ -1,36 +1,51 @@
 package audit
 
-// paths is what remained, just after a fault, of the links that existed just before it.
+// paths is what remained, just after a fault or a turn to hostility, of the links that existed just before.
 // Any honest path counts: over standbys, and through builders, which always reach each other.
 type paths struct {
-	// island names the same node for all nodes that honest links still joined.
+	// island names the same node for all nodes that honest links still joined. It is nil
+	// unless a fault took an honest link away.
 	island []int
-	// unlinked is set for a node that had no link left at all.
-	unlinked []bool
+	// stranded is set for a node whose last link a fault took, and surrounded for a relay whose
+	// last honest link turned hostile.
+	stranded, surrounded []bool
 }
 
-// findPaths returns nil if the fault that began e took no link away, since then it
-// is not what left anybody without a path.
-func (w *world) findPaths(e *epoch) *paths {
-	p := &paths{island: make([]int, len(w.nodes)), unlinked: make([]bool, len(w.nodes))}
+// findPaths compares an epoch with the sides that the nodes were on before it.
+func (w *world) findPaths(e *epoch, last []int) *paths {
+	p := &paths{stranded: make([]bool, len(w.nodes)), surrounded: make([]bool, len(w.nodes))}
+	var kept [][2]int
 	for n := range w.nodes {
-		p.island[n], p.unlinked[n] = n, true
-	}
-	tookLinks := false
-	for n := range w.nodes {
+		var honest, hostile, turned, taken bool
 		for _, link := range w.nodes[n].links {
-			switch {
-			case link.Up > e.from || link.Down < e.from:
-			case e.side[n] == nowhere || e.side[n] != e.side[link.Peer]:
-				tookLinks = true
-			default:
-				p.join(n, link.Peer)
-				p.unlinked[n] = false
+			switch turn := w.nodes[link.Peer].hostile; {
+			case link.Up > e.from || link.Down < e.from || w.nodes[n].hostile <= e.from:
+			case turn <= e.from:
+				hostile, turned = true, turned || turn == e.from
+			case e.side[n] != nowhere && e.side[n] == e.side[link.Peer]:
+				honest, kept = true, append(kept, [2]int{n, link.Peer})
+			case last[n] != nowhere && last[n] == last[link.Peer]:
+				taken = true
 			}
 		}
+		p.stranded[n] = taken && !honest && !hostile && e.side[n] != nowhere
+		p.surrounded[n] = turned && !honest && !w.plan.IsBuilder(n)
+		if taken && p.island == nil {
+			p.island = make([]int, len(w.nodes))
+		}
 	}
-	if !tookLinks {
-		return nil
+	if p.island != nil {
+		w.findIslands(p, e, kept)
+	}
+	return p
+}
+
+func (w *world) findIslands(p *paths, e *epoch, links [][2]int) {
+	for n := range p.island {
+		p.island[n] = n
+	}
+	for _, ends := range links {
+		p.join(ends[0], ends[1])
 	}
 	lastOn := map[int]int{}
 	for b := w.plan.Network.Relays; b < len(w.nodes); b++ {
@@ -42,7 +57,6 @@ func (w *world) findPaths(e *epoch) *paths {
 	for n := range p.island {
 		p.island[n] = p.find(n)
 	}
-	return p
 }
 
 func (p *paths) join(a, b int) { p.island[p.find(a)] = p.find(b) }
@@ -55,4 +69,7 @@ func (p *paths) find(n int) int {
 	return n
 }
 
-func (p *paths) severed(a, b int) bool { return p.island[a] != p.island[b] }
+// severed reports whether promise 3's clock waits for a new path from a holder to a builder.
+func (p *paths) severed(holder, builder int) bool {
+	return p.island != nil && p.island[holder] != p.island[builder] || p.surrounded[holder]
+}

@@ -66,7 +66,7 @@ func TestPromise2ExcusesOnlyWhatWentWithADisk(t *testing.T) {
 	r.cover(builder0, s, 21*second)
 	r.breaks(Durable, "gone after")
 
-	// One builder had it well before the wipe, so the relay's peers did.
+	// One builder had it well before the wipe.
 	r = flawless(t, "0s", wipe)
 	r.cover(builder1, r.accepted(1, 17*second+tick), never)
 	r.breaks(Durable, "gone after")
@@ -96,34 +96,39 @@ func TestPromise3Deadlines(t *testing.T) {
 		deadline record.Time
 		why      excuse // if being so late is what counts the pair apart
 	}{
-		"no fault":                         {"", 22 * second, noExcuse},
-		"a fault after the deadline":       {fault("kill", "22001ms", "5s", `relays = "2"`), 22 * second, noExcuse},
-		"a fault off the path":             {fault("kill", "20s", "5s", `relays = "3"`), 22 * second, noExcuse},
-		"a full disk":                      {fault("disk-full", "20s", "5s", `relays = "2"`), 22 * second, noExcuse},
-		"a wrong clock":                    {fault("skew", "20s", "5s", `builders = "0"`+"\nby = \"20s\""), 22 * second, noExcuse},
-		"a short delay":                    {fault("delay", "20s", "5s", `relays = "2"`+"\nby = \"100ms\""), 22 * second, noExcuse},
-		"a cut with both on one side":      {fault("partition", "20s", "5s", `relays = "0-2"`+"\nbuilders = \"0\""), 22 * second, noExcuse},
-		"the relay restarts":               {fault("kill", "20s", "5s", `relays = "2"`), 29 * second, relayDown},
-		"the builder restarts":             {fault("wipe", "20s", "5s", `builders = "0"`), 29 * second, builderDown},
-		"the builder is paused":            {fault("pause", "20s", "5s", `builders = "0"`), 28 * second, builderDown},
-		"a partition":                      {fault("partition", "20s", "5s", `relays = "2-3"`), 28 * second, cutOff},
-		"a one-way cut":                    {fault("one-way", "20s", "5s", `relays = "2"`), 28 * second, cutOff},
-		"a long delay":                     {fault("delay", "20s", "5s", `relays = "2"`+"\nby = \"2s\""), 28 * second, cutOff},
-		"the only path dies":               {fault("kill", "20s", "", `relays = "1,3"`), 25 * second, repairing},
-		"a path through another builder":   {fault("kill", "20s", "", `relays = "1"`), 22 * second, noExcuse},
-		"the only path turns hostile":      {hostile("silent", "1,3", "20s"), 25 * second, repairing},
-		"a home line":                      {line("0s", "", 50, 25), 22 * second, noExcuse},
-		"a line with room":                 {line("20s", "5s", 20, 20), 22 * second, noExcuse},
-		"a thin line":                      {line("20s", "5s", 10, 10), 29 * second, noExcuse},
-		"too few cores":                    {starve("22s", "5s"), 29 * second, noExcuse},
-		"too few cores, later":             {starve("22001ms", "5s"), 22 * second, noExcuse},
-		"too few cores, that are back":     {starve("10s", "9s"), 22 * second, noExcuse},
-		"a line too thin for an idle mesh": {line("20s", "5s", 1, 1), 35 * second, cutOff},
-		"one fault follows another":        {fault("pause", "20s", "2s", `relays = "2"`) + fault("pause", "24s", "2s", `builders = "0"`), 29 * second, relayDown},
-		"the second comes too late":        {fault("pause", "20s", "2s", `relays = "2"`) + fault("pause", "26s", "2s", `builders = "0"`), 25 * second, relayDown},
-		"a builder must hold it again":     {fault("kill", "30s", "2s", `builders = "0"`), 36 * second, noExcuse},
-		"the relay is back beforehand":     {fault("kill", "10s", "2s", `relays = "2"`), 22 * second, noExcuse},
-		"the cut has healed beforehand":    {fault("partition", "10s", "9s", `relays = "2"`), 22 * second, noExcuse},
+		"no fault":                          {"", 22 * second, noExcuse},
+		"a fault after the deadline":        {fault("kill", "22001ms", "5s", `relays = "2"`), 22 * second, noExcuse},
+		"a fault off the path":              {fault("kill", "20s", "5s", `relays = "3"`), 22 * second, noExcuse},
+		"a full disk":                       {fault("disk-full", "20s", "5s", `relays = "2"`), 22 * second, noExcuse},
+		"a wrong clock":                     {fault("skew", "20s", "5s", `builders = "0"`+"\nby = \"20s\""), 22 * second, noExcuse},
+		"a short delay":                     {fault("delay", "20s", "5s", `relays = "2"`+"\nby = \"100ms\""), 22 * second, noExcuse},
+		"a cut with both on one side":       {fault("partition", "20s", "5s", `relays = "0-2"`+"\nbuilders = \"0\""), 22 * second, noExcuse},
+		"the relay restarts":                {fault("kill", "20s", "5s", `relays = "2"`), 29 * second, relayDown},
+		"the builder restarts":              {fault("wipe", "20s", "5s", `builders = "0"`), 29 * second, builderDown},
+		"the builder is paused":             {fault("pause", "20s", "5s", `builders = "0"`), 28 * second, builderDown},
+		"a partition":                       {fault("partition", "20s", "5s", `relays = "2-3"`), 28 * second, cutOff},
+		"a one-way cut":                     {fault("one-way", "20s", "5s", `relays = "2"`), 28 * second, cutOff},
+		"a long delay":                      {fault("delay", "20s", "5s", `relays = "2"`+"\nby = \"2s\""), 28 * second, cutOff},
+		"the only path dies":                {fault("kill", "20s", "", `relays = "1,3"`), 25 * second, repairing},
+		"a path through another builder":    {fault("kill", "20s", "", `relays = "1"`), 22 * second, noExcuse},
+		"all its links turn hostile":        {hostile("silent", "1,3", "20s"), 25 * second, repairing},
+		"its last link turns hostile":       {hostile("silent", "1", "10s") + hostile("silent", "3", "20s"), 25 * second, repairing},
+		"the paths further on turn hostile": {hostile("silent", "0", "20s") + fault("kill", "5s", "", `builders = "1"`), 22 * second, noExcuse},
+		"a fault that takes no honest link": {hostile("silent", "1,3", "10s") + fault("disk-full", "20s", "1s", `relays = "0"`), 22 * second, noExcuse},
+		"a delay of just under a tick":      {fault("delay", "20s", "5s", `relays = "2"`+"\nby = \"499ms\""), 22 * second, noExcuse},
+		"a delay of a tick":                 {fault("delay", "20s", "5s", `relays = "2"`+"\nby = \"500ms\""), 28 * second, cutOff},
+		"a home line":                       {line("0s", "", 50, 25), 22 * second, noExcuse},
+		"a line with room":                  {line("20s", "5s", 20, 20), 22 * second, noExcuse},
+		"a thin line":                       {line("20s", "5s", 10, 10), 29 * second, noExcuse},
+		"too few cores":                     {starve("22s", "5s"), 29 * second, noExcuse},
+		"too few cores, later":              {starve("22001ms", "5s"), 22 * second, noExcuse},
+		"too few cores, that are back":      {starve("10s", "9s"), 22 * second, noExcuse},
+		"a line too thin for an idle mesh":  {line("20s", "5s", 1, 1), 35 * second, cutOff},
+		"one fault follows another":         {fault("pause", "20s", "2s", `relays = "2"`) + fault("pause", "24s", "2s", `builders = "0"`), 29 * second, relayDown},
+		"the second comes too late":         {fault("pause", "20s", "2s", `relays = "2"`) + fault("pause", "26s", "2s", `builders = "0"`), 25 * second, relayDown},
+		"a builder must hold it again":      {fault("kill", "30s", "2s", `builders = "0"`), 36 * second, noExcuse},
+		"the relay is back beforehand":      {fault("kill", "10s", "2s", `relays = "2"`), 22 * second, noExcuse},
+		"the cut has healed beforehand":     {fault("partition", "10s", "9s", `relays = "2"`), 22 * second, noExcuse},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := flawless(t, "0s", c.faults)

@@ -17,7 +17,7 @@ const (
 	meanItemBytes    = 300
 	// fullLine is the share of a line above which it is too thin. A tick's proofs
 	// leave together, so on a fuller line they take most of a tick to cross each hop.
-	fullLine = 0.5
+	fullLine = 0.55
 )
 
 // A shortage is a lack of cores or bandwidth that the scenario asked for. A machine
@@ -25,31 +25,97 @@ const (
 type shortage struct {
 	span
 	*scenario.Outage
+	nodes []int // those of the fault's that it leaves short, in order
 	// total says that there is not enough even for an idle mesh. Then its nodes count as cut off.
-	total       bool
-	hitsBuilder bool
+	total bool
+	// general is when it is more than a slow builder's own affair, and concerns every pair.
+	general spans
+}
+
+func (s *shortage) hits(node int) bool {
+	_, found := slices.BinarySearch(s.nodes, node)
+	return found
 }
 
 // sortFaults returns the plan's faults, less any home line that carries its load, and
 // those among them that are shortages.
 func sortFaults(plan *scenario.Plan) (faults []*scenario.Outage, shortages []shortage) {
 	for i := range plan.Outages {
-		o, short, total := &plan.Outages[i], false, false
+		o := &plan.Outages[i]
+		s := shortage{span: spanOf(o, scarce), Outage: o}
 		switch o.Kind {
 		case scenario.Starve:
-			short, total = true, idleCores(plan, o.Nodes) > float64(o.Cores)
+			s.nodes, s.total = o.Nodes, idleCores(plan, o.Nodes) > float64(o.Cores)
 		case scenario.Line:
-			used := lineUse(plan, o, peakRate(plan, o))
-			if o.Line.Down >= homeDown && o.Line.Up >= homeUp && used <= 1 {
+			rate := peakRate(plan, o)
+			if o.Line.Down >= homeDown && o.Line.Up >= homeUp && thinFor(plan, o, rate, 1) == nil {
 				continue
 			}
-			short, total = used > fullLine, lineUse(plan, o, 0) > 1
+			s.nodes, s.total = thinFor(plan, o, rate, fullLine), thinFor(plan, o, 0, 1) != nil
 		}
-		if faults = append(faults, o); short {
-			shortages = append(shortages, shortage{spanOf(o, scarce), o, total, slices.ContainsFunc(o.Nodes, plan.IsBuilder)})
+		if faults = append(faults, o); s.nodes != nil {
+			shortages = append(shortages, s)
 		}
 	}
+	for i := range shortages {
+		shortages[i].general = generalPart(plan, shortages, shortages[i].span)
+	}
 	return faults, shortages
+}
+
+// generalPart lists when, within a span, slow builders were not all that was wrong.
+func generalPart(plan *scenario.Plan, shortages []shortage, within span) (list spans) {
+	steps := plan.Steps()
+	for i, step := range steps {
+		part := span{from: max(within.from, record.At(step.At)), until: within.until}
+		if i+1 < len(steps) {
+			part.until = min(part.until, record.At(steps[i+1].At))
+		}
+		if part.from < part.until && !onlySlowBuilders(plan, shortages, step.At) {
+			list = append(list, part)
+		}
+	}
+	return list
+}
+
+// onlySlowBuilders reports whether fewer than a third of the builders are starved,
+// paused or on a thin line at some time, and no relay is.
+func onlySlowBuilders(plan *scenario.Plan, shortages []shortage, at time.Duration) bool {
+	var slow []int
+	for _, s := range shortages {
+		if s.ActiveAt(at) {
+			slow = append(slow, s.nodes...)
+		}
+	}
+	for o := range plan.OutagesOf(scenario.Pause) {
+		if o.ActiveAt(at) {
+			slow = append(slow, o.Nodes...)
+		}
+	}
+	slices.Sort(slow)
+	slow = slices.Compact(slow)
+	return (len(slow) == 0 || plan.IsBuilder(slow[0])) && 3*len(slow) < plan.Network.Builders
+}
+
+// findOverwork notes when a shortage left a slow builder less than the load needs. A thin
+// line does by definition. For cores, the measure is what the other builders used meanwhile.
+func (w *world) findOverwork(samples []record.Sample) {
+	for _, s := range w.shortages {
+		var needed average
+		for i := range samples {
+			sample := &samples[i]
+			at := record.Time(sample.Second) * second
+			if w.plan.IsBuilder(sample.Node) && !s.hits(sample.Node) && s.from < at+second && at < s.until && w.nodes[sample.Node].serving(at, at+second) {
+				needed.add(cores(sample))
+			}
+		}
+		if s.Kind == scenario.Starve && needed.value()*float64(len(s.nodes)) <= float64(s.Cores) {
+			continue
+		}
+		for _, node := range s.nodes {
+			w.nodes[node].overworked = append(w.nodes[node].overworked, s.span.without(s.general)...)
+		}
+	}
 }
 
 // inputs is how many proofs a node takes in a tick, at the least: a builder has seven
@@ -74,19 +140,24 @@ func idleCores(plan *scenario.Plan, nodes []int) float64 {
 	return perTick.Seconds() / plan.Tick().Length().Seconds()
 }
 
-// lineUse is the largest share of a line that any of its nodes needs at some rate of
-// items: each body once, its inputs' proofs, and from a relay as many and a builder's.
-func lineUse(plan *scenario.Plan, o *scenario.Outage, rate float64) (most float64) {
-	proofStream := float64(plan.ProofSizes().Mean()) / plan.Tick().Length().Seconds()
+// thinFor lists the nodes for which a line is, in some direction, below their healthy bound, and
+// filled over some share by the least traffic at a rate of items: each body once, their inputs'
+// proofs, and from a relay as many and a builder's.
+func thinFor(plan *scenario.Plan, o *scenario.Outage, rate, share float64) (nodes []int) {
+	proofStream, bounds := float64(plan.ProofSizes().Mean())/plan.Tick().Length().Seconds(), targetOf(plan.Network)
+	thin := func(line, bound, traffic float64) bool { return line < bound && traffic > share*line }
 	for _, node := range o.Nodes {
 		bodies, proofs := rate*meanItemBytes, float64(inputs(plan, node))*proofStream
+		short := thin(o.Line.Down, bounds.builderIn, bodies+proofs)
 		if !plan.IsBuilder(node) {
 			bodies /= float64(plan.Network.Shards)
-			most = max(most, (bodies+proofs+proofStream)/o.Line.Up)
+			short = thin(o.Line.Down, bounds.relayIn, bodies+proofs) || thin(o.Line.Up, bounds.relayOut, bodies+proofs+proofStream)
 		}
-		most = max(most, (bodies+proofs)/o.Line.Down)
+		if short {
+			nodes = append(nodes, node)
+		}
 	}
-	return most
+	return nodes
 }
 
 // peakRate is the most items a second that the network has to carry during a fault.
@@ -106,10 +177,12 @@ type terms struct {
 	during int  // the shortage that it was accepted later in, or -1
 }
 
-func (w *world) termsAt(accepted record.Time) terms {
+func (w *world) termsAt(accepted record.Time, builder int) terms {
 	t := terms{within: w.coverWithin, during: -1}
 	for i := range w.shortages {
-		switch s := &w.shortages[i]; {
+		s := &w.shortages[i]
+		switch nearest := min(max(accepted, s.from), s.until-1); {
+		case !s.hits(builder) && !s.general.touch(nearest, nearest):
 		case s.from-w.onset <= accepted && accepted <= s.from+w.onset:
 			return terms{within: w.coverInShortage, apart: true, during: -1}
 		case s.from < accepted && accepted < s.until:
@@ -119,11 +192,11 @@ func (w *world) termsAt(accepted record.Time) terms {
 	return t
 }
 
-// short reports whether a shortage, at a relay or at a builder that it must reach,
-// gave it cause to refuse from first to last.
+// short reports whether a shortage, at a relay or at builders that it must reach,
+// gave it cause to refuse from first to last. Slow builders give none.
 func (w *world) short(relay int, first, last record.Time) bool {
 	return slices.ContainsFunc(w.shortages, func(s shortage) bool {
-		return s.from <= last && s.until > first && (s.hitsBuilder || s.Hits(relay))
+		return s.general.touch(first, last) && (s.hits(relay) || w.plan.IsBuilder(s.nodes[len(s.nodes)-1]))
 	})
 }
 

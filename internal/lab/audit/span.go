@@ -19,6 +19,7 @@ const (
 	repairing
 	relayHostile
 	builderHostile
+	builderSlow
 	diskLost
 	scarce
 	includedFirst
@@ -30,7 +31,8 @@ const (
 func (e excuse) String() string {
 	return [...]string{
 		"", "its relay was down", "the builder was down", "relay and builder were cut apart", "a new path had to be dialled",
-		"its relay turned hostile", "the builder turned hostile", "its relay's disk was lost", "a shortage began",
+		"its relay turned hostile", "the builder turned hostile", "the builder was slow, and not ready",
+		"its relay's disk was lost", "a shortage began",
 		"included first", "expired first", "the run ended first",
 	}[e]
 }
@@ -39,10 +41,22 @@ func (e excuse) String() string {
 type span struct {
 	from, until record.Time
 	why         excuse
+	then        record.Time // if set, what a clock that it restarts allows
 }
 
 func spanOf(o *scenario.Outage, why excuse) span {
-	return span{record.At(o.From), record.At(o.Until), why}
+	return span{from: record.At(o.From), until: record.At(o.Until), why: why}
+}
+
+// without returns what is left of a span, when some of its parts, in order, are taken away.
+func (s span) without(parts spans) (left spans) {
+	for _, part := range append(slices.Clip(parts), span{from: s.until}) {
+		if s.from < part.from {
+			left = append(left, span{from: s.from, until: part.from, why: s.why})
+		}
+		s.from = part.until
+	}
+	return left
 }
 
 // spans may overlap.
@@ -72,7 +86,7 @@ func (list spans) run(start, limit record.Time) clock {
 		if s.from > c.deadline {
 			break
 		}
-		if restarted := after(s.until, limit); restarted > c.deadline {
+		if restarted := after(s.until, cmp.Or(s.then, limit)); restarted > c.deadline {
 			c.deadline = restarted
 			if c.first.why == noExcuse {
 				c.first = s

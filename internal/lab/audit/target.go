@@ -47,7 +47,7 @@ func (a *audit) checkTimes() {
 	}
 	// Promise 5 has the refusals of an overload, until they must have ended.
 	refused := a.refusedShare(func(s *send) bool {
-		return s.sent >= warmUp && !a.overloads.touch(s.sent-a.refusalsEndWithin, s.answered) && a.mustAccept(s)
+		return s.sent >= warmUp && !a.overloads.touch(s.sent-a.refusalsEndWithin, s.answered) && a.world.mustAccept(s)
 	})
 	for _, row := range []struct {
 		what       string

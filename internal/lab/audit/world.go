@@ -17,7 +17,7 @@ type world struct {
 	shortages []shortage
 	nodes     []node
 	epochs    []epoch // in order; the first begins at time 0
-	// rerouting is the time to dial, and six ticks, after each change in who reaches whom.
+	// rerouting is the ten ticks after each fault that changed who reaches whom.
 	rerouting spans
 	// healing is from the start of each cut that healed until six ticks after its end.
 	healing spans
@@ -29,9 +29,13 @@ type node struct {
 	coverage []*record.Coverage // of a builder, for each life
 	links    []record.Link      // each ends no later than the life that it belongs to
 	down     spans              // from a kill until ready again, and while paused
-	isolated spans              // with no live peer, and then for the time to dial one
-	hostile  record.Time        // when it turns, or never
-	outages  []*scenario.Outage
+	alone    spans              // with no live peer
+	// redialling is the time to dial, after it lost all its links.
+	redialling spans
+	// overworked is when a slow builder had less than the load needs.
+	overworked spans
+	hostile    record.Time // when it turns, or never
+	outages    []*scenario.Outage
 }
 
 // noShard is a builder's.
@@ -48,7 +52,7 @@ func newWorld(plan *scenario.Plan, seen *record.Record) *world {
 			w.nodes[n].outages = append(w.nodes[n].outages, o)
 		}
 		if o.Until != scenario.Never && w.cuts(o) {
-			w.healing = append(w.healing, span{from: record.At(o.From), until: record.At(o.Until) + ticksOf(plan).coverWithin})
+			w.healing = append(w.healing, span{from: record.At(o.From), until: record.At(o.Until) + w.coverWithin})
 		}
 	}
 	for i := range w.nodes {
@@ -63,13 +67,18 @@ func newWorld(plan *scenario.Plan, seen *record.Record) *world {
 	}
 	w.findEpochs()
 	for i := range w.nodes {
-		w.nodes[i].isolated = w.isolation(i)
+		w.nodes[i].alone = w.findIsolation(i)
+		w.nodes[i].redialling = w.findRedials(i)
+	}
+	w.findOverwork(seen.Samples)
+	for _, l := range seen.Lapses {
+		w.excuseLapse(l)
 	}
 	return w
 }
 
 func (w *world) cuts(o *scenario.Outage) bool {
-	return o.Kind == scenario.Partition || o.Kind == scenario.OneWay || o.Kind == scenario.Delay && o.By >= cuttingDelay ||
+	return o.Kind == scenario.Partition || o.Kind == scenario.OneWay || o.Kind == scenario.Delay && record.At(o.By) >= w.tick ||
 		slices.ContainsFunc(w.shortages, func(s shortage) bool { return s.Outage == o && s.total })
 }
 
@@ -103,7 +112,7 @@ func (n *node) findDowntime(why excuse) {
 		}
 	}
 	if len(n.lives) > 0 && slices.ContainsFunc(n.outages, isJoin) { // the chain may admit it later than was planned
-		n.down = append(n.down, span{0, n.lives[0].Started, why})
+		n.down = append(n.down, span{until: n.lives[0].Started, why: why})
 	}
 	for i := range n.lives {
 		life, next := &n.lives[i], never
@@ -111,9 +120,9 @@ func (n *node) findDowntime(why excuse) {
 			next = n.lives[i+1].Started
 		}
 		life.Ended = min(life.Ended, next)
-		n.down = append(n.down, span{life.Started, min(life.Ready, life.Ended), why})
+		n.down = append(n.down, span{from: life.Started, until: min(life.Ready, life.Ended), why: why})
 		if life.Ended != never {
-			n.down = append(n.down, span{life.Ended, next, why})
+			n.down = append(n.down, span{from: life.Ended, until: next, why: why})
 		}
 	}
 	n.down = slices.DeleteFunc(n.down, func(s span) bool { return s.until <= 0 })
@@ -137,14 +146,25 @@ func (n *node) under(first, last record.Time, kinds ...scenario.FaultKind) bool 
 	})
 }
 
+// spansOf lists the node's faults of one kind.
+func (n *node) spansOf(kind scenario.FaultKind) (list spans) {
+	for _, o := range n.outages {
+		if o.Kind == kind {
+			list = append(list, spanOf(o, relayDown))
+		}
+	}
+	return list.sorted()
+}
+
+// survives reports whether one life of the node lasted, honest, from first to last.
+func (n *node) survives(first, last record.Time) bool {
+	life := n.lifeAt(first)
+	return life >= 0 && min(n.lives[life].Ended, n.hostile) > last
+}
+
 // serving reports whether the node was honest and up from first to last.
 func (n *node) serving(first, last record.Time) bool {
 	return n.hostile > last && !n.down.touch(first, last)
-}
-
-// undisturbed reports whether the node was serving, and on nobody's far side.
-func (n *node) undisturbed(first, last record.Time) bool {
-	return n.serving(first, last) && !n.under(first, last, scenario.Partition, scenario.OneWay, scenario.Delay)
 }
 
 // diskLoss returns the first fault by last that took from the node's disk what it
@@ -170,14 +190,7 @@ func (n *node) covered(item int32, t record.Time) record.Time {
 
 // connected reports whether a relay was honest, up and with a live peer from first to last.
 func (n *node) connected(first, last record.Time) bool {
-	return n.serving(first, last) && !n.isolated.touch(first, last)
-}
-
-// able reports whether a relay was connected, and no other promise bound it to refuse:
-// promise 2 does while its disk is full, and promise 3 in a shortage.
-func (w *world) able(relay int, first, last record.Time) bool {
-	n := &w.nodes[relay]
-	return n.connected(first, last) && !n.under(first, last, scenario.DiskFull) && !w.short(relay, first, last)
+	return n.serving(first, last) && !n.alone.touch(first, last)
 }
 
 // obstacles lists, in order, all that restarts the clock between a node that holds
@@ -185,31 +198,31 @@ func (w *world) able(relay int, first, last record.Time) bool {
 func (w *world) obstacles(holder, builder int) spans {
 	list := slices.Concat(w.nodes[holder].down, w.nodes[builder].down)
 	if turn := w.nodes[holder].hostile; turn != never {
-		list = append(list, span{turn, never, relayHostile})
+		list = append(list, span{from: turn, until: never, why: relayHostile})
 	}
 	if turn := w.nodes[builder].hostile; turn != never {
-		list = append(list, span{turn, never, builderHostile})
+		list = append(list, span{from: turn, until: never, why: builderHostile})
 	}
 	for i := range w.epochs {
 		switch e := &w.epochs[i]; {
 		case e.side[holder] == nowhere || e.side[builder] == nowhere:
 		case e.side[holder] != e.side[builder]:
-			list = append(list, span{e.from, e.until, cutOff})
-		case e.paths != nil && e.paths.severed(holder, builder):
-			list = append(list, span{e.from, e.from + w.repairWithin, repairing})
+			list = append(list, span{from: e.from, until: e.until, why: cutOff})
+		case e.paths.severed(holder, builder):
+			list = append(list, span{from: e.from, until: e.from + w.repairWithin, why: repairing})
 		}
 	}
 	return list.sorted()
 }
 
-func (w *world) isolation(node int) (list spans) {
+func (w *world) findIsolation(node int) (list spans) {
 	for i := range w.epochs {
 		switch e := &w.epochs[i]; {
-		case e.side[node] == nowhere:
-		case e.alone[node]:
-			list = append(list, span{e.from, after(e.until, w.repairWithin), cutOff})
-		case e.paths != nil && e.paths.unlinked[node]:
-			list = append(list, span{e.from, e.from + w.repairWithin, repairing})
+		case !e.alone[node]:
+		case len(list) > 0 && list[len(list)-1].until == e.from:
+			list[len(list)-1].until = e.until
+		default:
+			list = append(list, span{from: e.from, until: e.until, why: cutOff})
 		}
 	}
 	return list
@@ -228,10 +241,11 @@ func (w *world) catchUp(node int) (list spans) {
 }
 
 // linkCatchUp reports whether a link had reason to describe a whole set in the tick that
-// ended at t: an end was catching up, or a fault had just changed who reaches whom.
+// ended at t: an end was catching up, or a fault had just called for the link.
 // If so, it says since when its sender may have had no news.
 func (w *world) linkCatchUp(l record.Link, t record.Time) (since record.Time, found bool) {
-	if !slices.Concat(w.catchUp(l.Node), w.catchUp(l.Peer), w.rerouting).touch(t-w.tick, t) {
+	rerouted := slices.ContainsFunc(w.rerouting, func(s span) bool { return s.from <= l.Up && max(l.Up, t-w.tick) < s.until })
+	if !rerouted && !slices.Concat(w.catchUp(l.Node), w.catchUp(l.Peer)).touch(t-w.tick, t) {
 		return t, false
 	}
 	since = t

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -30,6 +31,8 @@ const (
 	// spotCheckGap keeps spot checks to a hundredth of the proofs that a builder
 	// handles anyway at full size.
 	spotCheckGap = 400 * time.Millisecond
+	// readyGap is the longest that a builder can be unready without its being noticed.
+	readyGap = 200 * time.Millisecond
 )
 
 // Builders observes one machine's builders.
@@ -74,6 +77,7 @@ func (b *Builders) Observe(ctx context.Context, builder genesis.Node, api *clien
 	defer checks.Wait()
 	checks.Go(func() { l.checkSpots(ctx) })
 	checks.Go(func() { l.checkBatches(ctx) })
+	checks.Go(func() { l.checkReady(ctx) })
 	for event := range api.Follow(ctx, client.FromOldest) {
 		switch now := l.Clock.Now(); {
 		case event.Covered != nil:
@@ -102,6 +106,19 @@ func (l *life) covered(segments []client.Segment, now record.Time) {
 	if len(numbers) > 0 {
 		l.Recorder.Covered(l.builder, now, numbers)
 		offer(l.spots, drawn)
+	}
+}
+
+// checkReady dates a refusal from the question, so that one which was true before the
+// builder first became ready is not taken for a lapse.
+func (l *life) checkReady(ctx context.Context) {
+	for wait.For(ctx, readyGap) {
+		asked, err := l.Clock.Now(), l.api.Ready(ctx)
+		if problem := client.AsProblem(err); err == nil {
+			l.Recorder.Ready(l.builder, l.Clock.Now())
+		} else if problem != nil && problem.Code == string(core.CodeNotReady) {
+			l.Recorder.NotReady(l.builder, asked, problem.Detail)
+		}
 	}
 }
 

@@ -51,6 +51,8 @@ type Record struct {
 	Batches    []Batch
 	Links      []Link
 	Samples    []Sample
+	Lapses     []Lapse
+	Holdings   []Holding
 }
 
 // Mode says what ran the nodes.
@@ -158,6 +160,21 @@ type Life struct {
 	Ended   Time // when it was killed or exited, or Never if it lasted the run
 	// Crash says why it ended, if no fault ended it.
 	Crash string
+}
+
+// Lapse is a time in which a builder that had been ready said that it was not.
+type Lapse struct {
+	Builder     int
+	From, Until Time   // Until is Never if that life was not ready again
+	Why         string // its first reason
+}
+
+// Holding is what one relay held, with a proof, of the items of relays that had just
+// lost their disks. Only the simulator can see it.
+type Holding struct {
+	Relay int
+	At    Time
+	Items []int32 // sorted
 }
 
 // Coverage is when one life of a builder first held each item with a verified proof.

@@ -8,6 +8,7 @@ type Recorder struct {
 	record Record
 	lives  map[int]int    // node -> its latest entry in record.Lives
 	links  map[[2]int]int // node, peer -> their latest entry in record.Links
+	lapses map[int]int    // builder -> its entry in record.Lapses, while that lasts
 	covers map[int]*Coverage
 }
 
@@ -17,6 +18,7 @@ func NewRecorder(run Run, machine Machine) *Recorder {
 		record: Record{Run: run, Machine: machine},
 		lives:  map[int]int{},
 		links:  map[[2]int]int{},
+		lapses: map[int]int{},
 		covers: map[int]*Coverage{},
 	}
 }
@@ -40,14 +42,29 @@ func (r *Recorder) Started(node int, at Time) {
 		r.lives[node] = len(rec.Lives)
 		rec.Lives = append(rec.Lives, Life{Node: node, Started: at, Ready: Never, Ended: Never})
 		delete(r.covers, node)
+		delete(r.lapses, node)
 	})
 }
 
-// Ready notes that a started node reported ready. Only the first time in a life counts.
+// Ready notes that a started node reported ready.
 func (r *Recorder) Ready(node int, at Time) {
 	r.With(func(rec *Record) {
 		life := &rec.Lives[r.lives[node]]
 		life.Ready = min(life.Ready, at)
+		if i, lapsed := r.lapses[node]; lapsed {
+			rec.Lapses[i].Until = at
+			delete(r.lapses, node)
+		}
+	})
+}
+
+// NotReady notes that a started builder reported that it is not ready.
+func (r *Recorder) NotReady(builder int, at Time, why string) {
+	r.With(func(rec *Record) {
+		if _, lapsed := r.lapses[builder]; !lapsed && rec.Lives[r.lives[builder]].Ready < at {
+			r.lapses[builder] = len(rec.Lapses)
+			rec.Lapses = append(rec.Lapses, Lapse{Builder: builder, From: at, Until: Never, Why: why})
+		}
 	})
 }
 
@@ -132,6 +149,9 @@ func (r *Recorder) Batch(b Batch) { add(r, &r.record.Batches, b) }
 
 // Sample adds a sample.
 func (r *Recorder) Sample(s Sample) { add(r, &r.record.Samples, s) }
+
+// Holding adds a holding.
+func (r *Recorder) Holding(h Holding) { add(r, &r.record.Holdings, h) }
 
 // Problem adds a failure of the lab itself.
 func (r *Recorder) Problem(text string) { add(r, &r.record.Machine.Problems, text) }

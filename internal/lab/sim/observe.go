@@ -3,18 +3,71 @@ package sim
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // spotCheckEvery is how many of a builder's announcements go by for each whose proof is checked.
 const spotCheckEvery = 64
+
+// lapsePoll is how often a builder that has been ready is asked whether it still is.
+const lapsePoll = 200 * time.Millisecond
+
+// watchReady records a builder's lapses, for the rest of its life.
+func (p *process) watchReady() {
+	if p.builder == nil {
+		return
+	}
+	p.later(lapsePoll, func() {
+		if status := p.machine.Status(); status.Ready {
+			p.recorder.Ready(p.node, record.At(p.now))
+		} else {
+			p.recorder.NotReady(p.node, record.At(p.now), status.NotReady)
+		}
+		p.watchReady()
+	})
+}
+
+// watchLoss has a relay's pool looked into when others lose their disks, and again
+// once what they had already sent has arrived.
+func (h *host) watchLoss(o *scenario.Outage) {
+	for _, at := range []time.Duration{o.From, o.From + h.plan.Tick().Of(2)} {
+		h.after(at-h.now, func() {
+			if p := h.process; p != nil && p.relay != nil {
+				p.recordHolding(o)
+			}
+		})
+	}
+}
+
+func (p *process) recordHolding(o *scenario.Outage) {
+	lost, shard := map[int]bool{}, p.plan.Seat(p.node).Shard
+	for _, node := range o.Nodes {
+		if !p.plan.IsBuilder(node) && p.plan.Seat(node).Shard == shard {
+			lost[p.plan.Seat(node).Origin] = true
+		}
+	}
+	if len(lost) == 0 {
+		return
+	}
+	holding := record.Holding{Relay: p.node, At: record.At(p.now)}
+	for _, s := range p.relay.Mesh().Page(set.Name{}, math.MaxInt) {
+		if lost[s.Name().Origin] {
+			holding.Items = append(holding.Items, p.numbersOf(s)...)
+		}
+	}
+	slices.Sort(holding.Items)
+	p.recorder.Holding(holding)
+}
 
 // covered records a builder's announcement.
 func (p *process) covered(segments []*set.Segment) {
@@ -132,6 +185,8 @@ func putInOrder(r *record.Record) {
 	sortBy(r.Batches, func(b record.Batch) int { return b.Builder })
 	sortBy(r.Links, func(l record.Link) int { return l.Node })
 	sortBy(r.Samples, func(s record.Sample) int { return s.Node })
+	sortBy(r.Lapses, func(l record.Lapse) int { return l.Builder })
+	sortBy(r.Holdings, func(h record.Holding) int { return h.Relay })
 }
 
 func sortBy[T any](list []T, key func(T) int) {

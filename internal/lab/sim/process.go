@@ -144,6 +144,7 @@ func (p *process) spaced() bool { return !p.options.Unspaced && !p.plan.HostileA
 func (p *process) awaitReady() {
 	if p.machine.Status().Ready {
 		p.recorder.Ready(p.node, record.At(p.now))
+		p.watchReady()
 	} else {
 		p.later(readyPoll, p.awaitReady)
 	}

@@ -229,6 +229,11 @@ func (h *host) begin() {
 		}
 		h.after(step.At-h.now, func() { h.suffer(step) })
 	}
+	for _, kind := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
+		for o := range h.plan.OutagesOf(kind) {
+			h.watchLoss(o)
+		}
+	}
 	h.unsent = h.sends
 	h.awaitClient()
 	h.after(-h.now, h.sample)

@@ -1,0 +1,146 @@
+package audit
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/record"
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+)
+
+// ofFour has four builders, of which one is under a third. Each uses some cores.
+func ofFour(t *testing.T, blockInterval string, cores float64, tables ...string) *run {
+	r := flawlessOn(t, strings.Replace(testNetwork, "builders = 2", "builders = 4", 1), blockInterval, tables...)
+	for i := range r.Samples {
+		r.Samples[i].CPUMs = int64(1000 * cores)
+	}
+	return r
+}
+
+func hostileBuilder(builder int, from string) string {
+	return fmt.Sprintf("[[hostile]]\nkind = \"censor\"\nbuilders = \"%d\"\nfrom = %q\n", builder, from)
+}
+
+func starveBuilders(which string) string {
+	return fault("starve", "10s", "10s", fmt.Sprintf("builders = %q\ncores = 1", which))
+}
+
+func (r *run) lapse(builder int, from, until record.Time) *run {
+	r.Lapses = append(r.Lapses, record.Lapse{Builder: builder, From: from, Until: until})
+	return r
+}
+
+// coverAt has a builder cover, at some time, an item that relay 2 accepted at another.
+func (r *run) coverAt(builder int, accepted, covered record.Time) *run {
+	r.cover(builder, r.accepted(2, accepted), covered)
+	return r
+}
+
+func TestAHostileBuilderOwesOnlyWhatWasDueBeforeItTurned(t *testing.T) {
+	turned := func() *run { return ofFour(t, "0s", 1, hostileBuilder(0, "20s")) }
+	if r := turned().coverAt(builder0, 17*second, never).passes(); r.Excuses[builderHostile.String()] == 0 || r.PairsNeverCovered > 0 {
+		t.Errorf("excuses %v, %d never covered", r.Excuses, r.PairsNeverCovered)
+	}
+	turned().coverAt(builder0, 17*second-1, never).breaks(SixTicks, "never covered")
+	turned().coverAt(builder1, 25*second, 28*second+1).breaks(SixTicks, "covered late")
+	ofFour(t, "0s", 1, hostileBuilder(0, "20s"), noRefusals).refuse(0, 25*second, record.Refused, core.CodeRelayBusy).breaks(Expectations, "max_refused_share")
+}
+
+func TestAHostileBuildersBatchCountsOnlyIfItIsFinal(t *testing.T) {
+	forged := func(blockInterval string, at record.Time) *run {
+		r := ofFour(t, blockInterval, 1, hostileBuilder(0, "20s"))
+		r.seal(1, at).Failure = "proof does not verify"
+		return r
+	}
+	forged("0s", 20*second).passes()
+	forged("0s", 20*second-1).breaks(OnlyProven, "did not verify")
+	forged("2s", 20*second).breaks(OnlyProven, "did not verify")
+}
+
+func TestOnlyHonestlyProposedBlocksCountAgainstAnItem(t *testing.T) {
+	leftOut := func(turns string) *run {
+		r := ofFour(t, "2s", 1, hostileBuilder(0, turns))
+		s := r.accepted(1, 5*second)
+		r.sealDue(1, 8*second, s)
+		r.sealDue(2, 10*second, s)
+		return r
+	}
+	leftOut("10s").passes()
+	leftOut("10001ms").breaks(Inclusion, "not included within two blocks")
+}
+
+func TestTheChainGoesOnWhileUnderAThirdAreAway(t *testing.T) {
+	// The last batch before a gap is at 10 s.
+	gap := func(until record.Time, tables ...string) *run {
+		r := ofFour(t, "2s", 1, tables...)
+		r.wholeChain = true
+		for i, at := range []record.Time{5 * second, 10 * second, until, 34 * second} {
+			r.sealDue(uint64(i+1), at)
+		}
+		return r
+	}
+	gap(22*second + tick).passes()
+	gap(22*second+tick+1).breaks(Inclusion, stoodStill)
+	one := hostileBuilder(3, "0s")
+	gap(24*second+tick, one).passes()
+	gap(24*second+tick+1, one).breaks(Inclusion, stoodStill)
+	for _, kind := range []string{"kill", "pause", "partition", "disk-full"} {
+		gap(30*second, one, fault(kind, "10s", "10s", `builders = "2"`)).passes()
+		gap(30*second, fault(kind, "10s", "10s", `builders = "2"`)).breaks(Inclusion, stoodStill)
+	}
+	gap(30*second, one, starveBuilders("2")).passes()
+}
+
+func TestASlowBuilderHarmsOnlyItself(t *testing.T) {
+	thin := fault("line", "10s", "10s", "builders = \"0\"\ndown_mbit = 3\nup_mbit = 3")
+	pause := func(who string) string { return fault("pause", "12s", "6s", who) }
+	for _, slow := range []string{starveBuilders("0"), thin} {
+		late := func(builder int, tables ...string) *run {
+			return ofFour(t, "0s", 1, append(tables, slow)...).coverAt(builder, 12*second, 15*second+1)
+		}
+		late(builder0).passes()
+		late(builder1).breaks(SixTicks, "covered late")
+		late(builder1, pause(`builders = "3"`)).passes() // that makes a third
+		late(builder1, pause(`relays = "0"`)).passes()
+
+		// An overload ends at 5 s, and its refusals must by 8 s.
+		refused := func(tables ...string) *run {
+			return ofFour(t, "0s", 1, append(tables, slow, load("4s", "5s", 10, ""))...).
+				refuse(1, 14*second, record.Refused, core.CodeRelayBusy).refuse(1, 15*second, record.Refused, core.CodeRelayBusy)
+		}
+		refused().breaks(NeverDrop, "refusals went on")
+		refused(pause(`builders = "3"`)).passes()
+	}
+}
+
+func TestASlowBuilderMayCountAsDownWhileItHasTooLittle(t *testing.T) {
+	const what = "not ready, with no excuse"
+	slow := func() *run { return ofFour(t, "0s", 1.1, starveBuilders("0")) }
+	if r := slow().lapse(builder0, 14*second, 30*second).coverAt(builder0, 15*second, 33*second).passes(); r.Excuses[builderSlow.String()] == 0 {
+		t.Errorf("its pairs are not counted apart: %v", r.Excuses)
+	}
+	slow().lapse(builder0, 14*second, 30*second).coverAt(builder0, 15*second, 33*second+1).breaks(SixTicks, "covered late")
+	slow().lapse(builder0, 14*second, 30*second+1).breaks(SixTicks, what)
+	slow().lapse(builder0, 10*second-1, 12*second).breaks(SixTicks, what)
+	slow().lapse(builder1, 14*second, 15*second).breaks(SixTicks, what)
+	slow().coverAt(builder0, 15*second, 25*second+1).breaks(SixTicks, "covered late") // while it is ready
+
+	ofFour(t, "0s", 1, starveBuilders("0")).lapse(builder0, 14*second, 15*second).breaks(SixTicks, what)   // one core is enough
+	ofFour(t, "0s", 2, starveBuilders("0,1")).lapse(builder0, 14*second, 15*second).breaks(SixTicks, what) // half are no slow builders
+}
+
+func TestABuilderStaysReadyUnlessAFaultTakesItAway(t *testing.T) {
+	const what = "not ready, with no excuse"
+	flawless(t, "0s").lapse(builder0, 20*second, 20*second+1).breaks(SixTicks, what)
+	flawless(t, "0s", hostile("lie", "0", "20s")).lapse(builder0, 21*second, never).breaks(SixTicks, what)
+	ofFour(t, "0s", 1, hostileBuilder(0, "20s")).lapse(builder0, 20*second, never).passes()
+	for _, kind := range []scenario.FaultKind{scenario.Pause, scenario.Partition, scenario.DiskFull} {
+		away := func() *run { return flawless(t, "0s", fault(string(kind), "20s", "5s", `builders = "0"`)) }
+		away().lapse(builder0, 21*second, 35*second).passes()
+		away().lapse(builder0, 21*second, 35*second+1).breaks(SixTicks, what)
+		away().lapse(builder1, 21*second, 22*second).breaks(SixTicks, what)
+		away().lapse(builder0, 21*second, 35*second).coverAt(builder0, 26*second, 29*second+1).breaks(SixTicks, "covered late")
+	}
+}

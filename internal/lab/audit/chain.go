@@ -1,0 +1,57 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/record"
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+)
+
+// stallTicks is how long a chain that goes on may finalize nothing, beside a block
+// interval for its next block, and one for each builder that may fail to propose.
+const stallTicks = 20
+
+const stoodStill = "the chain stood still"
+
+// checkChainGoesOn checks that batches become final while hostile, down and starved
+// builders together are under a third.
+func (a *audit) checkChainGoesOn() {
+	if !a.plan.Network.HasChain() {
+		return
+	}
+	finals := slices.Sorted(maps.Values(firstSeenFinal(a.seen.Batches)))
+	interval := record.At(a.plan.Network.BlockInterval.Duration)
+	since, mostAway := record.Time(0), 0
+	for t := record.Time(0); t <= min(record.At(a.plan.End()), a.seen.Machine.End); t += a.tick {
+		away := a.world.buildersAway(t-a.tick, t)
+		if 3*away >= a.plan.Network.Builders || before(finals, t+1) > before(finals, t-a.tick+1) {
+			since, mostAway = t, 0
+			continue
+		}
+		if mostAway = max(mostAway, away); t-since > stallTicks*a.tick+record.Time(1+mostAway)*interval {
+			a.found.add(Inclusion, stoodStill, "no batch became final from %v to %v, with %d of the %d builders away at most", since, t, mostAway, a.plan.Network.Builders)
+			since, mostAway = t, 0
+		}
+	}
+}
+
+// buildersAway counts the builders that were hostile, down, starved, unable to write, or
+// cut off from most of the others, at the worst moment from first to last.
+func (w *world) buildersAway(first, last record.Time) (away int) {
+	for i := range w.epochs {
+		e := &w.epochs[i]
+		if e.from > last || e.until <= first {
+			continue
+		}
+		working, most := map[int]int{}, 0
+		for b := w.plan.Network.Relays; b < len(w.nodes); b++ {
+			if n := &w.nodes[b]; n.serving(first, last) && !n.under(first, last, scenario.Starve, scenario.DiskFull) {
+				working[e.side[b]]++
+				most = max(most, working[e.side[b]])
+			}
+		}
+		away = max(away, w.plan.Network.Builders-most)
+	}
+	return away
+}
