@@ -13,24 +13,28 @@ func profileOf(plan *scenario.Plan) proof.Profile {
 	return profile
 }
 
-// checkProversPaid compares the CPU time that each node's prover was seen to use with
-// two sums: what it charged itself, and the least that the run's own records imply.
-// The first catches a prover that skips its work, and the second one that is bypassed.
+// checkProversPaid compares the CPU time that each node's prover was seen to use with the
+// largest of three sums: what it charged itself, the lab's price for the proofs that the node
+// made and used, and the least that its items and batches can have cost. The first catches
+// a prover that skips its work, and the others one that is bypassed.
 func (a *audit) checkProversPaid() {
-	type account struct{ used, charged time.Duration }
+	type account struct{ used, charged, owed time.Duration }
 	accounts := make([]account, len(a.world.nodes))
 	for _, s := range a.seen.Samples {
 		accounts[s.Node].used += time.Duration(s.ProverUsedMs) * time.Millisecond
 		accounts[s.Node].charged += time.Duration(s.ProverMs) * time.Millisecond
+		if record.Time(s.Second+1)*second <= a.world.nodes[s.Node].hostile {
+			accounts[s.Node].owed += time.Duration(s.ProverOwedMs) * time.Millisecond
+		}
 		a.result.ProverSeconds += float64(s.ProverMs) / 1000
 	}
 	if a.seen.Run.Mode != record.Processes {
 		return
 	}
 	for node, implied := range a.impliedCharges() {
-		if c := accounts[node]; c.used < max(c.charged, implied) {
+		if c := accounts[node]; c.used < max(c.charged, c.owed, implied) {
 			a.found.add(Soundness, "a prover was not paid", "%s's used %v of CPU time; it charged %v, and the proofs seen cost at least %v",
-				a.name(node), c.used, c.charged, implied)
+				a.name(node), c.used, c.charged, max(c.owed, implied))
 		}
 	}
 }

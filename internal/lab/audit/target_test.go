@@ -169,4 +169,12 @@ func TestTheProverMustBePaid(t *testing.T) {
 	}
 	paid(200, 199).breaks(Soundness, "prover was not paid")
 	paid(100, 100).breaks(Soundness, "prover was not paid")
+
+	owing := func(ms int64) *run {
+		r := paid(200, 200)
+		r.Samples[0].ProverOwedMs = ms
+		return r
+	}
+	owing(40 * 200).passes()
+	owing(40*200+1).breaks(Soundness, "prover was not paid")
 }

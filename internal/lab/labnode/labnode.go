@@ -95,7 +95,7 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 	defer clients.Close()
 
 	s := &subject{self: spec.Node, plan: spec.Outside.Inside(plan), prover: prover, notes: newNotebook()}
-	s.tap = s.newTap()
+	s.tap, s.meters.dues.profile = s.newTap(), prover.Profile()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	begin := func(start item.Time) {
@@ -123,7 +123,7 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 		Cores: spec.Cores, Uplink: plan.Uplink(s.self), KeepBatches: plan.Network.KeepBatches, Pprof: true, Log: log,
 		Seams: node.Seams{
 			Dial: end.Dial, Listen: end.Listen, APIListener: shaper.Metered(clients, &s.meters.clients),
-			Wall: s.wall, FS: s.disk(), Prover: prover.Watched(s.watchProver), Machine: s.wrap, Wrote: s.tap.Left, Stepped: s.meters.loop.add,
+			Wall: s.wall, FS: s.disk(), Prover: prover.Watched(s.watchProver), Machine: s.wrap, Wrote: s.left, Stepped: s.meters.loop.add,
 		},
 	}
 	opts.Unspaced = func() bool { return s.hostile(s.self) }
@@ -159,11 +159,12 @@ func (s *subject) hostile(n genesis.Node) bool { return s.plan.HostileAt(n, s.pl
 
 // wrap puts the taps outside any misbehaviour, where they see what peers see.
 func (s *subject) wrap(m core.Machine, cfg core.Config) core.Machine {
+	builder, _ := m.(witness)
 	if _, turns := s.plan.Turn(s.self); turns {
 		m = hostile.New(m, hostile.Config{
 			Plan: s.plan, Node: cfg, Prover: s.tap.AttackersProver(s.prover.Unmetered()),
 			Turned: func() bool { return s.hostile(s.self) },
 		})
 	}
-	return &watched{Machine: s.tap.Machine(m), subject: s}
+	return &watched{Machine: s.tap.Machine(m), subject: s, witness: builder}
 }

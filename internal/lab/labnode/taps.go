@@ -6,14 +6,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
 	"github.com/tidewater-chain/tidewater/internal/lab/tap"
 	"github.com/tidewater-chain/tidewater/internal/lab/usage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/quiet"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // meters hold what has happened since the last sample.
@@ -21,6 +25,7 @@ type meters struct {
 	honest, hostile, builders, clients shaper.Meter
 	injected, pending                  atomic.Int64
 	prover                             bill
+	dues                               dues
 	loop                               loopMeter
 }
 
@@ -108,19 +113,37 @@ func (b *bill) take() (chargedMs, checksMs, usedMs int64) {
 	return chargedMs, checksMs, usedMs
 }
 
-// watched notes the true time at which each batch is sealed, and the size of the pool.
+// left is for a link to call once it has written a message.
+func (s *subject) left(peer genesis.Node, message wire.Message) {
+	s.tap.Left(peer, message)
+	s.meters.dues.sent(message)
+}
+
+// A witness is a machine that can show the proof which covers an item.
+type witness interface {
+	Coverage(item.ID) (*batch.Coverage, bool)
+}
+
+// watched notes the true time at which each batch is sealed, the size of the pool, and what the node owes its prover.
 type watched struct {
 	core.Machine
 	*subject
-	counted time.Duration // when the pool was last counted, by the steady clock
+	witness        witness       // nil for a relay
+	counted, asked time.Duration // when the pool was last counted and the witness asked, by the steady clock
 }
 
 func (w *watched) Step(now core.Now, event core.Event) []core.Effect {
 	w.stepBegan = time.Now()
 	effects := w.Machine.Step(now, event)
+	w.meters.dues.step(event, effects)
 	for _, effect := range effects {
-		if sealed, ok := effect.(core.Sealed); ok && sealed.Batch != nil {
-			w.notes.add(time.Now(), Note{Kind: Sealed, Claimed: sealed.Batch.Time})
+		switch e := effect.(type) {
+		case core.Sealed:
+			if e.Batch != nil {
+				w.notes.add(time.Now(), Note{Kind: Sealed, Claimed: e.Batch.Time})
+			}
+		case core.Covered:
+			w.askWitness(now, e.Segments)
 		}
 	}
 	if now.Steady-w.counted >= time.Second/2 {
@@ -128,6 +151,17 @@ func (w *watched) Step(now core.Now, event core.Event) []core.Effect {
 		w.meters.pending.Store(int64(w.Status().Items))
 	}
 	return effects
+}
+
+// askWitness finds out, ten times a second at most, which proof an announcement rests on.
+func (w *watched) askWitness(now core.Now, segments []*set.Segment) {
+	if w.witness == nil || len(segments) == 0 || now.Steady-w.asked < time.Second/10 {
+		return
+	}
+	w.asked = now.Steady
+	if evidence, ok := w.witness.Coverage(segments[0].IDs()[0]); ok {
+		w.meters.dues.used(evidence.Proof)
+	}
 }
 
 // sample notes what the node used, at the end of each second of the run.
@@ -144,6 +178,7 @@ func (s *subject) sample(ctx context.Context, clock record.Clock) {
 			Uploads: m.clients.In.Swap(0), Injected: m.injected.Swap(0), Pending: m.pending.Load(),
 			CPUMs: cpu.Milliseconds() - spent.Milliseconds(), RSSKB: usage.ProcessRSS() >> 10, Loop: m.loop.take(),
 		}
+		sample.ProverOwedMs = m.dues.take()
 		sample.ProverMs, sample.ChecksMs, sample.ProverUsedMs = m.prover.take()
 		if s.plan.Network.ProverSocket {
 			sample.CPUMs += sample.ProverUsedMs // it is counted as the node's, wherever it runs
@@ -151,6 +186,8 @@ func (s *subject) sample(ctx context.Context, clock record.Clock) {
 		// The first reading only marks where the first sample begins.
 		if next > 0 {
 			s.notes.add(time.Now(), Note{Kind: Sampled, Sample: &sample})
+		} else {
+			m.dues.take()
 		}
 		spent, next = cpu, now.Truncate(time.Second)+time.Second
 	}

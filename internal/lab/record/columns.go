@@ -36,7 +36,7 @@ const (
 	colSample   // and one more for each further field of a sample
 	columnCount = colSample + sampleFields
 
-	sampleFields = 16
+	sampleFields = 17
 )
 
 var errDamaged = errors.New("a column is damaged, or names a send that the scenario does not have")
@@ -219,7 +219,7 @@ func (c *columns) sample(s, previous *Sample) {
 
 func (s *Sample) amounts() [sampleFields - 2]*int64 {
 	return [...]*int64{
-		&s.In, &s.Out, &s.InHostile, &s.Uploads, &s.Injected, &s.CPUMs, &s.ProverMs, &s.ChecksMs, &s.ProverUsedMs, &s.RSSKB, &s.Pending,
+		&s.In, &s.Out, &s.InHostile, &s.Uploads, &s.Injected, &s.CPUMs, &s.ProverMs, &s.ChecksMs, &s.ProverUsedMs, &s.ProverOwedMs, &s.RSSKB, &s.Pending,
 		&s.Loop.CPU, &s.Loop.Busy, &s.Loop.Longest,
 	}
 }

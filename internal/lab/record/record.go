@@ -268,6 +268,8 @@ type Sample struct {
 	ChecksMs int64 // the part of that for checking proofs
 	// ProverUsedMs is the CPU time that the lab saw the prover use, rounded up; zero in the simulator.
 	ProverUsedMs int64
+	// ProverOwedMs is the lab's own price for the proofs that it saw made and used; likewise.
+	ProverOwedMs int64
 	RSSKB        int64
 	Pending      int64 // items in its pool
 	Loop         Loop

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/node"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // These tests check that the lab does what a scenario says and records it. Whether
@@ -29,6 +30,7 @@ import (
 const (
 	asNode  = "be-a-lab-node"
 	asCheat = "prove-for-nothing"
+	asMiser = "check-peers-for-nothing"
 )
 
 func TestMain(m *testing.M) {
@@ -39,12 +41,23 @@ func TestMain(m *testing.M) {
 		if slices.Contains(os.Args, asCheat) {
 			o.Prover = fixture.Must(proof.NewStandIn(o.Genesis)).Unmetered()
 		}
+		if slices.Contains(os.Args, asMiser) {
+			o.Prover = miser{o.Prover, fixture.Must(proof.NewStandIn(o.Genesis)).Unmetered()}
+		}
 	}
 	if err := labnode.Run(context.Background(), os.Stdin, os.Stdout, slog.New(slog.NewTextHandler(os.Stderr, nil)), cheat); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
+
+// A miser pays for all but the checks of its peers' proofs.
+type miser struct {
+	proof.System
+	free proof.System
+}
+
+func (m miser) Verify(s set.Statement, p proof.Proof) error { return m.free.Verify(s, p) }
 
 const small = `
 name = "small"
@@ -160,14 +173,12 @@ func TestFaultsHappenToTheirNodes(t *testing.T) {
 
 func TestAProverThatBurnsNothingFailsTheRun(t *testing.T) {
 	t.Parallel()
-	for _, cheats := range []bool{false, true} {
+	for how, cheats := range map[string]bool{"honestly": false, asCheat: true, asMiser: true} {
 		c := config(t, strings.Replace(small, `"free"`, `"rated"`, 1))
-		if cheats {
-			c.NodeCommand = append(c.NodeCommand, asCheat)
-		}
+		c.NodeCommand = append(c.NodeCommand, how)
 		result := fixture.Must(audit.Check([]*record.Record{fixture.Must(run(t, t.Context(), c))}))
 		if slices.ContainsFunc(result.Violations, func(v audit.Violation) bool { return v.What == "a prover was not paid" }) != cheats {
-			t.Errorf("when cheating is %v, the audit found %v", cheats, result.Violations)
+			t.Errorf("%s: the audit found %v", how, result.Violations)
 		}
 	}
 }
