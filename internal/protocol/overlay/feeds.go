@@ -4,7 +4,7 @@ import "github.com/tidewater-chain/tidewater/genesis"
 
 // Bounds on a relay's links.
 const (
-	MaxRelayLinks   = 12 // its eight, and room to repair
+	MaxRelayLinks   = 8 // the target allows 12 for 10 s after a fault, but no relay can tell when that is
 	MaxBuilderLinks = 2
 )
 
