@@ -103,3 +103,11 @@ func TestTheLargestAdmissionFitsInABlock(t *testing.T) {
 	q.Changes = append(q.Changes, roster.Change{Node: roster.MaxNewcomers, Member: key(99).Relay("x:1")})
 	want(t, "one more", r, q, roster.ErrInvalid)
 }
+
+func TestAnOldRequestCannotBeDatedAnew(t *testing.T) {
+	away := network.Request(first, 0, key(0).Relay("away:1"), key(0))
+	r := grant(first, away)
+	r = grant(r, network.Request(r, 0, *network.Genesis.Member(0), key(0)))
+	away.Since = r.Number()
+	want(t, "a move that was signed two amendments ago", r, away, roster.ErrUnauthorized)
+}

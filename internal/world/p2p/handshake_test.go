@@ -78,6 +78,24 @@ func TestADialThatReachesAnotherNodeReplacesNoLink(t *testing.T) {
 	w.expect(b, Received)
 }
 
+// An honest node turns down a dial that is meant for another. This one answers it, with a good signature of its own.
+func TestADiallerTakesNoOtherMembersAnswer(t *testing.T) {
+	w := newNetwork(t)
+	dialler, impostor := w.start(0), w.start(2).handshaker
+	go func() {
+		secured := tls.Server(fixture.Must(w.listeners[1].Accept()), impostor.tls)
+		defer secured.Close()
+		exported := fixture.Must(export(secured))
+		fixture.Must(readHello(secured))
+		_ = writeHello(secured, impostor.sign(genesis.ContextAnswer, exported, w.genesis.Member(0).MemberKey, "", wire.Column{}))
+		_, _ = io.Copy(io.Discard, secured)
+	}()
+	dialler.Dial(1)
+	if err := w.expect(dialler, DialFailed).Err; !strings.Contains(err.Error(), "answered in its place") {
+		t.Errorf("the dial failed with %v", err)
+	}
+}
+
 func TestAClassicalKeyExchangeIsRefused(t *testing.T) {
 	w := newNetwork(t)
 	classical := w.start(0).handshaker.tls.Clone()

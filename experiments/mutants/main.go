@@ -1,0 +1,70 @@
+// Mutants plants one bug at a time, and reports whether the tests catch it. It changes no
+// file: each bug is compiled in by an overlay. From the repository's root:
+//
+//	go run ./experiments/mutants [NAME...]
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+func main() {
+	status := 0
+	for _, m := range mutants {
+		if len(os.Args) > 1 && !slices.Contains(os.Args[1:], m.name) {
+			continue
+		}
+		test, err := m.try()
+		if err != nil {
+			fmt.Printf("%-22s %v\n", m.name, err)
+			status = 1
+			continue
+		}
+		fmt.Printf("%-22s caught by %s\n", m.name, test)
+	}
+	os.Exit(status)
+}
+
+// A mutant is a bug: one text for another, in a file under internal/.
+type mutant struct {
+	name, file, right, wrong string
+	tests                    string // arguments of "go test"
+}
+
+var failure = regexp.MustCompile(`(?m)^--- FAIL: (\S+)`)
+
+// try returns the first test that fails with the bug in.
+func (m mutant) try() (test string, _ error) {
+	file := filepath.Join("internal", m.file)
+	source, err := os.ReadFile(file)
+	if err != nil || !strings.Contains(string(source), m.right) {
+		return "", fmt.Errorf("is stale: %s no longer has %q", file, m.right)
+	}
+	dir, err := os.MkdirTemp("", "mutant")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(dir)
+	planted, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
+	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{file: planted}}) // it is all strings
+	for name, data := range map[string]string{planted: strings.ReplaceAll(string(source), m.right, m.wrong), overlay: string(replace)} {
+		if err := os.WriteFile(name, []byte(data), 0o644); err != nil {
+			return "", err
+		}
+	}
+	out, err := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast"}, strings.Fields(m.tests)...)...).CombinedOutput()
+	switch failed := failure.FindSubmatch(out); {
+	case failed != nil:
+		return string(failed[1]), nil
+	case err != nil:
+		return "", fmt.Errorf("failed no test by name:\n%s", out)
+	}
+	return "", fmt.Errorf("SURVIVED %s", m.tests)
+}

@@ -1,0 +1,92 @@
+package mesh_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// These tests see only events and effects, so that they outlive any design of the parts.
+
+func carriesSet(m wire.Message) bool {
+	return m.Kind() == wire.KindOffer || m.Kind() == wire.KindProof
+}
+
+// A relay passes on, as its own, the true offers and proofs of another shard.
+func TestARelayTakesNothingOfAnotherShard(t *testing.T) {
+	n := fixture.NewNetwork(4, "free")
+	n.Genesis.Shards = 2
+	s := stage.New(n)
+	var shards [2][]int
+	for relay := range 4 {
+		shard := n.Genesis.Seat(relay).Shard
+		shards[shard] = append(shards[shard], relay)
+	}
+	victim, smuggler, origin, itsPeer := shards[0][0], shards[0][1], shards[1][0], shards[1][1]
+	rewrite(s, func(from, to int, m wire.Message) wire.Message {
+		switch {
+		case from == smuggler && to == victim && carriesSet(m):
+			return nil
+		case from == origin && to == itsPeer && carriesSet(m):
+			s.Post(victim, core.Received{Peer: smuggler, Message: m})
+		}
+		return m
+	})
+	s.Submit(origin, s.Body(1))
+	s.Ticks(4)
+	wantEverywhere(t, s, 1, victim, smuggler)
+	if held, guilty := s.Nodes[victim].Status().Items, convicted(s); held != 0 || !slices.Equal(guilty, []int{smuggler}) {
+		t.Errorf("the victim holds %d items, and %v are convicted; want none, and relay %d", held, guilty, smuggler)
+	}
+}
+
+// billed adds up the price of a prover's folds.
+type billed struct {
+	proof.System
+	profile proof.Profile
+	total   *time.Duration
+}
+
+func (b billed) Fold(f proof.Fold) (proof.Proof, error) {
+	*b.total += b.profile.FoldCost(len(f.Inputs), 0)
+	return b.System.Fold(f)
+}
+
+// One builder hears the relays, and 39 have only it to ask. Answering each at once would take 5 s of proving.
+func TestNoAskingMakesABuilderProveMoreThanItsCoresCan(t *testing.T) {
+	const relays, builders, cores = 20, 40, 4 // the stage's
+	n := fixture.NewChain(relays, builders, 0)
+	n.Genesis.Prover = "rated*20"
+	s := stage.New(n)
+	const informed = relays
+	var spent time.Duration
+	s.Intercept = func(from int, effect core.Effect) core.Effect {
+		switch e := effect.(type) {
+		case core.Send:
+			if from < relays && e.Peer > informed && e.Message.Kind() != wire.KindBeat {
+				return nil
+			}
+		case core.Task:
+			if run := e.Run; from == informed {
+				e.Run = func(p proof.System) core.Event { return run(billed{p, s.Prover.Profile(), &spent}) }
+				return e
+			}
+		}
+		return effect
+	}
+	s.Submit(0, s.Body(1))
+	for tick := range 16 {
+		spent = 0
+		if s.Ticks(1); spent > cores*set.DefaultTick {
+			t.Errorf("in tick %d it began %v of folds, on %d cores", tick, spent, cores)
+		}
+	}
+	wantEverywhere(t, s, 1)
+}
