@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cometbft/cometbft/consensus"
 )
@@ -61,7 +63,10 @@ func (s stretch) write(path string, height int64) error {
 	return errors.Join(err, wal.FlushAndSync(), closeLog(wal))
 }
 
+// closeLog first takes SIGHUP away from every log. Each asks for it, and closes
+// its channel without giving it up, so that the next one would panic.
 func closeLog(wal *consensus.BaseWAL) error {
+	signal.Ignore(syscall.SIGHUP)
 	wal.Group().Close()
 	return wal.Group().Head.Close()
 }
