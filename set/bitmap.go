@@ -104,6 +104,20 @@ func (b Bitmap) Minus(c Bitmap) Bitmap {
 	return out.trimmed()
 }
 
+// First returns the lowest n origins of b.
+func (b Bitmap) First(n int) (first Bitmap) {
+	if b.Len() <= n {
+		return b
+	}
+	for origin := range b.All() {
+		if n--; n < 0 {
+			break
+		}
+		first.Add(origin)
+	}
+	return first
+}
+
 // All yields the origins in rising order. The loop may Remove the origin that it was given.
 func (b Bitmap) All() iter.Seq[int] {
 	return func(yield func(int) bool) {

@@ -13,14 +13,14 @@ import (
 // the garbage collector has a few thousand objects to visit instead of two a segment.
 func Pack(segments []*Segment, cadence Cadence) {
 	type class struct {
-		tick         Tick
+		row          RowID
 		lifetimeBits int
 	}
 	places := make(map[class][]int)
 	for i, s := range segments {
-		c := class{tick: s.Name().Tick}
+		c := class{row: s.Name().Row()}
 		if !s.IsStub() {
-			c.lifetimeBits = bits.Len64(uint64(s.expiry - cadence.Start(c.tick)))
+			c.lifetimeBits = bits.Len64(uint64(s.expiry - cadence.Start(c.row.Tick)))
 		}
 		places[c] = append(places[c], i)
 	}

@@ -112,13 +112,24 @@ var messages = rapid.OneOf(
 		if m.Report != nil {
 			m.Report.Reached &= codec.MaxTick - 1
 			m.Report.Level, m.Report.Spare = min(m.Report.Level, wire.Unlimited), min(m.Report.Spare, wire.Unlimited)
+			m.Report.Row, m.Report.Timely = m.Report.Row&(codec.MaxTick-1), set.Bitmap{uint64(m.Report.Level) | 1}
+		}
+		if r := m.Receipt; r != nil {
+			r.Reached, r.Row = r.Reached&(codec.MaxTick-1), r.Row&(codec.MaxTick-1)
 		}
 		return &m
 	}),
 	rapid.Custom(drawOffer),
 	rapid.Just[wire.Message](&wire.Proof{Proof: network.Aggregate().Proof}),
 	rapid.Custom(drawPull),
-	rapid.Map(cells, func(rows []wire.Cells) wire.Message { return &wire.Have{Rows: rows} }),
+	rapid.Map(cells, func(rows []wire.Cells) wire.Message {
+		return &wire.Have{Rows: rows, Gone: rows[:1], Described: set.Bitmap{2}}
+	}),
+	rapid.Map(segments, func(list []*set.Segment) wire.Message {
+		whole := slices.Collect(fixture.Must(set.Of(slices.DeleteFunc(list, (*set.Segment).IsStub)...)).Segments())
+		set.Pack(whole, set.DefaultCadence) // as the decoder does
+		return &wire.Export{Cutoff: 7, Set: fixture.Must(set.Of(whole...))}
+	}),
 	rapid.Map(cells, func(rows []wire.Cells) wire.Message { return &wire.Want{Rows: rows} }),
 	rapid.Map(rapid.Uint64(), func(height uint64) wire.Message { return &wire.NoticePull{Height: height} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Notice{Encoded: b} }),
@@ -146,6 +157,12 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 		}
 		got, err := decoder.Decode(data)
 		clear(data) // the transport reuses its buffer
+		if wire.Split(m).Set > 4000 { // the budget of a network with shards
+			if !errors.Is(err, wire.ErrMalformed) {
+				t.Fatalf("it is over the budget, and got %v", err)
+			}
+			return
+		}
 		if err != nil || !reflect.DeepEqual(got, m) {
 			t.Fatalf("got %+v, %v", got, err)
 		}
@@ -163,7 +180,7 @@ func TestBytesAreSplitByPurpose(t *testing.T) {
 		{&wire.Segments{Segments: list}, wire.Bytes{Set: 32, Bodies: 600, Other: 10}},
 		{&wire.Offer{Pushed: list[:1]}, wire.Bytes{Set: 4, Bodies: 600, Other: 6}},
 		{&wire.Offer{Reset: true}, wire.Bytes{Set: 20, Other: 1}},
-		{&wire.Have{}, wire.Bytes{Set: 2}},
+		{&wire.Have{}, wire.Bytes{Set: 4}},
 		{&wire.Want{}, wire.Bytes{Set: 2}},
 		{&wire.Pull{}, wire.Bytes{Set: 2}},
 	} {
@@ -202,7 +219,7 @@ func TestEveryLimitIsEnforced(t *testing.T) {
 		"bytes in all segments":              &wire.Segments{Segments: slices.Repeat([]*set.Segment{full}, wire.MaxSegmentsBytes/len(full.Bodies())+1)},
 		"15987 bytes are missing":            &wire.Offer{Rows: []wire.RowChange{unprinted}},
 		"want: at byte 3 of 774: rows: 257":  &wire.Want{Rows: make([]wire.Cells, wire.MaxRows+1)},
-		"have: at byte 3 of 1542: rows: 513": &wire.Have{Rows: make([]wire.Cells, shards*wire.MaxRows+1)},
+		"have: at byte 3 of 1544: rows: 513": &wire.Have{Rows: make([]wire.Cells, shards*wire.MaxRows+1)},
 		"shard: 2, at most 1":                &wire.Have{Rows: []wire.Cells{{RowID: set.RowID{Shard: shards}}}},
 		"a proof of 131071 bytes":            &wire.Proof{Proof: make(proof.Proof, proof.Size-1)},
 		"a proof of 131073 bytes":            &wire.Proof{Proof: make(proof.Proof, proof.Size+1)},
@@ -242,23 +259,32 @@ func TestANetworkWithNoChainTakesNoNotice(t *testing.T) {
 	}
 }
 
-func TestTheLargestHonestOfferFits(t *testing.T) {
-	m := new(wire.Offer)
-	for row := range set.Tick(wire.MaxRows) {
-		m.Rows = append(m.Rows, wire.RowChange{Head: set.Head{RowID: set.RowID{Tick: tick + row}}})
+func TestTheLargestHonestExportFits(t *testing.T) {
+	var list []*set.Segment
+	small, weight := network.Body(0), 0
+	for i := 0; weight < wire.MaxExportBytes; i++ {
+		list = append(list, fixture.Must(set.NewSegment(set.Name{Tick: tick + set.Tick(i/relays), Origin: i % relays}, 0, small)))
+		weight += wire.Weight(list[i])
 	}
-	for row := range set.Tick(wire.MaxRows) {
-		change := added(tick+wire.MaxRows+row, every(1, 0))
-		if int(row)*relays*wire.PrintBytes > wire.SetBudget(rated) { // prints never pass the budget
-			change.Printed, change.Prints = nil, nil
-		}
-		m.Rows = append(m.Rows, change)
-	}
-	for i := range wire.MaxSegmentsBytes / len(item.Hash{}) {
-		m.Pushed = append(m.Pushed, set.Stub(set.Name{Tick: tick * set.Tick(i%2), Origin: relays - 1}, item.Hash{}))
-	}
-	if _, err := decoder.Decode(wire.Append(nil, m)); err != nil {
+	largest := fixture.Must(set.NewSegment(set.Name{Tick: tick - 1}, 0, slices.Repeat(small, rated.SegmentCeiling())))
+	if _, err := decoder.Decode(wire.Append(nil, &wire.Export{Set: fixture.Must(set.Of(append(list, largest)...))})); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestNoMessageHasMoreSetEncodingThanALinkMayInATick(t *testing.T) {
+	offer, have, answer := new(wire.Offer), new(wire.Have), new(wire.Segments)
+	for row := range set.Tick(wire.MaxRows) {
+		offer.Rows = append(offer.Rows, added(tick+row, every(1, 0)))
+		have.Rows = append(have.Rows, wire.Cells{RowID: set.RowID{Tick: tick + row}, Origins: offer.Rows[row].Added})
+	}
+	for origin := range wire.SetBudget(rated)/len(item.Hash{}) + 1 {
+		answer.Segments = append(answer.Segments, set.Stub(set.Name{Tick: tick, Origin: origin}, item.Hash{}))
+	}
+	for _, m := range []wire.Message{offer, have, &wire.Want{Rows: have.Rows}, answer, &wire.Offer{Pushed: answer.Segments}} {
+		if _, err := decoder.Decode(wire.Append(nil, m)); err == nil || !strings.Contains(err.Error(), "of set encoding") {
+			t.Errorf("%v: got %v", m.Kind(), err)
+		}
 	}
 }
 

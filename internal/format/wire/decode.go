@@ -23,13 +23,14 @@ type Decoder struct {
 	cadence     set.Cadence
 	proofs      genesis.Sizes
 	shards      int
+	setBudget   int
 	noticeBytes int // 0 if there is no chain
 }
 
 // NewDecoder returns a decoder that holds messages to the network's limits.
 func NewDecoder(g *genesis.Genesis) *Decoder {
 	shards := g.ShardCount()
-	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}, cadence: g.Tick(), proofs: g.ProofSizes(), shards: shards}
+	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}, cadence: g.Tick(), proofs: g.ProofSizes(), shards: shards, setBudget: SetBudget(g)}
 	if g.BlockInterval() > 0 {
 		d.noticeBytes = max(chain.LimitsOf(g).NoticeBytes, chain.MaxVerdictBytes)
 	}
@@ -37,10 +38,9 @@ func NewDecoder(g *genesis.Genesis) *Decoder {
 }
 
 // MaxSize bounds a message, so that a transport can refuse one by its length.
-// The largest is an offer of a full grid that pushes all it may, or else a notice.
+// The largest is a full answer or export, or else a notice.
 func (d *Decoder) MaxSize() int {
-	rowBytes := ChangeBytes + 3*(d.limits.Origins/8+4)
-	return max(MaxRows*d.shards*rowBytes+MaxSegmentsBytes*3/2, d.noticeBytes+MessageBytes) // names add under half
+	return max(MaxSegmentsBytes*3/2, d.noticeBytes+MessageBytes) // names add under half
 }
 
 // Decode returns the message that data encodes. It shares no memory with data.
@@ -54,7 +54,7 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	kind := Kind(r.Byte())
 	switch kind {
 	case KindBeat:
-		m = decodeBeat(&r)
+		m = d.beat(&r)
 	case KindOffer:
 		m = d.offer(&r)
 	case KindProof:
@@ -64,7 +64,9 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	case KindSegments:
 		m = &Segments{Segments: r.PackedSegments(d.limits, d.cadence)}
 	case KindHave:
-		m = &Have{Rows: d.cells(&r, MaxRows*d.shards)}
+		m = &Have{Rows: d.cells(&r, MaxRows*d.shards), Gone: d.cells(&r, MaxRows*d.shards), Described: r.Bitmap(d.shards)}
+	case KindExport:
+		m = d.export(&r)
 	case KindWant:
 		m = &Want{Rows: d.cells(&r, MaxRows)}
 	case KindNoticePull:
@@ -85,10 +87,14 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: %v: %w", ErrMalformed, kind, err)
 	}
+	// What a message costs the loop follows its set encoding, so this is also a bound on work.
+	if bytes := Split(m).Set; bytes > d.setBudget {
+		return nil, fmt.Errorf("%w: %v: %d bytes of set encoding, at most %d", ErrMalformed, kind, bytes, d.setBudget)
+	}
 	return m, nil
 }
 
-func decodeBeat(r *codec.Reader) *Beat {
+func (d *Decoder) beat(r *codec.Reader) *Beat {
 	m := &Beat{
 		Time:       item.Time(r.Int()),
 		Echo:       item.Time(r.Int()),
@@ -101,6 +107,10 @@ func decodeBeat(r *codec.Reader) *Beat {
 	}
 	if r.Bool() {
 		m.Report = &Report{Reached: r.Tick(new(set.Tick)), Level: uint32(r.Index("level", Unlimited+1)), Spare: uint32(r.Index("spare", Unlimited+1))}
+		m.Report.Row, m.Report.Timely = r.Tick(new(set.Tick)), r.Bitmap(d.limits.Origins)
+	}
+	if r.Bool() {
+		m.Receipt = &Receipt{Reached: r.Tick(new(set.Tick)), Row: r.Tick(new(set.Tick)), Timely: r.Bool()}
 	}
 	return m
 }
@@ -122,7 +132,22 @@ func (d *Decoder) offer(r *codec.Reader) *Offer {
 			r.Failf("row %v cannot follow row %v", m.Rows[i].RowID, m.Rows[i-1].RowID)
 		}
 	}
-	m.Pushed = r.Segments(d.limits)
+	pushed := d.limits
+	pushed.Bytes = MaxPushBytes + d.limits.Items*item.MaxSize
+	m.Pushed = r.Segments(pushed)
+	return m
+}
+
+func (d *Decoder) export(r *codec.Reader) *Export {
+	m := &Export{Cutoff: item.Time(r.Int())}
+	segments := r.PackedSegments(d.limits, d.cadence)
+	for i, s := range segments {
+		if s.IsStub() || s.Name().Shard >= d.shards || i > 0 && s.Name().Compare(segments[i-1].Name()) <= 0 {
+			r.Failf("segment %v is a stub, has no shard, or is out of order", s.Name())
+			return m
+		}
+	}
+	m.Set, _ = set.Of(segments...) // their origins are in range
 	return m
 }
 

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
@@ -47,6 +48,12 @@ func Split(m Message) Bytes {
 		b := splitSegments(m.Segments)
 		b.Other = size - b.Bodies - b.Set
 		return b
+	case *Export:
+		bodies := 0
+		for s := range m.Set.Segments() {
+			bodies += len(s.Bodies())
+		}
+		return Bytes{Bodies: bodies, Other: size - bodies}
 	}
 	return Bytes{Other: size}
 }
@@ -77,8 +84,13 @@ func encode(w *codec.Writer, m Message) {
 		m.encode(w)
 	case *Segments:
 		w.Segments(m.Segments)
+	case *Export:
+		w.Int(int64(m.Cutoff))
+		w.Segments(slices.Collect(m.Set.Segments()))
 	case *Have:
 		writeCells(w, m.Rows)
+		writeCells(w, m.Gone)
+		w.Bitmap(m.Described)
 	case *Want:
 		writeCells(w, m.Rows)
 	case *NoticePull:
@@ -111,6 +123,13 @@ func (m *Beat) encode(w *codec.Writer) {
 		w.Tick(m.Report.Reached, new(set.Tick))
 		w.Uint(uint64(m.Report.Level))
 		w.Uint(uint64(m.Report.Spare))
+		w.Tick(m.Report.Row, new(set.Tick))
+		w.Bitmap(m.Report.Timely)
+	}
+	if w.Bool(m.Receipt != nil); m.Receipt != nil {
+		w.Tick(m.Receipt.Reached, new(set.Tick))
+		w.Tick(m.Receipt.Row, new(set.Tick))
+		w.Bool(m.Receipt.Timely)
 	}
 }
 

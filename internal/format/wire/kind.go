@@ -20,6 +20,7 @@ const (
 	KindWant
 	KindAmendmentPull
 	KindAmendment
+	KindExport
 )
 
 var kindNames = map[Kind]string{
@@ -30,6 +31,7 @@ var kindNames = map[Kind]string{
 	KindSegments: "segments",
 	KindHave:     "have",
 	KindWant:     "want",
+	KindExport:   "export",
 
 	KindNoticePull: "notice_pull",
 	KindNotice:     "notice",
@@ -67,3 +69,6 @@ func (*Have) Kind() Kind { return KindHave }
 
 // Kind implements Message.
 func (*Want) Kind() Kind { return KindWant }
+
+// Kind implements Message.
+func (*Export) Kind() Kind { return KindExport }

@@ -2,12 +2,13 @@
 //
 // A link is one ordered stream each way. Every tick both ends send a Beat. To a
 // peer that subscribes, a relay also sends an Offer, and then a Proof of it. The
-// other end answers an Offer with a Pull, and gets Segments. Builders tell each
-// other what they Have, and offer only what the other end says that it Wants.
+// other end answers an Offer with a Pull, and gets Segments. Builders send each
+// other an Export and its Proof, and say what else they Have and what they Want.
 // Messages are immutable once sent.
 package wire
 
 import (
+	"math"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -24,6 +25,10 @@ const (
 	MaxUnheardOffers = 10
 	// MaxPullsPerTick is room to catch up over a short link.
 	MaxPullsPerTick = 64
+	// MaxPushBytes bounds the bodies that go with an offer, beside the sender's own new segment.
+	MaxPushBytes = 48 << 10
+	// MaxExportBytes is the Weight at which an export is full.
+	MaxExportBytes = 1 << 20
 	// MaxSegmentsBytes bounds the bodies and digests in one message: a full answer, and the largest segment.
 	MaxSegmentsBytes = 3 << 19
 )
@@ -40,6 +45,11 @@ func SetBudget(g *genesis.Genesis) int {
 // row, and so all that catching up can put ahead of a fresh answer.
 func AnswerBytes(g *genesis.Genesis) int {
 	return min(max(int(g.RatedPerTick())*item.TypicalSize/g.ShardCount()/3, 256<<10), 1<<20)
+}
+
+// AnswerCells is about how many segments fill an answer.
+func AnswerCells(g *genesis.Genesis) int {
+	return max(1, AnswerBytes(g)/(item.TypicalSize*max(2, int(g.RatedPerTick())/len(g.Relays))))
 }
 
 // Message is a pointer to one of this package's message types.
@@ -64,6 +74,8 @@ type Beat struct {
 	Height uint64
 	// Report is set by a builder that is ready, for a relay.
 	Report *Report
+	// Receipt is set by a relay whose own segments reach its builder in time, for another relay.
+	Receipt *Receipt
 }
 
 // Report is what a builder tells a feed.
@@ -72,10 +84,33 @@ type Report struct {
 	Reached set.Tick
 	// Level and Spare are the terms on which the relay may accept items, in thousandths of an item, or Unlimited.
 	Level, Spare uint32
+	// Timely is the origins of the relay's shard whose segments in one recent Row came in time. Row is 0 if the builder can't tell.
+	Row    set.Tick
+	Timely set.Bitmap
+}
+
+// Receipt is what a relay tells a peer about that peer's segments.
+type Receipt struct {
+	// Reached is the newest row in which the sender has had the peer's segment.
+	Reached set.Tick
+	// Row and Timely pass on what the latest Report of the sender's builder says of the peer.
+	Row    set.Tick
+	Timely bool
 }
 
 // Unlimited is a level or a spare that doesn't bind.
 const Unlimited = 1<<31 - 2
+
+// Thousandths returns a level or a spare as a Report has it.
+func Thousandths(items float64) uint32 { return uint32(min(1000*items, Unlimited)) }
+
+// Items is the reverse of Thousandths.
+func Items(thousandths uint32) float64 {
+	if thousandths == Unlimited {
+		return math.Inf(1)
+	}
+	return float64(thousandths) / 1000
+}
 
 // Offer describes the sender's set, as changes from its last offer on this link.
 type Offer struct {
@@ -97,7 +132,14 @@ type RowChange struct {
 	Prints  []set.Print // one for each of them, in order
 }
 
-// Proof proves the statement of the last Offer on this link.
+// Export is a small set, whole. Its statement follows from its items, so it needs
+// no earlier message, and nothing of it need be believed before its proof has verified.
+type Export struct {
+	Cutoff item.Time
+	Set    set.Set // with no stubs
+}
+
+// Proof proves the statement of the last Offer or Export on this link.
 type Proof struct {
 	Proof proof.Proof
 }
@@ -137,8 +179,14 @@ type Cells struct {
 	Origins set.Bitmap
 }
 
-// Have tells another builder of cells that have become live since the last Have on this link.
-type Have struct{ Rows []Cells }
+// Have tells another builder of live cells that it has not been told of on this link.
+type Have struct {
+	Rows []Cells
+	// Gone is cells that it has wanted, and that the sender no longer has.
+	Gone []Cells
+	// Described is the shards of which it has now been told all that was live when the link came up.
+	Described set.Bitmap
+}
 
-// Want asks another builder for an Offer of some cells that it has, and for its Proof.
+// Want asks another builder to add some cells that it has to its next Export.
 type Want struct{ Rows []Cells }

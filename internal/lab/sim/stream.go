@@ -181,7 +181,7 @@ func (s *socket) take() (b burst) {
 func (s *socket) passes(f frame) bool {
 	p := s.process
 	switch f.message.(type) {
-	case *wire.Offer:
+	case *wire.Offer, *wire.Export:
 		s.early = nil
 	case *wire.Proof:
 		steady, soonest := p.now-p.started, p.soonestProof[s.peer()]

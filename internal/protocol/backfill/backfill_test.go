@@ -35,7 +35,7 @@ type builder struct {
 
 func newBuilder(index int) *builder {
 	g, b := network.Genesis, &builder{pool: pool.New(network.Genesis)}
-	b.Backfill = backfill.New(g, b.pool)
+	b.Backfill = backfill.New(g, relays+index, b.pool)
 	b.table = peers.NewTable(g, overlay.NewLayout(g), relays+index, func(e core.Effect) { b.sent = append(b.sent, e.(core.Send)) }, b.Unlinked)
 	b.wake()
 	return b
@@ -44,33 +44,37 @@ func newBuilder(index int) *builder {
 func (b *builder) wake() {
 	b.now += step
 	b.pool.Advance(set.DefaultCadence.At(fixture.Now.Add(b.now)))
+	b.Advance(b.now, fixture.Now.Add(b.now))
 	if b.table.Advance(b.now, step); b.now%set.DefaultTick == 0 {
 		b.table.Tick()
+		b.Tick(b.table.Linked())
 	}
 }
 
 func (b *builder) link(index int) *peers.Peer {
 	b.table.Disconnected(core.Disconnected{Peer: relays + index})
-	return b.table.Connected(relays+index, false)
+	p := b.table.Connected(relays+index, false)
+	p.HearBeat(&wire.Beat{Sure: true}, 0)
+	return p
 }
 
-func (b *builder) ask() { b.Ask(b.now, fixture.Now.Add(b.now), slices.Clone(b.table.Linked())) }
+func (b *builder) ask() { b.Ask(b.table.Linked(), false) }
 
 func (b *builder) hear(from *peers.Peer, have *wire.Have) {
-	if b.Have(from, have, fixture.Now.Add(b.now)) {
-		b.ask()
-	}
+	b.Have(from, have)
+	b.ask()
+}
+
+// take returns the messages of one kind that have been sent since it was last called for any.
+func take[M wire.Message](b *builder) (sent []core.Send) {
+	sent, b.sent = b.sent, nil
+	return slices.DeleteFunc(sent, func(s core.Send) bool { _, ok := s.Message.(M); return !ok })
 }
 
 func (b *builder) prove(s *set.Segment) {
 	if r := b.pool.Row(s.Name().Row()); !r.Known.Has(s.Name().Origin) {
 		r.Prove(s)
 	}
-}
-
-func (b *builder) take() (sent []core.Send) {
-	sent, b.sent = b.sent, nil
-	return sent
 }
 
 func have(names ...set.Name) *wire.Have {
@@ -112,32 +116,28 @@ func TestACellThatOneHonestBuilderHasIsAskedOfItWhateverTheOthersSay(t *testing.
 		}
 		wanted := network.Segment(fixture.Tick+set.Tick(rapid.IntRange(0, 20).Draw(t, "row")), 1, 0)
 		honest.prove(wanted)
-		// Each adversary may cost a patience, and the honest builder may then be busy for one more.
+		// However many they are, the adversaries cost one patience. The honest builder announces at its tick.
 		due := set.DefaultCadence.Start(wanted.Name().Tick).Sub(fixture.Now) + set.DefaultTick*11/4
 		for step := 0; us.pool.Live(wanted.Name()) == nil; step++ {
-			if us.now > due+time.Duration(len(plans)+1)*set.DefaultTick {
+			if us.now > due+time.Duration(min(len(plans), 1))*set.DefaultTick*3/2+set.DefaultTick/2 {
 				t.Fatalf("at %v, the cell that was due at %v has not been asked of the builder that has it", us.now, due)
 			}
 			us.wake()
-			if honest.wake(); honest.now%set.DefaultTick == 0 {
-				honest.Announce(toUs, fixture.Must(set.Of(wanted)), fixture.Now.Add(honest.now))
-			}
-			for _, send := range honest.take() {
+			honest.wake()
+			for _, send := range take[*wire.Have](honest) {
 				us.hear(toHonest, send.Message.(*wire.Have))
 			}
 			for i, a := range plans {
 				a.act(us, 1+i, step, wanted.Name())
 			}
 			us.ask()
-			for _, send := range us.take() {
+			for _, send := range take[*wire.Want](us) {
 				if send.Peer == toHonest.Node {
 					honest.Want(toUs, send.Message.(*wire.Want))
 				}
 			}
-			if cells := honest.Serve(honest.now, toUs); cells != nil {
-				if honest.Proven(honest.now, toUs); cells[wanted.Name().Row()].Has(wanted.Name().Origin) {
-					us.prove(wanted)
-				}
+			if len(honest.Wanted(toUs)) > 0 {
+				us.prove(wanted)
 			}
 		}
 		if us.now < due {
@@ -146,31 +146,79 @@ func TestACellThatOneHonestBuilderHasIsAskedOfItWhateverTheOthersSay(t *testing.
 	})
 }
 
-func TestACellIsAskedOfOneBuilderAtATime(t *testing.T) {
+func TestACellIsAskedOfOneBuilderAndThenOfAll(t *testing.T) {
 	us := newBuilder(0)
 	for index := 1; index < builders; index++ {
-		us.hear(us.link(index), have(set.Name{Tick: fixture.Tick - 5}))
+		us.hear(us.link(index), have(set.Name{Tick: fixture.Tick - 3}))
 	}
-	for range 4 * 20 {
-		us.wake()
-		us.ask()
+	wantsIn := func(steps int) int {
+		for range steps {
+			us.wake()
+			us.ask()
+		}
+		return len(take[*wire.Want](us))
 	}
-	if wants := len(us.take()); wants != 1+20 {
-		t.Errorf("%d wants in 20 ticks, for a cell that never comes", wants)
+	if first, then := wantsIn(5), wantsIn(5); first != 1 || then != builders-1 {
+		t.Errorf("%d wants at first and then %d, for a cell that never comes", first, then)
 	}
 }
 
-func TestABuilderGetsAPatchATickHoweverItAsks(t *testing.T) {
-	us, patches := newBuilder(0), 0
-	for range 4 * 20 {
-		us.wake()
-		peer := us.link(1)
-		if us.Want(peer, &wire.Want{Rows: have(set.Name{Tick: fixture.Tick}).Rows}); us.Serve(us.now, peer) != nil {
-			patches++
-			us.Proven(us.now, peer)
+func TestACellThatHasGoneKeepsNobodyFromCatchingUp(t *testing.T) {
+	us, other := newBuilder(0), newBuilder(1)
+	toOther, toUs, expiring := us.link(1), other.link(0), network.Segment(fixture.Tick-20, 1, 0)
+	other.prove(expiring)
+	exchange := func() {
+		for range 4 {
+			us.wake()
+			other.wake()
+			for _, send := range take[*wire.Have](other) {
+				us.hear(toOther, send.Message.(*wire.Have))
+			}
+			for _, send := range take[*wire.Want](us) {
+				other.Want(toUs, send.Message.(*wire.Want))
+			}
+			other.Wanted(toUs)
 		}
 	}
-	if patches < 20 || patches > 21 {
-		t.Errorf("%d patches in 20 ticks", patches)
+	if exchange(); us.Level(toOther, 0, fixture.Tick) {
+		t.Fatal("it is level with a builder whose cell it lacks")
+	}
+	other.pool.DropAll(func(*set.Segment) bool { return true })
+	if exchange(); !us.Level(toOther, 0, fixture.Tick) {
+		t.Error("it still waits for a cell that nobody has")
+	}
+}
+
+func TestANewLinkIsToldEverythingWithinItsBudget(t *testing.T) {
+	const rows, width = 240, 4000
+	g := fixture.NewChain(width, 2, time.Second).Genesis
+	p, told, body := pool.New(g), map[set.RowID]bool{}, network.Body(0)
+	b, bytes, described := backfill.New(g, width, p), 0, false
+	table := peers.NewTable(g, overlay.NewLayout(g), width, func(e core.Effect) {
+		have := e.(core.Send).Message.(*wire.Have)
+		for _, row := range have.Rows {
+			told[row.RowID] = true
+		}
+		bytes, described = bytes+wire.Size(have), have.Described.Has(0)
+	}, b.Unlinked)
+	p.Advance(fixture.Tick)
+	b.Advance(0, fixture.Now)
+	for i := range rows * width / 4 {
+		name := set.Name{Tick: fixture.Tick - 3 - set.Tick(i%rows), Origin: i / rows * 4}
+		p.Row(name.Row()).Prove(fixture.Must(set.NewSegment(name, 0, body)))
+	}
+	for range rows {
+		b.Tick(nil)
+	}
+	table.Connected(width+1, false).HearBeat(&wire.Beat{Sure: true}, 0)
+	for ticks := 1; !described; ticks++ {
+		bytes = 0
+		table.Tick()
+		if b.Tick(table.Linked()); bytes > wire.SetBudget(g) || ticks > 6 {
+			t.Fatalf("%d bytes in tick %d", bytes, ticks)
+		}
+	}
+	if len(told) != rows {
+		t.Errorf("it was told of %d rows of %d", len(told), rows)
 	}
 }

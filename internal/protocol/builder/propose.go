@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -35,15 +36,16 @@ func (b *Builder) propose(e core.Propose) {
 		return
 	}
 	b.proposing = true
-	gathering := b.gather()
+	b.mesh.Settle(math.MaxInt)
 	limits := chain.LimitsOf(b.cfg.Genesis)
 	held := slices.Collect(maps.Values(b.held))
 	ripe := b.cfg.Genesis.Tick().At(b.mesh.Time()) - ripeTicks
+	gathering := b.gather(b.liveCells(func(id set.RowID) bool { return id.Tick <= ripe }))
 	drafting := time.Duration(min(b.mesh.Pending(), limits.Items)) * chain.DraftTime
 	at := b.mesh.Time().Add(b.mesh.FoldTime(len(gathering.Inputs)) + drafting) // when the block should go out
 	b.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
 		waiting := share(slices.DeleteFunc(byArrival(held), func(s *set.Segment) bool {
-			return s.Name().Tick > ripe || !gathering.Reaches(s.Name()) || !chain.Fits(s, at)
+			return !gathering.Reaches(s.Name()) || !chain.Fits(s, at)
 		}), limits)
 		result := proposed{Proposed: core.Proposed{Request: e.Request, Aggregate: proof.Aggregate{Cutoff: at}}}
 		a := &result.Aggregate

@@ -51,7 +51,7 @@ func TestAnOriginCannotPutOffWhatItHasAlreadySent(t *testing.T) {
 		return fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick - age}, 0, body))
 	}
 	first := segment(0)
-	role{b}.Proven([]*set.Segment{first, segment(30), segment(20), segment(10)})
+	b.hold([]*set.Segment{first, segment(30), segment(20), segment(10)})
 	block := share(byArrival(slices.Collect(maps.Values(b.held))), chain.Limits{Items: 2, Segments: 2})
 	if !slices.Contains(block, first) {
 		t.Error("later segments in older rows kept the first one out of the block")

@@ -18,6 +18,7 @@ type Status struct {
 	Ready     bool           `json:"ready"`
 	NotReady  string         `json:"not_ready,omitempty"` // why
 	Code      Code           `json:"-"`                   // for /readyz, if it is not CodeNotReady
+	Shedding  string         `json:"shedding,omitempty"`  // what a builder that is short of time has given up
 	Clock     string         `json:"clock"`               // "ok", "unconfirmed", "jumped" or "disputed"
 	Time      item.Time      `json:"time_ms"`
 	Height    uint64         `json:"height"` // of the last finalized batch that the node knows

@@ -287,3 +287,54 @@ func TestWhatOnePeerCanMakeUsHoldOutlivesItsLinks(t *testing.T) {
 		t.Errorf("%d bytes were never proven, and are still held", held())
 	}
 }
+
+func TestARowThatIsNotWantedCostsNothingUntilItIs(t *testing.T) {
+	w := newWorld()
+	w.lazy = true
+	p := w.link(0)
+	p.offer([]*set.Segment{network.Segment(w.row(), 2, genuine)}, true)
+	if w.run(2 * set.DefaultTick); p.whole > 0 || len(w.proven) > 0 {
+		t.Fatalf("%d segments were pulled, and %d are live", p.whole, len(w.proven))
+	}
+	w.lazy = false
+	if w.run(chaseEvery + 2*roundTrip); len(w.proven) != 1 {
+		t.Error("the claim that was kept was not opened")
+	}
+}
+
+func TestAPeerHasOneVersionOfACellHoweverOftenItStartsAgain(t *testing.T) {
+	w := newWorld()
+	p, row := w.link(0), w.row()
+	p.pushes = func(s set.Set) []*set.Segment { return slices.Collect(s.Segments()) }
+	for version := range 12 {
+		p.connect()
+		p.offer([]*set.Segment{network.Segment(row, 2, fake+version)}, false)
+		w.run(step)
+	}
+	if r := w.pool.Find(set.RowID{Tick: row}); !r.Held.Has(2) || r.Versions(2) > 2 {
+		t.Errorf("the pool has %d versions of a cell on one peer's word", r.Versions(2))
+	}
+}
+
+func TestAPeerThatHasHadItsShareOfWorkWaitsAndNobodyElseDoes(t *testing.T) {
+	w := newWorld()
+	greedy, honest := w.link(0), w.link(1)
+	greedy.pushes = func(s set.Set) []*set.Segment { return slices.Collect(s.Segments()) }
+	var fakeRows []*set.Segment
+	for i := range 200 * relays {
+		fakeRows = append(fakeRows, network.Segment(w.row()-20-set.Tick(i/relays), i%relays, fake))
+	}
+	greedy.offer(fakeRows, false)
+	greedy.connect() // which renews nothing
+	others, own, beside := network.Segment(w.row(), 5, genuine), network.Segment(w.row()-1, 0, genuine), network.Segment(w.row(), 6, genuine)
+	greedy.pushes = func(set.Set) []*set.Segment { return []*set.Segment{own} }
+	greedy.offer([]*set.Segment{others, own}, true)
+	honest.offer([]*set.Segment{beside}, true)
+	w.run(chaseEvery + 2*roundTrip)
+	if live := func(s *set.Segment) bool { return w.pool.Live(s.Name()) != nil }; !live(beside) || !live(own) || live(others) {
+		t.Errorf("live: the other peer's %v, the debtor's own %v, and what else it offers %v", live(beside), live(own), live(others))
+	}
+	if w.run(2 * set.DefaultTick); w.pool.Live(others.Name()) == nil {
+		t.Error("its debt was never paid")
+	}
+}

@@ -19,6 +19,7 @@ import (
 
 const (
 	relays = 16
+	places = 128 // as at a builder, where each source's share of work is least
 	// step is how far the clock moves at a time, and chaseEvery is as in package mesh.
 	step, chaseEvery = 25 * time.Millisecond, set.DefaultTick / 4
 	roundTrip        = 2 * step
@@ -34,12 +35,13 @@ type world struct {
 	due     map[time.Duration][]func()
 	peers   map[genesis.Node]*peer
 	waiting set.Bitmap // origins that have no credit
+	lazy    bool       // it wants nothing
 	proven  []*set.Segment
 }
 
 func newWorld() *world {
 	w := &world{pool: pool.New(network.Genesis), due: map[time.Duration][]func(){}, peers: map[genesis.Node]*peer{}}
-	w.Fetcher = fetch.New(network.Genesis, w.pool, 1, w)
+	w.Fetcher = fetch.New(network.Genesis, w.pool, 1, places, w)
 	w.run(step)
 	return w
 }
@@ -83,11 +85,12 @@ func (rootsAsProofs) Verify(st set.Statement, p proof.Proof) error {
 func (w *world) Emit(e core.Effect) {
 	w.after(step, func() { w.Checked(e.(core.Task).Run(rootsAsProofs{}).(fetch.Checked)) })
 }
-func (w *world) Waiting(int) set.Bitmap                  { return w.waiting }
-func (w *world) Void(*set.Segment) bool                  { return false }
-func (w *world) Carry(*set.Segment) bool                 { return true }
-func (w *world) Keeps(*fetch.Claim) bool                 { return true }
-func (w *world) Proven(_ *fetch.Claim, s []*set.Segment) { w.proven = append(w.proven, s...) }
+func (w *world) Wants(genesis.Node, set.RowID, set.Bitmap) bool { return !w.lazy }
+func (w *world) Waiting(int) set.Bitmap                         { return w.waiting }
+func (w *world) Void(*set.Segment) bool                         { return false }
+func (w *world) Carry(*set.Segment) bool                        { return true }
+func (w *world) Keeps(*fetch.Claim) bool                        { return true }
+func (w *world) Proven(_ *fetch.Claim, s []*set.Segment)        { w.proven = append(w.proven, s...) }
 
 // peer is the far end of a link. It is honest until its fields are changed.
 type peer struct {

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
 	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
@@ -33,7 +32,7 @@ type node struct {
 
 func newNode(profile string) *node {
 	n := &node{pool: pool.New(network.Genesis), System: network.Prover}
-	n.Folder = fold.New(core.Config{Genesis: network.Genesis, Profile: fixture.Must(proof.ProfileNamed(profile))}, n.pool)
+	n.Folder = fold.New(n.pool, fixture.Must(proof.ProfileNamed(profile)), set.DefaultCadence.Of(0.4))
 	n.pool.Advance(fixture.Tick)
 	return n
 }
@@ -64,10 +63,16 @@ func (n *node) Fold(f proof.Fold) (proof.Proof, error) {
 // tick folds in so much time, with a segment of the node's own if own is not nil.
 func (n *node) tick(own *proof.Own, takes time.Duration) {
 	now := time.Duration(n.ticks) * set.DefaultTick
+	n.Tick()
+	most := n.Budget() - 1
 	if own != nil {
 		n.pool.Row(own.Segment.Name().Row()).Prove(own.Segment)
+		most -= len(own.Parts)
 	}
-	if _, task := n.Start(now, fixture.Now, own, n.claims); task != nil {
+	rewrites := n.Ration(wire.SetBudget(network.Genesis)*5/8, nil, func(_ *pool.Row, added, dropped set.Bitmap) int {
+		return wire.ChangeBytes + wire.RowBytes(added, dropped)
+	})
+	if _, task, _ := n.Start(now, fold.Plan{Cutoff: fixture.Now, Own: own, Claims: n.claims, Usual: most, Most: most, Rewrites: rewrites}); task != nil {
 		n.Folded(now+takes, task.Run(n).(fold.Folded))
 	}
 	n.ticks, n.claims = n.ticks+1, nil
@@ -139,6 +144,23 @@ func TestALiveSegmentIsAlwaysCoveredAndNoCoverWaitsForEver(t *testing.T) {
 			t.Fatalf("%v is still not folded", left[0].Name())
 		}
 	})
+}
+
+func TestOnePeersCoversDoNotWaitBehindAllOfAnothers(t *testing.T) {
+	n := newNode("laptop") // which folds two covers a tick
+	for i := range 20 {
+		n.receive(2, network.Segment(n.row()-1, 10+i, 0))
+	}
+	honest := []*set.Segment{network.Segment(n.row(), 1, 0)}
+	n.receive(1, honest...)
+	for range 3 {
+		n.receive(3, network.Segment(n.row(), 3, 0), network.Segment(n.row(), 4, 0)) // these add most
+		n.receive(4, network.Segment(n.row(), 5, 0), network.Segment(n.row(), 6, 0))
+		n.tick(nil, 0)
+	}
+	if len(n.unfolded(honest)) > 0 {
+		t.Error("the honest peer's one cover has not had its turn")
+	}
 }
 
 func TestTheBudgetFollowsHowFastFoldsReallyAre(t *testing.T) {

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // The urgencies of a change to a row, from most to least.
 const (
-	urgent  = iota // the row is fresh, or gains a segment of our own
+	fresh   = iota // its items are in a hurry
+	own            // it gains a segment of the node's own
 	late           // it gains another's
 	cleanup        // it only loses some
 )
@@ -20,23 +21,36 @@ type change struct {
 	id      set.RowID
 	urgency int
 	since   uint64
-	bytes   int
+	cost    int
 }
 
-// rewritable says which rows this tick's fold may change. A relay changes no more
-// than one offer can describe, so its set encoding does not grow with what is pending,
-// and no peer falls behind its offers. The rows that wait go first in a later tick.
-func (f *Folder) rewritable() func(set.RowID) bool {
-	if !f.cfg.Genesis.IsRelay(f.cfg.Self) {
-		return func(set.RowID) bool { return true }
+// Ration returns a Plan's Rewrites: the fresh rows, and as many others as there is room for, at some cost each.
+// So no fold grows with what is pending. Rows that gain some of the node's own cells come first, and then those that have waited longest.
+func (f *Folder) Ration(room int, ours set.Bitmap, cost func(r *pool.Row, added, dropped set.Bitmap) int) func(set.RowID) bool {
+	var changes []change
+	for _, r := range f.pool.Rows() {
+		folded := f.aggregate.Set.Row(r.ID).Origins()
+		if r.Live.Empty() || r.Live.Equal(folded) { // one that has emptied costs next to nothing
+			continue
+		}
+		added, dropped := r.Live.Minus(folded), folded.Minus(r.Live)
+		c := change{r.ID, cleanup, cmp.Or(f.waiting[r.ID], f.ticks), cost(r, added, dropped)}
+		switch {
+		case f.pool.Fresh(r.ID):
+			c.urgency = fresh
+		case added.Common(ours) > 0:
+			c.urgency = own
+		case added != nil:
+			c.urgency = late
+		}
+		changes = append(changes, c)
 	}
-	changes := f.changes()
 	slices.SortFunc(changes, func(a, b change) int {
 		return cmp.Or(a.urgency-b.urgency, cmp.Compare(a.since, b.since), b.id.Compare(a.id))
 	})
-	room, waiting := wire.SetBudget(f.cfg.Genesis)*5/8, map[set.RowID]uint64{}
+	waiting := map[set.RowID]uint64{}
 	for _, c := range changes {
-		if room -= c.bytes; room < 0 && !f.pool.Fresh(c.id) {
+		if room -= c.cost; room < 0 && c.urgency != fresh {
 			waiting[c.id] = c.since
 		}
 	}
@@ -47,23 +61,5 @@ func (f *Folder) rewritable() func(set.RowID) bool {
 	}
 }
 
-// changes leaves out the rows that have emptied, which cost next to nothing.
-func (f *Folder) changes() (changes []change) {
-	self := f.cfg.Genesis.Seat(f.cfg.Self).Origin
-	for _, r := range f.pool.Rows() {
-		folded := f.aggregate.Set.Row(r.ID).Origins()
-		if r.Live.Empty() || r.Live.Equal(folded) {
-			continue
-		}
-		added, dropped := r.Live.Minus(folded), folded.Minus(r.Live)
-		c := change{r.ID, cleanup, cmp.Or(f.waiting[r.ID], f.ticks), wire.ChangeBytes + wire.RowBytes(added, dropped)}
-		switch {
-		case f.pool.Fresh(r.ID) || added.Has(self):
-			c.urgency = urgent
-		case added != nil:
-			c.urgency = late
-		}
-		changes = append(changes, c)
-	}
-	return changes
-}
+// Rationed reports whether the last Ration left any row waiting.
+func (f *Folder) Rationed() bool { return len(f.waiting) > 0 }

@@ -3,8 +3,8 @@ package mesh
 import (
 	"errors"
 	"fmt"
-	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -12,22 +12,18 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-const (
-	// A link that comes up within lastWelcome of the next tick waits for it. Were this
-	// process held up for a moment, this tick's proof would leave in that one.
-	lastWelcome set.Ticks = 0.25
-	// judgedAfter gives a new input time to describe its set and to prove it.
-	judgedAfter set.Ticks = 4
-	// builderWait is the ticks for which a starting relay waits to hear the time from a builder.
-	builderWait = 4
-)
+// judgedAfter gives a new input time to describe its set and to prove it.
+const judgedAfter set.Ticks = 4
 
-func (m *Mesh) connected(e core.Connected) {
-	p := m.peers.Connected(e.Peer, m.lacks(e.Peer, e.Column))
+// Connected takes a new link. Needy says that the peer has something that this node is overdue for.
+func (m *Mesh) Connected(peer genesis.Node, needy bool) {
+	p := m.peers.Connected(peer, needy)
 	if p == nil {
 		return
 	}
-	m.fetcher.Add(p.Node, p)
+	if p.IsRelay() {
+		m.fetcher.Add(p.Node, p)
+	}
 	m.replan()
 	if p.Link != nil && !p.Subscribed { // or else that has sent it a beat
 		m.beat(p)
@@ -36,11 +32,8 @@ func (m *Mesh) connected(e core.Connected) {
 
 func (m *Mesh) unlinked(p *peers.Peer) {
 	m.fetcher.Remove(p.Node)
-	m.publisher.Unlinked(p)
 	m.follower.Forget(p.Node)
-	if m.backfill != nil {
-		m.backfill.Unlinked(p)
-	}
+	m.role.Unlinked(p)
 }
 
 // replan acts on the health of the links, and tells those whose subscriptions change.
@@ -52,7 +45,7 @@ func (m *Mesh) replan() {
 
 func (m *Mesh) resubscribe() (changed []*peers.Peer) {
 	m.peers.Plan()
-	changed = m.peers.Subscribe()
+	changed = m.peers.Subscribe(m.role.Inputs())
 	for _, p := range changed {
 		if !p.Subscribed {
 			m.fetcher.Unsubscribe(p.Node)
@@ -89,67 +82,61 @@ func (m *Mesh) receive(e core.Received) {
 }
 
 func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
-	switch message := message.(type) {
-	case *wire.Beat:
-		m.onBeat(p, message)
-	case *wire.Offer:
-		return m.fetcher.Offer(p.Node, message, p.Subscribed)
-	case *wire.Proof:
-		return m.fetcher.Proof(p.Node, message)
-	case *wire.Pull:
-		m.publisher.Pull(m.now.Steady, p, message)
-	case *wire.Segments:
-		return m.fetcher.Segments(p.Node, message)
-	case *wire.Have, *wire.Want:
-		if !m.betweenBuilders(p) {
-			return errors.New("it is only for a link between builders")
+	if beat, ok := message.(*wire.Beat); ok {
+		m.onBeat(p, beat)
+		return nil
+	}
+	if done, offence := m.role.Receive(p, message); done {
+		return offence
+	}
+	switch message.(type) {
+	case *wire.Offer, *wire.Proof, *wire.Segments:
+		if p.IsRelay() {
+			return m.fetcher.Receive(p.Node, message, p.Subscribed)
 		}
-		m.onGaps(p, message)
+	case *wire.Pull, *wire.Export, *wire.Have, *wire.Want:
 	default:
 		return m.follower.Receive(p.Node, message)
 	}
-	return nil
+	return errors.New("it is not for this kind of link")
 }
 
 func (m *Mesh) beat(p *peers.Peer) {
-	b := &wire.Beat{
-		Time: m.Time(), Offers: m.fetcher.Offers(p.Node), Wanted: p.Wanted(), Subscribed: p.Subscribed,
-		Sure: m.clock.Trusted(), Height: m.follower.Tip().Height(),
+	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Height: m.follower.Tip().Height()}
+	if p.IsRelay() {
+		b.Offers = m.fetcher.Offers(p.Node)
 	}
 	if p.Beat != nil {
 		b.Echo, b.Held = p.Beat.Time, m.now.Steady-p.BeatAt
 	}
-	if !m.isRelay() && p.IsRelay() && m.clock.Trusted() && !m.catching.behind {
-		b.Report = m.report(m.cfg.Genesis.Seat(p.Node))
-	}
+	m.role.Beat(p, b)
 	p.Send(b)
 }
 
 func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
-	first, unsure := p.Beat == nil, p.Beat == nil || !p.Beat.Sure
+	first := p.Beat == nil
 	p.HearBeat(b, m.Time())
 	if opinion, ok := m.clock.Hear(b, m.now.Steady); ok {
 		p.Opinion = &opinion
 	}
 	m.follower.Heard(p.Node, b.Height)
-	if b.Report != nil {
-		m.heedBuilders()
-	}
 	if first {
 		m.beat(p) // at once, so that the peer can confirm its clock
 	}
-	if unsure {
-		m.announce(p)
-	}
-	if m.isRelay() {
-		m.publisher.Heard(p, m.UntilTick() > m.cadence.Of(lastWelcome))
-	}
+	m.role.Heard(p)
 }
 
-// reviewClock asks only the peers that the layout chose. Most of a shard, or of a builder's feeds, may
-// be hostile. So builders that are sure of the time outvote any number of relays, and for a relay one that agrees is enough.
-func (m *Mesh) reviewClock() {
-	var all, sureRelays, sureBuilders []clock.Opinion
+// BuilderWait is the ticks for which a starting node waits to hear the time from builders.
+// A clock that is confirmed stays so, and the relays that it hears first may all be hostile.
+const BuilderWait = 4
+
+// Opinions is what the peers say of the node's clock. Only those that the layout chose have a say.
+type Opinions struct {
+	All, SureRelays, SureBuilders []clock.Opinion
+	Builders                      int // among All
+}
+
+func (m *Mesh) opinions() (o Opinions) {
 	for _, p := range m.peers.Linked() {
 		if p.Opinion == nil || !p.Chosen() || !p.Heard() {
 			continue
@@ -157,26 +144,15 @@ func (m *Mesh) reviewClock() {
 		if m.clock.Confirmed() && !p.Beat.Sure && !m.clock.ConfirmedBy(*p.Opinion) {
 			continue // one that has just started with a wrong clock must learn ours, and not unsettle it
 		}
-		switch all = append(all, *p.Opinion); {
+		if o.All = append(o.All, *p.Opinion); !p.IsRelay() {
+			o.Builders++
+		}
+		switch {
 		case p.Beat.Sure && p.IsRelay():
-			sureRelays = append(sureRelays, *p.Opinion)
+			o.SureRelays = append(o.SureRelays, *p.Opinion)
 		case p.Beat.Sure:
-			sureBuilders = append(sureBuilders, *p.Opinion)
+			o.SureBuilders = append(o.SureBuilders, *p.Opinion)
 		}
 	}
-	vouched := m.isRelay() && slices.ContainsFunc(sureBuilders, m.clock.ConfirmedBy)
-	if m.isRelay() && !vouched && len(sureBuilders) < 2 && m.ticks < builderWait {
-		return // a clock that is confirmed stays so, and its peers may all be hostile
-	}
-	if g := m.cfg.Genesis; !m.isRelay() && len(g.Builders) == 1 {
-		m.clock.Learn(sureRelays)
-	} else if len(sureBuilders) > 1 || m.isRelay() && g.ShardSize(m.carried[0]) == 1 {
-		m.clock.Learn(sureBuilders)
-	} else {
-		m.clock.Learn(sureBuilders, sureRelays)
-	}
-	if vouched || m.clock.DecidedBy(sureBuilders) {
-		all = sureBuilders
-	}
-	m.clock.Review(m.now, all)
+	return o
 }

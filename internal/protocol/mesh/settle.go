@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"slices"
+
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
@@ -31,11 +33,31 @@ func (m *Mesh) Followered(e follower.Checked) *chain.Verdict {
 	return outcome.Verdict
 }
 
-// settle drops the segments of a finalized batch.
+// settledInStep bounds the cells that one step drops. A block has nearly all that were pending.
+const settledInStep = 4096
+
+// settling is what is left to drop of a finalized batch.
+type settling struct {
+	*chain.Settlement
+	rows []chain.SettledRow
+}
+
 func (m *Mesh) settle(s *chain.Settlement) {
+	m.settling = append(m.settling, settling{s, s.Rows()})
+	m.Settle(settledInStep)
+}
+
+// Settle drops about so many more cells of the batches that are final. Each of its events does some, and a role may need all done.
+func (m *Mesh) Settle(cells int) {
 	var dropped []*set.Segment
-	for _, row := range s.Rows() {
-		dropped = append(dropped, m.pool.Settle(row.RowID, row.Origins, s.Settles)...)
+	for cells > 0 && len(m.settling) > 0 {
+		s := &m.settling[0]
+		if len(s.rows) == 0 {
+			m.settling = slices.Delete(m.settling, 0, 1)
+			continue
+		}
+		dropped = append(dropped, m.pool.Settle(s.rows[0].RowID, s.rows[0].Origins, s.Settles)...)
+		cells, s.rows = cells-s.rows[0].Origins.Len(), s.rows[1:]
 	}
 	m.drop(dropped)
 }

@@ -131,6 +131,8 @@ func (t *Table) walk(lane overlay.Lane, calm, eclipsed bool) {
 // are always waiting out a lost packet, so a patient node gives them until they are dead.
 func (p *Peer) holdsPlace(patient, eclipsed bool) bool {
 	switch {
+	case !p.IsRelay() && p.table.g.IsRelay(p.table.self):
+		return p.Serves()
 	case !p.IsRelay():
 		return p.Live()
 	case p.Heard():
@@ -143,6 +145,8 @@ func (p *Peer) due(near bool) bool {
 	d, now := &p.dial, p.table.now
 	switch {
 	case p.Link != nil || d.active || now < max(p.bannedUntil, d.restUntil):
+		return false
+	case p.Doubted() && p.table.hasBuilder():
 		return false
 	case !d.failed:
 		return true

@@ -47,10 +47,14 @@ func byNeed(a, b *Peer) int {
 // HasSegment notes that this relay has a new segment of its own, which its peers may all leave out.
 func (t *Table) HasSegment() { t.asks = asksPerSegment }
 
+func (t *Table) hasBuilder() bool {
+	return slices.ContainsFunc(t.linked, func(p *Peer) bool { return !p.IsRelay() && p.Live() })
+}
+
 // ask dials a relay's home every tick while it has no builder, however long its lane is
 // resting. It can't tell whether it is in need: censors may show its segments to it alone.
 func (t *Table) ask(builders overlay.Lane) {
-	if slices.ContainsFunc(t.linked, func(p *Peer) bool { return !p.IsRelay() && p.Live() }) {
+	if t.hasBuilder() {
 		return
 	}
 	for step := range builders.Length {

@@ -21,6 +21,8 @@ const (
 	deadAfter   set.Ticks = 6
 	// poorFor is how long a peer that was late or behind is taken as an input only for want of better.
 	poorFor set.Ticks = 12
+	// doubtFor is time to link to another builder, and to hear how that one does.
+	doubtFor set.Ticks = 16
 )
 
 // Health is how a link is doing.
@@ -50,6 +52,9 @@ type Peer struct {
 	offence              string        // for which it was
 	nextNeed             time.Duration // when its need may be believed again
 	beats, offers, pulls Bucket
+	exports, haves       Bucket
+	doubts               int // times that a builder has been found wanting
+	doubtedUntil         time.Duration
 	setBytes             int // sent in this tick
 }
 
@@ -116,6 +121,24 @@ func (p *Peer) Judge(behind, late bool) {
 	}
 }
 
+// Doubt has a relay seek another builder beside this one, for a time that doubles while the doubts keep coming back.
+func (p *Peer) Doubt() {
+	if p.Doubted() {
+		return
+	}
+	period := p.table.cadence.Of(doubtFor) << p.doubts
+	if p.table.now > p.doubtedUntil+period {
+		p.doubts, period = 0, p.table.cadence.Of(doubtFor)
+	}
+	p.doubts, p.doubtedUntil = min(p.doubts+1, maxDoublings), p.table.now+period
+}
+
+// Doubted reports whether a builder is not to be counted on.
+func (p *Peer) Doubted() bool { return p.table.now < p.doubtedUntil }
+
+// Serves reports whether a builder is live, takes a relay's proofs, and is not doubted.
+func (p *Peer) Serves() bool { return p.Live() && p.Beat.Subscribed && !p.Doubted() }
+
 // Send sends a message, and counts its set encoding against the peer's Room.
 func (p *Peer) Send(m wire.Message) {
 	if _, isProof := m.(*wire.Proof); isProof {
@@ -124,9 +147,6 @@ func (p *Peer) Send(m wire.Message) {
 	p.setBytes += wire.Split(m).Set
 	p.table.emit(core.Send{Peer: p.Node, Message: m})
 }
-
-// SendWhole sends the description of a whole set, which a new link may have once beyond its Room.
-func (p *Peer) SendWhole(m wire.Message) { p.table.emit(core.Send{Peer: p.Node, Message: m}) }
 
 // Room is how many more bytes of set encoding the peer may be sent in this tick.
 func (p *Peer) Room() int { return wire.SetBudget(p.table.g) - p.setBytes }
@@ -140,10 +160,14 @@ func (p *Peer) Hear(m wire.Message) error {
 	tick, now, within := p.table.cadence, p.table.now, true
 	p.heardAt = now
 	switch m.(type) {
-	case *wire.Beat, *wire.Have, *wire.Want:
+	case *wire.Beat, *wire.Want:
 		within = p.beats.Spend(tick, now, 1, 16, 512)
 	case *wire.Offer:
 		within = p.offers.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
+	case *wire.Export:
+		within = p.exports.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
+	case *wire.Have:
+		within = p.haves.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
 	case *wire.Pull:
 		within = p.pulls.Spend(tick, now, 1, wire.MaxPullsPerTick, 4*wire.MaxPullsPerTick)
 	case *wire.Proof:

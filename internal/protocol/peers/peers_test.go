@@ -69,7 +69,7 @@ func (n *node) pass(d time.Duration, quiet ...genesis.Node) {
 		n.Tick()
 	}
 	n.Plan()
-	n.Subscribe()
+	n.Subscribe(4)
 }
 
 func (n *node) inputs() (inputs []genesis.Node) {

@@ -123,11 +123,15 @@ func (t *Table) class(p *Peer) (rivals []*Peer, room int) {
 	return rivals, len(t.g.Builders)
 }
 
-// byClaim puts last the link that should go first.
+// byClaim puts last the link that should go first. Doubt rests on hearsay, so it costs only a substitute its place.
 func byClaim(a, b *Peer) int {
-	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), byNeed(a, b),
+	spurned := func(p *Peer) bool { return p.Doubted() && p.Node != p.table.firstBuilder() }
+	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), byNeed(a, b), falseFirst(spurned(a), spurned(b)),
 		falseFirst(b.Chosen(), a.Chosen()), a.Rank.Compare(b.Rank))
 }
+
+// firstBuilder is a relay's first choice.
+func (t *Table) firstBuilder() genesis.Node { return t.lanes[len(t.lanes)-1].Candidate(0) }
 
 func falseFirst(a, b bool) int {
 	switch {
@@ -198,28 +202,32 @@ func (t *Table) Tick() {
 	}
 }
 
-// Subscribe chooses the inputs, and returns the peers for which that is a change.
-// A builder takes all of its links, and a relay the best of its relays.
-func (t *Table) Subscribe() (changed []*Peer) {
-	relay, taken := t.g.IsRelay(t.self), 0
+// Subscribe takes the best so many relays of each shard as inputs, and returns the peers for which that is a change.
+func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 	ailing := func(p *Peer) bool { return p.Health() > New }
-	order := t.linked
-	if relay {
-		order = slices.SortedFunc(slices.Values(order), func(a, b *Peer) int {
-			return cmp.Or(falseFirst(ailing(a), ailing(b)), falseFirst(a.Flaps(), b.Flaps()),
-				falseFirst(b.Wanted(), a.Wanted()), a.Rank.Compare(b.Rank))
-		})
+	byShard := make([][]*Peer, t.g.ShardCount())
+	for _, p := range t.linked {
+		if p.IsRelay() {
+			shard := t.g.Seat(p.Node).Shard
+			byShard[shard] = append(byShard[shard], p)
+		}
 	}
-	for _, p := range order {
-		take := !relay
-		if relay && p.IsRelay() {
-			take = taken < t.g.Inputs() || ailing(p) && p.Subscribed && taken < t.g.Inputs()+spareInputs
+	for _, order := range byShard {
+		if len(order) > inputs {
+			slices.SortFunc(order, func(a, b *Peer) int {
+				return cmp.Or(falseFirst(ailing(a), ailing(b)), falseFirst(a.Flaps(), b.Flaps()), byNeed(a, b),
+					falseFirst(b.Wanted(), a.Wanted()), a.Rank.Compare(b.Rank))
+			})
 		}
-		if take {
-			taken++
-		}
-		if take != p.Subscribed {
-			p.Subscribed, p.SubscribedAt, changed = take, t.now, append(changed, p)
+		taken := 0
+		for _, p := range order {
+			take := taken < inputs || ailing(p) && p.Subscribed && taken < inputs+spareInputs
+			if take {
+				taken++
+			}
+			if take != p.Subscribed {
+				p.Subscribed, p.SubscribedAt, changed = take, t.now, append(changed, p)
+			}
 		}
 	}
 	return changed

@@ -46,6 +46,15 @@ func (r *Row) Cell(origin int) *set.Segment {
 	return r.cells[origin]
 }
 
+// Pick returns the segments of some cells, which must be live.
+func (r *Row) Pick(origins set.Bitmap) []*set.Segment {
+	segments := make([]*set.Segment, 0, origins.Len())
+	for origin := range origins.All() {
+		segments = append(segments, r.cells[origin])
+	}
+	return segments
+}
+
 // Version returns the version of a cell that has the given print, whole if possible, or nil.
 func (r *Row) Version(origin int, printer *set.Printer, want set.Print) (found *set.Segment) {
 	if s := r.Cell(origin); s != nil && printer.Print(s) == want {
@@ -60,6 +69,9 @@ func (r *Row) Version(origin int, printer *set.Printer, want set.Print) (found *
 	}
 	return found
 }
+
+// Versions counts those of a cell that Version may have to look at.
+func (r *Row) Versions(origin int) int { return 1 + len(r.rivals[origin]) }
 
 // Contested returns the cells that have more than one version.
 func (r *Row) Contested() (origins set.Bitmap) {

@@ -45,6 +45,7 @@ var (
 type link struct {
 	*publish.Publisher
 	fatalf  func(string, ...any)
+	pool    *pool.Pool
 	table   *peers.Table
 	peer    *peers.Peer
 	now     time.Duration
@@ -57,8 +58,8 @@ type link struct {
 }
 
 func newLink(to genesis.Node, fatalf func(string, ...any)) *link {
-	l := &link{fatalf: fatalf}
-	l.Publisher = publish.New(g, pool.New(g), [32]byte{}, func(genesis.Node) func(set.RowID) set.Bitmap {
+	l := &link{fatalf: fatalf, pool: pool.New(g)}
+	l.Publisher = publish.New(g, self, l.pool, [32]byte{}, func(genesis.Node) func(set.RowID) set.Bitmap {
 		return func(set.RowID) set.Bitmap { return nil }
 	})
 	l.table = peers.NewTable(g, overlay.NewLayout(g), self, func(e core.Effect) { l.sent(e.(core.Send).Message) }, l.Unlinked)
@@ -70,9 +71,7 @@ func (l *link) sent(m wire.Message) {
 	parts := wire.Split(m)
 	switch m := m.(type) {
 	case *wire.Offer:
-		if l.offers++; l.offers == 1 && !l.peer.IsRelay() {
-			parts.Set = 0 // the one exception
-		}
+		l.offers++
 		l.apply(m)
 	case *wire.Proof:
 		want := map[set.RowID]set.Head{}
@@ -177,8 +176,8 @@ func TestWhateverAPeerDoesItGetsOneProofATickAndItsBudget(t *testing.T) {
 	})
 }
 
-func TestAFirstOfferIsSpreadOverTicksUnlessItIsABuilders(t *testing.T) {
-	for peer, want := range map[genesis.Node]int{relay: 5, builder: 1} {
+func TestAFirstOfferIsSpreadOverTicks(t *testing.T) {
+	for peer, want := range map[genesis.Node]int{relay: 5, builder: 5} {
 		l, ticks := newLink(peer, t.Fatalf), 0
 		for ; !l.proven && ticks < 10; ticks++ {
 			l.beat(true, l.offers)
@@ -190,6 +189,30 @@ func TestAFirstOfferIsSpreadOverTicksUnlessItIsABuilders(t *testing.T) {
 		if ticks != want {
 			t.Errorf("%s had its first proof after %d ticks, want %d", g.Describe(peer), ticks, want)
 		}
+	}
+}
+
+func TestABuilderIsOwedTheColumnWhileTheSetIsBeingDescribed(t *testing.T) {
+	l := newLink(builder, t.Fatalf)
+	l.pool.Advance(grid[rows-1][1].Tick())
+	oldest := grid[0][1].Segment(g.Seat(self).Origin)
+	l.pool.Row(oldest.Name().Row()).Prove(oldest)
+	l.beat(true, 0)
+	l.tick(youngest(rows, rows))
+	if len(l.Columns(l.table.Linked())) > 0 {
+		t.Fatal("a column is owed before the tick's fold is done")
+	}
+	l.fold()
+	owed := l.Columns(l.table.Linked())
+	if len(owed) != 1 || len(owed[0].Cells) != 1 || owed[0].Cells[0].RowID != oldest.Name().Row() || l.proofs > 0 {
+		t.Fatalf("owed %v, after %d proofs", owed, l.proofs)
+	}
+	if len(l.Columns(l.table.Linked())) > 0 {
+		t.Error("it is owed twice in a tick")
+	}
+	l.tick(youngest(rows, rows))
+	if l.Export(owed[0], proof.Aggregate{}); l.proofs > 0 {
+		t.Error("it went out in the next tick, which has its own proof")
 	}
 }
 

@@ -98,25 +98,31 @@ func (s *Sender) print(changes []wire.RowChange, of set.Set, room int, equivocat
 // many more links to spread its spare bytes over.
 func PushBytes(toRelay bool) int {
 	if toRelay {
-		return 48 << 10
+		return wire.MaxPushBytes
 	}
 	return 12 << 10
 }
 
 // Pushed chooses the bodies that go with an offer of a set: the sender's own new
 // segment, if any, and whole rows from the youngest up to a budget, since part of
-// a row can't be opened any sooner. It leaves out what the peer has offered itself.
+// a row can't be opened any sooner. Its own row may take more, up to the most that is allowed. It leaves out what the peer has offered itself.
 func Pushed(offer *wire.Offer, of set.Set, own *set.Segment, budget int, theirs func(set.RowID) set.Bitmap) (pushed []*set.Segment) {
+	bytes := 0
 	for _, change := range slices.Backward(offer.Rows) {
-		news := change.Added.Minus(theirs(change.RowID))
-		if budget < news.Len()*item.HeaderSize {
+		news, limit := change.Added.Minus(theirs(change.RowID)), budget
+		if own != nil && change.Tick >= own.Name().Tick {
+			limit = wire.MaxPushBytes
+		}
+		if bytes+news.Len()*item.HeaderSize > limit {
 			break
 		}
 		segments := of.Row(change.RowID).Pick(news)
 		for _, s := range segments {
-			budget -= len(s.Bodies())
+			if s != own {
+				bytes += len(s.Bodies())
+			}
 		}
-		if budget < 0 {
+		if bytes > limit {
 			break
 		}
 		pushed = append(pushed, segments...)

@@ -62,7 +62,7 @@ func (r *Relay) recovered(e recovered) {
 		}
 		r.endStories(s) // its notice may have come while the disk was being checked
 	}
-	r.mesh.Adopt(e.Column)
+	r.adopt(e.Column)
 	clear(r.unfolded)
 	for _, logged := range e.Items {
 		if !r.stories.saved(logged.Body.ID()) {

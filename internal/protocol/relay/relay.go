@@ -4,8 +4,9 @@
 // on the way if there is no room for it yet (admit.go); bundled if the
 // relay is busy, closed into a segment, folded (segment.go); and checkpointed,
 // after which its own proof is no longer needed (checkpoint.go). A start takes
-// back what the disk and the peers still have (recover.go). Everything to
-// do with peers is in package mesh.
+// back what the disk and the peers still have (recover.go). Package mesh takes
+// in what peers have; the relay folds it and passes it on (spread.go), and watches
+// whether its builders do the same (builders.go).
 //
 // From the answer until it expires or is included, an item is on disk with a
 // proof: its own in the log, or a checkpoint's.
@@ -18,8 +19,12 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -28,7 +33,9 @@ import (
 type Relay struct {
 	cfg       core.Config
 	mesh      *mesh.Mesh
+	publisher *publish.Publisher
 	seat      genesis.Seat
+	ledger    *credit.Ledger
 	gate      *credit.Gate
 	window    window
 	stories   stories
@@ -42,13 +49,22 @@ type Relay struct {
 	lineup
 	checkpoints
 	recovery
+	delivery
+	solitude
 }
 
 // New returns a relay that carries on from what its disk held.
 func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r := &Relay{cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), stories: newStories()}
-	r.mesh = mesh.New(cfg, role{r})
-	r.gate = credit.NewGate(r.mesh.Ledger(), r.seat.Origin)
+	r.hearsay = map[*peers.Peer]*hearsay{}
+	g := cfg.Genesis
+	r.ledger = credit.NewLedger(g, r.seat.Shard, false)
+	duty := mesh.Duty{Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: foldTime(g)}
+	duty.Ledgers[r.seat.Shard] = r.ledger
+	r.mesh = mesh.New(cfg, duty, role{r})
+	r.publisher = publish.New(g, cfg.Self, r.mesh.Pool(), cfg.Random, r.mesh.Fetcher().Offered)
+	r.publisher.SetUplink(cfg.Uplink)
+	r.gate = credit.NewGate(r.ledger, r.seat.Origin)
 	r.intake = newIntake(recovered)
 	r.recovering = &recovered
 	r.stories.restore(recovered.Stories)
@@ -75,24 +91,28 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 		r.recovered(e)
 	case columnProven:
 		r.columnProven(e)
+	case columnExported:
+		r.publisher.Export(e.column, e.aggregate)
 	case core.Checkpointed:
 		r.checkpointed(e)
 	case follower.Checked:
 		r.followered(e)
 	case core.Wake:
 		r.mesh.Handle(e)
+		r.pace()
 		r.release()
 		r.answerOverdue()
 	default:
 		r.mesh.Handle(e)
 	}
 	r.release()
-	return r.mesh.Effects()
+	return r.showColumn(r.mesh.Effects())
 }
 
 // Status implements core.Machine.
 func (r *Relay) Status() core.Status {
 	s := r.mesh.Status(r.notReady())
+	s.Role, s.Index, s.Shard = "relay", r.cfg.Self, new(r.seat.Shard)
 	s.Allowance, s.Damage, s.Lost = r.gate.Allowance(), r.damage, r.stories.lost
 	return s
 }
@@ -117,8 +137,8 @@ func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && len(r.requests) 
 
 // HandedOn reports whether a builder has also had the last of them, so that none needs this relay any more.
 func (r *Relay) HandedOn() bool {
-	reached := func(report mesh.Report) bool { return report.Reached >= r.lastName }
-	return r.Drained() && r.recovering == nil && (r.ownItems == 0 || slices.ContainsFunc(r.mesh.Reports(), reached))
+	reached := func(p *peers.Peer) bool { return p.Beat.Report.Reached >= r.lastName }
+	return r.Drained() && r.recovering == nil && (r.ownItems == 0 || slices.ContainsFunc(r.reporting(), reached))
 }
 
 func (r *Relay) notReady() string {
@@ -142,6 +162,7 @@ type role struct{ *Relay }
 
 func (r role) Tick() {
 	r.gate.Tick(r.mesh.Steady())
+	r.watchBuilders()
 	r.window.tick(r.shortage())
 	r.shares.Tick(r.perTick())
 	if r.mesh.Clock().Trusted() {
@@ -155,7 +176,7 @@ func (r role) Tick() {
 	r.checkpoint()
 }
 
-func (r role) Proven(segments []*set.Segment) {
+func (r role) Proven(_ fold.Claim, segments []*set.Segment) {
 	for _, s := range segments {
 		if s.Name().Origin == r.seat.Origin {
 			r.ownItems += s.Len()
@@ -176,4 +197,7 @@ func (r role) Dropped(segments []*set.Segment) {
 	}
 }
 
-func (r role) Folded() { r.segmentFolded() }
+func (r role) Inputs() int { return r.cfg.Genesis.Inputs() }
+
+// Wants is always true: a relay passes on all of its shard, as soon as it can.
+func (role) Wants(genesis.Node, set.RowID, set.Bitmap) bool { return true }

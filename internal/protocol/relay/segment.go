@@ -64,7 +64,7 @@ func (r *Relay) maxBundlers() int { return min(max(r.cfg.Cores-1, 1), maxBundler
 func (r *Relay) proverHasRoom(from fair.Source) bool {
 	parts := len(r.logging) + len(r.waiting) + r.bundling
 	unclosed := len(r.unfolded) - len(r.closed.seqs)
-	return r.hasRoom(from, parts, r.mesh.MostParts()+r.maxBundlers()*r.mesh.InputBudget()) && r.hasRoom(from, unclosed, r.cfg.Genesis.SegmentCeiling()*3/2)
+	return r.hasRoom(from, parts, r.mostParts()+r.maxBundlers()*r.mesh.InputBudget()) && r.hasRoom(from, unclosed, r.cfg.Genesis.SegmentCeiling()*3/2)
 }
 
 // takeWaiting removes up to n of the oldest runs that have at most room items, and joins them.
@@ -104,7 +104,7 @@ func (r *Relay) sortOldestFirst() {
 func (r *Relay) takeOverdue() []run {
 	r.sortOldestFirst()
 	n := 0
-	for n < min(len(r.waiting), r.mesh.MostParts()) && r.waiting[n].since < r.mesh.Ticks() {
+	for n < min(len(r.waiting), r.mostParts()) && r.waiting[n].since < r.mesh.Ticks() {
 		n++
 	}
 	overdue := slices.Clone(r.waiting[:n])
@@ -120,10 +120,10 @@ func (r *Relay) bundle() {
 	}
 	overdue := r.takeOverdue()
 	defer func() { r.waiting = append(r.waiting, overdue...) }()
-	size := min(bundleParts, r.mesh.MostParts()+1)
-	room := r.cfg.Genesis.SegmentCeiling() / min(bundlesPerSegment, r.mesh.MostParts())
+	size := min(bundleParts, r.mostParts()+1)
+	room := r.cfg.Genesis.SegmentCeiling() / min(bundlesPerSegment, r.mostParts())
 	for len(r.waiting) >= size && r.bundlers < r.maxBundlers() {
-		if r.mesh.FoldTime(size)*3/2 > r.mesh.UntilTick() && len(r.waiting) <= min(r.mesh.MostParts(), 3*size) {
+		if r.mesh.FoldTime(size)*3/2 > r.mesh.UntilTick() && len(r.waiting) <= min(r.mostParts(), 3*size) {
 			return
 		}
 		// Smallest first: those merge most evenly, and put the fewest items at risk of missing the tick.
@@ -149,7 +149,7 @@ func (r *Relay) bundled(e bundled) {
 
 // fold closes this tick's segment, and starts the tick's fold.
 func (r *Relay) fold() {
-	r.mesh.Fold(r.closeSegment())
+	r.foldAndOffer(r.closeSegment())
 	if len(r.waiting) == 0 && r.bundlers == 0 {
 		r.backlog = false
 	}
@@ -173,12 +173,12 @@ func (r *Relay) closeSegment() *proof.Own {
 	r.sortOldestFirst()
 	var parts []proof.Part
 	r.closedName = name
-	parts, r.closed = r.takeWaiting(r.mesh.MostParts(), r.cfg.Genesis.SegmentCeiling())
+	parts, r.closed = r.takeWaiting(r.mostParts(), r.cfg.Genesis.SegmentCeiling())
 	segment, err := set.NewSegmentInTerm(name, r.cfg.Term, r.gate.Declare(), slices.Concat(r.closed.bodies...))
 	if err != nil {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
 	}
-	r.window.closed(name, r.mesh.Steady())
+	r.noteClosed(name)
 	return &proof.Own{Segment: segment, Parts: parts, Signature: r.cfg.Sign(segment)}
 }
 

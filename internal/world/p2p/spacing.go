@@ -54,7 +54,7 @@ func later(a, b time.Time) time.Time {
 // every later proof on the link would be as late, for ever.
 func (l *Link) passes(m wire.Message) bool {
 	switch m := m.(type) {
-	case *wire.Offer:
+	case *wire.Offer, *wire.Export:
 		l.early, l.earlyDue = nil, nil
 	case *wire.Proof:
 		if l.spacing != nil && !l.spacing.admit(time.Now()) {

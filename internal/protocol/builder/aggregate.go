@@ -1,0 +1,41 @@
+package builder
+
+import (
+	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// By settledAge any feed has nearly all of a row, so one proof for each shard takes the place of all the exports that brought it.
+	settledAge set.Ticks = 2.5
+	// foldEvery spreads those inputs over some ticks.
+	foldEvery = 4
+	// leastWitnesses is for a network of few shards, in which one feed seldom has all that is live here.
+	leastWitnesses = 4
+	// foldCells bounds the old cells that one fold hashes again, and so its step.
+	foldCells = 50_000
+)
+
+// aggregation is when the builder's own aggregate is next folded.
+type aggregation struct {
+	foldedAt uint64
+	pressing bool // some covers could not be taken in, by a fold or by a patch
+}
+
+// aggregate folds what is live into the builder's aggregate, if it is time. With no exports, other builders
+// often ask for what is young, and should find it there. With them, only a few old covers need to be let go.
+func (b *Builder) aggregate() {
+	lazy := b.exporting()
+	if lazy && !b.pressing && b.mesh.Ticks()-b.foldedAt < foldEvery || !b.mesh.MayFold() {
+		return
+	}
+	rationed := b.mesh.Folder().Ration(foldCells, nil, func(r *pool.Row, _, _ set.Bitmap) int { return r.Live.Len() })
+	plan := fold.Plan{Usual: max(leastWitnesses, len(b.shards)), Most: b.mesh.InputBudget() - 1, Rewrites: rationed}
+	if lazy {
+		plan.Usual, plan.Rewrites = plan.Most, func(id set.RowID) bool { return b.backfill.Older(id, settledAge) && rationed(id) }
+	}
+	_, b.pressing = b.mesh.Fold(plan)
+	b.pressing = b.pressing || b.mesh.Folder().Rationed()
+	b.foldedAt = b.mesh.Ticks()
+}

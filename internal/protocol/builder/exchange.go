@@ -1,0 +1,221 @@
+package builder
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/backfill"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Each other builder is sent one proof a tick. That is the export, or a patch if it has asked
+// for something: the export and what it wants, proven for it alone. So asking costs others nothing but a share of the prover.
+const (
+	// A builder's patches may have patchInputs in a tick, and it may save up to savedInputs.
+	// The least patch has two, the export and the aggregate.
+	patchInputs, savedInputs = 3, 18
+)
+
+// exchange is a builder's proofs for the others.
+type exchange struct {
+	patching time.Duration // the price of the patches begun, less the time that past ticks had for them
+}
+
+// partner is a peer, in the exchange. Its limits outlive its links.
+type partner struct {
+	export *wire.Export // that it has sent on this link, until its proof comes
+
+	nextProof time.Duration // when it may be sent one
+	proving   bool          // a patch for it
+	patchedAt time.Duration
+	spent     int // inputs
+}
+
+func (b *Builder) partner(p *peers.Peer) *partner {
+	if b.partners[p] == nil {
+		b.partners[p] = new(partner)
+	}
+	return b.partners[p]
+}
+
+// exporting reports whether the builder makes exports. With one shard it has so many feeds
+// that the mesh is as quick. And a prover that would have no core to spare leaves it to the mesh too.
+func (b *Builder) exporting() bool {
+	g := b.cfg.Genesis
+	feeds := min(overlay.MaxFeeds(g)*g.ShardCount(), overlay.MaxBuilderLinks*len(g.Relays)/len(g.Builders))
+	return g.ShardCount() > 1 && len(g.Builders) > 1 && b.shed == 0 && !b.cfg.NoExports &&
+		b.mesh.Folder().Price(feeds) <= g.Tick().Of(set.Ticks(b.cfg.Cores)*3/4)
+}
+
+// tickExchange reports whether the last export has run into this tick.
+func (b *Builder) tickExchange() (overran bool) {
+	b.patching = max(0, b.patching-b.patchTime())
+	for _, p := range b.partners {
+		p.spent = max(0, p.spent-patchInputs)
+	}
+	return !b.exporter.Tick()
+}
+
+// patchTime is how much proving a builder may give to patches in a tick: half of its cores, less its own fold.
+// With no bound and a slow prover, patches make builders late, and builders that are late ask for more of them.
+func (b *Builder) patchTime() time.Duration {
+	tick := b.cfg.Genesis.Tick()
+	return max(tick.Of(set.Ticks(b.cfg.Cores)/2)-b.mesh.Folder().Price(len(b.shards)+1), tick.Of(0.25))
+}
+
+func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
+	if a.Proof != nil {
+		b.mesh.Folder().Supersede(&fold.Whole{Aggregate: a, From: b.cfg.Self}, madeFrom)
+		b.noteExported(a.Set)
+	}
+	b.serve(a)
+}
+
+// serveWants doesn't wait for an export where there will be none.
+func (b *Builder) serveWants() {
+	if !b.exporting() {
+		b.serve(proof.Aggregate{})
+	}
+}
+
+// serve sends the other builders their proofs. Those that have gone longest without a patch have the prover first.
+func (b *Builder) serve(export proof.Aggregate) {
+	due := b.builders(func(p *peers.Peer) bool {
+		return p.Heard() && !b.partner(p).proving && b.mesh.Steady() >= b.partner(p).nextProof
+	})
+	slices.SortStableFunc(due, func(p, q *peers.Peer) int { return cmp.Compare(b.partner(p).patchedAt, b.partner(q).patchedAt) })
+	message := &wire.Export{Cutoff: export.Cutoff, Set: export.Set}
+	for _, p := range due {
+		if !b.patch(p, export) && export.Proof != nil {
+			b.send(p, message, export.Proof)
+		}
+	}
+}
+
+// send keeps a builder's proofs a tick apart on average, and never less than half of one.
+func (b *Builder) send(p *peers.Peer, export *wire.Export, proof proof.Proof) {
+	tick, to := b.cfg.Genesis.Tick().Length(), b.partner(p)
+	to.nextProof = max(to.nextProof, b.mesh.Steady()-tick/2) + tick
+	p.Send(export)
+	p.Send(&wire.Proof{Proof: proof})
+	b.backfill.Sent(p, export.Set)
+}
+
+type patched struct {
+	to        *peers.Peer
+	aggregate proof.Aggregate
+}
+
+// patch starts to prove what a builder wants, with the export, if there is anything and its turn has come.
+func (b *Builder) patch(p *peers.Peer, export proof.Aggregate) bool {
+	to, folder := b.partner(p), b.mesh.Folder()
+	most := min(savedInputs-to.spent, folder.Within(b.cfg.Genesis.Tick().Of(0.25)))
+	if b.patching >= b.patchTime() || most < patchInputs {
+		return false
+	}
+	wanted := b.backfill.Wanted(p)
+	for i, cells := range wanted {
+		wanted[i].Origins = cells.Origins.Minus(export.Set.Row(cells.RowID).Origins())
+	}
+	if !slices.ContainsFunc(wanted, func(cells wire.Cells) bool { return cells.Origins != nil }) {
+		return false
+	}
+	weight := wire.MaxExportBytes
+	for s := range export.Set.Segments() {
+		weight -= wire.Weight(s)
+	}
+	e, leftOut := folder.Extract(wanted, b.mesh.Claims(), most-2, min(weight, backfill.PatchAnswers*wire.AnswerBytes(b.cfg.Genesis)))
+	if b.pressing = b.pressing || leftOut; len(e.Segments) == 0 {
+		return false
+	}
+	if export.Proof != nil {
+		e = e.Join(fold.All(export))
+	}
+	to.proving, to.patchedAt, to.spent = true, b.mesh.Steady(), to.spent+len(e.Inputs)
+	b.patching += folder.Price(len(e.Inputs))
+	b.mesh.Emit(e.Task(core.LaneSpare, b.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{p, a} }))
+	return true
+}
+
+func (b *Builder) patched(e patched) {
+	if b.partner(e.to).proving = false; e.to.Heard() {
+		b.send(e.to, &wire.Export{Cutoff: e.aggregate.Cutoff, Set: e.aggregate.Set}, e.aggregate.Proof)
+	}
+}
+
+// Receive takes exports from anybody, and the rest of the exchange from builders.
+func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
+	from := b.partner(p)
+	switch message := message.(type) {
+	case *wire.Offer:
+		from.export = nil
+	case *wire.Export:
+		from.export = message
+		return true, b.checkColumn(p, message.Set)
+	case *wire.Proof:
+		if export := from.export; export != nil {
+			from.export = nil
+			b.check(p, proof.Aggregate{Set: export.Set, Cutoff: export.Cutoff, Proof: message.Proof})
+			return true, nil
+		}
+	case *wire.Have:
+		if !p.IsRelay() {
+			b.backfill.Have(p, message)
+			return true, nil
+		}
+	case *wire.Want:
+		if !p.IsRelay() {
+			b.backfill.Want(p, message)
+			b.serveWants()
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (b *Builder) checkColumn(p *peers.Peer, exported set.Set) error {
+	if !p.IsRelay() {
+		return nil
+	}
+	seat := b.cfg.Genesis.Seat(p.Node)
+	if rows := exported.Rows(); len(rows) > wire.MaxRows || slices.ContainsFunc(rows, func(r *set.Row) bool {
+		return r.ID().Shard != seat.Shard || len(r.Segments()) > 1 || !r.Origins().Has(seat.Origin)
+	}) {
+		return errors.New("a relay exports only its own column")
+	}
+	return nil
+}
+
+// imported is the outcome of checking an export's proof.
+type imported struct {
+	claim *fold.Whole
+	err   error
+}
+
+func (b *Builder) check(p *peers.Peer, a proof.Aggregate) {
+	b.mesh.Emit(core.Task{Lane: core.LanePeer, Run: func(system proof.System) core.Event {
+		return imported{&fold.Whole{Aggregate: a, From: p.Node}, system.Verify(a.Statement(), a.Proof)}
+	}})
+}
+
+// imported takes what is new in an export. One that can't be used now is dropped, and its cells come by the other ways.
+// A cutoff in the future is true all the same, but covers none of the items that expire before then.
+func (b *Builder) imported(e imported) {
+	switch a := e.claim.Aggregate; {
+	case proof.Invalid(e.err):
+		b.mesh.Peers().Convict(e.claim.From, e.err)
+	case e.err == nil && a.Cutoff <= b.mesh.Time().Add(b.cfg.Genesis.Tick().Length()) && b.mesh.Folder().Keeps(e.claim):
+		if !b.cfg.Genesis.IsRelay(e.claim.From) {
+			b.noteExported(a.Set)
+		}
+		b.mesh.Proven(e.claim, b.mesh.Fetcher().Import(a.Set))
+	}
+}

@@ -1,0 +1,73 @@
+package builder
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// A builder is short of time if a check that costs nothing would take longer than this.
+	longestProbe set.Ticks = 0.3
+	// It sheds after shortTicks in a row, since on a shared machine any one may be, and takes more on after calmTicks.
+	shortTicks, calmTicks = 2, 8
+	// leastFeeds in each shard are kept whatever happens: one may be dead.
+	leastFeeds = 2
+)
+
+// relief has a builder that is short of time take on less. First it stops exporting, and then
+// it halves its feeds. Their links stay, and its beats tell them, so they find other builders meanwhile.
+// It still gets everything, from the others' exports, which cost it least.
+type relief struct {
+	shed        int // steps taken
+	short, calm int // ticks in a row
+
+	probing  bool
+	probedAt time.Duration
+	slow     bool // the last probe was
+}
+
+type probed struct{}
+
+// relieve is for each tick. The prover may have shown a shortage already.
+func (b *Builder) relieve(overran bool) {
+	if overran || b.slow || b.probing {
+		b.short, b.calm = b.short+1, 0
+	} else {
+		b.short, b.calm = 0, b.calm+1
+	}
+	switch {
+	case b.short >= shortTicks && (b.shed == 0 || role{b}.Inputs() > leastFeeds):
+		b.shed, b.short = b.shed+1, 0
+	case b.calm >= calmTicks && b.shed > 0:
+		b.shed, b.calm = b.shed-1, 0
+	}
+	if !b.probing {
+		b.probing, b.probedAt = true, b.mesh.Steady()+b.mesh.UntilTick()-b.cfg.Genesis.Tick().Length() // when the tick was due
+		b.mesh.Emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event { return probed{} }})
+	}
+}
+
+func (b *Builder) probed() {
+	b.probing, b.slow = false, b.mesh.Steady()-b.probedAt > b.cfg.Genesis.Tick().Of(longestProbe)
+}
+
+func (b role) Inputs() int {
+	places := overlay.MaxFeeds(b.cfg.Genesis)
+	return max(places>>max(0, b.shed-1), min(places, leastFeeds))
+}
+
+// shedding says what the builder has given up, for its status.
+func (b *Builder) shedding() string {
+	switch b.shed {
+	case 0:
+		return ""
+	case 1:
+		return "it is short of time, and exports nothing"
+	}
+	return fmt.Sprintf("it is short of time: it exports nothing, and takes proofs from only %d feeds in each shard", role{b}.Inputs())
+}

@@ -1,0 +1,157 @@
+package fetch
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// What a peer delivers is held for heldTicks on its word alone, and no more is asked of it past maxHeldBytes.
+const (
+	heldTicks    = 16
+	maxHeldBytes = 16 << 20
+)
+
+// holdings is what the pool holds on one peer's word: at most one version of any cell.
+type holdings struct {
+	held      map[set.RowID]*heldRow
+	heldBytes int
+}
+
+type heldRow struct {
+	cells      set.Bitmap
+	undecided  set.Bitmap // those that were neither known nor deferred at the last review
+	deliveries []delivery // oldest first
+}
+
+type delivery struct {
+	segment *set.Segment
+	at      uint64
+}
+
+// hold puts segments from a peer in the pool, unproven, unless they are of no use.
+func (f *Fetcher) hold(s *source, segments []*set.Segment) error {
+	for len(segments) > 0 {
+		id, n := segments[0].Name().Row(), 1
+		for n < len(segments) && segments[n].Name().Row() == id {
+			n++
+		}
+		if vr := s.view.row(id); vr != nil && f.wants(s, vr.claimRow) {
+			if err := f.holdRow(s, vr, segments[:n]); err != nil {
+				return err
+			}
+		}
+		segments = segments[n:]
+	}
+	return nil
+}
+
+func (f *Fetcher) holdRow(s *source, vr *viewRow, segments []*set.Segment) error {
+	r, w, width := f.pool.Row(vr.RowID), f.wish(vr.RowID), f.g.ShardSize(vr.Shard)
+	for _, segment := range segments {
+		origin, print := segment.Name().Origin, s.view.printer.Print(segment)
+		if !vr.origins.Has(origin) {
+			continue // the peer has dropped it since
+		}
+		if offered := vr.print(origin); offered != 0 && offered != print {
+			return fmt.Errorf("segment %v is not the one that was offered", segment.Name())
+		}
+		vr.setPrint(origin, width, print)
+		f.charge(s, r.Versions(origin))
+		wanted := !segment.IsStub() && !r.Known.Has(origin) && !r.Deferred.Has(origin)
+		have := r.Version(origin, s.view.printer, print)
+		if have != nil && !(wanted && have.IsStub()) || s.heldBytes >= 2*maxHeldBytes {
+			continue
+		}
+		switch {
+		case !wanted:
+			segment = set.Stub(segment.Name(), segment.Digest())
+		case s.strikes > 0:
+			segment = segment.Unpacked() // or one true segment could keep a whole answer of false ones in memory
+		}
+		if have != nil {
+			f.pool.Forget(have)
+		}
+		f.deliver(s, r, segment)
+		w.asked.Remove(origin) // or a peer with another version would wait for an answer that has been overtaken
+		w.firm.Remove(origin)
+	}
+	return nil
+}
+
+// deliver puts a version in the pool, in place of any other of that cell from the same peer.
+func (f *Fetcher) deliver(s *source, r *pool.Row, segment *set.Segment) {
+	if s.held == nil {
+		s.held = map[set.RowID]*heldRow{}
+	}
+	h, origin := s.held[r.ID], segment.Name().Origin
+	if h == nil {
+		h = new(heldRow)
+		s.held[r.ID] = h
+	}
+	if h.cells.Has(origin) {
+		f.charge(s, len(h.deliveries))
+		s.release(h, func(d delivery) bool {
+			if d.segment.Name().Origin != origin {
+				return false
+			}
+			f.pool.Forget(d.segment)
+			return true
+		})
+	}
+	f.charge(s, holdWork)
+	r.Put(segment)
+	h.cells.Add(origin)
+	h.undecided.Add(origin)
+	h.deliveries, s.heldBytes = append(h.deliveries, delivery{segment, f.ticks}), s.heldBytes+wire.Weight(segment)
+}
+
+// release stops counting some of a row's deliveries against their peer.
+func (hs *holdings) release(h *heldRow, done func(delivery) bool) {
+	h.deliveries = slices.DeleteFunc(h.deliveries, func(d delivery) bool {
+		if !done(d) {
+			return false
+		}
+		h.cells.Remove(d.segment.Name().Origin)
+		hs.heldBytes -= wire.Weight(d.segment)
+		return true
+	})
+}
+
+// reviewHoldings releases what has been proven, and throws out what has waited too
+// long. It looks into a row only if one of those has happened, so waiting costs nothing.
+func (f *Fetcher) reviewHoldings(r *record) {
+	for id, h := range r.held {
+		row := f.pool.Find(id)
+		if undecided := row.News(h.undecided); !undecided.Equal(h.undecided) || f.ticks-h.deliveries[0].at >= heldTicks {
+			h.undecided = undecided
+			r.release(h, func(d delivery) bool { return f.decided(r, row, d) })
+		}
+		if len(h.deliveries) == 0 {
+			delete(r.held, id)
+		}
+	}
+}
+
+// decided reports whether a delivery no longer rests on its peer's word, and if so leaves it to the pool or forgets it.
+func (f *Fetcher) decided(r *record, row *pool.Row, d delivery) bool {
+	name := d.segment.Name()
+	known, kept := row.Known.Has(name.Origin) || row.Deferred.Has(name.Origin), row.Cell(name.Origin)
+	switch {
+	case known && kept == d.segment:
+		if !row.Live.Has(name.Origin) {
+			f.pool.Linger([]*set.Segment{d.segment})
+		}
+		return true
+	case known && (kept == nil || kept.Digest() == d.segment.Digest()): // a copy
+	case f.ticks-d.at < heldTicks: // it may be a rival, whose digest opens the peer's row
+		return false
+	case !known && !d.segment.IsStub() && f.pool.Current(name.Row()):
+		f.strike(r)
+	}
+	f.pool.Forget(d.segment)
+	return true
+}

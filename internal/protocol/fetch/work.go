@@ -1,0 +1,62 @@
+package fetch
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Work is counted in cells that are looked at, which take about 30 ns each. A message's own
+// cost is bounded by its set encoding. All that follows from it is charged to its sender.
+const (
+	// tickWork is shared equally among the places for sources: an eighth of a tick.
+	tickWork = 1 << 21
+	// stepWork bounds one step, at about 3 ms. What is left goes on at the next.
+	stepWork = 100_000
+	// savedTicks of its share are kept for a source, to catch up with.
+	savedTicks = 8
+	// holdWork is for keeping a segment on a peer's word, and for letting it go.
+	holdWork = 8
+)
+
+// workShare is never less than an honest source needs: to open each of the fresh rows once.
+func workShare(g *genesis.Genesis, places int) int {
+	return max(tickWork/places, pool.FreshTicks*g.ShardSize(0))
+}
+
+func (f *Fetcher) charge(s *source, work int) { s.credit, f.stepLeft = s.credit-work, f.stepLeft-work }
+
+func (f *Fetcher) affords(s *source) bool { return s.credit > 0 && f.stepLeft > 0 }
+
+// affordsRow never puts off a source's own new segment, which may have no other way. Others' rivals can put an honest one in debt.
+func (f *Fetcher) affordsRow(s *source, cr claimRow) bool {
+	return f.affords(s) || f.pool.Fresh(cr.RowID) && cr.origins.Has(s.seat.Origin) && !f.pool.Find(cr.RowID).Known.Has(s.seat.Origin)
+}
+
+// work asks a source for what it alone can now supply, and opens what is no longer missing.
+func (f *Fetcher) work(s *source, ask bool) {
+	if s.view == nil {
+		return
+	}
+	f.resolve(s)
+	if ask && f.affords(s) {
+		f.pull(s)
+	}
+	f.harvest(s)
+}
+
+// workAll follows a delivery in some rows, which may complete them for any source of that shard.
+func (f *Fetcher) workAll(from *source, rows []set.RowID) {
+	f.work(from, true)
+	for _, s := range f.sources {
+		waits := func(id set.RowID) bool {
+			vr := s.view.row(id)
+			return vr != nil && vr.missing != nil
+		}
+		if s != from && s.seat.Shard == from.seat.Shard && f.trusted(s) && slices.ContainsFunc(rows, waits) {
+			f.work(s, true)
+		}
+	}
+}
