@@ -156,7 +156,7 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 			set.Pack(answer.Segments, set.DefaultCadence) // as the decoder does
 		}
 		got, err := decoder.Decode(data)
-		clear(data) // the transport reuses its buffer
+		clear(data)                   // the transport reuses its buffer
 		if wire.Split(m).Set > 4000 { // the budget of a network with shards
 			if !errors.Is(err, wire.ErrMalformed) {
 				t.Fatalf("it is over the budget, and got %v", err)
