@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
+	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/internal/version"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
@@ -195,7 +196,7 @@ func (n *node) openRole() (err error) {
 		Uplink:  n.opts.Uplink,
 		Cores:   n.opts.Cores,
 	}
-	cfg.Sign = proof.NewSigner(cfg.Network, n.opts.Key)
+	cfg.Sign, cfg.Secret = proof.NewSigner(cfg.Network, n.opts.Key), vouch.Secret(n.opts.Key)
 	if cfg.Profile, err = proof.ProfileNamed(cfg.Genesis.Prover); err != nil {
 		return err
 	}

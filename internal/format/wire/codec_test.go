@@ -112,11 +112,9 @@ var messages = rapid.OneOf(
 		if m.Report != nil {
 			m.Report.Reached &= codec.MaxTick - 1
 			m.Report.Level, m.Report.Spare = min(m.Report.Level, wire.Unlimited), min(m.Report.Spare, wire.Unlimited)
-			m.Report.Row, m.Report.Timely = m.Report.Row&(codec.MaxTick-1), set.Bitmap{uint64(m.Report.Level) | 1}
 		}
-		if r := m.Receipt; r != nil {
-			r.Reached, r.Row = r.Reached&(codec.MaxTick-1), r.Row&(codec.MaxTick-1)
-		}
+		m.Passed &= codec.MaxTick - 1
+		m.Feeds, m.Vouchers = []int{len(m.Feeds)}, []wire.Voucher{{Node: len(m.Vouchers), Row: m.Passed, Tag: 7}}
 		return &m
 	}),
 	rapid.Custom(drawOffer),

@@ -19,18 +19,20 @@ var ErrMalformed = errors.New("malformed message")
 
 // Decoder reads one network's messages. It is safe for concurrent use.
 type Decoder struct {
-	limits      codec.SegmentLimits
-	cadence     set.Cadence
-	proofs      genesis.Sizes
-	shards      int
-	setBudget   int
-	noticeBytes int // 0 if there is no chain
+	limits          codec.SegmentLimits
+	cadence         set.Cadence
+	proofs          genesis.Sizes
+	shards          int
+	setBudget       int
+	nodes, vouchers int
+	noticeBytes     int // 0 if there is no chain
 }
 
 // NewDecoder returns a decoder that holds messages to the network's limits.
 func NewDecoder(g *genesis.Genesis) *Decoder {
 	shards := g.ShardCount()
 	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}, cadence: g.Tick(), proofs: g.ProofSizes(), shards: shards, setBudget: SetBudget(g)}
+	d.nodes, d.vouchers = g.Nodes(), MaxVouchers(g)
 	if g.BlockInterval() > 0 {
 		d.noticeBytes = max(chain.LimitsOf(g).NoticeBytes, chain.MaxVerdictBytes)
 	}
@@ -107,10 +109,18 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 	}
 	if r.Bool() {
 		m.Report = &Report{Reached: r.Tick(new(set.Tick)), Level: uint32(r.Index("level", Unlimited+1)), Spare: uint32(r.Index("spare", Unlimited+1))}
-		m.Report.Row, m.Report.Timely = r.Tick(new(set.Tick)), r.Bitmap(d.limits.Origins)
 	}
-	if r.Bool() {
-		m.Receipt = &Receipt{Reached: r.Tick(new(set.Tick)), Row: r.Tick(new(set.Tick)), Timely: r.Bool()}
+	m.Passed = r.Tick(new(set.Tick))
+	for range r.Count("feeds", d.vouchers, 1) {
+		m.Feeds = append(m.Feeds, r.Index("feed", d.nodes))
+	}
+	var last set.Tick
+	for range r.Count("vouchers", d.vouchers, 2+PrintBytes) {
+		v := Voucher{Node: r.Index("node", d.nodes), Row: r.Tick(&last)}
+		if tag := r.Prints(1); r.OK() {
+			v.Tag = tag[0]
+		}
+		m.Vouchers = append(m.Vouchers, v)
 	}
 	return m
 }

@@ -123,13 +123,18 @@ func (m *Beat) encode(w *codec.Writer) {
 		w.Tick(m.Report.Reached, new(set.Tick))
 		w.Uint(uint64(m.Report.Level))
 		w.Uint(uint64(m.Report.Spare))
-		w.Tick(m.Report.Row, new(set.Tick))
-		w.Bitmap(m.Report.Timely)
 	}
-	if w.Bool(m.Receipt != nil); m.Receipt != nil {
-		w.Tick(m.Receipt.Reached, new(set.Tick))
-		w.Tick(m.Receipt.Row, new(set.Tick))
-		w.Bool(m.Receipt.Timely)
+	w.Tick(m.Passed, new(set.Tick))
+	w.Count(len(m.Feeds))
+	for _, feed := range m.Feeds {
+		w.Count(feed)
+	}
+	w.Count(len(m.Vouchers))
+	var last set.Tick
+	for _, v := range m.Vouchers {
+		w.Count(v.Node)
+		w.Tick(v.Row, &last)
+		w.Prints([]set.Print{v.Tag})
 	}
 }
 

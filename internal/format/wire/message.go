@@ -41,6 +41,11 @@ func SetBudget(g *genesis.Genesis) int {
 	return 32_000
 }
 
+// MaxVouchers bounds those in a Beat, and its feeds. It is the most feeds that a builder may have, or a few from each builder.
+func MaxVouchers(g *genesis.Genesis) int {
+	return max(128*max(1, len(g.Relays)/4000), 4*len(g.Builders))
+}
+
 // AnswerBytes is the size at which an answer is full. It is about a third of a
 // row, and so all that catching up can put ahead of a fresh answer.
 func AnswerBytes(g *genesis.Genesis) int {
@@ -74,8 +79,13 @@ type Beat struct {
 	Height uint64
 	// Report is set by a builder that is ready, for a relay.
 	Report *Report
-	// Receipt is set by a relay whose own segments reach its builder in time, for another relay.
-	Receipt *Receipt
+	// Passed is set by a relay whose own segments reach its builder in time, for another
+	// relay. It is the newest row in which the sender has had that one's segment.
+	Passed set.Tick
+	// Feeds is a builder's, for another builder, in order.
+	Feeds []genesis.Node
+	// Vouchers from one builder to another name that one's feeds, in order. From a builder to a feed, they name the builders that made them.
+	Vouchers []Voucher
 }
 
 // Report is what a builder tells a feed.
@@ -84,18 +94,13 @@ type Report struct {
 	Reached set.Tick
 	// Level and Spare are the terms on which the relay may accept items, in thousandths of an item, or Unlimited.
 	Level, Spare uint32
-	// Timely is the origins of the relay's shard whose segments in one recent Row came in time. Row is 0 if the builder can't tell.
-	Row    set.Tick
-	Timely set.Bitmap
 }
 
-// Receipt is what a relay tells a peer about that peer's segments.
-type Receipt struct {
-	// Reached is the newest row in which the sender has had the peer's segment.
-	Reached set.Tick
-	// Row and Timely pass on what the latest Report of the sender's builder says of the peer.
-	Row    set.Tick
-	Timely bool
+// Voucher is a builder's word to one relay that it had that relay's segment of some row in time. Only those two can make or check its tag.
+type Voucher struct {
+	Node genesis.Node
+	Row  set.Tick
+	Tag  set.Print
 }
 
 // Unlimited is a level or a spare that doesn't bind.
@@ -188,5 +193,5 @@ type Have struct {
 	Described set.Bitmap
 }
 
-// Want asks another builder to add some cells that it has to its next Export.
+// Want asks another builder to add some cells that it has to its next Export. From a relay it names none, and asks for that relay's column.
 type Want struct{ Rows []Cells }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/builder"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -94,6 +95,7 @@ func (p *process) boot() {
 	config := core.Config{
 		Genesis: p.genesis, Network: p.world.network, Roster: p.seats.Roster, Self: p.node, Term: p.term, Sign: p.prover.SimulatedSigner(p.node),
 		Profile: p.prover.Profile(), Cores: p.cores, Uplink: p.plan.Uplink(p.node), Random: p.secret("salts", p.node, p.lives),
+		Secret: vouch.SimulatedSecret(p.node),
 	}
 	if p.options.Shape != nil {
 		config.Shape = p.options.Shape(p.genesis)

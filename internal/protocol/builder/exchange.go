@@ -2,7 +2,6 @@ package builder
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/backfill"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
+	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -22,6 +22,8 @@ const (
 	// A builder's patches may have patchInputs in a tick, and it may save up to savedInputs.
 	// The least patch has two, the export and the aggregate.
 	patchInputs, savedInputs = 3, 18
+	// columnEvery is how often a feed may have its column back: no sooner than it could have restarted and be ready again.
+	columnEvery set.Ticks = 20
 )
 
 // exchange is a builder's proofs for the others.
@@ -31,12 +33,13 @@ type exchange struct {
 
 // partner is a peer, in the exchange. Its limits outlive its links.
 type partner struct {
-	export *wire.Export // that it has sent on this link, until its proof comes
-
 	nextProof time.Duration // when it may be sent one
 	proving   bool          // a patch for it
 	patchedAt time.Duration
 	spent     int // inputs
+
+	vouched  int            // a builder's beats in this tick whose vouchers were taken
+	vouchers []wire.Voucher // for a feed's next beat
 }
 
 func (b *Builder) partner(p *peers.Peer) *partner {
@@ -59,7 +62,7 @@ func (b *Builder) exporting() bool {
 func (b *Builder) tickExchange() (overran bool) {
 	b.patching = max(0, b.patching-b.patchTime())
 	for _, p := range b.partners {
-		p.spent = max(0, p.spent-patchInputs)
+		p.spent, p.vouched = max(0, p.spent-patchInputs), 0
 	}
 	return !b.exporter.Tick()
 }
@@ -139,10 +142,15 @@ func (b *Builder) patch(p *peers.Peer, export proof.Aggregate) bool {
 	if export.Proof != nil {
 		e = e.Join(fold.All(export))
 	}
-	to.proving, to.patchedAt, to.spent = true, b.mesh.Steady(), to.spent+len(e.Inputs)
-	b.patching += folder.Price(len(e.Inputs))
-	b.mesh.Emit(e.Task(core.LaneSpare, b.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{p, a} }))
+	b.prove(p, e)
 	return true
+}
+
+func (b *Builder) prove(p *peers.Peer, e fold.Extract) {
+	to := b.partner(p)
+	to.proving, to.patchedAt, to.spent = true, b.mesh.Steady(), to.spent+len(e.Inputs)
+	b.patching += b.mesh.Folder().Price(len(e.Inputs))
+	b.mesh.Emit(e.Task(core.LaneSpare, b.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{p, a} }))
 }
 
 func (b *Builder) patched(e patched) {
@@ -151,20 +159,13 @@ func (b *Builder) patched(e patched) {
 	}
 }
 
-// Receive takes exports from anybody, and the rest of the exchange from builders.
+// Receive takes the exchange's messages, and leaves the exports that may be sent to the mesh.
 func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
-	from := b.partner(p)
 	switch message := message.(type) {
-	case *wire.Offer:
-		from.export = nil
 	case *wire.Export:
-		from.export = message
-		return true, b.checkColumn(p, message.Set)
-	case *wire.Proof:
-		if export := from.export; export != nil {
-			from.export = nil
-			b.check(p, proof.Aggregate{Set: export.Set, Cutoff: export.Cutoff, Proof: message.Proof})
-			return true, nil
+		if p.IsRelay() {
+			offence := mesh.CheckColumn(b.cfg.Genesis.Seat(p.Node), message.Set)
+			return offence != nil, offence
 		}
 	case *wire.Have:
 		if !p.IsRelay() {
@@ -172,50 +173,25 @@ func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 			return true, nil
 		}
 	case *wire.Want:
-		if !p.IsRelay() {
+		if p.IsRelay() {
+			b.returnColumn(p)
+		} else {
 			b.backfill.Want(p, message)
 			b.serveWants()
-			return true, nil
 		}
+		return true, nil
 	}
 	return false, nil
 }
 
-func (b *Builder) checkColumn(p *peers.Peer, exported set.Set) error {
-	if !p.IsRelay() {
-		return nil
+// returnColumn gives a feed that has lost its disk its own segments back. Its peers would, unless they are all hostile.
+func (b *Builder) returnColumn(p *peers.Peer) {
+	to, g := b.partner(p), b.cfg.Genesis
+	if to.proving || b.mesh.Steady() < to.nextProof || b.patching >= b.patchTime() {
+		return
 	}
-	seat := b.cfg.Genesis.Seat(p.Node)
-	if rows := exported.Rows(); len(rows) > wire.MaxRows || slices.ContainsFunc(rows, func(r *set.Row) bool {
-		return r.ID().Shard != seat.Shard || len(r.Segments()) > 1 || !r.Origins().Has(seat.Origin)
-	}) {
-		return errors.New("a relay exports only its own column")
-	}
-	return nil
-}
-
-// imported is the outcome of checking an export's proof.
-type imported struct {
-	claim *fold.Whole
-	err   error
-}
-
-func (b *Builder) check(p *peers.Peer, a proof.Aggregate) {
-	b.mesh.Emit(core.Task{Lane: core.LanePeer, Run: func(system proof.System) core.Event {
-		return imported{&fold.Whole{Aggregate: a, From: p.Node}, system.Verify(a.Statement(), a.Proof)}
-	}})
-}
-
-// imported takes what is new in an export. One that can't be used now is dropped, and its cells come by the other ways.
-// A cutoff in the future is true all the same, but covers none of the items that expire before then.
-func (b *Builder) imported(e imported) {
-	switch a := e.claim.Aggregate; {
-	case proof.Invalid(e.err):
-		b.mesh.Peers().Convict(e.claim.From, e.err)
-	case e.err == nil && a.Cutoff <= b.mesh.Time().Add(b.cfg.Genesis.Tick().Length()) && b.mesh.Folder().Keeps(e.claim):
-		if !b.cfg.Genesis.IsRelay(e.claim.From) {
-			b.noteExported(a.Set)
-		}
-		b.mesh.Proven(e.claim, b.mesh.Fetcher().Import(a.Set))
+	to.nextProof = b.mesh.Steady() + g.Tick().Of(columnEvery)
+	if e, _ := b.mesh.Folder().Extract(b.mesh.Pool().Column(g.Seat(p.Node)), b.mesh.Claims(), patchInputs, wire.MaxExportBytes); len(e.Segments) > 0 {
+		b.prove(p, e)
 	}
 }

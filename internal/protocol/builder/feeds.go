@@ -7,15 +7,12 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/backfill"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
-	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
 	// meshAge is when a row's exports should all have come. From then on it is fetched from any feed that has more of it.
 	meshAge set.Ticks = 1.5
-	// lateAge is when a segment that has not come, by any way, is about to miss its deadline.
-	lateAge = 5
 	// overdueAfter is how long after its relay closed it a builder expects a segment, when it gives a place by need. Of the six ticks, one goes
 	// before that, over one between asks, and up to three on the new link and the way to other builders.
 	// So a place sometimes changes hands for a segment that was on its way.
@@ -28,9 +25,6 @@ type shard struct {
 	judged   set.Tick                // the newest row whose exports have had their time
 	// strays is the origins whose last segments came in no export. Theirs are taken from the mesh at once.
 	strays set.Bitmap
-	// timely is the origins whose segments in timelyRow came as they should.
-	timely    set.Bitmap
-	timelyRow set.Tick
 }
 
 func newShard(width int) shard {
@@ -50,6 +44,12 @@ func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
 	return news.Has(b.cfg.Genesis.Seat(feed).Origin) || news.Common(b.shards[id.Shard].strays) > 0
 }
 
+func (b role) Imported(from genesis.Node, exported set.Set) {
+	if !b.cfg.Genesis.IsRelay(from) {
+		b.noteExported(exported)
+	}
+}
+
 // noteExported is for an export that has verified, or this builder's own.
 func (b *Builder) noteExported(exported set.Set) {
 	for _, r := range exported.Rows() {
@@ -59,8 +59,7 @@ func (b *Builder) noteExported(exported set.Set) {
 	}
 }
 
-// judgeRows works out, for each shard's row that has fallen due, who is a stray. Where most are, the
-// fault is not with their builders: there are no exports, or no time for them. Then only being late counts.
+// judgeRows works out who is a stray, by each shard's row that has fallen due.
 func (b *Builder) judgeRows() {
 	for index := range b.shards {
 		s, id := &b.shards[index], set.RowID{Tick: b.mesh.Row(), Shard: index}
@@ -69,10 +68,6 @@ func (b *Builder) judgeRows() {
 		}
 		exported, live := s.exported[id.Tick], b.mesh.Pool().Find(id).Live
 		s.judged, s.strays = id.Tick, s.strays.Or(live).Minus(exported)
-		if s.timelyRow, s.timely = id.Tick, exported; 2*exported.Len() <= live.Len() {
-			s.timelyRow = b.mesh.Row() - lateAge - 1
-			s.timely = b.mesh.Pool().Find(set.RowID{Tick: s.timelyRow, Shard: index}).Known.Or(nil)
-		}
 		maps.DeleteFunc(s.exported, func(t set.Tick, _ set.Bitmap) bool { return t < s.judged })
 	}
 }
@@ -98,16 +93,6 @@ func (b *Builder) route(c fold.Claim, segments []*set.Segment) {
 	if len(ours) > 0 && b.exporting() {
 		b.exporter.Add(c, ours)
 	}
-}
-
-// Beat reports to a feed, if the builder is in a state to.
-func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
-	if _, behind := b.mesh.Behind(); behind || !p.IsRelay() || !b.mesh.Clock().Trusted() {
-		return
-	}
-	seat, terms := b.cfg.Genesis.Seat(p.Node), b.budget.Terms()
-	s := &b.shards[seat.Shard]
-	beat.Report = &wire.Report{Reached: b.mesh.Reached(seat), Level: wire.Thousandths(terms.Level), Spare: wire.Thousandths(terms.Spare), Row: s.timelyRow, Timely: s.timely}
 }
 
 // lacks reports whether the builder is overdue for any segment of a relay's column.

@@ -89,12 +89,15 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 	if done, offence := m.role.Receive(p, message); done {
 		return offence
 	}
+	if m.receiveExport(p, message) {
+		return nil
+	}
 	switch message.(type) {
 	case *wire.Offer, *wire.Proof, *wire.Segments:
 		if p.IsRelay() {
 			return m.fetcher.Receive(p.Node, message, p.Subscribed)
 		}
-	case *wire.Pull, *wire.Export, *wire.Have, *wire.Want:
+	case *wire.Pull, *wire.Have, *wire.Want:
 	default:
 		return m.follower.Receive(p.Node, message)
 	}

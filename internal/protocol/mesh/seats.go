@@ -59,7 +59,7 @@ func (m *Mesh) unseated() string {
 		return "its key has left the roster"
 	case !holder.Holds(m.cfg.Term):
 		return "its place in the roster has not begun"
-	case !m.hasPeer() && m.Roster().Latest(m.cfg.Self).Follows(m.cfg.Term):
+	case !m.HasPeer() && m.Roster().Latest(m.cfg.Self).Follows(m.cfg.Term):
 		return "its key has left the roster, or is about to" // the others hang up on a builder before it hears of that block
 	}
 	return ""

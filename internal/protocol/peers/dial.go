@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -80,7 +81,11 @@ func (t *Table) Plan() {
 			t.ask(lane)
 		}
 	}
+	served := slices.ContainsFunc(t.linked, func(p *Peer) bool { return !p.IsRelay() && p.Serves() && !p.young() })
 	for _, p := range t.linked {
+		if p.left() && served {
+			p.dial.wanted = false
+		}
 		if !p.dial.wanted && p.Beat != nil && !p.Beat.Wanted {
 			t.HangUp(p, "neither end needs it")
 		}

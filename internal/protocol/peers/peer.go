@@ -2,6 +2,7 @@ package peers
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -53,7 +54,6 @@ type Peer struct {
 	nextNeed             time.Duration // when its need may be believed again
 	beats, offers, pulls Bucket
 	exports, haves       Bucket
-	doubts               int // times that a builder has been found wanting
 	doubtedUntil         time.Duration
 	setBytes             int // sent in this tick
 }
@@ -68,6 +68,8 @@ type Link struct {
 
 	Subscribed   bool // we take its proofs
 	SubscribedAt time.Duration
+
+	Export *wire.Export // that it has sent, until the proof comes
 
 	ProofsIn, ProofsOut uint64
 
@@ -121,20 +123,25 @@ func (p *Peer) Judge(behind, late bool) {
 	}
 }
 
-// Doubt has a relay seek another builder beside this one, for a time that doubles while the doubts keep coming back.
+// Doubt has a relay seek another builder beside this one, for a while.
 func (p *Peer) Doubt() {
-	if p.Doubted() {
-		return
+	p.doubtedUntil = max(p.doubtedUntil, p.table.now+p.table.cadence.Of(doubtFor))
+}
+
+// Leave has it seek one in place of this one. It stays away for long, since only more late items could
+// show whether to come back. Once it has left more than can be hostile, the fault was not theirs.
+func (p *Peer) Leave() {
+	t := p.table
+	if t.left = append(slices.DeleteFunc(t.left, func(q *Peer) bool { return !q.left() }), p); 3*len(t.left) > len(t.g.Builders)+2 {
+		t.left[0].doubtedUntil = 0
 	}
-	period := p.table.cadence.Of(doubtFor) << p.doubts
-	if p.table.now > p.doubtedUntil+period {
-		p.doubts, period = 0, p.table.cadence.Of(doubtFor)
-	}
-	p.doubts, p.doubtedUntil = min(p.doubts+1, maxDoublings), p.table.now+period
+	p.doubtedUntil = t.now + banFor
 }
 
 // Doubted reports whether a builder is not to be counted on.
 func (p *Peer) Doubted() bool { return p.table.now < p.doubtedUntil }
+
+func (p *Peer) left() bool { return p.doubtedUntil > p.table.now+p.table.cadence.Of(doubtFor) }
 
 // Serves reports whether a builder is live, takes a relay's proofs, and is not doubted.
 func (p *Peer) Serves() bool { return p.Live() && p.Beat.Subscribed && !p.Doubted() }

@@ -41,6 +41,7 @@ type Table struct {
 	linked []*Peer                // by rising node
 	banned []*Peer                // and those whose bans have lately ended
 	wanted []*Peer                // as of the last Plan
+	left   []*Peer                // a relay's builders, in the order that it left them
 	asks   int                    // how many more refusals a relay with no builder will take before it rests
 }
 
@@ -123,15 +124,11 @@ func (t *Table) class(p *Peer) (rivals []*Peer, room int) {
 	return rivals, len(t.g.Builders)
 }
 
-// byClaim puts last the link that should go first. Doubt rests on hearsay, so it costs only a substitute its place.
+// byClaim puts last the link that should go first.
 func byClaim(a, b *Peer) int {
-	spurned := func(p *Peer) bool { return p.Doubted() && p.Node != p.table.firstBuilder() }
-	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), byNeed(a, b), falseFirst(spurned(a), spurned(b)),
+	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), byNeed(a, b), falseFirst(a.left(), b.left()), falseFirst(a.Doubted(), b.Doubted()),
 		falseFirst(b.Chosen(), a.Chosen()), a.Rank.Compare(b.Rank))
 }
-
-// firstBuilder is a relay's first choice.
-func (t *Table) firstBuilder() genesis.Node { return t.lanes[len(t.lanes)-1].Candidate(0) }
 
 func falseFirst(a, b bool) int {
 	switch {

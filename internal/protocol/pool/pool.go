@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -105,6 +106,18 @@ func (p *Pool) Live(name set.Name) *set.Segment {
 		return r.cells[name.Origin]
 	}
 	return nil
+}
+
+// Column lists a relay's live cells, in order.
+func (p *Pool) Column(seat genesis.Seat) (column []wire.Cells) {
+	var own set.Bitmap
+	own.Add(seat.Origin)
+	for _, r := range p.rows {
+		if r.ID.Shard == seat.Shard && r.Live.Has(seat.Origin) {
+			column = append(column, wire.Cells{RowID: r.ID, Origins: own})
+		}
+	}
+	return column
 }
 
 // Page lists live segments in order from after a name, until they hold at least limit items.

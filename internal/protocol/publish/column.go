@@ -13,22 +13,15 @@ import (
 // on a new link, or to fold after a restart. Meanwhile a builder gets an export of the relay's column instead.
 
 // untold lists the relay's own live cells that have not been proven on a link.
-func (p *Publisher) untold(o *outlet) (column []wire.Cells) {
-	var own set.Bitmap
-	own.Add(p.origin)
-	for _, r := range p.pool.Rows() {
-		if r.Live.Has(p.origin) && !slices.Contains(o.told, r.ID.Tick) {
-			column = append(column, wire.Cells{RowID: r.ID, Origins: own})
-		}
-	}
-	return column
+func (p *Publisher) untold(o *outlet) []wire.Cells {
+	return slices.DeleteFunc(p.pool.Column(p.seat), func(c wire.Cells) bool { return slices.Contains(o.told, c.Tick) })
 }
 
 // chooseProof decides what this tick's one proof to a builder is of.
 func (p *Publisher) chooseProof(o *outlet, offered set.Set) {
 	o.told = slices.DeleteFunc(o.told, func(t set.Tick) bool { return !p.pool.Current(set.RowID{Tick: t}) })
 	untold := p.untold(o)
-	o.owedColumn = slices.ContainsFunc(untold, func(c wire.Cells) bool { return !o.owedProof || offered.Segment(c.Cell(p.origin)) == nil })
+	o.owedColumn = slices.ContainsFunc(untold, func(c wire.Cells) bool { return !o.owedProof || offered.Segment(c.Cell(p.seat.Origin)) == nil })
 	if o.owedColumn {
 		o.owedProof = false
 		return

@@ -1,55 +1,61 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/backfill"
 	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// No builder's word alone throttles a relay, or satisfies it. Its peers feed other builders, and tell it two things:
+// No builder's word alone throttles a relay, or satisfies it.
 //
-//   - that they have its segment, if their own are arriving. It is then on its way whatever the relay's own builder says.
-//   - whether their builders had it in time. If not, the relay's own is keeping it back, whatever receipts that gives.
+//   - If its receipts are late, but peers whose own segments are arriving have the relay's, those are on their way all the same.
+//   - If its receipts are on time, but too few other builders vouch for a segment, it is keeping that back.
 //
-// A builder that either shows up is doubted, and the relay links to another beside it.
+// The first makes the relay link to another builder too, for a while. The second makes it move.
 const (
 	// receiptWithin is how long a segment may take over one link. Any longer, and all builders could not have it in time.
 	receiptWithin set.Ticks = 2.5
+	// vouchedWithin is from when a row is closed: until it is due, a tick for its vouchers to leave, one for them to be passed on, and two links.
+	vouchedWithin = backfill.DueAge + 2.4
 	// sentKept is how many segments are remembered: more than can be late before the window has shut.
 	sentKept = 16
-	// One segment that other builders had late may have been late here. So many in a row were not.
-	lateSegments = 2
 	// termsLast until the next report is overdue. Older ones could keep an overload's refusals going after its end.
 	termsLast set.Ticks = 2
 )
 
 // delivery is what a relay knows of how its segments arrive.
 type delivery struct {
+	keys        *vouch.Keys
 	sent        []sent // oldest first
+	builders    int    // that have seats
 	fed         bool   // some builder has had them all in time
 	undelivered bool   // neither its builders nor its peers have
-	hearsay     map[*peers.Peer]*hearsay
 }
 
 type sent struct {
-	name set.Name
-	at   time.Duration
-}
-
-// hearsay is what one peer's builder has said of them.
-type hearsay struct {
-	row  set.Tick // the last that it spoke of
-	late int      // segments in a row
+	name     set.Name
+	at       time.Duration
+	vouchers set.Bitmap // by builder
+	prompt   bool       // its fold ended within its tick
+	judged   bool
 }
 
 func (r *Relay) noteClosed(name set.Name) {
-	r.sent = append(r.sent[max(0, len(r.sent)-sentKept+1):], sent{name, r.mesh.Steady()})
+	r.sent = append(r.sent[max(0, len(r.sent)-sentKept+1):], sent{name: name, at: r.mesh.Steady()})
+}
+
+func (r *Relay) noteFolded() {
+	if n := len(r.sent); n > 0 && r.mesh.Steady()-r.sent[n-1].at < r.cfg.Genesis.Tick().Length() {
+		r.sent[n-1].prompt = true
+	}
 }
 
 // reporting lists the live builders whose last beats had reports.
@@ -73,79 +79,69 @@ func (r *Relay) current(p *peers.Peer, reached set.Tick, by item.Time) bool {
 // watchBuilders is for each tick. With no builder in reach, a relay can't tell
 // a shortage from a partition, in which each side must go on accepting.
 func (r *Relay) watchBuilders() {
-	builders, vouched := r.reporting(), r.peersVouch()
-	r.fed = false
+	builders, passed := r.reporting(), r.peersHave()
+	r.fed, r.builders = false, r.mesh.Roster().Builders()
 	for _, p := range builders {
 		if r.current(p, p.Beat.Report.Reached, p.Beat.Time) {
 			r.fed = true
-		} else if vouched {
+		} else if passed {
 			p.Doubt()
 		}
 	}
-	r.undelivered = len(builders) > 0 && !r.fed && !vouched
-	if p, since := r.lastBuilder(); p != nil && r.keptBack(since) {
-		p.Doubt()
-		clear(r.hearsay)
+	r.undelivered = len(builders) > 0 && !r.fed && !passed
+	for i := range r.sent {
+		if s := &r.sent[i]; !s.judged && overlay.Closed(r.cfg.Genesis, s.name.Row()).Add(r.cfg.Genesis.Tick().Of(vouchedWithin)) <= r.mesh.Time() {
+			s.judged = true
+			r.judge(s)
+		}
 	}
 }
 
-// peersVouch reports whether at least half of those that take the relay's proofs have them in time, and are themselves fed.
-func (r *Relay) peersVouch() bool {
-	subscribers, vouching := 0, 0
-	for _, p := range r.mesh.Peers().Linked() {
-		if p.IsRelay() && p.Heard() && p.Beat.Subscribed {
-			if subscribers++; p.Live() && p.Beat.Receipt != nil && r.current(p, p.Beat.Receipt.Reached, r.mesh.Time()) {
-				vouching++
-			}
-		}
-	}
-	return vouching > 0 && 2*vouching >= subscribers
-}
-
-// lastBuilder returns the worst ranked of the builders that the relay counts on, and the first row that all of those have had.
-func (r *Relay) lastBuilder() (last *peers.Peer, since set.Tick) {
-	for _, p := range r.mesh.Peers().Linked() {
-		if !p.IsRelay() && p.Serves() {
-			if since = max(since, r.cfg.Genesis.Tick().At(r.mesh.Clock().At(p.Since))+2); last == nil || p.Rank.Compare(last.Rank) > 0 {
-				last = p
-			}
-		}
-	}
-	return last, since
-}
-
-// keptBack reports whether most of the peers that have word from their builders say that the relay's segments, since some row, came late.
-func (r *Relay) keptBack(since set.Tick) bool {
-	witnesses, against := 0, 0
-	for _, p := range r.mesh.Peers().Linked() {
-		if !p.IsRelay() || !p.Live() || p.Beat.Receipt == nil {
-			continue
-		}
-		h, word := cmp.Or(r.hearsay[p], new(hearsay)), p.Beat.Receipt
-		if word.Row != h.row && word.Row >= since && slices.ContainsFunc(r.sent, func(s sent) bool { return s.name.Tick == word.Row }) {
-			if h.row, h.late = word.Row, h.late+1; word.Timely {
-				h.late = 0
-			}
-			r.hearsay[p] = h
-		}
-		if witnesses++; h.late >= lateSegments {
-			against++
-		}
-	}
-	return 2*against > witnesses
-}
-
-// Beat gives a peer its receipt.
-func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
-	if !p.IsRelay() || !r.fed {
+// judge leaves the builders that had a segment from the start, if too few others did. It is no
+// evidence if the segment left here late, and in a shortage new links would only add to it.
+func (r *Relay) judge(s *sent) {
+	if !s.prompt || r.undelivered || r.vouchedFor(s) {
 		return
 	}
-	seat := r.cfg.Genesis.Seat(p.Node)
-	beat.Receipt = &wire.Receipt{Reached: r.mesh.Reached(seat)}
-	for _, builder := range r.reporting() {
-		if report := builder.Beat.Report; beat.Receipt.Row == 0 || builder.Serves() {
-			beat.Receipt.Row, beat.Receipt.Timely = report.Row, report.Timely.Has(seat.Origin)
+	for _, p := range r.mesh.Peers().Linked() {
+		if !p.IsRelay() && p.Serves() && p.Since <= s.at-r.cfg.Genesis.Tick().Length() {
+			p.Leave()
 		}
+	}
+}
+
+// vouchedFor reports whether so many builders have had a segment that one of them is honest.
+func (r *Relay) vouchedFor(s *sent) bool { return 3*s.vouchers.Len() >= r.builders }
+
+func (r *Relay) countVouchers(vouchers []wire.Voucher) {
+	for _, v := range vouchers {
+		i := slices.IndexFunc(r.sent, func(s sent) bool { return s.name.Tick == v.Row })
+		if i < 0 || r.vouchedFor(&r.sent[i]) {
+			continue
+		}
+		if tag, ok := r.keys.Tag(v.Node, v.Row); ok && tag == v.Tag {
+			r.sent[i].vouchers.Add(v.Node - len(r.cfg.Genesis.Relays))
+		}
+	}
+}
+
+// peersHave reports whether at least half of those that take the relay's proofs have them in time, and are themselves fed.
+func (r *Relay) peersHave() bool {
+	subscribers, having := 0, 0
+	for _, p := range r.mesh.Peers().Linked() {
+		if p.IsRelay() && p.Heard() && p.Beat.Subscribed {
+			if subscribers++; p.Live() && p.Beat.Passed != 0 && r.current(p, p.Beat.Passed, r.mesh.Time()) {
+				having++
+			}
+		}
+	}
+	return having > 0 && 2*having >= subscribers
+}
+
+// Beat tells a peer how far its column has come, if the relay can be counted on to pass that on.
+func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
+	if p.IsRelay() && r.fed {
+		beat.Passed = r.mesh.Reached(r.cfg.Genesis.Seat(p.Node))
 	}
 }
 

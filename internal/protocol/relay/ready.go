@@ -4,13 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// soloAfter tells a relay whose shard has gone from one that loses all its peers at once, which it notices within a tick.
-const soloAfter set.Ticks = 2
+const (
+	// soloAfter tells a relay whose shard has gone from one that loses all its peers at once, which it notices within a tick.
+	soloAfter set.Ticks = 2
+	// recallAfter is how long a relay waits for its peers to bring back its column, and then how long for its builders.
+	recallAfter set.Ticks = 6
+)
 
 // solitude is about a relay that was going on with builders alone. It knows no less when it has lost those too, and waits for no other relay.
 type solitude struct {
@@ -31,9 +36,18 @@ func (r role) Wake() {
 	}
 }
 
-// CaughtUp waits even for inputs that have proven nothing, if the relay knows that it has forgotten something.
+// CaughtUp is not while the relay knows that it has forgotten something, until its builders too have had time to bring that back.
 func (r role) CaughtUp() bool {
-	tally := r.mesh.TallyInputs(r.seat.Shard, r.forgotten())
+	since, _ := r.mesh.Behind()
+	tick, forgotten := r.cfg.Genesis.Tick(), r.forgotten()
+	if forgotten && r.recalledAt <= since && r.mesh.Steady()-since >= tick.Of(recallAfter) {
+		r.recalledAt = r.mesh.Steady()
+		for _, p := range r.reporting() {
+			p.Send(new(wire.Want))
+		}
+	}
+	recalled := r.recalledAt > since && r.mesh.Steady()-r.recalledAt >= tick.Of(recallAfter)
+	tally := r.mesh.TallyInputs(r.seat.Shard, forgotten && !recalled)
 	return tally.Peers == 0 && (r.solo || r.cfg.Genesis.ShardSize(r.seat.Shard) == 1) || r.mesh.Enough(tally)
 }
 

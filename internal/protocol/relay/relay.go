@@ -25,24 +25,26 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
+	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Relay is a core.Machine.
 type Relay struct {
-	cfg       core.Config
-	mesh      *mesh.Mesh
-	publisher *publish.Publisher
-	seat      genesis.Seat
-	ledger    *credit.Ledger
-	gate      *credit.Gate
-	window    window
-	stories   stories
-	draining  bool
-	started   bool
-	startedAt time.Duration
-	ownItems  int // in live segments of this relay's column
+	cfg        core.Config
+	mesh       *mesh.Mesh
+	publisher  *publish.Publisher
+	seat       genesis.Seat
+	ledger     *credit.Ledger
+	gate       *credit.Gate
+	window     window
+	stories    stories
+	draining   bool
+	started    bool
+	startedAt  time.Duration
+	recalledAt time.Duration // when it last asked its builders for its column
+	ownItems   int           // in live segments of this relay's column
 
 	intake
 	lobby
@@ -56,10 +58,10 @@ type Relay struct {
 // New returns a relay that carries on from what its disk held.
 func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r := &Relay{cfg: cfg, seat: cfg.Genesis.Seat(cfg.Self), stories: newStories()}
-	r.hearsay = map[*peers.Peer]*hearsay{}
 	g := cfg.Genesis
 	r.ledger = credit.NewLedger(g, r.seat.Shard, false)
-	duty := mesh.Duty{Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: foldTime(g)}
+	r.keys = vouch.NewKeys(cfg, len(g.Relays), g.Nodes())
+	duty := mesh.Duty{Vouching: r.keys, Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: foldTime(g)}
 	duty.Ledgers[r.seat.Shard] = r.ledger
 	r.mesh = mesh.New(cfg, duty, role{r})
 	r.publisher = publish.New(g, cfg.Self, r.mesh.Pool(), cfg.Random, r.mesh.Fetcher().Offered)

@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
+	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
@@ -73,6 +75,7 @@ func (r role) Folded() {
 	r.publisher.Prove(r.mesh.Steady(), r.mesh.Aggregate().Proof, r.mesh.Peers().Linked())
 	r.pace()
 	r.exportColumns()
+	r.noteFolded()
 	r.segmentFolded()
 }
 
@@ -104,22 +107,29 @@ func (r role) Heard(p *peers.Peer) {
 	}
 	r.publisher.Heard(p, r.mesh.UntilTick() > r.cfg.Genesis.Tick().Of(lastWelcome))
 	if !p.IsRelay() {
+		r.countVouchers(p.Beat.Vouchers)
 		r.exportColumns()
 	}
 }
 
 func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
-	pull, ok := message.(*wire.Pull)
-	if ok {
-		r.publisher.Pull(r.mesh.Steady(), p, pull)
+	switch message := message.(type) {
+	case *wire.Pull:
+		r.publisher.Pull(r.mesh.Steady(), p, message)
+		return true, nil
+	case *wire.Export:
+		if p.IsRelay() {
+			return true, errors.New("it is not for a link between relays")
+		}
+		offence := mesh.CheckColumn(r.seat, message.Set)
+		return offence != nil, offence
 	}
-	return ok, nil
+	return false, nil
 }
 
-func (r role) Unlinked(p *peers.Peer) {
-	r.publisher.Unlinked(p)
-	delete(r.hearsay, p)
-}
+func (role) Imported(genesis.Node, set.Set) {}
+
+func (r role) Unlinked(p *peers.Peer) { r.publisher.Unlinked(p) }
 
 // adopt makes live the segments of the relay's own column from disk, whose proof it has verified.
 func (r *Relay) adopt(column proof.Aggregate) {
@@ -141,10 +151,8 @@ func (r *Relay) adopt(column proof.Aggregate) {
 func (r *Relay) showColumn(effects []core.Effect) []core.Effect {
 	for i, effect := range effects {
 		if dial, ok := effect.(core.Dial); ok && !r.cfg.Genesis.IsRelay(dial.Peer) {
-			for _, row := range r.mesh.Pool().Rows() {
-				if row.Live.Has(r.seat.Origin) {
-					dial.Column.Add(row.ID.Tick)
-				}
+			for _, cells := range r.mesh.Pool().Column(r.seat) {
+				dial.Column.Add(cells.Tick)
 			}
 			effects[i] = dial
 		}

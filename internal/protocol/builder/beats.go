@@ -1,0 +1,72 @@
+package builder
+
+import (
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// vouchersInTick is how many of a builder's beats have their vouchers passed on: its tick's, and one that was held up.
+const vouchersInTick = 2
+
+// Beat tells a feed what the builders have of it, and another builder what this one has of that one's feeds.
+func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
+	if !p.IsRelay() {
+		beat.Feeds = b.feeds
+		if p.Beat != nil {
+			beat.Vouchers = b.vouch(p.Beat.Feeds)
+		}
+		return
+	}
+	to := b.partner(p)
+	beat.Vouchers, to.vouchers = to.vouchers, nil
+	for _, v := range b.vouch([]genesis.Node{p.Node}) {
+		beat.Vouchers = append(beat.Vouchers, wire.Voucher{Node: b.cfg.Self, Row: v.Row, Tag: v.Tag})
+	}
+	if _, behind := b.mesh.Behind(); !behind && b.mesh.Clock().Trusted() {
+		terms := b.budget.Terms()
+		beat.Report = &wire.Report{Reached: b.mesh.Reached(b.cfg.Genesis.Seat(p.Node)), Level: wire.Thousandths(terms.Level), Spare: wire.Thousandths(terms.Spare)}
+	}
+}
+
+// listFeeds is for each tick's beats.
+func (b *Builder) listFeeds() {
+	b.feeds = nil
+	for _, p := range b.mesh.Peers().Linked() {
+		if p.IsRelay() {
+			b.feeds = append(b.feeds, p.Node)
+		}
+	}
+}
+
+// vouch is for those of some relays whose segments in the rows that have just fallen due have come, by any way.
+func (b *Builder) vouch(relays []genesis.Node) (vouchers []wire.Voucher) {
+	for _, relay := range relays {
+		if !b.cfg.Genesis.IsRelay(relay) {
+			continue
+		}
+		seat := b.cfg.Genesis.Seat(relay)
+		if s := &b.shards[seat.Shard]; b.mesh.Pool().Find(set.RowID{Tick: s.judged, Shard: seat.Shard}).Known.Has(seat.Origin) {
+			if tag, ok := b.keys.Tag(relay, s.judged); ok {
+				vouchers = append(vouchers, wire.Voucher{Node: relay, Row: s.judged, Tag: tag})
+			}
+		}
+	}
+	return vouchers
+}
+
+// takeVouchers keeps those in a builder's beat for the next beats to their feeds.
+func (b *Builder) takeVouchers(p *peers.Peer) {
+	from, last := b.partner(p), -1
+	if len(p.Beat.Vouchers) == 0 || from.vouched >= vouchersInTick {
+		return
+	}
+	from.vouched++
+	for _, v := range p.Beat.Vouchers {
+		if feed := b.mesh.Peers().Find(v.Node); feed != nil && feed.IsRelay() && v.Node > last {
+			to := b.partner(feed)
+			last, to.vouchers = v.Node, append(to.vouchers, wire.Voucher{Node: p.Node, Row: v.Row, Tag: v.Tag})
+		}
+	}
+}

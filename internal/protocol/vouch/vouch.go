@@ -1,0 +1,91 @@
+// Package vouch lets a relay hear from builders that it has no link to, through one that it doesn't trust.
+//
+// Invariant: if over a third of the builders vouch for a segment, an honest one has it, and so all will. The
+// relay's own builder can hold vouchers back, and is then doubted. It can't make them up, and no relay has a say.
+//
+// A voucher is a tag under a secret that a builder and a relay share, from their dial keys. Signatures
+// would let it be checked by anybody, and would take a relay 34 KB to check where tags take 100 bytes.
+package vouch
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Keys is the secrets that a node shares with a run of others: a relay's with the builders, or a builder's with the relays.
+type Keys struct {
+	cfg         core.Config
+	first, last genesis.Node
+
+	keys     []key // from first; nil until they are derived. It is replaced, and never changed.
+	epoch    roster.Epoch
+	deriving bool
+}
+
+type key struct{ dial, secret item.Hash }
+
+// Derived is for Keys.Derived.
+type Derived struct{ keys []key }
+
+// NewKeys returns keys for the nodes from first up to end, none of them derived yet.
+func NewKeys(cfg core.Config, first, end genesis.Node) *Keys {
+	return &Keys{cfg: cfg, first: first, last: end - 1}
+}
+
+// Refresh returns a task if the keys are not those of an epoch. A builder's take a fifth of a second at first.
+func (k *Keys) Refresh(r *roster.Roster, epoch roster.Epoch) (core.Task, bool) {
+	if k.deriving || k.keys != nil && k.epoch == epoch {
+		return core.Task{}, false
+	}
+	k.deriving, k.epoch = true, epoch
+	old := k.keys
+	return core.Task{Lane: core.LaneSpare, Run: func(proof.System) core.Event {
+		keys := make([]key, k.last-k.first+1)
+		copy(keys, old)
+		for i := range keys {
+			if dial := r.Holder(k.first+i, epoch).DialKey; old == nil || dial != keys[i].dial {
+				keys[i] = key{dial, k.cfg.Secret(k.first+i, dial)}
+			}
+		}
+		return Derived{keys}
+	}}, true
+}
+
+// Derived takes the outcome of Refresh.
+func (k *Keys) Derived(e Derived) { k.keys, k.deriving = e.keys, false }
+
+// Tag returns that of a row, as shared with a node, if there is one.
+func (k *Keys) Tag(n genesis.Node, row set.Tick) (set.Print, bool) {
+	if k.keys == nil || n < k.first || n > k.last || k.keys[n-k.first].secret == (item.Hash{}) {
+		return 0, false
+	}
+	var message [len(item.Hash{}) + 1 + 8]byte // of fixed length, so a plain hash will do
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(append(append(message[:0], k.keys[n-k.first].secret[:]...), 'V'), uint64(row)))
+	return max(1, set.Print(binary.BigEndian.Uint32(sum[:]))), true
+}
+
+// Secret is a core.Config's, for the node that has a key.
+func Secret(of genesis.Key) func(genesis.Node, item.Hash) item.Hash {
+	private := of.DialKey()
+	return func(_ genesis.Node, dialKey item.Hash) (secret item.Hash) {
+		public, _ := private.Curve().NewPublicKey(dialKey[:]) // any 32 bytes will do
+		shared, _ := private.ECDH(public)                     // none, for a vacant seat's
+		copy(secret[:], shared)
+		return secret
+	}
+}
+
+// SimulatedSecret takes no time, and is secret only from those that don't try to guess it.
+func SimulatedSecret(self genesis.Node) func(genesis.Node, item.Hash) item.Hash {
+	return func(peer genesis.Node, _ item.Hash) (secret item.Hash) {
+		binary.BigEndian.PutUint64(secret[:], uint64(min(self, peer))<<32|uint64(max(self, peer)))
+		return secret
+	}
+}
