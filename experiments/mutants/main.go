@@ -38,7 +38,8 @@ type mutant struct {
 	tests                    string // arguments of "go test"
 }
 
-var failure = regexp.MustCompile(`(?m)^--- FAIL: (\S+)`)
+// failure finds a test that failed, or that was still running when time was up.
+var failure = regexp.MustCompile(`(?m)(?:^--- FAIL: |running tests:\s+)(\S+)`)
 
 // try returns the first test that fails with the bug in.
 func (m mutant) try() (test string, _ error) {
@@ -59,7 +60,7 @@ func (m mutant) try() (test string, _ error) {
 			return "", err
 		}
 	}
-	out, err := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast"}, strings.Fields(m.tests)...)...).CombinedOutput()
+	out, err := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", "-timeout=2m"}, strings.Fields(m.tests)...)...).CombinedOutput()
 	switch failed := failure.FindSubmatch(out); {
 	case failed != nil:
 		return string(failed[1]), nil
