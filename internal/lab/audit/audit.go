@@ -100,6 +100,7 @@ func Check(records []*record.Record) (*Result, error) {
 	a.checkProversPaid()
 	a.checkBatches()
 	a.checkChainGoesOn()
+	a.checkAmendments()
 	a.checkAnswers()
 	a.checkStories()
 	a.countFates()
@@ -134,6 +135,7 @@ func merge(records []*record.Record) (*record.Record, error) {
 		all.Samples = append(all.Samples, r.Samples...)
 		all.Lapses = append(all.Lapses, r.Lapses...)
 		all.Holdings = append(all.Holdings, r.Holdings...)
+		all.Amendments = append(all.Amendments, r.Amendments...)
 	}
 	for _, end := range ends {
 		all.Machine.End = min(all.Machine.End, end)
@@ -158,6 +160,7 @@ func (a *audit) checkNumbers() error {
 		every("a sample", a.seen.Samples, func(v record.Sample) bool { return node(v.Node) }),
 		every("a lapse", a.seen.Lapses, func(v record.Lapse) bool { return builder(v.Builder) }),
 		every("a holding", a.seen.Holdings, func(v record.Holding) bool { return node(v.Relay) }),
+		every("an amendment", a.seen.Amendments, func(v record.Amendment) bool { return node(v.Node) && every("", v.Seats, node) == nil }),
 		every("a batch", a.seen.Batches, func(v record.Batch) bool {
 			return builder(v.Builder) && (builder(v.Proposer) || !v.Opened || v.Failure != "") && every("", v.Items, item) == nil
 		}),

@@ -144,3 +144,18 @@ func TestABuilderStaysReadyUnlessAFaultTakesItAway(t *testing.T) {
 		away().lapse(builder0, 21*second, 35*second).coverAt(builder0, 26*second, 29*second+1).breaks(SixTicks, "covered late")
 	}
 }
+
+func TestNodesTakeOnlyTheAmendmentsThatWereAskedFor(t *testing.T) {
+	took := func(amendments ...record.Amendment) *run {
+		r := ofFour(t, "2s", 1, hostileBuilder(0, "5s"), "[[change]]\nat = \"10s\"\nfor = \"14s\"\nkind = \"move\"\nrelays = \"3\"\n")
+		r.Amendments = amendments
+		return r
+	}
+	first := func(at record.Time, digest uint64, seats ...int) record.Amendment {
+		return record.Amendment{At: at, Number: 1, Digest: digest, Seats: seats}
+	}
+	took(first(10*second, 5, 3, builder0), first(11*second, 5, 3, builder0)).passes()
+	took(first(10*second-1, 5, 3)).breaks(Inclusion, "nobody had asked for")
+	took(first(10*second, 5, builder1)).breaks(Inclusion, "nobody had asked for")
+	took(first(10*second, 5, 3), first(11*second, 1, 3)).breaks(Inclusion, "one number")
+}

@@ -55,3 +55,24 @@ func (w *world) buildersAway(first, last record.Time) (away int) {
 	}
 	return away
 }
+
+// checkAmendments checks that honest nodes took one history of the roster, and only changes that
+// the builders can have finalized: those that the scenario asks for, and a hostile member's own.
+func (a *audit) checkAmendments() {
+	first := map[uint32]record.Amendment{}
+	for _, taken := range a.seen.Amendments {
+		if other, known := first[taken.Number]; !known {
+			first[taken.Number] = taken
+		} else if !other.Same(taken) {
+			a.found.add(Inclusion, "two amendments had one number", "%s and %s differ on amendment %d", a.name(other.Node), a.name(taken.Node), taken.Number)
+		}
+		for _, seat := range taken.Seats {
+			asks := func(c *scenario.PlannedChange) bool {
+				return record.At(c.At) <= taken.At && slices.Contains(c.Nodes, seat)
+			}
+			if a.world.nodes[seat].hostile > taken.At && !slices.ContainsFunc(a.plan.PlannedChanges(), asks) {
+				a.found.add(Inclusion, "a node took a change of the roster that nobody had asked for", "%s at %v, of the seat of %s", a.name(taken.Node), taken.At, a.name(seat))
+			}
+		}
+	}
+}

@@ -124,6 +124,8 @@ func (n *node) copyNotes(from io.Reader) {
 				n.Recorder.SetSent(id, note.Peer, note.At, note.Bytes)
 			case labnode.Sealed:
 				n.Sealed(id, note.Claimed, note.At)
+			case labnode.Amended:
+				n.Recorder.Amended(id, note.At, *note.Amendment)
 			case labnode.Sampled:
 				n.Recorder.Sample(*note.Sample)
 			}

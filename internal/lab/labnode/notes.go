@@ -24,6 +24,7 @@ const (
 	SetSent
 	Sealed
 	Sampled
+	Amended
 )
 
 // A Note is one thing that the taps saw. Notes travel as JSON arrays, one a line.
@@ -34,6 +35,8 @@ type Note struct {
 	Bytes   int            `json:",omitzero"` // of set encoding
 	Claimed item.Time      `json:",omitzero"` // a sealed batch's timestamp
 	Sample  *record.Sample `json:",omitzero"`
+
+	Amendment *record.Amendment `json:",omitzero"`
 
 	at time.Time // At, while the run's start may be unknown
 }

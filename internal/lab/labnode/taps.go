@@ -72,6 +72,11 @@ func (s *subject) newTap() *tap.Tap {
 			s.notes.add(time.Now(), Note{Kind: kind, Peer: peer})
 		},
 		Injected: func(items int) { s.meters.injected.Add(int64(items)) },
+		Amended: func(a record.Amendment) {
+			if !s.hostile(s.self) {
+				s.notes.add(s.stepBegan, Note{Kind: Amended, Amendment: &a})
+			}
+		},
 	})
 }
 

@@ -53,6 +53,7 @@ type Record struct {
 	Samples    []Sample
 	Lapses     []Lapse
 	Holdings   []Holding
+	Amendments []Amendment
 }
 
 // Mode says what ran the nodes.
@@ -175,6 +176,20 @@ type Holding struct {
 	Relay int
 	At    Time
 	Items []int32 // sorted
+}
+
+// Amendment is a change of the roster, with the first honest node of this machine that took it.
+type Amendment struct {
+	Node   int
+	At     Time
+	Number uint32
+	Digest uint64 // the first bytes of the hash of the head that is said to have made it
+	Seats  []int
+}
+
+// Same reports whether two nodes took one amendment.
+func (a Amendment) Same(b Amendment) bool {
+	return a.Number == b.Number && a.Digest == b.Digest
 }
 
 // Coverage is when one life of a builder first held each item with a verified proof.

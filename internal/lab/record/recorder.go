@@ -1,6 +1,10 @@
 package record
 
-import "sync"
+import (
+	"cmp"
+	"slices"
+	"sync"
+)
 
 // Recorder builds a record from many goroutines.
 type Recorder struct {
@@ -149,6 +153,18 @@ func (r *Recorder) Batch(b Batch) { add(r, &r.record.Batches, b) }
 
 // Sample adds a sample.
 func (r *Recorder) Sample(s Sample) { add(r, &r.record.Samples, s) }
+
+// Amended notes that an honest node took an amendment.
+func (r *Recorder) Amended(node int, at Time, a Amendment) {
+	a.Node, a.At = node, at
+	r.With(func(rec *Record) {
+		if i := slices.IndexFunc(rec.Amendments, a.Same); i < 0 {
+			rec.Amendments = append(rec.Amendments, a)
+		} else if first := &rec.Amendments[i]; cmp.Or(cmp.Compare(at, first.At), node-first.Node) < 0 {
+			*first = a
+		}
+	})
+}
 
 // Holding adds a holding.
 func (r *Recorder) Holding(h Holding) { add(r, &r.record.Holdings, h) }

@@ -80,3 +80,15 @@ func countExpired(p core.Proposed) (count int64) {
 	}
 	return count
 }
+
+// The network makes a change that is not in the scenario by which it is judged.
+func TestAChangeOfTheRosterThatNobodyAskedForIsNoticed(t *testing.T) {
+	t.Parallel()
+	const source = `name = "unasked"
+network = {relays = 4, builders = 1, rated_items_per_s = 10, block_interval = "2s"}
+load = [{until = "5s", items_per_s = 5, lifetime = ["9s", "9s"]}]
+`
+	rec, _ := run(t, source+`change = [{at = "1s", for = "14s", kind = "move", relays = "0"}]`, sim.Options{Threads: 1})
+	rec.Run.Scenario = []byte(source)
+	wantViolation(t, fixture.Must(audit.Check([]*record.Record{rec})), "nobody had asked for")
+}

@@ -185,6 +185,7 @@ func putInOrder(r *record.Record) {
 	sortBy(r.Batches, func(b record.Batch) int { return b.Builder })
 	sortBy(r.Links, func(l record.Link) int { return l.Node })
 	sortBy(r.Samples, func(s record.Sample) int { return s.Node })
+	sortBy(r.Amendments, func(a record.Amendment) int { return int(a.Number) })
 	sortBy(r.Lapses, func(l record.Lapse) int { return l.Builder })
 	sortBy(r.Holdings, func(h record.Holding) int { return h.Relay })
 }

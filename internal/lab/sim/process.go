@@ -137,6 +137,11 @@ func (p *process) newTap() *tap.Tap {
 		SetSent:   func(peer genesis.Node, bytes int) { p.recorder.SetSent(p.node, peer, record.At(p.now), bytes) },
 		ProofSent: func(peer genesis.Node, ofItem bool) { p.recorder.ProofSent(p.node, peer, record.At(p.now), ofItem) },
 		Injected:  func(items int) { p.usage.Injected += int64(items) },
+		Amended: func(a record.Amendment) {
+			if !p.plan.HostileAt(p.node, p.now) {
+				p.recorder.Amended(p.node, record.At(p.now), a)
+			}
+		},
 	})
 }
 

@@ -4,10 +4,13 @@
 package tap
 
 import (
+	"encoding/binary"
 	"sync"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -20,12 +23,14 @@ const itemProofsKept = 1024
 
 // An Observer is told what the tap sees. Every field must be set.
 type Observer struct {
-	// These three are called from within Step.
+	// These four are called from within Step.
 	LinkUp   func(peer genesis.Node)
 	LinkDown func(peer genesis.Node)
 	// SetSent gives the set encoding of a tick that has just ended on a link, if
 	// that is one of the link's two largest so far.
 	SetSent func(peer genesis.Node, bytes int)
+	// Amended gives each amendment that is new to the node's roster.
+	Amended func(record.Amendment)
 
 	// These two are called from within Left.
 	ProofSent func(peer genesis.Node, isItemProof bool)
@@ -35,8 +40,9 @@ type Observer struct {
 
 // A Tap watches one life of a node.
 type Tap struct {
-	observer Observer
-	links    map[genesis.Node]*link // the open ones; Step's alone
+	observer   Observer
+	links      map[genesis.Node]*link // the open ones; Step's alone
+	amendments []*roster.Amendment    // likewise
 
 	mu                          sync.Mutex
 	itemProofs, olderItemProofs map[mark]bool
@@ -88,9 +94,25 @@ func (m machine) Step(now core.Now, event core.Event) []core.Effect {
 			m.tap.closed(e.Peer)
 		case core.Send:
 			m.tap.queued(e.Peer, e.Message)
+		case core.Reseated:
+			m.tap.reseated(e.Roster.Amendments())
 		}
 	}
 	return effects
+}
+
+func (t *Tap) reseated(amendments []*roster.Amendment) {
+	for i, a := range amendments {
+		if i < len(t.amendments) && t.amendments[i] == a {
+			continue
+		}
+		taken := record.Amendment{Number: a.Number, Digest: binary.BigEndian.Uint64(a.Head[:])}
+		for _, grant := range a.Grants {
+			taken.Seats = append(taken.Seats, grant.Node)
+		}
+		t.observer.Amended(taken)
+	}
+	t.amendments = amendments
 }
 
 func (t *Tap) submitted(p proof.Proof) {
