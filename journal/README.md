@@ -32,4 +32,5 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [attacks](attacks.md) | What would a clever tenth of the relays do, and which scenarios show it? |
 | [hostile-builders](hostile-builders.md) | What would a third of the builders do, and what is the dearest thing that a relay may legally send? |
 | [invariant-tests](invariant-tests.md) | Does each part keep its invariant against a peer that tries to break it? |
+| [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [bugs](bugs.md) | What did that find? |
