@@ -131,6 +131,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 type builderCmd struct {
 	nodeFlags
 	KeepBatches uint32 `env:"TIDEWATER_KEEP_BATCHES" default:"1000" placeholder:"N" help:"How many of the newest batches to keep, or 0 for all (${default}). Those of the last 130 s, or 260 s with a chain, are kept whatever this says. They take 6 MB a second at 20,000 items a second."`
+	GiveUpOn    []int  `env:"TIDEWATER_GIVE_UP_ON" placeholder:"N" help:"After losing its disk, vote again without hearing from these builders, given by their numbers. Only for a chain that is halted for want of their answers."`
 }
 
 func (c *builderCmd) Run(ctx context.Context) error {
@@ -138,6 +139,11 @@ func (c *builderCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
-	opts.KeepBatches = int(c.KeepBatches)
+	for _, builder := range c.GiveUpOn {
+		if seats := len(opts.Genesis.Builders); builder < 0 || builder >= seats {
+			return exitError{fmt.Errorf("--give-up-on: %d, want 0 to %d", builder, seats-1), usageStatus}
+		}
+	}
+	opts.KeepBatches, opts.Absent = int(c.KeepBatches), c.GiveUpOn
 	return runNode(ctx, opts)
 }

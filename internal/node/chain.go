@@ -49,7 +49,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	if c.signed, err = store.OpenCell(b.opts.FS, filepath.Join(dir, "signed")); err != nil {
 		return nil, errors.Join(err, c.notices.Close())
 	}
-	builders := backbone.New(b.opts.Genesis, b.self, b.host)
+	builders := backbone.New(b.opts.Genesis, b.self, b.opts.Services(b.host))
 	c.app = validator.New(validator.Config{
 		Tick:    b.opts.Genesis.Tick(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
@@ -57,7 +57,8 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	})
 	b.builder.Follower().Recall(c.app.Tip())
 	c.engine, err = comet.New(comet.Config{
-		Genesis: b.opts.Genesis, Key: b.opts.Key, Verifier: b.commits, Trust: b.roster.Trust, App: c.app, Backbone: builders,
+		Genesis: b.opts.Genesis, Key: b.opts.Key, Verifier: b.commits, Trust: b.roster.Trust,
+		App: b.opts.App(c.app), Backbone: builders, Absent: b.opts.Absent,
 		Dir: filepath.Join(dir, "consensus"), Signed: c.signed, Log: b.log,
 		Now: c.time, Relays: func() comet.Hearsay { return *c.hearsay.Load() }, Damaged: b.noteDamage,
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -48,6 +49,8 @@ type Options struct {
 	Uplink float64
 	// KeepBatches is how many of its newest batches a builder keeps at least; 0 is all.
 	KeepBatches int
+	// Absent lists builders, by their index, whose testimony this builder is not to wait for.
+	Absent []int
 	// Pprof serves Go's profiles under /debug/pprof/ of the API.
 	Pprof bool
 	Log   *slog.Logger
@@ -78,6 +81,9 @@ type Seams struct {
 	Stepped func(event string, cpu, took time.Duration)
 	// Machine wraps the protocol, to watch it or to make it misbehave.
 	Machine func(core.Machine, core.Config) core.Machine
+	// Services and App do the same for a builder's part in the chain: its connections with the others, and its blocks.
+	Services func(backbone.Host) backbone.Host
+	App      func(chain.App) chain.App
 }
 
 func (s Seams) withDefaults() Seams {
@@ -98,6 +104,12 @@ func (s Seams) withDefaults() Seams {
 	}
 	if s.Machine == nil {
 		s.Machine = func(m core.Machine, _ core.Config) core.Machine { return m }
+	}
+	if s.Services == nil {
+		s.Services = func(h backbone.Host) backbone.Host { return h }
+	}
+	if s.App == nil {
+		s.App = func(app chain.App) chain.App { return app }
 	}
 	return s
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // A Reader gives one stored batch from the disk, without holding it in memory. It
@@ -14,8 +16,14 @@ type Reader struct {
 }
 
 // Open is Get for a batch that is to be streamed. It reads the file once, to check it.
-func (b *Batches) Open(height uint64) (*Reader, error) {
-	name := batchName(height)
+func (b *Batches) Open(height uint64) (*Reader, error) { return b.open(height, batchName(height)) }
+
+// OpenStaged is Open for what Stage stored.
+func (b *Batches) OpenStaged(height uint64, tag item.Hash) (*Reader, error) {
+	return b.open(height, staged{height, tag}.name())
+}
+
+func (b *Batches) open(height uint64, name string) (*Reader, error) {
 	file, err := b.dir.fs.Open(b.dir.join(name))
 	if err != nil {
 		return nil, missing(height, err)
@@ -24,7 +32,7 @@ func (b *Batches) Open(height uint64) (*Reader, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	if !newFramer(name).holdsOneRecord(io.NewSectionReader(file, 0, info.Size())) {
+	if !newFramer(batchName(height)).holdsOneRecord(io.NewSectionReader(file, 0, info.Size())) {
 		return nil, errors.Join(&CorruptError{File: b.dir.join(name), Bytes: info.Size()}, file.Close())
 	}
 	return &Reader{io.NewSectionReader(file, headerBytes, info.Size()-headerBytes), file}, nil

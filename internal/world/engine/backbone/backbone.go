@@ -4,12 +4,13 @@
 package backbone
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,12 +20,14 @@ import (
 const (
 	// maxRequestBytes holds the largest request: the names of all of a batch's segments.
 	maxRequestBytes = 4 << 20
-	// maxCallsEach bounds one builder's calls to one service, since a reply can be a whole batch.
+	// maxCallsEach bounds one builder's calls to one service, of which all but one are waiting.
 	maxCallsEach = 6
 	// stallTimeout ends a call on which no byte moves. A slow call is not a
 	// stalled one: a batch takes as long as the link needs.
 	stallTimeout = 5 * time.Second
 )
+
+var errBusy = errors.New("the caller has had its share")
 
 // A frame is a status, a big-endian uint32 length, and that many bytes.
 const (
@@ -77,28 +80,77 @@ func (b *Backbone) HandleStreams(service string, handle func(from int, stream ne
 	})
 }
 
-// Handle answers the calls to a service.
+// Handle answers the calls to a service: each builder's one at a time, and within its Budget.
 func (b *Backbone) Handle(service string, answer func(from int, request []byte) ([]byte, error)) {
-	running := make([]atomic.Int32, b.builders)
-	b.HandleStreams(service, func(from int, stream net.Conn) {
-		defer running[from].Add(-1)
-		if running[from].Add(1) > maxCallsEach {
-			return
-		}
-		c := watched{stream}
-		request, err := readFrame(c, maxRequestBytes)
-		if err != nil {
-			return
-		}
-		status := byte(statusOK)
+	b.HandleFiles(service, func(from int, request []byte) (File, error) {
 		reply, err := answer(from, request)
-		if err != nil {
-			status, reply = statusRefused, []byte(err.Error())
-		}
-		if writeFrame(c, status, reply) == nil {
+		return InMemory(reply), err
+	})
+}
+
+// A File is a reply that need not be in memory while the caller takes its time over it.
+type File interface {
+	io.ReadCloser
+	Size() int64
+}
+
+// InMemory returns a File of some bytes.
+func InMemory(reply []byte) File { return inMemory{bytes.NewReader(reply)} }
+
+type inMemory struct{ *bytes.Reader }
+
+func (inMemory) Close() error { return nil }
+
+// HandleFiles is Handle for large replies, which it closes.
+func (b *Backbone) HandleFiles(service string, answer func(from int, request []byte) (File, error)) {
+	budgets, callers := b.Budgets(), make([]caller, b.builders)
+	for i := range callers {
+		callers[i].turn, callers[i].budget = make(chan struct{}, 1), &budgets[i]
+	}
+	b.HandleStreams(service, func(from int, stream net.Conn) {
+		c := watched{stream}
+		if callers[from].serve(c, func(request []byte) (File, error) { return answer(from, request) }) == nil {
 			_, _ = c.Read(make([]byte, 1)) // closing before the caller does could cut the reply short
 		}
 	})
+}
+
+// caller is one builder's use of one service.
+type caller struct {
+	calls  atomic.Int32
+	turn   chan struct{}
+	budget *Budget
+}
+
+func (c *caller) serve(conn watched, answer func(request []byte) (File, error)) error {
+	defer c.calls.Add(-1)
+	if c.calls.Add(1) > maxCallsEach {
+		return errBusy
+	}
+	patience := time.Now().Add(stallTimeout) // the caller's
+	select {
+	case c.turn <- struct{}{}:
+		defer func() { <-c.turn }()
+	case <-time.After(stallTimeout):
+		return errBusy
+	}
+	owed := c.budget.Charge(0)
+	if owed > time.Until(patience) {
+		return errBusy
+	}
+	time.Sleep(owed)
+	request, err := readFrame(conn, maxRequestBytes)
+	if c.budget.Charge(callBytes + CheckedWeight*len(request)); err != nil {
+		return err
+	}
+	status := byte(statusOK)
+	reply, err := answer(request)
+	if err != nil {
+		status, reply = statusRefused, InMemory([]byte(err.Error()))
+	}
+	defer reply.Close()
+	c.budget.Charge(int(reply.Size()))
+	return writeFrame(conn, status, reply)
 }
 
 // Call sends a request to a builder's service, and returns a reply of at most limit bytes.
@@ -117,23 +169,19 @@ func (b *Backbone) Call(ctx context.Context, to int, service string, request []b
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
 	c := watched{stream}
-	if err := writeFrame(c, statusOK, request); err != nil {
+	if err := writeFrame(c, statusOK, InMemory(request)); err != nil {
 		return nil, err
 	}
 	return readFrame(c, limit)
 }
 
-func writeFrame(w io.Writer, status byte, payload []byte) error {
+func writeFrame(w io.Writer, status byte, payload File) error {
 	const pieceBytes = 256 << 10 // each piece renews the stall timeout
-	if _, err := w.Write(binary.BigEndian.AppendUint32([]byte{status}, uint32(len(payload)))); err != nil {
+	if _, err := w.Write(binary.BigEndian.AppendUint32([]byte{status}, uint32(payload.Size()))); err != nil {
 		return err
 	}
-	for piece := range slices.Chunk(payload, pieceBytes) {
-		if _, err := w.Write(piece); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := io.CopyBuffer(w, io.LimitReader(payload, payload.Size()), make([]byte, min(pieceBytes, payload.Size()+1)))
+	return err
 }
 
 func readFrame(r io.Reader, limit int) ([]byte, error) {
@@ -145,9 +193,14 @@ func readFrame(r io.Reader, limit int) ([]byte, error) {
 	if size > limit {
 		return nil, fmt.Errorf("%d bytes, at most %d", size, limit)
 	}
-	payload := make([]byte, size)
-	if _, err := io.ReadFull(r, payload); err != nil {
-		return nil, err
+	// It grows as the bytes come, so that a length alone takes no memory.
+	var payload []byte
+	for len(payload) < size {
+		had := len(payload)
+		payload = append(payload, make([]byte, min(size-had, max(7*had, 1<<20)))...)
+		if _, err := io.ReadFull(r, payload[had:]); err != nil {
+			return nil, err
+		}
 	}
 	if header[0] != statusOK {
 		return nil, fmt.Errorf("refused: %.200q", payload)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,8 +64,32 @@ func TestABuilderThatHangsCostsBoundedTimeAndCalls(t *testing.T) {
 				t.Errorf("after %v: %v", time.Since(began), err)
 			}
 		}
-		if len(entered) != maxCallsEach {
-			t.Errorf("%d calls are being answered at once, want %d", len(entered), maxCallsEach)
+		if len(entered) != 1 {
+			t.Errorf("%d calls are being answered at once, want 1", len(entered))
 		}
 	})
+}
+
+// Work is what counts, so here the caller hangs up without reading, and calls again at once.
+func TestABuilderGetsItsShareOfAServiceAndNoMore(t *testing.T) {
+	for _, size := range []int{0, 60 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			const span = time.Minute
+			var cost atomic.Int64
+			reply := make([]byte, size)
+			b := serve(func(int, []byte) ([]byte, error) {
+				cost.Add(int64(callBytes + size))
+				return reply, nil
+			})
+			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				stream, _ := b.Open(t.Context(), 1, "test")
+				_ = writeFrame(stream, statusOK, InMemory(nil))
+				_ = stream.Close()
+			}
+			share := serviceBytesPerS / 2 * int64((span + savedFor).Seconds())
+			if got := cost.Load(); got > share+int64(2*(callBytes+size)) || got < share*9/10 {
+				t.Errorf("replies of %d bytes cost %d in all, and its share is %d", size, got, share)
+			}
+		})
+	}
 }

@@ -40,7 +40,7 @@ func (a application) PrepareProposal(_ context.Context, request *abci.RequestPre
 		a.Log.Warn("no batch to propose", "height", request.Height, "err", err)
 		return &abci.ResponsePrepareProposal{}, nil
 	}
-	return &abci.ResponsePrepareProposal{Txs: encodeBlock(block)}, nil
+	return &abci.ResponsePrepareProposal{Txs: EncodeBlock(block)}, nil
 }
 
 func (a application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {

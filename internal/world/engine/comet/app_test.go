@@ -44,7 +44,7 @@ func TestNoBuilderVotesForABlockWithAnyFieldWrong(t *testing.T) {
 				return nil, err
 			}
 			for _, wrong := range chaintest.Wrongs {
-				sent, err := decodeBlock(int64(block.Head.Height), encodeBlock(wrong.In(*block)))
+				sent, err := decodeBlock(int64(block.Head.Height), EncodeBlock(wrong.In(*block)))
 				if err == nil && app.Vet(ctx, chain.Proposal{Block: *sent, Arrived: block.Head.Time}) == nil {
 					t.Errorf("it would vote for block %d with a wrong %s", block.Head.Height, wrong.Field)
 				}

@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/mldsa65"
 	"github.com/cometbft/cometbft/crypto/tmhash"
@@ -62,6 +63,8 @@ type Config struct {
 	Dir      string // for CometBFT's log
 	Signed   Cell   // for what the builder has signed
 	Log      *slog.Logger
+	// Absent builders are those whose testimony the operator has said not to wait for.
+	Absent []int
 	// These may be called from any goroutine, and must not block.
 	Now     func() item.Time
 	Trust   func() chain.Trust
@@ -78,6 +81,7 @@ type Engine struct {
 	self     types.Address // of public
 	lifeID   uint64
 	arrivals arrivals
+	budgets  []backbone.Budget // for the consensus streams
 
 	// signed belongs to the consensus goroutine of a session that signs, and otherwise to Run.
 	signed signState
@@ -101,7 +105,7 @@ func New(cfg Config) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{
-		Config: cfg, interval: cfg.Genesis.BlockInterval(), lifeID: rand.Uint64(),
+		Config: cfg, interval: cfg.Genesis.BlockInterval(), lifeID: rand.Uint64(), budgets: cfg.Backbone.Budgets(),
 		key: key, public: key.PubKey(), self: key.PubKey().Address(),
 	}
 	if n, founder := cfg.Genesis.Find(cfg.Key.Signer().Public().Hash()); founder && !bytes.Equal(e.public.Bytes(), cfg.Genesis.Member(n).ValidatorKey) {
@@ -200,6 +204,9 @@ func (e *Engine) awaitNewerTip(ctx context.Context) *chain.Notice {
 				if newer.Height() > e.App.Tip().Height() {
 					return newer
 				}
+			}
+			if state := e.latest.Load().consensus.GetRoundState(); state.Step == cstypes.RoundStepCommit && state.ProposalBlock == nil {
+				e.hindered(fmt.Errorf("%s: a quorum has precommitted it, and it has not come", Bound))
 			}
 		}
 	}

@@ -73,14 +73,15 @@ type pipe struct {
 // A seat is one builder. Its disk outlasts its lives.
 type seat struct {
 	*council
-	index int
-	disk  *vfs.MemFS
-	dir   string
-	key   genesis.Key
-	keep  int
-	blind bool                      // the mesh brings it nothing
-	deaf  atomic.Bool               // it can call and be called, but has no consensus streams
-	wrap  func(chain.App) chain.App // or nil
+	index  int
+	disk   *vfs.MemFS
+	dir    string
+	key    genesis.Key
+	keep   int
+	absent []int
+	blind  bool                      // the mesh brings it nothing
+	deaf   atomic.Bool               // it can call and be called, but has no consensus streams
+	wrap   func(chain.App) chain.App // or nil
 
 	stop      func() // nil while it is down
 	batches   *store.Batches
@@ -254,7 +255,7 @@ func (s *seat) start() {
 	watched := &watchedCell{Cell: cell, seat: s}
 	s.engine = fixture.Must(New(Config{
 		Genesis: s.Genesis, Key: s.key, Verifier: verifier, Trust: s.roster.Trust, App: app,
-		Backbone: builders, Dir: s.dir, Signed: watched, Now: s.now, Log: log, Relays: s.hearsay, Damaged: s.damaged,
+		Backbone: builders, Absent: s.absent, Dir: s.dir, Signed: watched, Now: s.now, Log: log, Relays: s.hearsay, Damaged: s.damaged,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -10,10 +10,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // An item's expiry rises with its nonce.
@@ -131,24 +133,30 @@ func TestWithEveryDiskLostBuildersGoOnFromAPartOfANotice(t *testing.T) {
 	c.wantResumed(heard.Height())
 }
 
-// This is the procedure in docs/operations.md.
+// This is one procedure in docs/operations.md.
 func TestOperatorsReleaseBuildersThatAreLockedOnALostBlock(t *testing.T) {
+	t.Parallel()
+	t.Run("two are", func(t *testing.T) { lockAndRelease(t, 2) })
+	t.Run("three are, which decides it", func(t *testing.T) { lockAndRelease(t, 3) })
+}
+
+func lockAndRelease(t *testing.T, locks int32) {
 	c := newCouncil(t, 4)
 	c.witnessed.Store(true)
 	c.includeDoomed()
 	height := int64(c.hearsay().Tip.Height()) + 3
 	var locked atomic.Int32
-	both := make(chan struct{})
+	enough := make(chan struct{})
 	c.watch(func(_ int, p signState) {
 		if p.Lock.Height == height && p.Lock == p.Last {
-			if locked.Add(1) == 2 {
+			if locked.Add(1) == locks {
 				c.isolate(0, 1, 2, 3)
-				close(both)
+				close(enough)
 			}
-			<-both
+			<-enough
 		}
 	})
-	<-both
+	<-enough
 	restart := func(lose func(*seat)) {
 		c.stopAll()
 		c.watch(nil)
@@ -173,6 +181,38 @@ func TestOperatorsReleaseBuildersThatAreLockedOnALostBlock(t *testing.T) {
 	c.seats[0].awaitIncluded(earlier)
 	if heights := c.seats[0].inclusions()[c.Body(doomed).ID()]; len(heights) != 1 {
 		t.Errorf("an item is in batches %v", heights)
+	}
+}
+
+// This is the other. A hostile builder need only keep quiet to be gone for good, and nobody else has its key.
+func TestOperatorsGiveUpOnABuilderThatNeverTestifies(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.witnessed.Store(true)
+	c.includeDoomed()
+	wiped, gone := c.seats[0], c.seats[3]
+	gone.stop()
+	c.advance(2, c.seats[:3]...)
+	wiped.stop()
+	wiped.wipe()
+	c.wantSilent("not heard from: [3]", wiped)
+
+	wiped.stop()
+	c.forgetUnwitnessed(wiped, c.seats[1])
+	wiped.absent = []int{gone.index}
+	wiped.start()
+	c.offer(c.Segment(fixture.Tick+1, 1, earlier, doomed))
+	wiped.awaitIncluded(earlier)
+	if heights := c.seats[1].inclusions()[c.Body(doomed).ID()]; len(heights) != 1 {
+		t.Errorf("an item is in batches %v", heights)
+	}
+}
+
+func TestGivingUpOnBuildersStillLeavesAQuorumToHear(t *testing.T) {
+	r := newRecovery(signState{Doubt: "its disk has no record of votes"}, 4, 0)
+	r.absent = []int{2, 3}
+	r.hear(1, findings{life: 1}, time.Unix(0, 0), time.Unix(0, 0))
+	if r.judge(true, fixture.Now, set.DefaultCadence).silent == "" {
+		t.Error("it would sign on the word of one other builder")
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +37,7 @@ const (
 //
 //  1. a batch is final that was sealed after it started. Its earlier lives
 //     knew nothing of that batch, so they signed nothing above it; or
-//  2. every builder has testified. It then knows each signature that exists,
+//  2. every builder has testified, but for those that its operator has given up. It then knows each signature that exists,
 //     and is bound by them as if its disk had kept them; or
 //  3. a quorum has testified for as long as a healthy chain takes to make a
 //     block, and nothing that they or the relays showed puts its disk in doubt.
@@ -52,7 +53,9 @@ const (
 type recovery struct {
 	stall  time.Duration         // a chain that makes no block for so long needs this builder
 	roster func() *roster.Roster // nil if the builders never change
-	key    []byte                // this builder's validator key
+	self   int
+	absent []int  // see Config
+	key    []byte // this builder's validator key
 
 	mu         sync.Mutex
 	builders   int              // that have seats
@@ -130,15 +133,37 @@ func (r *recovery) hear(witness int, f findings, asked, answered time.Time) {
 	r.witnesses[witness] = a
 }
 
-// together is the most builders, this one included, that were in attendance at
+// awaited lists the other builders that it needs to hear from, if it must hear from all.
+func (r *recovery) awaited() (builders []int) {
+	for i := range cmp.Or(len(r.electorate), r.builders) {
+		if i != r.self && !slices.Contains(r.absent, i) && (r.electorate == nil || !r.electorate[i].Vacant()) {
+			builders = append(builders, i)
+		}
+	}
+	return builders
+}
+
+// allTogether reports whether every builder that it awaits was in attendance at once for so long. It takes a quorum in any case.
+func (r *recovery) allTogether(span time.Duration) bool {
+	awaited := r.awaited()
+	return r.together(span, awaited) == len(awaited)+1 && r.together(span, r.heard()) >= chain.Quorum(r.builders)
+}
+
+func (r *recovery) unheard() []int {
+	return slices.DeleteFunc(r.awaited(), func(builder int) bool { return slices.Contains(r.heard(), builder) })
+}
+
+func (r *recovery) heard() []int { return slices.Collect(maps.Keys(r.witnesses)) }
+
+// together is the most of some builders, and this one, that were in attendance at
 // once for so long. One after another would not do: a vote could pass from one
 // that had not answered yet to one that had, and the first lose its disk.
-func (r *recovery) together(span time.Duration) int {
+func (r *recovery) together(span time.Duration, builders []int) int {
 	most := 0
 	for _, first := range r.witnesses {
 		n := 0
-		for _, a := range r.witnesses {
-			if !a.since.After(first.since) && a.until.Sub(first.since) >= span {
+		for _, builder := range builders {
+			if a, heard := r.witnesses[builder]; heard && !a.since.After(first.since) && a.until.Sub(first.since) >= span {
 				n++
 			}
 		}
@@ -162,20 +187,20 @@ func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) 
 	unelected := r.elect()
 	quorum, doubt := chain.Quorum(r.builders), r.state.Doubt
 	v := verdict{state: r.state, tip: r.tip, quorum: relaysHeard && unelected == "" && len(r.witnesses)+1 >= quorum}
-	switch present := r.together(0); {
+	switch present := r.together(0, r.heard()); {
 	case !relaysHeard:
 		v.silent = "its relays have not yet told it the chain's height, and confirmed its clock"
 	case unelected != "":
 		v.silent = unelected
 	case r.tip != nil && r.tip.Head.Time > started.Add(tick.Of(sealSlack)):
-	case doubt == "" && (present == r.builders || r.together(r.stall) >= quorum):
+	case doubt == "" && (r.allTogether(0) || r.together(r.stall, r.heard()) >= quorum):
 	case doubt == "":
 		v.silent = fmt.Sprintf("%d of %d builders have confirmed its record of votes; it waits for all, or for %d and %v", present, r.builders, quorum, r.stall)
-	case r.together(r.stall) >= r.builders: // until then it is in no hurry, and sits the height out if the chain can spare it
-	case present == r.builders:
+	case r.allTogether(r.stall): // until then it is in no hurry, and sits the height out if the chain can spare it
+	case r.allTogether(0):
 		v.silent = fmt.Sprintf("%s; all have answered, and it gives the chain %v to go on without it", doubt, r.stall)
 	default:
-		v.silent = fmt.Sprintf("%s, and %d of %d builders have answered; it waits for all, or for the chain to go on without it", doubt, present, r.builders)
+		v.silent = fmt.Sprintf("%s, and %d of %d builders have answered; it waits for all, or for the chain to go on without it; not heard from: %v", doubt, present, r.builders, r.unheard())
 	}
 	return v
 }
@@ -199,7 +224,7 @@ func (e *Engine) question(ctx context.Context, r *recovery, witness int) {
 // recover follows the chain without signing, until the builder may sign or ctx ends.
 func (e *Engine) recover(ctx context.Context) {
 	r := newRecovery(e.signed, len(e.Genesis.Builders), e.overdue()+chain.ProposeTimeout(e.Genesis, 1))
-	r.roster, r.key = e.Verifier.roster, e.public.Bytes()
+	r.roster, r.key, r.self, r.absent = e.Verifier.roster, e.public.Bytes(), e.Backbone.Self(), e.Absent
 	began := time.Now()
 	var asking sync.WaitGroup
 	defer asking.Wait()

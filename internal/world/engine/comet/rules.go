@@ -28,7 +28,8 @@ const (
 	txCount
 )
 
-func encodeBlock(b *chain.Block) [][]byte {
+// EncodeBlock returns a block's transactions.
+func EncodeBlock(b *chain.Block) [][]byte {
 	w := codec.AppendTo(nil)
 	if w.Proof(b.Proof); b.Head.Amends() {
 		w.Count(len(b.Requests))

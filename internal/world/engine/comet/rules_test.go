@@ -18,7 +18,7 @@ func FuzzCommit(f *testing.F) {
 	verifier := fixture.Must(NewVerifier(n.Genesis))
 	draft := fixture.Must(new(chain.Ledger).Draft(n.ID, chain.LimitsOf(n.Genesis), 0, n.Aggregate(n.Segment(fixture.Tick, 0, 1))))
 	proposer := verifier.genesis.Validators.Proposer.Address
-	block := fixture.Must(verifier.genesis.MakeBlock(1, types.ToTxs(encodeBlock(&draft.Block)), new(types.Commit), nil, proposer))
+	block := fixture.Must(verifier.genesis.MakeBlock(1, types.ToTxs(EncodeBlock(&draft.Block)), new(types.Commit), nil, proposer))
 	unsigned := fixture.Must(encodeCommit(block, &types.Commit{
 		Height:  1,
 		BlockID: types.BlockID{Hash: block.Hash(), PartSetHeader: types.PartSetHeader{Total: 1, Hash: block.Hash()}},
@@ -40,7 +40,7 @@ func FuzzCommit(f *testing.F) {
 func TestASettlementDoesNotKeepItsBlockInMemory(t *testing.T) {
 	n := fixture.NewChain(1, 1, time.Second)
 	draft := fixture.Must(new(chain.Ledger).Draft(n.ID, chain.LimitsOf(n.Genesis), 0, n.Aggregate(n.Segment(fixture.Tick, 0, 1))))
-	txs := encodeBlock(&draft.Block)
+	txs := EncodeBlock(&draft.Block)
 	settlement := fixture.Must(decodeBlock(1, txs)).Settlement
 	if clear(txs[txRest]); !slices.Equal(settlement.Bytes(), draft.Settlement.Bytes()) {
 		t.Error("the settlement shares memory with the block's proof")

@@ -126,7 +126,7 @@ func (s *session) assemble() error {
 	executor := sm.NewBlockExecutor(states, log, app, pool, evidence, blocks)
 	s.consensus = consensus.NewState(s.config, state, executor, blocks, pool, evidence)
 	s.consensus.SetLogger(log)
-	s.board = &switchboard{reactor: consensus.NewReactor(s.consensus, false), peers: p2p.NewPeerSet(), admit: s.admit}
+	s.board = &switchboard{reactor: consensus.NewReactor(s.consensus, false), peers: p2p.NewPeerSet(), budgets: s.budgets, admit: s.admit}
 	s.board.reactor.SetLogger(log)
 	s.board.reactor.SetEventBus(s.events)
 	s.board.reactor.SetSwitch(s.board)

@@ -14,10 +14,13 @@ import (
 	"github.com/cometbft/cometbft/p2p/conn"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cosmos/gogoproto/proto"
+
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 )
 
-// streamConfig tunes CometBFT's multiplexer for a few trusted, fast links.
-func streamConfig() conn.MConnConfig {
+// StreamConfig tunes CometBFT's multiplexer for a few fast links.
+func StreamConfig() conn.MConnConfig {
 	cfg := conn.DefaultMConnConfig()
 	cfg.SendRate, cfg.RecvRate = 100<<20, 100<<20 // the default would take a second over one block
 	cfg.MaxPacketMsgPayloadSize = 16 << 10        // a vote in one packet, and one TLS record
@@ -35,6 +38,7 @@ type switchboard struct {
 	p2p.Switcher
 	reactor *consensus.Reactor
 	peers   *p2p.PeerSet
+	budgets []backbone.Budget // by builder
 	// admit sees each message as it arrives, and says whether to queue it.
 	admit func(from int, message proto.Message) bool
 
@@ -69,7 +73,7 @@ func (s *switchboard) carry(ctx context.Context, builder int, stream net.Conn) e
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	defer p.cancel(nil)
 	receive := func(channel byte, encoded []byte) { s.receive(p, channel, encoded) }
-	p.mux = conn.NewMConnectionWithConfig(stream, s.reactor.GetChannels(), receive, p.fail, streamConfig())
+	p.mux = conn.NewMConnectionWithConfig(stream, s.reactor.GetChannels(), receive, p.fail, StreamConfig())
 	p.mux.SetLogger(s.reactor.Logger)
 	s.reactor.InitPeer(p)
 	if err := p.mux.Start(); err != nil {
@@ -114,9 +118,20 @@ func (s *switchboard) receive(from *peer, channel byte, encoded []byte) {
 		from.fail(err)
 		return
 	}
-	if s.admit(from.builder, message) {
+	// While this waits, the stream is not read, and no other builder's is held up.
+	wait.For(from.ctx, s.budgets[from.builder].Charge(costOf(message, len(encoded))))
+	if from.IsRunning() && s.admit(from.builder, message) {
 		s.reactor.Receive(p2p.Envelope{Src: from, ChannelID: channel, Message: message})
 	}
+}
+
+// costOf counts as a Budget does. Each message takes a turn of the one consensus goroutine, and all but a block's parts may have a signature.
+func costOf(message proto.Message, bytes int) int {
+	const turnBytes = 2 << 10
+	if _, part := message.(*cmtcons.BlockPart); part {
+		return turnBytes + bytes
+	}
+	return turnBytes + backbone.CheckedWeight*bytes
 }
 
 // unused supplies the methods of p2p.Peer that the reactor never calls. It is

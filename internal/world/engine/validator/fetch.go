@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -32,13 +33,23 @@ func (v *Validator) serve() {
 		}
 		return orNothing(v.read(v.Notices, height))
 	})
-	v.Backbone.Handle(batchService, func(_ int, request []byte) ([]byte, error) {
-		head, err := chain.ParseHead(request)
-		if err != nil {
-			return nil, err
-		}
-		return orNothing(v.storedFile(head))
-	})
+	v.Backbone.HandleFiles(batchService, v.answerBatch)
+}
+
+// answerBatch tries the staged name first, because publishing renames it to the other.
+func (v *Validator) answerBatch(_ int, request []byte) (backbone.File, error) {
+	head, err := chain.ParseHead(request)
+	if err != nil {
+		return nil, err
+	}
+	if file, err := v.Batches.OpenStaged(head.Height, head.Hash()); err == nil {
+		return file, nil
+	}
+	if file, err := v.Batches.Open(head.Height); err == nil {
+		return file, nil
+	}
+	file, err := orNothing(v.File(head.Height)) // which reports it, if it is damaged
+	return backbone.InMemory(file), err
 }
 
 func orNothing(file []byte, err error) ([]byte, error) {
@@ -140,7 +151,6 @@ func (v *Validator) answerSegments(_ int, request []byte) ([]byte, error) {
 	return w.Buffer(), r.Finish()
 }
 
-// storedFile tries the staged name first, because publishing renames it to the other.
 func (v *Validator) storedFile(head chain.Head) ([]byte, error) {
 	if file, err := v.Batches.Staged(head.Height, head.Hash()); err == nil {
 		return file, nil
