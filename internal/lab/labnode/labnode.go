@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/byzantine"
 	"github.com/tidewater-chain/tidewater/internal/lab/hostile"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
@@ -60,6 +61,7 @@ type subject struct {
 	meters meters
 	notes  notebook
 	tap    *tap.Tap
+	voter  *byzantine.Builder // nil unless it is a builder that turns hostile
 	// stepBegan is when the machine's current step did. A link that is admitted and the one
 	// that makes room for it change at that one moment, as they do in the simulator.
 	stepBegan time.Time
@@ -127,6 +129,13 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 		},
 	}
 	opts.Unspaced = func() bool { return s.hostile(s.self) }
+	if turn, turns := plan.Turn(s.self); turns && role == "builder" {
+		s.voter, err = byzantine.New(ctx, byzantine.Config{Genesis: g, Self: s.self, Key: spec.Key, Kind: turn.Kind, Turned: opts.Unspaced})
+		if err != nil {
+			return err
+		}
+		opts.Services, opts.App = s.voter.Services, s.voter.App
+	}
 	if plan.Network.ProverSocket {
 		// The name is short, as a socket's must be, and is in no folder that a fault may wipe or copy.
 		spec.ProverAt = filepath.Join(filepath.Dir(spec.Dir), fmt.Sprint(spec.Node, ".sock"))
