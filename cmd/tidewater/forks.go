@@ -20,6 +20,7 @@ type forksCmd struct {
 	Seed     uint64 `default:"1" help:"The first seed."`
 	Count    uint64 `default:"4" help:"How many seeds to try. Each takes about a minute."`
 	Parallel int    `default:"4" help:"How many to run at once. Each needs about a third of a core."`
+	Hostile  bool   `help:"Make as many builders hostile as the chain can bear: they propose wrong blocks, equivocate, or run twice with one key."`
 	Program  string `type:"existingfile" placeholder:"FILE" help:"The tidewater binary that the nodes run; by default, this one."`
 }
 
@@ -43,7 +44,7 @@ func (c *forksCmd) Run(ctx context.Context, k *kong.Context) (err error) {
 	runs.SetLimit(c.Parallel)
 	for seed := c.Seed; seed < c.Seed+c.Count && ctx.Err() == nil; seed++ {
 		runs.Go(func() error {
-			r, err := forks.Run(ctx, c.Program, seed)
+			r, err := forks.Run(ctx, c.Program, seed, c.Hostile)
 			if err != nil {
 				return fmt.Errorf("seed %d: %w", seed, err)
 			}
@@ -51,7 +52,11 @@ func (c *forksCmd) Run(ctx context.Context, k *kong.Context) (err error) {
 			defer mu.Unlock()
 			endings[r.Ending]++
 			episodes, disks = episodes+len(r.Episodes), disks+r.Disks
-			fmt.Fprintf(k.Stdout, "seed %d, %d batches: %s\n", seed, r.Height, strings.TrimSuffix(string(r.Ending)+": "+r.Detail, ": "))
+			fmt.Fprintf(k.Stdout, "seed %d, %s, %d batches, %d items: %s\n", seed, r.Cast, r.Height, r.Items, strings.TrimSuffix(string(r.Ending)+": "+r.Detail, ": "))
+			for _, procedure := range r.Procedures {
+				endings[forks.Ending("times operators "+procedure)]++
+				fmt.Fprintln(k.Stdout, "  operators", procedure)
+			}
 			if !r.Passed() {
 				failed++
 				fmt.Fprintf(k.Stdout, "  %s\n  its logs and disks are in %s\n", strings.Join(r.Episodes, "\n  "), r.Dir)

@@ -49,7 +49,7 @@ type Options struct {
 	Uplink float64
 	// KeepBatches is how many of its newest batches a builder keeps at least; 0 is all.
 	KeepBatches int
-	// Absent lists builders, by their index, whose testimony this builder is not to wait for.
+	// Absent lists builders, by their index, that this builder is to vote without.
 	Absent []int
 	// Pprof serves Go's profiles under /debug/pprof/ of the API.
 	Pprof bool

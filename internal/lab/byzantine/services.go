@@ -12,10 +12,8 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
-	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
-	"github.com/tidewater-chain/tidewater/internal/world/engine/comet/comettest"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -99,45 +97,15 @@ var answers = []func(b *Builder, c net.Conn, service string, request []byte){
 	func(b *Builder, c net.Conn, service string, request []byte) { reply(c, b.lie(service, request)) },
 }
 
-// lie answers with a notice that nobody but this builder has signed, or with a true commit under a false head.
+// lie answers with a false notice, of the height that was asked for or of any other.
 func (b *Builder) lie(service string, request []byte) []byte {
+	if service == noticeService {
+		height, _ := binary.Uvarint(request)
+		return b.Counterfeit(height, false)
+	}
 	tip, _, _ := b.blocks()
-	if tip == nil {
-		return nil
-	}
-	block := chain.Block{Head: tip.Head, Settlement: tip.Settlement}
-	if block.Head.Height = rand.Uint64N(2 * (tip.Height() + 1)); service == noticeService {
-		block.Head.Height, _ = binary.Uvarint(request)
-	}
-	if rand.IntN(2) == 0 {
-		block.Head = b.Usurping(block.Head)
-	}
-	notice := chain.NewNotice(&block, tip.Commit)
-	if rand.IntN(2) == 0 {
-		notice = b.Sign(&block)
-	}
-	if service != witnessService {
-		return notice.Bytes()
-	}
-	testimony, _ := json.Marshal(map[string]any{"Tip": notice.Bytes()})
+	testimony, _ := json.Marshal(map[string]any{"Tip": b.Counterfeit(rand.Uint64N(2*tip.Height()+2), false)})
 	return testimony
-}
-
-// Sign returns a notice of any block, with this builder's vote alone.
-func (b *Builder) Sign(block *chain.Block) *chain.Notice {
-	return comettest.Builders{Network: b.Genesis.Network(), Keys: []genesis.Key{b.Key}}.Sign(block)
-}
-
-// Usurping makes a head the next to amend the roster, and has it remove every other builder.
-func (b *Builder) Usurping(head chain.Head) chain.Head {
-	var removals []roster.Grant
-	for seat := len(b.Genesis.Relays); seat < b.Genesis.Nodes(); seat++ {
-		if seat != b.Self {
-			removals = append(removals, roster.Grant{Change: roster.Change{Node: seat}, ByBuilders: true})
-		}
-	}
-	head.Roster, head.Grants = head.Roster+1, roster.EncodeGrants(removals)
-	return head
 }
 
 // pester asks a builder for the largest things that it has, and takes only some of the answers.

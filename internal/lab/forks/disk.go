@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -64,9 +66,15 @@ type holdings struct {
 	whole map[uint64]bool // heights for which it has a batch
 }
 
-func inspect(dir string) (h holdings, err error) {
-	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+// inspect reads a copy of the disk, so as to mend nothing. It calls final, if that
+// is not nil, with each finalized batch's file as a client would be served it.
+func (n *node) inspect(final func(chain.Head, []byte)) (h holdings, err error) {
+	if _, err := os.Stat(n.dir); errors.Is(err, fs.ErrNotExist) {
 		return h, nil
+	}
+	dir := n.dir + ".copy"
+	if err := n.copyTo(dir); err != nil {
+		return h, err
 	}
 	batches, err := store.OpenBatches(vfs.Default, dir)
 	if err != nil {
@@ -91,30 +99,31 @@ func inspect(dir string) (h holdings, err error) {
 		}
 		r := codec.NewReader(encoded)
 		head := chain.ReadHead(&r)
+		r.Bytes(r.Count("bytes in the commit", len(encoded), 1))
 		if !r.OK() {
 			return h, r.Finish()
 		}
-		if _, err := batches.Staged(height, head.Hash()); err == nil {
-			h.whole[height] = true
+		file, err := batches.Staged(height, head.Hash())
+		if err != nil {
+			file, err = batches.Get(height)
+		}
+		if h.whole[height] = err == nil; err == nil && final != nil {
+			final(head, append(batch.Certify(encoded[:len(encoded)-len(r.Rest())]), file...))
 		}
 		h.heads = append(h.heads, head)
 	}
 	return h, nil
 }
 
-// unbroken is the height up to which some disk has each notice, and some disk each batch.
-func unbroken(disks []holdings) (height uint64) {
-	notices, batches := map[uint64]bool{}, map[uint64]bool{}
+// copies returns the heights for which some disk has the notice, and some disk the batch.
+func copies(disks []holdings) map[uint64]bool {
+	heights := map[uint64]bool{}
 	for _, disk := range disks {
 		for _, head := range disk.heads {
-			notices[head.Height] = true
-		}
-		for height, whole := range disk.whole {
-			batches[height] = batches[height] || whole
+			if slices.ContainsFunc(disks, func(d holdings) bool { return d.whole[head.Height] }) {
+				heights[head.Height] = true
+			}
 		}
 	}
-	for notices[height+1] && batches[height+1] {
-		height++
-	}
-	return height
+	return heights
 }

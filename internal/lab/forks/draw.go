@@ -2,15 +2,86 @@ package forks
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
 
 // episodes is how many times a seed strikes its network.
 const episodes = 3
+
+// A cast says who plays what. Builders are named by their index.
+type cast struct {
+	builders, shards int
+	hostile          map[int]vice
+	// sides has 0 or 1 for each node: which of each pair of twins it deals with.
+	sides []int
+}
+
+// A vice is the rest of a scenario's [[hostile]] table, or else twins.
+type vice string
+
+const (
+	// twins are two honest processes with one key, each of which reaches a part of the network. Between
+	// them they equivocate and forget their locks, with no hostile code: see Bano and others, "Twins".
+	twins vice = "twins"
+	// Relays soon ban a builder that gives them false notices, and one with no relay doesn't vote.
+	proposer    vice = `kind = "propose"` + "\n" + `attack = "wrong-blocks"`
+	forger      vice = `kind = "propose"`
+	equivocator vice = `kind = "equivocate"`
+)
+
+// drawCast gives a hostile network as many hostile builders as the chain can bear.
+func drawCast(random *rand.Rand, builders int, hostile bool) cast {
+	c := cast{builders: builders, shards: 1, hostile: map[int]vice{}, sides: make([]int, 2*builders)}
+	if !hostile {
+		return c
+	}
+	c.shards += random.IntN(2)
+	vices := []vice{twins, twins, proposer, forger, equivocator, equivocator}
+	for _, builder := range random.Perm(builders)[:builders-chain.Quorum(builders)] {
+		c.hostile[builder] = vices[random.IntN(len(vices))]
+	}
+	for n := range c.sides {
+		if !c.twinned(n) {
+			c.sides[n] = n % 2 // so each twin has relays and builders
+		}
+	}
+	return c
+}
+
+func (c cast) twinned(n genesis.Node) bool { return c.hostile[n-c.builders] == twins }
+
+func (c cast) String() string {
+	return fmt.Sprintf("%d builders, %d shards, hostile %q", c.builders, c.shards, c.vices())
+}
+
+func (c cast) vices() (vices []string) {
+	for _, builder := range slices.Sorted(maps.Keys(c.hostile)) {
+		vices = append(vices, fmt.Sprint(builder, ": ", strings.NewReplacer(`kind = `, "", "\nattack =", "", `"`, "").Replace(string(c.hostile[builder]))))
+	}
+	return vices
+}
+
+// scenario describes the network. Its load is only there to be valid: the run makes its own.
+func (c cast) scenario() []byte {
+	file := fmt.Appendf(nil, `name = "forks"
+seed = 1
+load = [{from = "0s", until = "1h", items_per_s = 1, lifetime = ["10s", "10s"]}]
+network = {relays = %d, builders = %[1]d, shards = %d, prover = "free", rated_items_per_s = 100, block_interval = "%v"}
+`, c.builders, c.shards, blockInterval)
+	for _, builder := range slices.Sorted(maps.Keys(c.hostile)) {
+		if v := c.hostile[builder]; v != twins {
+			file = fmt.Appendf(file, "[[hostile]]\nbuilders = \"%d\"\n%s\n", builder, v)
+		}
+	}
+	return file
+}
 
 // A fate is what happens to a builder's disk while it is down.
 type fate string

@@ -6,13 +6,16 @@
 // notice on a builder's disk is read before anything is done to that disk, so
 // no batch that was ever final escapes the comparison. A seed fixes the
 // episodes, but not the moments of consensus at which they land.
+//
+// Up to a third of the builders may be hostile meanwhile. Clients submit throughout, and submit
+// again what they have sent before, so a chain that has forgotten an item would include it twice.
 package forks
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -20,6 +23,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/wait"
@@ -31,6 +37,10 @@ const (
 	absence = 12 * time.Second
 	// recovery is how long a chain may take to go on once every node is back.
 	recovery = 45 * time.Second
+	// stall is how long it may stand still meanwhile, before its operators do what the documents say.
+	stall = 25 * time.Second
+	// maxProcedures lets them try each once.
+	maxProcedures = 3
 	// relayGrace lets a relay write down what it has just heard, which it does once a tick.
 	relayGrace = time.Second
 	// hearingTime is the longest that a batch is excused for not having reached a relay.
@@ -43,27 +53,32 @@ type Ending string
 
 // The endings. Only the first three are allowed.
 const (
-	// Recovered means that after each episode the chain went on, and every builder served all of it.
+	// Recovered means that after each episode the chain went on, and every honest builder served all of it.
 	Recovered Ending = "recovered"
-	// Lost means that an episode left some finalized batch or its notice on no builder's disk.
-	Lost Ending = "lost every copy of a batch"
-	// Unheard means a second batch at a height that no relay had heard of, and no builder
+	// Lost is the same, but for batches of which an episode left no honest builder a copy.
+	Lost Ending = "went on without a lost batch"
+	// Unheard means a second batch at a height that no relay had heard of, and no honest builder
 	// that came back on its own disk. No design can exclude it: see docs/guarantees.md.
 	Unheard Ending = "replaced a batch that nobody had heard of"
 
 	Forked  Ending = "FORKED"
+	Invalid Ending = "FINALIZED AN INVALID BATCH"
+	Twice   Ending = "INCLUDED AN ITEM TWICE"
 	Stuck   Ending = "STUCK"
 	Crashed Ending = "CRASHED"
 )
 
 // Result is what became of one seed.
 type Result struct {
-	Ending   Ending
-	Detail   string
-	Episodes []string // those that were played
-	Disks    int      // how many were tampered with
-	Height   uint64   // the highest that was final
-	Dir      string   // has the logs and disks of a run that failed
+	Ending     Ending
+	Detail     string
+	Cast       string
+	Episodes   []string // those that were played
+	Procedures []string // what operators had to do
+	Disks      int      // how many were tampered with
+	Height     uint64   // the highest that was final
+	Items      int      // that were included
+	Dir        string   // has the logs and disks of a run that failed
 }
 
 // Passed reports whether the ending is an allowed one.
@@ -73,23 +88,27 @@ func (r Result) Passed() bool {
 
 type run struct {
 	Result
-	random           *rand.Rand // for the disks, whose files differ from run to run
-	relays, builders []*node
+	*network
+	random   *rand.Rand // for the disks, whose files differ from run to run
+	verifier *verify.Verifier
 
 	final map[uint64]chain.Head
-	// unheard is the heights whose batches were known only to disks that were then lost or absent.
+	items map[chain.Head][]item.ID // of the batches that have been verified
+	// unheard is the heights whose batches were known only to disks that were then lost, absent or hostile.
 	unheard map[uint64]bool
 	// replaced has the second batch of those that have had one. A third is a fork.
 	replaced map[uint64]chain.Head
-	// kept is the height up to which the last episode spared a copy of every batch and notice.
-	kept uint64
+	// kept is the heights of which the last episode spared a copy, on an honest builder's disk.
+	kept map[uint64]bool
+	// lost is the highest of which an episode has spared none, and beyondReach the same without the absent.
+	lost, beyondReach uint64
 }
 
 // Run plays one seed with the tidewater binary at program. An error means that it could not.
-func Run(ctx context.Context, program string, seed uint64) (Result, error) {
+func Run(ctx context.Context, program string, seed uint64, hostile bool) (Result, error) {
 	draws := rand.New(rand.NewPCG(seed, 0))
-	builders := []int{4, 4, 4, 4, 5, 7}[draws.IntN(6)]
-	ports, err := launch.ReservePorts(4 * builders)
+	cast := drawCast(rand.New(rand.NewPCG(seed, 2)), []int{4, 4, 4, 4, 5, 7}[draws.IntN(6)], hostile)
+	ports, err := launch.ReservePorts(2 * portsEach * cast.builders)
 	if err != nil {
 		return Result{}, err
 	}
@@ -98,12 +117,13 @@ func Run(ctx context.Context, program string, seed uint64) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	r := &run{random: rand.New(rand.NewPCG(seed, 1)), final: map[uint64]chain.Head{}, unheard: map[uint64]bool{}, replaced: map[uint64]chain.Head{}}
-	nodes, err := newNodes(program, dir, builders, ports.First)
-	if err == nil {
-		r.relays, r.builders = nodes[:builders], nodes[builders:]
+	r := &run{
+		Result: Result{Cast: cast.String()}, random: rand.New(rand.NewPCG(seed, 1)),
+		final: map[uint64]chain.Head{}, items: map[chain.Head][]item.ID{}, unheard: map[uint64]bool{}, replaced: map[uint64]chain.Head{},
+	}
+	if r.network, err = newNetwork(program, dir, cast, ports.First); err == nil {
 		err = errors.Join(r.play(ctx, draws), ctx.Err())
-		kill(nodes...)
+		kill(r.nodes()...)
 	}
 	if err == nil && !r.Passed() {
 		r.Dir = dir
@@ -112,7 +132,13 @@ func Run(ctx context.Context, program string, seed uint64) (Result, error) {
 	return r.Result, errors.Join(err, os.RemoveAll(dir))
 }
 
-func (r *run) play(ctx context.Context, draws *rand.Rand) error {
+func (r *run) play(ctx context.Context, draws *rand.Rand) (err error) {
+	if r.verifier, err = verify.New(r.genesis); err != nil {
+		return err
+	}
+	var clients errgroup.Group
+	submitting, stop := context.WithCancel(ctx)
+	clients.Go(func() error { return r.submit(submitting) })
 	recovered, err := r.recover(ctx)
 	for i := 0; i < episodes && recovered && err == nil && r.Ending == "" && len(r.replaced) == 0; i++ {
 		e := draw(draws, len(r.builders))
@@ -121,7 +147,8 @@ func (r *run) play(ctx context.Context, draws *rand.Rand) error {
 			recovered, err = r.recover(ctx)
 		}
 	}
-	if err != nil {
+	stop()
+	if err = errors.Join(err, clients.Wait()); err != nil {
 		return err
 	}
 	return r.judge(ctx, recovered)
@@ -149,6 +176,7 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 	}
 	kill(r.pick(e.killed)...)
 	err = errors.Join(err, r.noteWhatWasHeard(ctx, e))
+	known := max(r.Height, highest(ctx, r.relays))
 	if e.relays {
 		wait.For(ctx, relayGrace)
 		kill(r.relays...)
@@ -156,8 +184,8 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 	for _, builder := range slices.Sorted(maps.Keys(e.fates)) {
 		err = errors.Join(err, r.tamper(builder, e.fates[builder]))
 	}
-	err = errors.Join(err, r.noteWhatWasKept())
-	for _, n := range slices.Concat(r.relays, r.builders) {
+	err = errors.Join(err, r.noteWhatWasKept(e, known))
+	for _, n := range r.nodes() {
 		if !slices.Contains(r.pick(e.absent), n) {
 			err = errors.Join(err, n.start())
 		}
@@ -172,8 +200,8 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 // the newest batches, if no relay knows them, and no builder that will return unharmed.
 func (r *run) noteWhatWasHeard(ctx context.Context, e episode) error {
 	struck, heard := item.TimeOf(time.Now()), highest(ctx, r.relays)
-	for i, n := range r.builders {
-		if n.process != nil {
+	for i, n := range slices.Concat(r.builders, r.twins) {
+		if n.process != nil && !n.hostile {
 			if !n.frozen {
 				heard = max(heard, n.status(ctx).Height)
 			}
@@ -183,7 +211,7 @@ func (r *run) noteWhatWasHeard(ctx context.Context, e episode) error {
 		if err != nil {
 			return err
 		}
-		if e.fates[i] == "" && !slices.Contains(e.absent, i) && len(disk.heads) > 0 {
+		if e.fates[i] == "" && !n.hostile && !slices.Contains(e.absent, i) && len(disk.heads) > 0 {
 			heard = max(heard, disk.heads[len(disk.heads)-1].Height)
 		}
 	}
@@ -194,26 +222,31 @@ func (r *run) noteWhatWasHeard(ctx context.Context, e episode) error {
 	return nil
 }
 
-// noteWhatWasKept looks before any builder starts, so that what the builders
-// then delete is not put down to the episode. It reads copies, to mend nothing.
-func (r *run) noteWhatWasKept() error {
-	var disks []holdings
-	for _, n := range r.builders {
-		if _, err := os.Stat(n.dir); errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		copied := n.dir + ".copy"
-		if err := n.copyTo(copied); err != nil {
-			return err
-		}
-		disk, err := inspect(copied)
+// noteWhatWasKept looks before any builder starts, so that what the builders then delete is not put down to the episode.
+func (r *run) noteWhatWasKept(e episode, known uint64) error {
+	var disks, inReach []holdings
+	for _, n := range r.honest() {
+		disk, err := n.inspect(nil)
 		if err != nil {
 			return err
 		}
-		disks = append(disks, disk)
+		if disks = append(disks, disk); !slices.Contains(r.pick(e.absent), n) {
+			inReach = append(inReach, disk)
+		}
+		for _, head := range disk.heads {
+			known = max(known, head.Height)
+		}
 	}
-	r.kept = unbroken(disks)
+	r.kept = copies(disks)
+	r.lost, r.beyondReach = max(r.lost, lastGap(r.kept, known)), max(r.beyondReach, lastGap(copies(inReach), known))
 	return nil
+}
+
+func lastGap(heights map[uint64]bool, top uint64) uint64 {
+	for top > 0 && heights[top] {
+		top--
+	}
+	return top
 }
 
 func highest(ctx context.Context, nodes []*node) (height uint64) {
@@ -225,7 +258,7 @@ func highest(ctx context.Context, nodes []*node) (height uint64) {
 
 // read compares the notices on a disk with all that were read before.
 func (r *run) read(n *node) (holdings, error) {
-	disk, err := inspect(n.dir)
+	disk, err := n.inspect(r.check)
 	for _, head := range disk.heads {
 		switch first, known := r.final[head.Height]; {
 		case !known:
@@ -258,53 +291,71 @@ func (r *run) tamper(builder int, f fate) error {
 	}
 }
 
-// recover starts every node, and reports whether every builder came to serve a
-// chain that goes a few batches beyond any that was known.
+// recover starts every node, and reports whether every honest builder came to serve a chain that goes a few
+// batches beyond any that was known. Each of the operators' procedures gives it new time.
 func (r *run) recover(ctx context.Context) (recovered bool, err error) {
-	nodes := slices.Concat(r.relays, r.builders)
-	for _, n := range nodes {
+	for _, n := range r.nodes() {
 		err = errors.Join(err, n.start())
 	}
-	goal := max(r.Height, highest(ctx, nodes)) + 3
-	for deadline := time.Now().Add(recovery); !recovered && time.Now().Before(deadline) && wait.For(ctx, poll); {
-		recovered = !slices.ContainsFunc(r.builders, func(n *node) bool { return !n.serves(ctx, goal) })
+	goal := max(r.Height, r.lost, highest(ctx, slices.Concat(r.relays, r.honest()))) + 3
+	height, moved, procedures := uint64(0), time.Now(), len(r.Procedures)
+	for deadline := moved.Add(recovery); time.Now().Before(deadline) && wait.For(ctx, poll); {
+		if !slices.ContainsFunc(r.honest(), func(n *node) bool { return !n.serves(ctx, r.lost+1, max(goal, r.lost+3)) }) {
+			return true, err
+		}
+		if now := highest(ctx, r.honest()); now > height {
+			height, moved = now, time.Now()
+		}
+		if time.Since(moved) > stall && len(r.Procedures) < procedures+maxProcedures {
+			procedure, failure := r.operate(ctx)
+			if err = errors.Join(err, failure); procedure != "" {
+				r.Procedures, moved, deadline = append(r.Procedures, procedure), time.Now(), time.Now().Add(recovery)
+			}
+		}
 	}
-	return recovered, err
+	return false, err
 }
 
 // judge ends the run, and reads every disk once more.
 func (r *run) judge(ctx context.Context, recovered bool) error {
-	var crash string
-	for _, n := range slices.Concat(r.relays, r.builders) {
-		if words := n.crash(); words != "" {
-			crash = words
+	var crash, excuses string
+	for _, n := range r.nodes() {
+		crash = cmp.Or(crash, n.crash())
+	}
+	for _, n := range r.honest() {
+		if status := n.status(ctx); status.Chain != nil {
+			excuses += fmt.Sprintf("\n  %s, at height %d: %s", n.name, status.Height, cmp.Or(status.NotReady, status.Chain.NotVoting))
 		}
 	}
-	reached := highest(ctx, r.relays)
-	kill(r.builders...)
+	kill(r.nodes()...)
 	var disks []holdings
-	for _, n := range r.builders {
+	for _, n := range slices.Concat(r.builders, r.twins) {
 		disk, err := r.read(n)
 		if err != nil {
 			return err
 		}
-		disks = append(disks, disk)
+		if !n.hostile {
+			disks = append(disks, disk)
+		}
 	}
-	lost := unbroken(disks) + 1
-	switch {
-	case r.Ending != "":
+	r.countItems()
+	left := copies(disks)
+	maps.DeleteFunc(r.kept, func(height uint64, _ bool) bool { return left[height] })
+	switch givenUp := r.final[r.Height].Lost.Height; {
 	case crash != "":
-		r.Ending, r.Detail = Crashed, crash
+		r.end(Crashed, "%s", crash)
+	case !recovered:
+		r.end(Stuck, "%v after every node was back, some builder did not serve three new batches and all from %d%s", recovery, r.lost+1, excuses)
 	case len(r.replaced) > 0:
-		r.Ending, r.Detail = Unheard, fmt.Sprint("heights ", slices.Sorted(maps.Keys(r.replaced)))
-	case recovered:
-		r.Ending = Recovered
-	case lost <= r.kept:
-		r.Ending, r.Detail = Stuck, fmt.Sprintf("the builders themselves lost height %d, of which the episode had left a copy", lost)
-	case lost <= max(reached, r.Height):
-		r.Ending, r.Detail = Lost, fmt.Sprint("height ", lost)
+		r.end(Unheard, "heights %v", slices.Sorted(maps.Keys(r.replaced)))
+	case len(r.kept) > 0:
+		r.end(Stuck, "the builders themselves lost heights %v, of which the episode had left a copy", slices.Sorted(maps.Keys(r.kept)))
+	case givenUp > r.beyondReach:
+		r.end(Stuck, "the chain gave up height %d, of which an honest builder that was up had a copy", givenUp)
+	case r.lost > 0:
+		r.end(Lost, "height %d", r.lost)
 	default:
-		r.Ending, r.Detail = Stuck, fmt.Sprintf("%v after every node was back, some builder did not serve three new batches", recovery)
+		r.Ending = Recovered
 	}
 	return nil
 }

@@ -3,18 +3,23 @@ package forks
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/labnode"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 const (
@@ -24,44 +29,84 @@ const (
 	askPatience = 2 * time.Second
 )
 
-// A node is the plain relay or builder command, with no seam of the lab in it.
+// A node is the plain relay or builder command, with no seam of the lab in it, unless it has a spec.
 type node struct {
 	name    string
 	dir     string
 	command []string
+	spec    *labnode.Spec
+	hostile bool
 	api     *client.Node
 	process *launch.Process // nil while it is down
 	frozen  bool
 	backups []string
 }
 
-// newNodes writes the files of a network that has as many relays as builders.
-func newNodes(program, dir string, builders, port int) (nodes []*node, err error) {
+// A network has as many relays as builders.
+type network struct {
+	genesis          *genesis.Genesis
+	relays, builders []*node
+	twins            []*node // the second process of each builder that has two; no episode touches them
+}
+
+func (w *network) nodes() []*node { return slices.Concat(w.relays, w.builders, w.twins) }
+
+func (w *network) honest() []*node {
+	return slices.DeleteFunc(slices.Clone(w.builders), func(n *node) bool { return n.hostile })
+}
+
+// portsEach is for a node's API and its peers, and the same for a twin.
+const portsEach = 4
+
+// newNetwork writes a network's files. Each node has its own genesis file, since those differ in where the twins are.
+func newNetwork(program, dir string, c cast, port int) (*network, error) {
 	var secret [32]byte
 	rand.Read(secret[:])
-	address := func(offset int) string { return fmt.Sprint("127.0.0.1:", port+offset) }
-	described := scenario.Scenario{Name: "forks", Seed: 1, Network: scenario.Network{
-		Relays: builders, Builders: builders, Prover: "free", RatedItemsPerS: 100, BlockInterval: scenario.Duration{Duration: blockInterval},
-	}}
-	g, keys, err := described.Genesis(secret, func(n genesis.Node) string { return address(2*n + 1) })
+	address := func(n genesis.Node, offset int) string { return fmt.Sprint("127.0.0.1:", port+portsEach*n+offset) }
+	plan, err := scenario.Parse(c.scenario())
 	if err != nil {
 		return nil, err
 	}
-	genesisFile := filepath.Join(dir, "genesis.json")
-	err = g.Save(genesisFile)
-	for id, key := range keys {
-		role, index, _ := strings.Cut(g.Describe(id), " ")
-		own := filepath.Join(dir, role+index)
-		err = errors.Join(err, key.Save(own+".key"))
-		nodes = append(nodes, &node{name: g.Describe(id), dir: own, api: client.NewNode(address(2*id), nil), command: []string{
-			program, role, "--genesis", genesisFile, "--key", own + ".key", "--dir", own, "--api", address(2 * id), "--cores", "1",
-		}})
+	g, keys, err := plan.Genesis(secret, func(n genesis.Node) string { return address(n, 1) })
+	if err != nil {
+		return nil, err
 	}
-	return nodes, err
+	// A process is a node, on one side. Only twins can't reach the other.
+	process := func(id genesis.Node, side int, suffix string) *node {
+		role, index, _ := strings.Cut(g.Describe(id), " ")
+		own, api := filepath.Join(dir, role+index+suffix), address(id, 2*len(suffix))
+		view, _, viewErr := plan.Genesis(secret, func(n genesis.Node) string {
+			switch {
+			case c.twinned(n):
+				return address(n, 1+2*side)
+			case c.twinned(id) && c.sides[n] != side:
+				return address(n, 3) // where nothing listens
+			}
+			return address(n, 1)
+		})
+		err = errors.Join(err, viewErr, view.Save(own+".json"), keys[id].Save(own+".key"))
+		n := &node{name: g.Describe(id) + suffix, dir: own, hostile: c.twinned(id), api: client.NewNode(api, nil), command: []string{
+			program, role, "--genesis", own + ".json", "--key", own + ".key", "--dir", own, "--api", api, "--cores", "1",
+		}}
+		if _, turns := plan.Turn(id); turns {
+			n.hostile, n.command = true, []string{program, "lab-node"}
+			n.spec = &labnode.Spec{Scenario: c.scenario(), Genesis: own + ".json", Node: id, Key: keys[id], Dir: own, API: api, Cores: 1, Start: item.TimeOf(time.Now())}
+		}
+		return n
+	}
+	w := &network{genesis: g}
+	for id := range keys {
+		if n := process(id, c.sides[id], ""); g.IsRelay(id) {
+			w.relays = append(w.relays, n)
+		} else if w.builders = append(w.builders, n); c.twinned(id) {
+			w.twins = append(w.twins, process(id, 1, "b"))
+		}
+	}
+	return w, err
 }
 
 // start brings the node back, whether it was killed or frozen.
-func (n *node) start() error {
+func (n *node) start(flags ...string) error {
 	if n.frozen = false; n.process != nil {
 		n.process.Resume()
 		return nil
@@ -71,10 +116,19 @@ func (n *node) start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(n.command[0], n.command[1:]...)
+	cmd := exec.Command(n.command[0], slices.Concat(n.command[1:], flags)...)
 	cmd.Stdout, cmd.Stderr = log, log
-	n.process, err = launch.Start(cmd)
-	return err
+	var in io.Writer
+	if n.spec != nil {
+		cmd.Stdout = nil // its notes
+		if in, err = cmd.StdinPipe(); err != nil {
+			return err
+		}
+	}
+	if n.process, err = launch.Start(cmd); err != nil || n.spec == nil {
+		return err
+	}
+	return json.NewEncoder(in).Encode(n.spec)
 }
 
 func (n *node) freeze() {
@@ -137,10 +191,11 @@ func (n *node) status(ctx context.Context) client.Status {
 	return status
 }
 
-// serves reports whether a builder lists every batch from the first to a height.
-func (n *node) serves(ctx context.Context, height uint64) bool {
+// serves reports whether a builder lists every batch from one height to another.
+func (n *node) serves(ctx context.Context, from, to uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	page, err := n.api.Batches(ctx, 0, int(height))
-	return err == nil && len(page.Batches) == int(height) && page.Batches[height-1].Height == height
+	count := int(to - from + 1)
+	page, err := n.api.Batches(ctx, from, count)
+	return err == nil && len(page.Batches) == count && page.Batches[count-1].Height == to
 }

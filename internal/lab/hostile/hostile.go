@@ -38,6 +38,8 @@ type Config struct {
 	Vouch func(item.ID) proof.Proof
 	// Turned reports whether the time to be honest is over.
 	Turned func() bool
+	// Counterfeit, if set, returns a false notice of a height, or the certificate of a false amendment, signed with the builder's vote.
+	Counterfeit func(height uint64, amendment bool) []byte
 	// NoEngine says that the chain is a model, and so a builder's proposals can be spoiled only here.
 	NoEngine bool
 }

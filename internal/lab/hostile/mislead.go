@@ -78,6 +78,9 @@ func (r reporter) twist(b *wire.Beat) {
 var (
 	noNotices     = tampering("no-notices", func(*traitor, *link) wire.Message { return nil })
 	forgedNotices = tampering("forged-notices", func(t *traitor, l *link) wire.Message {
+		if t.cfg.Counterfeit != nil && t.random.IntN(4) > 0 {
+			return &wire.Notice{Encoded: t.cfg.Counterfeit(t.Status().Height+1, false)}
+		}
 		forged := slices.Clone(l.notice.Encoded)
 		if len(forged) > 0 {
 			forged[t.random.IntN(len(forged))] ^= 1
@@ -100,6 +103,10 @@ func tampering(name string, answer func(*traitor, *link) wire.Message) *attack {
 				l.notice = m
 			}
 			return answer(t, l)
+		case *wire.Amendment:
+			if t.cfg.Counterfeit != nil {
+				return &wire.Amendment{Certificate: t.cfg.Counterfeit(1+t.random.Uint64N(t.Status().Height+1), true)}
+			}
 		}
 		return message
 	}}

@@ -170,10 +170,14 @@ func (s *subject) hostile(n genesis.Node) bool { return s.plan.HostileAt(n, s.pl
 func (s *subject) wrap(m core.Machine, cfg core.Config) core.Machine {
 	builder, _ := m.(witness)
 	if _, turns := s.plan.Turn(s.self); turns {
-		m = hostile.New(m, hostile.Config{
+		attacker := hostile.Config{
 			Plan: s.plan, Node: cfg, Prover: s.tap.AttackersProver(s.prover.Unmetered()),
 			Turned: func() bool { return s.hostile(s.self) },
-		})
+		}
+		if s.voter != nil {
+			attacker.Counterfeit = s.voter.Counterfeit
+		}
+		m = hostile.New(m, attacker)
 	}
 	return &watched{Machine: s.tap.Machine(m), subject: s, witness: builder}
 }

@@ -18,6 +18,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +64,7 @@ type Config struct {
 	Dir      string // for CometBFT's log
 	Signed   Cell   // for what the builder has signed
 	Log      *slog.Logger
-	// Absent builders are those whose testimony the operator has said not to wait for.
+	// Absent builders are those that the operator has given up on. They are not waited for, and not listened to.
 	Absent []int
 	// These may be called from any goroutine, and must not block.
 	Now     func() item.Time
@@ -117,11 +118,15 @@ func New(cfg Config) (*Engine, error) {
 	e.hindered(nil)
 	cfg.Backbone.Handle(witnessService, e.testify)
 	cfg.Backbone.HandleStreams(consensusService, func(from int, stream net.Conn) {
-		if s := e.latest.Load(); s != nil {
+		if s := e.latest.Load(); s != nil && !slices.Contains(e.Absent, from) {
 			s.accept(from, stream)
 		}
 	})
 	return e, nil
+}
+
+func (e *Engine) others() []int {
+	return slices.DeleteFunc(e.Backbone.Others(), func(builder int) bool { return slices.Contains(e.Absent, builder) })
 }
 
 // address is that of whoever votes for a seat on the next block.

@@ -230,7 +230,7 @@ func (e *Engine) recover(ctx context.Context) {
 	defer asking.Wait()
 	ctx, done := context.WithCancel(ctx)
 	defer done()
-	for _, witness := range e.Backbone.Others() {
+	for _, witness := range e.others() {
 		asking.Go(func() { e.question(ctx, r, witness) })
 	}
 	e.runSessions(ctx, false, func(s *session) (*chain.Notice, bool) {

@@ -81,7 +81,7 @@ func (e *Engine) startSession(ctx context.Context, signing bool) (*session, erro
 		return nil, err
 	}
 	e.latest.Store(s)
-	for _, builder := range e.Backbone.Others() {
+	for _, builder := range e.others() {
 		if builder > e.Backbone.Self() {
 			s.spawn(func() { s.keepDialling(builder) })
 		}

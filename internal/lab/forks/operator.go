@@ -1,0 +1,81 @@
+package forks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
+)
+
+// operate does what docs/operations.md says about a halt, going by what the honest nodes say of
+// it. It has no power over the hostile ones. It returns what it did, or "" if nothing applies.
+func (r *run) operate(ctx context.Context) (procedure string, err error) {
+	var giveUp []string
+	for i, n := range r.builders {
+		if n.hostile {
+			giveUp = append(giveUp, fmt.Sprint("--give-up-on=", i))
+		}
+	}
+	switch waiting := saying(ctx, r.honest(), "it waits for all, or for the chain"); {
+	case len(saying(ctx, slices.Concat(r.relays, r.honest()), "forked")) > 0:
+		procedure, err = "chose one of two chains", r.chooseChain()
+	case len(waiting) > 0 && giveUp != nil:
+		procedure = "gave up on the hostile builders"
+		kill(waiting...)
+	case len(saying(ctx, r.honest(), comet.Bound)) > 0:
+		procedure, err = "released the locks", stopAndDelete(r.honest(), "chain/signed", "chain/consensus")
+	}
+	for _, n := range r.honest() {
+		err = errors.Join(err, n.start(giveUp...))
+	}
+	for _, n := range r.relays {
+		err = errors.Join(err, n.start())
+	}
+	return procedure, err
+}
+
+func saying(ctx context.Context, nodes []*node, words string) []*node {
+	return slices.DeleteFunc(nodes, func(n *node) bool {
+		status := n.status(ctx).Chain
+		return status == nil || !strings.Contains(status.NotVoting+status.Fork, words)
+	})
+}
+
+func stopAndDelete(nodes []*node, folders ...string) (err error) {
+	kill(nodes...)
+	for _, n := range nodes {
+		for _, folder := range folders {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(n.dir, folder)))
+		}
+	}
+	return err
+}
+
+// chooseChain keeps the later chain, which is the one that clients have seen, and empties the builders that have the other.
+func (r *run) chooseChain() error {
+	err := stopAndDelete(r.relays, "tip", "roster")
+	kill(r.honest()...)
+	for _, n := range r.honest() {
+		if _, failure := r.read(n); failure != nil {
+			return failure
+		}
+	}
+	for _, n := range r.honest() {
+		disk, failure := n.inspect(nil)
+		if err = errors.Join(err, failure); slices.ContainsFunc(disk.heads, r.wasReplaced) {
+			err = errors.Join(err, os.RemoveAll(n.dir))
+		}
+	}
+	return errors.Join(err, r.noteWhatWasKept(episode{}, r.Height))
+}
+
+func (r *run) wasReplaced(head chain.Head) bool {
+	second, replaced := r.replaced[head.Height]
+	return replaced && second != head
+}
