@@ -22,9 +22,10 @@ const (
 	maxRequestBytes = 4 << 20
 	// maxCallsEach bounds one builder's calls to one service, of which all but one are waiting.
 	maxCallsEach = 6
-	// stallTimeout ends a call on which no byte moves. A slow call is not a
-	// stalled one: a batch takes as long as the link needs.
+	// stallTimeout ends a call on which no byte moves. A slow call is not a stalled one.
 	stallTimeout = 5 * time.Second
+	// Patience is ample for any reply but a large batch on a thin line.
+	Patience = 10 * time.Second
 )
 
 var errBusy = errors.New("the caller has had its share")
@@ -154,7 +155,13 @@ func (c *caller) serve(conn watched, answer func(request []byte) (File, error)) 
 }
 
 // Call sends a request to a builder's service, and returns a reply of at most limit bytes.
+// A reply can drip for ever without stalling, so it gives up after Patience, unless ctx has a deadline of its own.
 func (b *Backbone) Call(ctx context.Context, to int, service string, request []byte, limit int) (reply []byte, err error) {
+	if _, bounded := ctx.Deadline(); !bounded {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, Patience)
+		defer cancel()
+	}
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("%s at builder %d: %w", service, to, err)

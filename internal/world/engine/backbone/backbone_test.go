@@ -93,3 +93,20 @@ func TestABuilderGetsItsShareOfAServiceAndNoMore(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplyThatDripsIsNotWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := serve(nil)
+		b.HandleStreams("test", func(_ int, stream net.Conn) {
+			_, _ = readFrame(stream, 0)
+			for _, err := stream.Write([]byte{statusOK, 0, 0, 1, 0}); err == nil; _, err = stream.Write([]byte{0}) {
+				time.Sleep(stallTimeout / 2)
+			}
+		})
+		began := time.Now()
+		if _, err := b.Call(t.Context(), 1, "test", nil, 1<<10); err == nil || time.Since(began) > Patience {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		time.Sleep(stallTimeout) // for the handler to notice
+	})
+}

@@ -10,14 +10,11 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 )
 
-const (
-	// firstPatience is how long a builder that has never failed this one may take over an answer.
-	// Each failure doubles it, since the fault may be this builder's own line, up to maxDoublings times.
-	firstPatience = 10 * time.Second
-	maxDoublings  = 5
-)
+// maxDoublings bounds the patience with a builder. Each of its failures doubles that, since the fault may be this builder's own line.
+const maxDoublings = 5
 
 // suppliers counts each builder's failures to answer. Those with the fewest are asked first, so
 // one that drips its answer or lies is not waited for again until all the others have failed too.
@@ -39,7 +36,7 @@ func (s *suppliers) order(builders []int, turn uint64) []int {
 func (s *suppliers) patience(builder int) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return firstPatience << min(s.failures[builder], maxDoublings)
+	return backbone.Patience << min(s.failures[builder], maxDoublings)
 }
 
 func (s *suppliers) fail(builder int) {
