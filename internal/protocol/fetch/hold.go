@@ -24,7 +24,8 @@ type holdings struct {
 type heldRow struct {
 	cells      set.Bitmap
 	undecided  set.Bitmap // those that were neither known nor deferred at the last review
-	deliveries []delivery // oldest first
+	deliveries []delivery // one for each of the cells, in order
+	oldest     uint64     // no delivery is from an earlier tick
 }
 
 type delivery struct {
@@ -32,14 +33,15 @@ type delivery struct {
 	at      uint64
 }
 
-// hold puts segments from a peer in the pool, unproven, unless they are of no use.
-func (f *Fetcher) hold(s *source, segments []*set.Segment) error {
+// hold puts segments from a peer in the pool, unproven, unless they are of no use. Those that
+// were not asked for are also left out if the peer has had its share of work.
+func (f *Fetcher) hold(s *source, segments []*set.Segment, asked bool) error {
 	for len(segments) > 0 {
 		id, n := segments[0].Name().Row(), 1
 		for n < len(segments) && segments[n].Name().Row() == id {
 			n++
 		}
-		if vr := s.view.row(id); vr != nil && f.wants(s, vr.claimRow) {
+		if vr := s.view.row(id); vr != nil && f.wants(s, vr.claimRow) && (asked || f.affordsRow(s, vr.claimRow)) {
 			if err := f.holdRow(s, vr, segments[:n]); err != nil {
 				return err
 			}
@@ -89,36 +91,22 @@ func (f *Fetcher) deliver(s *source, r *pool.Row, segment *set.Segment) {
 	}
 	h, origin := s.held[r.ID], segment.Name().Origin
 	if h == nil {
-		h = new(heldRow)
+		h = &heldRow{oldest: f.ticks}
 		s.held[r.ID] = h
 	}
-	if h.cells.Has(origin) {
-		f.charge(s, len(h.deliveries))
-		s.release(h, func(d delivery) bool {
-			if d.segment.Name().Origin != origin {
-				return false
-			}
-			f.pool.Forget(d.segment)
-			return true
-		})
-	}
-	f.charge(s, holdWork)
-	r.Put(segment)
+	replaces := h.cells.Has(origin)
 	h.cells.Add(origin)
 	h.undecided.Add(origin)
-	h.deliveries, s.heldBytes = append(h.deliveries, delivery{segment, f.ticks}), s.heldBytes+wire.Weight(segment)
-}
-
-// release stops counting some of a row's deliveries against their peer.
-func (hs *holdings) release(h *heldRow, done func(delivery) bool) {
-	h.deliveries = slices.DeleteFunc(h.deliveries, func(d delivery) bool {
-		if !done(d) {
-			return false
-		}
-		h.cells.Remove(d.segment.Name().Origin)
-		hs.heldBytes -= wire.Weight(d.segment)
-		return true
-	})
+	if at := h.cells.Rank(origin); replaces {
+		f.pool.Forget(h.deliveries[at].segment)
+		s.heldBytes -= wire.Weight(h.deliveries[at].segment)
+		h.deliveries[at] = delivery{segment, f.ticks}
+	} else {
+		h.deliveries = slices.Insert(h.deliveries, at, delivery{segment, f.ticks})
+	}
+	r.Put(segment)
+	s.heldBytes += wire.Weight(segment)
+	f.charge(s, holdWork)
 }
 
 // reviewHoldings releases what has been proven, and throws out what has waited too
@@ -126,10 +114,20 @@ func (hs *holdings) release(h *heldRow, done func(delivery) bool) {
 func (f *Fetcher) reviewHoldings(r *record) {
 	for id, h := range r.held {
 		row := f.pool.Find(id)
-		if undecided := row.News(h.undecided); !undecided.Equal(h.undecided) || f.ticks-h.deliveries[0].at >= heldTicks {
-			h.undecided = undecided
-			r.release(h, func(d delivery) bool { return f.decided(r, row, d) })
+		undecided := row.News(h.undecided)
+		if undecided.Equal(h.undecided) && f.ticks-h.oldest < heldTicks {
+			continue
 		}
+		h.undecided, h.oldest = undecided, f.ticks
+		h.deliveries = slices.DeleteFunc(h.deliveries, func(d delivery) bool {
+			if !f.decided(r, row, d) {
+				h.oldest = min(h.oldest, d.at)
+				return false
+			}
+			h.cells.Remove(d.segment.Name().Origin)
+			r.heldBytes -= wire.Weight(d.segment)
+			return true
+		})
 		if len(h.deliveries) == 0 {
 			delete(r.held, id)
 		}

@@ -18,7 +18,7 @@ const (
 	// savedTicks of its share are kept for a source, to catch up with.
 	savedTicks = 8
 	// holdWork is for keeping a segment on a peer's word, and for letting it go.
-	holdWork = 8
+	holdWork = 16
 )
 
 // workShare is never less than an honest source needs: to open each of the fresh rows once.
