@@ -33,7 +33,7 @@ type Batch struct {
 // Part is one segment, of which the batch includes any number of items.
 type Part struct {
 	Name    set.Name
-	Term    set.Term
+	Title   set.Title
 	Demand  uint16
 	Entries []Entry
 }
@@ -47,7 +47,7 @@ type Entry struct {
 
 // NewPart lists a segment's items, with the bodies of those that include wants.
 func NewPart(s *set.Segment, include func(item.ID, item.Body) bool) Part {
-	p := Part{Name: s.Name(), Term: s.Term(), Demand: s.Demand(), Entries: make([]Entry, s.Len())}
+	p := Part{Name: s.Name(), Title: s.Title(), Demand: s.Demand(), Entries: make([]Entry, s.Len())}
 	for i, body := range s.Items() {
 		p.Entries[i].ID = body.ID()
 		if include(p.Entries[i].ID, body) {
@@ -63,7 +63,7 @@ func (p Part) Stub() *set.Segment {
 	for i, e := range p.Entries {
 		ids[i] = e.ID
 	}
-	return set.Stub(p.Name, set.Digest(p.Name, p.Term, p.Demand, ids))
+	return set.Stub(p.Name, set.Digest(p.Name, p.Title, p.Demand, ids))
 }
 
 // Items yields the items that the batch includes.

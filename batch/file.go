@@ -44,7 +44,7 @@ func (b *Batch) encode(w *codec.Writer) {
 	var last set.Tick
 	for _, p := range b.Parts {
 		w.Name(p.Name, &last)
-		w.TermAndDemand(p.Term, p.Demand)
+		w.TitleAndDemand(p.Title, p.Demand)
 		w.Count(len(p.Entries))
 		for i := range p.Entries {
 			e := &p.Entries[i]
@@ -109,7 +109,7 @@ func decode(file []byte, hashed *Batch) (*Batch, error) {
 	for i := 0; i < len(read.Parts) && r.OK(); i++ {
 		p := &read.Parts[i]
 		p.Name = r.Name(&last, anyNetwork.Origins)
-		p.Term, p.Demand = r.TermAndDemand()
+		p.Title, p.Demand = r.TitleAndDemand()
 		p.Entries = make([]Entry, r.Count("entries", anyNetwork.Items, minEntryBytes))
 		for j := range p.Entries {
 			p.Entries[j] = decodeEntry(&r, hashed.entry(i, j))

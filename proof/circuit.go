@@ -92,7 +92,7 @@ func (c *circuit) checkOwn() error {
 		return fmt.Errorf("%w: %d items, at most %d", ErrCeiling, len(ids), c.genesis.SegmentCeiling())
 	case name.Shard >= c.genesis.ShardCount() || !c.genesis.IsRelay(origin):
 		return fmt.Errorf("%w: %v", ErrNotOrigin, segment.Name())
-	case segment.IsStub() || set.Digest(name, segment.Term(), segment.Demand(), ids) != segment.Digest():
+	case segment.IsStub() || set.Digest(name, segment.Title(), segment.Demand(), ids) != segment.Digest():
 		return fmt.Errorf("%w: %v holds other items than were proven", ErrUnproven, name)
 	case segment.Expiry() > c.genesis.Tick().Horizon(name.Tick):
 		return fmt.Errorf("%w: %v expires at %d, at most %d", ErrHorizon, name, segment.Expiry(), c.genesis.Tick().Horizon(name.Tick))

@@ -165,7 +165,7 @@ func BenchmarkSigning(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for i := set.Tick(0); b.Loop(); i++ { // how long ML-DSA takes depends on the message
-				sign(set.Stub(set.Name{}, set.Digest(set.Name{Tick: i}, 0, 0, nil)))
+				sign(set.Stub(set.Name{}, set.Digest(set.Name{Tick: i}, set.Title{}, 0, nil)))
 			}
 		})
 	}

@@ -49,9 +49,10 @@ func (s *StandIn) SimulatedSigner(relay genesis.Node) Signer {
 // after the first, or zeros. It must go by nothing but commits that it has verified.
 //
 // A title stays true for ever, so the relation needs no roster, and provers that have heard
-// of more or fewer changes agree on every proof. That a term has ended is for nodes to
-// see. A real system would prove a title once, from the commits, and take that proof
-// as one more input of each fold; the stand-in looks it up, and charges for the input.
+// of more or fewer changes agree on every proof. That a term has ended, or that former
+// builders made its title up, is for nodes to see. A real system would prove a title once,
+// from the commits, and take that proof as one more input of each fold; the stand-in
+// looks it up, and charges for the input.
 type Titles func(relay genesis.Node, term set.Term) item.Hash
 
 // WithTitles returns a prover that can also add the segments of relays that are not in genesis.
@@ -73,7 +74,7 @@ func (s *StandIn) title(relay genesis.Node, term set.Term) item.Hash {
 
 func (s *StandIn) signedBy(relay genesis.Node, own *Own) bool {
 	signature, key := own.Signature, s.title(relay, own.Segment.Term())
-	if key == (item.Hash{}) {
+	if key == (item.Hash{}) || own.Segment.Title() != set.TitleOf(own.Segment.Term(), key) {
 		return false
 	}
 	if s.simulated {

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -53,6 +54,24 @@ const termBits = 22
 // MaxTerm is the last that a seat can have.
 const MaxTerm Term = 1<<termBits - 1
 
+// A Title is a term, and the key that a segment says had the seat for it. Former builders can show
+// a prover any key's title, so nodes compare it with their rosters. It is zero for the key in genesis.
+type Title struct {
+	Term Term
+	Key  [titleKeyBytes]byte // how the hash of the member key begins
+}
+
+// titleKeyBytes resist a search for a second key as well as ML-DSA-44 resists forgery.
+const titleKeyBytes = 16
+
+// TitleOf returns that of a member key, given its hash.
+func TitleOf(term Term, key item.Hash) Title {
+	if term == 0 {
+		return Title{}
+	}
+	return Title{term, [titleKeyBytes]byte(key[:])}
+}
+
 // Segment is a named list of items. A stub is a segment known by its digest
 // alone, which is enough to open the row that it is in.
 type Segment struct {
@@ -64,17 +83,17 @@ type Segment struct {
 	demand uint16
 	shard  uint8
 	packed bool
-	bodies []byte
+	bodies []byte // after the title's key, unless the term is 0
 }
 
 // NewSegment makes a segment of one or more concatenated bodies, and keeps the
 // slice. Demand is how many items the origin was asked to take in that tick.
 func NewSegment(name Name, demand uint16, bodies []byte) (*Segment, error) {
-	return NewSegmentInTerm(name, 0, demand, bodies)
+	return NewTitledSegment(name, Title{}, demand, bodies)
 }
 
-// NewSegmentInTerm is NewSegment for an origin whose key need not be the one in genesis.
-func NewSegmentInTerm(name Name, term Term, demand uint16, bodies []byte) (*Segment, error) {
+// NewTitledSegment is NewSegment for an origin whose key need not be the one in genesis.
+func NewTitledSegment(name Name, title Title, demand uint16, bodies []byte) (*Segment, error) {
 	if len(bodies) == 0 {
 		return nil, errors.New("a segment needs at least one item")
 	}
@@ -89,10 +108,13 @@ func NewSegmentInTerm(name Name, term Term, demand uint16, bodies []byte) (*Segm
 		ids, rest = append(ids, body.ID()), after
 		s.expiry = max(s.expiry, body.Expiry())
 	}
-	if len(ids) > math.MaxUint16 || s.Name() != name || term > MaxTerm {
+	if len(ids) > math.MaxUint16 || s.Name() != name || title.Term > MaxTerm {
 		return nil, fmt.Errorf("segment %v, of %d items, fits no grid", name, len(ids))
 	}
-	s.stamp, s.count, s.digest = s.stamp|int64(term), uint16(len(ids)), Digest(name, term, demand, ids)
+	s.stamp, s.count, s.digest = s.stamp|int64(title.Term), uint16(len(ids)), Digest(name, title, demand, ids)
+	if title.Term != 0 {
+		s.bodies = slices.Concat(title.Key[:], bodies)
+	}
 	return s, nil
 }
 
@@ -101,14 +123,14 @@ func Stub(name Name, digest item.Hash) *Segment {
 	return &Segment{digest: digest, stamp: int64(name.Tick) << termBits, shard: uint8(name.Shard), origin: uint16(name.Origin)}
 }
 
-// Digest binds a segment's name, term and demand, and the IDs of its items in order.
-func Digest(name Name, term Term, demand uint16, ids []item.ID) item.Hash {
+// Digest binds a segment's name, title and demand, and the IDs of its items in order.
+func Digest(name Name, title Title, demand uint16, ids []item.ID) item.Hash {
 	b := append(make([]byte, 0, 512), 'S')
 	b = name.Row().append(b)
 	b = binary.BigEndian.AppendUint32(b, uint32(name.Origin))
 	b = binary.BigEndian.AppendUint16(b, demand)
-	if term != 0 { // the length tells this from an ID
-		b = binary.BigEndian.AppendUint32(b, uint32(term))
+	if title.Term != 0 { // the length tells this from an ID
+		b = append(binary.BigEndian.AppendUint32(b, uint32(title.Term)), title.Key[:]...)
 	}
 	for i := range ids {
 		b = append(b, ids[i][:]...)
@@ -121,6 +143,14 @@ func (s *Segment) Name() Name { return Name{Tick(s.stamp >> termBits), int(s.sha
 
 // Term is that of the key that signed the segment. A stub does not tell, and returns 0.
 func (s *Segment) Term() Term { return Term(s.stamp) & MaxTerm }
+
+// Title has the term, and names the key.
+func (s *Segment) Title() Title {
+	if s.Term() == 0 {
+		return Title{}
+	}
+	return Title{s.Term(), [titleKeyBytes]byte(s.bodies)}
+}
 
 // Digest returns the hash that stands for the segment in its row.
 func (s *Segment) Digest() item.Hash { return s.digest }
@@ -138,12 +168,12 @@ func (s *Segment) Demand() uint16 { return s.demand }
 func (s *Segment) Expiry() item.Time { return s.expiry }
 
 // Bodies returns the items, concatenated. The caller must not change them.
-func (s *Segment) Bodies() []byte { return s.bodies }
+func (s *Segment) Bodies() []byte { return s.bodies[titleKeyBytes*min(s.Term(), 1):] }
 
 // Items yields each item with its position.
 func (s *Segment) Items() iter.Seq2[int, item.Body] {
 	return func(yield func(int, item.Body) bool) {
-		for i, rest := 0, s.bodies; len(rest) > 0; i++ {
+		for i, rest := 0, s.Bodies(); len(rest) > 0; i++ {
 			var body item.Body
 			body, rest, _ = item.Cut(rest) // NewSegment has checked them
 			if !yield(i, body) {

@@ -157,7 +157,7 @@ func FuzzNewSegment(f *testing.F) {
 		for _, body := range s.Items() {
 			joined = append(joined, body...)
 		}
-		if s.IsStub() || !bytes.Equal(joined, data) || set.Digest(s.Name(), 0, 0, s.IDs()) != s.Digest() {
+		if s.IsStub() || !bytes.Equal(joined, data) || set.Digest(s.Name(), set.Title{}, 0, s.IDs()) != s.Digest() {
 			t.Fatal("the segment's items are not the bytes that it was made of")
 		}
 	})

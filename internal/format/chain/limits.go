@@ -39,6 +39,6 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems))
 	l.Segments = min(l.Items, max(cells, quickSegments))
 	l.NoticeBytes = settledBytes*l.Segments + repeatBytes*l.Items + signatureBytes*len(g.Builders) + roster.MaxGrantBytes + 8<<10
-	l.BatchBytes = (item.MaxSize+1)*l.Items + 32*l.Segments + 1<<20
+	l.BatchBytes = (item.MaxSize+1)*l.Items + 48*l.Segments + 1<<20
 	return l
 }

@@ -141,14 +141,15 @@ func (r *Reader) Name(last *set.Tick, origins int) set.Name {
 	return name
 }
 
-// TermAndDemand reads a segment's term and its demand.
-func (r *Reader) TermAndDemand() (set.Term, uint16) {
+// TitleAndDemand reads a segment's title and its demand.
+func (r *Reader) TitleAndDemand() (title set.Title, demand uint16) {
 	v := r.Uint()
 	if v>>16 > uint64(set.MaxTerm) {
 		r.Failf("term: %d, at most %d", v>>16, set.MaxTerm)
-		return 0, 0
+	} else if title.Term = set.Term(v >> 16); title.Term != 0 {
+		r.Fill(title.Key[:])
 	}
-	return set.Term(v >> 16), uint16(v)
+	return title, uint16(v)
 }
 
 // Proof reads a proof's length and its bytes.
@@ -257,8 +258,8 @@ func (r *Reader) segment(name set.Name, size, ceiling int, keep func([]byte) []b
 	if size == 0 {
 		return set.Stub(name, r.Hash())
 	}
-	term, demand := r.TermAndDemand()
-	s, err := set.NewSegmentInTerm(name, term, demand, keep(r.Bytes(size)))
+	title, demand := r.TitleAndDemand()
+	s, err := set.NewTitledSegment(name, title, demand, keep(r.Bytes(size)))
 	if err != nil {
 		r.Failf("%w", err)
 	} else if s.Len() > ceiling {

@@ -84,9 +84,11 @@ func (w *Writer) Name(name set.Name, last *set.Tick) {
 	w.Count(name.Shard*set.MaxOrigins + name.Origin)
 }
 
-// TermAndDemand writes them as one number, so that term 0 takes no room.
-func (w *Writer) TermAndDemand(term set.Term, demand uint16) {
-	w.Uint(uint64(term)<<16 | uint64(demand))
+// TitleAndDemand writes the term and the demand as one number, so that term 0 takes no room, and then any key.
+func (w *Writer) TitleAndDemand(title set.Title, demand uint16) {
+	if w.Uint(uint64(title.Term)<<16 | uint64(demand)); title.Term != 0 {
+		w.Bytes(title.Key[:])
+	}
 }
 
 // Proof writes a proof's length and its bytes.
@@ -152,7 +154,7 @@ func (w *Writer) Segments(segments []*set.Segment) {
 			digest := s.Digest()
 			w.Bytes(digest[:])
 		} else {
-			w.TermAndDemand(s.Term(), s.Demand())
+			w.TitleAndDemand(s.Title(), s.Demand())
 			w.Bytes(s.Bodies())
 		}
 	}

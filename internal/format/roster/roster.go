@@ -205,15 +205,18 @@ func (r *Roster) Title(relay genesis.Node, term set.Term) item.Hash {
 	return item.Hash{}
 }
 
-// Void reports whether a whole, proven segment was signed by a key that did not have the seat
-// in its tick. Its proof shows a title, so a term that this roster has not heard of is a newer one.
+// Void reports whether a whole, proven segment was signed by a key that did not have the seat in its tick, by this roster.
+// Its proof shows a title, but former builders can sign one. So a term that is not known here counts for nothing until it is.
 func (r *Roster) Void(s *set.Segment) bool {
 	if len(r.history) == 0 {
-		return false
+		return s.Term() != 0
 	}
 	name := s.Name()
 	relay := r.g.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
-	return r.history[relay] != nil && s.Term() <= r.Latest(relay).Term && !r.MaySign(relay, s.Term(), name.Tick)
+	if r.history[relay] == nil {
+		return s.Term() != 0
+	}
+	return !r.MaySign(relay, s.Term(), name.Tick) || s.Title() != set.TitleOf(s.Term(), r.Title(relay, s.Term()))
 }
 
 // MaySign reports whether a relay's seat is in a term in a tick.

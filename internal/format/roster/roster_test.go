@@ -160,12 +160,26 @@ func TestEachTickOfASeatIsOneTerms(t *testing.T) {
 		void   bool
 	}{
 		{left, 0, 9, false}, {left, 0, 10, true}, {left, 1, 9, true}, {left, 1, 10, false}, {left, 1, 19, false}, {left, 1, 20, true},
-		// A node that is behind takes the proof's word for a term that it has not heard of.
-		{first, 1, 10, false}, {left, 2, 30, false},
+		// A past quorum can sign a title to any seat, so a proof's word for a term is not enough.
+		{first, 1, 10, true}, {left, 2, 30, true}, {first, 0, 10, false},
 	} {
-		s := fixture.Must(set.NewSegmentInTerm(set.Name{Tick: fixture.Tick + c.tick}, c.term, 1, network.Body(1)))
+		s := fixture.Must(set.NewTitledSegment(set.Name{Tick: fixture.Tick + c.tick}, set.TitleOf(c.term, newcomer.MemberKey), 1, network.Body(1)))
 		if c.roster.Void(s) != c.void {
 			t.Errorf("after %d amendments, term %d in tick %d: void is %v", c.roster.Number(), c.term, c.tick, !c.void)
+		}
+	}
+}
+
+// Former builders give a seat's term to a key of their own, in a history that only their prover sees.
+func TestASegmentUnderAFalseTitleIsProvenButVoid(t *testing.T) {
+	truth := grant(first, network.Request(first, spare, newcomer, quorum...))
+	lie := grant(first, network.Request(first, spare, key(101).Relay("evil:1"), quorum...))
+	for _, named := range []*roster.Roster{truth, lie} {
+		s := fixture.Must(set.NewTitledSegment(set.Name{Tick: fixture.Tick + 100, Origin: spare}, set.TitleOf(1, named.Title(spare, 1)), 1, network.Body(1)))
+		own := &proof.Own{Segment: s, Parts: []proof.Part{network.Part(network.Body(1))}, Signature: proof.NewSigner(network.ID, key(101))(s)}
+		_, err := network.Prover.WithTitles(lie.Title).Fold(proof.Fold{Own: own, Output: fixture.Must(set.Of(s)), Cutoff: fixture.Now})
+		if proven := err == nil; proven != (named == lie) || proven && !truth.Void(s) {
+			t.Errorf("naming the forger's key is %v: the fold says %v, and void is %v", named == lie, err, truth.Void(s))
 		}
 	}
 }
@@ -173,7 +187,7 @@ func TestEachTickOfASeatIsOneTerms(t *testing.T) {
 func TestAFoldNeedsATitleAndItsProofNeedsNoRoster(t *testing.T) {
 	r := grant(first, network.Request(first, spare, newcomer, quorum...))
 	fold := func(prover *proof.StandIn, signer genesis.Key, term set.Term) error {
-		s := fixture.Must(set.NewSegmentInTerm(set.Name{Tick: fixture.Tick, Origin: spare}, term, 1, network.Body(1)))
+		s := fixture.Must(set.NewTitledSegment(set.Name{Tick: fixture.Tick, Origin: spare}, set.TitleOf(term, newcomer.MemberKey), 1, network.Body(1)))
 		own := &proof.Own{Segment: s, Parts: []proof.Part{network.Part(network.Body(1))}, Signature: proof.NewSigner(network.ID, signer)(s)}
 		witness := proof.Fold{Own: own, Output: fixture.Must(set.Of(s)), Cutoff: fixture.Now}
 		p, err := prover.Fold(witness)

@@ -54,7 +54,8 @@ var (
 		id := rows.Draw(t, "row")
 		name := set.Name{Tick: id.Tick, Shard: id.Shard, Origin: rapid.IntRange(0, relays-1).Draw(t, "origin")}
 		bodies := network.Segment(0, 0, rapid.SliceOfN(rapid.IntRange(0, 99), 1, 3).Draw(t, "nonces")...).Bodies()
-		s := fixture.Must(set.NewSegmentInTerm(name, set.Term(rapid.Uint32Range(0, uint32(set.MaxTerm)).Draw(t, "term")), rapid.Uint16().Draw(t, "demand"), bodies))
+		title := set.TitleOf(set.Term(rapid.Uint32Range(0, uint32(set.MaxTerm)).Draw(t, "term")), item.Hash{rapid.Byte().Draw(t, "key")})
+		s := fixture.Must(set.NewTitledSegment(name, title, rapid.Uint16().Draw(t, "demand"), bodies))
 		if rapid.Bool().Draw(t, "stub") {
 			return set.Stub(s.Name(), s.Digest())
 		}

@@ -59,7 +59,7 @@ func (o *owner) record(segments []client.Segment) error {
 	defer o.mu.Unlock()
 	for _, s := range segments {
 		made := o.world.segment(s.Name)
-		if made == nil || made.Digest() != set.Digest(s.Name, made.Term(), made.Demand(), s.Items) {
+		if made == nil || made.Digest() != set.Digest(s.Name, made.Title(), made.Demand(), s.Items) {
 			return fmt.Errorf("the builder announced a segment %v that its origin did not make", s.Name)
 		}
 		row := o.covered[s.Row()]

@@ -59,7 +59,7 @@ func substitute(_ *traitor, _ *link, m *wire.Segments) wire.Message {
 	for _, s := range m.Segments {
 		if bodies := slices.Clone(s.Bodies()); len(bodies) > 0 {
 			bodies[len(bodies)-1] ^= 1
-			if altered, err := set.NewSegmentInTerm(s.Name(), s.Term(), s.Demand(), bodies); err == nil {
+			if altered, err := set.NewTitledSegment(s.Name(), s.Title(), s.Demand(), bodies); err == nil {
 				s = altered
 			}
 		}

@@ -174,7 +174,8 @@ func (r *Relay) closeSegment() *proof.Own {
 	var parts []proof.Part
 	r.closedName = name
 	parts, r.closed = r.takeWaiting(r.mostParts(), r.cfg.Genesis.SegmentCeiling())
-	segment, err := set.NewSegmentInTerm(name, r.cfg.Term, r.gate.Declare(), slices.Concat(r.closed.bodies...))
+	title := set.TitleOf(r.cfg.Term, r.mesh.Roster().Title(r.cfg.Self, r.cfg.Term))
+	segment, err := set.NewTitledSegment(name, title, r.gate.Declare(), slices.Concat(r.closed.bodies...))
 	if err != nil {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
 	}

@@ -128,11 +128,13 @@ func (d *decoder) own(o *pb.Own) *proof.Own {
 	}
 	d.require(o.Origin < set.MaxOrigins && o.Demand <= math.MaxUint16, "the new segment's origin or demand is out of range")
 	own := &proof.Own{Parts: d.parts(o.Parts), Signature: proof.Signature{Bytes: o.Signature}}
+	title := set.Title{Term: set.Term(o.Term)}
 	if len(o.PublicKey) == genesis.PublicKeySize {
 		own.Signature.Key = (*genesis.PublicKey)(o.PublicKey)
+		title = set.TitleOf(title.Term, own.Signature.Key.Hash())
 	}
 	var err error
-	own.Segment, err = set.NewSegmentInTerm(d.rowID(o.Tick, o.Shard).Cell(int(o.Origin)), set.Term(o.Term), uint16(o.Demand), o.Bodies)
+	own.Segment, err = set.NewTitledSegment(d.rowID(o.Tick, o.Shard).Cell(int(o.Origin)), title, uint16(o.Demand), o.Bodies)
 	d.fail(proof.ErrUnproven, err)
 	return own
 }

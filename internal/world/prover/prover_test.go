@@ -60,7 +60,7 @@ func grid(rows, origins int, has func(row, origin int) bool) set.Set {
 		for origin := range origins {
 			if has(row, origin) {
 				name := set.Name{Tick: fixture.Tick + set.Tick(row), Origin: origin}
-				segments = append(segments, set.Stub(name, set.Digest(name, 0, 0, nil)))
+				segments = append(segments, set.Stub(name, set.Digest(name, set.Title{}, 0, nil)))
 			}
 		}
 	}
