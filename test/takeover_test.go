@@ -180,7 +180,7 @@ func TestAPastQuorumMisleadsNeitherVerifyNorANodeThatIsUpToDate(t *testing.T) {
 	if out, _ := f.command("verify", f.evidence(1000, item.TimeOf(time.Now()))).Output(); strings.Contains(string(out), "Final:") {
 		t.Errorf("with genesis alone, of a false batch: %s", out)
 	}
-	f.wantExit(f.command("verify", "evidence", "--checkpoint", checkpoint), 2, "roster history")
+	f.wantExit(f.command("verify", "evidence", "--checkpoint", checkpoint), 3, "roster history")
 
 	var told sync.Map
 	var lying sync.WaitGroup

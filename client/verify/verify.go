@@ -75,7 +75,7 @@ func (v *Verifier) Trusting(c Checkpoint, history func(after uint32) ([][]byte, 
 	next := *v
 	next.anchored = v.anchored || c != Checkpoint{}
 	if next.trust, err = v.trust.CatchUp(c, v.commits, now(), history); err != nil {
-		return nil, err
+		return nil, markUnknown(err)
 	}
 	return &next, nil
 }

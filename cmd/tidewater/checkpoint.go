@@ -50,6 +50,8 @@ func (c *checkpointCmd) Run(ctx context.Context, k *kong.Context) error {
 	if c.Renew {
 		checkpoint.AsOf = item.TimeOf(time.Now())
 	}
+	// A node that is behind gives one that is true, but less safe.
+	fmt.Fprintf(k.Stderr, "Height %d, after %d amendments, as of %s.\n", checkpoint.Height, checkpoint.Amendments, utc(checkpoint.AsOf))
 	_, err = fmt.Fprintln(k.Stdout, checkpoint)
 	return err
 }

@@ -70,6 +70,9 @@ func (c *verifyCmd) Run(k *kong.Context) error {
 		return exitError{fmt.Errorf("--genesis: %w", err), usageStatus}
 	}
 	verifier, err := c.verifier(g)
+	if errors.Is(err, verify.ErrUnknown) {
+		return exitError{err, unknownStatus}
+	}
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
