@@ -90,3 +90,37 @@ func removeAThief(t *testing.T, noticeIsLost bool) {
 		}
 	}
 }
+
+// Relay 0 runs with a new key, and its prover has a title for that. Its peers hear of the chain's amendment only later.
+func TestANewKeysSegmentsWaitForItsAmendmentAndAForgersForEver(t *testing.T) {
+	const newcomer, peer, builder = 0, 1, 4
+	for _, forged := range []bool{false, true} {
+		s := stage.New(fixture.NewChain(4, 1, time.Second))
+		h := chaintest.NewHistory(s.Genesis, s.Time(), func(_ *roster.Roster, b *chain.Block) *chain.Notice { return chaintest.Commits{}.Sign(b) })
+		n := s.Nodes[newcomer]
+		if n.Key = fixture.Key(100); forged {
+			n.Key = fixture.Key(101)
+		}
+		title, _ := h.Draft(1, roster.Change{Node: newcomer, Member: n.Key.Relay("new:1")})
+		n.Roster = h.Sign(h.Roster, title).Amend(h.Roster)
+		h.Add(roster.Change{Node: newcomer, Member: fixture.Key(100).Relay("new:1")})
+
+		s.Kill(newcomer)
+		s.Ticks(roster.LeadTicks + 4)
+		s.Start(newcomer)
+		s.Ticks(12)
+		body := s.Body(1)
+		if answer, _ := s.Submit(newcomer, body); answer.Refusal != nil {
+			t.Fatal(answer.Refusal)
+		}
+		s.Ticks(6)
+		story, _ := s.Relay(newcomer).Story(body.ID())
+		if s.Covered(body) || s.Relay(peer).Segment(story.Segment) != nil {
+			t.Error("a node took a proof's word for a term")
+		}
+		s.Post(builder, core.Finalized{Notice: h.Notices[1]})
+		if s.Ticks(6); s.Covered(body) == forged || (s.Relay(peer).Segment(story.Segment) == nil) != forged {
+			t.Errorf("forged is %v, and covered %v", forged, s.Covered(body))
+		}
+	}
+}
