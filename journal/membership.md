@@ -21,7 +21,7 @@ which the relation has built in. Now it changes, an aggregate must still verify 
 
 A title can't say that a term has ended, so that is left to the nodes. A segment names its term, and is *void* if the seat was in another at its tick. A void segment is not made live,
 its cell is still wanted, and its bearer is not blamed, since it may only be behind. Only a seat's own earlier holder can make one, and it needs an accomplice with a link.
-A node that is behind takes the proof's word for a term that it has not heard of, so a newcomer's items cross it.
+A node that is behind took the proof's word for a term that it had not heard of, so that a newcomer's items could cross it. [That was a mistake](light-client.md#what-we-got-wrong).
 
 The design had said that a seat is reused only when its last segments have expired. With terms there is no need: each tick of a seat is exactly one term's.
 
@@ -51,7 +51,7 @@ A starting builder works out the proposers' priorities from the roster alone, an
 
 The argument about [old disks](restored-builders.md) counts builders, so it needed to know which. They are those who vote after the highest block that the builder has been shown.
 It signs nothing while that block counts an amendment which it lacks, and when the set changes, every witness is heard afresh. A builder with a stale idea of the set has missed a notice,
-which is the case that relays and witnesses were already there for. What is new is the usual limit of such chains: a past quorum's keys can show a newcomer a false history.
+which is the case that relays and witnesses were already there for. What is new is the usual limit of such chains: a past quorum's keys can show a newcomer a false history. They could do [much more](light-client.md).
 
 ## What was measured
 
