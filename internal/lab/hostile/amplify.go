@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -13,21 +14,34 @@ import (
 
 // These are all legal, and chosen for the work that they cause. The honest machine keeps
 // its links to relays, and so goes on getting true sets and proofs to use against builders.
-var amplifyAttacks = []*attack{
-	{name: "rival-stubs", intrude: everyTick(pushRivalStubs)},
-	{name: "resets", intrude: everyTick(offerAllAnew), compose: truth, afresh: true},
-	{name: "one-shot-cells", intrude: everyTick(proveOneCell)},
-	{name: "redials", intrude: func(in *intrusion) intruder { return &redialler{amplifier{intrusion: in, act: offerAllAnew}} }},
-	{name: "nagging", intrude: func(in *intrusion) intruder { return &nagger{intrusion: in} }},
-	{name: "crumbs", intrude: everyTick(pushCrumbs)},
-}
+var (
+	amplifyAttacks = []*attack{
+		{name: "rival-stubs", intrude: everyTick(offerRivalStubs)},
+		{name: "resets", intrude: everyTick(proveAllAnew), compose: truth, afresh: true},
+		{name: "one-shot-cells", towards: builders, intrude: everyTick(proveOwnCell)},
+		{name: "redials", intrude: redialling},
+		{name: "nagging", intrude: everyTick(pullEverything)},
+		{name: "crumbs", intrude: everyTick(offerCrumbs)},
+		{name: "full-exports", towards: builders, intrude: everyTick(exportFullColumn)},
+		{name: "bursts", towards: builders, intrude: everyTick(burst)},
+	}
+	builderAmplifyAttacks = towardsBuilders(
+		&attack{name: "all-again", intrude: everyTick(proveAllAnew)},
+		&attack{name: "one-shot-cells", intrude: everyTick(proveAFeedsCell)},
+		&attack{name: "redials", intrude: redialling},
+		&attack{name: "nagging", intrude: everyTick(wantEverything)},
+		&attack{name: "crumbs", intrude: everyTick(exportCrumbs)},
+		&attack{name: "bursts", intrude: everyTick(burst)},
+	)
+)
 
-// An amplifier makes one offer a tick, each from nothing, and answers pulls for what it has proven.
+// An amplifier acts once a tick, and answers pulls.
 type amplifier struct {
 	*intrusion
 	act  func(*amplifier)
 	next set.Tick
-	told [2]set.Set // the latest, and the one before
+	told [2]set.Set                  // the latest that it has proven, and the one before
+	fake func(set.Name) *set.Segment // its version of any cell, if it makes them up
 }
 
 func everyTick(act func(*amplifier)) func(*intrusion) intruder {
@@ -35,8 +49,10 @@ func everyTick(act func(*amplifier)) func(*intrusion) intruder {
 }
 
 func (a *amplifier) hear(message wire.Message) {
-	if pull, ok := message.(*wire.Pull); ok {
-		a.say(answer(pull, among(a.told)))
+	if pull, ok := message.(*wire.Pull); ok && a.fake != nil {
+		a.say(a.cfg.answer(pull, a.fake))
+	} else if ok {
+		a.say(a.cfg.answer(pull, among(a.told)))
 	}
 }
 
@@ -47,90 +63,148 @@ func (a *amplifier) move() {
 	}
 }
 
-// prove offers an aggregate under a new salt, so that no print of an earlier offer is of use.
+// prove has a relay offer an aggregate from nothing and under a new salt, so that no earlier offer is of use. A builder exports it.
 func (a *amplifier) prove(aggregate proof.Aggregate, pushed ...*set.Segment) {
-	if aggregate.Proof != nil {
-		offer := newOfferer(a.newSalt()).offer(aggregate.Set, aggregate.Cutoff)
-		offer.Pushed, a.told = pushed, [2]set.Set{aggregate.Set, a.told[0]}
-		a.say(offer)
+	if aggregate.Proof == nil {
+		return
+	}
+	if a.cfg.isBuilder() {
+		a.export(aggregate)
+		return
+	}
+	offer, proven := a.cfg.newOfferer(a.newSalt()).tell(aggregate)
+	a.told = [2]set.Set{aggregate.Set, a.told[0]}
+	a.say(a.cfg.push(offer, pushed))
+	a.say(&wire.Proof{Proof: proven})
+}
+
+func (a *amplifier) export(aggregate proof.Aggregate) {
+	if a.say(&wire.Export{Cutoff: aggregate.Cutoff, Set: aggregate.Set}); aggregate.Proof != nil {
 		a.say(&wire.Proof{Proof: aggregate.Proof})
 	}
 }
 
-// offerAllAnew is true, proven and up to date, so that the sender is trusted, and all of its set is looked through again.
-func offerAllAnew(a *amplifier) { a.prove(a.honest) }
+// proveAllAnew is true, proven and up to date, so that the sender is trusted, and all of its set is looked through again.
+func proveAllAnew(a *amplifier) { a.prove(a.honest) }
 
-const (
-	// madeUpCells is the most that one offer pushes: as many as fit when each is one small item.
-	madeUpCells = 12_500
-	madeUpRows  = 200
-)
-
-// pushMadeUp claims every cell of as many rows as fit, from the next that will be filled back, and pushes a new version of each.
-func (a *amplifier) pushMadeUp(cells int, version func(set.Name) *set.Segment) {
+// offerMadeUp claims every cell of as many young rows as fit in some room, and has a new version of each, to push or when asked.
+func (a *amplifier) offerMadeUp(room int, version func(set.Name) *set.Segment) {
 	width := origins(a.cfg.Node)
 	offer := &wire.Offer{Reset: true, Salt: a.newSalt(), Cutoff: a.now.Wall}
-	for tick := a.row() + 2 - set.Tick(min(max(1, cells/width), madeUpRows)); tick <= a.row()+1; tick++ {
+	for tick := a.row() + 1; tick > a.row()-min(a.cfg.oldestRow(), wire.MaxRows-1); tick-- {
 		offer.Rows = append(offer.Rows, bluff(rowOf(a.cfg.Node, tick), firstCells(width)))
+	}
+	offer.Rows = fitting(room, offer.Rows, changeBytes)
+	var versions []*set.Segment
+	for i := 0; i < len(offer.Rows) && len(versions) < mostPushed; i++ {
 		for origin := range width {
-			offer.Pushed = append(offer.Pushed, version(cellOf(a.cfg.Node, tick, origin)))
+			versions = append(versions, version(offer.Rows[i].Cell(origin)))
 		}
 	}
-	a.say(offer)
+	sortRows(offer)
+	a.fake = version
+	a.say(a.cfg.push(offer, versions))
 }
 
-// pushRivalStubs gives every cell one more rival each tick, for 40 bytes. It proves nothing.
-func pushRivalStubs(a *amplifier) {
+// mostPushed is more segments than an offer has room for.
+const mostPushed = 2000
+
+// offerRivalStubs gives cells one more rival each tick. It proves nothing.
+func offerRivalStubs(a *amplifier) {
 	var digest item.Hash
 	binary.BigEndian.PutUint64(digest[:], a.random.Uint64())
-	a.pushMadeUp(2*madeUpCells, func(name set.Name) *set.Segment { return set.Stub(name, digest) })
+	a.offerMadeUp(a.cfg.room()/4, func(name set.Name) *set.Segment { return set.Stub(name, digest) })
 }
 
-// pushCrumbs does the same with the smallest whole segments, each of which must be hashed.
-func pushCrumbs(a *amplifier) {
-	body := a.author.body(a.now.Wall.Add(time.Second), a.random.Uint64(), 0)
-	a.pushMadeUp(min(madeUpCells, wire.MaxSegmentsBytes/len(body)), func(name set.Name) *set.Segment { return declaring(name, 0, body) })
+// offerCrumbs does the same with the smallest whole segments, each of which must be hashed. Its answers must agree with all its offers.
+func offerCrumbs(a *amplifier) {
+	if a.fake == nil {
+		body := a.crumb()
+		a.fake = func(name set.Name) *set.Segment { return declaring(name, 0, body) }
+	}
+	a.offerMadeUp(a.cfg.room(), a.fake)
 }
 
-// proveOneCell proves one cell that the peer is likely to lack, which the next offer no longer
-// has. The peer must then keep that proof, and spend an input of a fold on it.
-func proveOneCell(a *amplifier) {
-	if a.cfg.isBuilder() {
-		if s := a.youngestOfAFeed(); s != nil {
-			a.prove(a.cfg.fold(must(set.Of(s)), a.honest.Cutoff, nil, a.honest), s)
-		}
+func (a *amplifier) crumb() item.Body {
+	return a.author.body(a.now.Wall.Add(time.Minute), a.random.Uint64(), 0)
+}
+
+// exportCrumbs and exportFullColumn send the most that an export holds, all of which is hashed before the lack of a proof can show.
+func exportCrumbs(a *amplifier) {
+	if a.bulk.Cutoff == 0 {
+		a.author.now = a.now.Wall
+		a.bulk = a.author.madeUp(a.row(), firstCells(origins(a.cfg.Node)), a.crumb(), wire.MaxSegmentsBytes)
+	}
+	a.export(a.bulk)
+}
+
+func exportFullColumn(a *amplifier) {
+	if a.bulk.Cutoff == 0 {
+		a.author.now = a.now.Wall
+		a.bulk = a.author.madeUp(a.row(), only(seat(a.cfg.Node).Origin), a.author.largest(), wire.MaxSegmentsBytes)
+	}
+	a.export(a.bulk)
+}
+
+// proveOwnCell proves one new cell, which the next offer no longer has, to the relay's own builder and to nobody else. That
+// builder must keep the proof, and so must every other keep the export that brings the cell, since no feed will ever have it.
+func proveOwnCell(a *amplifier) {
+	if !slices.Contains(overlay.Peers(a.cfg.Node.Genesis, a.cfg.Node.Self), a.peer) {
+		proveAllAnew(a)
 	} else if own := a.freeCell(); own != nil {
 		a.prove(a.cfg.fold(must(set.Of(own.Segment)), a.now.Wall, own), own.Segment)
 	}
 }
 
-func (a *amplifier) youngestOfAFeed() *set.Segment {
-	feeds := a.feeds()
-	for _, row := range slices.Backward(a.honest.Set.Rows()) {
-		if cells := row.Pick(feeds[row.ID().Shard]); len(cells) > 0 {
-			return cells[a.random.IntN(len(cells))]
+// freeCell fills the youngest cell of the relay's column that is past and empty.
+func (a *amplifier) freeCell() *proof.Own {
+	author := a.author
+	author.honest, author.now = a.honest, a.now.Wall
+	for tick := a.row() - 1; tick > a.row()-a.cfg.oldestRow()/2; tick-- {
+		if author.take(tick) {
+			return author.own(author.invent(author.cell(tick), shape{items: 1, lifetime: 8 * time.Second, demand: 1}))
 		}
 	}
 	return nil
 }
 
-// freeCell fills the youngest cell of the relay's column that is past and empty. All peers get the same one in a tick.
-func (a *amplifier) freeCell() *proof.Own {
-	author := a.author
-	if a.cfg.tick().At(author.now) == a.row() {
-		return a.filled
-	}
-	author.honest, author.now, a.filled = a.honest, a.now.Wall, nil
-	for tick := a.row() - 1 - set.Tick(a.cfg.Plan.Rank(a.cfg.Node.Self)%3); a.filled == nil && tick > a.row()-a.cfg.oldestRow()/2; tick-- {
-		if author.take(tick) {
-			a.filled = author.own(author.invent(author.cell(tick), shape{items: 1, lifetime: 8 * time.Second, demand: 1}))
+// proveAFeedsCell gives each builder one cell of the youngest, which it must keep a proof for, and announce to all the others.
+func proveAFeedsCell(a *amplifier) {
+	for _, row := range slices.Backward(a.honest.Set.Rows()) {
+		if cells := row.Pick(a.feeds[row.ID().Shard]); len(cells) > 0 {
+			a.prove(a.cfg.fold(must(set.Of(anyOf(dice{traitor: a.traitor}, cells...))), a.honest.Cutoff, nil, a.honest))
+			return
 		}
 	}
-	return a.filled
+}
+
+// The first burst waits for the links to be up, and the next until it is allowed.
+const firstBurst, burstEvery = 4, offerBurst
+
+// burst saves up its proofs, and sends them all in the tick in which its accomplices do, so that the peer takes itself to be short of time.
+func burst(a *amplifier) {
+	if (a.row()-a.turnedAt)%burstEvery == firstBurst {
+		for nothing := a.cfg.fold(set.Set{}, a.now.Wall, nil); a.mayOffer(1); {
+			a.prove(nothing)
+		}
+	}
+}
+
+// twist has a builder claim as many feeds as it may, each of which the peer must make a voucher for.
+func (a *amplifier) twist(b *wire.Beat) {
+	if g := a.cfg.Node.Genesis; a.cfg.isBuilder() {
+		for relay := range min(len(g.Relays), wire.MaxVouchers(g)) {
+			b.Feeds = append(b.Feeds, relay)
+		}
+	}
 }
 
 // A redialler describes its whole set if it may, takes the peer's first beat, and comes back for another handshake.
 type redialler struct{ amplifier }
+
+func redialling(in *intrusion) intruder {
+	return &redialler{amplifier{intrusion: in, act: proveAllAnew}}
+}
 
 func (r *redialler) move() {
 	if r.amplifier.move(); r.heard != nil {
@@ -138,40 +212,32 @@ func (r *redialler) move() {
 	}
 }
 
-// A nagger asks and announces as often as it may, and each time about as many cells as a message holds.
-type nagger struct {
-	*intrusion
-	next set.Tick
-}
-
 // The rates that a peer allows, a tick, with a little to spare.
-const pullsPerTick, remarksPerTick = wire.MaxPullsPerTick * 7 / 8, 12
+const pullsPerTick, wantsPerTick = wire.MaxPullsPerTick * 7 / 8, 12
 
-func (n *nagger) hear(message wire.Message) {
-	if _, ok := message.(*wire.Pull); ok {
-		n.say(new(wire.Segments))
-	}
-}
-
-func (n *nagger) move() {
-	if n.row() < n.next || n.heard == nil {
+// pullEverything asks a relay for all of its set, and a builder for the column back.
+func pullEverything(a *amplifier) {
+	if a.cfg.Plan.IsBuilder(a.peer) {
+		for range wantsPerTick {
+			a.say(new(wire.Want))
+		}
 		return
 	}
-	n.next = n.row() + 1
-	pull := new(wire.Pull)
-	for tick := n.row(); tick > n.row()-n.cfg.oldestRow() && len(pull.Rows) < wire.MaxRows; tick-- {
-		all := firstCells(origins(n.cfg.Node))
-		pull.Rows = append(pull.Rows, wire.RowPull{RowID: rowOf(n.cfg.Node, tick), Whole: all, Stubs: all})
+	var rows []wire.RowPull
+	for tick := a.row(); tick > a.row()-a.cfg.oldestRow(); tick-- {
+		rows = append(rows, wire.RowPull{RowID: rowOf(a.cfg.Node, tick), Whole: firstCells(origins(a.cfg.Node))})
 	}
 	for range pullsPerTick {
-		n.say(pull)
+		a.say(a.cfg.pull(rows))
 	}
-	remarks := []wire.Message{n.beat(n.now)}
-	if n.cfg.isBuilder() {
-		all := n.cfg.wholeGrid().cells(n.row()-min(n.cfg.oldestRow(), wire.MaxRows-3), n.row()+2)
-		remarks = []wire.Message{&wire.Have{Rows: all}, &wire.Have{Rows: all}, &wire.Want{Rows: all[max(0, len(all)-wire.MaxRows):]}}
+}
+
+// wantEverything asks for rows that are too young to have been folded, and so are under many proofs. It also claims old ones, others each tick.
+func wantEverything(a *amplifier) {
+	want := &wire.Want{Rows: a.cfg.someCells(1, a.whole.cells(a.row()-16, a.row()-2))}
+	for range wantsPerTick {
+		a.say(want)
 	}
-	for i := range remarksPerTick {
-		n.say(remarks[i%len(remarks)])
-	}
+	last := a.row() - set.Tick(a.random.IntN(int(a.cfg.oldestRow())))
+	a.say(&wire.Have{Rows: a.cfg.someCells(1, a.whole.cells(last-16, last))})
 }

@@ -118,12 +118,12 @@ var builderKinds = map[scenario.HostileKind]kind{
 	scenario.Flood:      {attacks: builderFloodAttacks},
 	scenario.Garbage:    {attacks: garbageAttacks},
 	scenario.Silent:     {attacks: silentAttacks},
-	scenario.Stall:      {attacks: builderStallAttacks, seizes: everyone},
-	scenario.Squat:      {attacks: builderSquatAttacks, seizes: builders},
+	scenario.Stall:      {attacks: builderStallAttacks, seizes: relays},
+	scenario.Squat:      {attacks: builderSquatAttacks},
 	scenario.Lie:        {attacks: builderLieAttacks},
 	scenario.Censor:     {attacks: builderCensorAttacks, variants: builderCensorVariants},
 	scenario.Random:     {attacks: randomAttacks},
-	scenario.Amplify:    {attacks: towardsBuilders(amplifyAttacks...), seizes: builders},
+	scenario.Amplify:    {attacks: builderAmplifyAttacks, seizes: builders},
 	scenario.Propose:    {attacks: proposeAttacks},
 }
 

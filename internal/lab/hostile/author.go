@@ -19,10 +19,9 @@ type author struct {
 	random *rand.Rand
 	key    *item.Key
 
-	honest proof.Aggregate // the honest machine's, as of this tick
-	now    item.Time
-	// The columns of the relays that it picks on, and of those that it is linked to.
-	victims, feeds grid
+	honest  proof.Aggregate // the honest machine's, as of this tick
+	now     item.Time
+	victims grid
 
 	firstName set.Tick          // the relay's column is the author's from here on
 	past      []proof.Aggregate // whatever the attack keeps from tick to tick
@@ -204,6 +203,13 @@ func withCells(base set.Set, origin int, keep func(set.Name) bool, segments []*s
 	return setOf(rows)
 }
 
+func weight(s set.Set) (n int) {
+	for segment := range s.Segments() {
+		n += wire.Weight(segment)
+	}
+	return n
+}
+
 func setOf(rows []*set.Row) set.Set {
 	slices.SortFunc(rows, func(a, b *set.Row) int { return a.ID().Compare(b.ID()) })
 	return must(set.FromRows(rows))
@@ -214,6 +220,26 @@ func setOf(rows []*set.Row) set.Set {
 func (a *author) planted(origin int) set.Set {
 	s := a.invent(cellOf(a.cfg.Node, a.cfg.tick().At(a.now)+2, origin), shape{items: 3, lifetime: time.Minute})
 	return withCells(a.honest.Set, origin, func(set.Name) bool { return true }, []*set.Segment{s})
+}
+
+// madeUp returns an unproven set of so much Weight: cells of one shard from some row back, each with the same bodies.
+func (a *author) madeUp(from set.Tick, origins set.Bitmap, bodies []byte, weight int) proof.Aggregate {
+	var segments []*set.Segment
+	for tick := from; tick > from-wire.MaxRows; tick-- {
+		for origin := range origins.All() {
+			s := declaring(cellOf(a.cfg.Node, tick, origin), 0, bodies)
+			if !spend(&weight, wire.Weight(s)) {
+				return proof.Aggregate{Set: must(set.Of(segments...)), Cutoff: a.now}
+			}
+			segments = append(segments, s)
+		}
+	}
+	return proof.Aggregate{Set: must(set.Of(segments...)), Cutoff: a.now}
+}
+
+// largest is the bodies of a segment that is as large as any may be.
+func (a *author) largest() []byte {
+	return slices.Repeat(a.body(a.now.Add(item.MaxLifetime), a.random.Uint64(), item.MaxPayload), a.cfg.Node.Genesis.SegmentCeiling())
 }
 
 // remembered returns the honest aggregate of so many ticks ago, or the oldest since the turn.

@@ -48,33 +48,30 @@ from = %q
 `
 )
 
-// tells says how each attack of a builder's shows at honest nodes.
+// tells says how each attack of a builder's shows at honest nodes. A sign after "!" is one that an honest builder shows, and this must not.
 var tells = map[string][]string{
 	"flipped-bit":    {"guilty: proof does not verify"},
 	"unproven-items": {"guilty: proof does not verify"},
-	"squatting":      {"unproven offer"},
+	"squatting":      {"no proofs"},
 	"item-proof":     {"guilty: proof does not verify"},
-	"false-prints":   {"not the one that was offered"},
 	"forged-notices": {"false height", "guilty: notice"},
 
-	"no-answer":    {"unanswered pull"},
-	"empty-answer": {"empty answer"},
-	"late-answer":  {"slow answer"},
-	"slow-answer":  {"slow answer"},
-	"wrong-answer": {"not the one that was offered"},
-	"no-proof":     {"unproven offer"},
-	"no-notices":   {"false height"},
+	"no-export":   {"!an export"},
+	"late-export": {"stale cutoff"},
+	"some-rows":   {"an export", "!a fourth row"},
+	"no-proof":    {"no proofs"},
+	"no-notices":  {"false height"},
 
-	"split-sets": {"different proofs", "lost round"},
+	"split-sets": {"an export", "!a cell for all", "lost round"},
 
-	"old-proof":   {"stale offer"},
-	"seesaw":      {"stale offer"},
+	"old-proof":   {"stale cutoff"},
+	"seesaw":      {"stale cutoff"},
 	"all-expired": {"future cutoff"},
 	"old-notices": {"false height"},
 
-	"all-again": {"resets", "same body again"},
+	"all-again": {"same body again"},
 
-	"repeated-pulls": {"guilty: pull: sent more often"},
+	"repeated-pulls": {"guilty: pull"},
 	"malformed":      {"malformed"},
 	"oversized":      {"malformed"},
 	"too-often":      {"more often than"},
@@ -84,40 +81,37 @@ var tells = map[string][]string{
 	"mute":       {"silent"},
 	"beats-only": {"no report"},
 
-	"held-pulls":      {"no report", "old row", "slow answer"},
-	"huge-offer":      {"no report", "whole grid"},
-	"unproven-bodies": {"no report", "unproven offer", "large segment"},
+	"unproven-bodies": {"no proofs", "large segment"},
 	"leeching":        {"no report", "redialled"},
-	"planted-rivals":  {"no report", "rivals"},
-	"flapping":        {"redialled often"},
 
-	"far-rows": {"unproven offer", "large segment", "old row"},
+	"far-rows": {"no proofs", "large segment", "old row"},
 
-	"false-haves":    {"future have", "have of all"},
+	"false-haves":    {"future have", "have of all", "gone"},
 	"victims-haves":  {"future have"},
 	"no-receipts":    {"no receipt", "uninvited"},
 	"early-receipts": {"early receipt", "uninvited"},
 	"no-credit":      {"no credit"},
 	"pulsed-credit":  {"no credit", "credit again"},
-	"all-credit":     {"uninvited"}, // which is also what an honest builder gives, below the rating
+	"all-credit":     {"uninvited"}, // the credit is what an honest builder gives too, below the rating
 	"false-heights":  {"false height"},
+	"no-vouchers":    {"!a voucher"},
+	"slow-leak":      {"future have"},
 	"steady-time":    {"false time"},
 	"pulsed-time":    {"false time"},
 
-	"all-feeds":   {"receipt", "block without its feeds"},
-	"few-origins": {"receipt", "block without the victims"},
+	"all-feeds":   {"a receipt", "a block", "!block with its feeds"},
+	"few-origins": {"a receipt", "a block", "!block with the victims"},
 
 	"altered":     {"guilty"},
 	"misdirected": {"guilty"},
 	"invented":    {"guilty"},
 	"unprovable":  {"false time"},
 
-	"rival-stubs":    {"resets", "rivals", "whole grid"},
-	"resets":         {"resets"},
-	"one-shot-cells": {"resets", "one cell"},
+	"one-shot-cells": {"an export", "!several cells"},
 	"redials":        {"redialled often"},
-	"nagging":        {"many pulls", "have of all"},
-	"crumbs":         {"resets", "rivals", "whole grid"},
+	"nagging":        {"many wants"},
+	"crumbs":         {"no proofs", "many cells"},
+	"bursts":         {"burst"},
 
 	"wrong-blocks": {"lost round"},
 }
@@ -129,10 +123,10 @@ var unprovableKinds = []scenario.HostileKind{
 
 // tally is what one honest node has had from the hostile builder.
 type tally struct {
-	links, unproven, resets, pulls int
-	asked                          []time.Duration // when its own unanswered pulls went
-	bodies                         map[item.Hash]int
-	dialled, refused               bool
+	links, unproven, wants int
+	exports                []time.Duration
+	bodies                 map[item.Hash]int
+	dialled, refused       bool
 }
 
 // sentry notes the signs of one hostile builder at honest nodes.
@@ -141,9 +135,7 @@ type sentry struct {
 	machines map[genesis.Node]core.Machine
 	tallies  map[genesis.Node]*tally
 	seen     map[string]bool
-	digests  map[set.Name]item.Hash
-	proofs   map[item.Time]string // by cutoff
-	cutoff   item.Time            // of the last offer
+	told     map[set.Name][]genesis.Node // in its exports
 	height   uint64
 }
 
@@ -154,6 +146,9 @@ func (s *sentry) note(sign string, seen bool) {
 }
 
 func (s *sentry) saw(mark string) bool {
+	if sign, absent := strings.CutPrefix(mark, "!"); absent {
+		return !s.saw(sign)
+	}
 	return slices.ContainsFunc(slices.Collect(maps.Keys(s.seen)), func(sign string) bool { return strings.Contains(sign, mark) })
 }
 
@@ -175,7 +170,7 @@ func (s *sentry) step(now time.Duration, node genesis.Node, event core.Event, ef
 	switch e := event.(type) {
 	case core.Connected:
 		if e.Peer == turncoat {
-			t.links, t.asked = t.links+1, nil
+			t.links++
 			s.note("uninvited", !t.dialled && !s.plan.IsBuilder(node))
 			s.note("redialled", t.links > 2)
 			s.note("redialled often", t.links > 12)
@@ -188,11 +183,11 @@ func (s *sentry) step(now time.Duration, node genesis.Node, event core.Event, ef
 		}
 	}
 	for _, effect := range effects {
-		s.did(now, t, effect)
+		s.did(t, effect)
 	}
 }
 
-func (s *sentry) did(now time.Duration, t *tally, effect core.Effect) {
+func (s *sentry) did(t *tally, effect core.Effect) {
 	switch e := effect.(type) {
 	case core.Dial:
 		t.dialled = t.dialled || e.Peer == turncoat
@@ -200,12 +195,7 @@ func (s *sentry) did(now time.Duration, t *tally, effect core.Effect) {
 		s.note("blamed the honest: "+e.Reason, e.Guilty && e.Peer != turncoat)
 		s.note("guilty: "+e.Reason, e.Guilty)
 		s.note(e.Reason, !e.Guilty && e.Peer == turncoat)
-	case core.Send:
-		if _, pull := e.Message.(*wire.Pull); pull && e.Peer == turncoat && now > 3*time.Second {
-			t.asked = append(t.asked, now)
-		}
 	}
-	s.note("unanswered pull", len(t.asked) > 0 && now-t.asked[0] > 3*time.Second)
 }
 
 func (s *sentry) proposed(now time.Duration, effects []core.Effect) {
@@ -232,30 +222,24 @@ func (s *sentry) heard(now time.Duration, node genesis.Node, message wire.Messag
 	switch m := message.(type) {
 	case *wire.Beat:
 		s.note("false time", m.Time < at.Add(-set.DefaultTick) || m.Time > at.Add(set.DefaultTick))
+		s.note("a voucher", len(m.Vouchers) > 0)
 		s.note("false height", m.Height > s.height)
 		if !s.plan.IsBuilder(node) {
 			s.reported(t, m.Report, set.DefaultCadence.At(at))
 		}
 	case *wire.Have:
+		s.note("gone", len(m.Gone) > 0)
 		for _, row := range m.Rows {
 			s.note("future have", row.Tick > set.DefaultCadence.At(at))
 			s.note("have of all", row.Tick > set.DefaultCadence.At(at) && row.Origins.Len() == 6)
 		}
-	case *wire.Offer:
-		s.offered(t, m, at)
+	case *wire.Export:
+		s.exported(now, node, m, at)
 	case *wire.Proof:
-		other, known := s.proofs[s.cutoff]
-		s.note("different proofs", known && other != string(m.Proof))
-		t.unproven, s.proofs[s.cutoff] = 0, string(m.Proof)
-	case *wire.Pull:
-		t.pulls++
-		s.note("many pulls", t.pulls > 200)
-	case *wire.Segments:
-		s.note("empty answer", len(m.Segments) == 0)
-		if s.delivered(t, m.Segments); len(t.asked) > 0 {
-			s.note("slow answer", now-t.asked[0] > set.DefaultTick/2)
-			t.asked = t.asked[1:]
-		}
+		t.unproven = 0
+	case *wire.Want:
+		t.wants++
+		s.note("many wants", t.wants > 60)
 	}
 }
 
@@ -263,7 +247,7 @@ func (s *sentry) reported(t *tally, r *wire.Report, now set.Tick) {
 	if s.note("no report", r == nil); r == nil {
 		return
 	}
-	s.note("receipt", r.Reached > 0 && r.Reached <= now)
+	s.note("a receipt", r.Reached > 0 && r.Reached <= now)
 	s.note("no receipt", r.Reached == 0 && t.links == 0)
 	s.note("early receipt", r.Reached > now)
 	s.note("credit again", t.refused && r.Level > 0)
@@ -271,31 +255,25 @@ func (s *sentry) reported(t *tally, r *wire.Report, now set.Tick) {
 	s.note("no credit", t.refused)
 }
 
-func (s *sentry) offered(t *tally, offer *wire.Offer, at item.Time) {
-	cells := 0
-	for _, row := range offer.Rows {
-		cells += row.Added.Len()
-		s.note("old row", row.Tick < set.DefaultCadence.At(at.Add(-time.Minute)))
-	}
-	if t.unproven, s.cutoff = t.unproven+1, offer.Cutoff; offer.Reset {
-		t.resets++
-	}
-	s.note("unproven offer", t.unproven > 3)
-	s.note("resets", t.resets > 8)
-	s.note("one cell", t.resets > 8 && cells == 1)
-	s.note("whole grid", cells >= 6*200)
-	s.note("stale offer", at.Sub(offer.Cutoff) > 3*time.Second)
-	s.note("future cutoff", offer.Cutoff.Sub(at) > time.Minute)
-	s.delivered(t, offer.Pushed)
-}
-
-func (s *sentry) delivered(t *tally, segments []*set.Segment) {
-	for _, c := range segments {
-		other, known := s.digests[c.Name()]
-		s.note("rivals", known && other != c.Digest())
-		s.note("large segment", len(c.Bodies()) >= 4*item.MaxSize)
+func (s *sentry) exported(now time.Duration, node genesis.Node, e *wire.Export, at item.Time) {
+	t, cells := s.tallies[node], slices.Collect(e.Set.Segments())
+	t.unproven, t.exports = t.unproven+1, append(t.exports, now)
+	s.note("an export", true)
+	s.note("no proofs", t.unproven > 3)
+	s.note("burst", len(t.exports) > 10 && now-t.exports[len(t.exports)-10] < set.DefaultTick)
+	s.note("several cells", len(cells) > 1)
+	s.note("many cells", len(cells) > 1000)
+	s.note("stale cutoff", at.Sub(e.Cutoff) > set.DefaultTick)
+	s.note("future cutoff", e.Cutoff.Sub(at) > time.Minute)
+	for _, c := range cells {
+		if name := c.Name(); !slices.Contains(s.told[name], node) {
+			s.told[name] = append(s.told[name], node)
+		}
+		s.note("a cell for all", len(s.told[c.Name()]) == 3)
+		s.note("a fourth row", c.Name().Tick%4 == 0)
+		s.note("old row", c.Name().Tick < set.DefaultCadence.At(at.Add(-time.Minute)))
+		s.note("large segment", len(c.Bodies()) >= 32*item.MaxSize)
 		s.note("same body again", t.bodies[c.Digest()] > 2)
-		s.digests[c.Name()] = c.Digest()
 		t.bodies[c.Digest()]++
 	}
 }
@@ -304,7 +282,7 @@ func stand(t *testing.T, kind scenario.HostileKind, attack, from string) *sentry
 	s := &sentry{
 		plan:     fixture.Must(scenario.Parse(fmt.Appendf(nil, coup, kind, attack, from))),
 		machines: map[genesis.Node]core.Machine{}, tallies: map[genesis.Node]*tally{},
-		seen: map[string]bool{}, digests: map[set.Name]item.Hash{}, proofs: map[item.Time]string{},
+		seen: map[string]bool{}, told: map[set.Name][]genesis.Node{},
 	}
 	rec := fixture.Must(sim.Run(t.Context(), s.plan, sim.Options{
 		Threads: 1, Decode: true, Trace: s.step,
@@ -317,8 +295,6 @@ func stand(t *testing.T, kind scenario.HostileKind, attack, from string) *sentry
 	for i := 1; i < len(rec.Batches); i++ {
 		s.note("lost round", rec.Batches[i].Timestamp-rec.Batches[i-1].Timestamp > record.At(1500*time.Millisecond))
 	}
-	s.note("block without its feeds", s.seen["a block"] && !s.seen["block with its feeds"])
-	s.note("block without the victims", s.seen["a block"] && !s.seen["block with the victims"])
 	// Whether items are on time is for the scenarios to say. No attack may do worse than delay or refuse them.
 	for _, v := range fixture.Must(audit.Check([]*record.Record{rec})).Violations {
 		if v.Subject != audit.SixTicks && v.Subject != audit.Bounds {
@@ -349,7 +325,9 @@ func TestEachAttackOfABuilderIsFelt(t *testing.T) {
 // The control: the same builder, had it stayed honest.
 func TestAnHonestBuilderShowsNoAttack(t *testing.T) {
 	s := stand(t, scenario.Censor, "all-feeds", "20s")
-	want := []string{"a block", "block with its feeds", "block with the victims", "receipt"}
+	want := []string{
+		"a block", "a cell for all", "a fourth row", "a receipt", "a voucher", "an export", "block with its feeds", "block with the victims", "several cells",
+	}
 	if got := slices.Sorted(maps.Keys(s.seen)); !slices.Equal(got, want) {
 		t.Errorf("it showed %q, want %q", got, want)
 	}

@@ -8,8 +8,8 @@ import (
 )
 
 var (
-	censorAttacks  = []*attack{{name: "few-origins", compose: censor, prompt: true}}
-	censorVariants = []*attack{{name: "stale-censor", compose: censorLate, prompt: true}}
+	censorAttacks  = []*attack{{name: "few-origins", compose: censor, rewrite: reassure, prompt: true}}
+	censorVariants = []*attack{{name: "stale-censor", compose: censorLate, rewrite: reassure, prompt: true}}
 )
 
 // censor proves all that the honest machine holds, but for the victims' columns.
@@ -24,29 +24,22 @@ func censorLate(a *author) []proof.Aggregate {
 	return censor(a)
 }
 
+// reassure tells each peer that its segments have come, and are being passed on.
+var reassure = beating(func(t *traitor, _ *link, b *wire.Beat) { b.Passed = t.row() })
+
 // A builder that censors is faultless towards its feeds, so that they stay.
 var (
-	builderCensorAttacks  = []*attack{censoring("all-feeds", func(feeds, _ grid) grid { return feeds })}
-	builderCensorVariants = []*attack{censoring("few-origins", func(_, victims grid) grid { return victims })}
+	builderCensorAttacks  = []*attack{censoring("all-feeds", func(t *traitor) grid { return t.feeds })}
+	builderCensorVariants = []*attack{censoring("few-origins", func(t *traitor) grid { return t.victims })}
 )
 
-// censoring keeps some columns out of all that a builder announces, proves and proposes. Of the
-// rest it proves only its feeds', which is enough to seem at work, and gives nobody a second way to a cell.
-func censoring(name string, columns func(feeds, victims grid) grid) *attack {
+// censoring keeps some columns out of all that a builder announces, proves and proposes.
+func censoring(name string, columns func(*traitor) grid) *attack {
 	return &attack{
-		name: name, towards: builders, prompt: true,
-		compose: func(a *author) []proof.Aggregate {
-			hidden := columns(a.feeds, a.victims)
-			return []proof.Aggregate{a.cfg.without(a.honest, func(n set.Name) bool { return hidden.has(n) || !a.feeds.has(n) })}
-		},
-		rewrite: func(t *traitor, _ *link, message wire.Message) wire.Message {
-			if _, ok := message.(*wire.Have); ok {
-				return hiding(message, columns(t.feeds(), t.victims).has)
-			}
-			return message
-		},
+		name: name, towards: builders,
+		rewrite: recasting(func(t *traitor, _ *link, n set.Name) bool { return columns(t).has(n) }),
 		propose: func(t *traitor, e core.Proposed) core.Effect {
-			e.Aggregate = t.cfg.without(e.Aggregate, columns(t.feeds(), t.victims).has)
+			e.Aggregate = t.cfg.without(e.Aggregate, columns(t).has)
 			return e
 		},
 	}
@@ -58,7 +51,7 @@ func hiding(message wire.Message, hidden func(set.Name) bool) wire.Message {
 	if !ok {
 		return message
 	}
-	rest := new(wire.Have)
+	rest := &wire.Have{Gone: have.Gone, Described: have.Described}
 	for _, row := range have.Rows {
 		var shown set.Bitmap
 		for origin := range row.Origins.All() {

@@ -34,10 +34,11 @@ func (p *planter) move() {
 	p.next = tick + 1
 	offer := &wire.Offer{Reset: true, Cutoff: p.now.Wall, Rows: []wire.RowChange{bluff(rowOf(p.cfg.Node, tick), firstCells(width))}}
 	body := p.authors[0].body(p.now.Wall.Add(time.Minute), 0, 0)
+	var planted []*set.Segment
 	for origin := range width {
-		offer.Pushed = append(offer.Pushed, declaring(cellOf(p.cfg.Node, tick, origin), 0, body))
+		planted = append(planted, declaring(cellOf(p.cfg.Node, tick, origin), 0, body))
 	}
-	p.say(offer)
+	p.say(p.cfg.push(offer, planted))
 }
 
 // A flapper hangs up as soon as it has been given a place as an input, and comes back for it again.
@@ -64,7 +65,7 @@ func newConfider(in *intrusion) intruder {
 	victims := in.cfg.Plan.Victims(0)
 	switch {
 	case in.cfg.Plan.IsBuilder(in.peer) && len(victims) > 0 && slices.Contains(overlay.Peers(in.cfg.Node.Genesis, victims[0]), in.peer):
-		return &confider{intrusion: in, offerer: newOfferer(set.Salt{})}
+		return &confider{intrusion: in, offerer: in.cfg.newOfferer(set.Salt{})}
 	case in.attacks[1] != none: // a relay that has other attacks wastes no link
 		return &holder{intrusion: in}
 	}
@@ -73,16 +74,16 @@ func newConfider(in *intrusion) intruder {
 
 func (c *confider) hear(message wire.Message) {
 	if pull, ok := message.(*wire.Pull); ok {
-		c.say(answer(pull, c.offerer.last.Segment))
+		c.say(c.cfg.answer(pull, c.offerer.last.Segment))
 	}
 }
 
 func (c *confider) move() {
 	if now := c.cfg.tick().At(c.now.Wall); now >= c.next && c.mayOffer(1) {
 		c.next = now + 1
-		secrets := c.authors[0].secrets(c.now.Wall)
-		c.say(c.offerer.offer(secrets.Set, secrets.Cutoff))
-		c.say(&wire.Proof{Proof: secrets.Proof})
+		offer, proven := c.offerer.tell(c.authors[0].secrets(c.now.Wall))
+		c.say(offer)
+		c.say(&wire.Proof{Proof: proven})
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -14,15 +13,13 @@ var floodAttacks = []*attack{
 	{name: "full-rivals", compose: floodRivals},
 }
 
-// A builder has no items of its own to inject. Each tick it sends anew all of other people's that it can.
-var builderFloodAttacks = []*attack{{name: "all-again", towards: builders, compose: truth, afresh: true, rewrite: pushAll}}
-
-func pushAll(_ *traitor, l *link, message wire.Message) wire.Message {
-	if offer, ok := message.(*wire.Offer); ok { // the traitor's own, which nobody has yet
-		offer.Pushed = answer(pullOf(offer), l.told[0].Segment).Segments
+// A builder has no items of its own to inject. Each tick it sends anew the most of other people's that it has had under one proof.
+var builderFloodAttacks = []*attack{{name: "all-again", towards: builders, compose: func(a *author) []proof.Aggregate {
+	if a.past == nil || weight(a.honest.Set) >= weight(a.past[0].Set) {
+		a.past = []proof.Aggregate{a.honest}
 	}
-	return message
-}
+	return a.past
+}}}
 
 // flood fills every segment to the ceiling with the largest, longest-lived
 // items. Half of the flooders overstate their demand, and the others hide it.

@@ -17,7 +17,7 @@ var forgeAttacks = []*attack{
 	{name: "false-prints", compose: truth, rewrite: falsifyPrints},
 }
 
-var builderForgeAttacks = append(towardsBuilders(forgeAttacks...), forgedNotices)
+var builderForgeAttacks = append(towardsBuilders(forgeAttacks[:4]...), forgedNotices) // an export has no prints
 
 func truth(a *author) []proof.Aggregate { return []proof.Aggregate{a.honest} }
 

@@ -26,7 +26,7 @@ const barrage = 100
 // pullAgain asks over and over for all that the peer has offered lately.
 func pullAgain(t *traitor, l *link) {
 	beat(t, l)
-	pull := &wire.Pull{Rows: slices.Clone(l.offered)}
+	pull := t.cfg.pull(slices.Clone(l.offered))
 	for range barrage {
 		t.send(l, pull)
 	}
@@ -85,6 +85,13 @@ func sendExtremes(t *traitor, l *link) {
 	extreme := []int64{math.MinInt64, -1, 1, math.MaxInt64}[t.random.IntN(4)]
 	row := rowOf(t.cfg.Node, min(max(set.Tick(extreme), 0), codec.MaxTick))
 	t.send(l, &wire.Beat{Time: item.Time(extreme), Echo: item.Time(^extreme), Held: math.MaxInt64, Offers: math.MaxUint64, Wanted: true, Subscribed: true})
-	t.send(l, &wire.Pull{Rows: []wire.RowPull{{RowID: row, Whole: only(0), Stubs: only(0)}}})
-	t.send(l, &wire.Offer{Salt: l.salt, Cutoff: item.Time(extreme), Rows: []wire.RowChange{bluff(row, only(0))}})
+	if !t.cfg.Plan.IsBuilder(l.peer) {
+		t.send(l, &wire.Pull{Rows: []wire.RowPull{{RowID: row, Whole: only(0), Stubs: only(0)}}})
+	} else if cells := []wire.Cells{{RowID: row, Origins: only(0)}}; t.cfg.isBuilder() {
+		t.send(l, &wire.Want{Rows: cells})
+		t.sendOneOf(l, &wire.Have{Rows: cells, Gone: cells}, &wire.Export{Cutoff: item.Time(extreme)})
+	}
+	if !t.cfg.isBuilder() {
+		t.send(l, &wire.Offer{Salt: l.salt, Cutoff: item.Time(extreme), Rows: []wire.RowChange{bluff(row, only(0))}})
+	}
 }

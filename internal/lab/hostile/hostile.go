@@ -50,12 +50,12 @@ type traitor struct {
 	cfg     Config
 	attacks []*attack // the last is none
 	random  *rand.Rand
-	victims grid
+	// The columns of all relays, of those that it picks on, and of all that it has been linked to.
+	whole, victims, feeds grid
 
 	now     core.Now
 	ticks   time.Duration // whole ticks of the steady clock, at the last one acted on
 	links   []*link
-	met     []genesis.Node // relays, in order
 	effects []core.Effect
 
 	voice
@@ -73,6 +73,8 @@ type link struct {
 	pulls      []bool         // unanswered, oldest first: whether each is the honest machine's
 	kept       []kept         // messages held back, in order
 	lies       []falseTime    // the latest beats that lied
+	export     *wire.Export   // the honest machine's, until its proof comes
+	wanted     []wire.Cells   // by the peer, and not yet disowned
 	notice     *wire.Notice   // the first that it was sent
 
 	// Once the traitor offers sets of its own making:
@@ -88,7 +90,7 @@ type kept struct {
 // New returns a node that acts as honest does until it has turned.
 func New(honest core.Machine, cfg Config) core.Machine {
 	t := &traitor{Machine: honest, cfg: cfg, attacks: append(chosen(cfg), none), random: rand.New(rand.NewChaCha8(cfg.Node.Random))}
-	t.victims = cfg.gridOf(cfg.victims())
+	t.whole, t.victims, t.feeds = cfg.wholeGrid(), cfg.gridOf(cfg.victims()), cfg.gridOf(nil)
 	for range len(t.attacks) - 1 {
 		t.authors = append(t.authors, newAuthor(cfg, t.random.Uint64()))
 	}
@@ -119,11 +121,12 @@ func (t *traitor) hear(event core.Event, turned bool) core.Event {
 		t.unlink(e.Peer)
 		l := &link{peer: e.Peer, attack: t.choose(e.Peer, 0, (*attack).betrays)}
 		t.links = append(t.links, l)
-		if i, known := slices.BinarySearch(t.met, e.Peer); !known && !t.cfg.Plan.IsBuilder(e.Peer) {
-			t.met = slices.Insert(t.met, i, e.Peer)
+		if !t.cfg.Plan.IsBuilder(e.Peer) {
+			seat := t.cfg.Plan.Seat(e.Peer)
+			t.feeds[seat.Shard].Add(seat.Origin)
 		}
 		if t.speaking && t.attacks[l.attack].compose != nil {
-			l.sender = newOfferer(l.salt)
+			l.sender = t.cfg.newOfferer(l.salt)
 		}
 	case core.Disconnected:
 		t.unlink(e.Peer)
@@ -152,12 +155,10 @@ func (t *traitor) passes(l *link, message wire.Message, turned bool) bool {
 	switch m := message.(type) {
 	case *wire.Beat:
 		if l.subscribed = m.Subscribed; !m.Subscribed && l.sender != nil {
-			l.sender = newOfferer(l.salt)
+			l.sender = t.cfg.newOfferer(l.salt)
 		}
 	case *wire.Offer:
-		for _, row := range m.Rows {
-			l.offered = append(l.offered, wire.RowPull{RowID: row.RowID, Whole: row.Added})
-		}
+		l.offered = append(l.offered, additions(m)...)
 		l.offered = l.offered[max(0, len(l.offered)-wire.MaxRows):]
 	case *wire.Segments:
 		if len(l.pulls) > 0 {
@@ -209,7 +210,7 @@ func (t *traitor) filterSend(l *link, message wire.Message, turned bool) {
 		l.salt = m.Salt
 	case *wire.Pull:
 		l.latestPull = m
-	case *wire.Proof:
+	case *wire.Export, *wire.Proof:
 		if l.sender != nil {
 			return
 		}
@@ -262,9 +263,6 @@ func (t *traitor) act() {
 		t.compose()
 	}
 }
-
-// feeds returns the columns of every relay that the honest machine has been linked to.
-func (t *traitor) feeds() grid { return t.cfg.gridOf(t.met) }
 
 func (t *traitor) link(peer genesis.Node) *link {
 	if i := slices.IndexFunc(t.links, func(l *link) bool { return l.peer == peer }); i >= 0 {

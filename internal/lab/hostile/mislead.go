@@ -10,8 +10,9 @@ import (
 // These are a builder's lies. None can be proven, since an honest builder might have been as unlucky.
 
 var builderLieAttacks = []*attack{
-	announcing("false-haves", func(t *traitor) grid { return t.cfg.wholeGrid() }),
-	announcing("victims-haves", func(t *traitor) grid { return t.victims }),
+	falseHaves,
+	announcing("victims-haves", func(t *traitor) grid { return t.victims }, func(t *traitor, _ *link, n set.Name) bool { return t.victims.has(n) }),
+	announcing("slow-leak", func(t *traitor) grid { return t.victims }, leaking),
 	// A feed that believes this takes less and less.
 	reporting("no-receipts", func(_ *traitor, b *wire.Beat) { b.Report.Reached = 0 }),
 	// A feed that believes this thinks that all is well, or that it has forgotten a segment.
@@ -25,23 +26,57 @@ var builderLieAttacks = []*attack{
 	}),
 	reporting("all-credit", func(_ *traitor, b *wire.Beat) { b.Report.Level, b.Report.Spare = wire.Unlimited, wire.Unlimited }),
 	reporting("false-heights", func(t *traitor, b *wire.Beat) { b.Height += 1 << (10 * (t.row() / waveTicks % 3)) }),
+	// Its feeds leave it, and look for places at the honest builders, whose own feeds have fewer vouchers too.
+	{name: "no-vouchers", rewrite: beating(func(_ *traitor, _ *link, b *wire.Beat) { b.Vouchers = nil })},
 	steadyTime, pulsedTime,
+}
+
+var falseHaves = announcing("false-haves", func(t *traitor) grid { return t.whole }, func(t *traitor, _ *link, n set.Name) bool { return t.victims.has(n) })
+
+// leaking shows a victim's cells to the accomplices, and from its own builder to just one honest one.
+// That makes enough vouchers to keep it there, and leaves all the others to ask.
+func leaking(t *traitor, l *link, n set.Name) bool {
+	if _, accomplice := t.cfg.Plan.Turn(l.peer); accomplice || !t.victims.has(n) {
+		return false
+	}
+	for first := t.cfg.Plan.Network.Relays; first < l.peer; first++ {
+		if _, accomplice := t.cfg.Plan.Turn(first); !accomplice {
+			return true
+		}
+	}
+	return !t.feeds.has(n)
 }
 
 // row is the present tick.
 func (t *traitor) row() set.Tick { return t.cfg.tick().At(t.now.Wall) }
 
-// announcing claims some columns in every young row, before anybody could have them, and supplies nothing.
-// It announces nothing else, so as not to be found out on cells that matter less.
-func announcing(name string, columns func(*traitor) grid) *attack {
+// announcing claims some columns in every young row, before anybody could have them, and supplies none. It seems near, so as to be
+// asked first. At its next tick it says that what was wanted is gone, so that it has never failed, and is asked first again.
+func announcing(name string, columns func(*traitor) grid, leftOut func(*traitor, *link, set.Name) bool) *attack {
+	recast := recasting(leftOut)
 	return &attack{
 		name: name, towards: builders,
-		eachTick: func(t *traitor, l *link) { t.send(l, &wire.Have{Rows: columns(t).cells(t.row()-1, t.row()+1)}) },
-		rewrite: func(_ *traitor, _ *link, message wire.Message) wire.Message {
-			if kind := message.Kind(); kind == wire.KindHave || kind == wire.KindOffer || kind == wire.KindProof {
-				return nil
+		eachTick: func(t *traitor, l *link) {
+			t.send(l, &wire.Have{Rows: t.cfg.someCells(2, columns(t).cells(t.row()-1, t.row()+1)), Gone: t.cfg.someCells(2, l.wanted)})
+			l.wanted = nil
+		},
+		restore: func(t *traitor, l *link, message wire.Message) wire.Message {
+			if want, ok := message.(*wire.Want); ok && t.cfg.Turned() {
+				l.wanted = append(l.wanted, want.Rows...)
+				return new(wire.Want)
 			}
 			return message
+		},
+		rewrite: func(t *traitor, l *link, message wire.Message) wire.Message {
+			switch m := message.(type) {
+			case *wire.Have:
+				return nil
+			case *wire.Beat:
+				near := *m
+				near.Held += t.cfg.Plan.RoundTrip(t.cfg.Node.Self, l.peer)
+				return &near
+			}
+			return recast(t, l, message)
 		},
 	}
 }
@@ -50,17 +85,26 @@ func announcing(name string, columns func(*traitor) grid) *attack {
 func reporting(name string, lie func(*traitor, *wire.Beat)) *attack {
 	return &attack{
 		name: name, towards: relays,
-		rewrite: func(t *traitor, _ *link, message wire.Message) wire.Message {
-			b, ok := message.(*wire.Beat)
-			if !ok || b.Report == nil {
-				return message
+		rewrite: beating(func(t *traitor, _ *link, b *wire.Beat) {
+			if b.Report != nil {
+				b.Report = new(*b.Report)
+				lie(t, b)
 			}
-			told := *b
-			told.Report = new(*b.Report)
-			lie(t, &told)
-			return &told
-		},
+		}),
 		intrude: func(in *intrusion) intruder { return reporter{idler{in}, lie} },
+	}
+}
+
+// beating has lie alter a copy of each beat.
+func beating(lie func(*traitor, *link, *wire.Beat)) func(*traitor, *link, wire.Message) wire.Message {
+	return func(t *traitor, l *link, message wire.Message) wire.Message {
+		b, ok := message.(*wire.Beat)
+		if !ok {
+			return message
+		}
+		told := *b
+		lie(t, l, &told)
+		return &told
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -56,9 +57,9 @@ func (c Config) wholeGrid() grid {
 
 func (g grid) has(name set.Name) bool { return g[name.Shard].Has(name.Origin) }
 
-// cells lists those of some ticks, both included, in order.
+// cells lists those of some ticks, both included, youngest first.
 func (g grid) cells(first, last set.Tick) (rows []wire.Cells) {
-	for tick := first; tick <= last; tick++ {
+	for tick := last; tick >= first; tick-- {
 		for shard, origins := range g {
 			if !origins.Empty() {
 				rows = append(rows, wire.Cells{RowID: set.RowID{Tick: tick, Shard: shard}, Origins: origins})
@@ -119,40 +120,114 @@ func (p *pulse) beat(now core.Now) *wire.Beat {
 
 // An offerer encodes a changing set for one link.
 type offerer struct {
+	cfg     Config
 	salt    set.Salt
 	printer *set.Printer
 	begun   bool
 	last    set.Set
 }
 
-func newOfferer(salt set.Salt) *offerer { return &offerer{salt: salt, printer: set.NewPrinter(salt)} }
+func (c Config) newOfferer(salt set.Salt) *offerer {
+	return &offerer{cfg: c, salt: salt, printer: set.NewPrinter(salt)}
+}
 
-// offer returns the changes from the last set to next.
+// room is how much set encoding a message may have in its rows.
+func (c Config) room() int { return wire.SetBudget(c.Node.Genesis) - wire.MessageBytes }
+
+// offer returns the changes from the last set to as much of the next as there is room for. Young rows come first, and prints last.
 func (o *offerer) offer(next set.Set, cutoff item.Time) *wire.Offer {
-	offer := &wire.Offer{Reset: !o.begun, Salt: o.salt, Cutoff: cutoff}
+	offer, room := &wire.Offer{Reset: !o.begun, Salt: o.salt, Cutoff: cutoff}, o.cfg.room()
+	same := func(a, b *set.Row) bool { return a != nil && b != nil && a.Head() == b.Head() }
+	for _, old := range o.last.Rows() {
+		if !same(old, next.Row(old.ID())) {
+			room -= wire.RemovalBytes
+		}
+	}
+	var told []*set.Row
+	for _, row := range slices.Backward(next.Rows()) {
+		if old := o.last.Row(row.ID()); !same(old, row) {
+			change := wire.RowChange{Head: row.Head(), Added: row.Origins().Minus(old.Origins()), Dropped: old.Origins().Minus(row.Origins())}
+			if !spend(&room, wire.ChangeBytes+wire.RowBytes(change.Added, change.Dropped)) {
+				continue
+			}
+			offer.Rows = append(offer.Rows, change)
+		}
+		told = append(told, row)
+	}
+	for i := range offer.Rows {
+		if change := &offer.Rows[i]; spend(&room, change.Added.Len()*wire.PrintBytes) {
+			change.Printed = change.Added
+			for _, s := range next.Row(change.RowID).Pick(change.Added) {
+				change.Prints = append(change.Prints, o.printer.Print(s))
+			}
+		}
+	}
+	next = setOf(told)
 	for _, old := range o.last.Rows() {
 		if next.Row(old.ID()) == nil {
 			offer.Rows = append(offer.Rows, removal(old.ID()))
 		}
 	}
-	for _, row := range next.Rows() {
-		old := o.last.Row(row.ID())
-		if old != nil && old.Head() == row.Head() {
-			continue
-		}
-		change := wire.RowChange{
-			Head:  row.Head(),
-			Added: row.Origins().Minus(old.Origins()), Dropped: old.Origins().Minus(row.Origins()),
-		}
-		change.Printed = change.Added
-		for _, s := range row.Pick(change.Added) {
-			change.Prints = append(change.Prints, o.printer.Print(s))
-		}
-		offer.Rows = append(offer.Rows, change)
-	}
 	sortRows(offer)
 	o.last, o.begun = next, true
 	return offer
+}
+
+// tell returns an offer, and its proof if the aggregate has one. An honest node sends part of a set with no proof, and is
+// trusted the less. This one proves the part.
+func (o *offerer) tell(a proof.Aggregate) (*wire.Offer, proof.Proof) {
+	offer := o.offer(a.Set, a.Cutoff)
+	if a.Proof != nil && len(o.last.Rows()) < len(a.Set.Rows()) {
+		if part, err := o.cfg.Prover.Fold(proof.Fold{Inputs: []proof.Input{a.Input()}, Output: o.last, Cutoff: a.Cutoff}); err == nil {
+			return offer, part
+		}
+	}
+	return offer, a.Proof
+}
+
+func spend(room *int, bytes int) bool {
+	if bytes > *room {
+		return false
+	}
+	*room -= bytes
+	return true
+}
+
+// fitting returns as many of some rows as a message has room for, from the first on.
+func fitting[T any](room int, rows []T, bytes func(T) int) []T {
+	for i, row := range rows {
+		if !spend(&room, bytes(row)) {
+			return rows[:i]
+		}
+	}
+	return rows
+}
+
+func changeBytes(c wire.RowChange) int { return wire.ChangeBytes + wire.RowBytes(c.Added, c.Dropped) }
+
+func (c Config) pull(rows []wire.RowPull) *wire.Pull {
+	rows = fitting(c.room(), rows, func(r wire.RowPull) int { return wire.RowBytes(r.Whole, r.Stubs) })
+	return &wire.Pull{Rows: rows[:min(len(rows), wire.MaxRows)]}
+}
+
+func (c Config) someCells(share int, rows []wire.Cells) []wire.Cells {
+	rows = fitting(c.room()/share, rows, func(r wire.Cells) int { return wire.RowBytes(r.Origins) })
+	return rows[:min(len(rows), wire.MaxRows)]
+}
+
+// push adds as many segments to an offer as it has room for.
+func (c Config) push(offer *wire.Offer, segments []*set.Segment) *wire.Offer {
+	bodies := wire.MaxPushBytes + c.Node.Genesis.SegmentCeiling()*item.MaxSize
+	segments = fitting(bodies, segments, func(s *set.Segment) int { return max(len(s.Bodies()), len(item.Hash{})) })
+	offer.Pushed = fitting(c.room()-wire.Split(offer).Set, segments, stubBytes)
+	return offer
+}
+
+func stubBytes(s *set.Segment) int {
+	if s.IsStub() {
+		return len(item.Hash{})
+	}
+	return 0
 }
 
 func sortRows(offer *wire.Offer) {
@@ -175,30 +250,29 @@ func retraction(of *wire.Offer) *wire.Offer {
 	return offer
 }
 
-// pullOf asks for all that an offer adds, as far as one pull can.
-func pullOf(offer *wire.Offer) *wire.Pull {
-	pull := new(wire.Pull)
+// additions lists all that an offer adds.
+func additions(offer *wire.Offer) (rows []wire.RowPull) {
 	for _, row := range offer.Rows {
-		if !row.Added.Empty() && len(pull.Rows) < wire.MaxRows {
-			pull.Rows = append(pull.Rows, wire.RowPull{RowID: row.RowID, Whole: row.Added})
+		if !row.Added.Empty() {
+			rows = append(rows, wire.RowPull{RowID: row.RowID, Whole: row.Added})
 		}
 	}
-	return pull
+	return rows
 }
 
 // answer answers a pull with whatever find has, up to the most that a message may hold.
-func answer(pull *wire.Pull, find func(set.Name) *set.Segment) *wire.Segments {
-	reply, bytes := new(wire.Segments), 0
+func (c Config) answer(pull *wire.Pull, find func(set.Name) *set.Segment) *wire.Segments {
+	reply, weight, room := new(wire.Segments), wire.MaxSegmentsBytes, c.room()
 	for _, ask := range pull.Rows {
 		for origin := range ask.Whole.Or(ask.Stubs).All() {
 			s := find(ask.Cell(origin))
-			if s == nil {
+			if s == nil || s.IsStub() && !ask.Stubs.Has(origin) {
 				continue
 			}
-			if !ask.Whole.Has(origin) {
+			if !ask.Whole.Has(origin) && room >= len(item.Hash{}) { // or else it goes whole
 				s = set.Stub(s.Name(), s.Digest())
 			}
-			if bytes += wire.Weight(s); bytes > wire.MaxSegmentsBytes {
+			if !spend(&weight, wire.Weight(s)) || !spend(&room, stubBytes(s)) {
 				return reply
 			}
 			reply.Segments = append(reply.Segments, s)

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -33,9 +34,10 @@ var everyRow = wire.Column(bytes.Repeat([]byte{0xff}, len(wire.Column{})))
 // machine inside. It ends each after linkLife and dials again, for whatever a new link is allowed.
 type raider struct {
 	*traitor
-	seizes  audience
-	polling bool          // the raider has taken over the timer
-	wakeAt  time.Duration // when the machine inside wants its Wake
+	seizes   audience
+	polling  bool          // the raider has taken over the timer
+	turnedAt set.Tick      // when it did
+	wakeAt   time.Duration // when the machine inside wants its Wake
 
 	marks      []genesis.Node        // always raided
 	intrusions []*intrusion          // to them, to the strangers, and from whoever called
@@ -44,8 +46,8 @@ type raider struct {
 	offered    []peers.Bucket        // by node, as that node counts them
 	out        []core.Effect
 
-	author *author    // on the loop, where the voice's may not be used
-	filled *proof.Own // its cell of this tick
+	author *author         // on the loop, where the voice's may not be used
+	bulk   proof.Aggregate // the export that it sends again and again
 }
 
 // An intrusion is one of a raider's links, or the hope of one.
@@ -148,7 +150,9 @@ func (r *raider) intercept(event core.Event) bool {
 }
 
 func (r *raider) poll() {
-	r.polling = true
+	if !r.polling {
+		r.polling, r.turnedAt = true, r.row()
+	}
 	if r.now.Steady >= r.wakeAt {
 		r.wakeAt = math.MaxInt64
 		r.inside(core.Wake{})
@@ -248,10 +252,10 @@ func (in *intrusion) receive(message wire.Message) {
 	in.intruder.hear(message)
 }
 
-// mayOffer reports whether so many offers would be heard, and would not convict the raider.
+// mayOffer reports whether so many offers or exports would be heard, and would not convict the raider.
 func (in *intrusion) mayOffer(n int) bool {
 	trial := in.offered[in.peer]
-	return (in.heard == nil || in.heard.Subscribed) && trial.Spend(in.cfg.tick(), in.now.Steady, n, 1, offerBurst)
+	return (in.heard == nil || in.heard.Subscribed || in.cfg.isBuilder()) && trial.Spend(in.cfg.tick(), in.now.Steady, n, 1, offerBurst)
 }
 
 func (in *intrusion) advance() {
@@ -282,7 +286,7 @@ func (in *intrusion) twistBeat(b *wire.Beat) *wire.Beat {
 func (in *intrusion) age() time.Duration { return in.now.Steady - in.since }
 
 func (in *intrusion) say(message wire.Message) {
-	if _, offer := message.(*wire.Offer); offer {
+	if kind := message.Kind(); kind == wire.KindOffer || kind == wire.KindExport {
 		in.offered[in.peer].Spend(in.cfg.tick(), in.now.Steady, 1, 1, offerBurst)
 	}
 	in.out = append(in.out, core.Send{Peer: in.peer, Message: message})

@@ -27,14 +27,17 @@ var randomAttacks = []*attack{
 
 func (d dice) unprovable() []wire.Message {
 	if d.cfg.isBuilder() && d.cfg.Plan.IsBuilder(d.peer) {
-		return []wire.Message{new(wire.Beat), new(wire.Pull), new(wire.Have), new(wire.Want)}
+		return []wire.Message{new(wire.Beat), new(wire.Want)}
+	}
+	if d.cfg.Plan.IsBuilder(d.peer) {
+		return []wire.Message{new(wire.Beat)}
 	}
 	return []wire.Message{new(wire.Beat), new(wire.Pull)}
 }
 
 var blanks = []wire.Message{
 	new(wire.Beat), new(wire.Offer), new(wire.Proof), new(wire.Pull), new(wire.Segments),
-	new(wire.NoticePull), new(wire.Notice), new(wire.Inquiry), new(wire.Verdict), new(wire.Have), new(wire.Want),
+	new(wire.NoticePull), new(wire.Notice), new(wire.Inquiry), new(wire.Verdict), new(wire.Have), new(wire.Want), new(wire.Export),
 }
 
 const (
@@ -170,7 +173,7 @@ func mended(message wire.Message) wire.Message {
 // alter copies each list on its way down, because messages are shared.
 func (d dice) alter(v reflect.Value) {
 	switch {
-	case v.Kind() == reflect.Struct && v.NumField() > 0:
+	case v.Kind() == reflect.Struct && v.NumField() > 0 && v.Type() != reflect.TypeFor[set.Set]():
 		d.alter(v.Field(d.random.IntN(v.NumField())))
 	case v.Kind() == reflect.Slice && v.Len() > 0 && v.Type() != reflect.TypeFor[set.Bitmap]() && d.random.IntN(4) > 0:
 		v.Set(reflect.AppendSlice(reflect.Zero(v.Type()), v))
@@ -195,7 +198,7 @@ func (d dice) fill(v reflect.Value) {
 		v.SetInt(d.near(0, 1))
 	case v.CanUint():
 		v.SetUint(uint64(d.near(0, 1)))
-	case kind == reflect.Pointer && d.cfg.isBuilder(): // a report, which means nothing from a relay
+	case kind == reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
 		d.fill(v.Elem())
 	case kind == reflect.Struct:
@@ -231,6 +234,8 @@ func (d dice) plausible(like any) any {
 		return b
 	case proof.Proof:
 		return d.honest.Proof
+	case set.Set:
+		return must(set.Of(d.plausible((*set.Segment)(nil)).(*set.Segment)))
 	case *set.Segment:
 		if len(d.memory.segments) > 0 && d.random.IntN(4) > 0 {
 			return anyOf(d, d.memory.segments...)

@@ -16,7 +16,7 @@ var replayAttacks = []*attack{
 	{name: "all-expired", compose: denyAll, rewrite: runFast},
 }
 
-// A builder that hoarded would soon have more rows than an offer may.
+// A builder that hoarded would soon have more than an export holds.
 var builderReplayAttacks = append(towardsBuilders(replayAttacks[0], replayAttacks[1], replayAttacks[3]), oldNotices)
 
 // oldTicks is long enough for much of a set to have expired or been included.

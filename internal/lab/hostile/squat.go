@@ -25,9 +25,9 @@ var squatAttacks = []*attack{
 }
 
 // A builder can prove no segment of its own, so what it puts in those rows is unproven.
-var builderSquatAttacks = []*attack{{name: "far-rows", towards: builders, intrude: stuffing(func(in *intrusion) set.Tick {
-	return set.Tick(in.random.IntN(wire.MaxRows)) - in.cfg.oldestRow() + 4
-})}}
+var builderSquatAttacks = []*attack{{name: "far-rows", towards: builders, compose: func(a *author) []proof.Aggregate {
+	return a.stuffing(set.Tick(a.random.IntN(wire.MaxRows)) - a.cfg.oldestRow() + 4)
+}}}
 
 const (
 	// spreadRows is the age from which a row looks like catching up.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -14,15 +15,24 @@ import (
 var stallAttacks = []*attack{
 	{name: "held-pulls", intrude: func(in *intrusion) intruder { return &holder{intrusion: in} }},
 	{name: "huge-offer", intrude: func(in *intrusion) intruder { return &boaster{idler: idler{in}} }},
-	{name: "unproven-bodies", intrude: stuffing(func(*intrusion) set.Tick { return 2 })},
+	{name: "unproven-bodies", intrude: func(in *intrusion) intruder { return &stuffer{intrusion: in, offerer: in.cfg.newOfferer(set.Salt{})} }},
 	{name: "leeching", intrude: func(in *intrusion) intruder { return &leech{intrusion: in} }},
 	{name: "planted-rivals", intrude: func(in *intrusion) intruder { return &planter{idler: idler{in}} }},
 	{name: "flapping", intrude: func(in *intrusion) intruder { return flapper{idler{in}} }},
 	{name: "private-cells", intrude: newConfider},
 }
 
-// A builder has no column in which to make private cells.
-var builderStallAttacks = stallAttacks[:len(stallAttacks)-1]
+// A builder keeps its feeds' places and takes nothing from them. It has the other builders wait for it, and proves nothing.
+var builderStallAttacks = []*attack{
+	falseHaves,
+	{name: "unproven-bodies", towards: builders, compose: func(a *author) []proof.Aggregate { return a.stuffing(2) }},
+	{name: "leeching", towards: relays, intrude: func(in *intrusion) intruder { return &leech{intrusion: in} }},
+}
+
+// stuffing is a full export of large segments, so many ticks ahead.
+func (a *author) stuffing(ahead set.Tick) []proof.Aggregate {
+	return []proof.Aggregate{a.madeUp(a.cfg.tick().At(a.now)+ahead, firstCells(origins(a.cfg.Node)), a.largest(), wire.MaxSegmentsBytes)}
+}
 
 // firstCells is the bitmap of the first n origins.
 func firstCells(n int) (b set.Bitmap) {
@@ -71,7 +81,7 @@ func (h *holder) move() {
 		h.proveNothing(h.claim)
 	}
 	for _, pull := range h.pulls {
-		h.say(answer(pull, h.worthless))
+		h.say(h.cfg.answer(pull, h.worthless))
 	}
 	if h.pulls = nil; anew {
 		h.claimAnew()
@@ -92,12 +102,14 @@ func (h *holder) claimAnew() {
 	now, width := h.cfg.tick().At(h.now.Wall), origins(h.cfg.Node)
 	h.claim, h.claims = &wire.Offer{Cutoff: h.now.Wall}, h.claims+1
 	decoys := now - h.cfg.oldestRow() + 10 + set.Tick(h.claims%2)*(decoyRows+14) // other rows than last time
-	for tick := decoys; tick < decoys+decoyRows; tick++ {
-		h.claim.Rows = append(h.claim.Rows, bluff(rowOf(h.cfg.Node, tick), firstCells(width)))
-	}
 	for tick := now - heldRows; tick <= now+2; tick++ {
 		h.claim.Rows = append(h.claim.Rows, bluff(rowOf(h.cfg.Node, tick), firstCells(min(heldCells, width))))
 	}
+	for tick := decoys; tick < min(decoys+decoyRows, now-heldRows); tick++ {
+		h.claim.Rows = append(h.claim.Rows, bluff(rowOf(h.cfg.Node, tick), firstCells(width)))
+	}
+	h.claim.Rows = fitting(h.cfg.room(), h.claim.Rows, changeBytes)
+	sortRows(h.claim)
 	h.say(h.claim)
 }
 
@@ -108,7 +120,7 @@ func (h *holder) worthless(name set.Name) *set.Segment {
 	return declaring(name, 1, h.authors[0].body(h.cfg.tick().Start(name.Tick).Add(time.Minute), 0, 0))
 }
 
-// A boaster claims every cell of the grid, and each tick the next row. It answers nothing.
+// A boaster claims every cell of the grid, as fast as it may, and then each tick the next row. It answers nothing.
 type boaster struct {
 	idler
 	next set.Tick
@@ -124,7 +136,8 @@ func (b *boaster) move() {
 	for b.next = max(b.next, now-b.cfg.oldestRow()+4); b.next <= now+2; b.next++ {
 		offer.Rows = append(offer.Rows, bluff(rowOf(b.cfg.Node, b.next), all))
 	}
-	if len(offer.Rows) > 0 {
+	if offer.Rows = fitting(b.cfg.room(), offer.Rows, changeBytes); len(offer.Rows) > 0 {
+		b.next = offer.Rows[len(offer.Rows)-1].Tick + 1
 		b.say(offer)
 	}
 }
@@ -137,29 +150,21 @@ const stuffedBytes = 512 << 10
 type stuffer struct {
 	*intrusion
 	offerer *offerer
-	ahead   func(*intrusion) set.Tick // of the present: the next row
 	next    set.Tick
-}
-
-func stuffing(ahead func(*intrusion) set.Tick) func(*intrusion) intruder {
-	return func(in *intrusion) intruder {
-		return &stuffer{intrusion: in, offerer: newOfferer(set.Salt{}), ahead: ahead}
-	}
 }
 
 func (s *stuffer) hear(message wire.Message) {
 	if pull, ok := message.(*wire.Pull); ok {
-		s.say(answer(pull, s.offerer.last.Segment))
+		s.say(s.cfg.answer(pull, s.offerer.last.Segment))
 	}
 }
 
 func (s *stuffer) move() {
-	now, width := s.cfg.tick().At(s.now.Wall), origins(s.cfg.Node)
-	tick := now + s.ahead(s.intrusion)
-	if now < s.next || !s.mayOffer(1) || s.offerer.last.Row(rowOf(s.cfg.Node, tick)) != nil {
+	tick, width := s.cfg.tick().At(s.now.Wall)+2, origins(s.cfg.Node)
+	if tick < s.next || !s.mayOffer(1) {
 		return
 	}
-	s.next = now + 1
+	s.next = tick + 1
 	cells := min(width, 64)
 	items := min(stuffedBytes/cells/item.MaxSize, s.cfg.Node.Genesis.SegmentCeiling()/2)
 	bodies := slices.Repeat(s.authors[0].body(s.now.Wall.Add(item.MaxLifetime), 0, item.MaxPayload), items)
@@ -168,8 +173,7 @@ func (s *stuffer) move() {
 		segments = append(segments, declaring(cellOf(s.cfg.Node, tick, i*width/cells), math.MaxUint16, bodies))
 	}
 	offer := s.offerer.offer(must(set.Of(segments...)), s.now.Wall)
-	offer.Pushed = segments[len(segments)-cells:] // a peer is slow to ask those that it doesn't trust
-	s.say(offer)
+	s.say(s.cfg.push(offer, segments[len(segments)-cells:])) // a peer is slow to ask those that it doesn't trust
 }
 
 // leechFor is long enough for a whole set to be offered, asked for and sent.
@@ -181,7 +185,7 @@ type leech struct{ *intrusion }
 
 func (l *leech) hear(message wire.Message) {
 	if offer, ok := message.(*wire.Offer); ok {
-		whole, stubs := pullOf(offer), pullOf(offer)
+		whole, stubs := l.cfg.pull(additions(offer)), l.cfg.pull(additions(offer))
 		for i, row := range stubs.Rows {
 			stubs.Rows[i] = wire.RowPull{RowID: row.RowID, Stubs: row.Whole}
 		}

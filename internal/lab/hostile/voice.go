@@ -65,17 +65,24 @@ func (t *traitor) overhear(e overheard, turned bool) {
 	t.speaking = true
 	for _, l := range t.links {
 		if t.attacks[l.attack].compose != nil {
-			l.sender, l.told[0] = newOfferer(l.salt), t.honest.Set
+			l.sender, l.told[0] = t.cfg.newOfferer(l.salt), t.honest.Set
 		}
 	}
 }
 
 func (t *traitor) prompt() bool { return t.attacks[0].prompt }
 
-// young cuts a builder's aggregate down to as many of its newest rows as an offer has room for, and a few to spare.
+// young cuts a builder's aggregate down to the newest rows that one export holds.
 func (t *traitor) young(a proof.Aggregate) proof.Aggregate {
-	rows := a.Set.Rows()
-	return t.cfg.fold(setOf(slices.Clone(rows[max(0, len(rows)-wire.MaxRows+16):])), a.Cutoff, nil, a)
+	var rows []*set.Row
+	weight := wire.MaxExportBytes
+	for _, row := range slices.Backward(a.Set.Rows()) {
+		if !spend(&weight, (&wire.Segments{Segments: row.Segments()}).Bytes()) {
+			break
+		}
+		rows = append(rows, row)
+	}
+	return t.cfg.fold(setOf(rows), a.Cutoff, nil, a)
 }
 
 func (t *traitor) compose() {
@@ -83,11 +90,11 @@ func (t *traitor) compose() {
 		return
 	}
 	t.composing = true
-	attacks, authors, honest, now, victims, feeds := t.attacks, t.authors, t.honest, t.now.Wall, t.victims, t.feeds()
+	attacks, authors, honest, now, victims := t.attacks, t.authors, t.honest, t.now.Wall, t.victims
 	t.effects = append(t.effects, core.Task{Lane: core.LaneSpare, Run: func(proof.System) core.Event {
 		versions := make(composed, len(attacks))
 		for i, a := range authors {
-			if a.honest, a.now, a.victims, a.feeds = honest, now, victims, feeds; attacks[i].compose != nil {
+			if a.honest, a.now, a.victims = honest, now, victims; attacks[i].compose != nil {
 				versions[i] = attacks[i].compose(a)
 			}
 		}
@@ -98,16 +105,19 @@ func (t *traitor) compose() {
 func (t *traitor) speak(versions composed) {
 	t.composing = false
 	for _, l := range t.links {
-		if !l.subscribed || l.sender == nil {
+		if l.sender == nil || !l.subscribed && !t.cfg.isBuilder() {
 			continue
 		}
-		if t.attacks[l.attack].afresh {
-			l.sender = newOfferer(t.newSalt())
-		}
 		a := versions[l.attack][l.peer%len(versions[l.attack])]
-		l.told = [2]set.Set{a.Set, l.told[0]}
-		t.twist(l, l.sender.offer(a.Set, a.Cutoff))
-		if a.Proof != nil {
+		var message wire.Message = &wire.Export{Cutoff: a.Cutoff, Set: a.Set}
+		if !t.cfg.isBuilder() {
+			if t.attacks[l.attack].afresh {
+				l.sender = t.cfg.newOfferer(t.newSalt())
+			}
+			message, a.Proof = l.sender.tell(a)
+			l.told = [2]set.Set{l.sender.last, l.told[0]}
+		}
+		if t.twist(l, message); a.Proof != nil {
 			t.twist(l, &wire.Proof{Proof: a.Proof})
 		}
 	}
@@ -131,7 +141,7 @@ func (t *traitor) serve(l *link, pull *wire.Pull) {
 	if asked > mostHonestPull {
 		return
 	}
-	t.twist(l, answer(pull, among(l.told)))
+	t.twist(l, t.cfg.answer(pull, among(l.told)))
 }
 
 // among finds a cell in the latest of two sets, or else in the one before.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -16,15 +17,49 @@ var withholdAttacks = []*attack{
 	{name: "no-proof", rewrite: dropProofs},
 }
 
-// A builder first offers all that it holds, so that it is asked.
-var builderWithholdAttacks = append(offering(withholdAttacks), noNotices)
+// A builder announces what it has, and then keeps back its exports, or a part of each.
+var builderWithholdAttacks = []*attack{
+	{name: "no-export", towards: builders, rewrite: exporting(func(*traitor, *link, wire.Message) wire.Message { return nil })},
+	{name: "late-export", towards: builders, rewrite: exporting(func(t *traitor, l *link, m wire.Message) wire.Message {
+		l.kept = append(l.kept, kept{m, t.now.Steady + t.cfg.tick().Of(1.5)})
+		return nil
+	})},
+	// Its feeds never have two late segments in a row, and the others never come to expect the worst of them.
+	{name: "some-rows", towards: builders, rewrite: recasting(func(_ *traitor, _ *link, n set.Name) bool { return n.Tick%4 == 0 })},
+	{name: "no-proof", towards: builders, rewrite: dropProofs},
+	noNotices,
+}
 
-func offering(attacks []*attack) []*attack {
-	attacks = towardsBuilders(attacks...)
-	for _, a := range attacks {
-		a.compose = truth
+// exporting changes exports and their proofs.
+func exporting(change func(*traitor, *link, wire.Message) wire.Message) func(*traitor, *link, wire.Message) wire.Message {
+	return func(t *traitor, l *link, message wire.Message) wire.Message {
+		switch m := message.(type) {
+		case *wire.Export:
+			l.export = m
+			return change(t, l, m)
+		case *wire.Proof:
+			if l.export != nil { // or else its export went before the turn
+				return change(t, l, m)
+			}
+		}
+		return message
 	}
-	return attacks
+}
+
+// recasting leaves some cells out of all that a builder exports and announces. The proofs are good.
+func recasting(leftOut func(*traitor, *link, set.Name) bool) func(*traitor, *link, wire.Message) wire.Message {
+	return func(t *traitor, l *link, message wire.Message) wire.Message {
+		hidden := func(n set.Name) bool { return leftOut(t, l, n) }
+		return exporting(func(t *traitor, l *link, message wire.Message) wire.Message {
+			proven, ok := message.(*wire.Proof)
+			if !ok {
+				return nil
+			}
+			rest := t.cfg.without(proof.Aggregate{Set: l.export.Set, Cutoff: l.export.Cutoff, Proof: proven.Proof}, hidden)
+			t.send(l, &wire.Export{Cutoff: rest.Cutoff, Set: rest.Set})
+			return &wire.Proof{Proof: rest.Proof}
+		})(t, l, hiding(message, hidden))
+	}
 }
 
 // answering makes a peer pull all that it wants, and changes the answers.

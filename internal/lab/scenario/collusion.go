@@ -16,27 +16,27 @@ var Attacks = map[HostileKind][]string{
 	Lie:        {"pulsed-demand", "steady-demand", "demand-in-waves", "steady-time", "pulsed-time"},
 	Censor:     {"few-origins", "stale-censor"},
 	Random:     {"altered", "misdirected", "invented", "unprovable"},
-	Amplify:    {"rival-stubs", "resets", "one-shot-cells", "redials", "nagging", "crumbs"},
+	Amplify:    {"rival-stubs", "resets", "one-shot-cells", "redials", "nagging", "crumbs", "full-exports", "bursts"},
 }
 
 // BuilderAttacks is the same for builders.
 var BuilderAttacks = map[HostileKind][]string{
-	Forge:      {"flipped-bit", "unproven-items", "squatting", "item-proof", "false-prints", "forged-notices"},
-	Withhold:   {"no-answer", "empty-answer", "late-answer", "slow-answer", "wrong-answer", "no-proof", "no-notices"},
+	Forge:      {"flipped-bit", "unproven-items", "squatting", "item-proof", "forged-notices"},
+	Withhold:   {"no-export", "late-export", "some-rows", "no-proof", "no-notices"},
 	Equivocate: {"split-sets"},
 	Replay:     {"old-proof", "seesaw", "all-expired", "old-notices"},
 	Flood:      {"all-again"},
 	Garbage:    Attacks[Garbage],
 	Silent:     Attacks[Silent],
-	Stall:      {"held-pulls", "huge-offer", "unproven-bodies", "leeching", "planted-rivals", "flapping"},
+	Stall:      {"false-haves", "unproven-bodies", "leeching"},
 	Squat:      {"far-rows"},
 	Lie: {
-		"false-haves", "victims-haves", "no-receipts", "early-receipts", "no-credit", "pulsed-credit", "all-credit",
-		"false-heights", "steady-time", "pulsed-time",
+		"false-haves", "victims-haves", "slow-leak", "no-receipts", "early-receipts", "no-credit", "pulsed-credit", "all-credit",
+		"false-heights", "no-vouchers", "steady-time", "pulsed-time",
 	},
 	Censor:  {"all-feeds", "few-origins"},
 	Random:  Attacks[Random],
-	Amplify: Attacks[Amplify],
+	Amplify: {"all-again", "one-shot-cells", "redials", "nagging", "crumbs", "bursts"},
 	Propose: {"wrong-blocks", "forged-notices", "old-notices"},
 }
 
