@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"strings"
 	"testing"
@@ -90,5 +91,16 @@ func TestASwappedValidatorKeyShowsAndTheNewMemberWillNotSign(t *testing.T) {
 	}
 	if shown["new"] == shown["swapped"] {
 		t.Errorf("both show as %s", shown["new"])
+	}
+}
+
+// An entry may gain fields, and each would be one that its signers never saw.
+func TestEveryFieldOfAnEntryIsShown(t *testing.T) {
+	entry, other := fixture.Key(0).Builder("a:1"), reflect.ValueOf(fixture.Key(1).Builder("b:1"))
+	for i := range other.NumField() {
+		changed := entry
+		if reflect.ValueOf(&changed).Elem().Field(i).Set(other.Field(i)); fieldsOf(changed) == fieldsOf(entry) {
+			t.Errorf("a change to %s is not shown", other.Type().Field(i).Name)
+		}
 	}
 }

@@ -64,16 +64,16 @@ func describeRequest(out io.Writer, r *roster.Roster, q *roster.Request) {
 	}
 }
 
-var fieldNames = [...]string{"address", "member key", "validator key"}
+var fieldNames = [...]string{"address", "member key", "dial key", "validator key"}
 
 // fieldsOf is a whole entry, for people. A validator key is 1,952 bytes, so its SHA-256 stands for it.
 func fieldsOf(m genesis.Member) [len(fieldNames)]string {
-	fields := [...]string{"none", "none", "none"}
+	fields := [...]string{"none", "none", "none", "none"}
 	if !m.Vacant() {
-		fields[0], fields[1] = m.Address, m.MemberKey.String()
+		fields[0], fields[1], fields[2] = m.Address, m.MemberKey.String(), m.DialKey.String()
 	}
 	if len(m.ValidatorKey) > 0 {
-		fields[2] = fmt.Sprintf("%x", sha256.Sum256(m.ValidatorKey))
+		fields[3] = fmt.Sprintf("%x", sha256.Sum256(m.ValidatorKey))
 	}
 	return fields
 }
@@ -122,7 +122,7 @@ func (c *rosterSignCmd) sign(r *roster.Roster, q *roster.Request, key genesis.Ke
 		if n, accepted := q.Accept(key); accepted {
 			return "the next " + seatName(g, n), nil
 		}
-		return "", fmt.Errorf("the request gives the member key in %s somebody else's validator key; ask for one with the entry that keygen printed", c.Key)
+		return "", fmt.Errorf("the request gives the member key in %s somebody else's validator key or dial key; ask for one with the entry that keygen printed", c.Key)
 	}
 	n, term, found := r.Find(hash)
 	own := slices.IndexFunc(q.Changes, func(c roster.Change) bool { return c.Node == n })
