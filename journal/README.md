@@ -24,6 +24,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [restored-builders](restored-builders.md) | How can builders that have forgotten their votes be kept from forking the chain? |
 | [membership](membership.md) | How can members come and go, when a proof must say whose column it is and verify offline? |
 | [light-client](light-client.md) | What can nodes and wallets believe, when builders who have left can sign anything? |
+| [operators](operators.md) | What if an operator swaps two folders, a disk fills, or whoever drafts a request cheats? |
 | [links](links.md), [api](api.md), [edges](edges.md) | How are peers and clients kept from hurting a node? |
 | [sharded-notices](sharded-notices.md) | How little of a block can a relay in a shard get by with? |
 | [evidence](evidence.md), [lookups](lookups.md) | How does a client check that, and find an item among 200 million? |

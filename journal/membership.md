@@ -77,7 +77,7 @@ The rolling upgrade's two versions differ only in their numbers, since there has
 - The first test of old disks forbade any second signature, and failed on a busy machine. Three disks were lost with votes still on their way, and a vote that nobody holds is as good as never made.
   The test now asks the surviving builder what it holds, and excuses only the rest. It also requires that nobody signs at all by the old roster.
 - A relay that asks to leave, and is then cut off, doesn't know when its term ends, and what it accepts afterwards is void. Voiding only after a removal would let a leaver frame its successor.
-  So the procedure stops the relay first, and [guarantees.md](../docs/guarantees.md#changes-to-the-roster) says so.
+  So the procedure stops the relay first, and [`roster sign` later came to insist on that](operators.md#leaving).
 
 ## An open failure
 
