@@ -189,5 +189,11 @@ func (g *Gate) Declare() uint16 {
 // Allowance is what the relay may go on accepting, in items a second.
 func (g *Gate) Allowance() float64 { return g.rate / g.ledger.cadence.Length().Seconds() }
 
+// Part is how much of the network's rating the relay has lately been given, and at least an equal share.
+func (g *Gate) Part() float64 {
+	l := g.ledger
+	return min(1, max(l.share(), min(g.heard, g.terms.Level))/l.rating)
+}
+
 // Overloaded reports whether an overload is why the gate is shut. Other refusals last only until the relay's demand has been heard of.
 func (g *Gate) Overloaded() bool { return g.terms.overloaded() && !g.ledger.behind() }

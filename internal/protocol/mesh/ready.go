@@ -31,6 +31,9 @@ func (m *Mesh) fallBehind() {
 // Behind reports whether the node is catching up, and when it last had to begin.
 func (m *Mesh) Behind() (since time.Duration, behind bool) { return m.behindSince, m.behind }
 
+// CatchingUp is the last of the reasons that NotReady gives.
+const CatchingUp = "it is catching up"
+
 // NotReady says why the node should not accept or seal, or returns "".
 func (m *Mesh) NotReady() string {
 	switch {
@@ -47,7 +50,7 @@ func (m *Mesh) NotReady() string {
 	case !m.clock.Trusted():
 		return "its clock disagrees with most of its peers"
 	case m.behind:
-		return "it is catching up"
+		return CatchingUp
 	}
 	return ""
 }

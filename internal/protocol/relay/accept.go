@@ -11,7 +11,11 @@ import (
 )
 
 const (
-	// AnswerWithin leaves time for the upload and the reply inside the promised two seconds.
+	// clientPatience is promise 5's.
+	clientPatience = 2 * time.Second
+	// bunchGap is ten times what it takes to read a submission that is waiting at the socket.
+	bunchGap = 5 * time.Millisecond
+	// AnswerWithin leaves time for the upload and the reply inside the client's patience.
 	AnswerWithin = 1250 * time.Millisecond
 	// syncWithin is the least that the disk is given, after an item has waited for room.
 	syncWithin = 250 * time.Millisecond
@@ -31,6 +35,8 @@ type intake struct {
 	logging   map[uint64]*request // by Seq
 	nextSeq   uint64
 	unfolded  map[uint64]struct{} // the Seq of every item that is in the log, or on its way, and in no aggregate
+
+	resumedAt, staleUntil time.Duration
 }
 
 type request struct {
@@ -71,7 +77,7 @@ func (r *Relay) Screen(now core.Now, from fair.Source, body item.Body) *core.Ref
 	if !r.started {
 		return core.Refuse(core.CodeNotReady, "this relay is starting; try again, or try another")
 	}
-	r.mesh.Advance(now)
+	r.advance(now)
 	return r.screen(from, body.ID(), body)
 }
 
@@ -82,8 +88,11 @@ func (r *Relay) screen(from fair.Source, id item.ID, body item.Body) *core.Refus
 	if r.stories.saved(id) {
 		return nil
 	}
+	if r.stale() {
+		return core.Refuse(core.CodeNotReady, "this relay was not running when the item was sent; try again, or try another")
+	}
 	obstacle := r.obstacle(from)
-	if obstacle != core.CodeNotReady {
+	if obstacle != core.CodeNotReady || r.isolated() {
 		if rejection := checkLifetime(body.Expiry(), r.mesh.Time(), r.cfg.Genesis.MinLifetime()); rejection != nil {
 			return rejection
 		}
@@ -92,6 +101,24 @@ func (r *Relay) screen(from fair.Source, id item.ID, body item.Body) *core.Refus
 		return nil
 	}
 	return r.turnAway(from, obstacle)
+}
+
+// advance notes a stall so long that the clients who waited through it have given up.
+func (r *Relay) advance(now core.Now) {
+	if r.started && now.Steady-r.mesh.Steady() > clientPatience {
+		r.resumedAt, r.staleUntil = now.Steady, now.Steady+bunchGap
+	}
+	r.mesh.Advance(now)
+}
+
+// stale reports whether a submission is one of theirs. Those come in a bunch, which is read within a tick.
+func (r *Relay) stale() bool {
+	now := r.mesh.Steady()
+	if now >= r.staleUntil {
+		return false
+	}
+	r.staleUntil = min(now+bunchGap, r.resumedAt+r.cfg.Genesis.Tick().Length())
+	return true
 }
 
 func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {

@@ -34,8 +34,8 @@ func (r *Relay) obstacle(from fair.Source) core.Code {
 	switch {
 	case r.notReady() != "":
 		return core.CodeNotReady
-	case r.mesh.Pending() >= g.ShardPoolLimit() && r.ownItems+len(r.unfolded) >= g.PoolLimit()/len(g.Relays):
-		return core.CodePoolFull // a relay keeps its equal share of the pool, whoever has filled the rest
+	case r.mesh.Pending() >= g.ShardPoolLimit() && r.ownItems+len(r.unfolded) >= int(r.gate.Part()*float64(g.PoolLimit())):
+		return core.CodePoolFull // a relay keeps as much of the pool as it has of the rating, whoever has filled the rest
 	case !r.proverHasRoom(from):
 		return core.CodeProverBusy
 	case r.window.cause != "" && !r.hasRoom(from, r.window.taken, int(r.window.limit)):
@@ -56,19 +56,18 @@ func (r *Relay) hasRoom(from fair.Source, used, places int) bool {
 	return r.shares.Admits(from, places-used, places/4)
 }
 
-// mayWait reports whether an obstacle is worth waiting out.
+// mayWait reports whether an obstacle is worth waiting out. In a shortage that lasts, only
+// as many wait as are taken in half a tick: that evens out chance, and makes nobody late.
 func (r *Relay) mayWait(from fair.Source, obstacle core.Code) bool {
-	switch {
-	case !r.hasRoom(from, len(r.held), maxHeld):
+	places := maxHeld
+	switch lasting := r.mesh.Steady() < r.shortUntil || r.window.short > shortageOver; {
+	case obstacle == core.CodeOverRating, obstacle == core.CodeNotReady && !r.isolated():
 		return false
-	case ofCredit(obstacle):
-		return obstacle == core.CodeNoCredit
-	case obstacle == core.CodeNotReady:
-		return false
-	case obstacle == r.window.cause && r.window.reopening():
-		return true
+	case obstacle == core.CodeNoCredit, obstacle == core.CodeNotReady:
+	case lasting && !(obstacle == r.window.cause && r.window.reopening()):
+		places = min(places, int(r.window.usual/2))
 	}
-	return r.mesh.Steady() >= r.shortUntil && r.window.short <= shortageOver
+	return r.hasRoom(from, len(r.held), places)
 }
 
 func ofCredit(c core.Code) bool { return c == core.CodeNoCredit || c == core.CodeOverRating }

@@ -139,3 +139,41 @@ func TestEveryItemIsAnsweredInTimeInALastingShortage(t *testing.T) {
 		}
 	}
 }
+
+// pause stops relay 0 for some ticks. It hears nothing meanwhile, and its peers give it up.
+func pause(s *stage.Stage, ticks int) {
+	n := s.Nodes[0]
+	machine := n.Machine
+	n.Machine = nil
+	s.Ticks(ticks)
+	n.Machine = machine
+}
+
+func TestAResumedRelayRefusesOnlyThoseWhoWaitedThroughThePause(t *testing.T) {
+	s := newStage(3)
+	pause(s, 5)
+	if code := answer(t)(s.Submit(0, s.Body(0))); code != core.CodeNotReady {
+		t.Errorf("a submission that is 2.5 s old was answered with %q", code)
+	}
+	s.Intercept = func(_ int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && send.Peer == 0 && send.Message.Kind() != wire.KindBeat {
+			return nil // so it can't catch up
+		}
+		return e
+	}
+	accept(t, s, 1, s.Body(1))
+	s.Ticks(2)
+	accept(t, s, 0, s.Body(2))
+}
+
+func TestAnItemWaitsWhileItsRelayFindsAPeer(t *testing.T) {
+	s := newStage(1)
+	s.Kill(1)
+	if _, answered := s.Submit(0, s.Body(0)); answered {
+		t.Fatal("a relay with no peer answered at once")
+	}
+	s.Start(1)
+	if s.Ticks(3); answers(s)[""] != 1 {
+		t.Errorf("the answers are %v", answers(s))
+	}
+}

@@ -25,6 +25,7 @@ type solitude struct {
 
 func (r role) Wake() {
 	_, behind := r.mesh.Behind()
+	r.remembers = r.remembers || !behind
 	switch now := r.mesh.Steady(); {
 	case !r.mesh.HasPeer():
 	case behind:
@@ -49,6 +50,11 @@ func (r role) CaughtUp() bool {
 	recalled := r.recalledAt > since && r.mesh.Steady()-r.recalledAt >= tick.Of(recallAfter)
 	tally := r.mesh.TallyInputs(r.seat.Shard, forgotten && !recalled)
 	return tally.Peers == 0 && (r.solo || r.cfg.Genesis.ShardSize(r.seat.Shard) == 1) || r.mesh.Enough(tally)
+}
+
+// isolated reports whether all that the relay lacks to be ready again may be a peer.
+func (r *Relay) isolated() bool {
+	return r.remembers && !r.draining && !r.mesh.HasPeer() && r.mesh.Clock().Trusted()
 }
 
 // forgotten reports whether a builder has had a segment of this relay's that it knows nothing of.

@@ -42,6 +42,7 @@ type Relay struct {
 	stories    stories
 	draining   bool
 	started    bool
+	remembers  bool // it has caught up once, so it knows its own column, and accepting takes no more than that
 	startedAt  time.Duration
 	recalledAt time.Duration // when it last asked its builders for its column
 	ownItems   int           // in live segments of this relay's column
@@ -75,7 +76,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 
 // Step implements core.Machine.
 func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
-	r.mesh.Advance(now)
+	r.advance(now)
 	if !r.started {
 		r.started, r.startedAt = true, now.Steady
 		r.recover()
@@ -147,7 +148,7 @@ func (r *Relay) notReady() string {
 	switch why := r.mesh.NotReady(); {
 	case r.draining:
 		return "it is shutting down"
-	case why != "":
+	case why != "" && (why != mesh.CatchingUp || !r.remembers):
 		return why
 	case !r.mesh.Roster().Latest(r.cfg.Self).Holds(r.cfg.Term):
 		return "its key is leaving the roster"
