@@ -38,6 +38,8 @@ class Speaker:
             field()
         if reader.flag():
             reader.int(), reader.uint(), reader.uint()
+        for _ in range(reader.uint()):
+            reader.uint(), reader.uint(), reader.uint()
         return 0, 0
 
     def _offer(self, reader):

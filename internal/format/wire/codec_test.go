@@ -116,6 +116,7 @@ var messages = rapid.OneOf(
 		}
 		m.Passed &= codec.MaxTick - 1
 		m.Feeds, m.Vouchers = []int{len(m.Feeds)}, []wire.Voucher{{Node: len(m.Vouchers), Row: m.Passed, Tag: 7}}
+		m.Hearsay = []wire.Hearsay{{Builder: len(m.Hearsay), Level: uint32(m.Offers >> 34), Spare: wire.Unlimited}}
 		return &m
 	}),
 	rapid.Custom(drawOffer),

@@ -110,6 +110,9 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 	if r.Bool() {
 		m.Report = &Report{Reached: r.Tick(new(set.Tick)), Level: uint32(r.Index("level", Unlimited+1)), Spare: uint32(r.Index("spare", Unlimited+1))}
 	}
+	for range r.Index("reports passed on", MaxHearsay+1) {
+		m.Hearsay = append(m.Hearsay, Hearsay{r.Index("builder", d.nodes), uint32(r.Index("level", Unlimited+1)), uint32(r.Index("spare", Unlimited+1))})
+	}
 	m.Passed = r.Tick(new(set.Tick))
 	for range r.Count("feeds", d.vouchers, 1) {
 		m.Feeds = append(m.Feeds, r.Index("feed", d.nodes))

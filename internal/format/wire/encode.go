@@ -124,6 +124,12 @@ func (m *Beat) encode(w *codec.Writer) {
 		w.Uint(uint64(m.Report.Level))
 		w.Uint(uint64(m.Report.Spare))
 	}
+	w.Count(len(m.Hearsay))
+	for _, h := range m.Hearsay {
+		w.Count(h.Builder)
+		w.Uint(uint64(h.Level))
+		w.Uint(uint64(h.Spare))
+	}
 	w.Tick(m.Passed, new(set.Tick))
 	w.Count(len(m.Feeds))
 	for _, feed := range m.Feeds {

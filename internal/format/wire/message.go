@@ -86,7 +86,18 @@ type Beat struct {
 	Feeds []genesis.Node
 	// Vouchers from one builder to another name that one's feeds, in order. From a builder to a feed, they name the builders that made them.
 	Vouchers []Voucher
+	// Hearsay is what a relay's builders have lately reported, for another relay of a network in shards.
+	Hearsay []Hearsay
 }
+
+// Hearsay passes on the terms in a builder's Report. Nothing shows that the builder really said so.
+type Hearsay struct {
+	Builder      genesis.Node
+	Level, Spare uint32
+}
+
+// MaxHearsay is as many builders as a relay has.
+const MaxHearsay = 2
 
 // Report is what a builder tells a feed.
 type Report struct {

@@ -74,11 +74,11 @@ type Ledger struct {
 
 	part   float64 // of the rating, that the shard's own budget has
 	alone  *Budget // the shard's own
-	heeded bool    // the terms are the whole network's
 	capped float64 // the level at which the shard has its limit
 	terms  Terms
 	levels [history]float64 // that were in force, by row
 
+	counsel
 	queue
 }
 
@@ -122,25 +122,6 @@ func (l *Ledger) Tick(row set.Tick, s Situation) {
 		l.reviewClaims()
 	}
 	l.refill()
-}
-
-// Heed replaces the shard's own terms with the whole network's, until Unheed. No terms can take the shard over its limit.
-func (l *Ledger) Heed(t Terms) {
-	l.heeded, l.part, l.terms = true, l.equalPart, Terms{min(t.Level, l.capped), t.Spare}
-}
-
-// Unheed leaves the shard to its own budget, of an equal part of the rating or what it had when it last was told.
-func (l *Ledger) Unheed() {
-	if l.heeded {
-		var used float64
-		for _, d := range l.demands {
-			used += min(d, l.terms.Level)
-		}
-		l.heeded, l.part = false, max(l.equalPart, used/target)
-		if l.terms.calm() { // whatever its own budget made of an equal part
-			l.alone.quiet, l.alone.calm = maxLag+1, maxLag+1
-		}
-	}
 }
 
 // charged is what a row counts for.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/backfill"
-	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
@@ -27,8 +26,6 @@ const (
 	vouchedWithin = backfill.DueAge + 2.4
 	// sentKept is how many segments are remembered: more than can be late before the window has shut.
 	sentKept = 16
-	// termsLast until the next report is overdue. Older ones could keep an overload's refusals going after its end.
-	termsLast set.Ticks = 2
 )
 
 // delivery is what a relay knows of how its segments arrive.
@@ -138,8 +135,11 @@ func (r *Relay) peersHave() bool {
 	return having > 0 && 2*having >= subscribers
 }
 
-// Beat tells a peer how far its column has come, if the relay can be counted on to pass that on.
+// Beat tells a peer what the builders say, and how far its column has come, if the relay can be counted on to pass that on.
 func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
+	if p.IsRelay() {
+		beat.Hearsay = r.hearsay()
+	}
 	if p.IsRelay() && r.fed {
 		beat.Passed = r.mesh.Reached(r.cfg.Genesis.Seat(p.Node))
 	}
@@ -148,24 +148,4 @@ func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
 func (r role) Account() {
 	r.heedBuilders()
 	r.mesh.TickLedgers()
-}
-
-// heedBuilders gives the ledger the whole network's terms. Only builders see all shards. A relay hears
-// its own, and not what its peers say of theirs: they may all be hostile. Of two, it takes the easier terms,
-// so that one builder can't shut it.
-func (r *Relay) heedBuilders() {
-	if r.cfg.Genesis.ShardCount() == 1 {
-		return
-	}
-	terms, told := credit.Terms{}, false
-	for _, p := range r.reporting() {
-		if report := p.Beat.Report; r.mesh.Time().Sub(p.Beat.Time) <= r.cfg.Genesis.Tick().Of(termsLast) {
-			terms, told = credit.Terms{Level: max(terms.Level, wire.Items(report.Level)), Spare: max(terms.Spare, wire.Items(report.Spare))}, true
-		}
-	}
-	if told {
-		r.ledger.Heed(terms)
-	} else {
-		r.ledger.Unheed()
-	}
 }

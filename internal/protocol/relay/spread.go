@@ -102,7 +102,7 @@ func (r *Relay) exportColumns() {
 }
 
 func (r role) Heard(p *peers.Peer) {
-	if p.Beat.Report != nil {
+	if p.Beat.Report != nil || p.Beat.Hearsay != nil {
 		r.heedBuilders()
 	}
 	r.publisher.Heard(p, r.mesh.UntilTick() > r.cfg.Genesis.Tick().Of(lastWelcome))

@@ -1,0 +1,112 @@
+package credit
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Reports is what a relay has heard of the whole network's terms. Only builders see all shards.
+type Reports struct {
+	// Direct is from its own builders.
+	Direct []Terms
+	// Hearsay is from other builders, one each, and each by the word of a different peer.
+	Hearsay []Terms
+}
+
+// A counsel is what a relay remembers of the reports that it has had.
+type counsel struct {
+	heeded        bool     // the terms are the whole network's
+	toldAt        set.Tick // when they last were
+	agreedAt      set.Tick // when its only builder last was not alone in denying a calm
+	outvotedUntil set.Tick
+}
+
+// Consult sets a relay's terms.
+//
+// Invariant: no one node chooses them. They lie between two first-hand opinions, which are those of its two builders,
+// or of its only builder and its own shard's budget. Most other builders say where. So a false report
+// is outvoted at once, and peers can't throttle a relay further than its builder or its shard would.
+//
+// That leaves an only builder the power to hold a busy shard's relays to an equal part. If it goes
+// on denying a calm for longer than hearsay can be out of date, the others alone decide for a while.
+func (l *Ledger) Consult(r Reports) {
+	if len(r.Direct) != 1 || r.Direct[0].calm() || !r.calmByHearsay() {
+		l.agreedAt = l.now
+	} else if l.now-l.agreedAt > fresh {
+		l.outvotedUntil = l.now + window
+	}
+	if l.now < l.outvotedUntil && len(r.Direct) == 1 && len(r.Hearsay) >= r.majority() {
+		r.Direct = nil
+	}
+	if len(r.Direct) == 0 && len(r.Hearsay) < r.majority() {
+		l.Unheed()
+		return
+	}
+	l.Heed(Terms{
+		Level: r.settle(l.alone.terms, func(t Terms) float64 { return t.Level }),
+		Spare: r.settle(l.alone.terms, func(t Terms) float64 { return t.Spare }),
+	})
+}
+
+// majority is never one, which could be a hostile builder or a hostile peer.
+func (r Reports) majority() int { return max(2, len(r.Hearsay)/2+1) }
+
+func (r Reports) calmByHearsay() bool {
+	calm := 0
+	for _, t := range r.Hearsay {
+		if t.calm() {
+			calm++
+		}
+	}
+	return calm >= r.majority()
+}
+
+// settle decides one of the terms.
+func (r Reports) settle(own Terms, term func(Terms) float64) float64 {
+	direct, hearsay := sorted(r.Direct, term), sorted(r.Hearsay, term)
+	x, least, most := term(own), 0.0, math.Inf(1)
+	if len(direct) == 1 {
+		x, least, most = direct[0], min(x, direct[0]), max(x, direct[0])
+	} else if len(direct) > 1 {
+		least, most = direct[0], direct[len(direct)-1]
+	}
+	if majority := r.majority(); len(hearsay) >= majority {
+		x = min(max(x, hearsay[len(hearsay)-majority]), hearsay[majority-1])
+	}
+	return min(max(x, least), most)
+}
+
+func sorted(terms []Terms, term func(Terms) float64) []float64 {
+	values := make([]float64, len(terms))
+	for i, t := range terms {
+		values[i] = term(t)
+	}
+	slices.Sort(values)
+	return values
+}
+
+// Heed replaces the shard's own terms with the whole network's, until Unheed. No terms can take the shard over its limit.
+func (l *Ledger) Heed(t Terms) {
+	l.heeded, l.toldAt, l.part, l.terms = true, l.now, l.equalPart, Terms{min(t.Level, l.capped), t.Spare}
+}
+
+// Unheed leaves the shard to its own budget, of an equal part of the rating or what it had when it last was told.
+// A calm holds until an overload that began just after it would have had its first 5 s.
+func (l *Ledger) Unheed() {
+	if !l.heeded || l.terms.calm() && l.now-l.toldAt < grace-fresh {
+		return
+	}
+	var used float64
+	for _, d := range l.demands {
+		used += min(d, l.terms.Level)
+	}
+	if l.terms.overloaded() {
+		used /= target
+	}
+	l.heeded, l.part = false, max(l.equalPart, used)
+	if l.terms.calm() { // whatever its own budget made of an equal part
+		l.alone.quiet, l.alone.calm = maxLag+1, maxLag+1
+	}
+}

@@ -1,0 +1,51 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// termsLast until the next report is overdue. Older ones could keep an overload's refusals going after its end.
+const termsLast set.Ticks = 2
+
+// heedBuilders tells the ledger what the relay's builders say of the whole network, and what its peers say of theirs.
+func (r *Relay) heedBuilders() {
+	if r.cfg.Genesis.ShardCount() == 1 {
+		return
+	}
+	var reports credit.Reports
+	heard := r.hearsay()
+	for _, h := range heard {
+		reports.Direct = append(reports.Direct, termsOf(h))
+	}
+	another := func(h wire.Hearsay) bool {
+		return !r.cfg.Genesis.IsRelay(h.Builder) && !slices.ContainsFunc(heard, func(k wire.Hearsay) bool { return k.Builder == h.Builder })
+	}
+	for _, p := range r.mesh.Peers().Linked() {
+		if !p.IsRelay() || !p.Live() || !p.Chosen() { // strangers could outnumber the rest
+			continue
+		}
+		if i := slices.IndexFunc(p.Beat.Hearsay, another); i >= 0 {
+			heard, reports.Hearsay = append(heard, p.Beat.Hearsay[i]), append(reports.Hearsay, termsOf(p.Beat.Hearsay[i]))
+		}
+	}
+	r.ledger.Consult(reports)
+}
+
+// hearsay lists the terms that a relay in shards has from its own builders.
+func (r *Relay) hearsay() (list []wire.Hearsay) {
+	g := r.cfg.Genesis
+	for _, p := range r.reporting() {
+		if g.ShardCount() > 1 && len(list) < wire.MaxHearsay && r.mesh.Time().Sub(p.Beat.Time) <= g.Tick().Of(termsLast) {
+			list = append(list, wire.Hearsay{Builder: p.Node, Level: p.Beat.Report.Level, Spare: p.Beat.Report.Spare})
+		}
+	}
+	return list
+}
+
+func termsOf(h wire.Hearsay) credit.Terms {
+	return credit.Terms{Level: wire.Items(h.Level), Spare: wire.Items(h.Spare)}
+}
