@@ -92,7 +92,7 @@ func (r *Relay) screen(from fair.Source, id item.ID, body item.Body) *core.Refus
 		return core.Refuse(core.CodeNotReady, "this relay was not running when the item was sent; try again, or try another")
 	}
 	obstacle := r.obstacle(from)
-	if obstacle != core.CodeNotReady || r.isolated() {
+	if obstacle != core.CodeNotReady {
 		if rejection := checkLifetime(body.Expiry(), r.mesh.Time(), r.cfg.Genesis.MinLifetime()); rejection != nil {
 			return rejection
 		}

@@ -61,9 +61,9 @@ func (r *Relay) hasRoom(from fair.Source, used, places int) bool {
 func (r *Relay) mayWait(from fair.Source, obstacle core.Code) bool {
 	places := maxHeld
 	switch lasting := r.mesh.Steady() < r.shortUntil || r.window.short > shortageOver; {
-	case obstacle == core.CodeOverRating, obstacle == core.CodeNotReady && !r.isolated():
+	case obstacle == core.CodeOverRating, obstacle == core.CodeNotReady:
 		return false
-	case obstacle == core.CodeNoCredit, obstacle == core.CodeNotReady:
+	case obstacle == core.CodeNoCredit:
 	case lasting && !(obstacle == r.window.cause && r.window.reopening()):
 		places = min(places, int(r.window.usual/2))
 	}

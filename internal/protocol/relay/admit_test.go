@@ -165,15 +165,3 @@ func TestAResumedRelayRefusesOnlyThoseWhoWaitedThroughThePause(t *testing.T) {
 	s.Ticks(2)
 	accept(t, s, 0, s.Body(2))
 }
-
-func TestAnItemWaitsWhileItsRelayFindsAPeer(t *testing.T) {
-	s := newStage(1)
-	s.Kill(1)
-	if _, answered := s.Submit(0, s.Body(0)); answered {
-		t.Fatal("a relay with no peer answered at once")
-	}
-	s.Start(1)
-	if s.Ticks(3); answers(s)[""] != 1 {
-		t.Errorf("the answers are %v", answers(s))
-	}
-}

@@ -52,11 +52,6 @@ func (r role) CaughtUp() bool {
 	return tally.Peers == 0 && (r.solo || r.cfg.Genesis.ShardSize(r.seat.Shard) == 1) || r.mesh.Enough(tally)
 }
 
-// isolated reports whether all that the relay lacks to be ready again may be a peer.
-func (r *Relay) isolated() bool {
-	return r.remembers && !r.draining && !r.mesh.HasPeer() && r.mesh.Clock().Trusted()
-}
-
 // forgotten reports whether a builder has had a segment of this relay's that it knows nothing of.
 func (r *Relay) forgotten() bool {
 	return slices.ContainsFunc(r.reporting(), func(p *peers.Peer) bool {
