@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -34,8 +35,13 @@ type Ledger struct {
 	tip     Head
 	skipped Loss
 	live    []inclusion // in the chain's order
-	heights map[item.ID]uint64
+	// heights has the same, and some that have expired. They are filed by expiry, so as to be dropped a map at a time.
+	heights map[item.Time]map[item.ID]uint64
+	drafted *Census // the last draft's, which is most often the next batch's
 }
+
+// fileOf puts together the expiries of about four seconds.
+func fileOf(expiry item.Time) item.Time { return expiry >> 12 }
 
 type inclusion struct {
 	id     item.ID
@@ -53,7 +59,7 @@ type Draft struct {
 }
 
 // Draft derives the next batch from an aggregate, whose cutoff becomes its
-// time. It does not check the proof, and does not change the ledger.
+// time. It does not check the proof, and does not change what the ledger has.
 func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
 	items, err := l.measure(limits, a)
 	if err != nil {
@@ -69,7 +75,8 @@ func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof
 	if l.Lacks() != 0 {
 		head.Lost = l.skipped
 	}
-	head.Census = l.census(head).Root()
+	l.drafted = l.census(head)
+	head.Census = l.drafted.Root()
 	b := &batch.Batch{Network: network, Height: head.Height, Builder: builder, Time: head.Time, Proof: a.Proof}
 	taken := make(map[item.ID]struct{}, items)
 	settler := settler{printer: printerFor(head.Root)}
@@ -82,7 +89,7 @@ func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof
 				if head.tooLateFor(body.Expiry()) {
 					return false
 				}
-				if earlier, included := l.heights[id]; included {
+				if earlier, included := l.heights[fileOf(body.Expiry())][id]; included {
 					repeats = appendRepeat(repeats, s.Name().Origin, position, head.Height-earlier)
 					return false
 				}
@@ -137,22 +144,24 @@ func (l *Ledger) census(head Head) *Census {
 // its census. A ledger that begins in mid-chain cannot make the census until it
 // has applied Horizon's worth of batches, and returns nil until then.
 func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
-	census := l.census(head)
-	l.live = slices.DeleteFunc(l.live, func(in inclusion) bool {
-		if in.expiry > head.Time {
-			return false
-		}
-		delete(l.heights, in.id)
-		return true
-	})
+	census := l.drafted
+	if census == nil || census.Root() != head.Census {
+		census = l.census(head)
+	}
+	l.live = slices.DeleteFunc(l.live, func(in inclusion) bool { return in.expiry <= head.Time })
+	maps.DeleteFunc(l.heights, func(file item.Time, _ map[item.ID]uint64) bool { return file < fileOf(head.Time) })
 	if l.heights == nil {
-		l.heights = make(map[item.ID]uint64, head.Items)
+		l.heights = make(map[item.Time]map[item.ID]uint64)
 	}
 	for id, body := range b.Items() {
+		file := fileOf(body.Expiry())
+		if l.heights[file] == nil {
+			l.heights[file] = make(map[item.ID]uint64)
+		}
 		l.live = append(l.live, inclusion{id, body.Expiry(), head.Height})
-		l.heights[id] = head.Height
+		l.heights[file][id] = head.Height
 	}
-	l.tip = head
+	l.tip, l.drafted = head, nil
 	if census.Root() != head.Census {
 		return nil
 	}

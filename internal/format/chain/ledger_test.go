@@ -212,7 +212,7 @@ func BenchmarkRatedBlock(b *testing.B) {
 		bodies := make([][]byte, rows*origins)
 		for i := range items {
 			nonce++
-			body.Nonce, body.Expiry = nonce, at+10_000*lifetimeBlocks
+			body.Nonce, body.Expiry = nonce, at+10_000*lifetimeBlocks-item.Time(i%10_000)
 			bodies[i%len(bodies)] = append(bodies[i%len(bodies)], fixture.Must(body.Encode())...)
 		}
 		segments := make([]*set.Segment, len(bodies))
