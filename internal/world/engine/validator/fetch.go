@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ const (
 
 func (v *Validator) serve() {
 	v.Backbone.Handle(requestService, v.answerRequest)
-	v.Backbone.Handle(segmentsService, v.answerSegments)
+	v.Backbone.HandleFiles(segmentsService, v.answerSegments)
 	v.Backbone.Handle(noticeService, func(_ int, request []byte) ([]byte, error) {
 		r := codec.NewReader(request)
 		height := r.Uint()
@@ -122,7 +123,10 @@ func (g *gathering) request() []byte {
 
 func (g *gathering) accept(reply []byte) error {
 	r := codec.NewReader(reply)
-	segments := r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: g.limits.Items, Bytes: g.limits.BatchBytes})
+	var segments []*set.Segment
+	for r.More() && len(segments) <= len(g.missing) {
+		segments = append(segments, r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: g.limits.Items, Bytes: g.limits.BatchBytes})...)
+	}
 	if err := r.Finish(); err != nil {
 		return err
 	}
@@ -131,11 +135,11 @@ func (g *gathering) accept(reply []byte) error {
 
 // answerSegments serves from a candidate and not from the pool, which drops a
 // segment the moment that it expires.
-func (v *Validator) answerSegments(_ int, request []byte) ([]byte, error) {
+func (v *Validator) answerSegments(_ int, request []byte) (backbone.File, error) {
 	r := codec.NewReader(request)
 	c, known := v.candidate(r.Hash())
 	if !known {
-		return nil, nil
+		return backbone.InMemory(nil), nil
 	}
 	var segments []*set.Segment
 	var last set.Tick
@@ -146,10 +150,38 @@ func (v *Validator) answerSegments(_ int, request []byte) ([]byte, error) {
 		}
 		segments = append(segments, s)
 	}
-	var w codec.Writer
-	w.Segments(segments)
-	return w.Buffer(), r.Finish()
+	return newSegmentsFile(segments), r.Finish()
 }
+
+// segmentsFile is lists of segments, each encoded when it is read, so that a slow reader holds no copy of a block.
+type segmentsFile struct {
+	lists   [][]*set.Segment
+	size    int
+	encoded bytes.Reader
+}
+
+func newSegmentsFile(segments []*set.Segment) *segmentsFile {
+	const perList = 64
+	f, size := &segmentsFile{lists: slices.Collect(slices.Chunk(segments, perList))}, codec.Measure()
+	for _, list := range f.lists {
+		size.Segments(list)
+	}
+	f.size = size.Len()
+	return f
+}
+
+func (f *segmentsFile) Read(p []byte) (int, error) {
+	if f.encoded.Len() == 0 && len(f.lists) > 0 {
+		var w codec.Writer
+		w.Segments(f.lists[0])
+		f.encoded.Reset(w.Buffer())
+		f.lists = f.lists[1:]
+	}
+	return f.encoded.Read(p)
+}
+
+func (f *segmentsFile) Size() int64  { return int64(f.size) }
+func (f *segmentsFile) Close() error { return nil }
 
 func (v *Validator) storedFile(head chain.Head) ([]byte, error) {
 	if file, err := v.Batches.Staged(head.Height, head.Hash()); err == nil {

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -20,15 +21,16 @@ func FuzzSegmentsService(f *testing.F) {
 	honest := gathering{block: draft.Block, limits: limits}
 	_ = honest.add(nil) // fails, and lists what is missing
 	request := honest.request()
-	reply := fixture.Must(proposer.answerSegments(0, request))
-	if err := honest.accept(reply); err != nil {
-		f.Fatalf("an honest exchange: %v", err)
+	file := fixture.Must(proposer.answerSegments(0, request))
+	reply := fixture.Must(io.ReadAll(file))
+	if err := honest.accept(reply); err != nil || file.Size() != int64(len(reply)) {
+		f.Fatalf("an honest exchange, of %d bytes that were said to be %d: %v", len(reply), file.Size(), err)
 	}
 	f.Add(request)
 	f.Add(reply)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if answer, err := proposer.answerSegments(0, data); err == nil && len(answer) > len(reply) {
-			t.Fatalf("a request drew %d bytes from a proposal of %d", len(answer), len(reply))
+		if answer, err := proposer.answerSegments(0, data); err == nil && answer.Size() > file.Size() {
+			t.Fatalf("a request drew %d bytes from a proposal of %d", answer.Size(), len(reply))
 		}
 		g := gathering{block: draft.Block, limits: limits}
 		if g.accept(data) == nil && !slices.Equal(g.found.Heads(), proposed.Set.Heads()) {
