@@ -82,7 +82,7 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	now := c.now()
 	c.lead.Store(int64(c.builder.Time(now)) - now.Steady.Milliseconds())
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
-	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Fork: f.NotReady()})
+	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady()})
 }
 
 // notVoting says why the builder votes for no block, or returns "".

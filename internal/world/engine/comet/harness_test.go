@@ -79,6 +79,7 @@ type seat struct {
 	key    genesis.Key
 	keep   int
 	absent []int
+	unfed  bool                      // no relay links to it
 	blind  bool                      // the mesh brings it nothing
 	deaf   atomic.Bool               // it can call and be called, but has no consensus streams
 	wrap   func(chain.App) chain.App // or nil
@@ -126,6 +127,13 @@ func (c *council) hearsay() Hearsay {
 		return Hearsay{Heard: true}
 	}
 	return Hearsay{Tip: c.tip, Heard: true}
+}
+
+func (s *seat) ownHearsay() Hearsay {
+	if s.unfed {
+		return Hearsay{Timed: true}
+	}
+	return s.hearsay()
 }
 
 func (c *council) damaged(string, error) { c.damage.Add(1) }
@@ -255,7 +263,7 @@ func (s *seat) start() {
 	watched := &watchedCell{Cell: cell, seat: s}
 	s.engine = fixture.Must(New(Config{
 		Genesis: s.Genesis, Key: s.key, Verifier: verifier, Trust: s.roster.Trust, App: app,
-		Backbone: builders, Absent: s.absent, Dir: s.dir, Signed: watched, Now: s.now, Log: log, Relays: s.hearsay, Damaged: s.damaged,
+		Backbone: builders, Absent: s.absent, Dir: s.dir, Signed: watched, Now: s.now, Log: log, Relays: s.ownHearsay, Damaged: s.damaged,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -33,7 +33,8 @@ const (
 // run of the algorithm. A signature that nobody holds any more is as good as
 // never made. So the invariant is: a builder signs nothing that conflicts with a
 // signature of its own that still exists, and nothing at a height for which it
-// can find a notice. It first hears out its relays, and then starts to sign when
+// can find a notice. It first hears out its relays, or builders that have heard
+// out theirs, and then starts to sign when
 //
 //  1. a batch is final that was sealed after it started. Its earlier lives
 //     knew nothing of that batch, so they signed nothing above it; or
@@ -71,6 +72,7 @@ type recovery struct {
 type attendance struct {
 	life         uint64
 	since, until time.Time
+	heardRelays  bool // at some time in it
 }
 
 func newRecovery(state signState, builders int, stall time.Duration) *recovery {
@@ -129,7 +131,7 @@ func (r *recovery) hear(witness int, f findings, asked, answered time.Time) {
 	if !known || a.life != f.life {
 		a = attendance{life: f.life, since: answered}
 	}
-	a.until = asked
+	a.until, a.heardRelays = asked, a.heardRelays || f.heard
 	r.witnesses[witness] = a
 }
 
@@ -170,6 +172,15 @@ func (r *recovery) together(span time.Duration, builders []int) int {
 		most = max(most, n)
 	}
 	return most + 1
+}
+
+// vouched reports whether so many builders have heard out their relays that one is honest. Relays choose
+// their builders, so this one may have none. It gives its own the first stall in which to speak.
+func (r *recovery) vouched() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	vouchers := slices.DeleteFunc(r.heard(), func(builder int) bool { return !r.witnesses[builder].heardRelays })
+	return r.together(r.stall, vouchers)-1 > r.builders-chain.Quorum(r.builders)
 }
 
 // verdict is what a recovery has come to so far.
@@ -257,7 +268,7 @@ func (e *Engine) review(s *session, r *recovery, began time.Time) verdict {
 		// By a roster that is older than the notice, the vote in this builder's place may be another's.
 		r.learn(findings{tip: tip, votes: e.own(testimony{Votes: e.Verifier.precommits(tip, e.self)}).votes})
 	}
-	v := r.judge(relays.Heard, e.Now().Add(-time.Since(began)), e.Genesis.Tick())
+	v := r.judge(relays.Heard || relays.Timed && r.vouched(), e.Now().Add(-time.Since(began)), e.Genesis.Tick())
 	if v.quorum || v.silent == "" {
 		e.shown.CompareAndSwap(nil, new(v.tip.Height()))
 	}

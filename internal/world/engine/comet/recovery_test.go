@@ -251,3 +251,20 @@ func TestABuilderThatAllHaveAnsweredDoesNotSayThatItWaitsForThem(t *testing.T) {
 		t.Errorf("it says %q", v.silent)
 	}
 }
+
+// Relays leave a builder for minutes when their items don't reach the others, as when those have just crashed.
+func TestABuilderWithNoRelayGoesByBuildersThatHaveSome(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.witnessed.Store(true)
+	c.start()
+	c.advance(1, c.seats...)
+	c.stopAll()
+	c.seats[0].unfed, c.seats[1].unfed = true, true
+	c.seats[2].start()
+	c.wantSilent("its relays have not", c.seats[:2]...) // one builder's word is not enough
+
+	c.seats[1].stop()
+	c.seats[1].unfed = false
+	c.seats[1].start()
+	c.advance(2, c.seats[:3]...)
+}

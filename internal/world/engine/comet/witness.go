@@ -22,10 +22,12 @@ const (
 )
 
 // testimony is what one builder knows that another may have missed or
-// forgotten. All that matters is signed, so a witness can only lie by omission.
+// forgotten. Its votes and its tip are signed, so of those a witness can only lie by omission.
 type testimony struct {
 	// Life changes when the witness restarts, and so may have forgotten something itself.
 	Life uint64
+	// Heard says that it has heard out its own relays, and that its tip is no lower than theirs. No one witness is believed on this.
+	Heard bool
 	// Tip is the witness's newest notice, if that is above the asker's.
 	Tip []byte
 	// Votes are the asker's, oldest first: for the witness's tip, and at the height after.
@@ -43,7 +45,8 @@ func (e *Engine) testify(from int, request []byte) ([]byte, error) {
 	// Votes are read before the tip, so that none is lost between two heights.
 	address := e.address(from)
 	t := s.signedBy(address)
-	tip := e.App.Tip()
+	relays, tip := e.Relays(), e.App.Tip()
+	t.Heard = relays.Heard && tip.Height() >= relays.Tip.Height()
 	if tip.Height() > binary.BigEndian.Uint64(request) {
 		t.Tip = tip.Bytes()
 	}
@@ -98,6 +101,7 @@ func (v *Verifier) precommits(n *chain.Notice, address types.Address) []*cmtprot
 // findings is a testimony, checked.
 type findings struct {
 	life     uint64
+	heard    bool
 	tip      *chain.Notice
 	votes    []*cmtproto.Vote
 	proposal *cmtproto.Proposal
@@ -125,7 +129,7 @@ func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
 
 // own keeps of a testimony the signatures that are this builder's.
 func (e *Engine) own(t testimony) findings {
-	f, chainID := findings{life: t.Life}, e.Verifier.genesis.ChainID
+	f, chainID := findings{life: t.Life, heard: t.Heard}, e.Verifier.genesis.ChainID
 	for _, v := range t.Votes[:min(len(t.Votes), maxShown)] {
 		if v == nil {
 			continue
