@@ -23,8 +23,11 @@ const postedEvents = 1024
 var errStopped = core.Refuse(core.CodeNotReady, "the node has stopped; try another")
 
 // loop is the only goroutine that touches the machine. It never waits for
-// anything but its next event. Peers, clients and finished work each have their
-// own channel and are served in turn, so that none can crowd out another.
+// anything but its next event.
+//
+// Invariant: what the machine asked for, its wake and the results of its work, waits for at
+// most one event that it did not. Peers and clients are served in turn, and so are the peers
+// among themselves, since each link has one message waiting at most.
 func (n *node) loop(ctx context.Context) {
 	defer close(n.stopped)
 	n.alarm = time.NewTimer(math.MaxInt64)
@@ -32,6 +35,7 @@ func (n *node) loop(ctx context.Context) {
 	n.step(core.Wake{})
 	n.host.SeekTwin()
 	for {
+		n.serveOwn()
 		select {
 		case <-ctx.Done():
 			return
@@ -44,6 +48,18 @@ func (n *node) loop(ctx context.Context) {
 		case f := <-n.calls:
 			n.turn(f)
 		}
+	}
+}
+
+// serveOwn takes only the results that are there already, so that a machine that is never done still hears its peers.
+func (n *node) serveOwn() {
+	select {
+	case <-n.alarm.C:
+		n.turn(n.wake)
+	default:
+	}
+	for range len(n.posted) {
+		n.turn(func() { n.step(<-n.posted) })
 	}
 }
 

@@ -14,22 +14,24 @@ type workers struct {
 	prover  proof.System
 	post    func(core.Event)
 	observe func(core.Lane, time.Duration)
-	// checks has a slot for each client's proof that is being checked. Anybody
-	// can ask for a check, so checks get half of the cores and no more.
-	checks  chan struct{}
+	slots   map[core.Lane]chan struct{} // of the lanes that have a width
 	running sync.WaitGroup
 }
 
 func newWorkers(prover proof.System, cores int, post func(core.Event), observe func(core.Lane, time.Duration)) *workers {
-	return &workers{prover: prover, post: post, observe: observe, checks: make(chan struct{}, max(1, cores/2))}
+	w := &workers{prover: prover, post: post, observe: observe, slots: make(map[core.Lane]chan struct{})}
+	for lane, width := range core.Widths(cores) {
+		w.slots[lane] = make(chan struct{}, width)
+	}
+	return w
 }
 
 func (w *workers) start(task core.Task) {
 	asked := time.Now()
 	w.running.Go(func() {
-		if task.Lane == core.LaneItem {
-			w.checks <- struct{}{}
-			defer func() { <-w.checks }()
+		if slots := w.slots[task.Lane]; slots != nil {
+			slots <- struct{}{}
+			defer func() { <-slots }()
 		}
 		began := time.Now()
 		result := task.Run(w.prover)

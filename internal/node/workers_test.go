@@ -1,6 +1,8 @@
 package node
 
 import (
+	"crypto/sha256"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -53,4 +55,53 @@ func TestWastedChecksGetHalfOfTheLane(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSpareWorkLeavesThreadsForChecksAndTheTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var running atomic.Int32
+		release := make(chan struct{})
+		w := newWorkers(nil, 4, func(core.Event) {}, func(core.Lane, time.Duration) {})
+		for range 40 {
+			w.start(core.Task{Lane: core.LaneSpare, Run: func(proof.System) core.Event {
+				running.Add(1)
+				return <-release
+			}})
+		}
+		if synctest.Wait(); running.Load() != 4 {
+			t.Errorf("%d spare tasks run on 4 cores, which have %d threads", running.Load(), 4+spareThreads)
+		}
+		close(release)
+		w.running.Wait()
+	})
+}
+
+// BenchmarkCheckBesideSpareWork is how long a peer's check of 1 ms takes while 39 patches of 7 ms are proven, on 2 cores.
+func BenchmarkCheckBesideSpareWork(b *testing.B) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 + spareThreads))
+	burn := func(lane core.Lane, blocks int) core.Task {
+		return core.Task{Lane: lane, Run: func(proof.System) core.Event {
+			for block := [4096]byte{}; blocks > 0; blocks-- {
+				block[0] = sha256.Sum256(block[:])[0]
+			}
+			return nil
+		}}
+	}
+	var waited atomic.Int64
+	w := newWorkers(nil, 2, func(core.Event) {}, func(lane core.Lane, took time.Duration) {
+		if lane == core.LanePeer {
+			waited.Add(int64(took))
+		}
+	})
+	const checks, blocksInMs = 20, 450
+	for b.Loop() {
+		for range 39 {
+			w.start(burn(core.LaneSpare, 7*blocksInMs))
+		}
+		for range checks {
+			w.start(burn(core.LanePeer, blocksInMs))
+		}
+		w.running.Wait()
+	}
+	b.ReportMetric(float64(waited.Load())/1e6/checks/float64(b.N), "ms/check")
 }

@@ -39,7 +39,7 @@ func timeLinks(ctx context.Context, table *cost.Table) error {
 			return err
 		}
 		g.Member(n).Address = listener.Addr().String()
-		hosts[n], err = p2p.Start(p2p.Config{Genesis: g, Self: n, Key: keys[n], Listener: listener, Dial: p2p.DialTCP, Log: slog.New(slog.DiscardHandler)})
+		hosts[n], err = p2p.Start(p2p.Config{Genesis: g, Self: n, Key: keys[n], Listener: listener, Dial: p2p.DialTCP, Unspaced: func() bool { return true }, Log: slog.New(slog.DiscardHandler)})
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,8 @@ import (
 type loop struct {
 	thread  pool
 	turns   fifo[turn]
+	asked   fifo[turn]    // wakes and results, which go first, as in package node
+	ahead   int           // how many more of those do, before one of the others
 	serving bool          // a turn is running
 	paying  bool          // for a step
 	waited  time.Duration // by the present turn
@@ -33,11 +35,27 @@ type turn struct {
 }
 
 // do runs f on the loop as soon as it can, which is never if the process has ended. F may step once.
-func (p *process) do(f func()) {
+func (p *process) do(f func()) { p.queue(&p.turns, f) }
+
+// report steps the machine with the result of its own work.
+func (p *process) report(result core.Event) { p.queue(&p.asked, func() { p.step(result) }) }
+
+func (p *process) queue(turns *fifo[turn], f func()) {
 	if !p.ended {
-		p.turns.push(turn{p.now, f})
+		turns.push(turn{p.now, f})
 		p.serve()
 	}
+}
+
+// next takes all that the machine had asked for when the last other turn ended, and then one other.
+func (l *loop) next() turn {
+	if l.ahead < 0 || l.turns.len() == 0 {
+		l.ahead = l.asked.len()
+	}
+	if l.ahead--; l.ahead >= 0 {
+		return l.asked.pop()
+	}
+	return l.turns.pop()
 }
 
 // later is do, d from now.
@@ -57,8 +75,8 @@ func (p *process) serve() {
 		return
 	}
 	defer p.dieOnPanic()
-	for p.serving = true; !p.paying && p.running() && p.turns.len() > 0; {
-		t := p.turns.pop()
+	for p.serving = true; !p.paying && p.running() && p.turns.len()+p.asked.len() > 0; {
+		t := p.next()
 		p.waited = p.now - t.asked
 		t.run()
 	}
@@ -138,10 +156,12 @@ func (p *process) perform(effect core.Effect) {
 	case core.WakeAt:
 		p.alarms++
 		alarm := p.alarms
-		p.later(p.started+e.Steady-p.now, func() {
-			if alarm == p.alarms {
-				p.step(core.Wake{})
-			}
+		p.after(p.started+e.Steady-p.now, func() {
+			p.queue(&p.asked, func() {
+				if alarm == p.alarms {
+					p.step(core.Wake{})
+				}
+			})
 		})
 	case core.Dial:
 		p.dial(e)
@@ -153,9 +173,9 @@ func (p *process) perform(effect core.Effect) {
 		p.startTask(e)
 	case core.Log:
 		p.background.start(p.charge(cost.LoggedItem, 1), nothing)
-		p.disk.log(e, func(err error) { p.do(func() { p.step(core.Logged{Seq: e.Seq, Err: err}) }) })
+		p.disk.log(e, func(err error) { p.report(core.Logged{Seq: e.Seq, Err: err}) })
 	case core.Checkpoint:
-		p.disk.checkpoint(e, func(err error) { p.do(func() { p.step(core.Checkpointed{Err: err}) }) })
+		p.disk.checkpoint(e, func(err error) { p.report(core.Checkpointed{Err: err}) })
 	case core.Answer:
 		p.answer(e)
 	case core.Covered:
@@ -191,8 +211,11 @@ func (p *process) startTask(task core.Task) {
 		p.trace("  ->", task, "(%v of proving, and then %T)", price, result)
 	}
 	threads := &p.workers
-	if task.Lane == core.LaneItem {
+	switch task.Lane {
+	case core.LaneSpare:
+		threads = &p.spare
+	case core.LaneItem:
 		threads = &p.checks
 	}
-	threads.start(price, func() { p.do(func() { p.step(result) }) })
+	threads.start(price, func() { p.report(result) })
 }

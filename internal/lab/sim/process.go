@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
+	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -47,7 +48,8 @@ type process struct {
 	loop
 	tenant     tenant
 	workers    pool // the prover's tasks, but for
-	checks     pool // those of clients' proofs
+	spare      pool // spare work, and
+	checks     pool // clients' proofs
 	network    pool // encrypting, decoding and handshakes
 	api        pool // reading uploads
 	background pool // whatever no event waits for
@@ -58,7 +60,8 @@ type process struct {
 	links        map[genesis.Node]*socket       // as the loop has them, which hears later
 	alarms       int                            // that the machine has set; all but the last are void
 	soonestProof map[genesis.Node]time.Duration // by the steady clock
-	requests     map[uint64]*request            // that the machine has not answered
+	readQuotas   map[genesis.Node]*p2p.ReadQuota
+	requests     map[uint64]*request // that the machine has not answered
 	coverage     *record.Coverage
 	announced    int // Covered effects so far
 }
@@ -68,12 +71,13 @@ func (h *host) start() {
 	p := &process{
 		host: h, started: h.now, member: h.identity, seats: core.Reseated{Roster: h.rosterAtStart()},
 		dials: map[genesis.Node]*socket{}, conns: map[genesis.Node]*socket{}, links: map[genesis.Node]*socket{},
-		soonestProof: map[genesis.Node]time.Duration{}, requests: map[uint64]*request{},
+		soonestProof: map[genesis.Node]time.Duration{}, readQuotas: map[genesis.Node]*p2p.ReadQuota{}, requests: map[uint64]*request{},
 	}
 	p.prover = h.standIn.Simulated(h.standIn.Profile()).WithTitles(p.seats.Roster.Title)
 	threads := func(n int) pool { return pool{tenant: &p.tenant, free: n} }
 	p.thread, p.network, p.background, p.api = threads(1), threads(1), threads(1), threads(h.cores)
-	p.workers, p.checks = threads(h.cores+spareThreads), threads(max(1, h.cores/2))
+	widths := core.Widths(h.cores)
+	p.workers, p.spare, p.checks = threads(h.cores+spareThreads), threads(widths[core.LaneSpare]), threads(widths[core.LaneItem])
 	p.paid, p.door = p.performAll, newDoor(p)
 	h.process = p
 	h.recorder.Started(h.node, record.At(h.now))

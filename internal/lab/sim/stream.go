@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"time"
 
@@ -97,6 +98,9 @@ type inflow struct {
 }
 
 func (s *socket) send(f frame) {
+	if f.message != nil {
+		s.quota().Sent(f.message.Kind())
+	}
 	switch {
 	case s.closed:
 	case s.unsent+f.size() > p2p.QueueBytes || s.queue.len()+s.bulk.len() == p2p.QueueMessages:
@@ -267,13 +271,28 @@ func (s *socket) read() {
 		return
 	}
 	f, h := s.inbox.peek(), s.host
-	var spent time.Duration
+	var spent, early time.Duration
 	if f.message != nil {
+		early = s.quota().Take(epoch.Add(h.now), f.message.Kind(), min(f.size(), s.host.decoder.MaxSize()))
 		spent = h.charge(cost.Message, 1) + h.charge(cost.Byte, f.size()) + h.charge(cost.BodyByteIn, f.parts.Bodies)
 		s.openWindow(f.size())
 	}
-	s.reading = true
-	s.process.network.start(spent, s.decoded)
+	if s.reading = true; early == 0 {
+		s.process.network.start(spent, s.decoded)
+		return
+	}
+	if !h.plan.HostileAt(s.peer(), h.now) && !h.options.Unspaced {
+		h.recorder.Problem(fmt.Sprintf("node %d read honest node %d slowly, at a %v", h.node, s.peer(), f.message.Kind()))
+	}
+	s.process.timer(early, func() { s.process.network.start(spent, s.decoded) })
+}
+
+func (s *socket) quota() *p2p.ReadQuota {
+	quotas := s.process.readQuotas
+	if quotas[s.peer()] == nil {
+		quotas[s.peer()] = p2p.NewReadQuota(s.host.genesis, s.host.node, s.peer())
+	}
+	return quotas[s.peer()]
 }
 
 func (s *socket) handOver() {

@@ -123,14 +123,19 @@ type Task struct {
 // Lane is a kind of task. The machine bounds the tasks in each lane.
 type Lane uint8
 
-// The lanes, most urgent first. Only LaneItem needs a limit on how many run at
-// once: anybody can fill it, and it must not starve the others.
+// The lanes, most urgent first.
 const (
 	LaneTick  Lane = iota // the tick's fold
 	LanePeer              // checking what peers sent
 	LaneSpare             // bundles, checkpoints and seals
 	LaneItem              // checking what clients sent
 )
+
+// Widths says how many tasks may run at once, in the lanes that must not hold up the others. Anybody can
+// ask for a client's check, so those get half of the cores. Spare work gets two at least, since one task may be long.
+func Widths(cores int) map[Lane]int {
+	return map[Lane]int{LaneSpare: max(2, cores), LaneItem: max(1, cores/2)}
+}
 
 // Submissions, at a relay.
 type (

@@ -26,7 +26,7 @@ func reportCPU(b *testing.B) func() {
 // on a real link much of their cost is that of waking up.
 func BenchmarkLinkTick(b *testing.B) {
 	w := newNetwork(b)
-	from, to := w.start(0, unspaced), w.start(1)
+	from, to := w.start(0, unspaced), w.start(1, unspaced)
 	link, _ := w.link(from, to)
 	tick := []wire.Message{&wire.Beat{}, &wire.Offer{}, &wire.Pull{}, &wire.Proof{Proof: make([]byte, proof.Size)}}
 	defer reportCPU(b)()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/hex"
-	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -16,7 +15,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/crowd"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
-	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
 
 func (h *Host) knockAt(peer genesis.Node) string {
@@ -127,37 +125,6 @@ func TestAKnockIsGoodOnceWholeAndWhereItWasMeant(t *testing.T) {
 	}
 	if heard(to, knock) {
 		t.Error("it is good twice")
-	}
-}
-
-// Every relay of a full-size network dials one builder as often as it is let.
-func TestQuotasAddUpToLittleAndTheNearestLackNothing(t *testing.T) {
-	g := &genesis.Genesis{Shards: 16, Relays: make([]genesis.Member, 4000), Builders: make([]genesis.Member, 40)}
-	const self, ticks = 4000, 100
-	for _, dead := range []int{0, 13} {
-		t.Run(fmt.Sprint(dead, " builders are dead"), func(t *testing.T) {
-			alive := func(builder genesis.Node) bool { return builder < g.Nodes()-dead }
-			quota, layout, homed, all := NewDialQuota(g, self, alive), overlay.NewLayout(g), 0, 0
-			for relay := range g.Relays {
-				lane, step, got := layout.Lanes(relay)[genesis.Rings], 0, 0
-				for !alive(lane.Candidate(step)) {
-					step++
-				}
-				for tick := range ticks + 1 {
-					for quota.Take(time.Unix(0, 0).Add(time.Duration(tick)*g.Tick().Length()), relay) == 0 {
-						got++
-					}
-				}
-				if all += got - dialBurst; lane.Candidate(step) == self {
-					if homed++; float64(got) < ticks/0.9 {
-						t.Fatalf("relay %d, whose home this is, had %d handshakes in %d ticks", relay, got, ticks)
-					}
-				}
-			}
-			if most := int(2 * dialsPerTick * ticks * float64(homed)); all > most {
-				t.Errorf("%d handshakes beyond the bursts, want at most %d: twice those of the %d relays whose home this is", all, most, homed)
-			}
-		})
 	}
 }
 

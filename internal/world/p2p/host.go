@@ -54,7 +54,7 @@ type Config struct {
 	Listener net.Listener
 	// Dial opens a raw connection to a roster address.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-	// Unspaced, if set, lets proofs go as fast as they are sent while it is true. It is for the lab's hostile and scripted peers.
+	// Unspaced, if set, lets proofs go as fast as they are sent, and lifts each [ReadQuota], while it is true. It is for the lab's hostile and scripted peers.
 	Unspaced func() bool
 	// Wrote, if set, is told of each message that has gone to a socket, by its link's writer.
 	Wrote func(genesis.Node, wire.Message)
@@ -107,8 +107,9 @@ type Host struct {
 	mu       sync.Mutex
 	links    map[genesis.Node]*Link
 	dials    map[genesis.Node]bool
-	spacings map[genesis.Node]*spacing // they outlast links; at most the roster
-	refusals map[genesis.Node]Refusal  // the last that was logged
+	spacings map[genesis.Node]*spacing   // they outlast links; at most the roster
+	quotas   map[genesis.Node]*ReadQuota // likewise
+	refusals map[genesis.Node]Refusal    // the last that was logged
 	services map[string]func(genesis.Node, net.Conn)
 	callers  map[genesis.Node]*edge.Pool // each builder's connections to the services
 	calls    map[*conn]bool              // those, and this builder's to theirs
@@ -122,6 +123,7 @@ func Start(cfg Config) (*Host, error) {
 		events:   make(chan Event),
 		links:    make(map[genesis.Node]*Link),
 		spacings: make(map[genesis.Node]*spacing),
+		quotas:   make(map[genesis.Node]*ReadQuota),
 		dials:    make(map[genesis.Node]bool),
 		calls:    make(map[*conn]bool),
 		refusals: make(map[genesis.Node]Refusal),
@@ -244,8 +246,9 @@ func (h *Host) adopt(c *conn) bool {
 	link.wrote = h.cfg.Wrote
 	if h.spacings[c.peer] == nil {
 		h.spacings[c.peer] = &spacing{tick: h.cfg.Genesis.Tick().Length(), lifted: h.cfg.Unspaced}
+		h.quotas[c.peer] = NewReadQuota(h.cfg.Genesis, h.cfg.Self, c.peer)
 	}
-	link.spacing, h.links[c.peer] = h.spacings[c.peer], link
+	link.spacing, link.quota, h.links[c.peer] = h.spacings[c.peer], h.quotas[c.peer], link
 	if old != nil {
 		old.cancel(errReplaced)
 	}

@@ -91,7 +91,7 @@ func (w *network) link(from, to *Host) (dialled, accepted *Link) {
 
 func TestMessagesArriveInOrderAndAreCounted(t *testing.T) {
 	w := newNetwork(t)
-	a, b := w.start(0, unspaced), w.start(1)
+	a, b := w.start(0, unspaced), w.start(1, unspaced)
 	out, back := w.link(a, b)
 	const rounds = 100 // more than the sockets hold
 	p := &wire.Proof{Proof: bytes.Repeat([]byte{7}, proof.Size)}

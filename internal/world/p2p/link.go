@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
 const (
@@ -40,6 +41,7 @@ type Link struct {
 	decoder *wire.Decoder
 	traffic *Traffic
 	since   time.Time
+	quota   *ReadQuota // the peer's
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -74,6 +76,7 @@ func (l *Link) Send(m wire.Message) {
 	if l.ctx.Err() != nil {
 		return
 	}
+	l.quota.Sent(m.Kind())
 	if err := l.queue.push(m); err != nil {
 		l.cancel(err)
 		return
@@ -112,12 +115,19 @@ func (l *Link) read() (wire.Message, error) {
 		return nil, err
 	}
 	size := binary.BigEndian.Uint32(prefix[:])
-	if limit := l.decoder.MaxSize(); uint64(size) > uint64(limit) {
-		return nil, fmt.Errorf("%w: %d bytes, at most %d", wire.ErrMalformed, size, limit)
+	if limit := l.decoder.MaxSize(); size == 0 || uint64(size) > uint64(limit) {
+		return nil, fmt.Errorf("%w: %d bytes, want 1 to %d", wire.ErrMalformed, size, limit)
+	}
+	kind := prefix[:1]
+	if _, err := io.ReadFull(l.conn.stream, kind); err != nil {
+		return nil, err
+	}
+	if early := l.quota.Take(time.Now(), wire.Kind(kind[0]), int(size)); early > 0 && !l.spacing.isLifted() && !wait.For(l.ctx, early) {
+		return nil, context.Cause(l.ctx)
 	}
 	frame := pool.Get(int(size))
 	defer pool.Put(frame)
-	if _, err := io.ReadFull(l.conn.stream, frame); err != nil {
+	if _, err := io.ReadFull(l.conn.stream, frame[copy(frame, kind):]); err != nil {
 		return nil, err
 	}
 	m, err := l.decoder.Decode(frame)

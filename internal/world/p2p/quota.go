@@ -1,15 +1,19 @@
 package p2p
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
-// The quotas in this package read no clock and take no lock, so the simulator keeps the same ones.
+// The quotas in this package read no clock, so the simulator keeps the same ones.
 
 const (
 	// dialsPerTick is a little more than an honest node makes to one peer, when it is turned away every time.
@@ -79,4 +83,67 @@ func (q *DialQuota) Take(now time.Time, peer genesis.Node) time.Duration {
 		return 0
 	}
 	return time.Duration((1-bucket.TokensAt(now))/perSecond*float64(time.Second)) + time.Millisecond // never too soon by rounding
+}
+
+const (
+	// messagesPerTick is twice the pulls that a peer may send, and little else comes unasked.
+	messagesPerTick = 2 * wire.MaxPullsPerTick
+	// headroom lets a peer that sends all it may still work off a backlog.
+	headroom = 1.25
+	// backlogTicks is what may come at once after a stall. A peer stops offering before that.
+	backlogTicks = 2 * wire.MaxUnheardOffers
+)
+
+// answers gives the kind of message that each kind of question gets.
+var answers = map[wire.Kind]wire.Kind{
+	wire.KindPull:          wire.KindSegments,
+	wire.KindNoticePull:    wire.KindNotice,
+	wire.KindAmendmentPull: wire.KindAmendment,
+	wire.KindInquiry:       wire.KindVerdict,
+}
+
+// A ReadQuota is how fast one peer is read, over all its links. It is safe for one reader beside any senders.
+//
+// Invariant: an honest peer never waits. The answer to each question is free, and whatever else a
+// peer sends is read no faster than an honest one can send, in messages and in bytes. Nothing is
+// dropped and nobody is blamed: the excess stays in the peer's own socket.
+type ReadQuota struct {
+	messages, bytes *rate.Limiter
+	owed            map[wire.Kind]*atomic.Int64 // answers
+}
+
+// NewReadQuota returns the quota of a peer that has sent nothing yet.
+func NewReadQuota(g *genesis.Genesis, self, peer genesis.Node) *ReadQuota {
+	pushed := publish.PushBytes(true) + g.SegmentCeiling()*item.MaxSize
+	if !g.IsRelay(self) && !g.IsRelay(peer) {
+		pushed = wire.MaxSegmentsBytes
+	}
+	bucket := func(perTick, largest int) *rate.Limiter {
+		return rate.NewLimiter(rate.Limit(headroom*float64(perTick)/g.Tick().Length().Seconds()), backlogTicks*perTick+largest)
+	}
+	q := &ReadQuota{
+		messages: bucket(messagesPerTick, 1),
+		bytes:    bucket(g.ProofSizes().Most+wire.SetBudget(g)+pushed, wire.NewDecoder(g).MaxSize()),
+		owed:     make(map[wire.Kind]*atomic.Int64),
+	}
+	for _, answer := range answers {
+		q.owed[answer] = new(atomic.Int64)
+	}
+	return q
+}
+
+// Sent notes a message to the peer.
+func (q *ReadQuota) Sent(kind wire.Kind) {
+	if answer, asks := answers[kind]; asks {
+		q.owed[answer].Add(1)
+	}
+}
+
+// Take counts a message of a legal size from the peer, and returns how long to wait before reading it.
+func (q *ReadQuota) Take(now time.Time, kind wire.Kind, size int) time.Duration {
+	if owed := q.owed[kind]; owed != nil && owed.Load() > 0 {
+		owed.Add(-1)
+		return 0
+	}
+	return max(q.messages.ReserveN(now, 1).DelayFrom(now), q.bytes.ReserveN(now, size).DelayFrom(now))
 }

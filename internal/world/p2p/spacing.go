@@ -20,11 +20,13 @@ type spacing struct {
 	soonest time.Time
 }
 
+func (s *spacing) isLifted() bool { return s.lifted != nil && s.lifted() }
+
 // admit reports whether a proof may leave now, and if so counts it.
 func (s *spacing) admit(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.lifted != nil && s.lifted() {
+	if s.isLifted() {
 		return true
 	}
 	if now.Before(s.soonest) {
