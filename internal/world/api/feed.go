@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bytes"
 	"crypto/rand"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -68,32 +70,52 @@ func NewFeed() *Feed {
 // Covered announces segments that the builder covered at a time.
 func (f *Feed) Covered(at item.Time, segments []*set.Segment) {
 	for rest := slices.Clone(segments); len(rest) > 0; {
-		n, size := 0, framingBytes
-		for ; n < len(rest) && size < eventBytes; n++ {
-			size += segmentBytes + idBytes*rest[n].Len() + len(rest[n].Bodies())
+		n, encoded, bodies := 0, framingBytes, 0
+		for ; n < len(rest) && encoded+bodies < eventBytes; n++ {
+			encoded, bodies = encoded+segmentBytes+idBytes*rest[n].Len(), bodies+len(rest[n].Bodies())
 		}
 		part := rest[:n]
-		f.publish("covered", size, func() any { return describeCovered(at, part) })
+		f.publish("covered", encoded+bodies, func(b []byte) []byte { return appendCovered(slices.Grow(b, encoded), at, part) })
 		rest = rest[n:]
 	}
 }
 
-func describeCovered(at item.Time, segments []*set.Segment) client.Covered {
-	c := client.Covered{At: at, Segments: make([]client.Segment, len(segments))}
-	for i, s := range segments {
-		c.Segments[i] = describeSegment(s)
+// appendCovered appends the JSON of a [client.Covered]. Every item passes through here, and package json takes four times as long.
+func appendCovered(b []byte, at item.Time, segments []*set.Segment) []byte {
+	quoted := func(h item.Hash) { b = append(hex.AppendEncode(append(b, '"'), h[:]), '"', ',') }
+	b = fmt.Appendf(b, `{"at_ms":%d,"segments":[`, at)
+	for _, s := range segments {
+		name := s.Name()
+		if b = strconv.AppendInt(append(b, `{"tick":`...), int64(name.Tick), 10); name.Shard != 0 {
+			b = strconv.AppendInt(append(b, `,"shard":`...), int64(name.Shard), 10)
+		}
+		b = append(strconv.AppendInt(append(b, `,"origin":`...), int64(name.Origin), 10), `,"digest":`...)
+		quoted(s.Digest())
+		b = append(b, `"items":[`...)
+		for _, body := range s.Items() {
+			quoted(body.ID())
+		}
+		b = append(bytes.TrimSuffix(b, []byte{','}), "]},"...)
 	}
-	return c
+	return append(bytes.TrimSuffix(b, []byte{','}), "]}"...)
+}
+
+// jsonOf appends a payload of plain data, which always encodes.
+func jsonOf(payload any) func([]byte) []byte {
+	return func(b []byte) []byte {
+		data, _ := json.Marshal(payload)
+		return append(b, data...)
+	}
 }
 
 // Batch announces a batch whose file can now be fetched.
-func (f *Feed) Batch(b client.Batch) { f.publish("batch", framingBytes, func() any { return b }) }
+func (f *Feed) Batch(b client.Batch) { f.publish("batch", framingBytes, jsonOf(b)) }
 
-func (f *Feed) publish(name string, size int, payload func() any) {
+func (f *Feed) publish(name string, size int, payload func([]byte) []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	number := f.newest() + 1
-	encode := func() []byte { return f.frame(number, name, payload()) }
+	encode := func() []byte { return f.frame(number, name, payload) }
 	f.events = append(f.events, &event{bytes: size, born: time.Now(), frame: sync.OnceValue(encode)})
 	f.bytes += size
 	for len(f.events) > 1 && (f.bytes > f.limit || time.Since(f.events[0].born) > feedAge) {
@@ -108,9 +130,8 @@ func (f *Feed) publish(name string, size int, payload func() any) {
 
 func (f *Feed) newest() uint64 { return f.dropped + uint64(len(f.events)) }
 
-func (f *Feed) frame(number uint64, name string, payload any) []byte {
-	data, _ := json.Marshal(payload) // the payloads are plain data, which always encodes
-	return fmt.Appendf(nil, "id: %s-%d\nevent: %s\ndata: %s\n\n", f.run, number, name, data)
+func (f *Feed) frame(number uint64, name string, payload func([]byte) []byte) []byte {
+	return append(payload(fmt.Appendf(nil, "id: %s-%d\nevent: %s\ndata: ", f.run, number, name)), "\n\n"...)
 }
 
 // A place is where one reader stands in a feed.
@@ -154,7 +175,7 @@ func (f *Feed) read(p *place) ([]*event, <-chan struct{}) {
 			gap = client.Gap{Reason: "restart"}
 		}
 		*p = place{after: f.dropped}
-		frame := f.frame(p.after, "gap", gap)
+		frame := f.frame(p.after, "gap", jsonOf(gap))
 		out = append(out, &event{frame: func() []byte { return frame }})
 	}
 	for size := 0; p.after < f.newest() && size < readBytes; p.after++ {

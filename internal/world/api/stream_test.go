@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -113,4 +114,39 @@ func BenchmarkStream(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.N*segments*itemsEach)/b.Elapsed().Seconds(), "items/s")
+}
+
+// coveredBothWays encodes one event as the feed does, and with package json.
+func coveredBothWays() (ours, theirs func() []byte) {
+	n := fixture.NewNetwork(2, "free")
+	var segments []*set.Segment
+	for i := range 40 {
+		s := n.Segment(1, 1, []int{1, 2, 3, 4}[i%4:]...)
+		segments = append(segments, fixture.Must(set.NewSegment(set.Name{Tick: 3e9, Shard: i % 3, Origin: i}, 1, s.Bodies())))
+	}
+	buffer := make([]byte, 0, 1<<15)
+	return func() []byte { return appendCovered(buffer, 77, segments) }, func() []byte {
+		c := client.Covered{At: 77}
+		for _, s := range segments {
+			c.Segments = append(c.Segments, describeSegment(s))
+		}
+		return jsonOf(c)(nil)
+	}
+}
+
+func TestACoveredEventIsWhatPackageJSONWouldWrite(t *testing.T) {
+	if ours, theirs := coveredBothWays(); string(ours()) != string(theirs()) {
+		t.Errorf("got %s\nwant %s", ours(), theirs())
+	}
+}
+
+func BenchmarkCoveredEvent(b *testing.B) {
+	ours, theirs := coveredBothWays()
+	for name, encode := range map[string]func() []byte{"ours": ours, "json": theirs} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				encode()
+			}
+		})
+	}
 }
