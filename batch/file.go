@@ -89,6 +89,9 @@ func (b *Batch) UnmarshalBinary(file []byte) error {
 	return err
 }
 
+// Decode is UnmarshalBinary with no copy: the batch shares the file's memory.
+func Decode(file []byte) (*Batch, error) { return decode(file, nil) }
+
 // decode keeps the file. For hashed, which may be nil, see Open.
 func decode(file []byte, hashed *Batch) (*Batch, error) {
 	const minPartBytes, minEntryBytes = 4 + 33, 33

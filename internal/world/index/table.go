@@ -37,7 +37,7 @@ var (
 	be         = binary.BigEndian
 )
 
-func hashOf(value item.Hash) uint32 { return crc32.Checksum(value[:], castagnoli) }
+func hashOf(value *item.Hash) uint32 { return crc32.Checksum(value[:], castagnoli) }
 
 func slotOf(f Field, hash uint32) int { return int(f)<<bucketBits | int(hash>>(32-bucketBits)) }
 
@@ -45,30 +45,58 @@ func checksum(height uint64, slot int, data []byte) uint32 {
 	return crc32.Update(^uint32(height*uint64(slots+1)+uint64(slot)), castagnoli, data)
 }
 
-// tableOf indexes a batch's file.
-func tableOf(height uint64, file []byte) ([]byte, error) {
-	var b batch.Batch
-	if err := b.UnmarshalBinary(file); err != nil {
-		return nil, err
-	}
-	buckets, offset := make([][]byte, slots), 0
+// A row is what the table has of one item.
+type row struct {
+	offset uint32
+	hashes [fields]uint32
+}
+
+func rowsOf(b *batch.Batch, file []byte) []row {
+	rows, offset := make([]row, 0, b.Len()), 0
+	var value item.Hash // outside the loop, since hashing moves it to the heap
 	for id, body := range b.Items() {
 		offset += bytes.Index(file[offset:], body) // a few bytes on: the file has the bodies in order
+		r := row{offset: uint32(offset)}
 		for f := range fields {
-			hash := hashOf(f.of(id, body))
-			bucket := &buckets[slotOf(f, hash)]
-			*bucket = be.AppendUint32(be.AppendUint32(be.AppendUint32(*bucket, hash), uint32(offset)), hashOf(id))
+			value = f.of(id, body)
+			r.hashes[f] = hashOf(&value)
 		}
-		offset += len(body)
+		rows, offset = append(rows, r), offset+len(body)
 	}
-	head := be.AppendUint64(nil, uint64(b.Time))
-	head = be.AppendUint32(head, checksum(height, slots, head))
-	start := headerBytes + slots*slotBytes
+	return rows
+}
+
+// tableOf indexes a batch's file. It counts each bucket's entries, and then writes them in place.
+func tableOf(height uint64, file []byte) ([]byte, error) {
+	b, err := batch.Decode(file)
+	if err != nil {
+		return nil, err
+	}
+	rows := rowsOf(b, file)
+	var sizes [slots]int
+	for _, r := range rows {
+		for f, hash := range r.hashes {
+			sizes[slotOf(Field(f), hash)] += entryBytes
+		}
+	}
+	const headBytes = headerBytes + slots*slotBytes
+	table, buckets, start := make([]byte, headBytes+len(rows)*int(fields)*entryBytes), make([][]byte, slots), headBytes
+	for slot, size := range sizes {
+		buckets[slot], start = table[start:start], start+size
+	}
+	for _, r := range rows {
+		for f, hash := range r.hashes {
+			bucket := &buckets[slotOf(Field(f), hash)]
+			*bucket = be.AppendUint32(be.AppendUint32(be.AppendUint32(*bucket, hash), r.offset), r.hashes[ID])
+		}
+	}
+	head := be.AppendUint64(table[:0], uint64(b.Time))
+	head, start = be.AppendUint32(head, checksum(height, slots, head)), headBytes
 	for slot, bucket := range buckets {
 		head = be.AppendUint32(be.AppendUint32(head, uint32(start)), uint32(start+len(bucket)))
 		head, start = be.AppendUint32(head, checksum(height, slot, bucket)), start+len(bucket)
 	}
-	return slices.Concat(head, slices.Concat(buckets...)), nil
+	return table, nil
 }
 
 // table reads one height's table.
@@ -98,7 +126,7 @@ type entry struct{ offset, idHash uint32 }
 
 // entries lists, in the batch's order, the items whose field may have a value.
 func (t table) entries(f Field, value item.Hash) (found []entry, err error) {
-	hash := hashOf(value)
+	hash := hashOf(&value)
 	slot, err := t.read(headerBytes+slotOf(f, hash)*slotBytes, slotBytes)
 	if err != nil {
 		return nil, err
@@ -124,7 +152,7 @@ func (e entry) body(file io.ReaderAt) (item.Body, error) {
 	data := make([]byte, item.MaxSize)
 	n, _ := file.ReadAt(data, int64(e.offset)) // the last item is nearer than that to the end
 	body, _, err := item.Cut(data[:n])
-	if err != nil || hashOf(body.ID()) != e.idHash {
+	if err != nil || hashOf(new(body.ID())) != e.idHash {
 		return nil, errDamaged
 	}
 	return body, nil
