@@ -25,6 +25,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/usage"
+	"github.com/tidewater-chain/tidewater/internal/node"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 )
@@ -71,6 +72,7 @@ func start(g *genesis.Genesis, self genesis.Node, members []genesis.Member) (*p2
 
 // build prints its address, and then for each line that it reads, its CPU time and the links that it has had.
 func build(g *genesis.Genesis) {
+	(&node.Options{Role: "builder", Cores: 2}).TuneRuntime()
 	members := slices.Concat(g.Relays, g.Builders)
 	for n := range relays {
 		if *design == "ticket" && !hostile(n) {
