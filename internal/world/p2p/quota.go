@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
-	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -114,9 +113,9 @@ type ReadQuota struct {
 
 // NewReadQuota returns the quota of a peer that has sent nothing yet.
 func NewReadQuota(g *genesis.Genesis, self, peer genesis.Node) *ReadQuota {
-	pushed := publish.PushBytes(true) + g.SegmentCeiling()*item.MaxSize
+	pushed := wire.MaxPushBytes + g.SegmentCeiling()*item.MaxSize
 	if !g.IsRelay(self) && !g.IsRelay(peer) {
-		pushed = wire.MaxSegmentsBytes
+		pushed = wire.MaxSegmentsBytes * 3 / 2 // an export, with its names
 	}
 	bucket := func(perTick, largest int) *rate.Limiter {
 		return rate.NewLimiter(rate.Limit(headroom*float64(perTick)/g.Tick().Length().Seconds()), backlogTicks*perTick+largest)
