@@ -19,9 +19,9 @@ var mutants = []mutant{
 	{"relay-gets-services", "world/p2p/service.go", "if h.cfg.Genesis.IsRelay(peer) {", "if false {", links},
 	{"removed-keeps-calls", "world/p2p/members.go", "if !h.seated(c) {", "if false {", links},
 
-	{"foreign-shard-offer", "protocol/fetch/view.go", "s.shard != anyShard && change.Shard != s.shard || ", "", mesh},
-	{"patch-unpaced", "protocol/backfill/backfill.go", " || now < m.nextPatch", "", mesh},
-	{"patch-unbounded", "protocol/mesh/gaps.go", "if m.patching >= m.patchTime() {", "if false {", mesh},
+	{"foreign-shard-offer", "protocol/fetch/view.go", "case change.Shard != s.seat.Shard:", "case change.Shard >= f.g.ShardCount():", mesh},
+	{"patch-unpaced", "protocol/builder/exchange.go", " || b.mesh.Steady() < to.nextProof", "", mesh},
+	{"patch-unbounded", "protocol/builder/exchange.go", "b.patching >= b.patchTime()", "false", mesh},
 
 	{
 		"answer-before-sync", "node/relay.go",
