@@ -19,8 +19,13 @@ func carriesSet(m wire.Message) bool {
 	return m.Kind() == wire.KindOffer || m.Kind() == wire.KindProof
 }
 
-// A relay passes on, as its own, the true offers and proofs of another shard.
 func TestARelayTakesNothingOfAnotherShard(t *testing.T) {
+	t.Run("with bodies", func(t *testing.T) { smuggle(t, func(m wire.Message) wire.Message { return m }) })
+	t.Run("without", func(t *testing.T) { smuggle(t, withoutPushes) })
+}
+
+// smuggle has a relay pass on, as its own, the true offers and proofs of another shard.
+func smuggle(t *testing.T, as func(wire.Message) wire.Message) {
 	n := fixture.NewNetwork(4, "free")
 	n.Genesis.Shards = 2
 	s := stage.New(n)
@@ -35,7 +40,7 @@ func TestARelayTakesNothingOfAnotherShard(t *testing.T) {
 		case from == smuggler && to == victim && carriesSet(m):
 			return nil
 		case from == origin && to == itsPeer && carriesSet(m):
-			s.Post(victim, core.Received{Peer: smuggler, Message: m})
+			s.Post(victim, core.Received{Peer: smuggler, Message: as(m)})
 		}
 		return m
 	})
@@ -89,4 +94,61 @@ func TestNoAskingMakesABuilderProveMoreThanItsCoresCan(t *testing.T) {
 		}
 	}
 	wantEverywhere(t, s, 1)
+}
+
+func TestAFeedThatKeepsAskingForItsColumnIsAnsweredOnce(t *testing.T) {
+	const builder, ticks = 2, 4
+	s := newStage(builder)
+	s.Submit(0, s.Body(1))
+	s.Ticks(4)
+	proofs := 0
+	rewrite(s, func(from, to int, m wire.Message) wire.Message {
+		if from == builder && to == 0 && m.Kind() == wire.KindProof {
+			proofs++
+		}
+		return m
+	})
+	for range ticks {
+		for range 8 {
+			s.Post(builder, core.Received{Peer: 0, Message: &wire.Want{}})
+		}
+		s.Ticks(1)
+	}
+	if proofs != 1 {
+		t.Errorf("it was sent %d proofs in %d ticks", proofs, ticks)
+	}
+}
+
+// The links would hold back the extra proofs, but only after they had been paid for.
+func TestABuilderThatKeepsAskingIsProvenToOnceATick(t *testing.T) {
+	const relays, informed, asker, ticks = 4, 4, 5, 4
+	s := stage.New(fixture.NewChain(relays, 2, 0))
+	var want wire.Message
+	proofs := 0
+	rewrite(s, func(from, to int, m wire.Message) wire.Message {
+		switch {
+		case from < relays && to == asker && m.Kind() != wire.KindBeat:
+			return nil
+		case from == asker && to == informed && m.Kind() == wire.KindWant:
+			want = m
+		case from == informed && to == asker && m.Kind() == wire.KindProof:
+			proofs++
+		}
+		return m
+	})
+	s.Submit(0, s.Body(1))
+	if s.Ticks(8); want == nil {
+		t.Fatal("it never asked")
+	}
+	proofs = 0
+	for range ticks {
+		for range 8 {
+			s.Post(informed, core.Received{Peer: asker, Message: want})
+			s.Submit(0, s.Body(1)) // a repeat, which only lets the queue settle
+		}
+		s.Ticks(1)
+	}
+	if proofs > ticks+1 {
+		t.Errorf("it was sent %d proofs in %d ticks", proofs, ticks)
+	}
 }
