@@ -49,8 +49,8 @@ func TestANodeThatIsTooFarBehindSaysSoAndTakesACheckpoint(t *testing.T) {
 	roster := func(args ...string) string {
 		return s.must(append([]string{"roster"}, append(args, "--api", s.api(builder), "--checkpoint", renewed)...)...)
 	}
-	s.write("request.json", roster("leave", s.name(leaver)))
-	roster("sign", "request.json", "--key", s.name(leaver)+".key")
+	s.write("request.json", roster("remove", s.name(leaver)))
+	roster("sign", "request.json", "--key", s.name(builder)+".key")
 	roster("submit", "request.json")
 
 	// One node has lost its disk, and genesis is too old to lead it to the present.
