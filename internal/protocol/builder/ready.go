@@ -3,6 +3,7 @@ package builder
 import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // ReviewClock lets builders that are sure of the time outvote any number of feeds, most of which may be hostile.
@@ -25,9 +26,16 @@ func (b role) ReviewClock(o mesh.Opinions) {
 	clock.Review(b.mesh.Now(), o.All)
 }
 
-// CaughtUp goes by the feeds in each shard, or where there are none by the other builders.
+// backlogPatience bounds the wait for old segments to stop coming, since a hostile relay could keep them coming.
+const backlogPatience set.Ticks = 10
+
+// CaughtUp goes by the feeds in each shard, or where there are none by the other builders. After a halt they
+// are all catching up too, and show little. Then old segments keep coming, in each tick's exports.
 func (b role) CaughtUp() bool {
 	since, _ := b.mesh.Behind()
+	if tick, now := b.cfg.Genesis.Tick(), b.mesh.Steady(); b.oldAt > since && now-b.oldAt < tick.Length() && now-since < tick.Of(backlogPatience) {
+		return false
+	}
 	for shard := range b.shards {
 		tally := b.mesh.TallyInputs(shard, false)
 		if tally.Peers == 0 {

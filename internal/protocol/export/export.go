@@ -31,7 +31,7 @@ const (
 	// feedInputs in a tick is one for a feed's proof, and one for what had to be pulled first.
 	feedInputs = 2
 	// maxBytes leaves room in a message for what another builder wants.
-	maxBytes = wire.MaxExportBytes * 3 / 4
+	maxBytes = wire.MaxExportBytes * 7 / 8
 	// An export goes to every builder, so over time it may have only so many times this builder's part of the rating.
 	ratedParts = 4
 	// savedExports is what may be saved of that, in full ones, for when relays return with backlogs.
@@ -89,7 +89,7 @@ func New(g *genesis.Genesis, cores int, owner Owner) *Exporter {
 	rated := int(g.RatedPerTick()) * item.TypicalSize / len(g.Builders)
 	return &Exporter{
 		g: g, owner: owner, workers: max(1, cores/2), used: map[genesis.Node]usage{},
-		share: maxBytes / 3 / (overlay.MaxFeeds(g) * g.ShardCount()), perTick: max(ratedParts*rated, wire.MaxPushBytes), saved: savedExports * maxBytes,
+		share: maxBytes / 4 / (overlay.MaxFeeds(g) * g.ShardCount()), perTick: max(ratedParts*rated, wire.MaxPushBytes), saved: savedExports * maxBytes,
 	}
 }
 
@@ -166,10 +166,10 @@ func (x *Exporter) ready() (n int) {
 	return n
 }
 
-// fits reports whether a feed may have another input, with a segment. A third of an export is kept for the equal shares.
+// fits reports whether a feed may have another input, with a segment. A quarter of an export is kept for the equal shares.
 func (x *Exporter) fits(feed genesis.Node, s *set.Segment) bool {
 	u, weight := x.used[feed], wire.Weight(s)
-	return u.inputs < feedInputs && (u.bytes+weight <= x.share || x.bytes+weight <= maxBytes*2/3 && weight <= x.saved)
+	return u.inputs < feedInputs && (u.bytes+weight <= x.share || x.bytes+weight <= maxBytes*3/4 && weight <= x.saved)
 }
 
 // take removes up to so many of the pieces that have waited longest. What doesn't fit of one waits on.
