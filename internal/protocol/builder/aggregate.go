@@ -25,9 +25,13 @@ type aggregation struct {
 
 // aggregate folds what is live into the builder's aggregate, if it is time. With no exports, other builders
 // often ask for what is young, and should find it there. With them, only a few old covers need to be let go.
+// The tick's own step has enough to do, so this is for a later one.
 func (b *Builder) aggregate() {
-	lazy := b.exporting()
-	if lazy && !b.pressing && b.mesh.Ticks()-b.foldedAt < foldEvery || !b.mesh.MayFold() {
+	lazy, every := b.exports(), uint64(1)
+	if lazy && (!b.pressing || b.shed > 0) {
+		every = foldEvery
+	}
+	if b.mesh.Ticks()-b.foldedAt < every || b.mesh.UntilTick() > b.cfg.Genesis.Tick().Of(0.8) || b.mesh.Folder().Folding() {
 		return
 	}
 	rationed := b.mesh.Folder().Ration(foldCells, nil, func(r *pool.Row, _, _ set.Bitmap) int { return r.Live.Len() })

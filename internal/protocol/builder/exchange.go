@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
-	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -49,14 +48,16 @@ func (b *Builder) partner(p *peers.Peer) *partner {
 	return b.partners[p]
 }
 
-// exporting reports whether the builder makes exports. With one shard it has so many feeds
+// exports reports whether builders make exports, to judge by this one. With one shard each has so many feeds
 // that the mesh is as quick. And a prover that would have no core to spare leaves it to the mesh too.
-func (b *Builder) exporting() bool {
+func (b *Builder) exports() bool {
 	g := b.cfg.Genesis
-	feeds := min(overlay.MaxFeeds(g)*g.ShardCount(), overlay.MaxBuilderLinks*len(g.Relays)/len(g.Builders))
-	return g.ShardCount() > 1 && len(g.Builders) > 1 && b.shed == 0 && !b.cfg.NoExports &&
-		b.mesh.Folder().Price(feeds) <= g.Tick().Of(set.Ticks(b.cfg.Cores)*3/4)
+	return g.ShardCount() > 1 && len(g.Builders) > 1 && !b.cfg.NoExports &&
+		b.mesh.Folder().Price(len(b.feeds)) <= g.Tick().Of(set.Ticks(b.cfg.Cores)*3/4)
 }
+
+// exporting reports whether this one does now.
+func (b *Builder) exporting() bool { return b.shed == 0 && b.exports() }
 
 // tickExchange reports whether the last export has run into this tick.
 func (b *Builder) tickExchange() (overran bool) {
@@ -67,11 +68,11 @@ func (b *Builder) tickExchange() (overran bool) {
 	return !b.exporter.Tick()
 }
 
-// patchTime is how much proving a builder may give to patches in a tick: half of its cores, less its own fold.
+// patchTime is how much proving a builder may give to patches in a tick: half of its cores, less its own fold, and far less when it is short of time.
 // With no bound and a slow prover, patches make builders late, and builders that are late ask for more of them.
 func (b *Builder) patchTime() time.Duration {
 	tick := b.cfg.Genesis.Tick()
-	return max(tick.Of(set.Ticks(b.cfg.Cores)/2)-b.mesh.Folder().Price(len(b.shards)+1), tick.Of(0.25))
+	return max(tick.Of(set.Ticks(b.cfg.Cores)/2)-b.mesh.Folder().Price(len(b.shards)+1), tick.Of(0.25)) >> (2 * b.shed)
 }
 
 func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {

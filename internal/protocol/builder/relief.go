@@ -56,6 +56,16 @@ func (b *Builder) probed() {
 	b.probing, b.slow = false, b.mesh.Steady()-b.probedAt > b.cfg.Genesis.Tick().Of(longestProbe)
 }
 
+// advanceBackfill has a builder that is short of time give exports a tick longer. What it lacks is most likely
+// waiting to be read, and to fetch it again would only add to that.
+func (b *Builder) advanceBackfill() {
+	at := b.mesh.Time()
+	if b.shed > 0 && b.exports() {
+		at = at.Add(-b.cfg.Genesis.Tick().Length())
+	}
+	b.backfill.Advance(b.mesh.Steady(), at)
+}
+
 func (b role) Inputs() int {
 	places := overlay.MaxFeeds(b.cfg.Genesis)
 	return max(places>>max(0, b.shed-1), min(places, leastFeeds))

@@ -34,6 +34,7 @@ type Pool struct {
 	rows      []*Row   // in order
 	byID      map[set.RowID]*Row
 	lingering [lingerTicks][]*set.Segment
+	lingered  []*set.Segment
 	ticks     int
 	shards    []Shard
 }
@@ -202,14 +203,23 @@ func (p *Pool) Linger(segments []*set.Segment) {
 	*due = append(*due, segments...)
 }
 
-// Tick forgets what has lingered long enough.
+// Tick lets go of what has lingered long enough. Sweep frees it.
 func (p *Pool) Tick() {
+	p.Sweep(len(p.lingered))
 	p.ticks++
 	due := &p.lingering[p.ticks%lingerTicks]
-	for _, s := range *due {
+	p.lingered, *due = *due, nil
+}
+
+// Sweep frees up to so many segments that have lingered, so that no step has a whole block's. The next Tick frees the rest.
+func (p *Pool) Sweep(most int) {
+	n := min(most, len(p.lingered))
+	for _, s := range p.lingered[:n] {
 		p.Forget(s)
 	}
-	*due = nil
+	if p.lingered = p.lingered[n:]; len(p.lingered) == 0 {
+		p.lingered = nil
+	}
 }
 
 // Forget frees a version, if it is there and is neither live nor the stub of a deferred cell.
