@@ -147,7 +147,7 @@ func (b *Backfill) Wanted(peer *peers.Peer) []wire.Cells {
 
 // Sent notes that a builder has been sent a set.
 func (b *Backfill) Sent(peer *peers.Peer, sent set.Set) {
-	if m := b.member(peer); len(m.wants) > 0 {
+	if m := b.members[peer]; m != nil && m.link != nil && len(m.wants) > 0 {
 		for _, r := range sent.Rows() {
 			m.wants.remove(r.ID(), r.Origins())
 		}

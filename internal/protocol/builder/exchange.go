@@ -78,7 +78,7 @@ func (b *Builder) patchTime() time.Duration {
 func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
 	if a.Proof != nil {
 		b.mesh.Folder().Supersede(&fold.Whole{Aggregate: a, From: b.cfg.Self}, madeFrom)
-		b.noteExported(a.Set)
+		b.noteExported(a.Set, b.feeds)
 	}
 	b.serve(a)
 }
@@ -96,67 +96,93 @@ func (b *Builder) serve(export proof.Aggregate) {
 		return p.Heard() && !b.partner(p).proving && b.mesh.Steady() >= b.partner(p).nextProof
 	})
 	slices.SortStableFunc(due, func(p, q *peers.Peer) int { return cmp.Compare(b.partner(p).patchedAt, b.partner(q).patchedAt) })
-	message := &wire.Export{Cutoff: export.Cutoff, Set: export.Set}
+	var patches []*patch
+	var plain []*peers.Peer
 	for _, p := range due {
-		if !b.patch(p, export) && export.Proof != nil {
-			b.send(p, message, export.Proof)
+		wanted := b.wanted(p, export.Set)
+		if i := slices.IndexFunc(patches, func(other *patch) bool { return slices.EqualFunc(other.wanted, wanted, sameCells) }); i >= 0 {
+			patches[i].to = append(patches[i].to, p)
+		} else if e := b.plan(p, wanted, export); len(e.Segments) > 0 {
+			patches = append(patches, &patch{e, wanted, []*peers.Peer{p}})
+		} else {
+			plain = append(plain, p)
 		}
 	}
-}
-
-// send keeps a builder's proofs a tick apart on average, and never less than half of one.
-func (b *Builder) send(p *peers.Peer, export *wire.Export, proof proof.Proof) {
-	tick, to := b.cfg.Genesis.Tick().Length(), b.partner(p)
-	to.nextProof = max(to.nextProof, b.mesh.Steady()-tick/2) + tick
-	p.Send(export)
-	p.Send(&wire.Proof{Proof: proof})
-	b.backfill.Sent(p, export.Set)
-}
-
-type patched struct {
-	to        *peers.Peer
-	aggregate proof.Aggregate
-}
-
-// patch starts to prove what a builder wants, with the export, if there is anything and its turn has come.
-func (b *Builder) patch(p *peers.Peer, export proof.Aggregate) bool {
-	to, folder := b.partner(p), b.mesh.Folder()
-	most := min(savedInputs-to.spent, folder.Within(b.cfg.Genesis.Tick().Of(0.25)))
-	if b.patching >= b.patchTime() || most < patchInputs {
-		return false
+	if export.Proof != nil {
+		b.send(plain, export)
 	}
+	for _, patch := range patches {
+		b.prove(patch.Extract, patch.to...)
+	}
+}
+
+// patch is for the builders that want the very same.
+type patch struct {
+	fold.Extract
+	wanted []wire.Cells
+	to     []*peers.Peer
+}
+
+func sameCells(a, b wire.Cells) bool { return a.RowID == b.RowID && a.Origins.Equal(b.Origins) }
+
+// wanted lists what a builder is waiting for beyond an export.
+func (b *Builder) wanted(p *peers.Peer, export set.Set) []wire.Cells {
 	wanted := b.backfill.Wanted(p)
 	for i, cells := range wanted {
-		wanted[i].Origins = cells.Origins.Minus(export.Set.Row(cells.RowID).Origins())
+		wanted[i].Origins = cells.Origins.Minus(export.Row(cells.RowID).Origins())
 	}
-	if !slices.ContainsFunc(wanted, func(cells wire.Cells) bool { return cells.Origins != nil }) {
-		return false
+	return slices.DeleteFunc(wanted, func(cells wire.Cells) bool { return cells.Origins == nil })
+}
+
+// plan returns a builder's patch, and charges it for that, if it wants anything and its turn has come.
+func (b *Builder) plan(p *peers.Peer, wanted []wire.Cells, export proof.Aggregate) fold.Extract {
+	g, folder := b.cfg.Genesis, b.mesh.Folder()
+	most := min(savedInputs-b.partner(p).spent, folder.Within(g.Tick().Of(0.25)))
+	if len(wanted) == 0 || b.patching >= b.patchTime() || most < patchInputs {
+		return fold.Extract{}
 	}
 	weight := wire.MaxExportBytes
 	for s := range export.Set.Segments() {
 		weight -= wire.Weight(s)
 	}
-	e, leftOut := folder.Extract(wanted, b.mesh.Claims(), most-2, min(weight, backfill.PatchAnswers*wire.AnswerBytes(b.cfg.Genesis)))
-	if b.pressing = b.pressing || leftOut; len(e.Segments) == 0 {
-		return false
-	}
-	if export.Proof != nil {
+	e, leftOut := folder.Extract(wanted, b.mesh.Claims(), most-2, min(weight, backfill.PatchAnswers*wire.AnswerBytes(g)))
+	if b.pressing = b.pressing || leftOut; len(e.Segments) > 0 && export.Proof != nil {
 		e = e.Join(fold.All(export))
 	}
-	b.prove(p, e)
-	return true
+	b.charge(p, e)
+	return e
 }
 
-func (b *Builder) prove(p *peers.Peer, e fold.Extract) {
-	to := b.partner(p)
-	to.proving, to.patchedAt, to.spent = true, b.mesh.Steady(), to.spent+len(e.Inputs)
-	b.patching += b.mesh.Folder().Price(len(e.Inputs))
-	b.mesh.Emit(e.Task(core.LaneSpare, b.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{p, a} }))
+func (b *Builder) charge(p *peers.Peer, e fold.Extract) {
+	if to := b.partner(p); len(e.Segments) > 0 {
+		to.patchedAt, to.spent = b.mesh.Steady(), to.spent+len(e.Inputs)
+		b.patching += b.mesh.Folder().Price(len(e.Inputs))
+	}
 }
 
-func (b *Builder) patched(e patched) {
-	if b.partner(e.to).proving = false; e.to.Heard() {
-		b.send(e.to, &wire.Export{Cutoff: e.aggregate.Cutoff, Set: e.aggregate.Set}, e.aggregate.Proof)
+type patched struct {
+	to        []*peers.Peer
+	aggregate proof.Aggregate
+}
+
+func (b *Builder) prove(e fold.Extract, to ...*peers.Peer) {
+	for _, p := range to {
+		b.partner(p).proving = true
+	}
+	b.mesh.Emit(e.Task(core.LaneSpare, b.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{to, a} }))
+}
+
+// send keeps each peer's proofs a tick apart on average, and never less than half of one.
+func (b *Builder) send(to []*peers.Peer, a proof.Aggregate) {
+	tick, export, proof := b.cfg.Genesis.Tick().Length(), &wire.Export{Cutoff: a.Cutoff, Set: a.Set}, &wire.Proof{Proof: a.Proof}
+	for _, p := range to {
+		partner := b.partner(p)
+		if partner.proving = false; p.Heard() {
+			partner.nextProof = max(partner.nextProof, b.mesh.Steady()-tick/2) + tick
+			p.Send(export)
+			p.Send(proof)
+			b.backfill.Sent(p, a.Set)
+		}
 	}
 }
 
@@ -193,6 +219,7 @@ func (b *Builder) returnColumn(p *peers.Peer) {
 	}
 	to.nextProof = b.mesh.Steady() + g.Tick().Of(columnEvery)
 	if e, _ := b.mesh.Folder().Extract(b.mesh.Pool().Column(g.Seat(p.Node)), b.mesh.Claims(), patchInputs, wire.MaxExportBytes); len(e.Segments) > 0 {
-		b.prove(p, e)
+		b.charge(p, e)
+		b.prove(e, p)
 	}
 }

@@ -2,6 +2,7 @@ package builder
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -13,6 +14,8 @@ import (
 const (
 	// meshAge is when a row's exports should all have come. From then on it is fetched from any feed that has more of it.
 	meshAge set.Ticks = 1.5
+	// oneHop is when a segment would come that had made two hops through the mesh: a tick, and the least for a fold and a link.
+	oneHop set.Ticks = 1.1
 	// overdueAfter is how long after its relay closed it a builder expects a segment, when it gives a place by need. Of the six ticks, one goes
 	// before that, over one between asks, and up to three on the new link and the way to other builders.
 	// So a place sometimes changes hands for a segment that was on its way.
@@ -23,7 +26,7 @@ const (
 type shard struct {
 	exported map[set.Tick]set.Bitmap // in rows that have not been judged
 	judged   set.Tick                // the newest row whose exports have had their time
-	// strays is the origins whose last segments came in no export. Theirs are taken from the mesh at once.
+	// strays is the origins whose last segments came in no export from a builder that they feed. Theirs are taken from the mesh at once.
 	strays set.Bitmap
 }
 
@@ -45,18 +48,30 @@ func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
 }
 
 func (b role) Imported(from genesis.Node, exported set.Set) {
-	if !b.cfg.Genesis.IsRelay(from) {
-		b.noteExported(exported)
+	if p := b.mesh.Peers().Find(from); p != nil && !p.IsRelay() && p.Beat != nil {
+		b.noteExported(exported, p.Beat.Feeds)
 	}
 }
 
-// noteExported is for an export that has verified, or this builder's own.
-func (b *Builder) noteExported(exported set.Set) {
+// noteExported is for the export of a builder with some feeds, given in order.
+func (b *Builder) noteExported(exported set.Set, feeds []genesis.Node) {
 	for _, r := range exported.Rows() {
-		if s := &b.shards[r.ID().Shard]; r.Tick() > s.judged && b.mesh.Pool().Current(r.ID()) {
-			s.exported[r.Tick()] = s.exported[r.Tick()].Or(r.Origins())
+		s := &b.shards[r.ID().Shard]
+		if r.Tick() <= s.judged || !b.mesh.Pool().Current(r.ID()) {
+			continue
 		}
+		origins := s.exported[r.Tick()]
+		for origin := range r.Origins().All() {
+			if _, own := slices.BinarySearch(feeds, b.relayAt(r.ID().Cell(origin))); own {
+				origins.Add(origin)
+			}
+		}
+		s.exported[r.Tick()] = origins
 	}
+}
+
+func (b *Builder) relayAt(name set.Name) genesis.Node {
+	return b.cfg.Genesis.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
 }
 
 // judgeRows works out who is a stray, by each shard's row that has fallen due.
@@ -72,27 +87,37 @@ func (b *Builder) judgeRows() {
 	}
 }
 
-// route passes on what a feed has brought of the columns that this builder takes first-hand.
+// route passes on those of the segments that a feed has brought which this builder is among the first to have.
 func (b *Builder) route(c fold.Claim, segments []*set.Segment) {
-	g := b.cfg.Genesis
-	if !g.IsRelay(c.Peer()) {
+	if !b.cfg.Genesis.IsRelay(c.Peer()) {
 		return
 	}
-	var ours []*set.Segment
+	var first []*set.Segment
 	for _, s := range segments {
 		name := s.Name()
 		if shard := &b.shards[name.Shard]; name.Tick <= shard.judged && b.mesh.Pool().Fresh(name.Row()) {
 			shard.strays.Add(name.Origin)
 		}
-		origin := b.mesh.Peers().Find(g.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin}))
-		// A backlog goes out only if it is news to the others, which after this builder's restart it is not.
-		if origin != nil && origin.Subscribed && (b.mesh.Pool().Fresh(name.Row()) || origin.Node == c.Peer() && !b.backfill.Common(name)) {
-			ours = append(ours, s)
+		if b.exporting() && b.firstHand(name, c.Peer()) {
+			first = append(first, s)
 		}
 	}
-	if len(ours) > 0 && b.exporting() {
-		b.exporter.Add(c, ours)
+	if len(first) > 0 {
+		b.exporter.Add(c, first)
 	}
+}
+
+// firstHand reports whether a segment that a feed has brought is a feed's own, or a stray's that has made one hop. The few builders
+// that get those stand in for the stray's own. A backlog goes out only if it is news, which after this builder's restart it is not.
+func (b *Builder) firstHand(name set.Name, from genesis.Node) bool {
+	tick, relay := b.cfg.Genesis.Tick(), b.relayAt(name)
+	if !b.mesh.Pool().Fresh(name.Row()) {
+		return relay == from && !b.backfill.Common(name)
+	}
+	if feed := b.mesh.Peers().Find(relay); feed != nil && feed.Subscribed {
+		return true
+	}
+	return b.shards[name.Shard].strays.Has(name.Origin) && b.mesh.Time().Sub(tick.Start(name.Tick)) < b.mesh.Phase(relay)+tick.Of(oneHop)
 }
 
 // lacks reports whether the builder is overdue for any segment of a relay's column.
