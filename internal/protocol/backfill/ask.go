@@ -12,10 +12,14 @@ import (
 )
 
 const (
-	// A builder has a patience to deliver: the wait for its next export, and that export's way here.
-	// Old cells come in bulk, and may take more than one.
-	freshPatience set.Ticks = 1.5
+	// A builder is asked when its next export is no more than so far off, which is once or twice a tick.
+	// Any sooner would gain nothing, and the mesh may yet bring the cell.
+	askAhead set.Ticks = 0.35
+	// It then has a patience to deliver. Old cells come in bulk, and may take several exports.
+	freshPatience set.Ticks = 0.65
 	oldPatience   set.Ticks = 3
+	// A builder that fails must deliver so many asks before it keeps others from being asked again.
+	failurePenalty = 16
 	// PatchAnswers is how much is asked of a builder at once, and added to one export, in full answers.
 	PatchAnswers = 2
 )
@@ -42,8 +46,10 @@ func (b *Backfill) Have(peer *peers.Peer, have *wire.Have) {
 	for _, row := range have.Gone {
 		m.fresh.remove(row.RowID, row.Origins)
 		m.old.remove(row.RowID, row.Origins)
-		for _, a := range m.asks {
-			a.rows.remove(row.RowID, row.Origins)
+		for i, a := range m.asks {
+			if a.rows[row.RowID].Common(row.Origins) > 0 {
+				m.asks[i].until = 0
+			}
 		}
 	}
 }
@@ -75,24 +81,37 @@ func (b *Backfill) Common(name set.Name) bool {
 	return 3*n >= len(b.g.Builders)
 }
 
-// Ask asks some builders for the cells that are due: first the reliable ones whose exports
-// come soonest. A builder that is short of time is patient, since the fault may be its own.
-func (b *Backfill) Ask(builders []*peers.Peer, patient bool) {
-	for _, peer := range builders {
-		b.review(b.member(peer), patient)
+// Pace is how a builder should ask.
+type Pace struct {
+	// Exports says that builders serve wants with their exports, and not at once.
+	Exports bool
+	// Patient says that this one is short of time, and so may itself be why a cell is late.
+	Patient bool
+}
+
+// Ask asks some builders for the cells that are due: first the reliable ones, and of those the quickest.
+func (b *Backfill) Ask(builders []*peers.Peer, pace Pace) {
+	type candidate struct {
+		*peers.Peer
+		*member
+		wait time.Duration
 	}
-	builders = slices.DeleteFunc(slices.Clone(builders), func(peer *peers.Peer) bool {
-		m := b.member(peer)
-		return len(m.fresh)+len(m.old) == 0
-	})
-	slices.SortStableFunc(builders, func(p, q *peers.Peer) int { return cmp.Compare(b.wait(p), b.wait(q)) })
+	var candidates []candidate
 	for _, peer := range builders {
-		m, want := b.member(peer), new(wire.Want)
+		m := b.member(peer)
+		b.review(m, pace.Patient)
+		if wait, now := b.wait(peer, pace); now && len(m.fresh)+len(m.old) > 0 {
+			candidates = append(candidates, candidate{peer, m, wait})
+		}
+	}
+	slices.SortStableFunc(candidates, func(x, y candidate) int { return cmp.Or(x.failures-y.failures, cmp.Compare(x.wait, y.wait)) })
+	for _, c := range candidates {
+		peer, m, want := c.Peer, c.member, new(wire.Want)
 		room := peer.Room() - wire.MessageBytes
-		want.Rows = b.choose(m, b.dueFresh(m), false, &room)
+		want.Rows = b.choose(m, b.dueFresh(m), ask{until: b.now + c.wait + b.g.Tick().Of(freshPatience)}, &room)
 		if b.now >= m.oldAt && len(m.old) > 0 && !slices.ContainsFunc(m.asks, func(a ask) bool { return a.old }) {
-			want.Rows = append(want.Rows, b.choose(m, b.dueOld(m), true, &room)...)
-			m.oldAt = b.now + b.g.Tick().Length()
+			want.Rows = append(want.Rows, b.choose(m, b.dueOld(m), ask{old: true, until: b.now + b.g.Tick().Of(oldPatience)}, &room)...)
+			m.oldAt = b.now + b.g.Tick().Length()/2
 		}
 		if len(want.Rows) > 0 {
 			peer.Send(want)
@@ -100,16 +119,14 @@ func (b *Backfill) Ask(builders []*peers.Peer, patient bool) {
 	}
 }
 
-// wait is about how long a want would take to be served.
-func (b *Backfill) wait(peer *peers.Peer) time.Duration {
+// wait is about how long a builder would take to begin on a want, and whether to send it one now.
+// Builders' phases differ, so each is some asker's first choice.
+func (b *Backfill) wait(peer *peers.Peer, pace Pace) (wait time.Duration, now bool) {
 	tick := b.g.Tick()
-	roundTrip := min(max(peer.RoundTrip, 0), tick.Length())
-	arrives := b.time.Add(roundTrip/2 - overlay.Phase(b.g, peer.Node))
-	wait := tick.Start(tick.At(arrives)+1).Sub(arrives) + roundTrip
-	if b.member(peer).failing {
-		wait += 2 * tick.Length() // behind all the others
-	}
-	return wait
+	way := min(max(peer.RoundTrip, 0), tick.Length()) / 2
+	arrives := b.time.Add(way - overlay.Phase(b.g, peer.Node))
+	ahead := tick.Start(tick.At(arrives) + 1).Sub(arrives)
+	return way + ahead, !pace.Exports || ahead <= tick.Of(askAhead)
 }
 
 // review ends the asks that have been met, and those whose time is up.
@@ -120,7 +137,7 @@ func (b *Backfill) review(m *member, patient bool) {
 		}
 		switch {
 		case len(a.rows) == 0:
-			m.failing = false
+			m.failures = max(0, m.failures-1)
 		case b.now < a.until:
 			return false
 		case !patient:
@@ -133,7 +150,7 @@ func (b *Backfill) review(m *member, patient bool) {
 }
 
 func (b *Backfill) giveUp(m *member, a ask) {
-	m.failing = true
+	m.failures = min(m.failures+failurePenalty, 4*failurePenalty)
 	b.release(a, true)
 }
 
@@ -168,13 +185,14 @@ func (b *Backfill) dueOld(m *member) []wire.Cells {
 }
 
 // choose asks a builder for as many of some cells as it can deliver at once, youngest first.
-func (b *Backfill) choose(m *member, due []wire.Cells, old bool, room *int) (want []wire.Cells) {
-	a, most := ask{rows: cells{}, firm: cells{}, old: old, until: b.now + b.g.Tick().Of(freshPatience)}, PatchAnswers*wire.AnswerCells(b.g)
-	if old {
-		a.until = b.now + b.g.Tick().Of(oldPatience)
+func (b *Backfill) choose(m *member, due []wire.Cells, a ask, room *int) (want []wire.Cells) {
+	if len(due) == 0 {
+		return nil
 	}
+	most := PatchAnswers * wire.AnswerCells(b.g)
+	a.rows, a.firm = cells{}, cells{}
 	for _, earlier := range m.asks {
-		if earlier.old == old {
+		if earlier.old == a.old {
 			for _, origins := range earlier.rows {
 				most -= origins.Len()
 			}
@@ -192,7 +210,7 @@ func (b *Backfill) choose(m *member, due []wire.Cells, old bool, room *int) (wan
 			break
 		}
 		want, most, a.rows[row.RowID] = append(want, wire.Cells{RowID: row.RowID, Origins: origins}), most-origins.Len(), origins
-		if firm := origins.Minus(b.tried[row.RowID]); !m.failing {
+		if firm := origins.Minus(b.tried[row.RowID]); m.failures == 0 {
 			a.firm.add(row.RowID, firm)
 			b.reserved.add(row.RowID, firm)
 		}

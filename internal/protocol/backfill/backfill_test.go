@@ -58,7 +58,7 @@ func (b *builder) link(index int) *peers.Peer {
 	return p
 }
 
-func (b *builder) ask() { b.Ask(b.table.Linked(), false) }
+func (b *builder) ask() { b.Ask(b.table.Linked(), backfill.Pace{}) }
 
 func (b *builder) hear(from *peers.Peer, have *wire.Have) {
 	b.Have(from, have)
@@ -151,15 +151,19 @@ func TestACellIsAskedOfOneBuilderAndThenOfAll(t *testing.T) {
 	for index := 1; index < builders; index++ {
 		us.hear(us.link(index), have(set.Name{Tick: fixture.Tick - 3}))
 	}
-	wantsIn := func(steps int) int {
+	askedIn := func(steps int) int {
 		for range steps {
 			us.wake()
 			us.ask()
 		}
-		return len(take[*wire.Want](us))
+		var asked set.Bitmap
+		for _, send := range take[*wire.Want](us) {
+			asked.Add(send.Peer)
+		}
+		return asked.Len()
 	}
-	if first, then := wantsIn(5), wantsIn(5); first != 1 || then != builders-1 {
-		t.Errorf("%d wants at first and then %d, for a cell that never comes", first, then)
+	if first, then := askedIn(2), askedIn(6); first != 1 || then != builders-1 {
+		t.Errorf("%d builders were asked at first and then %d, for a cell that never comes", first, then)
 	}
 }
 

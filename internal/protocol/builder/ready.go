@@ -11,7 +11,7 @@ import (
 func (b role) ReviewClock(o mesh.Opinions) {
 	clock, others := b.mesh.Clock(), len(b.cfg.Genesis.Builders)-1
 	switch {
-	case !clock.Confirmed() && others > 0 && 2*o.Builders <= others && b.mesh.Ticks() < mesh.BuilderWait:
+	case !clock.Confirmed() && others > 0 && 2*(len(o.All)-len(o.Relays)) <= others && b.mesh.Ticks() < mesh.BuilderWait:
 		return
 	case others == 0:
 		clock.Learn(o.SureRelays)

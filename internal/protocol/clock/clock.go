@@ -86,6 +86,17 @@ func (o Opinion) confirms(offset item.Time) bool {
 // ConfirmedBy reports whether one opinion, if it is right, shows the time to be good enough.
 func (c *Clock) ConfirmedBy(o Opinion) bool { return o.confirms(c.offset) }
 
+// DeniedBy reports whether one opinion, if it is right, shows the time to be wrong.
+func (c *Clock) DeniedBy(o Opinion) bool { return o.denies(c.offset) }
+
+// ConfirmedByHalf reports whether some opinions would confirm the time.
+func (c *Clock) ConfirmedByHalf(opinions []Opinion) bool { return confirmed(opinions, c.offset) }
+
+// confirmed lets the node's own clock break a tie, so that a minority can neither confirm nor deny.
+func confirmed(opinions []Opinion, offset item.Time) bool {
+	return 2*count(opinions, Opinion.confirms, offset) >= max(len(opinions), 1)
+}
+
 // DecidedBy reports whether most of some opinions confirm the time, or most deny it. One alone can't deny it.
 func (c *Clock) DecidedBy(opinions []Opinion) bool {
 	return 2*count(opinions, Opinion.confirms, c.offset) > len(opinions) ||
@@ -111,10 +122,7 @@ func (c *Clock) Learn(groups ...[]Opinion) {
 
 // Review weighs the wall clock and the opinions of the live peers.
 func (c *Clock) Review(now core.Now, opinions []Opinion) {
-	// The node's own clock breaks a tie, so a minority can neither confirm nor deny.
-	confirmed := func(offset item.Time) bool {
-		return 2*count(opinions, Opinion.confirms, offset) >= max(len(opinions), 1)
-	}
+	confirmed := func(offset item.Time) bool { return confirmed(opinions, offset) }
 	denied := func(offset item.Time) bool { return 2*count(opinions, Opinion.denies, offset) > len(opinions) }
 
 	wall := New(now).offset

@@ -135,8 +135,7 @@ const BuilderWait = 4
 
 // Opinions is what the peers say of the node's clock. Only those that the layout chose have a say.
 type Opinions struct {
-	All, SureRelays, SureBuilders []clock.Opinion
-	Builders                      int // among All
+	All, Relays, SureRelays, SureBuilders []clock.Opinion
 }
 
 func (m *Mesh) opinions() (o Opinions) {
@@ -147,8 +146,8 @@ func (m *Mesh) opinions() (o Opinions) {
 		if m.clock.Confirmed() && !p.Beat.Sure && !m.clock.ConfirmedBy(*p.Opinion) {
 			continue // one that has just started with a wrong clock must learn ours, and not unsettle it
 		}
-		if o.All = append(o.All, *p.Opinion); !p.IsRelay() {
-			o.Builders++
+		if o.All = append(o.All, *p.Opinion); p.IsRelay() {
+			o.Relays = append(o.Relays, *p.Opinion)
 		}
 		switch {
 		case p.Beat.Sure && p.IsRelay():

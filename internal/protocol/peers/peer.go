@@ -45,8 +45,12 @@ type Peer struct {
 	Rank  overlay.Rank
 	*Link // nil unless it is linked
 
-	table *Table
-	dial  dialling
+	// Met is when the first came up of the links that have followed one another closely.
+	Met time.Duration
+
+	table    *Table
+	partedAt time.Duration
+	dial     dialling
 
 	shortLinks           int // in a row, on which it was heard
 	bannedUntil          time.Duration

@@ -91,6 +91,9 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 		return nil
 	}
 	p.Link, p.dial.active, p.dial.unreachable = &Link{Since: t.now, heardAt: t.now}, false, false
+	if p.partedAt == 0 || t.now-p.partedAt > t.cadence.Of(deadAfter) {
+		p.Met = t.now
+	}
 	if lacking {
 		t.believeNeed(p)
 	}
@@ -181,7 +184,7 @@ func (t *Table) unlink(p *Peer) {
 	} else if p.Beat != nil {
 		p.shortLinks++
 	}
-	p.Link, p.dial.failed = nil, true
+	p.Link, p.dial.failed, p.partedAt = nil, true, t.now
 	t.unlinked(p)
 }
 

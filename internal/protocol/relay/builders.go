@@ -101,7 +101,7 @@ func (r *Relay) judge(s *sent) {
 		return
 	}
 	for _, p := range r.mesh.Peers().Linked() {
-		if !p.IsRelay() && p.Serves() && p.Since <= s.at-r.cfg.Genesis.Tick().Length() {
+		if !p.IsRelay() && p.Serves() && p.Met <= s.at-r.cfg.Genesis.Tick().Length() {
 			p.Leave()
 		}
 	}

@@ -1,10 +1,13 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
@@ -15,6 +18,8 @@ const (
 	soloAfter set.Ticks = 2
 	// recallAfter is how long a relay waits for its peers to bring back its column, and then how long for its builders.
 	recallAfter set.Ticks = 6
+	// denialsWait is the ticks for which a starting relay goes on asking builders the time. It must be ready in 20.
+	denialsWait = 14
 )
 
 // solitude is about a relay that was going on with builders alone. It knows no less when it has lost those too, and waits for no other relay.
@@ -60,20 +65,54 @@ func (r *Relay) forgotten() bool {
 	})
 }
 
-// ReviewClock lets builders that are sure of the time outvote any number of relays, since most of a shard may be hostile. One that agrees is enough.
+// ReviewClock is content with one builder that is sure of the time, and agrees. If none does, it goes by the builders
+// rather than its peers, since most of a shard may be hostile. But so may its two builders: where its peers confirm the time
+// and they deny it, it asks one builder after another, until one agrees or an honest one must be among those that don't.
 func (r role) ReviewClock(o mesh.Opinions) {
-	clock := r.mesh.Clock()
-	vouched := slices.ContainsFunc(o.SureBuilders, clock.ConfirmedBy)
+	c := r.mesh.Clock()
+	if slices.ContainsFunc(o.SureBuilders, c.ConfirmedBy) {
+		r.denials = nil
+		c.Review(r.mesh.Now(), slices.DeleteFunc(o.SureBuilders, c.DeniedBy))
+		return
+	}
+	if slices.ContainsFunc(o.SureBuilders, c.DeniedBy) && c.ConfirmedByHalf(o.Relays) {
+		switch denials := r.gatherDenials(); {
+		case 3*len(denials) >= r.mesh.Roster().Builders() && len(denials) > 1:
+			o.SureBuilders = denials
+		case c.Confirmed() || r.mesh.Ticks() >= denialsWait:
+			c.Review(r.mesh.Now(), o.Relays)
+			return
+		default:
+			return
+		}
+	}
 	switch {
-	case !vouched && len(o.SureBuilders) < 2 && r.mesh.Ticks() < mesh.BuilderWait:
+	case len(o.SureBuilders) < 2 && r.mesh.Ticks() < mesh.BuilderWait:
 		return
 	case len(o.SureBuilders) > 1 || r.cfg.Genesis.ShardSize(r.seat.Shard) == 1:
-		clock.Learn(o.SureBuilders)
+		c.Learn(o.SureBuilders)
 	default:
-		clock.Learn(o.SureBuilders, o.SureRelays)
+		c.Learn(o.SureBuilders, o.SureRelays)
 	}
-	if vouched || clock.DecidedBy(o.SureBuilders) {
+	if c.DecidedBy(o.SureBuilders) {
 		o.All = o.SureBuilders
 	}
-	clock.Review(r.mesh.Now(), o.All)
+	c.Review(r.mesh.Now(), o.All)
+}
+
+// gatherDenials notes the builders that deny the relay's time, has others dialled, and returns all that have denied it since one agreed.
+func (r *Relay) gatherDenials() (denials []clock.Opinion) {
+	if r.denials == nil {
+		r.denials = map[genesis.Node]clock.Opinion{}
+	}
+	for _, p := range r.mesh.Peers().Linked() {
+		if !p.IsRelay() && p.Opinion != nil && p.Beat.Sure && r.mesh.Clock().DeniedBy(*p.Opinion) {
+			r.denials[p.Node] = *p.Opinion
+			p.Doubt()
+		}
+	}
+	for _, builder := range slices.Sorted(maps.Keys(r.denials)) {
+		denials = append(denials, r.denials[builder])
+	}
+	return denials
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
@@ -44,8 +45,9 @@ type Relay struct {
 	started    bool
 	remembers  bool // it has caught up once, so it knows its own column, and accepting takes no more than that
 	startedAt  time.Duration
-	recalledAt time.Duration // when it last asked its builders for its column
-	ownItems   int           // in live segments of this relay's column
+	recalledAt time.Duration                  // when it last asked its builders for its column
+	denials    map[genesis.Node]clock.Opinion // of its time, by builders
+	ownItems   int                            // in live segments of this relay's column
 
 	intake
 	lobby
