@@ -104,7 +104,7 @@ var relayKinds = map[scenario.HostileKind]kind{
 	scenario.Silent:     {attacks: silentAttacks},
 	scenario.Stall:      {attacks: stallAttacks, seizes: everyone},
 	scenario.Squat:      {attacks: squatAttacks, oneEach: true},
-	scenario.Lie:        {attacks: lieAttacks, oneEach: true},
+	scenario.Lie:        {attacks: lieAttacks, variants: lieVariants, oneEach: true},
 	scenario.Censor:     {attacks: censorAttacks, variants: censorVariants},
 	scenario.Random:     {attacks: randomAttacks},
 	scenario.Amplify:    {attacks: amplifyAttacks, seizes: builders},

@@ -68,6 +68,8 @@ var signs = map[string][]string{
 	"demand-in-waves": {"most demand", "little demand"},
 	"steady-time":     {"uninvited", "false time"},
 	"pulsed-time":     {"uninvited", "false time", "true time again"},
+	"no-credit":       {"rumour"},
+	"all-credit":      {"rumour"},
 
 	"few-origins":  {"others offered"},
 	"stale-censor": {"others offered"},
@@ -150,6 +152,7 @@ func (l *lookout) heard(node, from genesis.Node, message wire.Message) {
 		wrong := m.Time < now.Add(-set.DefaultTick) || m.Time > now.Add(set.DefaultTick)
 		l.note(from, "true time again", !wrong && l.seen[from]["false time"])
 		l.note(from, "false time", wrong)
+		l.note(from, "rumour", len(m.Hearsay) > 0) // with one shard there is nothing to pass on
 	case *wire.Offer:
 		h.unproven++
 		l.note(from, "unproven offer", h.unproven > 3)

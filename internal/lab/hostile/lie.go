@@ -19,6 +19,20 @@ var lieAttacks = []*attack{
 	steadyTime, pulsedTime,
 }
 
+// These make up what builders have said of credit. They go with a builder that says the same.
+var lieVariants = []*attack{rumouring("no-credit", 0), rumouring("all-credit", wire.Unlimited)}
+
+// rumouring has each liar name builders of its own, so that no two are counted as one.
+func rumouring(name string, terms uint32) *attack {
+	return &attack{name: name, towards: relays, rewrite: beating(func(t *traitor, _ *link, b *wire.Beat) {
+		n := t.cfg.Plan.Network
+		b.Hearsay = nil
+		for i := range wire.MaxHearsay {
+			b.Hearsay = append(b.Hearsay, wire.Hearsay{Builder: n.Relays + (wire.MaxHearsay*t.cfg.Node.Self+i)%n.Builders, Level: terms, Spare: terms})
+		}
+	})}
+}
+
 var (
 	steadyTime = lyingAboutTime("steady-time", func(item.Time) time.Duration { return 2 * time.Second })
 	pulsedTime = lyingAboutTime("pulsed-time", pulseTime)
