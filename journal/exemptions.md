@@ -64,6 +64,7 @@ All simulated, but for `restored-builders`.
 The third row would let a stranger push out a slow peer, which `peers` promises never happens, and was not taken. We had guessed that repair would suffer without the spare places; no promise failed for it in these runs.
 
 The 4 are relays that refuse while they catch up from a pause or a delay, which their links survived because their peers shared it.
+Those, and the relay among mute peers, pass since the builder and the gate were redesigned. With 1,000 relays in 4 shards and no chain, 35 s heats with 12% hostile and with a third killed kept every bound on 8 links.
 
 `restored-builders` fails "the chain goes on": two builders are back on old disks, and rightly don't vote until a third returns. The targets have no word for a builder that is up and in doubt.
 Counting it as down is 14 lines, but would be one more reading that we granted ourselves, so the scenario is [listed](../docs/testing.md#what-todays-audit-fails) instead.
@@ -90,6 +91,8 @@ That cheat now fails, and so does one that skips only the checks (`TestAProverTh
 | offers from another shard | No test sent a true one. | `TestARelayTakesNothingOfAnotherShard` |
 | no budget for patches | At `rated` the budget is rarely reached. | `TestNoAskingMakesABuilderProveMoreThanItsCoresCan` |
 | votes for a removed key's segments | Honest pools drop them before any proposal. | `TestNoBuilderVotesForWhatARemovedKeySignedAfterwards` |
+
+The builder was then rewritten, and two of the sixteen survived again. Another check caught a foreign offer by its pushed bodies, so the test now also sends one without; and nothing tested the pace of patches from outside.
 
 ## Figures
 
