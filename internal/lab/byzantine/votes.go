@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/conn"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
@@ -52,7 +53,10 @@ func (b *Builder) intercept(peer genesis.Node, outer net.Conn) net.Conn {
 	failed, channels := func(any) { go end() }, new(consensus.Reactor).GetChannels
 	in = conn.NewMConnectionWithConfig(inner, channels(), s.pass, failed, comet.StreamConfig())
 	s.out = conn.NewMConnectionWithConfig(outer, channels(), func(channel byte, m []byte) { in.Send(channel, bytes.Clone(m)) }, failed, comet.StreamConfig())
-	_, _ = in.Start(), s.out.Start() // only a second start fails
+	for _, c := range []*conn.MConnection{in, s.out} {
+		c.SetLogger(log.NewNopLogger())
+		_ = c.Start() // only a second start fails
+	}
 	return engine
 }
 

@@ -140,6 +140,9 @@ func (r *run) play(ctx context.Context, draws *rand.Rand) (err error) {
 	submitting, stop := context.WithCancel(ctx)
 	clients.Go(func() error { return r.submit(submitting) })
 	recovered, err := r.recover(ctx)
+	if recovered && err == nil {
+		err = r.awaitHostileVotes(ctx)
+	}
 	for i := 0; i < episodes && recovered && err == nil && r.Ending == "" && len(r.replaced) == 0; i++ {
 		e := draw(draws, len(r.builders))
 		r.Episodes = append(r.Episodes, e.String())
@@ -297,7 +300,7 @@ func (r *run) recover(ctx context.Context) (recovered bool, err error) {
 	for _, n := range r.nodes() {
 		err = errors.Join(err, n.start())
 	}
-	goal := max(r.Height, r.lost, highest(ctx, slices.Concat(r.relays, r.honest()))) + 3
+	goal := max(r.Height, r.lost, highest(ctx, slices.Concat(r.relays, r.honest()))) + r.newBatches()
 	height, moved, procedures := uint64(0), time.Now(), len(r.Procedures)
 	for deadline := moved.Add(recovery); time.Now().Before(deadline) && wait.For(ctx, poll); {
 		if !slices.ContainsFunc(r.honest(), func(n *node) bool { return !n.serves(ctx, r.lost+1, max(goal, r.lost+3)) }) {
@@ -314,6 +317,27 @@ func (r *run) recover(ctx context.Context) (recovered bool, err error) {
 		}
 	}
 	return false, err
+}
+
+// awaitHostileVotes keeps a seed from passing because its attackers never got in.
+func (r *run) awaitHostileVotes(ctx context.Context) error {
+	deadline := time.Now().Add(recovery)
+	for _, n := range r.nodes() {
+		for s := n.status(ctx); n.hostile && (s.Height == 0 || s.Chain.NotVoting != ""); s = n.status(ctx) {
+			if !wait.For(ctx, poll) || time.Now().After(deadline) {
+				return fmt.Errorf("hostile %s never came to vote", n.name)
+			}
+		}
+	}
+	return nil
+}
+
+// newBatches is how many show that the chain goes on. With hostile builders it is enough for each to have had a turn.
+func (r *run) newBatches() uint64 {
+	if len(r.honest()) < len(r.builders) {
+		return uint64(len(r.builders)) + 2
+	}
+	return 3
 }
 
 // judge ends the run, and reads every disk once more.
@@ -345,7 +369,7 @@ func (r *run) judge(ctx context.Context, recovered bool) error {
 	case crash != "":
 		r.end(Crashed, "%s", crash)
 	case !recovered:
-		r.end(Stuck, "%v after every node was back, some builder did not serve three new batches and all from %d%s", recovery, r.lost+1, excuses)
+		r.end(Stuck, "%v after every node was back, some builder did not serve %d new batches and all from %d%s", recovery, r.newBatches(), r.lost+1, excuses)
 	case len(r.replaced) > 0:
 		r.end(Unheard, "heights %v", slices.Sorted(maps.Keys(r.replaced)))
 	case len(r.kept) > 0:

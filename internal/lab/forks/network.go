@@ -90,7 +90,7 @@ func newNetwork(program, dir string, c cast, port int) (*network, error) {
 		}}
 		if _, turns := plan.Turn(id); turns {
 			n.hostile, n.command = true, []string{program, "lab-node"}
-			n.spec = &labnode.Spec{Scenario: c.scenario(), Genesis: own + ".json", Node: id, Key: keys[id], Dir: own, API: api, Cores: 1, Start: item.TimeOf(time.Now())}
+			n.spec = &labnode.Spec{Scenario: c.scenario(), Genesis: own + ".json", Node: id, Key: keys[id], Dir: own, API: api, Cores: 1, Unshaped: true, Start: item.TimeOf(time.Now())}
 		}
 		return n
 	}

@@ -45,6 +45,8 @@ type Spec struct {
 	Listen   string
 	API      string
 	Cores    int
+	// Unshaped is for a node whose peers are not lab nodes, and so know nothing of a shaper's greeting.
+	Unshaped bool
 	// ProverAt, a socket, makes the process a node's prover instead.
 	ProverAt string
 	// Start is the Unix time of the run's Time 0. On one machine that is fixed only
@@ -127,6 +129,9 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 			Dial: end.Dial, Listen: end.Listen, APIListener: shaper.Metered(clients, &s.meters.clients),
 			Wall: s.wall, FS: s.disk(), Prover: prover.Watched(s.watchProver), Machine: s.wrap, Wrote: s.left, Stepped: s.meters.loop.add,
 		},
+	}
+	if spec.Unshaped {
+		opts.Dial, opts.Listen = nil, nil
 	}
 	opts.Unspaced = func() bool { return s.hostile(s.self) }
 	if turn, turns := plan.Turn(s.self); turns && role == "builder" {
