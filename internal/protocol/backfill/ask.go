@@ -18,7 +18,7 @@ const (
 	// It then has a patience to deliver. Old cells come in bulk, and may take several exports.
 	freshPatience set.Ticks = 0.65
 	oldPatience   set.Ticks = 3
-	// A builder that fails must deliver so many asks before it keeps others from being asked again.
+	// A builder that fails must deliver so many asks to make up for it. Only those that have done as well as most keep others from being asked.
 	failurePenalty = 16
 	// PatchAnswers is how much is asked of a builder at once, and added to one export, in full answers.
 	PatchAnswers = 2
@@ -26,10 +26,10 @@ const (
 
 // ask is some cells that one builder has been asked for.
 type ask struct {
-	rows  cells // that have not come, by any way
-	firm  cells // those that it was given alone
-	old   bool
-	until time.Duration
+	rows          cells // that have not come, by any way
+	firm          cells // those that it was given alone
+	reserves, old bool
+	until         time.Duration
 }
 
 // Have takes a builder's announcement.
@@ -97,20 +97,23 @@ func (b *Backfill) Ask(builders []*peers.Peer, pace Pace) {
 		wait time.Duration
 	}
 	var candidates []candidate
+	var failures []int
 	for _, peer := range builders {
 		m := b.member(peer)
 		b.review(m, pace.Patient)
+		failures = append(failures, m.failures)
 		if wait, now := b.wait(peer, pace); now && len(m.fresh)+len(m.old) > 0 {
 			candidates = append(candidates, candidate{peer, m, wait})
 		}
 	}
+	slices.Sort(failures)
 	slices.SortStableFunc(candidates, func(x, y candidate) int { return cmp.Or(x.failures-y.failures, cmp.Compare(x.wait, y.wait)) })
 	for _, c := range candidates {
 		peer, m, want := c.Peer, c.member, new(wire.Want)
-		room := peer.Room() - wire.MessageBytes
-		want.Rows = b.choose(m, b.dueFresh(m), ask{until: b.now + c.wait + b.g.Tick().Of(freshPatience)}, &room)
+		room, reliable := peer.Room()-wire.MessageBytes, m.failures <= failures[(len(failures)-1)/2]
+		want.Rows = b.choose(m, b.dueFresh(m), ask{reserves: reliable, until: b.now + c.wait + b.g.Tick().Of(freshPatience)}, &room)
 		if b.now >= m.oldAt && len(m.old) > 0 && !slices.ContainsFunc(m.asks, func(a ask) bool { return a.old }) {
-			want.Rows = append(want.Rows, b.choose(m, b.dueOld(m), ask{old: true, until: b.now + b.g.Tick().Of(oldPatience)}, &room)...)
+			want.Rows = append(want.Rows, b.choose(m, b.dueOld(m), ask{reserves: reliable, old: true, until: b.now + b.g.Tick().Of(oldPatience)}, &room)...)
 			m.oldAt = b.now + b.g.Tick().Length()/2
 		}
 		if len(want.Rows) > 0 {
@@ -210,7 +213,7 @@ func (b *Backfill) choose(m *member, due []wire.Cells, a ask, room *int) (want [
 			break
 		}
 		want, most, a.rows[row.RowID] = append(want, wire.Cells{RowID: row.RowID, Origins: origins}), most-origins.Len(), origins
-		if firm := origins.Minus(b.tried[row.RowID]); m.failures == 0 {
+		if firm := origins.Minus(b.tried[row.RowID]); a.reserves {
 			a.firm.add(row.RowID, firm)
 			b.reserved.add(row.RowID, firm)
 		}

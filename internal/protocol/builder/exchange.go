@@ -68,11 +68,14 @@ func (b *Builder) tickExchange() (overran bool) {
 	return !b.exporter.Tick()
 }
 
-// patchTime is how much proving a builder may give to patches in a tick: half of its cores, less its own fold, and far less when it is short of time.
-// With no bound and a slow prover, patches make builders late, and builders that are late ask for more of them.
+// patchTime is how much proving a builder may give to patches in a tick: half of its cores less its own fold, no more
+// than one beside exports, and far less when it is short of time. With no bound, patches make builders late, and those ask for more.
 func (b *Builder) patchTime() time.Duration {
-	tick := b.cfg.Genesis.Tick()
-	return max(tick.Of(set.Ticks(b.cfg.Cores)/2)-b.mesh.Folder().Price(len(b.shards)+1), tick.Of(0.25)) >> (2 * b.shed)
+	tick, cores := b.cfg.Genesis.Tick(), set.Ticks(b.cfg.Cores)/2
+	if b.exports() {
+		cores = min(cores, 1)
+	}
+	return max(tick.Of(cores)-b.mesh.Folder().Price(len(b.shards)+1), tick.Of(0.25)) >> (2 * b.shed)
 }
 
 func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {

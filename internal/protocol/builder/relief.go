@@ -6,13 +6,14 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
-	// A builder is short of time if a check that costs nothing would take longer than this.
-	longestProbe set.Ticks = 0.3
+	// A builder is short of time if a check that costs nothing waits longer than this, or most builders' beats do.
+	longestWait set.Ticks = 0.3
 	// It sheds after shortTicks in a row, since on a shared machine any one may be, and takes more on after calmTicks.
 	shortTicks, calmTicks = 2, 8
 	// leastFeeds in each shard are kept whatever happens: one may be dead.
@@ -35,7 +36,7 @@ type probed struct{}
 
 // relieve is for each tick. The prover may have shown a shortage already.
 func (b *Builder) relieve(overran bool) {
-	if overran || b.slow || b.probing {
+	if overran || b.slow || b.probing || b.backlogged() {
 		b.short, b.calm = b.short+1, 0
 	} else {
 		b.short, b.calm = 0, b.calm+1
@@ -52,8 +53,15 @@ func (b *Builder) relieve(overran bool) {
 	}
 }
 
+// backlogged reports whether messages are waiting, on the builder's line or for its loop.
+func (b *Builder) backlogged() bool {
+	heard := b.builders((*peers.Peer).Heard)
+	waited := b.builders(func(p *peers.Peer) bool { return p.Heard() && p.Queued > b.cfg.Genesis.Tick().Of(longestWait) })
+	return 2*len(waited) > len(heard)+1
+}
+
 func (b *Builder) probed() {
-	b.probing, b.slow = false, b.mesh.Steady()-b.probedAt > b.cfg.Genesis.Tick().Of(longestProbe)
+	b.probing, b.slow = false, b.mesh.Steady()-b.probedAt > b.cfg.Genesis.Tick().Of(longestWait)
 }
 
 // advanceBackfill has a builder that is short of time give exports a tick longer. What it lacks is most likely

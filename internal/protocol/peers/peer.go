@@ -67,6 +67,7 @@ type Link struct {
 	Since     time.Duration
 	Beat      *wire.Beat    // the latest, or nil
 	RoundTrip time.Duration // by that beat
+	Queued    time.Duration // how much longer that beat took to come than the quickest
 	BeatAt    time.Duration
 	Opinion   *clock.Opinion // of our clock, or nil
 
@@ -77,6 +78,7 @@ type Link struct {
 
 	ProofsIn, ProofsOut uint64
 
+	quickest  time.Duration // of its beats, by the two clocks
 	heardAt   time.Duration
 	lagging   bool // by its latest beat, it does not hear us, or a round trip takes over silentAfter
 	behind    bool // when it was last judged
@@ -192,7 +194,10 @@ func (p *Peer) Hear(m wire.Message) error {
 
 // HearBeat keeps a beat that came at a time of our clock.
 func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
-	p.Beat, p.BeatAt = b, p.table.now
+	if took := at.Sub(b.Time); p.Beat == nil || took < p.quickest || !b.Sure {
+		p.quickest = took
+	}
+	p.Beat, p.BeatAt, p.Queued = b, p.table.now, at.Sub(b.Time)-p.quickest
 	late := p.table.cadence.Of(silentAfter)
 	p.RoundTrip = at.Sub(b.Echo) - b.Held
 	p.lagging = b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late)
