@@ -35,6 +35,7 @@ func TestPromise2CatchesFalseSuccessAndForgetting(t *testing.T) {
 	catches(t, Durable, "0s", []doctoring{
 		{"invalid submission was accepted", func(r *run) { r.Answers[r.invalid(scenario.WrongProof).Seq].Outcome = record.Accepted }},
 		{"forgot", story(record.Unknown)},
+		{"forgot", story(record.Lost)},
 		{"expired an item early", story(record.Expired)},
 	})
 }
@@ -337,4 +338,36 @@ func TestAFinalAnswerMayBeForgottenInTheEndButNeverAltered(t *testing.T) {
 	later(retention, record.Unknown).passes()
 	later(retention-1, record.Unknown).breaks(Inclusion, "final answer changed")
 	later(retention, record.Pending).breaks(Inclusion, "final answer changed")
+}
+
+func TestAnOldDiskMayLoseAnEndingButNotAnItem(t *testing.T) {
+	const copied, expired = 25 * second, 40 * second
+	rollback := fault("rollback", "35s", "1s", `relays = "0"`)
+	told := func(fault string, accepted record.Time, stories ...record.Story) *run {
+		r := flawless(t, "2s", fault)
+		s := r.accepted(0, accepted)
+		r.seal(1, accepted+4*second, s)
+		for _, story := range stories {
+			story.Seq = s.Seq
+			r.Stories = append(r.Stories, story)
+		}
+		return r
+	}
+	included := func(at record.Time) record.Story {
+		return record.Story{Asked: at, State: record.Included, Final: true, Height: 1}
+	}
+	lost := record.Story{Asked: expired, State: record.Lost}
+	told(rollback, second, included(copied+1), lost).passes()
+	told(rollback, second, included(copied), lost).breaks(Durable, "forgot")
+	told(rollback, 20*second, lost).breaks(Durable, "forgot") // the copy has it, and it has not expired
+	told(rollback, second, record.Story{Asked: expired, State: record.Unknown}).breaks(Durable, "forgot")
+	told(rollback, second, record.Story{Asked: 34 * second, State: record.Lost}).breaks(Durable, "forgot")
+	told(fault("kill", "35s", "1s", `relays = "0"`), second, lost).breaks(Durable, "forgot")
+
+	unaware := told(rollback, second, included(copied+1), record.Story{Asked: expired + 1, State: record.Expired})
+	unaware.passes()
+	aware := told(rollback, second, included(copied+1), record.Story{Asked: expired + 1, State: record.Expired})
+	lost.Seq = aware.accepted(0, 30*second).Seq
+	aware.Stories = append(aware.Stories, lost)
+	aware.breaks(Inclusion, "final answer changed")
 }

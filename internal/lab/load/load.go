@@ -164,7 +164,7 @@ func (g *Generator) ask(ctx context.Context, send scenario.Send) bool {
 var states = map[client.State]record.State{
 	client.StateAccepted: record.Pending,
 	client.StateCovered:  record.Pending,
-	client.StateLost:     record.Unknown, // only a lost disk excuses either
+	client.StateLost:     record.Lost,
 	client.StateIncluded: record.Included,
 	client.StateExpired:  record.Expired,
 }

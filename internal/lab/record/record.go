@@ -141,6 +141,7 @@ const (
 	Pending               // accepted or covered
 	Included              // in the finalized batch at Height
 	Expired
+	Lost // it knows of the item, and says that its disk has lost it or its ending
 )
 
 // Story is a relay's reply when asked about an item that it had accepted. A run may

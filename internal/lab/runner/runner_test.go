@@ -145,7 +145,7 @@ func TestFaultsHappenToTheirNodes(t *testing.T) {
 		}
 	}
 	for _, story := range r.Stories {
-		if story.State == record.Unknown {
+		if story.State == record.Unknown || story.State == record.Lost {
 			forgotten[sends[story.Seq].Relay]++
 		} else {
 			remembered[sends[story.Seq].Relay]++

@@ -134,7 +134,7 @@ func (h *host) reply(r *request, outcome record.Outcome, code core.Code) {
 var storyStates = map[core.State]record.State{
 	core.StateAccepted: record.Pending,
 	core.StateCovered:  record.Pending,
-	core.StateLost:     record.Unknown, // only a lost disk excuses either
+	core.StateLost:     record.Lost,
 	core.StateIncluded: record.Included,
 	core.StateExpired:  record.Expired,
 }
