@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -28,6 +29,9 @@ type proposed struct {
 // the batch includes is for the chain's ledger to say.
 func (b *Builder) propose(e core.Propose) {
 	why := b.mesh.NotReady()
+	if why == mesh.Alone && b.mesh.Clock().Trusted() && b.mesh.Roster().Builders() == 1 {
+		why = "" // it has nobody to catch up with, and nobody to leave its turn to
+	}
 	if b.proposing {
 		why = "its last proposal is still being proven"
 	}

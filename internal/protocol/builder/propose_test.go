@@ -35,3 +35,17 @@ func TestASealedItemIsNotSealedAgainWhenItComesBackAfterItsBlock(t *testing.T) {
 		t.Errorf("sealed %v and then %v, want [0] and [1]", first, second)
 	}
 }
+
+func TestTheOnlyBuilderProposesWhileEveryRelayIsDown(t *testing.T) {
+	s := stage.New(fixture.NewChain(relays, 1, time.Second))
+	s.Ticks(6)
+	for relay := range relays {
+		s.Kill(relay)
+	}
+	s.Ticks(6)
+	s.Post(builder, core.Propose{Request: 1})
+	s.Ticks(1)
+	if refusal := stage.Effects[core.Proposed](s.Nodes[builder])[0].Refusal; refusal != nil {
+		t.Error(refusal)
+	}
+}

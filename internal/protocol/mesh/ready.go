@@ -31,8 +31,11 @@ func (m *Mesh) fallBehind() {
 // Behind reports whether the node is catching up, and when it last had to begin.
 func (m *Mesh) Behind() (since time.Duration, behind bool) { return m.behindSince, m.behind }
 
-// CatchingUp is the last of the reasons that NotReady gives.
-const CatchingUp = "it is catching up"
+// Two of the reasons that NotReady gives. CatchingUp is the last.
+const (
+	Alone      = "it has no live peer"
+	CatchingUp = "it is catching up"
+)
 
 // NotReady says why the node should not accept or seal, or returns "".
 func (m *Mesh) NotReady() string {
@@ -44,7 +47,7 @@ func (m *Mesh) NotReady() string {
 	case m.retrier.Err() != nil:
 		return "its prover is failing: " + m.retrier.Err().Error()
 	case !m.HasPeer():
-		return "it has no live peer"
+		return Alone
 	case !m.clock.Confirmed():
 		return "its peers have not confirmed its clock"
 	case !m.clock.Trusted():
