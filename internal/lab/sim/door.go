@@ -6,8 +6,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 )
 
-// knockMessages prices a dial up to its knock, as so many small messages: see BenchmarkKnock in package p2p.
-const knockMessages = 8
+// knockMessages prices a dial up to its knock, as so many small messages. That is the seventh of a handshake that experiments/dials measures.
+const knockMessages = 16
 
 // A door holds dials back as package p2p does, by the same quota. A node has one
 // dial at a time to each peer, so those that wait for a spare turn simply queue.
