@@ -13,18 +13,13 @@ import (
 // goroutine wait out the prover's 10 ms slices.
 const spareThreads = 2
 
-// A heap says how far garbage may pile up: to a multiple of what is live, within a budget of bytes for both.
-type heap struct{ growth, budget float64 }
-
-// Go lets a heap grow by what is live, which at rated load puts a relay over its 250 MB. These budgets leave room
-// for code, stacks and fragmentation within that, and within a builder's 2 GB. A builder is shorter of cores than of memory.
-var (
-	relayHeap   = heap{growth: 1, budget: 175e6}
-	builderHeap = heap{growth: 3, budget: 1300e6}
-	proverHeap  = heap{growth: 1, budget: 1300e6}
-)
-
+// Go lets a heap grow to twice what is live, which at rated load puts a relay
+// over its 250 MB. These budgets leave room for code, stacks and fragmentation
+// within that, and within a builder's 2 GB.
 const (
+	relayHeapBytes   = 175e6
+	builderHeapBytes = 1300e6
+
 	// leastGrowthBytes keeps a small heap from being collected at every tick:
 	// proofs alone make 2 MB of garbage a second.
 	leastGrowthBytes = 24e6
@@ -37,36 +32,37 @@ const (
 // nothing else, and fills in o.Cores. It leaves the collector alone if the
 // operator has set GOGC.
 func (o *Options) TuneRuntime() {
-	h := relayHeap
+	budget := relayHeapBytes
 	if o.Role == "builder" {
-		h = builderHeap
+		budget = builderHeapBytes
 	}
-	o.Cores = tune(o.Cores, h)
+	o.Cores = tune(o.Cores, budget)
 }
 
 // TuneProver is TuneRuntime for a process that only proves, on so many cores or on all for 0.
-func TuneProver(cores int) { tune(cores, proverHeap) }
+func TuneProver(cores int) { tune(cores, builderHeapBytes) }
 
-func tune(cores int, h heap) int {
+func tune(cores int, budget float64) int {
 	cores = cmp.Or(cores, runtime.GOMAXPROCS(0))
 	runtime.GOMAXPROCS(cores + spareThreads)
 	if os.Getenv("GOGC") == "" {
-		paceCollector(h)
+		paceCollector(budget)
 	}
 	return cores
 }
 
 // paceCollector sets when the next collection starts, and runs again after it.
-func paceCollector(h heap) {
+func paceCollector(budget float64) {
 	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	runtimemetrics.Read(live)
-	debug.SetGCPercent(h.growthPercent(float64(live[0].Value.Uint64())))
-	runtime.AddCleanup(new(*byte), paceCollector, h)
+	debug.SetGCPercent(growthPercent(float64(live[0].Value.Uint64()), budget))
+	runtime.AddCleanup(new(*byte), paceCollector, budget)
 }
 
-// growthPercent is how far a heap may grow beyond what is live.
-func (h heap) growthPercent(live float64) int {
+// growthPercent is how far a heap may grow beyond what is live: as far as Go
+// would let it, unless that is beyond the budget.
+func growthPercent(live, budget float64) int {
 	live = max(live, 4e6) // Go counts any smaller heap as this
-	growth := min(max(h.growth*live, leastGrowthBytes), h.budget-live)
+	growth := min(max(live, leastGrowthBytes), budget-live)
 	return int(100 * max(growth/live, leastGrowthShare))
 }

@@ -13,7 +13,7 @@ func TestHeapGrowsWithinItsBudget(t *testing.T) {
 		{"the budget limits growth", 125e6, 40},
 		{"a pool beyond the budget is not collected all the time", 500e6, 20},
 	} {
-		if got := relayHeap.growthPercent(c.live); got != c.want {
+		if got := growthPercent(c.live, 175e6); got != c.want {
 			t.Errorf("%s: %.0f MB may grow by %d%%, want %d%%", c.why, c.live/1e6, got, c.want)
 		}
 	}
