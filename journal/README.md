@@ -26,6 +26,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [light-client](light-client.md) | What can nodes and wallets believe, when builders who have left can sign anything? |
 | [operators](operators.md) | What if an operator swaps two folders, a disk fills, or whoever drafts a request cheats? |
 | [links](links.md), [api](api.md), [edges](edges.md) | How are peers and clients kept from hurting a node? |
+| [dials](dials.md) | How can a node bound what dials cost, when it takes a handshake to know who is dialling? |
 | [sharded-notices](sharded-notices.md) | How little of a block can a relay in a shard get by with? |
 | [evidence](evidence.md), [lookups](lookups.md) | How does a client check that, and find an item among 200 million? |
 | [baseline](baseline.md), [relay-cost](relay-cost.md) | What does one relay cost, and where did that go? |

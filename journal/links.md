@@ -69,5 +69,4 @@ Our first writer looked at the timer of a proof that had come too early only whe
 
 ## What is not defended
 
-A flood of ClientHellos from a member's own address looks like that member. A roster address that is a host name is not resolved for this, so that
-member has only its network's share among the strangers. A flood of SYNs, or of bytes, is below what a node can see.
+A flood of ClientHellos from a member's own address used to look like that member; [dials.md](dials.md) has what tells them apart now. A flood of SYNs, or of bytes, is below what a node can see.
