@@ -302,17 +302,19 @@ func TestARowThatIsNotWantedCostsNothingUntilItIs(t *testing.T) {
 	}
 }
 
-func TestAPeerHasOneVersionOfACellHoweverOftenItStartsAgain(t *testing.T) {
+func TestFalseVersionsStayWithThoseWhoSentThem(t *testing.T) {
 	w := newWorld()
-	p, row := w.link(0), w.row()
-	p.pushes = func(s set.Set) []*set.Segment { return slices.Collect(s.Segments()) }
-	for version := range 12 {
-		p.connect()
-		p.offer([]*set.Segment{network.Segment(row, 2, fake+version)}, false)
-		w.run(step)
+	row := w.row()
+	for liar := range 12 {
+		p := w.link(1 + liar)
+		p.pushes = func(s set.Set) []*set.Segment { return slices.Collect(s.Segments()) }
+		p.offer([]*set.Segment{network.Segment(row, 2, fake+liar)}, false)
 	}
-	if r := w.pool.Find(set.RowID{Tick: row}); !r.Held.Has(2) || r.Versions(2) > 2 {
-		t.Errorf("the pool has %d versions of a cell on one peer's word", r.Versions(2))
+	w.run(step)
+	honestOne := network.Segment(row, 2, genuine)
+	w.link(0).offer([]*set.Segment{honestOne}, true)
+	if w.run(chaseEvery + 2*roundTrip); w.pool.Live(honestOne.Name()) != honestOne {
+		t.Error("the version that was proven is not live")
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	maxHeldBytes = 16 << 20
 )
 
-// holdings is what the pool holds on one peer's word: at most one version of any cell.
+// holdings is what is kept on one peer's word: at most one version of any cell. So however many lie, a cell has two places to look in.
 type holdings struct {
 	held      map[set.RowID]*heldRow
 	heldBytes int
@@ -26,6 +26,13 @@ type heldRow struct {
 	undecided  set.Bitmap // those that were neither known nor deferred at the last review
 	deliveries []delivery // one for each of the cells, in order
 	oldest     uint64     // no delivery is from an earlier tick
+}
+
+func (h *heldRow) find(origin int) *set.Segment {
+	if h == nil || !h.cells.Has(origin) {
+		return nil
+	}
+	return h.deliveries[h.cells.Rank(origin)].segment
 }
 
 type delivery struct {
@@ -62,9 +69,9 @@ func (f *Fetcher) holdRow(s *source, vr *viewRow, segments []*set.Segment) error
 			return fmt.Errorf("segment %v is not the one that was offered", segment.Name())
 		}
 		vr.setPrint(origin, width, print)
-		f.charge(s, r.Versions(origin))
+		f.charge(s, 1)
 		wanted := !segment.IsStub() && !r.Known.Has(origin) && !r.Deferred.Has(origin)
-		have := r.Version(origin, s.view.printer, print)
+		have := s.view.version(vr, r, s.held[vr.RowID], origin)
 		if have != nil && !(wanted && have.IsStub()) || s.heldBytes >= 2*maxHeldBytes {
 			continue
 		}
@@ -84,7 +91,7 @@ func (f *Fetcher) holdRow(s *source, vr *viewRow, segments []*set.Segment) error
 	return nil
 }
 
-// deliver puts a version in the pool, in place of any other of that cell from the same peer.
+// deliver keeps a version, in place of any other of that cell from the same peer.
 func (f *Fetcher) deliver(s *source, r *pool.Row, segment *set.Segment) {
 	if s.held == nil {
 		s.held = map[set.RowID]*heldRow{}
@@ -144,7 +151,7 @@ func (f *Fetcher) decided(r *record, row *pool.Row, d delivery) bool {
 			f.pool.Linger([]*set.Segment{d.segment})
 		}
 		return true
-	case known && (kept == nil || kept.Digest() == d.segment.Digest()): // a copy
+	case known && (kept == nil && !f.pool.Fresh(name.Row()) || kept != nil && kept.Digest() == d.segment.Digest()): // a copy
 	case f.ticks-d.at < heldTicks: // it may be a rival, whose digest opens the peer's row
 		return false
 	case !known && !d.segment.IsStub() && f.pool.Current(name.Row()):

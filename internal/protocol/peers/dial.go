@@ -73,7 +73,11 @@ func (t *Table) Plan() {
 	}
 	t.wanted = t.wanted[:0]
 	for _, lane := range t.lanes {
-		asking := t.asks > 0 && lane.Length > 0 && !t.g.IsRelay(lane.Candidate(0))
+		ofBuilders := lane.Length > 0 && !t.g.IsRelay(lane.Candidate(0))
+		if ofBuilders && slices.ContainsFunc(t.left, (*Peer).left) {
+			lane.Want = overlay.MaxBuilderLinks // the next may be hostile too, and there is no time to find out
+		}
+		asking := ofBuilders && t.asks > 0
 		if asking {
 			lane.Want = max(1, lane.Want) // even where the layout has no builder to spare
 		}
@@ -81,11 +85,7 @@ func (t *Table) Plan() {
 			t.ask(lane)
 		}
 	}
-	served := slices.ContainsFunc(t.linked, func(p *Peer) bool { return !p.IsRelay() && p.Serves() && !p.young() })
 	for _, p := range t.linked {
-		if p.left() && served {
-			p.dial.wanted = false
-		}
 		if !p.dial.wanted && p.Beat != nil && !p.Beat.Wanted {
 			t.HangUp(p, "neither end needs it")
 		}

@@ -1,4 +1,4 @@
-// Package pool holds every segment that a node has, proven or not.
+// Package pool holds the segments that a node has: one version of each cell, which need not be proven yet.
 //
 // Invariant: a cell goes from unknown to live to dropped, or straight to dropped,
 // and never back; and a live cell keeps its one version. Deferring a cell is no
