@@ -24,7 +24,7 @@ func (a *audit) checkChainGoesOn() {
 	interval := record.At(a.plan.Network.BlockInterval.Duration)
 	since, mostAway := record.Time(0), 0
 	for t := record.Time(0); t <= min(record.At(a.plan.End()), a.seen.Machine.End); t += a.tick {
-		away := a.world.buildersAway(t-a.tick, t)
+		away := a.world.buildersAway(t-a.tick, t, finals)
 		if 3*away >= a.plan.Network.Builders || before(finals, t+1) > before(finals, t-a.tick+1) {
 			since, mostAway = t, 0
 			continue
@@ -36,9 +36,9 @@ func (a *audit) checkChainGoesOn() {
 	}
 }
 
-// buildersAway counts the builders that were hostile, down, starved, unable to write, or
+// buildersAway counts the builders that were hostile, down, starved, unable to write, in doubt, or
 // cut off from most of the others, at the worst moment from first to last.
-func (w *world) buildersAway(first, last record.Time) (away int) {
+func (w *world) buildersAway(first, last record.Time, finals []record.Time) (away int) {
 	for i := range w.epochs {
 		e := &w.epochs[i]
 		if e.from > last || e.until <= first {
@@ -46,7 +46,7 @@ func (w *world) buildersAway(first, last record.Time) (away int) {
 		}
 		working, most := map[int]int{}, 0
 		for b := w.plan.Network.Relays; b < len(w.nodes); b++ {
-			if n := &w.nodes[b]; n.serving(first, last) && !n.under(first, last, scenario.Starve, scenario.DiskFull) {
+			if n := &w.nodes[b]; n.serving(first, last) && !n.under(first, last, scenario.Starve, scenario.DiskFull) && !w.inDoubt(b, first, finals) {
 				working[e.side[b]]++
 				most = max(most, working[e.side[b]])
 			}
@@ -54,6 +54,18 @@ func (w *world) buildersAway(first, last record.Time) (away int) {
 		away = max(away, w.plan.Network.Builders-most)
 	}
 	return away
+}
+
+// inDoubt reports whether a builder that lost its disk may not vote yet, as it can't know what it has
+// signed: since its restart no batch has become final, and the builders have never all been in touch.
+func (w *world) inDoubt(builder int, t record.Time, finals []record.Time) bool {
+	n := &w.nodes[builder]
+	return slices.ContainsFunc(append(n.spansOf(scenario.Wipe), n.spansOf(scenario.Rollback)...), func(loss span) bool {
+		return loss.until <= t && before(finals, t) == before(finals, loss.until) && !slices.ContainsFunc(w.epochs, func(e epoch) bool {
+			sides := e.side[w.plan.Network.Relays:]
+			return e.until > loss.until && e.from <= t && slices.Min(sides) == slices.Max(sides) && sides[0] != nowhere
+		})
+	})
 }
 
 // checkAmendments checks that honest nodes took one history of the roster, and only changes that
