@@ -153,6 +153,9 @@ func (b *Backfill) review(m *member, patient bool) {
 }
 
 func (b *Backfill) giveUp(m *member, a ask) {
+	if a.old {
+		m.oldAt = b.now + b.g.Tick().Of(oldPatience) // they may have come, and been beyond their origin's credit
+	}
 	m.failures = min(m.failures+failurePenalty, 4*failurePenalty)
 	b.release(a, true)
 }

@@ -30,17 +30,9 @@ type shard struct {
 	strays set.Bitmap
 }
 
-func newShard(width int) shard {
-	s := shard{exported: map[set.Tick]set.Bitmap{}}
-	for origin := range width {
-		s.strays.Add(origin)
-	}
-	return s
-}
-
 // Wants takes a feed's row for its own segment, for a stray's, or because the row is old enough that no export will bring the rest.
 func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
-	if b.backfill.Older(id, meshAge) {
+	if !b.exports() || b.backfill.Older(id, meshAge) {
 		return true
 	}
 	news := b.mesh.Pool().Find(id).News(origins)
@@ -92,32 +84,40 @@ func (b *Builder) route(c fold.Claim, segments []*set.Segment) {
 	if !b.cfg.Genesis.IsRelay(c.Peer()) {
 		return
 	}
-	var first []*set.Segment
+	exporting := b.exporting()
+	var feeds, strays []*set.Segment
 	for _, s := range segments {
 		name := s.Name()
 		if shard := &b.shards[name.Shard]; name.Tick <= shard.judged && b.mesh.Pool().Fresh(name.Row()) {
 			shard.strays.Add(name.Origin)
 		}
-		if b.exporting() && b.firstHand(name, c.Peer()) {
-			first = append(first, s)
+		switch {
+		case !exporting:
+		case b.firstHand(name, c.Peer()):
+			feeds = append(feeds, s)
+		case b.standsIn(name):
+			strays = append(strays, s)
 		}
 	}
-	if len(first) > 0 {
-		b.exporter.Add(c, first)
+	if len(feeds)+len(strays) > 0 {
+		b.exporter.Add(c, feeds, strays)
 	}
 }
 
-// firstHand reports whether a segment that a feed has brought is a feed's own, or a stray's that has made one hop. The few builders
-// that get those stand in for the stray's own. A backlog goes out only if it is news, which after this builder's restart it is not.
+// firstHand reports whether a segment that a feed has brought is some feed's own.
+// A backlog counts only if it is news to the others, which after this builder's restart it is not.
 func (b *Builder) firstHand(name set.Name, from genesis.Node) bool {
-	tick, relay := b.cfg.Genesis.Tick(), b.relayAt(name)
 	if !b.mesh.Pool().Fresh(name.Row()) {
-		return relay == from && !b.backfill.Common(name)
+		return b.relayAt(name) == from && !b.backfill.Common(name)
 	}
-	if feed := b.mesh.Peers().Find(relay); feed != nil && feed.Subscribed {
-		return true
-	}
-	return b.shards[name.Shard].strays.Has(name.Origin) && b.mesh.Time().Sub(tick.Start(name.Tick)) < b.mesh.Phase(relay)+tick.Of(oneHop)
+	feed := b.mesh.Peers().Find(b.relayAt(name))
+	return feed != nil && feed.Subscribed
+}
+
+// standsIn reports whether a segment is a stray's, and has made just one hop. The few builders that get it so soon stand in for the stray's own.
+func (b *Builder) standsIn(name set.Name) bool {
+	tick := b.cfg.Genesis.Tick()
+	return b.shards[name.Shard].strays.Has(name.Origin) && b.mesh.Time().Sub(tick.Start(name.Tick)) < b.mesh.Phase(b.relayAt(name))+tick.Of(oneHop)
 }
 
 // lacks reports whether the builder is overdue for any segment of a relay's column.

@@ -1,118 +1,136 @@
 package builder
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// A block drops all that was pending at once. Its items leave the index over many steps, so many in each.
-const sweptInStep, sweptInWake = 256, 2048
-
-// holdings finds the live segments by their items. It may still list some that have been dropped.
-type holdings struct {
-	index   map[item.ID]*holding   // every covered item, in the earliest listed segment that brought it
-	copies  map[item.ID][]*holding // the later segments that brought it
-	held    map[*set.Segment]*holding
-	waiting []*holding       // with items that have not been sealed, as they came
-	dropped [][]*set.Segment // and yet to be swept
-	arrived uint64           // segments so far
+// index finds live segments by their items, and knows the order that they came in.
+//
+// The loop never looks at an item. What comes between two wakes gets a table, which a task sorts. Nothing
+// is taken out of one: the pool says what is still live, and a table goes when none of it is.
+type index struct {
+	pool   *pool.Pool
+	tables []*table // oldest first
+	open   *table   // the last, while it is being added to
 }
 
-// holding is a segment that is live, or has lately been.
-type holding struct {
-	segment  *set.Segment
-	arrival  uint64
-	ids      []item.ID
-	unsealed set.Bitmap // by position; never an item that an earlier segment brought
-	waiting  bool       // it is in holdings.waiting
-	swept    bool
+type table struct {
+	names    []set.Name     // in the order that they came
+	segments []*set.Segment // the same, until they are sorted
+	sorted
 }
 
-func newHoldings() holdings {
-	return holdings{index: map[item.ID]*holding{}, copies: map[item.ID][]*holding{}, held: map[*set.Segment]*holding{}}
+type sorted struct {
+	entries []entry
+	cells   []wire.Cells // that may still be live
 }
 
-func (b *Builder) live(h *holding) bool { return b.mesh.Live(h.segment.Name()) == h.segment }
+// entry is one item. Its key is the start of its ID.
+type entry struct {
+	key               uint64
+	segment, position uint32
+}
 
-// holder returns the earliest live segment that has an item, or nil.
-func (b *Builder) holder(id item.ID) *holding {
-	if h := b.index[id]; h == nil || b.live(h) {
-		return h
+// indexed is a table's contents, from a task.
+type indexed struct {
+	*table
+	contents sorted
+}
+
+func keyOf(id item.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+func sortItems(segments []*set.Segment) (s sorted) {
+	for i, segment := range segments {
+		for position, body := range segment.Items() {
+			s.entries = append(s.entries, entry{keyOf(body.ID()), uint32(i), uint32(position)})
+		}
+		name := segment.Name()
+		if n := len(s.cells); n == 0 || s.cells[n-1].RowID != name.Row() {
+			s.cells = append(s.cells, wire.Cells{RowID: name.Row()})
+		}
+		s.cells[len(s.cells)-1].Origins.Add(name.Origin)
 	}
-	if i := slices.IndexFunc(b.copies[id], b.live); i >= 0 {
-		return b.copies[id][i]
+	slices.SortFunc(s.entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.segment, b.segment)) })
+	return s
+}
+
+func (t *table) fill(contents sorted) {
+	if t.segments != nil {
+		t.segments, t.sorted = nil, contents
+	}
+}
+
+func (x *index) add(segments []*set.Segment) {
+	if x.open == nil || x.open.segments == nil {
+		x.open = new(table)
+		x.tables = append(x.tables, x.open)
+	}
+	x.open.segments = append(x.open.segments, segments...)
+	for _, s := range segments {
+		x.open.names = append(x.open.names, s.Name())
+	}
+}
+
+// flush has what has been added sorted.
+func (x *index) flush(emit func(core.Effect)) {
+	if t := x.open; t != nil && t.segments != nil {
+		segments := t.segments
+		emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event { return indexed{t, sortItems(segments)} }})
+	}
+	x.open = nil
+}
+
+// prune lets go of the tables that have nothing live.
+func (x *index) prune() {
+	x.tables = slices.DeleteFunc(x.tables, func(t *table) bool {
+		for len(t.cells) > 0 && t.cells[0].Origins.Common(x.pool.Find(t.cells[0].RowID).Live) == 0 {
+			t.cells = t.cells[1:]
+		}
+		return t.segments == nil && len(t.cells) == 0
+	})
+}
+
+// find returns an item, and the earliest live segment that has it; or nil. It doesn't wait for tables to be sorted.
+func (x *index) find(id item.ID) (item.Body, *set.Segment) {
+	key := keyOf(id)
+	for _, t := range x.tables {
+		if t.segments != nil {
+			t.fill(sortItems(t.segments))
+		}
+		i, _ := slices.BinarySearchFunc(t.entries, key, func(e entry, key uint64) int { return cmp.Compare(e.key, key) })
+		for ; i < len(t.entries) && t.entries[i].key == key; i++ {
+			if s := x.pool.Live(t.names[t.entries[i].segment]); s != nil {
+				if body := itemAt(s, int(t.entries[i].position)); body.ID() == id {
+					return body, s
+				}
+			}
+		}
+	}
+	return nil, nil
+}
+
+func itemAt(s *set.Segment, position int) item.Body {
+	for i, body := range s.Items() {
+		if i == position {
+			return body
+		}
 	}
 	return nil
 }
 
-func (b *Builder) hold(segments []*set.Segment) {
-	for _, s := range segments {
-		b.arrived++
-		h := &holding{segment: s, arrival: b.arrived, ids: s.IDs()}
-		for i, id := range h.ids {
-			if _, repeated := b.index[id]; repeated {
-				b.copies[id] = append(b.copies[id], h)
-				continue
-			}
-			b.index[id] = h
-			if _, sealed := b.sealedUntil[id]; !sealed {
-				h.unsealed.Add(i)
-			}
-		}
-		b.held[s] = h
-		b.await(h)
+// arrivals lists the names of all live segments, and of some dropped ones, in the order that they came. A task may read it.
+func (x *index) arrivals() (names [][]set.Name) {
+	for _, t := range x.tables {
+		names = append(names, slices.Clip(t.names))
 	}
-}
-
-// sweep takes about so many items of dropped segments out of the index.
-func (b *Builder) sweep(items int) {
-	for items > 0 && len(b.dropped) > 0 {
-		s := b.dropped[0][0]
-		if b.dropped[0] = b.dropped[0][1:]; len(b.dropped[0]) == 0 {
-			b.dropped = slices.Delete(b.dropped, 0, 1)
-		}
-		h := b.held[s]
-		delete(b.held, s)
-		h.swept, items = true, items-len(h.ids)
-		for i, id := range h.ids {
-			if b.index[id] == h {
-				b.reindex(id, h.unsealed.Has(i))
-			}
-		}
-		if h.unsealed = nil; len(b.dropped) == 0 && len(b.waiting) > 2*len(b.held) {
-			b.pruneWaiting()
-		}
-	}
-}
-
-// reindex moves an item whose segment was swept to its next copy, or forgets it if it has none.
-func (b *Builder) reindex(id item.ID, unsealed bool) {
-	copies := b.copies[id]
-	next := slices.IndexFunc(copies, func(h *holding) bool { return !h.swept })
-	if next < 0 {
-		delete(b.index, id)
-		delete(b.copies, id)
-		return
-	}
-	heir := copies[next]
-	b.index[id], b.copies[id] = heir, copies[next+1:]
-	if unsealed {
-		heir.unsealed.Add(slices.Index(heir.ids, id))
-		b.await(heir)
-	}
-}
-
-func (b *Builder) await(h *holding) {
-	if !h.waiting {
-		h.waiting, b.waiting = true, append(b.waiting, h)
-	}
-}
-
-func (b *Builder) pruneWaiting() {
-	b.waiting = slices.DeleteFunc(b.waiting, func(h *holding) bool {
-		h.waiting = !h.unsealed.Empty()
-		return !h.waiting
-	})
+	return names
 }

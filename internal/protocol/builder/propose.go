@@ -3,7 +3,6 @@ package builder
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -42,13 +42,18 @@ func (b *Builder) propose(e core.Propose) {
 	b.proposing = true
 	b.mesh.Settle(math.MaxInt)
 	limits := chain.LimitsOf(b.cfg.Genesis)
-	held := slices.Collect(maps.Values(b.held))
 	ripe := b.cfg.Genesis.Tick().At(b.mesh.Time()) - ripeTicks
-	gathering := b.gather(b.liveCells(func(id set.RowID) bool { return id.Tick <= ripe }))
+	live := b.snapshot(func(r *pool.Row) set.Bitmap {
+		if r.ID.Tick > ripe {
+			return nil
+		}
+		return r.Live
+	})
+	gathering, arrivals := b.gather(live), b.index.arrivals()
 	drafting := time.Duration(min(b.mesh.Pending(), limits.Items)) * chain.DraftTime
 	at := b.mesh.Time().Add(b.mesh.FoldTime(len(gathering.Inputs)) + drafting) // when the block should go out
 	b.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
-		waiting := share(slices.DeleteFunc(byArrival(held), func(s *set.Segment) bool {
+		waiting := share(slices.DeleteFunc(byArrival(live, arrivals), func(s *set.Segment) bool {
 			return !gathering.Reaches(s.Name()) || !chain.Fits(s, at)
 		}), limits)
 		result := proposed{Proposed: core.Proposed{Request: e.Request, Aggregate: proof.Aggregate{Cutoff: at}}}
@@ -61,11 +66,17 @@ func (b *Builder) propose(e core.Propose) {
 }
 
 // byArrival puts first the segments that came first. An origin chooses its rows, so by their order it could put off for ever what it had already sent.
-func byArrival(held []*holding) []*set.Segment {
-	slices.SortFunc(held, func(a, b *holding) int { return cmp.Compare(a.arrival, b.arrival) })
-	segments := make([]*set.Segment, len(held))
-	for i, h := range held {
-		segments[i] = h.segment
+func byArrival(live snapshot, arrivals [][]set.Name) (segments []*set.Segment) {
+	rows := make(map[set.RowID]snapshotRow, len(live))
+	for _, r := range live {
+		rows[r.RowID] = r
+	}
+	for _, names := range arrivals {
+		for _, name := range names {
+			if r := rows[name.Row()]; r.Origins.Has(name.Origin) {
+				segments = append(segments, r.segments[r.Origins.Rank(name.Origin)])
+			}
+		}
 	}
 	return segments
 }

@@ -1,13 +1,13 @@
 package builder
 
 import (
-	"maps"
 	"slices"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/set"
 	"pgregory.net/rapid"
 )
@@ -51,8 +51,12 @@ func TestAnOriginCannotPutOffWhatItHasAlreadySent(t *testing.T) {
 		return fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick - age}, 0, body))
 	}
 	first := segment(0)
-	b.hold([]*set.Segment{first, segment(30), segment(20), segment(10)})
-	block := share(byArrival(slices.Collect(maps.Values(b.held))), chain.Limits{Items: 2, Segments: 2})
+	for _, s := range []*set.Segment{first, segment(30), segment(20), segment(10)} {
+		b.mesh.Pool().Row(s.Name().Row()).Prove(s)
+		b.index.add([]*set.Segment{s})
+	}
+	live := b.snapshot(func(r *pool.Row) set.Bitmap { return r.Live })
+	block := share(byArrival(live, b.index.arrivals()), chain.Limits{Items: 2, Segments: 2})
 	if !slices.Contains(block, first) {
 		t.Error("later segments in older rows kept the first one out of the block")
 	}

@@ -1,6 +1,6 @@
 // Package export makes the one proof a tick in which a builder passes its feeds' new segments to all the others.
 //
-// Invariant: whatever the other feeds bring, each has its equal share of an export's
+// Invariant: whatever the other feeds bring, each has its share of an export's
 // bytes and of its inputs. Nothing waits for long: what the prover can't take in time is left to the mesh.
 //
 // Each feed's proof is an input, which is most of a builder's proving. So they are folded into
@@ -30,12 +30,12 @@ const (
 	staleAfter = 2
 	// feedInputs in a tick is one for a feed's proof, and one for what had to be pulled first.
 	feedInputs = 2
-	// maxBytes leaves room in a message for what another builder wants.
-	maxBytes = wire.MaxExportBytes * 7 / 8
-	// An export goes to every builder, so over time it may have only so many times this builder's part of the rating.
-	ratedParts = 4
-	// savedExports is what may be saved of that, in full ones, for when relays return with backlogs.
-	savedExports = 6
+	// An export has up to mostRoom for its feeds' segments. Beyond that, any feed may have its equal part of spareBytes,
+	// and others' segments may have as much again. That leaves an eighth of a message for what another builder wants.
+	mostRoom, spareBytes = wire.MaxExportBytes * 5 / 8, wire.MaxExportBytes / 8
+	// An export goes to every builder. All its copies together may have allCopies bytes, which a line of
+	// 1 Gbit/s sends in an eighth of a tick; or it may have ratedParts times this builder's part of the rating.
+	allCopies, ratedParts = 8 << 20, 3
 )
 
 // Owner is the builder that an exporter works for.
@@ -62,21 +62,23 @@ type Exporter struct {
 	joining bool           // it is being proven
 
 	// Of the export that is being filled.
-	claims []fold.Claim
-	bytes  int
-	used   map[genesis.Node]usage
+	claims        []fold.Claim
+	bytes, others int // of its room, and of other segments
+	used          map[genesis.Node]*usage
 
-	share, perTick, saved int // in bytes: one feed's of an export; and for all of them, beyond that
+	room  int // in bytes
+	share int // that a feed may have whatever the others do
+	level int // that it may have while there is room: the max-min share, going by the last export
 }
 
 // piece is what one feed's claim has for the export.
 type piece struct {
-	claim    fold.Claim
-	segments []*set.Segment
-	since    uint64
+	claim            fold.Claim
+	segments, others []*set.Segment
+	since            uint64
 }
 
-type usage struct{ inputs, bytes int }
+type usage struct{ inputs, bytes, offered int }
 
 // Proven is the outcome of a fold. It is for Exporter.Proven.
 type Proven struct {
@@ -87,22 +89,25 @@ type Proven struct {
 // New returns an exporter for a builder with so many cores.
 func New(g *genesis.Genesis, cores int, owner Owner) *Exporter {
 	rated := int(g.RatedPerTick()) * item.TypicalSize / len(g.Builders)
+	room := min(max(allCopies/len(g.Builders), ratedParts*rated), mostRoom)
 	return &Exporter{
-		g: g, owner: owner, workers: max(1, cores/2), used: map[genesis.Node]usage{},
-		share: maxBytes / 4 / (overlay.MaxFeeds(g) * g.ShardCount()), perTick: max(ratedParts*rated, wire.MaxPushBytes), saved: savedExports * maxBytes,
+		g: g, owner: owner, workers: max(1, cores/2), used: map[genesis.Node]*usage{},
+		room: room, share: spareBytes / (overlay.MaxFeeds(g) * g.ShardCount()), level: room,
 	}
 }
 
-// Add takes segments that a feed's claim has just made live.
-func (x *Exporter) Add(c fold.Claim, segments []*set.Segment) {
-	x.waiting = append(x.waiting, piece{c, segments, x.ticks})
+// Add takes segments that a feed's claim has just made live: those that it is this builder's job to pass on, and others that go if there is room.
+func (x *Exporter) Add(c fold.Claim, segments, others []*set.Segment) {
+	for _, s := range segments {
+		x.usage(c.Peer()).offered += wire.Weight(s)
+	}
+	x.waiting = append(x.waiting, piece{c, segments, others, x.ticks})
 	x.advance()
 }
 
 // Tick closes an export. It reports false, and closes none, if the last is still being proven.
 func (x *Exporter) Tick() bool {
 	x.ticks++
-	x.saved = min(x.saved+x.perTick, savedExports*maxBytes)
 	x.waiting = slices.DeleteFunc(x.waiting, func(p piece) bool { return x.ticks-p.since > staleAfter })
 	if x.closing || x.joining {
 		return false
@@ -146,8 +151,8 @@ func (x *Exporter) join(most int) {
 		e = e.Join(part)
 	}
 	claims := x.claims
-	x.parts, x.claims, x.closing, x.bytes = nil, nil, false, 0
-	clear(x.used)
+	x.parts, x.claims, x.closing, x.bytes, x.others = nil, nil, false, 0, 0
+	x.relevel()
 	if len(e.Segments) == 0 {
 		x.owner.Exported(proof.Aggregate{}, nil)
 		return
@@ -159,41 +164,75 @@ func (x *Exporter) join(most int) {
 // ready counts the pieces that the export being filled may have.
 func (x *Exporter) ready() (n int) {
 	for _, p := range x.waiting {
-		if x.fits(p.claim.Peer(), p.segments[0]) {
+		if feed := p.claim.Peer(); len(p.segments) > 0 && x.fits(feed, p.segments[0]) || len(p.others) > 0 && x.hasSpare(feed, p.others[0]) {
 			n++
 		}
 	}
 	return n
 }
 
-// fits reports whether a feed may have another input, with a segment. A quarter of an export is kept for the equal shares.
+func (x *Exporter) usage(feed genesis.Node) *usage {
+	if x.used[feed] == nil {
+		x.used[feed] = new(usage)
+	}
+	return x.used[feed]
+}
+
+// relevel begins an export. Its level is the highest at which all that the last was offered would have fitted.
+func (x *Exporter) relevel() {
+	var offers []int
+	for _, u := range x.used {
+		offers = append(offers, max(u.offered, u.bytes))
+	}
+	clear(x.used)
+	slices.Sort(offers)
+	room := x.room
+	x.level = room
+	for i, offered := range offers {
+		if equal := room / (len(offers) - i); offered > equal {
+			x.level = equal
+			return
+		}
+		room -= offered
+	}
+}
+
+// fits reports whether a feed may have another input, with a segment.
 func (x *Exporter) fits(feed genesis.Node, s *set.Segment) bool {
-	u, weight := x.used[feed], wire.Weight(s)
-	return u.inputs < feedInputs && (u.bytes+weight <= x.share || x.bytes+weight <= maxBytes*3/4 && weight <= x.saved)
+	u, weight := x.usage(feed), wire.Weight(s)
+	return u.inputs < feedInputs && (u.bytes+weight <= x.share || u.bytes+weight <= x.level && x.bytes+weight <= x.room)
+}
+
+func (x *Exporter) hasSpare(feed genesis.Node, other *set.Segment) bool {
+	return x.usage(feed).inputs < feedInputs && x.others+wire.Weight(other) <= min(spareBytes, x.room/3)
 }
 
 // take removes up to so many of the pieces that have waited longest. What doesn't fit of one waits on.
 func (x *Exporter) take(most int) (e fold.Extract) {
-	for i := range x.waiting {
-		p, n := &x.waiting[i], 0
-		feed := p.claim.Peer()
-		for ; len(e.Inputs) < most && n < len(p.segments) && x.fits(feed, p.segments[n]); n++ {
-			x.spend(feed, wire.Weight(p.segments[n]))
+	for i := 0; i < len(x.waiting) && len(e.Inputs) < most; i++ {
+		p := &x.waiting[i]
+		feed, taken := p.claim.Peer(), []*set.Segment(nil)
+		for ; len(p.segments) > 0 && x.fits(feed, p.segments[0]); p.segments = p.segments[1:] {
+			x.spend(feed, wire.Weight(p.segments[0]))
+			taken = append(taken, p.segments[0])
 		}
-		if n > 0 {
-			x.used[feed] = usage{x.used[feed].inputs + 1, x.used[feed].bytes}
-			e, x.claims = e.Join(fold.From(p.claim, p.segments[:n])), append(x.claims, p.claim)
-			p.segments, p.since = p.segments[n:], x.ticks
+		for _, s := range p.others {
+			if x.hasSpare(feed, s) {
+				x.others, taken = x.others+wire.Weight(s), append(taken, s)
+			}
+		}
+		if p.others = nil; taken != nil {
+			x.usage(feed).inputs++
+			e, x.claims, p.since = e.Join(fold.From(p.claim, taken)), append(x.claims, p.claim), x.ticks
 		}
 	}
-	x.waiting = slices.DeleteFunc(x.waiting, func(p piece) bool { return len(p.segments) == 0 })
+	x.waiting = slices.DeleteFunc(x.waiting, func(p piece) bool { return len(p.segments)+len(p.others) == 0 })
 	return e
 }
 
 func (x *Exporter) spend(feed genesis.Node, weight int) {
-	u := x.used[feed]
+	u := x.usage(feed)
 	if u.bytes += weight; u.bytes > x.share {
-		x.bytes, x.saved = x.bytes+weight, x.saved-weight
+		x.bytes += weight
 	}
-	x.used[feed] = u
 }
