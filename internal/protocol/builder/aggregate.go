@@ -14,7 +14,7 @@ const (
 	// leastWitnesses is for a network of few shards, in which one feed seldom has all that is live here.
 	leastWitnesses = 4
 	// foldCells bounds the old cells that one fold hashes again, and so its step.
-	foldCells = 50_000
+	foldCells = 20_000
 )
 
 // aggregation is when the builder's own aggregate is next folded.
@@ -34,7 +34,12 @@ func (b *Builder) aggregate() {
 	if b.mesh.Ticks()-b.foldedAt < every || b.mesh.UntilTick() > b.cfg.Genesis.Tick().Of(0.8) || b.mesh.Folder().Folding() {
 		return
 	}
-	rationed := b.mesh.Folder().Ration(foldCells, nil, func(r *pool.Row, _, _ set.Bitmap) int { return r.Live.Len() })
+	rationed := b.mesh.Folder().Ration(foldCells, nil, func(r *pool.Row, _, _ set.Bitmap) int {
+		if b.mesh.Pool().Fresh(r.ID) {
+			return 0
+		}
+		return r.Live.Len()
+	})
 	plan := fold.Plan{Usual: max(leastWitnesses, len(b.shards)), Most: b.mesh.InputBudget() - 1, Rewrites: rationed}
 	if lazy {
 		plan.Usual, plan.Rewrites = plan.Most, func(id set.RowID) bool { return b.backfill.Older(id, settledAge) && rationed(id) }

@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	// partInputs is how many proofs are worth a part. Each part is one more input later, and an export waits for the last.
-	partInputs = 10
+	// Each part is one more input later, and an export waits for the last. So a part is begun when
+	// what is waiting would take half of the time that is left, but never for fewer than leastPart.
+	leastPart = 8
 	// foldTime bounds any one fold.
 	foldTime set.Ticks = 0.3
 	// staleAfter is when the mesh has brought what is still waiting here.
@@ -42,6 +43,7 @@ const (
 type Owner interface {
 	Emit(core.Effect)
 	Time() item.Time
+	UntilTick() time.Duration
 	// Within is how many inputs are likely to be folded in some time.
 	Within(time.Duration) int
 	// Exported reports a tick's export. It is empty, and has no proof, if there was nothing new.
@@ -134,7 +136,7 @@ func (x *Exporter) advance() {
 	switch {
 	case x.closing && x.running == 0:
 		x.join(most)
-	case !x.closing && x.running < x.workers && x.ready() >= min(partInputs, most):
+	case !x.closing && x.running < x.workers && x.ready() >= min(max(leastPart, x.owner.Within(x.owner.UntilTick()/2)), most):
 		// A part takes in the one before, so that there are few to join.
 		e := x.take(most)
 		if n := len(x.parts); n > 0 {

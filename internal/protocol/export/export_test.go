@@ -38,7 +38,8 @@ func newBuilder() *builder {
 
 func (b *builder) Emit(e core.Effect)                         { b.tasks = append(b.tasks, e.(core.Task)) }
 func (b *builder) Time() item.Time                            { return fixture.Now }
-func (b *builder) Within(time.Duration) int                   { return 30 }
+func (b *builder) UntilTick() time.Duration                   { return 100 * time.Millisecond }
+func (b *builder) Within(d time.Duration) int                 { return int(d / (5 * time.Millisecond)) }
 func (b *builder) Exported(a proof.Aggregate, _ []fold.Claim) { b.exports = append(b.exports, a) }
 
 func (b *builder) Fold(f proof.Fold) (proof.Proof, error) {
