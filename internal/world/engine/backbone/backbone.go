@@ -24,7 +24,7 @@ const (
 	maxCallsEach = 6
 	// stallTimeout ends a call on which no byte moves. A slow call is not a stalled one.
 	stallTimeout = 5 * time.Second
-	// Patience is ample for any reply but a large batch on a thin line.
+	// Patience is ample for any reply but a large batch.
 	Patience = 10 * time.Second
 )
 

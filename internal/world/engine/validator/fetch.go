@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -76,7 +77,7 @@ func (v *Validator) gather(ctx context.Context, block chain.Block) (set.Set, err
 		if i := slices.Index(builders, int(block.Head.Builder)); i > 0 {
 			builders[0], builders[i] = builders[i], builders[0]
 		}
-		if err := v.askAround(ctx, builders, segmentsService, g.request, v.Limits.BatchBytes, g.accept); err != nil {
+		if err := v.askAround(ctx, builders, query{segmentsService, g.request, g.missingBytes(), v.Limits.BatchBytes, g.accept}); err != nil {
 			return set.Set{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
@@ -108,6 +109,11 @@ func (g *gathering) add(segments []*set.Segment) (err error) {
 		return fmt.Errorf("%d segments are missing, from %v on", len(g.missing), g.missing[0])
 	}
 	return nil
+}
+
+// missingBytes is a guess, and the count of items is only the proposer's word.
+func (g *gathering) missingBytes() int {
+	return min(int(g.block.Head.Items), g.limits.Items) * item.TypicalSize * len(g.missing) / max(1, g.block.Settlement.Len())
 }
 
 func (g *gathering) request() []byte {
@@ -205,7 +211,7 @@ func (v *Validator) retrieve(ctx context.Context, head chain.Head) (b *batch.Bat
 		return b, nil
 	}
 	request := func() []byte { return head.Append(nil) }
-	if err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), head.Height), batchService, request, v.Limits.BatchBytes, accept); err != nil {
+	if err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), head.Height), query{batchService, request, int(head.Items) * item.TypicalSize, v.Limits.BatchBytes, accept}); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return b, nil
@@ -250,7 +256,7 @@ func (v *Validator) notice(ctx context.Context, height uint64) (*chain.Notice, e
 	var w codec.Writer
 	w.Uint(height)
 	best := own
-	err = v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), height), noticeService, w.Buffer, v.Limits.NoticeBytes, func(reply []byte) error {
+	accept := func(reply []byte) error {
 		n, err := chain.OpenNotice(reply, verifier)
 		if err != nil {
 			return err
@@ -259,10 +265,11 @@ func (v *Validator) notice(ctx context.Context, height uint64) (*chain.Notice, e
 			return fmt.Errorf("got notice %d", n.Height())
 		}
 		if best = n; !n.Settlement.Whole() {
-			return errors.New("got only a part")
+			return errLacks
 		}
 		return nil
-	})
+	}
+	err = v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), height), query{noticeService, w.Buffer, 0, v.Limits.NoticeBytes, accept})
 	switch best {
 	case nil:
 		return nil, fmt.Errorf("notice %d: %w", height, err)

@@ -49,7 +49,7 @@ func (v *Validator) Run(ctx context.Context) {
 			}
 			retry = time.After(retryPause)
 		} else if height := v.ledger.Lacks(); height != 0 {
-			if v.fetch(ctx, height) == nil {
+			if v.turnsUp(ctx, height, changed) {
 				v.Log.Info("a batch that seemed lost has turned up", "height", height)
 				v.advance(func() { v.ledger, v.recent, v.applied = new(chain.Ledger), nil, 0 })
 				continue
@@ -62,6 +62,20 @@ func (v *Validator) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// turnsUp asks again for a height that was skipped, unless there is a new tip to see to first.
+func (v *Validator) turnsUp(ctx context.Context, height uint64, changed <-chan struct{}) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-changed:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return v.fetch(ctx, height) == nil
 }
 
 // catchUp applies batches up to the tip: all that follow the ledger's, or if

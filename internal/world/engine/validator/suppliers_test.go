@@ -43,12 +43,12 @@ func asker(t *testing.T, ways [3]string) func(turn uint64) error {
 		Roster:   fixture.Must(store.OpenRoster(vfs.NewMem(), "/", roster.New(g), chaintest.Commits{Builders: 4}, nil)),
 	}}
 	return func(turn uint64) error {
-		return v.askAround(t.Context(), v.suppliers.order(v.Backbone.Others(), turn), "", func() []byte { return nil }, 1, func(reply []byte) error {
+		return v.askAround(t.Context(), v.suppliers.order(v.Backbone.Others(), turn), query{"", func() []byte { return nil }, 0, 1, func(reply []byte) error {
 			if string(reply) != "y" {
 				return errors.New("wrong")
 			}
 			return nil
-		})
+		}})
 	}
 }
 
@@ -58,8 +58,11 @@ func TestOnlyWhatAQuorumLackAndNobodySuppliesIsLost(t *testing.T) {
 		{"lacks", "lacks", "has"}: false, {"lacks", "hangs", "hangs"}: false, {"lacks", "lies", "lies"}: false,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			if err := asker(t, ways)(0); errors.Is(err, ErrLost) != lost {
-				t.Errorf("%v: %v", ways, err)
+			for ask, try := asker(t, ways), 0; try < 10; try++ { // and a builder that hangs gains nothing by doing it again
+				began := time.Now()
+				if err := ask(0); errors.Is(err, ErrLost) != lost || lost && time.Since(began) > 5*answerTime {
+					t.Errorf("%v: after %v, %v", ways, time.Since(began), err)
+				}
 			}
 		})
 	}
@@ -73,7 +76,7 @@ func TestABuilderThatWithholdsIsWaitedForOnce(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if took := time.Since(began); took > backbone.Patience {
+		if took := time.Since(began); took > answerTime {
 			t.Errorf("a hundred batches took %v", took)
 		}
 	})

@@ -243,7 +243,8 @@ func (v *Validator) derive(ctx context.Context, block chain.Block) (*batch.Batch
 		return nil, err
 	}
 	if draft.Head != block.Head {
-		return nil, fmt.Errorf("%w: it claims %d items, and they make %d", ErrNotDerived, block.Head.Items, draft.Head.Items)
+		return nil, fmt.Errorf("%w: it claims %d items and the loss of batch %d, and they make %d and %d",
+			ErrNotDerived, block.Head.Items, block.Head.Lost.Height, draft.Head.Items, draft.Head.Lost.Height)
 	}
 	v.remember(candidate{draft, segments})
 	return draft.Batch, nil
