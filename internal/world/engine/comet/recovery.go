@@ -131,7 +131,10 @@ func (r *recovery) hear(witness int, f findings, asked, answered time.Time) {
 	if !known || a.life != f.life {
 		a = attendance{life: f.life, since: answered}
 	}
-	a.until, a.heardRelays = asked, a.heardRelays || f.heard
+	if asked.After(a.until) { // answers may overtake each other
+		a.until = asked
+	}
+	a.heardRelays = a.heardRelays || f.heard
 	r.witnesses[witness] = a
 }
 
@@ -216,19 +219,19 @@ func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) 
 	return v
 }
 
-// question asks a witness again and again, until ctx ends.
+// question asks a witness again and again, until ctx ends. An answer that doesn't come holds up no later one.
 func (e *Engine) question(ctx context.Context, r *recovery, witness int) {
-	for {
-		asked, pause := time.Now(), askPause
-		if f, err := e.ask(ctx, witness); err == nil {
-			r.hear(witness, f, asked, time.Now())
-		} else {
-			pause = retryPause
-			e.Log.Debug("no testimony", "err", err)
-		}
-		if !wait.For(ctx, pause) {
-			return
-		}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for more := true; more; more = wait.For(ctx, askPause) {
+		asking.Go(func() {
+			asked := time.Now()
+			if f, err := e.ask(ctx, witness); err == nil {
+				r.hear(witness, f, asked, time.Now())
+			} else {
+				e.Log.Debug("no testimony", "err", err)
+			}
+		})
 	}
 }
 
