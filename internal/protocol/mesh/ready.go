@@ -31,6 +31,9 @@ func (m *Mesh) fallBehind() {
 // Behind reports whether the node is catching up, and when it last had to begin.
 func (m *Mesh) Behind() (since time.Duration, behind bool) { return m.behindSince, m.behind }
 
+// StalledSince reports whether the node has stalled since some time, and so may not have heard what it was told.
+func (m *Mesh) StalledSince(at time.Duration) bool { return m.resumedAt > at }
+
 // Two of the reasons that NotReady gives. CatchingUp is the last.
 const (
 	Alone      = "it has no live peer"

@@ -94,10 +94,10 @@ func (r *Relay) watchBuilders() {
 	}
 }
 
-// judge leaves the builders that had a segment from the start, if too few others did. It is no
-// evidence if the segment left here late, and in a shortage new links would only add to it.
+// judge leaves the builders that had a segment from the start, if too few others did. It is no evidence if
+// the segment left here late or the relay has stalled since, and in a shortage new links would only add to it.
 func (r *Relay) judge(s *sent) {
-	if !s.prompt || r.undelivered || r.vouchedFor(s) {
+	if !s.prompt || r.mesh.StalledSince(s.at) || r.undelivered || r.vouchedFor(s) {
 		return
 	}
 	for _, p := range r.mesh.Peers().Linked() {
