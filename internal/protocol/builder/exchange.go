@@ -53,7 +53,7 @@ func (b *Builder) partner(p *peers.Peer) *partner {
 func (b *Builder) exports() bool {
 	g := b.cfg.Genesis
 	return g.ShardCount() > 1 && len(g.Builders) > 1 && !b.cfg.NoExports &&
-		b.mesh.Folder().Price(len(b.feeds)) <= g.Tick().Of(set.Ticks(b.cfg.Cores)*3/4)
+		b.cfg.Profile.FoldCost(len(b.feeds), 0) <= g.Tick().Of(set.Ticks(b.cfg.Cores)*3/4)
 }
 
 // exporting reports whether this one does now.
