@@ -39,7 +39,29 @@ Simulated, at 97ae25c, unless it says otherwise.
 The search's `traitors` family failed 7 of its first 374 scenarios, all with `lie` builders and all by refusals. We stopped it there: its eight workers were all
 inside builders that M1 had filled, and had taken 40 GB.
 
+## What it found in the third design
+
+The design was attacked on paper before it was built, and by runs within minutes after. Simulated, at 112fba4 and 9461f9c. Each is a file in
+[scenarios/open](../scenarios/open), or in [scenarios/regressions](../scenarios/regressions) if it has been mended since.
+
+| scenario | what happened | why |
+| --- | --- | --- |
+| `flapping-builders-are-never-left` | 702 pairs never covered | a relay judged a link, and these builders made a new one every three ticks |
+| `a-lane-of-censors` | 208 pairs late, the worst at 16.6 ticks | each builder that a relay leaves costs it seven ticks, and the next may be no better |
+| `an-idle-relay-learns-too-late` | 14 pairs late, the worst at 7.1 | only a segment can show a censor up |
+| `a-slow-leak-keeps-a-relay` | p99 5.28; among 1,000 relays, 5 pairs late | one honest voucher is enough to stay, and a liar that said "gone" had not failed |
+| `two-builders-outvote-a-clock` | 16% refused | two builders outvoted eight peers and a confirmed clock |
+| `two-builders-deny-credit`, `rumours-of-no-credit` | 7.1% and 4.3% refused | a relay's terms lay between those of its two builders; and hearsay can be made up |
+| `crumbs-at-one-builder` | a loop of 0.455 core; with `--measured 3`, 3,783 pairs late and 1,352 never covered | each feed's version of a cell was looked for among all the others' |
+
+Bursts of proofs, full exports, rival stubs and redials did no harm, from a tenth of 640 or 1,000 relays with `--measured 3`. Nor did it matter that seven
+honest builders of ten have too few places for all the relays. The search failed 12 of 800 scenarios: ten by refusals, one by a builder that was
+not ready in a partition, and one by a mistake of the audit's.
+
 ## What we got wrong
+
+- **A stricter decoder disarmed the lab.** The third design refuses an offer that is over its link's budget, and each of our attackers began with a whole set.
+  In a large network they would all have been banned at once, and every hostile scenario would have passed. They now describe what fits, and prove that part.
 
 - **Small networks hide a lying builder.** Below 64 relays for each builder a relay has two, and believes the kinder. The first run of `hostile-builders.toml`,
   with 60 relays, passed in the simulator and refused nothing. So the scenarios above have 256 relays, as does one draw in twelve of the search.
