@@ -53,6 +53,7 @@ The design was attacked on paper before it was built, and by runs within minutes
 | `two-builders-outvote-a-clock` | 16% refused | two builders outvoted eight peers and a confirmed clock |
 | `two-builders-deny-credit`, `rumours-of-no-credit` | 7.1% and 4.3% refused | a relay's terms lay between those of its two builders; and hearsay can be made up |
 | `crumbs-at-one-builder` | a loop of 0.455 core; with `--measured 3`, 3,783 pairs late and 1,352 never covered | each feed's version of a cell was looked for among all the others' |
+| `private-cells-and-greedy-builders` | at full size, 23,625 pairs late and 2,886 never covered; a builder took 3.5 cores | an honest builder exports a cell that no feed has, so no feed's proof takes that export's place. The relays alone cost 3.1 cores, and the builders alone 2.4; neither made an item late |
 
 Bursts of proofs, full exports, rival stubs and redials did no harm, from a tenth of 640 or 1,000 relays with `--measured 3`. Nor did it matter that seven
 honest builders of ten have too few places for all the relays. The search failed 12 of 800 scenarios: ten by refusals, one by a builder that was
