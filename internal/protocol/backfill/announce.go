@@ -130,6 +130,15 @@ func (b *Backfill) Want(peer *peers.Peer, want *wire.Want) {
 	}
 }
 
+// Owe notes that a builder could not be sent an export, and is waiting for it as if it had asked.
+func (b *Backfill) Owe(peer *peers.Peer, unsent set.Set) {
+	want := new(wire.Want)
+	for _, r := range unsent.Rows() {
+		want.Rows = append(want.Rows, wire.Cells{RowID: r.ID(), Origins: r.Origins()})
+	}
+	b.Want(peer, want)
+}
+
 // Wanted lists, in order, the live cells that a builder is waiting for.
 func (b *Backfill) Wanted(peer *peers.Peer) []wire.Cells {
 	m := b.member(peer)

@@ -95,9 +95,14 @@ func (b *Builder) serveWants() {
 
 // serve sends the other builders their proofs. Those that have gone longest without a patch have the prover first.
 func (b *Builder) serve(export proof.Aggregate) {
-	due := b.builders(func(p *peers.Peer) bool {
-		return p.Heard() && !b.partner(p).proving && b.mesh.Steady() >= b.partner(p).nextProof
-	})
+	var due []*peers.Peer
+	for _, p := range b.builders((*peers.Peer).Heard) {
+		if to := b.partner(p); !to.proving && b.mesh.Steady() >= to.nextProof {
+			due = append(due, p)
+		} else if export.Proof != nil { // too soon after one that was late, so it goes with the next
+			b.backfill.Owe(p, export.Set)
+		}
+	}
 	slices.SortStableFunc(due, func(p, q *peers.Peer) int { return cmp.Compare(b.partner(p).patchedAt, b.partner(q).patchedAt) })
 	var patches []*patch
 	var plain []*peers.Peer
