@@ -72,6 +72,7 @@ func (m *Mesh) receive(e core.Received) {
 	if p == nil {
 		return
 	}
+	m.graceEnds = m.now.Steady + m.grace
 	offence := p.Hear(e.Message)
 	if offence == nil {
 		offence = m.dispatch(p, e.Message)

@@ -49,7 +49,7 @@ func (m *Mesh) NotReady() string {
 		return m.unseated()
 	case m.retrier.Err() != nil:
 		return "its prover is failing: " + m.retrier.Err().Error()
-	case !m.HasPeer():
+	case m.alone():
 		return Alone
 	case !m.clock.Confirmed():
 		return "its peers have not confirmed its clock"
@@ -64,10 +64,12 @@ func (m *Mesh) NotReady() string {
 // HasPeer reports whether the node hears anybody.
 func (m *Mesh) HasPeer() bool { return slices.ContainsFunc(m.peers.Linked(), (*peers.Peer).Heard) }
 
+func (m *Mesh) alone() bool { return !m.HasPeer() && m.now.Steady >= m.graceEnds }
+
 func (m *Mesh) checkCaughtUp() {
-	if !m.HasPeer() {
+	if m.alone() {
 		m.fallBehind()
-	} else if m.behind {
+	} else if m.behind && m.HasPeer() {
 		m.behind = !m.role.CaughtUp()
 	}
 }

@@ -18,7 +18,7 @@ const (
 	// A peer is quiet when a beat is overdue, and a standby is woken then. It is silent after
 	// two. The link is kept until deadAfter, when a new connection would beat TCP's backoff.
 	quietAfter  set.Ticks = 1.5
-	silentAfter set.Ticks = 2.4
+	SilentAfter set.Ticks = 2.4
 	deadAfter   set.Ticks = 6
 	// poorFor is how long a peer that was late or behind is taken as an input only for want of better.
 	poorFor set.Ticks = 12
@@ -80,7 +80,7 @@ type Link struct {
 
 	quickest  time.Duration // of its beats, by the two clocks
 	heardAt   time.Duration
-	lagging   bool // by its latest beat, it does not hear us, or a round trip takes over silentAfter
+	lagging   bool // by its latest beat, it does not hear us, or a round trip takes over SilentAfter
 	behind    bool // when it was last judged
 	poorUntil time.Duration
 	needy     bool // it came in need, and this builder is still its home
@@ -89,7 +89,7 @@ type Link struct {
 // Health says how a linked peer is doing.
 func (p *Peer) Health() Health {
 	switch now := p.table.now; {
-	case now-p.heardAt > p.table.cadence.Of(silentAfter) || p.lagging:
+	case now-p.heardAt > p.table.cadence.Of(SilentAfter) || p.lagging:
 		return Silent
 	case p.Beat == nil:
 		return New
@@ -101,7 +101,7 @@ func (p *Peer) Health() Health {
 
 // Heard reports whether the peer is linked, and its messages are coming, however late.
 func (p *Peer) Heard() bool {
-	return p.Link != nil && p.Beat != nil && p.table.now-p.heardAt <= p.table.cadence.Of(silentAfter)
+	return p.Link != nil && p.Beat != nil && p.table.now-p.heardAt <= p.table.cadence.Of(SilentAfter)
 }
 
 // Live reports whether they are coming soon enough to count on.
@@ -198,7 +198,7 @@ func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
 		p.quickest = took
 	}
 	p.Beat, p.BeatAt, p.Queued = b, p.table.now, at.Sub(b.Time)-p.quickest
-	late := p.table.cadence.Of(silentAfter)
+	late := p.table.cadence.Of(SilentAfter)
 	p.RoundTrip = at.Sub(b.Echo) - b.Held
 	p.lagging = b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late)
 	p.dial.failed, p.dial.refusals = false, 0

@@ -196,7 +196,7 @@ func (t *Table) Tick() {
 	}
 	for _, p := range t.linked {
 		p.needy = p.needy && t.isHome(p)
-		if quiet := t.now - p.heardAt; quiet > t.cadence.Of(deadAfter) || quiet > t.cadence.Of(silentAfter) && p.lagging {
+		if quiet := t.now - p.heardAt; quiet > t.cadence.Of(deadAfter) || quiet > t.cadence.Of(SilentAfter) && p.lagging {
 			t.HangUp(p, "silent")
 		}
 	}
