@@ -32,13 +32,14 @@ type ask struct {
 	until         time.Duration
 }
 
-// Have takes a builder's announcement.
-func (b *Backfill) Have(peer *peers.Peer, have *wire.Have) {
+// Have takes a builder's announcement, and reports whether it is of a fresh cell that should have come.
+func (b *Backfill) Have(peer *peers.Peer, have *wire.Have) (overdue bool) {
 	m := b.member(peer)
 	m.described = have.Described
 	for _, row := range have.Rows {
 		if news := b.news(row.RowID, row.Origins); b.pool.Fresh(row.RowID) {
 			m.fresh.add(row.RowID, news)
+			overdue = overdue || news != nil && b.Older(row.RowID, DueAge)
 		} else {
 			m.old.add(row.RowID, news)
 		}
@@ -52,6 +53,7 @@ func (b *Backfill) Have(peer *peers.Peer, have *wire.Have) {
 			}
 		}
 	}
+	return overdue
 }
 
 // Level reports whether we have all of a shard that a builder had before some row, as far as it has said.

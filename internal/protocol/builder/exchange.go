@@ -86,6 +86,10 @@ func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
 	b.serve(a)
 }
 
+func (b *Builder) ask() {
+	b.backfill.Ask(b.builders((*peers.Peer).Live), backfill.Pace{Exports: b.exports(), Patient: b.shed > 0})
+}
+
 // serveWants doesn't wait for an export where there will be none.
 func (b *Builder) serveWants() {
 	if !b.exporting() {
@@ -204,7 +208,9 @@ func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 		}
 	case *wire.Have:
 		if !p.IsRelay() {
-			b.backfill.Have(p, message)
+			if overdue := b.backfill.Have(p, message); overdue && !b.exports() { // with exports, asking waits for the next one anyway
+				b.ask()
+			}
 			return true, nil
 		}
 	case *wire.Want:
