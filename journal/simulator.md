@@ -53,7 +53,7 @@ nodes share; machines of unequal speed; the API's limits by source; the chain's 
 
 | option | why not |
 | --- | --- |
-| time each step as the simulator runs it | A seed would no longer replay a run. |
+| time each step as the simulator runs it | A seed would no longer replay a run. It is now [an option](measured-steps.md), for builders. |
 | a microbenchmark for each kind of message | It would be rewritten with the protocol, and misses the kernel, TLS and the collector. |
 | a constant for each node | A flood, a catch-up or a huge offer would cost nothing. |
 | **count general terms in the simulator, time the same scenarios, and fit** | chosen |
