@@ -9,7 +9,10 @@ import (
 
 var (
 	censorAttacks  = []*attack{{name: "few-origins", compose: censor, rewrite: reassure, prompt: true}}
-	censorVariants = []*attack{{name: "stale-censor", compose: censorLate, rewrite: reassure, prompt: true}}
+	censorVariants = []*attack{
+		{name: "stale-censor", compose: censorLate, rewrite: reassure, prompt: true},
+		{name: "no-word", compose: censor, rewrite: discourage, prompt: true},
+	}
 )
 
 // censor proves all that the honest machine holds, but for the victims' columns.
@@ -26,6 +29,9 @@ func censorLate(a *author) []proof.Aggregate {
 
 // reassure tells each peer that its segments have come, and are being passed on.
 var reassure = beating(func(t *traitor, _ *link, b *wire.Beat) { b.Passed = t.row() })
+
+// discourage tells it nothing. If its builder gives no receipts either, it seems to be short of bandwidth.
+var discourage = beating(func(_ *traitor, _ *link, b *wire.Beat) { b.Passed = 0 })
 
 // A builder that censors is faultless towards its feeds, so that they stay.
 var (

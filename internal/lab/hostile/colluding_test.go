@@ -72,6 +72,7 @@ var signs = map[string][]string{
 	"all-credit":      {"rumour"},
 
 	"few-origins":  {"others offered"},
+	"no-word":      {"others offered"},
 	"stale-censor": {"others offered"},
 
 	"altered":     {"uninvited", "out of place"},
