@@ -52,6 +52,8 @@ The design was attacked on paper before it was built, and by runs within minutes
 | `a-slow-leak-keeps-a-relay` | p99 5.28; among 1,000 relays, 5 pairs late | one honest voucher is enough to stay, and a liar that said "gone" had not failed |
 | `two-builders-outvote-a-clock` | 16% refused | two builders outvoted eight peers and a confirmed clock |
 | `two-builders-deny-credit`, `rumours-of-no-credit` | 7.1% and 4.3% refused | a relay's terms lay between those of its two builders; and hearsay can be made up |
+| `no-word-from-anybody` (at f96db06) | 8.5% refused | with no word from its builder or its peers, a relay took itself to be short, and tried nobody else |
+| `builders-push-out-an-honest-one` (likewise) | 117 pairs late, the worst at 9.8 ticks | a new link of better rank took the place of the builder that was serving |
 | `crumbs-at-one-builder` | a loop of 0.455 core; with `--measured 3`, 3,783 pairs late and 1,352 never covered | each feed's version of a cell was looked for among all the others' |
 | `private-cells-and-greedy-builders` | at full size, 23,625 pairs late and 2,886 never covered; a builder took 3.5 cores | an honest builder exports a cell that no feed has, so no feed's proof takes that export's place. The relays alone cost 3.1 cores, and the builders alone 2.4; neither made an item late |
 
