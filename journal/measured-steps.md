@@ -40,8 +40,8 @@ At a factor of 1 a healthy builder's loop took 0.15 core, and 0.12 on real machi
 | `sharded-hostile` | real machines | 2.65, 5.10, never | 253,883 | 0.29 | |
 | | 8 cores, factor 3 | 8.61, never, never | 25 million | 0.78, 0.99 | 698 ms |
 
-The longest step is always the one that settles a block: about 200 ms before the factor. Under attack at a factor of 3 every loop is full within 4 s, and none recovers.
-That is the cliff that the slowest real builder fell off. A third of those loops' time goes on other builders' `Have`s, which grow as builders fall behind.
+The longest step is always the one that settles a block: about 200 ms before the factor. Under attack at a factor of 3 the p99 is infinite within 4 s, and never recovers.
+That is the cliff that the slowest real builder fell off. A third of those loops' time goes on other builders' `Have`s.
 
 **The prototype of exports,** under attack. The table had it better at every quantile. These are heats of 35 s, of which 20 are under attack.
 
@@ -71,7 +71,7 @@ We made nothing smaller but a settled row's bitmap, which kept 2 KB in real rela
 ## Placement
 
 On real machines, builders' hosts were 38% busy over a run and the others 50%; under attack, 58 and 63. In the estimate's units a builder weighed 2.0 to 2.7 cores, and we had given it 3.0. It now has 2.5.
-Two more changes were raced in the simulator: 500 relays in 8 staggered shards, the busiest at about 160 items/s, on 8 machines, which is barely enough.
+Two more changes were raced in the simulator: 500 relays in 8 staggered shards, the busiest at about 120 items/s, on 8 machines, which is barely enough.
 
 | | p99 | refused |
 | --- | --- | --- |

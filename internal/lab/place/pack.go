@@ -68,9 +68,10 @@ func shareHosts(groups []*group, hosts []Host) error {
 // fuller to it by how much more than its share of the work is at that phase.
 func (l *Layout) pack(g *group, plan *scenario.Plan) {
 	need, taken, crowds := l.room(plan), make([]float64, len(l.Machines)), make([]crowd, len(l.Machines))
+	fold := slices.Min(l.Need[:plan.Network.Relays]) // what a busier one needs besides is spread over the tick
 	var all crowd
 	for n := range plan.Network.Relays {
-		all.add(slotOf(plan, n), need[n])
+		all.add(slotOf(plan, n), fold)
 	}
 	slices.SortStableFunc(g.nodes, func(a, b int) int { return cmp.Compare(need[b], need[a]) })
 	for _, n := range g.nodes {
@@ -84,7 +85,7 @@ func (l *Layout) pack(g *group, plan *scenario.Plan) {
 		}
 		h := slices.MinFunc(g.hosts, func(a, b int) int { return cmp.Compare(fullness(a), fullness(b)) })
 		if !plan.IsBuilder(n) {
-			crowds[h].add(at, need[n])
+			crowds[h].add(at, fold)
 		}
 		taken[h] += need[n]
 		l.Machines[h].Need += l.Need[n]
