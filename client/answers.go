@@ -165,6 +165,7 @@ type Status struct {
 	Network   item.Network `json:"network"`
 	Ready     bool         `json:"ready"`
 	NotReady  string       `json:"not_ready,omitempty"` // the reason
+	Shedding  string       `json:"shedding,omitempty"`  // what a builder that is short of time has given up
 	Clock     string       `json:"clock"`               // "ok", "unconfirmed", "jumped" or "disputed"
 	Time      item.Time    `json:"time_ms"`
 	Height    uint64       `json:"height"` // of the newest finalized batch that it knows

@@ -84,6 +84,9 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	if c := s.Chain; c != nil && c.LostHeight > 0 {
 		state += fmt.Sprintf("; batch %d was lost, and since then no item that expires by %s is included", c.LostHeight, time.UnixMilli(int64(c.LostUntil)).UTC().Format(time.RFC3339))
 	}
+	if s.Shedding != "" {
+		state += "; " + s.Shedding
+	}
 	if s.Damage > 0 {
 		state += "; " + describeDamage(s)
 	}

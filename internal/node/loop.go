@@ -206,7 +206,7 @@ func (n *node) noteWrite(err error) error {
 	return err
 }
 
-// logChanges says when the node's readiness or its trust in its clock changes.
+// logChanges says when the node's readiness, its shedding or its trust in its clock changes.
 func (n *node) logChanges() {
 	was, is := n.logged, n.status()
 	n.logged = is
@@ -217,6 +217,12 @@ func (n *node) logChanges() {
 		n.log.Info("ready", "links", len(is.Links), "pool_items", is.Items)
 	case was.Ready && !is.Ready && !n.draining.Load():
 		n.log.Warn("not ready", "reason", is.NotReady)
+	}
+	switch {
+	case is.Shedding != "" && was.Shedding == "":
+		n.log.Warn("shedding work", "reason", is.Shedding)
+	case is.Shedding == "" && was.Shedding != "":
+		n.log.Info("no longer shedding work")
 	}
 	switch {
 	case is.Clock == was.Clock || was.Clock == "":

@@ -150,6 +150,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	emit(gauge, "ready", "1 if the node is ready.", prometheus.Labels{"role": s.Role}, oneIf(s.Ready))
+	emit(gauge, "shedding", "1 if the node is a builder that is short of time, and has taken on less. Its status says what.", nil, oneIf(s.Shedding != ""))
 	emit(gauge, "clock_ok", "1 if the clock is steady and peers agree with it.", nil, oneIf(s.Clock == "ok"))
 	emit(gauge, "height", "Height of the last finalized batch that the node knows.", nil, float64(s.Height))
 	emit(gauge, "pool_items", "Items held.", nil, float64(s.Items))
