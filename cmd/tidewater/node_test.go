@@ -38,7 +38,7 @@ func TestANodeOutlivesSIGHUPAndStatusNamesItsNetworkAndVersion(t *testing.T) {
 		}
 	})
 	for range 2 {
-		for out := ""; !strings.Contains(out, n.ID.String()) || !strings.Contains(out, ", protocol 2"); out, _ = execute(t, "status", api) {
+		for out := ""; !strings.Contains(out, n.ID.String()) || !strings.Contains(out, ", protocol 3"); out, _ = execute(t, "status", api) {
 			if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
 				t.Fatalf("status says %q", out)
 			}
