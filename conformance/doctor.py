@@ -312,7 +312,12 @@ def a_row_of_another_shard(record, facts):
 
 @caught_by(traffic.links_keep_to_their_roles)
 def a_builders_proof_to_a_relay(record, facts):
-    record.flows.append(_link(facts)._replace(sender=record.builders[0], receiver=0, shards=[]))
+    record.flows.append(_link(facts)._replace(sender=record.builders[0], receiver=0, shards=[], exports=[]))
+
+
+@caught_by(traffic.links_keep_to_their_roles)
+def an_export_of_another_relays_column(record, facts):
+    record.flows.append(_link(facts)._replace(sender=0, receiver=record.builders[0], shards=[], exports=[[facts.seats[1]]]))
 
 
 @caught_by(admission.answered_in_time)

@@ -129,9 +129,10 @@ class Flow(NamedTuple):
     beats: list      # their times
     encoding: list   # [time, bytes of set encoding, cells that it tells of] for each message that has any
     proofs: list     # [time, the first 16 bytes]
+    exports: list    # [[shard, origin], ...] for each of those that was an Export's
     samples: list    # [cutoff, [[tick, shard, row root], ...], SHA-256 of the proof] for some of the proofs
     shards: list     # of the rows and segments that were named
-    backfills: bool  # it had a Have or a Want
+    backfills: bool  # it had a Have, or a Want that named a cell
     errors: list     # what could not be decoded
 
 

@@ -47,7 +47,7 @@ def one_proof_per_tick(facts):
 
 
 def only_aggregates(facts):
-    """links carry well-formed messages and no item's proof; sampled proofs verify for the set offered"""
+    """links carry well-formed messages and no item's proof; sampled proofs verify for the set offered or exported"""
     item_proofs = {s.proof_start for s in facts.record.submissions}
     for flow in facts.links:
         where = f"{facts.name(flow.sender)} to {facts.name(flow.receiver)}, from {facts.clock(flow.start)}"
@@ -61,14 +61,18 @@ def only_aggregates(facts):
 
 
 def links_keep_to_their_roles(facts):
-    """a relay hears and tells only of its own shard, and gets no proof from a builder"""
+    """a relay hears and tells only of its own shard; only its own column is exported, to or from a builder, which proves it nothing else"""
     for flow in facts.links:
         where = f"{facts.name(flow.sender)} to {facts.name(flow.receiver)}, from {facts.clock(flow.start)}"
         homes = {facts.seats[node][0] for node in (flow.sender, flow.receiver) if node in facts.seats}
         if homes and len(homes | set(flow.shards)) > 1:
             yield f"{where}: shards {sorted(homes | set(flow.shards))}"
-        if homes and (flow.backfills or flow.proofs and flow.sender not in facts.seats):
+        if homes and (flow.backfills or len(flow.proofs) > len(flow.exports) and flow.sender not in facts.seats):
             yield f"{where}: what is only for a link between builders"
+        relays = [node for node in (flow.sender, flow.receiver) if node in facts.seats]
+        exported = {tuple(seat) for export in flow.exports for seat in export}
+        if relays and flow.exports and (len(relays) > 1 or exported - {tuple(facts.seats[relays[0]])}):
+            yield f"{where}: an export of seats {sorted(exported)}"
 
 
 def set_encoding(facts):

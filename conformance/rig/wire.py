@@ -3,22 +3,22 @@
 from record import now
 from spec.codec import Invalid
 from spec.commitments import sha256
-from spec.messages import BEAT, HAVE, PROOF, WANT, Speaker
+from spec.messages import BEAT, PROOF, Speaker
 
-# Verifying every proof in Python would take minutes. Those between builders are few.
-SAMPLE_EVERY, SAMPLE_EVERY_PATCH = 100, 5
+# Verifying every proof in Python would take minutes. Those of exports are fewer.
+SAMPLE_EVERY, SAMPLE_EVERY_EXPORT = 100, 5
 
 
 class Decoder:
     def __init__(self, service):
         self.protocol = "/" + service
-        self.reads, self.beats, self.encoding, self.proofs, self.samples, self.errors = [], [], [], [], [], []
+        self.reads, self.beats, self.encoding, self.proofs, self.exports, self.samples, self.errors = [], [], [], [], [], [], []
         self._stream, self._speaker = bytearray(), Speaker()
 
     def notes(self):
         """The fields of a Flow that follow its end."""
         said = self._speaker
-        return self.reads, self.beats, self.encoding, self.proofs, self.samples, sorted(said.shards), self._backfills(), self.errors
+        return self.reads, self.beats, self.encoding, self.proofs, self.exports, self.samples, sorted(said.shards), said.backfills, self.errors
 
     def feed(self, data):
         if self.errors or "/link" not in self.protocol:
@@ -44,10 +44,13 @@ class Decoder:
         if message[0] == BEAT:
             self.beats.append(round(now()))
         elif message[0] == PROOF:
-            self.proofs.append([now(), message[1:17].hex()])
-            if int.from_bytes(message[1:5], "big") % (SAMPLE_EVERY_PATCH if self._backfills() else SAMPLE_EVERY) == 0:
-                heads = [[*row, root.hex()] for row, root in self._speaker.heads.items()]
-                self.samples.append([self._speaker.cutoff, heads, sha256(message[1:]).hex()])
+            self._proof(message[1:])
 
-    def _backfills(self):
-        return self._speaker.kinds[HAVE] + self._speaker.kinds[WANT] > 0
+    def _proof(self, proof):
+        export = self._speaker.export
+        self.proofs.append([now(), proof[:16].hex()])
+        if export:
+            self.exports.append(sorted({name[1:] for name in export[1]}))
+        if int.from_bytes(proof[:4], "big") % (SAMPLE_EVERY_EXPORT if export else SAMPLE_EVERY) == 0:
+            cutoff, heads = self._speaker.statement()
+            self.samples.append([cutoff, [[*row, root.hex()] for row, root in heads.items()], sha256(proof).hex()])

@@ -71,10 +71,10 @@ def verify_coverage(domain, data, item_id):
 
 
 def _segments(reader):
-    return [_segment(reader, name) for name in reader.names()]
+    return [read_segment(reader, name) for name in reader.names()]
 
 
-def _segment(reader, name):
+def read_segment(reader, name):
     size = reader.uint()
     if size == 0:
         return Segment(name, reader.raw(32), [])

@@ -1,12 +1,12 @@
 """Section 7: what one end of a link says. Only the messages that describe sets are read in full."""
 
-from collections import Counter
-
 from .codec import PROOF_BYTES, Reader, require
+from .commitments import heads_of
+from .files import read_segment
 
-BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT = range(1, 12)
+BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT = range(1, 15)
 REMOVED, ALL_PRINTED, SOME_PRINTED = range(3)
-MAX_ROWS, DIGEST_BYTES = 256, 32
+MAX_ROWS, DIGEST_BYTES, PRINT_BYTES = 256, 32, 4
 
 
 class Speaker:
@@ -16,30 +16,39 @@ class Speaker:
         self.heads = {}      # of the set as last offered: row -> root
         self.cutoff = None   # of the latest Offer
         self.shards = set()  # of every row and segment that it has named
-        self.kinds = Counter()
+        self.export = None   # its cutoff, and the digest of each name, if an Export has come since that Offer
+        self.backfills = False  # it has sent a Have, or a Want that names a cell
         self._origins, self._provable = {}, False
 
     def says(self, message):
         """Takes a message, or raises Invalid. Returns how many of its bytes are set encoding, and the cells that it adds."""
-        require(message and BEAT <= message[0] <= WANT, "a message of no known kind")
+        require(message and BEAT <= message[0] <= EXPORT, "a message of no known kind")
         reader = Reader(message)
         kind = reader.raw(1)[0]
-        self.kinds[kind] += 1
         read = {BEAT: self._beat, OFFER: self._offer, PROOF: self._proof, PULL: self._pull, SEGMENTS: self._segments,
-                HAVE: self._cells, WANT: self._cells}.get(kind)
+                HAVE: self._have, WANT: self._want, EXPORT: self._export}.get(kind)
         if not read:
             return 0, 0
         size, cells = read(reader)
         reader.end()
         return size, cells
 
+    def statement(self):
+        """The cutoff and the heads of which a Proof would now be."""
+        return (self.export[0], heads_of(self.export[1])) if self.export else (self.cutoff, self.heads)
+
     def _beat(self, reader):
         for field in (reader.int, reader.int, reader.int, reader.flag, reader.uint, reader.flag, reader.flag, reader.uint):
             field()
         if reader.flag():
             reader.int(), reader.uint(), reader.uint()
-        for _ in range(reader.uint()):
+        for _ in range(reader.uint()):  # hearsay
             reader.uint(), reader.uint(), reader.uint()
+        reader.int()
+        for _ in range(reader.uint()):  # feeds
+            reader.uint()
+        for _ in range(reader.uint()):  # vouchers
+            reader.uint(), reader.int(), reader.raw(PRINT_BYTES)
         return 0, 0
 
     def _offer(self, reader):
@@ -48,7 +57,7 @@ class Speaker:
             self.heads, self._origins = {}, {}
         else:
             require(self.cutoff is not None, "a link's first Offer is no reset")
-        self.cutoff, self._provable = reader.int(), True
+        self.cutoff, self.export, self._provable = reader.int(), None, True
         added = sum(self._change(reader, row) for row in self._rows(reader))
         require(len(self.heads) <= MAX_ROWS, "an Offer leaves too many rows")
         return reader.at + self._segments(reader)[0], added
@@ -63,13 +72,21 @@ class Speaker:
         printed = set(reader.bitmap()) if form == SOME_PRINTED else None
         root, added, dropped = reader.raw(32), set(reader.bitmap()), set(reader.bitmap())
         printed = added if printed is None else printed
-        reader.raw(4 * len(printed))
+        reader.raw(PRINT_BYTES * len(printed))
         require(printed <= added and not added & had and dropped <= had, "an Offer does not follow from the last")
         self.heads[row], self._origins[row] = root, (had | added) - dropped
         return len(added)
 
+    def _export(self, reader):
+        cutoff, segments = reader.int(), [read_segment(reader, name) for name in reader.names()]
+        require(all(segment.items for segment in segments), "an Export has a stub")
+        require(all(a.name < b.name for a, b in zip(segments, segments[1:])), "an Export's names do not rise")
+        self.shards.update(segment.name[1] for segment in segments)
+        self.export, self._provable = (cutoff, {segment.name: segment.digest for segment in segments}), True
+        return 0, 0  # as in any message, whole segments are not set encoding
+
     def _proof(self, reader):
-        require(self._provable, "a Proof with no Offer of its own")
+        require(self._provable, "a Proof with no Offer or Export of its own")
         self._provable = False
         reader.raw(PROOF_BYTES)
         return 0, 0
@@ -79,9 +96,18 @@ class Speaker:
             reader.bitmap(), reader.bitmap()
         return reader.at, 0
 
-    def _cells(self, reader):
-        cells = sum(len(reader.bitmap()) for _ in self._rows(reader))
+    def _have(self, reader):
+        self.backfills = True
+        cells, _gone, _described = self._cells(reader), self._cells(reader), reader.bitmap()
         return reader.at, cells
+
+    def _want(self, reader):
+        cells = self._cells(reader)
+        self.backfills |= cells > 0
+        return reader.at, cells
+
+    def _cells(self, reader):
+        return sum(len(reader.bitmap()) for _ in self._rows(reader))
 
     def _segments(self, reader):
         stubs = 0
