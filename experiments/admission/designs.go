@@ -19,6 +19,12 @@ type gate interface {
 	Overloaded() bool
 }
 
+// A lobby is a gate at which an item may wait.
+type lobby interface {
+	gate
+	Room(time.Duration) int
+}
+
 type ledger interface {
 	gate(origin int) gate
 	tick(set.Tick) (turns []int)
@@ -36,6 +42,7 @@ type design struct {
 
 var designs = map[string]design{
 	"credit":      {openCredit, shareTerms, true, true},
+	"hasty":       {openHasty, shareTerms, true, true},
 	"forecast":    {openForecast, shareParts, true, true},
 	"fixed-parts": {openForecast, func(*world) {}, true, true},
 	"estimator":   {openEstimator, func(*world) {}, false, false},
@@ -46,14 +53,23 @@ type creditLedger struct {
 	*credit.Ledger
 	world *world
 	view  *view
+	hasty bool // its gates make nobody wait
 }
 
 func openCredit(w *world, v *view) ledger {
-	return &creditLedger{credit.NewLedger(w.genesis, v.shard, v.home < 0), w, v}
+	return &creditLedger{credit.NewLedger(w.genesis, v.shard, v.home < 0), w, v, false}
+}
+
+func openHasty(w *world, v *view) ledger {
+	return &creditLedger{credit.NewLedger(w.genesis, v.shard, v.home < 0), w, v, true}
 }
 
 func (l *creditLedger) gate(origin int) gate {
-	return creditGate{credit.NewGate(l.Ledger, origin), l.world}
+	g := creditGate{credit.NewGate(l.Ledger, origin), l.world}
+	if l.hasty {
+		return struct{ gate }{g}
+	}
+	return g
 }
 func (l *creditLedger) carry(s *set.Segment) bool { return l.Carry(s) }
 func (l *creditLedger) waits(origin int) bool     { return l.Waiting().Has(origin) }

@@ -17,7 +17,7 @@ import (
 
 func main() {
 	var (
-		names   = flag.String("designs", "credit", "any of credit, forecast, fixed-parts, estimator and lease")
+		names   = flag.String("designs", "credit", "any of credit, hasty, forecast, fixed-parts, estimator and lease")
 		network = flag.String("shape", "64", "14, 64, 250, 1000, 4000 or 16x250 relays")
 		only    = flag.String("only", "", "a pattern for the trials' names")
 		seed    = flag.Uint64("seed", 1, "the first seed")
@@ -71,7 +71,7 @@ func (w *world) trace() {
 
 // search counts, by rating, the random trials that break each part of promise 5.
 func search(d design, first, draws uint64, rating int) {
-	type tally struct{ runs, late, over, under, deferred int }
+	type tally struct{ runs, late, over, under, slow, deferred int }
 	var lock sync.Mutex
 	tallies := map[int]*tally{}
 	each(int(draws), func(i int) {
@@ -88,7 +88,7 @@ func search(d design, first, draws uint64, rating int) {
 		}
 		n := tallies[t.rating]
 		n.runs++
-		for count, broken := range map[*int]bool{&n.late: s.refused > 0.001 || s.overRating > 0, &n.over: s.most > 1.25, &n.under: s.least < 0.9, &n.deferred: s.wronged > 0} {
+		for count, broken := range map[*int]bool{&n.late: s.refused > 0.001 || s.overRating > 0, &n.over: s.most > 1.25, &n.under: s.least < 0.9, &n.slow: s.slow > 0.01, &n.deferred: s.wronged > 0} {
 			if broken {
 				if *count++; *count <= 12 {
 					fmt.Printf("  %s\n    %v\n", t.name, s)

@@ -12,6 +12,7 @@ const window = 20 * steps
 type record struct {
 	offered, accepted, injected []int
 	refused, overRating         []int // at relays that had no excuse
+	slow                        int   // accepted after waiting for over a tick
 	wronged                     int   // honest segments deferred, at any node
 }
 
@@ -37,11 +38,12 @@ type score struct {
 	overRating  int     // refusals for that reason, in the same time
 	peak        float64 // ticks' worth that were accepted in one tick
 	bodies      float64 // MB/s at the worst relay, over 10 s
+	slow        float64 // of those accepted
 	wronged     int
 }
 
 func (w *world) score() score {
-	s, rated := score{least: math.Inf(1), wronged: w.wronged}, float64(w.rating)*10
+	s, rated := score{least: math.Inf(1), wronged: w.wronged, slow: float64(w.slow) / max(1, sum(w.accepted))}, float64(w.rating)*10
 	for from := int((w.overload.from + 10) * steps); from+window <= int(w.overload.until*steps); from += 2 {
 		in := func(column []int) float64 { return sum(column[from:from+window]) / rated }
 		if s.most = max(s.most, in(w.accepted)); w.owed(from) {
@@ -92,5 +94,5 @@ func (s score) String() string {
 	if s.most > 0 {
 		rate = fmt.Sprintf("%5.1f to %5.1f%%", 100*min(s.least, s.most), 100*s.most)
 	}
-	return fmt.Sprintf("%s  refused %6.3f%%  over_rating %5d  peak %4.1f  bodies %5.2f MB/s  deferred %d", rate, 100*s.refused, s.overRating, s.peak, s.bodies, s.wronged)
+	return fmt.Sprintf("%s  refused %6.3f%%  over_rating %5d  slow %4.1f%%  peak %4.1f  bodies %5.2f MB/s  deferred %d", rate, 100*s.refused, s.overRating, 100*s.slow, s.peak, s.bodies, s.wronged)
 }

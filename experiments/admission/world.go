@@ -36,6 +36,7 @@ type relay struct {
 	bodies  []byte
 	items   int
 	stopped bool
+	held    []submission // oldest first
 }
 
 // A view is what one node has heard. In a large shard several relays share one, to save time.
@@ -231,7 +232,7 @@ func (w *world) restart(index int) {
 		}
 		v.tick(w.row() - 1)
 	}
-	r.gate, r.stopped = r.view.gate(r.Origin), false
+	r.gate, r.stopped, r.held = r.view.gate(r.Origin), false, nil
 	r.Away(w.steady(0))
 	r.Tick()
 }
@@ -261,12 +262,22 @@ func (w *world) offer() {
 		if w.hostile(i) != nil {
 			continue
 		}
+		w.release(i, r)
 		mean := rates[i] / steps
 		for at := w.random.ExpFloat64() / mean; at < 1; at += w.random.ExpFloat64() / mean {
 			w.submit(i, r, w.steady(at))
 		}
 	}
 }
+
+// A submission is an item that has come to a relay that is running.
+type submission struct {
+	step   int
+	repeat bool
+}
+
+// patience is the steps for which an item may wait for credit: 1.25 s.
+const patience = 5 * steps / 2
 
 func (w *world) submit(index int, r *relay, now time.Duration) {
 	w.offered[w.step]++
@@ -279,17 +290,47 @@ func (w *world) submit(index int, r *relay, now time.Duration) {
 	if r.items >= w.genesis.SegmentCeiling() {
 		return
 	}
-	repeat := w.random.Float64() < w.repeats
+	s := submission{w.step, w.random.Float64() < w.repeats}
+	lobby, waits := r.gate.(lobby)
 	switch {
 	case r.Open(now):
-		body := bodies[w.random.IntN(len(bodies))]
-		r.Take(len(body))
-		if r.bodies, r.items = append(r.bodies, body...), r.items+1; !repeat {
-			w.accepted[w.step]++
+		w.accept(r, s)
+	case waits && !lobby.Overloaded() && len(r.held) < 256:
+		r.held = append(r.held, s)
+	default:
+		w.refuse(index, r, s)
+	}
+}
+
+// release serves the items that wait, and refuses those whose time is up.
+func (w *world) release(index int, r *relay) {
+	for ; len(r.held) > 0 && !w.under(index, killed, paused); r.held = r.held[1:] {
+		switch s, room := r.held[0], r.gate.(lobby).Room(w.steady(0)); {
+		case room > 0 && r.items < w.genesis.SegmentCeiling():
+			w.accept(r, s)
+		case r.Overloaded() || w.step-s.step >= patience:
+			w.refuse(index, r, s)
+		default:
+			return
 		}
-	case !w.disturbed(index, span{w.now(), w.now()}):
-		if w.refused[w.step]++; r.Overloaded() {
-			w.overRating[w.step]++
+	}
+}
+
+func (w *world) accept(r *relay, s submission) {
+	body := bodies[w.random.IntN(len(bodies))]
+	r.Take(len(body))
+	if r.bodies, r.items = append(r.bodies, body...), r.items+1; !s.repeat {
+		w.accepted[w.step]++
+	}
+	if w.step-s.step > steps {
+		w.slow++
+	}
+}
+
+func (w *world) refuse(index int, r *relay, s submission) {
+	if !w.disturbed(index, span{float64(s.step) / steps, w.now()}) {
+		if w.refused[s.step]++; r.Overloaded() {
+			w.overRating[s.step]++
 		}
 	}
 }

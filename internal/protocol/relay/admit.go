@@ -87,16 +87,19 @@ func (r *Relay) admit(q *request) {
 	}
 }
 
-// release takes the held items that there is room for now.
+// release takes the held items that there is room for now. Once an overload shows, what room there is goes to newcomers.
 func (r *Relay) release() {
 	var blocked []fair.Source // what has stopped one item stops the rest from its address
 	for _, q := range slices.Clone(r.held) {
 		if q.answered || slices.Contains(blocked, q.Source) {
 			continue
 		}
-		if q.obstacle = r.obstacle(q.Source); q.obstacle == "" {
+		switch q.obstacle = r.obstacle(q.Source); q.obstacle {
+		case "":
 			r.take(q)
-		} else {
+		case core.CodeOverRating:
+			r.answer(q, r.refuse(q.Source, q.obstacle))
+		default:
 			blocked = append(blocked, q.Source)
 		}
 	}
