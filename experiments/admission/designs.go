@@ -23,6 +23,7 @@ type gate interface {
 type lobby interface {
 	gate
 	Room(time.Duration) int
+	Allowance() float64
 }
 
 type ledger interface {

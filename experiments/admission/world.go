@@ -276,8 +276,8 @@ type submission struct {
 	repeat bool
 }
 
-// patience is the steps for which an item may wait for credit: 1.25 s.
-const patience = 5 * steps / 2
+// An item may wait so long for credit, which is so many steps.
+const patienceSeconds, patience = 1.25, 5 * steps / 2
 
 func (w *world) submit(index int, r *relay, now time.Duration) {
 	w.offered[w.step]++
@@ -302,10 +302,15 @@ func (w *world) submit(index int, r *relay, now time.Duration) {
 	}
 }
 
-// release serves the items that wait, and refuses those whose time is up.
+// release serves the items that wait, and refuses those whose time is up. The order is the relay's.
 func (w *world) release(index int, r *relay) {
 	for ; len(r.held) > 0 && !w.under(index, killed, paused); r.held = r.held[1:] {
-		switch s, room := r.held[0], r.gate.(lobby).Room(w.steady(0)); {
+		gate := r.gate.(lobby)
+		room, last := gate.Room(w.steady(0)), len(r.held)-1
+		if room > 0 && float64(len(r.held)) > gate.Allowance()*patienceSeconds {
+			r.held = append([]submission{r.held[last]}, r.held[:last]...)
+		}
+		switch s := r.held[0]; {
 		case room > 0 && r.items < w.genesis.SegmentCeiling():
 			w.accept(r, s)
 		case r.Overloaded() || w.step-s.step >= patience:

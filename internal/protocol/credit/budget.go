@@ -15,16 +15,17 @@ const (
 	repeats = 1.05
 	// leeway is what 125% of a window leaves over the target.
 	leeway = (1.25 - target) * window
-	// ownMargins is the part of the leeway that gates keep for chance. The rest is the spare.
-	ownMargins = 1
+	// ownMargins is the part of the leeway that gates spend unasked, in the ticks before a crest is heard of: their
+	// depths, and rates of an equal share where less was used. It was measured at 4,000 relays. The rest is the spare.
+	ownMargins = 2.5
 	// leastSpare, in items, rides out chance at 32 relays that may refuse next to nothing.
 	leastSpare = 300
 	// grace is the ticks of an overload's first 5 s that are left when it is noticed.
 	grace = 7
 
 	// A debt is repaid, and a shortfall made up, over the ticks that fresh news takes. A small debt is left to
-	// the spare. A shortfall is borne up to half of what 90% allows: the other half is for relays that die.
-	smallDebt, borneShortfall = 0.3, mostDebt / 2
+	// the spare. A shortfall is borne up to what a deep trough leaves of the 90%, before it is heard of and made up.
+	smallDebt, borneShortfall = 0.3, mostDebt - leeway
 	// mostDebt is remembered: what a window may be under the target.
 	mostDebt = (target - 0.9) * window
 	// floor is the least that is accepted meanwhile. Demand is only heard of from relays that accept something.
@@ -118,8 +119,7 @@ func (b *Budget) Tick() {
 		b.calm = 0
 	}
 	if b.calm <= maxLag {
-		unused := fresh * max(0, b.rating-demand) // in the ticks that nobody has heard of, if they are like the last
-		spare := max((leeway-ownMargins)*b.rating, leastSpare) + unused - b.spent()
+		spare := max((leeway-ownMargins)*b.rating, leastSpare) - b.spent()
 		if b.quiet > fresh { // refusals may have to end now, even if a heal has shown a debt that nobody can repay in time
 			spare = max(spare, leastSpare/2)
 		}

@@ -184,10 +184,11 @@ func (l *Ledger) estimate() {
 	l.survey = s
 }
 
-// lease is the most that an origin is expected to have taken in a row, apart from its spare.
+// lease is the most that an origin is expected to have taken in a row, apart from its spare. As
+// at its gate, that is the level only if the others had by then had time to hear of such a demand.
 func (l *Ledger) lease(a *account, t set.Tick) float64 {
 	if level := l.levels[uint64(t)%history]; !math.IsInf(level, 1) {
-		return level
+		return min(level, max(target*l.share(), l.claim(a, min(t-set.Tick(l.lag)-1, l.heard(a)), fresh, mostAsked)))
 	}
 	return a.usual
 }

@@ -106,13 +106,18 @@ func (g *Gate) narrow(first bool) {
 }
 
 // known is this relay's demand, leaving out any rise that the others haven't had time to hear of, and any past crest.
+// In a lull, any rise may be the next crest. It then counts only when it has lasted as long as news can take, and its clients wait.
 func (g *Gate) known() float64 {
 	least := math.Inf(1)
-	for age := range g.ledger.lag {
+	lag := g.ledger.lag
+	if !g.terms.overloaded() && g.terms.Spare <= g.ledger.calmSpare() && !g.ledger.noisy() {
+		lag = maxLag
+	}
+	for age := range lag {
 		least = min(least, (g.asked[age]+g.asked[age+1])/2)
 	}
 	var sum, ticks float64
-	for _, asked := range g.asked[:max(maxLag-1, g.ledger.lag+1)] {
+	for _, asked := range g.asked[:max(maxLag-1, lag+1)] {
 		if asked <= least+2.75*(1+math.Sqrt(least)) { // the least is itself about a deviation low
 			sum, ticks = sum+asked, ticks+1
 		}

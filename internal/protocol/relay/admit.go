@@ -90,7 +90,7 @@ func (r *Relay) admit(q *request) {
 // release takes the held items that there is room for now. Once an overload shows, what room there is goes to newcomers.
 func (r *Relay) release() {
 	var blocked []fair.Source // what has stopped one item stops the rest from its address
-	for _, q := range slices.Clone(r.held) {
+	for _, q := range r.inTurn() {
 		if q.answered || slices.Contains(blocked, q.Source) {
 			continue
 		}
@@ -103,6 +103,16 @@ func (r *Relay) release() {
 			blocked = append(blocked, q.Source)
 		}
 	}
+}
+
+// inTurn lists the held items, the oldest first. But if they are more than the credit can take before their
+// time is up, they may be a crest, of which the oldest are better refused than accepted late.
+func (r *Relay) inTurn() []*request {
+	held := slices.Clone(r.held)
+	if float64(len(held)) > r.gate.Allowance()*AnswerWithin.Seconds() {
+		slices.Reverse(held)
+	}
+	return held
 }
 
 func (r *Relay) leaveLobby(q *request) {
