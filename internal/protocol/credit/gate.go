@@ -19,15 +19,18 @@ const (
 // Invariant: tokens come at the rate, which is never over the level. The bucket is topped up beyond
 // that only outside an overload, and only as far as the relay was not asked for more in the ticks that
 // even its neighbours haven't heard of. So a surge spends the spare once, however long its news takes.
+// While an overload is recent the rate at most doubles in a tick, beyond what it was before, so wrong news costs little.
 type Gate struct {
 	ledger *Ledger
 	origin int
 	terms  Terms // that the rate and the depth are for
 
 	rate, depth, tokens float64
+	last, customary     float64 // rates: in the last tick, and before the overload
 	filledAt, tickedAt  time.Duration
 	away                bool // since it was filled
-	returning           int  // ticks until the others have surely heard that it is back
+	adrift              bool
+	returning           int // ticks until the others have surely heard that it is back
 
 	asked        [span]float64 // in this tick, and then in those before
 	heard        float64       // the part of it that the others know of
@@ -50,7 +53,8 @@ func NewGate(l *Ledger, origin int) *Gate {
 func (g *Gate) Tick(steady time.Duration) {
 	l := g.ledger
 	g.fill(steady)
-	if g.returning--; l.behind() {
+	g.adrift = l.situation.Unheard && (g.adrift || l.terms.overloaded() || g.terms.overloaded())
+	if g.returning--; l.behind() || g.adrift {
 		g.Away()
 	}
 	// What clients sent to a relay that was paused comes in a bunch, before its late tick or after it.
@@ -58,6 +62,9 @@ func (g *Gate) Tick(steady time.Duration) {
 	g.undeclared = g.undeclared/2 + float64(g.offered)/max(1, stretch, g.stretch) // old demand would be news of an overload that has ended
 	g.tickedAt, g.stretch = steady, stretch
 
+	if g.last = g.rate; !g.wary() && !l.terms.overloaded() {
+		g.customary = g.heard + rateMargin*math.Sqrt(g.heard)
+	}
 	g.heard, g.unheard = g.known(), g.asked[0]+g.asked[1]
 	copy(g.asked[1:], g.asked[:])
 	g.asked[0], g.items, g.bytes, g.offered = 0, 0, 0, 0
@@ -74,6 +81,9 @@ func (g *Gate) lease(renew bool) {
 		spare = min(spare, max(2*l.equalPart, leastSpare)/l.origins())
 	}
 	g.rate, g.depth = max(l.share(), g.heard)+rateMargin*noise, leastDepth+spare+depthMargin*noise
+	if g.wary() {
+		g.rate = min(g.rate, max(2*g.last, 2*l.share(), g.customary))
+	}
 	unheard := max(0, g.unheard-fresh*g.rate)
 	switch {
 	case g.terms.overloaded():
@@ -89,6 +99,9 @@ func (g *Gate) lease(renew bool) {
 	}
 	g.tokens = min(g.tokens, g.depth)
 }
+
+// wary reports whether an overload is recent. It may then only seem to be over, or others to be dead, since their news is late.
+func (g *Gate) wary() bool { return g.terms.Spare <= g.ledger.calmSpare() && !g.ledger.noisy() }
 
 // narrow holds the lease to the level, with just the depth that chance needs there. A relay that
 // is near the level gives up its spare at once. Those that have less than an item a tick take turns.
@@ -110,7 +123,7 @@ func (g *Gate) narrow(first bool) {
 func (g *Gate) known() float64 {
 	least := math.Inf(1)
 	lag := g.ledger.lag
-	if !g.terms.overloaded() && g.terms.Spare <= g.ledger.calmSpare() && !g.ledger.noisy() {
+	if g.wary() && !g.terms.overloaded() {
 		lag = maxLag
 	}
 	for age := range lag {
@@ -193,6 +206,10 @@ func (g *Gate) Declare() uint16 {
 
 // Allowance is what the relay may go on accepting, in items a second.
 func (g *Gate) Allowance() float64 { return g.rate / g.ledger.cadence.Length().Seconds() }
+
+// Adrift reports whether the relay has gone unheard since an overload. The others take its silence for
+// death and share out its credit, so it has none. In a calm network there is room for both.
+func (g *Gate) Adrift() bool { return g.adrift }
 
 // Part is how much of the network's rating the relay has lately been given, and at least an equal share.
 func (g *Gate) Part() float64 {

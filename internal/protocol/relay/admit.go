@@ -36,6 +36,8 @@ func (r *Relay) obstacle(from fair.Source) core.Code {
 		return core.CodeNotReady
 	case r.mesh.Pending() >= g.ShardPoolLimit() && r.ownItems+len(r.unfolded) >= int(r.gate.Part()*float64(g.PoolLimit())):
 		return core.CodePoolFull // a relay keeps as much of the pool as it has of the rating, whoever has filled the rest
+	case r.gate.Adrift():
+		return core.CodeRelayBusy
 	case !r.proverHasRoom(from):
 		return core.CodeProverBusy
 	case r.window.cause != "" && !r.hasRoom(from, r.window.taken, int(r.window.limit)):
@@ -61,7 +63,7 @@ func (r *Relay) hasRoom(from fair.Source, used, places int) bool {
 func (r *Relay) mayWait(from fair.Source, obstacle core.Code) bool {
 	places := maxHeld
 	switch lasting := r.mesh.Steady() < r.shortUntil || r.window.short > shortageOver; {
-	case obstacle == core.CodeOverRating, obstacle == core.CodeNotReady:
+	case obstacle == core.CodeOverRating, obstacle == core.CodeNotReady, r.gate.Adrift():
 		return false
 	case obstacle == core.CodeNoCredit:
 	case lasting && !(obstacle == r.window.cause && r.window.reopening()):
@@ -145,7 +147,7 @@ func (r *Relay) refuse(from fair.Source, obstacle core.Code) *core.Refusal {
 	case core.CodeProverBusy:
 		return core.Refuse(obstacle, "this relay is short of CPU, and could not prove the item in time, with %d ahead of it"+elsewhere, len(r.unfolded))
 	case core.CodeRelayBusy:
-		return core.Refuse(obstacle, "this relay's items are reaching its builders late, so it takes %d a tick"+elsewhere, int(r.window.limit))
+		return core.Refuse(obstacle, "this relay's items are reaching its builders late"+elsewhere)
 	case core.CodeOverRating:
 		return core.Refuse(obstacle, "the network is offered more than its %d items a second; this relay may take %.1f, and your address has had its share; try again", g.RatedItemsPerS, r.gate.Allowance())
 	}
