@@ -139,19 +139,18 @@ func (g *Gate) known() float64 {
 }
 
 // Away tells the gate that the relay has turned an item down without asking it, because it isn't ready
-// or its disk has failed. If many relays are away, an overload may be going on that nobody hears of. So unless
-// the others show that there is none, the relay comes back with what it used to carry, and earns the spare again.
+// or its disk has failed. If many relays are away, an overload may be going on that nobody hears of. So the relay comes
+// back with what it used to carry. Unless the others show that there is no overload, it also earns the spare again.
 func (g *Gate) Away() {
 	l := g.ledger
 	if l.noisy() {
 		return
 	}
-	resume := l.equalPart
+	resume := l.own.usual * min(1, target*l.part/max(1, l.usual))
 	doubtful := l.terms.overloaded() || l.live <= l.origins()/10 || l.total > 1.5*l.share()*l.live || l.usual == 0
 	if l.heeded && l.terms.calm() && !l.skipped { // a builder hears more than this relay's peers let it
-		g.returning = 0
+		resume, g.returning = l.equalPart, 0
 	} else if doubtful || l.skipped {
-		resume = l.own.usual * min(1, target*l.part/max(1, l.usual))
 		if g.tokens = min(g.tokens, leastDepth+l.share()); l.terms.overloaded() {
 			resume, g.tokens = 0, min(g.tokens, 1)
 		}
