@@ -24,8 +24,8 @@ const (
 	grace = 7
 
 	// A debt is repaid, and a shortfall made up, over the ticks that fresh news takes. A small debt is left to
-	// the spare. A shortfall is borne up to what a deep trough leaves of the 90%, before it is heard of and made up.
-	smallDebt, borneShortfall = 0.3, mostDebt - leeway
+	// the spare. A shortfall of one row is borne, since that row may only be late.
+	smallDebt, borneShortfall = 0.3, target
 	// mostDebt is remembered: what a window may be under the target.
 	mostDebt = (target - 0.9) * window
 	// floor is the least that is accepted meanwhile. Demand is only heard of from relays that accept something.
@@ -67,6 +67,7 @@ type Budget struct {
 	now            set.Tick
 	rating, demand float64
 
+	began       set.Tick // the first row that the node was there for: it can't tell what was included of earlier ones
 	onset       set.Tick // when the latest overload began to show
 	troughs     float64  // what its lulls have lately left unused, which its crests may keep
 	quiet, calm int      // ticks since the network was overloaded, and since it may have been
@@ -91,6 +92,9 @@ func (b *Budget) Terms() Terms { return b.terms }
 func (b *Budget) Tick() {
 	var demand, rows, origins float64
 	b.now, b.rating = b.ledgers[0].now, 0
+	if b.began == 0 || b.ledgers[0].behind() {
+		b.began = b.now + 1
+	}
 	for _, l := range b.ledgers {
 		b.rating, origins = b.rating+l.part, origins+l.origins()
 		demand, rows = demand+min(l.total, l.limit()), rows+l.rows/float64(len(b.ledgers))
@@ -164,7 +168,7 @@ func (b *Budget) exceeds(demand, rows float64) bool {
 // level shares out, max-min, what the window's balance lets this tick have.
 func (b *Budget) level() float64 {
 	debt, _ := b.balance(0) // the first 5 s too, in case the overload began before it showed
-	_, shortfall := b.balance(b.onset)
+	_, shortfall := b.balance(max(b.onset, b.began))
 	correction := max(0, shortfall-borneShortfall*b.rating) - max(0, debt-b.troughs-smallDebt*b.rating)
 	var demands []float64
 	for _, l := range b.ledgers {
@@ -172,7 +176,8 @@ func (b *Budget) level() float64 {
 			demands = append(demands, min(d, l.capped))
 		}
 	}
-	return fairLevel(demands, max(floor*b.rating, target*b.rating+correction/fresh))
+	budget := max(floor*b.rating, target*b.rating+correction/fresh)
+	return min(fairLevel(demands, budget), budget) // an overload has a level, even while there is room for all of it
 }
 
 // spent is the part of the leeway that is gone, in the rows that promise 5 judges.

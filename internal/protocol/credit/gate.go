@@ -29,8 +29,8 @@ type Gate struct {
 	last, customary     float64 // rates: in the last tick, and before the overload
 	filledAt, tickedAt  time.Duration
 	away                bool // since it was filled
-	adrift              bool
-	returning           int // ticks until the others have surely heard that it is back
+	adrift              bool // unheard, since an overload
+	returning           int  // ticks until the others have surely heard that it is back
 
 	asked        [span]float64 // in this tick, and then in those before
 	heard        float64       // the part of it that the others know of
