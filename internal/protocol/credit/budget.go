@@ -176,8 +176,7 @@ func (b *Budget) level() float64 {
 			demands = append(demands, min(d, l.capped))
 		}
 	}
-	budget := max(floor*b.rating, target*b.rating+correction/fresh)
-	return min(fairLevel(demands, budget), budget) // an overload has a level, even while there is room for all of it
+	return fairLevel(demands, max(floor*b.rating, target*b.rating+correction/fresh))
 }
 
 // spent is the part of the leeway that is gone, in the rows that promise 5 judges.

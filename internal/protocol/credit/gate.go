@@ -29,6 +29,7 @@ type Gate struct {
 	last, customary     float64 // rates: in the last tick, and before the overload
 	filledAt, tickedAt  time.Duration
 	away                bool // since it was filled
+	wary                bool // from an overload until the next calm: it may only seem to be over, or others to be dead, since their news is late
 	adrift              bool // unheard, since an overload
 	returning           int  // ticks until the others have surely heard that it is back
 
@@ -62,7 +63,7 @@ func (g *Gate) Tick(steady time.Duration) {
 	g.undeclared = g.undeclared/2 + float64(g.offered)/max(1, stretch, g.stretch) // old demand would be news of an overload that has ended
 	g.tickedAt, g.stretch = steady, stretch
 
-	if g.last = g.rate; !g.wary() && !l.terms.overloaded() {
+	if g.last = g.rate; !g.wary && !l.terms.overloaded() {
 		g.customary = g.heard + rateMargin*math.Sqrt(g.heard)
 	}
 	g.heard, g.unheard = g.known(), g.asked[0]+g.asked[1]
@@ -75,13 +76,14 @@ func (g *Gate) Tick(steady time.Duration) {
 func (g *Gate) lease(renew bool) {
 	l, was := g.ledger, g.terms
 	g.terms = l.terms
+	g.wary = (g.wary || g.terms.overloaded() || g.returning > 0) && g.terms.Spare <= l.calmSpare() && !l.noisy()
 	spare, noise := l.spare(), math.Sqrt(max(0, g.heard-l.share()))
 	calm := g.terms.Spare > l.calmSpare() && g.returning <= 0 || l.noisy()
 	if g.returning > 0 {
 		spare = min(spare, max(2*l.equalPart, leastSpare)/l.origins())
 	}
 	g.rate, g.depth = max(l.share(), g.heard)+rateMargin*noise, leastDepth+spare+depthMargin*noise
-	if g.wary() {
+	if g.wary {
 		g.rate = min(g.rate, max(2*g.last, 2*l.share(), g.customary))
 	}
 	unheard := max(0, g.unheard-fresh*g.rate)
@@ -99,9 +101,6 @@ func (g *Gate) lease(renew bool) {
 	}
 	g.tokens = min(g.tokens, g.depth)
 }
-
-// wary reports whether an overload is recent. It may then only seem to be over, or others to be dead, since their news is late.
-func (g *Gate) wary() bool { return g.terms.Spare <= g.ledger.calmSpare() && !g.ledger.noisy() }
 
 // narrow holds the lease to the level, with just the depth that chance needs there. A relay that
 // is near the level gives up its spare at once. Those that have less than an item a tick take turns.
@@ -123,7 +122,7 @@ func (g *Gate) narrow(first bool) {
 func (g *Gate) known() float64 {
 	least := math.Inf(1)
 	lag := g.ledger.lag
-	if g.wary() && !g.terms.overloaded() {
+	if g.wary && !g.terms.overloaded() {
 		lag = maxLag
 	}
 	for age := range lag {
