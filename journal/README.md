@@ -19,6 +19,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [failures](failures.md) | What if the prover fails, the clock can't be confirmed, or a key is run twice? |
 | [admission](admission.md) | How do 4,000 relays agree on what to refuse, and what about those that won't? |
 | [credit](credit.md) | Can one rule do that against liars, in waves and in shards, and give nothing up? |
+| [waiting](waiting.md) | Why did healthy relays refuse, what does a short wait buy, and whose word sets a relay's terms? |
 | [repair](repair.md) | How does the overlay stay short while peers die? |
 | [chain](chain.md) | How does a relay know that an item is included? |
 | [restored-builders](restored-builders.md) | How can builders that have forgotten their votes be kept from forking the chain? |

@@ -82,7 +82,10 @@ Of 15,000 scenarios of the search on seeds that had never been run (2,010,000 to
 - **Ignoring a tenth's refusals** at small ratings, with a stricter test of chance, cut late refusals from 18 to 3 in 2,900, but let three times the rating in at 147% on 40 relays. Cutting them to the next largest claim does as much.
 - **Waiting a tick longer before a gate follows its own demand** changed nothing at 64 relays, and was no better at 4,000.
 
-## What can't be had together
+## What we thought couldn't be had together
+
+The first two were wrong. They assume that a relay answers at once, and it may [make a client wait](waiting.md). The third and fourth hold only while demand travels in segments:
+a rival with an exact count at one builder failed far fewer of them. The figures in this file are from before that.
 
 - **Waves, and the end of refusals.** Until its sixth tick a trough looks like an overload's end. By then gates must be open enough to refuse under 0.1%, which takes
   three to five ticks of the rating in spare and margins at 4,000 relays. If the crest comes just then, all of that is spent before anyone hears, and 125% leaves 3 over the target.
@@ -100,7 +103,7 @@ Of 15,000 scenarios of the search on seeds that had never been run (2,010,000 to
 ## Not solved
 
 - The bold figures of the second race, and the search's failures.
-- `busy-again.toml` still refuses 6%, with `relay_busy`: 40 idle relays leap to seven times their share, and the lines' spare is six.
+- `busy-again.toml` refused 6% until items [waited](waiting.md): 40 idle relays leap to seven times their share, and the lines' spare is six.
 - When every link is delayed at once in a tenfold overload, silence looks like its end for three ticks: 149% in seed 2000898 of the basic family, and 146% with `forecast`.
 - Demand that travelled in beats would not fall silent when gates shut, and might halve the misses at small ratings. It would be unproven, and we have not tried it.
 - Liars who carry two thirds of what they claim still take the other third from an overload's honest relays.
