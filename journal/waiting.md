@@ -46,7 +46,7 @@ WAVES
 
 ## Options that lost
 
-- **Newest first, always.** `busy-again.toml` refused 0.14%, and paused relays 0.9%. It is used only when more wait than can be served, where it took the share that waits over a tick in waves from 1.6% to 0.2%.
+- **Newest first, always.** `busy-again.toml` refused 0.14%, and paused relays 0.9%. It is used only after an overload, when more wait than can be served. That about halves the share that waits over a tick in waves.
 - **Keeping the level for a tick or two after the verdict,** or while a relay's own demand stays high, with clients waiting. Long overloads at 10 items/s passed 125% as often as before (113 to 118 of 200, against 118), and with two ticks a third of all runs had slow answers.
 - **Waiting while a relay has no peer.** It saved two known seeds, and made a fresh one's answers late, where refusing was excused.
 - **No spare at all.** Of 340 draws at 200 items/s, 7 refused late.

@@ -24,6 +24,7 @@ type lobby interface {
 	gate
 	Room(time.Duration) int
 	Allowance() float64
+	Wary() bool
 }
 
 type ledger interface {

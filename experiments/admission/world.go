@@ -307,7 +307,7 @@ func (w *world) release(index int, r *relay) {
 	for ; len(r.held) > 0 && !w.under(index, killed, paused); r.held = r.held[1:] {
 		gate := r.gate.(lobby)
 		room, last := gate.Room(w.steady(0)), len(r.held)-1
-		if room > 0 && float64(len(r.held)) > gate.Allowance()*patienceSeconds {
+		if room > 0 && gate.Wary() && float64(len(r.held)) > gate.Allowance()*patienceSeconds {
 			r.held = append([]submission{r.held[last]}, r.held[:last]...)
 		}
 		switch s := r.held[0]; {

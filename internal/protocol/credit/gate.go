@@ -217,3 +217,6 @@ func (g *Gate) Part() float64 {
 
 // Overloaded reports whether an overload is why the gate is shut. Other refusals last only until the relay's demand has been heard of.
 func (g *Gate) Overloaded() bool { return g.terms.overloaded() && !g.ledger.behind() }
+
+// Wary reports whether an overload is recent, so that a rise in demand may be its next crest.
+func (g *Gate) Wary() bool { return g.wary }

@@ -107,11 +107,11 @@ func (r *Relay) release() {
 	}
 }
 
-// inTurn lists the held items, the oldest first. But if they are more than the credit can take before their
-// time is up, they may be a crest, of which the oldest are better refused than accepted late.
+// inTurn lists the held items, the oldest first. But if an overload is recent, and they are more than
+// the credit can take before their time is up, they may be a crest, of which the oldest are better refused than accepted late.
 func (r *Relay) inTurn() []*request {
 	held := slices.Clone(r.held)
-	if float64(len(held)) > r.gate.Allowance()*AnswerWithin.Seconds() {
+	if r.gate.Wary() && float64(len(held)) > r.gate.Allowance()*AnswerWithin.Seconds() {
 		slices.Reverse(held)
 	}
 	return held
