@@ -40,18 +40,26 @@ The spare was large because nobody could be refused after an overload, and crest
 - A relay that nobody hears in an overload takes nothing, since the others have shared out its credit.
 - A relay comes back with what it used to carry. It used to take the whole rating if the pool looked calm.
 
-From the model of gates alone, one seed each. The `hasty` design there is this gate with no waiting.
+From the model of gates alone, one seed each. Before is the last gate; the `hasty` design there is the present one with no waiting.
 
-WAVES
+| accepted in 10 s, or refused, % | 4,000 relays: before | now | 16 shards of 250: before | now |
+| --- | --- | --- | --- | --- |
+| waves of 3, with 4 ticks at 1.1 | 112-**132** | 109-**128** | 105-**126** | 105-123 |
+| waves of 3, with 5 ticks at 1 | 111-**132** | 104-123 | 101-125 | 100-121 |
+| waves of 10, with 5 ticks at 1 | 95-121 | 94-113 | 93-119 | 92-111 |
+| waves of 10, with 5 ticks at 0.5 | **87**-113 | 94-108 | **85**-112 | 95-111 |
+| 80% of the rating moves to a tenth of the relays | **2.0** | 0.08 | **0.69** | 0 |
+
+Up to 1% of the items in those waves wait for over a tick, and up to 2.4% when load moves. At 64 relays, where `leastSpare` rules, the deepest waves still fall to about 89%.
 
 ## Options that lost
 
 - **Newest first, always.** `busy-again.toml` refused 0.14%, and paused relays 0.9%. It is used only after an overload, when more wait than can be served. That about halves the share that waits over a tick in waves.
 - **Keeping the level for a tick or two after the verdict,** or while a relay's own demand stays high, with clients waiting. Long overloads at 10 items/s passed 125% as often as before (113 to 118 of 200, against 118), and with two ticks a third of all runs had slow answers.
 - **Waiting while a relay has no peer.** It saved two known seeds, and made a fresh one's answers late, where refusing was excused.
-- **No spare at all.** Of 340 draws at 200 items/s, 7 refused late.
+- **No spare at all.** Of 340 draws at 200 items/s, 7 refused late. With only `leastSpare`, the worst waves at 4,000 relays went from 128 to 127%.
 - **A level even when the budget has room for all.** It is tidier, but a crest's first, low estimate then lets leases follow it: 136 to 140%.
-- **Asking a builder for credit** was not built. Waiting for the mesh's news was enough for the waves and for `busy-again.toml`. Asking would shorten those waits, and might help at small ratings.
+- **Asking a builder for credit** was not built. Waiting for the mesh's news was enough for most waves and for `busy-again.toml`. Asking would shorten those waits, and might help at small ratings.
 
 ## No one builder sets a relay's terms
 
