@@ -4,7 +4,8 @@
 // network. This process plays its neighbours, over real links with wide-area
 // round trips. What each neighbour holds at each tick comes from a timing model
 // of the real overlay, so their sets are out of step and overlap as in the mesh.
-// The other builders only listen: the mesh leaves the subject no gap to fill.
+// The other builders export, where builders like the subject would. They announce
+// nothing else: exports and the mesh leave the subject no gap to fill.
 //
 // A run has no result unless, throughout, the subject covers all that it should.
 package bench

@@ -27,7 +27,8 @@ type peer struct {
 	dials      bool // or else it waits to be dialled
 	subscribes bool
 	routes     []route
-	view       *view // of the subject's set
+	feeds      []genesis.Node // a builder's, in order
+	view       *view          // of the subject's set
 
 	link     *p2p.Link
 	outbox   chan letter
@@ -36,6 +37,7 @@ type peer struct {
 	heardAt  time.Time
 	offersIn uint64
 	unproved set.Statement
+	imported *wire.Export // the subject's, until its proof comes
 }
 
 // A letter is a message on its way. The whole round trip is spent in this one
@@ -97,7 +99,7 @@ func carry(ctx context.Context, outbox <-chan letter, link *p2p.Link) {
 	}
 }
 
-// tick reports whether it made an offer, which a proof must follow.
+// tick reports whether it made an offer or an export, which a proof must follow.
 func (p *peer) tick(ctx context.Context, t set.Tick) bool {
 	if p.link == nil {
 		if p.dials {
@@ -106,10 +108,13 @@ func (p *peer) tick(ctx context.Context, t set.Tick) bool {
 		return false
 	}
 	p.beat(ctx)
-	if !p.genesis.IsRelay(p.self) || !p.heard.Subscribed {
+	at := p.tickTime(t)
+	if !p.genesis.IsRelay(p.self) {
+		return p.exports && p.export(ctx, at)
+	}
+	if !p.heard.Subscribed {
 		return false
 	}
-	at := p.tickTime(t)
 	held := p.holds(at)
 	offer := p.sender.Offer(held, at, wire.SetBudget(p.genesis)*3/4, nil)
 	offer.Pushed = publish.Pushed(offer, held, nil, publish.PushBytes(p.genesis.IsRelay(p.subject)), p.view.origins)
@@ -122,6 +127,9 @@ func (p *peer) beat(ctx context.Context) {
 	beat := &wire.Beat{Time: now(), Offers: p.offersIn, Wanted: true, Subscribed: p.subscribes}
 	if p.heard.Time != 0 {
 		beat.Echo, beat.Held = p.heard.Time, time.Since(p.heardAt)
+	}
+	if !p.genesis.IsRelay(p.self) && !p.genesis.IsRelay(p.subject) {
+		p.vouch(beat)
 	}
 	p.send(ctx, beat)
 }
@@ -161,7 +169,7 @@ func (p *peer) receive(ctx context.Context, message wire.Message) error {
 	case *wire.Pull:
 		p.send(ctx, publish.Answer(m, p.find, wire.AnswerBytes(p.genesis), wire.SetBudget(p.genesis)))
 	case *wire.Offer:
-		p.offersIn++
+		p.offersIn, p.imported = p.offersIn+1, nil
 		p.view.offered(m)
 		if pull := p.view.pull(m, p.takes); pull != nil {
 			p.send(ctx, pull)
@@ -169,7 +177,13 @@ func (p *peer) receive(ctx context.Context, message wire.Message) error {
 		return p.view.delivered(m.Pushed)
 	case *wire.Segments:
 		return p.view.answered(m)
+	case *wire.Export:
+		p.imported = m
 	case *wire.Proof:
+		if export := p.imported; export != nil {
+			p.imported = nil
+			return p.checkExport(export, m.Proof)
+		}
 		return p.view.proved(m.Proof, now())
 	case *wire.Have:
 	default:

@@ -36,6 +36,9 @@ type Result struct {
 	BatchItems            int     `json:"batch_items,omitempty"`
 	SealMs                float64 `json:"seal_ms,omitempty"` // from the request to the file's last byte
 
+	// ExportsPerTick is the subject's, to each other builder. Where builders export, less than 1 means that it shed work.
+	ExportsPerTick float64 `json:"exports_per_tick,omitempty"`
+
 	// LoopCores is the CPU time of the node's one loop, and LoopBusy the share of the time that it took.
 	LoopCores float64 `json:"loop_cores,omitempty"`
 	LoopBusy  float64 `json:"loop_busy_share"`
@@ -57,6 +60,7 @@ type sample struct {
 	cpu     time.Duration
 	reading // in the first and last samples, and a few others: asking costs the subject CPU
 	in, out uint64
+	imports int64
 	// These have an entry for each link and direction.
 	setBytes, proofBytes []uint64
 }
@@ -65,6 +69,7 @@ func (r *run) sample(ctx context.Context, withReading bool) (s sample, err error
 	if s.cpu, err = r.process.cpu(); err != nil {
 		return s, err
 	}
+	s.imports = r.imports.Load()
 	for _, p := range r.peers {
 		t := p.host.Traffic()
 		s.in, s.out = s.in+t.Links.Out.Load(), s.out+t.Links.In.Load()
@@ -108,6 +113,7 @@ func summarize(samples []sample) Result {
 		OutBytesPerS:          int(perSecond(float64(last.out-first.out), ticks)),
 		SetBytesPerLinkTick:   mostGrowth(first.setBytes, last.setBytes) / ticks,
 		ProofBytesPerLinkTick: mostGrowth(first.proofBytes, last.proofBytes) / ticks,
+		ExportsPerTick:        round(float64(last.imports-first.imports)/float64(ticks*(builders-1)), 2),
 		Ticks:                 ticks,
 	}
 }

@@ -1,17 +1,21 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/protocol/export"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
@@ -36,6 +40,9 @@ type stage struct {
 	verifier  proof.System
 	peers     []*peer
 	tasks     sync.WaitGroup
+
+	exports bool         // builders like the subject make them
+	imports atomic.Int64 // how many of the subject's have been checked, by all its peers
 }
 
 func keyOf(n genesis.Node) genesis.Key { return sha256.Sum256(fmt.Append(nil, "bench/", n)) }
@@ -73,6 +80,7 @@ func newStage(cfg Config, subjectAddress string) (*stage, error) {
 	}
 	r := newRoutes(g)
 	s := &stage{genesis: g, subject: chooseSubject(r, cfg.Builder), verifier: prover.Unmetered()}
+	s.exports = cfg.Builder && export.Pays(g, prover.Profile(), len(r.inputs[s.subject]), cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)))
 	s.toSubject = r.to(s.subject)
 	s.world = newWorld(r, s.subject, s.lifetime(cfg))
 	g.Member(s.subject).Address = subjectAddress
@@ -114,6 +122,7 @@ func (s *stage) addPeer(r *routes, n genesis.Node) error {
 	}
 	s.peers = append(s.peers, &peer{
 		stage: s, self: n, host: host, routes: r.to(n), dials: !s.subjectDials(n), subscribes: slices.Contains(r.inputs[n], s.subject),
+		feeds:  slices.Sorted(slices.Values(r.inputs[n])),
 		view:   &view{stage: s, rows: make(map[set.RowID]viewRow)},
 		sender: publish.NewSender(set.Salt{byte(n), byte(n >> 8)}),
 		outbox: make(chan letter, inFlight),

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/backfill"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/export"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
@@ -48,12 +49,9 @@ func (b *Builder) partner(p *peers.Peer) *partner {
 	return b.partners[p]
 }
 
-// exports reports whether builders make exports, to judge by this one. With one shard each has so many feeds
-// that the mesh is as quick. And a prover that would have no core to spare leaves it to the mesh too.
+// exports reports whether builders make exports, to judge by this one.
 func (b *Builder) exports() bool {
-	g := b.cfg.Genesis
-	return g.ShardCount() > 1 && len(g.Builders) > 1 && !b.cfg.NoExports &&
-		b.cfg.Profile.FoldCost(len(b.feeds), 0) <= g.Tick().Of(set.Ticks(b.cfg.Cores)*3/4)
+	return !b.cfg.NoExports && export.Pays(b.cfg.Genesis, b.cfg.Profile, len(b.feeds), b.cfg.Cores)
 }
 
 // exporting reports whether this one does now.

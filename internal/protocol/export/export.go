@@ -39,6 +39,12 @@ const (
 	allCopies, ratedParts = 8 << 20, 3
 )
 
+// Pays reports whether builders with so many feeds and cores make exports. With one shard each has so many feeds
+// that the mesh is as quick. And a prover that would have no core to spare leaves it to the mesh too.
+func Pays(g *genesis.Genesis, prover proof.Profile, feeds, cores int) bool {
+	return g.ShardCount() > 1 && len(g.Builders) > 1 && prover.FoldCost(feeds, 0) <= g.Tick().Of(set.Ticks(cores)*3/4)
+}
+
 // Owner is the builder that an exporter works for.
 type Owner interface {
 	Emit(core.Effect)
