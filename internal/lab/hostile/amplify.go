@@ -26,7 +26,7 @@ var (
 		{name: "bursts", towards: builders, intrude: everyTick(burst)},
 	}
 	builderAmplifyAttacks = towardsBuilders(
-		&attack{name: "all-again", intrude: everyTick(proveAllAnew)},
+		&attack{name: "all-again", intrude: everyTick(exportHeaviest)},
 		&attack{name: "one-shot-cells", intrude: everyTick(proveAFeedsCell)},
 		&attack{name: "redials", intrude: redialling},
 		&attack{name: "nagging", intrude: everyTick(wantEverything)},
@@ -86,6 +86,14 @@ func (a *amplifier) export(aggregate proof.Aggregate) {
 
 // proveAllAnew is true, proven and up to date, so that the sender is trusted, and all of its set is looked through again.
 func proveAllAnew(a *amplifier) { a.prove(a.honest) }
+
+// exportHeaviest repeats the most that the builder has had under one proof. Its latest is mostly an export, which has only what is new.
+func exportHeaviest(a *amplifier) {
+	if weight(a.honest.Set) >= weight(a.bulk.Set) {
+		a.bulk = a.honest
+	}
+	a.prove(a.bulk)
+}
 
 // offerMadeUp claims every cell of as many young rows as fit in some room, and has a new version of each, to push or when asked.
 func (a *amplifier) offerMadeUp(room int, version func(set.Name) *set.Segment) {

@@ -145,7 +145,7 @@ func (d dice) remembered() wire.Message {
 func (d dice) invented(like wire.Message) wire.Message {
 	v := reflect.New(reflect.TypeOf(like).Elem())
 	d.fill(v.Elem())
-	return mended(v.Interface().(wire.Message))
+	return d.mended(v.Interface().(wire.Message))
 }
 
 // altered returns a copy of a message with one thing in it drawn anew.
@@ -153,19 +153,22 @@ func (d dice) altered(message wire.Message) wire.Message {
 	v := reflect.New(reflect.TypeOf(message).Elem())
 	v.Elem().Set(reflect.ValueOf(message).Elem())
 	d.alter(v.Elem())
-	return mended(v.Interface().(wire.Message))
+	return d.mended(v.Interface().(wire.Message))
 }
 
-// mended puts right what would make nearly every drawn offer malformed.
-func mended(message wire.Message) wire.Message {
-	if offer, ok := message.(*wire.Offer); ok {
-		offer.Rows = slices.Clone(offer.Rows)
-		sortRows(offer)
-		for i, row := range offer.Rows {
-			offer.Rows[i].Printed = row.Printed.And(row.Added)
-			offer.Rows[i].Prints = make([]set.Print, offer.Rows[i].Printed.Len())
-			copy(offer.Rows[i].Prints, row.Prints)
+// mended puts right what would make nearly every drawn offer or beat malformed.
+func (d dice) mended(message wire.Message) wire.Message {
+	switch m := message.(type) {
+	case *wire.Offer:
+		m.Rows = slices.Clone(m.Rows)
+		sortRows(m)
+		for i, row := range m.Rows {
+			m.Rows[i].Printed = row.Printed.And(row.Added)
+			m.Rows[i].Prints = make([]set.Print, m.Rows[i].Printed.Len())
+			copy(m.Rows[i].Prints, row.Prints)
 		}
+	case *wire.Beat:
+		m.Hearsay = m.Hearsay[:min(len(m.Hearsay), wire.MaxHearsay)]
 	}
 	return message
 }
@@ -219,6 +222,10 @@ func (d dice) fill(v reflect.Value) {
 // plausible draws a value of like's type that a peer will look at twice, or returns nil for a plain type.
 func (d dice) plausible(like any) any {
 	switch like.(type) {
+	case genesis.Node:
+		return d.random.IntN(d.cfg.Node.Genesis.Nodes())
+	case uint32:
+		return min(uint32(d.near(0, 1)), wire.Unlimited)
 	case item.Time:
 		return item.Time(d.near(int64(d.now.Wall), int64(item.Time(0).Add(d.cfg.tick().Length()))))
 	case time.Duration:
