@@ -13,7 +13,8 @@ func TestAMeasuredBuilderFallsBehindItsOwnSteps(t *testing.T) {
 	if loop := table.BuilderLoop; !table.Passed() || loop.Cores.Max == 0 || loop.Cores.Max > 0.1 || loop.Longest.Event == "" {
 		t.Errorf("by the table, the run is a %s with the builder's loop at %+v", table.Verdict, loop)
 	}
-	_, slow := run(t, scenario, sim.Options{Measured: 100_000})
+	// A step counts when it ends, so each must still be short beside the ten seconds of load.
+	_, slow := run(t, scenario, sim.Options{Measured: 10_000})
 	if slow.Passed() || slow.BuilderLoop.Cores.Mean < 0.5 || slow.Measured == 0 {
 		t.Errorf("measured, the run is a %s with the builder's loop at %+v", slow.Verdict, slow.BuilderLoop)
 	}
