@@ -73,6 +73,9 @@ func (t *Table) ask(builders overlay.Lane) {
 // refused notes a link that ended before a beat. An ask leaves the lane's backoff as it
 // is, or the builders after home, which may have room, would never be tried.
 func (t *Table) refused(p *Peer) {
+	if !p.dialled { // or a peer could put off a whole lane's dials by its own
+		return
+	}
 	if !p.IsRelay() {
 		t.asks = max(0, t.asks-1)
 	}

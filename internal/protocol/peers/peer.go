@@ -78,6 +78,7 @@ type Link struct {
 
 	ProofsIn, ProofsOut uint64
 
+	dialled   bool          // by this node
 	quickest  time.Duration // of its beats, by the two clocks
 	heardAt   time.Duration
 	lagging   bool // by its latest beat, it does not hear us, or a round trip takes over SilentAfter

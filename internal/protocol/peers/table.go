@@ -90,7 +90,7 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 		t.DialFailed(node)
 		return nil
 	}
-	p.Link, p.dial.active, p.dial.unreachable = &Link{Since: t.now, heardAt: t.now}, false, false
+	p.Link, p.dial.active, p.dial.unreachable = &Link{Since: t.now, heardAt: t.now, dialled: p.dial.active}, false, false
 	if p.partedAt == 0 || t.now-p.partedAt > t.cadence.Of(deadAfter) {
 		p.Met = t.now
 	}
@@ -105,6 +105,7 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 			loser.dial.restUntil = t.now + t.cadence.Of(poorFor)
 		}
 		t.HangUp(loser, "no room for this link")
+		loser.partedAt = 0 // it is not to blame for what it misses
 	}
 	return t.Find(node)
 }
