@@ -159,3 +159,14 @@ func TestNodesTakeOnlyTheAmendmentsThatWereAskedFor(t *testing.T) {
 	took(first(10*second, 5, builder1)).breaks(Inclusion, "nobody had asked for")
 	took(first(10*second, 5, 3), first(11*second, 1, 3)).breaks(Inclusion, "one number")
 }
+
+func TestABuilderHasNoLinkLeftIfAPartitionCutsItsHostileOnesToo(t *testing.T) {
+	cutOffWith := func(relays string) *run {
+		r := flawless(t, "0s", hostile("censor", "2", "5s"), fault("partition", "10s", "20s", fmt.Sprintf("builders = \"1\"\nrelays = %q", relays)))
+		r.Links = append(r.Links, record.Link{Node: builder1, Peer: 2, Up: -second, Down: never})
+		return r
+	}
+	cutOffWith("1").lapse(builder1, 11*second, 22*second).passes()
+	cutOffWith("1").lapse(builder1, 11*second, 22*second+1).breaks(SixTicks, "no excuse")
+	cutOffWith("1-2").lapse(builder1, 11*second, 12*second).breaks(SixTicks, "no excuse")
+}

@@ -21,7 +21,7 @@ func (w *world) findPaths(e *epoch, last []int) *paths {
 			switch turn := w.nodes[link.Peer].hostile; {
 			case link.Up > e.from || link.Down < e.from || w.nodes[n].hostile <= e.from:
 			case turn <= e.from:
-				hostile, turned = true, turned || turn == e.from
+				hostile, turned = hostile || e.region[n] == e.region[link.Peer], turned || turn == e.from
 			case e.side[n] != nowhere && e.side[n] == e.side[link.Peer]:
 				honest, kept = true, append(kept, [2]int{n, link.Peer})
 			case last[n] != nowhere && last[n] == last[link.Peer]:
