@@ -15,9 +15,10 @@ const spareThreads = 2
 
 // Go lets a heap grow to twice what is live, which at rated load puts a relay
 // over its 250 MB. These budgets leave room for code, stacks and fragmentation
-// within that, and within a builder's 2 GB.
+// within that, within the 128 MB of a relay that carries one shard of many, and within a builder's 2 GB.
 const (
 	relayHeapBytes   = 175e6
+	shardHeapBytes   = 65e6
 	builderHeapBytes = 1300e6
 
 	// leastGrowthBytes keeps a small heap from being collected at every tick:
@@ -35,6 +36,8 @@ func (o *Options) TuneRuntime() {
 	budget := relayHeapBytes
 	if o.Role == "builder" {
 		budget = builderHeapBytes
+	} else if shards := o.Genesis.ShardCount(); shards > 1 {
+		budget = max(shardHeapBytes, relayHeapBytes/float64(shards))
 	}
 	o.Cores = tune(o.Cores, budget)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -45,7 +46,11 @@ func (s *session) profile(ctx context.Context) {
 
 func (s *session) profileNode(ctx context.Context, n genesis.Node, w io.Writer) error {
 	seconds := max(1, (s.Plan.End()-s.clock.Elapsed()).Round(time.Second)/time.Second)
-	request, err := http.NewRequestWithContext(ctx, "GET", fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", s.client(n).URL(), seconds), nil)
+	host, port, _ := net.SplitHostPort(s.layout.APIAddress(n))
+	if ip := net.ParseIP(host); ip == nil || !ip.IsLoopback() {
+		host = "127.0.0.1" // a profile is for the node's owner, who asks over loopback
+	}
+	request, err := http.NewRequestWithContext(ctx, "GET", fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", net.JoinHostPort(host, port), seconds), nil)
 	if err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
 		b.mesh.Folder().Supersede(&fold.Whole{Aggregate: a, From: b.cfg.Self}, madeFrom)
 		b.noteExported(a.Set, b.feeds)
 	}
-	b.serve(a)
+	b.serve(a, b.builders((*peers.Peer).Heard))
 }
 
 func (b *Builder) ask() {
@@ -89,22 +89,15 @@ func (b *Builder) ask() {
 }
 
 // serveWants doesn't wait for an export where there will be none.
-func (b *Builder) serveWants() {
+func (b *Builder) serveWants(of ...*peers.Peer) {
 	if !b.exporting() {
-		b.serve(proof.Aggregate{})
+		b.serve(proof.Aggregate{}, of)
 	}
 }
 
-// serve sends the other builders their proofs. Those that have gone longest without a patch have the prover first.
-func (b *Builder) serve(export proof.Aggregate) {
-	var due []*peers.Peer
-	for _, p := range b.builders((*peers.Peer).Heard) {
-		if to := b.partner(p); !to.proving && b.mesh.Steady() >= to.nextProof {
-			due = append(due, p)
-		} else if export.Proof != nil { // too soon after one that was late, so it goes with the next
-			b.backfill.Owe(p, export.Set)
-		}
-	}
+// serve sends some builders their proofs. Those that have gone longest without a patch have the prover first.
+func (b *Builder) serve(export proof.Aggregate, due []*peers.Peer) {
+	due = slices.DeleteFunc(due, func(p *peers.Peer) bool { return b.partner(p).proving || b.mesh.Steady() < b.partner(p).nextProof })
 	slices.SortStableFunc(due, func(p, q *peers.Peer) int { return cmp.Compare(b.partner(p).patchedAt, b.partner(q).patchedAt) })
 	var patches []*patch
 	var plain []*peers.Peer
@@ -135,8 +128,11 @@ type patch struct {
 
 func sameCells(a, b wire.Cells) bool { return a.RowID == b.RowID && a.Origins.Equal(b.Origins) }
 
-// wanted lists what a builder is waiting for beyond an export.
+// wanted lists what a builder is waiting for beyond an export, if it may have a patch. One that must wait costs nothing meanwhile.
 func (b *Builder) wanted(p *peers.Peer, export set.Set) []wire.Cells {
+	if b.patching >= b.patchTime() || savedInputs-b.partner(p).spent < patchInputs {
+		return nil
+	}
 	wanted := b.backfill.Wanted(p)
 	for i, cells := range wanted {
 		wanted[i].Origins = cells.Origins.Minus(export.Row(cells.RowID).Origins())
@@ -144,11 +140,11 @@ func (b *Builder) wanted(p *peers.Peer, export set.Set) []wire.Cells {
 	return slices.DeleteFunc(wanted, func(cells wire.Cells) bool { return cells.Origins == nil })
 }
 
-// plan returns a builder's patch, and charges it for that, if it wants anything and its turn has come.
+// plan returns a builder's patch, and charges it for that, if it wants anything.
 func (b *Builder) plan(p *peers.Peer, wanted []wire.Cells, export proof.Aggregate) fold.Extract {
 	g, folder := b.cfg.Genesis, b.mesh.Folder()
 	most := min(savedInputs-b.partner(p).spent, folder.Within(g.Tick().Of(0.25)))
-	if len(wanted) == 0 || b.patching >= b.patchTime() || most < patchInputs {
+	if len(wanted) == 0 {
 		return fold.Extract{}
 	}
 	weight := wire.MaxExportBytes
@@ -216,7 +212,7 @@ func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 			b.returnColumn(p)
 		} else {
 			b.backfill.Want(p, message)
-			b.serveWants()
+			b.serveWants(p)
 		}
 		return true, nil
 	}
