@@ -37,7 +37,6 @@ The spare was large because nobody could be refused after an overload, and crest
 - While an overload is recent, a rise counts only after six ticks, and a lease at most doubles in a tick. One relay's went from 9 to 148 when its peers were delayed for a moment.
 - The spare is half a tick of the rating, where it was two and more.
 - A row that is on its way counts at what gates could take, not at the level. That was up to three times too much, so each crest was repaid twice.
-- A relay that nobody hears in an overload takes nothing, since the others have shared out its credit.
 - A relay comes back with what it used to carry. It used to take the whole rating if the pool looked calm.
 
 From the model of gates alone, one seed each. Before is the last gate; the `hasty` design there is the present one with no waiting.
@@ -57,6 +56,7 @@ Up to 1% of the items in those waves wait for over a tick, and up to 2.4% when l
 - **Newest first, always.** `busy-again.toml` refused 0.14%, and paused relays 0.9%. It is used only after an overload, when more wait than can be served. That about halves the share that waits over a tick in waves.
 - **Keeping the level for a tick or two after the verdict,** or while a relay's own demand stays high, with clients waiting. Long overloads at 10 items/s passed 125% as often as before (113 to 118 of 200, against 118), and with two ticks a third of all runs had slow answers.
 - **Waiting while a relay has no peer.** It saved two known seeds, and made a fresh one's answers late, where refusing was excused.
+- **No credit for a relay that nobody hears in an overload,** since the others have shared its credit out. That mended 2 known seeds of 100,000 and eased 3, but broke a fresh one of 3,000 (basic 5401100): a link stays slow for a while after a delay ends, and refusals must not.
 - **No spare at all.** Of 340 draws at 200 items/s, 7 refused late. With only `leastSpare`, the worst waves at 4,000 relays went from 128 to 127%.
 - **A level even when the budget has room for all.** It is tidier, but a crest's first, low estimate then lets leases follow it: 136 to 140%.
 - **Asking a builder for credit** was not built. Waiting for the mesh's news was enough for most waves and for `busy-again.toml`. Asking would shorten those waits, and might help at small ratings.
@@ -74,6 +74,7 @@ Now peers pass on what their builders say, and a relay's terms lie between two f
 
 - `scenarios/open/a-builder-throttles-a-busy-shard.toml`: a relay needs word of two other builders. And with a third of them hostile, some relays will hear mostly from those.
 - Ratings under 100 are no better. A shut gate sends few segments, so a twofold overload is hardly seen. Demand would have to travel without items.
+- The submissions that sat through a stall can't be told from one that comes while they are read, which is refused too (harsh 5401817).
 - A hostile relay's refusals can keep an overload going, and shards that have no builder for over 7 ticks hold themselves to their last parts.
 - `ownMargins` is measured in the model. `rateMargin`, `depthMargin`, `leastSpare`, `longRun` and the thresholds in `exceeds` are still from races.
 

@@ -30,7 +30,6 @@ type Gate struct {
 	filledAt, tickedAt  time.Duration
 	away                bool // since it was filled
 	wary                bool // from an overload until the next calm: it may only seem to be over, or others to be dead, since their news is late
-	adrift              bool // unheard, since an overload
 	returning           int  // ticks until the others have surely heard that it is back
 
 	asked        [span]float64 // in this tick, and then in those before
@@ -54,8 +53,7 @@ func NewGate(l *Ledger, origin int) *Gate {
 func (g *Gate) Tick(steady time.Duration) {
 	l := g.ledger
 	g.fill(steady)
-	g.adrift = l.situation.Unheard && (g.adrift || l.terms.overloaded() || g.terms.overloaded())
-	if g.returning--; l.behind() || g.adrift {
+	if g.returning--; l.behind() {
 		g.Away()
 	}
 	// What clients sent to a relay that was paused comes in a bunch, before its late tick or after it.
@@ -204,10 +202,6 @@ func (g *Gate) Declare() uint16 {
 
 // Allowance is what the relay may go on accepting, in items a second.
 func (g *Gate) Allowance() float64 { return g.rate / g.ledger.cadence.Length().Seconds() }
-
-// Adrift reports whether the relay has gone unheard since an overload. The others take its silence for
-// death and share out its credit, so it has none. In a calm network there is room for both.
-func (g *Gate) Adrift() bool { return g.adrift }
 
 // Part is how much of the network's rating the relay has lately been given, and at least an equal share.
 func (g *Gate) Part() float64 {

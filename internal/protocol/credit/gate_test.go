@@ -50,16 +50,3 @@ func TestALeaseAtMostDoublesWhenTheOthersFallSilent(t *testing.T) {
 		t.Errorf("the others are dead, and the rate is only %v", p.gate.rate)
 	}
 }
-
-func TestARelayThatGoesUnheardInAnOverloadIsAdriftUntilItIsHeard(t *testing.T) {
-	p := newPressed()
-	for range window {
-		if p.step(0, Situation{Unheard: true}); !p.gate.Adrift() {
-			t.Fatalf("it has credit, on the terms %v", p.terms)
-		}
-	}
-	p.step(0, Situation{})
-	if p.step(0, Situation{Unheard: true}); p.gate.Adrift() {
-		t.Error("it is adrift, though no overload is known")
-	}
-}

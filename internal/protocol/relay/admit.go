@@ -36,8 +36,6 @@ func (r *Relay) obstacle(from fair.Source) core.Code {
 		return core.CodeNotReady
 	case r.mesh.Pending() >= g.ShardPoolLimit() && r.ownItems+len(r.unfolded) >= int(r.gate.Part()*float64(g.PoolLimit())):
 		return core.CodePoolFull // a relay keeps as much of the pool as it has of the rating, whoever has filled the rest
-	case r.gate.Adrift():
-		return core.CodeRelayBusy
 	case !r.proverHasRoom(from):
 		return core.CodeProverBusy
 	case r.window.cause != "" && !r.hasRoom(from, r.window.taken, int(r.window.limit)):
@@ -63,7 +61,7 @@ func (r *Relay) hasRoom(from fair.Source, used, places int) bool {
 func (r *Relay) mayWait(from fair.Source, obstacle core.Code) bool {
 	places := maxHeld
 	switch lasting := r.mesh.Steady() < r.shortUntil || r.window.short > shortageOver; {
-	case obstacle == core.CodeOverRating, obstacle == core.CodeNotReady, r.gate.Adrift():
+	case obstacle == core.CodeOverRating, obstacle == core.CodeNotReady:
 		return false
 	case obstacle == core.CodeNoCredit:
 	case lasting && !(obstacle == r.window.cause && r.window.reopening()):
