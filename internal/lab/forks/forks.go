@@ -372,6 +372,8 @@ func (r *run) judge(ctx context.Context, recovered bool) error {
 		r.end(Stuck, "%v after every node was back, some builder did not serve %d new batches and all from %d%s", recovery, r.newBatches(), r.lost+1, excuses)
 	case len(r.replaced) > 0:
 		r.end(Unheard, "heights %v", slices.Sorted(maps.Keys(r.replaced)))
+	case len(r.Procedures) > 0 && !r.mayHalt():
+		r.end(Stuck, "it needed operators, though no batch was lost or replaced")
 	case len(r.kept) > 0:
 		r.end(Stuck, "the builders themselves lost heights %v, of which the episode had left a copy", slices.Sorted(maps.Keys(r.kept)))
 	case givenUp > r.beyondReach:

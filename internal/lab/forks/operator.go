@@ -28,7 +28,7 @@ func (r *run) operate(ctx context.Context) (procedure string, err error) {
 	case len(waiting) > 0 && giveUp != nil:
 		procedure = "gave up on the hostile builders"
 		kill(waiting...)
-	case len(saying(ctx, r.honest(), comet.Bound)) > 0:
+	case r.mayHalt() && len(saying(ctx, r.honest(), comet.Bound)) > 0:
 		procedure, err = "released the locks", stopAndDelete(r.honest(), "chain/signed", "chain/consensus")
 	}
 	for _, n := range r.honest() {
@@ -39,6 +39,9 @@ func (r *run) operate(ctx context.Context) (procedure string, err error) {
 	}
 	return procedure, err
 }
+
+// mayHalt reports whether a lock may need operators. Honest builders that have lost no batch must go on by themselves.
+func (r *run) mayHalt() bool { return r.lost > 0 || len(r.honest()) < len(r.builders) }
 
 func saying(ctx context.Context, nodes []*node, words string) []*node {
 	return slices.DeleteFunc(nodes, func(n *node) bool {
