@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -21,24 +22,37 @@ func (a *audit) checkChainGoesOn() {
 		return
 	}
 	finals := slices.Sorted(maps.Values(firstSeenFinal(a.seen.Batches)))
+	stalls := a.stalls(finals, func(builder int, t record.Time) bool { return a.world.inDoubt(builder, t, finals) })
+	for _, stall := range stalls {
+		a.found.add(Inclusion, stoodStill, "%s", stall)
+	}
+	// The targets don't grant that excuse, so no run has it unannounced.
+	if literal := a.stalls(finals, func(int, record.Time) bool { return false }); len(stalls) == 0 && len(literal) > 0 {
+		a.result.warn("%s, which passes only because builders that had lost their disks count as down: %s", stoodStill, literal[0])
+	}
+}
+
+// stalls describes each time that the chain stood still for too long, if some builders need not vote.
+func (a *audit) stalls(finals []record.Time, excused func(builder int, t record.Time) bool) (list []string) {
 	interval := record.At(a.plan.Network.BlockInterval.Duration)
 	since, mostAway := record.Time(0), 0
 	for t := record.Time(0); t <= min(record.At(a.plan.End()), a.seen.Machine.End); t += a.tick {
-		away := a.world.buildersAway(t-a.tick, t, finals)
+		away := a.world.buildersAway(t-a.tick, t, excused)
 		if 3*away >= a.plan.Network.Builders || before(finals, t+1) > before(finals, t-a.tick+1) {
 			since, mostAway = t, 0
 			continue
 		}
 		if mostAway = max(mostAway, away); t-since > stallTicks*a.tick+record.Time(1+mostAway)*interval {
-			a.found.add(Inclusion, stoodStill, "no batch became final from %v to %v, with %d of the %d builders away at most", since, t, mostAway, a.plan.Network.Builders)
+			list = append(list, fmt.Sprintf("no batch became final from %v to %v, with %d of the %d builders away at most", since, t, mostAway, a.plan.Network.Builders))
 			since, mostAway = t, 0
 		}
 	}
+	return list
 }
 
-// buildersAway counts the builders that were hostile, down, starved, unable to write, in doubt, or
+// buildersAway counts the builders that were hostile, down, starved, unable to write, excused, or
 // cut off from most of the others, at the worst moment from first to last.
-func (w *world) buildersAway(first, last record.Time, finals []record.Time) (away int) {
+func (w *world) buildersAway(first, last record.Time, excused func(int, record.Time) bool) (away int) {
 	for i := range w.epochs {
 		e := &w.epochs[i]
 		if e.from > last || e.until <= first {
@@ -46,7 +60,7 @@ func (w *world) buildersAway(first, last record.Time, finals []record.Time) (awa
 		}
 		working, most := map[int]int{}, 0
 		for b := w.plan.Network.Relays; b < len(w.nodes); b++ {
-			if n := &w.nodes[b]; n.serving(first, last) && !n.under(first, last, scenario.Starve, scenario.DiskFull) && !w.inDoubt(b, first, finals) {
+			if n := &w.nodes[b]; n.serving(first, last) && !n.under(first, last, scenario.Starve, scenario.DiskFull) && !excused(b, first) {
 				working[e.side[b]]++
 				most = max(most, working[e.side[b]])
 			}
