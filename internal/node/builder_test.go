@@ -118,6 +118,8 @@ func TestABuilderThatHasHeardFromNobodyDeniesNothing(t *testing.T) {
 	wantNotReady(t, "the batches", err)
 	_, err = builder.BatchFile(t.Context(), 1)
 	wantNotReady(t, "a batch", err)
+	w.awaitStatus("its reason", builder, func(s client.Status) bool { return s.Chain != nil && s.Chain.NotVoting != "" })
+	w.wantMetric(builder, "tidewater_chain_not_voting 1")
 }
 
 func TestAWipedBuilderListsEveryBatchOrNone(t *testing.T) {

@@ -89,8 +89,10 @@ func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testi
 		t.Errorf("it says %+v; the relay had heard of %d batches", status.Chain, heard)
 	}
 	w.awaitStatus("the relay's report", relay, func(s client.Status) bool { return s.Ready && s.Chain.LostHeight == status.Chain.LostHeight })
-	if _, err := builder.BatchFile(t.Context(), heard); err == nil {
-		t.Errorf("it has a second batch at height %d", heard)
+	for height := uint64(1); height <= heard; height++ {
+		if _, err := builder.BatchFile(t.Context(), height); client.AsProblem(err) == nil {
+			t.Errorf("asked for the lost batch %d, it gave a second one or no answer: %v", height, err)
+		}
 	}
 }
 

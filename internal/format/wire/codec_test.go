@@ -259,6 +259,25 @@ func TestANetworkWithNoChainTakesNoNotice(t *testing.T) {
 	}
 }
 
+func TestTheLargestHonestOfferFits(t *testing.T) {
+	m, room := new(wire.Offer), wire.SetBudget(rated)-wire.MessageBytes
+	for row := range set.Tick(wire.MaxRows) {
+		m.Rows, room = append(m.Rows, wire.RowChange{Head: set.Head{RowID: set.RowID{Tick: tick + row}}}), room-wire.RemovalBytes
+	}
+	origins := every(1, 0).First((room - wire.ChangeBytes - wire.RowBytes(every(1, 0), nil)) / wire.PrintBytes)
+	m.Rows = append(m.Rows, added(tick+wire.MaxRows, origins))
+	small, large := network.Body(0), network.Body(0).Decode()
+	large.Payload = make([]byte, item.MaxPayload)
+	own := slices.Repeat(fixture.Must(large.Encode()), rated.SegmentCeiling())
+	m.Pushed = []*set.Segment{fixture.Must(set.NewSegment(set.Name{Tick: tick}, 0, own))}
+	for origin := range wire.MaxPushBytes / len(small) {
+		m.Pushed = append(m.Pushed, fixture.Must(set.NewSegment(set.Name{Tick: tick, Origin: 1 + origin}, 0, small)))
+	}
+	if _, err := decoder.Decode(wire.Append(nil, m)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestTheLargestHonestExportFits(t *testing.T) {
 	var list []*set.Segment
 	small, weight := network.Body(0), 0

@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
 )
 
-// No machine is so fast that a builder keeps up at a hundred thousand times its CPU time.
+// No machine is so fast that a builder keeps up at ten thousand times its CPU time.
 func TestAMeasuredBuilderFallsBehindItsOwnSteps(t *testing.T) {
 	scenario := file(8, 1, "0s", "")
 	_, table := run(t, scenario, sim.Options{})

@@ -165,6 +165,19 @@ func TestACellIsAskedOfOneBuilderAndThenOfAll(t *testing.T) {
 	if first, then := askedIn(2), askedIn(6); first != 1 || then != builders-1 {
 		t.Errorf("%d builders were asked at first and then %d, for a cell that never comes", first, then)
 	}
+	wants := map[int]int{}
+	for range 4 * 20 {
+		us.wake()
+		us.ask()
+	}
+	for _, send := range take[*wire.Want](us) {
+		wants[send.Peer]++
+	}
+	for peer, n := range wants {
+		if n > 20 {
+			t.Errorf("%d wants went to node %d in 20 ticks", n, peer)
+		}
+	}
 }
 
 func TestACellThatHasGoneKeepsNobodyFromCatchingUp(t *testing.T) {

@@ -121,9 +121,14 @@ func TestAFeedThatKeepsAskingForItsColumnIsAnsweredOnce(t *testing.T) {
 
 // The links would hold back the extra proofs, but only after they had been paid for.
 func TestABuilderThatKeepsAskingIsProvenToOnceATick(t *testing.T) {
-	const relays, informed, asker, ticks = 4, 4, 5, 4
+	t.Run("on one link", func(t *testing.T) { keepAsking(t, false) })
+	t.Run("on a new link each time", func(t *testing.T) { keepAsking(t, true) })
+}
+
+func keepAsking(t *testing.T, redials bool) {
+	const relays, informed, asker, ticks = 4, 4, 5, 20
 	s := stage.New(fixture.NewChain(relays, 2, 0))
-	var want wire.Message
+	var want, beat wire.Message
 	proofs := 0
 	rewrite(s, func(from, to int, m wire.Message) wire.Message {
 		switch {
@@ -131,6 +136,8 @@ func TestABuilderThatKeepsAskingIsProvenToOnceATick(t *testing.T) {
 			return nil
 		case from == asker && to == informed && m.Kind() == wire.KindWant:
 			want = m
+		case from == asker && to == informed && m.Kind() == wire.KindBeat:
+			beat = m
 		case from == informed && to == asker && m.Kind() == wire.KindProof:
 			proofs++
 		}
@@ -143,12 +150,17 @@ func TestABuilderThatKeepsAskingIsProvenToOnceATick(t *testing.T) {
 	proofs = 0
 	for range ticks {
 		for range 8 {
+			if redials {
+				s.Post(informed, core.Disconnected{Peer: asker})
+				s.Post(informed, core.Connected{Peer: asker})
+				s.Post(informed, core.Received{Peer: asker, Message: beat})
+			}
 			s.Post(informed, core.Received{Peer: asker, Message: want})
 			s.Submit(0, s.Body(1)) // a repeat, which only lets the queue settle
 		}
 		s.Ticks(1)
 	}
-	if proofs > ticks+1 {
+	if proofs < ticks || proofs > ticks+1 {
 		t.Errorf("it was sent %d proofs in %d ticks", proofs, ticks)
 	}
 }

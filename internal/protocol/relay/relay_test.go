@@ -171,9 +171,14 @@ func TestAStuckProverRefusesAndNeverQueues(t *testing.T) {
 		return e
 	}
 	var code core.Code
-	for i := 0; (code == "" || code == held) && i < 1000; i++ {
-		code = answerOrHeld(t)(s.Submit(0, s.Body(i)))
-		s.Ticks(i % 20 / 19)
+	sent := 0
+	for ; (code == "" || code == held) && sent < 1000; sent++ {
+		code = answerOrHeld(t)(s.Submit(0, s.Body(sent)))
+		s.Ticks(sent % 20 / 19)
+	}
+	s.Ticks(2)
+	if codes := answers(s); codes[""]+codes[core.CodeProverBusy] != sent {
+		t.Errorf("two ticks after the last of %d items, the answers are %v", sent, codes)
 	}
 	if code != core.CodeProverBusy || folds != 1 {
 		t.Errorf("the relay ended on %q, having started %d folds; want prover_busy and 1", code, folds)
