@@ -67,7 +67,8 @@ The 4 are relays that refuse while they catch up from a pause or a delay, which 
 Those, and the relay among mute peers, pass since the builder and the gate were redesigned. With 1,000 relays in 4 shards and no chain, 35 s heats with 12% hostile and with a third killed kept every bound on 8 links.
 
 `restored-builders` fails "the chain goes on": two builders are back on old disks, and rightly don't vote until a third returns. The targets have no word for a builder that is up and in doubt.
-Counting it as down is 14 lines, but would be one more reading that we granted ourselves, so the scenario is [listed](../docs/testing.md#what-todays-audit-fails) instead.
+Counting it as down is 14 lines, but would be one more reading that we granted ourselves, so the scenario was listed as failing instead.
+The reading was added later after all, and [a run that needs it now says so](changed-tests.md).
 
 ## The prover's bill
 
