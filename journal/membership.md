@@ -79,7 +79,6 @@ The rolling upgrade's two versions differ only in their numbers, since there has
 - A relay that asks to leave, and is then cut off, doesn't know when its term ends, and what it accepts afterwards is void. Voiding only after a removal would let a leaver frame its successor.
   So the procedure stops the relay first, and [`roster sign` later came to insist on that](operators.md#leaving).
 
-## An open failure
+## A failure that was open
 
-`TestOldDisksDoNotBringBackAnOldSetOfBuilders` failed once, on two cores that other work shared: the chain made no new block after the three old disks came back.
-Nothing was signed twice. The one good disk may have lacked the last batch, which would be the halt that the guarantees describe, but we have not traced it.
+`TestOldDisksDoNotBringBackAnOldSetOfBuilders` sometimes halted, because the one good disk had the last notice and not yet its batch. The chain now [goes on without a lost batch](lost-batches.md).

@@ -63,7 +63,7 @@ What these runs, and 30 seeds before them, found:
 3. *A second batch at height 20.* Five builders of seven finalized it some 10 ms before they were killed, and all five copies were destroyed. No relay had heard of it. That is the case above, and it is not rare
    when blocks come every 500 ms and every disk is hit. The harness had set it apart, and then counted it again as a fork, having cleared its own marks. It now reports such heights under their own name.
 4. *We had expected* a builder to be able to go on from a relay's notice alone. It can't: the next batch depends on which items the last 130 s included, and only batches say that. So a chain that loses every copy of a recent batch stays halted, and says so.
-   It could resume once those items had expired, but its next census would then wrongly deny that they were included. That needs a way for a head to say "unknown", and is not built.
+   It could resume once those items had expired, but its next census would then wrongly deny that they were included. That needs a way for a head to say "unknown", which [came later](lost-batches.md).
 5. *A panic in CometBFT, from our fix for 2.* We replayed all the lost heights in one go, and CometBFT appended each one's end mark after the next one's votes. The next start skipped those votes,
    met a timeout for a round that it had never entered, and panicked at every start. Each height is now decided from a copy, and a log is only ever replayed as an unbroken stretch of one height.
 

@@ -1,0 +1,52 @@
+# Going on without a batch
+
+## The problem
+
+The next batch depends on which items the last 130 s included, and only batches say that. So when every copy of one was lost, the chain halted, and the way back was a new genesis.
+We had called that a price. A review showed how cheaply it is paid: a builder takes a notice first and fetches its batch afterwards, so three lost disks of four are enough. That was the
+untraced failure of `TestOldDisksDoNotBringBackAnOldSetOfBuilders`. It halted in 7 of the review's 48 runs, and `tidewater forks` ended that way in 25 to 40 seeds of 100.
+
+## The options
+
+| option | why not, or why |
+| --- | --- |
+| take a notice only once its batch is on the disk | It cures that test and not the fault: relays hear of a batch whatever one builder does, and every disk can still go. |
+| derive the batch again from the mesh | Relays drop its segments when they hear its notice. |
+| put the included IDs in the notice | 6.4 MB a block, to every relay. |
+| wait until its items have expired, and go on | The chain stands still for 130 s, and the next census then denies that they were included. |
+| an operator's command that declares the loss | The builders can tell as well as any operator, and forty operators take hours. |
+| **the head says what is lost, and what could have been in it is treated as too late** | The chain moves at once. It costs 24 bytes a head. |
+
+## The design
+
+Each head has the latest expiry of anything included so far. If a batch is lost, an item that expires after its head's figure can't have been in it, and is as safe as ever. No other is included again, and
+no census speaks of it. We first used the horizon for that bound, which needs no field. But then losing an empty batch would cost 130 s of items, and with the field it costs nothing.
+
+**Who may say that it is lost?** If a proposer's word did, it could censor two minutes of items. So the loss is derived like any other field: a voter comes to it only if it lacks the batch
+itself, a quorum say that they do too, and nobody supplies it. A quorum synced that batch before they voted, so the two quorums share an honest builder, and only a lost disk makes that one deny it.
+
+**Deriving needs agreement.** Builders that lack different things derive different heads, and would halt in a new way. So skipping is local and can be undone: until a head with the loss is final, the
+keeper goes on asking, and starts its ledger again if the batch turns up. The head also has the loss's height. Without it, a builder that started later would meet the same gap, guess a
+later bound from the notice above it, and disagree with the rest.
+
+**A part of a notice is enough.** With shards, relays hold only parts, and we had thought a part too little to go on from. Consensus needs only the head and its commit. The other shards' segments
+stay in the pools, and a later batch settles them as repeats. Taking that case out removed code from the engine.
+
+**What it costs.** For up to 130 s, relays accept items that the chain will not include, as they do in any halt, and their stories never become final. Refusing them at submission would be kinder, and is not built.
+A builder that keeps running with the lost batch in its ledger, but not on its disk, disagrees with those that restarted. If each side is a third, the halt lasts until it is restarted too.
+
+## The other halts
+
+| the chain stands still because | it goes on |
+| --- | --- |
+| builders are locked on a block that no log has | when operators delete their votes. This was documented, and worked, but the status said nothing and no test ran it. |
+| a quorum's precommits survive, and their block doesn't | likewise. We found it when the test for the row above hung, because a third builder had had time to sign. Nothing is proposed in that state, so nothing was refused, and nothing said why. |
+| a builder in doubt waits for one that never answers | with `--give-up-on`. The old advice was to start the absent one's key on an empty disk, which nobody can do with a hostile builder's key. It is not automatic, since it trades a halt for the chance of replacing a batch that only the absent one has. |
+| a builder has no relay to hear out | by itself, on the word of a third of the builders that have. Relays leave a builder for ten minutes when its word doesn't reach the others, which is also what they see when the others crash. This stopped 3 of 39 seeds in [the first run](votes.md#forks) of `forks --hostile`. |
+
+## What the runs showed
+
+The review's 48 runs did not halt on the old code on our machine, in two tries, so the tests of this page lose the files on purpose. On the new code its first 48 runs had no halt, and one failure of another kind:
+a builder with an old roster looked up its own place in a newer commit, and recorded a neighbour's precommit as its own. It now checks the signature. After that, 144 runs passed.
+
+[votes.md](votes.md#forks) has the runs of `tidewater forks`.
