@@ -75,7 +75,7 @@ func (t *Table) Plan() {
 	for _, lane := range t.lanes {
 		ofBuilders := lane.Length > 0 && !t.g.IsRelay(lane.Candidate(0))
 		if ofBuilders && slices.ContainsFunc(t.left, (*Peer).left) {
-			lane.Want = overlay.MaxBuilderLinks // the next may be hostile too, and there is no time to find out
+			lane = t.elsewhere(lane)
 		}
 		asking := ofBuilders && t.asks > 0
 		if asking {
@@ -90,6 +90,13 @@ func (t *Table) Plan() {
 			t.HangUp(p, "neither end needs it")
 		}
 	}
+}
+
+// elsewhere is the lane of a relay that has left a builder. It wants two, since there is no time to find out that
+// the next is hostile too, and from a place that is its own secret, so that nobody can have arranged for both to be.
+func (t *Table) elsewhere(lane overlay.Lane) overlay.Lane {
+	candidate := func(step int) genesis.Node { return lane.Candidate((step + t.Secret) % lane.Length) }
+	return overlay.Lane{Candidate: candidate, Length: lane.Length, Want: overlay.MaxBuilderLinks}
 }
 
 // walk goes down a lane until it has as many links as it wants, or enough hopes

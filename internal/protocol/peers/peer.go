@@ -145,6 +145,13 @@ func (p *Peer) Leave() {
 	p.doubtedUntil = t.now + banFor
 }
 
+// Leave is Peer.Leave, for a builder that need not be linked.
+func (t *Table) Leave(builder genesis.Node) {
+	if p := t.peer(builder); !p.left() {
+		p.Leave()
+	}
+}
+
 // Doubted reports whether a builder is not to be counted on.
 func (p *Peer) Doubted() bool { return p.table.now < p.doubtedUntil }
 

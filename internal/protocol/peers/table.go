@@ -28,6 +28,9 @@ const (
 
 // Table is one node's peers. Times are of the steady clock.
 type Table struct {
+	// Secret is any number that others can't guess.
+	Secret int
+
 	g        *genesis.Genesis
 	cadence  set.Cadence
 	shape    overlay.Shape
@@ -101,6 +104,9 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 	t.linked = slices.Concat(t.linked[:i], []*Peer{p}, t.linked[i:])
 	if rivals, room := t.class(p); len(rivals) > room {
 		loser := slices.MaxFunc(rivals, byClaim)
+		if t.g.IsRelay(t.self) && !p.IsRelay() && !p.dialled && loser.Serves() {
+			loser = p // a builder that nobody asked for takes only a place that is going spare
+		}
 		if loser.lagging { // dialled again at once, it would push out its substitute, and no link would last
 			loser.dial.restUntil = t.now + t.cadence.Of(poorFor)
 		}

@@ -30,11 +30,12 @@ const (
 
 // delivery is what a relay knows of how its segments arrive.
 type delivery struct {
-	keys        *vouch.Keys
-	sent        []sent // oldest first
-	builders    int    // that have seats
-	fed         bool   // some builder has had them all in time
-	undelivered bool   // neither its builders nor its peers have
+	keys           *vouch.Keys
+	sent           []sent // oldest first
+	builders       int    // that have seats
+	fed            bool   // some builder has had them all in time
+	undeliveredFor set.Ticks
+	undelivered    bool // neither its builders nor its peers have
 }
 
 type sent struct {
@@ -81,11 +82,14 @@ func (r *Relay) watchBuilders() {
 	for _, p := range builders {
 		if r.current(p, p.Beat.Report.Reached, p.Beat.Time) {
 			r.fed = true
-		} else if passed {
-			p.Doubt()
+		} else if passed || r.undeliveredFor >= shortageOver {
+			p.Doubt() // a shortage would have shut the window by now, so its peers may be lying too
 		}
 	}
-	r.undelivered = len(builders) > 0 && !r.fed && !passed
+	if r.undelivered = len(builders) > 0 && !r.fed && !passed; !r.undelivered {
+		r.undeliveredFor = 0
+	}
+	r.undeliveredFor++
 	for i := range r.sent {
 		if s := &r.sent[i]; !s.judged && overlay.Closed(r.cfg.Genesis, s.name.Row()).Add(r.cfg.Genesis.Tick().Of(vouchedWithin)) <= r.mesh.Time() {
 			s.judged = true

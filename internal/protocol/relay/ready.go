@@ -71,6 +71,11 @@ func (r *Relay) forgotten() bool {
 func (r role) ReviewClock(o mesh.Opinions) {
 	c := r.mesh.Clock()
 	if slices.ContainsFunc(o.SureBuilders, c.ConfirmedBy) {
+		for _, builder := range slices.Sorted(maps.Keys(r.denials)) {
+			if c.DeniedBy(r.denials[builder]) {
+				r.mesh.Peers().Leave(builder)
+			}
+		}
 		r.denials = nil
 		c.Review(r.mesh.Now(), slices.DeleteFunc(o.SureBuilders, c.DeniedBy))
 		return
