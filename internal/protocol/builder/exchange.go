@@ -2,6 +2,7 @@ package builder
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,10 +17,12 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Each other builder is sent one proof a tick. That is the export, or a patch if it has asked
-// for something: the export and what it wants, proven for it alone. So asking costs others nothing but a share of the prover.
+// Each other builder is sent one proof a tick. That is the export, or a patch if it has asked for something: the
+// export and what it wants. Those that want little, or find the prover busy, share one patch. Under attack nearly all of them do, at every tick.
 const (
-	// A builder's patches may have patchInputs in a tick, and it may save up to savedInputs.
+	// A want of up to smallWant cells is little, and a shared patch is full at sharedBytes.
+	smallWant, sharedBytes = 48, 96 << 10
+	// A builder's own patches may have patchInputs in a tick, and it may save up to savedInputs.
 	// The least patch has two, the export and the aggregate.
 	patchInputs, savedInputs = 3, 18
 	// columnEvery is how often a feed may have its column back: no sooner than it could have restarted and be ready again.
@@ -35,8 +38,8 @@ type exchange struct {
 type partner struct {
 	nextProof time.Duration // when it may be sent one
 	proving   bool          // a patch for it
-	patchedAt time.Duration
-	spent     int // inputs
+	patchedAt time.Duration // when it last had one of its own
+	spent     int           // inputs
 
 	vouched  int            // a builder's beats in this tick whose vouchers were taken
 	vouchers []wire.Voucher // for a feed's next beat
@@ -67,11 +70,11 @@ func (b *Builder) tickExchange() (overran bool) {
 }
 
 // patchTime is how much proving a builder may give to patches in a tick: half of its cores less its own fold, no more
-// than one beside exports, and far less when it is short of time. With no bound, patches make builders late, and those ask for more.
+// than three quarters of one beside exports, and far less when it is short of time. With no bound, patches make builders late, and those ask for more.
 func (b *Builder) patchTime() time.Duration {
 	tick, cores := b.cfg.Genesis.Tick(), set.Ticks(b.cfg.Cores)/2
 	if b.exports() {
-		cores = min(cores, 1)
+		cores = min(cores, 0.75)
 	}
 	return max(tick.Of(cores)-b.mesh.Folder().Price(len(b.shards)+1), tick.Of(0.25)) >> (2 * b.shed)
 }
@@ -95,75 +98,111 @@ func (b *Builder) serveWants(of ...*peers.Peer) {
 	}
 }
 
-// serve sends some builders their proofs. Those that have gone longest without a patch have the prover first.
-func (b *Builder) serve(export proof.Aggregate, due []*peers.Peer) {
-	due = slices.DeleteFunc(due, func(p *peers.Peer) bool { return b.partner(p).proving || b.mesh.Steady() < b.partner(p).nextProof })
-	slices.SortStableFunc(due, func(p, q *peers.Peer) int { return cmp.Compare(b.partner(p).patchedAt, b.partner(q).patchedAt) })
-	var patches []*patch
-	var plain []*peers.Peer
-	for _, p := range due {
-		wanted := b.wanted(p, export.Set)
-		if i := slices.IndexFunc(patches, func(other *patch) bool { return slices.EqualFunc(other.wanted, wanted, sameCells) }); i >= 0 {
-			patches[i].to = append(patches[i].to, p)
-		} else if e := b.plan(p, wanted, export); len(e.Segments) > 0 {
-			patches = append(patches, &patch{e, wanted, []*peers.Peer{p}})
-		} else {
-			plain = append(plain, p)
+// serve sends some builders their proofs. Those that want much have half of the prover's time for patches of their own,
+// the longest unserved first. All others that want anything share one.
+func (b *Builder) serve(export proof.Aggregate, builders []*peers.Peer) {
+	var due []*peers.Peer
+	for _, p := range builders {
+		if to := b.partner(p); !to.proving && b.mesh.Steady() >= to.nextProof {
+			due = append(due, p)
+		} else if export.Proof != nil { // too soon after one that was late, so it goes with the next
+			b.backfill.Owe(p, export.Set)
 		}
 	}
+	slices.SortStableFunc(due, func(p, q *peers.Peer) int { return cmp.Compare(b.partner(p).patchedAt, b.partner(q).patchedAt) })
+	var sharing []asker
+	for _, p := range due {
+		a, to := b.asker(p, export.Set), b.partner(p)
+		if a.cells > smallWant && b.patching < b.patchTime()/2 {
+			if inputs := b.patch(export, []asker{a}, a.wanted, savedInputs-to.spent); inputs > 0 {
+				to.spent, to.patchedAt = to.spent+inputs, b.mesh.Steady()
+			}
+		}
+		if a.cells > 0 && !to.proving {
+			sharing = append(sharing, a)
+		}
+	}
+	b.patch(export, sharing, b.union(sharing), savedInputs)
 	if export.Proof != nil {
-		b.send(plain, export)
-	}
-	for _, patch := range patches {
-		b.prove(patch.Extract, patch.to...)
+		b.send(slices.DeleteFunc(due, func(p *peers.Peer) bool { return b.partner(p).proving }), export)
 	}
 }
 
-// patch is for the builders that want the very same.
-type patch struct {
-	fold.Extract
+// asker is a builder, and what it is waiting for beyond an export.
+type asker struct {
+	*peers.Peer
 	wanted []wire.Cells
-	to     []*peers.Peer
+	cells  int
 }
 
-func sameCells(a, b wire.Cells) bool { return a.RowID == b.RowID && a.Origins.Equal(b.Origins) }
-
-// wanted lists what a builder is waiting for beyond an export, if it may have a patch. One that must wait costs nothing meanwhile.
-func (b *Builder) wanted(p *peers.Peer, export set.Set) []wire.Cells {
-	if b.patching >= b.patchTime() || savedInputs-b.partner(p).spent < patchInputs {
-		return nil
+// asker costs nothing while the prover has no time for patches.
+func (b *Builder) asker(p *peers.Peer, export set.Set) asker {
+	a := asker{Peer: p}
+	if b.patching >= b.patchTime() {
+		return a
 	}
-	wanted := b.backfill.Wanted(p)
-	for i, cells := range wanted {
-		wanted[i].Origins = cells.Origins.Minus(export.Row(cells.RowID).Origins())
+	for _, cells := range b.backfill.Wanted(p) {
+		if cells.Origins = cells.Origins.Minus(export.Row(cells.RowID).Origins()); cells.Origins != nil {
+			a.wanted, a.cells = append(a.wanted, cells), a.cells+cells.Origins.Len()
+		}
 	}
-	return slices.DeleteFunc(wanted, func(cells wire.Cells) bool { return cells.Origins == nil })
+	return a
 }
 
-// plan returns a builder's patch, and charges it for that, if it wants anything.
-func (b *Builder) plan(p *peers.Peer, wanted []wire.Cells, export proof.Aggregate) fold.Extract {
+// union lists what a shared patch should have. The askers choose in turn, each its smallest segments first, so a flood crowds out nobody.
+func (b *Builder) union(askers []asker) []wire.Cells {
+	choices := make([][]*set.Segment, len(askers))
+	for i, a := range askers {
+		for _, cells := range slices.Backward(a.wanted) { // the youngest, which can still be on time
+			if len(choices[i]) < smallWant {
+				choices[i] = append(choices[i], b.mesh.Pool().Find(cells.RowID).Pick(cells.Origins)...)
+			}
+		}
+		slices.SortStableFunc(choices[i], func(s, t *set.Segment) int { return wire.Weight(s) - wire.Weight(t) })
+	}
+	chosen, weight := map[set.RowID]set.Bitmap{}, 0
+	for turn := range smallWant {
+		for _, choice := range choices {
+			if turn >= len(choice) || weight >= sharedBytes {
+				continue
+			}
+			if name := choice[turn].Name(); !chosen[name.Row()].Has(name.Origin) {
+				origins := chosen[name.Row()]
+				origins.Add(name.Origin)
+				chosen[name.Row()], weight = origins, weight+wire.Weight(choice[turn])
+			}
+		}
+	}
+	var union []wire.Cells
+	for _, id := range slices.SortedFunc(maps.Keys(chosen), set.RowID.Compare) {
+		union = append(union, wire.Cells{RowID: id, Origins: chosen[id]})
+	}
+	return union
+}
+
+// patch starts to prove some cells with an export, for some builders, if the prover has time. It returns the inputs that it takes.
+func (b *Builder) patch(export proof.Aggregate, askers []asker, cells []wire.Cells, most int) (inputs int) {
 	g, folder := b.cfg.Genesis, b.mesh.Folder()
-	most := min(savedInputs-b.partner(p).spent, folder.Within(g.Tick().Of(0.25)))
-	if len(wanted) == 0 {
-		return fold.Extract{}
+	if most = min(most, folder.Within(g.Tick().Of(0.25))); len(cells) == 0 || most < patchInputs || b.patching >= b.patchTime() {
+		return 0
 	}
 	weight := wire.MaxExportBytes
 	for s := range export.Set.Segments() {
 		weight -= wire.Weight(s)
 	}
-	e, leftOut := folder.Extract(wanted, b.mesh.Claims(), most-2, min(weight, backfill.PatchAnswers*wire.AnswerBytes(g)))
-	if b.pressing = b.pressing || leftOut; len(e.Segments) > 0 && export.Proof != nil {
+	e, leftOut := folder.Extract(cells, b.mesh.Claims(), most-2, min(weight, backfill.PatchAnswers*wire.AnswerBytes(g)))
+	if b.pressing = b.pressing || leftOut; len(e.Segments) == 0 {
+		return 0
+	}
+	if export.Proof != nil {
 		e = e.Join(fold.All(export))
 	}
-	b.charge(p, e)
-	return e
-}
-
-func (b *Builder) charge(p *peers.Peer, e fold.Extract) {
-	if to := b.partner(p); len(e.Segments) > 0 {
-		to.patchedAt, to.spent = b.mesh.Steady(), to.spent+len(e.Inputs)
-		b.patching += b.mesh.Folder().Price(len(e.Inputs))
+	to := make([]*peers.Peer, len(askers))
+	for i, a := range askers {
+		to[i] = a.Peer
 	}
+	b.prove(e, to...)
+	return len(e.Inputs)
 }
 
 type patched struct {
@@ -175,6 +214,7 @@ func (b *Builder) prove(e fold.Extract, to ...*peers.Peer) {
 	for _, p := range to {
 		b.partner(p).proving = true
 	}
+	b.patching += b.mesh.Folder().Price(len(e.Inputs))
 	b.mesh.Emit(e.Task(core.LaneSpare, b.mesh.Time(), func(a proof.Aggregate) core.Event { return patched{to, a} }))
 }
 
@@ -227,7 +267,6 @@ func (b *Builder) returnColumn(p *peers.Peer) {
 	}
 	to.nextProof = b.mesh.Steady() + g.Tick().Of(columnEvery)
 	if e, _ := b.mesh.Folder().Extract(b.mesh.Pool().Column(g.Seat(p.Node)), b.mesh.Claims(), patchInputs, wire.MaxExportBytes); len(e.Segments) > 0 {
-		b.charge(p, e)
 		b.prove(e, p)
 	}
 }
