@@ -24,6 +24,8 @@ const (
 	poorFor set.Ticks = 12
 	// doubtFor is time to link to another builder, and to hear how that one does.
 	doubtFor set.Ticks = 16
+	// quickestAges with each beat, so that in a few minutes a longer route no longer passes for a queue.
+	quickestAges = 500 * time.Microsecond
 )
 
 // Health is how a link is doing.
@@ -202,6 +204,7 @@ func (p *Peer) Hear(m wire.Message) error {
 
 // HearBeat keeps a beat that came at a time of our clock.
 func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
+	p.quickest += quickestAges
 	if took := at.Sub(b.Time); p.Beat == nil || took < p.quickest || !b.Sure {
 		p.quickest = took
 	}

@@ -198,3 +198,22 @@ func TestInputsThatKeepDiallingAgainGiveWayToStandbys(t *testing.T) {
 		t.Errorf("the inputs were %v, and are %v now that the links last", usual, n.inputs())
 	}
 }
+
+func TestALongerRouteIsNotTakenForAQueueForEver(t *testing.T) {
+	n := newNode()
+	p := n.Linked()[0]
+	beatAfter := func(way time.Duration) time.Duration {
+		n.now += set.DefaultTick
+		n.beat(p, &wire.Beat{Time: fixture.Now.Add(n.now - way), Sure: true})
+		return p.Queued
+	}
+	if beatAfter(0); beatAfter(200*time.Millisecond) < 190*time.Millisecond {
+		t.Errorf("a beat that was 200 ms late seems to have waited %v", p.Queued)
+	}
+	for range 600 {
+		beatAfter(200 * time.Millisecond)
+	}
+	if p.Queued > 0 {
+		t.Errorf("five minutes later, beats seem to wait %v", p.Queued)
+	}
+}
