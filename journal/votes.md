@@ -65,9 +65,9 @@ a batch that `verify` refused, or an item included twice.
 | fad91e4 | from 3001 | 14 | 23 | 9 | the doubling patience |
 | hedged fetches | from 3001 | 14 | 16 | 1 | Seed 3011: hostile witnesses that answered one question in six held a restart up for 25 s. |
 | and overlapping questions | from 4001 | 20 | 59 | 44 | Too many for the machine, whose load was over 500. Several were stuck before any fault, with a block every 5 s. |
-| [the same](../docs/results/forks-hostile-1.txt) | from 4001 | 11 | 78 | 5 | 38 went on without a lost batch, and 1 replaced one that nobody had heard of. Operators' procedures were needed 35 times. |
+| [the same](../docs/results/forks-hostile-1.txt) | from 4001 | 11 | 100 | 5 | 49 went on without a lost batch, and 1 replaced one that nobody had heard of. Operators' procedures were needed 39 times. |
 
-**That is not yet 100 seeds without a failure.** We read the logs of two stuck seeds of the last run, 4029 and 4045. Their chains were moving, and had made 7 and 8 of the 9 batches, with many honest proposals
+**That is not yet 100 seeds without a failure.** We read the logs of the last run's five. Each chain had resumed and was moving, but took up to 5 s to agree on a block, with honest proposals
 refused as too old. That looks like want of CPU, and needs a quiet machine to settle. Seed 3011 was run again only on the overloaded machine, where it was stuck before its first episode.
 
 `hostile-builders.toml` kept promises 1, 2 and 4 in each of four runs on processes. All four failed the audit: their cores were 98% busy or more, partly with other work, and most items were refused as `prover_busy` from the start.
