@@ -1,7 +1,7 @@
 # A simulator that can see a builder's loop
 
 All figures are of the second design (5569dfb, with only the lab changed), from one run each. The simulating machine was shared, with a load of 20 to 400 on 32 cores.
-The reports are `docs/results/measured-*.json`.
+The reports are `docs/results/measured-*.json`; they were built from a copy of that tree, so their `commit` is none of this history.
 
 ## The problem
 
@@ -49,9 +49,12 @@ That is the cliff that the slowest real builder fell off. A third of those loops
 | --- | --- | --- |
 | the table, 25 s (both with shards staggered) | 2.20, 3.37, 5.87 | 1.61, 2.63, 4.39 |
 | factor 1.5 | 2.24, 3.41, 5.11; worst loop 0.46 | 1.72, **3.85, 5.75**; worst loop **0.75** |
+| factor 2 | 2.27, 3.57, 5.53; worst loop 0.69 | 1.86, **5.60, 18.7**; worst loop **0.98**; 131,506 pairs late |
 | real machines, 60 s; the prototype's were 20 to 35% slower | 2.65, 5.10, never | 2.65, 50.8, never |
 
-So the order at the tail is now that of real machines. But both still pass at 1.5, where both really failed: no one factor reproduces machines of unequal speed.
+So the order at the tail is now that of real machines. At 2 the prototype fails alone. Really both failed: no one factor reproduces machines of unequal speed.
+The prototype's run at 2 had a limit on its memory, which it reached, so some of its steps may have helped the collector.
+And CPU time is not free of the host's load: the healthy loop took a quarter longer in the run on 6 cores than in the one on 8, which had much the same work.
 
 **Found on the way.** A builder so slow that it never became ready *passed*: the audit held only restarts to their 10 s, and counted a first life as down.
 
