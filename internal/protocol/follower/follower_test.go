@@ -241,3 +241,19 @@ func TestDoubtsAreAnsweredThroughARelayThatFeedsABuilder(t *testing.T) {
 		}
 	}
 }
+
+// Builders keep censuses in memory, so after their restarts nobody can answer a relay's oldest doubts.
+func TestADoubtThatNobodyCanAnswerBlocksNoLaterOne(t *testing.T) {
+	town := newTown([2]int{builder, 0})
+	asker := town.nodes[0]
+	old := follower.Doubt{ID: item.ID{1}, Expiry: fixture.Now}
+	later := follower.Doubt{ID: item.ID{2}, Expiry: fixture.Now.Add(2 * interval)}
+	asker.doubts = []follower.Doubt{old, later}
+	d := town.draft()
+	town.ledger.Apply(d.Head, d.Batch)
+	town.nodes[builder].Finalized(core.Finalized{Notice: commits.Sign(&d.Block)})
+	town.finalize(2)
+	if town.tick(20); !slices.Equal(asker.doubts, []follower.Doubt{old}) {
+		t.Errorf("in doubt: %v, want only the first", asker.doubts)
+	}
+}

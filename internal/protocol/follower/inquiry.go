@@ -138,6 +138,7 @@ func (h *Follower) receiveVerdict(from *peer, encoded []byte) error {
 
 // conclude goes on with the same witness if it was of use. If not, it tries
 // another, on later doubts, so that one that nobody can answer blocks no others.
+// It passes over one block's worth at most, since the rest are in other censuses.
 func (h *Follower) conclude(q *inquiry, verdict *chain.Verdict) {
 	if verdict != nil {
 		if _, known := verdict.Fate(q.doubts[0].ID, q.doubts[0].Expiry); known {
@@ -145,5 +146,6 @@ func (h *Follower) conclude(q *inquiry, verdict *chain.Verdict) {
 			return
 		}
 	}
-	h.turn, h.after, h.idleUntil = h.turn+1, q.doubts[len(q.doubts)-1].Expiry, 0
+	h.after = min(q.doubts[len(q.doubts)-1].Expiry, q.doubts[0].Expiry.Add(h.genesis.BlockInterval()))
+	h.turn, h.idleUntil = h.turn+1, 0
 }
