@@ -57,3 +57,18 @@ In the first 16 s of that scenario the builders' steps fell from 0.88 of the rel
 And some honest relays passed the bound on set encoding to builders, which we have not traced.
 
 **Wrong guess:** that the busiest relay or the block would be the next bottleneck. It is the builder's loop.
+
+## The third design
+
+[Exports](exports.md) went to 128 machines once, at f96db06, to check the simulator against real builders. **Both full-size runs failed.**
+
+Healthy, the p99 fell from 4.00 to 2.63, where the simulator had said 2.5. Three pairs of 48 million were late, all from one relay on an overloaded machine to one builder on a machine that was 90% busy.
+Refusals fell to 0.06%, within their bound. The busiest relay reached 137 MB as the load began, because it now holds items that it used to refuse.
+A builder took 1.82 cores: 1.03 to fold, 0.28 to check, 0.08 in its loop and 0.43 for everything else. On slow machines the last was 0.6 and patches added up to 0.25, so 15 of 40 passed 2 cores.
+
+Under attack 175,477 pairs were late or never covered, most of them at five builders. The simulated heat had passed with a p99 of 3.30. Those five had shed, as they should, and shedding had made them *busier*:
+with no export to wait for, each Want made a builder work out what all 39 others wanted. So "behind means less" was false on the one path that no heat had taken for long, because no simulated builder was slow enough under attack.
+That is cured, and so is the cost of patches, **but neither cure has been back on real machines.**
+
+**Wrong guess:** that three times the CPU time was a pessimistic price. The mean loop took 0.21 core, where the simulator's own process spent 0.135, but the slowest machines' builders took 0.59.
+A heat should slow a few builders much more than the rest.

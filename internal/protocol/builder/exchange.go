@@ -54,7 +54,7 @@ func (b *Builder) partner(p *peers.Peer) *partner {
 
 // exports reports whether builders make exports, to judge by this one.
 func (b *Builder) exports() bool {
-	return !b.cfg.NoExports && export.Pays(b.cfg.Genesis, b.cfg.Profile, len(b.feeds), b.cfg.Cores)
+	return export.Pays(b.cfg.Genesis, b.cfg.Profile, len(b.feeds), b.cfg.Cores)
 }
 
 // exporting reports whether this one does now.
