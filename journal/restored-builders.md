@@ -68,3 +68,9 @@ What these runs, and 30 seeds before them, found:
    met a timeout for a round that it had never entered, and panicked at every start. Each height is now decided from a copy, and a log is only ever replayed as an unbroken stretch of one height.
 
 A halt remains possible if a third of the builders are locked on an unfinalized block that is in no log. Releasing them automatically would trust every builder's word that it lacks the block, so it is left to operators.
+
+## A prevote signed twice, once in 240 runs
+
+Three builders came back on old disks, and the fourth, which held their last votes, came back later. A commit has three precommits, so it can put two of the old disks in doubt and say nothing of the third.
+That one then had a quorum of witnesses, itself and the two that had just been shown to have forgotten, and signed by rule 3. The run left no log, so this is the cause by reading, and by a test of the rule that failed.
+Rule 3 now counts only witnesses whose own disks are not in doubt. That costs no time: those don't vote either, so a quorum that needed them could decide nothing.

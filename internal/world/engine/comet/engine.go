@@ -94,6 +94,8 @@ type Engine struct {
 	latest atomic.Pointer[session]
 	// silent is why the builder does not sign yet, or "".
 	silent atomic.Pointer[string]
+	// inDoubt says that it is silent with a disk that is known to have forgotten.
+	inDoubt atomic.Bool
 	// hindrance is what else has kept it from voting since the last block, or "".
 	hindrance atomic.Pointer[string]
 	// shown is the highest tip when the relays and a quorum had first answered, and nil until then.

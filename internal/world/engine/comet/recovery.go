@@ -40,8 +40,8 @@ const (
 //     knew nothing of that batch, so they signed nothing above it; or
 //  2. every builder has testified, but for those that its operator has given up. It then knows each signature that exists,
 //     and is bound by them as if its disk had kept them; or
-//  3. a quorum has testified for as long as a healthy chain takes to make a
-//     block, and nothing that they or the relays showed puts its disk in doubt.
+//  3. a quorum has testified for as long as a healthy chain takes to make a block, and
+//     nothing puts its disk in doubt, or theirs: those who have forgotten can't say that it hasn't.
 //
 // The first two keep the invariant whatever is on the disks. The third is what
 // lets a chain go on when a builder is gone for good, and it trusts the disk. It
@@ -73,6 +73,7 @@ type attendance struct {
 	life         uint64
 	since, until time.Time
 	heardRelays  bool // at some time in it
+	inDoubt      bool // at its end
 }
 
 func newRecovery(state signState, builders int, stall time.Duration) *recovery {
@@ -132,7 +133,7 @@ func (r *recovery) hear(witness int, f findings, asked, answered time.Time) {
 		a = attendance{life: f.life, since: answered}
 	}
 	if asked.After(a.until) { // answers may overtake each other
-		a.until = asked
+		a.until, a.inDoubt = asked, f.inDoubt
 	}
 	a.heardRelays = a.heardRelays || f.heard
 	r.witnesses[witness] = a
@@ -159,6 +160,11 @@ func (r *recovery) unheard() []int {
 }
 
 func (r *recovery) heard() []int { return slices.Collect(maps.Keys(r.witnesses)) }
+
+// sound lists the witnesses whose own disks are not in doubt.
+func (r *recovery) sound() []int {
+	return slices.DeleteFunc(r.heard(), func(builder int) bool { return r.witnesses[builder].inDoubt })
+}
 
 // together is the most of some builders, and this one, that were in attendance at
 // once for so long. One after another would not do: a vote could pass from one
@@ -207,9 +213,9 @@ func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) 
 	case unelected != "":
 		v.silent = unelected
 	case r.tip != nil && r.tip.Head.Time > started.Add(tick.Of(sealSlack)):
-	case doubt == "" && (r.allTogether(0) || r.together(r.stall, r.heard()) >= quorum):
+	case doubt == "" && (r.allTogether(0) || r.together(r.stall, r.sound()) >= quorum):
 	case doubt == "":
-		v.silent = fmt.Sprintf("%d of %d builders have confirmed its record of votes; it waits for all, or for %d and %v", present, r.builders, quorum, r.stall)
+		v.silent = fmt.Sprintf("%d of %d builders have confirmed its record of votes; it waits for all, or for %d whose disks are not in doubt and %v", present, r.builders, quorum, r.stall)
 	case r.allTogether(r.stall): // until then it is in no hurry, and sits the height out if the chain can spare it
 	case r.allTogether(0):
 		v.silent = fmt.Sprintf("%s; all have answered, and it gives the chain %v to go on without it", doubt, r.stall)
@@ -280,6 +286,7 @@ func (e *Engine) review(s *session, r *recovery, began time.Time) verdict {
 		e.signed = v.state
 		_ = e.record(e.signed) // it fails only when the engine stops
 	}
+	e.inDoubt.Store(v.silent != "" && v.state.Doubt != "")
 	if was := e.silent.Swap(&v.silent); v.silent != "" && v.silent != *was {
 		if v.state.Doubt != "" {
 			e.Log.Warn("not voting", "reason", v.silent)

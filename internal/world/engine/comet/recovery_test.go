@@ -214,6 +214,7 @@ func TestWhenARecoveringBuilderMaySign(t *testing.T) {
 	for name, c := range map[string]struct {
 		shown   findings
 		answers []answer
+		doubter int // a witness whose own disk is in doubt, if not 0
 		deaf    bool
 		want    bool
 	}{
@@ -221,6 +222,8 @@ func TestWhenARecoveringBuilderMaySign(t *testing.T) {
 		"all do, but no relay was heard":           {answers: twice(9, 1, 2, 3), deaf: true},
 		"a quorum does, briefly":                   {answers: twice(1, 1, 2)},
 		"a quorum does, for long":                  {answers: twice(4, 1, 2), want: true},
+		"a quorum does, one of them in doubt":      {answers: twice(9, 1, 2), doubter: 2},
+		"all do, one of them in doubt":             {answers: twice(1, 1, 2, 3), doubter: 2, want: true},
 		"less than a quorum does":                  {answers: twice(9, 1)},
 		"a quorum does, one after the other":       {answers: append(twice(4, 1), answer{2, 1, 5}, answer{2, 1, 9})},
 		"a quorum shows a forgotten vote":          {shown: forgotten, answers: twice(9, 1, 2)},
@@ -234,7 +237,7 @@ func TestWhenARecoveringBuilderMaySign(t *testing.T) {
 		r.learn(c.shown)
 		for _, a := range c.answers {
 			at := time.Unix(0, 0).Add(a.second * time.Second)
-			r.hear(a.witness, findings{life: a.life}, at, at)
+			r.hear(a.witness, findings{life: a.life, inDoubt: a.witness == c.doubter}, at, at)
 		}
 		if v := r.judge(!c.deaf, fixture.Now, set.DefaultCadence); (v.silent == "") != c.want {
 			t.Errorf("%s: may sign is %v (%s)", name, !c.want, v.silent)

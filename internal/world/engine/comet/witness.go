@@ -28,6 +28,8 @@ type testimony struct {
 	Life uint64
 	// Heard says that it has heard out its own relays, and that its tip is no lower than theirs. No one witness is believed on this.
 	Heard bool
+	// InDoubt says that its own disk is, and that it doesn't vote yet.
+	InDoubt bool
 	// Tip is the witness's newest notice, if that is above the asker's.
 	Tip []byte
 	// Votes are the asker's, oldest first: for the witness's tip, and at the height after.
@@ -50,7 +52,7 @@ func (e *Engine) testify(from int, request []byte) ([]byte, error) {
 	if tip.Height() > binary.BigEndian.Uint64(request) {
 		t.Tip = tip.Bytes()
 	}
-	t.Life, t.Votes = e.lifeID, append(e.Verifier.precommits(tip, address), t.Votes...)
+	t.Life, t.InDoubt, t.Votes = e.lifeID, e.inDoubt.Load(), append(e.Verifier.precommits(tip, address), t.Votes...)
 	return json.Marshal(t)
 }
 
@@ -102,6 +104,7 @@ func (v *Verifier) precommits(n *chain.Notice, address types.Address) []*cmtprot
 type findings struct {
 	life     uint64
 	heard    bool
+	inDoubt  bool
 	tip      *chain.Notice
 	votes    []*cmtproto.Vote
 	proposal *cmtproto.Proposal
@@ -129,7 +132,7 @@ func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
 
 // own keeps of a testimony the signatures that are this builder's.
 func (e *Engine) own(t testimony) findings {
-	f, chainID := findings{life: t.Life, heard: t.Heard}, e.Verifier.genesis.ChainID
+	f, chainID := findings{life: t.Life, heard: t.Heard, inDoubt: t.InDoubt}, e.Verifier.genesis.ChainID
 	for _, v := range t.Votes[:min(len(t.Votes), maxShown)] {
 		if v == nil {
 			continue
