@@ -55,11 +55,17 @@ The design was attacked on paper before it was built, and by runs within minutes
 | `no-word-from-anybody` (at f96db06) | 8.5% refused | with no word from its builder or its peers, a relay took itself to be short, and tried nobody else |
 | `builders-push-out-an-honest-one` (likewise) | 117 pairs late, the worst at 9.8 ticks | a new link of better rank took the place of the builder that was serving |
 | `crumbs-at-one-builder` | a loop of 0.455 core; with `--measured 3`, 3,783 pairs late and 1,352 never covered | each feed's version of a cell was looked for among all the others' |
-| `private-cells-and-greedy-builders` | at full size, 23,625 pairs late and 2,886 never covered; a builder took 3.5 cores | an honest builder exports a cell that no feed has, so no feed's proof takes that export's place. The relays alone cost 3.1 cores, and the builders alone 2.4; neither made an item late |
+| `private-cells-and-greedy-builders` | at full size, 23,625 pairs late and 2,886 never covered; a builder took 3.5 cores | see below |
+
+The last is a tenth of the relays and twelve builders together. Alone, the relays took a builder to 3.1 cores and the builders to 2.4, and neither made an item late.
+We first blamed the prover: an honest builder exports a cell that no feed has, so no feed's proof takes that export's place. Then we blamed the loop, two fifths of which was
+wants. With that mended the loop was 0.10 core, and 57,327 pairs were still late. A trace showed a storm of dials, over half of the callers honest relays that had left their builders:
+one builder shook hands 2,159 times in 4 s, on the simulator's one thread for the network, and exports waited behind that. We did not try it on processes.
+At f87539a, 2 pairs are late, by half a tick at most, and the busiest builder takes 3.6 cores.
 
 Bursts of proofs, full exports, rival stubs and redials did no harm, from a tenth of 640 or 1,000 relays with `--measured 3`. Nor did it matter that seven
 honest builders of ten have too few places for all the relays. The search failed 12 of 800 scenarios: ten by refusals, one by a builder that was
-not ready in a partition, and one by a mistake of the audit's.
+not ready in a partition, and one by a mistake of the audit's. At 9c39a1f it failed 2 of 500 more, both by refusals under a one-way fault (seeds 1030 and 1034).
 
 ## What we got wrong
 
