@@ -49,7 +49,6 @@ A builder that keeps running with the lost batch in its ledger, but not on its d
 The review's 48 runs did not halt on the old code on our machine, in two tries, so the tests of this page lose the files on purpose. On the new code its first 48 runs had no halt, and one failure of another kind:
 a builder with an old roster looked up its own place in a newer commit, and recorded a neighbour's precommit as its own. It now checks the signature. After that, 144 runs passed.
 
-**Still open.** In 48 more runs at bde410a, on an overloaded machine, none halted, but in one a restored builder signed a prevote for a second time. Our guess is the third way to start signing: the builder was not in the
-last commit, so nothing put its disk in doubt, and the one good witness was too slow to start. That is the case that the guarantees concede, but we have not traced it, and the test could fail in the same way.
+In 48 more runs at bde410a, on an overloaded machine, none halted, but in one a restored builder signed a prevote for a second time. [The third way to start signing was too easy](restored-builders.md#a-prevote-signed-twice-once-in-240-runs), and with that mended 96 more runs passed.
 
 [votes.md](votes.md#forks) has the runs of `tidewater forks`.

@@ -1,0 +1,47 @@
+package vouch
+
+import (
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+func TestATagIsKnownOnlyToItsRelayAndItsBuilder(t *testing.T) {
+	const relays, builders = 2, 2
+	r := roster.New(fixture.NewChain(relays, builders, 0).Genesis)
+	tag := func(self, peer genesis.Node, row set.Tick) set.Print {
+		t.Helper()
+		keys := NewKeys(core.Config{Secret: Secret(fixture.Key(self))}, 0, relays+builders)
+		if _, ok := keys.Tag(peer, row); ok {
+			t.Fatal("there is a tag before there are keys")
+		}
+		task, _ := keys.Refresh(r, roster.Epoch{})
+		keys.Derived(task.Run(nil).(Derived))
+		if _, again := keys.Refresh(r, roster.Epoch{}); again {
+			t.Fatal("the keys of one epoch are derived twice")
+		}
+		tag, ok := keys.Tag(peer, row)
+		if !ok {
+			t.Fatalf("node %d has no tag for node %d", self, peer)
+		}
+		return tag
+	}
+
+	want := tag(0, relays, 7)
+	if got := tag(relays, 0, 7); got != want {
+		t.Errorf("the builder makes %x, and its relay expects %x", got, want)
+	}
+	for name, other := range map[string]set.Print{
+		"another builder's": tag(relays+1, 0, 7),
+		"another relay's":   tag(relays, 1, 7),
+		"another row's":     tag(relays, 0, 8),
+	} {
+		if other == want {
+			t.Errorf("%s tag would do", name)
+		}
+	}
+}
