@@ -11,6 +11,7 @@ outside promise 5. All of it is simulated, on a machine so busy that the counts 
 | near 8cf7417 | `basic`, `harsh`, 3,010,000 | 2,601 | 4 | 4 | 0 |
 | 653e652 | `members`, `traitors`, 3,000,000 | 1,085 | 5 | 3 | 2: not ready (1), an idle relay (1) |
 | 9c39a1f | all four, 3,020,000 | 1,327 | 2 | 1 | 1: every builder sheds |
+| cd09e04, after | all four, 3,030,000 | 1,571 | 2 | 2, one of them 190% accepted (`traitors` 3030205) | 0 |
 
 We meant the first two runs to have all four families. The default is two, and we saw that only from how fast the seeds rose.
 
@@ -40,9 +41,9 @@ The second and the fourth now pass at 5.8 ticks. Both delay every builder's mess
 
 These are in [scenarios/open](../scenarios/open).
 
-- **An idle relay whose peers and builder all censor it** (`an-idle-relay-learns-too-late`, `traitors` 3000350): 7.0 and 7.6 ticks. Vouchers are due 4.4 ticks after a row closes, and a new link takes two more.
+- **An idle relay whose peers and builder all censor it** (`an-idle-relay-learns-too-late`, `traitors` 3000350): 7.0 and 7.6 ticks when found. Vouchers are due 4.4 ticks after a row closes, and a new link takes two more.
   Only a second builder for every segment that follows a gap would be in time. We did not try it: at full size the builders have places for about a quarter of the relays to have two.
-- **`a-lane-of-censors`**, the same with three hostile builders in a row: 9.25 ticks, where it was 17.25.
+- **`a-lane-of-censors`**, the same with three hostile builders in a row: 9.5 ticks at cd09e04, where it was 17.25.
 - **A delay at every builder makes them all shed** (`traitors` 3020051): 10.7 ticks. Each takes the others' late beats for a queue of its own, stops exporting, and waits a tick longer for exports that nobody makes.
   With that sign of shortage switched off the worst wait is 2.27. We left it on, since it is there for thin lines at full size, which we had no time to run. Asking that feeds' beats be late too might tell the two apart.
   A route that got longer for good would have kept a builder shedding for as long as its links lasted; that now wears off in minutes.
