@@ -1,13 +1,15 @@
 # Are the changed tests as strict as they were?
 
 A fault test may be replaced only by one as strict, and someone who didn't write the change must check that. This is that check, of every test, check, attack and CI step
-that existed at `5569dfb` and has changed since. It was done by reading the differences. Only what was mended was run, and no bug was planted to try it.
+that existed at `5569dfb` and had changed by `e6ddfbd`. It was done by reading the differences. Only what was mended was run, and no bug was planted to try it.
 
 ## Looser, and still so
 
 | what | verdict |
 | --- | --- |
 | The audit counts a builder that lost its disk as down | **Not granted.** The targets say that the chain goes on while under a third are hostile, down or starved, and `restored-builders` stands still for 12 s with one of four down. The check is new, so nothing that once failed now passes, and to vote sooner would be unsafe. But the reading came after the scenario failed, and by the targets' words it is a miss. Now a run that needs it warns, and both its edges are tested. |
+| `forks --hostile` passes a halt that operators end | **Not granted,** though it is new too. In [100 seeds](../docs/results/forks-hostile-1.txt) they gave up on the hostile builders 36 times, and released locks 3 times. Each is counted in its output. |
+| `TestARelayThatGoesUnheardInAnOverloadIsAdrift…` | **Deleted with its rule,** both of this version. No bound of the audit moved, but [the two seeds that the rule had mended](waiting.md) have lost their mend. |
 | The audit takes `lost` for an answer after a rollback | **Looser, and within promise 2,** which owes an item only until it expires. It passes only from 2 ticks before the expiry, and not if the ending had been told before the copy was taken. The item's pairs are judged as before. An ending that nobody had asked about is presumed to be missing from the copy. A relay that has said `lost` may no longer change `included` to `expired`, which is stricter. |
 | Conformance lets a builder prove to a relay | **Looser, by design:** only an export of that relay's own column, and promise 4 is counted as before. |
 | The audit's other new excuses | **Granted,** each by a sentence of the targets: hostile and slow builders, what a hostile relay turns away, a full disk, and what is presumed held on processes. |
@@ -34,6 +36,7 @@ that existed at `5569dfb` and has changed since. It was done by reading the diff
 | the relay's other admission tests | An item may be held, but a held one counts as no success, and a new test has each answered in time. |
 | `TestEachTickOfASeatIsOneTerms` | Two rows were reversed: a term that the node has not heard of is void. A new test shows that an honest newcomer is still covered. |
 | `TestAPartOfANoticeKeepsBuildersFromItsHeight` | Its successor goes on from the part, and the council still fails a second signature at or below that height. |
+| `TestWhenARecoveringBuilderMaySign`, `TestSeedsDrawWhatTheyAlwaysHave` | Only more cases. The old families' hashes are the same. |
 | `verify`'s tests, the guide's, `TestOnlyTheHeadsOwnBatchMatchesIt`, `TestABuilderThatHangs…`, `TestAProverThatBurnsNothing…` | `Final` needs a checkpoint; 8 changes for 6; one more forgery; one call at once; one more cheat. |
 | `forks` deletes `SEAT` | With the mark a builder would not start, which another test shows. Without it the fault is the old one. |
 | `AwaitReady` takes `disk_failing` for a return | Otherwise a full disk would excuse a relay's pairs, as it never did. |
