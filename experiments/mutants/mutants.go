@@ -20,7 +20,7 @@ var mutants = []mutant{
 	{"removed-keeps-calls", "world/p2p/members.go", "if !h.seated(c) {", "if false {", links},
 
 	{"foreign-shard-offer", "protocol/fetch/view.go", "case change.Shard != s.seat.Shard:", "case change.Shard >= f.g.ShardCount():", mesh},
-	{"patch-unpaced", "protocol/builder/exchange.go", " && b.mesh.Steady() >= b.partner(p).nextProof", "", mesh},
+	{"patch-unpaced", "protocol/builder/exchange.go", " && b.mesh.Steady() >= to.nextProof", "", mesh},
 	{"column-unpaced", "protocol/builder/exchange.go", " || b.mesh.Steady() < to.nextProof", "", mesh},
 	{"patch-unbounded", "protocol/builder/exchange.go", "b.patching >= b.patchTime()", "false", mesh},
 
