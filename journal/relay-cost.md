@@ -119,3 +119,31 @@ however many items are in them. Bodies grow with the rate, as they must.
 It was within its bounds from the start. Its heap had 115 MB of prints where arithmetic said 60 (16 KB for each feed and row):
 every link still held the set that it had been told to catch up with. Letting go of that brought the peak to 942 MB.
 Prints are the cost that would grow first: 440 MB, if rows lived for 120 s.
+
+## One node, against 5569dfb
+
+Old is `5569dfb` and new is `4f3b70b`. They took turns on an otherwise idle virtual machine with 32 AMD EPYC cores, three runs each and no warm-up.
+Each ran its own `tidewater bench`, since the protocol differs. Every run is here, in order, and none failed. With 20 or 40 ticks, p99 is the worst tick.
+
+- Builder: `--builder --shards 16 --fan-in 4 --for 10s`
+- Relay: `--for 20s`
+- Relay in shards: `--shards 16 --fan-in 4 --for 20s`
+
+| | cores | cores without prover | MB | MB/s in | MB/s out | tick p50, ms | tick p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| builder, old | 1.24, 1.14, 1.19 | 0.44, 0.34, 0.38 | 825, 838, 839 | 32.6 to 32.7 | 0.030 | 560, 519, 543 | 988, 869, 913 |
+| builder, new | 1.14, 1.10, 1.22 | 0.38, 0.34, 0.46 | 868, 887, 826 | 32.7 to 32.8 | 0.247 | 504, 496, 503 | 866, 910, **1,221** |
+| relay, old | 0.187, 0.183, 0.175 | 0.076, 0.072, 0.064 | 216, 214, 217 | 8.41 to 8.42 | 8.07 to 8.10 | 91, 89, 85 | 121, 117, 112 |
+| relay, new | 0.189, 0.178, 0.194 | 0.078, 0.067, 0.083 | 216, 217, 216 | 8.41 to 8.42 | 8.08 to 8.09 | 92, 87, 94 | 124, 108, **125.9** |
+| in shards, old | 0.081, 0.082, 0.083 | 0.021, 0.022, 0.023 | 78, 78, 78 | 1.45 | 1.93 to 1.94 | 40, 41, 41 | 48, 49, 50 |
+| in shards, new | 0.081, 0.084, 0.085 | 0.020, 0.023, 0.024 | 79, 78, 79 | 1.45 | 1.91 to 1.92 | 40, 41, 42 | 47, 48, 50 |
+
+The new code is no cheaper overall, and in places it is worse.
+
+- **One new relay run missed the bound of 125 ms**, and no old one did. Without the prover, the median relay takes 8% more CPU, and 6% more in shards.
+  The ranges overlap, so three runs don't settle that. The machine also waited for its host's CPUs in the first two old relay runs (5.5 and 1.8 s) and the first new one (1.0 s), but not in the miss.
+- **The builder** sends eight times the bytes, has 30 MB more at the median, and had the worst tick of all. It caught up in 2.6, 2.5 and 2.4 s against 1.8, 1.9 and 1.9.
+  Its median tick is 7% shorter. A batch of 200,000 took 1.22, 1.14 and 1.17 s against 2.47, 1.02 and 1.15.
+
+The builder's bench has no chain and no patches, so it says nothing of their cost. Nor do these runs measure exports:
+the builder had the default `--cores 1` and made none, as a builder does when its prover has no core to spare.
