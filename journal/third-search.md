@@ -44,6 +44,7 @@ These are in [scenarios/open](../scenarios/open).
 - **An idle relay whose peers and builder all censor it** (`an-idle-relay-learns-too-late`, `traitors` 3000350): 7.0 and 7.6 ticks when found. Vouchers are due 4.4 ticks after a row closes, and a new link takes two more.
   Only a second builder for every segment that follows a gap would be in time. We did not try it: at full size the builders have places for about a quarter of the relays to have two.
 - **`a-lane-of-censors`**, the same with three hostile builders in a row: 9.5 ticks at cd09e04, where it was 17.25.
-- **A delay at every builder makes them all shed** (`traitors` 3020051): 10.7 ticks. Each takes the others' late beats for a queue of its own, stops exporting, and waits a tick longer for exports that nobody makes.
-  With that sign of shortage switched off the worst wait is 2.27. We left it on, since it is there for thin lines at full size, which we had no time to run. Asking that feeds' beats be late too might tell the two apart.
-  A route that got longer for good would have kept a builder shedding for as long as its links lasted; that now wears off in minutes.
+
+A third is mended. **A delay at every builder made them all shed** (`traitors` 3020051): 10.7 ticks. Each took the others' late beats for a queue of its own, stopped exporting, and waited a tick longer for exports that nobody made.
+A queue of its own would hold up its feeds' beats too, and that is now required: 4.42 ticks.
+A route that got longer for good would have kept a builder shedding for as long as its links lasted; that now wears off in minutes.

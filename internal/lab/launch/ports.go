@@ -5,13 +5,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
 const (
-	// A killed node must find its port still free when it restarts, so ports come
-	// from below 32768, where Linux starts handing them to outgoing connections.
-	lowestPort, portLimit = 20480, 32768
+	// portRange is how many ports there are to choose from.
+	portRange = 12288
 	// portsPerLock trades open files against ports that are reserved and unused.
 	portsPerLock = 64
 	// reserveAttempts is enough unless the range is all but full.
@@ -28,8 +28,21 @@ type Ports struct {
 	locks []io.Closer
 }
 
+// quietPorts returns a range that the kernel doesn't hand to outgoing connections, since a killed
+// node must find its port still free when it restarts. That is below 32768, unless Linux says otherwise.
+func quietPorts() (lowest, limit int) {
+	lowest = 32768 - portRange
+	var first, last int
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(setting), &first, &last); err == nil && first < 32768 && last+portRange < 1<<16 {
+		lowest = last + 1
+	}
+	return lowest, lowest + portRange
+}
+
 // ReservePorts finds n free ports.
 func ReservePorts(n int) (*Ports, error) {
+	lowestPort, portLimit := quietPorts()
 	blocks := (n + portsPerLock - 1) / portsPerLock
 	starts := (portLimit-lowestPort)/portsPerLock - blocks + 1
 	if starts < 1 {

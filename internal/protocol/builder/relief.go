@@ -6,13 +6,12 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
-	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
-	// A builder is short of time if a check that costs nothing waits longer than this, or most builders' beats do.
+	// A builder is short of time if a check that costs nothing waits longer than this, or most peers' beats do.
 	longestWait set.Ticks = 0.3
 	// It sheds after shortTicks in a row, since on a shared machine any one may be, and takes more on after calmTicks.
 	shortTicks, calmTicks = 2, 8
@@ -53,11 +52,22 @@ func (b *Builder) relieve(overran bool) {
 	}
 }
 
-// backlogged reports whether messages are waiting, on the builder's line or for its loop.
+// backlogged reports whether messages are waiting, on the builder's line or for its loop. Such a queue holds up feeds too.
+// If only builders are late the delay is theirs, and for all of them to shed would leave nobody exporting.
 func (b *Builder) backlogged() bool {
-	heard := b.builders((*peers.Peer).Heard)
-	waited := b.builders(func(p *peers.Peer) bool { return p.Heard() && p.Queued > b.cfg.Genesis.Tick().Of(longestWait) })
-	return 2*len(waited) > len(heard)+1
+	var builders, feeds int // those that are late, less those that aren't
+	for _, p := range b.mesh.Peers().Linked() {
+		lead := &builders
+		if p.IsRelay() {
+			lead = &feeds
+		}
+		if p.Heard() && p.Queued > b.cfg.Genesis.Tick().Of(longestWait) {
+			*lead++
+		} else if p.Heard() {
+			*lead--
+		}
+	}
+	return builders > 1 && feeds >= 0
 }
 
 func (b *Builder) probed() {
