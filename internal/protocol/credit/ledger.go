@@ -139,7 +139,7 @@ func (l *Ledger) behind() bool     { return l.skipped || l.situation.CatchingUp 
 
 // limit is the most that a shard's relays may accept together.
 func (l *Ledger) limit() float64 {
-	if l.rating <= mostParts*l.equalPart {
+	if l.rating < mostParts*l.equalPart {
 		return math.Inf(1)
 	}
 	return target * mostParts * l.equalPart
