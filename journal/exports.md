@@ -33,7 +33,15 @@ An export is now whole segments and a proof. The link decodes it and a task chec
 
 **Exports or patches.** Where exports don't pay (one shard, or a prover too slow for an input from each feed) a builder only patches, so the loser ships too, and `experiments/exchange/run` forces it.
 
-RACE
+| simulated heats, at about 4f3b70b | p50 / p99 / worst | late or never | a builder's cores | its loop, as spent |
+| --- | --- | --- | --- | --- |
+| healthy, on 6 cores: exports | 1.56 / 2.51 / 5.27 | 0 | 1.65 | 0.05 |
+| patches | 2.12 / 3.23 / 6.10 | 0 | **1.29** | 0.08 |
+| 12% of relays hostile: exports | 1.68 / 2.75 / 5.38 | 0 | 2.37 | 0.10 |
+| patches | 2.41 / 4.67 / never | 35,967 | 2.36 | 0.19 |
+
+Exports cost a third of a core more when healthy, and that is the third by which real builders miss their bound. They stay, since patches alone break promise 3 under attack.
+They have not been raced on real machines, with slow or hostile builders, or on home lines.
 
 ## What went wrong on the way
 
@@ -49,7 +57,7 @@ RACE
 | patches took a whole core under attack | the same profiles | Hostile relays show each builder a different cell, so every builder wants a little of every other. | They share a patch: 51 inputs a tick, from 75 (simulated). |
 
 **Wrong guesses.** That the patches were for strays: having builders export strays' segments barely changed their number, and the timing of asks did.
-That exports would save proving: they cost an input for each feed, about what patches did, and a healthy builder on real machines is at 1.82 cores, as before.
+That exports would save proving: they cost an input for each feed, and a healthy builder on real machines is at 1.82 cores, as before.
 That one budget would make the code smaller. `mesh` went from 1,117 lines to 942 and `pool` from 374 to 353, and 10 or so limits went. But `builder` grew from 534 to 1,481, and `backfill` from 284 to 532.
 With [waiting](waiting.md) and [vouchers](vouchers.md), the protocol's packages went from 9,401 lines and 165 constants to 12,120 and 214.
 
@@ -66,6 +74,7 @@ The real runs were on different machines, which can differ by a third. Those on 
 ## Left open
 
 - **Laundered covers.** A hostile relay shows one tiny cell to one builder, which exports it in good faith. No feed's proof ever has it, so every honest export is needed as a cover: 39 more inputs a tick at every builder.
-  With 12 builders also asking for everything, `open/private-cells-and-greedy-builders` is late for its first seconds. An export that took the last as an input would subsume it; that is not built.
-- Under attack a builder takes about 3 cores, and its longest step is 39 ms where we aimed at 25.
+  With 12 builders also asking for everything, `open/private-cells-and-greedy-builders` has 2 late pairs, and a builder at 3.6 cores. An export that took the last as an input would subsume it; that is not built.
+- Over the whole minute of `sharded-hostile` (simulated), a builder takes 2.8 cores. The busiest loop takes 0.25 where we aimed at 0.15, and the longest step, which is the tick's own, 56 ms where we aimed at 25.
+  The first 12 s gave 0.12 and 29, so something in the tick grows with the attack's rows. It has not been profiled.
 - Half of the feeds tick early, and their segments reach a late feed's proof through the mesh anyway. Exporting only from late feeds would save a third of a core, and by our estimate send 3 to 10% of items the slow way.
