@@ -154,6 +154,15 @@ func (t *Table) Leave(builder genesis.Node) {
 	}
 }
 
+// Forgive has a relay go back to the builders that it left over some time ago.
+func (t *Table) Forgive(after time.Duration) {
+	for _, p := range t.left {
+		if p.left() && p.doubtedUntil-banFor+after <= t.now {
+			p.doubtedUntil = 0
+		}
+	}
+}
+
 // Doubted reports whether a builder is not to be counted on.
 func (p *Peer) Doubted() bool { return p.table.now < p.doubtedUntil }
 

@@ -217,3 +217,18 @@ func TestALongerRouteIsNotTakenForAQueueForEver(t *testing.T) {
 		t.Errorf("five minutes later, beats seem to wait %v", p.Queued)
 	}
 }
+
+func TestOnlyABuilderThatWasLeftLongEnoughAgoIsForgiven(t *testing.T) {
+	n := newNode()
+	n.connect(relays)
+	builder := n.Find(relays)
+	builder.Leave()
+	n.pass(set.DefaultTick)
+	if n.Forgive(2 * set.DefaultTick); !builder.Doubted() {
+		t.Error("it was forgiven at once")
+	}
+	n.pass(set.DefaultTick)
+	if n.Forgive(2 * set.DefaultTick); builder.Doubted() {
+		t.Error("it is still left")
+	}
+}

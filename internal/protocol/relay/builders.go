@@ -24,6 +24,8 @@ const (
 	receiptWithin set.Ticks = 2.5
 	// vouchedWithin is from when a row is closed: until it is due, a tick for its vouchers to leave, one for them to be passed on, and two links.
 	vouchedWithin = backfill.DueAge + 2.4
+	// haltedAfter, beyond two block intervals, is longer than a hostile third of the builders can keep a block waiting.
+	haltedAfter set.Ticks = 30
 	// sentKept is how many segments are remembered: more than can be late before the window has shut.
 	sentKept = 16
 )
@@ -95,6 +97,17 @@ func (r *Relay) watchBuilders() {
 			s.judged = true
 			r.judge(s)
 		}
+	}
+	r.forgiveInAHalt()
+}
+
+// forgiveInAHalt undoes what a halt may have caused, and may be prolonging. Vouchers
+// also fail when the other builders are down, and one that restarts can't vote without a relay.
+func (r *Relay) forgiveInAHalt() {
+	interval := r.cfg.Genesis.BlockInterval()
+	halt, tip := 2*interval+r.cfg.Genesis.Tick().Of(haltedAfter), r.mesh.Follower().Tip()
+	if interval > 0 && (tip == nil || tip.Head.Time.Add(halt) < r.mesh.Time()) {
+		r.mesh.Peers().Forgive(halt)
 	}
 }
 
