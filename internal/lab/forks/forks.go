@@ -309,7 +309,7 @@ func (r *run) recover(ctx context.Context) (recovered bool, err error) {
 		if now := highest(ctx, r.honest()); now > height {
 			height, moved = now, time.Now()
 		}
-		if time.Since(moved) > stall && len(r.Procedures) < procedures+maxProcedures {
+		if (time.Since(moved) > stall || r.alarmed(ctx)) && len(r.Procedures) < procedures+maxProcedures {
 			procedure, failure := r.operate(ctx)
 			if err = errors.Join(err, failure); procedure != "" {
 				r.Procedures, moved, deadline = append(r.Procedures, procedure), time.Now(), time.Now().Add(recovery)

@@ -23,7 +23,7 @@ func (r *run) operate(ctx context.Context) (procedure string, err error) {
 		}
 	}
 	switch waiting := saying(ctx, r.honest(), "it waits for all, or for the chain"); {
-	case len(saying(ctx, slices.Concat(r.relays, r.honest()), "forked")) > 0:
+	case r.alarmed(ctx):
 		procedure, err = "chose one of two chains", r.chooseChain()
 	case len(waiting) > 0 && giveUp != nil:
 		procedure = "gave up on the hostile builders"
@@ -38,6 +38,11 @@ func (r *run) operate(ctx context.Context) (procedure string, err error) {
 		err = errors.Join(err, n.start())
 	}
 	return procedure, err
+}
+
+// alarmed reports whether a node has seen two chains. It waits for its operator even if the others go on.
+func (r *run) alarmed(ctx context.Context) bool {
+	return len(saying(ctx, slices.Concat(r.relays, r.honest()), "forked")) > 0
 }
 
 // mayHalt reports whether a lock may need operators. Honest builders that have lost no batch must go on by themselves.
