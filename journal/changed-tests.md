@@ -46,3 +46,9 @@ that existed at `5569dfb` and had changed by `e6ddfbd`. It was done by reading t
 | the audit's other changes | Repair, a thin line, a delay, lifetimes, a relay's first answers, redials, whole sets and the prover's bill are all narrower. |
 | the attacks | None was removed. `huge-offer`, `held-pulls` and others now keep within the budget, and `unprovable` sends builders no pulls, since either would now end the link at once. |
 | `.ci/run` | No step was dropped. Some run side by side, and each still fails the whole. |
+
+## Afterwards
+
+`forks` seed 3 replaced a batch that nobody had heard of, which is conceded. The builder that had the first copy came back, raised the alarm and waited for its operator, as it should.
+But the harness's operators acted only when the whole chain stood still, so the seed was `STUCK`. They now answer the alarm too. A second reader found that a false alarm could then pass,
+so an alarm with no replaced batch fails the seed. Of 24 runs of that seed, 6 took this path.

@@ -74,6 +74,10 @@ func (r *run) chooseChain() error {
 			return failure
 		}
 	}
+	if len(r.replaced) == 0 {
+		r.end(Stuck, "a node raised the alarm for a fork, and no batch was replaced")
+		return err
+	}
 	for _, n := range r.honest() {
 		disk, failure := n.inspect(nil)
 		if err = errors.Join(err, failure); slices.ContainsFunc(disk.heads, r.wasReplaced) {
