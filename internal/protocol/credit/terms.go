@@ -13,13 +13,15 @@ type Reports struct {
 	Direct []Terms
 	// Hearsay is from other builders, one each, and each by the word of a different peer.
 	Hearsay []Terms
+	// Repeats is from the other peers, which name only builders that are in the hearsay already.
+	Repeats []Terms
 }
 
 // A counsel is what a relay remembers of the reports that it has had.
 type counsel struct {
 	heeded        bool     // the terms are the whole network's
 	toldAt        set.Tick // when they last were
-	agreedAt      set.Tick // when its only builder last was not alone in denying a calm
+	agreedAt      set.Tick // when its own builders last were not alone in denying a calm
 	outvotedUntil set.Tick
 }
 
@@ -29,26 +31,41 @@ type counsel struct {
 // or of its only builder and its own shard's budget. Most other builders say where. So a false report
 // is outvoted at once, and peers can't throttle a relay further than its builder or its shard would.
 //
-// That leaves an only builder the power to hold a busy shard's relays to an equal part. If it goes
-// on denying a calm for longer than hearsay can be out of date, the others alone decide for a while.
+// That leaves an only builder the power to hold a busy shard's relays to an equal part, and two the power to shut a calm
+// shard's. If they go on denying a calm for longer than hearsay can be out of date, the others alone decide for a while.
+//
+// Most of what a relay hears may be false, too. So in a shard that is within its equal part, one word
+// of a calm is enough to lift the level. All shards could do that at once, and the network would be within its target.
 func (l *Ledger) Consult(r Reports) {
-	if len(r.Direct) != 1 || r.Direct[0].calm() || !r.calmByHearsay() {
+	// One builder against another is a tie. A relay that is wrongly open spends some of the 25%
+	// over the rating, and one that is wrongly shut some of the 0.1% that may be refused.
+	if len(r.Hearsay) == 1 {
+		r.Hearsay = slices.Concat(r.Hearsay, r.Repeats)
+	}
+	denied := !slices.ContainsFunc(r.Direct, Terms.calm) && (len(r.Direct) == 1 || len(r.Direct) > 1 && l.alone.terms.calm())
+	if !denied || !r.calmByHearsay() {
 		l.agreedAt = l.now
 	} else if l.now-l.agreedAt > fresh {
 		l.outvotedUntil = l.now + window
 	}
-	if l.now < l.outvotedUntil && len(r.Direct) == 1 && len(r.Hearsay) >= r.majority() {
+	if l.now < l.outvotedUntil && denied && len(r.Hearsay) >= r.majority() {
 		r.Direct = nil
 	}
 	if len(r.Direct) == 0 && len(r.Hearsay) < r.majority() {
 		l.Unheed()
 		return
 	}
-	l.Heed(Terms{
+	t := Terms{
 		Level: r.settle(l.alone.terms, func(t Terms) float64 { return t.Level }),
 		Spare: r.settle(l.alone.terms, func(t Terms) float64 { return t.Spare }),
-	})
+	}
+	if t.overloaded() && l.withinPart() && slices.ContainsFunc(slices.Concat(r.Direct, r.Hearsay, r.Repeats), Terms.calm) {
+		t.Level = math.Inf(1)
+	}
+	l.Heed(t)
 }
+
+func (l *Ledger) withinPart() bool { return l.alone.terms.calm() && l.total <= target*l.equalPart }
 
 // majority is never one, which could be a hostile builder or a hostile peer.
 func (r Reports) majority() int { return max(2, len(r.Hearsay)/2+1) }

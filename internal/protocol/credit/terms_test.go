@@ -41,7 +41,7 @@ func TestAFalseReportIsOutvoted(t *testing.T) {
 		"one of two builders opens": {twoOthers(rationed, unlimited, rationed), true},
 		"the only builder opens":    {twoOthers(rationed, unlimited), true},
 		"the only builder is mute":  {twoOthers(unlimited), false},
-		"another builder opens":     {Reports{[]Terms{rationed}, []Terms{unlimited, rationed, rationed}}, true},
+		"another builder opens":     {Reports{Direct: []Terms{rationed}, Hearsay: []Terms{unlimited, rationed, rationed}}, true},
 		"all peers shut":            {twoOthers(shut, unlimited, unlimited), false},
 		"all peers open":            {twoOthers(unlimited, rationed, rationed), true},
 	} {
@@ -63,6 +63,47 @@ func TestAnOnlyBuilderCannotHoldABusyShardToAnEqualPart(t *testing.T) {
 		if n.terms != unlimited {
 			t.Errorf("told %v, the relay has %v", lie, n.terms)
 		}
+	}
+}
+
+func idleShard() *node {
+	n := newNode(network(64, 4, 800), false)
+	for range window {
+		n.tick()
+	}
+	return n
+}
+
+func TestTwoBuildersCannotDenyACalmThatTheShardSeesToo(t *testing.T) {
+	n := idleShard()
+	for range fresh + 1 {
+		n.tick()
+		n.Consult(twoOthers(unlimited, shut, shut))
+	}
+	if n.terms != unlimited {
+		t.Errorf("the terms are %v", n.terms)
+	}
+}
+
+func TestATieBetweenTwoBuildersGoesToTheCalm(t *testing.T) {
+	n := busyShard()
+	for range fresh + 1 {
+		n.busyTick()
+		n.Consult(Reports{Direct: []Terms{shut}, Hearsay: []Terms{unlimited}, Repeats: []Terms{unlimited}})
+	}
+	if n.terms != unlimited {
+		t.Errorf("the terms are %v", n.terms)
+	}
+}
+
+func TestOneWordOfCalmLiftsTheLevelOnlyWithinAnEqualPart(t *testing.T) {
+	idle, busy, reports := idleShard(), busyShard(), Reports{Direct: []Terms{shut}, Hearsay: []Terms{shut, shut}, Repeats: []Terms{unlimited}}
+	idle.agreedAt = idle.now
+	if idle.Consult(reports); idle.terms.overloaded() || idle.terms.Spare != 0 {
+		t.Errorf("an idle shard's terms are %v", idle.terms)
+	}
+	if busy.Consult(reports); !busy.terms.overloaded() {
+		t.Errorf("a busy shard's terms are %v", busy.terms)
 	}
 }
 

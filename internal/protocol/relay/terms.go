@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -17,22 +18,32 @@ func (r *Relay) heedBuilders() {
 		return
 	}
 	var reports credit.Reports
-	heard := r.hearsay()
-	for _, h := range heard {
+	own := r.hearsay()
+	for _, h := range own {
 		reports.Direct = append(reports.Direct, termsOf(h))
 	}
-	another := func(h wire.Hearsay) bool {
-		return !r.cfg.Genesis.IsRelay(h.Builder) && !slices.ContainsFunc(heard, func(k wire.Hearsay) bool { return k.Builder == h.Builder })
-	}
+	heard := slices.Clone(own)
 	for _, p := range r.mesh.Peers().Linked() {
 		if !p.IsRelay() || !p.Live() || !p.Chosen() { // strangers could outnumber the rest
 			continue
 		}
-		if i := slices.IndexFunc(p.Beat.Hearsay, another); i >= 0 {
-			heard, reports.Hearsay = append(heard, p.Beat.Hearsay[i]), append(reports.Hearsay, termsOf(p.Beat.Hearsay[i]))
+		if h, ok := r.wordOfAnother(p, heard); ok {
+			heard, reports.Hearsay = append(heard, h), append(reports.Hearsay, termsOf(h))
+		} else if h, ok := r.wordOfAnother(p, own); ok {
+			reports.Repeats = append(reports.Repeats, termsOf(h))
 		}
 	}
 	r.ledger.Consult(reports)
+}
+
+// wordOfAnother returns what a peer says of a builder that is not among some.
+func (r *Relay) wordOfAnother(p *peers.Peer, known []wire.Hearsay) (wire.Hearsay, bool) {
+	for _, h := range p.Beat.Hearsay {
+		if !r.cfg.Genesis.IsRelay(h.Builder) && !slices.ContainsFunc(known, func(k wire.Hearsay) bool { return k.Builder == h.Builder }) {
+			return h, true
+		}
+	}
+	return wire.Hearsay{}, false
 }
 
 // hearsay lists the terms that a relay in shards has from its own builders.
