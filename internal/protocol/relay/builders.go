@@ -15,7 +15,7 @@ import (
 
 // No builder's word alone throttles a relay, or satisfies it.
 //
-//   - If its receipts are late, but peers whose own segments are arriving have the relay's, those are on their way all the same.
+//   - If its receipts are late, but another builder has the relay's segments, or peers whose own are arriving do, those are on their way all the same.
 //   - If its receipts are on time, but too few other builders vouch for a segment, it is keeping that back.
 //
 // The first makes the relay link to another builder too, for a while. The second makes it move.
@@ -80,12 +80,12 @@ func (r *Relay) current(p *peers.Peer, reached set.Tick, by item.Time) bool {
 // a shortage from a partition, in which each side must go on accepting.
 func (r *Relay) watchBuilders() {
 	builders, passed := r.reporting(), r.peersHave()
-	r.fed, r.builders = false, r.mesh.Roster().Builders()
-	for _, p := range builders {
-		if r.current(p, p.Beat.Report.Reached, p.Beat.Time) {
-			r.fed = true
-		} else if passed || r.undeliveredFor >= shortageOver {
-			p.Doubt() // a shortage would have shut the window by now, so its peers may be lying too
+	late := slices.DeleteFunc(slices.Clone(builders), func(p *peers.Peer) bool { return r.current(p, p.Beat.Report.Reached, p.Beat.Time) })
+	r.fed, r.builders = len(late) < len(builders), r.mesh.Roster().Builders()
+	for _, p := range late {
+		// After so long a shortage would have shut the window. And without one, its peers are lying too.
+		if passed || r.fed || r.undeliveredFor >= shortageOver || r.sentInTime(p) {
+			p.Doubt()
 		}
 	}
 	if r.undelivered = len(builders) > 0 && !r.fed && !passed; !r.undelivered {
@@ -99,6 +99,14 @@ func (r *Relay) watchBuilders() {
 		}
 	}
 	r.forgiveInAHalt()
+}
+
+// sentInTime reports whether nothing at this end explains a builder's late receipts: not the prover, a stall or the line.
+func (r *Relay) sentInTime(p *peers.Peer) bool {
+	tick := r.cfg.Genesis.Tick().Length()
+	return p.RoundTrip < tick && !slices.ContainsFunc(r.sent, func(s sent) bool {
+		return s.name.Tick > p.Beat.Report.Reached && r.mesh.Steady()-s.at >= tick && (!s.prompt || r.mesh.StalledSince(s.at))
+	})
 }
 
 // forgiveInAHalt undoes what a halt may have caused, and may be prolonging. Vouchers
