@@ -25,6 +25,8 @@ type lobby interface {
 	Room(time.Duration) int
 	Allowance() float64
 	Wary() bool
+	Borrowable() int
+	Borrow(int)
 }
 
 type ledger interface {
@@ -68,6 +70,7 @@ func openHasty(w *world, v *view) ledger {
 
 func (l *creditLedger) gate(origin int) gate {
 	g := creditGate{credit.NewGate(l.Ledger, origin), l.world}
+	g.Back(true)
 	if l.hasty {
 		return struct{ gate }{g}
 	}
@@ -93,19 +96,24 @@ func (w *world) situation(v *view) credit.Situation {
 
 // shareTerms tells the relays what the builder has just worked out.
 func shareTerms(w *world) {
-	if len(w.views) == 1 {
-		return
-	}
 	if w.budget == nil {
 		var builder []*credit.Ledger
 		for _, views := range w.views {
 			builder = append(builder, views[len(views)-1].ledger.(*creditLedger).Ledger)
 		}
 		w.budget = credit.NewBudget(builder...)
+		for range w.builders() {
+			w.lenders = append(w.lenders, credit.NewLender(w.budget))
+		}
 	}
 	w.budget.Tick()
+	for _, l := range w.lenders {
+		l.Tick(len(w.lenders))
+	}
 	for _, v := range slices.Concat(w.views...) {
-		v.ledger.(*creditLedger).Heed(w.budget.Terms())
+		if len(w.views) > 1 || v.home < 0 {
+			v.ledger.(*creditLedger).Heed(w.budget.Terms())
+		}
 	}
 }
 

@@ -26,8 +26,9 @@ type trial struct {
 	attacker []bool // by relay
 	attackAt float64
 
-	parts  *forecast.Parts
-	budget *credit.Budget
+	parts   *forecast.Parts
+	budget  *credit.Budget
+	lenders []*credit.Lender
 }
 
 type span struct{ from, until float64 }

@@ -36,7 +36,8 @@ type relay struct {
 	bodies  []byte
 	items   int
 	stopped bool
-	held    []submission // oldest first
+	held    []submission   // oldest first
+	loans   [roundTrip]int // on their way, by step
 }
 
 // A view is what one node has heard. In a large shard several relays share one, to save time.
@@ -262,6 +263,7 @@ func (w *world) offer() {
 		if w.hostile(i) != nil {
 			continue
 		}
+		w.borrow(i, r)
 		w.release(i, r)
 		mean := rates[i] / steps
 		for at := w.random.ExpFloat64() / mean; at < 1; at += w.random.ExpFloat64() / mean {
@@ -299,6 +301,26 @@ func (w *world) submit(index int, r *relay, now time.Duration) {
 		r.held = append(r.held, s)
 	default:
 		w.refuse(index, r, s)
+	}
+}
+
+// roundTrip to a builder is 125 ms.
+const roundTrip = steps / 4
+
+func (w *world) builders() int { return max(2, w.trial.relays/100) }
+
+// borrow takes the loan that has come, and asks for what still waits.
+func (w *world) borrow(index int, r *relay) {
+	gate, waits := r.gate.(lobby)
+	if !waits || w.lenders == nil {
+		return
+	}
+	due := &r.loans[w.step%roundTrip]
+	gate.Borrow(*due)
+	*due = 0
+	wanted := min(len(r.held)-gate.Room(w.steady(0)), gate.Borrowable()) - int(sum(r.loans[:]))
+	if wanted > 0 && !w.under(index, killed, paused, delayed, cutOff) {
+		*due = w.lenders[index%len(w.lenders)].Lend(wanted)
 	}
 }
 

@@ -71,6 +71,10 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 		m = d.export(&r)
 	case KindWant:
 		m = &Want{Rows: d.cells(&r, MaxRows)}
+	case KindAsk:
+		m = &Ask{Items: r.Index("items", MaxAsked+1)}
+	case KindLoan:
+		m = &Loan{Asked: r.Index("asked", MaxAsked+1), Lent: r.Index("lent", MaxAsked+1)}
 	case KindNoticePull:
 		m = &NoticePull{Height: r.Uint()}
 	case KindNotice:

@@ -93,6 +93,11 @@ func encode(w *codec.Writer, m Message) {
 		w.Bitmap(m.Described)
 	case *Want:
 		writeCells(w, m.Rows)
+	case *Ask:
+		w.Count(m.Items)
+	case *Loan:
+		w.Count(m.Asked)
+		w.Count(m.Lent)
 	case *NoticePull:
 		w.Uint(m.Height)
 	case *Notice:

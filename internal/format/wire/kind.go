@@ -21,6 +21,8 @@ const (
 	KindAmendmentPull
 	KindAmendment
 	KindExport
+	KindAsk
+	KindLoan
 )
 
 var kindNames = map[Kind]string{
@@ -32,6 +34,8 @@ var kindNames = map[Kind]string{
 	KindHave:     "have",
 	KindWant:     "want",
 	KindExport:   "export",
+	KindAsk:      "ask",
+	KindLoan:     "loan",
 
 	KindNoticePull: "notice_pull",
 	KindNotice:     "notice",

@@ -17,14 +17,14 @@ var builderLieAttacks = []*attack{
 	reporting("no-receipts", func(_ *traitor, b *wire.Beat) { b.Report.Reached = 0 }),
 	// A feed that believes this thinks that all is well, or that it has forgotten a segment.
 	reporting("early-receipts", func(t *traitor, b *wire.Beat) { b.Report.Reached = t.row() + 1 }),
-	reporting("no-credit", func(_ *traitor, b *wire.Beat) { b.Report.Level, b.Report.Spare = 0, 0 }),
+	lending(0, reporting("no-credit", func(_ *traitor, b *wire.Beat) { b.Report.Level, b.Report.Spare = 0, 0 })),
 	// Each wave of it is too short for a feed to give up on its builder.
 	reporting("pulsed-credit", func(t *traitor, b *wire.Beat) {
 		if t.row()%waveTicks < waveTicks/2 {
 			b.Report.Level, b.Report.Spare, b.Report.Reached = 0, 0, 0
 		}
 	}),
-	reporting("all-credit", func(_ *traitor, b *wire.Beat) { b.Report.Level, b.Report.Spare = wire.Unlimited, wire.Unlimited }),
+	lending(wire.MaxAsked, reporting("all-credit", func(_ *traitor, b *wire.Beat) { b.Report.Level, b.Report.Spare = wire.Unlimited, wire.Unlimited })),
 	reporting("false-heights", func(t *traitor, b *wire.Beat) { b.Height += 1 << (10 * (t.row() / waveTicks % 3)) }),
 	// Its feeds leave it, and look for places at the honest builders, whose own feeds have fewer vouchers too.
 	{name: "no-vouchers", rewrite: beating(func(_ *traitor, _ *link, b *wire.Beat) { b.Vouchers = nil })},
@@ -93,6 +93,18 @@ func reporting(name string, lie func(*traitor, *wire.Beat)) *attack {
 		}),
 		intrude: func(in *intrusion) intruder { return reporter{idler{in}, lie} },
 	}
+}
+
+// lending has a liar also lend so many items, whatever it is asked for.
+func lending(items int, a *attack) *attack {
+	rewrite := a.rewrite
+	a.rewrite = func(t *traitor, l *link, message wire.Message) wire.Message {
+		if loan, ok := message.(*wire.Loan); ok {
+			return &wire.Loan{Asked: loan.Asked, Lent: items}
+		}
+		return rewrite(t, l, message)
+	}
+	return a
 }
 
 // beating has lie alter a copy of each beat.

@@ -240,6 +240,11 @@ func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 			offence := mesh.CheckColumn(b.cfg.Genesis.Seat(p.Node), message.Set)
 			return offence != nil, offence
 		}
+	case *wire.Ask:
+		if p.IsRelay() {
+			p.Send(&wire.Loan{Asked: message.Items, Lent: b.lender.Lend(message.Items)})
+			return true, nil
+		}
 	case *wire.Have:
 		if !p.IsRelay() {
 			if overdue := b.backfill.Have(p, message); overdue && !b.exports() { // with exports, asking waits for the next one anyway

@@ -13,11 +13,10 @@ const (
 	target = 1.1
 	// repeats is what a load of just the rating may weigh, with large items and those that are sent to two relays.
 	repeats = 1.05
+	// tolerated is the most demand that is never called an overload: the target, and chance in a large network.
+	tolerated = 1.12
 	// leeway is what 125% of a window leaves over the target.
 	leeway = (1.25 - target) * window
-	// ownMargins is the part of the leeway that gates spend unasked, in the ticks before a crest is heard of: their
-	// depths, and rates of an equal share where less was used. It was measured at 4,000 relays. The rest is the spare.
-	ownMargins = 2.5
 	// leastSpare, in items, rides out chance at 32 relays that may refuse next to nothing.
 	leastSpare = 300
 	// grace is the ticks of an overload's first 5 s that are left when it is noticed.
@@ -58,14 +57,14 @@ func (t Terms) calm() bool       { return math.IsInf(t.Spare, 1) }
 // A Budget holds some shards together to their rating: all of them at a builder, and its own at a relay.
 //
 // Invariant: in an overload, the demands, each cut at the level, add up to the target, corrected by the window's
-// balance. After its first 5 s, and until it must have ended, the spare is what the window's debt leaves of the
+// balance. After its first 5 s, and until it must have ended, the spare is what the window's debt and the leases leave of the
 // leeway. So what has been heard of, what is leased and the spare are within 125% together, unless the rating is so small that leastSpare is more.
 type Budget struct {
 	ledgers []*Ledger
 	terms   Terms
 
-	now            set.Tick
-	rating, demand float64
+	now                     set.Tick
+	rating, demand, origins float64
 
 	began       set.Tick // the first row that the node was there for: it can't tell what was included of earlier ones
 	onset       set.Tick // when the latest overload began to show
@@ -99,6 +98,7 @@ func (b *Budget) Tick() {
 		b.rating, origins = b.rating+l.part, origins+l.origins()
 		demand, rows = demand+min(l.total, l.limit()), rows+l.rows/float64(len(b.ledgers))
 	}
+	b.origins = origins
 	demand = max(0, demand-b.hearsay(origins))
 	// Load that moves is heard of in both places for a tick. That can't end a calm.
 	before := b.demand
@@ -123,7 +123,7 @@ func (b *Budget) Tick() {
 		b.calm = 0
 	}
 	if b.calm <= maxLag {
-		spare := max((leeway-ownMargins)*b.rating, leastSpare) - b.spent()
+		spare := max(leeway*b.rating-b.unasked(), leastSpare) - b.spent()
 		if b.quiet > fresh { // refusals may have to end now, even if a heal has shown a debt that nobody can repay in time
 			spare = max(spare, leastSpare/2)
 		}
@@ -131,6 +131,18 @@ func (b *Budget) Tick() {
 	} else if len(b.ledgers) > 1 && b.demand < b.rating/10 { // the relays may all be away, so it can't vouch for a calm
 		b.terms.Spare = 2 * b.ledgers[0].calmSpare()
 	}
+}
+
+// unasked is how far leases can pass the target before a crest shows, in a tick and then the age of fresh news.
+// Every gate has a little depth, and the target's margin over its demand, or over an equal share if that is more.
+func (b *Budget) unasked() float64 {
+	over := (tolerated - 1) * b.rating
+	for _, l := range b.ledgers {
+		for _, d := range l.demands {
+			over += max(0, l.share()-d)
+		}
+	}
+	return leastDepth*b.origins + (1+fresh)*target*over
 }
 
 // hearsay is by how much a tenth of the origins claim more refusals than any other. At a small rating an item or
@@ -162,13 +174,13 @@ func (b *Budget) exceeds(demand, rows float64) bool {
 	}
 	lasting := b.excess > longRun && over > 0.6*b.excess/b.ticks && b.spent() > b.rating
 	conceded := demand > 2*repeats*b.rating // in three rows, that is over 125% of six
-	return conceded || demand > 1.12*b.rating && (deviations > sure || deviations > still && b.quiet == 0 || deviations > likely && lasting)
+	return conceded || demand > tolerated*b.rating && (deviations > sure || deviations > still && b.quiet == 0 || deviations > likely && lasting)
 }
 
 // level shares out, max-min, what the window's balance lets this tick have.
 func (b *Budget) level() float64 {
-	debt, _ := b.balance(0) // the first 5 s too, in case the overload began before it showed
-	_, shortfall := b.balance(max(b.onset, b.began))
+	debt, _ := b.balance(0, b.now) // the first 5 s too, in case the overload began before it showed
+	_, shortfall := b.balance(max(b.onset, b.began), b.now)
 	correction := max(0, shortfall-borneShortfall*b.rating) - max(0, debt-b.troughs-smallDebt*b.rating)
 	var demands []float64
 	for _, l := range b.ledgers {
@@ -179,16 +191,17 @@ func (b *Budget) level() float64 {
 	return fairLevel(demands, max(floor*b.rating, target*b.rating+correction/fresh))
 }
 
-// spent is the part of the leeway that is gone, in the rows that promise 5 judges.
+// spent is the part of the leeway that is gone, in the rows that promise 5 judges. The row that is being closed is not trusted to repay any.
 func (b *Budget) spent() float64 {
-	debt, _ := b.balance(b.onset + grace)
-	return debt
+	before, _ := b.balance(b.onset+grace, b.now-1)
+	debt, _ := b.balance(b.onset+grace, b.now)
+	return max(before, debt)
 }
 
-// balance returns the most by which any run of the window's rows, from one on and up to now, has been
+// balance returns the most by which any run of the window's rows, from one on and up to another, has been
 // over the target, and under it. It goes by rows, not by arrival, so that news that comes in a bunch is no burst.
-func (b *Budget) balance(from set.Tick) (debt, shortfall float64) {
-	for t := max(from, b.now-window+1); t <= b.now; t++ {
+func (b *Budget) balance(from, to set.Tick) (debt, shortfall float64) {
+	for t := max(from, b.now-window+1); t <= to; t++ {
 		over := -target * b.rating
 		for _, l := range b.ledgers {
 			over += l.charged(t)

@@ -115,7 +115,7 @@ func TestInvariantsHoldWhateverIsHeard(t *testing.T) {
 			odd := rapid.IntRange(0, 9).Draw(t, "situation")
 			l.Tick(row, Situation{CatchingUp: odd == 1, Unheard: odd == 2})
 			g.Tick(steady)
-			debt, shortfall := l.alone.balance(0)
+			debt, shortfall := l.alone.balance(0, l.now)
 			if !l.skipped { // or else the last terms stand
 				budget = target*l.part + max(0, shortfall-borneShortfall*l.part)/fresh
 			}

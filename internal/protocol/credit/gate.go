@@ -19,7 +19,8 @@ const (
 // Invariant: tokens come at the rate, which is never over the level. The bucket is topped up beyond
 // that only outside an overload, and only as far as the relay was not asked for more in the ticks that
 // even its neighbours haven't heard of. So a surge spends the spare once, however long its news takes.
-// While an overload is recent the rate at most doubles in a tick, beyond what it was before, so wrong news costs little.
+// While an overload is recent there are no margins, and the spare must be borrowed (loan.go). The
+// rate then at most doubles in a tick, beyond what it was before, so wrong news costs little.
 type Gate struct {
 	ledger *Ledger
 	origin int
@@ -39,6 +40,8 @@ type Gate struct {
 	offered      int           // in this tick, taken or not
 	undeclared   float64       // in those before
 	stretch      float64       // the length of the last tick
+
+	loan
 }
 
 // NewGate returns the gate of the relay that keeps the ledger, whose own segments are then never deferred.
@@ -67,6 +70,7 @@ func (g *Gate) Tick(steady time.Duration) {
 	g.heard, g.unheard = g.known(), g.asked[0]+g.asked[1]
 	copy(g.asked[1:], g.asked[:])
 	g.asked[0], g.items, g.bytes, g.offered = 0, 0, 0, 0
+	g.borrowed, g.unspent = 0, min(g.unspent, g.borrowed)
 	g.lease(true)
 }
 
@@ -82,7 +86,10 @@ func (g *Gate) lease(renew bool) {
 	}
 	g.rate, g.depth = max(l.share(), g.heard)+rateMargin*noise, leastDepth+spare+depthMargin*noise
 	if g.wary {
-		g.rate = min(g.rate, max(2*g.last, 2*l.share(), g.customary))
+		g.rate, g.depth = min(g.rate, target*max(l.share(), g.heard), max(2*g.last, 2*l.share(), g.customary)), leastDepth
+		if !g.backed {
+			g.depth += spare
+		}
 	}
 	unheard := max(0, g.unheard-fresh*g.rate)
 	switch {
@@ -91,8 +98,6 @@ func (g *Gate) lease(renew bool) {
 	case calm:
 		g.rate += spare / maxLag
 		unheard = max(0, unheard-fresh*spare/maxLag)
-	case unheard > g.depth*2/3: // margins are for chance, and this is none
-		g.rate = min(g.rate, target*max(l.share(), g.heard))
 	}
 	if !g.terms.overloaded() && (renew || was.overloaded()) && g.returning < maxLag {
 		g.tokens = max(g.tokens, g.depth-unheard)
@@ -105,6 +110,7 @@ func (g *Gate) lease(renew bool) {
 func (g *Gate) narrow(first bool) {
 	level := g.terms.Level
 	chance := math.Sqrt(level)
+	g.unspent = 0
 	g.rate, g.depth = min(level, max(g.rate, target*g.ledger.share(), chance/2)), min(g.depth, leastDepth+likely*chance)
 	if g.returning > 0 { // the level was set for the others, but it must carry something to be heard of
 		g.rate = min(g.rate, max(g.heard, g.ledger.share()/2))
@@ -172,7 +178,7 @@ func (g *Gate) Room(steady time.Duration) int {
 	if g.fill(steady); g.terms != g.ledger.terms { // a builder's have come
 		g.lease(false)
 	}
-	return int(max(0, g.tokens))
+	return int(max(0, g.tokens)) + g.unspent
 }
 
 // Offered counts an item as demand, whether it is then accepted, held or refused.
@@ -185,7 +191,9 @@ func (g *Gate) Offered() {
 func (g *Gate) Take(bodyBytes int) {
 	weight := weigh(g.items+1, g.bytes+bodyBytes) - weigh(g.items, g.bytes)
 	g.items, g.bytes = g.items+1, g.bytes+bodyBytes
-	g.tokens -= weight
+	lent := min(g.unspent, 1)
+	g.unspent -= lent
+	g.tokens -= weight - float64(lent)
 	g.asked[0] += weight - 1
 }
 

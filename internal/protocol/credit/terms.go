@@ -109,6 +109,14 @@ func (l *Ledger) Heed(t Terms) {
 	l.heeded, l.toldAt, l.part, l.terms = true, l.now, l.equalPart, Terms{min(t.Level, l.capped), t.Spare}
 }
 
+// vouchedFor is what the shard was taking in rows that builders had heard of when they last gave terms.
+func (l *Ledger) vouchedFor() (mean float64) {
+	for t := l.toldAt - maxLag; t < l.toldAt-fresh; t++ {
+		mean += float64(l.used.at(t).used) / (maxLag - fresh)
+	}
+	return mean
+}
+
 // Unheed leaves the shard to its own budget, of an equal part of the rating or what it had when it last was told.
 // A calm holds until an overload that began just after it would have had its first 5 s.
 func (l *Ledger) Unheed() {
@@ -122,7 +130,7 @@ func (l *Ledger) Unheed() {
 	if l.terms.overloaded() {
 		used /= target
 	}
-	l.heeded, l.part = false, max(l.equalPart, used)
+	l.heeded, l.part = false, max(l.equalPart, min(used, l.vouchedFor()))
 	if l.terms.calm() { // whatever its own budget made of an equal part
 		l.alone.quiet, l.alone.calm = maxLag+1, maxLag+1
 	}

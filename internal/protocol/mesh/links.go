@@ -98,7 +98,7 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 		if p.IsRelay() {
 			return m.fetcher.Receive(p.Node, message, p.Subscribed)
 		}
-	case *wire.Pull, *wire.Have, *wire.Want:
+	case *wire.Pull, *wire.Have, *wire.Want, *wire.Ask, *wire.Loan:
 	default:
 		return m.follower.Receive(p.Node, message)
 	}

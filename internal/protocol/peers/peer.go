@@ -59,7 +59,7 @@ type Peer struct {
 	offence              string        // for which it was
 	nextNeed             time.Duration // when its need may be believed again
 	beats, offers, pulls Bucket
-	exports, haves       Bucket
+	exports, haves, asks Bucket
 	doubtedUntil         time.Duration
 	setBytes             int // sent in this tick
 }
@@ -202,6 +202,8 @@ func (p *Peer) Hear(m wire.Message) error {
 		within = p.haves.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
 	case *wire.Pull:
 		within = p.pulls.Spend(tick, now, 1, wire.MaxPullsPerTick, 4*wire.MaxPullsPerTick)
+	case *wire.Ask, *wire.Loan:
+		within = p.asks.Spend(tick, now, 1, 1.1*wire.AsksPerTick, 512)
 	case *wire.Proof:
 		p.ProofsIn++
 	}

@@ -4,13 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 )
 
 const (
 	// maxHeld bounds the proofs that wait for room, at 32 MB. The busiest relay of the target gets 200 while one may wait.
-	maxHeld = 256
+	maxHeld = wire.MaxAsked
 	// shortageOver is how long a relay must go without refusing before a want of room is taken for a new one. In
 	// one that lasts, the window grows until the receipts show it, and shrinks until they stop showing it.
 	shortageOver = 2 * receiptWithin

@@ -51,6 +51,7 @@ type Relay struct {
 
 	intake
 	lobby
+	borrower
 	lineup
 	checkpoints
 	recovery
@@ -111,6 +112,7 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 		r.mesh.Handle(e)
 	}
 	r.release()
+	r.borrow()
 	return r.showColumn(r.mesh.Effects())
 }
 
@@ -166,6 +168,7 @@ func (r *Relay) notReady() string {
 type role struct{ *Relay }
 
 func (r role) Tick() {
+	r.gate.Back(r.backed())
 	r.gate.Tick(r.mesh.Steady())
 	r.watchBuilders()
 	r.window.tick(r.shortage())

@@ -117,6 +117,11 @@ func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 	case *wire.Pull:
 		r.publisher.Pull(r.mesh.Steady(), p, message)
 		return true, nil
+	case *wire.Loan:
+		if !p.IsRelay() {
+			r.borrowed(message)
+			return true, nil
+		}
 	case *wire.Export:
 		if p.IsRelay() {
 			return true, errors.New("it is not for a link between relays")
