@@ -17,7 +17,7 @@ import (
 type reportFlags struct {
 	Report  string `placeholder:"FILE" help:"Write the report as JSON."`
 	HTML    string `placeholder:"FILE" help:"Write the report as a page with plots."`
-	Details string `placeholder:"FILE" help:"Write what helps to explain the result: the nodes' metrics and warnings, and the busiest nodes."`
+	Details string `placeholder:"FILE" help:"Write what helps to explain the result: the slowest items, where the machines' cores went, and the nodes' metrics and warnings."`
 }
 
 // audit checks the records, writes the reports, and fails if the run did.
@@ -28,7 +28,7 @@ func (f *reportFlags) audit(out io.Writer, records []*record.Record) error {
 			report.WriteTable(out, result),
 			writeTo(f.Report, func(w io.Writer) error { return report.WriteJSON(w, result) }),
 			writeTo(f.HTML, func(w io.Writer) error { return report.WriteHTML(w, result) }),
-			writeTo(f.Details, func(w io.Writer) error { return report.WriteDetails(w, records) }),
+			writeTo(f.Details, func(w io.Writer) error { return report.WriteDetails(w, result, records) }),
 		)
 	}
 	if err != nil {

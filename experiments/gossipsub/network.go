@@ -129,7 +129,8 @@ func watchMachine(ctx context.Context, clock record.Clock, until time.Duration) 
 	for at := time.Duration(0); at <= until && clock.SleepUntil(ctx, at); at += time.Second {
 		now := usage.ReadMachineCPU(cores)
 		if at > 0 {
-			percents = append(percents, now.PercentSince(last))
+			busy, _ := now.PercentSince(last)
+			percents = append(percents, busy)
 		}
 		last = now
 	}

@@ -321,6 +321,21 @@ func TestAPairThatIsNeverCoveredWaitsForEver(t *testing.T) {
 	}
 }
 
+func TestTheSlowestPairIsTraced(t *testing.T) {
+	r := flawless(t, "0s")
+	first, last := r.Coverage[0].Builder, r.Coverage[1].Builder
+	s := r.accepted(2, 5000)
+	r.cover(first, s, 5700)
+	r.cover(last, s, 8400)
+	want := SlowPair{
+		Item: s.Item, Relay: 2, Builder: last, Late: 1, Intended: record.At(s.At), Acknowledged: 5000, Covered: 8400,
+		First: 5700, FirstBuilder: first, Median: 8400, Last: 8400,
+	}
+	if got := r.check().Slowest[0]; got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
 func TestPairsThatAreCountedApartKeepTheirWaits(t *testing.T) {
 	r := flawless(t, "0s", fault("partition", "20s", "5s", `relays = "2-3"`))
 	s := r.accepted(2, 21*second+tick)

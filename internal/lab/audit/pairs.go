@@ -16,7 +16,8 @@ type builderAudit struct {
 	node      *node
 	obstacles []spans // from each node
 
-	own findings
+	own     findings
+	slowest []SlowPair // by relay
 	pairCounts
 }
 
@@ -61,13 +62,16 @@ func (a *audit) checkPairs() {
 			merging.Lock()
 			defer merging.Unlock()
 			all.merge(&b.pairCounts)
-			found[i] = b.own
+			found[i], a.result.Slowest = b.own, slowestOf(append(a.result.Slowest, b.slowest...))
 		})
 	}
 	running.Wait()
 
 	for _, own := range found {
 		a.found.merge(own)
+	}
+	for i := range a.result.Slowest {
+		a.trace(&a.result.Slowest[i])
 	}
 	for i, s := range a.world.shortages {
 		a.checkShortage(s, all.lateness[i])
@@ -116,6 +120,7 @@ func (a *audit) summarizeWaits(waits []histogram) {
 
 func (a *audit) newBuilderAudit(builder int) *builderAudit {
 	b := &builderAudit{audit: a, builder: builder, node: &a.world.nodes[builder], pairCounts: a.newPairCounts()}
+	b.slowest = make([]SlowPair, a.plan.Network.Relays)
 	for holder := range a.world.nodes {
 		b.obstacles = append(b.obstacles, a.world.obstacles(holder, builder))
 	}
@@ -125,11 +130,7 @@ func (a *audit) newBuilderAudit(builder int) *builderAudit {
 func (b *builderAudit) checkItems() {
 	for i := range b.ledger.items {
 		item, e := int32(i), &b.ledger.items[i]
-		covered := never
-		for _, coverage := range b.node.coverage {
-			covered = min(covered, coverage.Time(item))
-		}
-		switch {
+		switch covered := b.node.firstCovered(item); {
 		case e.defect == scenario.Valid:
 			b.checkPair(item, e, covered)
 		case covered < b.node.hostile && e.defect != scenario.Expired: // an expired item's proof is good
@@ -162,6 +163,7 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 			b.countLateness(item, e, s, &b.lateness[t.during])
 		case t.during < 0 && excuse == noExcuse && covered != never:
 			b.ackToCovered = max(b.ackToCovered, covered-s.answered)
+			b.noteWait(item, s, covered)
 		}
 		if !accepted || excuse == noExcuse {
 			accepted, why = true, excuse
@@ -242,6 +244,8 @@ func (b *builderAudit) checkDeadlines(item int32, e *entry, s *send, t terms, c 
 }
 
 func (b *builderAudit) reportLate(item int32, s *send, deadline, covered record.Time) {
+	b.slowest[s.relay].Late++
+	b.noteWait(item, s, covered)
 	subject, what := SixTicks, "an item was covered late"
 	if covered == never {
 		what = "an item was never covered"

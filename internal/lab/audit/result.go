@@ -100,6 +100,8 @@ type Result struct {
 	Timeline       Timeline      `json:"timeline"`
 	// WaitShares[i] is the share of pairs that waited at most i tenths of a tick.
 	WaitShares []float64 `json:"wait_shares"`
+	// Slowest is for the details, and not the report.
+	Slowest []SlowPair `json:"-"`
 }
 
 // Spread summarizes a distribution.

@@ -23,9 +23,11 @@ func CPU(ctx context.Context, clock record.Clock, recorder *record.Recorder) {
 	last := usage.ReadMachineCPU(cores)
 	for second := max(0, int(clock.Elapsed()/time.Second)); clock.SleepUntil(ctx, time.Duration(second+1)*time.Second); second++ {
 		now := usage.ReadMachineCPU(cores)
+		busy, stolen := now.PercentSince(last)
 		recorder.With(func(r *record.Record) {
-			busy := &r.Machine.BusyPercent
-			*busy = append(append(*busy, make([]uint8, second-len(*busy))...), now.PercentSince(last))
+			m := &r.Machine
+			missed := make([]uint8, second-len(m.BusyPercent))
+			m.BusyPercent, m.StolenPercent = append(append(m.BusyPercent, missed...), busy), append(append(m.StolenPercent, missed...), stolen)
 		})
 		last = now
 	}

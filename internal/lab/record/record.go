@@ -84,6 +84,8 @@ type Machine struct {
 	End   Time // when it stopped observing
 	// BusyPercent is the use of all its cores together, for each second from 0.
 	BusyPercent []uint8
+	// StolenPercent is the part of that which a hypervisor gave to others.
+	StolenPercent []uint8
 	// Simulated lists the machines that a simulator's nodes shared, if they shared any.
 	Simulated []Machine
 	// ClockOffset is the furthest that its clock was found to be from the others'.

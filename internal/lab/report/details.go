@@ -10,6 +10,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/audit"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 )
 
@@ -18,10 +19,15 @@ const mostNodes = 60
 
 // WriteDetails writes what the records hold beyond the verdict, for someone who has
 // to find out why a run went as it did, and can't cheaply run it again.
-func WriteDetails(w io.Writer, records []*record.Record) error {
+func WriteDetails(w io.Writer, result *audit.Result, records []*record.Record) error {
+	records = slices.SortedStableFunc(slices.Values(records), func(a, b *record.Record) int { return a.Machine.Index - b.Machine.Index })
+	at := locate(records)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	writeComplaints(table, records)
+	writeSlowest(table, result, at)
+	writeBuilders(table, result, at)
 	writeMachines(table, records)
+	writeShares(table, result, records)
 	writeNodes(table, records)
 	writeMetrics(table, records)
 	return table.Flush()
@@ -43,8 +49,7 @@ func writeComplaints(w io.Writer, records []*record.Record) {
 
 func writeMachines(w io.Writer, records []*record.Record) {
 	fmt.Fprint(w, "\n# Machines\nindex\thost\tclock\tlast ready\tslowest answer\tturned down\tbusy % every 5 s\n")
-	byIndex := func(a, b *record.Record) int { return a.Machine.Index - b.Machine.Index }
-	for _, r := range slices.SortedStableFunc(slices.Values(records), byIndex) {
+	for _, r := range records {
 		ready, slowest, codes := -record.Never, record.Time(0), map[string]int{}
 		for _, life := range r.Lives {
 			if life.Started < 0 || ready == -record.Never {

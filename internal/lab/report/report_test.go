@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
+	"github.com/tidewater-chain/tidewater/internal/lab/record"
 )
 
 func failedRun() *audit.Result {
@@ -38,6 +39,18 @@ func wantAll(t *testing.T, text string, parts ...string) {
 			t.Errorf("%q is missing from:\n%s", part, text)
 		}
 	}
+}
+
+func TestDetailsPutALatePairBesideItsMachines(t *testing.T) {
+	result := &audit.Result{Relays: 4, TickMs: 500, Slowest: []audit.SlowPair{{
+		Late: 3, Item: 7, Relay: 2, Builder: 5, Intended: 900, Acknowledged: 1000, Covered: record.Never, First: 1500, FirstBuilder: 4, Median: 1600, Last: 1700,
+	}}}
+	records := []*record.Record{
+		{Machine: record.Machine{Index: 11, BusyPercent: []uint8{50, 93}, StolenPercent: []uint8{0, 20}}, Samples: []record.Sample{{Node: 2}}},
+		{Machine: record.Machine{Index: 12, BusyPercent: []uint8{60}}, Samples: []record.Sample{{Node: 5, CPUMs: 1900, ProverMs: 1300, ChecksMs: 300, Loop: record.Loop{CPU: 100_000}}}},
+	}
+	text := written(t, func(w io.Writer, r *audit.Result) error { return WriteDetails(w, r, records) }, result)
+	wantAll(t, strings.Join(strings.Fields(text), " "), "3 7 2 11 93 20 1 12 60 0 900ms 1s never 500ms 0 600ms 700ms", "1 12 60 0 0s 1.90 1.00 0.30 0.10 0.50")
 }
 
 func TestJSONHasTheDocumentedKeys(t *testing.T) {

@@ -27,7 +27,7 @@ func ProcessRSS() int64 {
 
 // MachineCPU counts how cores have spent their time, in the kernel's own unit.
 // Time that the hypervisor gave to others counts as busy: it was not to be had.
-type MachineCPU struct{ Busy, Idle int64 }
+type MachineCPU struct{ Busy, Idle, Stolen int64 }
 
 // ReadMachineCPU returns the counts of some cores since the machine started.
 func ReadMachineCPU(cores []int) (c MachineCPU) {
@@ -37,16 +37,16 @@ func ReadMachineCPU(cores []int) (c MachineCPU) {
 		var user, nice, system, idle, ioWait, irq, softIRQ, stolen int64
 		n, _ := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &core, &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ, &stolen)
 		if n > 0 && !strings.HasPrefix(line, "cpu ") && slices.Contains(cores, core) {
-			c.Busy, c.Idle = c.Busy+user+nice+system+irq+softIRQ+stolen, c.Idle+idle+ioWait
+			c = MachineCPU{c.Busy + user + nice + system + irq + softIRQ + stolen, c.Idle + idle + ioWait, c.Stolen + stolen}
 		}
 	}
 	return c
 }
 
-// PercentSince is how busy the machine has been since an earlier reading.
-func (c MachineCPU) PercentSince(earlier MachineCPU) uint8 {
-	busy, idle := c.Busy-earlier.Busy, max(0, c.Idle-earlier.Idle)
-	return uint8(100 * busy / max(1, busy+idle))
+// PercentSince is how busy the machine has been since an earlier reading, and how much of its time was stolen.
+func (c MachineCPU) PercentSince(earlier MachineCPU) (busy, stolen uint8) {
+	all := max(1, c.Busy-earlier.Busy+max(0, c.Idle-earlier.Idle))
+	return uint8(100 * (c.Busy - earlier.Busy) / all), uint8(100 * (c.Stolen - earlier.Stolen) / all)
 }
 
 // scan fills values from the start of a file, as far as it can.
