@@ -49,7 +49,7 @@ type Entry struct {
 func NewPart(s *set.Segment, include func(item.ID, item.Body) bool) Part {
 	p := Part{Name: s.Name(), Title: s.Title(), Demand: s.Demand(), Entries: make([]Entry, s.Len())}
 	for i, body := range s.Items() {
-		p.Entries[i].ID = body.ID()
+		p.Entries[i].ID = s.ID(i, body)
 		if include(p.Entries[i].ID, body) {
 			p.Entries[i].Body = body
 		}

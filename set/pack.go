@@ -29,27 +29,29 @@ func Pack(segments []*Segment, cadence Cadence) {
 		for i, place := range group {
 			parts[i] = segments[place].bodies
 		}
-		packed, bodies := make([]Segment, len(group)), bytes.Join(parts, nil)
+		copies, bodies, f := make([]Segment, len(group)), bytes.Join(parts, nil), alone
+		if len(group) > 1 {
+			f = packed
+		}
 		for i, place := range group {
-			packed[i] = *segments[place]
+			copies[i] = *segments[place]
 			if size := len(parts[i]); size > 0 {
-				packed[i].bodies, bodies = bodies[:size:size], bodies[size:]
-				packed[i].packed = len(group) > 1
+				copies[i].bodies, copies[i].form, bodies = bodies[:size:size], f, bodies[size:]
 			}
-			segments[place] = &packed[i]
+			segments[place] = &copies[i]
 		}
 	}
 }
 
 // Packed reports whether the segment's bodies share memory with another's, and so keep it.
-func (s *Segment) Packed() bool { return s.packed }
+func (s *Segment) Packed() bool { return s.form == packed }
 
 // Unpacked returns an equal segment that keeps no other's bodies: s itself, if it is not packed.
 func (s *Segment) Unpacked() *Segment {
-	if !s.packed {
+	if !s.Packed() {
 		return s
 	}
-	alone := *s
-	alone.bodies, alone.packed = bytes.Clone(s.bodies), false
-	return &alone
+	single := *s
+	single.bodies, single.form = bytes.Clone(s.bodies), alone
+	return &single
 }

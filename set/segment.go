@@ -82,9 +82,18 @@ type Segment struct {
 	count  uint16
 	demand uint16
 	shard  uint8
-	packed bool
+	form   form
 	bodies []byte // after the title's key, unless the term is 0
 }
+
+// form is how a segment's bodies lie in memory.
+type form uint8
+
+const (
+	alone  form = iota
+	packed      // beside those of other segments
+	listed      // followed, beyond the slice's length, by their IDs
+)
 
 // NewSegment makes a segment of one or more concatenated bodies, and keeps the
 // slice. Demand is how many items the origin was asked to take in that tick.
@@ -94,11 +103,21 @@ func NewSegment(name Name, demand uint16, bodies []byte) (*Segment, error) {
 
 // NewTitledSegment is NewSegment for an origin whose key need not be the one in genesis.
 func NewTitledSegment(name Name, title Title, demand uint16, bodies []byte) (*Segment, error) {
+	return newSegment(name, title, demand, bodies, alone)
+}
+
+// NewListedSegment is NewTitledSegment for a holder that will want the items' IDs again, as a
+// builder does three times. It copies the bodies, and keeps the IDs with them.
+func NewListedSegment(name Name, title Title, demand uint16, bodies []byte) (*Segment, error) {
+	return newSegment(name, title, demand, bodies, listed)
+}
+
+func newSegment(name Name, title Title, demand uint16, bodies []byte, f form) (*Segment, error) {
 	if len(bodies) == 0 {
 		return nil, errors.New("a segment needs at least one item")
 	}
 	s := Stub(name, item.Hash{})
-	s.demand, s.bodies, s.expiry = demand, bodies, math.MinInt64
+	s.demand, s.bodies, s.form, s.expiry = demand, bodies, f, math.MinInt64
 	ids := make([]item.ID, 0, 16)
 	for rest := bodies; len(rest) > 0; {
 		body, after, err := item.Cut(rest)
@@ -112,10 +131,21 @@ func NewTitledSegment(name Name, title Title, demand uint16, bodies []byte) (*Se
 		return nil, fmt.Errorf("segment %v, of %d items, fits no grid", name, len(ids))
 	}
 	s.stamp, s.count, s.digest = s.stamp|int64(title.Term), uint16(len(ids)), Digest(name, title, demand, ids)
-	if title.Term != 0 {
-		s.bodies = slices.Concat(title.Key[:], bodies)
+	if key := title.Key[:titleKeyBytes*min(title.Term, 1)]; f == listed {
+		s.bodies = withIDs(key, bodies, ids)
+	} else if len(key) > 0 {
+		s.bodies = slices.Concat(key, bodies)
 	}
 	return s, nil
+}
+
+func withIDs(key, bodies []byte, ids []item.ID) []byte {
+	length := len(key) + len(bodies)
+	b := append(append(make([]byte, 0, length+len(ids)*len(item.ID{})), key...), bodies...)
+	for i := range ids {
+		b = append(b, ids[i][:]...)
+	}
+	return b[:length]
 }
 
 // Stub returns the segment with this name and digest, without its items.
@@ -168,7 +198,7 @@ func (s *Segment) Demand() uint16 { return s.demand }
 func (s *Segment) Expiry() item.Time { return s.expiry }
 
 // Bodies returns the items, concatenated. The caller must not change them.
-func (s *Segment) Bodies() []byte { return s.bodies[titleKeyBytes*min(s.Term(), 1):] }
+func (s *Segment) Bodies() []byte { return slices.Clip(s.bodies[titleKeyBytes*min(s.Term(), 1):]) }
 
 // Items yields each item with its position.
 func (s *Segment) Items() iter.Seq2[int, item.Body] {
@@ -183,11 +213,19 @@ func (s *Segment) Items() iter.Seq2[int, item.Body] {
 	}
 }
 
-// IDs hashes the items. Relays never need them again, so they are not kept.
+// ID returns that of an item that Items gave. It hashes the body, unless the segment is listed.
+func (s *Segment) ID(position int, body item.Body) item.ID {
+	if s.form != listed {
+		return body.ID()
+	}
+	return item.ID(s.bodies[len(s.bodies)+position*len(item.ID{}) : cap(s.bodies)])
+}
+
+// IDs returns those of all the items.
 func (s *Segment) IDs() []item.ID {
 	ids := make([]item.ID, s.count)
 	for i, body := range s.Items() {
-		ids[i] = body.ID()
+		ids[i] = s.ID(i, body)
 	}
 	return ids
 }

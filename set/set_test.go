@@ -162,3 +162,20 @@ func FuzzNewSegment(f *testing.F) {
 		}
 	})
 }
+
+func TestAListedSegmentIsTheSameAndHashesNothingTwice(t *testing.T) {
+	bodies := slices.Concat(fixture.Must(item.Item{Kind: item.Transaction}.Encode()), fixture.Must(item.Item{Kind: item.BlobRoot}.Encode()))
+	for _, title := range []set.Title{{}, set.TitleOf(2, item.Hash{9})} {
+		plain := fixture.Must(set.NewTitledSegment(set.Name{Tick: 7}, title, 5, bodies))
+		listed := fixture.Must(set.NewListedSegment(set.Name{Tick: 7}, title, 5, bodies))
+		_ = append(listed.Bodies(), 0xff) // must not reach the IDs
+		if listed.Digest() != plain.Digest() || listed.Title() != title || !bytes.Equal(listed.Bodies(), bodies) || &listed.Bodies()[0] == &bodies[0] {
+			t.Errorf("term %d: listing changed the segment, or kept the caller's bodies", title.Term)
+		}
+		for i, id := range plain.IDs() {
+			if listed.ID(i, nil) != id {
+				t.Errorf("term %d: item %d has another ID", title.Term, i)
+			}
+		}
+	}
+}

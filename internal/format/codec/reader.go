@@ -223,17 +223,26 @@ const minSegmentBytes = 3 + len(item.Hash{})
 // Segments reads a list of segments, and hashes the whole ones. Each gets its
 // own copy of its bodies, so that a small one that lives long pins no more.
 func (r *Reader) Segments(limits SegmentLimits) []*set.Segment {
-	return r.segments(limits, bytes.Clone)
+	return r.segments(limits, func(name set.Name, title set.Title, demand uint16, bodies []byte) (*set.Segment, error) {
+		return set.NewTitledSegment(name, title, demand, bytes.Clone(bodies))
+	})
+}
+
+// ListedSegments is Segments for a builder: see set.NewListedSegment.
+func (r *Reader) ListedSegments(limits SegmentLimits) []*set.Segment {
+	return r.segments(limits, set.NewListedSegment)
 }
 
 // PackedSegments is Segments for a list that is likely to be kept whole: see set.Pack.
 func (r *Reader) PackedSegments(limits SegmentLimits, cadence set.Cadence) []*set.Segment {
-	segments := r.segments(limits, func(bodies []byte) []byte { return bodies })
+	segments := r.segments(limits, set.NewTitledSegment)
 	set.Pack(segments, cadence)
 	return segments
 }
 
-func (r *Reader) segments(limits SegmentLimits, keep func(bodies []byte) []byte) []*set.Segment {
+type segmentMaker func(name set.Name, title set.Title, demand uint16, bodies []byte) (*set.Segment, error)
+
+func (r *Reader) segments(limits SegmentLimits, newSegment segmentMaker) []*set.Segment {
 	count := r.Count("segments", limits.Bytes/len(item.Hash{}), minSegmentBytes)
 	if count == 0 {
 		return nil
@@ -247,19 +256,19 @@ func (r *Reader) segments(limits SegmentLimits, keep func(bodies []byte) []byte)
 		if total += max(size, len(item.Hash{})); total > limits.Bytes {
 			r.Failf("bytes in all segments: %d, at most %d", total, limits.Bytes)
 		}
-		if segments[i] = r.segment(name, size, limits.Items, keep); !r.OK() {
+		if segments[i] = r.segment(name, size, limits.Items, newSegment); !r.OK() {
 			return nil
 		}
 	}
 	return segments
 }
 
-func (r *Reader) segment(name set.Name, size, ceiling int, keep func([]byte) []byte) *set.Segment {
+func (r *Reader) segment(name set.Name, size, ceiling int, newSegment segmentMaker) *set.Segment {
 	if size == 0 {
 		return set.Stub(name, r.Hash())
 	}
 	title, demand := r.TitleAndDemand()
-	s, err := set.NewTitledSegment(name, title, demand, keep(r.Bytes(size)))
+	s, err := newSegment(name, title, demand, r.Bytes(size))
 	if err != nil {
 		r.Failf("%w", err)
 	} else if s.Len() > ceiling {

@@ -19,6 +19,9 @@ var ErrMalformed = errors.New("malformed message")
 
 // Decoder reads one network's messages. It is safe for concurrent use.
 type Decoder struct {
+	// Listed has segments keep their items' IDs, as a builder's should. Set it before the first Decode.
+	Listed bool
+
 	limits          codec.SegmentLimits
 	cadence         set.Cadence
 	proofs          genesis.Sizes
@@ -64,7 +67,7 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	case KindPull:
 		m = d.pull(&r)
 	case KindSegments:
-		m = &Segments{Segments: r.PackedSegments(d.limits, d.cadence)}
+		m = &Segments{Segments: d.segments(&r)}
 	case KindHave:
 		m = &Have{Rows: d.cells(&r, MaxRows*d.shards), Gone: d.cells(&r, MaxRows*d.shards), Described: r.Bitmap(d.shards)}
 	case KindExport:
@@ -151,13 +154,25 @@ func (d *Decoder) offer(r *codec.Reader) *Offer {
 	}
 	pushed := d.limits
 	pushed.Bytes = MaxPushBytes + d.limits.Items*item.MaxSize
-	m.Pushed = r.Segments(pushed)
+	if d.Listed {
+		m.Pushed = r.ListedSegments(pushed)
+	} else {
+		m.Pushed = r.Segments(pushed) // most are duplicates, so they are not packed
+	}
 	return m
+}
+
+// segments reads a list that is likely to be kept whole.
+func (d *Decoder) segments(r *codec.Reader) []*set.Segment {
+	if d.Listed {
+		return r.ListedSegments(d.limits)
+	}
+	return r.PackedSegments(d.limits, d.cadence)
 }
 
 func (d *Decoder) export(r *codec.Reader) *Export {
 	m := &Export{Cutoff: item.Time(r.Int())}
-	segments := r.PackedSegments(d.limits, d.cadence)
+	segments := d.segments(r)
 	for i, s := range segments {
 		if s.IsStub() || s.Name().Shard >= d.shards || i > 0 && s.Name().Compare(segments[i-1].Name()) <= 0 {
 			r.Failf("segment %v is a stub, has no shard, or is out of order", s.Name())

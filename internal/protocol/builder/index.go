@@ -51,7 +51,7 @@ func keyOf(id item.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 func sortItems(segments []*set.Segment) (s sorted) {
 	for i, segment := range segments {
 		for position, body := range segment.Items() {
-			s.entries = append(s.entries, entry{keyOf(body.ID()), uint32(i), uint32(position)})
+			s.entries = append(s.entries, entry{keyOf(segment.ID(position, body)), uint32(i), uint32(position)})
 		}
 		name := segment.Name()
 		if n := len(s.cells); n == 0 || s.cells[n-1].RowID != name.Row() {

@@ -130,6 +130,7 @@ func Start(cfg Config) (*Host, error) {
 		services: make(map[string]func(genesis.Node, net.Conn)),
 		callers:  make(map[genesis.Node]*edge.Pool),
 	}
+	h.decoder.Listed = !cfg.Genesis.IsRelay(cfg.Self)
 	h.door = newDoor(NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))
 	var err error
 	if h.handshaker, err = newHandshaker(cfg, &h.traffic); err != nil {
