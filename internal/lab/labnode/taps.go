@@ -15,7 +15,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/usage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/quiet"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -124,9 +123,9 @@ func (s *subject) left(peer genesis.Node, message wire.Message) {
 	s.meters.dues.sent(message)
 }
 
-// A witness is a machine that can show the proof which covers an item.
+// A witness is a machine that can show the proof which covers a segment.
 type witness interface {
-	Coverage(item.ID) (*batch.Coverage, bool)
+	Cover(*set.Segment) (*batch.Coverage, bool)
 }
 
 // watched notes the true time at which each batch is sealed, the size of the pool, and what the node owes its prover.
@@ -164,7 +163,7 @@ func (w *watched) askWitness(now core.Now, segments []*set.Segment) {
 		return
 	}
 	w.asked = now.Steady
-	if evidence, ok := w.witness.Coverage(segments[0].IDs()[0]); ok {
+	if evidence, ok := w.witness.Cover(segments[0]); ok {
 		w.meters.dues.used(evidence.Proof)
 	}
 }
