@@ -27,13 +27,19 @@ var anyNetwork = codec.SegmentLimits{Origins: set.MaxOrigins, Items: 1 << 16, By
 // MarshalBinary returns the batch's file. A batch has exactly one.
 func (b *Batch) MarshalBinary() ([]byte, error) {
 	size := codec.Measure()
-	b.encode(&size)
+	b.encode(&size, nil)
 	w := codec.AppendTo(make([]byte, 0, size.Len()))
-	b.encode(&w)
+	b.encode(&w, nil)
 	return w.Buffer(), nil
 }
 
-func (b *Batch) encode(w *codec.Writer) {
+// Locate calls found for each included item, with where its body is in the batch's file.
+func (b *Batch) Locate(found func(e Entry, offset int)) {
+	w := codec.Measure()
+	b.encode(&w, found)
+}
+
+func (b *Batch) encode(w *codec.Writer, found func(Entry, int)) {
 	w.Bytes([]byte(batchMagic))
 	w.Bytes(b.Network[:])
 	w.Uint(b.Height)
@@ -48,11 +54,14 @@ func (b *Batch) encode(w *codec.Writer) {
 		w.Count(len(p.Entries))
 		for i := range p.Entries {
 			e := &p.Entries[i]
-			if w.Bool(e.Body != nil); e.Body != nil {
-				w.Bytes(e.Body)
-			} else {
+			if w.Bool(e.Body != nil); e.Body == nil {
 				w.Bytes(e.ID[:])
+				continue
 			}
+			if found != nil {
+				found(*e, w.Len())
+			}
+			w.Bytes(e.Body)
 		}
 	}
 }

@@ -21,6 +21,7 @@ func openLookups(b *builderRole) (*lookups, error) {
 		return nil, err
 	}
 	x := index.New(b.batches, tables, b.BatchFile, b.log)
+	x.Recent = b.chain.app.Recent
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { x.Run(ctx) })

@@ -88,12 +88,20 @@ func (s *Server) describeBatch(height uint64) (entry client.Batch, bytesRead int
 	if entry, ok := s.catalog.get(height); ok {
 		return entry, 0, nil
 	}
+	if entry, ok := s.Feed.announced.get(height); ok {
+		file, err := s.Builder.OpenBatch(height) // to find out if it is damaged
+		if err != nil {
+			return entry, 0, err
+		}
+		s.catalog.put(entry)
+		return entry, int(file.Size()), file.Close()
+	}
 	file, err := s.Builder.BatchFile(height)
 	if err != nil {
 		return entry, 0, err
 	}
-	var b batch.Batch
-	if err := b.UnmarshalBinary(file); err != nil {
+	b, err := batch.Decode(file)
+	if err != nil {
 		return entry, 0, err
 	}
 	entry = client.Batch{Height: height, Time: b.Time, Items: b.Len(), Final: s.Final}

@@ -47,6 +47,8 @@ const (
 type Feed struct {
 	run   string
 	limit int
+	// announced spares the server decoding those batches to list them.
+	announced catalog
 
 	mu      sync.Mutex
 	events  []*event // events[i] has the number dropped+1+i
@@ -92,8 +94,8 @@ func appendCovered(b []byte, at item.Time, segments []*set.Segment) []byte {
 		b = append(strconv.AppendInt(append(b, `,"origin":`...), int64(name.Origin), 10), `,"digest":`...)
 		quoted(s.Digest())
 		b = append(b, `"items":[`...)
-		for _, body := range s.Items() {
-			quoted(body.ID())
+		for i, body := range s.Items() {
+			quoted(s.ID(i, body))
 		}
 		b = append(bytes.TrimSuffix(b, []byte{','}), "]},"...)
 	}
@@ -109,7 +111,10 @@ func jsonOf(payload any) func([]byte) []byte {
 }
 
 // Batch announces a batch whose file can now be fetched.
-func (f *Feed) Batch(b client.Batch) { f.publish("batch", framingBytes, jsonOf(b)) }
+func (f *Feed) Batch(b client.Batch) {
+	f.announced.put(b)
+	f.publish("batch", framingBytes, jsonOf(b))
+}
 
 func (f *Feed) publish(name string, size int, payload func([]byte) []byte) {
 	f.mu.Lock()

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -74,6 +75,9 @@ func (q Query) Matches(body item.Body) bool {
 
 // Index is safe for concurrent use.
 type Index struct {
+	// Recent may return a stored batch that is still in memory, which spares reading and hashing it. Set it before Run.
+	Recent func(height uint64) *batch.Batch
+
 	batches, tables *store.Batches
 	load            func(height uint64) ([]byte, error)
 	log             *slog.Logger
@@ -120,15 +124,20 @@ func (x *Index) build(ctx context.Context, height uint64, again bool) error {
 	if _, done := slices.BinarySearch(x.tables.Heights(), height); done && !again {
 		return nil
 	}
+	if x.Recent != nil && !again { // the second time, it may be the batch's file that is damaged
+		if b := x.Recent(height); b != nil {
+			return x.tables.Put(height, tableOf(height, b))
+		}
+	}
 	file, err := x.load(height)
 	if err != nil {
 		return err
 	}
-	table, err := tableOf(height, file)
+	b, err := batch.Decode(file)
 	if err != nil {
 		return err
 	}
-	return x.tables.Put(height, table)
+	return x.tables.Put(height, tableOf(height, b))
 }
 
 // Find returns up to limit hits. It fails rather than pass over a stored batch.

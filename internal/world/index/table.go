@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -51,28 +50,23 @@ type row struct {
 	hashes [fields]uint32
 }
 
-func rowsOf(b *batch.Batch, file []byte) []row {
-	rows, offset := make([]row, 0, b.Len()), 0
+func rowsOf(b *batch.Batch) []row {
+	rows := make([]row, 0, b.Len())
 	var value item.Hash // outside the loop, since hashing moves it to the heap
-	for id, body := range b.Items() {
-		offset += bytes.Index(file[offset:], body) // a few bytes on: the file has the bodies in order
+	b.Locate(func(e batch.Entry, offset int) {
 		r := row{offset: uint32(offset)}
 		for f := range fields {
-			value = f.of(id, body)
+			value = f.of(e.ID, e.Body)
 			r.hashes[f] = hashOf(&value)
 		}
-		rows, offset = append(rows, r), offset+len(body)
-	}
+		rows = append(rows, r)
+	})
 	return rows
 }
 
 // tableOf indexes a batch's file. It counts each bucket's entries, and then writes them in place.
-func tableOf(height uint64, file []byte) ([]byte, error) {
-	b, err := batch.Decode(file)
-	if err != nil {
-		return nil, err
-	}
-	rows := rowsOf(b, file)
+func tableOf(height uint64, b *batch.Batch) []byte {
+	rows := rowsOf(b)
 	var sizes [slots]int
 	for _, r := range rows {
 		for f, hash := range r.hashes {
@@ -96,7 +90,7 @@ func tableOf(height uint64, file []byte) ([]byte, error) {
 		head = be.AppendUint32(be.AppendUint32(head, uint32(start)), uint32(start+len(bucket)))
 		head, start = be.AppendUint32(head, checksum(height, slot, bucket)), start+len(bucket)
 	}
-	return table, nil
+	return table
 }
 
 // table reads one height's table.

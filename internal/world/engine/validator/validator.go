@@ -267,3 +267,13 @@ func (v *Validator) candidate(head item.Hash) (candidate, bool) {
 	}
 	return candidate{}, false
 }
+
+// Recent returns the finalized batch at a height if that is the tip's and is still in memory, or else nil.
+func (v *Validator) Recent(height uint64) *batch.Batch {
+	if tip := v.Tip(); tip != nil && tip.Height() == height {
+		if c, known := v.candidate(tip.Head.Hash()); known {
+			return c.Batch
+		}
+	}
+	return nil
+}
