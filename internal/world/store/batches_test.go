@@ -41,6 +41,20 @@ func TestBatchesAreListedInOrderUntilPruned(t *testing.T) {
 	}
 }
 
+func TestABatchOfSeveralPiecesReadsBack(t *testing.T) {
+	b := fixture.Must(OpenBatches(vfs.NewMem(), dir))
+	for _, size := range []int{pieceBytes - headerBytes, pieceBytes, 2*pieceBytes + 7} {
+		want := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(want)
+		if err := b.Put(1, want); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := b.Get(1); !bytes.Equal(got, want) {
+			t.Errorf("%d bytes came back as %d others: %v", size, len(got), err)
+		}
+	}
+}
+
 func TestABatchIsOldOrNewAfterPowerLoss(t *testing.T) {
 	disk, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
 	var confirmed byte

@@ -9,11 +9,15 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	pool "github.com/libp2p/go-buffer-pool"
 )
 
 // partial is the file that replace is still writing. It has one name, so that
 // crashes and failures leave at most one behind.
 const partial = "partial"
+
+// pieceBytes is the most in one write: enough for a few items with their proofs, and within a core's cache.
+const pieceBytes = 512 << 10
 
 // folder is a directory, with the steps that make a change to it durable.
 type folder struct {
@@ -81,13 +85,13 @@ func (d folder) create(name string) (vfs.File, error) {
 	return d.fs.Create(d.join(name), vfs.WriteCategoryUnspecified)
 }
 
-// write makes a file of data, which is spent, and syncs its contents.
-func (d folder) write(name string, data []byte) error {
+// write makes a file of the parts joined, and syncs its contents.
+func (d folder) write(name string, parts ...[]byte) error {
 	file, err := d.create(name)
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeSynced(file, data), file.Close())
+	return errors.Join(writeSynced(file, parts...), file.Close())
 }
 
 func (d folder) read(name string) ([]byte, error) {
@@ -127,7 +131,7 @@ func (d folder) prepare(name, final string, parts ...[]byte) error {
 
 // replaceVia is prepare with a temporary name of its own, so that it may run beside a replace.
 func (d folder) replaceVia(temporary, name, final string, parts ...[]byte) error {
-	if err := d.write(temporary, newFramer(final).appendFrame(nil, parts...)); err != nil {
+	if err := d.write(temporary, newFramer(final).frame(parts)...); err != nil {
 		return errors.Join(err, d.remove(temporary))
 	}
 	if err := d.fs.Rename(d.join(temporary), d.join(name)); err != nil {
@@ -153,11 +157,23 @@ func (d folder) loadPrepared(name, final string) ([]byte, error) {
 	return records[0].payload, nil
 }
 
-// writeSynced appends data to file and syncs it. A vfs.File may scribble on
-// what it is given, so data is spent.
-func writeSynced(file vfs.File, data []byte) error {
-	if _, err := file.Write(data); err != nil {
-		return err
+// writeSynced appends the parts to file and syncs it. A vfs.File may scribble on what
+// it is given, so they are copied, a piece at a time: a whole batch would be 60 MB of garbage.
+func writeSynced(file vfs.File, parts ...[]byte) error {
+	left := lengthOf(parts)
+	piece, filled := pool.Get(min(left, pieceBytes)), 0
+	defer pool.Put(piece)
+	for _, part := range parts {
+		for len(part) > 0 {
+			n := copy(piece[filled:], part)
+			if part, filled, left = part[n:], filled+n, left-n; filled < len(piece) && left > 0 {
+				continue
+			}
+			if _, err := file.Write(piece[:filled]); err != nil {
+				return err
+			}
+			filled = 0
+		}
 	}
 	return file.SyncData()
 }

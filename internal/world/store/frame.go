@@ -41,22 +41,36 @@ func newFramer(file string) framer {
 // appendFrame appends a frame whose payload is the parts joined. The caller
 // will write buf at the end of the file.
 func (f framer) appendFrame(buf []byte, parts ...[]byte) []byte {
-	var length int
-	var sum uint32
-	for _, part := range parts {
-		length += len(part)
-		sum = crc32.Update(sum, castagnoli, part)
-	}
-	start := len(buf)
-	buf = append(buf, magic...)
-	buf = binary.BigEndian.AppendUint32(buf, uint32(length))
-	buf = binary.BigEndian.AppendUint64(buf, uint64(f.synced))
-	buf = binary.BigEndian.AppendUint32(buf, sum)
-	buf = binary.BigEndian.AppendUint32(buf, f.headerSum(f.written+int64(start), buf[start:]))
+	buf = f.appendHeader(buf, parts)
 	for _, part := range parts {
 		buf = append(buf, part...)
 	}
 	return buf
+}
+
+// frame is appendFrame without the copy: it puts a header before the parts.
+func (f framer) frame(parts [][]byte) [][]byte {
+	return append([][]byte{f.appendHeader(nil, parts)}, parts...)
+}
+
+func lengthOf(parts [][]byte) (length int) {
+	for _, part := range parts {
+		length += len(part)
+	}
+	return length
+}
+
+func (f framer) appendHeader(buf []byte, parts [][]byte) []byte {
+	var sum uint32
+	for _, part := range parts {
+		sum = crc32.Update(sum, castagnoli, part)
+	}
+	start := len(buf)
+	buf = append(buf, magic...)
+	buf = binary.BigEndian.AppendUint32(buf, uint32(lengthOf(parts)))
+	buf = binary.BigEndian.AppendUint64(buf, uint64(f.synced))
+	buf = binary.BigEndian.AppendUint32(buf, sum)
+	return binary.BigEndian.AppendUint32(buf, f.headerSum(f.written+int64(start), buf[start:]))
 }
 
 func (f framer) headerSum(offset int64, fields []byte) uint32 {

@@ -29,7 +29,6 @@ type journal struct {
 	number uint64        // of the newest file
 	closed []journalFile // in no order
 	open   *openFile     // nil until a group needs one
-	buf    []byte
 }
 
 type journalFile struct {
@@ -123,7 +122,7 @@ func fileName(number uint64, random, suffix string) string {
 	return fmt.Sprintf("%012d-%s%s", number, random, suffix)
 }
 
-// append makes a group of records durable with one write and one sync. After
+// append makes a group of records durable with one sync. After
 // an error, any of them may still be found by a later replay.
 func (j *journal) append(group []record) error {
 	j.mu.Lock()
@@ -137,25 +136,24 @@ func (j *journal) append(group []record) error {
 		}
 	}
 	f := j.open
-	rank := f.rank
-	j.buf = j.buf[:0]
+	rank, next := f.rank, f.framer
+	var parts [][]byte
 	for _, r := range group {
-		j.buf = f.appendFrame(j.buf, r.parts...)
-		rank = max(rank, r.rank)
+		frame := next.frame(r.parts)
+		parts, rank = append(parts, frame...), max(rank, r.rank)
+		next.written += int64(lengthOf(frame))
 	}
-	if err := writeSynced(f.file, j.buf); err != nil {
+	if err := writeSynced(f.file, parts...); err != nil {
 		j.closeFile()
 		return err
 	}
-	f.rank = rank
-	f.written += int64(len(j.buf))
-	f.synced = f.written
+	f.rank, f.written, f.synced = rank, next.written, next.written
 
 	// The manifest and an empty frame both say that the group was synced. Without them,
 	// damage to a file's last group would pass for a torn tail. They are only evidence,
 	// so they need no sync of their own, and their failure doesn't fail the group.
 	_ = j.manifest.update(func() { j.manifest.lengths[f.id] = f.synced })
-	_, err := f.file.Write(f.appendFrame(j.buf[:0]))
+	_, err := f.file.Write(f.appendFrame(nil))
 	f.written += headerBytes
 	if err != nil || f.written >= j.fileBytes {
 		j.closeFile()
