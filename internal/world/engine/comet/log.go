@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,10 +20,17 @@ type logger struct {
 	failed func(error)
 }
 
-func (l logger) Debug(string, ...any)            {}
-func (l logger) Info(msg string, attrs ...any)   { l.log.Debug(msg, attrs...) }
-func (l logger) Warn(msg string, attrs ...any)   { l.log.Debug(msg, attrs...) }
-func (l logger) With(attrs ...any) cmtlog.Logger { return logger{l.log.With(attrs...), l.failed} }
+func (l logger) Debug(string, ...any)          {}
+func (l logger) Info(msg string, attrs ...any) { l.log.Debug(msg, attrs...) }
+func (l logger) Warn(msg string, attrs ...any) { l.log.Debug(msg, attrs...) }
+
+// With is called at every poll of every peer, and formats its attributes at once.
+func (l logger) With(attrs ...any) cmtlog.Logger {
+	if l.log.Enabled(context.Background(), slog.LevelDebug) {
+		l.log = l.log.With(attrs...)
+	}
+	return l
+}
 
 func (l logger) Error(msg string, attrs ...any) {
 	l.log.Debug(msg, attrs...)

@@ -60,8 +60,10 @@ func (e *Engine) consensusConfig() *config.ConsensusConfig {
 	// These wait for votes that could still make a majority, which take as long as vetting does.
 	c.TimeoutPrevote, c.TimeoutPrecommit = c.TimeoutPropose/2, c.TimeoutPropose/4
 	c.TimeoutCommit = e.untilNextBlock()
-	// Gossip polls: the default of 100 ms would be paid at each of a block's four steps.
-	c.PeerGossipSleepDuration, c.PeerQueryMaj23SleepDuration = 40*time.Millisecond, 500*time.Millisecond
+	// Gossip polls: the default of 100 ms would be paid at each of a block's four steps. That is too much
+	// for short intervals. In long ones, two polls of each peer would be most of a builder's wakings.
+	c.PeerGossipSleepDuration = min(max(e.interval/100, 40*time.Millisecond), c.PeerGossipSleepDuration)
+	c.PeerQueryMaj23SleepDuration = 500 * time.Millisecond
 	return c
 }
 
