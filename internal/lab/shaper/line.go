@@ -3,6 +3,7 @@ package shaper
 import (
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -28,31 +29,23 @@ type chunk struct {
 
 // A line is a connection whose reads are delayed. Writes pass straight through:
 // the other end's line delays them.
+//
+// Its work counts as the node's, so a reader sleeps on one timer, and wakes only when it can return.
 type line struct {
 	net.Conn
-	chunks chan chunk
-	closed chan struct{}
-	close  func() error
-
-	reading sync.Mutex
-	head    chunk // taken from chunks, and not yet read to its end
+	reading sync.Mutex  // one Read at a time has the alarm
+	alarm   *time.Timer // set under mu
 
 	mu       sync.Mutex
+	room     sync.Cond // among the chunks
+	chunks   []chunk
 	deadline time.Time
-	moved    chan struct{} // wakes a blocked Read when the deadline changes
+	closed   bool
 }
 
 func newLine(c net.Conn, arrival func(sent time.Time) time.Time) *line {
-	l := &line{
-		Conn:   c,
-		chunks: make(chan chunk, chunksInFlight),
-		closed: make(chan struct{}),
-		moved:  make(chan struct{}, 1),
-	}
-	l.close = sync.OnceValue(func() error {
-		close(l.closed)
-		return c.Close()
-	})
+	l := &line{Conn: c, alarm: time.NewTimer(0)}
+	l.room.L = &l.mu
 	go l.fill(arrival)
 	return l
 }
@@ -63,73 +56,79 @@ func (l *line) fill(arrival func(time.Time) time.Time) {
 	for {
 		buffer := buffers.Get().(*[chunkBytes]byte)
 		n, err := l.Conn.Read(buffer[:])
-		select {
-		case l.chunks <- chunk{buffer, buffer[:n], err, arrival(time.Now())}:
-		case <-l.closed:
+		if l.add(chunk{buffer, buffer[:n], err, arrival(time.Now())}); err != nil {
 			return
 		}
-		if err != nil {
-			return
-		}
+	}
+}
+
+func (l *line) add(c chunk) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.chunks) >= chunksInFlight && !l.closed {
+		l.room.Wait()
+	}
+	if l.chunks = append(l.chunks, c); len(l.chunks) == 1 {
+		l.setAlarm()
+	}
+}
+
+// setAlarm sets it for when a Read next has something to return.
+func (l *line) setAlarm() {
+	switch {
+	case l.closed:
+		l.alarm.Reset(0)
+	case len(l.chunks) > 0 && (l.deadline.IsZero() || l.chunks[0].due.Before(l.deadline)):
+		l.alarm.Reset(time.Until(l.chunks[0].due))
+	case !l.deadline.IsZero():
+		l.alarm.Reset(time.Until(l.deadline))
+	default:
+		l.alarm.Stop()
 	}
 }
 
 func (l *line) Read(p []byte) (int, error) {
 	l.reading.Lock()
 	defer l.reading.Unlock()
-	for l.head.buffer == nil || time.Until(l.head.due) > 0 {
-		if err := l.wait(); err != nil {
-			return 0, err
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for {
+		switch now := time.Now(); {
+		case l.closed:
+			return 0, net.ErrClosed
+		case len(l.chunks) > 0 && !now.Before(l.chunks[0].due):
+			return l.take(p)
+		case !l.deadline.IsZero() && !now.Before(l.deadline):
+			return 0, os.ErrDeadlineExceeded
 		}
+		l.setAlarm()
+		l.mu.Unlock()
+		<-l.alarm.C
+		l.mu.Lock()
 	}
-	n := copy(p, l.head.unread)
-	l.head.unread = l.head.unread[n:]
-	if len(l.head.unread) > 0 {
-		return n, nil
-	}
-	if l.head.err != nil {
-		return n, l.head.err
-	}
-	buffers.Put(l.head.buffer)
-	l.head = chunk{}
-	return n, nil
 }
 
-// wait blocks until there is a head, the head is due, or the deadline moves.
-func (l *line) wait() error {
-	var next <-chan chunk
-	var due, expired <-chan time.Time
-	if l.head.buffer == nil {
-		next = l.chunks
-	} else {
-		due = time.After(time.Until(l.head.due))
+// take reads from the first chunk. One with an error stays there for good.
+func (l *line) take(p []byte) (int, error) {
+	head := &l.chunks[0]
+	n := copy(p, head.unread)
+	if head.unread = head.unread[n:]; len(head.unread) > 0 {
+		return n, nil
 	}
-	l.mu.Lock()
-	if !l.deadline.IsZero() {
-		expired = time.After(time.Until(l.deadline))
+	if head.err != nil {
+		return n, head.err
 	}
-	l.mu.Unlock()
-
-	select {
-	case l.head = <-next:
-	case <-due:
-	case <-l.moved:
-	case <-expired:
-		return os.ErrDeadlineExceeded
-	case <-l.closed:
-		return net.ErrClosed
-	}
-	return nil
+	buffers.Put(head.buffer)
+	l.chunks = slices.Delete(l.chunks, 0, 1)
+	l.room.Signal()
+	return n, nil
 }
 
 func (l *line) SetReadDeadline(t time.Time) error {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.deadline = t
-	l.mu.Unlock()
-	select {
-	case l.moved <- struct{}{}:
-	default:
-	}
+	l.setAlarm()
 	return nil
 }
 
@@ -140,4 +139,11 @@ func (l *line) SetDeadline(t time.Time) error {
 	return l.SetReadDeadline(t)
 }
 
-func (l *line) Close() error { return l.close() }
+func (l *line) Close() error {
+	l.mu.Lock()
+	l.closed = true
+	l.setAlarm()
+	l.room.Signal()
+	l.mu.Unlock()
+	return l.Conn.Close()
+}
