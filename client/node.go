@@ -29,6 +29,8 @@ import (
 const (
 	maxProblemBytes = 64 << 10
 	maxAnswerBytes  = 1 << 30 // above a batch of every item that a builder can hold
+	// likelyAnswerBytes is the most that is set aside on a node's word: two rated batches.
+	likelyAnswerBytes = 128 << 20
 )
 
 // A Node is one relay or builder. It is safe for concurrent use.
@@ -256,7 +258,9 @@ func readAll(resp *http.Response, err error) ([]byte, error) {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	return io.ReadAll(http.MaxBytesReader(nil, resp.Body, maxAnswerBytes))
+	answer := bytes.NewBuffer(make([]byte, 0, min(resp.ContentLength, likelyAnswerBytes)+bytes.MinRead+1))
+	_, err = answer.ReadFrom(http.MaxBytesReader(nil, resp.Body, maxAnswerBytes))
+	return answer.Bytes(), err
 }
 
 func decode[T any](resp *http.Response, err error) (T, error) {

@@ -101,9 +101,12 @@ func (l *life) checkBatch(ctx context.Context, listed client.Batch) error {
 }
 
 func (l *life) open(file []byte, entry *record.Batch) error {
-	var b batch.Batch
-	if err := b.UnmarshalBinary(file); err != nil {
-		return err
+	b, _, failure := batch.Open(file, l.Network, l.Verifier, nil)
+	if failure != nil { // it may still have items to account for
+		var err error
+		if b, err = batch.Decode(file); err != nil {
+			return err
+		}
 	}
 	entry.Timestamp, entry.Proposer = record.At(b.Time.Sub(l.Clock.Start())), l.Relays+b.Builder
 	for id := range b.Items() {
@@ -113,7 +116,7 @@ func (l *life) open(file []byte, entry *record.Batch) error {
 			entry.Foreign++
 		}
 	}
-	return b.Verify(l.Network, l.Verifier)
+	return failure
 }
 
 func put[K comparable, V any](m *map[K]V, key K, value V) {
