@@ -18,15 +18,16 @@ const spareThreads = 2
 // within that, within the 128 MB of a relay that carries one shard of many, and within a builder's 2 GB.
 const (
 	relayHeapBytes   = 175e6
-	shardHeapBytes   = 65e6
+	shardHeapBytes   = 55e6
 	builderHeapBytes = 1300e6
 
 	// leastGrowthBytes keeps a small heap from being collected at every tick:
 	// proofs alone make 2 MB of garbage a second.
 	leastGrowthBytes = 24e6
-	// leastGrowthShare keeps a pool that is too large for the budget from being
-	// collected all the time. The node then takes more memory instead.
-	leastGrowthShare = 0.2
+	// A heap that is over its budget still grows by as much as a collection has to scan, so that it isn't collected
+	// all the time; but by a share of what is live that lies between these. So clients' proofs, which hold no
+	// pointers, cost a relay little more than their size.
+	leastGrowthShare, mostGrowthShare = 0.08, 0.33
 )
 
 // TuneRuntime sets the Go runtime up for a process that runs this node and
@@ -56,16 +57,16 @@ func tune(cores int, budget float64) int {
 
 // paceCollector sets when the next collection starts, and runs again after it.
 func paceCollector(budget float64) {
-	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	runtimemetrics.Read(live)
-	debug.SetGCPercent(growthPercent(float64(live[0].Value.Uint64()), budget))
+	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	runtimemetrics.Read(heap)
+	debug.SetGCPercent(growthPercent(float64(heap[0].Value.Uint64()), float64(heap[1].Value.Uint64()), budget))
 	runtime.AddCleanup(new(*byte), paceCollector, budget)
 }
 
 // growthPercent is how far a heap may grow beyond what is live: as far as Go
 // would let it, unless that is beyond the budget.
-func growthPercent(live, budget float64) int {
+func growthPercent(live, scanned, budget float64) int {
 	live = max(live, 4e6) // Go counts any smaller heap as this
 	growth := min(max(live, leastGrowthBytes), budget-live)
-	return int(100 * max(growth/live, leastGrowthShare))
+	return int(100 * max(growth/live, leastGrowthShare, min(scanned/live, mostGrowthShare)))
 }

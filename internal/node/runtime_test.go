@@ -4,16 +4,18 @@ import "testing"
 
 func TestHeapGrowsWithinItsBudget(t *testing.T) {
 	for _, c := range []struct {
-		why  string
-		live float64
-		want int
+		why           string
+		live, scanned float64
+		want          int
 	}{
-		{"a small heap has room for some ticks' proofs", 8e6, 300},
-		{"Go's default fits", 50e6, 100},
-		{"the budget limits growth", 125e6, 40},
-		{"a pool beyond the budget is not collected all the time", 500e6, 20},
+		{"a small heap has room for some ticks' proofs", 8e6, 2e6, 300},
+		{"Go's default fits", 50e6, 10e6, 100},
+		{"the budget limits growth", 125e6, 25e6, 40},
+		{"a pool beyond the budget is not collected all the time", 500e6, 100e6, 20},
+		{"nor does it double", 500e6, 400e6, 33},
+		{"proofs beyond the budget leave little garbage", 200e6, 5e6, 8},
 	} {
-		if got := growthPercent(c.live, 175e6); got != c.want {
+		if got := growthPercent(c.live, c.scanned, 175e6); got != c.want {
 			t.Errorf("%s: %.0f MB may grow by %d%%, want %d%%", c.why, c.live/1e6, got, c.want)
 		}
 	}
