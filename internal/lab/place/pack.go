@@ -94,6 +94,9 @@ func (l *Layout) pack(g *group, plan *scenario.Plan) {
 	}
 }
 
+// networkCores is what real machines spent outside their nodes, for each relay. A builder's need includes its own.
+const networkCores = 0.025
+
 // room is the cores to set aside for each node. A busy thread gets no more of a crowded machine
 // than an idle relay's fold does, so what a relay needs beyond twice the mean counts double.
 func (l *Layout) room(plan *scenario.Plan) []float64 {
@@ -103,7 +106,7 @@ func (l *Layout) room(plan *scenario.Plan) []float64 {
 		usual += 2 * need / float64(len(relays))
 	}
 	for n, need := range relays {
-		relays[n] += max(0, need-usual)
+		relays[n] += max(0, need-usual) + networkCores
 	}
 	return room
 }
