@@ -21,7 +21,7 @@ type Process struct {
 // the parent, which then decides in what order things stop.
 func Start(cmd *exec.Cmd) (*Process, error) {
 	cmd.SysProcAttr = childAttributes()
-	if err := cmd.Start(); err != nil {
+	if err := startChild(cmd); err != nil {
 		return nil, fmt.Errorf("start %s: %w", cmd.Path, err)
 	}
 	p := &Process{cmd: cmd, done: make(chan struct{})}

@@ -1,6 +1,26 @@
 package launch
 
-import "syscall"
+import (
+	"os/exec"
+	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// timerSlack is TimerSlackNSec in deploy/tidewater@.service. After any system call, Go's monitor thread
+// polls fifty times at 20 µs, or as seldom as this lets it: that was an eighth of a relay's own CPU.
+const timerSlack = time.Millisecond
+
+// startChild passes the slack on. A process can't set its own in time: the monitor starts before main.
+func startChild(cmd *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) // without it, a node only costs more
+	defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)                 // 0 is this thread's default
+	return cmd.Start()
+}
 
 // childAttributes has the kernel kill the child when its parent dies, however
 // it dies, and even if the child is paused.

@@ -2,7 +2,12 @@
 
 package launch
 
-import "syscall"
+import (
+	"os/exec"
+	"syscall"
+)
+
+func startChild(cmd *exec.Cmd) error { return cmd.Start() }
 
 // childAttributes can't tie a child's life to its parent's here, so a parent
 // that is killed outright leaves its children running.
