@@ -30,11 +30,11 @@ var ErrUnfit = errors.New("not fit for the next batch")
 // joins needs those, and no snapshot. The zero value is the ledger at genesis.
 //
 // It may have had to skip a batch. The invariant is that it has every included
-// item that expires after both the tip's time and its losses, and drafts no other.
+// item that expires after the tip's time, the chain's loss and its own gap, and drafts no other.
 type Ledger struct {
-	tip     Head
-	skipped Loss
-	live    []inclusion // in the chain's order
+	tip  Head
+	gaps []Loss      // since it last skipped a batch, each less than the one before
+	live []inclusion // in the chain's order
 	// heights has the same, and some that have expired. They are filed by expiry, so as to be dropped a map at a time.
 	heights map[item.Time]map[item.ID]uint64
 	drafted *Census // the last draft's, which is most often the next batch's
@@ -61,19 +61,24 @@ type Draft struct {
 // Draft derives the next batch from an aggregate, whose cutoff becomes its
 // time. It does not check the proof, and does not change what the ledger has.
 func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
+	return l.DraftWith(l.loss(), network, limits, builder, a)
+}
+
+// DraftWith is Draft with another's idea of what is lost, which it takes if it has had that idea itself.
+func (l *Ledger) DraftWith(lost Loss, network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
+	if !l.concedes(lost) {
+		lost = l.loss()
+	}
 	items, err := l.measure(limits, a)
 	if err != nil {
 		return nil, err
 	}
 	head := Head{
-		Height: l.tip.Height + 1, Time: a.Cutoff, Previous: l.tip.Time, LastExpiry: l.tip.LastExpiry, Lost: l.tip.Lost,
+		Height: l.tip.Height + 1, Time: a.Cutoff, Previous: l.tip.Time, LastExpiry: l.tip.LastExpiry, Lost: lost,
 		Builder: uint32(builder), Root: a.Statement().Root, Roster: l.tip.Roster,
 	}
 	if l.tip.Height > 0 {
 		head.Parent, head.Amendment = l.tip.Hash(), l.tip.lastAmendment()
-	}
-	if l.Lacks() != 0 {
-		head.Lost = l.skipped
 	}
 	l.drafted = l.census(head)
 	head.Census = l.drafted.Root()
@@ -150,34 +155,31 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	}
 	l.live = slices.DeleteFunc(l.live, func(in inclusion) bool { return in.expiry <= head.Time })
 	maps.DeleteFunc(l.heights, func(file item.Time, _ map[item.ID]uint64) bool { return file < fileOf(head.Time) })
-	if l.heights == nil {
-		l.heights = make(map[item.Time]map[item.ID]uint64)
-	}
-	for id, body := range b.Items() {
-		file := fileOf(body.Expiry())
-		if l.heights[file] == nil {
-			l.heights[file] = make(map[item.ID]uint64)
-		}
-		l.live = append(l.live, inclusion{id, body.Expiry(), head.Height})
-		l.heights[file][id] = head.Height
-	}
 	l.tip, l.drafted = head, nil
+	l.live = l.include(l.live, head.Height, b)
 	if census.Root() != head.Census {
 		return nil
 	}
 	return census
 }
 
-// Skip passes over a finalized batch that is not to be had.
-func (l *Ledger) Skip(head Head) { l.tip, l.skipped = head, Loss{head.Height, head.LastExpiry} }
-
-// Lacks returns the height of a skipped batch that still matters, and that the chain has not given up, or 0.
-// The ledger's drafts then give it up, and only a ledger that lacks it too derives the same.
-func (l *Ledger) Lacks() uint64 {
-	if l.tip.tooLateFor(l.skipped.Until) {
-		return 0
+// include files those of a batch's items that are still alive, and appends them to a list.
+func (l *Ledger) include(list []inclusion, height uint64, b *batch.Batch) []inclusion {
+	if l.heights == nil {
+		l.heights = make(map[item.Time]map[item.ID]uint64)
 	}
-	return l.skipped.Height
+	for id, body := range b.Items() {
+		expiry := body.Expiry()
+		if expiry <= l.tip.Time {
+			continue
+		}
+		file := fileOf(expiry)
+		if l.heights[file] == nil {
+			l.heights[file] = make(map[item.ID]uint64)
+		}
+		list, l.heights[file][id] = append(list, inclusion{id, expiry, height}), height
+	}
+	return list
 }
 
 // Open decodes a file, and checks that it is a valid batch and the one that the head stands for. It is

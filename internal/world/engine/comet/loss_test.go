@@ -2,9 +2,12 @@ package comet
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"io"
 	"log/slog"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -114,6 +118,45 @@ func TestABatchThatTurnsUpInTimeIsNotGivenUp(t *testing.T) {
 	c.seats[0].awaitIncluded(earlier)
 	if heights := c.seats[0].inclusions()[c.Body(doomed).ID()]; len(heights) != 1 || heights[0] != lost {
 		t.Errorf("the item of batch %d is in %v", lost, heights)
+	}
+}
+
+// Only a hostile builder has the history. It doesn't vote, and gives up the newest batch that is missing, but sits on a request for any other.
+func TestABuilderThatDolesOutLostBatchesCannotKeepTheChainHalted(t *testing.T) {
+	c := newCouncil(t, 4)
+	first := c.includeDoomed()
+	c.advance(30, c.seats...)
+	honest, miser := c.seats[:3], c.seats[3]
+	c.stopAll()
+	for _, s := range honest {
+		for _, height := range s.batches.Heights() {
+			s.lose("/batches", height)
+		}
+	}
+	miser.deaf.Store(true)
+	miser.start()
+	var next atomic.Uint64
+	next.Store(miser.validator.Tip().Height())
+	miser.Handle("chain-batch", func(_ genesis.Node, conn net.Conn) {
+		request := make([]byte, 5+chain.HeadBytes)
+		if _, err := io.ReadFull(conn, request); err == nil {
+			head := fixture.Must(chain.ParseHead(request[5:]))
+			if time.Sleep(100 * time.Millisecond); head.Height > first && next.CompareAndSwap(head.Height, head.Height-1) {
+				file, _ := miser.validator.File(head.Height)
+				_, _ = conn.Write(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(file))), file...))
+			}
+		}
+		_, _ = io.Copy(io.Discard, conn)
+	})
+	for _, s := range honest {
+		s.start()
+	}
+	c.offer(c.Segment(fixture.Tick+1, 1, doomed, later))
+	for _, s := range honest {
+		s.awaitIncluded(later)
+		if heights := s.inclusions()[c.Body(doomed).ID()]; len(heights) > 0 {
+			t.Errorf("the item of batch %d is also in %v", first, heights)
+		}
 	}
 }
 

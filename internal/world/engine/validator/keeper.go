@@ -24,10 +24,7 @@ const (
 // Run is the keeper. Until ctx ends, it brings each finalized batch to the
 // disk, applies it to the ledger, tells the pool, and prunes.
 //
-// It skips a batch that a quorum lack. A quorum stored it before they voted, so
-// no hostile minority can bring that about: only lost disks can. Until the chain
-// has given the batch up, the keeper still asks for it, so that all builders
-// that reach each other come to lack the same, and derive the same head.
+// It skips a batch that a quorum lack: see loss.go.
 func (v *Validator) Run(ctx context.Context) {
 	var filling sync.WaitGroup
 	defer filling.Wait()
@@ -48,10 +45,8 @@ func (v *Validator) Run(ctx context.Context) {
 				v.Log.Warn("cannot catch up with the chain yet", "height", tip.Height(), "err", err)
 			}
 			retry = time.After(retryPause)
-		} else if height := v.ledger.Lacks(); height != 0 {
-			if v.turnsUp(ctx, height, changed) {
-				v.Log.Info("a batch that seemed lost has turned up", "height", height)
-				v.advance(func() { v.ledger, v.recent, v.applied = new(chain.Ledger), nil, 0 })
+		} else if v.gap().Height != 0 {
+			if v.turnsUp(ctx, changed) {
 				continue
 			}
 			retry = time.After(retryPause)
@@ -64,23 +59,11 @@ func (v *Validator) Run(ctx context.Context) {
 	}
 }
 
-// turnsUp asks again for a height that was skipped, unless there is a new tip to see to first.
-func (v *Validator) turnsUp(ctx context.Context, height uint64, changed <-chan struct{}) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-changed:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	return v.fetch(ctx, height) == nil
-}
-
 // catchUp applies batches up to the tip: all that follow the ledger's, or if
 // that is too long ago, those that still matter to a new ledger.
 func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
+	v.behindSince.Store(new(time.Now()))
+	defer v.behindSince.Store(nil)
 	notices, err := v.noticesUpTo(ctx, tip)
 	if err != nil && !errors.Is(err, ErrLost) {
 		return err
@@ -93,41 +76,36 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 		})
 	}
 	if err != nil { // nobody has the head before the first, which tells enough of it
-		v.skip(chain.Head{Height: first.Height - 1, LastExpiry: first.LastExpiry})
+		lost := first.LossBelow()
+		v.skip(chain.Head{Height: lost.Height, LastExpiry: lost.Until})
 	}
-	for group := range slices.Chunk(notices, spread) {
-		batches, errs := inParallel(len(group), func(i int) (*batch.Batch, error) { return v.keep(ctx, group[i].Head) })
-		for i, n := range group {
-			if errs[i] != nil && !errors.Is(errs[i], ErrLost) {
-				return errs[i]
+	return v.applyAll(ctx, notices)
+}
+
+func (v *Validator) applyAll(ctx context.Context, notices []*chain.Notice) error {
+	for len(notices) > 0 {
+		batches, errs := v.keepAll(ctx, notices[:min(spread, len(notices))])
+		for i, err := range errs {
+			if errors.Is(err, ErrLost) {
+				return v.applyAboveLoss(ctx, notices)
+			} else if err != nil {
+				return err
 			}
-			v.apply(n, batches[i])
+			v.announce(notices[0], v.ledger.Apply(notices[0].Head, batches[i]))
+			notices = notices[1:]
 		}
 	}
 	return nil
 }
 
-// apply moves the ledger on by one height. The batch is nil if it is lost.
-func (v *Validator) apply(n *chain.Notice, b *batch.Batch) {
-	var census *chain.Census
-	if b == nil {
-		v.skip(n.Head)
-	} else {
-		census = v.ledger.Apply(n.Head, b)
-	}
+// announce tells of a height that the ledger has reached.
+func (v *Validator) announce(n *chain.Notice, census *chain.Census) {
 	if n.Height() > v.told {
 		v.told = n.Height()
 		v.Pool.Finalized(n, census)
 	}
 	v.prune(n.Head)
 	v.advance(func() { v.applied = n.Height() })
-}
-
-func (v *Validator) skip(head chain.Head) {
-	v.Log.Error("a quorum of the builders lack a finalized batch or its notice; going on without it",
-		"height", head.Height, "its_items_expire_by", head.LastExpiry)
-	v.ledger.Skip(head)
-	v.advance(func() { v.fillFrom(head.Height) })
 }
 
 // noticesUpTo returns, oldest first, the notices that the ledger needs to reach the tip.
@@ -172,6 +150,10 @@ func (v *Validator) fetch(ctx context.Context, height uint64) error {
 		_, err = v.keep(ctx, n.Head)
 	}
 	return err
+}
+
+func (v *Validator) keepAll(ctx context.Context, notices []*chain.Notice) ([]*batch.Batch, []error) {
+	return inParallel(len(notices), func(i int) (*batch.Batch, error) { return v.keep(ctx, notices[i].Head) })
 }
 
 // keep returns a finalized batch, which is then on the disk at its height.

@@ -87,6 +87,8 @@ func (v *Validator) askAround(ctx context.Context, builders []int, q query) erro
 		}
 		if len(builders) > 0 {
 			late = time.After(time.Duration(len(awaited)) * due)
+		} else if lacking >= quorum && v.outOfPatience() {
+			late = time.After(due - answerTime)
 		} else if lacking >= quorum {
 			late = time.After(veryLate * due)
 		}

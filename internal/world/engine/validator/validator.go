@@ -14,6 +14,8 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -81,9 +83,15 @@ type Validator struct {
 	requests  requests
 	suppliers suppliers
 
+	behindSince atomic.Pointer[time.Time] // nil unless the keeper is catching up
+
+	// narrowing guards the ledger while applied is the tip, and these times.
+	narrowing                   sync.Mutex
+	firstTurnedUp, lastTurnedUp time.Time
+
 	mu sync.Mutex
-	// The keeper changes a ledger only while applied is below the tip, and the
-	// engine's calls read one only otherwise. Only the engine raises the tip.
+	// The keeper moves a ledger on only while applied is below the tip, and the
+	// engine's calls use one only otherwise. Only the engine raises the tip.
 	ledger     *chain.Ledger
 	tip        *chain.Notice
 	applied    uint64
@@ -178,11 +186,16 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 	if err != nil {
 		return nil, err
 	}
+	if v.turningUp() {
+		return nil, errTurningUp
+	}
 	aggregate, err := v.Pool.Aggregate(ctx)
 	if err != nil {
 		return nil, err
 	}
+	v.narrowing.Lock()
 	draft, err := ledger.Draft(v.Network, v.Limits, v.Backbone.Self(), aggregate)
+	v.narrowing.Unlock()
 	if err == nil {
 		err = v.grant(draft, aggregate.Set, v.nextRequests(draft.Head.Time))
 	}
@@ -235,7 +248,10 @@ func (v *Validator) derive(ctx context.Context, block chain.Block) (*batch.Batch
 	if err != nil {
 		return nil, err
 	}
-	draft, err := ledger.Draft(v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
+	v.narrowTo(ctx, block.Head.Lost)
+	v.narrowing.Lock()
+	draft, err := ledger.DraftWith(block.Head.Lost, v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
+	v.narrowing.Unlock()
 	if err == nil {
 		err = v.grant(draft, segments, block.Requests)
 	}

@@ -1,0 +1,61 @@
+package chain_test
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// However far its gap has narrowed, a ledger derives what it would have at each earlier stage, and in the end what one that lost nothing does.
+func TestALedgerConcedesEachGapThatItHasHadAndNoOther(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var whole, holed chain.Ledger
+		next := func(at item.Time) proof.Aggregate {
+			nonces := rapid.SliceOfN(rapid.IntRange(0, 60), 1, 12).Draw(t, "nonces")
+			return proof.Aggregate{Set: fixture.Must(set.Of(network.Segment(fixture.Tick, 0, nonces...))), Cutoff: at}
+		}
+		limits, lost := chain.LimitsOf(network.Genesis), rapid.IntRange(0, 5).Draw(t, "lost")
+		var history []*chain.Draft
+		for i := range 6 {
+			d := fixture.Must(whole.Draft(network.ID, limits, 0, next(dawn+item.Time(3*i))))
+			history = append(history, d)
+			if whole.Apply(d.Head, d.Batch); i == lost {
+				holed.Skip(d.Head)
+			} else {
+				holed.Apply(d.Head, d.Batch)
+			}
+		}
+		proposal := next(dawn + 30)
+		own := func(l *chain.Ledger) chain.Head { return fixture.Must(l.Draft(network.ID, limits, 0, proposal)).Head }
+		derives := func(head chain.Head) bool {
+			return fixture.Must(holed.DraftWith(head.Lost, network.ID, limits, 0, proposal)).Head == head
+		}
+		var proposed []chain.Head
+		for holed.Gap().Height != 0 {
+			proposed = append(proposed, own(&holed))
+			for _, head := range proposed {
+				if !derives(head) {
+					t.Fatalf("with the gap %+v it doesn't concede %+v", holed.Gap(), head.Lost)
+				}
+			}
+			more := chain.Loss{Height: proposed[0].Lost.Height + 1, Until: dawn + 61}
+			if said := fixture.Must(holed.DraftWith(more, network.ID, limits, 0, proposal)).Head.Lost; said != holed.Gap() {
+				t.Fatalf("it concedes %+v, and only ever lacked %+v", said, proposed[0].Lost)
+			}
+			if top := history[holed.Gap().Height-1]; rapid.Bool().Draw(t, "only the notice") && holed.Gap() != top.Head.Loss() {
+				holed.Narrow(top.Head, nil)
+			} else {
+				holed.Narrow(top.Head, top.Batch)
+			}
+		}
+		if own(&holed) != own(&whole) || len(proposed) > 0 && derives(proposed[0]) {
+			t.Fatal("with nothing missing, it differs from a ledger that lost nothing")
+		}
+	})
+}
