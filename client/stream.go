@@ -25,12 +25,14 @@ const (
 // into events of at most a few MiB.
 const maxEventBytes = 64 << 20
 
-// An Event is one message of a builder's stream. Exactly one of Covered, Batch
-// and Gap is set.
+// An Event is one message of a builder's stream. Exactly one of Covered, Decided,
+// Batch and Gap is set.
 type Event struct {
 	// Cursor resumes the stream just after this event.
 	Cursor  string
 	Covered *Covered
+	// Decided is a batch whose items have left the pool. It is not final, or served, until it comes as Batch.
+	Decided *Batch
 	Batch   *Batch
 	Gap     *Gap
 }
@@ -121,6 +123,9 @@ func (e *Event) allocate(name string) any {
 	case "covered":
 		e.Covered = new(Covered)
 		return e.Covered
+	case "decided":
+		e.Decided = new(Batch)
+		return e.Decided
 	case "batch":
 		e.Batch = new(Batch)
 		return e.Batch

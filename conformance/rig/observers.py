@@ -15,6 +15,7 @@ class Observers:
     def __init__(self, record, nodes):
         self.record, self.nodes, self.draw = record, nodes, random.Random(SEED)
         self.listed = set()  # (builder, height, time)
+        self.decided = {}  # the same, to when it was announced, until it is listed
         self.swept = {relay: set() for relay in record.relays}
 
     def for_ever(self):
@@ -55,6 +56,9 @@ class Observers:
                     self.record.announcements += [
                         Announcement(builder.number, now(), s["tick"], s.get("shard", 0), s["origin"], s["digest"], s["items"])
                         for s in json.loads(event["data"])["segments"]]
+                elif event.get("event") == "decided":  # it is listed a little later, and is judged by this time
+                    batch = json.loads(event["data"])
+                    self.decided.setdefault((builder.number, batch["height"], batch["time_ms"]), now())
                 elif event.get("event") == "batch":
                     self._list(builder, json.loads(event["data"]))
             await asyncio.sleep(RETRY_S)
@@ -98,7 +102,8 @@ class Observers:
         key = builder.number, batch["height"], batch["time_ms"]
         if key not in self.listed:
             self.listed.add(key)
-            self.record.listings.append(Listing(builder.number, now(), batch["height"], batch["time_ms"], batch["items"]))
+            at = self.decided.pop(key, now())
+            self.record.listings.append(Listing(builder.number, at, batch["height"], batch["time_ms"], batch["items"]))
 
     async def _story(self, relay, item):
         reply = await relay.api.call(f"/v1/items/{item}")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -206,28 +207,60 @@ func (b *builderRole) Seal(ctx context.Context, choice core.Choice) (*batch.Batc
 	return sealed.Batch, err
 }
 
+// Witnessed implements api.Builder.
+func (b *builderRole) Witnessed() uint64 {
+	if b.chain == nil {
+		return math.MaxUint64
+	}
+	return b.chain.curtain.witnessed.Load()
+}
+
 // Heights implements api.Builder.
 func (b *builderRole) Heights(from uint64) ([]uint64, error) {
 	heights := b.batches.Heights()
 	if b.chain != nil {
+		witnessed := b.Witnessed()
 		history, err := b.chain.history()
 		if err != nil {
 			return nil, err
 		}
-		if !b.chain.engine.CaughtUp(history.Applied) || max(from, 1) <= history.Filling {
+		if !b.chain.engine.CaughtUp(min(history.Applied, witnessed)) || max(from, 1) <= history.Filling {
 			return nil, errChainBehind
 		}
-		heights = history.Heights
+		end, _ := slices.BinarySearch(history.Heights, witnessed+1)
+		heights = history.Heights[:end]
 	}
 	first, _ := slices.BinarySearch(heights, from)
 	return heights[first:], nil
 }
 
-// BatchFile implements api.Builder. A stored batch is right whatever else is missing.
+// BatchFile implements api.Builder. A witnessed batch is right whatever else is missing.
 func (b *builderRole) BatchFile(height uint64) ([]byte, error) {
 	if b.chain == nil {
 		return b.ownFile(height)
 	}
+	if err := b.withheld(height); err != nil {
+		return nil, err
+	}
+	return b.chainFile(height)
+}
+
+// withheld says why no batch of a height may be served, whatever is on the disk.
+func (b *builderRole) withheld(height uint64) error {
+	witnessed := b.Witnessed()
+	history, err := b.chain.history()
+	switch {
+	case err != nil || height <= witnessed:
+		return err
+	case height <= history.Tip:
+		return errUnwitnessed
+	case !b.chain.engine.CaughtUp(history.Applied):
+		return errChainBehind
+	}
+	return api.ErrNotFound
+}
+
+func (b *builderRole) chainFile(height uint64) ([]byte, error) {
 	before, err := b.chain.history() // the batch may come during the read, and may be found damaged by it
 	if err != nil {
 		return nil, err
@@ -262,7 +295,7 @@ func (b *builderRole) ownFile(height uint64) ([]byte, error) {
 // OpenBatch implements api.Builder.
 func (b *builderRole) OpenBatch(height uint64) (api.File, error) {
 	if b.chain != nil {
-		if _, err := b.chain.history(); err != nil {
+		if err := b.withheld(height); err != nil {
 			return nil, err
 		}
 	}

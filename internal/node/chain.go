@@ -34,6 +34,7 @@ type chainSeat struct {
 	// lead is how far the machine's time is ahead of the steady clock, in milliseconds.
 	lead    atomic.Int64
 	hearsay atomic.Pointer[comet.Hearsay]
+	curtain curtain
 
 	proposals requests[core.Proposed] // belongs to the loop
 }
@@ -83,6 +84,7 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	c.lead.Store(int64(c.builder.Time(now)) - now.Steady.Milliseconds())
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
 	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady()})
+	c.curtain.raise(c.feed, f.Witnessed())
 }
 
 // notVoting says why the builder votes for no block, or returns "".
@@ -141,6 +143,6 @@ func (c *chainSeat) Segments(ctx context.Context, s *chain.Settlement) (held []*
 // Finalized implements validator.Pool.
 func (c *chainSeat) Finalized(n *chain.Notice, census *chain.Census) {
 	c.log.Info("finalized", "height", n.Height(), "items", n.Head.Items, "builder", n.Head.Builder, "age", c.time().Sub(n.Head.Time))
+	c.curtain.decided(c.feed, client.Batch{Height: n.Height(), Time: n.Head.Time, Items: int(n.Head.Items)})
 	c.post(core.Finalized{Notice: n, Census: census})
-	c.feed.Batch(client.Batch{Height: n.Height(), Time: n.Head.Time, Items: int(n.Head.Items), Final: true})
 }

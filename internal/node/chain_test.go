@@ -96,6 +96,32 @@ func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testi
 	}
 }
 
+func TestABatchThatNoRelayHasSavedIsNotServedAsFinal(t *testing.T) {
+	w := newLoneChain(t)
+	relay, stopRelay := w.start(0, vfs.Default)
+	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
+	w.awaitFinal(builder, w.submit(relay))
+	stopRelay()
+	unheard := w.awaitHeight(builder, 0) + 1
+	w.awaitHeight(builder, unheard+10)
+	served := map[uint64][]byte{}
+	for _, listed := range fixture.Must(builder.Batches(t.Context(), 0, 0)).Batches {
+		served[listed.Height] = fixture.Must(builder.BatchFile(t.Context(), listed.Height))
+	}
+	_, err := builder.BatchFile(t.Context(), unheard)
+	wantNotReady(t, "a batch that only its builder has heard of", err)
+	stopBuilder()
+
+	w.start(0, vfs.Default)
+	builder, _ = w.start(theBuilder, w.wipe(theBuilder))
+	w.awaitFile(builder, unheard+10)
+	for height, file := range served {
+		if again, err := builder.BatchFile(t.Context(), height); err == nil && !bytes.Equal(file, again) {
+			t.Errorf("batch %d was served as final, and then replaced", height)
+		}
+	}
+}
+
 // Here the relay that knows is away while the chain begins again, which no design could prevent.
 func TestARelayThatMeetsAChainBehindItsOwnIsNotReady(t *testing.T) {
 	w := newLoneChain(t)

@@ -20,7 +20,7 @@ func openLookups(b *builderRole) (*lookups, error) {
 	if err != nil {
 		return nil, err
 	}
-	x := index.New(b.batches, tables, b.BatchFile, b.log)
+	x := index.New(b.batches, tables, b.chainFile, b.log)
 	x.Recent = b.chain.app.Recent
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -64,6 +64,9 @@ func (r *relayRole) follow(f *follower.Follower) {
 	if r.roster.Synced() {
 		r.tip.save(f.Tip())
 	}
+	if saved := r.tip.saved.Load(); saved != nil {
+		f.NoteSaved(saved.Head.Time)
+	}
 }
 
 func (r *relayRole) apply(effect core.Effect) bool {

@@ -17,7 +17,7 @@ type tipFile struct {
 	cell    *store.Cell
 	writer  sync.WaitGroup
 	writing atomic.Bool
-	saved   uint64 // the height on the disk; it belongs to the writer while there is one
+	saved   atomic.Pointer[chain.Notice] // the one on the disk
 }
 
 // openTip returns the file, and the notice that it holds, if any.
@@ -34,19 +34,21 @@ func openTip(n *node) (*tipFile, *chain.Notice, error) {
 	if err != nil {
 		n.noteDamage("the newest notice", err)
 	}
-	return &tipFile{node: n, cell: cell, saved: tip.Height()}, tip, nil
+	f := &tipFile{node: n, cell: cell}
+	f.saved.Store(tip)
+	return f, tip, nil
 }
 
 // save is called on the loop, again and again, and starts a write if one is due.
 func (f *tipFile) save(tip *chain.Notice) {
-	if f.writing.Load() || tip.Height() <= f.saved {
+	if f.writing.Load() || tip.Height() <= f.saved.Load().Height() {
 		return
 	}
 	f.writing.Store(true)
 	f.writer.Go(func() {
 		defer f.writing.Store(false)
 		if f.noteWrite(f.cell.Save(tip.Bytes())) == nil {
-			f.saved = tip.Height()
+			f.saved.Store(tip)
 		}
 	})
 }

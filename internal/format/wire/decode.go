@@ -113,6 +113,7 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		Wanted:     r.Bool(),
 		Subscribed: r.Bool(),
 		Height:     r.Uint(),
+		Saved:      item.Time(r.Int()),
 	}
 	if r.Bool() {
 		m.Report = &Report{Reached: r.Tick(new(set.Tick)), Level: uint32(r.Index("level", Unlimited+1)), Spare: uint32(r.Index("spare", Unlimited+1))}

@@ -124,6 +124,7 @@ func (m *Beat) encode(w *codec.Writer) {
 	w.Bool(m.Wanted)
 	w.Bool(m.Subscribed)
 	w.Uint(m.Height)
+	w.Int(int64(m.Saved))
 	if w.Bool(m.Report != nil); m.Report != nil {
 		w.Tick(m.Report.Reached, new(set.Tick))
 		w.Uint(uint64(m.Report.Level))

@@ -77,6 +77,8 @@ type Beat struct {
 	Subscribed bool
 	// Height is that of the newest notice that the sender has.
 	Height uint64
+	// Saved is for a builder. It is the time of the newest batch whose notice is on the sender's disk, or for a builder on most of its feeds'.
+	Saved item.Time
 	// Report is set by a builder that is ready, for a relay.
 	Report *Report
 	// Passed is set by a relay whose own segments reach its builder in time, for another

@@ -23,7 +23,8 @@ type seal struct {
 // restart is not fetched again.
 type listing struct {
 	builder genesis.Node
-	client.Batch
+	height  uint64
+	time    item.Time
 }
 
 // Sealed notes the true time at which a builder sealed the batch with some timestamp.
@@ -31,6 +32,14 @@ func (b *Builders) Sealed(builder genesis.Node, claimed item.Time, at record.Tim
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	put(&b.sealed, seal{builder, claimed}, at)
+}
+
+func (l *life) see(b client.Batch, at record.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, announced := l.seen[listing{l.builder, b.Height, b.Time}]; !announced {
+		put(&l.seen, listing{l.builder, b.Height, b.Time}, at)
+	}
 }
 
 // checkBatches goes by the builder's list, and not by its stream, which lacks the
@@ -61,7 +70,7 @@ func (l *life) checkBatches(ctx context.Context) {
 // checkBatch fails only if it should be tried again.
 func (l *life) checkBatch(ctx context.Context, listed client.Batch) error {
 	l.mu.Lock()
-	known := l.listed[listing{l.builder, listed}]
+	known := l.listed[listing{l.builder, listed.Height, listed.Time}]
 	l.mu.Unlock()
 	if known {
 		return nil
@@ -78,7 +87,7 @@ func (l *life) checkBatch(ctx context.Context, listed client.Batch) error {
 	entry.Digest = binary.BigEndian.Uint64(digest[:])
 
 	l.mu.Lock()
-	put(&l.listed, listing{l.builder, listed}, true)
+	put(&l.listed, listing{l.builder, listed.Height, listed.Time}, true)
 	// With a chain all builders serve the same file, and one check of it will do.
 	entry.Opened = err != nil || !l.opened[entry.Digest]
 	put(&l.opened, entry.Digest, true)
@@ -88,10 +97,10 @@ func (l *life) checkBatch(ctx context.Context, listed client.Batch) error {
 		err = l.open(file, &entry)
 	}
 	entry.Failure = text(err)
-	if at, announced := l.seen.LoadAndDelete(listed.Height); announced {
-		entry.Seen = at.(record.Time)
-	}
 	l.mu.Lock()
+	if at, announced := l.seen[listing{l.builder, listed.Height, listed.Time}]; announced {
+		entry.Seen = at
+	}
 	if at, here := l.sealed[seal{l.builder, listed.Time}]; here {
 		entry.Sealed = at
 	}

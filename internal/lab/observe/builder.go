@@ -49,6 +49,7 @@ type Builders struct {
 
 	mu     sync.Mutex
 	sealed map[seal]record.Time
+	seen   map[listing]record.Time // when each was first announced, which may be in an earlier life than it is listed
 	listed map[listing]bool
 	opened map[uint64]bool // by digest
 }
@@ -61,7 +62,6 @@ type life struct {
 
 	spots     chan spot
 	announced chan struct{}
-	seen      sync.Map // height -> when its batch was announced
 }
 
 // A spot is an item that the builder has just announced.
@@ -82,8 +82,10 @@ func (b *Builders) Observe(ctx context.Context, builder genesis.Node, api *clien
 		switch now := l.Clock.Now(); {
 		case event.Covered != nil:
 			l.covered(event.Covered.Segments, now)
+		case event.Decided != nil:
+			l.see(*event.Decided, now)
 		case event.Batch != nil:
-			l.seen.Store(event.Batch.Height, now)
+			l.see(*event.Batch, now)
 			offer(l.announced, struct{}{})
 		case event.Gap != nil:
 			l.Recorder.Problem(fmt.Sprintf("at %v the observer had missed %d events of node %d's stream", now, event.Gap.Missed, l.builder))

@@ -9,7 +9,7 @@
 // Whatever a peer sends is believed only as a light client would: see trust.go.
 //
 // Notices also go the other way. A builder pulls one that is above its own, so
-// that relays are witnesses of what builders may have forgotten: see witness.go.
+// that relays are witnesses of what builders may have forgotten: see witness.go and saved.go.
 package follower
 
 import (
@@ -58,6 +58,7 @@ type Follower struct {
 	peers  []*peer       // relays first, then builders
 
 	witness
+	saving
 	archive
 	inquiries
 }
@@ -79,6 +80,7 @@ type peer struct {
 	answeredAt uint64   // when its last inquiry was taken up
 
 	amending
+	witnessing
 }
 
 // Checked is what a Follower's tasks return. The machine passes it to Follower.Checked.
@@ -154,6 +156,7 @@ func (h *Follower) Tick(now item.Time) {
 	h.ticks, h.now = h.ticks+1, now
 	if !h.relay {
 		h.survey()
+		h.countWitnesses()
 	}
 	h.pull()
 	h.pullAmendment()

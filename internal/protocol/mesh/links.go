@@ -109,6 +109,8 @@ func (m *Mesh) beat(p *peers.Peer) {
 	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Height: m.follower.Tip().Height()}
 	if p.IsRelay() {
 		b.Offers = m.fetcher.Offers(p.Node)
+	} else {
+		b.Saved = m.follower.Saved()
 	}
 	if p.Beat != nil {
 		b.Echo, b.Held = p.Beat.Time, m.now.Steady-p.BeatAt
@@ -124,6 +126,7 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 		p.Opinion = &opinion
 	}
 	m.follower.Heard(p.Node, b.Height)
+	m.follower.HeardSaved(p.Node, b.Saved, len(b.Feeds))
 	if first {
 		m.beat(p) // at once, so that the peer can confirm its clock
 	}

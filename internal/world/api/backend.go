@@ -46,6 +46,8 @@ type Builder interface {
 	// Pool returns covered segments after a name, in order, until they hold limit items.
 	Pool(ctx context.Context, after set.Name, limit int) ([]*set.Segment, error)
 	Seal(ctx context.Context, choice core.Choice) (*batch.Batch, error)
+	// Witnessed is the height above which a batch is not served yet, nor its items called final.
+	Witnessed() uint64
 	// Heights lists the retained batches from a height on, ascending and with none left out.
 	Heights(from uint64) ([]uint64, error)
 	BatchFile(height uint64) ([]byte, error)

@@ -11,6 +11,8 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	maxCatalog = 1 << 15
 	// pageReadBytes is how much one page of the list may read from disk.
 	pageReadBytes = 256 << 20
+	// witnessedWithin is a tick for each of a notice's five steps: a Beat, the pull, the sync, and Beats to one builder and the rest; and one to spare.
+	witnessedWithin set.Ticks = 6
 )
 
 // A catalog remembers what batch files hold, so that listing reads each once.
@@ -109,16 +113,33 @@ func (s *Server) describeBatch(height uint64) (entry client.Batch, bytesRead int
 	return entry, len(file), nil
 }
 
+// awaitWitnesses holds a request for a batch that has just been decided, since the relay that told the client its height is ahead of the rest.
+func (s *Server) awaitWitnesses(r *http.Request, height uint64) {
+	if height <= s.Builder.Witnessed() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), s.Genesis.Tick().Of(witnessedWithin))
+	defer cancel()
+	if status, err := s.status(r); err == nil && height <= status.Height {
+		for height > s.Builder.Witnessed() && wait.For(ctx, lookInterval) {
+		}
+	}
+}
+
 // heightOf reads the height in a path, which may be "latest".
 func (s *Server) heightOf(r *http.Request) (uint64, error) {
 	if text := r.PathValue("height"); text != "latest" {
-		return numberOf("height", text)
+		height, err := numberOf("height", text)
+		if err == nil {
+			s.awaitWitnesses(r, height)
+		}
+		return height, err
 	}
 	status, err := s.status(r)
 	if err != nil {
 		return 0, err
 	}
-	heights, err := s.Builder.Heights(status.Height) // so that it needn't wait for old batches
+	heights, err := s.Builder.Heights(min(status.Height, s.Builder.Witnessed())) // so that it needn't wait for old batches
 	if err != nil || len(heights) == 0 {
 		return 0, cmp.Or(err, error(core.Reject(codeNotFound, "there is no batch yet")))
 	}

@@ -110,6 +110,9 @@ func jsonOf(payload any) func([]byte) []byte {
 	}
 }
 
+// Decided announces a batch that the builders have agreed on, and that relays have yet to witness.
+func (f *Feed) Decided(b client.Batch) { f.publish("decided", framingBytes, jsonOf(b)) }
+
 // Batch announces a batch whose file can now be fetched.
 func (f *Feed) Batch(b client.Batch) {
 	f.announced.put(b)

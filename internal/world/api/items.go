@@ -21,8 +21,9 @@ type fullStory struct {
 	Item *client.Contents `json:"item,omitempty"`
 }
 
-func includedStory(body item.Body, height uint64) fullStory {
-	return fullStory{core.Story{ID: body.ID(), State: core.StateIncluded, Final: true, Height: height, Expiry: body.Expiry()}, client.ContentsOf(body)}
+func (s *Server) includedStory(hit index.Hit) fullStory {
+	story := core.Story{ID: hit.Body.ID(), State: core.StateIncluded, Final: hit.Height <= s.Builder.Witnessed(), Height: hit.Height, Expiry: hit.Body.Expiry()}
+	return fullStory{story, client.ContentsOf(hit.Body)}
 }
 
 func (s *Server) getItem(w http.ResponseWriter, r *http.Request) error {
@@ -55,7 +56,7 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 	case err != nil:
 		return fullStory{}, err
 	case len(hits) > 0:
-		return includedStory(hits[0].Body, hits[0].Height), s.vouch(math.MaxUint64)
+		return s.includedStory(hits[0]), s.vouch(math.MaxUint64)
 	case miss == nil:
 		return pending, nil
 	}
@@ -145,7 +146,7 @@ func (s *Server) getItems(w http.ResponseWriter, r *http.Request) error {
 		}
 		page := itemPage{Items: make([]fullStory, len(hits))}
 		for i, hit := range hits {
-			page.Items[i] = includedStory(hit.Body, hit.Height)
+			page.Items[i] = s.includedStory(hit)
 		}
 		if len(hits) == limit {
 			page.Next = cursorAt(hits[limit-1].Place)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -125,6 +126,8 @@ func (f *fake) Seal(_ context.Context, choice core.Choice) (*batch.Batch, error)
 	f.change(func() { f.choice = choice })
 	return batchOf(0, f.segments[0]), nil
 }
+
+func (f *fake) Witnessed() uint64 { return math.MaxUint64 }
 
 func (f *fake) Heights(from uint64) ([]uint64, error) {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.files)), func(height uint64) bool { return height < from }), nil

@@ -135,13 +135,13 @@ func TestABuilderThatDolesOutLostBatchesCannotKeepTheChainHalted(t *testing.T) {
 	}
 	miser.deaf.Store(true)
 	miser.start()
-	var next atomic.Uint64
-	next.Store(miser.validator.Tip().Height())
-	miser.Handle("chain-batch", func(_ genesis.Node, conn net.Conn) {
+	tip := miser.validator.Tip().Height()
+	miser.Handle("chain-batch", func(from genesis.Node, conn net.Conn) {
 		request := make([]byte, 5+chain.HeadBytes)
 		if _, err := io.ReadFull(conn, request); err == nil {
 			head := fixture.Must(chain.ParseHead(request[5:]))
-			if time.Sleep(100 * time.Millisecond); head.Height > first && next.CompareAndSwap(head.Height, head.Height-1) {
+			newest := head.Height == tip || c.seats[from-relays].batches.Has(head.Height+1)
+			if newest && head.Height > first {
 				file, _ := miser.validator.File(head.Height)
 				_, _ = conn.Write(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(file))), file...))
 			}

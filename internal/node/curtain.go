@@ -1,0 +1,42 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/api"
+)
+
+// maxUnwitnessed batches wait for their events: a day's, while no relay is up. Later ones push out the oldest, which only the list then has.
+const maxUnwitnessed = 1 << 16
+
+var errUnwitnessed = core.Refuse(core.CodeNotReady, "this builder has not yet heard that relays have saved this batch's notice, without which it could be replaced; try again")
+
+// A curtain keeps a builder's batches from clients until relays have witnessed them: see [follower.Follower.Witnessed].
+type curtain struct {
+	witnessed atomic.Uint64
+
+	mu      sync.Mutex
+	waiting []client.Batch
+}
+
+// decided announces a batch that is not to be served yet.
+func (c *curtain) decided(feed *api.Feed, b client.Batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.waiting = append(c.waiting[max(0, len(c.waiting)+1-maxUnwitnessed):], b)
+	feed.Decided(b)
+}
+
+// raise serves the batches up to a height, and announces them as final.
+func (c *curtain) raise(feed *api.Feed, height uint64) {
+	c.witnessed.Store(height)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for ; len(c.waiting) > 0 && c.waiting[0].Height <= height; c.waiting = c.waiting[1:] {
+		c.waiting[0].Final = true
+		feed.Batch(c.waiting[0])
+	}
+}

@@ -1,0 +1,49 @@
+package follower_test
+
+import (
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+func TestWhenABatchIsWitnessed(t *testing.T) {
+	// A claim is a height. The builder has batches 1 to 3.
+	const rival, unfed = 4, 5 // another batch 3; a builder that lists no feeds
+	ofFour := fixture.NewChain(relays, 4, interval).Genesis
+	for name, c := range map[string]struct {
+		feeds, builders []int
+		want            uint64
+	}{
+		"nobody has saved it":                 {[]int{0, 0}, []int{0, 0, 0}, 0},
+		"most feeds of two builders of four":  {[]int{3, 2, 1}, []int{3, 0, 0}, 2},
+		"half of its feeds are too few":       {[]int{3, 1}, []int{3, 1, 1}, 1},
+		"its own feeds can't hold it back":    {[]int{0, 0}, []int{3, 3, 0}, 3},
+		"one builder's word is not enough":    {[]int{1}, []int{3, 1, 1}, 1},
+		"builders that are away count too":    {[]int{3}, nil, 0},
+		"it has no feed":                      {nil, []int{2, 3, 0}, 2},
+		"one relay is all that there is":      {nil, []int{3, unfed, unfed}, 3},
+		"no relay is up":                      {nil, []int{unfed, unfed, unfed}, 0},
+		"they have saved another of a height": {[]int{rival}, []int{rival, rival, rival}, 0},
+	} {
+		town, times := newTown(), map[int]item.Time{}
+		h := follower.New(core.Config{Genesis: ofFour, Self: builder, Commits: commits}, func(core.Effect) {})
+		for height := 1; height <= 3; height++ {
+			d := town.draft()
+			h.Finalized(core.Finalized{Notice: commits.Sign(&d.Block), Census: town.ledger.Apply(d.Head, d.Batch)})
+			times[height], times[rival] = d.Head.Time, d.Head.Time+1
+		}
+		for relay, claim := range c.feeds {
+			h.HeardSaved(genesis.Node(relay), times[claim], 0)
+		}
+		for i, claim := range c.builders {
+			h.HeardSaved(builder+1+i, times[claim], min(1, unfed-claim))
+		}
+		if h.Tick(times[3]); h.Witnessed() != c.want {
+			t.Errorf("%s: height %d is witnessed, want %d", name, h.Witnessed(), c.want)
+		}
+	}
+}
