@@ -92,11 +92,9 @@ func TestTheChainGoesOnWhileUnderAThirdAreAway(t *testing.T) {
 	}
 	gap(30*second, one, starveBuilders("2")).passes()
 
-	// Builder 0 is back with no disk from 11 s on. It is in doubt until all are in touch, or a batch is final.
+	// Builder 0 is back with no disk from 11 s on. That it can't vote yet is no excuse.
 	wiped, down := fault("wipe", "10100ms", "900ms", `builders = "0"`), fault("kill", "9s", "20s", `builders = "2"`)
-	if r := gap(30*second, wiped, down).passes(); !strings.Contains(strings.Join(r.Warnings, " "), stoodStill) {
-		t.Errorf("the excuse is not announced: %v", r.Warnings)
-	}
+	gap(30*second, wiped, down).breaks(Inclusion, stoodStill)
 	gap(30*second, wiped, fault("kill", "9s", "3s", `builders = "2"`)).breaks(Inclusion, stoodStill)
 	gap(30*second, fault("wipe", "9100ms", "400ms", `builders = "0"`), down).breaks(Inclusion, stoodStill)
 	gap(30*second, fault("kill", "10100ms", "900ms", `builders = "0"`), down).breaks(Inclusion, stoodStill)

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -22,37 +21,24 @@ func (a *audit) checkChainGoesOn() {
 		return
 	}
 	finals := slices.Sorted(maps.Values(firstSeenFinal(a.seen.Batches)))
-	stalls := a.stalls(finals, func(builder int, t record.Time) bool { return a.world.inDoubt(builder, t, finals) })
-	for _, stall := range stalls {
-		a.found.add(Inclusion, stoodStill, "%s", stall)
-	}
-	// The targets don't grant that excuse, so no run has it unannounced.
-	if literal := a.stalls(finals, func(int, record.Time) bool { return false }); len(stalls) == 0 && len(literal) > 0 {
-		a.result.warn("%s, which passes only because builders that had lost their disks count as down: %s", stoodStill, literal[0])
-	}
-}
-
-// stalls describes each time that the chain stood still for too long, if some builders need not vote.
-func (a *audit) stalls(finals []record.Time, excused func(builder int, t record.Time) bool) (list []string) {
 	interval := record.At(a.plan.Network.BlockInterval.Duration)
 	since, mostAway := record.Time(0), 0
 	for t := record.Time(0); t <= min(record.At(a.plan.End()), a.seen.Machine.End); t += a.tick {
-		away := a.world.buildersAway(t-a.tick, t, excused)
+		away := a.world.buildersAway(t-a.tick, t)
 		if 3*away >= a.plan.Network.Builders || before(finals, t+1) > before(finals, t-a.tick+1) {
 			since, mostAway = t, 0
 			continue
 		}
 		if mostAway = max(mostAway, away); t-since > stallTicks*a.tick+record.Time(1+mostAway)*interval {
-			list = append(list, fmt.Sprintf("no batch became final from %v to %v, with %d of the %d builders away at most", since, t, mostAway, a.plan.Network.Builders))
+			a.found.add(Inclusion, stoodStill, "no batch became final from %v to %v, with %d of the %d builders away at most", since, t, mostAway, a.plan.Network.Builders)
 			since, mostAway = t, 0
 		}
 	}
-	return list
 }
 
-// buildersAway counts the builders that were hostile, down, starved, unable to write, excused, or
+// buildersAway counts the builders that were hostile, down, starved, unable to write, or
 // cut off from most of the others, at the worst moment from first to last.
-func (w *world) buildersAway(first, last record.Time, excused func(int, record.Time) bool) (away int) {
+func (w *world) buildersAway(first, last record.Time) (away int) {
 	for i := range w.epochs {
 		e := &w.epochs[i]
 		if e.from > last || e.until <= first {
@@ -60,7 +46,7 @@ func (w *world) buildersAway(first, last record.Time, excused func(int, record.T
 		}
 		working, most := map[int]int{}, 0
 		for b := w.plan.Network.Relays; b < len(w.nodes); b++ {
-			if n := &w.nodes[b]; n.serving(first, last) && !n.under(first, last, scenario.Starve, scenario.DiskFull) && !excused(b, first) {
+			if n := &w.nodes[b]; n.serving(first, last) && !n.under(first, last, scenario.Starve, scenario.DiskFull) {
 				working[e.side[b]]++
 				most = max(most, working[e.side[b]])
 			}
@@ -68,18 +54,6 @@ func (w *world) buildersAway(first, last record.Time, excused func(int, record.T
 		away = max(away, w.plan.Network.Builders-most)
 	}
 	return away
-}
-
-// inDoubt reports whether a builder that lost its disk may not vote yet, as it can't know what it has
-// signed: since its restart no batch has become final, and the builders have never all been in touch.
-func (w *world) inDoubt(builder int, t record.Time, finals []record.Time) bool {
-	n := &w.nodes[builder]
-	return slices.ContainsFunc(append(n.spansOf(scenario.Wipe), n.spansOf(scenario.Rollback)...), func(loss span) bool {
-		return loss.until <= t && before(finals, t) == before(finals, loss.until) && !slices.ContainsFunc(w.epochs, func(e epoch) bool {
-			sides := e.side[w.plan.Network.Relays:]
-			return e.until > loss.until && e.from <= t && slices.Min(sides) == slices.Max(sides) && sides[0] != nowhere
-		})
-	})
 }
 
 // checkAmendments checks that honest nodes took one history of the roster, and only changes that
