@@ -121,7 +121,8 @@ func TestABatchThatTurnsUpInTimeIsNotGivenUp(t *testing.T) {
 	}
 }
 
-// Only a hostile builder has the history. It doesn't vote, and gives up the newest batch that is missing, but sits on a request for any other.
+// Only a hostile builder has the history. It doesn't vote, and sits on requests, but for
+// one a second from each builder that has got to the tip without it.
 func TestABuilderThatDolesOutLostBatchesCannotKeepTheChainHalted(t *testing.T) {
 	c := newCouncil(t, 4)
 	first := c.includeDoomed()
@@ -135,13 +136,13 @@ func TestABuilderThatDolesOutLostBatchesCannotKeepTheChainHalted(t *testing.T) {
 	}
 	miser.deaf.Store(true)
 	miser.start()
-	tip := miser.validator.Tip().Height()
+	var doled [4]atomic.Int64 // when, to each builder
 	miser.Handle("chain-batch", func(from genesis.Node, conn net.Conn) {
 		request := make([]byte, 5+chain.HeadBytes)
 		if _, err := io.ReadFull(conn, request); err == nil {
 			head := fixture.Must(chain.ParseHead(request[5:]))
-			newest := head.Height == tip || c.seats[from-relays].batches.Has(head.Height+1)
-			if newest && head.Height > first {
+			asker, now := c.seats[from-relays].validator.History(), time.Now().Unix()
+			if asker.Applied == asker.Tip && head.Height > first && doled[from-relays].Swap(now) != now {
 				file, _ := miser.validator.File(head.Height)
 				_, _ = conn.Write(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(file))), file...))
 			}
