@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -93,6 +94,30 @@ func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testi
 		if _, err := builder.BatchFile(t.Context(), height); client.AsProblem(err) == nil {
 			t.Errorf("asked for the lost batch %d, it gave a second one or no answer: %v", height, err)
 		}
+	}
+}
+
+func TestARelayTakesNoItemThatALossHasRuledOutAndCallsNoneLost(t *testing.T) {
+	w := newLoneChain(t)
+	relay, stopRelay := w.start(0, vfs.Default)
+	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	early, earlier := w.liveBody(1), w.liveBody(2)
+	w.awaitFinal(builder, w.submit(relay)) // which expires after both
+	stopBuilder()
+	fixture.Must(relay.Submit(t.Context(), early, w.Part(early).Proof))
+
+	w.start(theBuilder, w.wipe(theBuilder))
+	heard := w.awaitStatus("the loss", relay, func(s client.Status) bool { return s.Chain.LostHeight > 0 && s.Items == 0 }).Height
+	_, err := relay.Submit(t.Context(), earlier, w.Part(earlier).Proof)
+	if problem := client.AsProblem(err); problem == nil || problem.Code != string(core.CodeExpiresSoon) {
+		t.Errorf("for an item that the chain will never include, got %v", err)
+	}
+	w.awaitHeight(relay, heard+20) // and a checkpoint without the settled segment
+	stopRelay()
+	relay, _ = w.start(0, vfs.Default)
+	if status := w.awaitStatus("its return", relay, func(s client.Status) bool { return s.Ready }); status.Lost > 0 {
+		t.Errorf("its disk is sound, and it says that it has lost %d items", status.Lost)
 	}
 }
 

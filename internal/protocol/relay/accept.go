@@ -96,6 +96,9 @@ func (r *Relay) screen(from fair.Source, id item.ID, body item.Body) *core.Refus
 		if rejection := checkLifetime(body.Expiry(), r.mesh.Time(), r.cfg.Genesis.MinLifetime()); rejection != nil {
 			return rejection
 		}
+		if until := r.lostUntil(); body.Expiry() <= until {
+			return core.Reject(core.CodeExpiresSoon, "the chain has lost a batch, which may have had this item, and includes none that expires by %d; this one expires at %d", until, body.Expiry())
+		}
 	}
 	if obstacle == "" || r.mayWait(from, obstacle) {
 		return nil

@@ -116,9 +116,9 @@ func (r *Relay) reconcile(disk core.Recovered) {
 		if s.Final {
 			continue
 		}
-		// A sound disk lets go of an item without an ending only when it has expired.
+		// A sound disk lets go of an item without an ending only when it has expired, or the chain has ruled it out.
 		gone := !held[s.ID] && r.mesh.Live(s.Segment) == nil
-		if expired := s.State == core.StateExpired; gone && !expired && s.Expiry > r.mesh.Time() || s.doubted && (gone || expired) {
+		if expired := s.State == core.StateExpired; gone && !expired && s.Expiry > max(r.mesh.Time(), r.lostUntil()) || s.doubted && (gone || expired) {
 			ss.move(s, core.StateLost)
 		}
 	}

@@ -18,6 +18,14 @@ func (r *Relay) followered(e follower.Checked) {
 	}
 }
 
+// lostUntil is the expiry up to which the chain settles items without including them, since it has lost a batch.
+func (r *Relay) lostUntil() item.Time {
+	if tip := r.mesh.Follower().Tip(); tip != nil {
+		return tip.Head.Lost.Until
+	}
+	return 0
+}
+
 // endStories looks for the notice that settled one of this relay's segments.
 func (r *Relay) endStories(s *set.Segment) {
 	if settlement := r.mesh.Follower().Settling(s); settlement != nil {
