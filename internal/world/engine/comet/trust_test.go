@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet/comettest"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -117,6 +119,35 @@ func TestANewBuilderTakesNoFalsePastFromAFormerQuorum(t *testing.T) {
 	c.advance(2, c.seats...) // the council fails the test on a second batch at any height
 	if !notices.Has(1) {
 		t.Errorf("it has notices %v", notices.Heights())
+	}
+}
+
+// A builder went down with a notice that nobody else kept, and is back when the chain is too far on to contradict it.
+func TestABuilderThatWasLongAwayDropsABatchThatWasReplaced(t *testing.T) {
+	c := newCouncil(t, 4)
+	others, away := c.seats[:3], c.seats[3]
+	c.start()
+	c.advance(2, c.seats...)
+	away.stop()
+	height := away.validator.Tip().Height()
+	replaced := fixture.Must(new(chain.Ledger).Draft(c.ID, chain.LimitsOf(c.Genesis), 0, proof.Aggregate{Cutoff: c.now()}))
+	replaced.Head.Height = height
+	signers := comettest.Voting(away.roster.Current(), height, others[0].key, others[1].key, others[2].key, away.key)
+	notices := fixture.Must(store.OpenBatches(away.disk, "/notices"))
+	if err := errors.Join(notices.Put(height, signers.Sign(&replaced.Block).Bytes()), notices.Close()); err != nil {
+		t.Fatal(err)
+	}
+	c.advance(3, others...)
+	c.skipped.Add(chain.Horizon.Milliseconds())
+	c.advance(2, others...)
+	c.skipped.Add(chain.Horizon.Milliseconds())
+	c.advance(2, others...)
+
+	away.dir = t.TempDir()
+	away.start()
+	c.advance(1, c.seats...)
+	if file, err := away.validator.Notices.Get(height); err == nil && bytes.HasPrefix(file, replaced.Head.Append(nil)) {
+		t.Errorf("it has caught up, and still takes the replaced batch %d for final", height)
 	}
 }
 

@@ -70,6 +70,9 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 	}
 	first := notices[0].Head
 	if first.Height != v.ledger.Tip().Height+1 {
+		if own := max(v.resumed, v.told); own < first.Height {
+			v.dropReplaced(ctx, own)
+		}
 		v.advance(func() {
 			v.ledger, v.recent = new(chain.Ledger), nil
 			v.fillFrom(first.Height - 1)

@@ -52,6 +52,21 @@ func (v *Validator) discard(files *store.Batches, height uint64, why error) {
 	}
 }
 
+// dropReplaced is for a builder that takes up the chain far above its own newest batch. That may be one
+// that nobody else heard of, and that has been replaced. Once the chain's are witnessed it would serve it.
+func (v *Validator) dropReplaced(ctx context.Context, newest uint64) {
+	for own := v.ownNotice(newest); own != nil; own = v.ownNotice(own.Height() - 1) {
+		height := own.Height()
+		child, err := v.notice(ctx, height+1)
+		if err != nil || child.Head.Parent == own.Head.Hash() {
+			return
+		}
+		why := fmt.Errorf("it is %v, and the chain has %v", own.Head.Hash(), child.Head.Parent)
+		v.discard(v.Batches, height, why)
+		v.discard(v.Notices, height, why)
+	}
+}
+
 // fillFrom asks for a pass of the backfill. The caller holds v.mu.
 func (v *Validator) fillFrom(height uint64) {
 	v.filling = max(v.filling, height)

@@ -76,8 +76,9 @@ type Validator struct {
 	Config
 
 	// These are the keeper's.
-	recent []chain.Head // what it has applied, and may not prune yet
-	told   uint64       // the highest batch that the pool has heard of
+	recent  []chain.Head // what it has applied, and may not prune yet
+	told    uint64       // the highest batch that the pool has heard of
+	resumed uint64       // the tip that it found on its disk
 
 	gaps      chan struct{} // wakes the backfill; sent to under mu
 	requests  requests
@@ -118,6 +119,7 @@ func New(cfg Config) *Validator {
 			break
 		}
 	}
+	v.resumed = v.tip.Height()
 	v.Roster.Finalized(v.tip)
 	v.serve()
 	return v
