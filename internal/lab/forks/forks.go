@@ -57,8 +57,8 @@ const (
 	Recovered Ending = "recovered"
 	// Lost is the same, but for batches of which an episode left no honest builder a copy.
 	Lost Ending = "went on without a lost batch"
-	// Unheard means a second batch at a height that no relay had heard of, and no honest builder
-	// that came back on its own disk. No design can exclude it: see docs/guarantees.md.
+	// Unheard means a second batch at a height that no client was served, no relay had heard of,
+	// and no honest builder that came back on its own disk. No design can exclude it: see docs/guarantees.md.
 	Unheard Ending = "replaced a batch that nobody had heard of"
 
 	Forked  Ending = "FORKED"
@@ -177,8 +177,9 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 		}
 		wait.For(ctx, pause)
 	}
+	served := highestServed(ctx, r.honest())
 	kill(r.pick(e.killed)...)
-	err = errors.Join(err, r.noteWhatWasHeard(ctx, e))
+	err = errors.Join(err, r.noteWhatWasHeard(ctx, e, served))
 	known := max(r.Height, highest(ctx, r.relays))
 	if e.relays {
 		wait.For(ctx, relayGrace)
@@ -200,9 +201,9 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 }
 
 // noteWhatWasHeard reads the disks of the builders that are down, and sets apart
-// the newest batches, if no relay knows them, and no builder that will return unharmed.
-func (r *run) noteWhatWasHeard(ctx context.Context, e episode) error {
-	struck, heard := item.TimeOf(time.Now()), highest(ctx, r.relays)
+// the newest batches, if no client could have had them, and no relay knows them, and no builder that will return unharmed.
+func (r *run) noteWhatWasHeard(ctx context.Context, e episode, served uint64) error {
+	struck, heard := item.TimeOf(time.Now()), max(served, highest(ctx, r.relays))
 	for i, n := range slices.Concat(r.builders, r.twins) {
 		if n.process != nil && !n.hostile {
 			if !n.frozen {
@@ -255,6 +256,15 @@ func lastGap(heights map[uint64]bool, top uint64) uint64 {
 func highest(ctx context.Context, nodes []*node) (height uint64) {
 	for _, n := range nodes {
 		height = max(height, n.status(ctx).Height)
+	}
+	return height
+}
+
+func highestServed(ctx context.Context, builders []*node) (height uint64) {
+	for _, n := range builders {
+		if n.process != nil && !n.frozen {
+			height = max(height, n.latest(ctx))
+		}
 	}
 	return height
 }

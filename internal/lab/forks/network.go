@@ -191,6 +191,18 @@ func (n *node) status(ctx context.Context) client.Status {
 	return status
 }
 
+// latest is the newest height that a builder lists, or 0.
+func (n *node) latest(ctx context.Context) uint64 {
+	const behind = 20 // blocks by which its list may trail its status
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	page, _ := n.api.Batches(ctx, max(behind, n.status(ctx).Height)-behind, 2*behind)
+	if len(page.Batches) == 0 {
+		return 0
+	}
+	return page.Batches[len(page.Batches)-1].Height
+}
+
 // serves reports whether a builder lists every batch from one height to another.
 func (n *node) serves(ctx context.Context, from, to uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
