@@ -44,6 +44,14 @@ func TestEveryReportThatIsCitedNamesItsCommit(t *testing.T) {
 	}
 }
 
+func TestNoReportHereIsOfAnUnknownCommit(t *testing.T) {
+	for _, report := range fixture.Must(filepath.Glob("results/*.json")) {
+		if strings.Contains(string(fixture.Must(os.ReadFile(report))), `"commit": "unknown"`) {
+			t.Errorf("%s does not name its commit", report)
+		}
+	}
+}
+
 func ticks(wait float64) string {
 	if wait >= audit.Infinite {
 		return "never"

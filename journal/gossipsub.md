@@ -96,7 +96,7 @@ It stays out of the product's binary.
 
 ## What went wrong on the way
 
-Two earlier races and the tuning runs are in [gossipsub-earlier.json](../docs/results/gossipsub-earlier.json). The tables above are the third race, whole.
+Two earlier races and the tuning runs are in [gossipsub-earlier.json](results/gossipsub-earlier.json), whose binaries did not know their commits. The tables above are the third race, whole.
 
 - In the first, Tidewater accepted nothing at 3,000 items/s, and bodies only failed at 4,000. The load generator was later found to collapse at such rates, faulting in pages for
   fresh proofs. That was fixed before the second, and results now carry the generator's lag.

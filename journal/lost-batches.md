@@ -26,14 +26,35 @@ no census speaks of it. We first used the horizon for that bound, which needs no
 itself, a quorum say that they do too, and nobody supplies it. A quorum synced that batch before they voted, so the two quorums share an honest builder, and only a lost disk makes that one deny it.
 
 **Deriving needs agreement.** Builders that lack different things derive different heads, and would halt in a new way. So skipping is local and can be undone: until a head with the loss is final, the
-keeper goes on asking, and starts its ledger again if the batch turns up. The head also has the loss's height. Without it, a builder that started later would meet the same gap, guess a
+keeper goes on asking ([at first too eagerly](#a-builder-that-doles-out-the-history)). The head also has the loss's height. Without it, a builder that started later would meet the same gap, guess a
 later bound from the notice above it, and disagree with the rest.
 
 **A part of a notice is enough.** With shards, relays hold only parts, and we had thought a part too little to go on from. Consensus needs only the head and its commit. The other shards' segments
 stay in the pools, and a later batch settles them as repeats. Taking that case out removed code from the engine.
 
-**What it costs.** For up to 130 s, relays accept items that the chain will not include, as they do in any halt, and their stories never become final. Refusing them at submission would be kinder, and is not built.
+**What it costs.** For up to 130 s, short-lived items can't be included. Relays reject them once they know, and the stories of those that they had accepted never become final.
 A builder that keeps running with the lost batch in its ledger, but not on its disk, disagrees with those that restarted. If each side is a third, the halt lasts until it is restarted too.
+
+## A builder that doles out the history
+
+In seed 5061 of `forks --hostile` every honest disk was lost, and the hostile builder answered some requests for old batches and sat on others. Builders had to lack exactly the same to derive one head, so each batch that turned up
+started the ledger again, from the oldest batch, at 3 s for every four that were withheld. Nobody voted meanwhile. The missing invariant was that **nothing that turns up may take a vote away**.
+
+| option | why not, or why |
+| --- | --- |
+| stop asking, once a loss is found | The hostile builder gives each a different loss at the start, and they never agree. An honest builder that comes back with the batch would be ignored. |
+| rebuild the ledger on the side, and vote meanwhile | It can still hand one voter a batch before each round. |
+| vote for any loss, once one has been found | A hostile proposer could stretch an old, small loss to the tip. |
+| vote for the loss of any batch that the voter had to fetch | It can't tell an honest supplier from a hostile one, so a batch that an honest builder has could be given up. |
+| **vote for any gap that the voter has had since it found the first, and fetch what a proposer has** | All that is above the lowest first gap is on an honest disk, so everybody gets there. From there on, every honest proposal suits every honest voter. It concedes only what a quorum had lacked. |
+
+The ledger now takes batches in from the top of its gap, and is never rebuilt. The search for a loss goes downwards, and stops at the first. A builder that supplies everything, but each at the last moment,
+would still hold that search for 3 s a time, so after 10 s nobody waits for it. Then an honest builder on a very slow line could see old batches given up that it had: we chose the chain's going on.
+
+Our first three tests of this passed on the old code. Their hostile builder gave too much, and the backfill fetched the whole history, or gave nothing. The fourth gives one batch whenever a builder is about to vote. The old code had not resumed
+after 90 s, and the new does in about 10.
+
+Builders still answer 404 for batches below a lost one that another builder has. The backfill can't tell a hole from the end of what anybody keeps, and below a lost notice it can't check a former builder's.
 
 ## The other halts
 

@@ -28,6 +28,7 @@ At a factor of 1 a healthy builder's loop took 0.15 core, and 0.12 on real machi
 ## Does it fail where real machines did?
 
 **Rival stubs,** of 1,398 items. The table passes, with a worst wait of 1.5 ticks. At a factor of 1, 268 are never covered; on real processes it was over 200.
+[The](results/measured-rival-stubs-table.json) [reports](results/measured-rival-stubs-1.json) are of a binary that did not know its commit, so the documents take no figure from them.
 
 **Full size, on 128 machines.** Waits are p50, p99 and worst, in ticks. The loop's cores are the mean and the worst 10 s, as charged.
 

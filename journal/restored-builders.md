@@ -22,7 +22,7 @@ The only cure is more places for the evidence to be.
 | judge a disk by the age of its last vote | an old disk looks like a long outage |
 | a counter in hardware | we can't assume one, and a restored virtual machine brings its own back |
 | write each vote to a majority of the builder's relays before sending it | it narrows the case to relays that forget too, but puts the mesh in the path of every vote; not built |
-| show clients a batch only once a relay has it | a client would then never see one of the replaced batches below, but every batch is shown up to two ticks later, and a hostile relay's word would do; not built |
+| show clients a batch only once a relay has it | a client would then never see one of the replaced batches below, but every batch is shown up to two ticks later, and a hostile relay's word would do; [built later](#a-final-answer-that-was-wrong) |
 | **relays witness the notices that they hold anyway** | costs a relay one synced file a block, and a builder 2 s at its start; leaves the second or so before they hear of a batch |
 
 ## The design
@@ -74,3 +74,37 @@ A halt remains possible if a third of the builders are locked on an unfinalized 
 Three builders came back on old disks, and the fourth, which held their last votes, came back later. A commit has three precommits, so it can put two of the old disks in doubt and say nothing of the third.
 That one then had a quorum of witnesses, itself and the two that had just been shown to have forgotten, and signed by rule 3. The run left no log, so this is the cause by reading, and by a test of the rule that failed.
 Rule 3 now counts only witnesses whose own disks are not in doubt. That costs no time: those don't vote either, so a quorum that needed them could decide nothing.
+
+## A final answer that was wrong
+
+We had conceded that a client might fetch a batch in the second before any relay heard of it. An outside check, which killed all four builders together and wiped or restored their disks, saw that happen five times.
+It is a wrong answer, so it should have been a wait. The replacement can't be excluded, but telling anybody can.
+
+| a builder calls a batch final when | |
+| --- | --- |
+| some time has passed, or another block | It proves nothing if the relays are cut off. |
+| one relay has its notice | In one of the five, one relay had, and was wiped with the builders. A hostile relay's word would do, too. |
+| most of its own feeds have | In a small network that is one relay. A builder with no feed, or hostile ones, would serve nothing. |
+| most builders say that of their feeds | A hostile third, and a tenth of the relays gathered at eight builders, would stop every builder's answers. |
+| relays sign for it | It would be exact, at 2.4 KB a signature, and a new service. |
+| **over a third of the builders say that of their feeds** | Hostile builders can neither say it alone, nor stop it. It is one number in a Beat. |
+
+Builders with no feed are left out of the total, so a network of one relay works, and one of none serves nothing new. The number is the batch's time and not its height, or a builder that came back with a replaced batch would take its
+rival's witnesses for its own. One that is away for longer than the horizon meets no contradiction, so it now checks its newest batch against the chain's next. It can't if that notice is gone too.
+
+The price is about two seconds before a batch is served. Relays' stories, coverage and the vote are as fast as before. Three things went wrong on the way.
+
+- A client that has a height from its relay asked too early, and got a 503. The builder now holds that request for a moment.
+- The audit dated a batch by when it was announced, and needs the time at which its items left the pool. Hence the `decided` event. In `restored-builders` a batch was decided in one life of a builder and
+  listed in the next, which made 36 items seem never covered, and hid the halt. The lab now remembers announcements across lives.
+- We had expected the five batches' items to come back, since their relays had never heard that they were included. Of 135, 95 didn't. By the check's records the relays did carry them: 49 expired in the 10 to 20 s that
+  the chain stood still, and the other 46 fell in the window of [the batch before, which was lost](lost-batches.md) with the same disks.
+
+## The chain must stand still
+
+In `restored-builders.toml`, builder 3 is down from 4 s to 18 s. At 16 s builders 0 and 1 lose what they have signed since their backups, and 2 goes down until 28 s. The targets say that the chain goes on, since only one of four is down.
+
+To go on, 0 and 1 must vote at the height after the last that relays heard of. Builder 2 may hold their precommits there, and have finalized a batch with them. Nothing that 0, 1 or 3 can reach says whether it has, so a vote may be a second signature, and its
+batch a second at that height. They also lack the newest batches, which only 2 has. To vote they must give those up, and with them items that were promised inclusion. "A node that comes back with an old disk catches up before it votes" wins, and here there is nobody to catch up from.
+
+So the audit fails the scenario, and has no reading for it. Builders in doubt could skip the 4 s for which they let the chain try without them, once 2 is back. That might bring this scenario under the audit's limit, but not one in which 2 stays away longer, so it was not built.

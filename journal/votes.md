@@ -75,9 +75,9 @@ Two more hundreds each had one real failure.
 - [Seed 770072](../docs/results/forks-hostile-2.txt): **one hostile builder of four halted the chain for nine minutes.** Builders had crashed together, so vouchers failed, and every relay left builders 0 and 1.
   When those restarted they had no relay to hear out, and needed the word of both others. Two sound rules made it: a relay stays away from a builder that it left, and a builder doesn't vote unheard.
   A hostile third can't stop the chain by themselves, so a halt is a sign that they can't fake, and relays now go back in one. Letting a builder question a relay without a place would be cleaner, and needs a new service.
-- [Seed 5061](../docs/results/forks-hostile-3.txt), on quiet machines, **is not mended.** All three honest disks were lost, and the hostile builder answered some requests for old batches and sat on others.
+- [Seed 5061](../docs/results/forks-hostile-3.txt), on quiet machines: all three honest disks were lost, and the hostile builder answered some requests for old batches and sat on others.
   Each batch that turns up makes a builder rebuild its ledger, so that all come to name the same loss, and it doesn't vote meanwhile. In 45 s they had gone from height 29 down to 17.
-  A cure must let them agree on the first loss that a quorum found, whatever turns up later.
+  They now [agree on the first loss that a quorum found](lost-batches.md#a-builder-that-doles-out-the-history), whatever turns up later.
 
 `hostile-builders.toml` kept promises 1, 2 and 4 in each of four runs on processes. All four failed the audit: their cores were 98% busy or more, partly with other work, and most items were refused as `prover_busy` from the start.
 In the two runs in which the hostile votes got through, the chain made [14](../docs/results/hostile-builders-1.json) and 20 batches in about 70 s. In one of the earlier two it stood still for the first 20 s.

@@ -14,7 +14,7 @@ import (
 // hostile minority can bring that about: only lost disks can. Until the chain has given the batch
 // up the keeper still asks for it, and the builder votes meanwhile: see [chain.Ledger.Gap].
 //
-// Invariant: builders that alone have the history hold the chain up for a time that doesn't grow with it.
+// Invariant: builders that alone have the history can't hold the chain up for long by withholding it.
 
 // holdOut is how long that is: once while the builder catches up, and once more if batches then turn up.
 const holdOut = 10 * time.Second
