@@ -221,11 +221,26 @@ func (s *Segment) ID(position int, body item.Body) item.ID {
 	return item.ID(s.bodies[len(s.bodies)+position*len(item.ID{}) : cap(s.bodies)])
 }
 
+// EachID yields each item's ID with its position. In a listed segment it reads no body.
+func (s *Segment) EachID() iter.Seq2[int, item.ID] {
+	return func(yield func(int, item.ID) bool) {
+		for i, rest := 0, s.Bodies(); i < s.Len(); i++ {
+			var body item.Body
+			if s.form != listed {
+				body, rest, _ = item.Cut(rest)
+			}
+			if !yield(i, s.ID(i, body)) {
+				return
+			}
+		}
+	}
+}
+
 // IDs returns those of all the items.
 func (s *Segment) IDs() []item.ID {
 	ids := make([]item.ID, s.count)
-	for i, body := range s.Items() {
-		ids[i] = s.ID(i, body)
+	for i, id := range s.EachID() {
+		ids[i] = id
 	}
 	return ids
 }

@@ -173,7 +173,7 @@ func TestAListedSegmentIsTheSameAndHashesNothingTwice(t *testing.T) {
 			t.Errorf("term %d: listing changed the segment, or kept the caller's bodies", title.Term)
 		}
 		for i, id := range plain.IDs() {
-			if listed.ID(i, nil) != id {
+			if listed.ID(i, nil) != id || listed.IDs()[i] != id {
 				t.Errorf("term %d: item %d has another ID", title.Term, i)
 			}
 		}

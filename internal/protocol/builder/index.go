@@ -50,8 +50,8 @@ func keyOf(id item.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 func sortItems(segments []*set.Segment) (s sorted) {
 	for i, segment := range segments {
-		for position, body := range segment.Items() {
-			s.entries = append(s.entries, entry{keyOf(segment.ID(position, body)), uint32(i), uint32(position)})
+		for position, id := range segment.EachID() {
+			s.entries = append(s.entries, entry{keyOf(id), uint32(i), uint32(position)})
 		}
 		name := segment.Name()
 		if n := len(s.cells); n == 0 || s.cells[n-1].RowID != name.Row() {

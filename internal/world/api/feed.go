@@ -94,8 +94,8 @@ func appendCovered(b []byte, at item.Time, segments []*set.Segment) []byte {
 		b = append(strconv.AppendInt(append(b, `,"origin":`...), int64(name.Origin), 10), `,"digest":`...)
 		quoted(s.Digest())
 		b = append(b, `"items":[`...)
-		for i, body := range s.Items() {
-			quoted(s.ID(i, body))
+		for _, id := range s.EachID() {
+			quoted(id)
 		}
 		b = append(bytes.TrimSuffix(b, []byte{','}), "]},"...)
 	}
