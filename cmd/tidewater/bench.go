@@ -19,7 +19,7 @@ type benchCmd struct {
 	Shards  int           `default:"1" help:"How many meshes the relays are split into."`
 	FanIn   int           `default:"8" help:"How many of its 8 peers a relay takes proofs from."`
 	Prover  string        `default:"rated" enum:"free,rated,laptop,core" help:"The stand-in prover's cost profile: ${enum}."`
-	Cores   int           `default:"1" help:"The node's own --cores: those that its prover may use."`
+	Cores   *int          `placeholder:"N" help:"The node's own --cores: those that its prover may use. The default is 1 for a relay, and 2 for a builder, which with 1 would make no exports."`
 	For     time.Duration `default:"60s" help:"How long to measure, once the node has caught up."`
 	Binary  string        `type:"existingfile" placeholder:"FILE" help:"Measure this build of tidewater, which must speak the same protocol, in place of this one."`
 	Sweep   string        `placeholder:"DIR" help:"Instead, measure 50,000 to 1,000,000 pending and 5,000 to 80,000 items a second, and write the figures and plots here."`
@@ -38,7 +38,12 @@ func (c *benchCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 	cfg := bench.Config{
 		Binary: cmp.Or(c.Binary, binary), Builder: c.Builder, Prover: c.Prover, Rate: c.Rate, Pending: c.Pending,
-		Shards: c.Shards, FanIn: c.FanIn, Cores: c.Cores, For: c.For, Progress: k.Stdout,
+		Shards: c.Shards, FanIn: c.FanIn, Cores: 1, For: c.For, Progress: k.Stdout,
+	}
+	if c.Cores != nil {
+		cfg.Cores = *c.Cores
+	} else if c.Builder {
+		cfg.Cores = 2
 	}
 	if err := cfg.Check(); err != nil {
 		return exitError{err, usageStatus}

@@ -81,9 +81,12 @@ func (o *owner) complete() bool {
 // seal asks for one batch of up to limit covered items, verifies it, and returns
 // its size and the time from the request to the last byte of the file.
 func (o *owner) seal(ctx context.Context, limit int) (items int, took time.Duration, err error) {
-	ids := o.sealable(limit)
-	asked := time.Now()
+	ids, asked := o.sealable(limit), time.Now()
 	file, err := o.api.Seal(ctx, client.SealRequest{Items: ids})
+	if problem := client.AsProblem(err); problem != nil && problem.Refused() { // as an owner would, once; the time counts
+		ids = o.sealable(limit)
+		file, err = o.api.Seal(ctx, client.SealRequest{Items: ids})
+	}
 	if err != nil {
 		return 0, 0, err
 	}
