@@ -50,6 +50,9 @@ func tune(cores int, budget float64) int {
 	cores = cmp.Or(cores, runtime.GOMAXPROCS(0))
 	runtime.GOMAXPROCS(cores + spareThreads)
 	if os.Getenv("GOGC") == "" {
+		if budget >= relayHeapBytes { // they would add 4 MB to a shard's relay, and save it little
+			askForHugePages(int(budget))
+		}
 		paceCollector(budget)
 	}
 	return cores
