@@ -14,13 +14,12 @@ const (
 )
 
 // Gate holds a relay to its own lease. It is a token bucket, whose rate is the demand that
-// the others know of and whose depth is the spare.
+// the others know of and whose depth is the spare. Part of that must be borrowed (loan.go).
 //
 // Invariant: tokens come at the rate, which is never over the level. The bucket is topped up beyond
 // that only outside an overload, and only as far as the relay was not asked for more in the ticks that
 // even its neighbours haven't heard of. So a surge spends the spare once, however long its news takes.
-// While an overload is recent there are no margins, and the spare must be borrowed (loan.go). The
-// rate then at most doubles in a tick, beyond what it was before, so wrong news costs little.
+// While an overload is recent it has no margins, and its rate at most doubles in a tick, beyond what it was before, so wrong news costs little.
 type Gate struct {
 	ledger *Ledger
 	origin int
@@ -84,12 +83,15 @@ func (g *Gate) lease(renew bool) {
 	if g.returning > 0 {
 		spare = min(spare, max(2*l.equalPart, leastSpare)/l.origins())
 	}
+	if g.backed {
+		spare *= 1 - lentPart
+	}
 	g.rate, g.depth = max(l.share(), g.heard)+rateMargin*noise, leastDepth+spare+depthMargin*noise
 	if g.wary {
-		g.rate, g.depth = min(g.rate, target*max(l.share(), g.heard), max(2*g.last, 2*l.share(), g.customary)), leastDepth
-		if !g.backed {
-			g.depth += spare
-		}
+		g.rate = min(g.rate, max(2*g.last, 2*l.share(), g.customary))
+	}
+	if g.wary && !g.terms.overloaded() { // margins are what a crest spends, and chance can be borrowed for
+		g.rate, g.depth = min(g.rate, target*max(l.share(), g.heard)), leastDepth+spare
 	}
 	unheard := max(0, g.unheard-fresh*g.rate)
 	switch {

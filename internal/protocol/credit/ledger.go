@@ -5,7 +5,7 @@
 //
 //	lease = min(level, the demand that others have had time to hear) a tick + the spare, once
 //
-// For more it asks a builder's Lender, which has all of the spare while an overload is recent.
+// Half of the spare is pooled in the builders' Lenders, and a relay asks for it.
 // In one mesh, relays that hear the same news work out the same terms, with no messages. Only builders hear
 // all shards, so with shards a relay takes its terms from them while it can. Ledger.Carry holds the other
 // origins to their leases. journal/credit.md has the races.

@@ -1,14 +1,13 @@
 package credit
 
-// lentSpare, in ticks of the rating, is what all builders may have out on loan in a calm network. With
-// calmSpare, and a rate of twice the rating until a leap is heard of, it fits in the bound on a relay's bytes.
-const lentSpare = 3
+// lentPart of the spare is pooled at the builders. Relays keep as much, since a builder may lend nothing.
+const lentPart = 0.5
 
 // A Lender is one builder's part of the credit that relays must ask for. A relay can't tell load that has
 // moved to it from load that has come to everyone. Its builder needn't: a few feeds may have much, or all a little.
 //
-// Invariant: the loans that may not have been heard of yet are within the builder's equal part of
-// the spare. In a calm network that is lentSpare, and in an overload nothing.
+// Invariant: the loans that may not have been heard of yet are within the builder's
+// equal part of the pooled spare. While a level holds it lends nothing.
 type Lender struct {
 	budget *Budget
 	part   float64
@@ -26,15 +25,14 @@ func (l *Lender) Tick(builders int) {
 
 // Lend returns how many a feed may take of the items that it asks for.
 func (l *Lender) Lend(items int) int {
-	b := l.budget
-	spare, unheard := lentSpare*b.rating, l.lent[:]
-	switch {
-	case b.terms.overloaded():
+	b, unheard := l.budget, l.lent[:]
+	if b.terms.overloaded() {
 		return 0
-	case b.terms.Spare <= b.ledgers[0].calmSpare(): // a loan is in the window's debt once its row has come
-		spare, unheard = b.terms.Spare*b.origins, l.lent[:fresh+1]
 	}
-	room := int(l.part * spare)
+	if !b.terms.calm() { // a loan is then in the window's debt, once its row has come
+		unheard = l.lent[:1+fresh]
+	}
+	room := int(l.part * lentPart * b.origins * min(b.terms.Spare, b.ledgers[0].calmSpare()))
 	for _, lent := range unheard {
 		room -= lent
 	}
@@ -49,20 +47,21 @@ type loan struct {
 	borrowed, unspent int // the first in this tick
 }
 
-// Back says, before Tick, whether a builder is there to ask. If none is, the relay has its own part of the spare.
+// Back says, before Tick, whether a builder is there to ask. If none is, the relay keeps all its part of the spare.
 func (g *Gate) Back(backed bool) { g.backed = backed }
 
-// Borrowable is how many more items the relay may take on loan in this tick, whatever a builder offers. So a hostile
-// one can at most double a wary relay's lease. In a calm, a segment stays within what other ledgers take for demand.
+// Borrowable is how many more items the relay may take on loan in this tick, whatever a builder offers. Loans never
+// make a segment larger than other ledgers take for demand, and at most double a wary relay's lease.
 func (g *Gate) Borrowable() int {
 	l := g.ledger
+	room := int(2*l.share()+3*l.calmSpare()) - g.items - g.unspent
 	switch {
 	case g.terms.overloaded():
 		return 0
 	case g.wary:
-		return int(g.rate+leastDepth+l.spare()) - g.borrowed
+		return min(room, int(g.rate+leastDepth+l.spare())-g.borrowed)
 	}
-	return int(l.share()+2*l.calmSpare()) - g.borrowed
+	return room
 }
 
 // Borrow takes a builder's loan.

@@ -21,7 +21,7 @@ func TestABuilderLendsNoMoreThanItsPartOfTheSpare(t *testing.T) {
 			for _, items := range lent[max(0, len(lent)-fresh-1):] {
 				unheard += items
 			}
-			if most := min(lentSpare*n.rating, 20*n.terms.Spare) / builders; last > 0 && (n.terms.overloaded() || float64(unheard) > most) {
+			if most := lentPart * 20 * min(n.calmSpare(), n.terms.Spare) / builders; last > 0 && (n.terms.overloaded() || float64(unheard) > most) {
 				t.Fatalf("it lent %v, on terms of %v", lent, n.terms)
 			}
 		}

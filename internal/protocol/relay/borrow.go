@@ -22,7 +22,7 @@ type borrower struct {
 	answerBy time.Duration // for the oldest of those
 	nextAsk  time.Duration
 	asks     int
-	// aloneUntil is set when an ask goes unanswered. Until then the relay spends its own part of the spare.
+	// aloneUntil is set when an ask goes unanswered. Until then the relay keeps all its part of the spare.
 	aloneUntil time.Duration
 }
 
