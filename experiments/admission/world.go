@@ -320,7 +320,7 @@ func (w *world) borrow(index int, r *relay) {
 	*due = 0
 	wanted := min(len(r.held)-gate.Room(w.steady(0)), gate.Borrowable()) - int(sum(r.loans[:]))
 	if wanted > 0 && !w.under(index, killed, paused, delayed, cutOff) {
-		*due = w.lenders[index%len(w.lenders)].Lend(wanted)
+		*due = w.lenders[index%len(w.lenders)].Lend(index, wanted)
 	}
 }
 

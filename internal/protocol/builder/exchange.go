@@ -242,7 +242,7 @@ func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 		}
 	case *wire.Ask:
 		if p.IsRelay() {
-			p.Send(&wire.Loan{Asked: message.Items, Lent: b.lender.Lend(message.Items)})
+			p.Send(&wire.Loan{Asked: message.Items, Lent: b.lender.Lend(p.Node, message.Items)})
 			return true, nil
 		}
 	case *wire.Have:

@@ -19,7 +19,7 @@ const (
 // Invariant: tokens come at the rate, which is never over the level. The bucket is topped up beyond
 // that only outside an overload, and only as far as the relay was not asked for more in the ticks that
 // even its neighbours haven't heard of. So a surge spends the spare once, however long its news takes.
-// While an overload is recent it has no margins, and its rate at most doubles in a tick, beyond what it was before, so wrong news costs little.
+// While an overload is recent the rate at most doubles in a tick, beyond what it was before, so wrong news costs little.
 type Gate struct {
 	ledger *Ledger
 	origin int

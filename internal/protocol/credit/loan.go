@@ -1,5 +1,7 @@
 package credit
 
+import "github.com/tidewater-chain/tidewater/genesis"
+
 // lentPart of the spare is pooled at the builders. Relays keep as much, since a builder may lend nothing.
 const lentPart = 0.5
 
@@ -7,11 +9,17 @@ const lentPart = 0.5
 // moved to it from load that has come to everyone. Its builder needn't: a few feeds may have much, or all a little.
 //
 // Invariant: the loans that may not have been heard of yet are within the builder's
-// equal part of the pooled spare. While a level holds it lends nothing.
+// equal part of the pooled spare. While a level holds it lends nothing. No feed has more than
+// is left for the rest, as with a switch's shared buffer, so n greedy ones leave one part in n+1.
 type Lender struct {
 	budget *Budget
 	part   float64
-	lent   [maxLag]int // in this tick, and then in those before
+	lent   [maxLag]loans // in this tick, and then in those before
+}
+
+type loans struct {
+	total int
+	to    map[genesis.Node]int // at most the feeds
 }
 
 // NewLender returns one that lends nothing until its first Tick.
@@ -20,11 +28,11 @@ func NewLender(b *Budget) *Lender { return &Lender{budget: b} }
 // Tick comes after the budget's. There are so many builders.
 func (l *Lender) Tick(builders int) {
 	copy(l.lent[1:], l.lent[:])
-	l.lent[0], l.part = 0, 1/float64(max(1, builders))
+	l.lent[0], l.part = loans{to: map[genesis.Node]int{}}, 1/float64(max(1, builders))
 }
 
 // Lend returns how many a feed may take of the items that it asks for.
-func (l *Lender) Lend(items int) int {
+func (l *Lender) Lend(feed genesis.Node, items int) int {
 	b, unheard := l.budget, l.lent[:]
 	if b.terms.overloaded() {
 		return 0
@@ -33,11 +41,15 @@ func (l *Lender) Lend(items int) int {
 		unheard = l.lent[:1+fresh]
 	}
 	room := int(l.part * lentPart * b.origins * min(b.terms.Spare, b.ledgers[0].calmSpare()))
+	has := 0
 	for _, lent := range unheard {
-		room -= lent
+		room, has = room-lent.total, has+lent.to[feed]
 	}
-	items = max(0, min(items, room))
-	l.lent[0] += items
+	if items = min(items, (room-has+1)/2); items <= 0 {
+		return 0
+	}
+	l.lent[0].total += items
+	l.lent[0].to[feed] += items
 	return items
 }
 

@@ -16,7 +16,7 @@ func TestABuilderLendsNoMoreThanItsPartOfTheSpare(t *testing.T) {
 			demand := rapid.SampledFrom([]int{40, 40, 40, 150}).Draw(t, "demand")
 			n.run(1, func(int) (int, int) { return min(demand, 55), demand - min(demand, 55) })
 			lender.Tick(builders)
-			lent = append(lent, lender.Lend(rapid.IntRange(0, 1000).Draw(t, "asked")))
+			lent = append(lent, lender.Lend(len(lent)%3, rapid.IntRange(0, 1000).Draw(t, "asked")))
 			unheard, last := 0, lent[len(lent)-1]
 			for _, items := range lent[max(0, len(lent)-fresh-1):] {
 				unheard += items
@@ -26,6 +26,19 @@ func TestABuilderLendsNoMoreThanItsPartOfTheSpare(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestGreedyFeedsLeaveSomethingToLend(t *testing.T) {
+	n := newNode(network(20, 1, 2000), true)
+	n.run(window, func(int) (int, int) { return 10, 0 })
+	lender := NewLender(n.alone)
+	lender.Tick(1)
+	for ask := range 200 {
+		lender.Lend(ask%2, 256)
+	}
+	if lent := lender.Lend(2, 256); lent != 256 {
+		t.Errorf("two feeds have asked for everything, and a third gets %d", lent)
+	}
 }
 
 func TestABuilderCannotOpenAGate(t *testing.T) {

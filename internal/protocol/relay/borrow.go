@@ -63,6 +63,9 @@ func (r *Relay) borrow() {
 
 // borrowed takes a builder's answer. After a short one it gives the builder time to have more.
 func (r *Relay) borrowed(loan *wire.Loan) {
+	if r.asked == 0 { // it is late, or was never asked for
+		return
+	}
 	now, tick := r.mesh.Steady(), r.cfg.Genesis.Tick()
 	r.gate.Borrow(min(loan.Lent, loan.Asked, r.asked))
 	if r.asked, r.answerBy = max(0, r.asked-loan.Asked), now+tick.Of(loanWithin); loan.Lent < loan.Asked {
