@@ -84,8 +84,9 @@ Of 15,000 scenarios of the search on seeds that had never been run (2,010,000 to
 
 ## What we thought couldn't be had together
 
-The first two were wrong. They assume that a relay answers at once, and it may [make a client wait](waiting.md). The third and fourth hold only while demand travels in segments:
-a rival with an exact count at one builder failed far fewer of them. The figures in this file are from before that.
+None of these is impossible, as far as we can show. The first two were wrong: they assume that a relay answers at once, and it may [make a client wait](waiting.md) and [ask a builder](asking.md), which keeps waves within 122%
+and refuses nothing when load moves. The other three are limits of a gate that needs a verdict before it refuses. A rival with an exact count at one builder passed all 31 known seeds of the third and fourth kinds, and lost overall.
+The arguments stand as we wrote them, and the figures in this file are from before that.
 
 - **Waves, and the end of refusals.** Until its sixth tick a trough looks like an overload's end. By then gates must be open enough to refuse under 0.1%, which takes
   three to five ticks of the rating in spare and margins at 4,000 relays. If the crest comes just then, all of that is spent before anyone hears, and 125% leaves 3 over the target.
@@ -105,7 +106,7 @@ a rival with an exact count at one builder failed far fewer of them. The figures
 - The bold figures of the second race, and the search's failures.
 - `busy-again.toml` refused 6% until items [waited](waiting.md): 40 idle relays leap to seven times their share, and the lines' spare is six.
 - When every link is delayed at once in a tenfold overload, silence looks like its end for three ticks: 149% in seed 2000898 of the basic family, and 146% with `forecast`.
-- Demand that travelled in beats would not fall silent when gates shut, and might halve the misses at small ratings. It would be unproven, and we have not tried it.
+- Demand that travelled in beats would not fall silent when gates shut, and might halve the misses at small ratings. In the model it took off [only a quarter](asking.md#small-ratings-are-not-short-of-news).
 - Liars who carry two thirds of what they claim still take the other third from an overload's honest relays.
 - The package has 970 lines, where we set out to write 250, and several of its figures come from these races, not from an argument.
 

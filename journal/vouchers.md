@@ -30,4 +30,4 @@ These are in [scenarios/open](../scenarios/open), and the first two need the rel
 
 - A relay that was idle learns nothing until its first segment goes unvouched, at 4.4 ticks, and that segment arrives at 7.0. Sending a first segment to two builders would shorten the odds, and not close them.
 - With a third of the builders hostile, any two may both be. Certainty takes links to over a third of them, and a relay may have 2.
-- Terms are not vouched for. A relay with two builders that both deny it credit, or with one and lying peers, refuses items (7.1% and 4.3% of all). A voucher could carry its maker's level.
+- Terms are not vouched for. Lying builders once had 7% of items refused, which is [mended but for a busy shard](asking.md#hostile-builders).

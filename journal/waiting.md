@@ -59,7 +59,7 @@ Up to 1% of the items in those waves wait for over a tick, and up to 2.4% when l
 - **No credit for a relay that nobody hears in an overload,** since the others have shared its credit out. That mended 2 known seeds of 100,000 and eased 3, but broke a fresh one of 3,000 (basic 5401100): a link stays slow for a while after a delay ends, and refusals must not.
 - **No spare at all.** Of 340 draws at 200 items/s, 7 refused late. With only `leastSpare`, the worst waves at 4,000 relays went from 128 to 127%.
 - **A level even when the budget has room for all.** It is tidier, but a crest's first, low estimate then lets leases follow it: 136 to 140%.
-- **Asking a builder for credit** was not built. Waiting for the mesh's news was enough for most waves and for `busy-again.toml`. Asking would shorten those waits, and might help at small ratings.
+- **Asking a builder for credit** was not built then. It [has been since](asking.md).
 
 ## No one builder sets a relay's terms
 
@@ -72,11 +72,10 @@ Now peers pass on what their builders say, and a relay's terms lie between two f
 
 ## Not solved
 
-- `scenarios/open/a-builder-throttles-a-busy-shard.toml`: a relay needs word of two other builders. And with a third of them hostile, some relays will hear mostly from those.
-- Ratings under 100 are no better. A shut gate sends few segments, so a twofold overload is hardly seen. Demand would have to travel without items.
+- Ratings under 100 are no better. We blamed the few segments that a shut gate sends, [wrongly](asking.md#small-ratings-are-not-short-of-news).
 - The submissions that sat through a stall can't be told from one that comes while they are read, which is refused too (harsh 5401817).
 - A hostile relay's refusals can keep an overload going, and shards that have no builder for over 7 ticks hold themselves to their last parts.
-- `ownMargins` is measured in the model. `rateMargin`, `depthMargin`, `leastSpare`, `longRun` and the thresholds in `exceeds` are still from races.
+- `rateMargin`, `depthMargin`, `leastSpare`, `longRun` and the thresholds in `exceeds` are still from races.
 
 ## Wrong guesses
 
