@@ -33,9 +33,13 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 // listFeeds is for each tick's beats.
 func (b *Builder) listFeeds() {
 	b.feeds = nil
+	for i := range b.shards {
+		b.shards[i].feeds = nil
+	}
 	for _, p := range b.mesh.Peers().Linked() {
 		if p.IsRelay() {
-			b.feeds = append(b.feeds, p.Node)
+			s := &b.shards[b.cfg.Genesis.Seat(p.Node).Shard]
+			b.feeds, s.feeds = append(b.feeds, p.Node), append(s.feeds, p)
 		}
 	}
 }

@@ -3,11 +3,14 @@ package builder
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/backfill"
+	"github.com/tidewater-chain/tidewater/internal/protocol/export"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -20,23 +23,26 @@ const (
 	// before that, over one between asks, and up to three on the new link and the way to other builders.
 	// So a place sometimes changes hands for a segment that was on its way.
 	overdueAfter set.Ticks = 1
+	// From a feed's tick, its proof usually takes less than rideLead to come and be opened. After ridePatience it is not waited for.
+	rideLead, ridePatience set.Ticks = 0.45, 0.7
 )
 
 // shard is what a builder knows of how one shard's segments come.
 type shard struct {
+	feeds    []*peers.Peer           // as of this tick
 	exported map[set.Tick]set.Bitmap // in rows that have not been judged
 	judged   set.Tick                // the newest row whose exports have had their time
 	// strays is the origins whose last segments came in no export from a builder that they feed. Theirs are taken from the mesh at once.
 	strays set.Bitmap
 }
 
-// Wants takes a feed's row for its own segment, for a stray's, or because the row is old enough that no export will bring the rest.
+// Wants takes a feed's row for its own segment, for one that rides with it, for a stray's, or because the row is old enough that no export will bring the rest.
 func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
 	if !b.exports() || b.backfill.Older(id, meshAge) {
 		return true
 	}
 	news := b.mesh.Pool().Find(id).News(origins)
-	return news.Has(b.cfg.Genesis.Seat(feed).Origin) || news.Common(b.shards[id.Shard].strays) > 0
+	return news.Has(b.cfg.Genesis.Seat(feed).Origin) || news.Common(b.shards[id.Shard].strays) > 0 || b.exporter.Awaits(feed, id)
 }
 
 func (b role) Imported(from genesis.Node, exported set.Set) {
@@ -99,9 +105,32 @@ func (b *Builder) route(c fold.Claim, segments []*set.Segment) {
 			strays = append(strays, s)
 		}
 	}
-	if len(feeds)+len(strays) > 0 {
-		b.exporter.Add(c, feeds, strays)
+	if exporting {
+		b.exporter.Add(c, feeds, strays, b.ride(c.Peer(), feeds))
 	}
+}
+
+// ride finds a carrier for a feed's new segment: another feed that takes this one's proofs, and whose next proof is
+// the last to come in time for an export. So half of the feeds ride, and wait little longer than they would alone.
+func (b *Builder) ride(feed genesis.Node, segments []*set.Segment) *export.Ride {
+	if len(segments) != 1 || b.relayAt(segments[0].Name()) != feed {
+		return nil
+	}
+	tick, name := b.cfg.Genesis.Tick(), segments[0].Name()
+	folds := tick.Start(name.Tick).Add(b.mesh.Phase(feed) + tick.Length()/2) // as those who take its proofs do
+	leaves := b.mesh.Time().Add(b.mesh.UntilTick())
+	if leaves.Sub(folds) < tick.Of(rideLead) {
+		leaves = leaves.Add(tick.Length())
+	}
+	if leaves.Sub(folds) >= tick.Of(rideLead+0.5) {
+		return nil
+	}
+	for _, p := range b.shards[name.Shard].feeds {
+		if p.Link != nil && p.Subscribed && p.Health() == peers.Healthy && b.mesh.Phase(p.Node) != b.mesh.Phase(feed) && b.mesh.Takes(p.Node, feed) {
+			return &export.Ride{Carrier: p.Node, Until: min(leaves.Add(-time.Millisecond), folds.Add(tick.Of(ridePatience)))}
+		}
+	}
+	return nil
 }
 
 // firstHand reports whether a segment that a feed has brought is some feed's own.

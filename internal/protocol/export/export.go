@@ -5,6 +5,7 @@
 //
 // Each feed's proof is an input, which is most of a builder's proving. So they are folded into
 // parts as they come, and at the tick only the parts and the last few are left to join.
+// And where one feed's proof has another's segment in time, it serves for both (ride.go).
 package export
 
 import (
@@ -63,11 +64,12 @@ type Exporter struct {
 	workers int // that may make parts at once
 
 	ticks   uint64
-	waiting []piece        // oldest first
-	parts   []fold.Extract // that are proven
-	running int            // parts
-	closing bool           // the tick has come, and the export waits for them
-	joining bool           // it is being proven
+	waiting []piece                      // oldest first
+	awaited map[genesis.Node][]set.RowID // by carrier
+	parts   []fold.Extract               // that are proven
+	running int                          // parts
+	closing bool                         // the tick has come, and the export waits for them
+	joining bool                         // it is being proven
 
 	// Of the export that is being filled.
 	claims        []fold.Claim
@@ -82,8 +84,10 @@ type Exporter struct {
 // piece is what one feed's claim has for the export.
 type piece struct {
 	claim            fold.Claim
+	input            fold.Claim // the same, or its carrier's
 	segments, others []*set.Segment
 	since            uint64
+	ride             *Ride // that it is waiting for, or nil
 }
 
 type usage struct{ inputs, bytes, offered int }
@@ -99,17 +103,21 @@ func New(g *genesis.Genesis, cores int, owner Owner) *Exporter {
 	rated := int(g.RatedPerTick()) * item.TypicalSize / len(g.Builders)
 	room := min(max(allCopies/len(g.Builders), ratedParts*rated), mostRoom)
 	return &Exporter{
-		g: g, owner: owner, workers: max(1, cores/2), used: map[genesis.Node]*usage{},
+		g: g, owner: owner, workers: max(1, cores/2), used: map[genesis.Node]*usage{}, awaited: map[genesis.Node][]set.RowID{},
 		room: room, share: spareBytes / (overlay.MaxFeeds(g) * g.ShardCount()), level: room,
 	}
 }
 
 // Add takes segments that a feed's claim has just made live: those that it is this builder's job to pass on, and others that go if there is room.
-func (x *Exporter) Add(c fold.Claim, segments, others []*set.Segment) {
+// They wait for a ride, if that is not nil. The claim may itself be the ride of some that are waiting.
+func (x *Exporter) Add(c fold.Claim, segments, others []*set.Segment, ride *Ride) {
 	for _, s := range segments {
 		x.usage(c.Peer()).offered += wire.Weight(s)
 	}
-	x.waiting = append(x.waiting, piece{c, segments, others, x.ticks})
+	x.board(c)
+	if len(segments)+len(others) > 0 {
+		x.waiting = append(x.waiting, piece{c, c, segments, others, x.ticks, ride})
+	}
 	x.advance()
 }
 
@@ -125,6 +133,9 @@ func (x *Exporter) Tick() bool {
 	return true
 }
 
+// Wake is for a few times in a tick.
+func (x *Exporter) Wake() { x.advance() }
+
 // Proven takes the outcome of a fold.
 func (x *Exporter) Proven(e Proven) {
 	if e.madeFrom != nil {
@@ -138,6 +149,7 @@ func (x *Exporter) Proven(e Proven) {
 }
 
 func (x *Exporter) advance() {
+	x.endRides()
 	most := x.owner.Within(x.g.Tick().Of(foldTime))
 	switch {
 	case x.closing && x.running == 0:
@@ -169,14 +181,17 @@ func (x *Exporter) join(most int) {
 	x.owner.Emit(e.Task(core.LaneTick, x.owner.Time(), func(a proof.Aggregate) core.Event { return Proven{a, claims} }))
 }
 
-// ready counts the pieces that the export being filled may have.
-func (x *Exporter) ready() (n int) {
+// ready counts the inputs that the export being filled may have.
+func (x *Exporter) ready() int {
+	var inputs []fold.Claim
 	for _, p := range x.waiting {
-		if feed := p.claim.Peer(); len(p.segments) > 0 && x.fits(feed, p.segments[0]) || len(p.others) > 0 && x.hasSpare(feed, p.others[0]) {
-			n++
+		feed := p.claim.Peer()
+		fits := len(p.segments) > 0 && x.fits(feed, p.segments[0]) || len(p.others) > 0 && x.hasSpare(feed, p.others[0])
+		if fits && !x.held(p) && !slices.Contains(inputs, p.input) {
+			inputs = append(inputs, p.input)
 		}
 	}
-	return n
+	return len(inputs)
 }
 
 func (x *Exporter) usage(feed genesis.Node) *usage {
@@ -215,27 +230,46 @@ func (x *Exporter) hasSpare(feed genesis.Node, other *set.Segment) bool {
 	return x.usage(feed).inputs < feedInputs && x.others+wire.Weight(other) <= min(spareBytes, x.room/3)
 }
 
-// take removes up to so many of the pieces that have waited longest. What doesn't fit of one waits on.
+// take removes the pieces that have waited longest, up to so many inputs. What doesn't fit of one waits on.
 func (x *Exporter) take(most int) (e fold.Extract) {
-	for i := 0; i < len(x.waiting) && len(e.Inputs) < most; i++ {
+	var inputs []fold.Claim
+	taken := map[fold.Claim][]*set.Segment{}
+	for i := range x.waiting {
 		p := &x.waiting[i]
-		feed, taken := p.claim.Peer(), []*set.Segment(nil)
-		for ; len(p.segments) > 0 && x.fits(feed, p.segments[0]); p.segments = p.segments[1:] {
-			x.spend(feed, wire.Weight(p.segments[0]))
-			taken = append(taken, p.segments[0])
+		first := taken[p.input] == nil
+		if x.held(*p) || first && len(inputs) == most {
+			continue
 		}
-		for _, s := range p.others {
-			if x.hasSpare(feed, s) {
-				x.others, taken = x.others+wire.Weight(s), append(taken, s)
+		if segments := x.fill(p); segments != nil {
+			if taken[p.input] = append(taken[p.input], segments...); first {
+				inputs = append(inputs, p.input)
 			}
-		}
-		if p.others = nil; taken != nil {
-			x.usage(feed).inputs++
-			e, x.claims, p.since = e.Join(fold.From(p.claim, taken)), append(x.claims, p.claim), x.ticks
 		}
 	}
 	x.waiting = slices.DeleteFunc(x.waiting, func(p piece) bool { return len(p.segments)+len(p.others) == 0 })
+	for _, c := range inputs {
+		e = e.Join(fold.From(c, taken[c]))
+	}
 	return e
+}
+
+// fill takes from a piece what its feed has room for.
+func (x *Exporter) fill(p *piece) (taken []*set.Segment) {
+	feed := p.claim.Peer()
+	for ; len(p.segments) > 0 && x.fits(feed, p.segments[0]); p.segments = p.segments[1:] {
+		x.spend(feed, wire.Weight(p.segments[0]))
+		taken = append(taken, p.segments[0])
+	}
+	for _, s := range p.others {
+		if x.hasSpare(feed, s) {
+			x.others, taken = x.others+wire.Weight(s), append(taken, s)
+		}
+	}
+	if p.others = nil; taken != nil {
+		x.usage(feed).inputs++
+		x.claims, p.since = append(x.claims, p.claim), x.ticks
+	}
+	return taken
 }
 
 func (x *Exporter) spend(feed genesis.Node, weight int) {

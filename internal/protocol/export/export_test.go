@@ -56,7 +56,7 @@ func (b *builder) prove() {
 func (b *builder) add(feed genesis.Node, segments ...*set.Segment) {
 	c := &fold.Whole{From: feed, Aggregate: proof.Aggregate{Set: fixture.Must(set.Of(segments...))}}
 	c.Aggregate.Proof = fixture.Forge(network.Genesis.SetupSecret, network.ID, c.Aggregate.Statement())
-	b.Add(c, segments, nil)
+	b.Add(c, segments, nil, nil)
 }
 
 var bulk = slices.Repeat(network.Body(0), 200)
