@@ -65,6 +65,16 @@ func (b Bitmap) Within(c Bitmap) bool {
 	return true
 }
 
+// WithinEither reports whether each origin of b is in c or in d.
+func (b Bitmap) WithinEither(c, d Bitmap) bool {
+	for i, w := range b {
+		if w &^= c.word(i); w != 0 && w&^d.word(i) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // End returns one more than the highest origin in b, or 0.
 func (b Bitmap) End() int {
 	b = b.trimmed()

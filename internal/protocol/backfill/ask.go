@@ -39,7 +39,7 @@ func (b *Backfill) Have(peer *peers.Peer, have *wire.Have) (overdue bool) {
 	for _, row := range have.Rows {
 		if news := b.news(row.RowID, row.Origins); b.pool.Fresh(row.RowID) {
 			m.fresh.add(row.RowID, news)
-			overdue = overdue || news != nil && b.Older(row.RowID, DueAge)
+			overdue = overdue || b.carried(row.RowID, news) != nil && b.Older(row.RowID, DueAge)
 		} else {
 			m.old.add(row.RowID, news)
 		}
@@ -138,11 +138,13 @@ func (b *Backfill) wait(peer *peers.Peer, pace Pace) (wait time.Duration, now bo
 func (b *Backfill) review(m *member, patient bool) {
 	m.asks = slices.DeleteFunc(m.asks, func(a ask) bool {
 		for id, origins := range a.rows {
-			a.rows.put(id, b.news(id, origins))
+			a.rows.put(id, b.carried(id, origins))
 		}
 		switch {
 		case len(a.rows) == 0:
 			m.failures = max(0, m.failures-1)
+			b.release(a, false)
+			return true
 		case b.now < a.until:
 			return false
 		case !patient:
@@ -179,17 +181,22 @@ func (b *Backfill) dueFresh(m *member) []wire.Cells {
 			delete(m.fresh, id)
 			m.old.add(id, news)
 		case b.Older(id, DueAge):
-			due[id] = news
+			due.put(id, b.carried(id, news))
 		}
 	}
 	return due.sorted()
 }
 
 func (b *Backfill) dueOld(m *member) []wire.Cells {
+	due := cells{}
 	for id, origins := range m.old {
-		m.old.put(id, b.news(id, origins))
+		if carried := b.carried(id, origins); carried != nil {
+			due[id] = carried
+		} else if b.news(id, origins) == nil {
+			delete(m.old, id)
+		}
 	}
-	return m.old.sorted()
+	return due.sorted()
 }
 
 // choose asks a builder for as many of some cells as it can deliver at once, youngest first.

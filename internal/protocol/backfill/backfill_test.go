@@ -27,15 +27,16 @@ var network = fixture.NewChain(relays, builders, time.Second)
 // builder is one end of some links between builders.
 type builder struct {
 	*backfill.Backfill
-	pool  *pool.Pool
-	table *peers.Table
-	now   time.Duration
-	sent  []core.Send
+	waiting set.Bitmap
+	pool    *pool.Pool
+	table   *peers.Table
+	now     time.Duration
+	sent    []core.Send
 }
 
 func newBuilder(index int) *builder {
 	g, b := network.Genesis, &builder{pool: pool.New(network.Genesis)}
-	b.Backfill = backfill.New(g, relays+index, b.pool)
+	b.Backfill = backfill.New(g, relays+index, b.pool, func(int) set.Bitmap { return b.waiting })
 	b.table = peers.NewTable(g, overlay.NewLayout(g), relays+index, func(e core.Effect) { b.sent = append(b.sent, e.(core.Send)) }, b.Unlinked)
 	b.wake()
 	return b
@@ -210,7 +211,7 @@ func TestANewLinkIsToldEverythingWithinItsBudget(t *testing.T) {
 	const rows, width = 240, 4000
 	g := fixture.NewChain(width, 2, time.Second).Genesis
 	p, told, body := pool.New(g), map[set.RowID]bool{}, network.Body(0)
-	b, bytes, described := backfill.New(g, width, p), 0, false
+	b, bytes, described := backfill.New(g, width, p, nil), 0, false
 	table := peers.NewTable(g, overlay.NewLayout(g), width, func(e core.Effect) {
 		have := e.(core.Send).Message.(*wire.Have)
 		for _, row := range have.Rows {

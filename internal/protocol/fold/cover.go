@@ -45,16 +45,29 @@ func (f *Folder) Keep(c Claim, proven []*set.Segment) {
 		f.covers, f.byClaim[c] = append(f.covers, k), k
 		f.kept[k.peer]++
 	}
-	at := 0
-	for _, s := range proven { // they come in runs of one row
-		if id := s.Name().Row(); at == len(k.cells) || k.cells[at].RowID != id {
-			var found bool
-			if at, found = slices.BinarySearchFunc(k.cells, id, func(c wire.Cells, id set.RowID) int { return c.Compare(id) }); !found {
-				k.cells = slices.Insert(k.cells, at, wire.Cells{RowID: id})
-			}
+	var origins *set.Bitmap
+	for i, s := range proven { // they come in runs of one row
+		if id := s.Name().Row(); i == 0 || id != proven[i-1].Name().Row() {
+			origins = k.row(id)
 		}
-		k.cells[at].Origins.Add(s.Name().Origin)
+		origins.Add(s.Name().Origin)
 	}
+}
+
+// row returns the cells of a row, to be added to.
+func (k *cover) row(id set.RowID) *set.Bitmap {
+	i, found := slices.BinarySearchFunc(k.cells, id, func(c wire.Cells, id set.RowID) int { return c.Compare(id) })
+	if !found {
+		k.cells = slices.Insert(k.cells, i, wire.Cells{RowID: id})
+	}
+	return &k.cells[i].Origins
+}
+
+func (k *cover) size() (cells int) {
+	for _, c := range k.cells {
+		cells += c.Origins.Len()
+	}
+	return cells
 }
 
 // Supersede keeps a proof that the node has made of live segments, in place of the covers that it was made from.
@@ -66,6 +79,56 @@ func (f *Folder) Supersede(w *Whole, madeFrom []Claim) {
 	}
 	f.Keep(w, slices.Collect(w.Aggregate.Set.Segments()))
 	f.release()
+}
+
+// Leftovers returns the cells for which a peer's covers of some age are still kept, in order, and how many covers
+// those are. It leaves out any that is kept for more than so many.
+func (f *Folder) Leftovers(peer genesis.Node, age uint64, most int) (_ []wire.Cells, covers int) {
+	var all cover
+	for _, k := range f.covers {
+		if k.peer == peer && f.ticks-k.keptAt >= age && k.size() <= most {
+			for _, cells := range k.cells {
+				origins := all.row(cells.RowID)
+				*origins = origins.Or(cells.Origins)
+			}
+			covers++
+		}
+	}
+	return all.cells, covers
+}
+
+// Recap keeps an export in place of its builder's earlier ones, for the cells that it has too. It takes over their wait for a fold.
+func (f *Folder) Recap(w *Whole) {
+	again, since := []*set.Segment(nil), f.ticks
+	for _, k := range f.covers {
+		if k.peer != w.From || k.Claim == w {
+			continue
+		}
+		k.narrow(func(cells wire.Cells) set.Bitmap {
+			for _, s := range w.Open(cells.RowID).Pick(cells.Origins) {
+				if live := f.pool.Live(s.Name()); live != nil && live.Digest() == s.Digest() {
+					again, since = append(again, s), min(since, k.keptAt)
+					cells.Origins.Remove(s.Name().Origin)
+				}
+			}
+			return cells.Origins
+		})
+	}
+	if again != nil {
+		f.Keep(w, again)
+		f.byClaim[w].keptAt = since
+		f.release()
+	}
+}
+
+// Crowded reports whether some peer is near to having as many covers as it may.
+func (f *Folder) Crowded() bool {
+	for _, kept := range f.kept {
+		if kept > maxCovers*2/3 {
+			return true
+		}
+	}
+	return false
 }
 
 // Tick ages the covers. Now and then it looks for those whose cells have all been dropped, in case there is no fold to do it.

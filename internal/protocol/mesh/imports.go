@@ -59,6 +59,7 @@ func (m *Mesh) imported(e imported) {
 		m.peers.Convict(e.claim.From, e.err)
 	case e.err == nil && a.Cutoff <= m.Time().Add(m.cadence.Length()) && m.folder.Keeps(e.claim):
 		m.role.Imported(e.claim.From, a.Set)
+		m.folder.Recap(e.claim)
 		m.Proven(e.claim, m.fetcher.Import(a.Set))
 	}
 }

@@ -220,8 +220,7 @@ func TestALongerRouteIsNotTakenForAQueueForEver(t *testing.T) {
 
 func TestOnlyABuilderThatWasLeftLongEnoughAgoIsForgiven(t *testing.T) {
 	n := newNode()
-	n.connect(relays)
-	builder := n.Find(relays)
+	builder := n.Linked()[len(n.Linked())-1]
 	builder.Leave()
 	n.pass(set.DefaultTick)
 	if n.Forgive(2 * set.DefaultTick); !builder.Doubted() {

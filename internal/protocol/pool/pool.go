@@ -6,7 +6,6 @@
 package pool
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -24,6 +23,8 @@ const (
 	FreshTicks = 8
 	// lingerTicks is how long a dropped segment is kept: peers' rows need its digest until they drop it too.
 	lingerTicks = 4
+	// slotTicks is more than a set has rows, so that nearly every row is found without a search.
+	slotTicks = 512
 )
 
 // Pool is the grid. It is not safe for concurrent use.
@@ -32,7 +33,7 @@ type Pool struct {
 	now       set.Tick
 	horizon   set.Tick // the age of the oldest row of interest
 	rows      []*Row   // in order
-	byID      map[set.RowID]*Row
+	slots     []*Row   // by shard and the tick's low bits: one of the rows that have them, if any does
 	lingering [lingerTicks][]*set.Segment
 	lingered  []*set.Segment
 	ticks     int
@@ -47,7 +48,7 @@ type Shard struct {
 
 // New returns an empty pool.
 func New(g *genesis.Genesis) *Pool {
-	return &Pool{g: g, byID: map[set.RowID]*Row{}, horizon: set.Tick(item.MaxLifetime/g.Tick().Length()) + spareTicks, shards: make([]Shard, g.ShardCount())}
+	return &Pool{g: g, slots: make([]*Row, slotTicks*g.ShardCount()), horizon: set.Tick(item.MaxLifetime/g.Tick().Length()) + spareTicks, shards: make([]Shard, g.ShardCount())}
 }
 
 // Advance tells the pool which tick it is.
@@ -85,18 +86,31 @@ func (p *Pool) search(id set.RowID) (int, bool) {
 // noRow stands for a row that has nothing. It is never changed.
 var noRow = new(Row)
 
+func (p *Pool) slot(id set.RowID) **Row {
+	return &p.slots[(uint(id.Shard)*slotTicks+uint(id.Tick)%slotTicks)%uint(len(p.slots))]
+}
+
 // Find returns a row to be read. If there is none, it returns an empty one.
 func (p *Pool) Find(id set.RowID) *Row {
-	return cmp.Or(p.byID[id], noRow)
+	switch r := *p.slot(id); {
+	case r == nil:
+		return noRow
+	case r.ID == id:
+		return r
+	}
+	if i, found := p.search(id); found {
+		return p.rows[i]
+	}
+	return noRow
 }
 
 // Row returns a row to be changed, making it if need be.
 func (p *Pool) Row(id set.RowID) *Row {
-	r := p.byID[id]
-	if r == nil {
+	r := p.Find(id)
+	if r == noRow {
 		r = &Row{ID: id, width: p.g.ShardSize(id.Shard), shard: &p.shards[id.Shard], firstExpiry: math.MaxInt64}
 		i, _ := p.search(id)
-		p.rows, p.byID[id] = slices.Insert(p.rows, i, r), r
+		p.rows, *p.slot(id) = slices.Insert(p.rows, i, r), r
 	}
 	return r
 }
@@ -156,12 +170,15 @@ func (p *Pool) Expire(now item.Time, trusted bool) (dropped []*set.Segment) {
 	for _, r := range p.rows {
 		if r.ID.Tick < oldest {
 			dropped = r.expire(math.MaxInt64, dropped)
-			delete(p.byID, r.ID)
+			*p.slot(r.ID) = nil
 		} else if r.firstExpiry <= now {
 			dropped = r.expire(now, dropped)
 		}
 	}
 	p.rows = slices.DeleteFunc(p.rows, func(r *Row) bool { return r.ID.Tick < oldest })
+	for _, r := range p.rows { // in case it shared a slot with one that has gone
+		*p.slot(r.ID) = r
+	}
 	p.Linger(dropped)
 	return dropped
 }

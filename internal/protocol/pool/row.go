@@ -27,11 +27,14 @@ type Row struct {
 
 // News returns those of some cells that are wanted now.
 func (r *Row) News(origins set.Bitmap) set.Bitmap {
-	if news := origins.Minus(r.Known); news != nil {
-		return news.Minus(r.Deferred)
+	if !r.HasNews(origins) {
+		return nil
 	}
-	return nil
+	return origins.Minus(r.Known).Minus(r.Deferred)
 }
+
+// HasNews reports whether News would return any.
+func (r *Row) HasNews(origins set.Bitmap) bool { return !origins.WithinEither(r.Known, r.Deferred) }
 
 // Cell returns an origin's proven segment, or else some version of it, or nil.
 func (r *Row) Cell(origin int) *set.Segment {
