@@ -31,6 +31,13 @@ func (b Bitmap) Remove(origin int) {
 	}
 }
 
+// Strike removes, in place, the origins that are in c but neither in d nor in e.
+func (b Bitmap) Strike(c, d, e Bitmap) {
+	for i := range b {
+		b[i] &^= c.word(i) &^ (d.word(i) | e.word(i))
+	}
+}
+
 // Len counts the origins in b.
 func (b Bitmap) Len() int {
 	n := 0

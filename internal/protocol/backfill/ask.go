@@ -102,9 +102,11 @@ func (b *Backfill) Ask(builders []*peers.Peer, pace Pace) {
 	var failures []int
 	for _, peer := range builders {
 		m := b.member(peer)
-		b.review(m, pace.Patient)
-		failures = append(failures, m.failures)
-		if wait, now := b.wait(peer, pace); now && len(m.fresh)+len(m.old) > 0 {
+		wait, now := b.wait(peer, pace)
+		if now || slices.ContainsFunc(m.asks, func(a ask) bool { return b.now >= a.until }) {
+			b.review(m, pace.Patient)
+		}
+		if failures = append(failures, m.failures); now && len(m.fresh)+len(m.old) > 0 {
 			candidates = append(candidates, candidate{peer, m, wait})
 		}
 	}
@@ -138,7 +140,9 @@ func (b *Backfill) wait(peer *peers.Peer, pace Pace) (wait time.Duration, now bo
 func (b *Backfill) review(m *member, patient bool) {
 	m.asks = slices.DeleteFunc(m.asks, func(a ask) bool {
 		for id, origins := range a.rows {
-			a.rows.put(id, b.carried(id, origins))
+			if left := b.carried(id, origins); !left.Equal(origins) {
+				a.rows.put(id, left)
+			}
 		}
 		switch {
 		case len(a.rows) == 0:

@@ -11,12 +11,12 @@ import (
 const (
 	// By settledAge any feed has nearly all of a row, so one proof for each shard takes the place of all the exports that brought it.
 	settledAge set.Ticks = 2.5
-	// foldEvery spreads those inputs over some ticks.
-	foldEvery = 4
+	// A shard's turn comes every foldEvery ticks. Unless covers are piling up, a fold has at most lazyInputs.
+	foldEvery, lazyInputs = 4, 16
 	// leastWitnesses is for a network of few shards, in which one feed seldom has all that is live here.
 	leastWitnesses = 4
 	// foldCells bounds the old cells that one fold hashes again, and so its step.
-	foldCells = 20_000
+	foldCells = 10_000
 	// Every recapEvery ticks, a builder is asked for one proof in place of leastRecap or more.
 	recapEvery, leastRecap = 6, 3
 )
@@ -24,32 +24,38 @@ const (
 // aggregation is when the builder's own aggregate is next folded.
 type aggregation struct {
 	foldedAt uint64
-	pressing bool // a fold had to leave rows for the next, or a patch could not reach all that was wanted
+	folds    int
+	pressing bool // a patch could not reach all that was wanted
 }
 
-// aggregate folds what is live into the builder's aggregate, if it is time. With no exports, other builders
-// often ask for what is young, and should find it there. With them, only a few old covers need to be let go.
-// The tick's own step has enough to do, so this is for a later one.
+// aggregate folds what is live into the builder's aggregate. The tick's own step has enough to do, so this is for a later one.
+//
+// With no exports, other builders often ask for what is young, and should find it there. With them, only old covers
+// need to be let go. Then the shards take turns, so that one feed's proof serves for several rows and no step has them all.
 func (b *Builder) aggregate() {
-	lazy, every := b.exports(), uint64(1)
-	if lazy && (!b.pressing || b.shed > 0) && !b.mesh.Folder().Crowded() {
-		every = foldEvery
-	}
-	if b.mesh.Ticks()-b.foldedAt < every || b.mesh.UntilTick() > b.cfg.Genesis.Tick().Of(0.8) || b.mesh.Folder().Folding() {
+	folder := b.mesh.Folder()
+	if b.mesh.Ticks() == b.foldedAt || b.mesh.UntilTick() > b.cfg.Genesis.Tick().Of(0.8) || folder.Folding() {
 		return
 	}
-	rationed := b.mesh.Folder().Ration(foldCells, nil, func(r *pool.Row, _, _ set.Bitmap) int {
+	b.foldedAt, b.folds = b.mesh.Ticks(), b.folds+1
+	rationed := folder.Ration(foldCells, nil, func(r *pool.Row, _, _ set.Bitmap) int {
 		if b.mesh.Pool().Fresh(r.ID) {
 			return 0
 		}
 		return r.Live.Len()
 	})
 	plan := fold.Plan{Usual: max(leastWitnesses, len(b.shards)), Most: b.mesh.InputBudget() - 1, Rewrites: rationed}
-	if lazy {
-		plan.Usual, plan.Rewrites = plan.Most, func(id set.RowID) bool { return b.backfill.Older(id, settledAge) && rationed(id) }
+	if b.exports() {
+		if !b.pressing && !folder.Crowded() || b.shed > 0 {
+			plan.Most = min(plan.Most, lazyInputs)
+		}
+		plan.Usual, plan.Rewrites = plan.Most, func(id set.RowID) bool {
+			begun := folder.Aggregate().Set.Row(id) != nil || !b.mesh.Pool().Fresh(id)
+			return (id.Shard%foldEvery == b.folds%foldEvery || begun) && b.backfill.Older(id, settledAge) && rationed(id)
+		}
 	}
 	b.mesh.Fold(plan)
-	b.pressing, b.foldedAt = b.mesh.Folder().Rationed(), b.mesh.Ticks()
+	b.pressing = false
 }
 
 // askRecaps has each other builder in turn prove again, all at once, what only its own exports have. A hostile
@@ -60,7 +66,7 @@ func (b *Builder) askRecaps() {
 		if (int(b.mesh.Row())+p.Node)%recapEvery != 0 {
 			continue
 		}
-		cells, covers := b.mesh.Folder().Leftovers(p.Node, foldEvery/2, smallWant/4)
+		cells, covers := b.mesh.Folder().Leftovers(p.Node, foldEvery, smallWant/4)
 		if want := (&wire.Want{Rows: cells[:min(len(cells), smallWant)]}); covers >= leastRecap && wire.Split(want).Set <= p.Room() {
 			p.Send(want)
 		}

@@ -243,7 +243,7 @@ func TestADeferredSegmentIsFetchedOnItsTurnAndHoldsUpNoOther(t *testing.T) {
 	older, newer, beside := network.Segment(w.row()-1, flooder, genuine), network.Segment(w.row(), flooder, genuine), network.Segment(w.row(), 2, genuine)
 	p.offer([]*set.Segment{older, newer, beside}, true)
 	w.run(20 * set.DefaultTick) // the rows are old by then, and the peer has had nothing new to offer
-	if !slices.Equal(w.proven, []*set.Segment{beside}) || p.whole != 1 || !w.Deferred(0).Has(flooder) {
+	if !slices.Equal(w.proven, []*set.Segment{beside}) || p.whole != 1 || !w.Deferred()[0].Has(flooder) {
 		t.Fatalf("%d segments are live and %d were pulled whole, want only the neighbour", len(w.proven), p.whole)
 	}
 	for _, want := range []*set.Segment{older, newer} {
@@ -253,7 +253,7 @@ func TestADeferredSegmentIsFetchedOnItsTurnAndHoldsUpNoOther(t *testing.T) {
 			t.Fatalf("a turn made %d segments live, want just %v", len(w.proven)-before, want.Name())
 		}
 	}
-	if !w.Deferred(0).Empty() {
+	if !w.Deferred()[0].Empty() {
 		t.Error("something is still deferred")
 	}
 }

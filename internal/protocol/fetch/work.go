@@ -51,11 +51,8 @@ func (f *Fetcher) work(s *source, ask bool) {
 func (f *Fetcher) workAll(from *source, rows []set.RowID) {
 	f.work(from, true)
 	for _, s := range f.sources {
-		waits := func(id set.RowID) bool {
-			vr := s.view.row(id)
-			return vr != nil && vr.missing != nil
-		}
-		if s != from && s.seat.Shard == from.seat.Shard && f.trusted(s) && slices.ContainsFunc(rows, waits) {
+		waits := func(vr *viewRow) bool { return vr.missing != nil && slices.Contains(rows, vr.RowID) }
+		if s != from && s.seat.Shard == from.seat.Shard && s.view != nil && f.trusted(s) && slices.ContainsFunc(s.view.incomplete, waits) {
 			f.work(s, true)
 		}
 	}

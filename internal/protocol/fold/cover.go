@@ -16,6 +16,8 @@ const maxCovers = 24
 // Claim is a verified aggregate, whose rows are opened as they are needed.
 type Claim interface {
 	Peer() genesis.Node
+	// Shard says which shard all its rows are of, if it may have only one.
+	Shard() (int, bool)
 	// Input has no row open.
 	Input() proof.Input
 	// Origins returns the cells of a row that Open is likely to give.
@@ -193,6 +195,9 @@ type Whole struct {
 
 // Peer implements Claim.
 func (w *Whole) Peer() genesis.Node { return w.From }
+
+// Shard implements Claim.
+func (w *Whole) Shard() (int, bool) { return 0, false }
 
 // Input implements Claim.
 func (w *Whole) Input() proof.Input {

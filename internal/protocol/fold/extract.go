@@ -17,9 +17,9 @@ type Extract struct {
 }
 
 // Extract plans a proof of as many of some live cells, given in order, as up to so many claims and
-// covers reach. It takes the youngest first, until they have so much Weight, and reports whether any of those is out of reach.
+// covers reach. It takes the most urgent first, until they have so much Weight, and reports whether any of those is out of reach.
 func (f *Folder) Extract(wanted []wire.Cells, claims []Claim, most, weight int) (_ Extract, leftOut bool) {
-	wanted = f.youngest(wanted, weight)
+	wanted = f.urgent(wanted, weight)
 	g := f.Gather(wanted, claims, most)
 	e := Extract{Inputs: g.Inputs}
 	for _, cells := range wanted {
@@ -28,21 +28,31 @@ func (f *Folder) Extract(wanted []wire.Cells, claims []Claim, most, weight int) 
 	return e, g.LeftOut()
 }
 
-func (f *Folder) youngest(wanted []wire.Cells, weight int) (within []wire.Cells) {
+// urgent takes the fresh segments from the smallest, so that a flood crowds out nobody, and then the others from the youngest.
+func (f *Folder) urgent(wanted []wire.Cells, weight int) []wire.Cells {
+	var segments []*set.Segment
+	fresh, all := 0, 0
 	for _, cells := range slices.Backward(wanted) {
-		r, taken := f.pool.Find(cells.RowID), wire.Cells{RowID: cells.RowID}
-		for origin := range cells.Origins.And(r.Live).All() {
-			if weight > 0 {
-				weight -= wire.Weight(r.Cell(origin))
-				taken.Origins.Add(origin)
-			}
+		if !f.pool.Fresh(cells.RowID) && all >= weight {
+			break
 		}
-		if taken.Origins != nil {
-			within = append(within, taken)
+		r := f.pool.Find(cells.RowID)
+		for _, s := range r.Pick(cells.Origins.And(r.Live)) {
+			segments, all = append(segments, s), all+wire.Weight(s)
+		}
+		if f.pool.Fresh(cells.RowID) {
+			fresh = len(segments)
 		}
 	}
-	slices.Reverse(within)
-	return within
+	slices.SortStableFunc(segments[:fresh], func(s, t *set.Segment) int { return wire.Weight(s) - wire.Weight(t) })
+	var taken cover
+	for _, s := range segments {
+		if weight > 0 {
+			weight -= wire.Weight(s)
+			taken.row(s.Name().Row()).Add(s.Name().Origin)
+		}
+	}
+	return taken.cells
 }
 
 // Join adds another proof's worth of segments.

@@ -82,6 +82,9 @@ func (f *Folder) Time(inputs int) time.Duration { return f.pace.likely(inputs) }
 // Price is how long it takes when nothing is in its way.
 func (f *Folder) Price(inputs int) time.Duration { return f.pace.best(inputs) }
 
+// Slowdown is how many times their price recent folds took.
+func (f *Folder) Slowdown() float64 { return f.pace.slowdown }
+
 // Budget is how many inputs a fold of the aggregate may have.
 func (f *Folder) Budget() int { return f.Within(f.allowed) }
 

@@ -60,6 +60,3 @@ func (f *Folder) Ration(room int, ours set.Bitmap, cost func(r *pool.Row, added,
 		return !waits
 	}
 }
-
-// Rationed reports whether the last Ration left any row waiting.
-func (f *Folder) Rationed() bool { return len(f.waiting) > 0 }

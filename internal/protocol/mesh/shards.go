@@ -32,10 +32,11 @@ func (m *Mesh) Reached(seat genesis.Seat) set.Tick { return m.reached[seat.Shard
 
 // TickLedgers brings the ledgers up to date, and fetches the deferred segments whose turns have come.
 func (m *Mesh) TickLedgers() {
+	deferred := m.fetcher.Deferred()
 	for _, shard := range m.carried {
 		ledger := m.ledgers[shard]
 		ledger.Tick(m.Row(), credit.Situation{
-			CatchingUp: m.behind, Pending: m.pool.Shard(shard).Items, Deferred: m.fetcher.Deferred(shard),
+			CatchingUp: m.behind, Pending: m.pool.Shard(shard).Items, Deferred: deferred[shard],
 			Unheard: !slices.ContainsFunc(m.peers.Linked(), (*peers.Peer).Live),
 		})
 		m.fetcher.Resume(shard, ledger.Turns())

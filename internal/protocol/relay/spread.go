@@ -20,6 +20,10 @@ import (
 // process held up for a moment, this tick's proof would leave in that one.
 const lastWelcome set.Ticks = 0.25
 
+// A machine on which folds take crowdedAt times their price has more to do than cores to do it. Its relays then fold
+// fewer peers, though each could still fit them in: the first to miss its ticks would be the one with most items.
+const crowdedAt = 2.5
+
 // foldTime leaves a proof time to cross a link before the relay's peers tick, half a tick later. In lockstep they tick a whole one later.
 func foldTime(g *genesis.Genesis) time.Duration {
 	switch {
@@ -65,6 +69,9 @@ func (r *Relay) foldAndOffer(own *proof.Own) {
 	rewrites := r.mesh.Folder().Ration(wire.SetBudget(r.cfg.Genesis)*5/8, ours, func(_ *pool.Row, added, dropped set.Bitmap) int {
 		return wire.ChangeBytes + wire.RowBytes(added, dropped)
 	})
+	if slowdown := r.mesh.Folder().Slowdown(); slowdown > crowdedAt {
+		inputs = min(inputs, int(float64(r.cfg.Genesis.Inputs())*crowdedAt/slowdown))
+	}
 	inputs = max(inputs, leastPeers)
 	next, _ := r.mesh.Fold(fold.Plan{Own: own, Usual: inputs, Most: inputs, Rewrites: rewrites})
 	r.publisher.Publish(next, segment, r.mesh.Peers().Linked())
