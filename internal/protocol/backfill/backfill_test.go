@@ -240,3 +240,15 @@ func TestANewLinkIsToldEverythingWithinItsBudget(t *testing.T) {
 		t.Errorf("it was told of %d rows of %d", len(told), rows)
 	}
 }
+
+func TestWhatWouldBeDeferredIsAskedForOnlyOnceItsOriginHasCredit(t *testing.T) {
+	b, name := newBuilder(0), set.Name{Tick: fixture.Tick - 4, Origin: 3}
+	b.waiting.Add(name.Origin)
+	if b.hear(b.link(1), have(name)); len(take[*wire.Want](b)) > 0 {
+		t.Fatal("it asked for a segment that it would throw away")
+	}
+	b.waiting = nil
+	if b.ask(); len(take[*wire.Want](b)) != 1 {
+		t.Error("it did not ask when the origin had credit again")
+	}
+}

@@ -22,7 +22,8 @@ const ripeTicks = 3
 
 type proposed struct {
 	core.Proposed
-	err error
+	drafting time.Duration // that it has yet to take
+	err      error
 }
 
 // propose folds the ripe segments, whole, for the chain. Which of their items
@@ -57,6 +58,9 @@ func (b *Builder) propose(e core.Propose) {
 			return !gathering.Reaches(s.Name()) || !chain.Fits(s, at)
 		}), limits)
 		result := proposed{Proposed: core.Proposed{Request: e.Request, Aggregate: proof.Aggregate{Cutoff: at}}}
+		for _, s := range waiting {
+			result.drafting += time.Duration(s.Len()) * chain.DraftTime
+		}
 		a := &result.Aggregate
 		if a.Set, result.err = set.Of(waiting...); result.err == nil {
 			a.Proof, result.err = system.Fold(proof.Fold{Inputs: gathering.Inputs, Output: a.Set, Cutoff: at})
@@ -104,13 +108,13 @@ func share(segments []*set.Segment, limits chain.Limits) []*set.Segment {
 }
 
 func (b *Builder) proposed(e proposed) {
-	switch age := b.mesh.Time().Sub(e.Aggregate.Cutoff); {
+	switch age := b.mesh.Time().Add(e.drafting).Sub(e.Aggregate.Cutoff); {
 	case proof.Failed(e.err):
 		e.Proposed = core.Proposed{Request: e.Request, Refusal: core.RefuseForProver(e.err)}
 	case e.err != nil: // the inputs were verified, and reach every segment
 		panic(fmt.Sprint("builder: proving a proposal failed: ", e.err))
 	case age > b.cfg.Genesis.Tick().Of(chain.MaxAge): // after a failed round, the others would vote for it
-		e.Proposed = core.Proposed{Request: e.Request, Refusal: core.Refuse(core.CodeProverBusy, "the proposal was proven %v after its time", age)}
+		e.Proposed = core.Proposed{Request: e.Request, Refusal: core.Refuse(core.CodeProverBusy, "the proposal would be sealed %v after its time", age)}
 	}
 	b.proposing = false
 	b.mesh.Emit(e.Proposed)

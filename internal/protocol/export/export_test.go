@@ -26,6 +26,7 @@ type builder struct {
 	*export.Exporter
 	proof.System
 	tasks   []core.Task
+	now     time.Duration
 	inputs  int
 	exports []proof.Aggregate
 }
@@ -37,7 +38,7 @@ func newBuilder() *builder {
 }
 
 func (b *builder) Emit(e core.Effect)                         { b.tasks = append(b.tasks, e.(core.Task)) }
-func (b *builder) Time() item.Time                            { return fixture.Now }
+func (b *builder) Time() item.Time                            { return fixture.Now.Add(b.now) }
 func (b *builder) UntilTick() time.Duration                   { return 100 * time.Millisecond }
 func (b *builder) Within(d time.Duration) int                 { return int(d / (5 * time.Millisecond)) }
 func (b *builder) Exported(a proof.Aggregate, _ []fold.Claim) { b.exports = append(b.exports, a) }
@@ -54,9 +55,13 @@ func (b *builder) prove() {
 }
 
 func (b *builder) add(feed genesis.Node, segments ...*set.Segment) {
+	b.Add(claim(feed, segments...), segments, nil, nil)
+}
+
+func claim(feed genesis.Node, segments ...*set.Segment) fold.Claim {
 	c := &fold.Whole{From: feed, Aggregate: proof.Aggregate{Set: fixture.Must(set.Of(segments...))}}
 	c.Aggregate.Proof = fixture.Forge(network.Genesis.SetupSecret, network.ID, c.Aggregate.Statement())
-	b.Add(c, segments, nil, nil)
+	return c
 }
 
 var bulk = slices.Repeat(network.Body(0), 200)
@@ -115,5 +120,31 @@ func TestExportsNeverQueueAndWhatIsStaleIsLeftToTheMesh(t *testing.T) {
 	b.Tick()
 	if b.prove(); len(b.exports) != 2 || b.exports[1].Proof != nil {
 		t.Errorf("%d exports, want the first and an empty one", len(b.exports))
+	}
+}
+
+func TestARiderCostsNoInputAndIsExportedWhateverItsCarrierDoes(t *testing.T) {
+	rider, own := network.Segment(fixture.Tick, 0, 0), network.Segment(fixture.Tick, 1, 0)
+	for name, c := range map[string]struct {
+		carried []*set.Segment // in the carrier's proof, if that comes
+		inputs  int
+	}{
+		"it has the segment": {[]*set.Segment{rider, own}, 1},
+		"it leaves it out":   {[]*set.Segment{own}, 2},
+		"it has a rival":     {[]*set.Segment{network.Segment(fixture.Tick, 0, 1), own}, 2},
+		"it sends nothing":   {nil, 1},
+	} {
+		b := newBuilder()
+		b.Add(claim(0, rider), []*set.Segment{rider}, nil, &export.Ride{Carrier: 1, Until: fixture.Now.Add(time.Second)})
+		b.Tick() // too soon for the carrier
+		if b.prove(); c.carried != nil {
+			b.Add(claim(1, c.carried...), []*set.Segment{own}, nil, nil)
+		}
+		b.now = time.Second
+		b.Tick()
+		b.prove()
+		if a := b.exports[1]; a.Set.Segment(rider.Name()) != rider || b.inputs != c.inputs || c.carried != nil && a.Set.Segment(own.Name()) != own {
+			t.Errorf("%s: %d inputs proved %v", name, b.inputs, slices.Collect(a.Set.Segments()))
+		}
 	}
 }

@@ -195,3 +195,36 @@ func TestAFoldChangesNoMoreThanOneOfferCanTell(t *testing.T) {
 		t.Error("the test's set fits one offer")
 	}
 }
+
+func TestARecapTakesThePlaceOfItsBuildersCoversAndOfNoOthers(t *testing.T) {
+	n := newNode("rated")
+	var segments []*set.Segment
+	for origin := range 5 {
+		segments = append(segments, network.Segment(fixture.Tick, origin, 0))
+		n.receive(7+origin/4, segments[origin]) // four from one peer, and one from another
+	}
+	rival := network.Segment(fixture.Tick, 3, 1)
+	n.receive(7, segments[0], segments[1], segments[2], rival, segments[4])
+	n.Recap(n.claims[len(n.claims)-1].(*fold.Whole))
+	for peer, want := range map[genesis.Node]int{7: 2, 8: 1} {
+		if _, covers := n.Leftovers(peer, 0, relays); covers != want {
+			t.Errorf("peer %d has %d covers, want %d", peer, covers, want)
+		}
+	}
+	n.claims = nil
+	if n.tick(nil, time.Millisecond); n.inputs > 3 || len(n.unfolded(segments)) > 0 {
+		t.Errorf("a fold of %d inputs left out %v", n.inputs, n.unfolded(segments))
+	}
+}
+
+func TestASmallFreshSegmentIsNotCrowdedOutOfAnExtract(t *testing.T) {
+	n, small := newNode("rated"), network.Segment(fixture.Tick-1, 9, 0)
+	large := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick, Origin: 1}, 0, slices.Repeat(network.Body(0), 100)))
+	n.receive(7, small, large)
+	wanted := []wire.Cells{{RowID: small.Name().Row()}, {RowID: large.Name().Row()}}
+	wanted[0].Origins.Add(9)
+	wanted[1].Origins.Add(1)
+	if e, _ := n.Extract(wanted, nil, 4, wire.Weight(large)); !slices.Contains(e.Segments, small) {
+		t.Errorf("the extract has only %v", e.Segments)
+	}
+}

@@ -204,6 +204,9 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 	if err != nil {
 		return nil, err
 	}
+	if age := v.Now().Sub(draft.Head.Time); age > v.Tick.Of(chain.MaxAge) { // after a failed round, the others would vote for it
+		return nil, fmt.Errorf("%w: it was drafted %v after its time", ErrUntimely, age)
+	}
 	v.remember(candidate{draft, aggregate.Set})
 	return &draft.Block, nil
 }
