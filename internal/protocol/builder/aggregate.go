@@ -66,7 +66,7 @@ func (b *Builder) askRecaps() {
 		if (int(b.mesh.Row())+p.Node)%recapEvery != 0 {
 			continue
 		}
-		cells, covers := b.mesh.Folder().Leftovers(p.Node, foldEvery, smallWant/4)
+		cells, covers := b.mesh.Folder().Leftovers(p.Node, foldEvery, sharedBytes/recapEvery/2)
 		if want := (&wire.Want{Rows: cells[:min(len(cells), smallWant)]}); covers >= leastRecap && wire.Split(want).Set <= p.Room() {
 			p.Send(want)
 		}

@@ -16,7 +16,7 @@ import (
 
 const (
 	// meshAge is when a row's exports should all have come. From then on it is fetched from any feed that has more of it.
-	meshAge set.Ticks = 1.5
+	meshAge = 1 + rideLead + 0.35
 	// oneHop is when a segment would come that had made two hops through the mesh: a tick, and the least for a fold and a link.
 	oneHop set.Ticks = 1.1
 	// overdueAfter is how long after its relay closed it a builder expects a segment, when it gives a place by need. Of the six ticks, one goes

@@ -359,3 +359,20 @@ func open(g *Gate, steady time.Duration) bool {
 	g.Offered()
 	return g.Room(steady) > 0
 }
+
+func TestABuilderDoesNotHurryItsOwnFeedsFloodForLong(t *testing.T) {
+	g := network(4000, 16, 20_000)
+	g.Builders = make([]genesis.Member, 40)
+	n := newNode(g, true)
+	for range 140 {
+		n.hear(fixture.Must(set.NewSegment(set.Name{Tick: n.row}, 0, largest[:g.SegmentCeiling()*item.MaxSize])))
+		n.run(1, func(origin int) (int, int) { return min(origin, 3), 0 }) // the others use the shard's part of the rating
+	}
+	total := 0
+	for _, bytes := range n.carried[40:] {
+		total += bytes - 300*(3*250-6)
+	}
+	if full := total / (g.SegmentCeiling() * item.MaxSize); full < 1 || full > 15 {
+		t.Errorf("it carried %d full segments of 100", full)
+	}
+}

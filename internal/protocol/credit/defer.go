@@ -19,6 +19,8 @@ const (
 	leastDrip = 300
 	// mostTurns in a tick bounds what an origin gains by sending small segments before large ones.
 	mostTurns = 8
+	// hurriedCeilings is how many full segments an origin may have ahead of its pace: those of the ticks that it takes to be believed.
+	hurriedCeilings = maxLag
 )
 
 // An allowance is what a node lets one origin's segments cost it.
@@ -28,6 +30,7 @@ type allowance struct {
 	largest       float64 // of its segments, since it last had none deferred
 	turns         int     // given, and not yet taken
 	turnsUntil    set.Tick
+	hurried       float64 // what it has had by turns, or young from the reserve, less what it has earned since
 }
 
 // A queue decides which segments are carried now.
@@ -37,18 +40,22 @@ type allowance struct {
 type queue struct {
 	slack                float64
 	reserve, fullReserve float64
-	own                  *account // the relay's, or nil
-	waiting              set.Bitmap
-	turns                []int
+	// earned is how much of the drip one origin may go on taking in a tick. A relay shares the drip among all that wait in its
+	// shard. A builder sees only its own feeds wait, and what it carries of theirs every builder must be sent, so it allows its part.
+	earned  float64
+	own     *account // the relay's, or nil
+	waiting set.Bitmap
+	turns   []int
 }
 
-func (l *Ledger) openQueue(builder bool) {
+func (l *Ledger) openQueue(builder bool, builders int) {
+	l.earned = math.Inf(1)
 	l.slack, l.fullReserve = relaySlack, reserveBytes/itemBytes
 	if l.sharded {
 		l.fullReserve /= 2
 	}
 	if builder {
-		l.slack, l.fullReserve = builderSlack, 2*l.fullReserve
+		l.slack, l.fullReserve, l.earned = builderSlack, 2*l.fullReserve, leastDrip/float64(builders)
 	}
 	l.reserve = l.fullReserve
 	for i := range l.accounts {
@@ -80,38 +87,47 @@ func (l *Ledger) Carry(s *set.Segment) bool {
 
 func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
 	// A young segment that leaps far over what its origin has asked for is deferred at the first honest node, and spreads no further.
-	backlog := name.Tick < l.now-maxLag || weight <= 2*a.asked+4*leastDepth
+	old := name.Tick < l.now-maxLag
+	backlog := old || weight <= 2*a.asked+4*leastDepth && l.mayHurry(a)
 	switch {
 	case a == l.own || l.situation.CatchingUp:
 	case a.turns > 0 && l.now <= a.turnsUntil:
-		a.turns--
-		a.balance -= weight
+		a.turns, a.balance, a.hurried = a.turns-1, a.balance-weight, a.hurried+weight
 	case l.waiting.Has(name.Origin):
 		return false
 	case weight <= a.balance:
 		a.balance -= weight
 	case backlog && weight <= l.reserve && float64(l.situation.Pending) < l.pool*3/4:
-		l.reserve -= weight
+		if l.reserve -= weight; !old {
+			a.hurried += weight
+		}
 	default:
 		return false
 	}
 	return true
 }
 
+func (l *Ledger) mayHurry(a *account) bool { return a.hurried < hurriedCeilings*l.ceiling }
+
 func (l *Ledger) refill() {
 	l.waiting, l.turns = slices.Clone(l.situation.Deferred), l.turns[:0]
 	drip, pace := (l.slack-1)*max(l.equalPart, leastDrip/(relaySlack-1)), l.slack*l.share()
+	hurry := pace
 	if l.reserve = min(l.reserve+drip, l.fullReserve); l.reserve == l.fullReserve && float64(l.situation.Pending) < l.pool/2 {
-		pace = max(pace, drip/float64(max(1, l.waiting.Len())))
+		hurry = max(pace, drip/float64(max(1, l.waiting.Len())))
 	}
 	for origin := range l.accounts {
 		a := &l.accounts[origin]
 		if l.now > a.turnsUntil {
 			a.turns = 0
 		}
-		if l.situation.Deferred.Has(origin) {
+		a.hurried = max(0, a.hurried-l.slack*a.rate-l.earned)
+		switch deferred := l.situation.Deferred.Has(origin); {
+		case deferred && l.mayHurry(a):
+			l.serve(a, origin, hurry)
+		case deferred:
 			l.serve(a, origin, pace)
-		} else if a.turns == 0 {
+		case a.turns == 0:
 			a.largest = 0
 		}
 		if l.waiting.Has(origin) {

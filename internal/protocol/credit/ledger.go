@@ -102,7 +102,7 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 	}
 	l.alone = NewBudget(l)
 	l.terms = l.alone.terms
-	l.openQueue(builder)
+	l.openQueue(builder, len(g.Builders))
 	return l
 }
 

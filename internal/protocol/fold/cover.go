@@ -10,8 +10,12 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// maxCovers bounds the proofs that one peer can make us keep.
-const maxCovers = 24
+// maxCovers bounds the proofs that one peer can make us keep. At one a tick that is over two
+// blocks' worth, so a builder whose folds can't keep up still takes every export.
+const maxCovers = 48
+
+// narrowEvery is in ticks.
+const narrowEvery = 6
 
 // Claim is a verified aggregate, whose rows are opened as they are needed.
 type Claim interface {
@@ -65,11 +69,17 @@ func (k *cover) row(id set.RowID) *set.Bitmap {
 	return &k.cells[i].Origins
 }
 
-func (k *cover) size() (cells int) {
-	for _, c := range k.cells {
-		cells += c.Origins.Len()
+// weight adds up a cover's live cells, until they pass most.
+func (f *Folder) weight(k *cover, most int) (weight int) {
+	for _, cells := range k.cells {
+		r := f.pool.Find(cells.RowID)
+		for origin := range cells.Origins.And(r.Live).All() {
+			if weight += wire.Weight(r.Cell(origin)); weight > most {
+				return weight
+			}
+		}
 	}
-	return cells
+	return weight
 }
 
 // Supersede keeps a proof that the node has made of live segments, in place of the covers that it was made from.
@@ -84,11 +94,11 @@ func (f *Folder) Supersede(w *Whole, madeFrom []Claim) {
 }
 
 // Leftovers returns the cells for which a peer's covers of some age are still kept, in order, and how many covers
-// those are. It leaves out any that is kept for more than so many.
+// those are. It leaves out any that is kept for more than so much Weight.
 func (f *Folder) Leftovers(peer genesis.Node, age uint64, most int) (_ []wire.Cells, covers int) {
 	var all cover
 	for _, k := range f.covers {
-		if k.peer == peer && f.ticks-k.keptAt >= age && k.size() <= most {
+		if k.peer == peer && f.ticks-k.keptAt >= age && f.weight(k, most) <= most {
 			for _, cells := range k.cells {
 				origins := all.row(cells.RowID)
 				*origins = origins.Or(cells.Origins)
@@ -123,10 +133,10 @@ func (f *Folder) Recap(w *Whole) {
 	}
 }
 
-// Crowded reports whether some peer is near to having as many covers as it may.
+// Crowded reports whether some peer has a third of the covers that it may.
 func (f *Folder) Crowded() bool {
 	for _, kept := range f.kept {
-		if kept > maxCovers*2/3 {
+		if kept > maxCovers/3 {
 			return true
 		}
 	}
@@ -135,7 +145,7 @@ func (f *Folder) Crowded() bool {
 
 // Tick ages the covers. Now and then it looks for those whose cells have all been dropped, in case there is no fold to do it.
 func (f *Folder) Tick() {
-	if f.ticks++; f.ticks-f.narrowedAt > maxCovers/4 {
+	if f.ticks++; f.ticks-f.narrowedAt > narrowEvery {
 		f.narrow()
 	}
 }

@@ -207,7 +207,7 @@ func TestARecapTakesThePlaceOfItsBuildersCoversAndOfNoOthers(t *testing.T) {
 	n.receive(7, segments[0], segments[1], segments[2], rival, segments[4])
 	n.Recap(n.claims[len(n.claims)-1].(*fold.Whole))
 	for peer, want := range map[genesis.Node]int{7: 2, 8: 1} {
-		if _, covers := n.Leftovers(peer, 0, relays); covers != want {
+		if _, covers := n.Leftovers(peer, 0, 1<<20); covers != want {
 			t.Errorf("peer %d has %d covers, want %d", peer, covers, want)
 		}
 	}
