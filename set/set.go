@@ -1,6 +1,7 @@
 package set
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -46,9 +47,20 @@ func FromRows(rows []*Row) (Set, error) {
 
 // Of returns the set of these segments, in any order. Of two with one name, the first is kept.
 func Of(segments ...*Segment) (Set, error) {
-	sorted := slices.Clone(segments)
-	slices.SortStableFunc(sorted, func(a, b *Segment) int { return a.Name().Compare(b.Name()) })
-	sorted = slices.CompactFunc(sorted, func(a, b *Segment) bool { return a.Name() == b.Name() })
+	type entry struct { // so that sorting a block's worth doesn't visit each segment again and again
+		Name
+		index int
+	}
+	entries := make([]entry, len(segments))
+	for i, s := range segments {
+		entries[i] = entry{s.Name(), i}
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(a.Compare(b.Name), a.index-b.index) })
+	entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.Name == b.Name })
+	sorted := make([]*Segment, len(entries))
+	for i, e := range entries {
+		sorted[i] = segments[e.index]
+	}
 	var s Set
 	for len(sorted) > 0 {
 		n := 1

@@ -20,6 +20,14 @@ import (
 // reached every builder, so few ask the proposer for bodies before they vote.
 const ripeTicks = 3
 
+// selected is a proposal's segments, and the inputs that reach them.
+type selected struct {
+	request uint64
+	set.Set
+	inputs   []proof.Input
+	drafting time.Duration // that the chain will take over them, on an idle core
+}
+
 type proposed struct {
 	core.Proposed
 	drafting time.Duration // that it has yet to take
@@ -50,21 +58,26 @@ func (b *Builder) propose(e core.Propose) {
 		}
 		return r.Live
 	})
-	gathering, arrivals := b.gather(live), b.index.arrivals()
-	drafting := time.Duration(min(b.mesh.Pending(), limits.Items)) * chain.DraftTime
-	at := b.mesh.Time().Add(b.mesh.FoldTime(len(gathering.Inputs)) + drafting) // when the block should go out
-	b.mesh.Emit(core.Task{Lane: core.LaneSpare, Run: func(system proof.System) core.Event {
+	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
+	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {
 		waiting := share(slices.DeleteFunc(byArrival(live, arrivals), func(s *set.Segment) bool {
-			return !gathering.Reaches(s.Name()) || !chain.Fits(s, at)
+			return !gathering.Reaches(s.Name()) || !chain.Fits(s, now)
 		}), limits)
-		result := proposed{Proposed: core.Proposed{Request: e.Request, Aggregate: proof.Aggregate{Cutoff: at}}}
+		result := selected{request: e.Request, inputs: gathering.Inputs}
 		for _, s := range waiting {
 			result.drafting += time.Duration(s.Len()) * chain.DraftTime
 		}
-		a := &result.Aggregate
-		if a.Set, result.err = set.Of(waiting...); result.err == nil {
-			a.Proof, result.err = system.Fold(proof.Fold{Inputs: gathering.Inputs, Output: a.Set, Cutoff: at})
-		}
+		result.Set, _ = set.Of(waiting...) // they come from the pool, so their origins are in range
+		return result
+	}})
+}
+
+// proveProposal dates a proposal as late as it can be: for when the block should go out, on a machine that is busy.
+func (b *Builder) proveProposal(e selected) {
+	at := b.mesh.Time().Add(b.mesh.FoldTime(len(e.inputs)) + min(2*e.drafting, e.drafting+b.cfg.Genesis.Tick().Length()))
+	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(system proof.System) core.Event {
+		result := proposed{Proposed: core.Proposed{Request: e.request, Aggregate: proof.Aggregate{Set: e.Set, Cutoff: at}}, drafting: e.drafting}
+		result.Aggregate.Proof, result.err = system.Fold(proof.Fold{Inputs: e.inputs, Output: e.Set, Cutoff: at})
 		return result
 	}})
 }
