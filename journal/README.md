@@ -35,6 +35,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [sharded-notices](sharded-notices.md) | How little of a block can a relay in a shard get by with? |
 | [evidence](evidence.md), [lookups](lookups.md) | How does a client check that, and find an item among 200 million? |
 | [baseline](baseline.md), [relay-cost](relay-cost.md) | What does one relay cost, and where did that go? |
+| [overheads](overheads.md) | What do builders and relays spend outside the protocol, and what stalls them? |
 | [audit](audit.md), [lab](lab.md), [simulator](simulator.md), [soak](soak.md) | How do we know? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |
 | [changed-tests](changed-tests.md) | Is each test that the third version changed as strict as it was? |
