@@ -1,6 +1,8 @@
 package fold
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
@@ -28,28 +30,33 @@ func (f *Folder) Extract(wanted []wire.Cells, claims []Claim, most, weight int) 
 	return e, g.LeftOut()
 }
 
-// urgent takes the fresh segments from the smallest, so that a flood crowds out nobody, and then the others from the youngest.
+// urgent takes the fresh segments from the smallest, so that a flood crowds out nobody, and then the others
+// from the youngest. It looks at no more than could fit, were each a single item.
 func (f *Folder) urgent(wanted []wire.Cells, weight int) []wire.Cells {
-	var segments []*set.Segment
-	fresh, all := 0, 0
+	type choice struct {
+		set.Name
+		rank, weight int
+	}
+	var choices []choice
 	for _, cells := range slices.Backward(wanted) {
-		if !f.pool.Fresh(cells.RowID) && all >= weight {
+		r := f.pool.Find(cells.RowID)
+		for origin := range cells.Origins.And(r.Live).All() {
+			c := choice{cells.Cell(origin), math.MaxInt, wire.Weight(r.Cell(origin))}
+			if f.pool.Fresh(cells.RowID) {
+				c.rank = c.weight
+			}
+			choices = append(choices, c)
+		}
+		if len(choices)*item.TypicalSize >= weight {
 			break
 		}
-		r := f.pool.Find(cells.RowID)
-		for _, s := range r.Pick(cells.Origins.And(r.Live)) {
-			segments, all = append(segments, s), all+wire.Weight(s)
-		}
-		if f.pool.Fresh(cells.RowID) {
-			fresh = len(segments)
-		}
 	}
-	slices.SortStableFunc(segments[:fresh], func(s, t *set.Segment) int { return wire.Weight(s) - wire.Weight(t) })
+	slices.SortStableFunc(choices, func(c, d choice) int { return cmp.Compare(c.rank, d.rank) })
 	var taken cover
-	for _, s := range segments {
+	for _, c := range choices {
 		if weight > 0 {
-			weight -= wire.Weight(s)
-			taken.row(s.Name().Row()).Add(s.Name().Origin)
+			weight -= c.weight
+			taken.row(c.Row()).Add(c.Origin)
 		}
 	}
 	return taken.cells
