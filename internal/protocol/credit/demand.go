@@ -198,7 +198,7 @@ func (l *Ledger) sample() int { return int(min(math.Ceil(enough/l.rating), curre
 
 // trend returns, by age, the factor by which demand has changed since then at the origins that are heard
 // soonest. They are a fair sample, since the mesh is drawn at random, and each has one vote. So an
-// overload's end, or its next crest, is seen in two ticks at any size. A rise in a calm network can wait for real news.
+// overload's end, or its next crest, is seen in two ticks at any size. Any other rise can wait for real news: it may only be news that was cut off.
 func (l *Ledger) trend(rows int) (since [span]float64) {
 	var index [span]float64
 	var voters float64
@@ -220,7 +220,7 @@ func (l *Ledger) trend(rows int) (since [span]float64) {
 	}
 	doubt := voters/10 + 0.3*math.Sqrt(voters) // a hostile tenth, and chance
 	for age, then := range index {
-		if since[age] = 1; then-index[fresh] > doubt || index[fresh]-then > doubt && !l.terms.calm() {
+		if since[age] = 1; then-index[fresh] > doubt || index[fresh]-then > doubt && l.uneasy() {
 			since[age] = min(index[fresh]/then, mostAsked)
 		}
 	}

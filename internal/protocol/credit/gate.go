@@ -77,9 +77,9 @@ func (g *Gate) Tick(steady time.Duration) {
 func (g *Gate) lease(renew bool) {
 	l, was := g.ledger, g.terms
 	g.terms = l.terms
-	g.wary = (g.wary || g.terms.overloaded() || g.returning > 0) && g.terms.Spare <= l.calmSpare() && !l.noisy()
+	g.wary = (g.wary || g.terms.overloaded() || g.returning > 0) && l.uneasy() && !l.noisy()
 	spare, noise := l.spare(), math.Sqrt(max(0, g.heard-l.share()))
-	calm := g.terms.Spare > l.calmSpare() && g.returning <= 0 || l.noisy()
+	calm := !l.uneasy() && g.returning <= 0 || l.noisy()
 	if g.returning > 0 {
 		spare = min(spare, max(2*l.equalPart, leastSpare)/l.origins())
 	}

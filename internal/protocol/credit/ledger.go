@@ -151,5 +151,8 @@ func (l *Ledger) calmSpare() float64 {
 	return max(calmSpare*l.equalPart, min(leastCalmSpare, l.pool/2)) / l.origins()
 }
 
+// uneasy reports whether there is an overload, or may lately have been. A builder that hears nothing is neither that nor calm.
+func (l *Ledger) uneasy() bool { return l.terms.Spare <= l.calmSpare() }
+
 // spare is one origin's part of the spare now.
 func (l *Ledger) spare() float64 { return min(l.terms.Spare, l.calmSpare()) }
