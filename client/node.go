@@ -19,6 +19,7 @@ import (
 	"net/url"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
@@ -65,18 +66,20 @@ func (n *Node) URL() string { return n.base }
 // Submit sends an encoded item and its proof to a relay. Success means that the
 // item is on that relay's disk or already included. Sending it again is safe.
 func (n *Node) Submit(ctx context.Context, encodedItem, proof []byte) (Story, error) {
-	return n.submit(ctx, "/v1/items", encodedItem, proof)
+	return n.submit(ctx, url.Values{}, encodedItem, proof)
 }
 
 // SubmitAndWait is Submit, but the relay holds its answer until the item is covered or is
 // included, for up to 30 s. Success still only means accepted: the story says how far it came.
 func (n *Node) SubmitAndWait(ctx context.Context, encodedItem, proof []byte, until State) (Story, error) {
-	return n.submit(ctx, "/v1/items?wait="+url.QueryEscape(string(until)), encodedItem, proof)
+	return n.submit(ctx, url.Values{"wait": {string(until)}}, encodedItem, proof)
 }
 
 // submit tries once more if the relay had just closed the idle connection that the request was
 // written to. net/http does so only for a request small enough to be written before that shows.
-func (n *Node) submit(ctx context.Context, path string, encodedItem, proof []byte) (Story, error) {
+func (n *Node) submit(ctx context.Context, query url.Values, encodedItem, proof []byte) (Story, error) {
+	query.Set("sent", fmt.Sprint(time.Now().UnixMilli()))
+	path := "/v1/items?" + query.Encode()
 	var wasIdle atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { wasIdle.Store(c.WasIdle) }}
 	response, err := n.post(httptrace.WithClientTrace(ctx, trace), path, encodedItem, proof)

@@ -81,12 +81,12 @@ All four now refuse nothing after their first 10 s. A relay in a busy shard whos
 
 - A shard that lost its builders kept the demand of that moment as its part, though they had vouched only for older rows: 133 and 190% accepted (`harsh` 3037671, `traitors` 3030205).
 - A builder that had heard nothing took the news that a heal brought for a rise, and multiplied demand by up to 8 (`traitors` 7000416). Only a recent overload now allows that.
+- A submission that came within milliseconds of the end of a pause was taken for one that had sat through it: a quarter of all failures. Nothing that a relay was given told them apart, so clients now say when they sent it. That mended 13 seeds of 14.
 - A relay refused in the moment between the end of its last link and a new one (`traitors` 1034 and 6000016, `harsh` 3014675). It now has the grace that builders had.
 
 ## Not solved
 
 - Small ratings, as above. And a hostile trickle takes an overload's first 5 s away, so that its first burst is judged (`basic` 3000931).
-- A submission that comes within milliseconds of the end of a pause is taken for one that sat through it (`members` 7000123). Nothing that a relay is given tells them apart; the client's time of sending would.
 - A delay of 2 s in an overload has each side take the other for dead: 192% on two relays (`basic` 3049862).
 - An overload that moves to four other shards every 5 s is accepted at about 80% in the model, as it was before. Nothing is lent while a level holds.
 - In the model of one mesh, a few relays say `over_rating` just after a hot spot's six ticks, as they did before.

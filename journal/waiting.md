@@ -73,7 +73,6 @@ Now peers pass on what their builders say, and a relay's terms lie between two f
 ## Not solved
 
 - Ratings under 100 are no better. We blamed the few segments that a shut gate sends, [wrongly](asking.md#small-ratings-are-not-short-of-news).
-- The submissions that sat through a stall can't be told from one that comes while they are read, which is refused too (harsh 5401817).
 - A hostile relay's refusals can keep an overload going, and shards that have no builder for over 7 ticks hold themselves to their last parts.
 - `rateMargin`, `depthMargin`, `leastSpare`, `longRun` and the thresholds in `exceeds` are still from races.
 

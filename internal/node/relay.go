@@ -127,9 +127,9 @@ func (r *relayRole) close() error {
 }
 
 // Screen implements api.Relay.
-func (r *relayRole) Screen(ctx context.Context, from fair.Source, body item.Body) error {
+func (r *relayRole) Screen(ctx context.Context, from fair.Source, sent item.Time, body item.Body) error {
 	var refusal *core.Refusal
-	err := r.call(ctx, func() { refusal = r.relay.Screen(r.now(), from, body) })
+	err := r.call(ctx, func() { refusal = r.relay.Screen(r.now(), from, sent, body) })
 	if refusal != nil {
 		return refusal
 	}
@@ -137,8 +137,8 @@ func (r *relayRole) Screen(ctx context.Context, from fair.Source, body item.Body
 }
 
 // Submit implements api.Relay.
-func (r *relayRole) Submit(ctx context.Context, from fair.Source, body item.Body, p proof.Proof) (core.Answer, error) {
+func (r *relayRole) Submit(ctx context.Context, from fair.Source, sent item.Time, body item.Body, p proof.Proof) (core.Answer, error) {
 	return r.submissions.ask(ctx, r.node, func(request uint64) core.Event {
-		return core.Submitted{Request: request, Source: from, Body: body, Proof: p}
+		return core.Submitted{Request: request, Source: from, Sent: sent, Body: body, Proof: p}
 	})
 }

@@ -77,7 +77,7 @@ func (p *process) submit(r *request) {
 		p.reply(r, record.Refused, codeTimeout)
 		return
 	}
-	if refusal := p.relay.Screen(p.clocks(), fair.Source{}, body); refusal != nil {
+	if refusal := p.relay.Screen(p.clocks(), fair.Source{}, wallAt(r.sent), body); refusal != nil {
 		p.answer(core.Answer{Request: request, Refusal: refusal})
 		return
 	}
@@ -85,7 +85,7 @@ func (p *process) submit(r *request) {
 	if err != nil {
 		p.recorder.Problem(err.Error())
 	}
-	p.step(core.Submitted{Request: request, Body: body, Proof: itemProof})
+	p.step(core.Submitted{Request: request, Sent: wallAt(r.sent), Body: body, Proof: itemProof})
 }
 
 func (p *process) answer(a core.Answer) {

@@ -142,6 +142,7 @@ type (
 	Submitted struct {
 		Request uint64      // any number that is not in use
 		Source  fair.Source // the client's address, in the class of its standing
+		Sent    item.Time   // by the client's word, or 0
 		Body    item.Body
 		Proof   proof.Proof
 	}

@@ -15,6 +15,8 @@ const (
 	clientPatience = 2 * time.Second
 	// bunchGap is ten times what it takes to read a submission that is waiting at the socket.
 	bunchGap = 5 * time.Millisecond
+	// clientClockError is what a clock that is set over the internet may be behind.
+	clientClockError = 100 * time.Millisecond
 	// AnswerWithin leaves time for the upload and the reply inside the client's patience.
 	AnswerWithin = 1250 * time.Millisecond
 	// syncWithin is the least that the disk is given, after an item has waited for room.
@@ -73,22 +75,22 @@ func newIntake(recovered core.Recovered) intake {
 
 // Screen says whether an item would be turned down whatever its proof is, so
 // that a refusal costs neither the upload nor the check. Submit only if it returns nil.
-func (r *Relay) Screen(now core.Now, from fair.Source, body item.Body) *core.Refusal {
+func (r *Relay) Screen(now core.Now, from fair.Source, sent item.Time, body item.Body) *core.Refusal {
 	if !r.started {
 		return core.Refuse(core.CodeNotReady, "this relay is starting; try again, or try another")
 	}
 	r.advance(now)
-	return r.screen(from, body.ID(), body)
+	return r.screen(from, sent, body.ID(), body)
 }
 
-func (r *Relay) screen(from fair.Source, id item.ID, body item.Body) *core.Refusal {
+func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.Body) *core.Refusal {
 	if body.Network() != r.cfg.Network {
 		return core.Reject(core.CodeWrongNetwork, "the item is for network %v; sign it for %v", body.Network(), r.cfg.Network)
 	}
 	if r.stories.saved(id) {
 		return nil
 	}
-	if r.stale() {
+	if r.stale(sent) {
 		return core.Refuse(core.CodeNotReady, "this relay was not running when the item was sent; try again, or try another")
 	}
 	obstacle := r.obstacle(from)
@@ -115,13 +117,14 @@ func (r *Relay) advance(now core.Now) {
 }
 
 // stale reports whether a submission is one of theirs. Those come in a bunch, which is read within a tick.
-func (r *Relay) stale() bool {
+// One that is sent meanwhile can be told from them only by its client's word, and a lie harms nobody else.
+func (r *Relay) stale(sent item.Time) bool {
 	now := r.mesh.Steady()
 	if now >= r.staleUntil {
 		return false
 	}
 	r.staleUntil = min(now+bunchGap, r.resumedAt+r.cfg.Genesis.Tick().Length())
-	return true
+	return sent < r.mesh.Clock().At(r.resumedAt).Add(-clientClockError)
 }
 
 func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
@@ -138,7 +141,7 @@ func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
 
 func (r *Relay) submitted(e core.Submitted) {
 	q := &request{Submitted: e, id: e.Body.ID(), deadline: r.mesh.Steady() + AnswerWithin}
-	if refusal := r.screen(q.Source, q.id, q.Body); refusal != nil {
+	if refusal := r.screen(q.Source, q.Sent, q.id, q.Body); refusal != nil {
 		r.answer(q, refusal)
 		return
 	}

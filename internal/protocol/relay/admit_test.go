@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
@@ -147,6 +148,19 @@ func pause(s *stage.Stage, ticks int) {
 	n.Machine = nil
 	s.Ticks(ticks)
 	n.Machine = machine
+}
+
+func TestAResumedRelayTakesAnItemThatSaysThatItWasJustSent(t *testing.T) {
+	s := newStage(3)
+	pause(s, 5)
+	for request, age := range []time.Duration{2 * time.Second, 0, time.Second} {
+		body := s.Body(request)
+		s.Post(0, core.Submitted{Request: uint64(1000 + request), Sent: s.Time().Add(-age), Body: body, Proof: s.Part(body).Proof})
+	}
+	s.Ticks(1)
+	if codes := answers(s); codes[""] != 1 || codes[core.CodeNotReady] != 2 {
+		t.Errorf("two sat through the pause and one did not, and the answers are %v", codes)
+	}
 }
 
 func TestAResumedRelayRefusesOnlyThoseWhoWaitedThroughThePause(t *testing.T) {

@@ -28,10 +28,10 @@ type Node interface {
 
 // Relay is what the API needs of a relay.
 type Relay interface {
-	// Screen fails if Submit would, whatever the proof.
-	Screen(ctx context.Context, from fair.Source, body item.Body) error
+	// Screen fails if Submit would, whatever the proof. sent is when the client says that it sent the item, or 0.
+	Screen(ctx context.Context, from fair.Source, sent item.Time, body item.Body) error
 	// Submit fails only if the relay gave no answer. It may keep both slices.
-	Submit(ctx context.Context, from fair.Source, body item.Body, p proof.Proof) (core.Answer, error)
+	Submit(ctx context.Context, from fair.Source, sent item.Time, body item.Body, p proof.Proof) (core.Answer, error)
 }
 
 // A File is read a piece at a time.

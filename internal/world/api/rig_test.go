@@ -39,6 +39,7 @@ type fake struct {
 	refusal  error // of every item
 	onSubmit func(context.Context) error
 	sources  []fair.Source // of each submission
+	sent     item.Time     // of the last
 	notReady string
 	stories  map[item.ID]core.Story
 	segments []*set.Segment
@@ -70,16 +71,16 @@ func (f *fake) Story(_ context.Context, id item.ID) (core.Story, error) {
 	return core.Story{}, ErrNotFound
 }
 
-func (f *fake) Screen(context.Context, fair.Source, item.Body) error {
+func (f *fake) Screen(context.Context, fair.Source, item.Time, item.Body) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.refusal
 }
 
-func (f *fake) Submit(ctx context.Context, from fair.Source, body item.Body, p proof.Proof) (core.Answer, error) {
+func (f *fake) Submit(ctx context.Context, from fair.Source, sent item.Time, body item.Body, p proof.Proof) (core.Answer, error) {
 	f.submits.Add(1)
 	var hook func(context.Context) error
-	if f.change(func() { hook, f.sources = f.onSubmit, append(f.sources, from) }); hook != nil {
+	if f.change(func() { hook, f.sources, f.sent = f.onSubmit, append(f.sources, from), sent }); hook != nil {
 		if err := hook(ctx); err != nil {
 			return core.Answer{}, err
 		}

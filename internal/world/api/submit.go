@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -63,6 +64,10 @@ func labelsOf(err error) (outcome, code string) {
 // submit does the cheapest thing first: the item, the relay's opinion of it,
 // and only then the proof.
 func (s *Server) submit(r *http.Request, upload io.Reader) (core.Story, error) {
+	sent, err := sentOf(r)
+	if err != nil {
+		return core.Story{}, err
+	}
 	body, err := readItem(upload)
 	if err != nil {
 		return core.Story{}, err
@@ -76,7 +81,7 @@ func (s *Server) submit(r *http.Request, upload io.Reader) (core.Story, error) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
 	defer cancel()
-	if err := s.Relay.Screen(ctx, callerOf(r).source(), body); err != nil {
+	if err := s.Relay.Screen(ctx, callerOf(r).source(), sent, body); err != nil {
 		return core.Story{}, err
 	}
 	left := answerTimeout - time.Since(start)
@@ -87,13 +92,13 @@ func (s *Server) submit(r *http.Request, upload io.Reader) (core.Story, error) {
 	}
 	ctx, cancel = context.WithTimeout(r.Context(), left)
 	defer cancel()
-	return s.check(ctx, callerOf(r), body, p)
+	return s.check(ctx, callerOf(r), sent, body, p)
 }
 
 // check hands a complete submission to the relay.
-func (s *Server) check(ctx context.Context, c *caller, body item.Body, p proof.Proof) (core.Story, error) {
+func (s *Server) check(ctx context.Context, c *caller, sent item.Time, body item.Body, p proof.Proof) (core.Story, error) {
 	start := time.Now()
-	answer, err := s.Relay.Submit(ctx, c.source(), body, p)
+	answer, err := s.Relay.Submit(ctx, c.source(), sent, body, p)
 	if err != nil {
 		return core.Story{}, err
 	}
@@ -102,6 +107,19 @@ func (s *Server) check(ctx context.Context, c *caller, body item.Body, p proof.P
 	}
 	s.metrics.ackSeconds.Observe(time.Since(start).Seconds())
 	return answer.Story, nil
+}
+
+// sentOf reads when the client says that it sent a submission, or returns 0.
+func sentOf(r *http.Request) (item.Time, error) {
+	query := r.URL.Query()
+	if !query.Has("sent") {
+		return 0, nil
+	}
+	ms, err := strconv.ParseUint(query.Get("sent"), 10, 63)
+	if err != nil {
+		return 0, core.Reject(codeBadRequest, "sent: want Unix milliseconds, got %.40q", query.Get("sent"))
+	}
+	return item.Time(ms), nil
 }
 
 func readItem(upload io.Reader) (item.Body, error) {

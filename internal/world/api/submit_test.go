@@ -37,6 +37,21 @@ func TestSubmitThenAskThenSubmitAgain(t *testing.T) {
 	}
 }
 
+func TestTheRelayIsToldWhenAnItemWasSent(t *testing.T) {
+	r, before := newRig(t), item.TimeOf(time.Now())
+	if err := r.submitGood(); err != nil {
+		t.Fatal(err)
+	}
+	r.change(func() {
+		if r.sent < before || r.sent > item.TimeOf(time.Now()) {
+			t.Errorf("it was sent after %d, and the relay was told %d", before, r.sent)
+		}
+	})
+	if response, answer := r.send(http.MethodPost, "/v1/items?sent=today", nil); response.StatusCode != 400 || !bytes.Contains(answer, []byte("sent: want")) {
+		t.Errorf("a time that is no number got %s: %s", response.Status, answer)
+	}
+}
+
 func TestBadInputGetsItsCodeAndLeavesNoTrace(t *testing.T) {
 	for name, c := range map[string]struct {
 		spoil  func(good []byte) []byte
