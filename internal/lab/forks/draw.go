@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
 
 // episodes is how many times a seed strikes its network.
@@ -53,6 +54,27 @@ func drawCast(random *rand.Rand, builders int, hostile bool) cast {
 		}
 	}
 	return c
+}
+
+// feedTwins moves a relay to the side of a twin that could not otherwise start to vote. It needs
+// a relay of its own, or the word of over a third of the builders, which other attackers withhold.
+func (c cast) feedTwins(g *genesis.Genesis) {
+	for twin := c.builders; twin < len(c.sides); twin++ {
+		for side := 0; side < 2 && c.twinned(twin); side++ {
+			var feeds []genesis.Node
+			fed, vouchers := false, 0
+			for _, peer := range overlay.Peers(g, twin) {
+				if g.IsRelay(peer) {
+					feeds, fed = append(feeds, peer), fed || c.sides[peer] == side
+				} else if c.twinned(peer) || c.hostile[peer-c.builders] == "" && c.sides[peer] == side {
+					vouchers++
+				}
+			}
+			if !fed && len(feeds) > 0 && vouchers <= c.builders-chain.Quorum(c.builders) {
+				c.sides[feeds[0]] = side
+			}
+		}
+	}
 }
 
 func (c cast) twinned(n genesis.Node) bool { return c.hostile[n-c.builders] == twins }

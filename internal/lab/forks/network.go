@@ -71,6 +71,7 @@ func newNetwork(program, dir string, c cast, port int) (*network, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.feedTwins(g)
 	// A process is a node, on one side. Only twins can't reach the other.
 	process := func(id genesis.Node, side int, suffix string) *node {
 		role, index, _ := strings.Cut(g.Describe(id), " ")
