@@ -147,3 +147,22 @@ The new code is no cheaper overall, and in places it is worse.
 
 The builder's bench has no chain and no patches, so it says nothing of their cost. Nor do these runs measure exports:
 the builder had the default `--cores 1` and made none, as a builder does when its prover has no core to spare.
+
+### Again, with exports
+
+New is now `a43d8af`, after [the cuts outside the protocol](overheads.md). These took turns on six cores of a **busy** machine, which makes everything a third dearer than above; `--for 20s`.
+The builder had `--cores 2`, so the new one made an export at every tick and took 39. The loop's share of the time is from both versions' `step_seconds`.
+
+| | cores | cores without prover | loop | MB | tick p50, ms | tick p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| builder, old | 1.40, lost, 1.40 | 0.59, lost, 0.59 | 0.179, 0.184, 0.181 | 896, 887 | 621, 617 | 1,114, 1,075 |
+| builder, new | **1.61, 1.60, 1.62** | 0.43, 0.42, 0.45 | 0.098, 0.101, 0.102 | **962, 920, 970** | 725, 731, 736 | 1,273, 1,128, 1,237 |
+| relay, old | 0.208, 0.218, 0.225 | 0.097, 0.107, 0.113 | 0.029, 0.031, 0.035 | 214 to 216 | 102, 106, 108 | 124, 138, 141 |
+| relay, new | 0.208, 0.217, 0.210 | 0.097, 0.106, 0.098 | 0.030, 0.031, 0.031 | 217 to 218 | 102, 106, 102 | 133, 133, 134 |
+| in shards, old | 0.095, 0.098, 0.097 | 0.035, 0.038, 0.036 | 0.006 | 76 to 77 | 47, 49, 47 | 60, 61, 59 |
+| in shards, new | 0.096, 0.096, 0.097 | 0.035, 0.035, 0.036 | 0.007 | 77 to 79 | 47, 47, 47 | 59, 57, 58 |
+
+A relay is level. Both versions miss the 125 ms on this machine. A builder spends a quarter less apart from its prover, and its loop little over half; steps over 8 ms fell from 45 a run to 11 to 13.
+**Its total is higher,** by the export's fold. The old bench has no patches, which were a third of an old builder's CPU on real machines, so the totals don't compare.
+
+One old run was lost because its batch of 200,000 was refused as too slow. The new bench asks once more, and counts the time: that batch took 2.6, 1.5 and 2.6 s, against 1.9 and 1.6. Catching up took 3 s, against 2.
