@@ -100,6 +100,8 @@ The price is about two seconds before a batch is served. Relays' stories, covera
 - We had expected the five batches' items to come back, since their relays had never heard that they were included. Of 135, 95 didn't. By the check's records the relays did carry them: 49 expired in the 10 to 20 s that
   the chain stood still, and the other 46 fell in the window of [the batch before, which was lost](lost-batches.md) with the same disks.
 
+The same check was then run three times for 200 s, with about 30 strikes each, and no batch that it was served was replaced.
+
 ## The chain must stand still
 
 In `restored-builders.toml`, builder 3 is down from 4 s to 18 s. At 16 s builders 0 and 1 lose what they have signed since their backups, and 2 goes down until 28 s. The targets say that the chain goes on, since only one of four is down.

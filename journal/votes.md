@@ -67,7 +67,7 @@ a batch that `verify` refused, or an item included twice.
 | and overlapping questions | from 4001 | 20 | 59 | 44 | Too many for the machine, whose load was over 500. Several were stuck before any fault, with a block every 5 s. |
 | [the same](../docs/results/forks-hostile-1.txt) | from 4001 | 11 | 100 | 5 | 49 went on without a lost batch, and 1 replaced one that nobody had heard of. Operators' procedures were needed 39 times. |
 
-**That is not yet 100 seeds without a failure.** We read the logs of the last run's five. Each chain had resumed and was moving, but took up to 5 s to agree on a block, with honest proposals
+That was not yet 100 seeds without a failure. We read the logs of the last run's five. Each chain had resumed and was moving, but took up to 5 s to agree on a block, with honest proposals
 refused as too old. That looks like want of CPU, and needs a quiet machine to settle. Seed 3011 was run again only on the overloaded machine, where it was stuck before its first episode.
 
 Two more hundreds each had one real failure.
@@ -78,6 +78,9 @@ Two more hundreds each had one real failure.
 - [Seed 5061](../docs/results/forks-hostile-3.txt), on quiet machines: all three honest disks were lost, and the hostile builder answered some requests for old batches and sat on others.
   Each batch that turns up makes a builder rebuild its ledger, so that all come to name the same loss, and it doesn't vote meanwhile. In 45 s they had gone from height 29 down to 17.
   They now [agree on the first loss that a quorum found](lost-batches.md#a-builder-that-doles-out-the-history), whatever turns up later.
+
+[The next hundred](../docs/results/forks-hostile-4.txt) had no failure, with one more check: that no batch which a builder had served was replaced. One seed could not begin. Its twin had no relay, and the other attacker would not
+vouch for it, so it never voted. The same happened on the earlier code. Such a twin is now given a relay, and the seed passes.
 
 `hostile-builders.toml` kept promises 1, 2 and 4 in each of four runs on processes. All four failed the audit: their cores were 98% busy or more, partly with other work, and most items were refused as `prover_busy` from the start.
 In the two runs in which the hostile votes got through, the chain made [14](../docs/results/hostile-builders-1.json) and 20 batches in about 70 s. In one of the earlier two it stood still for the first 20 s.
