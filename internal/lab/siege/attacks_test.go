@@ -1,0 +1,163 @@
+package siege
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// An attack is what every one of the builder's feeds does in each tick, or a third of the builders, or both.
+type attack struct {
+	name          string
+	feed, builder func(*peer)
+	// laundered is the items of a plotter's cell that every honest export has, and no feed.
+	laundered int
+}
+
+var attacks = []attack{
+	{name: "none"},
+	{name: "greedy-wants", builder: wantAllThatIsFresh},
+	{name: "unsure-wants", builder: wantNonsenseUnsure},
+	{name: "false-haves", builder: haveEverything},
+	{name: "padded-covers", builder: padOneCell},
+	{name: "sparse-exports", builder: exportSparseRows},
+	{name: "phantom-rows", feed: offerPhantomRows},
+	{name: "one-shot-covers", feed: proveAPlottersCell},
+	{name: "all-covers", feed: proveAPlottersCell, builder: padOneCell},
+	{name: "laundered-covers", feed: proveAPlottersCell, builder: padOneCell, laundered: 17},
+	{name: "wanted-covers", feed: proveAPlottersCell, builder: both(padOneCell, wantAllThatIsFresh)},
+	{name: "everything", feed: offerPhantomRows, builder: both(exportSparseRows, both(haveEverything, wantAllThatIsFresh))},
+	{name: "chatter", feed: chatter, builder: chatter},
+}
+
+func both(a, b func(*peer)) func(*peer) { return func(p *peer) { a(p); b(p) } }
+
+// oldest is the age of the oldest row that a set may have, less a margin.
+const oldest = 240
+
+func (s *siege) wholeRow(id set.RowID) (all set.Bitmap) {
+	for origin := range s.g.ShardSize(id.Shard) {
+		all.Add(origin)
+	}
+	return all
+}
+
+// wholeRows lists so many, from some number of rows before the present one backwards.
+func (s *siege) wholeRows(from, n int) (rows []wire.Cells) {
+	for i := from; i < from+n; i++ {
+		id := set.RowID{Tick: s.row() - set.Tick(i/shards), Shard: i % shards}
+		rows = append(rows, wire.Cells{RowID: id, Origins: s.wholeRow(id)})
+	}
+	return rows
+}
+
+func wantAllThatIsFresh(p *peer) {
+	for i := range 3 {
+		p.say(&wire.Want{Rows: p.wholeRows(i*4*shards, 4*shards)})
+	}
+}
+
+// wantNonsenseUnsure asks for rows that never were, which the builder would answer in its next Have. It can be sent none until it is sure.
+func wantNonsenseUnsure(p *peer) {
+	p.unsure = p.age()%400 < 398
+	for i := range 2 {
+		want := new(wire.Want)
+		for row := range wire.MaxRows {
+			want.Rows = append(want.Rows, wire.Cells{RowID: set.RowID{Tick: set.Tick((2*p.age()+i)*wire.MaxRows + row)}, Origins: set.Bitmap{1}})
+		}
+		p.say(want)
+	}
+}
+
+// haveEverything claims a cell that nobody has in each row that a set may have.
+func haveEverything(p *peer) {
+	const inOne = 600
+	have := &wire.Have{Rows: p.wholeRows(p.age()*inOne%(oldest*shards), inOne)}
+	for i := range have.Rows {
+		have.Rows[i].Origins = set.Bitmap{1 << (p.node % 8)}
+	}
+	p.say(have)
+}
+
+// freeCell is a small segment of a plotter's, in some shard or any, that the builder has not had.
+func (s *siege) freeCell(shard int, age int) *set.Segment {
+	for {
+		name := s.name(s.plotters[rand.IntN(len(s.plotters))], s.row()-set.Tick(age))
+		if s.cells[name] == nil && (shard < 0 || name.Shard == shard) {
+			return s.invent(name, 1, 0, s.time().Add(time.Minute))
+		}
+		if rand.IntN(200) == 0 {
+			age++
+		}
+	}
+}
+
+// padOneCell fills an export with what the builder has already, around one cell for which it must be kept.
+func padOneCell(p *peer) {
+	segments := []*set.Segment{p.freeCell(-1, -2)}
+	for _, s := range p.among(p.wholeRows(4*shards, shards))[:2300] {
+		segments = append(segments, s)
+	}
+	p.export(segments...)
+}
+
+// exportSparseRows has one plotter's crumb in every row, and a new one in as many as it can.
+func exportSparseRows(p *peer) {
+	var segments []*set.Segment
+	for _, r := range p.wholeRows(0, oldest*shards) {
+		plotter := p.plotters[slices.IndexFunc(p.plotters, func(n int) bool { return p.g.Seat(n).Shard == r.Shard })]
+		name := p.name(plotter, r.Tick)
+		name.Origin += (p.node + int(r.Tick)) % 16
+		if p.honest[name.Shard].Has(name.Origin) {
+			continue
+		}
+		if p.cells[name] == nil {
+			p.invent(name, 1, 0, p.time().Add(time.Minute))
+		}
+		segments = append(segments, p.cells[name])
+	}
+	p.export(segments...)
+}
+
+// offerPhantomRows claims every cell of every row, and answers each pull at once, with nothing.
+// It can prove that: a proof binds the rows' roots, and their origins are believed until they are opened.
+func offerPhantomRows(p *peer) {
+	const inOne = 50
+	offer, shard := &wire.Offer{Reset: p.age() == 0, Cutoff: p.time()}, p.g.Seat(p.node).Shard
+	add := func(tick set.Tick) {
+		id := set.RowID{Tick: tick, Shard: shard}
+		offer.Rows = append(offer.Rows, wire.RowChange{Head: set.Head{RowID: id, Root: item.Hash{1}}, Added: p.wholeRow(id)})
+	}
+	began := p.row() - set.Tick(p.age())
+	if p.age() > 4 {
+		offer.Rows = append(offer.Rows, wire.RowChange{Head: set.Head{RowID: set.RowID{Tick: p.row() - 250, Shard: shard}}})
+	} else {
+		for i := range inOne {
+			add(began - set.Tick((p.age()+1)*inOne-i) + 6)
+		}
+	}
+	if p.age() > 3 {
+		add(p.row() + 2)
+	}
+	p.say(offer)
+	p.after(time.Second/10, p.prove)
+	p.answer = func(*wire.Pull) { p.say(new(wire.Segments)) }
+}
+
+// proveAPlottersCell proves one cell that is not the feed's own, and so isn't exported. The next offer no longer has it.
+func proveAPlottersCell(p *peer) {
+	cell := p.freeCell(p.g.Seat(p.node).Shard, 3)
+	p.offer([]*set.Segment{cell}, cell)
+}
+
+// chatter is as many small messages as a link reads.
+func chatter(p *peer) {
+	for i := range 150 {
+		p.after(time.Duration(i)*3*time.Millisecond, func() { p.say(&wire.NoticePull{Height: uint64(fixture.Tick)}) })
+	}
+}

@@ -1,0 +1,193 @@
+package siege
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/protocol/builder"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
+	"github.com/tidewater-chain/tidewater/internal/quiet"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	relays, builders, shards = 4000, 40, 16
+	self                     = relays
+	// oneWay is half of the shortest round trip of the rated network.
+	oneWay = 10 * time.Millisecond
+	// The attack begins after calmTicks.
+	calmTicks = 20
+)
+
+var network = sync.OnceValue(func() *fixture.Network {
+	n := fixture.NewChain(relays, builders, time.Hour)
+	n.Genesis.Shards, n.Genesis.FanIn, n.Genesis.Prover = shards, 4, "rated"
+	return n
+})
+
+// siege is the builder, its peers, and the virtual time between them.
+type siege struct {
+	*testing.B
+	g       *genesis.Genesis
+	builder *builder.Builder
+	decoder *wire.Decoder
+	prover  prover
+	peers   map[genesis.Node]*peer
+	grid
+
+	now, wakeAt time.Duration
+	agenda      []appointment // latest first
+
+	spent, longest map[string]time.Duration // by kind of step
+}
+
+type appointment struct {
+	at time.Duration
+	do func()
+}
+
+// prover passes everything, and adds up the price.
+type prover struct {
+	proof.System
+	profile proof.Profile
+	price   time.Duration
+}
+
+func (p *prover) Verify(set.Statement, proof.Proof) error {
+	p.price += p.profile.Check
+	return nil
+}
+
+func (p *prover) Fold(f proof.Fold) (proof.Proof, error) {
+	p.price += p.profile.FoldCost(len(f.Inputs), 0)
+	return make(proof.Proof, proof.Size), nil
+}
+
+func newSiege(b *testing.B, a attack) *siege {
+	n := network()
+	s := &siege{B: b, g: n.Genesis, decoder: wire.NewDecoder(n.Genesis), peers: map[genesis.Node]*peer{}}
+	s.decoder.Listed, s.prover.profile = true, fixture.Must(proof.NewStandIn(s.g)).Profile()
+	s.builder = builder.New(core.Config{Genesis: s.g, Network: n.ID, Self: self, Secret: vouch.SimulatedSecret(self), Profile: s.prover.profile, Cores: 8})
+	s.forget()
+	s.step(core.Wake{})
+	s.cast(a)
+	for _, node := range slices.Sorted(maps.Keys(s.peers)) {
+		s.step(core.Connected{Peer: node})
+		s.after(overlay.Phase(s.g, node), s.peers[node].tick)
+	}
+	return s
+}
+
+func (s *siege) forget() {
+	s.spent, s.longest, s.prover.price = map[string]time.Duration{}, map[string]time.Duration{}, 0
+}
+
+func (s *siege) time() item.Time { return fixture.Now.Add(s.now) }
+
+func (s *siege) row() set.Tick { return s.g.Tick().At(s.time()) }
+
+func (s *siege) after(d time.Duration, do func()) {
+	i, _ := slices.BinarySearchFunc(s.agenda, s.now+d, func(a appointment, at time.Duration) int { return cmp.Compare(at, a.at) })
+	s.agenda = slices.Insert(s.agenda, i, appointment{s.now + d, do})
+}
+
+func (s *siege) run(ticks int) {
+	for end := s.now + time.Duration(ticks)*s.g.Tick().Length(); s.now < end; {
+		next := s.agenda[len(s.agenda)-1]
+		s.agenda, s.now = slices.Delete(s.agenda, len(s.agenda)-1, len(s.agenda)), next.at
+		next.do()
+	}
+}
+
+func (s *siege) step(event core.Event) {
+	var effects []core.Effect
+	took := quiet.CPUTime(func() { effects = s.builder.Step(core.Now{Steady: s.now, Wall: s.time()}, event) })
+	kind := core.Kind(event)
+	s.spent[kind], s.longest[kind] = s.spent[kind]+took, max(s.longest[kind], took)
+	for _, effect := range effects {
+		s.apply(effect)
+	}
+}
+
+func (s *siege) apply(effect core.Effect) {
+	switch e := effect.(type) {
+	case core.WakeAt:
+		if e.Steady != s.wakeAt {
+			s.wakeAt = e.Steady
+			s.after(e.Steady-s.now, func() { s.step(core.Wake{}) })
+		}
+	case core.Task:
+		before := s.prover.price
+		event := e.Run(&s.prover)
+		s.after(s.prover.price-before, func() { s.step(event) })
+	case core.Send:
+		s.after(oneWay, func() { s.peers[e.Peer].hear(e.Message) })
+	case core.Hangup:
+		s.Fatalf("the builder hung up on %d: %s", e.Peer, e.Reason)
+	}
+}
+
+// say has a message decoded, so that it is legal and shares no memory with any other.
+func (s *siege) say(from genesis.Node, m wire.Message) {
+	m, err := s.decoder.Decode(wire.Append(nil, m))
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.after(oneWay, func() { s.step(core.Received{Peer: from, Message: m}) })
+}
+
+func heap() float64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return float64(m.HeapAlloc) / 1e6
+}
+
+func (s *siege) report(over time.Duration) {
+	var spent time.Duration
+	var kinds string
+	for _, kind := range slices.Sorted(maps.Keys(s.spent)) {
+		if spent += s.spent[kind]; s.spent[kind] > over/200 || s.longest[kind] > 10*time.Millisecond {
+			kinds += fmt.Sprintf(" %s %.3f (%d ms);", kind, s.spent[kind].Seconds()/over.Seconds(), s.longest[kind].Milliseconds())
+		}
+	}
+	s.Logf("%s ready %v, %d segments", kinds, s.builder.Status().Ready, s.builder.Status().Segments)
+	s.ReportMetric(0, "ns/op")
+	s.ReportMetric(spent.Seconds()/over.Seconds(), "loop-cores")
+	s.ReportMetric(slices.Max(slices.Collect(maps.Values(s.longest))).Seconds()*1000, "longest-ms")
+	s.ReportMetric(s.prover.price.Seconds()/over.Seconds(), "prover-cores")
+	s.ReportMetric(float64(s.late), "late-cells")
+	s.ReportMetric(heap(), "heap-MB")
+	runtime.KeepAlive(s)
+}
+
+func BenchmarkSiege(b *testing.B) {
+	for _, a := range attacks {
+		b.Run(a.name, func(b *testing.B) {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			s := newSiege(b, a)
+			s.run(calmTicks)
+			s.forget()
+			began := s.now
+			for b.Loop() {
+				s.run(1)
+				s.audit()
+			}
+			s.report(s.now - began)
+		})
+	}
+}
