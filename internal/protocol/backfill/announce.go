@@ -53,7 +53,9 @@ func (b *Backfill) sure(builders []*peers.Peer) []*peers.Peer {
 		if peer.Beat != nil && peer.Beat.Sure {
 			return false
 		}
-		b.member(peer).told = false
+		m := b.member(peer)
+		m.told = false
+		clear(m.gone) // or its wants would add up for as long as it liked
 		return true
 	})
 }

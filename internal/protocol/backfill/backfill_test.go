@@ -207,6 +207,22 @@ func TestACellThatHasGoneKeepsNobodyFromCatchingUp(t *testing.T) {
 	}
 }
 
+func TestWhatAnUnsureBuilderWantsIsNotSavedUp(t *testing.T) {
+	b := newBuilder(0)
+	p := b.link(1)
+	p.HearBeat(&wire.Beat{}, 0)
+	for tick := range set.Tick(20) {
+		b.Want(p, &wire.Want{Rows: have(set.Name{Tick: tick}).Rows})
+		b.Wanted(p)
+		b.wake()
+	}
+	p.HearBeat(&wire.Beat{Sure: true}, 0)
+	b.Greet(p)
+	if gone := take[*wire.Have](b)[0].Message.(*wire.Have).Gone; len(gone) > int(set.DefaultTick/step) {
+		t.Errorf("%d rows were kept for it, which is more than it wanted in a tick", len(gone))
+	}
+}
+
 func TestANewLinkIsToldEverythingWithinItsBudget(t *testing.T) {
 	const rows, width = 240, 4000
 	g := fixture.NewChain(width, 2, time.Second).Genesis
