@@ -340,3 +340,25 @@ func TestAPeerThatHasHadItsShareOfWorkWaitsAndNobodyElseDoes(t *testing.T) {
 		t.Error("its debt was never paid")
 	}
 }
+
+func TestRowsThatGiveNothingAreChargedToo(t *testing.T) {
+	w := newWorld()
+	p := w.link(0)
+	w.lazy = true // so that they stay missing
+	var phantoms []*set.Segment
+	for i := range 200 * relays {
+		phantoms = append(phantoms, network.Segment(w.row()-20-set.Tick(i/relays), i%relays, genuine))
+	}
+	p.offer(phantoms, true)
+	const ticks, chasesInStep = 10, 50
+	for range ticks * set.DefaultTick / step {
+		w.run(step)
+		for range chasesInStep {
+			w.Advance(w.now, fixture.Now.Add(w.now), 0)
+			w.Chase()
+		}
+	}
+	if most := ticks * (1 << 21) / places; w.looks > most {
+		t.Errorf("its rows were looked at %d times, and its share is %d cells", w.looks, most)
+	}
+}

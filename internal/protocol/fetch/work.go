@@ -19,6 +19,10 @@ const (
 	savedTicks = 8
 	// holdWork is for keeping a segment on a peer's word, and for letting it go.
 	holdWork = 16
+	// rowWork is for looking at a row, which may give nothing however often that is done.
+	rowWork = 8
+	// stepRows are looked at in a step, about 3 ms too. Beyond them only young rows are, so nobody's old ones hold those up.
+	stepRows = stepWork / rowWork
 )
 
 // workShare is never less than an honest source needs: to open each of the fresh rows once.
@@ -35,14 +39,26 @@ func (f *Fetcher) affordsRow(s *source, cr claimRow) bool {
 	return f.affords(s) || f.pool.Fresh(cr.RowID) && cr.origins.Has(s.seat.Origin) && !f.pool.Find(cr.RowID).Known.Has(s.seat.Origin)
 }
 
+// visit returns the range of some rows, given in order, that are to be looked at for a source: all, or else the young ones.
+func visit[R any](f *Fetcher, s *source, rows []R, compare func(R, set.RowID) int) (from, to int) {
+	if f.affords(s) && f.rowsLeft > 0 {
+		s.credit, f.rowsLeft = s.credit-rowWork*len(rows), f.rowsLeft-len(rows)
+		return 0, len(rows)
+	}
+	first, last := f.pool.Young()
+	from, _ = slices.BinarySearchFunc(rows, set.RowID{Tick: first}, compare)
+	to, _ = slices.BinarySearchFunc(rows, set.RowID{Tick: last + 1}, compare)
+	return from, to
+}
+
 // work asks a source for what it alone can now supply, and opens what is no longer missing.
 func (f *Fetcher) work(s *source, ask bool) {
 	if s.view == nil {
 		return
 	}
-	f.resolve(s)
-	if ask && f.affords(s) {
-		f.pull(s)
+	old := f.rowsLeft > 0 // or else what is missing of them may have come
+	if f.resolve(s); ask && f.affords(s) {
+		f.pull(s, old)
 	}
 	f.harvest(s)
 }

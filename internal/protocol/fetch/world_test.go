@@ -36,6 +36,7 @@ type world struct {
 	peers   map[genesis.Node]*peer
 	waiting set.Bitmap // origins that have no credit
 	lazy    bool       // it wants nothing
+	looks   int        // at rows, to see whether they are wanted
 	proven  []*set.Segment
 }
 
@@ -85,7 +86,7 @@ func (rootsAsProofs) Verify(st set.Statement, p proof.Proof) error {
 func (w *world) Emit(e core.Effect) {
 	w.after(step, func() { w.Checked(e.(core.Task).Run(rootsAsProofs{}).(fetch.Checked)) })
 }
-func (w *world) Wants(genesis.Node, set.RowID, set.Bitmap) bool { return !w.lazy }
+func (w *world) Wants(genesis.Node, set.RowID, set.Bitmap) bool { w.looks++; return !w.lazy }
 func (w *world) Waiting(int) set.Bitmap                         { return w.waiting }
 func (w *world) Void(*set.Segment) bool                         { return false }
 func (w *world) Carry(*set.Segment) bool                        { return true }

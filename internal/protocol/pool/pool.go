@@ -60,6 +60,9 @@ func (p *Pool) Age(id set.RowID) int { return int(p.now - id.Tick) }
 // Fresh reports whether a row is young enough for its items to be in a hurry.
 func (p *Pool) Fresh(id set.RowID) bool { return p.Age(id) <= FreshTicks }
 
+// Young returns the first and last ticks of the rows that are both fresh and current.
+func (p *Pool) Young() (first, last set.Tick) { return p.now - FreshTicks, p.now + futureTicks }
+
 // Current reports whether a row is neither too old to matter nor from the future.
 func (p *Pool) Current(id set.RowID) bool {
 	return p.now-p.horizon <= id.Tick && id.Tick <= p.now+futureTicks
