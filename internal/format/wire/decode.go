@@ -181,6 +181,9 @@ func (d *Decoder) export(r *codec.Reader) *Export {
 		}
 	}
 	m.Set, _ = set.Of(segments...) // their origins are in range
+	if rows := len(m.Set.Rows()); rows > MaxRows*d.shards {
+		r.Failf("%d rows, at most %d", rows, MaxRows*d.shards)
+	}
 	return m
 }
 

@@ -133,6 +133,19 @@ func (f *Folder) Recap(w *Whole) {
 	}
 }
 
+// Trim lets go of all of an export but what opens the cells that it is kept for. The rest may be a megabyte of copies.
+func (f *Folder) Trim(w *Whole) {
+	k := f.byClaim[w]
+	if k == nil {
+		return
+	}
+	rows := make([]*set.Row, len(k.cells))
+	for i, cells := range k.cells {
+		rows[i] = w.Open(cells.RowID).Stubs()
+	}
+	w.heads, w.Aggregate.Set = w.Input().Heads, must(set.FromRows(rows))
+}
+
 // Crowded reports whether some peer has a third of the covers that it may.
 func (f *Folder) Crowded() bool {
 	for _, kept := range f.kept {
@@ -201,6 +214,7 @@ func (f *Folder) Coverage(s *set.Segment) (*batch.Coverage, bool) {
 type Whole struct {
 	Aggregate proof.Aggregate
 	From      genesis.Node
+	heads     []set.Head // of all its rows, once it has been trimmed
 }
 
 // Peer implements Claim.
@@ -211,7 +225,11 @@ func (w *Whole) Shard() (int, bool) { return 0, false }
 
 // Input implements Claim.
 func (w *Whole) Input() proof.Input {
-	return proof.Input{Proof: w.Aggregate.Proof, Cutoff: w.Aggregate.Cutoff, Heads: w.Aggregate.Set.Heads()}
+	in := proof.Input{Proof: w.Aggregate.Proof, Cutoff: w.Aggregate.Cutoff, Heads: w.heads}
+	if in.Heads == nil {
+		in.Heads = w.Aggregate.Set.Heads()
+	}
+	return in
 }
 
 // Origins implements Claim.

@@ -217,6 +217,25 @@ func TestARecapTakesThePlaceOfItsBuildersCoversAndOfNoOthers(t *testing.T) {
 	}
 }
 
+func TestACoverKeepsNoBodiesAndOnlyTheRowsThatItIsFor(t *testing.T) {
+	n := newNode("rated")
+	old, beside, needed := network.Segment(fixture.Tick-1, 1, 0), network.Segment(fixture.Tick, 1, 1), network.Segment(fixture.Tick, 2, 2)
+	n.receive(7, old, beside)
+	n.receive(8, old, beside, needed)
+	w := n.claims[1].(*fold.Whole)
+	n.Trim(w)
+	if kept := slices.Collect(w.Aggregate.Set.Segments()); len(kept) != 2 || !kept[0].IsStub() || !kept[1].IsStub() {
+		t.Errorf("it keeps %v", kept)
+	}
+	if c, ok := n.Coverage(needed); !ok || c.Verify(needed.IDs()[0], network.Prover) != nil {
+		t.Error("it no longer covers its cell")
+	}
+	n.claims = nil
+	if n.tick(nil, time.Millisecond); len(n.unfolded(n.live())) > 0 {
+		t.Error("it could not be folded")
+	}
+}
+
 func TestASmallFreshSegmentIsNotCrowdedOutOfAnExtract(t *testing.T) {
 	n, small := newNode("rated"), network.Segment(fixture.Tick-1, 9, 0)
 	large := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick, Origin: 1}, 0, slices.Repeat(network.Body(0), 100)))

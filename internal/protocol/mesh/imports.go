@@ -61,5 +61,6 @@ func (m *Mesh) imported(e imported) {
 		m.role.Imported(e.claim.From, a.Set)
 		m.folder.Recap(e.claim)
 		m.Proven(e.claim, m.fetcher.Import(a.Set))
+		m.folder.Trim(e.claim)
 	}
 }
