@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -179,13 +180,16 @@ func BenchmarkSiege(b *testing.B) {
 		b.Run(a.name, func(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
+			defer debug.SetGCPercent(debug.SetGCPercent(-1)) // or a step would help to collect its peers' garbage
 			s := newSiege(b, a)
 			s.run(calmTicks)
 			s.forget()
 			began := s.now
 			for b.Loop() {
 				s.run(1)
-				s.audit()
+				if s.audit(); s.row()%8 == 0 {
+					runtime.GC()
+				}
 			}
 			s.report(s.now - began)
 		})
