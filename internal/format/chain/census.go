@@ -21,6 +21,8 @@ const (
 	MaxInquiry = 64
 	// MaxVerdictBytes leaves a quarter for the commit, which is that of 450 builders.
 	MaxVerdictBytes = 4 << 20
+	// A verdict is full when its buckets have fullBytes, which is twice what MaxInquiry have at rated load.
+	fullBytes = 256 << 10
 )
 
 // Census lists every included item that expired after the previous batch's
@@ -59,10 +61,19 @@ func (c *Census) Size() int {
 
 // Verdict returns evidence of the fate of at most MaxInquiry items. The notice
 // is the one whose head binds the census. An item is left out if somebody has
-// ground so many IDs into its bucket that the verdict could be too long to send.
+// ground so many IDs into its bucket that the verdict could be too long to send,
+// and so are those that come after the verdict is full.
 func (c *Census) Verdict(n *Notice, ids []item.ID) []byte {
 	const maxBucketBytes = MaxVerdictBytes * 3 / 4 / MaxInquiry
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id item.ID) bool { return len(c.buckets[bucketOf(id)]) > maxBucketBytes })
+	opened := 0
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id item.ID) bool {
+		size := len(c.buckets[bucketOf(id)])
+		if size > maxBucketBytes || opened >= fullBytes {
+			return true
+		}
+		opened += size
+		return false
+	})
 	w := writeCertified(n.Head, n.Commit)
 	w.Count(len(ids))
 	for _, id := range ids {

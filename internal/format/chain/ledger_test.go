@@ -82,6 +82,25 @@ func TestEachItemIsIncludedOnceAndItsFateIsToldTruly(t *testing.T) {
 	})
 }
 
+func TestAVerdictOpensNoMoreOnceItIsFull(t *testing.T) {
+	const ground = 200
+	var bodies []byte
+	var ids []item.ID
+	for crumb := (item.Item{Kind: item.Transaction, Network: network.ID, Expiry: fixture.Now + 1}); len(ids) < ground; crumb.Nonce++ {
+		if body := fixture.Must(crumb.Encode()); body.ID()[0] == 0 && body.ID()[1] < 16 { // all in one bucket
+			bodies, ids = append(bodies, body...), append(ids, body.ID())
+		}
+	}
+	var ledger chain.Ledger
+	d := fixture.Must(draft(&ledger, fixture.Now, fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick}, 0, bodies))))
+	ledger.Apply(d.Head, d.Batch)
+	d = fixture.Must(draft(&ledger, fixture.Now+60_000))
+	encoded := ledger.Apply(d.Head, d.Batch).Verdict(commits.Sign(&d.Block), ids[:chain.MaxInquiry])
+	if height, _ := fixture.Must(chain.OpenVerdict(encoded, commits)).Fate(ids[0], fixture.Now+1); height != 1 || len(encoded) > 300<<10 {
+		t.Errorf("a verdict of %d bytes has the first item at height %d", len(encoded), height)
+	}
+}
+
 func TestASettlementDoesNotSettleARival(t *testing.T) {
 	d := fixture.Must(draft(new(chain.Ledger), fixture.Now, network.Segment(fixture.Tick, 1, 1)))
 	for _, other := range []*set.Segment{
