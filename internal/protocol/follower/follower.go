@@ -61,6 +61,7 @@ type Follower struct {
 	saving
 	archive
 	inquiries
+	allowances
 }
 
 type peer struct {
@@ -100,6 +101,7 @@ type Checked struct {
 // New returns a follower that starts its effects with emit. With no chain it never has any.
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
+	h.allowances = allowances{map[genesis.Node]int{}, map[genesis.Node]uint64{}}
 	h.trust = chain.TrustIn(cmp.Or(cfg.Roster, roster.New(cfg.Genesis)))
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
 		h.relay, h.witness = cfg.Genesis.IsRelay(cfg.Self), newWitness(h)
@@ -155,6 +157,7 @@ func (h *Follower) Forget(node genesis.Node) {
 func (h *Follower) Tick(now item.Time) {
 	h.ticks, h.now = h.ticks+1, now
 	if !h.relay {
+		h.refill()
 		h.survey()
 		h.countWitnesses()
 	}
@@ -188,7 +191,12 @@ func (h *Follower) send(to *peer, m wire.Message) { h.emit(core.Send{Peer: to.no
 func (h *Follower) serve(to *peer, height uint64) {
 	reply := new(wire.Notice)
 	if n := h.held(height); n != nil && !to.served[height] {
-		reply.Encoded = n.Part(h.shardFor(to.node))
+		part := func() []byte { return n.Part(h.shardFor(to.node)) }
+		if height == h.tip.Height() && height > h.newest[to.node] {
+			h.newest[to.node], reply.Encoded = height, part()
+		} else {
+			reply.Encoded = h.afford(to, part)
+		}
 		to.served[height] = reply.Encoded != nil
 	}
 	h.send(to, reply)

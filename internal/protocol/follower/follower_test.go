@@ -216,6 +216,38 @@ func TestANoticeIsServedOnceOnALink(t *testing.T) {
 	}
 }
 
+func TestWhatABuilderSendsOnePeerIsBoundedHoweverItRedials(t *testing.T) {
+	const ticks, commitBytes = 20, 100 << 10
+	town, sent := newTown(), 0
+	b := town.nodes[builder]
+	finalize := func() {
+		d := town.draft()
+		b.Finalized(core.Finalized{Notice: chain.NewNotice(&d.Block, make([]byte, commitBytes)), Census: town.ledger.Apply(d.Head, d.Batch)})
+	}
+	for range window {
+		finalize()
+	}
+	b.tamper = func(m wire.Message) wire.Message { sent += wire.Size(m); return nil }
+	for range ticks {
+		b.Forget(0)
+		_ = b.Receive(0, &wire.Inquiry{Expiry: fixture.Now + 1, IDs: make([]item.ID, 1)})
+		for height := range uint64(window) {
+			_ = b.Receive(0, &wire.NoticePull{Height: height + 1})
+		}
+		town.tick(1)
+	}
+	if sent > ticks*commitBytes {
+		t.Errorf("it was sent %d bytes in %d ticks", sent, ticks)
+	}
+	sent = 0
+	finalize()
+	_ = b.Receive(0, &wire.NoticePull{Height: b.Tip().Height()})
+	_ = b.Receive(1, &wire.NoticePull{Height: b.Tip().Height() - 1})
+	if town.tick(1); sent < 2*commitBytes {
+		t.Error("it was not sent a new notice, or another peer an old one")
+	}
+}
+
 func TestDoubtsAreAnsweredThroughARelayThatFeedsABuilder(t *testing.T) {
 	town := newTown([2]int{builder, 0}, [2]int{0, 1}, [2]int{1, 2}, [2]int{1, 3})
 	town.nodes[3].tamper = func(wire.Message) wire.Message { return nil }

@@ -102,7 +102,7 @@ func (h *Follower) answer(from *peer, m *wire.Inquiry) {
 			h.send(builder, m)
 			return
 		}
-		reply.Encoded = h.archive.verdict(m)
+		reply.Encoded = h.afford(from, func() []byte { return h.archive.verdict(m) })
 	}
 	h.send(from, reply)
 }

@@ -60,7 +60,9 @@ func (h *Follower) pullAmendment() {
 func (h *Follower) serveAmendment(to *peer, number uint32) {
 	reply := new(wire.Amendment)
 	if to.given < number && number <= h.Roster().Number() {
-		to.given, reply.Certificate = number, h.Roster().Amendments()[number-1].Certificate
+		if reply.Certificate = h.afford(to, func() []byte { return h.Roster().Amendments()[number-1].Certificate }); reply.Certificate != nil {
+			to.given = number
+		}
 	}
 	h.send(to, reply)
 }

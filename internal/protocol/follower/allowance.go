@@ -1,0 +1,36 @@
+package follower
+
+import (
+	"maps"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+)
+
+// A question takes a few bytes, and its answer has a commit. So beyond each new notice, a builder lets a peer
+// have answerBytes of answers in a tick, and be ahead by savedBytes. All its peers together then take a tenth of a 1 Gbit/s line.
+const answerBytes, savedBytes = 32 << 10, 512 << 10
+
+// allowances go by who a peer is, and outlive its links. One that has had its share gets empty answers.
+type allowances struct {
+	ahead  map[genesis.Node]int    // in bytes
+	newest map[genesis.Node]uint64 // the last tip that it had for nothing
+}
+
+func (a allowances) refill() {
+	for node := range a.ahead {
+		a.ahead[node] -= answerBytes
+	}
+	maps.DeleteFunc(a.ahead, func(_ genesis.Node, bytes int) bool { return bytes <= 0 })
+}
+
+// afford returns an answer, if the peer may have one. A relay has few peers, which catch up from it alone, and so counts nothing.
+func (h *Follower) afford(to *peer, answer func() []byte) []byte {
+	if h.ahead[to.node] >= savedBytes {
+		return nil
+	}
+	encoded := answer()
+	if !h.relay {
+		h.ahead[to.node] += len(encoded)
+	}
+	return encoded
+}
