@@ -32,6 +32,8 @@ var attacks = []attack{
 	{name: "laundered-covers", feed: proveAPlottersCell, builder: padOneCell, laundered: 17},
 	{name: "wanted-covers", feed: proveAPlottersCell, builder: both(padOneCell, wantAllThatIsFresh)},
 	{name: "everything", feed: offerPhantomRows, builder: both(exportSparseRows, both(haveEverything, wantAllThatIsFresh))},
+	{name: "verdicts", feed: inquireOfTheGround, builder: inquireOfTheGround},
+	{name: "notices", feed: redialForNotices},
 	{name: "chatter", feed: chatter, builder: chatter},
 }
 

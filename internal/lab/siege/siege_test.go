@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/builder"
@@ -34,7 +35,7 @@ const (
 )
 
 var network = sync.OnceValue(func() *fixture.Network {
-	n := fixture.NewChain(relays, builders, time.Hour)
+	n := fixture.NewChain(relays, builders, interval)
 	n.Genesis.Shards, n.Genesis.FanIn, n.Genesis.Prover = shards, 4, "rated"
 	return n
 })
@@ -53,6 +54,7 @@ type siege struct {
 	agenda      []appointment // latest first
 
 	spent, longest map[string]time.Duration // by kind of step
+	sent           int                      // bytes
 }
 
 type appointment struct {
@@ -81,9 +83,12 @@ func newSiege(b *testing.B, a attack) *siege {
 	n := network()
 	s := &siege{B: b, g: n.Genesis, decoder: wire.NewDecoder(n.Genesis), peers: map[genesis.Node]*peer{}}
 	s.decoder.Listed, s.prover.profile = true, fixture.Must(proof.NewStandIn(s.g)).Profile()
-	s.builder = builder.New(core.Config{Genesis: s.g, Network: n.ID, Self: self, Secret: vouch.SimulatedSecret(self), Profile: s.prover.profile, Cores: 8})
+	s.builder = builder.New(core.Config{Genesis: s.g, Network: n.ID, Self: self, Secret: vouch.SimulatedSecret(self), Profile: s.prover.profile, Commits: chaintest.Commits{}, Cores: 8})
 	s.forget()
 	s.step(core.Wake{})
+	for _, block := range history() {
+		s.step(block)
+	}
 	s.cast(a)
 	for _, node := range slices.Sorted(maps.Keys(s.peers)) {
 		s.step(core.Connected{Peer: node})
@@ -93,7 +98,7 @@ func newSiege(b *testing.B, a attack) *siege {
 }
 
 func (s *siege) forget() {
-	s.spent, s.longest, s.prover.price = map[string]time.Duration{}, map[string]time.Duration{}, 0
+	s.spent, s.longest, s.prover.price, s.sent = map[string]time.Duration{}, map[string]time.Duration{}, 0, 0
 }
 
 func (s *siege) time() item.Time { return fixture.Now.Add(s.now) }
@@ -135,6 +140,7 @@ func (s *siege) apply(effect core.Effect) {
 		event := e.Run(&s.prover)
 		s.after(s.prover.price-before, func() { s.step(event) })
 	case core.Send:
+		s.sent += wire.Size(e.Message)
 		s.after(oneWay, func() { s.peers[e.Peer].hear(e.Message) })
 	case core.Hangup:
 		s.Fatalf("the builder hung up on %d: %s", e.Peer, e.Reason)
@@ -171,6 +177,7 @@ func (s *siege) report(over time.Duration) {
 	s.ReportMetric(slices.Max(slices.Collect(maps.Values(s.longest))).Seconds()*1000, "longest-ms")
 	s.ReportMetric(s.prover.price.Seconds()/over.Seconds(), "prover-cores")
 	s.ReportMetric(float64(s.late), "late-cells")
+	s.ReportMetric(float64(s.sent)/1e6/over.Seconds(), "sent-MB/s")
 	s.ReportMetric(heap(), "heap-MB")
 	runtime.KeepAlive(s)
 }
@@ -187,7 +194,7 @@ func BenchmarkSiege(b *testing.B) {
 			began := s.now
 			for b.Loop() {
 				s.run(1)
-				if s.audit(); s.row()%8 == 0 {
+				if s.audit(); s.row()%2 == 0 {
 					runtime.GC()
 				}
 			}
