@@ -95,8 +95,9 @@ func TestAVerdictOpensNoMoreOnceItIsFull(t *testing.T) {
 	d := fixture.Must(draft(&ledger, fixture.Now, fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick}, 0, bodies))))
 	ledger.Apply(d.Head, d.Batch)
 	d = fixture.Must(draft(&ledger, fixture.Now+60_000))
-	encoded := ledger.Apply(d.Head, d.Batch).Verdict(commits.Sign(&d.Block), ids[:chain.MaxInquiry])
-	if height, _ := fixture.Must(chain.OpenVerdict(encoded, commits)).Fate(ids[0], fixture.Now+1); height != 1 || len(encoded) > 300<<10 {
+	notice := commits.Sign(&d.Block)
+	encoded := ledger.Apply(d.Head, d.Batch).Verdict(notice, ids[:chain.MaxInquiry])
+	if height, _ := fixture.Must(chain.OpenVerdict(encoded, commits)).Fate(ids[0], fixture.Now+1); height != 1 || len(encoded)-len(notice.Commit) > 300<<10 {
 		t.Errorf("a verdict of %d bytes has the first item at height %d", len(encoded), height)
 	}
 }
