@@ -101,11 +101,7 @@ func (s *siege) freeCell(shard int, age int) *set.Segment {
 
 // padOneCell fills an export with what the builder has already, around one cell for which it must be kept.
 func padOneCell(p *peer) {
-	segments := []*set.Segment{p.freeCell(-1, -2)}
-	for _, s := range p.among(p.wholeRows(4*shards, shards))[:2300] {
-		segments = append(segments, s)
-	}
-	p.export(segments...)
+	p.export(append(p.among(p.wholeRows(4*shards, shards))[:2300], p.freeCell(-1, -2))...)
 }
 
 // exportSparseRows has one plotter's crumb in every row, and a new one in as many as it can.
