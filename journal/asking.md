@@ -75,6 +75,8 @@ We left the fourth row out, since it can be over six ticks old by the time of a 
 | `a-builder-throttles-a-busy-shard` | 2.7% | One builder against one was a tie, and the relay obeyed its own. It now goes to the calm: there are 25% to spend on that mistake, and 0.1% on the other. |
 | `no-word-from-anybody` | 0.88% | A relay waited 5 ticks to doubt its builder, and went back after 16. It now doubts at once if its fold and its line were quick, and for as long as another builder has its segments. |
 
+The search then found relays that heard only from liars, in a cut or after a pause (`traitors` 9020124 and four more). So a shard within its part also lifts a level that has too few voices.
+
 All four now refuse nothing after their first 10 s. A relay in a busy shard whose two builders both lie can still be shut.
 
 ## Other causes, from the search

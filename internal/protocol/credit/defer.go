@@ -116,6 +116,10 @@ func (l *Ledger) refill() {
 	if l.reserve = min(l.reserve+drip, l.fullReserve); l.reserve == l.fullReserve && float64(l.situation.Pending) < l.pool/2 {
 		hurry = max(pace, drip/float64(max(1, l.waiting.Len())))
 	}
+	level := l.terms.Level
+	if l.heeded && l.withinPart() { // its relays may have lifted it
+		level = math.Inf(1)
+	}
 	for origin := range l.accounts {
 		a := &l.accounts[origin]
 		if l.now > a.turnsUntil {
@@ -134,7 +138,7 @@ func (l *Ledger) refill() {
 			continue
 		}
 		// An allowance rises no sooner than a gate can, and falls slowly, since the gate may hear of an overload later.
-		credit := min(l.terms.Level, max(l.share(), l.claim(a, l.heard(a)-fresh, fresh, mostAsked))+l.calmSpare()/2)
+		credit := min(level, max(l.share(), l.claim(a, l.heard(a)-fresh, fresh, mostAsked))+l.calmSpare()/2)
 		a.rate = max(credit, a.rate*(1-1.0/maxLag))
 		a.balance = min(a.balance+l.slack*a.rate, l.savings(a))
 	}

@@ -15,6 +15,8 @@ type Reports struct {
 	Hearsay []Terms
 	// Repeats is from the other peers, which name only builders that are in the hearsay already.
 	Repeats []Terms
+	// Hostile is how many builders may be.
+	Hostile int
 }
 
 // A counsel is what a relay remembers of the reports that it has had.
@@ -34,8 +36,8 @@ type counsel struct {
 // That leaves an only builder the power to hold a busy shard's relays to an equal part, and two the power to shut a calm
 // shard's. If they go on denying a calm for longer than hearsay can be out of date, the others alone decide for a while.
 //
-// Most of what a relay hears may be false, too. So in a shard that is within its equal part, one word
-// of a calm is enough to lift the level. All shards could do that at once, and the network would be within its target.
+// Most of what a relay hears may be false, too. So in a shard that is within its equal part, any
+// doubt is enough to lift the level. All shards could do that at once, and the network would be within its target.
 func (l *Ledger) Consult(r Reports) {
 	// One builder against another is a tie. A relay that is wrongly open spends some of the 25%
 	// over the rating, and one that is wrongly shut some of the 0.1% that may be refused.
@@ -59,13 +61,18 @@ func (l *Ledger) Consult(r Reports) {
 		Level: r.settle(l.alone.terms, func(t Terms) float64 { return t.Level }),
 		Spare: r.settle(l.alone.terms, func(t Terms) float64 { return t.Spare }),
 	}
-	if t.overloaded() && l.withinPart() && slices.ContainsFunc(slices.Concat(r.Direct, r.Hearsay, r.Repeats), Terms.calm) {
+	if t.overloaded() && l.withinPart() && r.doubtful() {
 		t.Level = math.Inf(1)
 	}
 	l.Heed(t)
 }
 
-func (l *Ledger) withinPart() bool { return l.alone.terms.calm() && l.total <= target*l.equalPart }
+// doubtful reports whether anyone tells of a calm, or the relay hears of just one or two builders, and so many may be hostile.
+func (r Reports) doubtful() bool {
+	return len(r.Direct)+len(r.Hearsay) <= min(r.Hostile, 2) || slices.ContainsFunc(slices.Concat(r.Direct, r.Hearsay, r.Repeats), Terms.calm)
+}
+
+func (l *Ledger) withinPart() bool { return !l.alone.terms.overloaded() && l.total <= target*l.equalPart }
 
 // majority is never one, which could be a hostile builder or a hostile peer.
 func (r Reports) majority() int { return max(2, len(r.Hearsay)/2+1) }

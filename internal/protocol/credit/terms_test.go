@@ -107,6 +107,15 @@ func TestOneWordOfCalmLiftsTheLevelOnlyWithinAnEqualPart(t *testing.T) {
 	}
 }
 
+func TestALoneVoiceThatMayBeHostileCannotShutAnIdleShard(t *testing.T) {
+	for hostile, overloaded := range []bool{true, false} {
+		n := idleShard()
+		if n.Consult(Reports{Direct: []Terms{shut}, Hostile: hostile}); n.terms.overloaded() != overloaded {
+			t.Errorf("%d builders may be hostile, and the terms are %v", hostile, n.terms)
+		}
+	}
+}
+
 func TestPeersCannotThrottleBeyondFirstHandOpinions(t *testing.T) {
 	terms := rapid.Custom(func(t *rapid.T) Terms {
 		amounts := rapid.SampledFrom([]float64{0, 1, 10, 100, math.Inf(1)})

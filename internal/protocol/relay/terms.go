@@ -17,7 +17,7 @@ func (r *Relay) heedBuilders() {
 	if r.cfg.Genesis.ShardCount() == 1 {
 		return
 	}
-	var reports credit.Reports
+	reports := credit.Reports{Hostile: (r.builders - 1) / 3}
 	own := r.hearsay()
 	for _, h := range own {
 		reports.Direct = append(reports.Direct, termsOf(h))
