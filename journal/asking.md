@@ -84,6 +84,7 @@ All four now refuse nothing after their first 10 s. A relay in a busy shard whos
 - A shard that lost its builders kept the demand of that moment as its part, though they had vouched only for older rows: 133 and 190% accepted (`harsh` 3037671, `traitors` 3030205).
 - A builder that had heard nothing took the news that a heal brought for a rise, and multiplied demand by up to 8 (`traitors` 7000416). Only a recent overload now allows that.
 - A submission that came within milliseconds of the end of a pause was taken for one that had sat through it: a quarter of all failures. Nothing that a relay was given told them apart, so clients now say when they sent it. That mended 13 seeds of 14.
+- That change made `seed-3000803-paused-relay-leaves` late by 25 ms. A lobby emptied into more than one segment could hold, and the tick that this cost was not to be had under a delay. With no builder near, the excess now waits unaccepted.
 - A relay refused in the moment between the end of its last link and a new one (`traitors` 1034 and 6000016, `harsh` 3014675). It now has the grace that builders had.
 
 ## Not solved

@@ -22,6 +22,7 @@ type borrower struct {
 	answerBy time.Duration // for the oldest of those
 	nextAsk  time.Duration
 	asks     int
+	near     bool // some builder was worth asking, at the last tick
 	// aloneUntil is set when an ask goes unanswered. Until then the relay keeps all its part of the spare.
 	aloneUntil time.Duration
 }
@@ -33,7 +34,10 @@ func (r *Relay) lenders() []*peers.Peer {
 	})
 }
 
-func (r *Relay) backed() bool { return r.mesh.Steady() >= r.aloneUntil && len(r.lenders()) > 0 }
+func (r *Relay) reviewLenders() {
+	r.near = len(r.lenders()) > 0
+	r.gate.Back(r.near && r.mesh.Steady() >= r.aloneUntil)
+}
 
 // borrow is for the end of each step.
 func (r *Relay) borrow() {

@@ -168,7 +168,7 @@ func (r *Relay) notReady() string {
 type role struct{ *Relay }
 
 func (r role) Tick() {
-	r.gate.Back(r.backed())
+	r.reviewLenders()
 	r.gate.Tick(r.mesh.Steady())
 	r.watchBuilders()
 	r.window.tick(r.shortage())

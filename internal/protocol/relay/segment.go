@@ -60,11 +60,15 @@ func (r *Relay) enqueue(logged core.Log) {
 
 func (r *Relay) maxBundlers() int { return min(max(r.cfg.Cores-1, 1), maxBundlers) }
 
-// proverHasRoom reports whether another item would make the next tick but one.
+// proverHasRoom reports whether another item would make the next tick but one. With no builder
+// near there is no tick to spare, so what the next segment can't hold waits unaccepted.
 func (r *Relay) proverHasRoom(from fair.Source) bool {
 	parts := len(r.logging) + len(r.waiting) + r.bundling
-	unclosed := len(r.unfolded) - len(r.closed.seqs)
-	return r.hasRoom(from, parts, r.mostParts()+r.maxBundlers()*r.mesh.InputBudget()) && r.hasRoom(from, unclosed, r.cfg.Genesis.SegmentCeiling()*3/2)
+	unclosed, most := len(r.unfolded)-len(r.closed.seqs), r.cfg.Genesis.SegmentCeiling()
+	if r.near {
+		most += most / 2
+	}
+	return r.hasRoom(from, parts, r.mostParts()+r.maxBundlers()*r.mesh.InputBudget()) && r.hasRoom(from, unclosed, most)
 }
 
 // takeWaiting removes up to n of the oldest runs that have at most room items, and joins them.
