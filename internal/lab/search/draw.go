@@ -1,6 +1,7 @@
 package search
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -37,6 +38,7 @@ type draft struct {
 	faults                   []fault
 	tables                   string // those that follow the faults
 	healed                   time.Duration
+	gangAt, gangElsewhere    string // the gang's relays; and others, if there turn out to be too few of those
 }
 
 // basic draws 1 to 32 relays in one mesh, up to five overlapping faults, and
@@ -88,7 +90,11 @@ func (d *draft) file(name string, seed uint64) []byte {
 	for _, f := range withOneWrongClock(d.faults) {
 		file = f.append(file)
 	}
-	return append(file, d.tables...)
+	file = append(file, d.tables...)
+	if _, err := scenario.Parse(file); err != nil && d.gangAt != "" { // with more builders than relays, one may have no feed
+		return bytes.Replace(file, []byte(d.gangAt), []byte(d.gangElsewhere), 1)
+	}
+	return file
 }
 
 type load struct {

@@ -100,6 +100,7 @@ func (d *draft) gang(shards int, kind scenario.HostileKind, attacks []string) {
 		fmt.Sprint(n, " feeds of builder ", d.IntN(d.builders)),
 		fmt.Sprint(min(n, 2*genesis.Rings), " peers of relay ", d.IntN(d.relays)),
 	)
+	d.gangAt, d.gangElsewhere = relays, strings.Join(anywhere, ",")
 	d.tables += fmt.Sprintf("\n[[hostile]]\nkind = %q\nrelays = %q\nfrom = %q\n", kind, relays, from)
 	if d.oneIn(2) {
 		d.tables += fmt.Sprintf("attack = %q\n", pick(d, attacks...))

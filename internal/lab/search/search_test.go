@@ -199,3 +199,12 @@ func TestTheTraitorsDrawsReachEveryKindOfTrouble(t *testing.T) {
 		}
 	}
 }
+
+// These once asked for the feeds of a builder that has none, which stopped the whole search.
+func TestAGangWithNoPlaceIsDrawnElsewhere(t *testing.T) {
+	for _, seed := range []uint64{9007005, 9012894, 9016638, 9019162, 9023872} {
+		if _, err := scenario.Parse(search.Traitors.Scenario(seed)); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
