@@ -72,7 +72,9 @@ func (r Reports) doubtful() bool {
 	return len(r.Direct)+len(r.Hearsay) <= min(r.Hostile, 2) || slices.ContainsFunc(slices.Concat(r.Direct, r.Hearsay, r.Repeats), Terms.calm)
 }
 
-func (l *Ledger) withinPart() bool { return !l.alone.terms.overloaded() && l.total <= target*l.equalPart }
+func (l *Ledger) withinPart() bool {
+	return !l.alone.terms.overloaded() && l.total <= target*l.equalPart
+}
 
 // majority is never one, which could be a hostile builder or a hostile peer.
 func (r Reports) majority() int { return max(2, len(r.Hearsay)/2+1) }
