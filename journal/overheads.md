@@ -33,8 +33,10 @@ The two full-size runs were the same for their first 9 s, and on the same machin
 | the mean relay | 36 | 31 |
 | the mean builder | 438 | 359 |
 
-Most builders' worst 10 s began within the first 8. On a machine like those, touching fresh pages takes 0.56 s a GB, but 3.0 s where we asked for huge pages, which we take to be memory that the guest had never used,
-and so the host's fault as well. **So touch a new machine's memory once before measuring on it.**
+Most builders' worst 10 s began within the first 8. On a machine like those, touching a GB takes 0.55 s if the host still backs it (0.05 in huge pages), and about 3 s if not.
+So a builder's first GB costs it 0.05 core over a minute's run.
+
+**Wrong guess:** that touching a new machine's memory beforehand would spare us that. We did so before the trial below. But these guests hand freed memory back to the host within 5 s, and builders paid for their growth as before.
 
 A builder, and a relay that carries everything, now ask for huge pages. [We had turned that down](relay-cost.md#what-did-not-help) because it meant guessing where Go's heap is;
 but a process can allocate its whole budget untouched, mark it, and let it go. A shard's relay gained 2% and grew by 4 MB, so it doesn't.
@@ -75,3 +77,17 @@ The log now writes through one piece of 512 KB. The heap's budget is 55 MB; and 
 Proofs hold no pointers, so collecting often is cheap just when they are many. A builder under attack is the other way round, and will now collect less often and take about a tenth more than its 2.1 GB.
 
 One relay of 12, with 150 uploads a second, was paused and then lost its builder, which filled its lobby. Its peak fell from 115 MB to 101 (one run each). We estimate that the roster and pool of full size add 7.
+
+## Back on real machines
+
+One healthy run at full size, with these cuts and that day's changes to the protocol, **failed by more than before**: 3,285 late pairs, and 1% refused. Its machines were slower, so it does not measure the cuts.
+
+| | f96db06 | the trial |
+| --- | --- | --- |
+| a typical machine's cores outside our processes | 0.9, with what was stolen | 1.1, and 0.26 stolen; 18 machines lost 1 or more |
+| a relay without its prover, and its loop, in millicores | 30, 5 | 40, 7 |
+| a builder without its prover and loop; its loop | 430; 80 | 520; 126 |
+| the busiest relay, MB | 143 | 108 |
+
+Scaled by the first row, a relay is level and a builder's rest is about a tenth less. **We had aimed at half.** The repeated hashing is gone from its profiles.
+What is left is mostly its links, a block's drafting and checking, and the first touch of its memory. The worst routes all had a relay or builder on a machine with 22 to 37% stolen.
