@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// By settledAge any feed has nearly all of a row, so one proof for each shard takes the place of all the exports that brought it.
-	settledAge set.Ticks = 2.5
+	// By settledAge any feed has nearly all of a row, even where busy machines slow the mesh, so one proof for each shard takes the place of all the exports that brought it.
+	settledAge set.Ticks = 4
 	// A shard's turn comes every foldEvery ticks. Unless covers are piling up, a fold has at most lazyInputs.
 	foldEvery, lazyInputs = 4, 16
 	// leastWitnesses is for a network of few shards, in which one feed seldom has all that is live here.

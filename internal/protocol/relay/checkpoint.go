@@ -11,6 +11,8 @@ const (
 	// seconds of items. A slow prover checkpoints less often: at most one part in checkpointShare of its time.
 	checkpointTicks = 6
 	checkpointShare = 20
+	// A log of under shortLog items is proven again in one fold, and may wait twice as long.
+	shortLog = 32
 )
 
 // checkpoints is the state of the relay's disk, beyond its log.
@@ -26,6 +28,9 @@ type columnProven struct{ proof proof.Proof }
 // would let the log shrink or a story stand.
 func (r *Relay) checkpoint() {
 	period := max(checkpointTicks, uint64(checkpointShare*r.mesh.FoldTime(2)/r.cfg.Genesis.Tick().Length()))
+	if r.nextSeq-r.saved.Through <= shortLog {
+		period *= 2
+	}
 	if r.recovering != nil || r.saving != nil || r.mesh.Ticks()-r.savedAt < period {
 		return
 	}
