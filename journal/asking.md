@@ -35,6 +35,8 @@ From the model of gates alone, one seed each, on the same arrivals. Accepted is 
 
 In the simulator, in the first 15 s of `sharded.toml` on 128 machines, the slowest acknowledgement takes 239 ms and the worst wait is 3.3 ticks, where it was 5.2. Nothing is refused, and a builder's loop takes 0.10 core.
 
+Waves at the target's size keep promise 5 in the simulator, in both shapes (`rated-waves`, `sharded-waves`). In one mesh 1% of the clients wait over a tick, and the run fails promise 3 after each large block, which is not traced.
+
 **It did nothing for the random search.** Of the same 2,500 scenarios with an overload or a flood, 14 failed before and 14 after, in a first version. Those are small networks, where the floor of the spare rules.
 
 ## Options that lost
@@ -52,7 +54,7 @@ Each is for waves of 3 with 4 ticks at 1.1, in one mesh, unless it says otherwis
 
 ## Small ratings are not short of news
 
-Most of the search's failures are overloads at 10 to 50 items/s that a hostile relay prolongs. We had blamed shut gates, which send few segments to tell of demand. So we gave the model's ledgers all of it, for nothing.
+Most of the search's failures on the 125% are overloads at 10 to 50 items/s that a hostile relay prolongs. We had blamed shut gates, which send few segments to tell of demand. So we gave the model's ledgers all of it, for nothing.
 
 | of 300 long overloads, over 125% | 10 items/s | 20 | 40 | refusals after 12,000 short ones |
 | --- | --- | --- | --- | --- |
@@ -83,12 +85,13 @@ All four now refuse nothing after their first 10 s. A relay in a busy shard whos
 
 - A shard that lost its builders kept the demand of that moment as its part, though they had vouched only for older rows: 133 and 190% accepted (`harsh` 3037671, `traitors` 3030205).
 - A builder that had heard nothing took the news that a heal brought for a rise, and multiplied demand by up to 8 (`traitors` 7000416). Only a recent overload now allows that.
-- A submission that came within milliseconds of the end of a pause was taken for one that had sat through it: a quarter of all failures. Nothing that a relay was given told them apart, so clients now say when they sent it. That mended 13 seeds of 14.
+- A submission that came within milliseconds of the end of a pause was taken for one that had sat through it: about a quarter of the first 38 failures of the second search. Nothing that a relay was given told them apart, so clients now say when they sent it. That mended 13 seeds of 14.
 - That change made `seed-3000803-paused-relay-leaves` late by 25 ms. A lobby emptied into more than one segment could hold, and the tick that this cost was not to be had under a delay. With no builder near, the excess now waits unaccepted.
 - A relay refused in the moment between the end of its last link and a new one (`traitors` 1034 and 6000016, `harsh` 3014675). It now has the grace that builders had.
 
 ## Not solved
 
+- Of the 102 seeds that the first search failed on admission, 41 still fail, where 45 did. [The second search](../docs/testing.md#the-audit) has the present counts.
 - Small ratings, as above. And a hostile trickle takes an overload's first 5 s away, so that its first burst is judged (`basic` 3000931).
 - A delay of 2 s in an overload has each side take the other for dead: 192% on two relays (`basic` 3049862).
 - An overload that moves to four other shards every 5 s is accepted at about 80% in the model, as it was before. Nothing is lent while a level holds.
