@@ -34,6 +34,9 @@ var attacks = []attack{
 	{name: "everything", feed: offerPhantomRows, builder: both(exportSparseRows, both(haveEverything, wantAllThatIsFresh))},
 	{name: "verdicts", feed: inquireOfTheGround, builder: inquireOfTheGround},
 	{name: "notices", feed: redialForNotices},
+	{name: "columns", feed: wantTheColumnBack},
+	{name: "heavy-answers", feed: answerHeavily},
+	{name: "bursts", feed: burstOfResets, builder: burstOfExports},
 	{name: "chatter", feed: chatter, builder: chatter},
 }
 
@@ -151,6 +154,51 @@ func offerPhantomRows(p *peer) {
 func proveAPlottersCell(p *peer) {
 	cell := p.freeCell(p.g.Seat(p.node).Shard, 3)
 	p.offer([]*set.Segment{cell}, cell)
+}
+
+// wantTheColumnBack is otherwise honest.
+func wantTheColumnBack(p *peer) {
+	p.offer(p.truth(), p.cell(p.name(p.node, p.row())))
+	for i := range 14 {
+		p.after(time.Duration(i)*p.g.Tick().Length()/14, func() { p.say(new(wire.Want)) })
+	}
+}
+
+// answerHeavily offers a phantom row in each tick, and answers with what a line of 1 Gbit/s has room for, none of which it proves.
+func answerHeavily(p *peer) {
+	id := set.RowID{Tick: p.row() + 2, Shard: p.g.Seat(p.node).Shard}
+	change := wire.RowChange{Head: set.Head{RowID: id, Root: item.Hash{1}}, Added: p.wholeRow(id)}
+	p.say(&wire.Offer{Reset: true, Cutoff: p.time(), Rows: []wire.RowChange{change}})
+	bodies, left := slices.Repeat(p.cell(p.name(p.node, p.row())).Bodies(), 80), 12
+	p.answer = func(pull *wire.Pull) {
+		var answer wire.Segments
+		for origin := range pull.Rows[0].Whole.First(left).All() {
+			answer.Segments, left = append(answer.Segments, fixture.Must(set.NewSegment(pull.Rows[0].Cell(origin), 0, bodies))), left-1
+		}
+		p.say(&answer)
+	}
+}
+
+// burstEvery so many ticks, a peer may send as many offers or exports at once.
+const burstEvery = 36
+
+func burstOfResets(p *peer) {
+	for i := 0; i < burstEvery && p.age()%burstEvery == 0; i++ {
+		offer := &wire.Offer{Reset: true, Cutoff: p.time()}
+		for age := range set.Tick(45) {
+			id := set.RowID{Tick: p.row() - 42 + age, Shard: p.g.Seat(p.node).Shard}
+			offer.Rows = append(offer.Rows, wire.RowChange{Head: set.Head{RowID: id, Root: item.Hash{1}}, Added: p.wholeRow(id)})
+		}
+		p.say(offer)
+		p.prove()
+	}
+	p.answer = func(*wire.Pull) { p.say(new(wire.Segments)) }
+}
+
+func burstOfExports(p *peer) {
+	for i := 0; i < burstEvery && p.age()%burstEvery == 0; i++ {
+		exportSparseRows(p)
+	}
 }
 
 // chatter is as many small messages as a link reads.

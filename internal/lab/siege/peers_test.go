@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -26,9 +27,11 @@ type grid struct {
 	plotters []genesis.Node // hostile relays that are not feeds
 	cells    map[set.Name]*set.Segment
 	nonce    uint64
-	late     int
 
 	laundered int
+
+	late, unproposed int // honest cells
+	unserved         int // the most ticks in a row for which one honest builder got nothing that it wanted
 }
 
 // invent makes a segment of so many items, with so much payload in each.
@@ -66,6 +69,13 @@ func (s *siege) audit() {
 	maps.DeleteFunc(s.cells, func(_ set.Name, c *set.Segment) bool { return c.Expiry() < s.time().Add(-time.Second) })
 }
 
+// judge counts the honest cells of a row that a proposal should have by now, and lacks.
+func (s *siege) judge(p core.Proposed) {
+	for shard, origins := range s.honest {
+		s.unproposed += origins.Minus(p.Aggregate.Set.Row(set.RowID{Tick: s.row() - 8, Shard: shard}).Origins()).Len()
+	}
+}
+
 // cast links the builder's feeds and the other builders, and chooses the hostile ones.
 func (s *siege) cast(a attack) {
 	s.cells, s.laundered = map[set.Name]*set.Segment{}, a.laundered
@@ -82,6 +92,7 @@ func (s *siege) cast(a attack) {
 			honest = append(honest, p)
 		}
 	}
+	honest[0].needy = true
 	hostile := len(s.peers) - (builders - 1)
 	for relay := range relays {
 		switch p, seat := s.peers[relay], s.g.Seat(relay); {
@@ -109,6 +120,8 @@ type peer struct {
 
 	feeds []genesis.Node // a builder's
 	extra []*set.Segment // for its next export
+	needy bool           // it wants a cell in each tick
+	needs int            // ticks since it last got one
 
 	offered map[set.Tick]*set.Row // a feed's
 	answer  func(*wire.Pull)      // or nil, for the truth
@@ -133,6 +146,7 @@ func (p *peer) tick() {
 	default:
 		p.export(p.news()...)
 		p.announce()
+		p.need()
 	}
 }
 
@@ -140,6 +154,10 @@ func (p *peer) hear(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Beat:
 		p.heard, p.heardAt = m, p.now
+	case *wire.Export:
+		if p.needy && slices.ContainsFunc(slices.Collect(m.Set.Segments()), func(s *set.Segment) bool { return s.Name() == p.name(p.feeds[0], s.Name().Tick) }) {
+			p.needs = 0
+		}
 	case *wire.Want:
 		if p.attack == nil {
 			p.extra = append(p.extra, p.among(m.Rows)...)
@@ -196,6 +214,16 @@ func (p *peer) announce() {
 		have.Described.Add(shard)
 	}
 	p.say(have)
+}
+
+func (p *peer) need() {
+	if p.needy && p.age() >= 0 {
+		name := p.name(p.feeds[0], p.row()-3)
+		var origin set.Bitmap
+		origin.Add(name.Origin)
+		p.say(&wire.Want{Rows: []wire.Cells{{RowID: name.Row(), Origins: origin}}})
+		p.unserved, p.needs = max(p.unserved, p.needs), p.needs+1
+	}
 }
 
 // truth is a feed's set: its own young segments, and all the honest ones of older rows.

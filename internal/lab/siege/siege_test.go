@@ -142,6 +142,8 @@ func (s *siege) apply(effect core.Effect) {
 	case core.Send:
 		s.sent += wire.Size(e.Message)
 		s.after(oneWay, func() { s.peers[e.Peer].hear(e.Message) })
+	case core.Proposed:
+		s.judge(e)
 	case core.Hangup:
 		s.Fatalf("the builder hung up on %d: %s", e.Peer, e.Reason)
 	}
@@ -177,6 +179,8 @@ func (s *siege) report(over time.Duration) {
 	s.ReportMetric(slices.Max(slices.Collect(maps.Values(s.longest))).Seconds()*1000, "longest-ms")
 	s.ReportMetric(s.prover.price.Seconds()/over.Seconds(), "prover-cores")
 	s.ReportMetric(float64(s.late), "late-cells")
+	s.ReportMetric(float64(s.unproposed), "unproposed-cells")
+	s.ReportMetric(float64(s.unserved), "unserved-ticks")
 	s.ReportMetric(float64(s.sent)/1e6/over.Seconds(), "sent-MB/s")
 	s.ReportMetric(heap(), "heap-MB")
 	runtime.KeepAlive(s)
@@ -196,6 +200,9 @@ func BenchmarkSiege(b *testing.B) {
 				s.run(1)
 				if s.audit(); s.row()%2 == 0 {
 					runtime.GC()
+				}
+				if s.row()%8 == 0 {
+					s.step(core.Propose{})
 				}
 			}
 			s.report(s.now - began)
