@@ -1,4 +1,4 @@
-// Package siege has only benchmarks. Each puts one real builder in a made-up network of full size, in which some
+// Package siege is for benchmarks. Each puts one real builder in a made-up network of full size, in which some
 // peers do the legal thing that costs it most, and reports its loop's cores, its longest step and its memory:
 //
 //	go test ./internal/lab/siege -bench . -benchtime 60x

@@ -30,6 +30,7 @@ type grid struct {
 
 	laundered int
 
+	proposals        int
 	late, unproposed int // honest cells
 	unserved         int // the most ticks in a row for which one honest builder got nothing that it wanted
 }
@@ -71,6 +72,7 @@ func (s *siege) audit() {
 
 // judge counts the honest cells of a row that a proposal should have by now, and lacks.
 func (s *siege) judge(p core.Proposed) {
+	s.proposals++
 	for shard, origins := range s.honest {
 		s.unproposed += origins.Minus(p.Aggregate.Set.Row(set.RowID{Tick: s.row() - 8, Shard: shard}).Origins()).Len()
 	}
@@ -128,7 +130,7 @@ type peer struct {
 }
 
 // age is in ticks since the attack began.
-func (p *peer) age() int { return int(p.row()-fixture.Tick) - calmTicks }
+func (p *peer) age() int { return int(p.row()-fixture.Tick) - p.calm }
 
 func (p *peer) say(m wire.Message) { p.siege.say(p.node, m) }
 

@@ -30,7 +30,7 @@ const (
 	self                     = relays
 	// oneWay is half of the shortest round trip of the rated network.
 	oneWay = 10 * time.Millisecond
-	// The attack begins after calmTicks.
+	// A benchmark's attack begins after calmTicks.
 	calmTicks = 20
 )
 
@@ -42,12 +42,13 @@ var network = sync.OnceValue(func() *fixture.Network {
 
 // siege is the builder, its peers, and the virtual time between them.
 type siege struct {
-	*testing.B
+	testing.TB
 	g       *genesis.Genesis
 	builder *builder.Builder
 	decoder *wire.Decoder
 	prover  prover
 	peers   map[genesis.Node]*peer
+	calm    int // ticks
 	grid
 
 	now, wakeAt time.Duration
@@ -79,16 +80,14 @@ func (p *prover) Fold(f proof.Fold) (proof.Proof, error) {
 	return make(proof.Proof, proof.Size), nil
 }
 
-func newSiege(b *testing.B, a attack) *siege {
+// newSiege begins one, whose attack waits for so many ticks.
+func newSiege(tb testing.TB, a attack, calm int) *siege {
 	n := network()
-	s := &siege{B: b, g: n.Genesis, decoder: wire.NewDecoder(n.Genesis), peers: map[genesis.Node]*peer{}}
+	s := &siege{TB: tb, calm: calm, g: n.Genesis, decoder: wire.NewDecoder(n.Genesis), peers: map[genesis.Node]*peer{}}
 	s.decoder.Listed, s.prover.profile = true, fixture.Must(proof.NewStandIn(s.g)).Profile()
 	s.builder = builder.New(core.Config{Genesis: s.g, Network: n.ID, Self: self, Secret: vouch.SimulatedSecret(self), Profile: s.prover.profile, Commits: chaintest.Commits{}, Cores: 8})
 	s.forget()
 	s.step(core.Wake{})
-	for _, block := range history() {
-		s.step(block)
-	}
 	s.cast(a)
 	for _, node := range slices.Sorted(maps.Keys(s.peers)) {
 		s.step(core.Connected{Peer: node})
@@ -165,7 +164,7 @@ func heap() float64 {
 	return float64(m.HeapAlloc) / 1e6
 }
 
-func (s *siege) report(over time.Duration) {
+func (s *siege) report(b *testing.B, over time.Duration) {
 	var spent time.Duration
 	var kinds string
 	for _, kind := range slices.Sorted(maps.Keys(s.spent)) {
@@ -174,15 +173,15 @@ func (s *siege) report(over time.Duration) {
 		}
 	}
 	s.Logf("%s ready %v, %d segments", kinds, s.builder.Status().Ready, s.builder.Status().Segments)
-	s.ReportMetric(0, "ns/op")
-	s.ReportMetric(spent.Seconds()/over.Seconds(), "loop-cores")
-	s.ReportMetric(slices.Max(slices.Collect(maps.Values(s.longest))).Seconds()*1000, "longest-ms")
-	s.ReportMetric(s.prover.price.Seconds()/over.Seconds(), "prover-cores")
-	s.ReportMetric(float64(s.late), "late-cells")
-	s.ReportMetric(float64(s.unproposed), "unproposed-cells")
-	s.ReportMetric(float64(s.unserved), "unserved-ticks")
-	s.ReportMetric(float64(s.sent)/1e6/over.Seconds(), "sent-MB/s")
-	s.ReportMetric(heap(), "heap-MB")
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(spent.Seconds()/over.Seconds(), "loop-cores")
+	b.ReportMetric(slices.Max(slices.Collect(maps.Values(s.longest))).Seconds()*1000, "longest-ms")
+	b.ReportMetric(s.prover.price.Seconds()/over.Seconds(), "prover-cores")
+	b.ReportMetric(float64(s.late), "late-cells")
+	b.ReportMetric(float64(s.unproposed), "unproposed-cells")
+	b.ReportMetric(float64(s.unserved), "unserved-ticks")
+	b.ReportMetric(float64(s.sent)/1e6/over.Seconds(), "sent-MB/s")
+	b.ReportMetric(heap(), "heap-MB")
 	runtime.KeepAlive(s)
 }
 
@@ -192,7 +191,10 @@ func BenchmarkSiege(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			defer debug.SetGCPercent(debug.SetGCPercent(-1)) // or a step would help to collect its peers' garbage
-			s := newSiege(b, a)
+			s := newSiege(b, a, calmTicks)
+			for _, block := range history() {
+				s.step(block)
+			}
 			s.run(calmTicks)
 			s.forget()
 			began := s.now
@@ -205,7 +207,19 @@ func BenchmarkSiege(b *testing.B) {
 					s.step(core.Propose{})
 				}
 			}
-			s.report(s.now - began)
+			s.report(b, s.now-began)
 		})
+	}
+}
+
+func TestProposalsAreWholeThoughNoFeedPassesAnythingOn(t *testing.T) {
+	s := newSiege(t, attack{feed: func(p *peer) { p.offer(nil) }}, 0)
+	s.run(16)
+	for range 8 {
+		s.step(core.Propose{})
+		s.run(1)
+	}
+	if s.proposals == 0 || s.unproposed > s.proposals*relays/10 {
+		t.Errorf("%d proposals left out %d cells, of the rows that were 8 ticks old", s.proposals, s.unproposed)
 	}
 }

@@ -1,6 +1,8 @@
 package builder
 
 import (
+	"slices"
+
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
@@ -13,6 +15,8 @@ const (
 	settledAge set.Ticks = 4
 	// A shard's turn comes every foldEvery ticks. Unless covers are piling up, a fold has at most lazyInputs.
 	foldEvery, lazyInputs = 4, 16
+	// Once the feeds have been no help, they are not counted on for unaidedFolds. Each new try leaves a tick or two of exports unfolded.
+	unaidedFolds = 4 * foldEvery
 	// leastWitnesses is for a network of few shards, in which one feed seldom has all that is live here.
 	leastWitnesses = 4
 	// foldCells bounds the old cells that one fold hashes again, and so its step.
@@ -23,9 +27,10 @@ const (
 
 // aggregation is when the builder's own aggregate is next folded.
 type aggregation struct {
-	foldedAt uint64
-	folds    int
-	pressing bool // a patch could not reach all that was wanted
+	foldedAt     uint64
+	folds        int
+	unaidedUntil int  // in folds
+	pressing     bool // a patch could not reach all that was wanted
 }
 
 // aggregate folds what is live into the builder's aggregate. The tick's own step has enough to do, so this is for a later one.
@@ -46,16 +51,34 @@ func (b *Builder) aggregate() {
 	})
 	plan := fold.Plan{Usual: max(leastWitnesses, len(b.shards)), Most: b.mesh.InputBudget() - 1, Rewrites: rationed}
 	if b.exports() {
-		if !b.pressing && !folder.Crowded() || b.shed > 0 {
+		if b.lagging() {
+			b.unaidedUntil = b.folds + unaidedFolds
+		}
+		unaided := b.folds < b.unaidedUntil && b.shed == 0
+		if !unaided && !b.pressing && !folder.Crowded() || b.shed > 0 {
 			plan.Most = min(plan.Most, lazyInputs)
 		}
 		plan.Usual, plan.Rewrites = plan.Most, func(id set.RowID) bool {
 			begun := folder.Aggregate().Set.Row(id) != nil || !b.mesh.Pool().Fresh(id)
-			return (id.Shard%foldEvery == b.folds%foldEvery || begun) && b.backfill.Older(id, settledAge) && rationed(id)
+			return (unaided || id.Shard%foldEvery == b.folds%foldEvery || begun) && b.backfill.Older(id, settledAge) && rationed(id)
 		}
 	}
 	b.mesh.Fold(plan)
 	b.pressing = false
+}
+
+// lagging reports whether the aggregate lacks more of the fresh rows that it has begun than a hostile tenth could fill. Then the feeds
+// are no help, and to keep proposals whole it must take each export, once and for all shards.
+func (b *Builder) lagging() bool {
+	live, folded := 0, 0
+	for _, r := range slices.Backward(b.mesh.Aggregate().Set.Rows()) {
+		if !b.mesh.Pool().Fresh(r.ID()) {
+			break
+		}
+		cells := b.mesh.Pool().Find(r.ID()).Live
+		live, folded = live+cells.Len(), folded+cells.Common(r.Origins())
+	}
+	return 8*folded < 7*live
 }
 
 // askRecaps has each other builder in turn prove again, all at once, what only its own exports have. A hostile
