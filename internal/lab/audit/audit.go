@@ -100,6 +100,7 @@ func Check(records []*record.Record) (*Result, error) {
 	a.checkProversPaid()
 	a.checkBatches()
 	a.checkChainGoesOn()
+	a.checkBatchesAreServed()
 	a.checkAmendments()
 	a.checkAnswers()
 	a.checkStories()

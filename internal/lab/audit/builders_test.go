@@ -177,3 +177,19 @@ func TestABuilderHasNoLinkLeftIfAPartitionCutsItsHostileOnesToo(t *testing.T) {
 	cutOffWith("1").lapse(builder1, 11*second, 22*second+1).breaks(SixTicks, "no excuse")
 	cutOffWith("1-2").lapse(builder1, 11*second, 12*second).breaks(SixTicks, "no excuse")
 }
+
+func TestADecidedBatchIsServedWhileRelaysCanWitnessIt(t *testing.T) {
+	listed := func(at record.Time, tables ...string) *run {
+		r := ofFour(t, "2s", 1, tables...)
+		r.sealDue(1, 5*second)
+		for i := range r.Batches {
+			r.Batches[i].Listed = at
+		}
+		return r
+	}
+	listed(15 * second).passes()
+	listed(15*second+1).breaks(Inclusion, keptBack)
+	listed(20*second, fault("pause", "10s", "1s", `relays = "0"`)).breaks(Inclusion, keptBack)
+	listed(20*second, fault("pause", "10s", "1s", `relays = "all"`)).passes()
+	listed(20*second, fault("partition", "10s", "1s", `builders = "all"`)).passes()
+}

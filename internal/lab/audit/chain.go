@@ -36,6 +36,48 @@ func (a *audit) checkChainGoesOn() {
 	}
 }
 
+const keptBack = "a batch was decided, and long kept from clients"
+
+// checkBatchesAreServed bounds the wait for witnesses: to a client, the chain stands still while that lasts.
+func (a *audit) checkBatchesAreServed() {
+	listed := map[uint64]record.Time{}
+	for _, b := range a.seen.Batches {
+		if at, ok := listed[b.Height]; b.Final && (!ok || b.Listed < at) {
+			listed[b.Height] = b.Listed
+		}
+	}
+	for _, b := range a.seen.Batches {
+		// A builder that has stopped since may have come back without it.
+		for t, since := b.Seen, b.Seen; t < listed[b.Height] && a.world.nodes[b.Builder].serving(b.Seen, t); t += a.tick {
+			if !a.world.canWitness(t, t+a.tick) {
+				since = t + a.tick
+			} else if t-since >= stallTicks*a.tick {
+				a.found.add(Inclusion, keptBack, "%s had batch %d at %v, and nobody listed it until %v", a.name(b.Builder), b.Height, b.Seen, listed[b.Height])
+				break
+			}
+		}
+	}
+}
+
+// canWitness reports whether, from first to last, over two thirds of the relays and of the builders were at work, and on one side.
+func (w *world) canWitness(first, last record.Time) bool {
+	relays := w.plan.Network.Relays
+	return 3*w.buildersAway(first, last) < w.plan.Network.Builders && !slices.ContainsFunc(w.epochs, func(e epoch) bool {
+		if e.from > last || e.until <= first {
+			return false
+		}
+		working, sides := 0, map[int]bool{}
+		for i := range w.nodes {
+			if n := &w.nodes[i]; n.serving(first, last) && !n.under(first, last, scenario.Starve, scenario.DiskFull) {
+				if sides[e.side[i]] = true; i < relays {
+					working++
+				}
+			}
+		}
+		return len(sides) > 1 || 3*working <= 2*relays
+	})
+}
+
 // buildersAway counts the builders that were hostile, down, starved, unable to write, or
 // cut off from most of the others, at the worst moment from first to last.
 func (w *world) buildersAway(first, last record.Time) (away int) {

@@ -79,6 +79,7 @@ func (l *life) checkBatch(ctx context.Context, listed client.Batch) error {
 		Builder: l.builder, Height: listed.Height, Final: listed.Final,
 		Timestamp: record.At(listed.Time.Sub(l.Clock.Start())), Sealed: record.Never, Seen: l.Clock.Now(),
 	}
+	entry.Listed = entry.Seen
 	file, err := l.api.BatchFile(ctx, listed.Height)
 	if err != nil && !denied(err) {
 		return err

@@ -242,6 +242,8 @@ type Batch struct {
 	Sealed Time
 	// Seen is when this builder announced it.
 	Seen Time
+	// Listed is when it was first served to a client, which waits for relays to witness it. The simulator leaves it 0.
+	Listed Time
 
 	// Opened says that the lab verified the batch and filled in the rest.
 	Opened   bool
