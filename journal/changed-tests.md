@@ -52,3 +52,52 @@ that existed at `5569dfb` and had changed by `e6ddfbd`. It was done by reading t
 `forks` seed 3 replaced a batch that nobody had heard of, which is conceded. The builder that had the first copy came back, raised the alarm and waited for its operator, as it should.
 But the harness's operators acted only when the whole chain stood still, so the seed was `STUCK`. They now answer the alarm too. A second reader found that a false alarm could then pass,
 so an alarm with no replaced batch fails the seed. Of 24 runs of that seed, 6 took this path.
+
+## The fourth version
+
+The same check, by someone who wrote none of it, of all that changed from `bbea33d` to `0de8783`.
+
+### Looser, and mended
+
+**Thirteen scenarios had lost their aim, and nobody had edited them.** Since `d7e0157` a sharded network deals out its feeds differently, so "builder 0" was no longer relay 0's builder.
+Printing each victim's builders under both dealings showed it. `TestScenariosStrikeTheBuildersThatTheyMeanTo` now pins eleven of them, and two that were spared by luck. No seed, load or limit has moved.
+
+| scenario | what it had become | now | simulated |
+| --- | --- | --- | --- |
+| `3-every-link-censors`, `no-word-from-anybody`, `no-place-at-a-builder` | The surrounded relay's builder was honest, and stayed up. | builder 2, 2, 1 | pass |
+| `a-slow-leak…`, `two-builders-outvote-a-clock`, `flapping-builders…` | One of its two builders was honest. | builders 1-4 | pass |
+| `builders-push-out-an-honest-one` | Three of its first four lied. | builders 3-6 | passes |
+| `a-leech-keeps-a-builder-unready` | The leech fed neither builder that restarts. | relay 4 | passes |
+| both `slow/2-one-shot-covers` | The hostile feeds of one builder were spread over all ten. | the victim's builder's feeds, as many in each shard | pass |
+| `open/an-idle-relay-learns-too-late`, `open/seed-3000350…` | The victim's builder was honest. | builder 2, 1 | **still fail** |
+| `open/a-lane-of-censors` | One victim of twelve had a hostile builder, where five had. | builders 2-4: three have | **still fails, at 11.0 ticks** |
+
+No victim of the last now meets two censors in a row. Of five triples that were tried, four pass, and the one that fails was kept.
+A scenario that the search drew has no stated aim, so all 37 sharded regressions were also run on today's code with the old dealing. One failed, `seed-9020124`, with refusals 6 ticks after an overload.
+It was found under the new dealing, so that is one more miss of promise 5, and not the old one back.
+
+**Nothing bounded how long a builder may keep a batch from clients.** The observers date a batch by its `decided` event. For timestamps and for promise 3 that is the same instant as before.
+But "the chain goes on" had thereby meant that clients get batches, and now passed however late they did. The audit now allows 20 ticks from `decided` to the first listing, while over two thirds of relays and builders are up and uncut.
+Its first draft failed `restored-builders`, for a batch whose only copy was on a builder that was down, so it asks this only while a builder that had the batch stays up. The conformance suite has no such bound yet.
+
+### Looser, and still so
+
+| what | verdict |
+| --- | --- |
+| `.ci/run` expects `restored-builders` to fail | **A fault test that fails, and a step that passes.** It hides nothing new: the audit had excused that same halt, and any other violation, or a second, or none, fails the step. But the system misses the target, and is not mended. |
+| `bench` asks once more for a refused seal | **Looser.** A refusal used to fail the run. It is a benchmark and no fault test, the refusal is one that the API allows, and the time of both tries counts. Retries are not reported. |
+| `place` keeps 0.025 core more for each relay | Easier for runs on machines, which get more of them. No bound of the audit moved. |
+
+### As strict, or stricter
+
+| what | why |
+| --- | --- |
+| `TestTheChainGoesOnWhileUnderAThirdAreAway`, and the audit | Stricter: a wiped builder no longer counts as down. |
+| `forks` gives a twin a relay | Only where the twin could not otherwise vote, so the attack is stronger. It draws no random number. Replacing a batch that was served is now a fork, which is stricter. |
+| `TestOnlyABuilderThatWasLeftLongEnoughAgoIsForgiven` | The same assertions, of relay 0's builder under the new dealing. |
+| four scenarios moved from `open/` to `regressions/` | The same but for a comment. CI now runs them. `no-word-from-anybody` lost its aim afterwards, and passes with it back. |
+| the search's gangs | Only a draw that did not parse is replaced. The pinned hashes are the same. |
+| `no-credit`, `all-credit` | They now lie in loans too. |
+| the observer's `batch.Open` | The checks of `Verify`, with one hashing. |
+| the simulator's clients say when they sent | As the Go client does. A client that doesn't is still refused just after a stall, and the simulator no longer shows that. |
+| `TestHeapGrowsWithinItsBudget`, `fetch`, `backfill`, `export`, `credit`, the shaper, conformance's messages | New arguments and more cases. The old expectations stand. |
