@@ -86,7 +86,7 @@ var tells = map[string][]string{
 
 	"far-rows": {"no proofs", "large segment", "old row"},
 
-	"false-haves":    {"future have", "have of all", "gone"},
+	"false-haves":    {"future have", "have of all", "gone, but in no block"},
 	"victims-haves":  {"future have"},
 	"no-receipts":    {"no receipt", "uninvited"},
 	"early-receipts": {"early receipt", "uninvited"},
@@ -137,6 +137,7 @@ type sentry struct {
 	seen     map[string]bool
 	told     map[set.Name][]genesis.Node // in its exports
 	height   uint64
+	included map[set.RowID]set.Bitmap
 }
 
 func (s *sentry) note(sign string, seen bool) {
@@ -155,6 +156,9 @@ func (s *sentry) saw(mark string) bool {
 func (s *sentry) step(now time.Duration, node genesis.Node, event core.Event, effects []core.Effect) {
 	if e, ok := event.(core.Finalized); ok {
 		s.height = max(s.height, e.Notice.Height())
+		for _, r := range e.Notice.Settlement.Rows() {
+			s.included[r.RowID] = s.included[r.RowID].Or(r.Origins)
+		}
 	}
 	if node == turncoat {
 		s.proposed(now, effects)
@@ -228,7 +232,7 @@ func (s *sentry) heard(now time.Duration, node genesis.Node, message wire.Messag
 			s.reported(t, m.Report, set.DefaultCadence.At(at))
 		}
 	case *wire.Have:
-		s.note("gone", len(m.Gone) > 0)
+		s.note("gone, but in no block", slices.ContainsFunc(m.Gone, func(c wire.Cells) bool { return !c.Origins.Within(s.included[c.RowID]) }))
 		for _, row := range m.Rows {
 			s.note("future have", row.Tick > set.DefaultCadence.At(at))
 			s.note("have of all", row.Tick > set.DefaultCadence.At(at) && row.Origins.Len() == 6)
@@ -282,7 +286,7 @@ func stand(t *testing.T, kind scenario.HostileKind, attack, from string) *sentry
 	s := &sentry{
 		plan:     fixture.Must(scenario.Parse(fmt.Appendf(nil, coup, kind, attack, from))),
 		machines: map[genesis.Node]core.Machine{}, tallies: map[genesis.Node]*tally{},
-		seen: map[string]bool{}, told: map[set.Name][]genesis.Node{},
+		seen: map[string]bool{}, told: map[set.Name][]genesis.Node{}, included: map[set.RowID]set.Bitmap{},
 	}
 	rec := fixture.Must(sim.Run(t.Context(), s.plan, sim.Options{
 		Threads: 1, Decode: true, Trace: s.step,
