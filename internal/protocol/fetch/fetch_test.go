@@ -182,6 +182,29 @@ func TestARivalWithNoPrintCostsARoundTripAndConvictsNobody(t *testing.T) {
 	}
 }
 
+func TestPeersWithRivalsAreAskedTogetherAndWakeNobodyElse(t *testing.T) {
+	looks := func(peers int) int {
+		w := newWorld()
+		ours := network.Segment(w.row(), equivocator, genuine)
+		w.link(peers).offer([]*set.Segment{ours}, true)
+		w.run(set.DefaultTick)
+		w.looks = 0
+		for i := range peers {
+			own := network.Segment(ours.Name().Tick, i, genuine)
+			p := w.link(i)
+			p.pushes = func(set.Set) []*set.Segment { return []*set.Segment{own} }
+			p.offer([]*set.Segment{own, as(rival+2*i, ours)}, true)
+		}
+		if w.run(3 * roundTrip); len(w.proven) != 1+peers {
+			t.Errorf("%d of %d peers' own segments are live", len(w.proven)-1, peers)
+		}
+		return w.looks
+	}
+	if few, many := looks(3), looks(12); many > 4*few {
+		t.Errorf("rows were looked at %d times for 3 peers, and %d for 12", few, many)
+	}
+}
+
 func TestAFalseVersionWithTheSamePrintConvictsNobodyOnce(t *testing.T) {
 	w := newWorld()
 	planter, honest := w.link(0), w.link(1)

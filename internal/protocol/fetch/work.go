@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -63,12 +64,16 @@ func (f *Fetcher) work(s *source, ask bool) {
 	f.harvest(s)
 }
 
-// workAll follows a delivery in some rows, which may complete them for any source of that shard.
-func (f *Fetcher) workAll(from *source, rows []set.RowID) {
+// workAll follows a source's answer about some cells. It also goes on with each other source that had only that answer left to wait for
+// in some row. A builder has a hundred sources, and each answer has something for nearly all of them.
+func (f *Fetcher) workAll(from *source, answered []wire.Cells) {
 	f.work(from, true)
 	for _, s := range f.sources {
-		waits := func(vr *viewRow) bool { return vr.missing != nil && slices.Contains(rows, vr.RowID) }
-		if s != from && s.seat.Shard == from.seat.Shard && s.view != nil && f.trusted(s) && slices.ContainsFunc(s.view.incomplete, waits) {
+		freed := func(cells wire.Cells) bool {
+			missing := s.view.missing(cells.RowID)
+			return missing.Common(cells.Origins) > 0 && missing.Common(f.wish(cells.RowID).firm) == 0
+		}
+		if s != from && s.seat.Shard == from.seat.Shard && s.view != nil && f.trusted(s) && slices.ContainsFunc(answered, freed) {
 			f.work(s, true)
 		}
 	}
