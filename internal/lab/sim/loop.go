@@ -104,7 +104,9 @@ func (p *process) stepAfter(spent time.Duration, event core.Event) {
 		case core.Send:
 			parts := wire.Split(e.Message)
 			p.sizes.push(parts)
-			spent += p.estimate(cost.SetByteOut, parts.Set) + p.estimate(cost.NameByteOut, parts.Other)
+			if _, kept := e.Message.(*wire.Notice); !kept { // a loop only hands that over, and its link pays for the bytes
+				spent += p.estimate(cost.SetByteOut, parts.Set) + p.estimate(cost.NameByteOut, parts.Other)
+			}
 		case core.Covered:
 			spent += p.estimate(cost.CoveredItem, itemsIn(e.Segments))
 		}
