@@ -7,7 +7,7 @@ import (
 )
 
 // Bitmap is a set of origins: origin i is bit i%64 of word i/64. Missing words
-// are zero, so nil is the empty set. Only Add and Remove change their receiver.
+// are zero, so nil is the empty set. Only Add, Remove, Take and Strike change their receiver.
 //
 // A row of the largest roster is a few hundred bytes and usually dense, which
 // is where plain words beat a compressed bitmap.
@@ -29,6 +29,14 @@ func (b Bitmap) Remove(origin int) {
 	if origin>>6 < len(b) {
 		b[origin>>6] &^= 1 << (origin & 63)
 	}
+}
+
+// Take removes, in place, the origins that are in c.
+func (b *Bitmap) Take(c Bitmap) {
+	for i := range min(len(*b), len(c)) {
+		(*b)[i] &^= c[i]
+	}
+	*b = b.trimmed()
 }
 
 // Strike removes, in place, the origins that are in c but neither in d nor in e.

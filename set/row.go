@@ -63,6 +63,7 @@ func NewRow(segments []*Segment) (*Row, error) {
 		return nil, errors.New("a row needs at least one segment")
 	}
 	r := &Row{head: Head{RowID: segments[0].Name().Row()}, segments: segments}
+	r.origins = make(Bitmap, 0, segments[len(segments)-1].Name().Origin>>6+1)
 	last := -1
 	for _, s := range segments {
 		name := s.Name()

@@ -111,7 +111,7 @@ func (p *Pool) Find(id set.RowID) *Row {
 func (p *Pool) Row(id set.RowID) *Row {
 	r := p.Find(id)
 	if r == noRow {
-		r = &Row{ID: id, width: p.g.ShardSize(id.Shard), shard: &p.shards[id.Shard], firstExpiry: math.MaxInt64}
+		r = newRow(id, p.g.ShardSize(id.Shard), &p.shards[id.Shard])
 		i, _ := p.search(id)
 		p.rows, *p.slot(id) = slices.Insert(p.rows, i, r), r
 	}
@@ -199,7 +199,8 @@ func (p *Pool) Settle(id set.RowID, origins set.Bitmap, settles func(*set.Segmen
 			dropped = append(dropped, r.drop(origin))
 		}
 	}
-	r.Known, r.Deferred = r.Known.Or(origins), r.Deferred.Minus(origins)
+	r.Known = append(r.Known[:0], r.Known.Or(origins)...)
+	r.Deferred.Take(origins)
 	p.Linger(dropped)
 	return dropped
 }

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -15,6 +16,10 @@ type Row struct {
 	Held     set.Bitmap // some version is here
 	Deferred set.Bitmap // proven, but held as a stub until its origin's turn
 
+	// words is the memory of those four, for up to 256 origins. A builder under attack looks
+	// at thousands of rows in a tick, and most of that time goes in waiting for memory.
+	words [4][4]uint64
+
 	// cells holds each origin's proven segment, or else whichever version came first, for all peers' rows to be opened with. Any
 	// other stays with the peer that sent it. It is freed when empty, and the bitmaps outlive it.
 	cells []*set.Segment
@@ -25,12 +30,21 @@ type Row struct {
 	firstExpiry item.Time // no live segment expires sooner
 }
 
+func newRow(id set.RowID, width int, shard *Shard) *Row {
+	r := &Row{ID: id, width: width, shard: shard, firstExpiry: math.MaxInt64}
+	r.Known, r.Deferred, r.Live, r.Held = r.words[0][:0], r.words[1][:0], r.words[2][:0], r.words[3][:0]
+	return r
+}
+
 // News returns those of some cells that are wanted now.
 func (r *Row) News(origins set.Bitmap) set.Bitmap {
 	if !r.HasNews(origins) {
 		return nil
 	}
-	return origins.Minus(r.Known).Minus(r.Deferred)
+	news := slices.Clone(origins)
+	news.Take(r.Known)
+	news.Take(r.Deferred)
+	return news
 }
 
 // HasNews reports whether News would return any.
