@@ -11,6 +11,7 @@ package fold
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -97,7 +98,7 @@ func (f *Folder) BudgetAtBest() int { return max(leastInputs, f.pace.atBestWithi
 // Plan is what a fold of the aggregate should take in.
 type Plan struct {
 	Cutoff item.Time
-	Own    *proof.Own // or nil; its segment must be live
+	Own    *proof.Own // or nil; its segment must be live, in a row that may change
 	Claims []Claim    // that may serve, beside the covers
 	// It takes up to Usual inputs for what they add, and up to Most for the sake of overdue covers.
 	Usual, Most int
@@ -108,10 +109,13 @@ type Plan struct {
 // Start plans the next aggregate: the last one less what has been dropped, and with what the plan reaches. It
 // returns that, the task that proves it, and whether anything is left out. If nothing has changed, there is no task.
 func (f *Folder) Start(now time.Duration, plan Plan) (next proof.Aggregate, _ *core.Task, leftOut bool) {
-	var wanted []wire.Cells
-	for _, r := range f.pool.Rows() {
-		if !r.Live.Empty() && plan.Rewrites(r.ID) {
+	rows, wanted := make([]*set.Row, 0, len(f.aggregate.Set.Rows())), []wire.Cells(nil)
+	for r, last := range f.rows() {
+		switch {
+		case !r.Live.Equal(last.Origins()) && plan.Rewrites(r.ID):
 			wanted = append(wanted, wire.Cells{RowID: r.ID, Origins: r.Live})
+		case last != nil:
+			rows = append(rows, last)
 		}
 	}
 	g, parts := f.begin(wanted), 0
@@ -123,7 +127,7 @@ func (f *Folder) Start(now time.Duration, plan Plan) (next proof.Aggregate, _ *c
 		g.supply(own.Segment.Name())
 	}
 	f.gather(g, plan.Claims, plan.Usual, plan.Most, f.turns)
-	next = proof.Aggregate{Set: f.assemble(g, plan.Rewrites), Cutoff: plan.Cutoff}
+	next = proof.Aggregate{Set: f.assemble(rows, wanted, g), Cutoff: plan.Cutoff}
 	if f.aggregate.Proof != nil && slices.Equal(next.Set.Rows(), f.aggregate.Set.Rows()) {
 		f.took = 0
 		return f.aggregate, nil, g.LeftOut()
@@ -146,19 +150,40 @@ func (f *Folder) Folded(now time.Duration, e Folded) {
 	f.narrow()
 }
 
-// assemble returns what is in reach in the rows that may be rewritten, and the
-// aggregate's other rows as they are. It shares those that have not changed.
-func (f *Folder) assemble(g *Gathering, rewritten func(set.RowID) bool) set.Set {
-	var rows []*set.Row
-	for _, r := range f.pool.Rows() {
-		switch origins, last := g.reach[r.ID], f.aggregate.Set.Row(r.ID); {
-		case last != nil && (!rewritten(r.ID) || origins.Equal(last.Origins())):
-			rows = append(rows, last)
-		case !origins.Empty():
-			rows = append(rows, must(set.NewRow(r.Pick(origins))))
+// rows yields each row of the pool, and the aggregate's version of it or nil.
+func (f *Folder) rows() iter.Seq2[*pool.Row, *set.Row] {
+	return func(yield func(*pool.Row, *set.Row) bool) {
+		rows, heads := f.aggregate.Set.Rows(), f.input.Heads
+		for _, r := range f.pool.Rows() {
+			for len(heads) > 0 && heads[0].Compare(r.ID) < 0 {
+				rows, heads = rows[1:], heads[1:]
+			}
+			var last *set.Row
+			if len(heads) > 0 && heads[0].RowID == r.ID {
+				last = rows[0]
+			}
+			if !yield(r, last) {
+				return
+			}
 		}
 	}
-	return must(set.FromRows(rows))
+}
+
+// assemble merges the rows that stay as they are with what is in reach of the wanted ones. Both are in order.
+func (f *Folder) assemble(staying []*set.Row, wanted []wire.Cells, g *Gathering) set.Set {
+	rows := make([]*set.Row, 0, len(staying)+len(wanted))
+	for _, cells := range wanted {
+		n, _ := slices.BinarySearchFunc(staying, cells.RowID, func(r *set.Row, id set.RowID) int { return r.ID().Compare(id) })
+		rows, staying = append(rows, staying[:n]...), staying[n:]
+		switch origins, last := g.reach[cells.RowID], f.aggregate.Set.Row(cells.RowID); {
+		case origins.Empty():
+		case origins.Equal(last.Origins()):
+			rows = append(rows, last)
+		default:
+			rows = append(rows, must(set.NewRow(f.pool.Find(cells.RowID).Pick(origins))))
+		}
+	}
+	return must(set.FromRows(append(rows, staying...)))
 }
 
 // must is for constructors whose arguments are in order because the pool is.

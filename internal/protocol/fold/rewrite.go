@@ -28,8 +28,8 @@ type change struct {
 // So no fold grows with what is pending. Rows that gain some of the node's own cells come first, and then those that have waited longest.
 func (f *Folder) Ration(room int, ours set.Bitmap, cost func(r *pool.Row, added, dropped set.Bitmap) int) func(set.RowID) bool {
 	var changes []change
-	for _, r := range f.pool.Rows() {
-		folded := f.aggregate.Set.Row(r.ID).Origins()
+	for r, last := range f.rows() {
+		folded := last.Origins()
 		if r.Live.Empty() || r.Live.Equal(folded) { // one that has emptied costs next to nothing
 			continue
 		}
