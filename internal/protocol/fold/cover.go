@@ -40,7 +40,7 @@ type cover struct {
 
 // Keeps reports whether a claim is a cover, or could become one.
 func (f *Folder) Keeps(c Claim) bool {
-	return f.kept[c.Peer()] < maxCovers || f.byClaim[c] != nil
+	return len(f.kept[c.Peer()]) < maxCovers || f.byClaim[c] != nil
 }
 
 // Keep holds on to a claim until the segments that it has made live are folded or dropped.
@@ -49,7 +49,7 @@ func (f *Folder) Keep(c Claim, proven []*set.Segment) {
 	if k == nil {
 		k = &cover{Claim: c, peer: c.Peer(), keptAt: f.ticks}
 		f.covers, f.byClaim[c] = append(f.covers, k), k
-		f.kept[k.peer]++
+		f.kept[k.peer] = append(f.kept[k.peer], k)
 	}
 	var origins *set.Bitmap
 	for i, s := range proven { // they come in runs of one row
@@ -97,8 +97,8 @@ func (f *Folder) Supersede(w *Whole, madeFrom []Claim) {
 // those are. It leaves out any that is kept for more than so much Weight.
 func (f *Folder) Leftovers(peer genesis.Node, age uint64, most int) (_ []wire.Cells, covers int) {
 	var all cover
-	for _, k := range f.covers {
-		if k.peer == peer && f.ticks-k.keptAt >= age && f.weight(k, most) <= most {
+	for _, k := range f.kept[peer] {
+		if f.ticks-k.keptAt >= age && f.weight(k, most) <= most {
 			for _, cells := range k.cells {
 				origins := all.row(cells.RowID)
 				*origins = origins.Or(cells.Origins)
@@ -112,8 +112,8 @@ func (f *Folder) Leftovers(peer genesis.Node, age uint64, most int) (_ []wire.Ce
 // Recap keeps an export in place of its builder's earlier ones, for the cells that it has too. It takes over their wait for a fold.
 func (f *Folder) Recap(w *Whole) {
 	again, since := []*set.Segment(nil), f.ticks
-	for _, k := range f.covers {
-		if k.peer != w.From || k.Claim == w {
+	for _, k := range f.kept[w.From] {
+		if k.Claim == w {
 			continue
 		}
 		k.narrow(func(cells wire.Cells) set.Bitmap {
@@ -149,7 +149,7 @@ func (f *Folder) Trim(w *Whole) {
 // Crowded reports whether some peer has a third of the covers that it may.
 func (f *Folder) Crowded() bool {
 	for _, kept := range f.kept {
-		if kept > maxCovers/3 {
+		if len(kept) > maxCovers/3 {
 			return true
 		}
 	}
@@ -189,7 +189,7 @@ func (f *Folder) release() {
 	f.covers = slices.DeleteFunc(f.covers, func(k *cover) bool {
 		if len(k.cells) == 0 {
 			delete(f.byClaim, k.Claim)
-			f.kept[k.peer]--
+			f.kept[k.peer] = slices.DeleteFunc(f.kept[k.peer], func(other *cover) bool { return other == k })
 		}
 		return len(k.cells) == 0
 	})

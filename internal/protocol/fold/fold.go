@@ -36,7 +36,7 @@ type Folder struct {
 	input      proof.Input // the same, for a fold
 	covers     []*cover    // oldest first
 	byClaim    map[Claim]*cover
-	kept       map[genesis.Node]int // covers
+	kept       map[genesis.Node][]*cover // the same, by peer
 	narrowedAt uint64
 	turns      turns
 	waiting    map[set.RowID]uint64
@@ -55,7 +55,7 @@ type Folded struct{ aggregate proof.Aggregate }
 
 // New returns a folder that has proven nothing yet, and plans its folds to take no longer than allowed.
 func New(p *pool.Pool, guess proof.Profile, allowed time.Duration) *Folder {
-	return &Folder{pool: p, allowed: allowed, pace: newPace(guess), byClaim: map[Claim]*cover{}, kept: map[genesis.Node]int{}, turns: turns{}}
+	return &Folder{pool: p, allowed: allowed, pace: newPace(guess), byClaim: map[Claim]*cover{}, kept: map[genesis.Node][]*cover{}, turns: turns{}}
 }
 
 // Aggregate is the node's own latest. Its proof is nil before the first fold.
