@@ -98,11 +98,11 @@ func (f *Folder) BudgetAtBest() int { return max(leastInputs, f.pace.atBestWithi
 // Plan is what a fold of the aggregate should take in.
 type Plan struct {
 	Cutoff item.Time
-	Own    *proof.Own // or nil; its segment must be live, in a row that may change
+	Own    *proof.Own // or nil; its segment must be live
 	Claims []Claim    // that may serve, beside the covers
 	// It takes up to Usual inputs for what they add, and up to Most for the sake of overdue covers.
 	Usual, Most int
-	// Rewrites says which rows may change; see Ration.
+	// Rewrites says which rows may change, beside Own's; see Ration.
 	Rewrites func(set.RowID) bool
 }
 
@@ -112,7 +112,7 @@ func (f *Folder) Start(now time.Duration, plan Plan) (next proof.Aggregate, _ *c
 	rows, wanted := make([]*set.Row, 0, len(f.aggregate.Set.Rows())), []wire.Cells(nil)
 	for r, last := range f.rows() {
 		switch {
-		case !r.Live.Equal(last.Origins()) && plan.Rewrites(r.ID):
+		case !r.Live.Equal(last.Origins()) && (plan.Rewrites(r.ID) || plan.Own != nil && plan.Own.Segment.Name().Row() == r.ID):
 			wanted = append(wanted, wire.Cells{RowID: r.ID, Origins: r.Live})
 		case last != nil:
 			rows = append(rows, last)
