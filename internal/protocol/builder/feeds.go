@@ -38,7 +38,7 @@ type shard struct {
 
 // Wants takes a feed's row for its own segment, for one that rides with it, for a stray's, or because the row is old enough that no export will bring the rest.
 func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
-	if !b.exports() || b.backfill.Older(id, meshAge) {
+	if b.backfill.Older(id, meshAge) || !b.exports() {
 		return true
 	}
 	news := b.mesh.Pool().Find(id).News(origins)
