@@ -27,6 +27,9 @@ func (b *Backfill) Tick(builders []*peers.Peer) {
 	b.latest, b.bytes, b.history = nil, wire.MessageBytes, nil
 	budget := wire.SetBudget(b.g)
 	for _, r := range slices.Backward(b.pool.Rows()) {
+		if r.Live.Empty() {
+			continue
+		}
 		news, room := r.Live.Minus(b.announced[r.ID]), budget/3
 		if news == nil || !b.Older(r.ID, announceAge) {
 			continue
