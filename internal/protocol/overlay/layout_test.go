@@ -67,3 +67,15 @@ func TestARelayHasEightPeersOfTheOtherPhase(t *testing.T) {
 		}
 	}
 }
+
+func TestShardsDoNotAllFoldAtOnce(t *testing.T) {
+	const relays, parts = 4000, 8
+	l := layout(relays, 1, 16)
+	var folding [parts]int
+	for n := range relays {
+		folding[l.Phase(n)*parts/l.g.Tick().Length()]++
+	}
+	if most := slices.Max(folding[:]); most > 2*relays/parts {
+		t.Errorf("%d relays fold in one part of the tick: %v", most, folding)
+	}
+}
