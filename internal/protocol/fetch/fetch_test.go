@@ -385,3 +385,23 @@ func TestRowsThatGiveNothingAreChargedToo(t *testing.T) {
 		t.Errorf("its rows were looked at %d times, and its share is %d cells", w.looks, most)
 	}
 }
+
+func TestTheOldRowsOfAPeerThatProvesNothingAreLookedAtOnceATick(t *testing.T) {
+	const rows, ticks = 200, 10
+	w := newWorld()
+	p := w.link(0)
+	p.delay = time.Hour
+	var phantoms []*set.Segment
+	for i := range set.Tick(rows) {
+		phantoms = append(phantoms, network.Segment(w.row()-20-i, 0, genuine))
+	}
+	p.offer(phantoms, false)
+	for _, s := range phantoms { // another version of each, so that they are worth a look
+		w.pool.Row(s.Name().Row()).Put(as(rival, s))
+	}
+	w.run(2 * set.DefaultTick)
+	w.looks = 0
+	if w.run(ticks * set.DefaultTick); w.looks == 0 || w.looks > rows*ticks {
+		t.Errorf("%d rows were looked at %d times in %d ticks", rows, w.looks, ticks)
+	}
+}

@@ -41,8 +41,8 @@ func (f *Fetcher) affordsRow(s *source, cr claimRow) bool {
 }
 
 // visit returns the range of some rows, given in order, that are to be looked at for a source: all, or else the young ones.
-func visit[R any](f *Fetcher, s *source, rows []R, compare func(R, set.RowID) int) (from, to int) {
-	if f.affords(s) && f.rowsLeft > 0 {
+func visit[R any](f *Fetcher, s *source, rows []R, old bool, compare func(R, set.RowID) int) (from, to int) {
+	if old && f.affords(s) && f.rowsLeft > 0 {
 		s.credit, f.rowsLeft = s.credit-rowWork*len(rows), f.rowsLeft-len(rows)
 		return 0, len(rows)
 	}
@@ -53,15 +53,17 @@ func visit[R any](f *Fetcher, s *source, rows []R, compare func(R, set.RowID) in
 }
 
 // work asks a source for what it alone can now supply, and opens what is no longer missing.
+// One that isn't trusted may offer hundreds of old rows for ever, so those are looked at only when it may be asked, and once for each thing that it does.
 func (f *Fetcher) work(s *source, ask bool) {
 	if s.view == nil {
 		return
 	}
-	old := f.rowsLeft > 0 // or else what is missing of them may have come
-	if f.resolve(s); ask && f.affords(s) {
-		f.pull(s, old)
+	old := f.affords(s) && f.rowsLeft > 0 && (f.trusted(s) || ask && !s.looked)
+	s.looked = s.looked || old
+	if f.resolve(s, old); ask && f.affords(s) {
+		f.pull(s, old) // or else what is missing of them may have come
 	}
-	f.harvest(s)
+	f.harvest(s, old)
 }
 
 // workAll follows a source's answer about some cells. It also goes on with each other source that had only that answer left to wait for
