@@ -56,3 +56,90 @@ func TestAnExportThatFollowsALateOneIsNotLost(t *testing.T) {
 		}
 	}
 }
+
+// sentTo counts the messages of a kind that a node has sent to another since its effects were last cleared.
+func sentTo(n *stage.Node, peer int, kind wire.Kind) (count int) {
+	for _, e := range stage.Effects[core.Send](n) {
+		if e.Peer == peer && e.Message.Kind() == kind {
+			count++
+		}
+	}
+	return count
+}
+
+func TestInAHealthyNetworkOneProofServesAllBuildersAndNoneAsks(t *testing.T) {
+	const relays, builders, ticks = 8, 4, 8
+	n := fixture.NewChain(relays, builders, 0)
+	n.Genesis.Shards = 2
+	s := stage.New(n)
+	for i := range ticks {
+		s.Submit(i%relays, s.Body(i))
+		s.Ticks(1)
+	}
+	s.Ticks(3)
+	exports := 0
+	for from := relays; from < relays+builders; from++ {
+		receivers := map[string]int{}
+		for _, e := range stage.Effects[core.Send](s.Nodes[from]) {
+			switch m := e.Message.(type) {
+			case *wire.Want:
+				t.Errorf("builder %d asked for %v", from-relays, m.Rows)
+			case *wire.Proof:
+				receivers[string(m.Proof)]++
+			}
+		}
+		for _, count := range receivers {
+			if exports++; count != builders-1 {
+				t.Errorf("a proof of builder %d went to %d others", from-relays, count)
+			}
+		}
+	}
+	if exports < ticks {
+		t.Errorf("%d exports for %d items, a tick apart", exports, ticks)
+	}
+}
+
+func TestABuilderThatIsShortOfTimeTakesOnLessAndComesBackByItself(t *testing.T) {
+	const relays, other, slow = 8, 8, 9
+	n := fixture.NewChain(relays, 2, 0)
+	n.Genesis.Shards = 2
+	s := stage.New(n)
+	var asked, running []core.Task // each takes a tick or two
+	s.Intercept = func(from int, effect core.Effect) core.Effect {
+		if task, ok := effect.(core.Task); ok && from == slow {
+			asked = append(asked, task)
+			return nil
+		}
+		return effect
+	}
+	items := 0
+	run := func(ticks int) (exports int) {
+		s.Nodes[slow].Effects = nil
+		for range ticks {
+			for _, task := range running {
+				s.Post(slow, task.Run(s.Prover))
+			}
+			running, asked = asked, nil
+			for relay := range relays {
+				s.Submit(relay, s.Body(items))
+				items++
+			}
+			s.Ticks(1)
+		}
+		return sentTo(s.Nodes[slow], other, wire.KindExport)
+	}
+	run(10)
+	if exports := run(4); exports > 0 || s.Builder().Status().Shedding == "" {
+		t.Errorf("while it was slow it made %d exports, and said %q", exports, s.Builder().Status().Shedding)
+	}
+	for i := range 6 * relays {
+		if !s.Covered(s.Body(i)) {
+			t.Errorf("it lacks item %d", i)
+		}
+	}
+	s.Intercept = nil
+	run(50)
+	if exports := run(4); exports < 4 || s.Builder().Status().Shedding != "" {
+		t.Errorf("afterwards it made %d exports in 4 ticks, and said %q", exports, s.Builder().Status().Shedding)
+	}
+}
