@@ -1,10 +1,12 @@
 package siege
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
@@ -17,6 +19,8 @@ type attack struct {
 	feed, builder func(*peer)
 	// laundered is the items of a plotter's cell that every honest export has, and no feed.
 	laundered int
+	oneMesh   bool // in place of the shards
+	atStart   bool // it meets a builder that is catching up
 }
 
 var attacks = []attack{
@@ -38,6 +42,14 @@ var attacks = []attack{
 	{name: "heavy-answers", feed: answerHeavily},
 	{name: "bursts", feed: burstOfResets, builder: burstOfExports},
 	{name: "chatter", feed: chatter, builder: chatter},
+	{name: "debts", feed: claimRivalsInDebt},
+	{name: "one-mesh", oneMesh: true},
+	{name: "one-mesh-debts", oneMesh: true, feed: claimRivalsInDebt},
+	{name: "expired-rows", feed: replayExpiredRows},
+	{name: "flooded-start", atStart: true, feed: proveFullColumns},
+	{name: "hostage", atStart: true, feed: both(beatInThePast, proveFullColumns)},
+	{name: "unreadable-notices", feed: showAnUnreadableNotice},
+	{name: "lagging-haves", builder: both(seemToLag, haveEverything)},
 }
 
 func both(a, b func(*peer)) func(*peer) { return func(p *peer) { a(p); b(p) } }
@@ -207,3 +219,71 @@ func chatter(p *peer) {
 		p.after(time.Duration(i)*3*time.Millisecond, func() { p.say(&wire.NoticePull{Height: uint64(fixture.Tick)}) })
 	}
 }
+
+// claimRivalsInDebt has each feed plant its part of a coming row, and claim other versions of all the rest, and of its own cell.
+func claimRivalsInDebt(p *peer) {
+	id := set.RowID{Tick: p.row() + 2, Shard: p.g.Seat(p.node).Shard}
+	change := wire.RowChange{Head: set.Head{RowID: id, Root: item.Hash{1}}, Added: p.wholeRow(id)}
+	offer, feeds := &wire.Offer{Reset: p.age() == 0, Cutoff: p.time()}, p.feedsOf(id.Shard)
+	for origin := range change.Added.All() {
+		if feeds[origin%len(feeds)] == p.node && origin != p.g.Seat(p.node).Origin {
+			offer.Pushed = append(offer.Pushed, p.forge(id.Cell(origin), 1, 0, p.time().Add(time.Minute)))
+		} else {
+			change.Printed.Add(origin)
+			change.Prints = append(change.Prints, 1)
+		}
+	}
+	offer.Rows = []wire.RowChange{{Head: set.Head{RowID: set.RowID{Tick: p.row() - 9, Shard: id.Shard}}}, change}
+	p.say(offer)
+	p.after(time.Second/10, p.prove)
+	p.answer = func(*wire.Pull) { p.say(new(wire.Segments)) }
+}
+
+func (s *siege) feedsOf(shard int) []genesis.Node {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.peers)), func(n genesis.Node) bool { return !s.g.IsRelay(n) || s.g.Seat(n).Shard != shard })
+}
+
+// offerHoard adds some segments to a feed's set, if it is the first of its shard. It is otherwise honest.
+func (p *peer) offerHoard(add func(shard int) []*set.Segment) {
+	own := p.cell(p.name(p.node, p.row()))
+	if shard := own.Name().Shard; p.feedsOf(shard)[0] == p.node {
+		p.hoard = append(p.hoard, add(shard)...)
+	}
+	p.offer(slices.Concat(p.truth(), p.hoard), own)
+}
+
+// replayExpiredRows brings back what a shard's busiest honest relays made before the builder started.
+func replayExpiredRows(p *peer) {
+	const inOne, busiest, items = 40, 16, 20
+	p.offerHoard(func(shard int) (old []*set.Segment) {
+		for age := p.age() * inOne; age < min((p.age()+1)*inOne, oldest-2*calmTicks); age++ {
+			id := set.RowID{Tick: fixture.Tick - 1 - set.Tick(age), Shard: shard}
+			bodies := p.forge(set.Name{}, items, item.TypicalSize-item.HeaderSize, p.g.Tick().Start(id.Tick+lifeTicks)).Bodies()
+			for origin := range p.honest[shard].First(busiest).All() {
+				old = append(old, fixture.Must(set.NewSegment(id.Cell(origin), items, bodies)))
+			}
+		}
+		return old
+	})
+}
+
+// proveFullColumns fills the plotters' old cells with true segments of the largest size, at about 1 Gbit/s in all.
+func proveFullColumns(p *peer) {
+	const inOne = 48
+	p.offerHoard(func(shard int) (full []*set.Segment) {
+		plotters := slices.DeleteFunc(slices.Clone(p.plotters), func(n genesis.Node) bool { return p.g.Seat(n).Shard != shard })
+		bodies := p.forge(set.Name{}, p.g.SegmentCeiling(), item.MaxPayload, p.time().Add(time.Minute)).Bodies()
+		for i := p.age() * inOne; i < (p.age()+1)*inOne; i++ {
+			full = append(full, fixture.Must(set.NewSegment(p.name(plotters[i%len(plotters)], fixture.Tick-lifeTicks-set.Tick(i/len(plotters))), 0, bodies)))
+		}
+		return full
+	})
+}
+
+// beatInThePast keeps a feed's beats from ever being newer than the builder's start.
+func beatInThePast(p *peer) {
+	p.twist = func(b *wire.Beat) { b.Time = b.Time.Add(-time.Hour) }
+}
+
+// seemToLag keeps a builder from being asked for anything.
+func seemToLag(p *peer) { p.twist = func(b *wire.Beat) { b.Held = time.Minute } }

@@ -5,8 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -60,4 +62,27 @@ func redialForNotices(p *peer) {
 	for height := range uint64(blocks) {
 		p.say(&wire.NoticePull{Height: height + 1})
 	}
+}
+
+// showAnUnreadableNotice claims a height of its own, and is otherwise honest.
+func showAnUnreadableNotice(p *peer) {
+	p.twist = func(b *wire.Beat) { b.Height = uint64(blocks + 1 + p.node) }
+	p.offer(p.truth(), p.cell(p.name(p.node, p.row())))
+}
+
+// unreadable is a notice of the largest size, by builders that nobody has heard of.
+func unreadable(g *genesis.Genesis, height uint64) *wire.Notice {
+	return &wire.Notice{Encoded: append(chain.Head{Height: height, Roster: 1}.Append(nil), make([]byte, chain.LimitsOf(g).NoticeBytes-1000)...)}
+}
+
+// founders know of no amendment. As with real signatures, they can't tell a later set of builders from a forger.
+type founders struct{ chaintest.Commits }
+
+func (f founders) Under(*roster.Roster) chain.Verifier { return f }
+
+func (f founders) Verify(head chain.Head, commit []byte) error {
+	if head.RosterBefore() > 0 {
+		return chain.ErrOldRoster
+	}
+	return f.Commits.Verify(head, commit)
 }

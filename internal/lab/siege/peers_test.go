@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -23,7 +24,7 @@ const (
 
 // grid is the network's segments. Each honest relay has two items in every tick.
 type grid struct {
-	honest   [shards]set.Bitmap
+	honest   []set.Bitmap   // by shard
 	plotters []genesis.Node // hostile relays that are not feeds
 	cells    map[set.Name]*set.Segment
 	nonce    uint64
@@ -35,14 +36,19 @@ type grid struct {
 	unserved         int // the most ticks in a row for which one honest builder got nothing that it wanted
 }
 
-// invent makes a segment of so many items, with so much payload in each.
-func (s *siege) invent(name set.Name, items, payload int, expiry item.Time) *set.Segment {
+// forge makes a segment of so many items, with so much payload in each.
+func (s *siege) forge(name set.Name, items, payload int, expiry item.Time) *set.Segment {
 	var bodies []byte
 	for range items {
 		s.nonce++
 		bodies = append(bodies, fixture.Must(item.Item{Kind: item.Transaction, Network: network().ID, Expiry: expiry, Nonce: s.nonce, Payload: make([]byte, payload)}.Encode())...)
 	}
-	s.cells[name] = fixture.Must(set.NewSegment(name, uint16(items), bodies))
+	return fixture.Must(set.NewSegment(name, uint16(items), bodies))
+}
+
+// invent forges the one that the network has in a cell.
+func (s *siege) invent(name set.Name, items, payload int, expiry item.Time) *set.Segment {
+	s.cells[name] = s.forge(name, items, payload, expiry)
 	return s.cells[name]
 }
 
@@ -62,7 +68,7 @@ func (s *siege) name(relay genesis.Node, tick set.Tick) set.Name {
 func (s *siege) audit() {
 	for shard, origins := range s.honest {
 		for origin := range origins.All() {
-			if s.builder.Segment(set.Name{Tick: s.row() - 7, Shard: shard, Origin: origin}) == nil {
+			if tick := s.row() - 7; tick >= fixture.Tick && s.builder.Segment(set.Name{Tick: tick, Shard: shard, Origin: origin}) == nil {
 				s.late++
 			}
 		}
@@ -80,7 +86,7 @@ func (s *siege) judge(p core.Proposed) {
 
 // cast links the builder's feeds and the other builders, and chooses the hostile ones.
 func (s *siege) cast(a attack) {
-	s.cells, s.laundered = map[set.Name]*set.Segment{}, a.laundered
+	s.cells, s.laundered, s.honest = map[set.Name]*set.Segment{}, a.laundered, make([]set.Bitmap, s.g.ShardCount())
 	var honest []*peer
 	for i, node := range overlay.Peers(s.g, self) {
 		p := &peer{siege: s, node: node}
@@ -119,6 +125,7 @@ type peer struct {
 	heard   *wire.Beat
 	heardAt time.Duration
 	unsure  bool
+	twist   func(*wire.Beat) // or nil
 
 	feeds []genesis.Node // a builder's
 	extra []*set.Segment // for its next export
@@ -126,6 +133,7 @@ type peer struct {
 	needs int            // ticks since it last got one
 
 	offered map[set.Tick]*set.Row // a feed's
+	hoard   []*set.Segment        // what a hostile one adds to the truth
 	answer  func(*wire.Pull)      // or nil, for the truth
 }
 
@@ -139,6 +147,9 @@ func (p *peer) tick() {
 	beat := &wire.Beat{Time: p.time(), Sure: !p.unsure, Wanted: true, Feeds: p.feeds}
 	if p.heard != nil {
 		beat.Echo, beat.Held = p.heard.Time, p.now-p.heardAt
+	}
+	if p.twist != nil {
+		p.twist(beat)
 	}
 	switch p.say(beat); {
 	case p.attack != nil && p.age() >= 0:
@@ -164,16 +175,15 @@ func (p *peer) hear(m wire.Message) {
 		if p.attack == nil {
 			p.extra = append(p.extra, p.among(m.Rows)...)
 		}
+	case *wire.NoticePull:
+		p.say(unreadable(p.g, m.Height))
 	case *wire.Pull:
 		if p.answer != nil {
 			p.answer(m)
 			return
 		}
-		var answer wire.Segments
-		for _, r := range m.Rows {
-			answer.Segments = append(answer.Segments, p.offered[r.Tick].Pick(r.Whole.Or(r.Stubs))...)
-		}
-		p.say(&answer)
+		find := func(id set.RowID, origins set.Bitmap) []*set.Segment { return p.offered[id.Tick].Pick(origins) }
+		p.say(publish.Answer(m, find, wire.AnswerBytes(p.g), wire.SetBudget(p.g)/2))
 	}
 }
 
@@ -212,7 +222,9 @@ func (p *peer) export(segments ...*set.Segment) {
 func (p *peer) announce() {
 	have := new(wire.Have)
 	for shard, origins := range p.honest {
-		have.Rows = append(have.Rows, wire.Cells{RowID: set.RowID{Tick: p.row() - 3, Shard: shard}, Origins: origins})
+		if tick := p.row() - 3; tick >= fixture.Tick {
+			have.Rows = append(have.Rows, wire.Cells{RowID: set.RowID{Tick: tick, Shard: shard}, Origins: origins})
+		}
 		have.Described.Add(shard)
 	}
 	p.say(have)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/builder"
@@ -82,10 +81,13 @@ func (p *prover) Fold(f proof.Fold) (proof.Proof, error) {
 
 // newSiege begins one, whose attack waits for so many ticks.
 func newSiege(tb testing.TB, a attack, calm int) *siege {
-	n := network()
-	s := &siege{TB: tb, calm: calm, g: n.Genesis, decoder: wire.NewDecoder(n.Genesis), peers: map[genesis.Node]*peer{}}
+	n, g := network(), *network().Genesis
+	if a.oneMesh {
+		g.Shards, g.FanIn = 1, 8
+	}
+	s := &siege{TB: tb, calm: calm, g: &g, decoder: wire.NewDecoder(&g), peers: map[genesis.Node]*peer{}}
 	s.decoder.Listed, s.prover.profile = true, fixture.Must(proof.NewStandIn(s.g)).Profile()
-	s.builder = builder.New(core.Config{Genesis: s.g, Network: n.ID, Self: self, Secret: vouch.SimulatedSecret(self), Profile: s.prover.profile, Commits: chaintest.Commits{}, Cores: 8})
+	s.builder = builder.New(core.Config{Genesis: s.g, Network: n.ID, Self: self, Secret: vouch.SimulatedSecret(self), Profile: s.prover.profile, Commits: founders{}, Cores: 8})
 	s.forget()
 	s.step(core.Wake{})
 	s.cast(a)
@@ -181,8 +183,6 @@ func (s *siege) report(b *testing.B, over time.Duration) {
 	b.ReportMetric(float64(s.unproposed), "unproposed-cells")
 	b.ReportMetric(float64(s.unserved), "unserved-ticks")
 	b.ReportMetric(float64(s.sent)/1e6/over.Seconds(), "sent-MB/s")
-	b.ReportMetric(heap(), "heap-MB")
-	runtime.KeepAlive(s)
 }
 
 func BenchmarkSiege(b *testing.B) {
@@ -191,23 +191,28 @@ func BenchmarkSiege(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			defer debug.SetGCPercent(debug.SetGCPercent(-1)) // or a step would help to collect its peers' garbage
-			s := newSiege(b, a, calmTicks)
+			calm := calmTicks
+			if a.atStart {
+				calm = 0
+			}
+			s := newSiege(b, a, calm)
 			for _, block := range history() {
 				s.step(block)
 			}
-			s.run(calmTicks)
+			s.run(calm)
 			s.forget()
-			began := s.now
+			began, most := s.now, 0.0
 			for b.Loop() {
 				s.run(1)
 				if s.audit(); s.row()%2 == 0 {
-					runtime.GC()
+					most = max(most, heap())
 				}
 				if s.row()%8 == 0 {
 					s.step(core.Propose{})
 				}
 			}
 			s.report(b, s.now-began)
+			b.ReportMetric(most, "heap-MB")
 		})
 	}
 }
