@@ -24,6 +24,8 @@ const (
 	rowWork = 8
 	// stepRows are looked at in a step, about 3 ms too. Beyond them only young rows are, so nobody's old ones hold those up.
 	stepRows = stepWork / rowWork
+	// youngLooks is how often a source's young rows are looked at in a tick: each of them at each chase, offer and proof.
+	youngLooks = 64
 )
 
 // workShare is never less than an honest source needs: to open each of the fresh rows once.
@@ -36,8 +38,10 @@ func (f *Fetcher) charge(s *source, work int) { s.credit, f.stepLeft = s.credit-
 func (f *Fetcher) affords(s *source) bool { return s.credit > 0 && f.stepLeft > 0 }
 
 // affordsRow never puts off a source's own new segment, which may have no other way. Others' rivals can put an honest one in debt.
+// That segment comes in a row of few cells, so what is done for a source in debt is within one more share.
 func (f *Fetcher) affordsRow(s *source, cr claimRow) bool {
-	return f.affords(s) || f.pool.Fresh(cr.RowID) && cr.origins.Has(s.seat.Origin) && !f.pool.Find(cr.RowID).Known.Has(s.seat.Origin)
+	return f.affords(s) || f.pool.Fresh(cr.RowID) && cr.origins.Has(s.seat.Origin) &&
+		!f.pool.Find(cr.RowID).Known.Has(s.seat.Origin) && cr.origins.Len() <= f.share/youngLooks
 }
 
 // visit returns the range of some rows, given in order, that are to be looked at for a source: all, or else the young ones.
@@ -75,7 +79,7 @@ func (f *Fetcher) workAll(from *source, answered []wire.Cells) {
 			missing := s.view.missing(cells.RowID)
 			return missing.Common(cells.Origins) > 0 && missing.Common(f.wish(cells.RowID).firm) == 0
 		}
-		if s != from && s.seat.Shard == from.seat.Shard && s.view != nil && f.trusted(s) && slices.ContainsFunc(answered, freed) {
+		if s != from && s.seat.Shard == from.seat.Shard && s.view != nil && s.credit > 0 && f.trusted(s) && slices.ContainsFunc(answered, freed) {
 			f.work(s, true)
 		}
 	}
