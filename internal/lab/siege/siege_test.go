@@ -228,3 +228,15 @@ func TestProposalsAreWholeThoughNoFeedPassesAnythingOn(t *testing.T) {
 		t.Errorf("%d proposals left out %d cells, of the rows that were 8 ticks old", s.proposals, s.unproposed)
 	}
 }
+
+func TestExpiredSegmentsTakeNoCreditFromTheirOrigins(t *testing.T) {
+	const calm = 8
+	s := newSiege(t, attack{feed: replayExpiredRows}, calm)
+	for range calm + 14 {
+		s.run(1)
+		s.audit()
+	}
+	if s.late > 0 {
+		t.Errorf("%d honest cells were late", s.late)
+	}
+}

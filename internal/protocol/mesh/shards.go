@@ -52,6 +52,8 @@ func (m owner) Wants(peer genesis.Node, id set.RowID, origins set.Bitmap) bool {
 
 func (m owner) Waiting(shard int) set.Bitmap { return m.ledgers[shard].Waiting() }
 
+func (m owner) Expired(s *set.Segment) bool { return m.clock.Trusted() && s.Expiry() <= m.Time() }
+
 func (m owner) Carry(s *set.Segment) bool { return m.ledgers[s.Name().Shard].Carry(s) }
 
 func (m owner) Keeps(c *fetch.Claim) bool { return m.folder.Keeps(c) }

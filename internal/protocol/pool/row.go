@@ -103,6 +103,12 @@ func (r *Row) Defer(s *set.Segment) {
 	r.Deferred.Add(s.Name().Origin)
 }
 
+// Skip drops a cell that is unknown, without its having been live.
+func (r *Row) Skip(origin int) {
+	r.Deferred.Remove(origin)
+	r.Known.Add(origin)
+}
+
 // Resume makes a deferred cell wanted again.
 func (r *Row) Resume(origin int) { r.Deferred.Remove(origin) }
 
