@@ -304,6 +304,26 @@ func TestAHealsBacklogIsCarriedAtOnce(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsCatchingUpTakesAboutAPoolOfAFloodAndAllOfTheRest(t *testing.T) {
+	const relays, hostile, rows = 4000, 400, 240
+	g := network(relays, 1, 20_000)
+	l, taken := NewLedger(g, 0, true), 0
+	l.Tick(fixture.Tick, Situation{CatchingUp: true})
+	for i := 0; i < hostile*rows/4; i++ {
+		if l.Carry(segment(fixture.Tick-set.Tick(i/hostile), i%hostile, g.SegmentCeiling(), 0)) {
+			taken += g.SegmentCeiling()
+		}
+	}
+	if taken > g.PoolLimit()*5/4 {
+		t.Errorf("it took %d items of a hostile tenth, and a full pool has %d", taken, g.PoolLimit())
+	}
+	for age := range set.Tick(rows) {
+		if !l.Carry(segment(fixture.Tick-age, hostile, 5, 0)) {
+			t.Fatalf("an honest origin was deferred, %d ticks into its backlog", age)
+		}
+	}
+}
+
 func TestShardsShareOneBudget(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		g := network(64, rapid.IntRange(1, 16).Draw(t, "shards"), 20_000)

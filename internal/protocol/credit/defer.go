@@ -21,6 +21,8 @@ const (
 	mostTurns = 8
 	// hurriedCeilings is how many full segments an origin may have ahead of its pace: those of the ticks that it takes to be believed.
 	hurriedCeilings = maxLag
+	// A node that is catching up takes inrushParts equal parts of the pool from any origin, and half of the pool beyond those.
+	inrushParts = 4
 )
 
 // An allowance is what a node lets one origin's segments cost it.
@@ -31,15 +33,17 @@ type allowance struct {
 	turns         int     // given, and not yet taken
 	turnsUntil    set.Tick
 	hurried       float64 // what it has had by turns, or young from the reserve, less what it has earned since
+	inrush        float64 // what it has had for nothing, since the node fell behind
 }
 
 // A queue decides which segments are carried now.
 //
-// Invariant: outside catch-up, all that is carried has been paid for from its origin's allowance or from the
+// Invariant: but for about a pool's worth in each catch-up, all that is carried has been paid for from its origin's allowance or from the
 // reserve. Both fill at bounded rates. A waiting origin's fills too, so every deferred segment gets its turn.
 type queue struct {
 	slack                float64
 	reserve, fullReserve float64
+	inrush               float64 // of all origins, beyond their own parts
 	// earned is how much of the drip one origin may go on taking in a tick. A relay shares the drip among all that wait in its
 	// shard. A builder sees only its own feeds wait, and what it carries of theirs every builder must be sent, so it allows its part.
 	earned  float64
@@ -90,7 +94,7 @@ func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
 	old := name.Tick < l.now-maxLag
 	backlog := old || weight <= 2*a.asked+4*leastDepth && l.mayHurry(a)
 	switch {
-	case a == l.own || l.situation.CatchingUp:
+	case a == l.own || l.situation.CatchingUp && l.rushIn(a, weight):
 	case a.turns > 0 && l.now <= a.turnsUntil:
 		a.turns, a.balance, a.hurried = a.turns-1, a.balance-weight, a.hurried+weight
 	case l.waiting.Has(name.Origin):
@@ -101,6 +105,19 @@ func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
 		if l.reserve -= weight; !old {
 			a.hurried += weight
 		}
+	default:
+		return false
+	}
+	return true
+}
+
+// rushIn reports whether a node that is catching up may take a segment for nothing. Hostile origins have many pools' worth to give it.
+func (l *Ledger) rushIn(a *account, weight float64) bool {
+	switch {
+	case a.inrush+weight <= inrushParts*l.pool/l.origins():
+		a.inrush += weight
+	case l.inrush+weight <= max(l.pool/2, l.fullReserve):
+		l.inrush += weight
 	default:
 		return false
 	}
@@ -122,6 +139,9 @@ func (l *Ledger) refill() {
 	}
 	for origin := range l.accounts {
 		a := &l.accounts[origin]
+		if !l.situation.CatchingUp {
+			a.inrush, l.inrush = 0, 0
+		}
 		if l.now > a.turnsUntil {
 			a.turns = 0
 		}

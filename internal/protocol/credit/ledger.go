@@ -83,7 +83,7 @@ type Ledger struct {
 	queue
 }
 
-// NewLedger returns a ledger that has heard nothing, and carries everything until its first Tick.
+// NewLedger returns a ledger that has heard nothing, and is catching up until its first Tick.
 // A builder's has more slack, so that it takes all that honest relays pass on.
 func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 	size, shards := g.ShardSize(shard), float64(g.ShardCount())
