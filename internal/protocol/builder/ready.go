@@ -1,6 +1,8 @@
 package builder
 
 import (
+	"time"
+
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
@@ -37,16 +39,25 @@ func (b role) CaughtUp() bool {
 		return false
 	}
 	for shard := range b.shards {
-		tally := b.mesh.TallyInputs(shard, false)
-		if tally.Peers == 0 {
-			for _, p := range b.builders((*peers.Peer).Live) {
-				began := b.cfg.Genesis.Tick().At(b.mesh.Clock().At(max(since, p.Since)))
-				tally.Add(b.mesh.HeardSinceBehind(p) && b.backfill.Level(p, shard, began))
-			}
-		}
-		if !b.mesh.Enough(tally) {
+		if !b.level(shard, since) {
 			return false
 		}
 	}
 	return true
+}
+
+// level goes by most of the other builders once the feeds have had their time, since all of a shard's may be hostile.
+func (b *Builder) level(shard int, since time.Duration) bool {
+	feeds := b.mesh.TallyInputs(shard, false)
+	if feeds.Peers > 0 && b.mesh.Enough(feeds) {
+		return true
+	}
+	var others mesh.Tally
+	if feeds.Peers == 0 || b.mesh.Outwaited() {
+		for _, p := range b.builders((*peers.Peer).Live) {
+			began := b.cfg.Genesis.Tick().At(b.mesh.Clock().At(max(since, p.Since)))
+			others.Add(b.mesh.HeardSinceBehind(p) && b.backfill.Level(p, shard, began))
+		}
+	}
+	return feeds.Peers == 0 && b.mesh.Enough(others) || 2*others.Level > others.Peers
 }

@@ -201,6 +201,34 @@ func TestAWipedNodeCatchesUpBeforeItIsReady(t *testing.T) {
 	}
 }
 
+func TestRelaysWhoseBeatsAreAllOldKeepNobodyFromBeingReady(t *testing.T) {
+	const relays, builders, back = 6, 4, time.Minute
+	for _, victim := range []int{0, relays} {
+		s := stage.New(fixture.NewChain(relays, builders, 0))
+		s.Submit(1, s.Body(1))
+		s.Ticks(4)
+		s.Kill(victim)
+		s.Start(victim)
+		rewrite(s, func(from, to int, m wire.Message) wire.Message {
+			beat, ok := m.(*wire.Beat)
+			if !ok {
+				return m
+			}
+			lie := *beat
+			if from < relays && to == victim {
+				lie.Time = beat.Time.Add(-back)
+			} else if from == victim && to < relays && beat.Echo != 0 {
+				lie.Echo = beat.Echo.Add(back)
+			}
+			return &lie
+		})
+		s.Ticks(18)
+		if status := s.Nodes[victim].Status(); !status.Ready || status.Items != 1 {
+			t.Errorf("%s has %d items, and is not ready: %s", s.Genesis.Describe(victim), status.Items, status.NotReady)
+		}
+	}
+}
+
 func TestTheRingsCloseOverDeadRelaysAndOpenAgain(t *testing.T) {
 	const relays, dead = 40, 32
 	s := newStage(relays)

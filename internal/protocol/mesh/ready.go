@@ -13,10 +13,12 @@ const (
 	behindAfter set.Ticks = 4
 	// A node has caught up when it holds what half of its inputs hold. After catchUpPatience
 	// one will do, and those that have had as long to prove something and haven't no longer
-	// count. So liars can't keep it waiting, unless it knows that it has forgotten something.
+	// count. That is unless it knows that it has forgotten something.
 	catchUpPatience set.Ticks = 6
 	// describedWithin is how long the largest set takes to describe on a new link.
 	describedWithin set.Ticks = 10
+	// outwaitedAfter leaves a start its 20 ticks.
+	outwaitedAfter set.Ticks = 16
 )
 
 func (m *Mesh) fallBehind() {
@@ -92,6 +94,10 @@ func (m *Mesh) Enough(t Tally) bool {
 	}
 	return t.Level > 0 || t.Peers == 0
 }
+
+// Outwaited reports whether a node has waited for its inputs as long as it may. Hostile ones have many ways to
+// look as if they were about to bring something, so by then its role must have another way to tell.
+func (m *Mesh) Outwaited() bool { return m.now.Steady-m.behindSince >= m.cadence.Of(outwaitedAfter) }
 
 // HeardSinceBehind reports whether what a peer last said is from after the node fell behind.
 func (m *Mesh) HeardSinceBehind(p *peers.Peer) bool {

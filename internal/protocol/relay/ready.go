@@ -53,7 +53,11 @@ func (r role) CaughtUp() bool {
 		}
 	}
 	recalled := r.recalledAt > since && r.mesh.Steady()-r.recalledAt >= tick.Of(recallAfter)
-	tally := r.mesh.TallyInputs(r.seat.Shard, forgotten && !recalled)
+	insists := forgotten && !recalled
+	if r.mesh.Outwaited() && !insists && len(r.reporting()) > 0 { // it needs only its own column, and a builder would know of more
+		return true
+	}
+	tally := r.mesh.TallyInputs(r.seat.Shard, insists)
 	return tally.Peers == 0 && (r.solo || r.cfg.Genesis.ShardSize(r.seat.Shard) == 1) || r.mesh.Enough(tally)
 }
 
