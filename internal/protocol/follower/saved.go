@@ -26,6 +26,8 @@ type witnessing struct {
 	claimed item.Time
 	saved   *chain.Notice // the last that it has claimed, of those that this builder has
 	unfed   bool          // it is a builder with no relay to speak for
+	// uninvited is a relay that the layout does not send here. One that is hostile can have a link with every builder.
+	uninvited bool
 }
 
 // NoteSaved takes the time of the newest notice that a relay has synced.
@@ -38,6 +40,18 @@ func (h *Follower) Saved() item.Time { return h.saved }
 func (h *Follower) HeardSaved(from genesis.Node, at item.Time, feeds int) {
 	p := h.peer(from)
 	p.claimed, p.unfed = at, feeds == 0
+}
+
+// Chosen says whether the layout gave this node a peer.
+func (h *Follower) Chosen(node genesis.Node, chosen bool) { h.peer(node).uninvited = !chosen }
+
+// jury lists the relays whose majority counts: those that the layout chose, if there are any.
+func (h *Follower) jury() []*peer {
+	relays, _ := h.find(len(h.genesis.Relays))
+	if chosen := slices.DeleteFunc(slices.Clone(h.peers[:relays]), func(p *peer) bool { return p.uninvited }); len(chosen) > 0 {
+		return chosen
+	}
+	return h.peers[:relays]
 }
 
 // Witnessed is the height up to which a builder's batches are. It never falls.
@@ -54,12 +68,14 @@ func (h *Follower) countWitnesses() {
 	for _, p := range h.peers {
 		switch p.saved = cmp.Or(byTime[p.claimed], p.saved); {
 		case h.genesis.IsRelay(p.node):
-			feeds = append(feeds, p.saved)
 		case p.unfed:
 			fed--
 		default:
 			builders = append(builders, p.saved)
 		}
+	}
+	for _, p := range h.jury() {
+		feeds = append(feeds, p.saved)
 	}
 	own := reachedBy(len(feeds)/2+1, feeds)
 	if own != nil {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
@@ -44,6 +45,25 @@ func TestWhenABatchIsWitnessed(t *testing.T) {
 		}
 		if h.Tick(times[3]); h.Witnessed() != c.want {
 			t.Errorf("%s: height %d is witnessed, want %d", name, h.Witnessed(), c.want)
+		}
+	}
+}
+
+func TestUninvitedFeedsCanNeitherHoldUpNorHastenABuilder(t *testing.T) {
+	for _, saved := range []bool{true, false} {
+		town := newTown()
+		h, d := town.nodes[builder], town.draft()
+		h.Finalized(core.Finalized{Notice: commits.Sign(&d.Block)})
+		claims := map[bool]item.Time{true: d.Head.Time}
+		h.HeardSaved(0, claims[saved], 0)
+		for liar := 1; liar < relays; liar++ {
+			h.Chosen(liar, false)
+			h.Heard(liar, 100)
+			h.HeardSaved(liar, claims[!saved], 0)
+		}
+		h.tamper = func(wire.Message) wire.Message { return nil }
+		if town.tick(stallTicks); (h.Witnessed() == 1) != saved || !h.Surveyed() {
+			t.Errorf("saved by its own feed: %v; height %d is witnessed; surveyed: %v", saved, h.Witnessed(), h.Surveyed())
 		}
 	}
 }

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
@@ -108,14 +109,15 @@ func (h *Follower) survey() {
 	if relays == 0 {
 		return
 	}
-	ahead := 0
-	for _, p := range h.peers[:relays] {
-		if p.height > h.tip.Height() {
-			ahead++
-		}
+	ahead := func(p *peer) bool { return p.height > h.tip.Height() }
+	switch h.listened++; {
+	case h.surveyed:
+	case h.listened > maxSurveyTicks:
+		jury := h.jury()
+		h.surveyed = 2*len(slices.DeleteFunc(slices.Clone(jury), ahead)) >= len(jury)
+	case h.listened > minSurveyTicks:
+		h.surveyed = !slices.ContainsFunc(h.peers[:relays], ahead)
 	}
-	h.listened++
-	h.surveyed = h.surveyed || h.listened > minSurveyTicks && ahead == 0 || h.listened > maxSurveyTicks && 2*ahead <= relays
 }
 
 // examine asks one peer a tick for its tip, while this node's stands still. A

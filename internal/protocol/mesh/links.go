@@ -126,6 +126,7 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 		p.Opinion = &opinion
 	}
 	m.follower.Heard(p.Node, b.Height)
+	m.follower.Chosen(p.Node, p.Chosen())
 	m.follower.HeardSaved(p.Node, b.Saved, len(b.Feeds))
 	if first {
 		m.beat(p) // at once, so that the peer can confirm its clock
