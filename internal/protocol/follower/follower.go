@@ -284,6 +284,9 @@ func (h *Follower) check(from *peer, encoded []byte) {
 		n, err := h.open(encoded, commits)
 		switch {
 		case errors.Is(err, chain.ErrOldRoster), err == nil && n.Head.RosterBefore() > under:
+			if len(encoded) > maxUnread {
+				encoded = nil
+			}
 			return Checked{from: from, unread: &unread{encoded, asked, under}}
 		case err == nil && n.Height() != asked:
 			return Checked{from: from, err: fmt.Errorf("notice %d in answer to a pull of %d", n.Height(), asked)}

@@ -25,8 +25,11 @@ type amending struct {
 	unread *unread
 }
 
+// maxUnread is twice a rated notice of one mesh. Anybody can make up a larger one, and a builder has 167 peers.
+const maxUnread = 1 << 20
+
 type unread struct {
-	encoded []byte
+	encoded []byte // nil if it was too large to keep, and must come from another peer
 	height  uint64
 	under   uint32 // the number of the roster that it was tried with
 }
@@ -38,8 +41,10 @@ func (h *Follower) Roster() *roster.Roster { return h.trust.Roster }
 func (h *Follower) pullAmendment() {
 	for _, p := range h.peers {
 		if u := p.unread; u != nil && u.under < h.Roster().Number() {
-			p.unread, p.asked = nil, u.height
-			h.check(p, u.encoded)
+			if p.unread = nil; u.encoded != nil {
+				p.asked = u.height
+				h.check(p, u.encoded)
+			}
 		}
 	}
 	next := h.Roster().Number() + 1
