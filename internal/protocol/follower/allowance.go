@@ -10,27 +10,38 @@ import (
 // have answerBytes of answers in a tick, and be ahead by savedBytes. All its peers together then take a tenth of a 1 Gbit/s line.
 const answerBytes, savedBytes = 32 << 10, 512 << 10
 
+// A relay's peers are few, and catch up from it alone. They may have so many times that, and save up for a whole window of rated notices.
+const relayAnswerTimes, relaySavedTimes = 2, 16
+
 // allowances go by who a peer is, and outlive its links. One that has had its share gets empty answers.
 type allowances struct {
 	ahead  map[genesis.Node]int    // in bytes
 	newest map[genesis.Node]uint64 // the last tip that it had for nothing
+
+	perTick, most int
+}
+
+func newAllowances(relay bool) allowances {
+	a := allowances{map[genesis.Node]int{}, map[genesis.Node]uint64{}, answerBytes, savedBytes}
+	if relay {
+		a.perTick, a.most = relayAnswerTimes*answerBytes, relaySavedTimes*savedBytes
+	}
+	return a
 }
 
 func (a allowances) refill() {
 	for node := range a.ahead {
-		a.ahead[node] -= answerBytes
+		a.ahead[node] -= a.perTick
 	}
 	maps.DeleteFunc(a.ahead, func(_ genesis.Node, bytes int) bool { return bytes <= 0 })
 }
 
-// afford returns an answer, if the peer may have one. A relay has few peers, which catch up from it alone, and so counts nothing.
+// afford returns an answer, if the peer may have one.
 func (h *Follower) afford(to *peer, answer func() []byte) []byte {
-	if h.ahead[to.node] >= savedBytes {
+	if h.ahead[to.node] >= h.most {
 		return nil
 	}
 	encoded := answer()
-	if !h.relay {
-		h.ahead[to.node] += len(encoded)
-	}
+	h.ahead[to.node] += len(encoded)
 	return encoded
 }

@@ -101,7 +101,7 @@ type Checked struct {
 // New returns a follower that starts its effects with emit. With no chain it never has any.
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
-	h.allowances = allowances{map[genesis.Node]int{}, map[genesis.Node]uint64{}}
+	h.allowances = newAllowances(cfg.Genesis.IsRelay(cfg.Self))
 	h.trust = chain.TrustIn(cmp.Or(cfg.Roster, roster.New(cfg.Genesis)))
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
 		h.relay, h.witness = cfg.Genesis.IsRelay(cfg.Self), newWitness(h)
@@ -156,8 +156,7 @@ func (h *Follower) Forget(node genesis.Node) {
 // Beat, so that a builder's hundred feeds do not all ask it at once.
 func (h *Follower) Tick(now item.Time) {
 	h.ticks, h.now = h.ticks+1, now
-	if !h.relay {
-		h.refill()
+	if h.refill(); !h.relay {
 		h.survey()
 		h.countWitnesses()
 	}

@@ -248,6 +248,29 @@ func TestWhatABuilderSendsOnePeerIsBoundedHoweverItRedials(t *testing.T) {
 	}
 }
 
+func TestWhatARelaySendsOnePeerIsBoundedHoweverItRedials(t *testing.T) {
+	const ticks, commitBytes = 100, 200 << 10
+	town, sent := newTown(), 0
+	r := town.nodes[0]
+	for range window {
+		d := town.draft()
+		r.Finalized(core.Finalized{Notice: chain.NewNotice(&d.Block, make([]byte, commitBytes)), Census: town.ledger.Apply(d.Head, d.Batch)})
+	}
+	r.tamper = func(m wire.Message) wire.Message { sent += wire.Size(m); return nil }
+	for tick := range ticks {
+		r.Forget(1)
+		for height := range uint64(window) {
+			_ = r.Receive(1, &wire.NoticePull{Height: height + 1})
+		}
+		if town.tick(1); tick == 0 && sent < window*commitBytes {
+			t.Fatalf("it was sent only %d bytes to catch up with", sent)
+		}
+	}
+	if sent > ticks*commitBytes {
+		t.Errorf("it was sent %d bytes in %d ticks", sent, ticks)
+	}
+}
+
 func TestDoubtsAreAnsweredThroughARelayThatFeedsABuilder(t *testing.T) {
 	town := newTown([2]int{builder, 0}, [2]int{0, 1}, [2]int{1, 2}, [2]int{1, 3})
 	town.nodes[3].tamper = func(wire.Message) wire.Message { return nil }
