@@ -45,8 +45,18 @@ func (b *Backfill) Tick(builders []*peers.Peer) {
 	}
 	maps.DeleteFunc(b.announced, func(id set.RowID, _ set.Bitmap) bool { return b.pool.Find(id).Live.Empty() })
 	maps.DeleteFunc(b.tried, func(id set.RowID, origins set.Bitmap) bool { return b.news(id, origins) == nil })
+	if len(builders) > 0 { // one in each tick
+		b.prune(b.member(builders[b.ticks%uint64(len(builders))]))
+	}
 	for _, peer := range b.sure(builders) {
 		b.announce(peer)
+	}
+}
+
+// prune forgets what a builder has announced that is no longer news. Asking does that too, but one that lags is never asked.
+func (b *Backfill) prune(m *member) {
+	for _, has := range []cells{m.fresh, m.old} {
+		maps.DeleteFunc(has, func(id set.RowID, origins set.Bitmap) bool { return b.news(id, origins) == nil })
 	}
 }
 

@@ -223,6 +223,22 @@ func TestWhatAnUnsureBuilderWantsIsNotSavedUp(t *testing.T) {
 	}
 }
 
+func TestWhatABuilderThatIsNeverAskedHasAnnouncedIsNotKeptForEver(t *testing.T) {
+	b, name := newBuilder(0), set.Name{Tick: fixture.Tick - 240}
+	for index := 1; index < builders; index++ {
+		b.Have(b.link(index), have(name))
+	}
+	if !b.Common(name) {
+		t.Fatal("it has not noted the cell")
+	}
+	for range 20 * set.DefaultTick / step {
+		b.wake()
+	}
+	if b.Common(name) {
+		t.Error("it still keeps a row that no set may have")
+	}
+}
+
 func TestANewLinkIsToldEverythingWithinItsBudget(t *testing.T) {
 	const rows, width = 240, 4000
 	g := fixture.NewChain(width, 2, time.Second).Genesis
