@@ -26,6 +26,8 @@ const (
 	doubtFor set.Ticks = 16
 	// quickestAges with each beat, so that in a few minutes a longer route no longer passes for a queue.
 	quickestAges = 500 * time.Microsecond
+	// A peer may send so many beats and wants.
+	beatsPerTick, beatBurst = 16, 512
 )
 
 // Health is how a link is doing.
@@ -60,6 +62,7 @@ type Peer struct {
 	nextNeed             time.Duration // when its need may be believed again
 	beats, offers, pulls Bucket
 	exports, haves, asks Bucket
+	changes              Bucket // of our subscription
 	doubtedUntil         time.Duration
 	setBytes             int // sent in this tick
 }
@@ -193,7 +196,7 @@ func (p *Peer) Hear(m wire.Message) error {
 	p.heardAt = now
 	switch m.(type) {
 	case *wire.Beat, *wire.Want:
-		within = p.beats.Spend(tick, now, 1, 16, 512)
+		within = p.beats.Spend(tick, now, 1, beatsPerTick, beatBurst)
 	case *wire.Offer:
 		within = p.offers.Spend(tick, now, 1, 1.1, 4*wire.MaxUnheardOffers)
 	case *wire.Export:
@@ -211,6 +214,17 @@ func (p *Peer) Hear(m wire.Message) error {
 		return ErrTooOften
 	}
 	return nil
+}
+
+// mayChange counts a change of our subscription, unless there have been too many. Each costs the peer a
+// beat, and other peers that come and go could have us send more than it allows.
+func (p *Peer) mayChange() bool {
+	spend := func(n int) bool { return p.changes.Spend(p.table.cadence, p.table.now, n, beatsPerTick/2, beatBurst/4) }
+	if !spend(0) {
+		return false
+	}
+	spend(1)
+	return true
 }
 
 // HearBeat keeps a beat that came at a time of our clock.

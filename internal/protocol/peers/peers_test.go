@@ -199,6 +199,21 @@ func TestInputsThatKeepDiallingAgainGiveWayToStandbys(t *testing.T) {
 	}
 }
 
+// Each change is a beat. Three hostile peers, within their quotas of dials, can have a relay choose its inputs 18 times in a tick.
+func TestInputsThatComeAndGoCannotHaveAStandbyBanTheNode(t *testing.T) {
+	const perTick, ticks = 18, 300
+	n, standby := newNode(), newNode()
+	liar, judge := n.Find(n.inputs()[0]), standby.Linked()[0]
+	for i := range perTick * ticks {
+		n.beat(liar, &wire.Beat{Wanted: true, Held: time.Duration(i%2) * time.Minute})
+		before := n.inputs()
+		n.pass(set.DefaultTick / perTick)
+		if standby.Advance(n.now, 0); !slices.Equal(before, n.inputs()) && judge.Hear(new(wire.Beat)) != nil {
+			t.Fatalf("it was banned after %d ticks", i/perTick)
+		}
+	}
+}
+
 func TestALongerRouteIsNotTakenForAQueueForEver(t *testing.T) {
 	n := newNode()
 	p := n.Linked()[0]

@@ -232,7 +232,7 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 			if take {
 				taken++
 			}
-			if take != p.Subscribed {
+			if take != p.Subscribed && p.mayChange() {
 				p.Subscribed, p.SubscribedAt, changed = take, t.now, append(changed, p)
 			}
 		}
