@@ -43,12 +43,11 @@ var attacks = []attack{
 	{name: "bursts", feed: burstOfResets, builder: burstOfExports},
 	{name: "chatter", feed: chatter, builder: chatter},
 	{name: "debts", feed: claimRivalsInDebt},
-	{name: "one-mesh", oneMesh: true},
-	{name: "one-mesh-debts", oneMesh: true, feed: claimRivalsInDebt},
 	{name: "expired-rows", feed: replayExpiredRows},
 	{name: "flooded-start", atStart: true, feed: proveFullColumns},
 	{name: "hostage", atStart: true, feed: both(beatInThePast, proveFullColumns)},
 	{name: "unreadable-notices", feed: showAnUnreadableNotice},
+	{name: "private-blocks", feed: proveFullColumns},
 	{name: "lagging-haves", builder: both(seemToLag, haveEverything)},
 }
 
@@ -67,7 +66,7 @@ func (s *siege) wholeRow(id set.RowID) (all set.Bitmap) {
 // wholeRows lists so many, from some number of rows before the present one backwards.
 func (s *siege) wholeRows(from, n int) (rows []wire.Cells) {
 	for i := from; i < from+n; i++ {
-		id := set.RowID{Tick: s.row() - set.Tick(i/shards), Shard: i % shards}
+		id := set.RowID{Tick: s.row() - set.Tick(i/s.shards), Shard: i % s.shards}
 		rows = append(rows, wire.Cells{RowID: id, Origins: s.wholeRow(id)})
 	}
 	return rows
@@ -75,7 +74,7 @@ func (s *siege) wholeRows(from, n int) (rows []wire.Cells) {
 
 func wantAllThatIsFresh(p *peer) {
 	for i := range 3 {
-		p.say(&wire.Want{Rows: p.wholeRows(i*4*shards, 4*shards)})
+		p.say(&wire.Want{Rows: p.wholeRows(i*4*p.shards, 4*p.shards)})
 	}
 }
 
@@ -93,8 +92,8 @@ func wantNonsenseUnsure(p *peer) {
 
 // haveEverything claims a cell that nobody has in each row that a set may have.
 func haveEverything(p *peer) {
-	const inOne = 600
-	have := &wire.Have{Rows: p.wholeRows(p.age()*inOne%(oldest*shards), inOne)}
+	inOne := min(600, oldest*p.shards)
+	have := &wire.Have{Rows: p.wholeRows(p.age()*inOne%(oldest*p.shards), inOne)}
 	for i := range have.Rows {
 		have.Rows[i].Origins = set.Bitmap{1 << (p.node % 8)}
 	}
@@ -116,13 +115,13 @@ func (s *siege) freeCell(shard int, age int) *set.Segment {
 
 // padOneCell fills an export with what the builder has already, around one cell for which it must be kept.
 func padOneCell(p *peer) {
-	p.export(append(p.among(p.wholeRows(4*shards, shards))[:2300], p.freeCell(-1, -2))...)
+	p.export(append(p.among(p.wholeRows(4*p.shards, p.shards))[:2300], p.freeCell(-1, -2))...)
 }
 
 // exportSparseRows has one plotter's crumb in every row, and a new one in as many as it can.
 func exportSparseRows(p *peer) {
 	var segments []*set.Segment
-	for _, r := range p.wholeRows(0, oldest*shards) {
+	for _, r := range p.wholeRows(0, oldest*p.shards) {
 		plotter := p.plotters[slices.IndexFunc(p.plotters, func(n int) bool { return p.g.Seat(n).Shard == r.Shard })]
 		name := p.name(plotter, r.Tick)
 		name.Origin += (p.node + int(r.Tick)) % 16

@@ -33,6 +33,7 @@ type grid struct {
 
 	proposals        int
 	late, unproposed int // honest cells
+	private          int // the most bytes in one proposal that no honest builder has
 	unserved         int // the most ticks in a row for which one honest builder got nothing that it wanted
 }
 
@@ -78,7 +79,13 @@ func (s *siege) audit() {
 
 // judge counts the honest cells of a row that a proposal should have by now, and lacks.
 func (s *siege) judge(p core.Proposed) {
-	s.proposals++
+	private := 0
+	for segment := range p.Aggregate.Set.Segments() {
+		if s.cells[segment.Name()] == nil {
+			private += len(segment.Bodies())
+		}
+	}
+	s.proposals, s.private = s.proposals+1, max(s.private, private)
 	for shard, origins := range s.honest {
 		s.unproposed += origins.Minus(p.Aggregate.Set.Row(set.RowID{Tick: s.row() - 8, Shard: shard}).Origins()).Len()
 	}

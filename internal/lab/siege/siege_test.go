@@ -48,6 +48,7 @@ type siege struct {
 	prover  prover
 	peers   map[genesis.Node]*peer
 	calm    int // ticks
+	shards  int
 	grid
 
 	now, wakeAt time.Duration
@@ -85,7 +86,7 @@ func newSiege(tb testing.TB, a attack, calm int) *siege {
 	if a.oneMesh {
 		g.Shards, g.FanIn = 1, 8
 	}
-	s := &siege{TB: tb, calm: calm, g: &g, decoder: wire.NewDecoder(&g), peers: map[genesis.Node]*peer{}}
+	s := &siege{TB: tb, calm: calm, shards: g.ShardCount(), g: &g, decoder: wire.NewDecoder(&g), peers: map[genesis.Node]*peer{}}
 	s.decoder.Listed, s.prover.profile = true, fixture.Must(proof.NewStandIn(s.g)).Profile()
 	s.builder = builder.New(core.Config{Genesis: s.g, Network: n.ID, Self: self, Secret: vouch.SimulatedSecret(self), Profile: s.prover.profile, Commits: founders{}, Cores: 8})
 	s.forget()
@@ -181,12 +182,18 @@ func (s *siege) report(b *testing.B, over time.Duration) {
 	b.ReportMetric(s.prover.price.Seconds()/over.Seconds(), "prover-cores")
 	b.ReportMetric(float64(s.late), "late-cells")
 	b.ReportMetric(float64(s.unproposed), "unproposed-cells")
+	b.ReportMetric(float64(s.private)/1e6, "private-MB")
 	b.ReportMetric(float64(s.unserved), "unserved-ticks")
 	b.ReportMetric(float64(s.sent)/1e6/over.Seconds(), "sent-MB/s")
 }
 
-func BenchmarkSiege(b *testing.B) {
+func BenchmarkSiege(b *testing.B) { besiege(b, false) }
+
+func BenchmarkOneMesh(b *testing.B) { besiege(b, true) }
+
+func besiege(b *testing.B, oneMesh bool) {
 	for _, a := range attacks {
+		a.oneMesh = oneMesh
 		b.Run(a.name, func(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
