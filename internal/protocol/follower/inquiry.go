@@ -110,7 +110,7 @@ func (h *Follower) answer(from *peer, m *wire.Inquiry) {
 // passOn ends the inquiry at a peer, and sends the verdict to the relay that it was for, if any.
 func (h *Follower) passOn(witness *peer, encoded []byte) {
 	if q := witness.inquiry; q != nil && q.client != nil && h.linked(q.client) {
-		h.send(q.client, &wire.Verdict{Encoded: encoded})
+		h.send(q.client, &wire.Verdict{Encoded: h.afford(q.client, func() []byte { return encoded })})
 	}
 	witness.inquiry = nil
 }
