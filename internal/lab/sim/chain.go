@@ -132,7 +132,25 @@ func (c *consensus) vet(e core.Proposed, sealed time.Duration) {
 	arrived := wallAt(c.now + c.plan.Condition(c.builder(c.turn), c.now).Delay + leg)
 	if (chain.Proposal{Block: draft.Block, Round: c.round, Arrived: arrived}).Timely(c.genesis.Tick()) {
 		c.attempt++
-		c.after(agreementLegs*leg+time.Duration(draft.Head.Items)*vetPerItem, func() { c.finalize(draft, sealed) })
+		c.agree(agreementLegs, func() {
+			c.after(time.Duration(draft.Head.Items)*vetPerItem, func() { c.finalize(draft, sealed) })
+		})
+	}
+}
+
+// agree takes a block's trips one after another, each as long as the faults of its own moment make it.
+func (c *consensus) agree(legs int, then func()) {
+	leg, reached := c.quorum(c.builder(c.turn))
+	if !reached { // the others can finish without the proposer
+		leg, reached = c.anyQuorum()
+	}
+	switch {
+	case legs == 0:
+		then()
+	case reached:
+		c.after(leg, func() { c.agree(legs-1, then) })
+	default:
+		c.after(lookAgain, func() { c.agree(legs, then) })
 	}
 }
 
