@@ -191,6 +191,9 @@ func (a *audit) checkExpectations() {
 	if e.MaxRefusedShare != nil && r.RefusedShare > *e.MaxRefusedShare {
 		a.found.add(Expectations, "max_refused_share", "%.4f refused, want at most %v", r.RefusedShare, *e.MaxRefusedShare)
 	}
+	if most := e.MaxRefusedWithinRating; most != nil && a.refusedWithinRating() > *most {
+		a.found.add(Expectations, "max_refused_within_rating", "%.4f refused, want at most %v", a.refusedWithinRating(), *most)
+	}
 	if e.MaxExpired != nil && r.Expired+r.Undecided-r.Betrayed > *e.MaxExpired {
 		a.found.add(Expectations, "max_expired", "%d expired and %d still pending, %d of them at hostile relays; want at most %d others", r.Expired, r.Undecided, r.Betrayed, *e.MaxExpired)
 	}

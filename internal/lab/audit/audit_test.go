@@ -282,11 +282,13 @@ func TestExpectations(t *testing.T) {
 	for _, bound := range []string{"min_accepted = 5000", "p99_ticks = 2.0", "max_expired = 0"} {
 		flawless(t, "0s", "[expect]\n"+bound).breaks(Expectations, strings.Fields(bound)[0])
 	}
-	r := flawless(t, "0s", "[expect]\nmax_refused_share = 0.0")
-	r.Answers[r.accepted(1, 9*second).Seq].Outcome = record.Refused
-	r.passes()
-	r.Answers[r.accepted(1, 12*second).Seq].Outcome = record.Refused
-	r.breaks(Expectations, "max_refused_share")
+	for _, bound := range []string{"max_refused_share", "max_refused_within_rating"} {
+		r := flawless(t, "0s", "[expect]\n"+bound+" = 0.0")
+		r.Answers[r.accepted(1, 9*second).Seq].Outcome = record.Refused
+		r.passes()
+		r.Answers[r.accepted(1, 12*second).Seq].Outcome = record.Refused
+		r.breaks(Expectations, bound)
+	}
 }
 
 func TestMaxExpiredLeavesOutOnlyWhatAHostileRelayCouldKeep(t *testing.T) {

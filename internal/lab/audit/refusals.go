@@ -21,6 +21,13 @@ func (a *audit) refusedShare(counts func(*send) bool) float64 {
 	return float64(refused) / float64(max(sent, 1))
 }
 
+// refusedWithinRating leaves to promise 5 the refusals of an overload, until they must have ended.
+func (a *audit) refusedWithinRating() float64 {
+	return a.refusedShare(func(s *send) bool {
+		return s.sent >= warmUp && !a.overloads.touch(s.sent-a.refusalsEndWithin, s.answered) && a.world.mustAccept(s)
+	})
+}
+
 // excusable reports whether a relay's own trouble can explain an answer. It explains
 // no rejection, and not the claim that the network is over its rating.
 func (s *send) excusable() bool {

@@ -45,10 +45,6 @@ func (a *audit) checkTimes() {
 	if len(a.world.faults) > 0 || len(a.plan.Hostile) > 0 {
 		wait = waitTicksDisturbed
 	}
-	// Promise 5 has the refusals of an overload, until they must have ended.
-	refused := a.refusedShare(func(s *send) bool {
-		return s.sent >= warmUp && !a.overloads.touch(s.sent-a.refusalsEndWithin, s.answered) && a.world.mustAccept(s)
-	})
 	for _, row := range []struct {
 		what       string
 		got, bound float64
@@ -56,7 +52,7 @@ func (a *audit) checkTimes() {
 		{"the wait's p99, in ticks", r.WaitTicks.P99, wait},
 		{"acknowledgement to covered, in ticks", r.AckToCoveredTicks, float64(a.coverWithin / a.tick)},
 		{"send to acknowledgement, p99 in ms", r.AckMs.P99, float64(a.tick)},
-		{"valid items refused, in percent", 100 * refused, 100 * ratedRefusals},
+		{"valid items refused, in percent", 100 * a.refusedWithinRating(), 100 * ratedRefusals},
 	} {
 		if row.got > row.bound {
 			a.found.add(Bounds, row.what, "%.4g, and may be %v", row.got, row.bound)

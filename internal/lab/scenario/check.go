@@ -167,6 +167,9 @@ func (c *checker) checkExpect(e Expect) {
 	if e.MinAccepted != nil {
 		within(c, "expect.min_accepted", *e.MinAccepted, 0, maxSends)
 	}
+	if e.MaxRefusedWithinRating != nil {
+		within(c, "expect.max_refused_within_rating", *e.MaxRefusedWithinRating, 0, 1)
+	}
 	if e.MaxRefusedShare != nil {
 		within(c, "expect.max_refused_share", *e.MaxRefusedShare, 0, 1)
 	}

@@ -114,8 +114,10 @@ type Hostile struct {
 type Expect struct {
 	MinAccepted     *int     `toml:"min_accepted"`
 	MaxRefusedShare *float64 `toml:"max_refused_share"`
-	MaxExpired      *int     `toml:"max_expired"`
-	P99Ticks        *float64 `toml:"p99_ticks"`
+	// MaxRefusedWithinRating leaves out overloads, those that hostile relays make included, and the six ticks after them.
+	MaxRefusedWithinRating *float64 `toml:"max_refused_within_rating"`
+	MaxExpired             *int     `toml:"max_expired"`
+	P99Ticks               *float64 `toml:"p99_ticks"`
 }
 
 // FaultKind says what a fault does to its nodes.

@@ -1,6 +1,7 @@
 package search_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"os"
@@ -121,7 +122,8 @@ func TestSeedsDrawWhatTheyAlwaysHave(t *testing.T) {
 	} {
 		files := sha256.New()
 		for seed := range uint64(300) {
-			files.Write(family.Scenario(1 + seed))
+			// Only the name of the traitors' bound on refusals has changed.
+			files.Write(bytes.Replace(family.Scenario(1+seed), []byte("max_refused_within_rating"), []byte("max_refused_share"), 1))
 		}
 		if got := fmt.Sprintf("%x", files.Sum(nil)); got != want {
 			t.Errorf("seeds 1 to 300 of the %s family hash to %s, want %s", family, got, want)

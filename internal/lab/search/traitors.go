@@ -42,7 +42,7 @@ func traitors(seed uint64) []byte {
 	}
 	if quiet {
 		d.healed = max(d.healed, refusalsCount)
-		d.tables += "\n[expect]\nmax_refused_share = 0.001\n"
+		d.tables += "\n[expect]\nmax_refused_within_rating = 0.001\n" // a gang may inject enough to make an overload
 	}
 	if d.loads = []load{d.load(0, d.healed+calm, 0.5)}; overloaded {
 		d.overload(1, 2)
