@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
@@ -10,22 +11,27 @@ import (
 
 // ReviewClock lets builders that are sure of the time outvote any number of feeds, most of which may be hostile.
 // A starting builder waits to hear most of them: those that answer first may be hostile too.
+// So may all that a cut leaves it, and a clock that was confirmed is disputed only by so many that one is honest.
 func (b role) ReviewClock(o mesh.Opinions) {
-	clock, others := b.mesh.Clock(), len(b.cfg.Genesis.Builders)-1
+	c, now, others := b.mesh.Clock(), b.mesh.Now(), len(b.cfg.Genesis.Builders)-1
 	switch {
-	case !clock.Confirmed() && others > 0 && 2*(len(o.All)-len(o.Relays)) <= others && b.mesh.Ticks() < mesh.BuilderWait:
+	case !c.Confirmed() && others > 0 && 2*(len(o.All)-len(o.Relays)) <= others && b.mesh.Ticks() < mesh.BuilderWait:
 		return
 	case others == 0:
-		clock.Learn(o.SureRelays)
+		c.Learn(now.Steady, o.SureRelays)
 	case len(o.SureBuilders) > 1:
-		clock.Learn(o.SureBuilders)
+		c.Learn(now.Steady, o.SureBuilders)
 	default:
-		clock.Learn(o.SureBuilders, o.SureRelays)
+		c.Learn(now.Steady, o.SureBuilders, o.SureRelays)
 	}
-	if clock.DecidedBy(o.SureBuilders) {
+	rest := slices.DeleteFunc(slices.Clone(o.SureBuilders), c.DeniedBy)
+	if c.Confirmed() && 3*(len(o.SureBuilders)-len(rest)) < b.mesh.Roster().Builders() {
+		o.All, o.SureBuilders = slices.Concat(o.Relays, rest), rest
+	}
+	if c.DecidedBy(o.SureBuilders) {
 		o.All = o.SureBuilders
 	}
-	clock.Review(b.mesh.Now(), o.All)
+	c.Review(now, o.All)
 }
 
 // backlogPatience bounds the wait for old segments to stop coming, since a hostile relay could keep them coming.

@@ -29,6 +29,8 @@ const (
 	// slew is how far the offset follows the wall clock in one review: far more
 	// than a crystal drifts in a tick.
 	slew = 2 * time.Millisecond
+	// drift is how far it can follow while a beat is on its way there and back, on a link that is still in use.
+	drift = 12 * slew
 )
 
 // Clock is a node's time, and what is known about whether it is right.
@@ -37,6 +39,8 @@ type Clock struct {
 	confirmed bool // peers have agreed with this offset at some time
 	disputed  bool // most peers have disagreed with it, and it has not been confirmed since
 	jumped    bool // the wall clock has left it
+
+	setAt time.Duration // by the steady clock, when the offset last changed by more than a slew
 }
 
 // New starts from the wall clock, unconfirmed.
@@ -68,9 +72,10 @@ type Opinion struct{ least, most item.Time }
 
 // Hear turns a beat into an opinion. The peer read its clock before now, and
 // Held after it got the beat that it echoes. Delay therefore widens the range,
-// and never makes a right clock look wrong.
+// and never makes a right clock look wrong. An echo from before the clock was set would, and says nothing.
 func (c *Clock) Hear(b *wire.Beat, steady time.Duration) (Opinion, bool) {
-	return Opinion{least: b.Time.Add(-steady), most: c.offset + b.Time.Add(-b.Held) - b.Echo}, b.Echo != 0
+	since := c.setAt == 0 || c.At(c.setAt-drift) <= b.Echo && b.Echo <= c.At(steady-b.Held+drift)
+	return Opinion{least: b.Time.Add(-steady), most: c.offset + b.Time.Add(-b.Held) - b.Echo}, b.Echo != 0 && since
 }
 
 // denies reports whether an offset is certainly wrong, if the peer is right.
@@ -105,7 +110,7 @@ func (c *Clock) DecidedBy(opinions []Opinion) bool {
 
 // Learn sets a clock that has never been confirmed by groups of peers, if most of each
 // group find it wrong and over two thirds of each agree on another time.
-func (c *Clock) Learn(groups ...[]Opinion) {
+func (c *Clock) Learn(steady time.Duration, groups ...[]Opinion) {
 	if c.confirmed {
 		return
 	}
@@ -114,7 +119,7 @@ func (c *Clock) Learn(groups ...[]Opinion) {
 		if !slices.ContainsFunc(groups, func(g []Opinion) bool {
 			return 2*count(g, Opinion.confirms, c.offset) >= len(g) || 3*count(g, Opinion.confirms, offset) <= 2*len(g)
 		}) {
-			c.offset = offset
+			c.offset, c.setAt = offset, steady
 			return
 		}
 	}
@@ -131,7 +136,7 @@ func (c *Clock) Review(now core.Now, opinions []Opinion) {
 	c.jumped = gap.Abs() > tolerance
 	switch {
 	case (c.jumped || denied(c.offset)) && confirmed(wall) && !confirmed(c.offset):
-		c.offset, c.jumped = wall, false // the wall clock was corrected
+		c.offset, c.jumped, c.setAt = wall, false, now.Steady // the wall clock was corrected
 	case !c.jumped && (!c.confirmed || confirmed(slewed)):
 		c.offset = slewed
 	}

@@ -56,6 +56,21 @@ func heard(c *Clock, now, skew, out, back time.Duration) Opinion {
 	return opinion
 }
 
+func TestAnEchoFromBeforeTheClockWasLearntDeniesNothing(t *testing.T) {
+	const way = 50 * time.Millisecond
+	for _, wrongBy := range []time.Duration{-2 * time.Second, 2 * time.Second} {
+		clock, now := New(core.Now{Wall: epoch.Add(wrongBy)}), time.Second
+		old := &wire.Beat{Time: epoch.Add(now + way), Echo: clock.At(now - way), Held: way}
+		clock.Learn(now, []Opinion{heard(&clock, now, 0, way, way)})
+		if o, ok := clock.Hear(old, now+2*way); ok {
+			t.Errorf("a clock that was wrong by %v heeds an old echo, which denies it: %v", wrongBy, clock.DeniedBy(o))
+		}
+		if o, ok := clock.Hear(&wire.Beat{Time: epoch.Add(now + way), Echo: clock.At(now)}, now+2*way); !ok || !clock.ConfirmedBy(o) {
+			t.Errorf("a clock that was wrong by %v is not confirmed by a new echo", wrongBy)
+		}
+	}
+}
+
 func TestDelayUnconfirmsNothing(t *testing.T) {
 	clock := New(core.Now{Wall: epoch})
 	for i, delay := range []time.Duration{0, time.Second, 30 * time.Second} {

@@ -99,9 +99,9 @@ func (r role) ReviewClock(o mesh.Opinions) {
 	case len(o.SureBuilders) < 2 && r.mesh.Ticks() < mesh.BuilderWait:
 		return
 	case len(o.SureBuilders) > 1 || r.cfg.Genesis.ShardSize(r.seat.Shard) == 1:
-		c.Learn(o.SureBuilders)
+		c.Learn(r.mesh.Steady(), o.SureBuilders)
 	default:
-		c.Learn(o.SureBuilders, o.SureRelays)
+		c.Learn(r.mesh.Steady(), o.SureBuilders, o.SureRelays)
 	}
 	if c.DecidedBy(o.SureBuilders) {
 		o.All = o.SureBuilders
