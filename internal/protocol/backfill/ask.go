@@ -19,7 +19,7 @@ const (
 	freshPatience set.Ticks = 0.65
 	oldPatience   set.Ticks = 3
 	// A builder that fails must deliver so many asks to make up for it. Only those that have done as well as most keep others from being asked.
-	failurePenalty = 16
+	failurePenalty, mostFailures = 16, 64
 	// PatchAnswers is how much is asked of a builder at once, and added to one export, in full answers.
 	PatchAnswers = 2
 )
@@ -155,7 +155,8 @@ func (b *Backfill) review(m *member, patient bool) {
 			b.giveUp(m, a)
 			return true
 		}
-		b.release(a, !patient)
+		m.failures = min(m.failures+1, mostFailures) // the fault may be ours, but the next to be asked must be another
+		b.release(a, false)
 		return true
 	})
 }
@@ -164,7 +165,7 @@ func (b *Backfill) giveUp(m *member, a ask) {
 	if a.old {
 		m.oldAt = b.now + b.g.Tick().Of(oldPatience) // they may have come, and been beyond their origin's credit
 	}
-	m.failures = min(m.failures+failurePenalty, 4*failurePenalty)
+	m.failures = min(m.failures+failurePenalty, mostFailures)
 	b.release(a, true)
 }
 

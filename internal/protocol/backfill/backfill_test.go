@@ -181,6 +181,24 @@ func TestACellIsAskedOfOneBuilderAndThenOfAll(t *testing.T) {
 	}
 }
 
+func TestABuilderThatIsShortOfTimeDoesNotWaitOnOneOtherForEver(t *testing.T) {
+	us := newBuilder(0)
+	for index := 1; index < builders; index++ {
+		us.Have(us.link(index), have(set.Name{Tick: fixture.Tick - 3}))
+	}
+	var asked set.Bitmap
+	for range 12 {
+		us.wake()
+		us.Ask(us.table.Linked(), backfill.Pace{Patient: true})
+		for _, send := range take[*wire.Want](us) {
+			asked.Add(send.Peer)
+		}
+	}
+	if asked.Len() < 2 || asked.Len() == builders-1 {
+		t.Errorf("%d builders were asked in three ticks, for a cell that never comes; want a few", asked.Len())
+	}
+}
+
 func TestACellThatHasGoneKeepsNobodyFromCatchingUp(t *testing.T) {
 	us, other := newBuilder(0), newBuilder(1)
 	toOther, toUs, expiring := us.link(1), other.link(0), network.Segment(fixture.Tick-20, 1, 0)
