@@ -76,7 +76,7 @@ func (b *Builder) patchTime() time.Duration {
 	if b.exports() {
 		cores = min(cores, 0.75)
 	}
-	return max(tick.Of(cores)-b.mesh.Folder().Price(len(b.shards)+1), tick.Of(0.25)) >> (2 * b.shed)
+	return max(tick.Of(cores)-b.mesh.Folder().Price(len(b.shards)+1), tick.Of(0.25)) >> (2 * b.felt())
 }
 
 func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {

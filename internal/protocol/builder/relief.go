@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -13,6 +14,8 @@ import (
 const (
 	// A builder is short of time if a check that costs nothing waits longer than this, or most peers' beats do.
 	longestWait set.Ticks = 0.3
+	// A line that is offered a fiftieth more than it carries has a queue that grows by leastGrowth in a tick.
+	leastGrowth set.Ticks = 0.02
 	// It sheds after shortTicks in a row, since on a shared machine any one may be, and takes more on after calmTicks.
 	shortTicks, calmTicks = 2, 8
 	// leastFeeds in each shard are kept whatever happens: one may be dead.
@@ -44,12 +47,28 @@ func (b *Builder) relieve(overran bool) {
 	case b.short >= shortTicks && (b.shed == 0 || role{b}.Inputs() > leastFeeds):
 		b.shed, b.short = b.shed+1, 0
 	case b.calm >= calmTicks && b.shed > 0:
-		b.shed, b.calm = b.shed-1, 0
+		for felt := b.felt(); b.felt() == felt; b.calm = 0 {
+			b.shed--
+		}
 	}
 	if !b.probing {
 		b.probing, b.probedAt = true, b.mesh.Steady()+b.mesh.UntilTick()-b.cfg.Genesis.Tick().Length() // when the tick was due
 		b.mesh.Emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event { return probed{} }})
 	}
+}
+
+// felt counts the steps that have taken something off. With few feeds, halving their places may not.
+func (b *Builder) felt() int {
+	feeds, steps := 0, min(b.shed, 1)
+	for _, s := range b.shards {
+		feeds = max(feeds, len(s.feeds))
+	}
+	for halvings := 1; halvings < b.shed; halvings++ {
+		if overlay.MaxFeeds(b.cfg.Genesis)>>halvings < feeds {
+			steps++
+		}
+	}
+	return steps
 }
 
 // backlogged reports whether messages are waiting, on the builder's line or for its loop. Such a queue holds up feeds too.
@@ -61,13 +80,20 @@ func (b *Builder) backlogged() bool {
 		if p.IsRelay() {
 			lead = &feeds
 		}
-		if p.Heard() && p.Queued > b.cfg.Genesis.Tick().Of(longestWait) {
+		if p.Heard() && b.queueing(p) {
 			*lead++
 		} else if p.Heard() {
 			*lead--
 		}
 	}
 	return builders > 1 && feeds >= 0
+}
+
+// queueing tells a queue, which grows while there is too much, from a route that has got longer, which shedding
+// would not shorten. One of a tick or more is as good as a cut, whichever it is.
+func (b *Builder) queueing(p *peers.Peer) bool {
+	tick := b.cfg.Genesis.Tick()
+	return p.Queued >= tick.Length() || p.Queued > tick.Of(longestWait) && p.Growth > tick.Of(leastGrowth)
 }
 
 func (b *Builder) probed() {

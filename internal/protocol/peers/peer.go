@@ -16,10 +16,10 @@ import (
 
 const (
 	// A peer is quiet when a beat is overdue, and a standby is woken then. It is silent after
-	// two. The link is kept until deadAfter, when a new connection would beat TCP's backoff.
+	// two. The link is kept until DeadAfter, when a new connection would beat TCP's backoff.
 	quietAfter  set.Ticks = 1.5
 	SilentAfter set.Ticks = 2.4
-	deadAfter   set.Ticks = 6
+	DeadAfter   set.Ticks = 6
 	// poorFor is how long a peer that was late or behind is taken as an input only for want of better.
 	poorFor set.Ticks = 12
 	// doubtFor is time to link to another builder, and to hear how that one does.
@@ -73,6 +73,7 @@ type Link struct {
 	Beat      *wire.Beat    // the latest, or nil
 	RoundTrip time.Duration // by that beat
 	Queued    time.Duration // how much longer that beat took to come than the quickest
+	Growth    time.Duration // of that, since the beat before
 	BeatAt    time.Duration
 	Opinion   *clock.Opinion // of our clock, or nil
 
@@ -230,10 +231,11 @@ func (p *Peer) mayChange() bool {
 // HearBeat keeps a beat that came at a time of our clock.
 func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
 	p.quickest += quickestAges
-	if took := at.Sub(b.Time); p.Beat == nil || took < p.quickest || !b.Sure {
+	took := p.table.now - b.Time.Sub(0) // by our steady clock, which is never set
+	if p.Beat == nil || took < p.quickest || !b.Sure {
 		p.quickest = took
 	}
-	p.Beat, p.BeatAt, p.Queued = b, p.table.now, at.Sub(b.Time)-p.quickest
+	p.Beat, p.BeatAt, p.Queued, p.Growth = b, p.table.now, took-p.quickest, took-p.quickest-p.Queued
 	late := p.table.cadence.Of(SilentAfter)
 	p.RoundTrip = at.Sub(b.Echo) - b.Held
 	p.lagging = b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late)

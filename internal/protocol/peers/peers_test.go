@@ -219,6 +219,7 @@ func TestALongerRouteIsNotTakenForAQueueForEver(t *testing.T) {
 	p := n.Linked()[0]
 	beatAfter := func(way time.Duration) time.Duration {
 		n.now += set.DefaultTick
+		n.Advance(n.now, 0)
 		n.beat(p, &wire.Beat{Time: fixture.Now.Add(n.now - way), Sure: true})
 		return p.Queued
 	}

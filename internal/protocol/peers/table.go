@@ -94,7 +94,7 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 		return nil
 	}
 	p.Link, p.dial.active, p.dial.unreachable = &Link{Since: t.now, heardAt: t.now, dialled: p.dial.active}, false, false
-	if p.partedAt == 0 || t.now-p.partedAt > t.cadence.Of(deadAfter) {
+	if p.partedAt == 0 || t.now-p.partedAt > t.cadence.Of(DeadAfter) {
 		p.Met = t.now
 	}
 	if lacking {
@@ -203,7 +203,7 @@ func (t *Table) Tick() {
 	}
 	for _, p := range t.linked {
 		p.needy = p.needy && t.isHome(p)
-		if quiet := t.now - p.heardAt; quiet > t.cadence.Of(deadAfter) || quiet > t.cadence.Of(SilentAfter) && p.lagging {
+		if quiet := t.now - p.heardAt; quiet > t.cadence.Of(DeadAfter) || quiet > t.cadence.Of(SilentAfter) && p.lagging {
 			t.HangUp(p, "silent")
 		}
 	}
