@@ -72,7 +72,7 @@ func (m *Mesh) receive(e core.Received) {
 	if p == nil {
 		return
 	}
-	m.graceEnds = m.now.Steady + m.cadence.Of(peers.SilentAfter)
+	m.graceEnds = m.now.Steady + m.cadence.Of(peers.DeadAfter)
 	offence := p.Hear(e.Message)
 	if offence == nil {
 		offence = m.dispatch(p, e.Message)
