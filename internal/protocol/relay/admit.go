@@ -28,8 +28,7 @@ type lobby struct {
 }
 
 // obstacle says what keeps the relay from taking one more item now, or returns "". It is not ready, it has nowhere
-// to keep the item, it could not prove it by the next tick, its earlier items are not arriving, or it has
-// no credit. Credit comes last, so that only what this relay could have carried counts as its demand.
+// to keep the item, it could not prove it by the next tick, its earlier items are not arriving, or it has no credit.
 func (r *Relay) obstacle(from fair.Source) core.Code {
 	g := r.cfg.Genesis
 	switch {
@@ -122,7 +121,7 @@ func (r *Relay) leaveLobby(q *request) {
 
 // turnAway refuses an item that has not waited.
 func (r *Relay) turnAway(from fair.Source, obstacle core.Code) *core.Refusal {
-	if ofCredit(obstacle) {
+	if ofCredit(obstacle) || obstacle == core.CodeProverBusy { // or provers that can do just over the rating would hide any overload
 		r.gate.Offered()
 	}
 	return r.refuse(from, obstacle)
