@@ -116,15 +116,16 @@ func (r *Relay) advance(now core.Now) {
 	r.mesh.Advance(now)
 }
 
-// stale reports whether a submission is one of theirs. Those come in a bunch, which is read within a tick.
-// One that is sent meanwhile can be told from them only by its client's word, and a lie harms nobody else.
+// stale reports whether a submission is one of theirs. A client may say when it sent one, and a lie harms nobody else.
+// The others' are known by coming in a bunch, which is read within a tick unless the relay is short of CPU.
 func (r *Relay) stale(sent item.Time) bool {
 	now := r.mesh.Steady()
-	if now >= r.staleUntil {
-		return false
+	bunched := now < r.staleUntil
+	if bunched {
+		r.staleUntil = min(now+bunchGap, r.resumedAt+r.cfg.Genesis.Tick().Length())
 	}
-	r.staleUntil = min(now+bunchGap, r.resumedAt+r.cfg.Genesis.Tick().Length())
-	return sent < r.mesh.Clock().At(r.resumedAt).Add(-clientClockError)
+	reading := bunched || sent != 0 && r.resumedAt != 0 && now < r.resumedAt+clientPatience
+	return reading && sent < r.mesh.Clock().At(r.resumedAt).Add(-clientClockError)
 }
 
 func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
