@@ -173,7 +173,7 @@ func (b *Budget) exceeds(demand, rows float64) bool {
 		b.run = run{lull: b.lull}
 	}
 	lasting := b.excess > longRun && over > 0.6*b.excess/b.ticks && b.spent() > b.rating
-	conceded := demand > 2*repeats*b.rating // in three rows, that is over 125% of six
+	conceded := demand > 2*repeats*b.ledgers[0].rating // in three rows, that is over 125% of six: of the whole rating, not of a shard's part
 	return conceded || demand > tolerated*b.rating && (deviations > sure || deviations > still && b.quiet == 0 || deviations > likely && lasting)
 }
 

@@ -67,9 +67,11 @@ func (l *Ledger) Consult(r Reports) {
 	l.Heed(t)
 }
 
-// doubtful reports whether anyone tells of a calm, or the relay hears of just one or two builders, and so many may be hostile.
+// doubtful reports whether anyone denies an overload, or the relay has only its peers' word,
+// or hears of just one or two builders, and so many may be hostile.
 func (r Reports) doubtful() bool {
-	return len(r.Direct)+len(r.Hearsay) <= min(r.Hostile, 2) || slices.ContainsFunc(slices.Concat(r.Direct, r.Hearsay, r.Repeats), Terms.calm)
+	open := func(t Terms) bool { return !t.overloaded() }
+	return len(r.Direct) == 0 || len(r.Direct)+len(r.Hearsay) <= min(r.Hostile, 2) || slices.ContainsFunc(slices.Concat(r.Direct, r.Hearsay, r.Repeats), open)
 }
 
 func (l *Ledger) withinPart() bool {
