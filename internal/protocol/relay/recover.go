@@ -109,6 +109,9 @@ func (r *Relay) reconcile(disk core.Recovered) {
 			held[id] = true
 		}
 	}
+	for _, s := range ss.open {
+		s.inherited = true
+	}
 	if disk.Damage > 0 {
 		ss.doubtAll()
 	}
@@ -140,10 +143,10 @@ func (r *Relay) returned(s *set.Segment) {
 	}
 }
 
-// doubtAll is for a disk that has lost something, and can't say what.
+// doubtAll is for a disk that has lost something, and can't say what. That may show only after this life has begun stories of its own.
 func (ss *stories) doubtAll() {
 	for _, s := range ss.open {
-		if !s.Final {
+		if s.inherited && !s.Final {
 			s.doubted = true
 			ss.touch(s)
 		}

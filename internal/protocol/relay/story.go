@@ -25,6 +25,7 @@ type stories struct {
 type story struct {
 	core.Story      // Final here means ended
 	carried    bool // this life of the relay has the item with a proof
+	inherited  bool // an earlier life began it
 	doubted    bool // the disk may have lost its ending
 	dirty      bool
 	onDisk     bool // the ending is
