@@ -2,11 +2,12 @@
 
 import copy
 
-from checks import admission, chain, delivery, evidence, sealing, stories, traffic
+from checks import admission, chain, delivery, evidence, nodes, roster, sealing, stories, traffic
 from checks.facts import Facts
-from record import NEVER
+from record import NEVER, Strike
 from spec.codec import PROOF_BYTES, TICK, Reader, uint
 from spec.commitments import heads_of
+from spec.heads import FIXED
 from spec.seats import fan_in
 
 FORGERIES = []
@@ -74,7 +75,7 @@ def _link(facts):
 def _delay(record, by, items=None):
     record.announcements = [a._replace(at=a.at + by) if items is None or items & set(a.items) else a
                             for a in record.announcements]
-    record.downloads, record.stalls, record.tap_stalls = [], [], []  # so that no inclusion or stall excuses it
+    record.downloads, record.certificates, record.stalls, record.tap_stalls = [], [], [], []  # so that no inclusion or stall excuses it
 
 
 @caught_by(sealing.batches_verify)
@@ -207,7 +208,7 @@ def a_story_left_open(record, facts):
 @caught_by(delivery.six_ticks)
 def coverage_a_millisecond_late(record, facts):
     item = _calm_item(facts)
-    first = min(facts.covered[item.id, record.builders[0]])
+    first = min(facts.covered[item.id, facts.builders[0]])
     _delay(record, item.answered + 6 * TICK + 1 - first, {item.id})
 
 
@@ -366,3 +367,139 @@ def an_overload_shut_out(record, facts):
 @caught_by(evidence.enough_was_seen)
 def links_that_bypass_the_tap(record, facts):
     record.flows = [flow for flow in record.flows if flow.sender != 0]
+
+
+def _say(record, facts, **changes):
+    """Adds a status of a relay, from while the network was healthy."""
+    status = next(s for s in record.statuses if s.sent > facts.healthy[0] and s.node in set(record.relays) - facts.gone)
+    record.statuses.append(status._replace(answer=status.answer | changes))
+
+
+def _rewrite_head(record, certificate, field, value):
+    start = bytes.fromhex(certificate.start)
+    reader = Reader(start)
+    reader.raw(4), reader.uint()
+    fields = list(FIXED.unpack(reader.raw(FIXED.size)))
+    fields[field] = value
+    _change(record.certificates, certificate, start=(start[:reader.at - FIXED.size] + FIXED.pack(*fields) + start[reader.at:]).hex())
+
+
+@caught_by(chain.commits_verify)
+def a_commit_that_is_not_valid(record, facts):
+    _change(record.certificates, record.certificates[0], exit=1)
+
+
+@caught_by(chain.commits_verify)
+def a_head_of_another_chain(record, facts):
+    _rewrite_head(record, record.certificates[2], field=-1, value=bytes(32))
+
+
+@caught_by(chain.losses_are_real)
+def a_batch_given_up_that_all_have(record, facts):
+    _rewrite_head(record, record.certificates[2], field=6, value=1)
+
+
+@caught_by(chain.included_once)
+def an_item_included_that_a_lost_batch_could_have(record, facts):
+    height = _batch(facts)[1].height
+    _rewrite_head(record, next(c for c in record.certificates if c.height == height), field=7, value=int(record.end))
+
+
+@caught_by(chain.chain_goes_on)
+def a_chain_that_starts_late(record, facts):
+    late = record.start + chain.STANDSTILL + record.genesis["block_interval_ms"] + 2 * TICK
+    record.listings, record.decisions = ([row for row in rows if row.at > late] for rows in (record.listings, record.decisions))
+    record.stalls, record.tap_stalls = [], []
+
+
+@caught_by(chain.decided_batches_are_served)
+def batches_kept_from_clients(record, facts):
+    record.listings = [row._replace(listed=row.at + chain.STANDSTILL + TICK) for row in record.listings]
+    record.stalls, record.tap_stalls = [], []
+
+
+@caught_by(stories.no_success_without_a_sync)
+def success_before_the_sync(record, facts):
+    _change(record.submissions, stories.unsyncable(facts)[0], status=200, answer={"state": "accepted"})
+
+
+@caught_by(nodes.no_false_alarm)
+def an_honest_peer_banned(record, facts):
+    _say(record, facts, bans=[{"peer": 0, "reason": "it was slow"}])
+
+
+@caught_by(nodes.no_false_alarm)
+def damage_to_a_good_disk(record, facts):
+    _say(record, facts, disk_damage=1)
+
+
+@caught_by(nodes.stays_ready)
+def unready_for_no_reason(record, facts):
+    _say(record, facts, ready=False)
+
+
+@caught_by(nodes.ready_clocks_are_right)
+def ready_with_a_wrong_clock(record, facts):
+    _say(record, facts, time_ms=record.end)
+
+
+@caught_by(nodes.damage_is_reported)
+def damage_kept_quiet(record, facts):
+    record.statuses = [status._replace(answer=status.answer | {"disk_damage": 0}) for status in record.statuses]
+
+
+@caught_by(nodes.offenders_are_shut_out)
+def an_offence_put_up_with(record, facts):
+    link = _link(facts)
+    record.strikes.append(Strike(link.receiver, link.sender, facts.healthy[0], "a forgery", True))
+    record.stalls, record.tap_stalls = [], []
+
+
+@caught_by(nodes.offenders_are_shut_out)
+def a_banned_peer_let_back(record, facts):
+    (life, peer), since = min(nodes.bans(facts).items(), key=lambda ban: ban[1] - ban[0][0].end)
+    record.flows.append(_link(facts)._replace(sender=life.node, receiver=peer, beats=[since + nodes.HANG_UP_WITHIN + 1]))
+
+
+@caught_by(roster.amended_as_asked)
+def a_seat_changed_unasked(record, facts):
+    record.faults.remove(next(fault for fault in record.faults if fault.kind == "remove"))
+
+
+@caught_by(roster.amended_as_asked)
+def a_relay_on_an_old_roster(record, facts):
+    _say(record, facts, roster=0)
+
+
+@caught_by(roster.removed_keys_are_refused)
+def a_removed_keys_segment(record, facts):
+    relay, tick = next(iter(roster.vacancies(facts).items()))
+    shard, origin = facts.seats[relay]
+    record.announcements.append(record.announcements[0]._replace(tick=tick, shard=shard, origin=origin))
+
+
+@caught_by(roster.removed_keys_are_refused)
+def a_link_with_a_removed_key(record, facts):
+    record.flows.append(_link(facts)._replace(receiver=next(iter(roster.vacancies(facts))), beats=[record.end]))
+
+
+@caught_by(admission.few_refusals_under_attack)
+def honest_clients_shut_out(record, facts):
+    attacked = [s for s in facts.valid if facts.under_attack(s)]
+    item = next(s for s in attacked if s.status == 200)
+    record.submissions += [item._replace(status=429, answer={"code": "relay_busy"})] * (len(attacked) // 1000 + 2)
+
+
+@caught_by(delivery.p99_wait_under_attack)
+def a_network_slowed_by_an_attack(record, facts):
+    _delay(record, 5 * TICK, {s.id for s in facts.accepted[::40] if facts.under_attack(s)})
+
+
+@caught_by(delivery.most_keep_six_ticks_in_a_shortage)
+def a_queue_in_a_shortage(record, facts):
+    _delay(record, 6 * TICK, {s.id for s in facts.accepted[::40]})
+
+
+@caught_by(delivery.six_ticks)
+def coverage_that_never_comes_after_a_fault(record, facts):
+    _delay(record, NEVER, {s.id for s in facts.accepted if record.faults[0].start < s.sent < record.faults[0].end})

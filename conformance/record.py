@@ -67,6 +67,15 @@ class Listing(NamedTuple):
     height: int
     time: int
     items: int
+    listed: float  # `at` is that of its `decided` event, if it had one
+
+
+class Decision(NamedTuple):
+    """A `decided` event."""
+    builder: int
+    at: float
+    height: int
+    time: int
 
 
 class Catalogue(NamedTuple):
@@ -99,6 +108,39 @@ class Lookup(NamedTuple):
     @property
     def name(self):
         return self.tick, self.shard, self.origin
+
+
+class Status(NamedTuple):
+    """A successful answer to GET /v1/status, less its links."""
+    node: int
+    sent: float
+    answered: float
+    answer: dict
+
+
+class Certificate(NamedTuple):
+    """A batch with its commit, and what `tidewater verify` made of it with the roster and a checkpoint from the run's end."""
+    builder: int
+    height: int
+    start: str  # of the file, as far as its head goes, in hexadecimal
+    exit: int
+    said: str
+
+
+class Strike(NamedTuple):
+    """Something that a hostile member sent."""
+    sender: int
+    receiver: int
+    at: float
+    what: str
+    offence: bool  # whatever state the receiver was in
+
+
+class Outage(NamedTuple):
+    """A time in which no sync of a node's succeeded."""
+    node: int
+    start: float
+    end: float
 
 
 class Fault(NamedTuple):
@@ -145,15 +187,23 @@ class Span(NamedTuple):
 class Record:
     scenario: str
     genesis: dict
+    hostile: list     # the nodes that turn hostile at any time. No client uses them, and nothing is asked of them
     start: float = 0  # of the load
     end: float = 0    # of the observation
     submissions: list[Submission] = field(default_factory=list)
     stories: list[Story] = field(default_factory=list)
     announcements: list[Announcement] = field(default_factory=list)
     listings: list[Listing] = field(default_factory=list)
+    decisions: list[Decision] = field(default_factory=list)
     catalogues: list[Catalogue] = field(default_factory=list)
     downloads: list[Download] = field(default_factory=list)
     lookups: list[Lookup] = field(default_factory=list)
+    statuses: list[Status] = field(default_factory=list)
+    certificates: list[Certificate] = field(default_factory=list)
+    strikes: list[Strike] = field(default_factory=list)
+    stale: list = field(default_factory=list)   # the IDs of the valid, expired items that hostile relays proved
+    floods: dict = field(default_factory=dict)  # how often each thing befell the strangers
+    outages: list[Outage] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     lives: list[Life] = field(default_factory=list)
     flows: list[Flow] = field(default_factory=list)
@@ -169,6 +219,9 @@ class Record:
     @property
     def builders(self):
         return range(len(self.relays), len(self.relays) + len(self.genesis["builders"]))
+
+    def honest(self, nodes):
+        return [node for node in nodes if node not in self.hostile]
 
     @property
     def chained(self):

@@ -25,7 +25,8 @@ class Result(NamedTuple):
 
 def judge(record):
     """Returns the figures, as lines, and the results."""
-    facts, checks = Facts(record), applicable(record)
+    facts = Facts(record)
+    checks = applicable(facts)
     found = {check: list(check(facts)) for check in checks}
     results = [Result(f"{check.__name__}: {check.__doc__}", found[check]) for check in checks]
     forgeries = [(forgery, check) for forgery, check in doctor.FORGERIES if check in checks]

@@ -35,6 +35,10 @@ ONE_MESH = Shape(RELAYS, RATING, {})
 # Shards of 13 and 12, so that relays have standbys; and 5 items a second each, so that the bounds for shards apply.
 SHARDS = Shape(25, 125, {"shards": 2, "fan_in": 4})
 S0, S1, S2, S3 = range(SHARDS.relays, SHARDS.relays + BUILDERS)  # its builders
+# The later scenarios are smaller, so that many fit side by side. Their builders are L0 to L3.
+LITTLE, LITTLE_SHARDS = Shape(10, 120, {}), Shape(10, 120, SHARDS.settings)
+L0, L1, L2, L3 = LITTLE_BUILDERS = list(range(LITTLE.relays, LITTLE.relays + BUILDERS))
+EVERY_LITTLE_NODE = list(range(LITTLE.relays + BUILDERS))
 
 
 class Scenario(NamedTuple):
@@ -44,6 +48,15 @@ class Scenario(NamedTuple):
     loads: list
     steps: list
     shape: Shape = ONE_MESH
+    cores: int = 6  # that it is given when scenarios are played side by side
+    always: bool = True  # or only when asked for
+
+    def struck_by(self, *kinds):
+        return sorted({node for step in self.steps if step.kind in kinds for node in step.nodes})
+
+
+def little(name, seconds, steps, shape=LITTLE, lifetime=(4, 15)):
+    return Scenario(name, "2s", lifetime, [Load(seconds, 50)], steps, shape, cores=3, always=False)
 
 
 SCENARIOS = [
@@ -108,4 +121,71 @@ SCENARIOS = [
         Step(109, 3, "kill", [4, S0]),
         Step(116, 3, "pause", [7]),
     ], SHARDS),
+    little("builders-disks", 78, [
+        Step(15, 2, "pause", LITTLE_BUILDERS),
+        Step(20, 2, "kill", [0]),
+        # A quorum forgets, and could decide those heights again while the fourth is away.
+        Step(26, 1, "rollback", [L0, L1, L2]),
+        Step(26, 6, "kill", [L3]),
+        Step(44, 1, "wipe", [L1, L2, L3]),
+        # Every copy of every batch is lost, and only the relays know of the chain, from their disks.
+        Step(58, 2, "wipe", LITTLE_BUILDERS),
+        Step(58, 2, "kill", list(range(LITTLE.relays))),
+    ], lifetime=(4, 12)),
+    little("power", 70, [
+        Step(15, 2, "kill", [1, L1]),
+        # What they accept behind the cut is on their disks, and nowhere else.
+        Step(20, 3, "cut", [0, 2]),
+        Step(22, 2, "power-cut", [0, 2]),
+        Step(29, 3, "syncs-hang", [0, L0]),
+        Step(35, 3, "syncs-fail", [1, L1]),
+        Step(40, 1, "power-cut", [1, L1]),
+        Step(47, 1, "power-cut", EVERY_LITTLE_NODE),
+        Step(59, 1, "power-cut", EVERY_LITTLE_NODE),
+    ], lifetime=(8, 15)),
+    little("damage", 70, [
+        Step(15, 2, "kill", [1, L3]),
+        Step(22, 2, "flip", [0, 1, 2, L0]),
+        Step(34, 2, "truncate", [3, 0, 1]),
+        Step(34, 2, "truncate", [L1]),
+        Step(46, 2, "delete", [4, 1, 0, L2]),
+        Step(58, 2, "flip", [L3, 0]),
+    ], lifetime=(8, 15)),
+    *(little(name, 76, [
+        *(Step(15 + 12 * n, 12, trick, [9]) for n, trick in enumerate(["withhold", "squat", "rivals", "rivals", "offend"])),
+        *(Step(15 + 12 * n, 12, trick, [L3]) for n, trick in enumerate(["censor", "garble", "deny", "censor", "offend"])),
+        Step(56, 2, "kill", [0]),
+    ], shape) for name, shape in (("hostile", LITTLE), ("hostile-shards", LITTLE_SHARDS))),
+    little("roster", 76, [
+        Step(15, 0, "join", [9]),
+        Step(16, 2, "kill", [0]),
+        Step(17, 0, "thief", [8]),
+        Step(22, 0, "rekey", [1]),
+        Step(30, 0, "remove", [8]),
+        # It sleeps through two amendments.
+        Step(33, 12, "kill", [3]),
+        Step(38, 0, "leave", [2]),
+        Step(48, 0, "replace", [L3]),
+        Step(64, 2, "wipe", [4]),
+        # The chain now needs the new builder's votes.
+        Step(66, 8, "kill", [L1]),
+    ], LITTLE_SHARDS),
+    little("clocks", 70, [
+        Step(15, 10, "jump-ahead", [0, L0]),
+        Step(26, 10, "jump-back", [1, L1]),
+        Step(37, 2, "wake-ahead", [2, L2]),
+        Step(50, 2, "wake-behind", [0]),
+        Step(60, 2, "kill", [1]),
+    ]),
+    little("starved", 72, [
+        Step(15, 16, "starve", [L1]),
+        Step(42, 18, "starve", [0, 1, 2]),
+        Step(66, 2, "kill", [0]),
+    ], LITTLE_SHARDS),
+    little("floods", 62, [
+        Step(15, 20, "flood", [0, L0]),
+        # They come back to peers whose ports are flooded.
+        Step(37, 20, "flood", [1, L1]),
+        Step(45, 2, "kill", [0, L0]),
+    ]),
 ]

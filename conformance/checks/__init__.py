@@ -1,12 +1,20 @@
 """Judges a record. A check takes Facts, and yields a line for each violation; its docstring is its promise."""
 
-from . import admission, chain, delivery, evidence, sealing, stories, traffic
+from . import admission, chain, delivery, evidence, nodes, roster, sealing, stories, traffic
+from .facts import AMENDMENTS, DAMAGE
 
 
-def applicable(record):
-    checks = [check for module in (sealing, stories, delivery, traffic, admission, evidence) for check in module.CHECKS]
-    if record.chained:
-        checks += chain.CHAIN_CHECKS + stories.CHAIN_CHECKS
-    if record.overloads:
-        checks += admission.OVERLOAD_CHECKS
-    return checks
+def applicable(facts):
+    record, kinds = facts.record, {fault.kind for fault in facts.record.faults}
+    wanted = [
+        (True, [check for module in (sealing, stories, delivery, traffic, admission, nodes, evidence) for check in module.CHECKS]),
+        (record.chained, chain.CHAIN_CHECKS + stories.CHAIN_CHECKS),
+        (record.overloads, admission.OVERLOAD_CHECKS),
+        (record.outages, [stories.no_success_without_a_sync]),
+        (facts.attacks, [admission.few_refusals_under_attack, delivery.p99_wait_under_attack]),
+        (facts.shortages, [delivery.most_keep_six_ticks_in_a_shortage]),
+        (kinds & DAMAGE, [nodes.damage_is_reported]),
+        (kinds & AMENDMENTS, roster.CHECKS),
+        ("offend" in kinds, [nodes.offenders_are_shut_out]),
+    ]
+    return [check for condition, checks in wanted if condition for check in checks]

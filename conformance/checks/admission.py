@@ -27,7 +27,7 @@ def refusals_are_explicit(facts):
     for s in facts.valid:
         code = s.answer.get("code")
         refused = REFUSALS.get(code) == s.status and s.retry_after.isdigit() and "retry_after_ms" in s.answer
-        if s.status not in (0, 200) and not refused and not aged(s):
+        if s.status not in (0, 200) and not refused and not aged(s) and not facts.ruled_out(s):
             yield f"{facts.describe(s)}: {s.status} {s.answer}"
 
 
@@ -48,6 +48,14 @@ def few_refusals(facts):
         codes = [s.answer["code"] for s in sent if s.answer.get("code") in REFUSALS]
         if len(codes) > REFUSED_SHARE * len(sent):
             yield f"{len(codes)} of {len(sent)} refused from {facts.clock(start)}: {sorted(set(codes))}"
+
+
+def few_refusals_under_attack(facts):
+    """with hostile members, floods, a clock that jumps or a slow builder, running relays refuse at most 0.1%"""
+    sent = [s for s in facts.valid if facts.under_attack(s) and facts.running(s.relay, s.sent, s.answered)]
+    codes = [s.answer["code"] for s in sent if s.answer.get("code") in REFUSALS]
+    if len(codes) > REFUSED_SHARE * len(sent):
+        yield f"{len(codes)} of {len(sent)} refused: {sorted(set(codes))}"
 
 
 def refusals_end(facts):

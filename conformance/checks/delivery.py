@@ -5,11 +5,12 @@ from collections import Counter
 from record import NEVER
 from spec.codec import TICK
 
-from .facts import CLOCK_SLACK, DOWN, SIX_TICKS, group
+from .facts import ATTACKS, CLOCK_SLACK, DOWN, SIX_TICKS, group
 
 READY_WITHIN = 10_000
 REPAIR = 4 * TICK
-P99_WAIT = 4 * TICK
+P99_WAIT, P99_WAIT_ATTACKED = 4 * TICK, 5 * TICK
+IN_A_SHORTAGE = 20 * TICK
 
 
 def six_ticks(facts):
@@ -27,7 +28,7 @@ def tally(facts):
 def pairs(facts):
     holds = {}
     for s in facts.accepted:
-        for builder in facts.record.builders:
+        for builder in facts.builders:
             if (s.relay, builder) not in holds:
                 holds[s.relay, builder] = sorted(_holds(facts, s.relay, builder))
             for life in facts.lives[builder]:
@@ -40,10 +41,11 @@ def _judge(facts, s, life, holds):
     for begin, end in holds:
         if begin <= start + SIX_TICKS:
             start = max(start, end)
-    due = start + SIX_TICKS
+    short = any(fault.start - SIX_TICKS <= s.answered < fault.end for fault in facts.shortages)
+    due = start + (IN_A_SHORTAGE if short else SIX_TICKS)
     seen = min((at for at in facts.covered.get((s.id, life.node), ()) if at > life.start), default=NEVER)
-    batch = facts.inclusion.get(s.id)
-    ended = min(s.expiry, facts.finalized.get(batch.height, NEVER) if batch else NEVER)
+    height = facts.settlement[s.id].height if s.id in facts.settlement else None
+    ended = min(s.expiry, *(facts.finalized.get(height, NEVER) for height in (height, facts.unseen.get(s.id))))
     if seen < life.end and facts.lateness(due, seen) <= 0:
         verdict = "in time" if start == unheld == s.answered else "in time after a fault"
     elif ended <= due or facts.lateness(due, min(ended, seen)) <= 0:
@@ -62,14 +64,16 @@ def _holds(facts, relay, builder):
     for fault in facts.record.faults:
         own = {relay, builder} & set(fault.nodes)
         if fault.kind in DOWN and own:
-            yield fault.start, max(_returned(facts, node, fault.end) for node in own)
+            yield fault.start, max(returned(facts, node, fault.end) for node in own)
         elif (fault.kind == "pause" and own) or (fault.kind == "cut" and len(own) == 1):
             yield fault.start, fault.end
-        elif fault.kind != "disk-full" and not _connected(facts, relay, builder, fault.start):
+        elif fault.kind == "starve" and builder in fault.nodes:
+            yield fault.start, fault.end
+        elif facts.breaks_links(fault) and not _connected(facts, relay, builder, fault.start):
             yield fault.start, fault.start + REPAIR
 
 
-def _returned(facts, node, restarted):
+def returned(facts, node, restarted):
     return min((life.ready for life in facts.lives[node] if life.end > restarted), default=NEVER)
 
 
@@ -91,14 +95,14 @@ def lost_with_disk(facts, s, due):
         return False
     if all(facts.faults(loss, due, relay, DOWN) for relay in facts.record.relays):
         return True
-    seen = [at for builder in facts.record.builders for at in facts.covered.get((s.id, builder), ())]
+    seen = [at for builder in facts.builders for at in facts.covered.get((s.id, builder), ())]
     had_spread = s.answered + SIX_TICKS <= loss or any(at + 2 * TICK <= loss or at > loss + SIX_TICKS for at in seen)
     return not had_spread
 
 
 def ready_in_time(facts):
     """a node is ready within 10 s of its start, and never ends by itself"""
-    for life in facts.record.lives:
+    for life in (life for life in facts.record.lives if life.node not in facts.record.hostile):
         due = max([life.start] + [f.end for f in facts.faults(life.start, life.start, life.node)]) + READY_WITHIN
         if facts.lateness(due, min(life.ready, life.end)) > 0:
             yield f"{facts.name(life.node)} started at {facts.clock(life.start)}, ready {facts.clock(life.ready)}"
@@ -123,10 +127,10 @@ def owed_lookups(facts):
         blackout = max((f.end for f in facts.faults(0, start, kinds=DOWN) if set(facts.record.relays) <= set(f.nodes)),
                        default=0)
         first = next((a for a in announced[name] if a.at > blackout), None)
-        if first is None:
+        if first is None or name[1:] in facts.hostile_seats:
             continue
-        expiry = max(facts.sent[item][0].expiry for item in first.items if item in facts.sent)
-        troubled = {node for fault in facts.faults(start - SIX_TICKS, lookup.answered) for node in fault.nodes}
+        expiry = max((facts.sent[item][0].expiry for item in first.items if item in facts.sent), default=0)
+        troubled = {node for fault in facts.faults(start - SIX_TICKS, lookup.answered) if fault.kind not in ATTACKS for node in fault.nodes}
         if (first.at + SIX_TICKS <= start and lookup.answered + CLOCK_SLACK < min(expiry, settled.get(name, NEVER))
                 and troubled & set(facts.record.relays) <= {lookup.node}):
             yield lookup
@@ -145,7 +149,29 @@ def healthy_waits(facts):
     start, end = facts.healthy
     return [(s, min(facts.covered.get((s.id, builder), [NEVER])) - s.meant)
             for s in facts.accepted if start <= s.meant and s.answered + SIX_TICKS < end
-            for builder in facts.record.builders]
+            for builder in facts.builders]
+
+
+def p99_wait_under_attack(facts):
+    """with hostile members, floods, a clock that jumps or a slow builder, the p99 wait is at most 5 ticks"""
+    waits = [(s, seen) for s, seen in _undisturbed(facts, SIX_TICKS) if facts.under_attack(s)]
+    late = sum(facts.lateness(s.meant + P99_WAIT_ATTACKED, seen) > 0 for s, seen in waits)
+    if late > len(waits) / 100:
+        yield f"{late} of {len(waits)} pairs waited longer"
+
+
+def most_keep_six_ticks_in_a_shortage(facts):
+    """from 6 ticks after relays begin to starve, 99% of pairs keep the six ticks; six_ticks holds all to 20"""
+    waits = [(s, seen) for s, seen in _undisturbed(facts, IN_A_SHORTAGE)
+             if any(fault.start + SIX_TICKS < s.answered for fault in facts.shortages)]
+    late = sum(facts.lateness(s.answered + SIX_TICKS, seen) > 0 for s, seen in waits)
+    if late > len(waits) / 100:
+        yield f"{late} of {len(waits)} pairs took longer"
+
+
+def _undisturbed(facts, allowed):
+    """(submission, when it was covered) for each pair that had so long, from a clock that no fault restarted."""
+    return [(s, seen) for verdict, s, _, due, seen in pairs(facts) if verdict in ("in time", "late") and due == s.answered + allowed]
 
 
 CHECKS = [six_ticks, ready_in_time, catches_up_first, p99_wait]

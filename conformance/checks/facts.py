@@ -1,12 +1,14 @@
 """What several checks need, worked out once from a record."""
 
 from collections import defaultdict
+from contextlib import suppress
 from functools import cached_property
 
 from record import NEVER
 from spec.codec import TICK, Invalid
 from spec.commitments import Domain
 from spec.files import verify_batch
+from spec.heads import read_head
 from spec.seats import seat, shards
 
 SIX_TICKS = 6 * TICK
@@ -16,7 +18,14 @@ LEAST_LIFETIME = 3000
 CLOCK_SLACK = 300  # "honest clocks agree within 300 ms"
 REFUSALS = {"over_rating": 429, "no_credit": 429, "relay_busy": 429, "prover_busy": 429, "pool_full": 503, "disk_failing": 503,
             "not_ready": 503, "upload_too_slow": 503, "timeout": 503}
-DOWN = {"kill", "stop", "wipe", "rollback"}
+
+# The kinds of fault, by what they excuse.
+DAMAGE = {"flip", "truncate", "delete"}
+AMENDMENTS = {"join", "rekey", "replace", "leave", "remove"}
+DOWN = {"kill", "stop", "wipe", "rollback", "power-cut", "wake-ahead", "wake-behind", "join", "rekey", "replace", *DAMAGE}
+FAILING_DISK = {"disk-full", "syncs-fail", "syncs-hang"}
+TRICKS = {"withhold", "squat", "rivals", "thief", "censor", "deny", "garble", "offend"}
+ATTACKS = {"flood", "jump-ahead", "jump-back", *TRICKS}  # these excuse nothing at an honest node
 
 
 def group(rows, key):
@@ -46,6 +55,9 @@ class Facts:
         self.lives = group(record.lives, lambda life: life.node)
         self.seats = {relay: seat(record.genesis, relay) for relay in record.relays}
         self.sharded = shards(record.genesis) > 1
+        self.hostile_seats = {self.seats[node] for node in record.hostile if node in self.seats}
+        self.builders = record.honest(record.builders)
+        self.gone = {node for fault in record.faults if fault.kind in ("leave", "remove") for node in fault.nodes}
 
     def name(self, node):
         return f"relay {node}" if node in self.record.relays else f"builder {node - len(self.record.relays)}"
@@ -72,7 +84,10 @@ class Facts:
             return (a in fault.nodes) != (b in fault.nodes)
         if fault.kind == "sever":
             return any(one in fault.nodes and other in self.record.relays for one, other in ((a, b), (b, a)))
-        return fault.kind != "disk-full" and (a in fault.nodes or b in fault.nodes)
+        return self.breaks_links(fault) and (a in fault.nodes or b in fault.nodes)
+
+    def breaks_links(self, fault):
+        return fault.kind in TRICKS or fault.kind not in {"starve", *FAILING_DISK, *ATTACKS}
 
     def life(self, node, time):
         """The last process of the node that had started by then."""
@@ -80,20 +95,32 @@ class Facts:
 
     def running(self, node, start, end):
         """Whether one process of the node ran all that time, unpaused, after it had first been ready."""
-        life = self.life(node, start)
-        return life.ready <= start and end < life.end and not self.faults(start, end, node, {"pause"})
+        return any(life.ready <= start and end < life.end for life in self.lives[node]) and not self.faults(start, end, node, {"pause"})
 
     def disk_loss(self, node, written, until):
-        """When the disk was lost that held what the node wrote by the time `written`; NEVER if not by `until`."""
+        """When the disk was lost that held what the node wrote by the time `written`, or any if that is None; NEVER if not by `until`."""
         lives = self.lives[node]
         return min((before.end for before, life in zip(lives, lives[1:])
-                    if life.lost_from <= written <= life.start and before.end <= until), default=NEVER)
+                    if life.lost_from <= (written or life.start) <= life.start and before.end <= until), default=NEVER)
 
     @cached_property
     def healthy(self):
         """The time after the warm-up and before the first fault or overload."""
         trouble = [span.start for span in self.record.faults + self.record.overloads]
         return self.record.start + WARM_UP, min(trouble, default=self.record.end)
+
+    @cached_property
+    def shortages(self):
+        """The faults that starve a relay."""
+        return [f for f in self.record.faults if f.kind == "starve" and set(f.nodes) & set(self.record.relays)]
+
+    @cached_property
+    def attacks(self):
+        """The faults under which the bounds on waits and refusals still hold. A slow builder is one."""
+        return [f for f in self.record.faults if f.start + TICK < f.end and f.kind in {"starve", *ATTACKS} and f not in self.shortages]
+
+    def under_attack(self, s):
+        return any(fault.start <= s.sent < fault.end for fault in self.attacks)
 
     @cached_property
     def batches(self):
@@ -118,9 +145,40 @@ class Facts:
         return {item: batch for batch in self.chain.values() for item in batch.included}
 
     @cached_property
+    def settlement(self):
+        """The first finalized batch with an entry for each item. Only after a loss does that leave out a live item."""
+        return {item: batch for _, batch in sorted(self.chain.items(), reverse=True) for item in batch.entries}
+
+    @cached_property
+    def heads(self):
+        """By height. chain.commits_verify reports one that doesn't decode."""
+        heads = {}
+        for certificate in self.record.certificates:
+            with suppress(Invalid):
+                heads[certificate.height] = read_head(bytes.fromhex(certificate.start))
+        return heads
+
+    @cached_property
+    def loss(self):
+        """The height and the time of the chain's latest loss, or zeros. chain.losses_are_real judges it."""
+        return max(((head.loss_height, head.loss_time) for head in self.heads.values()), default=(0, 0))
+
+    def ruled_out(self, s):
+        """Whether a submission was rejected for its expiry, and a loss does rule that out."""
+        height, until = self.loss
+        return (s.status == 422 and s.answer.get("code") == "expires_too_soon" and s.expiry <= until
+                and all(batch.time < s.answered for batch in self.chain.values() if batch.height <= height))
+
+    @cached_property
+    def unseen(self):
+        """The height of each item that its relay says is in a batch which was lost before anybody could fetch it."""
+        return {story.id: story.answer["height"] for story in self.record.stories
+                if 0 < story.answer.get("height", 0) <= self.loss[0] and story.answer["height"] not in self.chain}
+
+    @cached_property
     def finalized(self):
         """When each height was first heard of."""
-        listings = group(self.record.listings, lambda listing: listing.height)
+        listings = group(self.record.listings + self.record.decisions, lambda listing: listing.height)
         return {height: min(listing.at for listing in rows) for height, rows in listings.items()}
 
     @cached_property
@@ -134,9 +192,12 @@ class Facts:
 
     @cached_property
     def links(self):
-        return [flow for flow in self.record.flows if "/link" in flow.protocol]
+        """Those of honest senders."""
+        return [flow for flow in self.record.flows if "/link" in flow.protocol and flow.sender not in self.record.hostile]
 
     def ends_by(self, item):
         """The earliest time at which a node may have dropped a valid item: its expiry, or its batch's time."""
-        batch = self.inclusion.get(item)
+        if item not in self.sent:  # a hostile relay's, which had expired
+            return 0
+        batch = self.settlement.get(item)
         return min(self.sent[item][0].expiry, batch.time if batch else NEVER)

@@ -20,10 +20,10 @@ def batches_verify(facts):
 def only_valid_items(facts):
     """no item is covered or sealed unless it was sent with a valid proof"""
     for download, batch in facts.batches:
-        for item in set(batch.entries) - facts.sent.keys():
+        for item in set(batch.entries) - facts.sent.keys() - set(facts.record.stale):
             yield f"batch {batch.height} of {facts.name(download.builder)} has {item[:12]}"
     for item, builder in facts.covered:
-        if item not in facts.sent:
+        if item not in facts.sent and item not in facts.record.stale:
             yield f"{facts.name(builder)} announced {item[:12]}"
 
 
@@ -59,12 +59,12 @@ def coverage_verifies(facts):
 
 
 def one_segment_per_name(facts):
-    """a segment's name always stands for the same items, whatever befell its relay's disk"""
+    """a segment's name always stands for the same items, whatever befell its honest relay's disk"""
     digests = {}
     seen = [(a.name, a.digest) for a in facts.record.announcements]
     seen += [part for _, batch in facts.batches for part in batch.parts.items()]
     for name, digest in seen:
-        if digests.setdefault(name, digest) != digest:
+        if digests.setdefault(name, digest) != digest and name[1:] not in facts.hostile_seats:
             yield f"segment {name} has two digests"
 
 
@@ -72,7 +72,7 @@ def segments_keep_their_seats(facts):
     """a segment has only items that were sent to the relay whose seat it is in"""
     for a in facts.record.announcements:
         for item in a.items:
-            if item in facts.sent and (a.shard, a.origin) not in {facts.seats[s.relay] for s in facts.sent[item]}:
+            if item in facts.sent and (a.shard, a.origin) not in {facts.seats[s.relay] for s in facts.sent[item]} | facts.hostile_seats:
                 yield f"segment {a.name} has {item[:12]}"
 
 
@@ -111,7 +111,7 @@ def batches_are_kept(facts):
     for row in record.listings:
         if not record.chained and facts.disk_loss(row.builder, row.at, record.end) < record.end:
             continue
-        holders = record.builders if record.chained else [row.builder]
+        holders = facts.builders if record.chained else [row.builder]
         copies = [pair for builder in holders for pair in served[builder, row.height]
                   if record.chained or pair[0].sent > row.at]
         where = f"batch {row.height} of {facts.name(row.builder)}"
@@ -120,7 +120,9 @@ def batches_are_kept(facts):
         if any((b.height, b.time, len(b.included)) != (row.height, row.time, row.items) for _, b in copies):
             yield f"{where} is not as it was listed"
         for builder in holders:
-            if (builder, row.height) in last and last[builder, row.height].status != 200:
+            answer = last.get((builder, row.height))
+            # With no chain, a wiped builder counts from 1 again, and may not have had this one yet when it was last asked.
+            if answer and answer.status != 200 and row.height > facts.loss[0] and (record.chained or answer.answered > row.at):
                 yield f"{where} is missing from {facts.name(builder)} in the end"
 
 

@@ -16,21 +16,41 @@ def bad_input_is_rejected(facts):
     for s in facts.record.submissions:
         code = s.answer.get("code")
         # The expiry is checked before the proof, and a client that was held up may have let it come too near.
-        excused = (s.flaw == "too-soon" or REJECTIONS.get(s.flaw) == (422, "bad_proof")) and aged(s)
+        excused = (s.flaw == "too-soon" or REJECTIONS.get(s.flaw) == (422, "bad_proof")) and (aged(s) or facts.ruled_out(s))
         if s.flaw and s.status and code not in REFUSALS and not excused and (s.status, code) != REJECTIONS[s.flaw]:
             yield f"{s.flaw} {facts.describe(s)}: {s.status} {code}"
 
 
 def never_denied(facts):
     """a relay that kept its disk never denies an item that it accepted"""
+    for story, loss in denials(facts):
+        if loss == NEVER:
+            yield f"{_where(facts, story)}: {story.status}"
+
+
+def denials(facts):
+    """(story, when the disk that had the item was lost or damaged) for each that denies an accepted item."""
     for (relay, item), stories in _told(facts).items():
         acknowledged = max((s.answered for s in facts.sent.get(item, ()) if s.relay == relay and s.status == 200
                             and s.answer["state"] != "included"), default=NEVER)
         for story in stories:
             denied = story.status not in (0, 200, 503) or story.answer.get("state") == "lost"
-            if (denied and acknowledged < story.sent
-                    and facts.disk_loss(relay, acknowledged, story.answered) == NEVER):
-                yield f"{_where(facts, story)}: {story.status}"
+            if denied and acknowledged < story.sent:
+                yield story, facts.disk_loss(relay, acknowledged, story.answered)
+
+
+def no_success_without_a_sync(facts):
+    """while its syncs fail or hang, a relay accepts nothing new"""
+    for s in unsyncable(facts):
+        if s.status == 200 and s.answer["state"] != "included":
+            yield facts.describe(s)
+
+
+def unsyncable(facts):
+    """The items that a relay was first sent, and answered for, while it could not sync."""
+    return [s for outage in facts.record.outages for s in facts.valid
+            if s.relay == outage.node and s.answered < outage.end
+            and all(outage.start < other.sent for other in facts.sent[s.id] if other.relay == s.relay)]
 
 
 def stories_are_true(facts):
@@ -46,10 +66,10 @@ def _lie(facts, story):
     if (answer["id"], answer["expiry_ms"]) != (story.id, expiry):
         return "it is of another item"
     if answer["state"] == "included":
-        return None if batch and batch.height == answer.get("height") else "the chain disagrees"
+        return None if answer["height"] == (batch.height if batch else facts.unseen.get(story.id)) else "the chain disagrees"
     if answer["state"] == "expired" and story.answered + CLOCK_SLACK < expiry:
         return "it expired early"
-    if answer["final"] and (answer["state"] != "expired" or batch):
+    if answer["final"] and (answer["state"] != "expired" or batch or story.id in facts.unseen):
         return "it is final and wrong"
     return None
 
@@ -68,10 +88,12 @@ def final_is_final(facts):
 
 
 def stories_end(facts):
-    """once every node is back, the story of every accepted item becomes final"""
-    for stories in _told(facts).values():
-        if stories[-1].status != 404 and not stories[-1].answer.get("final"):
-            yield f"{_where(facts, stories[-1])}: {stories[-1].answer}"
+    """once every node is back, the story of every accepted item becomes final, unless it may have been in a lost batch"""
+    for (relay, item), stories in _told(facts).items():
+        last = stories[-1]
+        in_doubt = last.answer.get("state") == "expired" and facts.sent[item][0].expiry <= facts.loss[1]
+        if last.status != 404 and not last.answer.get("final") and relay not in facts.gone and not in_doubt:
+            yield f"{_where(facts, last)}: {last.answer}"
 
 
 def _told(facts):

@@ -107,13 +107,13 @@ def rates(facts):
     """(node, direction, start, bytes a second) for each 10 s window, in steps of a tick. Catch-up counts as nothing."""
     record, ticks = facts.record, Counter()
     for flow in record.flows:
-        if flow.sender in record.relays or flow.receiver in record.relays:
+        if (flow.sender in record.relays or flow.receiver in record.relays) and flow.sender not in record.hostile:
             for time, size in flow.reads:
                 ticks[flow.sender, "out", time // TICK] += size
                 ticks[flow.receiver, "in", time // TICK] += size
     span = range(int(record.start // TICK), int(record.end // TICK))
     counted = [not _catching_up(facts, tick * TICK, (tick + 1) * TICK) for tick in span]
-    for node in facts.lives:
+    for node in record.honest(facts.lives):
         for direction in ("in", "out"):
             series = [ticks[node, direction, tick] * counts for tick, counts in zip(span, counted)]
             for i, tick in enumerate(span):

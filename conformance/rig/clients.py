@@ -77,6 +77,9 @@ class Clients:
             sends = [s.sent for s in self.record.submissions if span.start <= s.meant < span.end]
             self.record.overloads.append(Span(min(sends), max(sends)))
 
+    async def forgery(self):
+        return _flip(await self._request(random.Random(SEED), 100), -1)
+
     async def _client(self, draw, relay, meant, lifetimes):
         habit = draw.choices(list(HABITS), HABITS.values())[0]
         flaw = draw.choice([*DAMAGE, *BAD_LIFETIME_S]) if habit == "flawed" else ""

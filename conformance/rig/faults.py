@@ -1,28 +1,43 @@
 """Each fault is a context: it holds from entering until leaving."""
 
 import asyncio
+import json
+import os
 import resource
 import shutil
 import signal
+import sys
+from collections import Counter
 from contextlib import asynccontextmanager
+from functools import partial
 
-from record import now
+from record import Outage, now
+
+from . import roster, strangers
+from .nodes import API_PORT, PEER_PORT
+from .tricks import TRICKS
+
+STARVED_SHARE = {"relay": 0.15, "builder": 0.02}  # of one core
+RATION_S = 0.1
+RETURN_PATIENCE_S = 10
+FLOOD_S = 20
+MARKS = {"SEAT", "FORMAT"}  # a node refuses a folder in which these are wrong
 
 
 @asynccontextmanager
-async def kill(_tap, nodes, how=signal.SIGKILL):
+async def kill(_run, nodes, how=signal.SIGKILL):
     await asyncio.gather(*(node.end(how) for node in nodes))
     yield
     for node in nodes:
         node.start()
 
 
-def stop(tap, nodes):
-    return kill(tap, nodes, signal.SIGTERM)
+def stop(run, nodes):
+    return kill(run, nodes, signal.SIGTERM)
 
 
 @asynccontextmanager
-async def wipe(_tap, nodes):
+async def wipe(_run, nodes):
     await _destroy(nodes)
     yield
     for node in nodes:
@@ -30,7 +45,7 @@ async def wipe(_tap, nodes):
 
 
 @asynccontextmanager
-async def rollback(_tap, nodes):
+async def rollback(_run, nodes):
     """Restarts the nodes on the backups that were taken when they were last paused."""
     await _destroy(nodes)
     yield
@@ -40,7 +55,7 @@ async def rollback(_tap, nodes):
 
 
 @asynccontextmanager
-async def pause(_tap, nodes):
+async def pause(_run, nodes):
     for node in nodes:
         node.backed_up = now()
         node.process.send_signal(signal.SIGSTOP)
@@ -54,22 +69,22 @@ async def pause(_tap, nodes):
 
 
 @asynccontextmanager
-async def cut(tap, nodes):
-    tap.cut([node.number for node in nodes], [other.number for other in tap.nodes if other not in nodes])
+async def cut(run, nodes):
+    run.tap.cut([node.number for node in nodes], [other.number for other in run.nodes if other not in nodes])
     yield
-    tap.cut([], [])
+    run.tap.cut([], [])
 
 
 @asynccontextmanager
-async def sever(tap, nodes):
+async def sever(run, nodes):
     """Parts the nodes from every relay, and leaves them the builders."""
-    tap.cut([node.number for node in nodes], [other.number for other in tap.nodes if other.role == "relay"])
+    run.tap.cut([node.number for node in nodes], [other.number for other in run.nodes if other.role == "relay"])
     yield
-    tap.cut([], [])
+    run.tap.cut([], [])
 
 
 @asynccontextmanager
-async def disk_full(_tap, nodes):
+async def disk_full(_run, nodes):
     """Makes every write to a file fail, by a file size limit of 0."""
     processes = [node.process for node in nodes]
     _limit_files(processes, 0)
@@ -83,11 +98,128 @@ def _limit_files(processes, size):
             resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
 
+@asynccontextmanager
+async def power_cut(_run, nodes):
+    await asyncio.gather(*(node.end() for node in nodes))
+    await asyncio.gather(*(node.order_disk(b"cut") for node in nodes))
+    yield
+    for node in nodes:
+        node.start()
+
+
+@asynccontextmanager
+async def no_syncs(order, run, nodes):
+    await asyncio.gather(*(node.order_disk(order) for node in nodes))
+    start = now()
+    yield
+    run.record.outages += [Outage(node.number, start, now()) for node in nodes]
+    await asyncio.gather(*(node.order_disk(b"work") for node in nodes))
+
+
+@asynccontextmanager
+async def damage(harm, _run, nodes):
+    """Kills the nodes, and harms some of their files: every one of the first node's, every second of the next's, and so on."""
+    await asyncio.gather(*(node.end() for node in nodes))
+    for rank, node in enumerate(nodes):
+        files = [path for path in sorted(node.disk.rglob("*")) if path.is_file() and path.stat().st_size and path.name not in MARKS]
+        await asyncio.to_thread(list, map(harm, files[rank::rank + 1]))
+    yield
+    for node in nodes:
+        node.start(lost_from=0)
+
+
+def _flip(path):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+
+
+def _truncate(path):
+    os.truncate(path, path.stat().st_size // 2)
+
+
+@asynccontextmanager
+async def jump(error_s, _run, nodes):
+    for node in nodes:
+        node.set_clock(error_s)
+    yield
+    for node in nodes:
+        node.set_clock(0)
+
+
+@asynccontextmanager
+async def wake(error_s, run, nodes):
+    """Kills the nodes, and starts them with wrong clocks, which stay wrong."""
+    async with kill(run, nodes):
+        for node in nodes:
+            node.set_clock(error_s)
+        yield
+
+
+@asynccontextmanager
+async def starve(_run, nodes):
+    """Leaves each node one core, and stops it for most of every 100 ms. It is over when they are ready, or should be."""
+    cores = sorted(os.sched_getaffinity(0))
+    for node in nodes:
+        _pin(node, [cores[node.number % len(cores)]])
+    rations = [asyncio.create_task(_ration(node)) for node in nodes]
+    yield
+    for node, ration in zip(nodes, rations):
+        ration.cancel()
+        node.process.send_signal(signal.SIGCONT)
+        _pin(node, cores)
+    give_up = now() + 1000 * RETURN_PATIENCE_S
+    for node in nodes:
+        while (await node.api.call("/readyz")).status != 200 and now() < give_up:
+            await asyncio.sleep(RATION_S)
+
+
+def _pin(node, cores):
+    for thread in os.listdir(f"/proc/{node.process.pid}/task"):
+        os.sched_setaffinity(int(thread), cores)
+
+
+async def _ration(node):
+    while True:
+        node.process.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(RATION_S * (1 - STARVED_SHARE[node.role]))
+        node.process.send_signal(signal.SIGCONT)
+        await asyncio.sleep(RATION_S * STARVED_SHARE[node.role])
+
+
+@asynccontextmanager
+async def flood(run, nodes):
+    forgery = await run.clients.forgery()
+
+    async def one(node):
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-I", strangers.__file__, node.host, *map(str, (API_PORT, PEER_PORT, FLOOD_S)),
+            stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE)
+        return Counter(json.loads((await process.communicate(forgery))[0]))
+
+    floods = asyncio.gather(*map(one, nodes))
+    yield
+    run.record.floods = dict(sum(await floods, Counter(run.record.floods)))
+
+
+@asynccontextmanager
+async def turn(trick, run, nodes):
+    """The trick goes on until the node's next."""
+    for node in nodes:
+        run.tap.turn(node.number, trick)
+    yield
+
+
 async def _destroy(nodes):
     await asyncio.gather(*(node.end() for node in nodes))
     for node in nodes:
         await asyncio.to_thread(shutil.rmtree, node.disk)
 
 
-KINDS = {"kill": kill, "stop": stop, "wipe": wipe, "rollback": rollback, "pause": pause, "cut": cut,
-         "sever": sever, "disk-full": disk_full}
+KINDS = {
+    "kill": kill, "stop": stop, "wipe": wipe, "rollback": rollback, "pause": pause, "cut": cut, "sever": sever,
+    "disk-full": disk_full, "power-cut": power_cut, "syncs-fail": partial(no_syncs, b"fail"), "syncs-hang": partial(no_syncs, b"hang"),
+    "flip": partial(damage, _flip), "truncate": partial(damage, _truncate), "delete": partial(damage, os.unlink),
+    "jump-ahead": partial(jump, 60), "jump-back": partial(jump, -60), "wake-ahead": partial(wake, 30), "wake-behind": partial(wake, -30),
+    "starve": starve, "flood": flood, **roster.KINDS, **{trick: partial(turn, trick) for trick in TRICKS},
+}

@@ -4,7 +4,7 @@ import asyncio
 import json
 import random
 
-from record import Announcement, Catalogue, Download, Listing, Lookup, Story, now
+from record import Announcement, Catalogue, Decision, Download, Listing, Lookup, Status, Story, now
 from scenarios import SEED
 from spec.seats import seat
 
@@ -17,12 +17,16 @@ class Observers:
         self.listed = set()  # (builder, height, time)
         self.decided = {}  # the same, to when it was announced, until it is listed
         self.swept = {relay: set() for relay in record.relays}
+        self.finals = {}  # height -> the builder that was first to serve it with a commit, and that file
+        self.loss = {}    # the `chain` of the last status that told of a lost batch
 
     def for_ever(self):
         """Returns the coroutines that watch a run."""
+        honest = self.record.honest
         jobs = (self._follow, self._collect_batches, self._sample_coverage, self._seal)
-        return [*(job(self.nodes[builder]) for builder in self.record.builders for job in jobs),
-                *(self._sample_stories(self.nodes[relay]) for relay in self.record.relays)]
+        return [*(job(self.nodes[builder]) for builder in honest(self.record.builders) for job in jobs),
+                *(self._sample_stories(self.nodes[relay]) for relay in honest(self.record.relays)),
+                *(self._watch(self.nodes[node]) for node in honest(range(len(self.nodes))))]
 
     async def look_up_segments(self, node, count):
         """Asks a node for some of the segments that builders announced in the 20 s before it started."""
@@ -38,14 +42,27 @@ class Observers:
         accepted = {s.id for s in self.record.submissions if s.relay == relay.number and s.status == 200}
         for item in accepted - self.swept[relay.number]:
             reply = await self._story(relay, item)
-            if reply.status == 404 or reply.json().get("final"):
+            story = reply.json()
+            ruled_out = story.get("state") in ("expired", "lost") and story["expiry_ms"] <= self.loss.get("lost_until", 0)
+            if reply.status == 404 or story.get("final") or ruled_out:
                 self.swept[relay.number].add(item)
         return accepted == self.swept[relay.number]
 
     async def sweep_batches(self, builder):
         """Fetches again every batch that this builder should have. Returns whether it had them all."""
         heights = {height for number, height, _ in self.listed if self.record.chained or number == builder.number}
-        return all([await self._batch(builder, height) for height in sorted(heights)])
+        return all([await self._batch(builder, height) or height <= self.loss.get("lost_height", 0) for height in sorted(heights)])
+
+    async def _watch(self, node):
+        await asyncio.sleep(self.draw.random())
+        while True:
+            reply = await node.api.call("/v1/status")
+            if reply.status == 200:
+                status = {key: value for key, value in reply.json().items() if key != "links"}
+                self.record.statuses.append(Status(node.number, reply.sent, reply.answered, status))
+                if "lost_height" in status.get("chain", {}):
+                    self.loss = status["chain"]
+            await asyncio.sleep(1)
 
     async def _follow(self, builder):
         cursor = "oldest"
@@ -59,6 +76,7 @@ class Observers:
                 elif event.get("event") == "decided":  # it is listed a little later, and is judged by this time
                     batch = json.loads(event["data"])
                     self.decided.setdefault((builder.number, batch["height"], batch["time_ms"]), now())
+                    self.record.decisions.append(Decision(builder.number, now(), batch["height"], batch["time_ms"]))
                 elif event.get("event") == "batch":
                     self._list(builder, json.loads(event["data"]))
             await asyncio.sleep(RETRY_S)
@@ -76,6 +94,7 @@ class Observers:
                 key = batch["height"], batch["time_ms"]
                 if key not in fetched and await self._batch(builder, batch["height"]):
                     fetched.add(key)
+                    await self._final(builder, batch["height"])
             await asyncio.sleep(0.2)
 
     async def _sample_coverage(self, builder):
@@ -103,7 +122,7 @@ class Observers:
         if key not in self.listed:
             self.listed.add(key)
             at = self.decided.pop(key, now())
-            self.record.listings.append(Listing(builder.number, at, batch["height"], batch["time_ms"], batch["items"]))
+            self.record.listings.append(Listing(builder.number, at, batch["height"], batch["time_ms"], batch["items"], now()))
 
     async def _story(self, relay, item):
         reply = await relay.api.call(f"/v1/items/{item}")
@@ -112,6 +131,12 @@ class Observers:
 
     async def _batch(self, builder, height):
         return await self._download("batch", str(height), builder, f"/v1/batches/{height}?commit=false")
+
+    async def _final(self, builder, height):
+        if self.record.chained and height not in self.finals:
+            reply = await builder.api.call(f"/v1/batches/{height}")
+            if reply.status == 200:
+                self.finals.setdefault(height, (builder.number, reply.body))
 
     async def _download(self, what, key, builder, path, body=None):
         reply = await builder.api.call(path, body)

@@ -1,19 +1,31 @@
 """Follows one direction of a decrypted connection: a link's messages."""
 
 from record import now
-from spec.codec import Invalid
-from spec.commitments import sha256
+from spec.codec import Invalid, Reader
+from spec.commitments import Item, sha256
 from spec.messages import BEAT, PROOF, Speaker
 
 # Verifying every proof in Python would take minutes. Those of exports are fewer.
 SAMPLE_EVERY, SAMPLE_EVERY_EXPORT = 100, 5
 
 
+class Framer:
+    def __init__(self):
+        self._stream = bytearray()
+
+    def feed(self, data):
+        """Yields the messages that these bytes complete."""
+        self._stream += data
+        while len(self._stream) >= (end := 4 + int.from_bytes(self._stream[:4], "big")):
+            yield bytes(self._stream[4:end])
+            del self._stream[:end]
+
+
 class Decoder:
-    def __init__(self, service):
-        self.protocol = "/" + service
+    def __init__(self, service, overhear):
+        self.protocol, self._overhear = "/" + service, overhear
         self.reads, self.beats, self.encoding, self.proofs, self.exports, self.samples, self.errors = [], [], [], [], [], [], []
-        self._stream, self._speaker = bytearray(), Speaker()
+        self._framer, self._speaker = Framer(), Speaker()
 
     def notes(self):
         """The fields of a Flow that follow its end."""
@@ -23,19 +35,11 @@ class Decoder:
     def feed(self, data):
         if self.errors or "/link" not in self.protocol:
             return
-        self._stream += data
         try:
-            self._split()
+            for message in self._framer.feed(data):
+                self._message(message)
         except Invalid as error:
             self.errors.append(str(error))
-
-    def _split(self):
-        while len(self._stream) >= 4:
-            end = 4 + int.from_bytes(self._stream[:4], "big")
-            if len(self._stream) < end:
-                return
-            self._message(bytes(self._stream[4:end]))
-            del self._stream[:end]
 
     def _message(self, message):
         size, cells = self._speaker.says(message)
@@ -45,6 +49,9 @@ class Decoder:
             self.beats.append(round(now()))
         elif message[0] == PROOF:
             self._proof(message[1:])
+            if self._overhear and self._speaker.latest:
+                tick, items = self._speaker.latest
+                self._overhear(tick, Item.read(Reader(items)).body)
 
     def _proof(self, proof):
         export = self._speaker.export

@@ -32,7 +32,7 @@ class Domain(NamedTuple):
             lines.append(f"time_ms {genesis['time_ms']} trusting_period_ms {genesis.get('trusting_period_ms', 0)}")
         data = "".join(f"{line}\n" for line in lines).encode()
         for node in genesis["relays"] + genesis["builders"]:
-            data += bytes.fromhex(node["member_key"])
+            data += bytes.fromhex(node.get("member_key") or "00" * 32)
             data += base64.b64decode(node.get("validator_key", ""))
         return cls(sha256(data)[:8], bytes.fromhex(genesis["setup_secret"]))
 
@@ -47,18 +47,27 @@ class Item(NamedTuple):
     id: bytes
     network: bytes
     expiry: int
+    body: bytes
 
     @classmethod
     def read(cls, reader):
         header = reader.raw(ITEM_HEADER)
         length = int.from_bytes(header[-2:], "big")
         require(header[0] in (1, 2) and length <= MAX_PAYLOAD, "an item is malformed")
-        return cls(sha256(header + reader.raw(length)), header[1:9], int.from_bytes(header[9:17], "big", signed=True))
+        body = header + reader.raw(length)
+        return cls(sha256(body), header[1:9], int.from_bytes(header[9:17], "big", signed=True), body)
 
 
-def segment_digest(name, demand, ids):
-    require(ids and demand <= 0xFFFF, "a segment is malformed")
-    return sha256(b"S" + _hashed(name[:2]) + name[2].to_bytes(4, "big") + demand.to_bytes(2, "big") + b"".join(ids))
+def read_label(reader):
+    """Reads what a whole segment says beside its items. Returns its demand, and its term and key as they are hashed."""
+    term, demand = divmod(reader.uint(), 1 << 16)
+    require(term < 1 << 22, "a term is out of range")
+    return demand, term.to_bytes(4, "big") + reader.raw(16) if term else b""
+
+
+def segment_digest(name, ids, demand, title=b""):
+    require(ids, "a segment is empty")
+    return sha256(b"S" + _hashed(name[:2]) + name[2].to_bytes(4, "big") + demand.to_bytes(2, "big") + title + b"".join(ids))
 
 
 def row_root(row, digests):

@@ -4,7 +4,7 @@ from functools import cache
 from typing import NamedTuple
 
 from .codec import Reader, require
-from .commitments import Item, heads_of, segment_digest
+from .commitments import Item, heads_of, read_label, segment_digest
 
 
 class Segment(NamedTuple):
@@ -32,9 +32,9 @@ def verify_batch(domain, data):
     digests, last = {}, ()
     for name in reader.names():
         require(name > last, "its parts do not rise")
-        last, demand = name, reader.uint()
+        last, label = name, read_label(reader)
         ids = [_entry(reader, domain, batch) for _ in range(reader.uint())]
-        digests[name] = segment_digest(name, demand, ids)
+        digests[name] = segment_digest(name, ids, *label)
         batch.parts[name] = digests[name].hex()
         batch.entries.extend(i.hex() for i in ids)
     reader.end()
@@ -78,7 +78,7 @@ def read_segment(reader, name):
     size = reader.uint()
     if size == 0:
         return Segment(name, reader.raw(32), [])
-    demand, bodies, items = reader.uint(), Reader(reader.raw(size)), []
+    label, bodies, items = read_label(reader), Reader(reader.raw(size)), []
     while not bodies.done():
         items.append(Item.read(bodies))
-    return Segment(name, segment_digest(name, demand, [item.id for item in items]), items)
+    return Segment(name, segment_digest(name, [item.id for item in items], *label), items)

@@ -1,7 +1,7 @@
 """Section 7: what one end of a link says. Only the messages that describe sets are read in full."""
 
 from .codec import PROOF_BYTES, Reader, require
-from .commitments import heads_of
+from .commitments import heads_of, read_label
 from .files import read_segment
 
 BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT, ASK, LOAN = range(1, 17)
@@ -18,6 +18,7 @@ class Speaker:
         self.shards = set()  # of every row and segment that it has named
         self.export = None   # its cutoff, and the digest of each name, if an Export has come since that Offer
         self.backfills = False  # it has sent a Have, or a Want that names a cell
+        self.latest = None   # the tick and the joined items of the last segment that it pushed or answered with
         self._origins, self._provable = {}, False
 
     def says(self, message):
@@ -111,10 +112,11 @@ class Speaker:
 
     def _segments(self, reader):
         stubs = 0
-        for _, shard, _ in reader.names():
+        for tick, shard, _ in reader.names():
             self.shards.add(shard)
             if size := reader.uint():
-                reader.uint(), reader.raw(size)
+                read_label(reader)
+                self.latest = tick, reader.raw(size)
             else:
                 stubs += len(reader.raw(DIGEST_BYTES))
         return stubs, 0

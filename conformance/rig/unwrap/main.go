@@ -2,7 +2,7 @@
 // It follows section 7 of docs/protocol.md, and imports nothing of the implementation.
 //
 // Its arguments are the nodes' key files. Its standard input is a Unix socket, on which each
-// packet is two nodes' numbers as u16, with four descriptors: the connection from the dialler,
+// packet has four descriptors: the connection from the dialler,
 // one to the target, and for each a socket to the tap. What the tap writes on that goes to the
 // node. It reads records of u32 bytes at the node's socket, u32 n, and n bytes of
 // plaintext, of which the first is the name of the service.
@@ -34,6 +34,9 @@ const (
 	answerContext = "tidewater/link/answer"
 )
 
+// keys has every node's member key, by its public half.
+var keys = map[string]*mldsa44.PrivateKey{}
+
 var errRefused = errors.New("the dialler was refused")
 
 // isRefusal reports whether a hello has a note and ends there. It then has no signature.
@@ -49,17 +52,16 @@ func must[T any](v T, err error) T {
 }
 
 func main() {
-	var keys []*mldsa44.PrivateKey
 	for _, path := range os.Args[1:] {
 		secret := must(hex.DecodeString(string(bytes.TrimSpace(must(os.ReadFile(path))))))
 		seed := sha256.Sum256(append([]byte("tidewater/key/member"), secret...))
-		_, key := mldsa44.NewKeyFromSeed(&seed)
-		keys = append(keys, key)
+		public, key := mldsa44.NewKeyFromSeed(&seed)
+		keys[string(public.Bytes())] = key
 	}
 	config, orders := tlsConfig(), must(net.FileConn(os.Stdin)).(*net.UnixConn)
 	for {
-		nodes, rights := make([]byte, 4), make([]byte, syscall.CmsgSpace(4*4))
-		if n, _, _, _, err := orders.ReadMsgUnix(nodes, rights); n == 0 || err != nil {
+		packet, rights := make([]byte, 4), make([]byte, syscall.CmsgSpace(4*4))
+		if n, _, _, _, err := orders.ReadMsgUnix(packet, rights); n == 0 || err != nil {
 			return
 		}
 		var conns []net.Conn
@@ -68,13 +70,13 @@ func main() {
 			conns = append(conns, must(net.FileConn(file)))
 			file.Close()
 		}
-		dialler := newEnd(conns[0], conns[2], keys[binary.BigEndian.Uint16(nodes)], tls.Server, config)
+		dialler := newEnd(conns[0], conns[2], tls.Server, config)
 		go func() {
 			knocking := config.Clone()
 			if dialler.Handshake() == nil { // an error comes again
 				knocking.ServerName = dialler.ConnectionState().ServerName
 			}
-			join(dialler, newEnd(conns[1], conns[3], keys[binary.BigEndian.Uint16(nodes[2:])], tls.Client, knocking))
+			join(dialler, newEnd(conns[1], conns[3], tls.Client, knocking))
 		}()
 	}
 }
@@ -88,12 +90,11 @@ func tlsConfig() *tls.Config {
 	}
 }
 
-// An end is a connection with one node, whose key it has.
+// An end is a connection with one node.
 type end struct {
 	*tls.Conn
 	socket *counted
 	tap    *net.UnixConn
-	key    *mldsa44.PrivateKey
 }
 
 type counted struct {
@@ -107,9 +108,9 @@ func (c *counted) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func newEnd(raw, tap net.Conn, key *mldsa44.PrivateKey, secure func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *end {
+func newEnd(raw, tap net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *end {
 	socket := &counted{Conn: raw}
-	return &end{secure(socket, config), socket, tap.(*net.UnixConn), key}
+	return &end{secure(socket, config), socket, tap.(*net.UnixConn)}
 }
 
 func join(dialler, target *end) {
@@ -143,10 +144,11 @@ func passHello(from, to *end, context string) (note []byte, err error) {
 		return nil, errors.Join(errRefused, err)
 	}
 	signed, signature := slices.Clip(hello[:max(0, len(hello)-mldsa44.SignatureSize)]), hello[max(0, len(hello)-mldsa44.SignatureSize):]
-	if !mldsa44.Verify(from.key.Public().(*mldsa44.PublicKey), append(from.exported(), signed...), []byte(context), signature) {
+	key := keys[string(signed[max(0, len(signed)-mldsa44.PublicKeySize):])]
+	if key == nil || !mldsa44.Verify(key.Public().(*mldsa44.PublicKey), append(from.exported(), signed...), []byte(context), signature) {
 		log.Fatalf("a node's hello is not signed as the protocol says: %.300q", hello)
 	}
-	if err := mldsa44.SignTo(from.key, append(to.exported(), signed...), []byte(context), false, signature); err != nil {
+	if err := mldsa44.SignTo(key, append(to.exported(), signed...), []byte(context), false, signature); err != nil {
 		return nil, err
 	}
 	_, err = to.Write(append(binary.BigEndian.AppendUint16(nil, size), hello...))

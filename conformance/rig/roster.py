@@ -1,0 +1,72 @@
+"""Changes the roster by the procedures of docs/operations.md. Each is a fault, as in faults.py."""
+
+import asyncio
+import shutil
+import signal
+from contextlib import asynccontextmanager
+
+from record import NEVER
+
+
+@asynccontextmanager
+async def join(run, nodes):
+    node, = nodes
+    node.take_next_key(run.helpdesk)
+    node.start(lost_from=0)
+    await _amend(run, node, ["join", node.next_entry], [[node.key_file], *_quorum(run)])
+    yield
+
+
+@asynccontextmanager
+async def rekey(run, nodes):
+    """A relay's own request. It keeps its folder."""
+    node, = nodes
+    await node.end(signal.SIGTERM)
+    await _amend(run, node, ["rekey", node.seat, node.next_entry], [[node.key_file, "--dir", node.disk], [node.next_key]])
+    yield
+    node.take_next_key(run.helpdesk)
+    node.start(lost_from=NEVER)
+
+
+@asynccontextmanager
+async def leave(run, nodes):
+    node, = nodes
+    node.gone = True
+    await node.end(signal.SIGTERM)
+    await _amend(run, node, ["leave", node.seat], [[node.key_file, "--dir", node.disk]])
+    yield
+
+
+@asynccontextmanager
+async def remove(run, nodes):
+    """The builders' request. The relay goes on running."""
+    node, = nodes
+    await _amend(run, node, ["remove", node.seat], _quorum(run))
+    yield
+
+
+@asynccontextmanager
+async def replace(run, nodes):
+    """Gives a builder's seat to a new key, with an empty disk."""
+    node, = nodes
+    await _amend(run, node, ["replace", node.seat, node.next_entry], [[node.next_key], *_quorum(run)])
+    await node.end(signal.SIGTERM)
+    await asyncio.to_thread(shutil.rmtree, node.disk)
+    yield
+    node.take_next_key(run.helpdesk)
+    node.start(lost_from=0)
+
+
+def _quorum(run):
+    return [[run.nodes[builder].key_file] for builder in run.record.builders[:3]]
+
+
+async def _amend(run, node, draft, signers):
+    request = node.disk.with_suffix(".request")
+    request.write_text(await run.ask("roster", *draft))
+    for signer in signers:
+        await run.ask("roster", "sign", request, "--key", *signer)
+    await run.ask("roster", "submit", request, "--timeout", "60s")
+
+
+KINDS = {"join": join, "rekey": rekey, "leave": leave, "remove": remove, "replace": replace}

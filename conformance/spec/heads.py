@@ -1,0 +1,45 @@
+"""Sections 13 and 14: the head of a finalized batch."""
+
+import struct
+from typing import NamedTuple
+
+from .blake3 import blake3
+from .codec import Reader, require
+
+FIXED = struct.Struct(">QqqIIqQq32s32s32s32s32s")
+EXTENDED = 1 << 31  # added to the builder once the roster has changed
+IN_FORCE_AFTER = 12  # ticks, for a relay's entry
+
+
+class Head(NamedTuple):
+    hash: bytes
+    parent: bytes
+    height: int
+    time: int
+    items: int
+    loss_height: int
+    loss_time: int
+    grants: dict  # node -> its new member key, or zeros if the seat is vacated
+
+
+def read_head(final_batch):
+    """Takes the start of a batch's file with its commit."""
+    file = Reader(final_batch)
+    require(file.raw(4) == b"TWF1", "it is not a final batch")
+    file.uint()
+    start = file.at
+    height, time, _, builder, items, _, loss_height, loss_time, *_, parent = FIXED.unpack(file.raw(FIXED.size))
+    grants = {}
+    if builder & EXTENDED:
+        file.uint()
+        grants = dict(_grants(Reader(file.raw(file.uint()))))
+        file.raw(32)
+    return Head(blake3(final_batch[start:file.at]), parent, height, time, items, loss_height, loss_time, grants)
+
+
+def _grants(reader):
+    while not reader.done():
+        node, member_key = reader.uint(), reader.raw(32)
+        _dial_key = reader.raw(32 if any(member_key) else 0)
+        _address, _validator_key, _by_builders = reader.raw(reader.uint()), reader.raw(reader.uint()), reader.flag()
+        yield node, member_key
