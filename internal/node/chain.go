@@ -115,8 +115,8 @@ func (c *chainSeat) leave() {
 }
 
 // Aggregate implements validator.Pool.
-func (c *chainSeat) Aggregate(ctx context.Context) (proof.Aggregate, error) {
-	proposed, err := c.proposals.ask(ctx, c.node, func(request uint64) core.Event { return core.Propose{Request: request} })
+func (c *chainSeat) Aggregate(ctx context.Context, unavailable int) (proof.Aggregate, error) {
+	proposed, err := c.proposals.ask(ctx, c.node, func(request uint64) core.Event { return core.Propose{Request: request, Unavailable: unavailable} })
 	if proposed.Refusal != nil {
 		err = proposed.Refusal
 	}

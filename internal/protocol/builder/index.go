@@ -24,6 +24,7 @@ type index struct {
 }
 
 type table struct {
+	fresh    set.Tick       // the oldest row that was, when they came
 	names    []set.Name     // in the order that they came
 	segments []*set.Segment // the same, until they are sorted
 	sorted
@@ -72,6 +73,7 @@ func (t *table) fill(contents sorted) {
 func (x *index) add(segments []*set.Segment) {
 	if x.open == nil || x.open.segments == nil {
 		x.open = new(table)
+		x.open.fresh, _ = x.pool.Young()
 		x.tables = append(x.tables, x.open)
 	}
 	x.open.segments = append(x.open.segments, segments...)
@@ -127,10 +129,16 @@ func itemAt(s *set.Segment, position int) item.Body {
 	return nil
 }
 
-// arrivals lists the names of all live segments, and of some dropped ones, in the order that they came. A task may read it.
-func (x *index) arrivals() (names [][]set.Name) {
+// An arrival is the names of some segments that came together, in order, and the oldest row that was fresh then.
+type arrival struct {
+	names []set.Name
+	fresh set.Tick
+}
+
+// arrivals lists all live segments, and some dropped ones, in the order that they came. A task may read it.
+func (x *index) arrivals() (arrivals []arrival) {
 	for _, t := range x.tables {
-		names = append(names, slices.Clip(t.names))
+		arrivals = append(arrivals, arrival{slices.Clip(t.names), t.fresh})
 	}
-	return names
+	return arrivals
 }

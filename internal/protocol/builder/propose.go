@@ -20,6 +20,12 @@ import (
 // reached every builder, so few ask the proposer for bodies before they vote.
 const ripeTicks = 3
 
+// sureItems can be sent to every voter in a round: 8 MiB, or 2.6 s of a line of 1 Gbit/s for 39.
+const sureItems = 16 << 10
+
+// excusedProposals may have been unavailable by their own proposers' doing. Hostile turns seldom come more in a row.
+const excusedProposals = 2
+
 // selected is a proposal's segments, and the inputs that reach them.
 type selected struct {
 	request uint64
@@ -59,9 +65,13 @@ func (b *Builder) propose(e core.Propose) {
 		return r.Live
 	})
 	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
+	c := caution{unavailable: e.Unavailable}
+	for shard := range b.shards {
+		c.equivocators = append(c.equivocators, slices.Clone(b.mesh.Pool().Shard(shard).Equivocators))
+	}
 	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {
-		waiting := share(slices.DeleteFunc(byArrival(live, arrivals), func(s *set.Segment) bool {
-			return !gathering.Reaches(s.Name()) || !chain.Fits(s, now)
+		waiting := c.choose(slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool {
+			return !gathering.Reaches(s.Name()) || !chain.Fits(s.Segment, now)
 		}), limits)
 		result := selected{request: e.Request, inputs: gathering.Inputs}
 		for _, s := range waiting {
@@ -82,16 +92,46 @@ func (b *Builder) proveProposal(e selected) {
 	}})
 }
 
+// pending is a live segment, and whether its row was no longer fresh when it came.
+type pending struct {
+	*set.Segment
+	late bool
+}
+
+// caution keeps a block to what its voters can get. They fetch from the proposer whatever they lack, and a hostile
+// relay can give each builder a block's worth that no other has: in old rows, or as rivals, which nobody would ask for.
+//
+// Invariant: a block has at most sureItems of known equivocators. Once a proposal has been unavailable, that
+// goes for all that came late too. If more are, blocks shrink until one passes, and shows up the rivals.
+type caution struct {
+	equivocators []set.Bitmap // by shard
+	unavailable  int
+}
+
+func (c caution) choose(waiting []pending, limits chain.Limits) []*set.Segment {
+	var usual, doubtful []*set.Segment
+	for _, s := range waiting {
+		if name := s.Name(); c.equivocators[name.Shard].Has(name.Origin) || s.late && c.unavailable > 0 {
+			doubtful = append(doubtful, s.Segment)
+		} else {
+			usual = append(usual, s.Segment)
+		}
+	}
+	sure := chain.Limits{Items: min(sureItems, limits.Items), Segments: limits.Segments}
+	limits.Items = max(sure.Items, limits.Items>>max(0, c.unavailable-excusedProposals))
+	return share(append(share(doubtful, sure), usual...), limits)
+}
+
 // byArrival puts first the segments that came first. An origin chooses its rows, so by their order it could put off for ever what it had already sent.
-func byArrival(live snapshot, arrivals [][]set.Name) (segments []*set.Segment) {
+func byArrival(live snapshot, arrivals []arrival) (segments []pending) {
 	rows := make(map[set.RowID]snapshotRow, len(live))
 	for _, r := range live {
 		rows[r.RowID] = r
 	}
-	for _, names := range arrivals {
-		for _, name := range names {
+	for _, a := range arrivals {
+		for _, name := range a.names {
 			if r := rows[name.Row()]; r.Origins.Has(name.Origin) {
-				segments = append(segments, r.segments[r.Origins.Rank(name.Origin)])
+				segments = append(segments, pending{r.segments[r.Origins.Rank(name.Origin)], name.Tick < a.fresh})
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -56,8 +57,39 @@ func TestAnOriginCannotPutOffWhatItHasAlreadySent(t *testing.T) {
 		b.index.add([]*set.Segment{s})
 	}
 	live := b.snapshot(func(r *pool.Row) set.Bitmap { return r.Live })
-	block := share(byArrival(live, b.index.arrivals()), chain.Limits{Items: 2, Segments: 2})
+	block := caution{equivocators: make([]set.Bitmap, 1)}.choose(byArrival(live, b.index.arrivals()), chain.Limits{Items: 2, Segments: 2})
 	if !slices.Contains(block, first) {
 		t.Error("later segments in older rows kept the first one out of the block")
+	}
+}
+
+func TestABlockHasLittleThatItsVotersMayLack(t *testing.T) {
+	const honest, late, rival, timely, rows, items = 0, 1, 2, 3, 64, 1024
+	network := fixture.NewNetwork(4, "free")
+	b, bodies := New(core.Config{Genesis: network.Genesis, Self: 4}), bytes.Repeat(network.Body(0), items)
+	for row := fixture.Tick; row < fixture.Tick+rows; row++ {
+		b.mesh.Pool().Advance(row)
+		came := []*set.Segment{network.Segment(row, honest, 0)}
+		for origin, tick := range map[int]set.Tick{late: row - 20, rival: row, timely: row} {
+			came = append(came, fixture.Must(set.NewSegment(set.Name{Tick: tick, Origin: origin}, 0, bodies)))
+		}
+		for _, s := range came {
+			b.mesh.Pool().Row(s.Name().Row()).Prove(s)
+		}
+		b.index.add(came)
+		b.index.flush(func(core.Effect) {})
+	}
+	b.mesh.Pool().Settle(set.RowID{Tick: fixture.Tick}, set.Bitmap{1 << rival}, func(*set.Segment) bool { return false })
+	waiting := byArrival(b.snapshot(func(r *pool.Row) set.Bitmap { return r.Live }), b.index.arrivals())
+	const all, sure = rows * items, sureItems
+	for unavailable, want := range map[int][4]int{0: {rows, all, sure, all}, 1: {rows, sure / 2, sure / 2, all}, 9: {rows, sure / 3, sure / 3, sure / 3}} {
+		var got [4]int
+		c := caution{[]set.Bitmap{b.mesh.Pool().Shard(0).Equivocators}, unavailable}
+		for _, s := range c.choose(waiting, chain.LimitsOf(network.Genesis)) {
+			got[s.Name().Origin] += s.Len()
+		}
+		if got[honest] != rows || !slices.EqualFunc(got[:], want[:], func(got, want int) bool { return want-items < got && got <= want }) {
+			t.Errorf("after %d unavailable proposals the origins have %v items, want about %v", unavailable, got, want)
+		}
 	}
 }

@@ -223,7 +223,10 @@ type (
 type (
 	// Propose is an event that asks for the next block's segments under one
 	// proof, and gets exactly one Proposed. They stay in the pool until Finalized.
-	Propose struct{ Request uint64 }
+	Propose struct {
+		Request     uint64
+		Unavailable int // proposals at this height whose segments the builder could not get in time
+	}
 	// Proposed is an effect.
 	Proposed struct {
 		Request   uint64

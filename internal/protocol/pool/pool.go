@@ -188,7 +188,7 @@ func (p *Pool) Expire(now item.Time, trusted bool) (dropped []*set.Segment) {
 
 // Settle drops the cells of a row that a finalized batch has. Those that have not come
 // yet are marked as dropped too, so that a slower peer cannot bring them. A live
-// rival of a settled segment stays: its items were not in the batch.
+// rival of a settled segment stays: its items were not in the batch. It shows its origin up.
 func (p *Pool) Settle(id set.RowID, origins set.Bitmap, settles func(*set.Segment) bool) (dropped []*set.Segment) {
 	if !p.Current(id) {
 		return nil
@@ -197,6 +197,8 @@ func (p *Pool) Settle(id set.RowID, origins set.Bitmap, settles func(*set.Segmen
 	for origin := range origins.And(r.Live).All() {
 		if settles(r.cells[origin]) {
 			dropped = append(dropped, r.drop(origin))
+		} else {
+			r.shard.Equivocators.Add(origin)
 		}
 	}
 	r.Known = append(r.Known[:0], r.Known.Or(origins)...)

@@ -230,6 +230,31 @@ func TestAHostileProposersBatchIsNeverFinalized(t *testing.T) {
 	}
 }
 
+func TestAProposerKnowsWhenTheOneBeforeItWasUnavailable(t *testing.T) {
+	c := newCouncil(t, 4)
+	var hostile atomic.Bool
+	hostile.Store(true)
+	c.seats[0].wrap = func(app chain.App) chain.App {
+		return hooked{App: app, propose: func(ctx context.Context) (*chain.Block, error) {
+			if !hostile.Load() || app.Tip() == nil {
+				return app.Propose(ctx)
+			}
+			var ledger chain.Ledger
+			ledger.Apply(app.Tip().Head, new(batch.Batch))
+			draft, err := ledger.Draft(c.ID, chain.LimitsOf(c.Genesis), 0, c.prove(c.Segment(fixture.Tick, 0, 1)))
+			if err != nil {
+				return nil, err
+			}
+			return &draft.Block, nil
+		}}
+	}
+	c.start()
+	cautious := func() bool { return slices.ContainsFunc(c.seats[1:], func(s *seat) bool { return s.cautious.Load() }) }
+	c.await("a cautious proposal", cautious)
+	hostile.Store(false)
+	c.await("the caution to end", func() bool { return !cautious() })
+}
+
 // halt cuts builders 0 and 1 off from 2 and 3, and waits until each one's last
 // vote has reached its partner. It returns the step of builder 0's.
 func (c *council) halt() step {

@@ -73,16 +73,17 @@ type pipe struct {
 // A seat is one builder. Its disk outlasts its lives.
 type seat struct {
 	*council
-	index  int
-	disk   *vfs.MemFS
-	dir    string
-	key    genesis.Key
-	keep   int
-	absent []int
-	unfed  bool                      // no relay links to it
-	blind  bool                      // the mesh brings it nothing
-	deaf   atomic.Bool               // it can call and be called, but has no consensus streams
-	wrap   func(chain.App) chain.App // or nil
+	index    int
+	disk     *vfs.MemFS
+	dir      string
+	key      genesis.Key
+	keep     int
+	absent   []int
+	unfed    bool                      // no relay links to it
+	blind    bool                      // the mesh brings it nothing
+	deaf     atomic.Bool               // it can call and be called, but has no consensus streams
+	cautious atomic.Bool               // its last proposal came after one that was unavailable
+	wrap     func(chain.App) chain.App // or nil
 
 	stop      func() // nil while it is down
 	batches   *store.Batches
@@ -375,7 +376,10 @@ func (s *seat) pool() []*set.Segment {
 }
 
 // Aggregate implements validator.Pool.
-func (s *seat) Aggregate(context.Context) (proof.Aggregate, error) { return s.prove(s.pool()...), nil }
+func (s *seat) Aggregate(_ context.Context, unavailable int) (proof.Aggregate, error) {
+	s.cautious.Store(unavailable > 0)
+	return s.prove(s.pool()...), nil
+}
 
 func (c *council) prove(segments ...*set.Segment) proof.Aggregate {
 	a := c.Network.Aggregate(segments...)

@@ -61,9 +61,14 @@ func orNothing(file []byte, err error) ([]byte, error) {
 	return file, err
 }
 
+// underestimate is how much more is waited for after each proposal that was unavailable.
+// The head counts no repeated item, so segments can be far larger than it suggests.
+const underestimate = 8 << 20
+
 // gather finds a block's segments in the pool, and asks other builders for the
 // rest, the proposer first.
-func (v *Validator) gather(ctx context.Context, block chain.Block) (set.Set, error) {
+func (v *Validator) gather(ctx context.Context, p chain.Proposal) (set.Set, error) {
+	block := p.Block
 	if n := block.Settlement.Len(); n > v.Limits.Segments {
 		return set.Set{}, fmt.Errorf("%w: %d segments, at most %d", chain.ErrUnfit, n, v.Limits.Segments)
 	}
@@ -77,7 +82,12 @@ func (v *Validator) gather(ctx context.Context, block chain.Block) (set.Set, err
 		if i := slices.Index(builders, int(block.Head.Builder)); i > 0 {
 			builders[0], builders[i] = builders[i], builders[0]
 		}
-		if err := v.askAround(ctx, builders, query{segmentsService, g.request, g.missingBytes(), v.Limits.BatchBytes, g.accept}); err != nil {
+		bytes := g.missingBytes()
+		if !p.Endorsed { // or else it needs the time to ask for the file
+			bytes += int(v.unavailable.Load()) * underestimate
+		}
+		if err := v.askAround(ctx, builders, query{segmentsService, g.request, bytes, v.Limits.BatchBytes, g.accept}); err != nil {
+			v.unavailable.Add(1)
 			return set.Set{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}

@@ -42,8 +42,9 @@ var (
 
 // Pool is the builder's pending items.
 type Pool interface {
-	// Aggregate folds the segments that wait into one proof, cut off now.
-	Aggregate(context.Context) (proof.Aggregate, error)
+	// Aggregate folds the segments that wait into one proof, cut off now. It is told how many proposals
+	// at this height have had segments that could not be fetched in time, so that its own doesn't go the same way.
+	Aggregate(_ context.Context, unavailable int) (proof.Aggregate, error)
 	// Segments returns the whole segments that the builder holds under these names.
 	Segments(context.Context, *chain.Settlement) ([]*set.Segment, error)
 	// Finalized is called, in order, with each batch that is on the disk. The census may be nil.
@@ -84,6 +85,7 @@ type Validator struct {
 	requests  requests
 	suppliers suppliers
 
+	unavailable atomic.Int32              // proposals since the tip whose segments it could not gather
 	behindSince atomic.Pointer[time.Time] // nil unless the keeper is catching up
 
 	// narrowing guards the ledger while applied is the tip, and these times.
@@ -156,6 +158,7 @@ func (v *Validator) Finalize(n *chain.Notice) error {
 	if err := v.Notices.Put(n.Head.Height, n.Bytes()); err != nil {
 		return err
 	}
+	v.unavailable.Store(0)
 	v.advance(func() { v.tip = n })
 	return nil
 }
@@ -191,7 +194,7 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 	if v.turningUp() {
 		return nil, errTurningUp
 	}
-	aggregate, err := v.Pool.Aggregate(ctx)
+	aggregate, err := v.Pool.Aggregate(ctx, int(v.unavailable.Load()))
 	if err != nil {
 		return nil, err
 	}
@@ -223,7 +226,7 @@ func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 	if err := v.Prover.Verify(p.Head.Statement(), p.Proof); err != nil { // before anything is fetched for it
 		return err
 	}
-	b, err := v.derive(ctx, p.Block)
+	b, err := v.derive(ctx, p)
 	if err != nil && p.Endorsed {
 		// Its segments may have left every memory, but a quorum derived it and has it on disk.
 		b, err = v.retrieve(ctx, p.Head)
@@ -241,7 +244,8 @@ func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 	return v.Batches.Stage(p.Head.Height, p.Head.Hash(), file)
 }
 
-func (v *Validator) derive(ctx context.Context, block chain.Block) (*batch.Batch, error) {
+func (v *Validator) derive(ctx context.Context, p chain.Proposal) (*batch.Batch, error) {
+	block := p.Block
 	if c, known := v.candidate(block.Head.Hash()); known && bytes.Equal(c.Proof, block.Proof) && bytes.Equal(c.Requests, block.Requests) {
 		return c.Batch, nil
 	}
@@ -249,7 +253,7 @@ func (v *Validator) derive(ctx context.Context, block chain.Block) (*batch.Batch
 	if err != nil {
 		return nil, err
 	}
-	segments, err := v.gather(ctx, block)
+	segments, err := v.gather(ctx, p)
 	if err != nil {
 		return nil, err
 	}
