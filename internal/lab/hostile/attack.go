@@ -102,7 +102,7 @@ var relayKinds = map[scenario.HostileKind]kind{
 	scenario.Flood:      {attacks: floodAttacks, oneEach: true},
 	scenario.Garbage:    {attacks: garbageAttacks},
 	scenario.Silent:     {attacks: silentAttacks},
-	scenario.Stall:      {attacks: stallAttacks, seizes: everyone},
+	scenario.Stall:      {attacks: stallAttacks, variants: stallVariants, seizes: everyone},
 	scenario.Squat:      {attacks: squatAttacks, oneEach: true},
 	scenario.Lie:        {attacks: lieAttacks, variants: lieVariants, oneEach: true},
 	scenario.Censor:     {attacks: censorAttacks, variants: censorVariants},

@@ -56,6 +56,7 @@ var signs = map[string][]string{
 	"planted-rivals":  {"uninvited", "rivals", "unproven offer"},
 	"flapping":        {"uninvited", "redialled often"},
 	"private-cells":   {"uninvited", "old row covered"},
+	"private-blocks":  {"uninvited", "rivals", "full segment covered"},
 
 	"old-rows":    {"old row covered", "full segment covered", "longest life"},
 	"future-rows": {"old row covered", "full segment covered", "future row offered"},

@@ -59,13 +59,14 @@ type confider struct {
 	*intrusion
 	offerer *offerer
 	next    set.Tick
+	secrets func(item.Time) proof.Aggregate
 }
 
 func newConfider(in *intrusion) intruder {
 	victims := in.cfg.Plan.Victims(0)
 	switch {
 	case in.cfg.Plan.IsBuilder(in.peer) && len(victims) > 0 && slices.Contains(overlay.Peers(in.cfg.Node.Genesis, victims[0]), in.peer):
-		return &confider{intrusion: in, offerer: in.cfg.newOfferer(set.Salt{})}
+		return &confider{intrusion: in, offerer: in.cfg.newOfferer(set.Salt{}), secrets: in.authors[0].secrets}
 	case in.attacks[1] != none: // a relay that has other attacks wastes no link
 		return &holder{intrusion: in}
 	}
@@ -81,7 +82,7 @@ func (c *confider) hear(message wire.Message) {
 func (c *confider) move() {
 	if now := c.cfg.tick().At(c.now.Wall); now >= c.next && c.mayOffer(1) {
 		c.next = now + 1
-		offer, proven := c.offerer.tell(c.authors[0].secrets(c.now.Wall))
+		offer, proven := c.offerer.tell(c.secrets(c.now.Wall))
 		c.say(offer)
 		c.say(&wire.Proof{Proof: proven})
 	}
@@ -100,6 +101,30 @@ func (a *author) secrets(now item.Time) proof.Aggregate {
 		tick := row - 2*spreadRows - (row*(confidedPerTick+1)+i)%(a.cfg.oldestRow()*3/4)
 		if a.take(tick) {
 			owns = append(owns, a.own(a.invent(a.cell(tick), shape{items: 1, lifetime: 8 * time.Second})))
+		}
+	}
+	a.extend(owns...)
+	return a.column
+}
+
+// newBallaster gives each builder its own version of a column of large segments, which whoever votes on that one's blocks must fetch.
+func newBallaster(in *intrusion) intruder {
+	if !in.cfg.Plan.IsBuilder(in.peer) {
+		return idler{in}
+	}
+	if in.versions[in.peer] == nil {
+		in.versions[in.peer] = newAuthor(in.cfg, uint64(in.peer))
+	}
+	return &confider{intrusion: in, offerer: in.cfg.newOfferer(set.Salt{}), secrets: in.versions[in.peer].ballast}
+}
+
+// ballast returns the relay's column, with 512 KiB more in each tick, in rows that are no longer fresh.
+func (a *author) ballast(now item.Time) proof.Aggregate {
+	a.now = now
+	var owns []*proof.Own
+	for _, age := range []set.Tick{10, 70} {
+		if tick := a.cfg.tick().At(now) - age; a.take(tick) {
+			owns = append(owns, a.filler(a.cell(tick), now.Add(80*time.Second), min(512, a.cfg.Node.Genesis.SegmentCeiling())))
 		}
 	}
 	a.extend(owns...)

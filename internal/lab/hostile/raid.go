@@ -46,8 +46,9 @@ type raider struct {
 	offered    []peers.Bucket        // by node, as that node counts them
 	out        []core.Effect
 
-	author *author         // on the loop, where the voice's may not be used
-	bulk   proof.Aggregate // the export that it sends again and again
+	author   *author                  // on the loop, where the voice's may not be used
+	versions map[genesis.Node]*author // of its column, by builder
+	bulk     proof.Aggregate          // the export that it sends again and again
 }
 
 // An intrusion is one of a raider's links, or the hope of one.
@@ -72,7 +73,7 @@ type intruder interface {
 
 func newRaider(t *traitor) *raider {
 	g := t.cfg.Node.Genesis
-	r := &raider{traitor: t, seizes: kindOf(t.cfg).seizes, busy: map[genesis.Node]bool{}, offered: make([]peers.Bucket, g.Nodes())}
+	r := &raider{traitor: t, seizes: kindOf(t.cfg).seizes, busy: map[genesis.Node]bool{}, versions: map[genesis.Node]*author{}, offered: make([]peers.Bucket, g.Nodes())}
 	r.marks, r.author = t.cfg.victims(), newAuthor(t.cfg, uint64(t.cfg.Node.Self))
 	for builder := len(g.Relays); builder < g.Nodes(); builder++ {
 		r.marks = append(r.marks, builder)

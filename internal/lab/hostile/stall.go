@@ -22,6 +22,8 @@ var stallAttacks = []*attack{
 	{name: "private-cells", intrude: newConfider},
 }
 
+var stallVariants = []*attack{{name: "private-blocks", intrude: newBallaster}}
+
 // A builder keeps its feeds' places and takes nothing from them. It has the other builders wait for it, and proves nothing.
 var builderStallAttacks = []*attack{
 	falseHaves,

@@ -11,7 +11,7 @@ var Attacks = map[HostileKind][]string{
 	Flood:      {"full-segments", "full-rivals"},
 	Garbage:    {"repeated-pulls", "malformed", "oversized", "too-often", "out-of-turn", "extreme-values"},
 	Silent:     {"mute", "beats-only"},
-	Stall:      {"held-pulls", "huge-offer", "unproven-bodies", "leeching", "planted-rivals", "flapping", "private-cells"},
+	Stall:      {"held-pulls", "huge-offer", "unproven-bodies", "leeching", "planted-rivals", "flapping", "private-cells", "private-blocks"},
 	Squat:      {"old-rows", "future-rows", "full-blocks", "fresh-rows", "old-rivals"},
 	Lie:        {"pulsed-demand", "steady-demand", "demand-in-waves", "steady-time", "pulsed-time", "no-credit", "all-credit"},
 	Censor:     {"few-origins", "stale-censor", "no-word"},
@@ -43,7 +43,7 @@ var BuilderAttacks = map[HostileKind][]string{
 // FirstAttacks returns those that a kind had when the search's seeds were given their meaning.
 // A scenario that names no attack has the later ones too.
 func FirstAttacks(kind HostileKind) []string {
-	later := map[HostileKind]int{Flood: 1, Stall: 3, Lie: 2, Censor: 2}
+	later := map[HostileKind]int{Flood: 1, Stall: 4, Lie: 2, Censor: 2}
 	return Attacks[kind][:len(Attacks[kind])-later[kind]]
 }
 

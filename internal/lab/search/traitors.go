@@ -3,6 +3,7 @@ package search
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
@@ -27,7 +28,8 @@ func traitors(seed uint64) []byte {
 	spare := (d.builders-1)/3 - d.turncoats(chained)
 	kind := pick(d, "", scenario.Amplify, scenario.Censor, pick(d, scenario.RelayKinds...))
 	if kind != "" {
-		d.gang(shards, kind, scenario.Attacks[kind])
+		// The model of the chain fetches nothing, so it would not feel private blocks.
+		d.gang(shards, kind, slices.DeleteFunc(slices.Clone(scenario.Attacks[kind]), func(a string) bool { return a == "private-blocks" }))
 	}
 	quiet := len(d.faults) == 0 && kind != scenario.Flood && kind != scenario.Squat
 	overloaded := false
