@@ -21,7 +21,7 @@ Now a peer is asked for its rivals whoever else is, and an answer wakes only tho
 | the busiest loop, at three times its price | 0.99 core | 0.21 |
 | a builder's cores, mean / worst | 1.33 / 2.6 | 0.75 / 1.06 |
 
-**Wrong guess:** that the budget of work would have stopped this. It charges a look at a row as 8 cells, and these looks cost several times that. It also lets a feed's own new segment through, and every feed has one.
+**Wrong guess:** that the budget of work would have stopped this. It charges a feed for each look at its row, however many times the node itself has chosen to look. It also let a feed in debt through for its own new segment, and every feed has one.
 A budget bounds a peer that asks for too much. It is no cure for work that the node gives itself.
 
 We thought of charging those looks more. That would have kept the loop free and left the rows unopened, so we did not try it.
@@ -33,4 +33,4 @@ We thought of charging those looks more. That would have kept the loop free and 
 A trace of one builder at full size did. Each of its 128 feeds pulled the block's notice, of 400 KB, and each pull held the loop for 13.5 ms. The table of prices took a notice's bytes for segments' names, which a loop has to look up.
 But a notice is encoded once and only handed over: 5,500 measured pulls took 7 µs each. The link still pays for its bytes.
 
-So that was a false alarm from the table, in the same week that measured steps gave a true one. Where the two differ, we believe the stopwatch.
+So that was a false alarm from the table, beside a true one from measured steps. Where the two differ, we believe the stopwatch.
