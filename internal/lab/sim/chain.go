@@ -76,6 +76,9 @@ func (c *consensus) quorum(around genesis.Node) (leg time.Duration, reached bool
 	if len(legs) < needed {
 		return 0, false
 	}
+	if len(c.told) == 1 { // a lone builder sends nothing, so no delay holds it up
+		return 0, true
+	}
 	slices.Sort(legs)
 	return legs[needed-1], true
 }
@@ -129,8 +132,10 @@ func (c *consensus) vet(e core.Proposed, sealed time.Duration) {
 	if err != nil || c.grant(draft, e.Aggregate.Set) != nil {
 		return
 	}
-	arrived := wallAt(c.now + c.plan.Condition(c.builder(c.turn), c.now).Delay + leg)
-	if (chain.Proposal{Block: draft.Block, Round: c.round, Arrived: arrived}).Timely(c.genesis.Tick()) {
+	if len(c.told) > 1 {
+		leg += c.plan.Condition(c.builder(c.turn), c.now).Delay
+	}
+	if (chain.Proposal{Block: draft.Block, Round: c.round, Arrived: wallAt(c.now + leg)}).Timely(c.genesis.Tick()) {
 		c.attempt++
 		c.agree(agreementLegs, func() {
 			c.after(time.Duration(draft.Head.Items)*vetPerItem, func() { c.finalize(draft, sealed) })
