@@ -4,34 +4,44 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // ReviewClock lets builders that are sure of the time outvote any number of feeds, most of which may be hostile.
-// A starting builder waits to hear most of them: those that answer first may be hostile too.
-// So may all that a cut leaves it, and a clock that was confirmed is disputed only by so many that one is honest.
+// But those that are sure first, or that a cut leaves it, may be hostile too. So their denials count only if they are so many that
+// one is honest. A starting builder waits to hear most of the others, and if a few deny its time, for as many to confirm it.
 func (b role) ReviewClock(o mesh.Opinions) {
 	c, now, others := b.mesh.Clock(), b.mesh.Now(), len(b.cfg.Genesis.Builders)-1
+	oneIsHonest := func(of []clock.Opinion, says func(clock.Opinion) bool) bool {
+		return 3*(len(of)-len(without(of, says))) >= b.mesh.Roster().Builders()
+	}
 	switch {
-	case !c.Confirmed() && others > 0 && 2*(len(o.All)-len(o.Relays)) <= others && b.mesh.Ticks() < mesh.BuilderWait:
+	case !c.Confirmed() && others > 0 && 2*len(o.Builders) <= others && b.mesh.Ticks() < mesh.BuilderWait:
 		return
 	case others == 0:
 		c.Learn(now.Steady, o.SureRelays)
-	case len(o.SureBuilders) > 1:
+	case len(o.SureBuilders) > 1 && oneIsHonest(o.SureBuilders, c.DeniedBy):
 		c.Learn(now.Steady, o.SureBuilders)
 	default:
 		c.Learn(now.Steady, o.SureBuilders, o.SureRelays)
 	}
-	rest := slices.DeleteFunc(slices.Clone(o.SureBuilders), c.DeniedBy)
-	if c.Confirmed() && 3*(len(o.SureBuilders)-len(rest)) < b.mesh.Roster().Builders() {
-		o.All, o.SureBuilders = slices.Concat(o.Relays, rest), rest
+	if slices.ContainsFunc(o.SureBuilders, c.DeniedBy) && !oneIsHonest(o.SureBuilders, c.DeniedBy) {
+		if !c.Confirmed() && !oneIsHonest(o.Builders, c.ConfirmedBy) && b.mesh.Ticks() < mesh.DenialsWait {
+			return
+		}
+		o.All, o.SureBuilders = slices.Concat(o.Relays, without(o.Builders, c.DeniedBy)), without(o.SureBuilders, c.DeniedBy)
 	}
 	if c.DecidedBy(o.SureBuilders) {
 		o.All = o.SureBuilders
 	}
 	c.Review(now, o.All)
+}
+
+func without(opinions []clock.Opinion, says func(clock.Opinion) bool) []clock.Opinion {
+	return slices.DeleteFunc(slices.Clone(opinions), says)
 }
 
 // backlogPatience bounds the wait for old segments to stop coming, since a hostile relay could keep them coming.

@@ -138,9 +138,12 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 // A clock that is confirmed stays so, and the relays that it hears first may all be hostile.
 const BuilderWait = 4
 
+// DenialsWait is the ticks for which it goes on waiting, if a few builders deny its time. It must be ready in 20.
+const DenialsWait = 14
+
 // Opinions is what the peers say of the node's clock. Only those that the layout chose have a say.
 type Opinions struct {
-	All, Relays, SureRelays, SureBuilders []clock.Opinion
+	All, Relays, Builders, SureRelays, SureBuilders []clock.Opinion
 }
 
 func (m *Mesh) opinions() (o Opinions) {
@@ -153,6 +156,8 @@ func (m *Mesh) opinions() (o Opinions) {
 		}
 		if o.All = append(o.All, *p.Opinion); p.IsRelay() {
 			o.Relays = append(o.Relays, *p.Opinion)
+		} else {
+			o.Builders = append(o.Builders, *p.Opinion)
 		}
 		switch {
 		case p.Beat.Sure && p.IsRelay():
