@@ -172,7 +172,11 @@ func (b *Budget) exceeds(demand, rows float64) bool {
 	if b.lull > fresh || b.excess <= 0 {
 		b.run = run{lull: b.lull}
 	}
-	lasting := b.excess > longRun && over > 0.6*b.excess/b.ticks && b.spent() > b.rating
+	usual := b.excess / b.ticks
+	lasting := b.excess > longRun && over > 0.6*usual && b.spent() > b.rating
+	if over < usual-sure*math.Sqrt((b.rating+usual)/rows) { // or a great overload would hide the lesser one that it has fallen to
+		b.run = run{lull: b.lull}
+	}
 	conceded := demand > 2*repeats*b.ledgers[0].rating // in three rows, that is over 125% of six: of the whole rating, not of a shard's part
 	return conceded || demand > tolerated*b.rating && (deviations > sure || deviations > still && b.quiet == 0 || deviations > likely && lasting)
 }

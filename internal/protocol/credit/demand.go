@@ -231,7 +231,7 @@ func (l *Ledger) trend(rows int) (since [span]float64) {
 func (l *Ledger) reviewClaims() {
 	for i := range l.accounts {
 		a := &l.accounts[i]
-		room := min(l.claim(a, l.heard(a), fresh, mostAsked), l.terms.Level)
+		room := min(l.claim(a, l.heard(a), fresh, mostAsked), l.terms.Level, l.mostItems)
 		a.doubted++
 		if a.trust = min(max(a.trust, -maxLag*room), maxLag*max(room, 1)) - room; a.trust >= 0 || room == 0 {
 			a.doubted = 0

@@ -64,6 +64,7 @@ type Ledger struct {
 	equalPart, pool float64
 	rating          float64 // the whole network's
 	ceiling         float64 // the weight of the largest segment
+	mostItems       float64 // in a segment
 	sharded         bool
 
 	now       set.Tick
@@ -93,6 +94,7 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 		equalPart: g.RatedPerTick() / shards,
 		pool:      float64(g.ShardPoolLimit()),
 		ceiling:   weigh(g.SegmentCeiling(), g.SegmentCeiling()*item.MaxSize),
+		mostItems: float64(g.SegmentCeiling()),
 		sharded:   shards > 1,
 		situation: Situation{CatchingUp: true},
 		accounts:  make([]account, size),
