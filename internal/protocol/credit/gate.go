@@ -114,7 +114,7 @@ func (g *Gate) narrow(first bool) {
 	chance := math.Sqrt(level)
 	g.unspent = 0
 	g.rate, g.depth = min(level, max(g.rate, target*g.ledger.share(), chance/2)), min(g.depth, leastDepth+likely*chance)
-	if g.returning > 0 { // the level was set for the others, but it must carry something to be heard of
+	if g.returning > 0 || g.ledger.situation.Unheard { // the level was set for the others, but it must carry something to be heard of
 		g.rate = min(g.rate, max(g.heard, g.ledger.share()/2))
 	}
 	if first && level < g.heard+leastDepth {

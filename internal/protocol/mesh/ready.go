@@ -66,6 +66,9 @@ func (m *Mesh) NotReady() string {
 // HasPeer reports whether the node hears anybody.
 func (m *Mesh) HasPeer() bool { return slices.ContainsFunc(m.peers.Linked(), (*peers.Peer).Heard) }
 
+// EndGrace has a node that hears nobody be alone at once, and not only when its links are dead.
+func (m *Mesh) EndGrace() { m.graceEnds = 0 }
+
 func (m *Mesh) alone() bool { return !m.HasPeer() && m.now.Steady >= m.graceEnds }
 
 func (m *Mesh) checkCaughtUp() {

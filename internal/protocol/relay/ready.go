@@ -18,8 +18,6 @@ const (
 	soloAfter set.Ticks = 2
 	// recallAfter is how long a relay waits for its peers to bring back its column, and then how long for its builders.
 	recallAfter set.Ticks = 6
-	// denialsWait is the ticks for which a starting relay goes on asking builders the time. It must be ready in 20.
-	denialsWait = 14
 )
 
 // solitude is about a relay that was going on with builders alone. It knows no less when it has lost those too, and waits for no other relay.
@@ -33,6 +31,9 @@ func (r role) Wake() {
 	r.remembers = r.remembers || !behind
 	switch now := r.mesh.Steady(); {
 	case !r.mesh.HasPeer():
+		if r.gate.Overloaded() { // the others will share its credit out, and it would take theirs
+			r.mesh.EndGrace()
+		}
 	case behind:
 		r.relayAt = now
 	case slices.ContainsFunc(r.mesh.Peers().Linked(), func(p *peers.Peer) bool { return p.IsRelay() && p.Heard() }):
@@ -88,7 +89,7 @@ func (r role) ReviewClock(o mesh.Opinions) {
 		switch denials := r.gatherDenials(); {
 		case 3*len(denials) >= r.mesh.Roster().Builders() && len(denials) > 1:
 			o.SureBuilders = denials
-		case c.Confirmed() || r.mesh.Ticks() >= denialsWait:
+		case c.Confirmed() || r.mesh.Ticks() >= mesh.DenialsWait:
 			c.Review(r.mesh.Now(), o.Relays)
 			return
 		default:
