@@ -19,7 +19,7 @@ const (
 	unaidedFolds = 4 * foldEvery
 	// leastWitnesses is for a network of few shards, in which one feed seldom has all that is live here.
 	leastWitnesses = 4
-	// foldCells bounds the old cells that one fold hashes again, and so its step.
+	// foldCells bounds the old cells that one fold opens and hashes again.
 	foldCells = 10_000
 	// Every recapEvery ticks, a builder is asked for one proof in place of leastRecap or more.
 	recapEvery, leastRecap = 6, 3

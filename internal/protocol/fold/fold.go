@@ -51,7 +51,10 @@ type Folder struct {
 }
 
 // Folded is the outcome of a fold of the aggregate. It is for Folder.Folded.
-type Folded struct{ aggregate proof.Aggregate }
+type Folded struct {
+	aggregate proof.Aggregate
+	input     proof.Input
+}
 
 // New returns a folder that has proven nothing yet, and plans its folds to take no longer than allowed.
 func New(p *pool.Pool, guess proof.Profile, allowed time.Duration) *Folder {
@@ -108,7 +111,8 @@ type Plan struct {
 
 // Start plans the next aggregate: the last one less what has been dropped, and with what the plan reaches. It
 // returns that, the task that proves it, and whether anything is left out. If nothing has changed, there is no task.
-func (f *Folder) Start(now time.Duration, plan Plan) (next proof.Aggregate, _ *core.Task, leftOut bool) {
+// The aggregate is hashed when it is first asked for: by the task, unless this step asks. No later step may.
+func (f *Folder) Start(now time.Duration, plan Plan) (next func() proof.Aggregate, _ *core.Task, leftOut bool) {
 	rows, wanted := make([]*set.Row, 0, len(f.aggregate.Set.Rows())), []wire.Cells(nil)
 	for r, last := range f.rows() {
 		switch {
@@ -127,17 +131,18 @@ func (f *Folder) Start(now time.Duration, plan Plan) (next proof.Aggregate, _ *c
 		g.supply(own.Segment.Name())
 	}
 	f.gather(g, plan.Claims, plan.Usual, plan.Most, f.turns)
-	next = proof.Aggregate{Set: f.assemble(rows, wanted, g), Cutoff: plan.Cutoff}
-	if f.aggregate.Proof != nil && slices.Equal(next.Set.Rows(), f.aggregate.Set.Rows()) {
+	rows, changed := f.pick(rows, wanted, g)
+	if last := f.aggregate; last.Proof != nil && len(changed) == 0 && len(rows) == len(last.Set.Rows()) {
 		f.took = 0
-		return f.aggregate, nil, g.LeftOut()
+		return func() proof.Aggregate { return last }, nil, g.LeftOut()
 	}
 	f.folding, f.began, f.inputs = true, now, len(g.Inputs)+parts
-	witness := proof.Fold{Inputs: g.Inputs, Own: plan.Own, Output: next.Set, Cutoff: plan.Cutoff}
-	result := Folded{next}
+	next = func() proof.Aggregate { return proof.Aggregate{Set: assemble(rows, changed), Cutoff: plan.Cutoff} }
+	inputs := g.Inputs
 	task := core.Required(core.LaneTick, func(system proof.System) (_ core.Event, err error) {
-		result.aggregate.Proof, err = system.Fold(witness)
-		return result, err
+		a := next()
+		a.Proof, err = system.Fold(proof.Fold{Inputs: inputs, Own: plan.Own, Output: a.Set, Cutoff: plan.Cutoff})
+		return Folded{a, a.Input()}, err
 	})
 	return next, &task, g.LeftOut()
 }
@@ -146,7 +151,7 @@ func (f *Folder) Start(now time.Duration, plan Plan) (next proof.Aggregate, _ *c
 func (f *Folder) Folded(now time.Duration, e Folded) {
 	f.took = now - f.began
 	f.pace.measure(f.inputs, f.took)
-	f.aggregate, f.input, f.folding = e.aggregate, e.aggregate.Input(), false
+	f.aggregate, f.input, f.folding = e.aggregate, e.input, false
 	f.narrow()
 }
 
@@ -169,9 +174,10 @@ func (f *Folder) rows() iter.Seq2[*pool.Row, *set.Row] {
 	}
 }
 
-// assemble merges the rows that stay as they are with what is in reach of the wanted ones. Both are in order.
-func (f *Folder) assemble(staying []*set.Row, wanted []wire.Cells, g *Gathering) set.Set {
-	rows := make([]*set.Row, 0, len(staying)+len(wanted))
+// pick merges the rows that stay as they are with what is in reach of the wanted ones. Both are in
+// order. A row that changes is nil in the result, and has its segments among the changed.
+func (f *Folder) pick(staying []*set.Row, wanted []wire.Cells, g *Gathering) (rows []*set.Row, changed [][]*set.Segment) {
+	rows = make([]*set.Row, 0, len(staying)+len(wanted))
 	for _, cells := range wanted {
 		n, _ := slices.BinarySearchFunc(staying, cells.RowID, func(r *set.Row, id set.RowID) int { return r.ID().Compare(id) })
 		rows, staying = append(rows, staying[:n]...), staying[n:]
@@ -180,10 +186,20 @@ func (f *Folder) assemble(staying []*set.Row, wanted []wire.Cells, g *Gathering)
 		case origins.Equal(last.Origins()):
 			rows = append(rows, last)
 		default:
-			rows = append(rows, must(set.NewRow(f.pool.Find(cells.RowID).Pick(origins))))
+			rows, changed = append(rows, nil), append(changed, f.pool.Find(cells.RowID).Pick(origins))
 		}
 	}
-	return must(set.FromRows(append(rows, staying...)))
+	return append(rows, staying...), changed
+}
+
+// assemble hashes the rows that pick left out, in place. A second call changes nothing.
+func assemble(rows []*set.Row, changed [][]*set.Segment) set.Set {
+	for i, row := range rows {
+		if row == nil {
+			rows[i], changed = must(set.NewRow(changed[0])), changed[1:]
+		}
+	}
+	return must(set.FromRows(rows))
 }
 
 // must is for constructors whose arguments are in order because the pool is.

@@ -31,7 +31,7 @@ func (m *Mesh) MayFold() bool {
 }
 
 // Fold starts this tick's fold. It returns the next aggregate, and whether that leaves out anything that the plan was for.
-func (m *Mesh) Fold(plan fold.Plan) (next proof.Aggregate, leftOut bool) {
+func (m *Mesh) Fold(plan fold.Plan) (next func() proof.Aggregate, leftOut bool) {
 	plan.Cutoff, plan.Claims = m.Time(), m.Claims()
 	next, task, leftOut := m.folder.Start(m.now.Steady, plan)
 	if task != nil {

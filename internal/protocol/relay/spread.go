@@ -74,7 +74,7 @@ func (r *Relay) foldAndOffer(own *proof.Own) {
 	}
 	inputs = max(inputs, leastPeers)
 	next, _ := r.mesh.Fold(fold.Plan{Own: own, Usual: inputs, Most: inputs, Rewrites: rewrites})
-	r.publisher.Publish(next, segment, r.mesh.Peers().Linked())
+	r.publisher.Publish(next(), segment, r.mesh.Peers().Linked())
 	r.exportColumns()
 }
 
