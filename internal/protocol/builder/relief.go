@@ -43,11 +43,13 @@ func (b *Builder) relieve(overran bool) {
 	} else {
 		b.short, b.calm = 0, b.calm+1
 	}
-	switch {
-	case b.short >= shortTicks && (b.shed == 0 || role{b}.Inputs() > leastFeeds):
-		b.shed, b.short = b.shed+1, 0
+	switch felt := b.felt(); {
+	case b.short >= shortTicks:
+		for ; b.felt() == felt && (b.shed == 0 || role{b}.Inputs() > leastFeeds); b.short = 0 {
+			b.shed++
+		}
 	case b.calm >= calmTicks && b.shed > 0:
-		for felt := b.felt(); b.felt() == felt; b.calm = 0 {
+		for ; b.felt() == felt; b.calm = 0 {
 			b.shed--
 		}
 	}
@@ -57,7 +59,7 @@ func (b *Builder) relieve(overran bool) {
 	}
 }
 
-// felt counts the steps that have taken something off. With few feeds, halving their places may not.
+// felt counts the steps that have taken something off. With few feeds, halving their places may not, and no time is spent on such a step.
 func (b *Builder) felt() int {
 	feeds, steps := 0, min(b.shed, 1)
 	for _, s := range b.shards {
