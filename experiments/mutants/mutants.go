@@ -4,6 +4,10 @@ const (
 	roster = "./internal/format/... ./internal/protocol/follower"
 	links  = "./internal/world/p2p"
 	mesh   = "./internal/protocol/..."
+
+	builder  = "./internal/protocol/builder ./internal/protocol/mesh"
+	follower = "./internal/protocol/follower"
+	ledger   = "./internal/format/chain"
 )
 
 var mutants = []mutant{
@@ -23,6 +27,24 @@ var mutants = []mutant{
 	{"patch-unpaced", "protocol/builder/exchange.go", " && b.mesh.Steady() >= to.nextProof", "", mesh},
 	{"column-unpaced", "protocol/builder/exchange.go", " || b.mesh.Steady() < to.nextProof", "", mesh},
 	{"patch-unbounded", "protocol/builder/exchange.go", "b.patching >= b.patchTime()", "false", mesh},
+
+	{"rider-not-carried", "protocol/export/ride.go", " && !slices.ContainsFunc(p.segments, lacks)", "", "./internal/protocol/export"},
+	{"ride-never-ends", "protocol/export/ride.go", "p.ride.Until <= now", "p.ride.Until <= now-now", "./internal/protocol/export"},
+	{"recap-takes-rival", "protocol/fold/cover.go", "live != nil && live.Digest() == s.Digest()", "live != nil", "./internal/protocol/fold"},
+	{"loan-in-overload", "protocol/credit/loan.go", "if b.terms.overloaded() {", "if false {", "./internal/protocol/credit"},
+	{"loan-unasked", "protocol/relay/borrow.go", "min(loan.Lent, loan.Asked, r.asked)", "loan.Lent", "./internal/protocol/relay"},
+	{"inrush-unbounded", "protocol/credit/defer.go", " && l.rushIn(a, weight)", "", "./internal/protocol/credit"},
+	{"expired-charged", "protocol/mesh/shards.go", "m.clock.Trusted() && s.Expiry() <= m.Time()", "false", "./internal/lab/siege"},
+	{"never-outwaited", "protocol/mesh/ready.go", "outwaitedAfter set.Ticks = 16", "outwaitedAfter set.Ticks = 1600", builder},
+	{"future-export", "protocol/mesh/imports.go", " && a.Cutoff <= m.Time().Add(m.cadence.Length())", "", builder},
+	{"rash-proposer", "protocol/builder/propose.go", "caution{unavailable: e.Unavailable}", "caution{}", builder},
+	{"one-witness", "protocol/follower/saved.go", "max(0, fed)/3+1", "max(1, max(0, fed)/3)", follower},
+	{"uninvited-witness", "protocol/follower/saved.go", ".uninvited = !chosen", ".uninvited = false", follower},
+
+	{"gap-forgotten", "format/chain/ledger.go", "Lost: lost,", "Lost: l.tip.Lost,", ledger},
+	{"any-loss-conceded", "format/chain/gap.go", "slices.Contains(l.gaps, lost)", "(slices.Contains(l.gaps, lost) || true)", ledger},
+	{"loss-denied", "format/chain/census.go", " && expiry > v.head.Lost.Until", "", ledger},
+	{"served-unwitnessed", "node/builder.go", "case err != nil || height <= witnessed:", "case err != nil || height <= max(witnessed, history.Tip):", "-run Witness|Saved ./internal/node"},
 
 	{
 		"answer-before-sync", "node/relay.go",

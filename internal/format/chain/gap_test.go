@@ -59,3 +59,14 @@ func TestALedgerConcedesEachGapThatItHasHadAndNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestAVerdictDeniesNothingThatALostBatchMayHaveIncluded(t *testing.T) {
+	var whole, holed chain.Ledger
+	body := network.Body(1)
+	holed.Skip(fixture.Must(draft(&whole, fixture.Now, network.Segment(fixture.Tick, 0, 1))).Head)
+	d := fixture.Must(draft(&holed, body.Expiry()+1))
+	encoded := holed.Apply(d.Head, d.Batch).Verdict(commits.Sign(&d.Block), []item.ID{body.ID()})
+	if height, known := fixture.Must(chain.OpenVerdict(encoded, commits)).Fate(body.ID(), body.Expiry()); known {
+		t.Errorf("the verdict is height %d, and the item was in batch 1", height)
+	}
+}

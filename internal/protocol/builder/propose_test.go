@@ -7,9 +7,12 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 func TestASealedItemIsNotSealedAgainWhenItComesBackAfterItsBlock(t *testing.T) {
@@ -47,5 +50,41 @@ func TestTheOnlyBuilderProposesWhileEveryRelayIsDown(t *testing.T) {
 	s.Ticks(1)
 	if refusal := stage.Effects[core.Proposed](s.Nodes[builder])[0].Refusal; refusal != nil {
 		t.Error(refusal)
+	}
+}
+
+// showColumn has relay 0 prove some of its own segments to the builder.
+func showColumn(s *stage.Stage, cutoff item.Time, segments ...*set.Segment) {
+	column := fixture.Must(set.Of(segments...))
+	s.Post(builder, core.Received{Message: &wire.Export{Cutoff: cutoff, Set: column}})
+	s.Post(builder, core.Received{Message: &wire.Proof{Proof: fixture.Forge(s.Genesis.SetupSecret, s.ID, column.Statement(cutoff))}})
+	s.Ticks(1)
+}
+
+func TestAnExportWhoseCutoffIsAheadCoversNothing(t *testing.T) {
+	s := stage.New(fixture.NewChain(relays, 1, time.Second))
+	segment := s.Segment(fixture.Tick, 0, 0)
+	if showColumn(s, s.Time().Add(time.Hour), segment); s.Builder().Segment(segment.Name()) != nil {
+		t.Error("a segment is live under a proof that covers none of its items")
+	}
+	if showColumn(s, s.Time(), segment); !s.Covered(s.Body(0)) {
+		t.Error("the same segment was not taken under a proof that does")
+	}
+}
+
+func TestAfterAnUnavailableProposalLittleThatCameLateIsProposed(t *testing.T) {
+	const rows, items = 20, 1024
+	s := stage.New(fixture.NewChain(relays, 1, time.Second))
+	var old []*set.Segment
+	for age := range set.Tick(rows) {
+		old = append(old, fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick - 10 - age}, 0, slices.Repeat(s.Body(0), items))))
+	}
+	showColumn(s, s.Time(), old...)
+	for unavailable, want := range []int{rows, 16} {
+		s.Post(builder, core.Propose{Unavailable: unavailable})
+		s.Ticks(1)
+		if got := stage.Effects[core.Proposed](s.Nodes[builder])[unavailable].Aggregate.Set.Rows(); len(got) != want {
+			t.Errorf("after %d, it proposed %d segments, want %d", unavailable, len(got), want)
+		}
 	}
 }

@@ -50,3 +50,10 @@ func TestABuilderThatLendsNothingCostsOnlyTime(t *testing.T) {
 		}
 	}
 }
+
+func TestABuilderCannotLendMoreThanItWasAskedFor(t *testing.T) {
+	c, last, _ := leap(t, func(l *wire.Loan) *wire.Loan { return &wire.Loan{Asked: wire.MaxAsked, Lent: wire.MaxAsked} })
+	if next := answerOrHeld(t)(c.s.Submit(0, c.s.Body(c.sent+1))); last != "" || next != held {
+		t.Errorf("the item that was asked for got %q, and the next %q", last, next)
+	}
+}
