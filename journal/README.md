@@ -44,6 +44,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [measured-steps](measured-steps.md) | Can the simulator see a builder's loop fill, as real machines did? |
 | [attacks](attacks.md) | What would a clever tenth of the relays do, and which scenarios show it? |
 | [hostile-builders](hostile-builders.md) | What would a third of the builders do, and what is the dearest thing that a relay may legally send? |
+| [siege](siege.md) | Can anybody fill a builder's loop or memory, keep it waiting, or halt the chain with honest blocks? |
 | [asking](asking.md) | What does a round trip to a builder buy, and why do small ratings still pass 125%? |
 | [third-search](third-search.md) | What did random scenarios find after the builder's redesign? |
 | [invariant-tests](invariant-tests.md) | Does each part keep its invariant against a peer that tries to break it? |
