@@ -10,6 +10,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [real-machines](real-machines.md) | What happened on 1,024 real cores? |
 | [exports](exports.md) | How can items cross between builders in a tick, on a loop that nobody can fill? |
 | [rides](rides.md) | How can a builder fold a third less, and why did slow ones collapse under attack? |
+| [loop](loop.md) | What fills a builder's loop under attack, and which test keeps each of its old faults mended? |
 | [one-mesh](one-mesh.md) | Why did builders in one mesh fall behind, when those of sixteen did not? |
 | [vouchers](vouchers.md) | How does a relay know that its one builder passed its items on? |
 | [set-commitment](set-commitment.md) | How can a proof speak of 200,000 items in 40 bytes, and a link in 16 KB? |

@@ -73,9 +73,7 @@ The real runs were on different machines, which can differ by a third. Those on 
 
 ## Left open
 
-- **Laundered covers.** A hostile relay shows one tiny cell to one builder, which exports it in good faith. No feed's proof ever has it, so every honest export is needed as a cover: 39 more inputs a tick at every builder.
-  With 12 builders also asking for everything, `open/private-cells-and-greedy-builders` has 2 late pairs, and a builder at 3.6 cores. An export that took the last as an input would subsume it; that is not built.
-- Over the whole minute of `sharded-hostile` (simulated), a builder takes 2.8 cores. The busiest loop takes 0.25 where we aimed at 0.15, and the longest step, which is the tick's own, 56 ms where we aimed at 25.
-  The first 12 s gave 0.12 and 29, so something in the tick grows with the attack's rows. In a profile of 32 s, the loop's time is 29% in resolving and harvesting feeds' rows, 19% in starting the aggregate's fold, and 7% each in asking and serving.
-  The fold gathers in one step, so it is the first thing to move off the loop.
-- Half of the feeds tick early, and their segments reach a late feed's proof through the mesh anyway. Exporting only from late feeds would save a third of a core, and by our estimate send 3 to 10% of items the slow way.
+- **Laundered covers.** A hostile relay shows one cell to one builder, which exports it in good faith. No feed's proof ever has it, so every honest export is needed as a cover: 39 more inputs a tick at every builder.
+  [Recaps](rides.md#covers-that-pile-up) save those where the cells are small. Under `sharded-hostile` they are not, and a builder takes up to 2.7 cores (simulated).
+- The busiest loop under that attack is now within its 0.15 core, and [the longest step is 30 ms](loop.md) where we aimed at 25.
+- Exports and patches have not been raced on real machines.

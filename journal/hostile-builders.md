@@ -61,7 +61,7 @@ The last is a tenth of the relays and twelve builders together. Alone, the relay
 We first blamed the prover: an honest builder exports a cell that no feed has, so no feed's proof takes that export's place. Then we blamed the loop, two fifths of which was
 wants. With that mended the loop was 0.10 core, and 57,327 pairs were still late. A trace showed a storm of dials, over half of the callers honest relays that had left their builders:
 one builder shook hands 2,159 times in 4 s, on the simulator's one thread for the network, and exports waited behind that. We did not try it on processes.
-At f87539a, 2 pairs are late, by half a tick at most, and the busiest builder takes 3.6 cores.
+At f87539a, 2 pairs are late, by half a tick at most, and the busiest builder takes 3.6 cores. [At 8ca9cc1 it passes](loop.md#left-open), and is in [scenarios/slow](../scenarios/slow).
 
 Bursts of proofs, full exports, rival stubs and redials did no harm, from a tenth of 640 or 1,000 relays with `--measured 3`. Nor did it matter that seven
 honest builders of ten have too few places for all the relays. The search failed 12 of 800 scenarios: ten by refusals, one by a builder that was

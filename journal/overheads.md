@@ -78,6 +78,19 @@ Proofs hold no pointers, so collecting often is cheap just when they are many. A
 
 One relay of 12, with 150 uploads a second, was paused and then lost its builder, which filled its lobby. Its peak fell from 115 MB to 101 (one run each). We estimate that the roster and pool of full size add 7.
 
+## A relay, once more
+
+The mean relay's 0.126 core is within 3% of its bound, so we looked again. `perf` sampled 120 real relays for 10 s of `shards-local`, at 5bbbc11. The prover was 81% of their time. Of the rest:
+
+| Go's scheduler and monitor | the loop | writing links | the log | the API | reading links | the lab's delay line | the collector |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 27% | 15 | 12 | 12 | 9 | 8 | 5 | 3 |
+
+No part that we could remove is worth a thousandth of a core, so we changed none.
+
+**Wrong guess:** that a relay could leave its last aggregate out of a fold, since its peers folded that half a tick ago. It would save 0.01 core. We built it, and it applied to 8% of the first 6,000 folds of a simulated network.
+With a fan-in of 4 each ring carries proofs one way. The peers' proofs do have all of the aggregate but one cell, and that is the relay's own last segment.
+
 ## Back on real machines
 
 One healthy run at full size, with these cuts and that day's changes to the protocol, **failed by more than before**: 3,285 late pairs, and 1% refused. Its machines were slower, so it does not measure the cuts.

@@ -37,6 +37,13 @@ That is 39 inputs a tick, and a fold had room for 60 on a quick machine and 25 o
 
 **Wrong guess:** that recaps would cure `sharded-hostile`. Its lone cells are not small. They are floods of 80 KB a segment, which are not worth sending twice.
 
+## Folding later, and checkpointing less
+
+Two more cuts came afterwards, in 1e32b18. Neither was raced by itself.
+
+- **A row is folded at 4 ticks old, where it was 2.5.** One feed's proof takes the place of all the exports only if it has the whole row. On busy machines the mesh is slower, and each export that brought what it lacks is one more input.
+- **A log of 32 items or fewer is checkpointed every 12 ticks, where it was 6.** A checkpoint is a fold and several syncs, and most relays have that little. So short a log is proven again in one fold, so a restart costs little more.
+
 ## The flood
 
 So we counted what one builder carried in that scenario: 50 full segments a tick, which is 4 MB beside the honest 3. Relays deferred nearly all of them. But a relay shares its allowance for catching up among all the origins that wait in its shard,
