@@ -28,6 +28,7 @@ type Batch struct {
 	Time    item.Time
 	Proof   proof.Proof
 	Parts   []Part // by tick, and then by origin
+	Order   Order  // of the included items; only a commit binds this too
 }
 
 // Part is one segment, of which the batch includes any number of items.
@@ -66,7 +67,7 @@ func (p Part) Stub() *set.Segment {
 	return set.Stub(p.Name, set.Digest(p.Name, p.Title, p.Demand, ids))
 }
 
-// Items yields the items that the batch includes.
+// Items yields the items that the batch includes, as the file has them. To execute them, see Ordered.
 func (b *Batch) Items() iter.Seq2[item.ID, item.Body] {
 	return func(yield func(item.ID, item.Body) bool) {
 		for _, p := range b.Parts {
@@ -101,7 +102,7 @@ func (b *Batch) Set() (set.Set, error) {
 }
 
 // Verify checks that the proof covers every item, and that none is altered,
-// repeated, expired or for another network.
+// repeated, expired or for another network, and that the order fits.
 func (b *Batch) Verify(network item.Network, system proof.System) error {
 	for id, body := range b.Items() {
 		if _, err := item.Parse(body); err != nil {
@@ -146,6 +147,9 @@ func (b *Batch) verifyDecoded(network item.Network, system proof.System) (set.St
 		if seen[id] = struct{}{}; len(seen) == before {
 			return set.Statement{}, fmt.Errorf("item %v: %w", id, ErrRepeated)
 		}
+	}
+	if err := b.Order.Fits(b); err != nil {
+		return set.Statement{}, err
 	}
 	s, err := b.Set()
 	if err != nil {

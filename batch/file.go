@@ -64,6 +64,7 @@ func (b *Batch) encode(w *codec.Writer, found func(Entry, int)) {
 			w.Bytes(e.Body)
 		}
 	}
+	w.Bytes(b.Order.Bytes())
 }
 
 // Certify returns what goes before a finalized batch's file to show that it is final.
@@ -127,8 +128,12 @@ func decode(file []byte, hashed *Batch) (*Batch, error) {
 			p.Entries[j] = decodeEntry(&r, hashed.entry(i, j))
 		}
 	}
+	order := r.Rest()
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	if read.Order, err = ParseOrder(order); err != nil {
+		return nil, err
 	}
 	return read, nil
 }

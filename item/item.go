@@ -196,6 +196,9 @@ func (b Body) Expiry() Time { return Time(binary.BigEndian.Uint64(b[atExpiry:]))
 // Sender reads the field of that name.
 func (b Body) Sender() Hash { return Hash(b[atSender:]) }
 
+// Nonce reads the field of that name.
+func (b Body) Nonce() uint64 { return binary.BigEndian.Uint64(b[atNonce:]) }
+
 // Fee reads the field of that name.
 func (b Body) Fee() uint64 { return binary.BigEndian.Uint64(b[atFee:]) }
 
@@ -206,7 +209,7 @@ func (b Body) Decode() Item {
 		Network: b.Network(),
 		Expiry:  b.Expiry(),
 		Sender:  b.Sender(),
-		Nonce:   binary.BigEndian.Uint64(b[atNonce:]),
+		Nonce:   b.Nonce(),
 		Fee:     b.Fee(),
 		Target:  Hash(b[atTarget:]),
 		Amount:  binary.BigEndian.Uint64(b[atAmount:]),

@@ -83,7 +83,7 @@ func (v *Verifier) Trusting(c Checkpoint, history func(after uint32) ([][]byte, 
 // A Batch has been checked: one proof covers its items, and none is repeated, or expired at its time.
 type Batch struct {
 	*batch.Batch
-	// Finality is that of its height, its builder and its list of items. With no commit it is zero, and anybody could have changed those.
+	// Finality is that of its height, its builder, its list of items and their order. With no commit it is zero, and anybody could have changed those.
 	Finality
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,7 @@ type verifyCmd struct {
 	Item    []item.ID `placeholder:"ID" help:"Fail unless the file vouches for this item."`
 	Genesis string    `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
 	Roster  string    `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the roster has changed, and may come from anybody."`
+	List    bool      `help:"Print only the IDs that the file vouches for, one to a line: a batch's in its order. What it says of them goes to standard error."`
 	checkpointFlag
 }
 
@@ -87,9 +89,13 @@ func (c *verifyCmd) Run(k *kong.Context) error {
 	case bytes.HasPrefix(file, []byte(batch.CoverageMagic)):
 		check = checkCoverage
 	}
+	words := k.Stdout
+	if c.List {
+		words = k.Stderr
+	}
 	found, err := check(verifier, file)
 	if errors.Is(err, verify.ErrUnknown) {
-		fmt.Fprint(k.Stdout, found.words)
+		fmt.Fprint(words, found.words)
 		return exitError{fmt.Errorf("%s is %w", c.File.Name(), withRemedy(err)), unknownStatus}
 	}
 	if err != nil {
@@ -100,8 +106,14 @@ func (c *verifyCmd) Run(k *kong.Context) error {
 			return fmt.Errorf("%s does not vouch for item %v", c.File.Name(), id)
 		}
 	}
-	_, err = fmt.Fprintln(k.Stdout, found.words)
-	return err
+	if _, err = fmt.Fprintln(words, found.words); err != nil || !c.List {
+		return err
+	}
+	list := bufio.NewWriter(k.Stdout)
+	for _, id := range found.items {
+		fmt.Fprintln(list, id)
+	}
+	return list.Flush()
 }
 
 func checkBatch(v *verify.Verifier, file []byte) (f finding, err error) {
@@ -109,16 +121,17 @@ func checkBatch(v *verify.Verifier, file []byte) (f finding, err error) {
 	if b.Batch == nil {
 		return f, err
 	}
-	for id := range b.Items() {
-		f.items = append(f.items, id)
+	for _, e := range b.Ordered() {
+		f.items = append(f.items, e.ID)
 	}
 	f.words = fmt.Sprintf("Proven: one proof covers these %d items, none of them expired at %s.\n", len(f.items), utc(b.Time))
+	f.words += fmt.Sprintf("Ordered: %d named at the top, and the rest by %v.\n", len(b.Order.Top), b.Order.Rest)
 	switch {
 	case err != nil:
 	case b.Finality == verify.Finality{}:
-		f.words += "Not final: there is no commit, so nothing shows its height, its builder, or that no item was taken out."
+		f.words += "Not final: there is no commit, so nothing shows its height, its builder, its order, or that no item was taken out."
 	default:
-		f.words += sayFinality(b.Finality, fmt.Sprintf("them, and no others, as batch %d", b.Height))
+		f.words += sayFinality(b.Finality, fmt.Sprintf("them, and no others, in that order, as batch %d", b.Height))
 	}
 	return f, err
 }

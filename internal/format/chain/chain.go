@@ -4,8 +4,8 @@
 // A batch is made of whole segments. It includes each of their items that is
 // neither expired nor included already, and so leaves nothing in them to be
 // carried: it settles them. The [Ledger] derives the batch from the segments,
-// with no choice left to the proposer, and a validator votes only for a [Head]
-// that it has derived itself.
+// with no choice left to the proposer but their order, and a validator votes
+// only for a [Head] that it has derived itself.
 //
 // An engine orders [Block]s for an [App], and turns each into a [Notice], which
 // anybody can check with its [Verifier]. Those two interfaces are all that
@@ -45,15 +45,6 @@ type Verifier interface {
 	Verify(head Head, commit []byte) error
 	// Under returns a verifier that takes its builders from a roster.
 	Under(*roster.Roster) Verifier
-}
-
-// Block is what builders vote on. The bodies are not in it: the mesh has
-// delivered them already.
-type Block struct {
-	Head       Head
-	Settlement *Settlement
-	Proof      proof.Proof
-	Requests   []byte // to change the roster, encoded; the head has what they come to
 }
 
 // Proposal is a block, and what the engine knows about how it came.

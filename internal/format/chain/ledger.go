@@ -195,6 +195,8 @@ func (h Head) Open(file []byte, network item.Network, system proof.System, hashe
 		return nil, fmt.Errorf("%w: the batch's segments or time are not those of head %d", ErrMalformed, h.Height)
 	case b.Len() != int(h.Items) || IncludedIn(b).Root() != h.Included:
 		return nil, fmt.Errorf("%w: the batch's %d items are not the %d of head %d", ErrMalformed, b.Len(), h.Items, h.Height)
+	case HashOf(b.Order) != h.Order:
+		return nil, fmt.Errorf("%w: the batch's order is not that of head %d", ErrMalformed, h.Height)
 	}
 	return b, nil
 }

@@ -38,6 +38,8 @@ type Head struct {
 	Roster    uint32    // counts the roster's amendments, with this block's
 	Grants    string    // this block's amendment, encoded; empty if it has none
 	Amendment item.Hash // the hash of the last earlier head that has one, or zeros
+
+	Order item.Hash // of the batch's order, or zeros for the default
 }
 
 // A Loss is a finalized batch that the builders have had to go on without. They can't tell
@@ -47,10 +49,11 @@ type Loss struct {
 	Until  item.Time // no item of that batch, or of an earlier one, expires after this
 }
 
-// HeadBytes is the length of an encoded head, until the roster first changes.
+// HeadBytes is the length of an encoded head, with the default order, until the roster first changes.
 const HeadBytes = 6*8 + 2*4 + 5*32
 
-// extended is the bit of an encoded Builder that says that Roster and the fields after it follow the rest.
+// extended is the bit of an encoded Builder that says that Roster and the two fields after it follow the rest.
+// In Items, it says that Order comes last.
 const extended = 1 << 31
 
 // fixedHead is the part of a head that is always encoded.
@@ -78,6 +81,9 @@ func (h Head) Append(b []byte) []byte {
 	if h.Roster > 0 {
 		fixed.Builder |= extended
 	}
+	if h.Ordered() {
+		fixed.Items |= extended
+	}
 	b, _ = binary.Append(b, binary.BigEndian, fixed) // fails only on a type with no fixed size
 	w := codec.AppendTo(b)
 	if h.Roster > 0 {
@@ -85,6 +91,9 @@ func (h Head) Append(b []byte) []byte {
 		w.Count(len(h.Grants))
 		w.Bytes([]byte(h.Grants))
 		w.Bytes(h.Amendment[:])
+	}
+	if h.Ordered() {
+		w.Bytes(h.Order[:])
 	}
 	return w.Buffer()
 }
@@ -103,13 +112,18 @@ func ParseHead(b []byte) (Head, error) {
 func ReadHead(r *codec.Reader) Head {
 	var f fixedHead
 	_, _ = binary.Decode(r.Bytes(HeadBytes), binary.BigEndian, &f) // the reader reports a head that is cut short
-	h := Head{f.Height, f.Time, f.Previous, f.Builder &^ extended, f.Items, f.LastExpiry, f.Lost, f.Root, f.Included, f.Settlement, f.Census, f.Parent, 0, "", item.Hash{}}
+	h := Head{f.Height, f.Time, f.Previous, f.Builder &^ extended, f.Items &^ extended, f.LastExpiry, f.Lost, f.Root, f.Included, f.Settlement, f.Census, f.Parent, 0, "", item.Hash{}, item.Hash{}}
 	if f.Builder&extended != 0 {
 		if h.Roster = uint32(r.Index("roster", math.MaxInt32)); h.Roster == 0 {
 			r.Failf("a head is extended for a roster that has not changed")
 		}
 		h.Grants = string(r.Bytes(r.Count("bytes of grants", roster.MaxGrantBytes, 1)))
 		h.Amendment = r.Hash()
+	}
+	if f.Items&extended != 0 {
+		if h.Order = r.Hash(); !h.Ordered() {
+			r.Failf("a head is extended for the default order")
+		}
 	}
 	return h
 }

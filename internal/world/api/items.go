@@ -186,13 +186,13 @@ func (s *Server) getBatchItems(w http.ResponseWriter, r *http.Request) error {
 			Batch: client.Batch{Height: height, Time: b.Time, Items: b.Len(), Final: s.Final}, Builder: b.Builder, Items: []client.BatchItem{},
 		}
 		position := uint64(0)
-		for id, body := range b.Items() {
+		for _, e := range b.Ordered() {
 			if len(page.Items) == limit {
 				page.Next = position
 				break
 			}
 			if position++; position > from {
-				page.Items = append(page.Items, client.BatchItem{ID: id, Expiry: body.Expiry(), Item: client.ContentsOf(body)})
+				page.Items = append(page.Items, client.BatchItem{ID: e.ID, Expiry: e.Body.Expiry(), Item: client.ContentsOf(e.Body)})
 			}
 		}
 		return jsonLine(page)

@@ -3,6 +3,7 @@ package chaintest
 import (
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -47,7 +48,13 @@ var Wrongs = []Wrong{
 			b.Head.Roster, b.Head.Grants = b.Head.Roster+1, "\x00"
 		}
 	}},
+	{"Head.Order", func(b *chain.Block) { b.Head.Order[0]++ }},
+	{"Head.Order", func(b *chain.Block) { b.Order, b.Head.Order = batch.Order{Rest: batch.ByAge}, item.Hash{1} }},
+	{"Order.Top", func(b *chain.Block) { reorder(b, batch.Order{Top: []item.ID{{1}}}) }},
+	{"Order.Rest", func(b *chain.Block) { reorder(b, batch.Order{Rest: batch.ByAge + 1}) }},
 }
+
+func reorder(b *chain.Block, o batch.Order) { b.Order, b.Head.Order = o, chain.HashOf(o) }
 
 // foreignSettlement is well formed, and names a segment that nobody has.
 func foreignSettlement() (*chain.Settlement, item.Hash) {

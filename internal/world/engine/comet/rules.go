@@ -17,26 +17,19 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 )
 
 // A block has exactly these transactions.
 const (
 	txHead = iota
-	txRest // the proof with its length, the requests with theirs if the head amends the roster, and then the settlement
+	txRest // see chain.Block.AppendRest
 	txCount
 )
 
 // EncodeBlock returns a block's transactions.
 func EncodeBlock(b *chain.Block) [][]byte {
-	w := codec.AppendTo(nil)
-	if w.Proof(b.Proof); b.Head.Amends() {
-		w.Count(len(b.Requests))
-		w.Bytes(b.Requests)
-	}
-	w.Bytes(b.Settlement.Bytes())
-	return [][]byte{txHead: b.Head.Append(nil), txRest: w.Buffer()}
+	return [][]byte{txHead: b.Head.Append(nil), txRest: b.AppendRest(nil)}
 }
 
 func decodeBlock(height int64, txs [][]byte) (*chain.Block, error) {
@@ -50,17 +43,7 @@ func decodeBlock(height int64, txs [][]byte) (*chain.Block, error) {
 	if head.Height != uint64(height) {
 		return nil, fmt.Errorf("block %d has the head of batch %d", height, head.Height)
 	}
-	r := codec.NewReader(txs[txRest])
-	block := &chain.Block{Head: head, Proof: r.Proof()}
-	if head.Amends() {
-		block.Requests = r.Bytes(r.Count("bytes of requests", len(txs[txRest]), 1))
-	}
-	if !r.OK() {
-		return nil, r.Finish()
-	}
-	// A copy, since the notice is kept for minutes, and must not keep the proof with it.
-	block.Settlement, err = chain.ParseSettlement(head, slices.Clone(r.Rest()))
-	return block, err
+	return chain.ParseBlock(head, txs[txRest])
 }
 
 // results is what every block's transactions come to: there is nothing to execute.
@@ -76,7 +59,7 @@ type Verifier struct {
 func NewVerifier(g *genesis.Genesis) (*Verifier, error) {
 	doc := &types.GenesisDoc{ChainID: "tidewater-" + g.Network().String(), GenesisTime: time.Unix(0, 0).UTC()}
 	doc.ConsensusParams = types.DefaultConsensusParams()
-	doc.ConsensusParams.Block.MaxBytes = int64(chain.LimitsOf(g).NoticeBytes+roster.MaxRequestBytes(g)) + 1<<20 // the settlement, requests, the last commit and the proof
+	doc.ConsensusParams.Block.MaxBytes = int64(chain.LimitsOf(g).NoticeBytes+roster.MaxRequestBytes(g)) + 1<<20 // the settlement, requests, the last commit, the proof and the order
 	doc.ConsensusParams.Validator.PubKeyTypes = []string{mldsa65.KeyType}
 	// Nothing is staked, so evidence has no use, and no old block is kept for it.
 	doc.ConsensusParams.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: 1}

@@ -66,8 +66,10 @@ type Config struct {
 	// Keep is how many batches to retain, or 0 for all. Those that a joining
 	// builder needs are retained whatever it says.
 	Keep int
-	Log  *slog.Logger
-	Now  func() item.Time
+	// Order, if set, may reorder a draft that this builder is about to propose. It must return when its context ends.
+	Order func(context.Context, *chain.Draft)
+	Log   *slog.Logger
+	Now   func() item.Time
 	// Damaged is told of each file that is found damaged or gone. It may be called from any goroutine.
 	Damaged func(what string, err error)
 }
@@ -207,6 +209,7 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 	if err != nil {
 		return nil, err
 	}
+	v.order(ctx, draft)
 	if age := v.Now().Sub(draft.Head.Time); age > v.Tick.Of(chain.MaxAge) { // after a failed round, the others would vote for it
 		return nil, fmt.Errorf("%w: it was drafted %v after its time", ErrUntimely, age)
 	}
@@ -214,7 +217,7 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 	return &draft.Block, nil
 }
 
-// Vet implements chain.App. The proposer chooses a time, segments and requests. Each of those is
+// Vet implements chain.App. The proposer chooses a time, segments, requests and an order. Each of those is
 // checked, the rest of the head is derived from them, and the file is then opened as a client would.
 func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 	if !p.Timely(v.Tick) {
@@ -262,7 +265,7 @@ func (v *Validator) derive(ctx context.Context, p chain.Proposal) (*batch.Batch,
 	draft, err := ledger.DraftWith(block.Head.Lost, v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
 	v.narrowing.Unlock()
 	if err == nil {
-		err = v.grant(draft, segments, block.Requests)
+		err = errors.Join(v.grant(draft, segments, block.Requests), draft.Reorder(block.Order))
 	}
 	if err != nil {
 		return nil, err
