@@ -32,6 +32,7 @@ type nodeFlags struct {
 	TLSCert      string     `name:"tls-cert" env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"Serve the API over TLS, with this PEM certificate chain. It is read at the start."`
 	TLSKey       string     `name:"tls-key" env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"The certificate's PEM key."`
 	ProverSocket string     `env:"TIDEWATER_PROVER_SOCKET" placeholder:"FILE" help:"The Unix socket of a prover in another process. Without one, the stand-in runs in this one."`
+	AppSocket    string     `env:"TIDEWATER_APP_SOCKET" placeholder:"FILE" help:"The Unix socket of your own software, which may refuse a relay's items, or order a builder's blocks. See docs/adopting.md."`
 	Cores        int        `env:"TIDEWATER_CORES" placeholder:"N" help:"Cores that the prover may use; all by default."`
 	UplinkMbit   float64    `env:"TIDEWATER_UPLINK_MBIT" placeholder:"N" help:"What the line can send, in Mbit/s. Set it on a home line, so that proofs take turns on it."`
 	Pprof        bool       `env:"TIDEWATER_PPROF" help:"Serve Go's profiles to the owner, under /debug/pprof/."`
@@ -42,7 +43,7 @@ type nodeFlags struct {
 // options checks the settings and reads the files that they name. It also sets
 // the Go runtime up for a node, so the process should run one node and no more.
 func (f *nodeFlags) options(role string) (node.Options, error) {
-	opts := node.Options{Role: role, Join: f.Join, Checkpoint: f.Checkpoint, Dir: f.Dir, Address: f.Listen, API: f.API, Token: f.Token, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: f.logger()}
+	opts := node.Options{Role: role, Join: f.Join, Checkpoint: f.Checkpoint, Dir: f.Dir, Address: f.Listen, API: f.API, Token: f.Token, Origins: f.AllowOrigin, ProverSocket: f.ProverSocket, AppSocket: f.AppSocket, Cores: f.Cores, Uplink: f.UplinkMbit * 1e6 / 8, Pprof: f.Pprof, Log: f.logger()}
 	err := f.check()
 	if err != nil {
 		return opts, err
@@ -143,6 +144,9 @@ func (c *builderCmd) Run(ctx context.Context) error {
 		if seats := len(opts.Genesis.Builders); builder < 0 || builder >= seats {
 			return exitError{fmt.Errorf("--give-up-on: %d, want 0 to %d", builder, seats-1), usageStatus}
 		}
+	}
+	if c.AppSocket != "" && opts.Genesis.BlockInterval() == 0 {
+		return exitError{errors.New("--app-socket: this network has no chain, and so no blocks to order"), usageStatus}
 	}
 	opts.KeepBatches, opts.Absent = int(c.KeepBatches), c.GiveUpOn
 	return runNode(ctx, opts)

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
+	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
@@ -25,7 +26,7 @@ import (
 type chainSeat struct {
 	*builderRole
 	app     *validator.Validator
-	engine  *comet.Engine
+	engine  Voter
 	notices *store.Batches
 	signed  *store.Cell
 	stop    context.CancelFunc
@@ -51,14 +52,18 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		return nil, errors.Join(err, c.notices.Close())
 	}
 	builders := backbone.New(b.opts.Genesis, b.self, b.opts.Services(b.host))
-	c.app = validator.New(validator.Config{
+	cfg := validator.Config{
 		Tick:    b.opts.Genesis.Tick(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
 		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage, Now: c.time,
-	})
+	}
+	if b.opts.Order != nil {
+		cfg.Order = app.NewOrderer(b.opts.Order, b.watchApp()).Order
+	}
+	c.app = validator.New(cfg)
 	b.builder.Follower().Recall(c.app.Tip())
-	c.engine, err = comet.New(comet.Config{
-		Genesis: b.opts.Genesis, Key: b.opts.Key, Verifier: b.commits, Trust: b.roster.Trust,
+	c.engine, err = b.openVoter(comet.Config{
+		Genesis: b.opts.Genesis, Key: b.opts.Key, Trust: b.roster.Trust,
 		App: b.opts.App(c.app), Backbone: builders, Absent: b.opts.Absent,
 		Dir: filepath.Join(dir, "consensus"), Signed: c.signed, Log: b.log,
 		Now: c.time, Relays: func() comet.Hearsay { return *c.hearsay.Load() }, Damaged: b.noteDamage,

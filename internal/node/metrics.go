@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/version"
+	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -70,6 +71,13 @@ func newMetrics(g *genesis.Genesis, prover proof.System) *metrics {
 	m.diskErrors = m.with.NewCounter(prometheus.CounterOpts{Name: "disk_errors_total", Help: "Writes that did not reach the disk."})
 	m.proverErrors = m.with.NewCounter(prometheus.CounterOpts{Name: "prover_errors_total", Help: "Calls on which the prover itself failed. An invalid proof is not one."})
 	return m
+}
+
+// watchApp is called once, by a node that has an application.
+func (n *node) watchApp() app.Watch {
+	return app.Watch{Log: n.log, Calls: n.metrics.with.NewCounterVec(prometheus.CounterOpts{
+		Name: "app_calls_total", Help: "Calls to the application: answered, failed or late. After the last two, a relay refuses the item, and a builder uses the default order.",
+	}, []string{"outcome"})}
 }
 
 // stepMetrics are those of one kind of event.

@@ -21,12 +21,13 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/internal/version"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
-	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
+	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -72,7 +73,7 @@ type node struct {
 	started time.Time
 
 	prover  proof.System
-	commits *comet.Verifier // nil if there is no chain
+	commits chain.Verifier // nil if there is no chain
 	workers *workers
 	host    *p2p.Host
 	metrics *metrics
@@ -102,6 +103,11 @@ type node struct {
 // Run runs a node until ctx ends. It then drains: a relay refuses new items and
 // passes on those it has accepted, and requests in progress are answered.
 func Run(ctx context.Context, opts Options) (err error) {
+	if opts.AppSocket != "" {
+		socket := app.NewSocket(opts.AppSocket)
+		defer socket.Close()
+		opts.Check, opts.Order = socket.Check, socket.Order
+	}
 	n := newNode(opts)
 	defer func() { err = errors.Join(err, n.leaveSeat()) }()
 	if err := n.prepare(ctx); ctx.Err() != nil && errors.Is(err, ctx.Err()) {
@@ -143,7 +149,7 @@ func newNode(opts Options) *node {
 
 // prepare finds out who the node is, and gives it a prover.
 func (n *node) prepare(ctx context.Context) (err error) {
-	if err := n.checkFolder(); err != nil {
+	if err := cmp.Or(n.opts.checkEngine(), n.checkFolder()); err != nil {
 		return err
 	}
 	if err = n.takeSeat(ctx); n.stopWaiting != nil {
@@ -201,9 +207,7 @@ func (n *node) openRole() (err error) {
 		return err
 	}
 	rand.Read(cfg.Random[:])
-	if n.commits != nil {
-		cfg.Commits = n.commits
-	}
+	cfg.Commits = n.commits
 	open := openBuilder
 	if cfg.Genesis.IsRelay(n.self) {
 		open = openRelay

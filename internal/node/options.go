@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -43,6 +44,13 @@ type Options struct {
 	Certificate *tls.Certificate
 	// ProverSocket is the Unix socket of a prover in another process, or empty for the stand-in in this one.
 	ProverSocket string
+	// AppSocket is the Unix socket of the operator's own software, in place of Check at a relay and Order at a builder.
+	AppSocket string
+	// Check, if set, may refuse a relay's submissions, and Order may order a builder's blocks.
+	Check app.CheckFunc
+	Order app.OrderFunc
+	// Engine is set if, and only if, Genesis names one.
+	Engine Engine
 	// Cores is how many cores the prover may use; by default, GOMAXPROCS.
 	Cores int
 	// Uplink is what the node's line can send, in bytes a second, or 0 if that is ample.
@@ -59,7 +67,7 @@ type Options struct {
 }
 
 // Seams are where a node meets the world. Each one that is nil is the real
-// thing, and only tests and the lab set any.
+// thing, and only tests and the lab set any but Prover.
 type Seams struct {
 	// Dial and Listen make the raw connections with peers, below TLS.
 	Dial   func(ctx context.Context, address string) (net.Conn, error)

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
+	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -27,8 +28,9 @@ const (
 
 type relayRole struct {
 	*node
-	disk *store.Log
-	tip  *tipFile // nil if there is no chain
+	disk    *store.Log
+	tip     *tipFile     // nil if there is no chain
+	checker *app.Checker // nil if there is no application
 
 	// These belong to the loop.
 	relay       *relay.Relay
@@ -48,6 +50,9 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		return nil, nil, errors.Join(err, disk.Close())
 	}
 	r := &relayRole{node: n, disk: disk, relay: relay.New(cfg, recovered)}
+	if n.opts.Check != nil {
+		r.checker = app.NewChecker(n.opts.Check, n.watchApp())
+	}
 	if cfg.Commits != nil {
 		file, tip, err := openTip(n)
 		if err != nil {
@@ -138,7 +143,21 @@ func (r *relayRole) Screen(ctx context.Context, from fair.Source, sent item.Time
 
 // Submit implements api.Relay.
 func (r *relayRole) Submit(ctx context.Context, from fair.Source, sent item.Time, body item.Body, p proof.Proof) (core.Answer, error) {
+	if r.checker != nil {
+		if refusal, err := r.check(ctx, from, body); refusal != nil || err != nil {
+			return core.Answer{Refusal: refusal}, err
+		}
+	}
 	return r.submissions.ask(ctx, r.node, func(request uint64) core.Event {
 		return core.Submitted{Request: request, Source: from, Sent: sent, Body: body, Proof: p}
 	})
+}
+
+// check asks the application about an item, unless the relay has ever accepted it: sending that again must stay safe.
+func (r *relayRole) check(ctx context.Context, from fair.Source, body item.Body) (*core.Refusal, error) {
+	id, accepted := body.ID(), false
+	if err := r.call(ctx, func() { _, accepted = r.relay.Story(id) }); err != nil || accepted {
+		return nil, err
+	}
+	return r.checker.Check(ctx, from, body), nil
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/wait"
-	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -60,15 +59,15 @@ func (n *node) currentRoster() *roster.Roster {
 func (n *node) takeSeat(ctx context.Context) error {
 	g, key := n.opts.Genesis, n.opts.Key.Signer().Public().Hash()
 	if g.BlockInterval() > 0 {
-		first, err := comet.NewVerifier(g)
+		commits, err := n.opts.verifier(n.currentRoster)
 		if err != nil {
 			return err
 		}
 		damaged := func(err error) { n.noteDamage("an amendment to the roster", err) }
-		if n.roster, err = store.OpenRoster(n.opts.FS, filepath.Join(n.opts.Dir, "roster"), roster.New(g), first, damaged); err != nil {
+		if n.roster, err = store.OpenRoster(n.opts.FS, filepath.Join(n.opts.Dir, "roster"), roster.New(g), commits, damaged); err != nil {
 			return fmt.Errorf("open %s: %w", n.opts.Dir, err)
 		}
-		n.commits = first.Following(n.roster.Current)
+		n.commits = commits
 		if err := n.join(ctx, key); err != nil {
 			return err
 		}

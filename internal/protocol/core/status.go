@@ -104,6 +104,7 @@ const (
 	CodeExpiresSoon  Code = "expires_too_soon"
 	CodeExpiresLate  Code = "expires_too_late"
 	CodeUnknownItem  Code = "unknown_item" // a chosen item is not there to be sealed
+	CodeDeclined     Code = "declined"     // by the relay's application, as things stand
 )
 
 // Codes for refusals, which may be retried. The first four are about load (HTTP
@@ -116,6 +117,7 @@ const (
 	CodePoolFull   Code = "pool_full"
 	CodeDisk       Code = "disk_failing"
 	CodeNotReady   Code = "not_ready"
+	CodeChecker    Code = "checker_failing"
 )
 
 // Refusal turns a request down.

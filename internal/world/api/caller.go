@@ -27,7 +27,7 @@ type caller struct {
 	conn    net.Conn
 	address fair.Source
 	slot    *edge.Slot
-	// How its proofs' checks have turned out: a new item, or a bad proof or a repeat.
+	// How its proofs' checks have turned out: a new item; or a bad proof, a repeat or an item that was declined.
 	accepted, wasted int
 	// crowdedOut is set when it got no check. Most of a flood is never checked, and would otherwise pass for newcomers.
 	crowdedOut bool
@@ -48,11 +48,11 @@ func (c *caller) source() fair.Source {
 
 func (c *caller) note(a core.Answer) {
 	switch {
-	case a.Repeat, a.Refusal != nil && a.Refusal.Code == core.CodeBadProof:
+	case a.Repeat, a.Refusal != nil && (a.Refusal.Code == core.CodeBadProof || a.Refusal.Code == core.CodeDeclined):
 		c.wasted++
 	case a.Refusal == nil:
 		c.accepted++
-	case a.Refusal.Code == core.CodeProverBusy:
+	case a.Refusal.Code == core.CodeProverBusy, a.Refusal.Code == core.CodeChecker:
 		c.crowdedOut = true
 	}
 }
