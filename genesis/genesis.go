@@ -61,6 +61,8 @@ type Genesis struct {
 	TickMs int64 `json:"tick_ms,omitempty"`
 	// BlockIntervalMs is 0 for no chain: builders then seal by themselves, and items leave by expiry.
 	BlockIntervalMs int64 `json:"block_interval_ms"`
+	// Engine names what finalizes the blocks; empty for CometBFT. With any other, the roster never changes.
+	Engine string `json:"engine,omitempty"`
 	// PoolItems is the number of pending items at which relays refuse; 0 derives it from the rating.
 	PoolItems int `json:"pool_items,omitempty"`
 	// Shards is how many meshes the relays are split into; 0 for one.
@@ -133,6 +135,8 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("trusting_period_ms: %d, want %d to %d, or 0 for ever", g.TrustingPeriodMs, leastTrustedBlocks*g.BlockIntervalMs, longestTrust.Milliseconds())
 	case g.TimeMs < 0 || g.TimeMs == 0 && g.TrustingPeriodMs != 0:
 		return fmt.Errorf("time_ms: %d, want the time from which the first trusting period runs", g.TimeMs)
+	case g.Engine != "" && (g.BlockIntervalMs == 0 || g.TrustingPeriodMs != 0):
+		return fmt.Errorf("engine: %q needs a block_interval_ms, and no trusting_period_ms, since nobody ever leaves", g.Engine)
 	case g.PoolItems < 0:
 		return fmt.Errorf("pool_items: %d, want 0 or more", g.PoolItems)
 	}
@@ -198,6 +202,9 @@ func (g *Genesis) Network() item.Network {
 	}
 	if g.TimeMs != 0 {
 		fmt.Fprintf(h, "time_ms %d trusting_period_ms %d\n", g.TimeMs, g.TrustingPeriodMs)
+	}
+	if g.Engine != "" {
+		fmt.Fprintf(h, "engine %x\n", g.Engine)
 	}
 	for n := range g.Nodes() {
 		m := g.Member(n)

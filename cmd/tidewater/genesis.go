@@ -35,6 +35,7 @@ type genesisCmd struct {
 	Rating        int           `default:"1000" help:"Items a second that the whole network is to carry."`
 	Tick          time.Duration `default:"500ms" help:"The period at which every node folds and sends, from 500ms to 3s. A slow prover needs a long one."`
 	BlockInterval time.Duration `default:"2s" help:"Time between blocks; 0s for no chain."`
+	Engine        string        `placeholder:"NAME" help:"The chain's engine, if it is not CometBFT. Its nodes are then run by a program of your own, and the roster never changes. See docs/adopting.md."`
 	Shards        int           `default:"1" help:"How many meshes to split the relays into. A relay carries only its own shard's items."`
 	FanIn         int           `default:"8" help:"How many of its 8 peers a relay takes proofs from, 4 to 8. The others are standbys."`
 	Lockstep      bool          `help:"Have all relays tick together: better for a prover over four times slower than rated, and worse for a faster one."`
@@ -66,6 +67,8 @@ func (c *genesisCmd) Validate() error {
 		return errors.New("give either the members' files or --relays")
 	case c.BlockInterval == 0 && max(c.SpareRelays, c.SpareBuilders) > 0:
 		return errors.New("spare seats are filled by the chain, so they need a --block-interval")
+	case c.Engine != "" && max(c.SpareRelays, c.SpareBuilders) > 0:
+		return errors.New("with --engine the roster never changes, so spare seats could not be filled")
 	case c.Port < 1 || last > math.MaxUint16:
 		return fmt.Errorf("--port: the nodes need %d to %d, and ports go from 1 to %d", c.Port, last, math.MaxUint16)
 	}
@@ -85,9 +88,9 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 		Name: c.Name, Seed: mathrand.Uint64(),
 		Prover: c.Prover, RatedItemsPerS: c.Rating, BlockIntervalMs: c.BlockInterval.Milliseconds(), Lockstep: c.Lockstep,
 		ProofSystem: c.ProofSystem, MaxProofBytes: cmp.Or(c.MaxProofBytes, profile.ProofBytes), MinProofBytes: c.MinProofBytes,
-		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(), Shards: c.Shards, FanIn: c.FanIn,
+		TickMs: c.Tick.Milliseconds(), FoldMs: c.Fold.Milliseconds(), Shards: c.Shards, FanIn: c.FanIn, Engine: c.Engine,
 	}
-	if c.BlockInterval > 0 {
+	if c.BlockInterval > 0 && c.Engine == "" {
 		g.TimeMs, g.TrustingPeriodMs = time.Now().UnixMilli(), c.TrustingPeriod.Milliseconds()
 	}
 	rand.Read(g.SetupSecret[:])
@@ -147,7 +150,7 @@ func printSeats(out io.Writer, g *genesis.Genesis, files map[genesis.Node]string
 
 // warnOfFewBuilders speaks up when every builder is needed for a quorum.
 func warnOfFewBuilders(k *kong.Context, g *genesis.Genesis) {
-	if builders := roster.New(g).Builders(); g.BlockInterval() > 0 && roster.Quorum(builders) == builders {
+	if builders := roster.New(g).Builders(); g.BlockInterval() > 0 && g.Engine == "" && roster.Quorum(builders) == builders {
 		fmt.Fprintf(k.Stderr, "Warning: the chain and the roster need every one of its builders (%d), and halt while any is down. Four survive one failure.\n", builders)
 	}
 }
@@ -172,7 +175,7 @@ func (c *genesisCmd) applicants() (applicants []applicant, keys []genesis.Key, e
 
 func (c *genesisCmd) localAddress(offset int) string { return fmt.Sprint("127.0.0.1:", c.Port+offset) }
 
-// writeLocal writes one node's key and settings, and returns the command that starts it.
+// writeLocal writes one node's key and settings, and returns the command that starts it, or else the key's file.
 func (c *genesisCmd) writeLocal(n int, key genesis.Key) (string, error) {
 	role, index := "relay", n
 	if n >= c.Relays {
@@ -191,6 +194,9 @@ func (c *genesisCmd) writeLocal(n int, key genesis.Key) (string, error) {
 	})
 	if err != nil {
 		return "", err
+	}
+	if c.Engine != "" { // the settings would be of no use to another program
+		return filepath.Join(c.Dir, name+".key"), key.Save(filepath.Join(dir, name+".key"))
 	}
 	config := filepath.Join(c.Dir, name+".toml")
 	err = errors.Join(key.Save(filepath.Join(dir, name+".key")), os.WriteFile(config, settings, 0o644))

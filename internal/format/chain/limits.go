@@ -25,6 +25,8 @@ type Limits struct {
 	Items, Segments int
 	// NoticeBytes holds the largest batch's settlement, even if all of its items were included before, its commit and an amendment.
 	NoticeBytes int
+	// CommitBytes is the part of that for the commit.
+	CommitBytes int
 	// BatchBytes holds its file, or its segments in any encoding.
 	BatchBytes int
 }
@@ -38,7 +40,8 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 	cells := len(g.Relays) * int(2*g.BlockInterval()/g.Tick().Length())
 	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems))
 	l.Segments = min(l.Items, max(cells, quickSegments))
-	l.NoticeBytes = settledBytes*l.Segments + repeatBytes*l.Items + signatureBytes*len(g.Builders) + roster.MaxGrantBytes + 8<<10
+	l.CommitBytes = signatureBytes*len(g.Builders) + 4<<10
+	l.NoticeBytes = settledBytes*l.Segments + repeatBytes*l.Items + l.CommitBytes + roster.MaxGrantBytes + 4<<10
 	l.BatchBytes = (item.MaxSize+1)*l.Items + 48*l.Segments + 1<<20
 	return l
 }

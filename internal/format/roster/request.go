@@ -21,6 +21,7 @@ var (
 	ErrInvalid      = errors.New("the change can't be made")
 	ErrStale        = errors.New("the seat has changed since the request was made")
 	ErrUnauthorized = errors.New("the request lacks a signature")
+	ErrFixed        = fmt.Errorf("%w: with an engine of its own, a network's roster is fixed", ErrInvalid)
 )
 
 // Change is a seat's new entry. Joining, moving, changing keys and leaving are all that.
@@ -98,6 +99,8 @@ func (r *Roster) Check(network item.Network, q *Request) (byBuilders bool, err e
 // CheckChanges is Check for a request that is yet to be signed.
 func (r *Roster) CheckChanges(network item.Network, q *Request) error {
 	switch {
+	case r.g.Engine != "":
+		return ErrFixed
 	case q.Network != network:
 		return fmt.Errorf("%w: it is for network %v, and this is %v", ErrInvalid, q.Network, network)
 	case q.Since > r.Number():

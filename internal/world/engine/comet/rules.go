@@ -57,6 +57,9 @@ type Verifier struct {
 
 // NewVerifier returns one that knows the builders of genesis.
 func NewVerifier(g *genesis.Genesis) (*Verifier, error) {
+	if g.Engine != "" {
+		return nil, fmt.Errorf("the engine %q is not built in: only a program that embeds it can run this network, or check its commits", g.Engine)
+	}
 	doc := &types.GenesisDoc{ChainID: "tidewater-" + g.Network().String(), GenesisTime: time.Unix(0, 0).UTC()}
 	doc.ConsensusParams = types.DefaultConsensusParams()
 	doc.ConsensusParams.Block.MaxBytes = int64(chain.LimitsOf(g).NoticeBytes+roster.MaxRequestBytes(g)) + 1<<20 // the settlement, requests, the last commit, the proof and the order

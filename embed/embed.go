@@ -1,0 +1,120 @@
+// Package embed runs a relay or a builder inside another program, for another chain.
+//
+// Everything that the program brings is optional: a check of items at submission, an order
+// for its blocks, its own prover, and its own engine. docs/adopting.md is the guide, and examples/rollup a whole chain.
+package embed
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/node"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// A Checker decides whether a relay may take an item, as CometBFT's CheckTx does.
+type Checker interface {
+	// Check returns "" to let an item in, or a reason of up to 200 bytes, which its client gets. After an
+	// error, a panic or 250 ms, the client is told to try again. Up to 16 calls are made at once.
+	//
+	// The item's proof has not been checked yet, and the relay may still refuse it, so Check must reserve nothing,
+	// and leave the body as it is. It is never asked about an item that this relay has accepted, or has from a peer.
+	Check(ctx context.Context, body item.Body) (reason string, _ error)
+}
+
+// An Orderer orders the blocks that a builder proposes, as CometBFT's PrepareProposal does.
+type Orderer interface {
+	// Order is shown exactly the items that the block will have, and must not change them. After an error, a panic, an order
+	// that doesn't fit or the end of ctx, the default is used. One call is made at a time. The block may yet not become final.
+	Order(ctx context.Context, draft *batch.Batch) (batch.Order, error)
+}
+
+// Config describes one node. The first four fields are required.
+type Config struct {
+	Genesis *genesis.Genesis
+	// Key finds the node's seat in Genesis, and so whether it is a relay or a builder.
+	Key genesis.Key
+	// Dir is the node's own folder.
+	Dir string
+	// API is the host:port at which it serves clients.
+	API string
+
+	// Checker is used by a relay, and Orderer by a builder.
+	Checker Checker
+	Orderer Orderer
+	// Prover takes the place of the stand-in, which is not secure.
+	Prover proof.System
+	// Engine takes the place of CometBFT. Every node needs it if Genesis names one, and none may have it otherwise.
+	Engine Engine
+
+	// Listen is the host:port for peers, if not the one in Genesis.
+	Listen string
+	// Token lets a builder's owner seal from another machine.
+	Token string
+	// Origins are those whose pages may call the API, and Certificate has it served over TLS.
+	Origins     []string
+	Certificate *tls.Certificate
+	// KeepBatches is how many of its newest batches a builder keeps at least; 0 is all.
+	KeepBatches int
+	// Log is slog.Default() if nil.
+	Log *slog.Logger
+}
+
+// Run runs a node until ctx ends, and then drains it. It returns early if the node can't start, or its Engine's Run returns.
+func Run(ctx context.Context, c Config) error {
+	if c.Genesis == nil || c.Dir == "" || c.API == "" {
+		return errors.New("embed: a Config needs Genesis, Key, Dir and API")
+	}
+	if err := c.Genesis.Check(); err != nil {
+		return err
+	}
+	opts := node.Options{
+		Genesis: c.Genesis, Key: c.Key, Dir: c.Dir, API: c.API, Address: c.Listen, Token: c.Token, Origins: c.Origins,
+		Certificate: c.Certificate, KeepBatches: c.KeepBatches, Log: c.Log, Seams: node.Seams{Prover: c.Prover},
+	}
+	if c.Checker != nil {
+		opts.Check = c.Checker.Check
+	}
+	if c.Orderer != nil {
+		opts.Order = c.Orderer.Order
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var failure error
+	if c.Engine != nil {
+		opts.Engine = guest{c.Engine, c.Genesis.Network(), func(err error) { failure = err; stop() }}
+	}
+	err := node.Run(ctx, opts)
+	return errors.Join(err, failure)
+}
+
+// OpenFinal checks a batch's file, as a builder serves it with its commit, offline: its proof, its order, and that
+// c.Engine finalized just that. It uses only c.Genesis, c.Prover and c.Engine. For CometBFT's batches, see package client/verify.
+func OpenFinal(c Config, file []byte) (*batch.Batch, error) {
+	if c.Genesis == nil || c.Engine == nil {
+		return nil, errors.New("embed: OpenFinal needs Genesis and Engine")
+	}
+	if c.Prover == nil {
+		standIn, err := proof.NewStandIn(c.Genesis)
+		if err != nil {
+			return nil, err
+		}
+		c.Prover = standIn.Unmetered()
+	}
+	certificate, bare, err := batch.CutCertificate(file)
+	if err != nil {
+		return nil, err
+	}
+	network := c.Genesis.Network()
+	head, err := chain.OpenCertificate(certificate, guest{engine: c.Engine, network: network})
+	if err != nil {
+		return nil, err
+	}
+	return head.Open(bare, network, c.Prover, nil)
+}
