@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/embed"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+const (
+	supply = 1_000_000_000
+	// staleAfter is how old a ledger may be and still say who can pay.
+	staleAfter = 15 * time.Second
+)
+
+// ledger is the rollup's state. It is in memory: a node that starts executes every batch again.
+type ledger struct {
+	bank item.Hash
+
+	mu       sync.RWMutex
+	height   uint64
+	time     item.Time
+	balances map[item.Hash]uint64
+}
+
+func newLedger(bank item.Hash) *ledger {
+	return &ledger{bank: bank, balances: map[item.Hash]uint64{bank: supply}}
+}
+
+// objection says why an item can't be executed now, or returns "".
+func (l *ledger) objection(it item.Item) string {
+	switch has := l.balances[it.Sender]; {
+	case it.Kind != item.Transaction:
+		return "this chain carries only payments"
+	case it.Amount > has || it.Fee > has-it.Amount:
+		return fmt.Sprintf("the sender has %d, and can't pay %d and a fee of %d", has, it.Amount, it.Fee)
+	}
+	return ""
+}
+
+// Check implements embed.Checker. A ledger that is behind fails, so that the client tries again or elsewhere.
+func (l *ledger) Check(_ context.Context, body item.Body) (reason string, _ error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if item.TimeOf(time.Now()).Sub(l.time) > staleAfter {
+		return "", fmt.Errorf("the ledger is behind, at height %d", l.height)
+	}
+	return l.objection(body.Decode()), nil
+}
+
+// Order implements embed.Orderer. The bank's payments come first, so that their money can be spent in the same block.
+func (l *ledger) Order(_ context.Context, draft *batch.Batch) (batch.Order, error) {
+	order := batch.Order{Rest: batch.ByFee}
+	for _, e := range draft.Ordered() {
+		if e.Body.Sender() == l.bank && len(order.Top) < batch.MaxTop {
+			order.Top = append(order.Top, e.ID)
+		}
+	}
+	return order, nil
+}
+
+// execute checks each item again: its sender may have spent the money since, or its relay may not have asked.
+func (l *ledger) execute(b *batch.Batch) {
+	ordered := b.Ordered()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range ordered {
+		if it := e.Body.Decode(); l.objection(it) == "" {
+			l.balances[it.Sender] -= it.Amount + it.Fee // the fee is burnt
+			l.balances[it.Target] += it.Amount
+		}
+	}
+	l.height, l.time = b.Height, b.Time
+}
+
+// follow executes every final batch in turn. It takes the builder's word for nothing.
+func (l *ledger) follow(ctx context.Context, node embed.Config, builder *client.Node) {
+	for next := uint64(1); ctx.Err() == nil; {
+		file, err := fetch(ctx, builder, next)
+		if err != nil { // most often, there is no such batch yet
+			time.Sleep(200 * time.Millisecond)
+		} else if b, err := embed.OpenFinal(node, file); err != nil || b.Height != next {
+			slog.Error("the builder served a false batch", "height", next, "err", err)
+			time.Sleep(time.Second)
+		} else {
+			l.execute(b)
+			next++
+		}
+	}
+}
+
+func fetch(ctx context.Context, builder *client.Node, height uint64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	return builder.FinalBatch(ctx, height)
+}
+
+// ServeHTTP answers GET /ACCOUNT.
+func (l *ledger) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var account item.Hash
+	if err := account.UnmarshalText([]byte(r.URL.Path[1:])); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	l.mu.RLock()
+	answer := map[string]uint64{"height": l.height, "balance": l.balances[account]}
+	l.mu.RUnlock()
+	_ = json.NewEncoder(w).Encode(answer) // a failure means that the client has gone
+}

@@ -1,0 +1,64 @@
+// Rollup is a chain of payments with one sequencer, whose mempool is Tidewater's. Every
+// node is this program; its key says whether it is the sequencer or a relay. See docs/adopting.md.
+package main
+
+import (
+	"context"
+	"flag"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/embed"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+var (
+	genesisFile = flag.String("genesis", "genesis.json", "the network's genesis `file`")
+	keyFile     = flag.String("key", "node.key", "this node's secret key `file`")
+	dir         = flag.String("dir", "data", "this node's own `folder`")
+	api         = flag.String("api", "127.0.0.1:7400", "the `address` for Tidewater's API")
+	balances    = flag.String("balances", "127.0.0.1:0", "the `address` at which to tell balances")
+	source      = flag.String("batches", "", "the `URL` of a builder's API, from which to fetch final batches")
+	bank        item.Hash
+)
+
+func main() {
+	flag.TextVar(&bank, "bank", bank, "the `sender` who has all the money at first")
+	if flag.Parse(); *source == "" || bank == (item.Hash{}) {
+		log.Fatal("-batches and -bank are required")
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := run(ctx); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context) error {
+	g, err := genesis.Load(*genesisFile)
+	if err != nil {
+		return err
+	}
+	key, err := genesis.LoadKey(*keyFile)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", *balances)
+	if err != nil {
+		return err
+	}
+	accounts := newLedger(bank)
+	node := embed.Config{
+		Genesis: g, Key: key, Dir: *dir, API: *api,
+		Checker: accounts, Orderer: accounts, Engine: sequencer{g, key},
+	}
+	go accounts.follow(ctx, node, client.NewNode(*source, nil))
+	go http.Serve(listener, accounts)
+	return embed.Run(ctx, node)
+}
