@@ -3,6 +3,7 @@ package item
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
 )
@@ -38,6 +39,25 @@ type Signed struct {
 	Body      Body
 	Key       *mldsa44.PublicKey
 	Signature []byte
+}
+
+// MaxSignedSize is the most that ParseSigned takes.
+const MaxSignedSize = MaxSize + witnessSize
+
+const witnessSize = mldsa44.PublicKeySize + mldsa44.SignatureSize
+
+// ParseSigned splits an item, its sender's public key and its signature. It checks the form only.
+func ParseSigned(b []byte) (Signed, error) {
+	body, witness, err := Cut(b)
+	if err != nil {
+		return Signed{}, err
+	}
+	if len(witness) != witnessSize {
+		return Signed{}, fmt.Errorf("%w: %d bytes follow it; want a key of %d and a signature of %d", ErrMalformed, len(witness), mldsa44.PublicKeySize, mldsa44.SignatureSize)
+	}
+	key := new(mldsa44.PublicKey)
+	key.Unpack((*[mldsa44.PublicKeySize]byte)(witness))
+	return Signed{Body: body, Key: key, Signature: witness[mldsa44.PublicKeySize:]}, nil
 }
 
 // Sign signs a body, deterministically.

@@ -1,12 +1,21 @@
 package test
 
 import (
+	"bufio"
+	"bytes"
+	"context"
+	"io"
+	"net/http"
 	"os"
-	"path/filepath"
+	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 const example = "../examples/browser"
@@ -16,12 +25,12 @@ func TestAPageOnAnAllowedOriginSendsAndFollowsAnItem(t *testing.T) {
 		t.Skip("the example is not built; .ci/run browser builds it")
 	}
 	ctx := openBrowser(t)
-	submission := filepath.Join(t.TempDir(), "submission")
-	check(t, os.WriteFile(submission, tidewater(ctx, t, nil, "prove", "--amount", "18446744073709551600", "--fee", "3"), 0o644))
+	prover := serveProofs(ctx, t)
 	send := func(origin string) {
 		check(t, chromedp.Do(ctx, chromedp.Navigate(origin),
 			chromedp.SendKeys("[name=relay]", devnet.Relays[2]), chromedp.SendKeys("[name=builder]", devnet.Builders[1]),
-			chromedp.SetUploadFiles("[name=submission]", []string{submission}), chromedp.Click("button")))
+			chromedp.SendKeys("[name=prover]", prover), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)),
+			chromedp.SendKeys("[name=amount]", "18446744073709551600"), chromedp.SendKeys("[name=fee]", "3"), chromedp.Click("button")))
 	}
 
 	send(strings.Replace(devnet.wallet, "127.0.0.1", "localhost", 1))
@@ -33,4 +42,38 @@ func TestAPageOnAnAllowedOriginSendsAndFollowsAnItem(t *testing.T) {
 	check(t, err)
 	wantSaid(t, []byte(said), "It is included, and that is final.")
 	wantSaid(t, []byte(said), "it costs 18446744073709551603.")
+
+	// The key outlasts the page.
+	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet)))
+	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
+	sender, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("#sender").textContent`))
+	check(t, err)
+	wantSaid(t, []byte(said), "It is from "+sender)
+}
+
+// serveProofs returns the URL of a prover for the devnet.
+func serveProofs(ctx context.Context, t *testing.T) string {
+	cmd := exec.CommandContext(ctx, devnet.program, "prove", "--serve", "127.0.0.1:0", "--allow-origin", devnet.wallet)
+	cmd.Dir = devnet.dir
+	out := fixture.Must(cmd.StdoutPipe())
+	check(t, cmd.Start())
+	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	said, err := bufio.NewReader(out).ReadString('\n')
+	check(t, err)
+	return strings.TrimSpace(strings.TrimPrefix(said, "Proving at "))
+}
+
+func TestTheProverProvesOnlyWhatItsSenderSigned(t *testing.T) {
+	prover, key := serveProofs(start(t), t), item.NewKey([32]byte{7})
+	signed := key.Sign(fixture.Must(item.Item{Kind: item.Transaction, Network: devnet.genesis.Network(), Sender: key.Sender()}.Encode()))
+	good := slices.Concat(signed.Body, signed.Key.Bytes(), signed.Signature)
+	altered := slices.Clone(good)
+	altered[item.HeaderSize-3]++ // the amount
+	for i, request := range [][]byte{good, altered, good[:len(good)-1], slices.Repeat(good, 2), nil} {
+		response := fixture.Must(http.Post(prover+"/prove", "", bytes.NewReader(request)))
+		answer := fixture.Must(io.ReadAll(response.Body))
+		if response.Body.Close(); (response.StatusCode == http.StatusOK) != (i == 0) || bytes.HasPrefix(answer, signed.Body) != (i == 0) {
+			t.Errorf("request %d: %s, %.100q", i, response.Status, answer)
+		}
+	}
 }

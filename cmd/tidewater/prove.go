@@ -21,6 +21,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -80,7 +81,9 @@ func (f itemFields) prove(w *client.Wallet) (client.Submission, error) {
 type proveCmd struct {
 	senderFlags `embed:""`
 	itemFields  `embed:""`
-	Stdin       bool `help:"Make one item for each line of JSON on standard input."`
+	Stdin       bool     `help:"Make one item for each line of JSON on standard input." xor:"mode"`
+	Serve       string   `placeholder:"HOST:PORT" help:"Instead, prove the items that wallets have signed themselves, over HTTP." xor:"mode"`
+	AllowOrigin []string `placeholder:"ORIGIN" help:"With --serve, let the pages of these origins call it, or * for all."`
 }
 
 // Help implements kong.HelpProvider.
@@ -91,10 +94,15 @@ func (*proveCmd) Help() string {
 
 With --stdin, each line is answered at once with one such body. To split them, read 107 bytes, whose last two are the payload's length (big-endian), and then that many and a proof's 131072 more, or the genesis file's max_proof_bytes. (Where proofs vary in size, run this once for each item.) A line may set blob, target, amount, fee, nonce, payload, expiry_ms, and seed (another sender's key, 64 hexadecimal digits). The flags fill in the rest. A bad line is answered in the same shape, with 0 as the first byte and the reason as the payload.
 
-    {"nonce": 7, "fee": 30, "payload": "cafe"}`
+    {"nonce": 7, "fee": 30, "payload": "cafe"}
+
+With --serve it holds no key. POST /prove takes an item, its sender's ML-DSA-44 public key and its signature, joined, and answers with the body of POST /v1/items.`
 }
 
 func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
+	if c.Serve != "" {
+		return c.serve(ctx, k.Stdout)
+	}
 	wallet, err := c.wallet()
 	if err != nil {
 		return err
@@ -117,6 +125,23 @@ func (c *proveCmd) Run(ctx context.Context, k *kong.Context) error {
 	case <-ctx.Done(): // a read of standard input can't be interrupted
 		return nil
 	}
+}
+
+func (c *proveCmd) serve(ctx context.Context, out io.Writer) error {
+	g, err := genesis.Load(c.Genesis)
+	if err != nil {
+		return err
+	}
+	prover, err := proof.NewStandIn(g)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Serve)
+	if err != nil {
+		return fmt.Errorf("--serve: %w", err)
+	}
+	fmt.Fprintf(out, "Proving at http://%s\n", listener.Addr())
+	return api.ServeProofs(ctx, listener, prover, c.AllowOrigin)
 }
 
 // proveLines answers every line, so that a program that waits for each answer stays in step.

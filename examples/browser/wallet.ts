@@ -1,8 +1,10 @@
-// Submits an item from a page, follows its story, and reads it back from a builder.
+// Signs an item in a page, has it proven, submits it, follows its story, and reads it back from a builder.
 // api.d.ts is generated from the OpenAPI document: see README.md.
 import type { components } from "./api.js";
+import { sender, sign, type Payment } from "./key.js";
 
 type Story = components["schemas"]["Story"];
+type Status = components["schemas"]["Status"];
 type Problem = components["schemas"]["Problem"];
 
 const attempts = 10;
@@ -36,7 +38,17 @@ function follow(relay: string, id: string, changed: (story: Story) => void): Pro
   });
 }
 
-async function send(relay: string, builder: string, submission: Blob): Promise<void> {
+/** Returns the body of a submission. The prover sees no secret, and can prove only what was signed. */
+async function prove(prover: string, signed: Blob): Promise<Blob> {
+  const response = await fetch(new URL("/prove", prover), { method: "POST", body: signed });
+  if (!response.ok) throw new Error(`the prover says: ${await response.text()}`);
+  return response.blob();
+}
+
+async function send(relay: string, builder: string, prover: string, payment: Payment): Promise<void> {
+  // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
+  const { network } = await call<Status>(new URL("/v1/status", relay));
+  const submission = await prove(prover, sign(network, payment));
   const headers = { "Content-Type": "application/octet-stream" };
   const { id } = await call<Story>(new URL("/v1/items", relay), { method: "POST", headers, body: submission });
   say(`The relay has item ${id} on its disk.`);
@@ -46,16 +58,17 @@ async function send(relay: string, builder: string, submission: Blob): Promise<v
 
   // This builder may be a moment behind the relay.
   const { item } = await call<Story>(new URL(`/v1/items/${id}`, builder), undefined, [404, 429, 503]);
-  if (item) say(`Batch ${ending.height} has it. With its fee, it costs ${BigInt(item.amount) + BigInt(item.fee)}.`);
+  if (item) say(`Batch ${ending.height} has it. It is from ${item.sender}. With its fee, it costs ${BigInt(item.amount) + BigInt(item.fee)}.`);
 }
 
 function say(text: string): void {
   document.querySelector("ol")!.append(Object.assign(document.createElement("li"), { textContent: text }));
 }
 
+document.querySelector("#sender")!.textContent = sender;
 const form = document.querySelector("form")!;
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  const fields = new FormData(form);
-  send(fields.get("relay") as string, fields.get("builder") as string, fields.get("submission") as File).catch((error) => say(`Failed: ${error}`));
+  const { relay, builder, prover, target, amount, fee } = Object.fromEntries(new FormData(form)) as Record<string, string>;
+  send(relay, builder, prover, { target, amount: BigInt(amount), fee: BigInt(fee) }).catch((error) => say(`Failed: ${error}`));
 });

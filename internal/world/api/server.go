@@ -168,7 +168,7 @@ func (s *Server) routes() map[string]handler {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	s.exposed = !isLoopback(listener.Addr().String())
 	server := &http.Server{
-		Handler:           s.crossOrigin(s.mux),
+		Handler:           crossOrigin(s.Origins, s.mux),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       readTimeout,

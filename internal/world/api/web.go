@@ -12,12 +12,12 @@ import (
 
 // crossOrigin lets the pages of the allowed origins call h. Authorization is
 // not among their headers, so no page can be the owner.
-func (s *Server) crossOrigin(h http.Handler) http.Handler {
-	if len(s.Origins) == 0 {
+func crossOrigin(origins []string, h http.Handler) http.Handler {
+	if len(origins) == 0 {
 		return h // the library would take that for all
 	}
 	return cors.New(cors.Options{
-		AllowedOrigins: s.Origins,
+		AllowedOrigins: origins,
 		AllowedHeaders: []string{"Content-Type", "Last-Event-ID"},
 		ExposedHeaders: []string{"Retry-After"},
 		MaxAge:         7200, // the most that Chromium honours
