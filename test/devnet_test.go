@@ -38,6 +38,9 @@ var devnet struct {
 var prover = flag.String("prover", "free", "the devnet's cost profile; figures are only worth reporting with rated")
 
 func TestMain(m *testing.M) {
+	if socket := os.Getenv(appSocketVariable); socket != "" {
+		serveApp(socket)
+	}
 	flag.Parse()
 	status, err := withDevnet(m.Run)
 	if err != nil {

@@ -55,6 +55,7 @@ func TestVerifyFailsAFinalBatchThatWasChanged(t *testing.T) {
 	for name, alter := range map[string]func(*batch.Batch){
 		"another height":  func(b *batch.Batch) { b.Height++ },
 		"another builder": func(b *batch.Batch) { b.Builder++ },
+		"another order":   func(b *batch.Batch) { b.Order.Rest = batch.ByAge },
 		"an item taken out": func(b *batch.Batch) {
 			for _, p := range b.Parts {
 				p.Entries[0].Body = nil

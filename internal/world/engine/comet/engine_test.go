@@ -177,6 +177,12 @@ var hostileBlocks = map[string]struct {
 		b.Head.Items, b.Head.Included = 1, blake3.Sum256(id[:])
 		return b
 	}},
+	"misordered": {batch.ErrOrder, func(c *council, l *chain.Ledger) *chain.Block {
+		b := c.draft(l, c.prove())
+		b.Order.Top = []item.ID{c.Body(includedItem).ID()} // whoever executed it would do so twice
+		b.Head.Order = chain.HashOf(b.Order)
+		return b
+	}},
 	"postdated": {validator.ErrUntimely, func(c *council, l *chain.Ledger) *chain.Block {
 		later := c.now().Add(time.Minute)
 		return c.draft(l, proof.Aggregate{Cutoff: later, Proof: fixture.Must(c.Prover.Fold(proof.Fold{Cutoff: later}))})
