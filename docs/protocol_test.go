@@ -117,6 +117,7 @@ func (v *vectors) addFiles() {
 		sealed.Parts = append(sealed.Parts, batch.NewPart(s, func(id item.ID, _ item.Body) bool { return id != v.item(2).ID() }))
 	}
 	add("batch", sealed)
+	v.add("order", "%x", batch.Order{Top: []item.ID{v.item(4).ID()}, Rest: batch.ByAge}.Bytes())
 	add("coverage", &batch.Coverage{Proof: a.Proof, Cutoff: a.Cutoff, Heads: a.Set.Heads(), Row: a.Set.Row(v.c.Name().Row()), Segment: v.c})
 }
 

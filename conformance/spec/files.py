@@ -37,10 +37,20 @@ def verify_batch(domain, data):
         digests[name] = segment_digest(name, ids, *label)
         batch.parts[name] = digests[name].hex()
         batch.entries.extend(i.hex() for i in ids)
-    reader.end()
+    _order(reader, batch)
     require(len(set(batch.included)) == len(batch.included), "it includes an item twice")
     require(proof == domain.aggregate_proof(heads_of(digests), batch.time), "its proof does not verify")
     return batch
+
+
+def _order(reader, batch):
+    if reader.done():
+        return
+    rule, top = reader.raw(1)[0], []
+    while not reader.done():
+        top.append(reader.raw(32).hex())
+    require(rule == 1 or rule == 0 and top, "its order has no such rule, or is the default")
+    require(len(set(top) & set(batch.included)) == len(top) <= 8192, "its order does not name included items, each once")
 
 
 def _entry(reader, domain, batch):

@@ -54,6 +54,7 @@ def _network(title, genesis, vectors):
     proof = domain.aggregate_proof(speaker.heads, speaker.cutoff)
     batch_file, coverage = (bytes.fromhex(vectors[name].replace("...", proof.hex())) for name in ("batch", "coverage"))
     batch = verify_batch(domain, batch_file)
+    verify_batch(domain, batch_file + bytes.fromhex(vectors["order"]))
     verify_coverage(domain, coverage, bytes.fromhex(batch.included[-1]))
     computed = {
         "network ID": domain.network,

@@ -6,6 +6,7 @@ package app
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -113,17 +114,23 @@ func (c *Checker) Check(ctx context.Context, from fair.Source, body item.Body) *
 	ctx, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
 	reason, err := ask(ctx, c.turns, from, func() (string, error) { return c.check(ctx, body) })
-	c.watch.count(ctx, err)
+	if !errors.Is(ctx.Err(), context.Canceled) { // a client that hangs up says nothing of the application
+		c.note(ctx, err)
+	}
 	switch {
 	case err != nil:
-		if gap := time.Now().UnixNano() / int64(complaintGap); c.complained.Swap(gap) != gap {
-			c.watch.Log.Warn("the application did not check an item, which is refused for now", "err", err)
-		}
 		return core.Refuse(core.CodeChecker, "this relay's application could not check the item; try again, or try another")
 	case reason != "":
 		return core.Reject(core.CodeDeclined, "%s", strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], ""))
 	}
 	return nil
+}
+
+func (c *Checker) note(ctx context.Context, err error) {
+	c.watch.count(ctx, err)
+	if gap := time.Now().UnixNano() / int64(complaintGap); err != nil && c.complained.Swap(gap) != gap {
+		c.watch.Log.Warn("the application did not check an item, which is refused for now", "err", err)
+	}
 }
 
 // An Orderer has one call outstanding at most.
