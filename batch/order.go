@@ -112,6 +112,9 @@ func (o Order) split(b *Batch, listRest bool) (top, rest []Entry) {
 	for i, id := range o.Top {
 		places[id] = i
 	}
+	if listRest {
+		rest = make([]Entry, 0, b.Len())
+	}
 	for id, body := range b.Items() {
 		if i, named := places[id]; named {
 			top[i] = Entry{id, body}
@@ -136,26 +139,34 @@ func (b *Batch) Ordered() []Entry {
 // So along one sender's nonces the fees never rise, and one sort keeps both orders.
 func appendByFee(ordered, entries []Entry) []Entry {
 	type bid struct {
-		fee, nonce uint64
-		place      int
+		fee, nonce  uint64
+		place, rank int
 	}
 	bids := make([]bid, len(entries))
 	for i, e := range entries {
-		bids[i] = bid{e.Body.Fee(), e.Body.Nonce(), i}
+		bids[i] = bid{fee: e.Body.Fee(), nonce: e.Body.Nonce(), place: i}
 	}
-	byNonce := func(a, b bid) int { return cmp.Or(cmp.Compare(a.nonce, b.nonce), a.place-b.place) }
-	slices.SortFunc(bids, byNonce)
+	slices.SortFunc(bids, func(a, b bid) int { return either(a.nonce, b.nonce, a.place-b.place) })
 	least := make(map[item.Hash]uint64)
 	for i, b := range bids {
 		sender := entries[b.place].Body.Sender()
 		if fee, known := least[sender]; known && fee < b.fee {
 			bids[i].fee = fee
 		}
-		least[sender] = bids[i].fee
+		least[sender], bids[i].rank = bids[i].fee, i
 	}
-	slices.SortFunc(bids, func(a, b bid) int { return cmp.Or(cmp.Compare(b.fee, a.fee), byNonce(a, b)) })
+	slices.SortFunc(bids, func(a, b bid) int { return either(b.fee, a.fee, a.rank-b.rank) })
+	ordered = slices.Grow(ordered, len(bids))
 	for _, b := range bids {
 		ordered = append(ordered, entries[b.place])
 	}
 	return ordered
+}
+
+// either compares two numbers, and returns tie if they are equal.
+func either(a, b uint64, tie int) int {
+	if a == b {
+		return tie
+	}
+	return cmp.Compare(a, b)
 }

@@ -4,10 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -34,6 +34,8 @@ const (
 	patience = 2 * time.Minute
 )
 
+var firstPort = flag.Int("port", 9400, "the first port to try")
+
 // A network is this program's processes.
 type network struct {
 	*testing.T
@@ -55,7 +57,7 @@ func must[T any](v T, err error) T {
 
 // freeAddresses are below the ports that the system gives to outgoing connections, so a node that restarts finds its own free.
 func freeAddresses(n int) (addresses []string) {
-	for port := 22_000 + os.Getpid()%1000; len(addresses) < n; port++ {
+	for port := *firstPort; len(addresses) < n; port++ {
 		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
 			addresses = append(addresses, l.Addr().String())
 			l.Close()
