@@ -30,6 +30,8 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [restored-builders](restored-builders.md) | How can builders that have forgotten their votes be kept from forking the chain? |
 | [lost-batches](lost-batches.md) | How can the chain go on without a batch, and include nothing twice? |
 | [votes](votes.md) | What must a builder check before it votes, and what can a hostile one do with its own vote? |
+| [ordering](ordering.md) | How can an operator's software order a block and refuse an item, at no cost to those who have none? |
+| [embedding](embedding.md) | How little must be public for another chain to bring its own engine? |
 | [membership](membership.md) | How can members come and go, when a proof must say whose column it is and verify offline? |
 | [light-client](light-client.md) | What can nodes and wallets believe, when builders who have left can sign anything? |
 | [operators](operators.md) | What if an operator swaps two folders, a disk fills, or whoever drafts a request cheats? |
