@@ -37,6 +37,7 @@ type metrics struct {
 	linksEnded   *prometheus.CounterVec
 	diskErrors   prometheus.Counter
 	proverErrors prometheus.Counter
+	appCalls     *prometheus.CounterVec
 }
 
 func newMetrics(g *genesis.Genesis, prover proof.System) *metrics {
@@ -70,15 +71,15 @@ func newMetrics(g *genesis.Genesis, prover proof.System) *metrics {
 	m.linksEnded.WithLabelValues("guilty") // from 0, or Prometheus would miss the first
 	m.diskErrors = m.with.NewCounter(prometheus.CounterOpts{Name: "disk_errors_total", Help: "Writes that did not reach the disk."})
 	m.proverErrors = m.with.NewCounter(prometheus.CounterOpts{Name: "prover_errors_total", Help: "Calls on which the prover itself failed. An invalid proof is not one."})
+	m.appCalls = m.with.NewCounterVec(prometheus.CounterOpts{
+		Name: "app_calls_total", Help: "Calls to the application: answered, failed or late. After the last two, a relay refuses the item, and a builder uses the default order.",
+	}, []string{"outcome"})
+	m.appCalls.WithLabelValues("failed") // from 0 too
+	m.appCalls.WithLabelValues("late")
 	return m
 }
 
-// watchApp is called once, by a node that has an application.
-func (n *node) watchApp() app.Watch {
-	return app.Watch{Log: n.log, Calls: n.metrics.with.NewCounterVec(prometheus.CounterOpts{
-		Name: "app_calls_total", Help: "Calls to the application: answered, failed or late. After the last two, a relay refuses the item, and a builder uses the default order.",
-	}, []string{"outcome"})}
-}
+func (n *node) watchApp() app.Watch { return app.Watch{Log: n.log, Calls: n.metrics.appCalls} }
 
 // stepMetrics are those of one kind of event.
 type stepMetrics struct {

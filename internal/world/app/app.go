@@ -50,13 +50,6 @@ type Watch struct {
 	Calls *prometheus.CounterVec
 }
 
-func (w Watch) open() Watch {
-	for _, outcome := range []string{"answered", "failed", "late"} {
-		w.Calls.WithLabelValues(outcome) // from 0, or Prometheus would miss the first
-	}
-	return w
-}
-
 func (w Watch) count(ctx context.Context, err error) {
 	outcome := "answered"
 	if err != nil && ctx.Err() != nil {
@@ -106,7 +99,7 @@ type Checker struct {
 
 // NewChecker guards a relay's check.
 func NewChecker(check CheckFunc, w Watch) *Checker {
-	return &Checker{watch: w.open(), check: check, turns: edge.NewTurns(maxChecks, maxWaiting)}
+	return &Checker{watch: w, check: check, turns: edge.NewTurns(maxChecks, maxWaiting)}
 }
 
 // Check returns nil if the application has nothing against an item.
@@ -142,7 +135,7 @@ type Orderer struct {
 
 // NewOrderer guards a builder's order.
 func NewOrderer(order OrderFunc, w Watch) *Orderer {
-	return &Orderer{watch: w.open(), order: order, turns: edge.NewTurns(1, 1)}
+	return &Orderer{watch: w, order: order, turns: edge.NewTurns(1, 1)}
 }
 
 // Order gives a draft the application's order, if that comes before ctx ends, and fits.
