@@ -28,7 +28,7 @@ The top has IDs, not places. Places would be a tenth of the size, but an ID mean
 It could be asked while the builder drafts, at no cost in time. It would then be shown items that the draft leaves out, as repeats or expired, and could not rely on its own simulation. So it is asked afterwards, about exactly the block.
 
 A block's time is fixed by its proof before that, and the next block is timed from it. So a wait doesn't add up from block to block; it only spends the second of age that voters allow. The software gets a quarter of that.
-With it stalled, killed and wrong in turn, the longest of 19 intervals of 750 ms was 752 ms, and no builder lost a turn.
+With it stalled, killed and wrong in turn, the longest interval of 750 ms in four runs was 757 ms, and no builder lost a turn.
 
 Bodies go raw over a Unix socket. For 200,000, a Go program had read them and answered in 70 to 80 ms. The Python example took 506 to 648 ms, which is about all that it would be given. JSON would be twice the bytes, and we didn't try it.
 
