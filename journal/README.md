@@ -50,6 +50,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [siege](siege.md) | Can anybody fill a builder's loop or memory, keep it waiting, or halt the chain with honest blocks? |
 | [asking](asking.md) | What does a round trip to a builder buy, and why do small ratings still pass 125%? |
 | [third-search](third-search.md) | What did random scenarios find after the builder's redesign? |
+| [fourth-search](fourth-search.md) | Why did the last random scenarios fail, and which still do? |
 | [invariant-tests](invariant-tests.md) | Does each part keep its invariant against a peer that tries to break it? |
 | [earlier-figures](earlier-figures.md) | What did the first version measure, and what was never backed by a report? |
 | [bugs](bugs.md) | What did that find? |
