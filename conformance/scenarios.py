@@ -23,6 +23,7 @@ class Load(NamedTuple):
     until: float
     per_second: float
     skew: float = 0.5  # Zipf exponent over the relays
+    shard: int = None  # the only one whose relays get it
 
 
 class Shape(NamedTuple):
@@ -156,6 +157,14 @@ SCENARIOS = [
         *(Step(15 + 12 * n, 12, trick, [L3]) for n, trick in enumerate(["censor", "garble", "deny", "censor", "offend"])),
         Step(56, 2, "kill", [0]),
     ], shape) for name, shape in (("hostile", LITTLE), ("hostile-shards", LITTLE_SHARDS))),
+    little("one-shard-overloaded", 0, [
+        Step(15, 60, "deny", [L3]),
+        Step(15, 60, "withhold", [9]),
+        Step(33, 2, "kill", [0, 1]),
+    ], LITTLE_SHARDS)._replace(loads=[
+        # One shard must be given the whole rating, and then the other, while a builder says that there is none to give.
+        Load(22, 50), Load(40, 2 * LITTLE.rating, skew=0, shard=0), Load(58, 2 * LITTLE.rating, skew=0, shard=1), Load(73, 50),
+    ]),
     little("roster", 76, [
         Step(15, 0, "join", [9]),
         Step(16, 2, "kill", [0]),

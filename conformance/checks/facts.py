@@ -120,7 +120,9 @@ class Facts:
         return [f for f in self.record.faults if f.start + TICK < f.end and f.kind in {"starve", *ATTACKS} and f not in self.shortages]
 
     def under_attack(self, s):
-        return any(fault.start <= s.sent < fault.end for fault in self.attacks)
+        """Whether a submission was sent in an attack, and neither in an overload nor in the 6 ticks after it."""
+        return (any(fault.start <= s.sent < fault.end for fault in self.attacks)
+                and not any(span.start <= s.answered and s.sent < span.end + SIX_TICKS for span in self.record.overloads))
 
     @cached_property
     def batches(self):

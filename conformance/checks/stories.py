@@ -2,7 +2,7 @@
 
 from record import NEVER, Story
 
-from .facts import CLOCK_SLACK, REFUSALS, aged, group
+from .facts import CLOCK_SLACK, DAMAGE, REFUSALS, aged, group
 
 REJECTIONS = {
     "forged": (422, "bad_proof"), "borrowed-proof": (422, "bad_proof"), "altered": (422, "bad_proof"),
@@ -88,11 +88,12 @@ def final_is_final(facts):
 
 
 def stories_end(facts):
-    """once every node is back, the story of every accepted item becomes final, unless it may have been in a lost batch"""
+    """once every node is back, the story of every accepted item becomes final, unless a damaged file or a lost batch may have had it"""
     for (relay, item), stories in _told(facts).items():
         last = stories[-1]
         in_doubt = last.answer.get("state") == "expired" and facts.sent[item][0].expiry <= facts.loss[1]
-        if last.status != 404 and not last.answer.get("final") and relay not in facts.gone and not in_doubt:
+        lost = last.answer.get("state") == "lost" and facts.faults(0, last.sent, relay, DAMAGE)
+        if not (last.status == 404 or last.answer.get("final") or relay in facts.gone or in_doubt or lost):
             yield f"{_where(facts, last)}: {last.answer}"
 
 

@@ -8,6 +8,7 @@ from record import Span, Submission, now
 from scenarios import SEED
 from spec.codec import PROOF_BYTES, Reader
 from spec.commitments import ITEM_HEADER, Item
+from spec.seats import seat
 
 HABITS = {"plain": 92, "duplicate": 2, "replay": 2, "forged-first": 1, "flawed": 3}
 
@@ -65,7 +66,8 @@ class Clients:
             if load.per_second > scenario.shape.rating:
                 continued = overloads and overloads[-1].end == since
                 overloads.append(Span(overloads.pop().start if continued else since, until))
-            weights = [(rank + 1) ** -load.skew for rank in range(len(self.relays))]
+            weights = [(rank + 1) ** -load.skew * (load.shard in (None, seat(self.record.genesis, relay.number)[0]))
+                       for rank, relay in enumerate(self.relays)]
             while (at := at + 1000 * draw.expovariate(load.per_second)) < until:
                 if at > now():
                     await asyncio.sleep((at - now()) / 1000)
