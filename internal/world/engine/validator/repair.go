@@ -158,5 +158,8 @@ func (v *Validator) Missing() int {
 func (v *Validator) Stuck() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if far, err := behind(v.applied, v.tip.Height()); far && v.stuck == nil {
+		return err
+	}
 	return v.stuck
 }

@@ -165,6 +165,11 @@ func (v *Validator) Finalize(n *chain.Notice) error {
 	return nil
 }
 
+// behind says how far the keeper is from the tip, and whether that is too far for a vote to wait for it.
+func behind(applied, tip uint64) (far bool, _ error) {
+	return tip > applied+2, fmt.Errorf("%w: it has %d of %d", ErrBehind, applied, tip)
+}
+
 // caughtUp waits for the keeper to apply the tip, unless it is far from it, and returns the ledger.
 func (v *Validator) caughtUp(ctx context.Context) (*chain.Ledger, error) {
 	for {
@@ -174,14 +179,14 @@ func (v *Validator) caughtUp(ctx context.Context) (*chain.Ledger, error) {
 		if tip.Height() == applied {
 			return ledger, nil
 		}
-		behind := fmt.Errorf("%w: it has %d of %d", ErrBehind, applied, tip.Height())
-		if tip.Height() > applied+2 {
-			return nil, behind
+		far, err := behind(applied, tip.Height())
+		if far {
+			return nil, err
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return nil, behind
+			return nil, err
 		}
 	}
 }
