@@ -101,3 +101,32 @@ Its first draft failed `restored-builders`, for a batch whose only copy was on a
 | the observer's `batch.Open` | The checks of `Verify`, with one hashing. |
 | the simulator's clients say when they sent | As the Go client does. A client that doesn't is still refused just after a stall, and the simulator no longer shows that. |
 | `TestHeapGrowsWithinItsBudget`, `fetch`, `backfill`, `export`, `credit`, the shaper, conformance's messages | New arguments and more cases. The old expectations stand. |
+
+### The two mends above, read by somebody else
+
+| what | verdict |
+| --- | --- |
+| `4ec0f91`, which aimed thirteen scenarios again | **Stands.** The feeds were dealt once more from docs/protocol.md alone. Wherever relay 0 is the victim, its first builder is one that the scenario strikes. The 90 and the 62 hostile feeds are all builder 9's, as many in each shard, and get no load. `a-lane-of-censors` is weaker than it was, as the table says, and still fails. |
+| `4882ec8`, which bounds the wait from `decided` to a listing | **Stricter,** since it only adds a check. It asks only that *some* builder lists the batch, and the simulator skips it. Conformance now asks it of each builder. |
+
+## The fifth version
+
+The same check, by someone who wrote none of it, of all that changed after `5bbbc11`. It was done by reading the differences. No existing scenario was edited, and no step of CI was dropped.
+
+### Looser, and rightly
+
+| what | verdict |
+| --- | --- |
+| `bb31783`: the traitors' draws bound refusals only outside overloads | **Looser, where the old bound contradicted the targets.** What hostile relays really inject counts towards an overload, whose excess must be refused. Promise 5 still judges those refusals, and a run with no overload is judged as before. The pinned hashes show that nothing else in a draw changed. Its 22 seeds are mended by a reading, and not by the system. |
+| `776d31d`: an honest builder may say that a cell is gone, if a block has it | **Looser for the control, and stricter for the attack.** The protocol requires that message. |
+| `fd58981`: the simulator doesn't charge a loop for a notice's bytes | **Cheaper, and true to the code.** A part is encoded once for each shard and kept, and a link queues it without a copy. That one encoding is now free, where it was charged for every feed. `--measured` runs are unchanged. So `rated-waves` passes because the model was corrected; the system was not changed for it. |
+| `c03a567`, `974e2f4`: the model of consensus takes each trip under the faults of its moment, and none for a lone builder | **Kinder when a delay ends, and harsher when one begins.** Both are nearer to the engine, and no bound moved. Their six seeds were the model's failures. |
+
+### As strict, or stricter
+
+| what | why |
+| --- | --- |
+| the siege | More attacks, and all in one mesh too. It no longer counts rows from before its start as late, and those never had cells. Its heap is now the peak. |
+| `private-blocks` | A new attack, which the search leaves out, so its seeds draw what they drew. |
+| `TestALongerRouteIsNotTakenForAQueueForEver`, the test of a block's shares, the council's harness | A clock that is now read, and new arguments. The old expectations stand. |
+| conformance's `batches_are_kept` | With no chain it ignores a 404 that was answered before the listing, which can't show a loss. Every later one still fails. Its author did not review it: another did. |
