@@ -50,14 +50,13 @@ class Scenario(NamedTuple):
     steps: list
     shape: Shape = ONE_MESH
     cores: int = 6  # that it is given when scenarios are played side by side
-    always: bool = True  # or only when asked for
 
     def struck_by(self, *kinds):
         return sorted({node for step in self.steps if step.kind in kinds for node in step.nodes})
 
 
 def little(name, seconds, steps, shape=LITTLE, lifetime=(4, 15)):
-    return Scenario(name, "2s", lifetime, [Load(seconds, 50)], steps, shape, cores=3, always=False)
+    return Scenario(name, "2s", lifetime, [Load(seconds, 50)], steps, shape, cores=3)
 
 
 SCENARIOS = [
@@ -176,7 +175,7 @@ SCENARIOS = [
         Step(38, 0, "leave", [2]),
         Step(48, 0, "replace", [L3]),
         Step(64, 2, "wipe", [4]),
-        # The chain now needs the new builder's votes.
+        # The chain now needs the new builder's votes. They can come too late: see journal/outside-check.md.
         Step(66, 8, "kill", [L1]),
     ], LITTLE_SHARDS),
     little("clocks", 70, [
@@ -198,3 +197,6 @@ SCENARIOS = [
         Step(45, 2, "kill", [0, L0]),
     ]),
 ]
+
+# The others are played only when asked for.
+IN_CI = ["chain", "no-chain", "overload", "shards", "power", "damage", "hostile-shards"]

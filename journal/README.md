@@ -44,6 +44,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 | [audit](audit.md), [lab](lab.md), [simulator](simulator.md), [soak](soak.md) | How do we know? |
 | [exemptions](exemptions.md) | What did the audit excuse, and by what right? |
 | [changed-tests](changed-tests.md) | Is each test that was changed as strict as it was? |
+| [outside-check](outside-check.md) | How are power cuts, hostile peers and wrong clocks played from outside, and what did they find? |
 | [measured-steps](measured-steps.md) | Can the simulator see a builder's loop fill, as real machines did? |
 | [attacks](attacks.md) | What would a clever tenth of the relays do, and which scenarios show it? |
 | [hostile-builders](hostile-builders.md) | What would a third of the builders do, and what is the dearest thing that a relay may legally send? |
