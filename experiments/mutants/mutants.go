@@ -38,7 +38,7 @@ var mutants = []mutant{
 	{"never-outwaited", "protocol/mesh/ready.go", "outwaitedAfter set.Ticks = 16", "outwaitedAfter set.Ticks = 1600", builder},
 	{"future-export", "protocol/mesh/imports.go", " && a.Cutoff <= m.Time().Add(m.cadence.Length())", "", builder},
 	{"rash-proposer", "protocol/builder/propose.go", "caution{unavailable: e.Unavailable}", "caution{}", builder},
-	{"one-witness", "protocol/follower/saved.go", "max(0, fed)/3+1", "max(1, max(0, fed)/3)", follower},
+	{"one-witness", "protocol/follower/saved.go", "max(fed/3+1, min(hostile+1, fed-hostile))", "max(1, fed/3)", follower},
 	{"uninvited-witness", "protocol/follower/saved.go", ".uninvited = !chosen", ".uninvited = false", follower},
 
 	{"gap-forgotten", "format/chain/ledger.go", "Lost: lost,", "Lost: l.tip.Lost,", ledger},

@@ -13,7 +13,8 @@ import (
 //
 // Builders that forget a batch can replace it, until relays have its notice. So a batch is *witnessed*,
 // and clients are told that it is final, only once most feeds of over a third of the builders have
-// synced that notice or a later one. Hostile builders alone can neither bring that about nor prevent it.
+// synced that notice or a later one. Hostile builders alone can't prevent that, nor bring
+// it about while over a third of the builders are honest and have feeds.
 //
 // A Beat names a notice by its batch's time, which tells it from another of the same height.
 type saving struct {
@@ -84,7 +85,14 @@ func (h *Follower) countWitnesses() {
 	if len(feeds) == 0 {
 		fed--
 	}
-	h.witnessed = max(h.witnessed, reachedBy(max(0, fed)/3+1, append(builders, own)).Height())
+	h.witnessed = max(h.witnessed, reachedBy(witnessesNeeded(h.Roster().Builders(), max(0, fed)), append(builders, own)).Height())
+}
+
+// witnessesNeeded is over a third of the builders that have feeds. All the hostile ones may be among those,
+// so it is also more than can be hostile, or as near to that as the rest of them could reach.
+func witnessesNeeded(builders, fed int) int {
+	hostile := (builders - 1) / 3
+	return max(fed/3+1, min(hostile+1, fed-hostile))
 }
 
 // reachedBy returns the highest notice that so many of some are at or above, or nil.

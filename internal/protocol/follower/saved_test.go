@@ -49,6 +49,32 @@ func TestWhenABatchIsWitnessed(t *testing.T) {
 	}
 }
 
+func TestHostileBuildersAloneCanNeitherWitnessNorHoldUpABatch(t *testing.T) {
+	const all, hostile = 40, 13
+	g := fixture.NewChain(relays, all, interval).Genesis
+	for fed := hostile + 1; fed < all-hostile; fed++ { // of the other honest builders
+		for _, saved := range []bool{true, false} {
+			town := newTown()
+			h, d := follower.New(core.Config{Genesis: g, Self: builder, Commits: commits}, func(core.Effect) {}), town.draft()
+			h.Finalized(core.Finalized{Notice: commits.Sign(&d.Block)})
+			claims := map[bool]item.Time{true: d.Head.Time}
+			for i := range all - 1 {
+				switch {
+				case i < hostile:
+					h.HeardSaved(builder+1+i, claims[!saved], 1)
+				case i < hostile+fed:
+					h.HeardSaved(builder+1+i, claims[saved], 1)
+				default:
+					h.HeardSaved(builder+1+i, 0, 0)
+				}
+			}
+			if h.Tick(d.Head.Time); (h.Witnessed() == 1) != saved {
+				t.Errorf("%d honest builders have feeds, which have saved it: %v; height %d is witnessed", fed, saved, h.Witnessed())
+			}
+		}
+	}
+}
+
 func TestUninvitedFeedsCanNeitherHoldUpNorHastenABuilder(t *testing.T) {
 	for _, saved := range []bool{true, false} {
 		town := newTown()
