@@ -12,6 +12,7 @@ var (
 	censorVariants = []*attack{
 		{name: "stale-censor", compose: censorLate, rewrite: reassure, prompt: true},
 		{name: "no-word", compose: censor, rewrite: discourage, prompt: true},
+		{name: "empty-set", compose: censorAll, rewrite: reassure, prompt: true},
 	}
 )
 
@@ -25,6 +26,11 @@ func censor(a *author) []proof.Aggregate {
 func censorLate(a *author) []proof.Aggregate {
 	a.honest = a.remembered(2)
 	return censor(a)
+}
+
+// censorAll proves the empty set, in time. A relay that hears only such inputs holds nothing by which to find them behind.
+func censorAll(a *author) []proof.Aggregate {
+	return []proof.Aggregate{a.cfg.fold(set.Set{}, a.honest.Cutoff, nil)}
 }
 
 // reassure tells each peer that its segments have come, and are being passed on.

@@ -75,6 +75,7 @@ var signs = map[string][]string{
 	"few-origins":  {"others offered"},
 	"no-word":      {"others offered"},
 	"stale-censor": {"others offered"},
+	"empty-set":    {"no rows"},
 
 	"altered":     {"uninvited", "out of place"},
 	"misdirected": {"uninvited", "out of place"},
@@ -195,6 +196,7 @@ func (l *lookout) offered(from genesis.Node, offer *wire.Offer, now set.Tick) {
 			l.note(from, "others offered", !victim)
 		}
 	}
+	l.note(from, "no rows", len(offer.Rows) == 0)
 	l.note(from, "retraction", retracted > 0)
 	l.note(from, "whole grid", cells > 200*len(l.genesis.Relays))
 }

@@ -2,6 +2,7 @@ package siege
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -44,6 +45,8 @@ var attacks = []attack{
 	{name: "chatter", feed: chatter, builder: chatter},
 	{name: "debts", feed: claimRivalsInDebt},
 	{name: "expired-rows", feed: replayExpiredRows},
+	{name: "included-rows", feed: replayIncludedRows(16)},
+	{name: "no-included-rows", feed: replayIncludedRows(0)},
 	{name: "flooded-start", atStart: true, feed: proveFullColumns},
 	{name: "hostage", atStart: true, feed: both(beatInThePast, proveFullColumns)},
 	{name: "unreadable-notices", feed: showAnUnreadableNotice},
@@ -264,6 +267,27 @@ func replayExpiredRows(p *peer) {
 		}
 		return old
 	})
+}
+
+// replayIncludedRows brings back so many origins' unexpired segments in each shard, at the rated load's Zipf rates, while a plotter's
+// own use up the reserve. Their blocks never come, so the builder stays as one that is still fetching them.
+func replayIncludedRows(busiest int) func(*peer) {
+	const inOne, mostItems, ballast = 40, 80, 400
+	return func(p *peer) {
+		p.offerHoard(func(shard int) (old []*set.Segment) {
+			plotter := p.plotters[slices.IndexFunc(p.plotters, func(n genesis.Node) bool { return p.g.Seat(n).Shard == shard })]
+			for age := p.age() * inOne; age < min((p.age()+1)*inOne, oldest-4*calmTicks); age++ {
+				id, rank := set.RowID{Tick: fixture.Tick - lifeTicks - set.Tick(age), Shard: shard}, shard+1
+				expiry := p.g.Tick().Start(id.Tick).Add(item.MaxLifetime)
+				old = append(old, p.forge(p.name(plotter, id.Tick), min(ballast, p.g.SegmentCeiling()), 0, expiry))
+				for origin := range p.honest[shard].First(busiest).All() {
+					old = append(old, p.forge(id.Cell(origin), int(mostItems/math.Sqrt(float64(rank))), item.TypicalSize-item.HeaderSize, expiry))
+					rank += p.shards
+				}
+			}
+			return old
+		})
+	}
 }
 
 // proveFullColumns fills the plotters' old cells with true segments of the largest size, at about 1 Gbit/s in all.
