@@ -71,10 +71,43 @@ A voter also waits longer after each. **The attack still costs a round at each h
 ## What is left
 
 With all its feeds and a third of the builders hostile, a builder's loop takes 0.15 core in shards, and its longest step 22 ms. **In one mesh that is 0.25 to 0.30 core, and 26 ms:** a look at a row of 4,000 is charged as one at a row of 250.
-Neither fills it. These we saw in the code, and did not run, but for the first:
+Neither fills it. Unproven answers can hold 16 MiB and more for each feed. That was 1.24 GB from a line of 1 Gbit/s, and could be 3 GB from a faster one.
 
-- Unproven answers can hold 16 MiB and more for each feed. That was 1.24 GB from a line of 1 Gbit/s, and could be 3 GB from a faster one.
-- Segments that are *included*, and not yet expired, can be replayed as in 2, until a builder that has restarted has applied their blocks. From an empty disk that may be many seconds.
-- Hostile builders can choose keys that put their turns in a row. Each round is a second longer than the last, so thirteen would hold a block up for about three minutes, or more if they drip.
-- Four inputs that prove the empty set keep a relay from hearing its shard, since it judges them by what it holds. Its own items still leave.
-- While no honest builder has a feed, hostile ones can say that a batch is witnessed.
+The second reader saw four more in the code, and a third ran them, once each, on the protocol of ea4ca4f. All four are real, and **three are not cured**.
+
+### Included rows
+
+Segments that are included, and not yet expired, can be replayed as in 2 until a builder that has restarted has applied their blocks. It reports ready before that, which from an empty disk has been 23 s.
+At the rated load's Zipf rates a replay alone made nothing late, with 16 to 250 origins in each shard: the reserve, and a feed's share of work, absorbed it. So a plotter first uses up the reserve with its own old segments.
+With 16 origins in each shard, **124 honest cells missed their six ticks** in 10 s, and with the plotter alone none. Those are `included-rows` and `no-included-rows` in the rig, where the blocks never come. We have not run it on processes.
+
+Unlike an expired segment, an included one can't be told by itself from one that is owed. The cure is for a starting builder to settle by notices, as a relay does, before it has the batches. It would need them faster than peers now allow.
+
+### Witnesses
+
+Builders with no feed were left out of the total of which a third must witness. So 13 hostile builders of 40 could do it alone as soon as *two* honest ones had no feed, and not only when none had one.
+It now takes 14, or as many as the fed builders could reach without 13 of them. A unit test failed with 14 to 25 honest builders fed, and passes.
+With 13 or fewer, hostile builders can still end the wait. To ask for more would let them prolong it for ever in a network of few relays.
+
+### The empty set
+
+A relay judges its inputs by what it holds, so if they all prove the empty set it never finds them behind. The attack `empty-set` does that from all the peers of one relay of 120, in the simulator.
+
+| beside the attack | in one mesh | in two shards |
+| --- | --- | --- |
+| that relay is busy | passes | passes |
+| it is wiped and killed, and so is a builder | passes | passes |
+| an overload | **125.2% of the rating is accepted** | passes |
+| an overload, and 100 items/s more at that relay | [**142.4%**](../scenarios/open/a-blind-relay-in-an-overload.toml) | passes |
+
+Both failures pass if the same peers censor only a few origins. In shards a relay has its terms from its builders. In one mesh it works them out from what it hears, and takes silence for spare credit. The cure is to heed builders there too.
+
+### Proposers in a row
+
+Turns go by the hashes of keys, so hostile builders can choose theirs to be in a row. [In the simulator](../scenarios/open/proposers-in-a-row.toml), with 13 of 40, the chain stood for longer than the audit's 66 s, and 1,262 of 2,632 items expired. They lived 30 to 60 s.
+
+The real engine is worse, in two ways. Each round is 1.5 s longer than the last, and not 1. And the next height begins one turn after the last one *began*, so it meets all of the row again but one.
+We sorted 22 builders' keys by hand, and killed seven in a row, on real processes. **Blocks came after 53, 41, 32, 23 and 16 s,** where the interval was 4, and 63 of 861 items expired.
+By the same sums, thirteen would cost 150 s at first, and 13 minutes for thirteen blocks in every forty. Dead builders whose turns happen to be in a row do the same.
+
+Rounds that grow more slowly would cut that, and leave slow honest builders less time. Turns that nobody can choose would cure it, and CometBFT has none.
