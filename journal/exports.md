@@ -41,7 +41,20 @@ An export is now whole segments and a proof. The link decodes it and a task chec
 | patches | 2.41 / 4.67 / never | 35,967 | 2.36 | 0.19 |
 
 Exports cost a third of a core more when healthy, and that is the third by which real builders miss their bound. They stay, since patches alone break promise 3 under attack.
-They have not been raced on real machines, with slow or hostile builders, or on home lines.
+
+We raced them again at 8ca9cc1, with [rides](rides.md), in the heats of [experiments/exchange](../experiments/exchange). These are **simulated at half size**: 2,000 relays and 20 builders, for 20 s, one run each.
+That flatters patches, whose number grows with the builders. All ten passed.
+
+| p50 / p99 / worst from the acknowledgement | exports | patches | a builder's cores, mean / worst: exports | patches |
+| --- | --- | --- | --- | --- |
+| a third of the relays and 4 builders die | **1.62 / 2.62 / 3.80** | 1.94 / 3.08 / 4.14 | 1.00 / 1.33 | **0.73 / 0.97** |
+| 2 builders have one core, and 2 are paused | **1.64 / 2.63** / 3.84 | 1.93 / 2.98 / **3.78** | 1.14 / 1.35 | **0.81 / 0.96** |
+| 6 builders and a tenth of the relays are hostile | **1.62 / 2.63 / 4.13** | 1.92 / 3.02 / 4.34 | 1.57 / 1.91 | **1.21 / 1.67** |
+| half of the relays are on home lines | **1.75 / 2.69 / 3.25** | 2.22 / 3.64 / 4.67 | 1.15 / **1.26** | 1.15 / 1.68 |
+| the published prover, for 40 s at a tick of 2 s | 2.15 / 3.75 / 4.89 | 2.12 / 3.74 / **4.76** | 1.66 / 1.88 | **1.31 / 1.80** |
+
+Exports buy 0.4 tick at p99 for a third of a core. On home lines they buy a whole tick and cost nothing, since a slow mesh makes builders patch more.
+On the published prover they buy nothing, and there the rule that ships leaves them off.
 
 ## What went wrong on the way
 
