@@ -26,7 +26,9 @@ Squatters spread a few cells over every row that may exist. A builder then has 3
 **The loop is within its aim, and the longest step is not.** That step starts the aggregate's fold: it chooses 60 inputs among 900 covers, and opens feeds' rows.
 We did not run the whole scenario at 5bbbc11 on this host, so much of the fall from 0.21 may be the host's. Beside the relays' time in the same profile, builders' steps fell by a sixth in a heat of 1,000 relays.
 
-That heat also passes with steps at sixteen times their price. Its loops are then 71% busy at worst, and the worst wait is 3.69 ticks. It has only ten builders.
+In [30 s of `sharded-hostile-builders`](../docs/results/simulated-sharded-hostile-builders-heat-1.json), at 8ca9cc1, the busiest loop takes 0.099 core and the longest step 13 ms.
+
+The heat of 1,000 also passes with steps at sixteen times their price. Its loops are then 71% busy at worst, and the worst wait is 3.69 ticks. It has only ten builders.
 
 ## Patience
 
