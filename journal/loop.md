@@ -7,7 +7,7 @@ All figures are **simulated**, at full size with `--measured 3`, and divided by 
 
 ## Where it went
 
-Squatters spread a few cells over every row that may exist. A builder then has 3,500 rows, where it has 450 when healthy. A profile of 30 s had no peak: nearly all of it was waiting for memory, in one walk over those rows or another.
+Squatters spread a few cells over every row that may exist. A builder then has 3,500 rows and up to 2,000 in its aggregate, which had some 200 before the attack. A profile of 30 s had no peak: nearly all of it was waiting for memory, in one walk over those rows or another.
 
 | | share of the loop | what was done |
 | --- | --- | --- |
