@@ -130,3 +130,7 @@ The same check, by someone who wrote none of it, of all that changed after `5bbb
 | `private-blocks` | A new attack, which the search leaves out, so its seeds draw what they drew. |
 | `TestALongerRouteIsNotTakenForAQueueForEver`, the test of a block's shares, the council's harness | A clock that is now read, and new arguments. The old expectations stand. |
 | conformance's `batches_are_kept` | With no chain it ignores a 404 that was answered before the listing, which can't show a loss. Every later one still fails. Its author did not review it: another did. |
+| `chaintest.Wrongs`, the tests of a hostile proposer and of `verify`, and the browser's | Four more wrong blocks and more cases, for a block's order. None was removed. The page now signs, and its old assertions stand. |
+| conformance takes an order after a batch's parts | As section 6 now has it. Any other trailing bytes still fail. No scenario there has an order but the default. |
+| `private-cells-and-greedy-builders` moved from `open/` to `slow/` | The same, byte for byte. CI runs neither folder. |
+| `.ci/run` | `examples` has two more parts, side by side, and each fails the whole. |
