@@ -433,6 +433,11 @@ def damage_to_a_good_disk(record, facts):
     _say(record, facts, disk_damage=1)
 
 
+@caught_by(nodes.no_false_alarm)
+def a_twin_that_never_was(record, facts):
+    _say(record, facts, twins=[0])
+
+
 @caught_by(nodes.stays_ready)
 def unready_for_no_reason(record, facts):
     _say(record, facts, ready=False)

@@ -134,3 +134,4 @@ The same check, by someone who wrote none of it, of all that changed after `5bbb
 | conformance takes an order after a batch's parts | As section 6 now has it. Any other trailing bytes still fail. No scenario there has an order but the default. |
 | `private-cells-and-greedy-builders` moved from `open/` to `slow/` | The same, byte for byte. CI runs neither folder. |
 | `.ci/run` | `examples` has two more parts, side by side, and each fails the whole. |
+| `empty-set`, and two scenarios in `open/` | New, and known to fail. The search leaves that attack out, so it can't count those failures. |

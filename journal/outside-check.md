@@ -31,6 +31,7 @@ Every other failure was the new checks' own, and each was corrected to what the 
 | --- | --- |
 | a chain that stood still with three builders down | The list of absences was read once, and was empty from then on. |
 | a relay that linked to a removed key | It had been away or wiped, and hung up within a second of its start. The promise is of nodes that have heard. |
+| a builder that reported a twin | It was paused while that relay restarted, and the tap had kept the dead process's hello for it. Only that case is now left out. |
 | stories that never became final | They were `expired` after every builder had lost its disk, or `lost` after damage. Both are documented. |
 
 With three builders of four on old disks and the fourth away for 6 s, the chain stood for 16 s. With all four wiped it stood for 13 s, and then named its loss.

@@ -18,10 +18,20 @@ def no_false_alarm(facts):
         for ban in said.get("bans", ()):
             if ban["peer"] not in facts.record.hostile:
                 yield f"{where} bans {facts.name(ban['peer'])}: {ban['reason']}"
-        if alarm := said.get("twins") or said.get("chain", {}).get("fork") or said.get("chain", {}).get("too_far_behind"):
+        twins = [twin for twin in said.get("twins", ()) if not _dialled_from_the_grave(facts, twin, status)]
+        if alarm := twins or said.get("chain", {}).get("fork") or said.get("chain", {}).get("too_far_behind"):
             yield f"{where}: {alarm}"
         if said["disk_damage"] and facts.disk_loss(status.node, None, status.answered) == NEVER:
             yield f"{where} reports damage"
+
+
+def _dialled_from_the_grave(facts, twin, status):
+    """Whether a peer restarted while this process was paused. The tap then hands over both its lives' hellos, in any order.
+
+    No real network could, since a dead process can't finish a handshake.
+    """
+    return any(pause.start < life.start < pause.end for life in facts.lives[twin]
+               for pause in facts.faults(facts.life(status.node, status.answered).start, status.answered, status.node, {"pause"}))
 
 
 def stays_ready(facts):
