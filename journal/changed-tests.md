@@ -135,3 +135,4 @@ The same check, by someone who wrote none of it, of all that changed after `5bbb
 | `private-cells-and-greedy-builders` moved from `open/` to `slow/` | The same, byte for byte. CI runs neither folder. |
 | `.ci/run` | `examples` has two more parts, side by side, and each fails the whole. |
 | `empty-set`, and two scenarios in `open/` | New, and known to fail. The search leaves that attack out, so it can't count those failures. |
+| conformance's `no_false_alarm` | It lets a node report a twin of a peer that restarted while that node was paused, since the check's own tap then replays a dead process's hello. A forged twin is still caught. Its author did not review it: another did. |

@@ -72,3 +72,54 @@ That is cured, and so is the cost of patches, **but neither cure has been back o
 
 **Wrong guess:** that three times the CPU time was a pessimistic price. The mean loop took 0.21 core, where the simulator's own process spent 0.135, but the slowest machines' builders took 0.59.
 A heat should slow a few builders much more than the rest.
+
+## The fourth set
+
+Thirteen runs of ca3703d, on the best 128 of 160 machines. A five-second probe of speed and stolen time chose them, because the last set's worst routes had all touched a machine that lost a quarter of its cores.
+Under load these still lost 0.35 core each on average, and 1.5 at worst.
+
+### Healthy: four misses by a hair, then three passes
+
+All seven runs kept the five promises, and builders took 1.5 cores where they had taken 1.8. What failed was the mean relay's 0.13 core, of which the prover's price is 0.093.
+We changed the machines and not the code, since a new commit would have begun the set again.
+
+| | the mean relay's cores | without the prover | wait, p99 | most MB |
+| --- | --- | --- | --- | --- |
+| as they came: folders on a loop device | 0.1318, 0.1303 | 0.0397, 0.0378 | 3.22, 3.02 | 104 |
+| on the machine's own disk, with huge pages for all memory | 0.1301, 0.1301 | 0.0364, 0.0366 | 2.76, 2.79 | 108 |
+| and the binary in huge pages | **0.1291, 0.1293, 0.1289** | 0.0356, 0.0357, 0.0351 | 2.80, 2.85, 2.75 | 117 |
+
+The second row changed two things at once. It hardly moved the total, because relays on [a crowded machine](rides.md#relays-on-a-full-machine) had been folding fewer peers, and now folded all four.
+The rows follow one another in time, so drift in the machines is not ruled out. **This bound is met, but with nothing to spare:** earlier machines gave 0.117 to 0.132.
+
+**Wrong guess:** that moving builders to the slowest machines would help, since those then hold fewer relays. Under load the machines were nearly alike, and by their own figures it would have saved 0.0002. We did not run it.
+
+### A third killed: late when they come back
+
+315 pairs of 42 million were late. The worst were accepted around 37 s, when 1,320 relays were started at once on the machines of those that had stayed. They came from busy relays on machines that were 92% busy and 14 to 18% stolen,
+and took 2 s to reach their first builder. Those relays had accepted the items before they could know of the crowd. A start should cost less, or give way to nodes that are running. Neither is built.
+
+### Under attack: the loop is not full, but it has no core
+
+`sharded-hostile` had 121,155 late pairs, and `sharded-hostile-builders` 62,272. No pair went uncovered, as many had before, but both break promise 3. Both had just passed in the simulator, and the first also at a sixteenth of the size on real machines.
+
+| the worst builder, or as said | healthy | hostile relays | the same, simulated at three times the CPU time |
+| --- | --- | --- | --- |
+| its cores, in its busiest 10 s | 1.74 | 3.35 | 2.74 |
+| the mean builder's folds | 0.68 | 1.18 | 1.15 |
+| the mean builder, apart from proofs and its loop | 0.46 | 0.77 | 0.44 |
+| its loop's cores | 0.13 | 0.29 | 0.35 |
+| the share of the time that its loop was in a step | 44% | **96%** | 37% |
+
+The simulator had the work about right. But a real loop that needed under a third of a core was in a step nearly all the time, so it was mostly *waiting*: for a core, or on the collector. The records can't tell those apart.
+A builder's machine has room for 2 cores of builder beside 21 relays, and under attack it was about 90% busy. There the loop is one thread among the builder's own folds, which are its largest cost and the least urgent.
+Builders shed 36 times, and that did not stop the lateness.
+
+In the profiles of all 40, exports' folds are a third of the CPU, the collector 7%, and handshakes 3%: builders hung up on 94,000 links, against 180 when healthy. Exports' folds took 0.77 core, so rides seem to fail under attack; we have not traced why.
+
+With hostile builders the chain also stopped, from 24 s until the load had ended. Four honest proposals were thrown away for being drafted too long after their time, the one that we read by 1.09 s.
+That limit is promise 1's, and it stays. But a proposer that is short of cores must then propose less, and a backlog asks it for more. We have not traced how much of the halt was that, and how much [hostile builders' turns](siege.md#what-is-left).
+
+What to try next, in order: folds below the loop in priority, at builders only; rides that survive hostile neighbours; a proposal sized by the time that the last one took; and a simulator that steals cores and runs a collector.
+
+**Wrong guess:** that a loop which nobody can fill is a loop that keeps up. We bounded its work, and measured that in CPU time, which leaves out just this.
