@@ -115,11 +115,11 @@ The simulator had the work about right. But a real loop that needed under a thir
 A builder's machine has room for 2 cores of builder beside 21 relays, and under attack it was about 90% busy. There the loop is one thread among the builder's own folds, which are its largest cost and the least urgent.
 Builders shed 36 times, and that did not stop the lateness.
 
-In the profiles of all 40, exports' folds are a third of the CPU, the collector 7%, and handshakes 3%: builders hung up on 94,000 links, against 180 when healthy. Exports' folds took 0.77 core, so rides seem to fail under attack; we have not traced why.
+In the profiles of all 40, exports' folds are a third of the CPU, the collector 7%, and handshakes 3%: builders hung up on 94,000 links, against 180 when healthy. Exports' folds took 0.77 core where healthy ones take 0.62, and the aggregate and patches 0.2 each.
 
 With hostile builders the chain also stopped, from 24 s until the load had ended. Four honest proposals were thrown away for being drafted too long after their time, the one that we read by 1.09 s.
 That limit is promise 1's, and it stays. But a proposer that is short of cores must then propose less, and a backlog asks it for more. We have not traced how much of the halt was that, and how much [hostile builders' turns](siege.md#what-is-left).
 
-What to try next, in order: folds below the loop in priority, at builders only; rides that survive hostile neighbours; a proposal sized by the time that the last one took; and a simulator that steals cores and runs a collector.
+What to try next, in order: folds below the loop in priority, at builders only; fewer handshakes for those who will be turned away; a proposal sized by the time that the last one took; and a simulator that steals cores and runs a collector.
 
 **Wrong guess:** that a loop which nobody can fill is a loop that keeps up. We bounded its work, and measured that in CPU time, which leaves out just this.
