@@ -166,3 +166,19 @@ A relay is level. Both versions miss the 125 ms on this machine. A builder spend
 **Its total is higher,** by the export's fold. The old bench has no patches, which were a third of an old builder's CPU on real machines, so the totals don't compare.
 
 One old run was lost because its batch of 200,000 was refused as too slow. The new bench asks once more, and counts the time: that batch took 2.6, 1.5 and 2.6 s, against 1.9 and 1.6. Catching up took 3 s, against 2.
+
+### Once more, on an idle machine
+
+New is 20a364d, after [the work on the loop](loop.md). They took turns on an idle machine, three runs each of `--for 15s`; none failed. The builder had `--cores 2`.
+
+| | cores | cores without prover | MB | tick p99, ms | a batch of 200,000, s |
+| --- | --- | --- | --- | --- | --- |
+| builder, old | 1.30, 1.24, 1.23 | 0.49, 0.44, 0.42 | 804, 815, 849 | 1,079, 871, 923 | 2.3, 1.2, 1.3 |
+| builder, new | **1.39, 1.40, 1.39** | 0.34, 0.36, 0.32 | **993, 1,003, 960** | 1,011, 970, 899 | 1.4, 1.2, 0.9 |
+| relay, old | 0.191, 0.189, 0.194 | 0.080, 0.077, 0.083 | 214 to 216 | 117, 112, 117 | |
+| relay, new | 0.191, 0.189, 0.191 | 0.080, 0.077, 0.080 | 216 to 218 | 117, 117, 115 | |
+| in shards, old | 0.085, 0.086, 0.086 | 0.025, 0.025, 0.025 | 76 to 77 | 52, 52, 51 | |
+| in shards, new | 0.082, 0.084, 0.085 | 0.022, 0.023, 0.024 | 79 | 47, 47, 53 | |
+
+A relay is level. A builder again spends a quarter less apart from its prover, and **more in all**, since only the new bench makes it deal with other builders.
+On real machines, where both do, the mean builder went from 1.8 cores to [1.5](../docs/results/sharded-9.json); those were different machines.
