@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -192,4 +193,26 @@ func TestADecidedBatchIsServedWhileRelaysCanWitnessIt(t *testing.T) {
 	listed(20*second, fault("pause", "10s", "1s", `relays = "0"`)).breaks(Inclusion, keptBack)
 	listed(20*second, fault("pause", "10s", "1s", `relays = "all"`)).passes()
 	listed(20*second, fault("partition", "10s", "1s", `builders = "all"`)).passes()
+}
+
+func TestABuilderThatWasAwayOwesABatchOnceAnotherCanSupplyIt(t *testing.T) {
+	keptFor := func(kind, lasting string) bool {
+		r := ofFour(t, "2s", 1, fault("kill", "1s", "7s", `builders = "3"`), fault(kind, "6s", "2s", `builders = "0,1"`), fault("kill", "6s", lasting, `builders = "2"`))
+		r.sealDue(1, 5*second)
+		late := r.Batches[0]
+		late.Builder, late.Seen = builder1+2, 10*second
+		r.Batches = append(r.Batches, late)
+		for i := range r.Batches {
+			r.Batches[i].Listed = 30 * second
+		}
+		return slices.ContainsFunc(r.check().Violations, func(v Violation) bool { return v.What == keptBack })
+	}
+	for _, c := range []struct {
+		kind, lasting string
+		want          bool
+	}{{"rollback", "20s", false}, {"wipe", "20s", false}, {"kill", "20s", true}, {"rollback", "10s", true}} {
+		if got := keptFor(c.kind, c.lasting); got != c.want {
+			t.Errorf("after a %s of two builders, with the third down for %s: kept back is %v, want %v", c.kind, c.lasting, got, c.want)
+		}
+	}
 }

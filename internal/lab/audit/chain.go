@@ -46,10 +46,12 @@ func (a *audit) checkBatchesAreServed() {
 			listed[b.Height] = b.Listed
 		}
 	}
+	decided := firstSeenFinal(a.seen.Batches)
 	for _, b := range a.seen.Batches {
-		// A builder that has stopped since may have come back without it.
+		// A builder that has stopped since may have come back without it. One that was away announces it on a notice alone.
+		supplied := false
 		for t, since := b.Seen, b.Seen; t < listed[b.Height] && a.world.nodes[b.Builder].serving(b.Seen, t); t += a.tick {
-			if !a.world.canWitness(t, t+a.tick) {
+			if supplied = supplied || a.world.canSupply(decided[b.Height], t); !supplied || !a.world.canWitness(t, t+a.tick) {
 				since = t + a.tick
 			} else if t-since >= stallTicks*a.tick {
 				a.found.add(Inclusion, keptBack, "%s had batch %d at %v, and nobody listed it until %v", a.name(b.Builder), b.Height, b.Seen, listed[b.Height])
@@ -57,6 +59,13 @@ func (a *audit) checkBatchesAreServed() {
 			}
 		}
 	}
+}
+
+// canSupply reports whether some builder that was at work when a batch was decided is so at a later time, on a disk that still has it.
+func (w *world) canSupply(decided, at record.Time) bool {
+	return slices.ContainsFunc(w.nodes[w.plan.Network.Relays:], func(n node) bool {
+		return n.serving(decided, decided) && n.serving(at, at) && n.diskLoss(&send{sent: decided, answered: decided}, at) == nil
+	})
 }
 
 // canWitness reports whether, from first to last, over two thirds of the relays and of the builders were at work, and on one side.
