@@ -138,5 +138,5 @@ The same check, by someone who wrote none of it, of all that changed after `5bbb
 | conformance's `no_false_alarm` | It lets a node report a twin of a peer that restarted while that node was paused, since the check's own tap then replays a dead process's hello. A forged twin is still caught. Its author did not review it: another did. |
 
 **A batch that only a dead builder had.** In `restored-builders` a batch is often decided just before its three holders go down, two of them to old disks. The fourth builder returns, hears its notice, and announces it.
-The audit took that for having it, and failed 8 runs of 9 because nobody listed it until its only copy came back. Now a builder that was away at the decision owes the batch from when any builder that could have kept it is at work.
-Nothing changes for one that was there.
+The audit took that for having it, and failed 8 runs of 9 because nobody listed it until its only copy came back. Now the audit follows who could have had a copy, by the faults alone, and a builder owes the batch from when it could.
+Its reviewer found that the first version let two cases through: a copy at second hand, and a voter that died just before the result. Both are now tests.

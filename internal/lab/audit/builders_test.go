@@ -196,8 +196,21 @@ func TestADecidedBatchIsServedWhileRelaysCanWitnessIt(t *testing.T) {
 }
 
 func TestABuilderThatWasAwayOwesABatchOnceAnotherCanSupplyIt(t *testing.T) {
-	keptFor := func(kind, lasting string) bool {
-		r := ofFour(t, "2s", 1, fault("kill", "1s", "7s", `builders = "3"`), fault(kind, "6s", "2s", `builders = "0,1"`), fault("kill", "6s", lasting, `builders = "2"`))
+	down := func(kind, at, lasting, which string) string {
+		return fault(kind, at, lasting, fmt.Sprintf("builders = %q", which))
+	}
+	for name, c := range map[string]struct {
+		faults []string
+		owed   bool
+	}{
+		"two are rolled back":       {[]string{down("rollback", "6s", "2s", "0,1"), down("kill", "6s", "20s", "2")}, false},
+		"two are wiped":             {[]string{down("wipe", "6s", "2s", "0,1"), down("kill", "6s", "20s", "2")}, false},
+		"two keep their disks":      {[]string{down("kill", "6s", "2s", "0,1"), down("kill", "6s", "20s", "2")}, true},
+		"the last copy comes back":  {[]string{down("rollback", "6s", "2s", "0,1"), down("kill", "6s", "10s", "2")}, true},
+		"one has fetched it again":  {[]string{down("rollback", "6s", "1s", "0"), down("wipe", "8s", "1s", "1"), down("kill", "8s", "20s", "2")}, true},
+		"a voter missed the result": {[]string{down("wipe", "6s", "2s", "0"), down("kill", "4.9s", "3s", "1"), down("kill", "6s", "20s", "2")}, true},
+	} {
+		r := ofFour(t, "2s", 1, append(c.faults, down("kill", "1s", "8s", "3"))...)
 		r.sealDue(1, 5*second)
 		late := r.Batches[0]
 		late.Builder, late.Seen = builder1+2, 10*second
@@ -205,14 +218,8 @@ func TestABuilderThatWasAwayOwesABatchOnceAnotherCanSupplyIt(t *testing.T) {
 		for i := range r.Batches {
 			r.Batches[i].Listed = 30 * second
 		}
-		return slices.ContainsFunc(r.check().Violations, func(v Violation) bool { return v.What == keptBack })
-	}
-	for _, c := range []struct {
-		kind, lasting string
-		want          bool
-	}{{"rollback", "20s", false}, {"wipe", "20s", false}, {"kill", "20s", true}, {"rollback", "10s", true}} {
-		if got := keptFor(c.kind, c.lasting); got != c.want {
-			t.Errorf("after a %s of two builders, with the third down for %s: kept back is %v, want %v", c.kind, c.lasting, got, c.want)
+		if owed := slices.ContainsFunc(r.check().Violations, func(v Violation) bool { return v.What == keptBack }); owed != c.owed {
+			t.Errorf("%s: the batch is owed is %v, want %v", name, owed, c.owed)
 		}
 	}
 }

@@ -49,9 +49,9 @@ func (a *audit) checkBatchesAreServed() {
 	decided := firstSeenFinal(a.seen.Batches)
 	for _, b := range a.seen.Batches {
 		// A builder that has stopped since may have come back without it. One that was away announces it on a notice alone.
-		supplied := false
+		supplied := a.supplied(b, decided[b.Height], listed[b.Height])
 		for t, since := b.Seen, b.Seen; t < listed[b.Height] && a.world.nodes[b.Builder].serving(b.Seen, t); t += a.tick {
-			if supplied = supplied || a.world.canSupply(decided[b.Height], t); !supplied || !a.world.canWitness(t, t+a.tick) {
+			if t < supplied || !a.world.canWitness(t, t+a.tick) {
 				since = t + a.tick
 			} else if t-since >= stallTicks*a.tick {
 				a.found.add(Inclusion, keptBack, "%s had batch %d at %v, and nobody listed it until %v", a.name(b.Builder), b.Height, b.Seen, listed[b.Height])
@@ -61,11 +61,28 @@ func (a *audit) checkBatchesAreServed() {
 	}
 }
 
-// canSupply reports whether some builder that was at work when a batch was decided is so at a later time, on a disk that still has it.
-func (w *world) canSupply(decided, at record.Time) bool {
-	return slices.ContainsFunc(w.nodes[w.plan.Network.Relays:], func(n node) bool {
-		return n.serving(decided, decided) && n.serving(at, at) && n.diskLoss(&send{sent: decided, answered: decided}, at) == nil
-	})
+// supplied is the first time, up to last, at which a builder that has announced a batch could have had its bodies. Any builder
+// may have them that was at work between its sealing and its decision, or later beside one that had; and it keeps them until its disk loses them.
+func (a *audit) supplied(b record.Batch, decided, last record.Time) record.Time {
+	had := map[int]record.Time{} // by builder: since when
+	for t := min(b.Timestamp, decided) - a.tick; t < last; t += a.tick {
+		maps.DeleteFunc(had, func(builder int, since record.Time) bool {
+			return a.world.nodes[builder].diskLoss(&send{sent: since, answered: since}, t) != nil
+		})
+		offered := t <= decided
+		for builder := range had {
+			offered = offered || a.world.nodes[builder].serving(t, t)
+		}
+		for builder := a.plan.Network.Relays; offered && builder < len(a.world.nodes); builder++ {
+			if _, has := had[builder]; !has && a.world.nodes[builder].serving(t, t) {
+				had[builder] = t
+			}
+		}
+		if _, has := had[b.Builder]; has && t+a.tick > b.Seen {
+			return t
+		}
+	}
+	return last
 }
 
 // canWitness reports whether, from first to last, over two thirds of the relays and of the builders were at work, and on one side.
