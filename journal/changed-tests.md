@@ -139,4 +139,4 @@ The same check, by someone who wrote none of it, of all that changed after `5bbb
 
 **A batch that only a dead builder had.** In `restored-builders` a batch is often decided just before its three holders go down, two of them to old disks. The fourth builder returns, hears its notice, and announces it.
 The audit took that for having it, and failed 8 runs of 9 because nobody listed it until its only copy came back. Now the audit follows who could have had a copy, by the faults alone, and a builder owes the batch from when it could.
-Its reviewer found that the first version let two cases through: a copy at second hand, and a voter that died just before the result. Both are now tests.
+Its reviewer found that the first version let two cases through: a copy at second hand, and a voter that died just before the result. A second reviewer found two more, a late timestamp and an overlap of under a tick, and gave their mends. All four are now tests.

@@ -208,6 +208,8 @@ func TestABuilderThatWasAwayOwesABatchOnceAnotherCanSupplyIt(t *testing.T) {
 		"two keep their disks":      {[]string{down("kill", "6s", "2s", "0,1"), down("kill", "6s", "20s", "2")}, true},
 		"the last copy comes back":  {[]string{down("rollback", "6s", "2s", "0,1"), down("kill", "6s", "10s", "2")}, true},
 		"one has fetched it again":  {[]string{down("rollback", "6s", "1s", "0"), down("wipe", "8s", "1s", "1"), down("kill", "8s", "20s", "2")}, true},
+		"in a moment's overlap":     {[]string{down("rollback", "6s", "1.1s", "0"), down("wipe", "6s", "2s", "1"), down("kill", "7.2s", "20s", "2")}, true},
+		"the stamp is late":         {[]string{down("wipe", "6s", "2s", "0"), down("kill", "4.1s", "3s", "1"), down("kill", "6s", "20s", "2")}, true},
 		"a voter missed the result": {[]string{down("wipe", "6s", "2s", "0"), down("kill", "4.9s", "3s", "1"), down("kill", "6s", "20s", "2")}, true},
 	} {
 		r := ofFour(t, "2s", 1, append(c.faults, down("kill", "1s", "8s", "3"))...)

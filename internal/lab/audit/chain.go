@@ -65,16 +65,23 @@ func (a *audit) checkBatchesAreServed() {
 // may have them that was at work between its sealing and its decision, or later beside one that had; and it keeps them until its disk loses them.
 func (a *audit) supplied(b record.Batch, decided, last record.Time) record.Time {
 	had := map[int]record.Time{} // by builder: since when
-	for t := min(b.Timestamp, decided) - a.tick; t < last; t += a.tick {
+	// Each doubt is settled for the copy: a builder counts if it ran at either end of a tick, ready or not, and honest or not.
+	runs := func(builder int, t record.Time) bool {
+		stopped := func(t record.Time) bool {
+			return a.world.nodes[builder].under(t, t, scenario.Pause, scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.Rollback)
+		}
+		return !stopped(t) || !stopped(t+a.tick)
+	}
+	for t := min(b.Sealed, b.Timestamp-2*a.tick, decided) - a.tick; t < last; t += a.tick {
 		maps.DeleteFunc(had, func(builder int, since record.Time) bool {
-			return a.world.nodes[builder].diskLoss(&send{sent: since, answered: since}, t) != nil
+			return a.world.nodes[builder].diskLoss(&send{sent: since + a.tick, answered: since}, t) != nil
 		})
 		offered := t <= decided
 		for builder := range had {
-			offered = offered || a.world.nodes[builder].serving(t, t)
+			offered = offered || runs(builder, t)
 		}
 		for builder := a.plan.Network.Relays; offered && builder < len(a.world.nodes); builder++ {
-			if _, has := had[builder]; !has && a.world.nodes[builder].serving(t, t) {
+			if _, has := had[builder]; !has && runs(builder, t) {
 				had[builder] = t
 			}
 		}
