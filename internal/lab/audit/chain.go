@@ -72,7 +72,7 @@ func (a *audit) supplied(b record.Batch, decided, last record.Time) record.Time 
 		}
 		return !stopped(t) || !stopped(t+a.tick)
 	}
-	for t := min(b.Sealed, b.Timestamp-2*a.tick, decided) - a.tick; t < last; t += a.tick {
+	for t := min(b.Sealed, b.Timestamp-a.sealWithin, decided) - a.tick; t < last; t += a.tick {
 		maps.DeleteFunc(had, func(builder int, since record.Time) bool {
 			return a.world.nodes[builder].diskLoss(&send{sent: since + a.tick, answered: since}, t) != nil
 		})
