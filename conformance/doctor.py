@@ -69,7 +69,10 @@ def _tell(record, submission, after, status=200, **changes):
 
 
 def _link(facts):
-    return max(facts.links, key=lambda flow: sum(facts.healthy[0] < t < facts.healthy[1] for t, _ in flow.proofs))
+    """The busiest link between two honest relays: no check leaves it out, and its ends have seats."""
+    relays = set(facts.record.honest(facts.record.relays))
+    return max((flow for flow in facts.links if {flow.sender, flow.receiver} <= relays),
+               key=lambda flow: sum(facts.healthy[0] < t < facts.healthy[1] for t, _ in flow.proofs))
 
 
 def _delay(record, by, items=None):
@@ -287,8 +290,7 @@ def a_whole_set_at_six_bytes(record, facts):
 
 @caught_by(traffic.byte_rates)
 def a_flood_of_bytes(record, facts):
-    flow = next(flow for flow in facts.links if flow.receiver in record.relays)
-    record.flows.append(flow._replace(reads=[[int(facts.healthy[0]), 10 * traffic.bounds(facts).relay_in]]))
+    record.flows.append(_link(facts)._replace(reads=[[int(facts.healthy[0]), 10 * traffic.bounds(facts).relay_in]]))
 
 
 @caught_by(traffic.link_counts)
