@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 
@@ -34,9 +35,24 @@ func (f *reportFlags) audit(out io.Writer, records []*record.Record) error {
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
+	if result.KnownBug != nil {
+		return failedAsMarked(out, result)
+	}
 	if !result.Passed() {
 		return errors.New("the run failed its audit")
 	}
+	return nil
+}
+
+func failedAsMarked(out io.Writer, result *audit.Result) error {
+	var violations []string
+	for _, v := range result.Violations {
+		violations = append(violations, v.What)
+	}
+	if err := result.KnownBug.Judge(violations); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Expected failure: bug %d.\n", result.KnownBug.Number)
 	return nil
 }
 

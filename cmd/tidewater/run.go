@@ -51,6 +51,7 @@ type runCmd struct {
 
 func (runCmd) Help() string {
 	return `Exits with 0 if every promise and expectation held, 1 if not, and 2 if it could not run.
+A scenario that is marked with a known_bug exits with 0 only if it fails as the mark says.
 
 On many machines, start the same command on each, with its own --index, and then audit the records:
 

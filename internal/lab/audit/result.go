@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 )
@@ -30,6 +31,8 @@ type Result struct {
 
 	Verdict    string      `json:"verdict"` // "pass" or "fail"
 	Violations []Violation `json:"violations"`
+	// KnownBug is the scenario's mark. It changes no verdict.
+	KnownBug *knownbug.Mark `json:"known_bug,omitempty"`
 	// Warnings do not fail a run, but qualify its figures.
 	Warnings []string `json:"warnings"`
 
@@ -175,7 +178,7 @@ func (a *audit) newResult() *Result {
 	r := &Result{
 		Scenario: plan.Name, Seed: plan.Seed, Commit: seen.Run.Commit, Mode: seen.Run.Mode, Measured: seen.Run.Measured, Machines: seen.Run.Machines,
 		Prover: n.Prover, TickMs: int(a.tick), Relays: n.Relays, Builders: n.Builders, Shards: n.Shards, FanIn: n.FanIn, Chain: n.HasChain(), Rated: n.RatedItemsPerS,
-		RelayInBound: a.target.relayIn, Disturbances: a.disturbances(),
+		RelayInBound: a.target.relayIn, Disturbances: a.disturbances(), KnownBug: plan.KnownBug,
 		Warnings: []string{}, Refusals: map[string]int{}, Excuses: map[string]int{},
 	}
 	t := &r.Timeline

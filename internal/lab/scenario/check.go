@@ -72,6 +72,7 @@ func (c *checker) checkScenario(s *Scenario) {
 		c.checkChange(tableKey("change", i), change, s.Network)
 	}
 	c.checkExpect(s.Expect)
+	c.require(s.KnownBug == nil || s.KnownBug.Number > 0 && len(s.KnownBug.Violations) > 0, "known_bug", "needs a number and its violations")
 }
 
 func (c *checker) checkNetwork(n Network) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -27,6 +28,9 @@ type Scenario struct {
 	Hostile []Hostile `toml:"hostile"`
 	Changes []Change  `toml:"change"`
 	Expect  Expect    `toml:"expect"`
+
+	// KnownBug is set if the run is expected to fail.
+	KnownBug *knownbug.Mark `toml:"known_bug"`
 
 	// Source is the file's text. Records carry it, so that an audit needs nothing else.
 	Source []byte `toml:"-"`
