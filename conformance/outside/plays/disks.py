@@ -1,0 +1,181 @@
+"""Nodes that come back on old or empty disks."""
+
+from .play import play, sleep, together
+
+
+@play(lifetime=(20, 60))
+async def all_builders_wiped(n):
+    """Every builder is wiped just after a batch is final. Every relay stays up, with its disk."""
+    await n.at(12)
+    await n.next("batch")
+    await n.bounce(n.builders, 1, n.wipe)
+    await n.at(70)
+
+
+@play(lifetime=(20, 40))
+async def all_builders_rolled_back(n):
+    """Every builder goes back to a copy that is a few blocks old, just after a batch is final."""
+    await n.at(8)
+    await n.snapshot(n.builders)
+    await n.at(16)
+    await n.next("batch")
+    await n.bounce(n.builders, 1, n.rollback)
+    await n.at(65)
+
+
+@play(lifetime=(10, 20), asking=0.5, cores=1)
+async def builders_old_and_empty(n):
+    """Two builders go back to old disks and two to empty ones, so that the newest batches are lost and the oldest are not."""
+    await n.at(12)
+    await n.snapshot(n.builders[:2])
+    await n.at(18)
+    await n.next("batch")
+    await together(n.bounce(n.builders[:2], 1, n.rollback), n.bounce(n.builders[2:], 1, n.wipe))
+    await n.at(50)
+
+
+@play()
+async def builders_forget_a_decision(n):
+    """Every builder is rolled back to just before a batch, at the first word of it: a `decided` event, or a relay's story."""
+    for word in ("decided", "included", "decided"):
+        await sleep(6)
+        await n.next("batch")
+        await n.next("decided")
+        await sleep(0.7)
+        await n.snapshot(n.builders)
+        await n.next("decided")
+        if word != "decided":
+            await n.next(word)
+        await n.bounce(n.builders, 0.5, n.rollback)
+        await n.next("batch", 60)
+    await sleep(8)
+
+
+@play()
+async def most_builders_forget(n):
+    """Three of four are wiped, and later rolled back, just after a batch is final, while the fourth is paused or down."""
+    a, b, c, d = n.builders
+    await n.at(10)
+    await n.next("batch")
+    await together(n.bounce([a, b, c], 1, n.wipe), n.nap([d], 8))
+    await n.next("batch", 60)
+    await sleep(6)
+    await n.snapshot([b, c, d])
+    await sleep(6)
+    await n.next("batch")
+    await together(n.bounce([b, c, d], 1, n.rollback), n.bounce([a], 18))
+    await n.next("batch", 60)
+    await sleep(12)
+
+
+async def forget_a_decision(n):
+    await n.at(10)
+    await n.next("decided")
+    await sleep(0.7)
+    await n.snapshot(n.builders[:3])
+    await n.next("decided")
+    await sleep(0.1)
+    n.cut(n.builders[3:])
+    await n.bounce(n.builders[:3], 0.5, n.rollback)
+
+
+@play(lifetime=(30, 40))
+async def most_builders_forget_a_decision(n):
+    """Three of four go back to just before a batch. The fourth keeps it, and is cut off for 25 s as it announces it."""
+    await forget_a_decision(n)
+    await sleep(25)
+    n.heal()
+    await sleep(20)
+
+
+@play(lifetime=(30, 40), asking=0.3, cores=1, settle=False)
+async def fourth_builder_back_soon(n):
+    """The same, but the cut ends a block after the others have gone on. If the fourth has then ended, it is started again, twice."""
+    await forget_a_decision(n)
+    await n.next("decided")
+    n.heal()
+    for _ in range(3):
+        await sleep(8)
+        if n.builders[3].process.poll() is not None:
+            await n.bounce(n.builders[3:], 0.1)
+    await sleep(4)
+
+
+async def lone_witness(n, how):
+    witness, others = n.relays[:1], n.relays[1:]
+    await n.at(6)
+    await n.next("decided")
+    await sleep(1.6)
+    first = n.cut(others)
+    await n.snapshot(n.builders)
+    await sleep(16)
+    await n.next("batch", 10)
+    n.cut(witness)
+    await how(n.builders)
+    n.heal(first)
+    n.start(n.builders)
+    await sleep(28)
+    n.heal()
+    await sleep(15)
+
+
+@play(lifetime=(40, 50), name="one-witness-rolled-back")
+async def _(n):
+    """Five relays of six are cut off for a while. Then the builders go back to old disks, and the sixth is cut off instead. No relay loses its disk."""
+    await lone_witness(n, n.rollback)
+
+
+@play(lifetime=(40, 50), name="one-witness-wiped")
+async def _(n):
+    """The same, but the builders come back with empty disks, and so know that they have forgotten."""
+    await lone_witness(n, n.wipe)
+
+
+@play(lifetime=(40, 50))
+async def stale_relay_first(n):
+    """No cut. One relay is down for a while. Then all goes down, the builders lose their disks, and that relay is back 25 s before the rest."""
+    await n.at(6)
+    await n.kill(n.relays[5:])
+    await n.at(22)
+    await together(n.kill(n.relays), n.wipe(n.builders))
+    n.start(n.builders + n.relays[5:])
+    await sleep(25)
+    n.start(n.relays[:5])
+    await sleep(15)
+
+
+@play(lifetime=(40, 50))
+async def two_builders_rolled_back(n):
+    """One builder and five relays are cut off for a while. Then the sixth relay and a second builder go down, as the other two come back on old disks."""
+    a, b, c, d = n.builders
+    await n.at(6)
+    await n.next("decided")
+    await sleep(0.7)
+    n.cut([d] + n.relays[1:])
+    await n.snapshot([a, b])
+    await sleep(24)
+    await together(n.kill([c, n.relays[0]]), n.rollback([a, b]))
+    n.heal()
+    n.start([a, b])
+    await sleep(28)
+    n.start([c, n.relays[0]])
+    await sleep(15)
+
+
+@play(lifetime=(8, 25), habits="resends", rate=15)
+async def relays_forget(n):
+    """Relays come back on old and empty disks, soon and late, while the chain goes on."""
+    r = n.relays
+    await n.at(8)
+    await n.snapshot(r[:3])
+    await n.at(20)
+    await together(n.bounce([r[0]], 0.5, n.rollback), n.bounce([r[3]], 0.5, n.wipe), n.bounce([r[1]], 14, n.rollback))
+    await n.at(40)
+    await n.bounce([r[2]], 0.5, n.rollback)
+    await n.at(48)
+    n.cut([r[0]])
+    await sleep(1.5)
+    await n.wipe([r[0]])
+    n.heal()
+    n.start([r[0]])
+    await n.at(58)

@@ -1,0 +1,27 @@
+"""How a scenario is declared."""
+
+import asyncio
+from types import SimpleNamespace
+
+from record import NEVER
+
+PLAYS = {}
+
+
+async def nothing(_net):
+    pass
+
+
+def play(rate=20, **settings):
+    """`cores` is what it needs, `asking` scales the questions, and `proofs` is how many are asked of each builder in a second."""
+    def register(script):
+        name = settings.pop("name", script.__name__.replace("_", "-"))
+        PLAYS[name] = SimpleNamespace(**dict(
+            name=name, script=script, about=script.__doc__, relays=6, builders=4, prover="free", rating=200, interval="2s", genesis=[], round_trip=(20, 200),
+            loads=[(NEVER, rate, 0.5)], lifetime=(10, 30), habits="mixed", asking=1, proofs=15, power=False, tap=False, settle=True, seed=1, cores=1.3,
+            prepare=nothing, long=False, clocks=False) | settings)
+        return script
+    return register
+
+
+sleep, together = asyncio.sleep, asyncio.gather

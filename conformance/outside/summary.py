@@ -1,0 +1,73 @@
+"""Prints what each scenario showed, and then a verdict for each promise."""
+
+import re
+from collections import Counter, namedtuple
+from pathlib import Path
+
+from known import KNOWN_BUGS
+from verdicts.facts import group
+
+FAILED = "THE CHECKER FAILED"
+PROMISES = {int(number): text.strip() for number, text in re.findall(r"^\| (\d+) \| ([^|]*)", Path(__file__).with_name("PROMISES.md").read_text(), re.M)}
+# These hold if the promises of SAFETY do in the scenario that has their faults.
+BY_SCENARIO = {45: "churn-disks", 46: "new-builder-needed", 50: "sidecars", 51: "sidecars"}
+SAFETY = {1, 2, 4, 7, 8, 11, 13, 16, 24, 25}
+
+Result = namedtuple("Result", "name lines seen misses", defaults=[Counter(), ()])
+
+
+def show(result):
+    print(f"== {result.name}", *result.lines, sep="\n   ")
+    for (promise, kind, starved), same in sorted(group(result.misses, lambda miss: (miss.promise, miss.kind, miss.starved)).items()):
+        print(f"   {'starved' if starved else 'BROKEN'} {promise}: {kind} ({len(same)} times)")
+        for miss in same[:1] + same[1:][-1:]:
+            print(f"        {miss.text}")
+    print(flush=True)
+    return result
+
+
+def sum_up(results):
+    """Returns the exit code. A known bug's promise is still printed as broken."""
+    broken = 0
+    for promise, text in PROMISES.items():
+        word, detail = verdict(promise, results)
+        broken += word == "BROKEN"
+        print(f"{promise:2} {word:11} {text[:70]:70} {detail}")
+    print(f"{broken} promises broken in {len(results)} scenarios")
+    failures = [f"FAILED {result.name}: {why}" for result in results for why in surprises(result)]
+    unsure = [f"no verdict on {result.name}: the cores were too busy" for result in results if promises(result, True) - promises(result, False)]
+    expected = [f"known bug {bug} in {result.name}: {sorted(marked)}" for result in results if not any(surprises(result))
+                for bug, marked in KNOWN_BUGS.get(result.name, {}).items()]
+    print(*expected, *unsure, *failures, sep="\n")
+    return 1 if failures else 2 if unsure else 0
+
+
+def verdict(promise, results):
+    real, starved, seen = [], [], 0
+    for result in results:
+        wanted = {promise} | SAFETY if BY_SCENARIO.get(promise) == result.name else {promise}
+        real += [result.name] * bool(wanted & promises(result, False))
+        starved += [result.name] * bool(wanted & promises(result, True))
+        seen += result.seen[promise] + result.seen[13] * (wanted > {promise})
+    if real:
+        return "BROKEN", ", ".join(real)
+    if starved:
+        return "unsure", f"missed only while the machine was starved: {', '.join(starved)}"
+    return ("held", f"{seen} seen") if seen else ("not checked", "")
+
+
+def promises(result, starved):
+    return {miss.promise for miss in result.misses if miss.starved == starved}
+
+
+def surprises(result):
+    """How a scenario differs from its marks. One with no mark must break nothing."""
+    if any(line.startswith(FAILED) for line in result.lines):
+        yield "the checker itself failed"
+        return
+    marks, broken = KNOWN_BUGS.get(result.name, {}), promises(result, False)
+    if others := broken.difference(*marks.values()):
+        yield f"it breaks {sorted(others)}"
+    for bug, marked in marks.items():
+        if held := marked - broken - promises(result, True):
+            yield f"known bug {bug} is marked as breaking {sorted(held)}, which held. If it is mended, take the mark out of known.py"

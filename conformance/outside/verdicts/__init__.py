@@ -1,0 +1,6 @@
+"""Judges a record. Each check takes the Facts `j`, yields Miss(promise, kind, text), and counts in `j.seen` what it looked at, so that nothing unseen passes."""
+
+from . import chain, items, nodes, sealing
+
+CHECKS = (sealing.sealing, sealing.proofs, items.submissions, items.stories, items.six_ticks, items.inclusion, chain.one_chain, chain.builders_answers,
+          chain.streams, chain.chain_goes_on, nodes.nodes, nodes.admission, nodes.traffic, nodes.direct)

@@ -1,0 +1,178 @@
+"""What several checks need, worked out once from a record."""
+
+from collections import Counter, defaultdict, namedtuple
+from functools import cache
+
+from record import NEVER
+from spec.codec import Invalid, Reader
+from spec.commitments import Domain
+from spec.files import verify_batch
+from spec.heads import read_head
+from spec.seats import seat
+
+TICK, SIX, SLACK = 500, 3000, 300
+Miss = namedtuple("Miss", "promise kind text starved", defaults=[False])
+
+
+def group(rows, key):
+    groups = defaultdict(list)
+    for row in rows:
+        groups[key(row)].append(row)
+    return groups
+
+
+class Facts:
+    def __init__(self, record):
+        r = self.r = record
+        self.seen, self.figures, self.domain = Counter(), [], Domain.of(r.genesis)
+        self.relays, self.builders = range(r.relays), range(r.relays, r.relays + r.builders)
+        self.interval = r.genesis["block_interval_ms"]
+        self.lives, self.asks = group(r.lives, lambda life: life.node), group(r.asks, lambda a: a.what)
+        self.valid = [s for s in r.sends if not s.flaw]
+        self.sent = group(self.valid, lambda s: s.id)
+        self.acks = {}  # (relay, ID) -> the first 200
+        for s in self.valid:
+            if s.status == 200:
+                self.acks.setdefault((s.node, s.id), s)
+        self.covered = defaultdict(list)
+        for e in r.events:
+            for item in e.data if e.kind == "covered" else ():
+                self.covered[item, e.node].append(e.at)
+        self.apart = cache(self._apart)
+        self._read_chain()
+
+    def _read_chain(self):
+        """A batch is known by its height and its time."""
+        r = self.r
+        self.named = [(e.at, e.node, "`decided` event", e.data["height"], e.data["time_ms"], False) for e in r.events if e.kind == "decided"]
+        self.named += [(s.answered, s.node, "checkpoint", *s.said["head"], False) for s in r.statuses if s.said.get("head", [0])[0]]
+        if self.interval:
+            self.named += [(e.at, e.node, "`batch` event", e.data["height"], e.data["time_ms"], True) for e in r.events if e.kind == "batch"]
+            self.named += [(a.answered, a.node, "list", *entry, True) for a in self.ok("list") for entry in a.said]
+            self.named += [(a.answered, a.node, a.what, *a.said[:2], True) for what in ("batch", "evidence", "last") for a in self.ok(what)]
+        self.batches, self.heads, self.bad_files, self.own = {}, {}, [], []
+        for a in self.ok("file") + self.ok("seal"):
+            data = file = r.files[a.said]
+            try:
+                if data[:4] == b"TWF1":
+                    reader = Reader(data)
+                    reader.raw(4), reader.raw(reader.uint())
+                    data = data[reader.at:]
+                batch = verify_batch(self.domain, data)
+            except Invalid as why:
+                self.bad_files.append((a, why))
+                continue
+            if a.what == "file" and self.interval:
+                self.batches[batch.height, batch.time] = batch
+                self.heads[batch.height, batch.time] = read_head(file)
+                self.named.append((a.answered, a.node, "file", batch.height, batch.time, True))
+            else:
+                self.own.append((a, batch))
+        self.named.sort()
+        self.heard, self.final = {}, {}  # when each batch was first named, and first called final
+        for at, _, _, height, time, final in self.named:
+            self.heard.setdefault((height, time), at)
+            if final:
+                self.final.setdefault((height, time), at)
+        self.chain = {}  # height -> time: the newest batch of each height is the one that stands
+        for height, time in sorted(self.heard):
+            self.chain[height] = time
+        for height in sorted(self.chain)[1:]:  # one that a later one at a lower height has cut off
+            if self.chain[height] < self.chain[max(h for h in self.chain if h < height)]:
+                del self.chain[height]
+        self.stands = set(self.chain.items())
+        self.included = {item: key for key, batch in sorted(self.batches.items()) if key in self.stands for item in batch.included}
+        self.settled = {item: key for key, batch in sorted(self.batches.items(), key=lambda pair: -pair[1].time) for item in batch.entries}
+        self.unseen = sorted(key for key in self.heard if key not in self.batches)
+        self.lost_height = max((head.loss_height for head in self.heads.values()), default=0)
+        self.lost_until = max((head.loss_time for head in self.heads.values()), default=0)
+        self.told = {a.key: a.said["height"] for a in self.ok("story") if a.said["state"] == "included"}
+
+    # Helpers
+
+    def ok(self, what):
+        return [a for a in self.asks[what] if a.status == 200]
+
+    def name(self, node):
+        return f"relay{node}" if node in self.relays else f"builder{node - self.r.relays}"
+
+    def t(self, time):
+        return "never" if time == NEVER else f"{(time - self.r.start) / 1000:.2f} s"
+
+    def where(self, a):
+        return f"{self.name(a.node)} at {self.t(a.sent)}"
+
+    def life(self, node, time):
+        return [life for life in self.lives[node] if life.start <= time][-1]
+
+    def faults(self, start, end, node=None, kinds=None):
+        return [f for f in self.r.faults if f.start <= end and start <= f.end and (kinds is None or f.kind in kinds)
+                and (node is None or node in f.nodes or f.kind == "cut" and any(node in pair for pair in f.pairs))]
+
+    def running(self, node, start, end):
+        return any(life.ready <= start and end < life.end for life in self.lives[node]) and not self.faults(start, end, node, {"pause"})
+
+    def forgot(self, node, written, until):
+        """The life in which a node first lacked what it had written by some time, or None."""
+        return next((life for life in self.lives[node] if life.good_until <= written + 50 and written < life.start <= until), None)
+
+    def stalled(self, start, end):
+        return sum(min(b, end) - max(a, start) for a, b in self.r.stalls if a < end and start < b)
+
+    def starved(self, start, end):
+        """Whether the machine may be to blame for what was late in this time."""
+        busy = [share for at, share in self.r.busy if start <= at <= end + 500]
+        return self.stalled(start, end) > 0.1 * (end - start) or bool(busy) and sum(busy) / len(busy) > 0.85
+
+    def state_of(self, node, time):
+        """What had just befallen a node."""
+        life = self.life(node, time)
+        if any(node in f.nodes for f in self.faults(time, time, node, {"cut"})):
+            return "while cut off"
+        if life is not self.lives[node][0] and time < life.ready + 15_000:
+            return f"after a start on {'its own' if life.disk == 'kept' else {'old': 'an old', 'empty': 'an empty'}.get(life.disk, 'a damaged')} disk"
+        if any(f.end - f.start > TICK for f in self.faults(time - 5000, time, node, {"pause"})):
+            return "after a pause"
+        if any(node in f.nodes for f in self.faults(time - 5000, time, node, {"cut"})):
+            return "after a cut"
+        if self.faults(time - 5000, time, node, {"disk", "prover"}):
+            return "while its disk or prover fails"
+        return "with no recent fault of its own"
+
+    def final_since(self, item):
+        return self.final.get(self.included.get(item), NEVER)
+
+    def up(self, node, time):
+        return self.running(node, time, time)
+
+    def _apart(self, relay, builder):
+        """The spans in which no path of live nodes leads from a relay to a builder, and the 4 ticks to dial after a large fault."""
+        r, shard = self.r, seat(self.r.genesis, relay)[0]
+        times = sorted({t for f in r.faults for t in (f.start, f.end)} | {t for life in r.lives for t in (life.ready, life.end)} - {NEVER})
+        spans, before = [], set()
+        for start, end in zip(times, times[1:]):
+            now = start + 0.001
+            cut = {pair for f in self.faults(now, now, kinds={"cut"}) for pair in f.pairs}
+            live = {node for node in self.lives if self.up(node, now) and (node in self.builders or seat(r.genesis, node)[0] == shard)}
+            reached = [relay] * (relay in live)
+            for node in reached:
+                reached += [n for n in live if n not in reached and (node, n) not in cut and (node in self.relays or n in self.builders)]
+            if builder not in reached or self.faults(now, now, relay, {"prover"}) or self.faults(now, now, builder, {"prover"}):
+                spans.append((start, end))
+            elif any(f.start == start for f in self.faults(now, now, kinds={"cut"})) or (
+                    before - live and 2 * len(live & set(self.builders)) <= len(self.builders)):
+                spans.append((start, start + 4 * TICK))
+            before = live
+        return spans
+
+    def due(self, s, life):
+        start = max(s.answered if s.habit != "wait" else s.sent + 2000, life.ready)
+        for begin, end in self.apart(s.node, life.node):
+            if begin <= start + SIX:
+                start = max(start, end)
+        return start + SIX
+
+    def ended(self, s):
+        """When an item may have left the pools. A batch that nobody ever served may have had any item before it."""
+        unseen = [self.heard[key] for key in self.unseen if key[1] > s.sent and key[0] == self.told.get(s.id, key[0])]
+        return min([s.expiry, self.heard.get(self.settled.get(s.id), NEVER)] + unseen[:1])

@@ -1,0 +1,83 @@
+"""Nodes stay up, admit the rating, and keep to their bounds."""
+
+from bisect import bisect_left
+
+from checks.facts import REFUSALS
+
+from .facts import SIX, TICK, Miss, group
+
+
+def nodes(j):
+    """Promises 15, 16 and 43."""
+    r = j.r
+    for life in r.lives:
+        j.seen.update([15, 16])
+        if life.crashed:
+            yield Miss(16, "a crash, or no end on SIGTERM", f"{j.name(life.node)} by {j.t(life.end)}")
+        start = max([life.start] + [f.end for f in j.faults(life.start, life.start + 10_000, life.node, {"cut", "pause", "disk", "prover"})])
+        start = max([start] + [min((l.start for l in j.lives[n] if l.end > life.start), default=0) for n in (*j.relays, *j.builders)
+                               if not any(j.up(relay, life.start + 1) for relay in j.relays if relay != life.node)])
+        if min(life.ready, life.end) - start > 10_000:
+            yield Miss(15, "not ready in 10 s", f"{j.name(life.node)} started at {j.t(life.start)}, ready {j.t(life.ready)}", j.starved(start, start + 10_000))
+    trouble = sorted([(f.start, f.end) for f in r.faults] + [(a.end, b.start) for lives in j.lives.values() for a, b in zip(lives, lives[1:])])
+    for s in r.statuses:
+        said = s.said
+        j.seen[43] += 1
+        if not said["ready"] and s.sent > r.start and "left the roster" not in said["not_ready"] and not any(a <= s.answered and s.sent < b + 10_000 for a, b in trouble):
+            yield Miss(15, "not ready, 10 s after every fault: " + said.get("not_ready", "")[:20], f"{j.where(s)}: {said.get('not_ready')}", j.starved(s.sent - SIX, s.sent))
+        forked = len(j.heard) > len(j.stands)
+        alarms = {"a ban": said.get("bans") or said.get("banned_by"), "a twin": said.get("twins"), "a fork": not forked and said.get("chain", {}).get("fork"),
+                  "damage": said["disk_damage"] and all(life.disk == "kept" for life in j.lives[s.node] if life.start < s.answered)}
+        yield from (Miss(43, alarm, f"{j.where(s)}: {text}") for alarm, text in alarms.items() if text)
+
+
+def admission(j):
+    """Promises 21 to 23."""
+    r, rating = j.r, j.r.genesis["rated_items_per_s"]
+    firsts = {s.id: s for s in reversed(j.valid) if s.status == 200}.values()
+    sent, answered, spans = sorted(s.sent for s in firsts), sorted(s.answered for s in firsts), []
+    heard = sorted(s.sent for s in j.valid if s.status)
+    for start, end in r.overloads:
+        spans.append((spans.pop()[0], end) if spans and start - spans[-1][1] < SIX else (start, end))
+    for start, end in spans:
+        shares = [(t, (bisect_left(answered, t + 10_000) - bisect_left(sent, t)) / rating / 10, (bisect_left(sent, t + 10_000) - bisect_left(answered, t)) / rating / 10)
+                  for t in range(int(start) + 5000, int(end) - 10_000, 50) if not j.faults(t - SIX, t + 10_000, kinds={"cut"})]
+        if shares:
+            j.seen.update({21: len(shares), 22: len(shares)})
+            owed = [s for s in shares if bisect_left(heard, s[0] + 10_000) - bisect_left(heard, s[0]) > 12.5 * rating]  # dead relays' load is none
+            high, low = max(shares, key=lambda s: s[1]), min(owed or shares, key=lambda s: s[2])
+            j.figures.append(f"an overload from {j.t(start)} was accepted at {low[2]:.0%} to {high[1]:.0%} of a rating of {rating}")
+            if high[1] > 1.25:
+                yield Miss(21, f"over 125% of a rating of {rating}", f"{high[1]:.0%} in the 10 s from {j.t(high[0])}")
+            if low[2] < 0.9:
+                yield Miss(22, f"under 90% of a rating of {rating}", f"{low[2]:.0%} in the 10 s from {j.t(low[0])}", j.starved(low[0], low[0] + 10_000))
+    offered = sorted(s.sent for s in j.valid)
+    calm = [s for s in j.valid if s.status and s.sent > r.start + 10_000 and not any(a <= s.answered and s.sent < b + SIX for a, b in spans)
+            and j.running(s.node, s.sent - 2000, s.answered + 3000) and not j.faults(s.sent - 2000, s.answered, s.node, {"cut", "disk", "prover", "app"})
+            and 2 * sum(j.up(n, s.sent) for n in j.relays) > r.relays
+            and (rating >= 100 or bisect_left(offered, s.sent) - bisect_left(offered, s.sent - SIX) <= 1.25 * 3 * rating)]
+    j.seen[23] += len(calm)
+    refused = [s for s in calm if s.said.get("code") in REFUSALS]
+    for s in refused if len(refused) > len(calm) / 1000 else [s for s in refused if s.said["code"] == "over_rating"]:
+        yield Miss(23, f"`{s.said['code']}` within the rating", f"{j.where(s)} ({len(refused)} of {len(calm)}): {s.said['detail'][:70]}", j.starved(s.sent - SIX, s.answered))
+
+
+def traffic(j):
+    """Promise 18."""
+    own = {s.proof_start for s in j.r.sends}
+    for (sender, receiver), flows in group(j.r.flows, lambda flow: flow[:2]).items():
+        proofs, soonest = sorted(proof for flow in flows for proof in flow[2]), 0
+        j.seen[18] += len(proofs)
+        for time, start in proofs:
+            if time < soonest or start in own:
+                yield Miss(18, "too many proofs, or an item's", f"{j.name(sender)} to {j.name(receiver)} at {j.t(time)}", j.starved(time - SIX, time))
+                soonest = 0
+            soonest = max(soonest + TICK, time - j.stalled(time - SIX, time))
+
+
+def direct(j):
+    """What a scenario tried for itself."""
+    for promise, held, text in j.r.direct:
+        j.seen[promise] += 1
+        if not held:
+            yield Miss(promise, "tried directly", text)
