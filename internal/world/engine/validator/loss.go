@@ -106,7 +106,11 @@ func (v *Validator) turnsUp(ctx context.Context, changed <-chan struct{}) bool {
 
 // narrowTo fetches what a proposer's loss says that it has. If that doesn't come, the block won't be derived.
 func (v *Validator) narrowTo(ctx context.Context, lost chain.Loss) {
-	for v.gap().Exceeds(lost) && v.narrow(ctx) == nil {
+	// Each turn must lower the gap, so that no value of the proposer's keeps this going.
+	for gap := v.gap(); gap.Height != 0 && gap.Exceeds(lost) && ctx.Err() == nil; gap = v.gap() {
+		if v.narrow(ctx) != nil || v.gap() == gap {
+			return
+		}
 	}
 }
 
