@@ -6,9 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	gogotypes "github.com/cosmos/gogoproto/types"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
@@ -117,8 +120,8 @@ func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
 	if err != nil {
 		return findings{}, err
 	}
-	var t testimony
-	if err := json.Unmarshal(reply, &t); err != nil {
+	t, err := parseTestimony(reply)
+	if err != nil {
 		return findings{}, fmt.Errorf("testimony of builder %d: %w", witness, err)
 	}
 	f := e.own(t)
@@ -130,13 +133,33 @@ func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
 	return f, nil
 }
 
+// parseTestimony leaves out what no builder could have signed, or would have shown.
+func parseTestimony(reply []byte) (testimony, error) {
+	var said struct {
+		testimony
+		Votes [maxShown]*cmtproto.Vote // any more are skipped: three bytes would make one of 200
+	}
+	if err := json.Unmarshal(reply, &said); err != nil {
+		return testimony{}, err
+	}
+	t := said.testimony
+	t.Votes = slices.DeleteFunc(said.Votes[:], func(v *cmtproto.Vote) bool { return v == nil || !signable(v.Timestamp) })
+	if t.Proposal != nil && !signable(t.Proposal.Timestamp) {
+		t.Proposal = nil
+	}
+	return t, nil
+}
+
+// signable reports whether protobuf can hold a time. JSON holds more, and CometBFT panics at those.
+func signable(t time.Time) bool {
+	_, err := gogotypes.TimestampProto(t)
+	return err == nil
+}
+
 // own keeps of a testimony the signatures that are this builder's.
 func (e *Engine) own(t testimony) findings {
 	f, chainID := findings{life: t.Life, heard: t.Heard, inDoubt: t.InDoubt}, e.Verifier.genesis.ChainID
-	for _, v := range t.Votes[:min(len(t.Votes), maxShown)] {
-		if v == nil {
-			continue
-		}
+	for _, v := range t.Votes {
 		if vote, err := types.VoteFromProto(v); err == nil && vote.Verify(chainID, e.public) == nil {
 			// Only what is signed is taken on a witness's word.
 			v.ValidatorIndex, v.Extension, v.ExtensionSignature = 0, nil, nil // see signer.repeat
