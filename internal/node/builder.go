@@ -182,7 +182,17 @@ func (b *builderRole) close() error {
 
 // Coverage implements api.Builder.
 func (b *builderRole) Coverage(ctx context.Context, id item.ID) (*batch.Coverage, error) {
-	return look(ctx, b.node, func() (*batch.Coverage, bool) { return b.builder.Coverage(id) })
+	coverage, err := look(ctx, b.node, func() (*batch.Coverage, bool) {
+		if coverage, ok := b.builder.Coverage(id); ok {
+			return coverage, true
+		}
+		story, _ := b.builder.Story(id)
+		return nil, story.State == core.StateCovered
+	})
+	if err == nil && coverage == nil {
+		return nil, core.Refuse(core.CodeNotReady, "this builder's clock has been set back, and it is proving the item again; try again")
+	}
+	return coverage, err
 }
 
 // Pool implements api.Builder.
