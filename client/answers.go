@@ -10,21 +10,22 @@ import (
 // A State is how far an item has come.
 type State string
 
-// An item goes from accepted to covered, and ends included or expired.
+// An item goes from accepted to covered, and ends included or expired. Only once it has expired is it safe to sign another in its place.
 const (
-	StateAccepted State = "accepted" // its proof was checked, and it is on the relay's disk
-	StateCovered  State = "covered"  // this node holds an aggregate proof that covers it
-	StateLost     State = "lost"     // the relay's disk has lost it, or how it ended: send it again
-	StateIncluded State = "included" // it is in a finalized batch
-	StateExpired  State = "expired"  // its expiry passed first
+	StateAccepted  State = "accepted"  // its proof was checked, and it is on the relay's disk
+	StateCovered   State = "covered"   // this node holds an aggregate proof that covers it
+	StateLost      State = "lost"      // the relay's disk has lost it: send the same bytes again
+	StateUndecided State = "undecided" // this node carries it no further, and doesn't know whether a batch has it
+	StateIncluded  State = "included"  // it is in a finalized batch
+	StateExpired   State = "expired"   // it was never included, and never will be
 )
 
 // A Story is what one node knows of one item.
 type Story struct {
 	ID    item.ID `json:"id"`
 	State State   `json:"state"`
-	// Final means that this answer will never change. An item is only finally
-	// expired once a finalized batch is later than its expiry.
+	// Final means that this answer will never change. An expired story always
+	// is. An undecided one is only on a network with no chain, where no relay learns more.
 	Final bool `json:"final"`
 	// Height is that of the batch that includes the item.
 	Height uint64    `json:"height,omitempty"`

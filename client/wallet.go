@@ -108,7 +108,8 @@ type Receipt struct {
 // finds it invalid, ctx ends, or the item is too close to its expiry.
 //
 // If a request went unanswered, a relay may hold the item despite the error,
-// which then wraps ErrUndecided. After any other error, none got it from this call.
+// which then wraps ErrUndecided. After any other error, none got it from this call; but
+// a copy that was submitted before may still be included.
 func (w *Wallet) Submit(ctx context.Context, s Submission) (Receipt, error) {
 	undecided := false
 	for {
@@ -218,16 +219,19 @@ func (w *Wallet) Wait(ctx context.Context, r Receipt, progress func(Story)) (Sto
 		}
 		story, heard = news, time.Now()
 	}
-	if story.State != StateIncluded {
+	switch story.State {
+	case StateIncluded:
+		return story, nil
+	case StateExpired:
 		return story, ErrExpired
 	}
-	return story, nil
+	return story, ErrUndecided
 }
 
 // ask returns the story that has come furthest at any of the relays.
 func ask(ctx context.Context, relays []*Node, id item.ID) (best Story, ok bool) {
 	rank := func(s Story) int {
-		return slices.Index([]State{StateLost, StateAccepted, StateCovered, StateExpired, StateIncluded}, s.State)
+		return slices.Index([]State{StateLost, StateAccepted, StateCovered, StateUndecided, StateExpired, StateIncluded}, s.State)
 	}
 	for _, relay := range relays {
 		ctx, cancel := context.WithTimeout(ctx, patience)

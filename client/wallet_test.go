@@ -140,7 +140,7 @@ func TestSubmitSaysWhetherTheItemMayHaveGotIn(t *testing.T) {
 }
 
 func TestWait(t *testing.T) {
-	expired := Story{State: StateExpired}
+	undecided := Story{State: StateUndecided}
 	for name, c := range map[string]struct {
 		relays []*script
 		states []State
@@ -150,7 +150,7 @@ func TestWait(t *testing.T) {
 		"the relay dies":       {[]*script{says(accepted, errDown), says(accepted, included)}, []State{StateIncluded}, nil},
 		"the relay is wiped":   {[]*script{says(accepted, unknown), says(accepted, included)}, []State{StateIncluded}, nil},
 		"the relay loses it":   {[]*script{says(accepted, Story{State: StateLost}, refused, Story{State: StateLost}, refused), says(refused, accepted, included)}, []State{StateLost, StateAccepted, StateIncluded}, nil},
-		"expiry is not final":  {[]*script{says(accepted, expired, included)}, []State{StateExpired, StateIncluded}, nil},
+		"expiry is not final":  {[]*script{says(accepted, undecided, included)}, []State{StateUndecided, StateIncluded}, nil},
 		"expiry is final":      {[]*script{says(accepted, Story{State: StateExpired, Final: true})}, []State{StateExpired}, ErrExpired},
 		"nobody ever says how": {[]*script{says(accepted, errDown)}, nil, ErrUndecided},
 	} {

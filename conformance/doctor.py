@@ -197,6 +197,12 @@ def a_false_height(record, facts):
     _tell(record, _calm_item(facts), after=1, state="included", height=1)
 
 
+@caught_by(stories.expired_means_never_included)
+def an_included_item_rejected_as_expired(record, facts):
+    included = next(s for s in facts.accepted if s.id in facts.inclusion)
+    record.submissions.append(included._replace(status=422, answer={"code": "expired"}))
+
+
 @caught_by(stories.final_is_final)
 def a_final_story_taken_back(record, facts):
     _tell(record, _calm_item(facts), after=1, state="included", final=True)

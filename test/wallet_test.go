@@ -54,7 +54,7 @@ func TestARelayJudgesWhatProveMakes(t *testing.T) {
 	lines := []string{`{"blob": true, "payload": "cafe", "nonce": "18446744073709551615", "amount": 7}`, `{"seed": "` + strings.Repeat("1", 64) + `"}`, expiring(-time.Second), expiring(time.Hour)}
 	rest := tidewater(ctx, t, []byte(strings.Join(lines, "\n")), "prove", "--stdin", "--fee", "9")
 
-	for i, want := range []string{"", "", "expired", "expires_too_late"} {
+	for i, want := range []string{"", "", "expires_too_soon", "expires_too_late"} {
 		body, after, err := item.Cut(rest)
 		check(t, err)
 		good := after[:proof.Size]

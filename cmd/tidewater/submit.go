@@ -72,7 +72,9 @@ func explain(story client.Story, relay *client.Node) string {
 	case client.StateIncluded:
 		return fmt.Sprint("in the finalized batch at height ", story.Height)
 	case client.StateLost:
-		return "a damaged disk lost it, or how it ended, and it could not be sent again"
+		return "a damaged disk lost it, and it could not be sent again"
+	case client.StateExpired:
+		return "it was never included, and never will be"
 	}
-	return "its lifetime is over"
+	return "the relay doesn't know whether a batch has it, so sign no other in its place yet"
 }

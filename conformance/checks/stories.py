@@ -2,12 +2,12 @@
 
 from record import NEVER, Story
 
-from .facts import CLOCK_SLACK, DAMAGE, REFUSALS, aged, group
+from .facts import CLOCK_SLACK, REFUSALS, aged, group
 
 REJECTIONS = {
     "forged": (422, "bad_proof"), "borrowed-proof": (422, "bad_proof"), "altered": (422, "bad_proof"),
     "wrong-network": (422, "wrong_network"), "truncated": (400, "truncated"), "oversized": (413, "oversized"),
-    "expired": (422, "expired"), "too-soon": (422, "expires_too_soon"), "too-late": (422, "expires_too_late"),
+    "expired": (422, "expires_too_soon"), "too-soon": (422, "expires_too_soon"), "too-late": (422, "expires_too_late"),
 }
 
 
@@ -67,11 +67,20 @@ def _lie(facts, story):
         return "it is of another item"
     if answer["state"] == "included":
         return None if answer["height"] == (batch.height if batch else facts.unseen.get(story.id)) else "the chain disagrees"
-    if answer["state"] == "expired" and story.answered + CLOCK_SLACK < expiry:
+    if answer["state"] in ("expired", "undecided") and story.answered + CLOCK_SLACK < expiry:
         return "it expired early"
-    if answer["final"] and (answer["state"] != "expired" or batch or story.id in facts.unseen):
+    if answer["state"] == "expired" and (batch or story.id in facts.unseen or not answer["final"] or not facts.record.chained):
+        return "it is expired without the chain's verdict"
+    if answer["final"] and answer["state"] != ("expired" if facts.record.chained else "undecided"):
         return "it is final and wrong"
     return None
+
+
+def expired_means_never_included(facts):
+    """no submission of an included item is rejected as expired"""
+    for s in facts.record.submissions:
+        if s.answer.get("code") == "expired" and (s.id in facts.inclusion or s.id in facts.unseen):
+            yield facts.describe(s)
 
 
 def final_is_final(facts):
@@ -88,12 +97,11 @@ def final_is_final(facts):
 
 
 def stories_end(facts):
-    """once every node is back, the story of every accepted item becomes final, unless a damaged file or a lost batch may have had it"""
+    """once every node is back, the story of every accepted item becomes final, unless a lost batch may have had it"""
     for (relay, item), stories in _told(facts).items():
         last = stories[-1]
-        in_doubt = last.answer.get("state") == "expired" and facts.sent[item][0].expiry <= facts.loss[1]
-        lost = last.answer.get("state") == "lost" and facts.faults(0, last.sent, relay, DAMAGE)
-        if not (last.status == 404 or last.answer.get("final") or relay in facts.gone or in_doubt or lost):
+        in_doubt = last.answer.get("state") == "undecided" and facts.sent[item][0].expiry <= facts.loss[1]
+        if not (last.status == 404 or last.answer.get("final") or relay in facts.gone or in_doubt):
             yield f"{_where(facts, last)}: {last.answer}"
 
 
@@ -113,4 +121,4 @@ def _where(facts, story):
 
 
 CHECKS = [bad_input_is_rejected, never_denied, stories_are_true, final_is_final]
-CHAIN_CHECKS = [stories_end]
+CHAIN_CHECKS = [stories_end, expired_means_never_included]

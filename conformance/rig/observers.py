@@ -43,7 +43,7 @@ class Observers:
         for item in accepted - self.swept[relay.number]:
             reply = await self._story(relay, item)
             story = reply.json()
-            ruled_out = story.get("state") in ("expired", "lost") and story["expiry_ms"] <= self.loss.get("lost_until", 0)
+            ruled_out = story.get("state") == "undecided" and story["expiry_ms"] <= self.loss.get("lost_until", 0)
             if reply.status == 404 or story.get("final") or ruled_out:
                 self.swept[relay.number].add(item)
         return accepted == self.swept[relay.number]

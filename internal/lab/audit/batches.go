@@ -111,8 +111,6 @@ func (a *audit) checkStories() {
 	}
 	slices.SortStableFunc(a.seen.Stories, func(x, y record.Story) int { return int(x.Asked) - int(y.Asked) })
 	final := map[int32]record.Story{}
-	ended := map[int32]record.Time{}  // by send: when it was first told as final
-	warned := map[int32]record.Time{} // by relay: when it last said lost
 	for _, story := range a.seen.Stories {
 		s := &a.ledger.sends[story.Seq]
 		relay := &a.world.nodes[s.relay]
@@ -120,21 +118,12 @@ func (a *audit) checkStories() {
 			continue
 		}
 		a.result.StoriesChecked++
-		if _, told := ended[story.Seq]; !told && story.Final {
-			ended[story.Seq] = story.Asked
-		}
-		subject, what := a.judgeStory(story, s, top, cmp.Or(ended[story.Seq], never))
+		subject, what := a.judgeStory(story, s, top)
 		earlier, wasFinal := final[story.Seq]
 		same := story.Final && story.State == earlier.State && story.Height == earlier.Height
 		retired := story.State == record.Unknown && story.Asked >= a.ledger.items[s.item].expiry+record.At(core.StoryRetention)
 		// A lost disk may take an ending with it, but cannot make another.
 		lost := !story.Final && relay.under(earlier.Asked, story.Asked, scenario.Wipe, scenario.Rollback)
-		// A relay that says lost knows that its disk is old, and so that any open story may have ended.
-		if story.State == record.Lost {
-			warned[int32(s.relay)] = story.Asked
-		} else if since, knows := warned[int32(s.relay)]; knows && story.State == record.Expired {
-			lost = lost && relay.under(since, story.Asked, scenario.Wipe, scenario.Rollback)
-		}
 		if what == "" && wasFinal && !same && !retired && !lost {
 			subject, what = Inclusion, "a final answer changed"
 		}
@@ -147,18 +136,11 @@ func (a *audit) checkStories() {
 	}
 }
 
-// judgeStory returns what is wrong with a story, if anything. The records know the
-// chain up to the height top, and that the story's ending was on disk by the time ended.
-func (a *audit) judgeStory(story record.Story, s *send, top uint64, ended record.Time) (Subject, string) {
+// judgeStory returns what is wrong with a story, if anything. The records know the chain up to the height top.
+func (a *audit) judgeStory(story record.Story, s *send, top uint64) (Subject, string) {
 	e, relay := &a.ledger.items[s.item], &a.world.nodes[s.relay]
 	switch story.State {
-	case record.Lost:
-		// An old disk that has the item must carry it. Once it has expired, only its ending can be missing.
-		if !story.Final && story.Asked >= e.expiry-a.sealWithin && relay.rolledBack(s.answered, ended, story.Asked) {
-			break
-		}
-		fallthrough
-	case record.Unknown:
+	case record.Lost, record.Unknown:
 		if relay.diskLoss(s, story.Asked) == nil && story.Asked < s.answered+record.At(core.StoryRetention) {
 			return Durable, "a relay forgot an item that it had accepted"
 		}
@@ -168,11 +150,20 @@ func (a *audit) judgeStory(story record.Story, s *send, top uint64, ended record
 			return Inclusion, "a relay named a height that does not include the item"
 		}
 	case record.Expired:
-		if story.Final && e.included != never {
-			return Inclusion, "a relay's final answer was expired, for an included item"
-		}
-		if story.Asked < e.expiry-a.sealWithin {
+		switch {
+		case e.included != never:
+			return Inclusion, "a relay's answer was expired, for an included item"
+		case story.Asked < e.expiry-a.sealWithin:
 			return Durable, "a relay expired an item early"
+		case !story.Final || !a.plan.Network.HasChain():
+			return Inclusion, "a relay said expired without the chain's verdict"
+		}
+	case record.Undecided:
+		switch {
+		case story.Asked < e.expiry-a.sealWithin:
+			return Durable, "a relay gave an item up early"
+		case story.Final && a.plan.Network.HasChain():
+			return Inclusion, "a relay ended a story without the chain's verdict"
 		}
 	}
 	return "", ""

@@ -37,6 +37,7 @@ func TestPromise2CatchesFalseSuccessAndForgetting(t *testing.T) {
 		{"forgot", story(record.Unknown)},
 		{"forgot", story(record.Lost)},
 		{"expired an item early", story(record.Expired)},
+		{"gave an item up early", story(record.Undecided)},
 	})
 }
 
@@ -305,6 +306,7 @@ func TestInclusionIsOnceAndToldTruly(t *testing.T) {
 		{"final at one height", func(r *run) { r.seal(1, 5*second); r.seal(1, 5*second).Digest = 7 }},
 		{"named a height", told(record.Story{State: record.Included, Final: true, Height: 2})},
 		{"expired, for an included item", told(record.Story{State: record.Expired, Final: true})},
+		{"expired, for an included item", told(record.Story{State: record.Expired})},
 		{"final answer changed", told(truth, record.Story{State: record.Pending})},
 	})
 }
@@ -357,17 +359,12 @@ func TestAnOldDiskMayLoseAnEndingButNotAnItem(t *testing.T) {
 		return record.Story{Asked: at, State: record.Included, Final: true, Height: 1}
 	}
 	lost := record.Story{Asked: expired, State: record.Lost}
-	told(rollback, second, included(copied+1), lost).passes()
+	told(rollback, second, included(copied+1), lost).breaks(Durable, "forgot")
 	told(rollback, second, included(copied), lost).breaks(Durable, "forgot")
 	told(rollback, 20*second, lost).breaks(Durable, "forgot") // the copy has it, and it has not expired
 	told(rollback, second, record.Story{Asked: expired, State: record.Unknown}).breaks(Durable, "forgot")
 	told(rollback, second, record.Story{Asked: 34 * second, State: record.Lost}).breaks(Durable, "forgot")
 	told(fault("kill", "35s", "1s", `relays = "0"`), second, lost).breaks(Durable, "forgot")
 
-	unaware := told(rollback, second, included(copied+1), record.Story{Asked: expired + 1, State: record.Expired})
-	unaware.passes()
-	aware := told(rollback, second, included(copied+1), record.Story{Asked: expired + 1, State: record.Expired})
-	lost.Seq = aware.accepted(0, 30*second).Seq
-	aware.Stories = append(aware.Stories, lost)
-	aware.breaks(Inclusion, "final answer changed")
+	told(rollback, second, included(copied+1), record.Story{Asked: expired + 1, State: record.Expired}).breaks(Inclusion, "expired, for an included item")
 }

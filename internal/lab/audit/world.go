@@ -180,14 +180,6 @@ func (n *node) diskLoss(s *send, last record.Time) *scenario.Outage {
 	return first
 }
 
-// rolledBack reports whether by last the node came back on a copy that was taken between two times.
-func (n *node) rolledBack(after, before, last record.Time) bool {
-	return slices.ContainsFunc(n.outages, func(o *scenario.Outage) bool {
-		copied := record.At(o.From - scenario.RollbackAge)
-		return o.Kind == scenario.Rollback && after < copied && copied < before && record.At(o.Until) <= last
-	})
-}
-
 // covered returns when the life that a builder had at t first covered an item, or never.
 func (n *node) covered(item int32, t record.Time) record.Time {
 	if life := n.lifeAt(t); life >= 0 {

@@ -162,9 +162,10 @@ func (g *Generator) ask(ctx context.Context, send scenario.Send) bool {
 }
 
 var states = map[client.State]record.State{
-	client.StateAccepted: record.Pending,
-	client.StateCovered:  record.Pending,
-	client.StateLost:     record.Lost,
-	client.StateIncluded: record.Included,
-	client.StateExpired:  record.Expired,
+	client.StateAccepted:  record.Pending,
+	client.StateCovered:   record.Pending,
+	client.StateLost:      record.Lost,
+	client.StateUndecided: record.Undecided,
+	client.StateIncluded:  record.Included,
+	client.StateExpired:   record.Expired,
 }

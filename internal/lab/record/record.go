@@ -143,7 +143,8 @@ const (
 	Pending               // accepted or covered
 	Included              // in the finalized batch at Height
 	Expired
-	Lost // it knows of the item, and says that its disk has lost it or its ending
+	Lost      // it knows of the item, and says that its disk has lost it
+	Undecided // it doesn't know whether a batch has it
 )
 
 // Story is a relay's reply when asked about an item that it had accepted. A run may

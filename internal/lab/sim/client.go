@@ -132,11 +132,12 @@ func (h *host) reply(r *request, outcome record.Outcome, code core.Code) {
 }
 
 var storyStates = map[core.State]record.State{
-	core.StateAccepted: record.Pending,
-	core.StateCovered:  record.Pending,
-	core.StateLost:     record.Lost,
-	core.StateIncluded: record.Included,
-	core.StateExpired:  record.Expired,
+	core.StateAccepted:  record.Pending,
+	core.StateCovered:   record.Pending,
+	core.StateLost:      record.Lost,
+	core.StateUndecided: record.Undecided,
+	core.StateIncluded:  record.Included,
+	core.StateExpired:   record.Expired,
 }
 
 // storyPoll is how often clients ask after some of their items while the run goes on.

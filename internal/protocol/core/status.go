@@ -78,9 +78,11 @@ type State string
 const (
 	StateAccepted State = "accepted" // checked, and durable here
 	StateCovered  State = "covered"  // under a proof that this node holds
-	StateLost     State = "lost"     // the disk has lost the item, or how its story ended
-	StateIncluded State = "included"
-	StateExpired  State = "expired"
+	StateLost     State = "lost"     // the disk has lost the item, which could still be sent again
+	// StateUndecided is for an item that the node carries no further, and whose fate it doesn't know.
+	StateUndecided State = "undecided"
+	StateIncluded  State = "included"
+	StateExpired   State = "expired" // never included, and told only as final
 )
 
 // Story is what a node knows about one item.
@@ -100,7 +102,7 @@ type Code string
 const (
 	CodeBadProof     Code = "bad_proof"
 	CodeWrongNetwork Code = "wrong_network"
-	CodeExpired      Code = "expired"
+	CodeExpired      Code = "expired" // as StateExpired; an item that is merely past its expiry gets CodeExpiresSoon
 	CodeExpiresSoon  Code = "expires_too_soon"
 	CodeExpiresLate  Code = "expires_too_late"
 	CodeUnknownItem  Code = "unknown_item" // a chosen item is not there to be sealed

@@ -90,6 +90,9 @@ func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.B
 	if r.stories.saved(id) {
 		return nil
 	}
+	if story, _ := r.stories.tell(id); story.State == core.StateExpired {
+		return core.Reject(core.CodeExpired, "the item expired at %d, and was never included; it is safe to sign another in its place", story.Expiry)
+	}
 	if r.stale(sent) {
 		return core.Refuse(core.CodeNotReady, "this relay was not running when the item was sent; try again, or try another")
 	}
@@ -128,14 +131,15 @@ func (r *Relay) stale(sent item.Time) bool {
 	return reading && sent < r.mesh.Clock().At(r.resumedAt).Add(-clientClockError)
 }
 
+// mayBeIncluded ends each rejection that a copy which was sent earlier, to any relay, would get too.
+const mayBeIncluded = "If it was sent before, it may be included all the same: sign no other in its place until the relay that accepted it says expired"
+
 func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
 	switch {
-	case expiry <= now:
-		return core.Reject(core.CodeExpired, "the item expired at %d, and it is %d; sign it again with a later expiry", expiry, now)
 	case expiry < now.Add(least):
-		return core.Reject(core.CodeExpiresSoon, "the item expires in %v; give it at least %v", expiry.Sub(now), least)
+		return core.Reject(core.CodeExpiresSoon, "the item's expiry is %d, and it is %d; a relay takes only those with %v to live. %s", expiry, now, least, mayBeIncluded)
 	case expiry > now.Add(item.MaxLifetime):
-		return core.Reject(core.CodeExpiresLate, "the item expires at %d, and it is %d; give it at most %v", expiry, now, item.MaxLifetime)
+		return core.Reject(core.CodeExpiresLate, "the item's expiry is %d, and it is %d; a relay takes only those with at most %v to live. %s", expiry, now, item.MaxLifetime, mayBeIncluded)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const folder = "relay"
@@ -223,6 +224,14 @@ func TestAnInvalidProofOnDiskIsALostItem(t *testing.T) {
 	}
 }
 
+// unknown is what a relay should say of an item that it has lost. It notices an expiry at its next tick.
+func unknown(s *stage.Stage, story core.Story) core.State {
+	if story.Expiry <= s.Time().Add(-set.DefaultTick) || story.Expiry <= s.Time() && story.State == core.StateUndecided {
+		return core.StateUndecided
+	}
+	return core.StateLost
+}
+
 // The record that the item was included is cut off, and the one before it is not.
 // No builder speaks here, so nothing can tell the relay the ending again.
 func TestAnItemThatWasToldAsIncludedIsNeverToldAsExpired(t *testing.T) {
@@ -244,7 +253,7 @@ func TestAnItemThatWasToldAsIncludedIsNeverToldAsExpired(t *testing.T) {
 		for tick := range 40 {
 			if d.Ticks(1); tick == 0 || tick == 15 { // before the doubt is on disk, and after
 				d.restart(true, func([]string) {})
-			} else if story, _ := d.Relay(0).Story(body.ID()); story.State == core.StateExpired || !inColumn && story.State != core.StateLost {
+			} else if story, _ := d.Relay(0).Story(body.ID()); story.State == core.StateExpired || !inColumn && story.State != unknown(d.Stage, story) {
 				t.Fatalf("in the column: %v; after %d ticks the story is %+v", inColumn, tick, story)
 			}
 		}
@@ -263,7 +272,7 @@ func TestARelayThatFindsItsDiskOldDoesNotSayThatItsItemsExpired(t *testing.T) {
 	d.Ticks(2)
 	d.restart(false, func([]string) { d.files = old })
 	d.Ticks(30)
-	if story, _ := d.Relay(0).Story(early.ID()); story.State != core.StateLost {
+	if story, _ := d.Relay(0).Story(early.ID()); story.State != core.StateUndecided {
 		t.Errorf("it can't know what became of the item, and says %+v", story)
 	}
 }

@@ -82,10 +82,10 @@ func (ss *stories) restore(written []core.Story) {
 			s = new(story)
 			ss.byID[w.ID], ss.open = s, append(ss.open, s)
 		}
-		s.Story, s.onDisk, s.doubted = w, w.Final, w.State == core.StateLost
+		s.Story, s.onDisk = w, w.Final
 	}
 	for _, s := range ss.open {
-		if s.doubted {
+		if s.State == core.StateLost {
 			ss.lost++
 		}
 	}
@@ -110,18 +110,12 @@ func (r *Relay) reconcile(disk core.Recovered) {
 		}
 	}
 	for _, s := range ss.open {
-		s.inherited = true
-	}
-	if disk.Damage > 0 {
-		ss.doubtAll()
-	}
-	for _, s := range ss.open {
-		if s.Final {
+		if s.inherited = true; !s.pending() {
 			continue
 		}
 		// A sound disk lets go of an item without an ending only when it has expired, or the chain has ruled it out.
 		gone := !held[s.ID] && r.mesh.Live(s.Segment) == nil
-		if expired := s.State == core.StateExpired; gone && !expired && s.Expiry > max(r.mesh.Time(), r.lostUntil()) || s.doubted && (gone || expired) {
+		if gone && s.Expiry > max(r.mesh.Time(), r.lostUntil()) {
 			ss.move(s, core.StateLost)
 		}
 	}
@@ -133,22 +127,9 @@ func (r *Relay) returned(s *set.Segment) {
 	for _, body := range s.Items() {
 		id := body.ID()
 		if _, known := r.stories.tell(id); !known { // it was accepted under this key, and the disk has no trace of it
-			if r.damage == 0 { // so the disk is old or empty, and may lack any story's ending
-				r.damage = 1
-				r.stories.doubtAll()
-			}
-			r.stories.begin(id, body.Expiry()).doubted = true
+			r.damage = max(r.damage, 1)
+			r.stories.begin(id, body.Expiry()).inherited = true
 		}
 		r.stories.cover(id, s.Name())
-	}
-}
-
-// doubtAll is for a disk that has lost something, and can't say what. That may show only after this life has begun stories of its own.
-func (ss *stories) doubtAll() {
-	for _, s := range ss.open {
-		if s.inherited && !s.Final {
-			s.doubted = true
-			ss.touch(s)
-		}
 	}
 }

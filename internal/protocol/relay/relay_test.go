@@ -55,13 +55,17 @@ func TestBadInputLeavesNoTrace(t *testing.T) {
 	s := newStage(3)
 	body := s.Body(1)
 	foreign := fixture.NewNetwork(1, "free").Body(1)
-	for want, bad := range map[core.Code]item.Body{
-		core.CodeBadProof:     body,
-		core.CodeWrongNetwork: foreign,
-		core.CodeExpired:      lasting(s, -time.Second),
-		core.CodeExpiresSoon:  lasting(s, 2*time.Second),
-		core.CodeExpiresLate:  lasting(s, 121*time.Second),
+	for _, c := range []struct {
+		want core.Code
+		bad  item.Body
+	}{
+		{core.CodeBadProof, body},
+		{core.CodeWrongNetwork, foreign},
+		{core.CodeExpiresSoon, lasting(s, -time.Second)},
+		{core.CodeExpiresSoon, lasting(s, 2*time.Second)},
+		{core.CodeExpiresLate, lasting(s, 121*time.Second)},
 	} {
+		want, bad := c.want, c.bad
 		if got := answer(t)(s.SubmitProven(0, bad, s.Part(s.Body(2)).Proof)); got != want {
 			t.Errorf("got %q, want %s", got, want)
 		}
@@ -135,7 +139,7 @@ func TestTheLogShrinksAndTheEndingIsKept(t *testing.T) {
 	s.Kill(0)
 	s.Start(0)
 	s.Ticks(1)
-	if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateExpired || !story.Final {
+	if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateUndecided || !story.Final {
 		t.Errorf("after a restart the story is %+v", story)
 	}
 }

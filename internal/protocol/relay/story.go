@@ -11,9 +11,8 @@ import (
 // stories is what became of each item that the relay accepted. An ending is
 // told as final only once it is on disk, so that no restart can take it back.
 //
-// A damaged disk can, so a story from one is in doubt. It says accepted or
-// covered only while the relay holds the item, and otherwise lost. It says
-// expired only when that is final: a client may have been told included.
+// Invariant: expired means never included, since a client that hears it may sign
+// the item again. So only the chain's verdict says it, and never the clock.
 type stories struct {
 	lost  int // in StateLost
 	byID  map[item.ID]*story
@@ -26,10 +25,11 @@ type story struct {
 	core.Story      // Final here means ended
 	carried    bool // this life of the relay has the item with a proof
 	inherited  bool // an earlier life began it
-	doubted    bool // the disk may have lost its ending
 	dirty      bool
 	onDisk     bool // the ending is
 }
+
+func (s *story) pending() bool { return s.State == core.StateAccepted || s.State == core.StateCovered }
 
 func newStories() stories { return stories{byID: make(map[item.ID]*story)} }
 
@@ -40,13 +40,16 @@ func (ss *stories) tell(id item.ID) (core.Story, bool) {
 	}
 	told := s.Story
 	told.Final = s.onDisk
+	if told.State == core.StateExpired && !told.Final {
+		told.State = core.StateUndecided
+	}
 	return told, true
 }
 
 // saved reports whether success is the right answer to a submission of the item.
 func (ss *stories) saved(id item.ID) bool {
 	s, ok := ss.byID[id]
-	return ok && (s.State == core.StateIncluded || s.carried && s.State != core.StateExpired)
+	return ok && (s.State == core.StateIncluded || s.carried && s.pending())
 }
 
 // accept notes that an item is on disk with a proof that was checked.
@@ -84,7 +87,7 @@ func (ss *stories) move(s *story, to core.State) {
 		ss.lost--
 	}
 	if s.State = to; to == core.StateLost {
-		s.Segment, s.doubted, s.carried = set.Name{}, true, false
+		s.Segment, s.carried = set.Name{}, false
 		ss.lost++
 	}
 	ss.touch(s)
@@ -96,13 +99,14 @@ func (ss *stories) touch(s *story) {
 	}
 }
 
-// sweep expires stories and forgets old ones. Where there is a chain, expiry by
-// the clock is not the end: a batch from before it may yet be finalized.
+// sweep notes which items have passed their expiry, and forgets old stories. A batch may have
+// such an item. With no chain, nobody will ever tell the relay, so the story ends undecided.
 func (ss *stories) sweep(now item.Time, expiryEnds bool) {
 	forgotten := func(s *story) bool { return s.Expiry.Add(core.StoryRetention) < now }
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
-		if !s.Final && s.Expiry <= now {
-			ss.expire(s, expiryEnds)
+		if !s.Final && s.Expiry <= now && (expiryEnds || s.State != core.StateUndecided) {
+			s.Final = expiryEnds
+			ss.move(s, core.StateUndecided)
 		}
 		if s.Final || forgotten(s) {
 			ss.ended = append(ss.ended, s)
@@ -119,16 +123,6 @@ func (ss *stories) sweep(now item.Time, expiryEnds bool) {
 	}
 }
 
-func (ss *stories) expire(s *story, final bool) {
-	to := core.StateExpired
-	if s.doubted && !final {
-		to = core.StateLost
-	}
-	if s.Final = final; s.State != to || final {
-		ss.move(s, to)
-	}
-}
-
 func (ss *stories) changed() bool { return len(ss.dirty) > 0 }
 
 // beginSave returns the stories that a checkpoint should carry.
@@ -136,9 +130,6 @@ func (ss *stories) beginSave() []core.Story {
 	out := make([]core.Story, len(ss.dirty))
 	for i, s := range ss.dirty {
 		out[i], s.dirty = s.Story, false
-		if s.doubted && !s.Final { // the doubt must outlast a restart, which finds out again what is held
-			out[i].State, out[i].Segment = core.StateLost, set.Name{}
-		}
 	}
 	ss.dirty = nil
 	return out

@@ -55,7 +55,7 @@ func decodeCheckpoint(payload []byte) (network item.Network, c core.Checkpoint, 
 }
 
 // states gives each state its number on disk, so it may only grow at the end.
-var states = []core.State{core.StateAccepted, core.StateCovered, core.StateIncluded, core.StateExpired, core.StateLost}
+var states = []core.State{core.StateAccepted, core.StateCovered, core.StateIncluded, core.StateExpired, core.StateLost, core.StateUndecided}
 
 // storiesRecord is one checkpoint's stories.
 func storiesRecord(stories []core.Story) record {

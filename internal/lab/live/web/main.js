@@ -71,7 +71,7 @@ function drawStory({ nodes, followed, chain }) {
     return [done, done ? `after ${ticks(Math.max(...times))}` : `${times.length} of ${members.length}`];
   };
   const { accepted_after_ms: accepted, story } = followed ?? {};
-  const pending = story?.state === "expired" ? "no, it expired" : chain ? "not yet" : "no chain is running";
+  const pending = story?.state === "expired" ? "no, it expired" : chain ? (story?.state === "undecided" ? "not known yet" : "not yet") : "no chain is running";
   const steps = {
     "Accepted": [Boolean(story), story ? `on disk after ${accepted} ms` : "not yet"],
     [shardCount(nodes) > 1 ? "All over its shard" : "At every relay"]: reach("relay"),

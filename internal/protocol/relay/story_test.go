@@ -1,0 +1,105 @@
+package relay_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// A saga is three relays, and a builder whose proposals the real ledger finalizes.
+type saga struct {
+	*stage.Stage
+	t        *testing.T
+	ledger   chain.Ledger
+	included map[item.ID]uint64
+}
+
+const sagaBuilder = 3
+
+func newSaga(t *testing.T) *saga {
+	s := &saga{Stage: stage.New(fixture.NewChain(3, 1, time.Second)), t: t, included: map[item.ID]uint64{}}
+	s.blocks(2)
+	return s
+}
+
+// blocks lets a second pass for each.
+func (s *saga) blocks(n int) {
+	for range n {
+		s.Nodes[sagaBuilder].Effects = nil
+		s.Post(sagaBuilder, core.Propose{Request: 1})
+		s.Ticks(1)
+		if p := stage.Effects[core.Proposed](s.Nodes[sagaBuilder])[0]; p.Refusal == nil {
+			d := fixture.Must(s.ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate))
+			for id := range d.Batch.Items() {
+				s.included[id] = d.Head.Height
+			}
+			n := chaintest.Commits{}.Sign(&d.Block)
+			s.Post(sagaBuilder, core.Finalized{Notice: n, Census: s.ledger.Apply(d.Head, d.Batch)})
+		}
+		s.Ticks(1)
+		for relay := range sagaBuilder { // as its node does
+			if s.Nodes[relay].Machine != nil {
+				if f := s.Relay(relay).Follower(); f.Tip() != nil {
+					f.NoteSaved(f.Tip().Head.Time)
+				}
+			}
+		}
+	}
+}
+
+func TestAnItemIsExpiredOnlyByTheChainsVerdict(t *testing.T) {
+	s := newSaga(t)
+	body := lasting(s.Stage, 4*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.Ticks(40) // the chain stands still
+	if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateUndecided || story.Final {
+		t.Errorf("with no batch since its expiry, the story is %+v", story)
+	}
+	if code := answer(t)(s.Submit(0, body)); code != core.CodeExpiresSoon {
+		t.Errorf("sent again before the verdict, it gets %q", code)
+	}
+	for range 12 {
+		s.blocks(1)
+		if story, _ := s.Relay(0).Story(body.ID()); story.Final != (story.State == core.StateExpired) {
+			t.Fatalf("the story is %+v", story)
+		}
+	}
+	if code := answer(t)(s.Submit(0, body)); code != core.CodeExpired {
+		t.Errorf("sent again after the verdict, it gets %q", code)
+	}
+}
+
+func TestNoRelayTellsAClientToSignAnIncludedItemAgain(t *testing.T) {
+	s := newSaga(t)
+	body := lasting(s.Stage, 8*time.Second)
+	accept(t, s.Stage, 0, body)
+	if s.blocks(5); s.included[body.ID()] == 0 {
+		t.Fatal("the item was not included")
+	}
+	for range 6 { // from just before its expiry until after
+		s.blocks(1)
+		if a, _ := s.Submit(1, body); a.Refusal.Code != core.CodeExpiresSoon || !strings.Contains(a.Refusal.Detail, "may be included") {
+			t.Fatalf("another relay answers %v", a.Refusal)
+		}
+	}
+}
+
+func TestWithNoChainASealedItemIsNeverToldAsExpired(t *testing.T) {
+	s := newStage(3)
+	body := lasting(s, 6*time.Second)
+	accept(t, s, 0, body)
+	s.Ticks(30)
+	if sealed := stage.Effects[core.Sealed](s.Nodes[3]); len(sealed) == 0 || sealed[0].Batch.Len() != 1 {
+		t.Fatal("the item was not sealed")
+	}
+	if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateUndecided || !story.Final {
+		t.Errorf("the story is %+v", story)
+	}
+}
