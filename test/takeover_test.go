@@ -157,12 +157,14 @@ func (f *founder) serveCoup() string {
 
 // evidence says that an item which nobody sent was included.
 func (f *founder) evidence(height uint64, at item.Time) string {
-	id, head := item.ID{0xde, 0xad}, f.forge(height, at).Head
+	id, head := neverSent, f.forge(height, at).Head
 	included := chain.IncludedIn(&batch.Batch{Parts: []batch.Part{{Entries: []batch.Entry{{ID: id, Body: item.Body{0}}}}}})
 	head.Items, head.Included = 1, included.Root()
 	file, _ := included.Evidence(f.signers().Certify(head), id)
 	return f.write("evidence", string(file))
 }
+
+var neverSent = item.ID{0xde, 0xad}
 
 func TestAPastQuorumMisleadsNeitherVerifyNorANodeThatIsUpToDate(t *testing.T) {
 	f := foundAndGrow(t)
@@ -171,16 +173,16 @@ func TestAPastQuorumMisleadsNeitherVerifyNorANodeThatIsUpToDate(t *testing.T) {
 	for _, height := range []uint64{1, f.amendment.Height + 1} {
 		for _, at := range []item.Time{f.amendment.Time - 1, f.amendment.Time + 1, item.TimeOf(time.Now())} {
 			for _, flags := range [][]string{nil, {"--checkpoint", checkpoint}} {
-				if out, err := f.command(append([]string{"verify", f.evidence(height, at), "--roster", "roster.json"}, flags...)...).Output(); err == nil || len(out) > 0 {
+				if out, err := f.command(append([]string{"verify", f.evidence(height, at), "--item", neverSent.String(), "--roster", "roster.json"}, flags...)...).Output(); err == nil || len(out) > 0 {
 					t.Errorf("with the true history and %q, of a false batch %d: %s", flags, height, out)
 				}
 			}
 		}
 	}
-	if out, _ := f.command("verify", f.evidence(1000, item.TimeOf(time.Now()))).Output(); strings.Contains(string(out), "Final:") {
+	if out, _ := f.command("verify", f.evidence(1000, item.TimeOf(time.Now())), "--item", neverSent.String()).Output(); strings.Contains(string(out), "Final:") {
 		t.Errorf("with genesis alone, of a false batch: %s", out)
 	}
-	f.wantExit(f.command("verify", "evidence", "--checkpoint", checkpoint), 3, "roster history")
+	f.wantExit(f.command("verify", "evidence", "--item", neverSent.String(), "--checkpoint", checkpoint), 3, "roster history")
 
 	var told sync.Map
 	var lying sync.WaitGroup

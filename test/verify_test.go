@@ -3,6 +3,8 @@ package test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -36,11 +38,16 @@ func wantSaid(t *testing.T, out []byte, want string) {
 
 func wantInvalid(ctx context.Context, t *testing.T, what string, file []byte, flags ...string) {
 	t.Helper()
+	if status, out := verifyFile(ctx, file, flags...); status != 1 || len(out) > 0 {
+		t.Errorf("%s: verify exited with %d, and said %q", what, status, out)
+	}
+}
+
+func verifyFile(ctx context.Context, file []byte, flags ...string) (status int, out []byte) {
 	cmd := exec.CommandContext(ctx, devnet.program, append([]string{"verify", "-"}, flags...)...)
 	cmd.Dir, cmd.Stdin = devnet.dir, bytes.NewReader(file)
-	if out, _ := cmd.Output(); cmd.ProcessState.ExitCode() != 1 || len(out) > 0 {
-		t.Errorf("%s: verify exited with %d, and said %q", what, cmd.ProcessState.ExitCode(), out)
-	}
+	out, _ = cmd.Output()
+	return cmd.ProcessState.ExitCode(), out
 }
 
 func TestVerifyFailsAFinalBatchThatWasChanged(t *testing.T) {
@@ -74,6 +81,38 @@ func TestVerifyFailsAFinalBatchThatWasChanged(t *testing.T) {
 	wantInvalid(ctx, t, "a forged signature", file)
 }
 
+func TestAFileCannotChooseAnEasierQuestion(t *testing.T) {
+	ctx := start(t)
+	file := finalBatch(ctx, t)
+	checkpoint := string(bytes.TrimSpace(tidewater(ctx, t, nil, "checkpoint", "--api", devnet.Relays[0])))
+	b, err := batch.Read(bytes.NewReader(file))
+	check(t, err)
+	height, id := b.Height, idsIn(t, file)[0]
+	evidence, err := builder(0).Inclusion(ctx, height, id)
+	check(t, err)
+	b.Height, b.Order.Rest = 0, batch.ByAge // as if it had been sealed for an owner
+	reordered, err := b.MarshalBinary()
+	check(t, err)
+
+	for _, flags := range [][]string{{"--list"}, {"--list", "--checkpoint", checkpoint}} {
+		if status, out := verifyFile(ctx, reordered, flags...); status != 3 || len(out) > 0 {
+			t.Errorf("with %q and no commit, verify exited with %d, and listed %q", flags, status, out)
+		}
+		wantInvalid(ctx, t, "one item's evidence in place of its batch", evidence, flags...)
+	}
+	tidewater(ctx, t, file, "verify", "-", "--height", fmt.Sprint(height))
+	wantInvalid(ctx, t, "another batch", file, "--height", fmt.Sprint(height+1))
+
+	verifier, err := verify.New(devnet.genesis)
+	check(t, err)
+	if _, err := verifier.Batch(reordered); !errors.Is(err, verify.ErrUnknown) {
+		t.Errorf("a batch with no commit gave %v", err)
+	}
+	if _, err := verifier.Inclusion(evidence, item.ID{1}); err == nil {
+		t.Error("another item's evidence passed")
+	}
+}
+
 func TestEvidenceOfInclusionVouchesForItsItemAlone(t *testing.T) {
 	ctx := start(t)
 	verifier, err := verify.New(devnet.genesis)
@@ -84,7 +123,7 @@ func TestEvidenceOfInclusionVouchesForItsItemAlone(t *testing.T) {
 	id := idsIn(t, file)[0]
 	evidence, err := builder(0).Inclusion(ctx, b.Height, id)
 	check(t, err)
-	if got, err := verifier.Inclusion(evidence); err != nil || got != (verify.Inclusion{ID: id, Height: b.Height, Time: b.Time, Finality: b.Finality}) {
+	if got, err := verifier.Inclusion(evidence, id); err != nil || got != (verify.Inclusion{ID: id, Height: b.Height, Time: b.Time, Finality: b.Finality}) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	wantSaid(t, tidewater(ctx, t, evidence, "verify", "-", "--item", id.String()), "includes item "+id.String())
@@ -97,7 +136,7 @@ func TestVerifyClaimsNoFinalityForCoverageOrAnOwnersBatch(t *testing.T) {
 	ctx := start(t)
 	file, err := builder(0).Seal(ctx, client.SealRequest{})
 	check(t, err)
-	wantSaid(t, tidewater(ctx, t, file, "verify", "-"), "\nNot final: ")
+	wantSaid(t, tidewater(ctx, t, file, "verify", "-", "--proof-only"), "\nNot final: ")
 
 	for event := range builder(0).Follow(ctx, client.FromNow) {
 		if event.Covered == nil {
@@ -107,9 +146,12 @@ func TestVerifyClaimsNoFinalityForCoverageOrAnOwnersBatch(t *testing.T) {
 		if file, err = builder(0).Coverage(ctx, id); err != nil {
 			continue // it was included meanwhile
 		}
-		wantSaid(t, tidewater(ctx, t, file, "verify", "-", "--item", id.String()), "\nNot final: ")
+		wantSaid(t, tidewater(ctx, t, file, "verify", "-", "--proof-only", "--item", id.String()), "\nNot final: ")
+		if status, _ := verifyFile(ctx, file, "--item", id.String()); status != 3 {
+			t.Errorf("with coverage in place of evidence, verify exited with %d, want 3", status)
+		}
 		file[len(file)-1] ^= 1
-		wantInvalid(ctx, t, "a changed item", file)
+		wantInvalid(ctx, t, "a changed item", file, "--proof-only", "--item", id.String())
 		return
 	}
 	t.Error("no coverage was served")

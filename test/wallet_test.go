@@ -83,7 +83,7 @@ func TestTheOwnerSealsByFeeWithinLimits(t *testing.T) {
 	ctx := start(t)
 	file, err := builder(1).Seal(ctx, client.SealRequest{MaxItems: 1, Order: client.ByFee})
 	check(t, err)
-	tidewater(ctx, t, file, "verify", "-")
+	tidewater(ctx, t, file, "verify", "-", "--proof-only")
 	if n := len(idsIn(t, file)); n > 1 {
 		t.Errorf("the batch has %d items, want at most 1", n)
 	}

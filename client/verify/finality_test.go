@@ -31,7 +31,7 @@ func TestWhatAWalletConcludesAsTheBuildersAreReplaced(t *testing.T) {
 	check := func(what string, c verify.Checkpoint, height uint64, final bool, want error) {
 		t.Helper()
 		v := fixture.Must(fixture.Must(verify.New(g)).Trusting(c, h.Source))
-		if got, err := v.Inclusion(evidence(height)); !errors.Is(err, want) || got.Final != final || err == nil && !final && got.Caveat == "" {
+		if got, err := v.Inclusion(evidence(height), item.ID{}); !errors.Is(err, want) || got.Final != final || err == nil && !final && got.Caveat == "" {
 			t.Errorf("%s: got %+v, %v", what, got, err)
 		}
 	}

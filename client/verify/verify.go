@@ -4,6 +4,8 @@
 // roster's history: builders who have left can sign anything, and leave their own leaving out of the history.
 // That takes a [Checkpoint] from a node that the user trusts.
 //
+// Whoever serves a file chooses its kind. So each method answers one question, and fails for a file that answers a lesser one.
+//
 // It is apart from package client because checking a commit links CometBFT,
 // which a wallet that trusts its relay can do without.
 package verify
@@ -24,7 +26,9 @@ import (
 var (
 	// ErrNoCommit means that a batch claims a height on the chain, and has nothing to show for it.
 	ErrNoCommit = errors.New("the batch claims a height, but has no commit")
-	// ErrNoChain means that a file claims to be final on a network where nothing is.
+	// ErrUncommitted comes with ErrUnknown for a file that is only proven, where inclusion was asked about.
+	ErrUncommitted = errors.New("it has no commit")
+	// ErrNoChain means that a file claims to be final, or was expected to be, on a network where nothing is.
 	ErrNoChain = errors.New("this network has no chain, so nothing on it is final")
 	// ErrUnknown means that a file may be true or false, for all that the verifier knows. One of the errors below says why.
 	ErrUnknown = errors.New("not shown to be final")
@@ -80,26 +84,30 @@ func (v *Verifier) Trusting(c Checkpoint, history func(after uint32) ([][]byte, 
 	return &next, nil
 }
 
-// A Batch has been checked: one proof covers its items, and none is repeated, or expired at its time.
+// A Batch has been checked: one proof covers its items, none is repeated or expired at its time, and a quorum signed it.
 type Batch struct {
 	*batch.Batch
-	// Finality is that of its height, its builder, its list of items and their order. With no commit it is zero, and anybody could have changed those.
+	// Finality is that of its height, its builder, its list of items and their order.
 	Finality
 }
 
-// Batch checks a batch's file, and keeps it. On a network with a chain, only a batch that a
-// builder sealed for its owner, which has height 0, may come without a commit.
+// Batch checks the file of a batch on the chain, and keeps it. It never succeeds without a commit.
+// The caller must see that Height is the one that it asked for.
 // With ErrUnknown it still returns the batch, whose proof has been checked.
 func (v *Verifier) Batch(file []byte) (Batch, error) {
+	if v.commits == nil {
+		return Batch{}, ErrNoChain
+	}
 	certificate, bare, err := batch.CutCertificate(file)
 	if err != nil {
 		return Batch{}, err
 	}
 	if certificate == nil {
-		return v.uncertified(bare)
-	}
-	if v.commits == nil {
-		return Batch{}, ErrNoChain
+		b, err := v.Sealed(bare)
+		if err != nil {
+			return Batch{}, err
+		}
+		return Batch{Batch: b}, fmt.Errorf("%w: %w", ErrUnknown, ErrUncommitted)
 	}
 	j := v.newJudge()
 	head, doubt := chain.OpenCertificate(certificate, j)
@@ -113,12 +121,21 @@ func (v *Verifier) Batch(file []byte) (Batch, error) {
 	return Batch{b, j.Finality}, doubt
 }
 
-func (v *Verifier) uncertified(file []byte) (Batch, error) {
-	b, _, err := batch.Open(file, v.network, v.prover, nil)
-	if err == nil && v.commits != nil && b.Height != 0 {
-		return Batch{}, ErrNoCommit
+// Sealed checks only the proof of a batch that is on no chain: one that a builder sealed for its owner, or any on a network
+// that has none. Whoever served the file could have changed its height, its builder and its order, and taken items out.
+func (v *Verifier) Sealed(file []byte) (*batch.Batch, error) {
+	certificate, bare, err := batch.CutCertificate(file)
+	if err != nil {
+		return nil, err
 	}
-	return Batch{Batch: b}, err
+	if certificate != nil {
+		return nil, errors.New("it has a commit, so check it as a batch on the chain")
+	}
+	b, _, err := batch.Open(bare, v.network, v.prover, nil)
+	if err == nil && v.commits != nil && b.Height != 0 {
+		return nil, ErrNoCommit
+	}
+	return b, err
 }
 
 // An Inclusion has been checked: a quorum of the builders signed a batch with this item.
@@ -129,8 +146,8 @@ type Inclusion struct {
 	Finality
 }
 
-// Inclusion checks evidence that an item was included. The caller must see that ID is the item that it asked about.
-func (v *Verifier) Inclusion(file []byte) (Inclusion, error) {
+// Inclusion checks evidence that an item was included.
+func (v *Verifier) Inclusion(file []byte, of item.ID) (Inclusion, error) {
 	if v.commits == nil {
 		return Inclusion{}, ErrNoChain
 	}
@@ -139,10 +156,13 @@ func (v *Verifier) Inclusion(file []byte) (Inclusion, error) {
 	if err != nil {
 		return Inclusion{}, err
 	}
+	if id != of {
+		return Inclusion{}, fmt.Errorf("it is evidence for item %v, and not %v", id, of)
+	}
 	return Inclusion{id, head.Height, head.Time, j.Finality}, nil
 }
 
-// Coverage checks a builder's evidence of coverage, and returns the one or more items that its proof covers.
+// Coverage checks a builder's evidence of coverage, and returns the one or more items that its proof covers. They may never be included.
 func (v *Verifier) Coverage(file []byte) ([]item.ID, error) {
 	var c batch.Coverage
 	if err := c.UnmarshalBinary(file); err != nil {

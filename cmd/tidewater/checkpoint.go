@@ -9,6 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -63,6 +64,8 @@ func withRemedy(err error) error {
 		return fmt.Errorf("%w; get a newer `tidewater roster history`", err)
 	case errors.Is(err, chain.ErrExpired):
 		return fmt.Errorf("%w; give a new --checkpoint", err)
+	case errors.Is(err, verify.ErrUncommitted):
+		return fmt.Errorf("%w; to check its proof alone, give --proof-only", err)
 	case errors.Is(err, chain.ErrEarly):
 		return fmt.Errorf("%w; check this machine's clock", err)
 	}

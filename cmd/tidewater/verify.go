@@ -21,11 +21,13 @@ import (
 )
 
 type verifyCmd struct {
-	File    *os.File  `arg:"" help:"A batch, or evidence of inclusion or of coverage, as a builder serves it; - for standard input."`
-	Item    []item.ID `placeholder:"ID" help:"Fail unless the file vouches for this item."`
-	Genesis string    `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
-	Roster  string    `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the roster has changed, and may come from anybody."`
-	List    bool      `help:"Print only the IDs that the file vouches for, one to a line: a batch's in its order. What it says of them goes to standard error."`
+	File      *os.File  `arg:"" help:"A batch, or evidence of inclusion or of coverage, as a builder serves it; - for standard input."`
+	Item      []item.ID `placeholder:"ID" help:"Fail unless the file vouches for this item."`
+	Height    uint64    `placeholder:"N" help:"Fail unless the file is of the batch at this height."`
+	ProofOnly bool      `help:"Ask only whether a proof covers the items, of coverage or a batch that was sealed for its owner. That shows no inclusion."`
+	Genesis   string    `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
+	Roster    string    `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the roster has changed, and may come from anybody."`
+	List      bool      `help:"Print only a batch's IDs, one to a line, in its order. What it says of them goes to standard error."`
 	checkpointFlag
 }
 
@@ -33,8 +35,16 @@ type verifyCmd struct {
 const unknownStatus = 3
 
 func (verifyCmd) Help() string {
-	return `Only with --checkpoint does it call anything final, since builders who have left can sign whatever they like.
+	return `It asks whether the file is a whole batch of the chain; with --item, whether it shows that item to be in one.
+Only --proof-only, or a network with no chain, asks less. Only with --checkpoint does it call anything final, since builders who have left can sign whatever they like.
 It exits with 0 if a light client would believe the file, with 1 if the file is false, and with 3 if it can't tell.`
+}
+
+func (c *verifyCmd) Validate() error {
+	if c.ProofOnly && (c.Height != 0 || c.Checkpoint != verify.Checkpoint{}) {
+		return errors.New("--proof-only shows nothing about a --height or a --checkpoint")
+	}
+	return nil
 }
 
 func (c *verifyCmd) verifier(g *genesis.Genesis) (*verify.Verifier, error) {
@@ -61,8 +71,9 @@ func (c *verifyCmd) verifier(g *genesis.Genesis) (*verify.Verifier, error) {
 
 // A finding is what a file has shown, in words, and of which items.
 type finding struct {
-	words string
-	items []item.ID
+	words  string
+	items  []item.ID
+	height uint64 // if a commit binds it
 }
 
 func (c *verifyCmd) Run(k *kong.Context) error {
@@ -82,24 +93,20 @@ func (c *verifyCmd) Run(k *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	check := checkBatch
-	switch {
-	case bytes.HasPrefix(file, []byte(batch.InclusionMagic)):
-		check = checkInclusion
-	case bytes.HasPrefix(file, []byte(batch.CoverageMagic)):
-		check = checkCoverage
-	}
 	words := k.Stdout
 	if c.List {
 		words = k.Stderr
 	}
-	found, err := check(verifier, file)
+	found, err := c.check(verifier, file, c.ProofOnly || g.BlockInterval() == 0)
 	if errors.Is(err, verify.ErrUnknown) {
 		fmt.Fprint(words, found.words)
 		return exitError{fmt.Errorf("%s is %w", c.File.Name(), withRemedy(err)), unknownStatus}
 	}
 	if err != nil {
 		return fmt.Errorf("%s is not valid: %w", c.File.Name(), err)
+	}
+	if c.Height != 0 && found.height != c.Height {
+		return fmt.Errorf("%s does not vouch for height %d", c.File.Name(), c.Height)
 	}
 	for _, id := range c.Item {
 		if !slices.Contains(found.items, id) {
@@ -116,21 +123,54 @@ func (c *verifyCmd) Run(k *kong.Context) error {
 	return list.Flush()
 }
 
-func checkBatch(v *verify.Verifier, file []byte) (f finding, err error) {
-	b, err := v.Batch(file)
-	if b.Batch == nil {
+// check takes the question from the flags alone. Whoever serves a file chooses its kind, and so must not get an easier one by that.
+func (c *verifyCmd) check(v *verify.Verifier, file []byte, proofOnly bool) (finding, error) {
+	evidence, coverage := bytes.HasPrefix(file, []byte(batch.InclusionMagic)), bytes.HasPrefix(file, []byte(batch.CoverageMagic))
+	certificate, _, _ := batch.CutCertificate(file) // a malformed file fails below
+	switch {
+	case (evidence || coverage) && (c.List || len(c.Item) == 0):
+		return finding{}, errors.New("it is not a whole batch; to check evidence, name its --item, and leave out --list")
+	case evidence:
+		return checkInclusion(v, file, c.Item[0])
+	case coverage:
+		f, err := checkCoverage(v, file)
+		if err == nil && !proofOnly {
+			return finding{}, fmt.Errorf("%w: %w", verify.ErrUnknown, verify.ErrUncommitted)
+		}
 		return f, err
+	case proofOnly && certificate == nil:
+		return checkSealed(v, file)
 	}
+	return checkBatch(v, file)
+}
+
+func proven(b *batch.Batch) (f finding) {
 	for _, e := range b.Ordered() {
 		f.items = append(f.items, e.ID)
 	}
 	f.words = fmt.Sprintf("Proven: one proof covers these %d items, none of them expired at %s.\n", len(f.items), utc(b.Time))
 	f.words += fmt.Sprintf("Ordered: %d named at the top, and the rest by %v.\n", len(b.Order.Top), b.Order.Rest)
-	switch {
-	case err != nil:
-	case b.Finality == verify.Finality{}:
-		f.words += "Not final: there is no commit, so nothing shows its height, its builder, its order, or that no item was taken out."
-	default:
+	return f
+}
+
+func checkSealed(v *verify.Verifier, file []byte) (finding, error) {
+	b, err := v.Sealed(file)
+	if err != nil {
+		return finding{}, err
+	}
+	f := proven(b)
+	f.words += "Not final: there is no commit, so nothing shows its height, its builder, its order, or that no item was taken out."
+	return f, nil
+}
+
+func checkBatch(v *verify.Verifier, file []byte) (finding, error) {
+	b, err := v.Batch(file)
+	if b.Batch == nil {
+		return finding{}, err
+	}
+	f := proven(b.Batch)
+	if err == nil {
+		f.height = b.Height
 		f.words += sayFinality(b.Finality, fmt.Sprintf("them, and no others, in that order, as batch %d", b.Height))
 	}
 	return f, err
@@ -143,12 +183,12 @@ func sayFinality(f verify.Finality, signed string) string {
 	return fmt.Sprintf("Signed: a quorum of the builders signed %s.\nNot shown to be final: %s.", signed, f.Caveat)
 }
 
-func checkInclusion(v *verify.Verifier, file []byte) (finding, error) {
-	in, err := v.Inclusion(file)
+func checkInclusion(v *verify.Verifier, file []byte, id item.ID) (finding, error) {
+	in, err := v.Inclusion(file, id)
 	if err != nil {
 		return finding{}, err
 	}
-	return finding{sayFinality(in.Finality, fmt.Sprintf("batch %d, of %s, and it includes item %v", in.Height, utc(in.Time), in.ID)), []item.ID{in.ID}}, nil
+	return finding{sayFinality(in.Finality, fmt.Sprintf("batch %d, of %s, and it includes item %v", in.Height, utc(in.Time), in.ID)), []item.ID{in.ID}, in.Height}, nil
 }
 
 func checkCoverage(v *verify.Verifier, file []byte) (f finding, err error) {
