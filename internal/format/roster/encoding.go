@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"math"
 
@@ -25,6 +27,22 @@ const (
 // acceptance. A validator's signature is under twice as long as its key, which the grants have.
 func MaxRequestBytes(g *genesis.Genesis) int {
 	return 4*MaxGrantBytes + signatureBytes*(len(g.Builders)+MaxNewcomers)
+}
+
+// ParseJSON reads a request as operators write it. Two bytes of JSON can make a Change of over a hundred, so
+// it first counts the commas, which part the elements of every list. A change has fewer of those than it has
+// bytes in an amendment, and a signature or an acceptance has a few.
+func ParseJSON(g *genesis.Genesis, text []byte) (*Request, error) {
+	most := MaxGrantBytes + 4*(len(g.Builders)+MaxNewcomers)
+	if commas := bytes.Count(text, []byte(",")); commas > most {
+		return nil, fmt.Errorf("it has %d commas, at most %d", commas, most)
+	}
+	q, decoder := new(Request), json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(q); err != nil {
+		return nil, err
+	}
+	return q, nil
 }
 
 func writeChange(w *codec.Writer, c Change) {

@@ -32,6 +32,9 @@ import (
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
+// Token lets the lab take its nodes' profiles. It is no secret, and neither are their keys.
+const Token = "lab"
+
 // A Spec is all that a lab node is told.
 type Spec struct {
 	Scenario []byte
@@ -124,7 +127,7 @@ func Run(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger, def
 	}
 	opts := node.Options{
 		Genesis: g, Key: spec.Key, Role: role, Join: spec.Join, Dir: spec.Dir, Address: spec.Listen,
-		Cores: spec.Cores, Uplink: plan.Uplink(s.self), KeepBatches: plan.Network.KeepBatches, Pprof: true, Log: log,
+		Cores: spec.Cores, Uplink: plan.Uplink(s.self), KeepBatches: plan.Network.KeepBatches, Pprof: true, Token: Token, Log: log,
 		Seams: node.Seams{
 			Dial: end.Dial, Listen: end.Listen, APIListener: shaper.Metered(clients, &s.meters.clients),
 			Wall: s.wall, FS: s.disk(), Prover: prover.Watched(s.watchProver), Machine: s.wrap, Wrote: s.left, Stepped: s.meters.loop.add,

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -98,8 +99,19 @@ func New(g *genesis.Genesis, urls []string, processes []Process) (*Page, error) 
 	mux.HandleFunc("GET /search", p.getSearch)
 	mux.HandleFunc("POST /kill", p.postKill)
 	mux.HandleFunc("POST /start", p.postStart)
-	p.Handler = http.NewCrossOriginProtection().Handler(mux)
+	p.Handler = onlyByAddress(http.NewCrossOriginProtection().Handler(mux))
 	return p, nil
+}
+
+// onlyByAddress keeps other sites' pages from killing nodes.
+func onlyByAddress(h http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !edge.NamesNoSite(r.Host) {
+			http.Error(w, "open this page at the address that devnet printed", http.StatusForbidden)
+			return
+		}
+		h.ServeHTTP(w, r)
+	}
 }
 
 // Run watches the network, and sends it a few items a second, until ctx ends.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/labnode"
 )
 
 // profile takes CPU profiles for as long as there is load. Profiles only explain
@@ -46,14 +46,11 @@ func (s *session) profile(ctx context.Context) {
 
 func (s *session) profileNode(ctx context.Context, n genesis.Node, w io.Writer) error {
 	seconds := max(1, (s.Plan.End()-s.clock.Elapsed()).Round(time.Second)/time.Second)
-	host, port, _ := net.SplitHostPort(s.layout.APIAddress(n))
-	if ip := net.ParseIP(host); ip == nil || !ip.IsLoopback() {
-		host = "127.0.0.1" // a profile is for the node's owner, who asks over loopback
-	}
-	request, err := http.NewRequestWithContext(ctx, "GET", fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", net.JoinHostPort(host, port), seconds), nil)
+	request, err := http.NewRequestWithContext(ctx, "GET", fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", s.layout.APIAddress(n), seconds), nil)
 	if err != nil {
 		return err
 	}
+	request.Header.Set("Authorization", "Bearer "+labnode.Token)
 	response, err := s.http.Do(request)
 	if err != nil {
 		return err

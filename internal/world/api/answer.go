@@ -14,6 +14,29 @@ import (
 // A handler either writes a success or returns an error, never both.
 type handler func(http.ResponseWriter, *http.Request) error
 
+// inTurns shares the rate of requests by source. Submissions have their own turns, at their check.
+func (s *Server) inTurns(h http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !isSubmission(r) {
+			s.awaitTurn(r)
+		}
+		h.ServeHTTP(w, r)
+	}
+}
+
+func isSubmission(r *http.Request) bool {
+	return r.Method == http.MethodPost && r.URL.EscapedPath() == "/v1/items"
+}
+
+func (s *Server) awaitTurn(r *http.Request) {
+	c := callerOf(r)
+	c.slot.Move(c.address.In(classWaiting))
+	if s.requests.TakeFor(r.Context(), c.address, requestTime) != nil {
+		panic(http.ErrAbortHandler) // the client has gone, or its connection has been given to another
+	}
+	c.slot.Move(c.source())
+}
+
 func (s *Server) answer(h handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		err := h(w, r)
@@ -23,6 +46,9 @@ func (s *Server) answer(h handler) http.HandlerFunc {
 		problem := problemOf(err)
 		if problem.Code == string(codeInternal) {
 			s.Log.Error("request failed", "route", r.Pattern, "error", err)
+		}
+		if !problem.Refused() && isSubmission(r) { // it may have cost its sender no upload
+			s.awaitTurn(r)
 		}
 		if problem.Refused() {
 			w.Header().Set("Retry-After", strconv.Itoa(int(max(1, math.Ceil(problem.RetryAfter().Seconds())))))

@@ -2,11 +2,14 @@ package api
 
 import (
 	"encoding/json"
+	"net/http"
 	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
@@ -102,6 +105,24 @@ func TestOnlyTheOwnerSeals(t *testing.T) {
 		wantProblem(t, err, 403, codeNotOwner)
 	}
 	must(locked.client.WithToken("sesame").Seal(t.Context(), client.SealRequest{}))(t)
+}
+
+func TestOnlyTheOwnerTakesProfiles(t *testing.T) {
+	s := New(Config{Genesis: testGenesis(), Registry: prometheus.NewRegistry(), Debug: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})})
+	ask := func(host string) int {
+		request, answer := httptest.NewRequest("GET", "http://"+host+"/debug/pprof/heap", nil), httptest.NewRecorder()
+		request.RemoteAddr = "127.0.0.1:50000"
+		s.mux.ServeHTTP(answer, request)
+		return answer.Code
+	}
+	for host, want := range map[string]int{"127.0.0.1:7400": 200, "[::1]:7400": 200, "localhost": 200, "rebound.example:7400": 403} {
+		if got := ask(host); got != want {
+			t.Errorf("asked as %s, it answers %d, want %d", host, got, want)
+		}
+	}
+	if s.exposed = true; ask("127.0.0.1:7400") != 403 {
+		t.Error("an API that others can reach gives profiles to whoever comes through a tunnel")
+	}
 }
 
 func TestEveryErrorIsAProblem(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 const (
 	classSilent = core.Standings + iota // it has yet to send its first
 	classIdle
+	classWaiting // for its request's turn
 )
 
 // provenRatio is how many new items a connection needs for each check that it has

@@ -1,12 +1,31 @@
 package api
 
 import (
+	"bytes"
+	"errors"
+	"net/http"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/common/expfmt"
 )
 
-// maxScrapes allows for a few Prometheus servers and a person at once.
-const maxScrapes = 8
+// getMetrics holds its turn only while it gathers, so a client that reads nothing keeps no other waiting.
+func (s *Server) getMetrics(w http.ResponseWriter, r *http.Request) error {
+	if s.scrapes.Take(r.Context(), callerOf(r).address) != nil {
+		panic(http.ErrAbortHandler) // the client has gone, or its connection has been given to another
+	}
+	families, err := s.Registry.Gather()
+	format, text := expfmt.NewFormat(expfmt.TypeTextPlain), new(bytes.Buffer)
+	for _, family := range families {
+		err = errors.Join(err, expfmt.NewEncoder(text, format).Encode(family))
+	}
+	s.scrapes.Release()
+	if err == nil {
+		s.download(w, r, string(format), payload{data: text.Bytes()})
+	}
+	return err
+}
 
 type metrics struct {
 	submissions *prometheus.CounterVec

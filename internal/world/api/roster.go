@@ -2,8 +2,8 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -19,6 +19,8 @@ const (
 	pageAmendments = 8
 	// tellTimeout is how long a request's sender waits while the other builders are told of it.
 	tellTimeout = time.Second
+
+	notARequest = "the body is not a request to change the roster: %.200v"
 )
 
 // Roster is what the API needs of a node whose network has a chain.
@@ -57,16 +59,18 @@ func (s *Server) postRoster(w http.ResponseWriter, r *http.Request) error {
 	limit := 3 * roster.MaxRequestBytes(s.Genesis) // as JSON
 	slot := s.downloads.Enter(callerOf(r).address, limit, s.hangUp(callerOf(r), "download"))
 	defer slot.Leave()
-	q := new(roster.Request)
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, int64(limit)))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(q); err != nil {
-		return core.Reject(codeBadRequest, "the body is not a request to change the roster: %.200v", err)
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, int64(limit)))
+	if err != nil {
+		return core.Reject(codeBadRequest, notARequest, err)
 	}
-	// Strangers' requests cost only this check, in their turn.
+	// Beyond their bytes, strangers' requests cost only this, in their turn.
+	var q *roster.Request
 	current := s.Roster.Trust().Roster
-	err := s.inTurn(r, func(context.Context) error {
-		_, err := current.Check(s.network(), q)
+	err = s.inTurn(r, func(context.Context) (err error) {
+		if q, err = roster.ParseJSON(s.Genesis, body); err != nil {
+			return core.Reject(codeBadRequest, notARequest, err)
+		}
+		_, err = current.Check(s.network(), q)
 		return err
 	})
 	if err == nil {
@@ -75,7 +79,7 @@ func (s *Server) postRoster(w http.ResponseWriter, r *http.Request) error {
 		err = s.Roster.Request(ctx, q)
 	}
 	switch {
-	case err != nil && q.Since > current.Number():
+	case err != nil && q != nil && q.Since > current.Number():
 		return core.Refuse(core.CodeNotReady, "%v; try again, or try another builder", err)
 	case errors.Is(err, roster.ErrInvalid), errors.Is(err, roster.ErrStale), errors.Is(err, roster.ErrUnauthorized):
 		return core.Reject(codeBadChange, "%v", err)

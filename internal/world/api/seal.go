@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 
 // maxSealBytes lets a request choose 250,000 items, which is a full pool at rated load.
@@ -19,6 +20,8 @@ const maxSealBytes = 16 << 20
 func (s *Server) owner(h handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		switch {
+		case s.Token == "" && s.exposed: // a tunnel or a port mapping may bring others in over loopback, and leave no header to say so
+			return core.Reject(codeNotOwner, "this node's API is not on loopback, so its owner needs a token: start it with one")
 		case s.Token == "" && !isLocal(r):
 			return core.Reject(codeNotOwner, "this is for the node's owner: ask over loopback, or start the node with a token")
 		case s.Token != "" && subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.Token)) != 1:
@@ -36,7 +39,7 @@ func isLocal(r *http.Request) bool {
 			return false
 		}
 	}
-	return isLoopback(r.RemoteAddr)
+	return isLoopback(r.RemoteAddr) && edge.NamesNoSite(r.Host)
 }
 
 func isLoopback(address string) bool {
@@ -45,10 +48,6 @@ func isLoopback(address string) bool {
 }
 
 func (s *Server) postBatch(w http.ResponseWriter, r *http.Request) error {
-	// Where others can connect, a tunnel or a port mapping may bring them in over loopback, and leave no header to say so.
-	if s.exposed && s.Token == "" {
-		return core.Reject(codeNotOwner, "this builder's API is not on loopback, so sealing needs a token: start it with one")
-	}
 	choice, err := readChoice(http.MaxBytesReader(w, r.Body, maxSealBytes))
 	if err != nil {
 		return err

@@ -14,11 +14,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
@@ -42,6 +42,11 @@ const (
 	maxLookups = 2
 	// maxWaitingLookups is about as many batches as can be read within readTimeout.
 	maxWaitingLookups = 512
+
+	// A request takes one of requestTurns for requestTime, unless it is a submission that is accepted or refused: so each core answers 2,000 others
+	// a second, at about 0.1 ms each. With no bound, one client's connections keep the loop and the prover waiting for a core.
+	requestTurns = 64
+	requestTime  = 32 * time.Millisecond
 
 	maxHeaderBytes = 8 << 10
 	headerTimeout  = 5 * time.Second
@@ -73,7 +78,7 @@ type Config struct {
 	// Genesis is served to clients.
 	Genesis *genesis.Genesis
 	// Token is the owner's. Without one, the owner is whoever connects over loopback,
-	// and may seal only if nobody else can connect.
+	// and only if nobody else can connect.
 	Token string
 	// Origins are those whose pages may call the API, such as https://wallet.example, or * for all.
 	Origins []string
@@ -93,7 +98,7 @@ type Server struct {
 	metrics metrics
 
 	connections, uploads, streams, downloads, followers *edge.Pool
-	lookups, searches                                   *edge.Turns
+	requests, scrapes, lookups, searches                *edge.Turns
 
 	callers     sync.Map // net.Conn to its *caller
 	catalog     catalog
@@ -116,6 +121,8 @@ func New(config Config) *Server {
 		followers:   edge.NewPool(maxFollowers),
 		genesisFile: sync.OnceValues(func() ([]byte, error) { return jsonLine(config.Genesis) }),
 		network:     sync.OnceValue(config.Genesis.Network),
+		requests:    edge.NewTurns(requestTurns*runtime.GOMAXPROCS(0), maxConnections),
+		scrapes:     edge.NewTurns(1, maxConnections),
 		lookups:     edge.NewTurns(maxLookups, maxWaitingLookups),
 		searches:    edge.NewTurns(1, maxWaitingLookups),
 		stopping:    make(chan struct{}),
@@ -159,7 +166,7 @@ func (s *Server) routes() map[string]handler {
 		"GET /v1/openapi.json":                getOpenAPI,
 		"GET /livez":                          getLive,
 		"GET /readyz":                         s.getReady,
-		"GET /metrics":                        plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})),
+		"GET /metrics":                        s.getMetrics,
 	}
 }
 
@@ -168,7 +175,9 @@ func (s *Server) routes() map[string]handler {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	s.exposed = !isLoopback(listener.Addr().String())
 	server := &http.Server{
-		Handler:           crossOrigin(s.Origins, s.mux),
+		DisableGeneralOptionsHandler: true, // it would take no turn
+
+		Handler:           s.inTurns(crossOrigin(s.Origins, s.mux)),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       readTimeout,

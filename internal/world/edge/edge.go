@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/url"
 	"sync"
 	"time"
 
@@ -19,6 +20,13 @@ func SourceOf(remote net.Addr) fair.Source {
 		return fair.Source{}
 	}
 	return fair.SourceOf(tcp.AddrPort().Addr().Unmap().AsSlice())
+}
+
+// NamesNoSite reports whether a request's Host is an address, or localhost. A web page whose name has been
+// pointed at this machine passes for the same origin, and so may send no Origin, but it can't hide that name.
+func NamesNoSite(host string) bool {
+	name := (&url.URL{Host: host}).Hostname()
+	return name == "localhost" || net.ParseIP(name) != nil
 }
 
 // A Pool bounds something that a client can sit on: a connection, a buffer, a stream.

@@ -1,0 +1,44 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+)
+
+type founders struct{}
+
+func (founders) Trust() chain.Trust                             { return chain.TrustIn(roster.New(testGenesis())) }
+func (founders) Request(context.Context, *roster.Request) error { return nil }
+
+func TestARequestToChangeTheRosterDecodesToLittle(t *testing.T) {
+	r := newRig(t, func(s *Server) { s.Roster = founders{} })
+	size := 3*roster.MaxRequestBytes(testGenesis()) - 100
+	for _, list := range []string{"changes", "signatures", "acceptances"} {
+		// The most that may be sent, and the most that gets as far as being decoded.
+		for _, elements := range []int{size / 2, roster.MaxGrantBytes} {
+			body := `{"` + list + `":[` + strings.Repeat("0,", elements) + `0]}`
+			took := fixture.Allocated(func() {
+				resp, answer := r.send("POST", "/v1/roster", strings.NewReader(body), "Content-Type", "application/json")
+				wantAnswer(t, resp, answer, 400, codeBadRequest)
+			})
+			if took > 2*maxDownloadBytes {
+				t.Errorf("%d bytes of %s took %d MB", len(body), list, took>>20)
+			}
+		}
+	}
+}
+
+func TestTheLargestRequestIsStillDecoded(t *testing.T) {
+	q := roster.Request{Changes: make([]roster.Change, roster.MaxGrantBytes/32), Acceptances: make([]roster.Acceptance, roster.MaxNewcomers)}
+	for i := range roster.MaxGrantBytes / 512 {
+		q.Changes[i].Member.Address = string(bytes.Repeat([]byte{','}, 250))
+	}
+	must(roster.ParseJSON(testGenesis(), must(json.Marshal(q))(t)))(t)
+}

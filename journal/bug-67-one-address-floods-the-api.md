@@ -1,0 +1,11 @@
+# Bug 67: one address kept wallets from a relay, and blinded its metrics (forged dials are open)
+
+**How it showed.** With 1,900 connections asking a one-core relay for `/metrics`, over half of an honest wallet's submissions took more than 2 s. Eight connections that asked and read nothing made most scrapes fail.
+
+**Cause.** Connections were shared by source, and requests were not, so goroutines that were always ready kept the loop and the prover from the core. A scrape held one of eight places while its answer was written.
+
+**Fix.** Every request takes a turn, shared by source, but a submission that is accepted or refused. Metrics are gathered in a turn of their own, and then sent like any download. **Left:** nothing bounds the rate of new connections at either port, each of which costs about 0.15 ms.
+
+**Test.** `TestRequestsAreHeldToARateAndWalletsAreNot` and `TestScrapersThatReadNothingKeepNoOtherWaiting`, in `internal/world/api`.
+
+**Cost.** Each core answers at most 2,000 other requests a second; more wait. Metrics are no longer compressed.
