@@ -53,6 +53,8 @@ func results() []*abci.ExecTxResult { return []*abci.ExecTxResult{txHead: {}, tx
 type Verifier struct {
 	genesis sm.State
 	roster  func() *roster.Roster
+	// commitBytes bounds what is decoded: two bytes make a signature, and that takes 80.
+	commitBytes int
 }
 
 // NewVerifier returns one that knows the builders of genesis.
@@ -78,12 +80,12 @@ func NewVerifier(g *genesis.Genesis) (*Verifier, error) {
 	}
 	state, err := sm.MakeGenesisState(doc)
 	first := roster.New(g)
-	return &Verifier{state, func() *roster.Roster { return first }}, err
+	return &Verifier{state, func() *roster.Roster { return first }, chain.LimitsOf(g).CommitBytes}, err
 }
 
 // Following returns a verifier that goes by whatever roster current returns, from any goroutine.
 func (v *Verifier) Following(current func() *roster.Roster) *Verifier {
-	return &Verifier{v.genesis, current}
+	return &Verifier{v.genesis, current, v.commitBytes}
 }
 
 // Under implements chain.Verifier.
@@ -135,8 +137,8 @@ func (v *Verifier) open(head chain.Head, commit []byte) (*types.SignedHeader, er
 }
 
 func (v *Verifier) decodeCommit(commit []byte) (*types.SignedHeader, error) {
-	if len(commit) < tmhash.Size {
-		return nil, fmt.Errorf("only %d bytes", len(commit))
+	if len(commit) < tmhash.Size || len(commit) > v.commitBytes {
+		return nil, fmt.Errorf("%d bytes, want %d to %d", len(commit), tmhash.Size, v.commitBytes)
 	}
 	var message cmtproto.SignedHeader
 	if err := message.Unmarshal(commit[tmhash.Size:]); err != nil {

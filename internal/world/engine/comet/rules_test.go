@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -35,6 +36,21 @@ func FuzzCommit(f *testing.F) {
 			t.Fatal("a commit verified that no builder signed")
 		}
 	})
+}
+
+func TestACommitOfEmptySignaturesDecodesToLittle(t *testing.T) {
+	n := fixture.NewChain(1, 1, time.Second)
+	verifier := fixture.Must(NewVerifier(n.Genesis))
+	signatures := slices.Repeat([]byte{4<<3 | 2, 0}, 2<<20)
+	commit := slices.Concat(make([]byte, 32), binary.AppendUvarint([]byte{2<<3 | 2}, uint64(len(signatures))), signatures)
+	took := fixture.Allocated(func() {
+		if verifier.Verify(chain.Head{Height: 1}, commit) == nil {
+			t.Error("it verified")
+		}
+	})
+	if took > 32<<20 {
+		t.Errorf("%d MB of commit took %d MB", len(commit)>>20, took>>20)
+	}
 }
 
 func TestASettlementDoesNotKeepItsBlockInMemory(t *testing.T) {

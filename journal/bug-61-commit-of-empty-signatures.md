@@ -1,0 +1,11 @@
+# Bug 61: one notice took a relay to 700 MB
+
+**How it showed.** A hostile relay answered a pull with a notice of 5 MB whose commit was all empty signatures. Thirteen took a builder past 4 GB.
+
+**Cause.** The commit was decoded whatever its size, and two bytes make a signature of 80.
+
+**Fix.** A commit that is larger than every builder's signatures could make it is refused before it is decoded.
+
+**Test.** `TestACommitOfEmptySignaturesDecodesToLittle`, in `internal/world/engine/comet`.
+
+**Cost.** None.
