@@ -152,12 +152,19 @@ func (v *Validator) advance(change func()) {
 // Finalize implements chain.App. The batch is left to the keeper: builders that
 // voted for it have it on their disks, even if this one does not.
 func (v *Validator) Finalize(n *chain.Notice) error {
-	// The roster goes first, since the notice may be of builders that only it knows.
-	v.Roster.Finalized(n)
+	// The roster's amendments go first, since the notice may be of builders that only they name. But the roster shows
+	// its newest commit to anybody, and a lone sequencer that forgot one would sign another, so that goes last.
+	if n.Head.Amends() {
+		v.Roster.Finalized(n)
+	}
 	if err := v.Roster.Sync(); err != nil {
 		return err
 	}
 	if err := v.Notices.Put(n.Head.Height, n.Bytes()); err != nil {
+		return err
+	}
+	v.Roster.Finalized(n)
+	if err := v.Roster.Sync(); err != nil {
 		return err
 	}
 	v.unavailable.Store(0)

@@ -1,0 +1,35 @@
+package validator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+)
+
+// A lone sequencer keeps no other record of what it has signed.
+func TestACommitIsShownToNobodyUntilItIsOnTheDisk(t *testing.T) {
+	g, commits := fixture.NewChain(1, 1, time.Second).Genesis, chaintest.Commits{Builders: 1}
+	h := chaintest.NewHistory(g, fixture.Now, func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
+	h.Add()
+	failing := &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	v := &Validator{changed: make(chan struct{}), Config: Config{
+		Roster:  fixture.Must(store.OpenRoster(vfs.NewMem(), "roster", roster.New(g), commits, func(err error) { t.Error(err) })),
+		Notices: fixture.Must(store.OpenBatches(errorfs.Wrap(vfs.NewMem(), failing), "notices")),
+	}}
+	failing.On()
+	if err := v.Finalize(h.Notices[1]); err == nil || v.Roster.Trust().Certificate() != nil {
+		t.Fatalf("with a disk that fails, it shows the commit of batch %d: %v", v.Roster.Trust().Height, err)
+	}
+	failing.Off()
+	if err := v.Finalize(h.Notices[1]); err != nil || v.Roster.Trust().Certificate() == nil {
+		t.Errorf("with a disk that works, it shows no commit: %v", err)
+	}
+}
