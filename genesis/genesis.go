@@ -8,7 +8,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"time"
+
+	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
 
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -31,6 +34,13 @@ const leastTrustedBlocks, longestTrust = 10, 100 * 365 * 24 * time.Hour
 
 // Delivery is how long the network has to bring an accepted item to every builder.
 const Delivery set.Ticks = 6
+
+const (
+	// maxRating is far above what any builder could take, and keeps the limits that follow from it within an int.
+	maxRating = 1_000_000
+	// maxNameBytes keeps the optional lines that Network hashes shorter than one key, so that they can't pass for some.
+	maxNameBytes = 64
+)
 
 // Member is what the network knows about one node. The zero value is a spare seat.
 type Member struct {
@@ -119,12 +129,14 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("builders: %d, want 1 to %d, since a relay feeds at most two", builders, 2*relays)
 	case seated(g.Builders) < 1 || seated(g.Builders) > 2*seated(g.Relays):
 		return fmt.Errorf("builders: %d in seats that are not spare, want 1 to %d", seated(g.Builders), 2*seated(g.Relays))
-	case g.RatedItemsPerS < 1:
-		return fmt.Errorf("rated_items_per_s: %d, want at least 1", g.RatedItemsPerS)
-	case g.BlockIntervalMs < 0:
-		return fmt.Errorf("block_interval_ms: %d, want 0 or more", g.BlockIntervalMs)
+	case g.RatedItemsPerS < 1 || g.RatedItemsPerS > maxRating:
+		return fmt.Errorf("rated_items_per_s: %d, want 1 to %d", g.RatedItemsPerS, maxRating)
 	case g.TickMs != 0 && (g.TickMs < ShortestTick.Milliseconds() || g.TickMs > LongestTick.Milliseconds()):
 		return fmt.Errorf("tick_ms: %d, want %d to %d", g.TickMs, ShortestTick.Milliseconds(), LongestTick.Milliseconds())
+	case g.BlockIntervalMs < 0 || g.BlockIntervalMs > g.longestInterval().Milliseconds():
+		return fmt.Errorf("block_interval_ms: %d, want 0 to %d, so that an item can live through its delivery and two blocks", g.BlockIntervalMs, g.longestInterval().Milliseconds())
+	case max(len(g.Prover), len(g.ProofSystem), len(g.Engine)) > maxNameBytes || strings.Contains(g.Prover, "\n"):
+		return fmt.Errorf("prover, proof_system and engine: want names of one line, and at most %d bytes", maxNameBytes)
 	case g.FoldMs < 0 || g.FoldMs > g.Tick().Of(Delivery).Milliseconds():
 		return fmt.Errorf("fold_ms: %d, want 0 to %d", g.FoldMs, g.Tick().Of(Delivery).Milliseconds())
 	case g.Shards < 0 || g.Shards > min(relays, set.MaxShards):
@@ -143,6 +155,10 @@ func (g *Genesis) Check() error {
 	return cmp.Or(g.ProofSizes().Check(), g.checkKeys())
 }
 
+func (g *Genesis) longestInterval() time.Duration {
+	return (item.MaxLifetime - g.Tick().Of(Delivery)) / 2
+}
+
 func seated(seats []Member) (n int) {
 	for _, m := range seats {
 		if !m.Vacant() {
@@ -157,7 +173,13 @@ func (g *Genesis) checkKeys() error {
 	type key struct{ kind, value string }
 	owners := make(map[key]Node, 2*g.Nodes())
 	for n := range g.Nodes() {
-		m := g.Member(n)
+		m, want := g.Member(n), mldsa65.PublicKeySize
+		if g.IsRelay(n) || m.Vacant() {
+			want = 0
+		}
+		if len(m.ValidatorKey) != want { // Network hashes the keys with no lengths
+			return fmt.Errorf("%s has a validator_key of %d bytes, want %d", g.Describe(n), len(m.ValidatorKey), want)
+		}
 		if m.Vacant() {
 			continue
 		}

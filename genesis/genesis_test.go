@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -36,21 +37,23 @@ func TestAFileLoadsAsItWasSaved(t *testing.T) {
 
 func TestCheckNamesTheSetting(t *testing.T) {
 	for want, change := range map[string]func(*genesis.Genesis){
-		"relays: 0":               func(g *genesis.Genesis) { g.Relays = nil },
-		"builders: 0":             func(g *genesis.Genesis) { g.Builders = nil },
-		"builders: 7":             func(g *genesis.Genesis) { g.Builders = make([]genesis.Member, 7) },
-		"rated_items_per_s: 0":    func(g *genesis.Genesis) { g.RatedItemsPerS = 0 },
-		"tick_ms: 499":            func(g *genesis.Genesis) { g.TickMs = 499 },
-		"tick_ms: 3001":           func(g *genesis.Genesis) { g.TickMs = 3001 },
-		"block_interval_ms: -1":   func(g *genesis.Genesis) { g.BlockIntervalMs = -1 },
-		"fold_ms: 3001":           func(g *genesis.Genesis) { g.FoldMs = 3001 },
-		"trusting_period_ms: -1":  func(g *genesis.Genesis) { g.TimeMs, g.TrustingPeriodMs = 1, -1 },
-		"time_ms: 0":              func(g *genesis.Genesis) { g.TrustingPeriodMs = 3_600_000 },
-		"pool_items: -1":          func(g *genesis.Genesis) { g.PoolItems = -1 },
-		"relay 1 and builder 0":   func(g *genesis.Genesis) { g.Builders[0].MemberKey = g.Relays[1].MemberKey },
-		"relay 1 has no dial_key": func(g *genesis.Genesis) { clear(g.Relays[1].DialKey[:]) },
-		"max_proof_bytes: 524289": func(g *genesis.Genesis) { g.MaxProofBytes = 524289 },
-		"min_proof_bytes: 131073": func(g *genesis.Genesis) { g.MinProofBytes = 131073 },
+		"relays: 0":                    func(g *genesis.Genesis) { g.Relays = nil },
+		"builders: 0":                  func(g *genesis.Genesis) { g.Builders = nil },
+		"builders: 7":                  func(g *genesis.Genesis) { g.Builders = make([]genesis.Member, 7) },
+		"rated_items_per_s: 0":         func(g *genesis.Genesis) { g.RatedItemsPerS = 0 },
+		"tick_ms: 499":                 func(g *genesis.Genesis) { g.TickMs = 499 },
+		"tick_ms: 3001":                func(g *genesis.Genesis) { g.TickMs = 3001 },
+		"block_interval_ms: -1":        func(g *genesis.Genesis) { g.BlockIntervalMs = -1 },
+		"block_interval_ms: 58501":     func(g *genesis.Genesis) { g.BlockIntervalMs = 58501 },
+		"rated_items_per_s: 100000000": func(g *genesis.Genesis) { g.RatedItemsPerS = 100_000_000 },
+		"fold_ms: 3001":                func(g *genesis.Genesis) { g.FoldMs = 3001 },
+		"trusting_period_ms: -1":       func(g *genesis.Genesis) { g.TimeMs, g.TrustingPeriodMs = 1, -1 },
+		"time_ms: 0":                   func(g *genesis.Genesis) { g.TrustingPeriodMs = 3_600_000 },
+		"pool_items: -1":               func(g *genesis.Genesis) { g.PoolItems = -1 },
+		"relay 1 and builder 0":        func(g *genesis.Genesis) { g.Builders[0].MemberKey = g.Relays[1].MemberKey },
+		"relay 1 has no dial_key":      func(g *genesis.Genesis) { clear(g.Relays[1].DialKey[:]) },
+		"max_proof_bytes: 524289":      func(g *genesis.Genesis) { g.MaxProofBytes = 524289 },
+		"min_proof_bytes: 131073":      func(g *genesis.Genesis) { g.MinProofBytes = 131073 },
 		"same validator_key": func(g *genesis.Genesis) {
 			g.Builders = append(g.Builders, g.Builders[0])
 			g.Builders[1].MemberKey[0]++
@@ -60,6 +63,30 @@ func TestCheckNamesTheSetting(t *testing.T) {
 		change(g)
 		if err := g.Check(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}
+
+func TestBytesCannotMoveBetweenFieldsUnderOneNetworkID(t *testing.T) {
+	founded := func() *genesis.Genesis {
+		g := small()
+		g.TimeMs, g.TrustingPeriodMs = 1, 3_600_000
+		return g
+	}
+	for name, forge := range map[string]func(*genesis.Genesis){
+		"the trusting period becomes part of a key": func(g *genesis.Genesis) {
+			moved := fmt.Appendf(nil, "time_ms %d trusting_period_ms %d\n%s", g.TimeMs, g.TrustingPeriodMs, g.Relays[0].MemberKey[:])
+			g.TimeMs, g.TrustingPeriodMs, g.Relays[0].MemberKey, g.Relays[0].ValidatorKey = 0, 0, item.Hash(moved), moved[32:]
+		},
+		"a relay takes the beginning of a builder's keys": func(g *genesis.Genesis) {
+			b := &g.Builders[0]
+			g.Relays[2].ValidatorKey = bytes.Clone(b.MemberKey[:])
+			b.MemberKey, b.ValidatorKey = item.Hash(b.ValidatorKey), b.ValidatorKey[32:]
+		},
+	} {
+		forged := founded()
+		if forge(forged); forged.Network() == founded().Network() && forged.Check() == nil {
+			t.Errorf("%s, and the file passes for the true one", name)
 		}
 	}
 }

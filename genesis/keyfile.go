@@ -5,18 +5,29 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Save writes the key, in hexadecimal, to a new file that only its owner can read.
-func (k Key) Save(path string) error {
+// It returns once that would survive a power cut, since the public half is handed out next.
+func (k Key) Save(path string) error { return k.save(path, (*os.File).Sync) }
+
+func (k Key) save(path string, sync func(*os.File) error) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = fmt.Fprintln(f, item.Hash(k))
-	return errors.Join(err, f.Close())
+	if err = errors.Join(err, sync(f), f.Close()); err != nil {
+		return errors.Join(err, os.Remove(path)) // so that nobody takes it for a key
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(sync(folder), folder.Close())
 }
 
 // LoadKey reads a key file. It refuses one that other users have access to.

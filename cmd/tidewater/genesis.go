@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -65,6 +66,8 @@ func (c *genesisCmd) Validate() error {
 	switch last := c.Port + 2*(c.Relays+c.Builders) - 1; {
 	case (len(c.Members) > 0) == (c.Relays > 0) || c.Relays < 0:
 		return errors.New("give either the members' files or --relays")
+	case c.BlockInterval%time.Millisecond != 0 || c.Tick%time.Millisecond != 0 || c.Fold%time.Millisecond != 0 || c.TrustingPeriod%time.Millisecond != 0:
+		return errors.New("--block-interval, --tick, --fold and --trusting-period must be whole milliseconds")
 	case c.BlockInterval == 0 && max(c.SpareRelays, c.SpareBuilders) > 0:
 		return errors.New("spare seats are filled by the chain, so they need a --block-interval")
 	case c.Engine != "" && max(c.SpareRelays, c.SpareBuilders) > 0:
@@ -102,7 +105,10 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(g.Check(), os.MkdirAll(c.Dir, 0o755)); err != nil {
+	if err := checkRunnable(g); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
 		return err
 	}
 	if err := g.Save(path); err != nil {
@@ -120,6 +126,17 @@ func (c *genesisCmd) Run(k *kong.Context) error {
 			return err
 		}
 		fmt.Fprintf(k.Stdout, "  %s    # http://%s\n", command, c.localAddress(2*n))
+	}
+	return nil
+}
+
+// checkRunnable also asks the engine, whose blocks have a limit of their own.
+func checkRunnable(g *genesis.Genesis) error {
+	if err := g.Check(); err != nil || g.BlockInterval() == 0 || g.Engine != "" {
+		return err
+	}
+	if _, err := comet.NewVerifier(g); err != nil {
+		return fmt.Errorf("no node could start: %w; lower the --rating or the --block-interval", err)
 	}
 	return nil
 }

@@ -159,3 +159,14 @@ func TestTheDefaultDevnetsChainOutlivesAnyOneBuilder(t *testing.T) {
 		t.Errorf("it needs all of its %d", builders)
 	}
 }
+
+func TestGenesisRefusesSettingsThatNoNetworkCouldRunWith(t *testing.T) {
+	for _, flags := range []string{
+		"--rating 20000 --block-interval 10m", "--rating 1000000 --block-interval 50s", "--rating 100000000",
+		"--rating 9223372036854775807", "--block-interval 900us",
+	} {
+		if _, err := execute(t, append([]string{"genesis", "--relays", "1", "--dir", t.TempDir()}, strings.Fields(flags)...)...); err == nil {
+			t.Errorf("%s made a genesis", flags)
+		}
+	}
+}
