@@ -66,8 +66,12 @@ func (k *Keys) Tag(n genesis.Node, row set.Tick) (set.Print, bool) {
 	if k.keys == nil || n < k.first || n > k.last || k.keys[n-k.first].secret == (item.Hash{}) {
 		return 0, false
 	}
-	var message [len(item.Hash{}) + 1 + 8]byte // of fixed length, so a plain hash will do
-	sum := sha256.Sum256(binary.BigEndian.AppendUint64(append(append(message[:0], k.keys[n-k.first].secret[:]...), 'V'), uint64(row)))
+	// The secret alone doesn't name the two: a member may enter another's dial key as its own.
+	var buffer [len(item.Hash{}) + 1 + 4 + 4 + 8]byte // of fixed length, so a plain hash will do
+	message := append(append(buffer[:0], k.keys[n-k.first].secret[:]...), 'V')
+	message = binary.BigEndian.AppendUint32(message, uint32(min(k.cfg.Self, n)))
+	message = binary.BigEndian.AppendUint32(message, uint32(max(k.cfg.Self, n)))
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(message, uint64(row)))
 	return max(1, set.Print(binary.BigEndian.Uint32(sum[:]))), true
 }
 

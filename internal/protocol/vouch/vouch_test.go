@@ -15,7 +15,7 @@ func TestATagIsKnownOnlyToItsRelayAndItsBuilder(t *testing.T) {
 	r := roster.New(fixture.NewChain(relays, builders, 0).Genesis)
 	tag := func(self, peer genesis.Node, row set.Tick) set.Print {
 		t.Helper()
-		keys := NewKeys(core.Config{Secret: Secret(fixture.Key(self))}, 0, relays+builders)
+		keys := NewKeys(core.Config{Self: self, Secret: Secret(fixture.Key(self))}, 0, relays+builders)
 		if _, ok := keys.Tag(peer, row); ok {
 			t.Fatal("there is a tag before there are keys")
 		}
@@ -43,5 +43,18 @@ func TestATagIsKnownOnlyToItsRelayAndItsBuilder(t *testing.T) {
 		if other == want {
 			t.Errorf("%s tag would do", name)
 		}
+	}
+}
+
+func TestARelayThatEntersAnothersDialKeyGetsNoVouchersForIt(t *testing.T) {
+	const honest, thief, builder = 0, 1, 2
+	g := fixture.NewChain(2, 1, 0).Genesis
+	g.Relays[thief].DialKey = g.Relays[honest].DialKey
+	keys := NewKeys(core.Config{Self: builder, Secret: Secret(fixture.Key(builder))}, 0, 1)
+	task, _ := keys.Refresh(roster.New(g), roster.Epoch{})
+	keys.Derived(task.Run(nil).(Derived))
+	stolen, _ := keys.Tag(thief, 7)
+	if wanted, ok := keys.Tag(honest, 7); !ok || stolen == wanted {
+		t.Error("the builder's voucher for the thief is one for its victim")
 	}
 }
