@@ -30,6 +30,7 @@ import (
 const (
 	// patience is how long a call may take before it is given up for lost. It doubles each time that
 	// a fold is, and halves when one is quick, so a prover that has become slow still gets to finish.
+	// A check gets no more: peers bring others at every tick, and each holds its proof while it waits.
 	patience     set.Ticks = 20
 	maxDoublings int32     = 6
 	// restartTime is how long a call waits for a prover that has gone. One that a supervisor
@@ -81,13 +82,13 @@ func (c *Client) Close() error { return c.conn.Close() }
 
 // VerifyItem implements proof.System.
 func (c *Client) VerifyItem(id item.ID, p proof.Proof) error {
-	_, err := call(c, c.remote.VerifyItem, &pb.VerifyItemRequest{Network: c.network[:], Id: id[:], Proof: p})
+	_, err := call(c, c.patience, c.remote.VerifyItem, &pb.VerifyItemRequest{Network: c.network[:], Id: id[:], Proof: p})
 	return err
 }
 
 // Verify implements proof.System.
 func (c *Client) Verify(s set.Statement, p proof.Proof) error {
-	_, err := call(c, c.remote.Verify, &pb.VerifyRequest{Network: c.network[:], Root: s.Root[:], Cutoff: int64(s.Cutoff), Proof: p})
+	_, err := call(c, c.patience, c.remote.Verify, &pb.VerifyRequest{Network: c.network[:], Root: s.Root[:], Cutoff: int64(s.Cutoff), Proof: p})
 	return err
 }
 
@@ -131,7 +132,7 @@ type method[R any] func(context.Context, R, ...grpc.CallOption) (*pb.Answer, err
 // prove is call for the methods that make a proof.
 func prove[R any](c *Client, m method[R], request R) (proof.Proof, error) {
 	began, doublings := time.Now(), c.doublings.Load()
-	p, err := call(c, m, request)
+	p, err := call(c, c.patience<<doublings, m, request)
 	switch took, allowed := time.Since(began), c.patience<<doublings; {
 	case took >= allowed:
 		c.doublings.Store(min(doublings+1, maxDoublings))
@@ -144,8 +145,8 @@ func prove[R any](c *Client, m method[R], request R) (proof.Proof, error) {
 	return p, err
 }
 
-func call[R any](c *Client, m method[R], request R) (proof.Proof, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), c.patience<<c.doublings.Load())
+func call[R any](c *Client, allowed time.Duration, m method[R], request R) (proof.Proof, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), allowed)
 	defer cancel()
 	answer, err := m(ctx, request)
 	if status.Code(err) == codes.Unavailable && c.awaitRestart() {

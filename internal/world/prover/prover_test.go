@@ -184,6 +184,24 @@ func TestAProverThatIsSlowerThanThePatienceGetsToFinish(t *testing.T) {
 	}
 }
 
+type paused struct {
+	proof.System
+	resumed <-chan struct{}
+}
+
+func (p paused) Verify(set.Statement, proof.Proof) error { <-p.resumed; return nil }
+
+// Each check that waits holds a proof, so their patience is what bounds a node's memory while its prover is paused.
+func TestChecksGetNoMorePatienceWhenFoldsDo(t *testing.T) {
+	client := connect(t, network.ID, paused{resumed: t.Context().Done()}, network.Genesis)
+	client.patience = 200 * time.Millisecond
+	client.doublings.Store(maxDoublings)
+	began := time.Now()
+	if err := client.Verify(set.Statement{}, make(proof.Proof, proof.Size)); !proof.Failed(err) || time.Since(began) >= client.patience<<maxDoublings {
+		t.Errorf("after %v: %v", time.Since(began), err)
+	}
+}
+
 func FuzzFold(f *testing.F) {
 	own := network.Own(network.Segment(fixture.Tick, 0, 1))
 	own.Parts[0].Proof = nil
