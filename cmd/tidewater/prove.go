@@ -146,6 +146,10 @@ func (c *proveCmd) serve(ctx context.Context, out io.Writer) error {
 
 // proveLines answers every line, so that a program that waits for each answer stays in step.
 func (c *proveCmd) proveLines(wallet *client.Wallet, in io.Reader, out, complaints io.Writer) error {
+	sample, err := wallet.Prove(item.Item{}) // a failure must be as long as this network's proofs
+	if err != nil {
+		return err
+	}
 	lines, bad := bufio.NewReader(in), 0
 	for n := 1; ; n++ {
 		line, err := lines.ReadBytes('\n')
@@ -160,7 +164,7 @@ func (c *proveCmd) proveLines(wallet *client.Wallet, in io.Reader, out, complain
 		s, err := c.proveLine(wallet, line)
 		if err != nil {
 			fmt.Fprintf(complaints, "line %d: %v\n", n, err)
-			s, bad = failure(err), bad+1
+			s, bad = failure(err, len(sample.Proof)), bad+1
 		}
 		if err := write(out, s); err != nil {
 			return err
@@ -169,10 +173,10 @@ func (c *proveCmd) proveLines(wallet *client.Wallet, in io.Reader, out, complain
 }
 
 // failure has the shape of a submission, with kind 0, which no item has, and the reason as its payload.
-func failure(reason error) client.Submission {
+func failure(reason error, proofBytes int) client.Submission {
 	text := reason.Error()[:min(len(reason.Error()), item.MaxPayload)]
 	header := binary.BigEndian.AppendUint16(make([]byte, item.HeaderSize-2), uint16(len(text)))
-	return client.Submission{Body: append(header, text...), Proof: make([]byte, proof.Size)}
+	return client.Submission{Body: append(header, text...), Proof: make([]byte, proofBytes)}
 }
 
 func write(out io.Writer, s client.Submission) error {

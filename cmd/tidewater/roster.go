@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -141,6 +142,9 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 		return fmt.Errorf("the roster has changed so often that members' own requests must wait until %s; the builders can sign it sooner", utc(r.OpenFrom()))
 	}
 	builder := client.NewNode(c.API, nil)
+	if err := c.checkWitness(ctx, builder, r, q); err != nil {
+		return err
+	}
 	for {
 		done, err := c.press(ctx, builder, r, q, file)
 		if done {
@@ -165,7 +169,33 @@ func (c *rosterSubmitCmd) press(ctx context.Context, builder *client.Node, r *ro
 		return false, builder.RequestChange(ctx, file)
 	}
 	status, err := builder.Status(ctx)
-	return err == nil && r.InForce(q, status.Time, status.Height), err
+	// A builder that goes may alone have the block that ends its term. Its peers hang up on it when they have that too.
+	handingOver := goes(r, q, status) && len(status.Links) > 0
+	return err == nil && r.InForce(q, status.Time, status.Height) && !handingOver, err
+}
+
+// checkWitness refuses to wait for the word of a builder that goes, if another stays: they hang up on it, and it may never hear that the change is in force.
+func (c *rosterSubmitCmd) checkWitness(ctx context.Context, builder *client.Node, r *roster.Roster, q *roster.Request) error {
+	status, err := builder.Status(ctx)
+	if err != nil {
+		return fmt.Errorf("--api %s: %w", c.API, err)
+	}
+	for n := len(r.Genesis().Relays); n < r.Genesis().Nodes() && goes(r, q, status); n++ {
+		if h := r.Latest(n); !h.Vacant() && !losesKey(r, q, n) {
+			return fmt.Errorf("--api %s is a builder whose key this request ends, and it may never hear of that; submit to another, such as %s", c.API, seatName(r.Genesis(), n))
+		}
+	}
+	return nil
+}
+
+// goes reports whether a request ends the key of the builder that gave a status.
+func goes(r *roster.Roster, q *roster.Request, status client.Status) bool {
+	return status.Role == "builder" && losesKey(r, q, len(r.Genesis().Relays)+status.Index)
+}
+
+func losesKey(r *roster.Roster, q *roster.Request, n genesis.Node) bool {
+	was := r.Holder(n, roster.Epoch{Relays: min(q.Since, r.Number()), Builders: min(q.Since, r.Number())})
+	return slices.ContainsFunc(q.Changes, func(c roster.Change) bool { return c.Node == n && c.Member.MemberKey != was.MemberKey })
 }
 
 func readRequest(path string) (*roster.Request, []byte, error) {

@@ -1,13 +1,16 @@
 package main
 
 import (
+	"encoding/binary"
 	"net"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -45,5 +48,23 @@ func TestTheVersionFlagIsTheVersionCommand(t *testing.T) {
 	_, _ = newParser(t.Context(), kong.Writers(&out, &out), kong.Exit(func(s int) { status = s })).Parse([]string{"--version"})
 	if want := mustExecute(t, "version"); status != 0 || out.String() != want {
 		t.Errorf("got %q and exit status %d, want %q", &out, status, want)
+	}
+}
+
+func TestABadLinesAnswerIsAsLongAsTheNetworksProofs(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mustExecute(t, "genesis", "--relays", "1", "--prover", "flock")
+	writeFile(t, "lines", "x\n")
+	lines, stdin := fixture.Must(os.Open("lines")), os.Stdin
+	os.Stdin = lines
+	defer func() { os.Stdin = stdin; lines.Close() }()
+	out, err := execute(t, "prove", "--stdin")
+	_, answer, _ := strings.Cut(out, "\n") // after the complaint
+	if err == nil || len(answer) < item.HeaderSize {
+		t.Fatalf("it printed %d bytes: %v", len(out), err)
+	}
+	reason := int(binary.BigEndian.Uint16([]byte(answer[item.HeaderSize-2:])))
+	if got, want := len(answer)-item.HeaderSize-reason, fixture.Must(genesis.Load("genesis.json")).ProofSizes().Most; got != want {
+		t.Errorf("%d bytes stand for the proof, want %d", got, want)
 	}
 }

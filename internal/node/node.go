@@ -177,12 +177,12 @@ func (n *node) openHost() error {
 	if listed, own := r.Latest(n.self), n.opts.Key.Relay(""); listed.MemberKey == own.MemberKey && listed.DialKey != own.DialKey {
 		n.log.Warn("the roster has another dial_key than this node's, so its links will be slow to come up", "dial_key", own.DialKey)
 	}
-	listener, err := n.opts.Listen(cmp.Or(n.opts.Address, n.address(r)))
+	listeners, err := n.listen(r)
 	if err != nil {
 		return err
 	}
 	n.host, err = p2p.Start(p2p.Config{
-		Genesis: n.opts.Genesis, Members: r.Members(n.epoch()), Self: n.self, Key: n.opts.Key, Listener: listener, Dial: n.opts.Dial,
+		Genesis: n.opts.Genesis, Members: r.Members(n.epoch()), Self: n.self, Key: n.opts.Key, Listener: listeners[0], Former: listeners[1:], Dial: n.opts.Dial,
 		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Banned: n.banOf, Log: n.log,
 	})
 	if err != nil {

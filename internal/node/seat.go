@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,6 +101,30 @@ func (n *node) awaitSeat(ctx context.Context, r *roster.Roster) error {
 // epoch is what is in force by the wall clock. It serves until the machine has spoken.
 func (n *node) epoch() roster.Epoch {
 	return n.currentRoster().Epoch(n.opts.Genesis.Tick().At(item.TimeOf(n.opts.Wall())), 0)
+}
+
+// listen opens the ports for peers. The others dial a builder's old address until its move is in force, which may
+// take its vote, and it can't know whether they have seen that. So until it has, it takes both, as far as this machine has them.
+func (n *node) listen(r *roster.Roster) (listeners []net.Listener, failures error) {
+	addresses := []string{cmp.Or(n.opts.Address, n.address(r))}
+	if n.opts.Address == "" && n.roster != nil && !n.opts.Genesis.IsRelay(n.self) {
+		if present := r.Holder(n.self, r.Epoch(0, n.roster.Trust().Height)); present.Holds(n.term) {
+			addresses = append(addresses, present.Address)
+		}
+	}
+	for _, address := range slices.Compact(addresses) {
+		listener, err := n.opts.Listen(address)
+		if failures = errors.Join(failures, err); err == nil {
+			listeners = append(listeners, listener)
+		}
+	}
+	if len(listeners) == 0 {
+		return nil, failures
+	}
+	if failures != nil {
+		n.log.Warn("its move is not yet in force, and it can listen at only one of its addresses", "err", failures)
+	}
+	return listeners, nil
 }
 
 // address is the newest that the node's key has been given.

@@ -158,7 +158,7 @@ func (r *Roster) signers(q *Request) (seats map[genesis.Node]bool, builders int,
 // fit checks that changes can be made together. Addresses in genesis
 // may differ between nodes, so its verdict never depends on one.
 func (r *Roster) fit(changes []Change) error {
-	seats, keys, builders := make(map[genesis.Node]bool), r.keys(), r.Builders()
+	seats, keys, relays, builders := make(map[genesis.Node]bool), r.keys(), r.relays(), r.Builders()
 	for _, c := range changes {
 		was := r.Latest(c.Node)
 		err := r.checkEntry(c, was, keys)
@@ -169,16 +169,24 @@ func (r *Roster) fit(changes []Change) error {
 			return fmt.Errorf("%w: %s: %w", ErrInvalid, r.g.Describe(c.Node), err)
 		}
 		seats[c.Node] = true
+		seated := &builders
+		if r.g.IsRelay(c.Node) {
+			seated = &relays
+		}
 		switch {
-		case r.g.IsRelay(c.Node) || was.Vacant() == c.Member.Vacant():
+		case was.Vacant() == c.Member.Vacant():
 		case was.Vacant():
-			builders++
+			*seated++
 		default:
-			builders--
+			*seated--
 		}
 	}
 	if builders == 0 {
 		return fmt.Errorf("%w: no builder would be left", ErrInvalid)
+	}
+	// A relay feeds two builders. Unless over a third have a feed, the rest don't vote after a restart, and so could admit none.
+	if 3*2*relays <= builders {
+		return fmt.Errorf("%w: %d relays would be left, and %d builders need %d; admit one first, or replace this one", ErrInvalid, relays, builders, builders/6+1)
 	}
 	if size := len(changesOf(changes)); size > MaxGrantBytes-len(changes) {
 		return fmt.Errorf("%w: they take %d bytes, at most %d; make several requests", ErrInvalid, size+len(changes), MaxGrantBytes)

@@ -1,10 +1,12 @@
 package roster_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
 // draft is a request with no signature but those of some members.
@@ -59,6 +61,7 @@ func TestADrafterCannotSwapInItsOwnValidatorKey(t *testing.T) {
 }
 
 func TestOneTargetsLeavingDoesNotVoidARemovalOfSeveral(t *testing.T) {
+	first := grant(first, network.Request(first, spare, newcomer, quorum...)) // so that a relay is left
 	for _, targets := range [][2]genesis.Node{{0, 1}, {5, 6}} {
 		removal := draft(first, []roster.Change{{Node: targets[0]}, {Node: targets[1]}}, quorum...)
 		r := grant(first, network.Request(first, targets[1], nobody, key(targets[1])))
@@ -110,4 +113,15 @@ func TestAnOldRequestCannotBeDatedAnew(t *testing.T) {
 	r = grant(r, network.Request(r, 0, *network.Genesis.Member(0), key(0)))
 	away.Since = r.Number()
 	want(t, "a move that was signed two amendments ago", r, away, roster.ErrUnauthorized)
+}
+
+func TestTheLastRelayCannotGo(t *testing.T) {
+	leave := func(r *roster.Roster, n genesis.Node) *roster.Request { return network.Request(r, n, nobody, key(n)) }
+	if _, err := first.Grant(network.ID, fixture.Now, []*roster.Request{leave(first, 0), leave(first, 1)}); !errors.Is(err, roster.ErrInvalid) {
+		t.Errorf("both in one block: %v", err)
+	}
+	r := grant(first, leave(first, 0))
+	want(t, "its own request", r, leave(r, 1), roster.ErrInvalid)
+	want(t, "the builders'", r, network.Request(r, 1, nobody, quorum...), roster.ErrInvalid)
+	want(t, "its replacement", r, network.Request(r, 1, newcomer, quorum...), nil)
 }

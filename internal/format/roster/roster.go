@@ -234,5 +234,14 @@ func (r *Roster) Builders() (seated int) {
 	return seated
 }
 
+func (r *Roster) relays() (seated int) {
+	for n := range r.g.Relays {
+		if h := r.Latest(n); !h.Vacant() {
+			seated++
+		}
+	}
+	return seated
+}
+
 // Quorum is how many of so many builders it takes to decide anything: more than two thirds.
 func Quorum(builders int) int { return 2*builders/3 + 1 }

@@ -9,9 +9,9 @@ import (
 // acceptPause keeps a listener that is out of descriptors from spinning.
 const acceptPause = 50 * time.Millisecond
 
-func (h *Host) accept() {
+func (h *Host) accept(listener net.Listener) {
 	for {
-		raw, err := h.cfg.Listener.Accept()
+		raw, err := listener.Accept()
 		switch {
 		case err == nil:
 			h.greet(raw)

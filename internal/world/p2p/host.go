@@ -52,6 +52,8 @@ type Config struct {
 	Versions Versions
 	// Listener takes peers' connections. The host closes it.
 	Listener net.Listener
+	// Former does likewise, at any address that the node is leaving.
+	Former []net.Listener
 	// Dial opens a raw connection to a roster address.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Unspaced, if set, lets proofs go as fast as they are sent, and lifts each [ReadQuota], while it is true. It is for the lab's hostile and scripted peers.
@@ -134,11 +136,22 @@ func Start(cfg Config) (*Host, error) {
 	h.door = newDoor(NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))
 	var err error
 	if h.handshaker, err = newHandshaker(cfg, &h.traffic); err != nil {
-		return nil, errors.Join(err, cfg.Listener.Close())
+		return nil, errors.Join(err, cfg.closeListeners())
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.tasks.Go(h.accept)
+	for _, listener := range cfg.listeners() {
+		h.tasks.Go(func() { h.accept(listener) })
+	}
 	return h, nil
+}
+
+func (c Config) listeners() []net.Listener { return append([]net.Listener{c.Listener}, c.Former...) }
+
+func (c Config) closeListeners() (err error) {
+	for _, listener := range c.listeners() {
+		err = errors.Join(err, listener.Close())
+	}
+	return err
 }
 
 // Events delivers what happens on the links. A link is not read while its
@@ -151,7 +164,7 @@ func (h *Host) Traffic() *Traffic { return &h.traffic }
 // Close ends every link and waits for the host's goroutines. No [Down] follows.
 func (h *Host) Close() error {
 	h.cancel()
-	err := h.cfg.Listener.Close()
+	err := h.cfg.closeListeners()
 	h.tasks.Wait()
 	return err
 }

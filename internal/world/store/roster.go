@@ -92,11 +92,12 @@ func (s *Roster) Raise(r *roster.Roster) { s.Believe(chain.TrustIn(r)) }
 // Finalized is Believe for the block of a notice, which may be nil.
 func (s *Roster) Finalized(n *chain.Notice) { s.Believe(s.Trust().After(n)) }
 
-// Synced reports whether a start from the disk would have every amendment, and take the same builders for the present ones.
+// Synced reports whether a start from the disk would have every amendment, and take the same ones to be in force for builders.
 func (s *Roster) Synced() bool {
 	t, saved := s.Trust(), s.saved.Load()
 	period := t.Roster.Genesis().TrustingPeriod()
-	return saved.Amendments == t.Amendments && !t.Former(saved.Height+1) && (period == 0 || t.AsOf.Sub(saved.AsOf) < period/checkpointsPerPeriod)
+	return saved.Amendments == t.Amendments && t.Roster.InForceAfter(saved.Height) == t.Roster.InForceAfter(t.Height) &&
+		(period == 0 || t.AsOf.Sub(saved.AsOf) < period/checkpointsPerPeriod)
 }
 
 // Sync makes it so.

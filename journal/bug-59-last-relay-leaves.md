@@ -1,0 +1,13 @@
+# Bug 59: the last relay could leave
+
+**How it showed.** Both relays of a network left, the builders were restarted in turn, and they never voted again. So no block could admit a relay.
+
+**Cause.** Genesis needs relays, and an amendment needed none.
+
+**Fix.** An amendment must leave enough relays to feed over a third of the builders, and is otherwise refused with the number that is needed. The last relay can still be replaced.
+
+**Test.** `TestTheLastRelayCannotGo`, in `internal/format/roster`.
+
+**Cost.** To shut down or remove the last relays, one must admit others first.
+
+**Tried, and not kept.** The rule of genesis, a relay for each two builders. The guide's own rehearsal goes below that, to two relays and five builders, and works.
