@@ -50,10 +50,18 @@ func (l *ledger) objection(it item.Item) string {
 func (l *ledger) Check(_ context.Context, body item.Body) (reason string, _ error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if item.TimeOf(time.Now()).Sub(l.time) > staleAfter {
-		return "", fmt.Errorf("the ledger is behind, at height %d", l.height)
+	if err := l.behind(); err != nil {
+		return "", err
 	}
 	return l.objection(body.Decode()), nil
+}
+
+// behind fails if the ledger is too old to speak for, as after a restart, when every account is as it was at first.
+func (l *ledger) behind() error {
+	if item.TimeOf(time.Now()).Sub(l.time) > staleAfter {
+		return fmt.Errorf("the ledger is behind, at height %d", l.height)
+	}
+	return nil
 }
 
 // Order implements embed.Orderer. The bank's payments come first, so that their money can be spent in the same block.
@@ -111,7 +119,12 @@ func (l *ledger) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	l.mu.RLock()
-	answer := map[string]uint64{"height": l.height, "balance": l.balances[account]}
+	answer, err := map[string]uint64{"height": l.height, "balance": l.balances[account]}, l.behind()
 	l.mu.RUnlock()
+	if err != nil {
+		w.Header().Set("Retry-After", "1")
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	_ = json.NewEncoder(w).Encode(answer) // a failure means that the client has gone
 }
