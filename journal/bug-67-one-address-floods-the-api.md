@@ -6,6 +6,6 @@
 
 **Fix.** Every request takes a turn, shared by source, but a submission that is accepted or refused. Metrics are gathered in a turn of their own, and then sent like any download. **Left:** nothing bounds the rate of new connections at either port, each of which costs about 0.15 ms.
 
-**Test.** `TestRequestsAreHeldToARateAndWalletsAreNot` and `TestScrapersThatReadNothingKeepNoOtherWaiting`, in `internal/world/api`.
+**Test.** `TestRequestsAreHeldToARateAndWalletsAreNot` and `TestScrapersThatReadNothingKeepNoOtherWaiting`, in `internal/world/api`. `TestANodeNeedNotTakeUpEveryDialOfAStranger`, in `internal/world/p2p`, is expected to fail.
 
 **Cost.** Each core answers at most 2,000 other requests a second; more wait. Metrics are no longer compressed.

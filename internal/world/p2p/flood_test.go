@@ -5,9 +5,12 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/crowd"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // farConn is a connection whose first round trip lasts as long as a function takes.
@@ -61,4 +64,29 @@ func firstFlight(config *tls.Config) []byte {
 	flight := make([]byte, maxHandshakeBytes)
 	n, _ := far.Read(flight)
 	return flight[:n]
+}
+
+// A dial costs the node about 0.15 ms to take up, whoever it is from.
+func TestANodeNeedNotTakeUpEveryDialOfAStranger(t *testing.T) {
+	const dials = 2 * maxHandshakes
+	w := newNetwork(t)
+	var greeted atomic.Int32
+	victim := w.start(3, func(c *Config) { c.Listener = countingListener{c.Listener, &greeted} })
+	crowd.Crowd(crowd.Neighbours).Connect(t, w.genesis.Member(3).Address, dials, []byte{0})
+	w.link(w.start(2), victim)
+	for deadline := time.Now().Add(patience); greeted.Load() <= dials && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	knownbug.Expect(t, 67, greeted.Load() > dials, "the node took up all %d dials of one address", dials)
+}
+
+type countingListener struct {
+	net.Listener
+	accepted *atomic.Int32
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	l.accepted.Add(1)
+	return conn, err
 }
