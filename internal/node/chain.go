@@ -29,6 +29,7 @@ type chainSeat struct {
 	engine  Voter
 	notices *store.Batches
 	signed  *store.Cell
+	wal     *store.WAL
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
@@ -51,6 +52,9 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	if c.signed, err = store.OpenCell(b.opts.FS, filepath.Join(dir, "signed")); err != nil {
 		return nil, errors.Join(err, c.notices.Close())
 	}
+	if c.wal, err = store.OpenWAL(b.opts.FS, filepath.Join(dir, "consensus")); err != nil {
+		return nil, errors.Join(err, c.notices.Close(), c.signed.Close())
+	}
 	builders := backbone.New(b.opts.Genesis, b.self, b.opts.Services(b.host))
 	cfg := validator.Config{
 		Tick:    b.opts.Genesis.Tick(),
@@ -65,11 +69,11 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	c.engine, err = b.openVoter(comet.Config{
 		Genesis: b.opts.Genesis, Key: b.opts.Key, Trust: b.roster.Trust,
 		App: b.opts.App(c.app), Backbone: builders, Absent: b.opts.Absent,
-		Dir: filepath.Join(dir, "consensus"), Signed: c.signed, Log: b.log,
+		WAL: c.wal, Signed: c.signed, Log: b.log,
 		Now: c.time, Relays: func() comet.Hearsay { return *c.hearsay.Load() }, Damaged: b.noteDamage,
 	})
 	if err != nil {
-		return nil, errors.Join(err, c.notices.Close(), c.signed.Close())
+		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close())
 	}
 	var ctx context.Context
 	ctx, c.stop = context.WithCancel(context.Background())
@@ -114,7 +118,7 @@ func (c *chainSeat) time() item.Time { return item.Time(c.lead.Load()).Add(c.now
 func (c *chainSeat) leave() {
 	c.stop()
 	c.running.Wait()
-	if err := errors.Join(c.notices.Close(), c.signed.Close()); err != nil {
+	if err := errors.Join(c.notices.Close(), c.signed.Close(), c.wal.Close()); err != nil {
 		c.log.Warn("cannot release the chain's files", "err", err)
 	}
 }

@@ -51,7 +51,8 @@ func (a application) ProcessProposal(_ context.Context, request *abci.RequestPro
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 
-func (a application) vet(request *abci.RequestProcessProposal) error {
+func (a application) vet(request *abci.RequestProcessProposal) (err error) {
+	defer survive(&err) // or the next session would be sent the same proposal
 	block, err := decodeBlock(request.Height, request.Txs)
 	if err != nil {
 		return err

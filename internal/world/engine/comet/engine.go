@@ -1,11 +1,14 @@
 // Package comet is the chain's engine: CometBFT, with the builders as its
 // validators. No other package imports CometBFT.
 //
-// It runs CometBFT's consensus state machine, reactor and log unchanged, and
+// It runs CometBFT's consensus state machine and reactor unchanged, and
 // nothing else of a CometBFT node. The mesh is the mempool; the App's notices
 // are the block store; and since a notice is all it takes to resume consensus
 // at any height, a builder that is behind adopts the newest and starts a new
 // session from it, in place of block sync and state sync.
+//
+// CometBFT panics at what it doesn't expect. Invariant: that costs one stream,
+// proposal, testimony or session, and never a signature's record, a lock or its block.
 package comet
 
 import (
@@ -17,7 +20,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +40,8 @@ import (
 
 // retryPause is the wait before asking other builders again, or a disk that has failed.
 const retryPause = 250 * time.Millisecond
+
+var errHung = errors.New("the write has not returned")
 
 // Cell is one small value that survives a crash. Load returns nil before the first Save.
 type Cell interface {
@@ -63,8 +67,8 @@ type Config struct {
 	Verifier *Verifier
 	App      chain.App
 	Backbone *backbone.Backbone
-	Dir      string // for CometBFT's log
-	Signed   Cell   // for what the builder has signed
+	WAL      WAL  // for what consensus has seen at each height
+	Signed   Cell // for what the builder has signed
 	Log      *slog.Logger
 	// Absent builders are those that the operator has given up on. They are not waited for, and not listened to.
 	Absent []int
@@ -82,9 +86,11 @@ type Engine struct {
 	key      crypto.PrivKey
 	public   crypto.PubKey
 	self     types.Address // of public
-	lifeID   uint64
+	lifeID   atomic.Uint64 // see testimony.Life
+	log      consensusLog
 	arrivals arrivals
 	budgets  []backbone.Budget // for the consensus streams
+	sent     []backbone.Budget // for their other direction: a builder chooses what it seems to lack
 
 	// signed belongs to the consensus goroutine of a session that signs, and otherwise to Run.
 	signed signState
@@ -110,7 +116,7 @@ func New(cfg Config) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{
-		Config: cfg, interval: cfg.Genesis.BlockInterval(), lifeID: rand.Uint64(), budgets: cfg.Backbone.Budgets(),
+		Config: cfg, interval: cfg.Genesis.BlockInterval(), log: consensusLog{disk: cfg.WAL}, budgets: cfg.Backbone.Budgets(), sent: cfg.Backbone.Budgets(),
 		key: key, public: key.PubKey(), self: key.PubKey().Address(),
 	}
 	if n, founder := cfg.Genesis.Find(cfg.Key.Signer().Public().Hash()); founder && !bytes.Equal(e.public.Bytes(), cfg.Genesis.Member(n).ValidatorKey) {
@@ -118,6 +124,7 @@ func New(cfg Config) (*Engine, error) {
 	}
 	e.arrivals.last = make([]arrival, len(cfg.Genesis.Builders))
 	e.signed = e.load()
+	e.lifeID.Store(rand.Uint64())
 	e.silent.Store(new("it is starting"))
 	e.hindered(nil)
 	cfg.Backbone.Handle(witnessService, e.testify)
@@ -182,21 +189,24 @@ func (e *Engine) runSessions(ctx context.Context, signing bool, attend func(*ses
 			wait.For(ctx, retryPause)
 			continue
 		}
+		var newer *chain.Notice
 		s, err := e.startSession(ctx, signing)
 		if err == nil {
-			var newer *chain.Notice
 			if newer, done = attend(s); s.ctx.Err() != nil && ctx.Err() == nil {
 				err = context.Cause(s.ctx)
 			}
-			if err = errors.Join(err, s.stop()); newer.Height() > e.App.Tip().Height() {
-				e.Log.Info("catching up with the chain", "from", e.App.Tip().Height(), "to", newer.Height())
-				e.finalize(newer)
-			}
+			err = errors.Join(err, s.stop())
 		}
 		if err != nil && ctx.Err() == nil {
 			e.hindered(fmt.Errorf("consensus has stopped: %w", err))
 			e.Log.Error("consensus stopped, and will start again", "err", err)
-			wait.For(ctx, time.Second)
+			if wait.For(ctx, time.Second) && newer == nil { // whatever stopped it may do so again, for as long as it is at this height
+				newer = e.newerTip(ctx, e.others())
+			}
+		}
+		if newer.Height() > e.App.Tip().Height() {
+			e.Log.Info("catching up with the chain", "from", e.App.Tip().Height(), "to", newer.Height())
+			e.finalize(newer)
 		}
 	}
 }
@@ -209,10 +219,8 @@ func (e *Engine) awaitNewerTip(ctx context.Context) *chain.Notice {
 		if tip := e.App.Tip().Height(); tip != last {
 			last, since = tip, time.Now()
 		} else if time.Since(since) > e.overdue() {
-			for _, newer := range []*chain.Notice{e.askAnybody(ctx), e.Relays().Tip} {
-				if newer.Height() > e.App.Tip().Height() {
-					return newer
-				}
+			if newer := e.newerTip(ctx, e.latest.Load().board.linked()); newer != nil {
+				return newer
 			}
 			if state := e.latest.Load().consensus.GetRoundState(); state.Step == cstypes.RoundStepCommit && state.ProposalBlock == nil {
 				e.hindered(fmt.Errorf("%s: a quorum has precommitted it, and it has not come", Bound))
@@ -225,28 +233,26 @@ func (e *Engine) awaitNewerTip(ctx context.Context) *chain.Notice {
 // overdue is how long after one block the next has missed its first round.
 func (e *Engine) overdue() time.Duration { return e.interval + chain.ProposeTimeout(e.Genesis, 0) }
 
-// askAnybody asks one builder with which there is a stream, for its tip alone.
-func (e *Engine) askAnybody(ctx context.Context) *chain.Notice {
-	witness, ok := e.latest.Load().board.peers.Random().(*peer)
-	if !ok {
-		return nil
+// newerTip returns one from any one of some builders, or else from the relays, or nil.
+func (e *Engine) newerTip(ctx context.Context, builders []int) *chain.Notice {
+	var f findings
+	if len(builders) > 0 {
+		var err error
+		if f, err = e.ask(ctx, builders[rand.IntN(len(builders))]); err != nil {
+			e.Log.Debug("no testimony", "err", err)
+		}
 	}
-	f, err := e.ask(ctx, witness.builder)
-	if err != nil {
-		e.Log.Debug("no testimony", "err", err)
+	for _, newer := range []*chain.Notice{f.tip, e.Relays().Tip} {
+		if newer.Height() > e.App.Tip().Height() {
+			return newer
+		}
 	}
-	return f.tip
+	return nil
 }
 
 func (e *Engine) finalize(n *chain.Notice) {
-	if e.insist("cannot record a finalized batch", func() error { return e.App.Finalize(n) }) != nil {
-		return
-	}
-	if e.hindered(nil); e.latest.Load() == nil {
-		return // it is deciding heights again, from that log
-	}
-	if err := removeOldLogs(filepath.Join(e.Dir, "wal")); err != nil {
-		e.Log.Warn("cannot prune the consensus log", "err", err)
+	if e.insist("cannot record a finalized batch", func() error { return e.App.Finalize(n) }) == nil {
+		e.hindered(nil)
 	}
 }
 
@@ -254,13 +260,25 @@ func (e *Engine) finalize(n *chain.Notice) {
 // waits meanwhile: it takes each step once, and a vote left out could be the
 // one that the others need to move on.
 func (e *Engine) insist(complaint string, write func() error) error {
+	complain := func(err error) {
+		e.Log.Error(complaint+"; consensus waits for the disk", "err", err)
+		e.hindered(fmt.Errorf("its disk is failing: %s: %w", complaint, err))
+	}
+	complained := make(chan struct{})
+	hung := time.AfterFunc(e.overdue(), func() {
+		defer close(complained)
+		complain(errHung)
+	})
 	err := write()
-	if err == nil {
+	if !hung.Stop() {
+		<-complained
+	} else if err == nil {
 		return nil
 	}
-	e.Log.Error(complaint+"; consensus waits for the disk", "err", err)
-	e.hindered(fmt.Errorf("its disk is failing: %s: %w", complaint, err))
 	defer e.hindered(nil)
+	if err != nil {
+		complain(err)
+	}
 	for err != nil && wait.For(e.life, retryPause) {
 		err = write()
 	}

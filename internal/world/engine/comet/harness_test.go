@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -75,7 +77,7 @@ type seat struct {
 	*council
 	index    int
 	disk     *vfs.MemFS
-	dir      string
+	dir      string // of its consensus log, on that disk
 	key      genesis.Key
 	keep     int
 	absent   []int
@@ -84,6 +86,8 @@ type seat struct {
 	deaf     atomic.Bool               // it can call and be called, but has no consensus streams
 	cautious atomic.Bool               // its last proposal came after one that was unavailable
 	wrap     func(chain.App) chain.App // or nil
+	faults   errorfs.Injector          // for its disk, or nil
+	logTo    io.Writer                 // or nil
 
 	stop      func() // nil while it is down
 	batches   *store.Batches
@@ -245,8 +249,15 @@ func (s *seat) start() {
 	if os.Getenv("TIDEWATER_TEST_LOG") != "" {
 		log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("builder", s.index)
 	}
-	s.batches = fixture.Must(store.OpenBatches(s.disk, "/batches"))
-	notices, cell := fixture.Must(store.OpenBatches(s.disk, "/notices")), fixture.Must(store.OpenCell(s.disk, "/signed"))
+	if s.logTo != nil {
+		log = slog.New(slog.NewTextHandler(s.logTo, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	var disk vfs.FS = s.disk
+	if s.faults != nil {
+		disk = errorfs.Wrap(disk, s.faults)
+	}
+	s.batches = fixture.Must(store.OpenBatches(disk, "/batches"))
+	notices, cell := fixture.Must(store.OpenBatches(disk, "/notices")), fixture.Must(store.OpenCell(disk, "/signed"))
 	builders := backbone.New(s.Genesis, relays+s.index, s)
 	s.roster = fixture.Must(store.OpenRoster(s.disk, "/roster", roster.New(s.Genesis), s.verifier, func(err error) { s.damaged("", err) }))
 	verifier := s.verifier.Following(s.roster.Current)
@@ -264,7 +275,7 @@ func (s *seat) start() {
 	watched := &watchedCell{Cell: cell, seat: s}
 	s.engine = fixture.Must(New(Config{
 		Genesis: s.Genesis, Key: s.key, Verifier: verifier, Trust: s.roster.Trust, App: app,
-		Backbone: builders, Absent: s.absent, Dir: s.dir, Signed: watched, Now: s.now, Log: log, Relays: s.ownHearsay, Damaged: s.damaged,
+		Backbone: builders, Absent: s.absent, WAL: fixture.Must(store.OpenWAL(disk, s.dir)), Signed: watched, Now: s.now, Log: log, Relays: s.ownHearsay, Damaged: s.damaged,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -13,8 +13,8 @@ import (
 // logger passes on what CometBFT logs. Its running commentary, a dozen lines a
 // block, becomes debug output. So do its errors, which are mostly peers that
 // left and votes that were not cast, and which this package reports in its own
-// words. A panic is the exception: it is how CometBFT stops when its log can't be
-// written, and the logger is the only one that it tells why.
+// words. A panic is the exception: consensus recovers from it by stopping,
+// and the logger is the only one that it tells why.
 type logger struct {
 	log    *slog.Logger
 	failed func(error)
@@ -36,6 +36,13 @@ func (l logger) Error(msg string, attrs ...any) {
 	l.log.Debug(msg, attrs...)
 	if strings.HasPrefix(msg, "CONSENSUS FAILURE") {
 		l.failed(errors.New(brief(fmt.Sprint(attrs[1]))))
+	}
+}
+
+// survive is deferred, and turns a panic into an error.
+func survive(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("panicked: %s", brief(fmt.Sprint(cause)))
 	}
 }
 

@@ -116,7 +116,8 @@ func (v *Verifier) Verify(head chain.Head, commit []byte) error {
 	return err
 }
 
-func (v *Verifier) open(head chain.Head, commit []byte) (*types.SignedHeader, error) {
+func (v *Verifier) open(head chain.Head, commit []byte) (_ *types.SignedHeader, err error) {
+	defer survive(&err)
 	signed, err := v.decodeCommit(commit)
 	if err != nil {
 		return nil, fmt.Errorf("%w: commit %d: %w", chain.ErrMalformed, head.Height, err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -34,6 +33,8 @@ const (
 	redialPause = 250 * time.Millisecond
 )
 
+var errEntryDropped = errors.New("the entry is dropped")
+
 // session is one run of CometBFT's consensus, from the App's tip onwards.
 // Its stores are in memory: the App keeps all that must last.
 type session struct {
@@ -48,6 +49,7 @@ type session struct {
 	events    *types.EventBus
 	consensus *consensus.State
 	board     *switchboard
+	recorder  *recorder
 
 	mu      sync.Mutex // orders new streams with the end of ctx
 	streams sync.WaitGroup
@@ -70,19 +72,16 @@ func (e *Engine) consensusConfig() *config.ConsensusConfig {
 // startSession replays the log and joins the other builders. A session that
 // does not sign still follows the chain.
 func (e *Engine) startSession(ctx context.Context, signing bool) (*session, error) {
-	path := filepath.Join(e.Dir, "wal")
-	err := e.decideAgain(ctx, path)
-	if err == nil {
-		err = alignLog(path, int64(e.App.Tip().Height()))
+	s, err := e.replay(ctx, signing)
+	for errors.Is(err, errEntryDropped) { // the log is shorter each time
+		e.Log.Error("CometBFT panicked at an entry of its log, and starts again without it", "err", err)
+		s, err = e.replay(ctx, signing)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("consensus log: %w", err)
-	}
-	s, err := e.replay(ctx, path, signing)
 	if err != nil {
 		return nil, err
 	}
 	e.latest.Store(s)
+	s.spawn(s.recorder.keepSyncing)
 	for _, builder := range e.others() {
 		if builder > e.Backbone.Self() {
 			s.spawn(func() { s.keepDialling(builder) })
@@ -91,28 +90,49 @@ func (e *Engine) startSession(ctx context.Context, signing bool) (*session, erro
 	return s, nil
 }
 
-// replay starts consensus on a log that is aligned with the tip.
-func (e *Engine) replay(ctx context.Context, path string, signing bool) (*session, error) {
+// replay starts consensus from the tip. CometBFT recovers from nothing until it has been through the log.
+// An entry at which it panics would do the same at every start, so that one goes, and all the others stay.
+func (e *Engine) replay(ctx context.Context, signing bool) (*session, error) {
 	s := &session{Engine: e, signing: signing, config: e.consensusConfig(), events: types.NewEventBus()}
-	s.config.SetWalFile(path)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	err := s.assemble()
+	s.recorder = &recorder{session: s}
+	err := s.start()
 	if err == nil {
-		err = s.events.Start()
+		return s, nil
 	}
-	if err != nil {
-		s.cancel(err)
-		return nil, err
+	s.cancel(err)
+	if _ = s.events.Stop(); s.consensus != nil {
+		_ = s.consensus.Stop() // these fail if they never started, and the reactor's would wait for a goroutine that didn't
 	}
-	if signing {
-		s.before = e.signed
+	if fatal := s.recorder.replaying; fatal != nil && e.log.drop(func(e *entry) bool { return e == fatal }) {
+		e.lifeID.Add(1) // it may have been a vote
+		err = fmt.Errorf("%w: %w", errEntryDropped, err)
+	}
+	return nil, err
+}
+
+func (s *session) start() (err error) {
+	defer survive(&err)
+	if err := s.assemble(); err != nil {
+		return err
+	}
+	s.openLog(s.consensus.Height)
+	setLog(s.consensus, s.recorder)
+	if s.signing {
+		s.before = s.signed
 		s.consensus.SetPrivValidator(signer{s})
 	}
-	if err := s.board.reactor.Start(); err != nil {
-		s.cancel(err)
-		return nil, errors.Join(err, s.events.Stop())
+	if err := s.events.Start(); err != nil {
+		return err
 	}
-	return s, nil
+	return s.board.reactor.Start()
+}
+
+func (s *session) openLog(height int64) {
+	if err := s.log.open(height); err != nil {
+		s.Log.Error("cannot read the consensus log; going on without it", "height", height, "err", err)
+		s.lifeID.Add(1)
+	}
 }
 
 func (s *session) assemble() error {
@@ -128,7 +148,7 @@ func (s *session) assemble() error {
 	executor := sm.NewBlockExecutor(states, log, app, pool, evidence, blocks)
 	s.consensus = consensus.NewState(s.config, state, executor, blocks, pool, evidence)
 	s.consensus.SetLogger(log)
-	s.board = &switchboard{reactor: consensus.NewReactor(s.consensus, false), peers: p2p.NewPeerSet(), budgets: s.budgets, admit: s.admit}
+	s.board = &switchboard{reactor: consensus.NewReactor(s.consensus, false), peers: p2p.NewPeerSet(), budgets: s.budgets, sent: s.sent, admit: s.admit}
 	s.board.reactor.SetLogger(log)
 	s.board.reactor.SetEventBus(s.events)
 	s.board.reactor.SetSwitch(s.board)
@@ -212,6 +232,7 @@ func (s *session) stop() error {
 	s.mu.Lock()
 	s.cancel(nil)
 	s.mu.Unlock()
+	emptyQueue(s.consensus)
 	s.streams.Wait()
 	return errors.Join(s.board.reactor.Stop(), s.events.Stop())
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/conn"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	"github.com/cometbft/cometbft/types"
 	"github.com/cosmos/gogoproto/proto"
 
 	"github.com/tidewater-chain/tidewater/internal/wait"
@@ -38,7 +39,8 @@ type switchboard struct {
 	p2p.Switcher
 	reactor *consensus.Reactor
 	peers   *p2p.PeerSet
-	budgets []backbone.Budget // by builder
+	budgets []backbone.Budget // by builder, for what it sends
+	sent    []backbone.Budget // and for what it is sent
 	// admit sees each message as it arrives, and says whether to queue it.
 	admit func(from int, message proto.Message) bool
 
@@ -50,6 +52,14 @@ func (s *switchboard) Peers() p2p.IPeerSet { return s.peers }
 
 // MarkPeerAsGood has nothing to do: the roster says who the peers are.
 func (s *switchboard) MarkPeerAsGood(p2p.Peer) {}
+
+// linked lists the builders with which there is a stream.
+func (s *switchboard) linked() (builders []int) {
+	for _, p := range s.peers.Copy() {
+		builders = append(builders, p.(*peer).builder)
+	}
+	return builders
+}
 
 func (s *switchboard) StopPeerForError(p p2p.Peer, reason any) { p.(*peer).fail(reason) }
 
@@ -83,10 +93,21 @@ func (s *switchboard) carry(ctx context.Context, builder int, stream net.Conn) e
 	if err := s.join(p); err != nil {
 		return err
 	}
-	s.reactor.AddPeer(p)
+	for _, routine := range []func(*consensus.Reactor, p2p.Peer, *consensus.PeerState){gossipData, gossipVotes, gossipMajorities} {
+		go s.gossip(p, routine)
+	}
+	sendStep(s.reactor, p)
 	<-p.ctx.Done()
 	s.leave(p)
 	return context.Cause(p.ctx)
+}
+
+// gossip runs one of the reactor's loops, which go by what the peer says that it has. A panic there ends only the stream.
+func (s *switchboard) gossip(p *peer, routine func(*consensus.Reactor, p2p.Peer, *consensus.PeerState)) {
+	var err error
+	defer func() { p.cancel(err) }()
+	defer survive(&err)
+	routine(s.reactor, p, p.Get(types.PeerStateKey).(*consensus.PeerState))
 }
 
 func (s *switchboard) join(p *peer) error {

@@ -96,6 +96,19 @@ func (h *traitor) awaitTurn(honest []*seat) (turn *cstypes.RoundState) {
 	return turn
 }
 
+// awaitStandstill is for a builder that has too few others left. It returns once it has streams with the traitors, and has had time to vote.
+func (s *seat) awaitStandstill(traitors []*traitor) (at *cstypes.RoundState) {
+	s.t.Helper()
+	s.await("it to stand still", func() bool {
+		before := s.round()
+		time.Sleep(chain.ProposeTimeout(s.Genesis, int(before.Round)))
+		at = s.round()
+		return at.Height == before.Height && at.Round == before.Round && at.Step == before.Step && at.Step > cstypes.RoundStepPropose &&
+			!slices.ContainsFunc(traitors, func(h *traitor) bool { return h.stream(s) == nil })
+	})
+	return at
+}
+
 // validBlock has an empty batch, for which a builder in that state would vote.
 func (h *traitor) validBlock(like *seat, turn *cstypes.RoundState) *types.Block {
 	return h.blockOf(like, turn, 0)

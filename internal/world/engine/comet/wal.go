@@ -1,115 +1,112 @@
 package comet
 
 import (
-	"context"
-	"errors"
-	"io"
-	"os"
-	"os/signal"
-	"path/filepath"
-	"syscall"
+	"slices"
+	"sync"
+	"time"
 
-	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/types"
 )
 
-// CometBFT logs every message that it handles, and a mark at the end of each
-// height. At a start it replays what follows the mark of the tip. That is safe
-// only for an unbroken run of one height's messages: with a gap, it may panic.
+const (
+	// keptHeights stay on the disk, so that a notice which every builder has lost can be decided again.
+	keptHeights = 32
+	// keptRounds have their blocks in the log. Of earlier rounds it has the votes, and only the blocks that consensus still holds.
+	keptRounds = 4
+	// readAttempts tell a passing error from a file that will never be read again.
+	readAttempts = 8
+)
 
-// A stretch is what can be read of a log after one height's mark.
-type stretch struct {
-	messages []consensus.WALMessage
-	decided  bool // it ends at the next mark
-	last     bool // it ends, undamaged, where the log does
+// WAL is the disk under the consensus log. A store.WAL is one.
+type WAL interface {
+	Read(height uint64) ([][]byte, error)
+	Replace(height uint64, records [][]byte) error
+	Append(records [][]byte) error
+	Prune(oldest uint64) error
 }
 
-func readStretch(path string, height int64) (s stretch, err error) {
-	wal, err := consensus.NewWAL(path)
-	if err != nil {
-		return s, err
-	}
-	defer func() { err = closeLog(wal) }()
-	rest, found, _ := wal.SearchForEndHeight(height, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
-	if !found {
-		return s, nil
-	}
-	defer rest.Close()
-	for decoder := consensus.NewWALDecoder(rest); ; {
-		entry, err := decoder.Decode()
-		if err != nil {
-			s.last = err == io.EOF
-			return s, nil
-		}
-		if _, s.decided = entry.Msg.(consensus.EndHeightMessage); s.decided {
-			return s, nil
-		}
-		s.messages = append(s.messages, entry.Msg)
-	}
+// consensusLog has, in order, the messages and timeouts that have moved consensus on at one height.
+// A session begins by going through them again. They stay in memory from one session to the next.
+//
+// Invariant: all that led to a signature is durable before that is made, so no lock outlives its block.
+// Only verified votes and the parts of signed proposals get in, so a peer can't choose the log's size.
+type consensusLog struct {
+	disk WAL
+
+	mu      sync.Mutex
+	height  int64
+	entries []*entry
+	saved   int // of the entries are in the height's file. With 0 that must be written afresh.
 }
 
-// write makes a log of a height's mark and the stretch, in place of any other.
-func (s stretch) write(path string, height int64) error {
-	if err := errors.Join(removeOldLogs(path), os.RemoveAll(path)); err != nil {
-		return err
-	}
-	wal, err := consensus.NewWAL(path)
-	if err != nil {
-		return err
-	}
-	err = wal.Write(consensus.EndHeightMessage{Height: height})
-	for _, message := range s.messages {
-		err = errors.Join(err, wal.Write(message))
-	}
-	return errors.Join(err, wal.FlushAndSync(), closeLog(wal))
+// entry is a message of CometBFT's own log, in its encoding.
+type entry struct {
+	encoded []byte
+	// For a block's part, these are where consensus put it, and in which round.
+	parts *types.PartSet
+	round int32
 }
 
-// closeLog first takes SIGHUP away from every log. Each asks for it, and closes
-// its channel without giving it up, so that the next one would panic.
-func closeLog(wal *consensus.BaseWAL) error {
-	signal.Ignore(syscall.SIGHUP)
-	wal.Group().Close()
-	return wal.Group().Head.Close()
-}
-
-// alignLog makes the log end with the stretch after the tip, which may be empty.
-func alignLog(path string, tip int64) error {
-	s, err := readStretch(path, tip)
-	if err != nil || s.last {
-		return err
+// open moves to a height, unless the log is there already. It reports what it could not read, and goes on without.
+func (l *consensusLog) open(height int64) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if height == l.height {
+		return nil
 	}
-	return s.write(path, tip)
-}
-
-// decideAgain finalizes the heights that the log has and the App has lost. Each is
-// replayed from a copy, since CometBFT would append its mark after later heights' votes.
-func (e *Engine) decideAgain(ctx context.Context, path string) error {
-	scratch := filepath.Join(e.Dir, "again")
-	for ctx.Err() == nil {
-		tip := e.App.Tip().Height()
-		s, err := readStretch(path, int64(tip))
-		if err != nil || !s.decided {
-			return err
-		}
-		if err := s.write(scratch, int64(tip)); err != nil {
-			return err
-		}
-		alone, err := e.replay(ctx, scratch, false)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(alone.stop(), os.Remove(scratch)); err != nil || e.App.Tip().Height() == tip {
-			return err
-		}
+	records, err := l.disk.Read(uint64(height))
+	for attempt := 1; err != nil && attempt < readAttempts; attempt++ {
+		time.Sleep(retryPause)
+		records, err = l.disk.Read(uint64(height))
 	}
-	return ctx.Err()
+	l.height, l.entries, l.saved = height, nil, 0
+	for _, record := range records {
+		l.entries = append(l.entries, &entry{encoded: record})
+	}
+	_ = l.disk.Prune(uint64(max(0, height-keptHeights))) // the next height tries again
+	return err
 }
 
-// removeOldLogs deletes the files that the log has rotated out. CometBFT would
-// keep a gigabyte, and read through it at each start.
-func removeOldLogs(path string) error {
-	old, err := filepath.Glob(path + ".*")
-	for _, name := range old {
-		err = errors.Join(err, os.Remove(name))
+func (l *consensusLog) list() []*entry {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.entries)
+}
+
+func (l *consensusLog) add(e *entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.entries = append(l.entries, e)
+}
+
+// drop reports whether there was anything to drop.
+func (l *consensusLog) drop(unwanted func(*entry) bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before := len(l.entries)
+	if l.entries = slices.DeleteFunc(l.entries, unwanted); len(l.entries) < before {
+		l.saved = 0
+	}
+	return len(l.entries) < before
+}
+
+// sync makes the entries durable. An error costs nothing but another call.
+func (l *consensusLog) sync() (err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var records [][]byte
+	for _, e := range l.entries[l.saved:] {
+		records = append(records, e.encoded)
+	}
+	switch {
+	case len(records) == 0:
+	case l.saved == 0:
+		err = l.disk.Replace(uint64(l.height), records)
+	default:
+		err = l.disk.Append(records)
+	}
+	if l.saved = len(l.entries); err != nil {
+		l.saved = 0
 	}
 	return err
 }

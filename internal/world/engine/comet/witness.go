@@ -27,7 +27,7 @@ const (
 // testimony is what one builder knows that another may have missed or
 // forgotten. Its votes and its tip are signed, so of those a witness can only lie by omission.
 type testimony struct {
-	// Life changes when the witness restarts, and so may have forgotten something itself.
+	// Life changes when the witness restarts or loses some of its log, and so may have forgotten something itself.
 	Life uint64
 	// Heard says that it has heard out its own relays, and that its tip is no lower than theirs. No one witness is believed on this.
 	Heard bool
@@ -42,7 +42,8 @@ type testimony struct {
 }
 
 // testify answers a builder that has sent its tip's height.
-func (e *Engine) testify(from int, request []byte) ([]byte, error) {
+func (e *Engine) testify(from int, request []byte) (_ []byte, err error) {
+	defer survive(&err)
 	s := e.latest.Load()
 	if s == nil || len(request) != 8 {
 		return nil, errors.New("not ready to testify")
@@ -55,7 +56,7 @@ func (e *Engine) testify(from int, request []byte) ([]byte, error) {
 	if tip.Height() > binary.BigEndian.Uint64(request) {
 		t.Tip = tip.Bytes()
 	}
-	t.Life, t.InDoubt, t.Votes = e.lifeID, e.inDoubt.Load(), append(e.Verifier.precommits(tip, address), t.Votes...)
+	t.Life, t.InDoubt, t.Votes = e.lifeID.Load(), e.inDoubt.Load(), append(e.Verifier.precommits(tip, address), t.Votes...)
 	return json.Marshal(t)
 }
 
@@ -120,17 +121,24 @@ func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
 	if err != nil {
 		return findings{}, err
 	}
-	t, err := parseTestimony(reply)
+	f, err := e.weigh(reply)
 	if err != nil {
 		return findings{}, fmt.Errorf("testimony of builder %d: %w", witness, err)
 	}
-	f := e.own(t)
-	if t.Tip != nil {
-		if f.tip, err = chain.OpenNotice(t.Tip, e.Trust().Verifier(e.Verifier, e.Now())); err != nil {
-			return findings{}, fmt.Errorf("tip of builder %d: %w", witness, err)
-		}
-	}
 	return f, nil
+}
+
+func (e *Engine) weigh(reply []byte) (f findings, err error) {
+	defer survive(&err)
+	t, err := parseTestimony(reply)
+	if err != nil {
+		return findings{}, err
+	}
+	f = e.own(t)
+	if t.Tip != nil {
+		f.tip, err = chain.OpenNotice(t.Tip, e.Trust().Verifier(e.Verifier, e.Now()))
+	}
+	return f, err
 }
 
 // parseTestimony leaves out what no builder could have signed, or would have shown.

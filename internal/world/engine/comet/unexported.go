@@ -1,0 +1,51 @@
+package comet
+
+import (
+	"reflect"
+	"unsafe"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+)
+
+// CometBFT has no way to be given a log, or to recover in the goroutines that it starts for each peer.
+// This file has all that reaches past its exported names. Read it against each new version.
+
+func fieldOf(state *consensus.State, name string) reflect.Value {
+	field := reflect.ValueOf(state).Elem().FieldByName(name)
+	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Elem()
+}
+
+// setLog must come before the start, at which consensus would open a log of its own.
+func setLog(state *consensus.State, log consensus.WAL) {
+	fieldOf(state, "wal").Set(reflect.ValueOf(log))
+}
+
+// emptyQueue releases whoever waits for room in it, which a consensus that has panicked will never make.
+func emptyQueue(state *consensus.State) {
+	for queue, more := fieldOf(state, "peerMsgQueue"), true; more; {
+		_, more = queue.TryRecv()
+	}
+}
+
+// messageOf returns the vote, proposal or part in what consensus logs, or nil.
+func messageOf(logged consensus.WALMessage) consensus.Message {
+	if field := reflect.ValueOf(logged).FieldByName("Msg"); field.IsValid() {
+		return field.Interface().(consensus.Message)
+	}
+	return nil
+}
+
+// These four are all that Reactor.AddPeer does.
+
+//go:linkname gossipData github.com/cometbft/cometbft/consensus.(*Reactor).gossipDataRoutine
+func gossipData(*consensus.Reactor, p2p.Peer, *consensus.PeerState)
+
+//go:linkname gossipVotes github.com/cometbft/cometbft/consensus.(*Reactor).gossipVotesRoutine
+func gossipVotes(*consensus.Reactor, p2p.Peer, *consensus.PeerState)
+
+//go:linkname gossipMajorities github.com/cometbft/cometbft/consensus.(*Reactor).queryMaj23Routine
+func gossipMajorities(*consensus.Reactor, p2p.Peer, *consensus.PeerState)
+
+//go:linkname sendStep github.com/cometbft/cometbft/consensus.(*Reactor).sendNewRoundStepMessage
+func sendStep(*consensus.Reactor, p2p.Peer)
