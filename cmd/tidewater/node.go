@@ -133,6 +133,8 @@ type builderCmd struct {
 	nodeFlags
 	KeepBatches uint32 `env:"TIDEWATER_KEEP_BATCHES" default:"1000" placeholder:"N" help:"How many of the newest batches to keep, or 0 for all (${default}). Those of the last 130 s, or 260 s with a chain, are kept whatever this says. They take 6 MB a second at 20,000 items a second."`
 	GiveUpOn    []int  `env:"TIDEWATER_GIVE_UP_ON" placeholder:"N" help:"Neither wait for nor take the testimony and votes of these builders, given by their numbers. Only for ending a halt: see docs/operations.md."`
+
+	GiveUpOnRelays []int `env:"TIDEWATER_GIVE_UP_ON_RELAYS" placeholder:"N" help:"Start to vote without these relays' word on the chain's height. Only for ending a halt: see docs/operations.md."`
 }
 
 func (c *builderCmd) Run(ctx context.Context) error {
@@ -145,9 +147,14 @@ func (c *builderCmd) Run(ctx context.Context) error {
 			return exitError{fmt.Errorf("--give-up-on: %d, want 0 to %d", builder, seats-1), usageStatus}
 		}
 	}
+	for _, relay := range c.GiveUpOnRelays {
+		if seats := len(opts.Genesis.Relays); relay < 0 || relay >= seats {
+			return exitError{fmt.Errorf("--give-up-on-relays: %d, want 0 to %d", relay, seats-1), usageStatus}
+		}
+	}
 	if c.AppSocket != "" && opts.Genesis.BlockInterval() == 0 {
 		return exitError{errors.New("--app-socket: this network has no chain, and so no blocks to order"), usageStatus}
 	}
-	opts.KeepBatches, opts.Absent = int(c.KeepBatches), c.GiveUpOn
+	opts.KeepBatches, opts.Absent, opts.AbsentRelays = int(c.KeepBatches), c.GiveUpOn, c.GiveUpOnRelays
 	return runNode(ctx, opts)
 }

@@ -162,7 +162,8 @@ class Deny(Censor):
             return super().change(message)
         beat = writing.Beat.read(message)
         self.strike("false beats")
-        return [beat._replace(time=beat.time + 30_000, sure=True, height=beat.height + 1000, saved=beat.time + 30_000,
+        made_up = b"\1" + writing.uint(beat.height + 1000) + bytes(16) + b"\0"  # and it passes on no pledge
+        return [beat._replace(time=beat.time + 30_000, sure=True, height=beat.height + 1000, witnessing=made_up,
                               report=beat.report and (0, 0, 0)).write()]
 
 
@@ -180,7 +181,7 @@ class Offend(Inventor):
             return [self.describe(tick * TICK, self.forgeries(tick)), FALSE_PROOF]
         if self.ticks != 10:
             return []
-        beat = writing.Beat(int(now()), 0, 0, False, 0, True, True, 0, 0, (), bytes(4)).write()
+        beat = writing.Beat(int(now()), 0, 0, False, 0, True, True, 0, b"\0", (), bytes(4)).write()
         offences = {
             "a message of no known kind": [bytes([99])],
             "an answer to no pull": [writing.answer([])],

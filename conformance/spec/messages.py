@@ -9,6 +9,18 @@ REMOVED, ALL_PRINTED, SOME_PRINTED = range(3)
 MAX_ROWS, DIGEST_BYTES, PRINT_BYTES = 256, 32, 4
 
 
+def witnessing(reader):
+    """Reads past what a Beat says is witnessed, and its pledges."""
+    def mark():
+        if reader.uint():
+            reader.raw(16)
+
+    if reader.flag():
+        mark()
+        for _ in range(reader.uint()):
+            reader.uint(), reader.uint(), mark(), reader.uint(), reader.raw(8)
+
+
 class Speaker:
     """One direction of one link."""
 
@@ -39,8 +51,9 @@ class Speaker:
         return (self.export[0], heads_of(self.export[1])) if self.export else (self.cutoff, self.heads)
 
     def _beat(self, reader):
-        for field in (reader.int, reader.int, reader.int, reader.flag, reader.uint, reader.flag, reader.flag, reader.uint, reader.int):
+        for field in (reader.int, reader.int, reader.int, reader.flag, reader.uint, reader.flag, reader.flag, reader.uint):
             field()
+        witnessing(reader)
         if reader.flag():
             reader.int(), reader.uint(), reader.uint()
         for _ in range(reader.uint()):  # hearsay

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from .codec import MAX_ORIGINS, Reader, uint
 from .commitments import heads_of, segment_digest, sha256
-from .messages import BEAT, EXPORT, OFFER, PROOF, SEGMENTS, SOME_PRINTED
+from .messages import BEAT, EXPORT, OFFER, PROOF, SEGMENTS, SOME_PRINTED, witnessing
 
 SALT = bytes(16)
 
@@ -66,17 +66,19 @@ class Beat(NamedTuple):
     wanted: bool
     subscribed: bool
     height: int
-    saved: int
+    witnessing: bytes  # the flag, and what it announces
     report: tuple  # (reached, level, spare), or empty
     rest: bytes    # the hearsay, and what follows it
 
     @classmethod
     def read(cls, message):
         r = Reader(message[1:])
-        fields = [field() for field in (r.int, r.int, r.int, r.flag, r.uint, r.flag, r.flag, r.uint, r.int)]
-        return cls(*fields, (r.int(), r.uint(), r.uint()) if r.flag() else (), r.data[r.at:])
+        fields = [field() for field in (r.int, r.int, r.int, r.flag, r.uint, r.flag, r.flag, r.uint)]
+        start = r.at
+        witnessing(r)
+        return cls(*fields, r.data[start:r.at], (r.int(), r.uint(), r.uint()) if r.flag() else (), r.data[r.at:])
 
     def write(self):
         report = b"\1" + signed(self.report[0]) + uint(self.report[1]) + uint(self.report[2]) if self.report else b"\0"
-        forms = signed, signed, signed, uint, uint, uint, uint, uint, signed
-        return bytes([BEAT]) + b"".join(form(int(field)) for form, field in zip(forms, self)) + report + self.rest
+        forms = signed, signed, signed, uint, uint, uint, uint, uint
+        return bytes([BEAT]) + b"".join(form(int(field)) for form, field in zip(forms, self)) + self.witnessing + report + self.rest

@@ -89,11 +89,11 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 // follow tells the engine, from the loop, what the mesh knows: the chain, and the
 // machine's time, which peers have confirmed and the wall clock may contradict.
 func (c *chainSeat) follow(f *follower.Follower) {
-	now := c.now()
+	now, tally := c.now(), c.builder.Tally()
 	c.lead.Store(int64(c.builder.Time(now)) - now.Steady.Milliseconds())
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
-	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady()})
-	c.curtain.raise(c.feed, f.Witnessed())
+	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady(), Unsurveyed: tally.Unsurveyed()})
+	c.curtain.raise(c.feed, tally.Witnessed().Height())
 }
 
 // notVoting says why the builder votes for no block, or returns "".

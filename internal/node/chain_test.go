@@ -18,9 +18,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 func (w *network) folder(n int) string { return filepath.Join(w.dir, strconv.Itoa(n)) }
@@ -73,8 +75,18 @@ func newLoneChain(t *testing.T) *network {
 	return networkOf(t, fixture.NewChain(2, 1, 200*time.Millisecond))
 }
 
+// newChainOfTwo has one relay too, which is then all the witnesses. The other's seat is vacant.
+func newChainOfTwo(t *testing.T) *network {
+	n := fixture.NewChain(2, 1, 200*time.Millisecond)
+	n.Genesis.Relays[1] = genesis.Member{}
+	n.ID, n.Prover = n.Genesis.Network(), fixture.Must(proof.NewStandIn(n.Genesis)).Unmetered()
+	return networkOf(t, n)
+}
+
+func givingUpOn(relays ...int) func(*Options) { return func(o *Options) { o.AbsentRelays = relays } }
+
 func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testing.T) {
-	w := newLoneChain(t)
+	w := newChainOfTwo(t)
 	relay, stopRelay := w.start(0, vfs.Default)
 	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
 	w.awaitFinal(builder, w.submit(relay))
@@ -122,7 +134,7 @@ func TestARelayTakesNoItemThatALossHasRuledOutAndCallsNoneLost(t *testing.T) {
 }
 
 func TestABatchThatNoRelayHasSavedIsNotServedAsFinal(t *testing.T) {
-	w := newLoneChain(t)
+	w := newChainOfTwo(t)
 	relay, stopRelay := w.start(0, vfs.Default)
 	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
 	w.awaitFinal(builder, w.submit(relay))
@@ -147,17 +159,17 @@ func TestABatchThatNoRelayHasSavedIsNotServedAsFinal(t *testing.T) {
 	}
 }
 
-// Here the relay that knows is away while the chain begins again, which no design could prevent.
+// Here the relay that knows is away while the chain begins again, since the operator has wrongly given up on it.
 func TestARelayThatMeetsAChainBehindItsOwnIsNotReady(t *testing.T) {
 	w := newLoneChain(t)
 	relay, stopRelay := w.start(0, vfs.Default)
-	_, stopBuilder := w.start(theBuilder, vfs.NewMem())
+	_, stopBuilder := w.start(theBuilder, vfs.NewMem(), givingUpOn(1))
 	w.awaitHeight(relay, 15)
 	stopBuilder()
 	stopRelay()
 
 	w.start(1, vfs.NewMem())
-	builder, _ := w.start(theBuilder, w.wipe(theBuilder))
+	builder, _ := w.start(theBuilder, w.wipe(theBuilder), givingUpOn(0))
 	w.awaitHeight(builder, 1)
 	relay, _ = w.start(0, vfs.Default)
 	w.awaitStatus("the alarm", relay, func(s client.Status) bool { return !s.Ready && strings.Contains(s.NotReady, "forked") })
@@ -165,7 +177,7 @@ func TestARelayThatMeetsAChainBehindItsOwnIsNotReady(t *testing.T) {
 }
 
 func TestABuilderRefusesAnotherNetworksFolder(t *testing.T) {
-	w := newLoneChain(t)
+	w := newChainOfTwo(t)
 	w.start(0, vfs.NewMem())
 	builder, stop := w.start(theBuilder, vfs.Default)
 	w.awaitHeight(builder, 2)

@@ -14,7 +14,7 @@ const maxUnwitnessed = 1 << 16
 
 var errUnwitnessed = core.Refuse(core.CodeNotReady, "this builder has not yet heard that relays have saved this batch's notice, without which it could be replaced; try again")
 
-// A curtain keeps a builder's batches from clients until relays have witnessed them: see [follower.Follower.Witnessed].
+// A curtain keeps a builder's batches from clients until relays have witnessed them: see package witness.
 type curtain struct {
 	witnessed atomic.Uint64
 

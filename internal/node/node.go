@@ -201,6 +201,8 @@ func (n *node) openRole() (err error) {
 		Term:    n.term,
 		Uplink:  n.opts.Uplink,
 		Cores:   n.opts.Cores,
+
+		AbsentRelays: n.opts.AbsentRelays,
 	}
 	cfg.Sign, cfg.Secret = proof.NewSigner(cfg.Network, n.opts.Key), vouch.Secret(n.opts.Key)
 	if cfg.Profile, err = proof.ProfileNamed(cfg.Genesis.Prover); err != nil {

@@ -51,7 +51,9 @@ func networkOf(t *testing.T, n *fixture.Network) *network {
 func serialNetwork(t *testing.T, n *fixture.Network) *network {
 	w := &network{Network: n, t: t, dir: t.TempDir(), addresses: make(map[string]string)}
 	for n := range w.Genesis.Nodes() {
-		w.Genesis.Member(n).Address = w.Genesis.Describe(n)
+		if m := w.Genesis.Member(n); !m.Vacant() {
+			m.Address = w.Genesis.Describe(n)
+		}
 	}
 	return w
 }

@@ -59,6 +59,8 @@ type Options struct {
 	KeepBatches int
 	// Absent lists builders, by their index, that this builder is to vote without.
 	Absent []int
+	// AbsentRelays likewise lists relays, whose word on the chain's height it is not to wait for.
+	AbsentRelays []int
 	// Pprof serves Go's profiles under /debug/pprof/ of the API.
 	Pprof bool
 	Log   *slog.Logger

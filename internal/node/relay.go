@@ -69,9 +69,7 @@ func (r *relayRole) follow(f *follower.Follower) {
 	if r.roster.Synced() {
 		r.tip.save(f.Tip())
 	}
-	if saved := r.tip.saved.Load(); saved != nil {
-		f.NoteSaved(saved.Head.Time)
-	}
+	r.relay.Tally().NoteSaved(r.tip.saved.Load())
 }
 
 func (r *relayRole) apply(effect core.Effect) bool {

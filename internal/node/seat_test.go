@@ -23,7 +23,7 @@ import (
 func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
 	w := newLoneChain(t)
 	w.start(1, vfs.Default)
-	builder, _ := w.start(theBuilder, vfs.Default)
+	builder, _ := w.start(theBuilder, vfs.Default, givingUpOn(0))
 	w.awaitHeight(builder, 1)
 	ask := func(signer int) error {
 		q := w.Request(roster.New(w.Genesis), 0, fixture.Key(100).Relay("new:1"), fixture.Key(signer))
@@ -63,7 +63,7 @@ func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
 
 // The relay hears of the amendment, and of no block after it, from a builder whose old key is gone.
 func TestARelayFindsTheOnlyBuilderUnderItsNewKey(t *testing.T) {
-	w := newLoneChain(t)
+	w := newChainOfTwo(t)
 	_, stopRelay := w.start(0, vfs.Default)
 	builder, stop := w.start(theBuilder, vfs.Default)
 	w.awaitHeight(builder, 1)

@@ -116,6 +116,12 @@ var messages = rapid.OneOf(
 		}
 		m.Passed &= codec.MaxTick - 1
 		m.Feeds, m.Vouchers = []int{len(m.Feeds)}, []wire.Voucher{{Node: len(m.Vouchers), Row: m.Passed, Tag: 7}}
+		if m.Witnessed.Height == 0 {
+			m.Witnessed = wire.Mark{}
+		}
+		if m.Pledges = nil; m.Sure {
+			m.Pledges = []wire.Pledge{{From: 1, Mark: m.Witnessed, Life: m.Offers, Tag: [8]byte{7}}}
+		}
 		m.Hearsay = []wire.Hearsay{{Builder: len(m.Hearsay), Level: uint32(m.Offers >> 34), Spare: wire.Unlimited}}
 		return &m
 	}),

@@ -113,7 +113,9 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		Wanted:     r.Bool(),
 		Subscribed: r.Bool(),
 		Height:     r.Uint(),
-		Saved:      item.Time(r.Int()),
+	}
+	if r.Bool() {
+		d.witnessing(r, m)
 	}
 	if r.Bool() {
 		m.Report = &Report{Reached: r.Tick(new(set.Tick)), Level: uint32(r.Index("level", Unlimited+1)), Spare: uint32(r.Index("spare", Unlimited+1))}
@@ -132,6 +134,28 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 			v.Tag = tag[0]
 		}
 		m.Vouchers = append(m.Vouchers, v)
+	}
+	return m
+}
+
+// minPledgeBytes is four numbers and a tag.
+const minPledgeBytes = 4 + len(Pledge{}.Tag)
+
+func (d *Decoder) witnessing(r *codec.Reader, m *Beat) {
+	m.Witnessed = readMark(r)
+	for range r.Count("pledges", 2*d.vouchers, minPledgeBytes) {
+		p := Pledge{From: r.Index("node", d.nodes), To: r.Index("node", d.nodes), Mark: readMark(r), Life: r.Uint()}
+		r.Fill(p.Tag[:])
+		m.Pledges = append(m.Pledges, p)
+	}
+	if m.Witnessed.Height == 0 && len(m.Pledges) == 0 {
+		r.Failf("the flag for witnessing is set, and nothing follows")
+	}
+}
+
+func readMark(r *codec.Reader) (m Mark) {
+	if m.Height = r.Uint(); m.Height > 0 {
+		r.Fill(m.Hash[:])
 	}
 	return m
 }

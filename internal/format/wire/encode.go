@@ -124,7 +124,14 @@ func (m *Beat) encode(w *codec.Writer) {
 	w.Bool(m.Wanted)
 	w.Bool(m.Subscribed)
 	w.Uint(m.Height)
-	w.Int(int64(m.Saved))
+	witnessing := m.Witnessed.Height > 0 || len(m.Pledges) > 0
+	if w.Bool(witnessing); witnessing {
+		m.Witnessed.encode(w)
+		w.Count(len(m.Pledges))
+		for i := range m.Pledges {
+			m.Pledges[i].encode(w)
+		}
+	}
 	if w.Bool(m.Report != nil); m.Report != nil {
 		w.Tick(m.Report.Reached, new(set.Tick))
 		w.Uint(uint64(m.Report.Level))
@@ -148,6 +155,20 @@ func (m *Beat) encode(w *codec.Writer) {
 		w.Tick(v.Row, &last)
 		w.Prints([]set.Print{v.Tag})
 	}
+}
+
+func (m *Mark) encode(w *codec.Writer) {
+	if w.Uint(m.Height); m.Height > 0 {
+		w.Bytes(m.Hash[:])
+	}
+}
+
+func (p *Pledge) encode(w *codec.Writer) {
+	w.Count(p.From)
+	w.Count(p.To)
+	p.Mark.encode(w)
+	w.Uint(p.Life)
+	w.Bytes(p.Tag[:])
 }
 
 func (m *Offer) encode(w *codec.Writer) {

@@ -77,8 +77,10 @@ type Beat struct {
 	Subscribed bool
 	// Height is that of the newest notice that the sender has.
 	Height uint64
-	// Saved is for a builder. It is the time of the newest batch whose notice is on the sender's disk, or for a builder on most of its feeds'.
-	Saved item.Time
+	// Witnessed is the newest batch that the sender knows to be.
+	Witnessed Mark
+	// Pledges go between relays and builders, by way of one other builder at most.
+	Pledges []Pledge
 	// Report is set by a builder that is ready, for a relay.
 	Report *Report
 	// Passed is set by a relay whose own segments reach its builder in time, for another
@@ -90,6 +92,25 @@ type Beat struct {
 	Vouchers []Voucher
 	// Hearsay is what a relay's builders have lately reported, for another relay of a network in shards.
 	Hearsay []Hearsay
+}
+
+// MarkBytes is as much of a head's hash as tells it from any rival.
+const MarkBytes = 16
+
+// A Mark names a batch. The zero value names none.
+type Mark struct {
+	Height uint64
+	Hash   [MarkBytes]byte
+}
+
+// A Pledge is a relay's word to one builder that it has synced a notice, or a builder's
+// to one relay that a batch is witnessed. Only those two can make or check its tag.
+type Pledge struct {
+	From, To genesis.Node
+	Mark     Mark
+	// Life is the builder's, and new at each of its starts. A relay gives the last that it has seen, or 0.
+	Life uint64
+	Tag  [8]byte
 }
 
 // Hearsay passes on the terms in a builder's Report. Nothing shows that the builder really said so.

@@ -95,6 +95,9 @@ func (p *process) step(event core.Event) { p.stepAfter(0, event) }
 // stepAfter steps the machine with an event whose contents cost spent.
 func (p *process) stepAfter(spent time.Duration, event core.Event) {
 	p.effects = p.machine.Step(p.clocks(), event)
+	if p.relay != nil { // the file of its newest notice is not modelled
+		p.relay.Tally().NoteSaved(p.relay.Follower().Tip())
+	}
 	spent += p.charge(cost.Step, 1)
 	if p.watch != nil {
 		spent += p.spend(p.watch.take())

@@ -43,6 +43,9 @@ type Config struct {
 	Commits chain.Verifier                                       // nil if there is no chain
 	Random  [32]byte                                             // secret and new at every start; the source of salts
 	Shape   overlay.Shape                                        // nil in a node; experiments/provers races other overlays
+
+	// AbsentRelays are those that a builder's operator has given up on. It starts to vote without their word.
+	AbsentRelays []genesis.Node
 }
 
 // Now is a reading of the node's two clocks.

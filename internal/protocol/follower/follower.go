@@ -9,7 +9,7 @@
 // Whatever a peer sends is believed only as a light client would: see trust.go.
 //
 // Notices also go the other way. A builder pulls one that is above its own, so
-// that relays are witnesses of what builders may have forgotten: see witness.go and saved.go.
+// that relays are witnesses of what builders may have forgotten: see witness.go, and package witness.
 package follower
 
 import (
@@ -58,7 +58,6 @@ type Follower struct {
 	peers  []*peer       // relays first, then builders
 
 	witness
-	saving
 	archive
 	inquiries
 	allowances
@@ -81,7 +80,8 @@ type peer struct {
 	answeredAt uint64   // when its last inquiry was taken up
 
 	amending
-	witnessing
+	// uninvited is a relay that the layout does not send here. One that is hostile can have a link with every builder.
+	uninvited bool
 }
 
 // Checked is what a Follower's tasks return. The machine passes it to Follower.Checked.
@@ -112,6 +112,9 @@ func New(cfg core.Config, emit func(core.Effect)) *Follower {
 
 // Tip returns the newest notice, or nil.
 func (h *Follower) Tip() *chain.Notice { return h.tip }
+
+// Kept returns a recent notice that the node has acted on, or nil.
+func (h *Follower) Kept(height uint64) *chain.Notice { return h.kept[height] }
 
 // Settling returns the settlement that a segment is in, among the notices that are kept, or nil.
 func (h *Follower) Settling(s *set.Segment) *chain.Settlement {
@@ -158,7 +161,6 @@ func (h *Follower) Tick(now item.Time) {
 	h.ticks, h.now = h.ticks+1, now
 	if h.refill(); !h.relay {
 		h.survey()
-		h.countWitnesses()
 	}
 	h.pull()
 	h.pullAmendment()

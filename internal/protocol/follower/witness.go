@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
 
@@ -39,8 +40,8 @@ func newWitness(h *Follower) witness {
 // Fork is the evidence of one, or "". It lasts until the node is restarted.
 func (h *Follower) Fork() string { return h.fork }
 
-// Surveyed reports whether a builder has heard out its relays, so that Tip is
-// no lower than what they know.
+// Surveyed reports whether a builder has heard out the relays that it has links with, so that Tip is
+// no lower than what they know. That finds a batch that is not witnessed yet, if anything does.
 func (h *Follower) Surveyed() bool { return h.surveyed }
 
 // Recall takes the newest notice on the node's own disk. It settles nothing by that.
@@ -102,6 +103,18 @@ func leadsTo(a, b chain.Head) bool {
 	return a.Time < b.Previous
 }
 
+// Chosen says whether the layout gave this node a peer.
+func (h *Follower) Chosen(node genesis.Node, chosen bool) { h.peer(node).uninvited = !chosen }
+
+// feeds lists the relays whose majority is heard out: those that the layout chose, if there are any.
+func (h *Follower) feeds() []*peer {
+	relays, _ := h.find(len(h.genesis.Relays))
+	if chosen := slices.DeleteFunc(slices.Clone(h.peers[:relays]), func(p *peer) bool { return p.uninvited }); len(chosen) > 0 {
+		return chosen
+	}
+	return h.peers[:relays]
+}
+
 // survey ends once no relay claims more than the builder has verified. A claim
 // can be a lie, so in the end only a majority's is waited for.
 func (h *Follower) survey() {
@@ -113,8 +126,8 @@ func (h *Follower) survey() {
 	switch h.listened++; {
 	case h.surveyed:
 	case h.listened > maxSurveyTicks:
-		jury := h.jury()
-		h.surveyed = 2*len(slices.DeleteFunc(slices.Clone(jury), ahead)) >= len(jury)
+		feeds := h.feeds()
+		h.surveyed = 2*len(slices.DeleteFunc(slices.Clone(feeds), ahead)) >= len(feeds)
 	case h.listened > minSurveyTicks:
 		h.surveyed = !slices.ContainsFunc(h.peers[:relays], ahead)
 	}

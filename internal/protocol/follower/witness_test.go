@@ -114,3 +114,17 @@ func TestAPeerThatIsOnlyBehindIsNoFork(t *testing.T) {
 		}
 	}
 }
+
+func TestUninvitedFeedsCannotHoldUpABuilder(t *testing.T) {
+	town := newTown()
+	h := town.nodes[builder]
+	h.Heard(0, 0)
+	for liar := 1; liar < relays; liar++ {
+		h.Chosen(liar, false)
+		h.Heard(liar, 100)
+	}
+	h.tamper = func(wire.Message) wire.Message { return nil }
+	if town.tick(stallTicks); !h.Surveyed() {
+		t.Error("it still waits for them")
+	}
+}

@@ -33,6 +33,7 @@ func (m *Mesh) Connected(peer genesis.Node, needy bool) {
 func (m *Mesh) unlinked(p *peers.Peer) {
 	m.fetcher.Remove(p.Node)
 	m.follower.Forget(p.Node)
+	m.tally.Forget(p.Node)
 	m.role.Unlinked(p)
 }
 
@@ -109,9 +110,8 @@ func (m *Mesh) beat(p *peers.Peer) {
 	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Height: m.follower.Tip().Height()}
 	if p.IsRelay() {
 		b.Offers = m.fetcher.Offers(p.Node)
-	} else {
-		b.Saved = m.follower.Saved()
 	}
+	m.tally.Beat(p.Node, b)
 	if p.Beat != nil {
 		b.Echo, b.Held = p.Beat.Time, m.now.Steady-p.BeatAt
 	}
@@ -127,7 +127,8 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 	}
 	m.follower.Heard(p.Node, b.Height)
 	m.follower.Chosen(p.Node, p.Chosen())
-	m.follower.HeardSaved(p.Node, b.Saved, len(b.Feeds))
+	m.tally.Chosen(p.Node, p.Chosen())
+	m.tally.Heard(p.Node, b)
 	if first {
 		m.beat(p) // at once, so that the peer can confirm its clock
 	}

@@ -6,11 +6,15 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
+	"github.com/tidewater-chain/tidewater/internal/protocol/witness"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Follower is the node's link with the chain.
 func (m *Mesh) Follower() *follower.Follower { return m.follower }
+
+// Tally says which batches are witnessed.
+func (m *Mesh) Tally() *witness.Tally { return m.tally }
 
 // Finalized takes a batch that this builder has from the chain itself.
 func (m *Mesh) Finalized(e core.Finalized) {

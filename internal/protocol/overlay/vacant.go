@@ -16,13 +16,43 @@ type sparse struct {
 
 // Among returns the layout for the seats that are taken.
 func (l *Layout) Among(seated func(genesis.Node) bool) Shape {
+	taken := l.taken(seated)
+	if !slices.Contains(taken, false) {
+		return l
+	}
+	return l.deal(taken)
+}
+
+// Placed lists the relays that have a place at a builder when all are healthy. That is every one, unless the builders are too few.
+func (l *Layout) Placed(seated func(genesis.Node) bool) (placed []genesis.Node) {
+	type bench struct{ builder, shard int }
+	s, dealt := l.deal(l.taken(seated)), map[bench][]genesis.Node{}
+	for relay, builders := range s.builders {
+		for _, builder := range builders {
+			b := bench{builder, l.g.Seat(relay).Shard}
+			dealt[b] = append(dealt[b], relay)
+		}
+	}
+	for b, relays := range dealt {
+		if len(relays) > usualFeeds(l.g) {
+			order := func(relay genesis.Node) int { return l.feedOf(l.g.Seat(relay)).rank(b.builder).Order }
+			slices.SortStableFunc(relays, func(x, y genesis.Node) int { return order(x) - order(y) })
+		}
+		placed = append(placed, relays[:min(len(relays), usualFeeds(l.g))]...)
+	}
+	slices.Sort(placed)
+	return slices.Compact(placed)
+}
+
+func (l *Layout) taken(seated func(genesis.Node) bool) []bool {
 	taken := make([]bool, l.g.Nodes())
 	for n := range taken {
 		taken[n] = seated(n)
 	}
-	if !slices.Contains(taken, false) {
-		return l
-	}
+	return taken
+}
+
+func (l *Layout) deal(taken []bool) *sparse {
 	s := &sparse{l, func(n genesis.Node) bool { return taken[n] }, make([][]genesis.Node, len(l.g.Relays))}
 	feeds := make([]int, l.g.Nodes())
 	for relay := range s.builders {

@@ -27,6 +27,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
+	"github.com/tidewater-chain/tidewater/internal/protocol/witness"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -135,6 +136,9 @@ func (r *Relay) Mesh() *mesh.Mesh { return r.mesh }
 
 // Follower is what the relay has heard of the chain.
 func (r *Relay) Follower() *follower.Follower { return r.mesh.Follower() }
+
+// Tally says which batches are witnessed.
+func (r *Relay) Tally() *witness.Tally { return r.mesh.Tally() }
 
 // Drain makes the relay refuse new items, and go on with the rest.
 func (r *Relay) Drain() { r.draining = true }

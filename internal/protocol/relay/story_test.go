@@ -46,9 +46,7 @@ func (s *saga) blocks(n int) {
 		s.Ticks(1)
 		for relay := range sagaBuilder { // as its node does
 			if s.Nodes[relay].Machine != nil {
-				if f := s.Relay(relay).Follower(); f.Tip() != nil {
-					f.NoteSaved(f.Tip().Head.Time)
-				}
+				s.Relay(relay).Tally().NoteSaved(s.Relay(relay).Follower().Tip())
 			}
 		}
 	}

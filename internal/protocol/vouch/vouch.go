@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -61,9 +62,13 @@ func (k *Keys) Refresh(r *roster.Roster, epoch roster.Epoch) (core.Task, bool) {
 // Derived takes the outcome of Refresh.
 func (k *Keys) Derived(e Derived) { k.keys, k.deriving = e.keys, false }
 
+func (k *Keys) shared(n genesis.Node) bool {
+	return k.keys != nil && k.first <= n && n <= k.last && k.keys[n-k.first].secret != item.Hash{}
+}
+
 // Tag returns that of a row, as shared with a node, if there is one.
 func (k *Keys) Tag(n genesis.Node, row set.Tick) (set.Print, bool) {
-	if k.keys == nil || n < k.first || n > k.last || k.keys[n-k.first].secret == (item.Hash{}) {
+	if !k.shared(n) {
 		return 0, false
 	}
 	// The secret alone doesn't name the two: a member may enter another's dial key as its own.
@@ -74,6 +79,23 @@ func (k *Keys) Tag(n genesis.Node, row set.Tick) (set.Print, bool) {
 	sum := sha256.Sum256(binary.BigEndian.AppendUint64(message, uint64(row)))
 	return max(1, set.Print(binary.BigEndian.Uint32(sum[:]))), true
 }
+
+// PledgeTag returns that of a pledge to or from a node, if there is one.
+func (k *Keys) PledgeTag(n genesis.Node, p wire.Pledge) (tag [8]byte, ok bool) {
+	if !k.shared(n) {
+		return tag, false
+	}
+	var buffer [len(item.Hash{}) + 1 + 4*8 + wire.MarkBytes]byte
+	message := append(append(buffer[:0], k.keys[n-k.first].secret[:]...), 'P')
+	for _, field := range [...]uint64{uint64(p.From), uint64(p.To), p.Life, p.Mark.Height} {
+		message = binary.BigEndian.AppendUint64(message, field)
+	}
+	sum := sha256.Sum256(append(message, p.Mark.Hash[:]...))
+	return [8]byte(sum[:]), true
+}
+
+// DialKey is that of the holder with whom a seat's tags are shared.
+func (k *Keys) DialKey(n genesis.Node) item.Hash { return k.keys[n-k.first].dial }
 
 // Secret is a core.Config's, for the node that has a key.
 func Secret(of genesis.Key) func(genesis.Node, item.Hash) item.Hash {

@@ -55,6 +55,8 @@ type Hearsay struct {
 	Tip *chain.Notice
 	// Heard says that Tip is no lower than its relays', and that they have confirmed the builder's clock.
 	Heard bool
+	// Unsurveyed says why a witnessed batch may be above Tip, or is "" once a quorum of all relays have ruled that out.
+	Unsurveyed string
 	// Timed says that its peers have confirmed its clock, whether or not any of them is a relay.
 	Timed bool
 	Fork  string // the evidence of one, or why else the builder can't tell what is final, or ""

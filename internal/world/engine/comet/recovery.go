@@ -43,6 +43,7 @@ const (
 //  3. a quorum has testified for as long as a healthy chain takes to make a block, and
 //     nothing puts its disk in doubt, or theirs: those who have forgotten can't say that it hasn't.
 //
+// The last two also wait for a quorum of all relays, which is sure to show any batch that a client was told of.
 // The first two keep the invariant whatever is on the disks. The third is what
 // lets a chain go on when a builder is gone for good, and it trusts the disk. It
 // is wrong only if all that the disk forgot is held by nodes that can't be
@@ -65,6 +66,7 @@ type recovery struct {
 	disk       step             // the last that the disk knew of
 	tip        *chain.Notice    // the highest that anybody has shown
 	witnesses  map[int]attendance
+	unsurveyed string // see Hearsay
 }
 
 // attendance is a stretch of one life of a witness. It has shown all that it held
@@ -98,6 +100,12 @@ func (r *recovery) learn(f findings) {
 	case r.state.Last.after(r.disk):
 		r.state.Doubt = cmp.Or(r.state.Doubt, "it has signed what its disk does not know of")
 	}
+}
+
+func (r *recovery) survey(unsurveyed string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unsurveyed = unsurveyed
 }
 
 // elect brings the builders up to date with the tip. It says why this one is not known to be among them, or returns "".
@@ -206,13 +214,15 @@ func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) 
 	defer r.mu.Unlock()
 	unelected := r.elect()
 	quorum, doubt := chain.Quorum(r.builders), r.state.Doubt
-	v := verdict{state: r.state, tip: r.tip, quorum: relaysHeard && unelected == "" && len(r.witnesses)+1 >= quorum}
+	v := verdict{state: r.state, tip: r.tip, quorum: relaysHeard && r.unsurveyed == "" && unelected == "" && len(r.witnesses)+1 >= quorum}
 	switch present := r.together(0, r.heard()); {
 	case !relaysHeard:
 		v.silent = "its relays have not yet told it the chain's height, and confirmed its clock"
 	case unelected != "":
 		v.silent = unelected
 	case r.tip != nil && r.tip.Head.Time > started.Add(tick.Of(sealSlack)):
+	case r.unsurveyed != "":
+		v.silent = r.unsurveyed
 	case doubt == "" && (r.allTogether(0) || r.together(r.stall, r.sound()) >= quorum):
 	case doubt == "":
 		v.silent = fmt.Sprintf("%d of %d builders have confirmed its record of votes; it waits for all, or for %d whose disks are not in doubt and %v", present, r.builders, quorum, r.stall)
@@ -277,6 +287,7 @@ func (e *Engine) review(s *session, r *recovery, began time.Time) verdict {
 		// By a roster that is older than the notice, the vote in this builder's place may be another's.
 		r.learn(findings{tip: tip, votes: e.own(testimony{Votes: e.Verifier.precommits(tip, e.self)}).votes})
 	}
+	r.survey(relays.Unsurveyed)
 	v := r.judge(relays.Heard || relays.Timed && r.vouched(), e.Now().Add(-time.Since(began)), e.Genesis.Tick())
 	if v.quorum || v.silent == "" {
 		e.shown.CompareAndSwap(nil, new(v.tip.Height()))

@@ -216,10 +216,13 @@ func TestWhenARecoveringBuilderMaySign(t *testing.T) {
 		answers []answer
 		doubter int // a witness whose own disk is in doubt, if not 0
 		deaf    bool
+		few     bool // most relays have not answered
 		want    bool
 	}{
 		"all confirm its disk":                     {answers: twice(1, 1, 2, 3), want: true},
 		"all do, but no relay was heard":           {answers: twice(9, 1, 2, 3), deaf: true},
+		"all do, but few relays were heard":        {answers: twice(9, 1, 2, 3), few: true},
+		"few were, and the chain goes on":          {shown: sealed(3 * time.Second), few: true, want: true},
 		"a quorum does, briefly":                   {answers: twice(1, 1, 2)},
 		"a quorum does, for long":                  {answers: twice(4, 1, 2), want: true},
 		"a quorum does, one of them in doubt":      {answers: twice(9, 1, 2), doubter: 2},
@@ -235,6 +238,7 @@ func TestWhenARecoveringBuilderMaySign(t *testing.T) {
 	} {
 		r := newRecovery(signState{Last: step{7, 0, cmtproto.PrecommitType}}, 4, stall)
 		r.learn(c.shown)
+		r.survey(map[bool]string{true: "too few relays"}[c.few])
 		for _, a := range c.answers {
 			at := time.Unix(0, 0).Add(a.second * time.Second)
 			r.hear(a.witness, findings{life: a.life, inDoubt: a.witness == c.doubter}, at, at)

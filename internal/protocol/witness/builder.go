@@ -1,0 +1,134 @@
+package witness
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+const (
+	// rostersInTick bounds the juries that one tick draws: 4,000 seats take about a millisecond.
+	rostersInTick = 16
+	// absentShown is how many relays a builder names, of those that it waits for.
+	absentShown = 16
+)
+
+// Quorum is how many of a jury it takes. Two such share more than a tenth of it, which is
+// as many as may be hostile. It is also few enough to be had with a third of the relays dead, or
+// with that tenth silent while a third of the builders hold back their feeds' pledges.
+func Quorum(jurors int) int { return (jurors+jurors/10)/2 + 1 }
+
+// counting is a builder's count of relays.
+type counting struct {
+	life    uint64         // relays repeat it, which shows that they have answered since the builder started
+	givenUp []genesis.Node // relays that its operator says are gone for good
+
+	layout *overlay.Layout
+	latest jury
+	// oldest is of the first roster whose jury may not know that its term is over.
+	oldest jury
+}
+
+// A jury is the relays whose pledges count, under the roster with so many amendments.
+type jury struct {
+	number uint32
+	keys   map[genesis.Node]item.Hash // nil until it is drawn
+}
+
+func (t *Tally) ownLife(genesis.Node) uint64 { return t.life }
+
+func (t *Tally) draw(j *jury, number uint32) {
+	if j.keys != nil && j.number == number {
+		return
+	}
+	if t.layout == nil {
+		t.layout = overlay.NewLayout(t.g)
+	}
+	members := t.chain.Roster().Members(roster.Epoch{Relays: number, Builders: number})
+	*j = jury{number, map[genesis.Node]item.Hash{}}
+	for _, relay := range t.layout.Placed(func(n genesis.Node) bool { return !members[n].Vacant() }) {
+		j.keys[relay] = members[relay].DialKey
+	}
+}
+
+// countRelays takes the rosters in turn. A builder that has lost its disk surveys the jury of whichever
+// it has, so the next one's count for nothing until that jury could tell it of the amendment.
+func (t *Tally) countRelays() {
+	t.raise(t.byOtherBuilders())
+	r := t.chain.Roster()
+	t.draw(&t.latest, r.Number())
+	t.draw(&t.oldest, max(t.oldest.number, r.InForceAfter(t.witnessed.Height())))
+	for range rostersInTick {
+		begins, ends := term(r, t.oldest.number)
+		if reached := t.reached(t.oldest, false); reached >= begins {
+			t.raise(min(reached, ends))
+		}
+		if t.oldest.number == r.Number() || t.reached(t.oldest, true) < ends {
+			return
+		}
+		t.draw(&t.oldest, t.oldest.number+1)
+	}
+}
+
+// term returns the heights of the blocks that began and ended a roster.
+func term(r *roster.Roster, number uint32) (begins, ends uint64) {
+	if ends = math.MaxUint64; number < r.Number() {
+		ends = r.Amendments()[number].Height
+	}
+	if number > 0 {
+		begins = r.Amendments()[number-1].Height
+	}
+	return begins, ends
+}
+
+// reached is the height that a quorum of a jury has saved. Those who have since
+// left it may be excused, or dead relays could never be removed.
+func (t *Tally) reached(j jury, excusing bool) uint64 {
+	var heights []uint64
+	for relay, key := range j.keys {
+		if w := t.words[relay]; excusing && t.latest.keys[relay] != key {
+			heights = append(heights, math.MaxUint64)
+		} else if w.dialKey == key {
+			heights = append(heights, w.reached)
+		}
+	}
+	return reachedBy(Quorum(len(j.keys)), heights)
+}
+
+// byOtherBuilders is the height that an honest one has counted.
+func (t *Tally) byOtherBuilders() uint64 {
+	var heights []uint64
+	for _, builder := range t.builders() {
+		if l := t.links[builder]; l != nil {
+			heights = append(heights, t.place(l.named))
+		}
+	}
+	return reachedBy(t.oneIsHonest(), heights)
+}
+
+// Unsurveyed says why a batch that was witnessed before this builder started may be above its tip, or returns "".
+func (t *Tally) Unsurveyed() string {
+	r, tip := t.chain.Roster(), t.chain.Tip()
+	if begins, _ := term(r, r.Number()); tip.Height() < begins || tip != nil && tip.Head.Roster > r.Number() {
+		return "its roster and its newest notice are of different times"
+	}
+	t.draw(&t.latest, r.Number())
+	var absent []genesis.Node
+	for relay, key := range t.latest.keys {
+		if w := t.words[relay]; (w.dialKey != key || !w.surveyed || w.newest > tip.Height()) && !slices.Contains(t.givenUp, relay) {
+			absent = append(absent, relay)
+		}
+	}
+	all := len(t.latest.keys)
+	if all-len(absent) >= Quorum(all) {
+		return ""
+	}
+	slices.Sort(absent)
+	return fmt.Sprintf("%d of %d relays have confirmed that the chain is no higher than it knows, and it waits for %d; among those not heard from: %v",
+		all-len(absent), all, Quorum(all), absent[:min(len(absent), absentShown)])
+}

@@ -1,0 +1,87 @@
+package witness
+
+import (
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+)
+
+const (
+	// gapTicks is how long a relay seeks the notices between the last that it pledged and a newer one. They may be lost.
+	gapTicks = 20
+	// aheadTicks is how long a relay's peers may know more than its builders have told it: the round of a pledge, twice.
+	aheadTicks = 2 * (repeatTicks + 2)
+)
+
+// saving is what a relay pledges, and how long it has waited for word.
+type saving struct {
+	saved, pledged *chain.Notice
+	gapFor         uint64
+	unfedFor       uint64 // ticks with no link to a builder
+	behindFor      uint64 // ticks for which its peers have known more
+}
+
+// NoteSaved takes the newest notice that a relay has synced.
+func (t *Tally) NoteSaved(n *chain.Notice) {
+	if t.saved = n; t.pledged == nil {
+		t.pledged = n
+	}
+}
+
+// advancePledge first looks for the hashes from one pledge to the next. A rival chain
+// shows only at the height where it parts, and the relay should not pledge for both.
+func (t *Tally) advancePledge() {
+	if t.saved == t.pledged {
+		return
+	}
+	if t.gapFor++; t.gapFor > gapTicks || t.Links(t.pledged.Height(), t.saved) {
+		t.pledged, t.gapFor = t.saved, 0
+	}
+}
+
+// Links reports whether the node has every notice between a height and a later one, which is then of the same chain.
+func (t *Tally) Links(height uint64, later *chain.Notice) bool {
+	for height++; height < later.Height() && t.chain.Kept(height) != nil; {
+		height++
+	}
+	return height >= later.Height()
+}
+
+// countBuilders goes by the builders' pledges. Only a relay that has long had no builder to bring them goes by its peers.
+func (t *Tally) countBuilders() {
+	var heights []uint64
+	t.unfedFor++
+	for _, builder := range t.builders() {
+		if w := t.words[builder]; w.dialKey == t.chain.Roster().Latest(builder).DialKey {
+			heights = append(heights, w.reached)
+		}
+		if t.links[builder] != nil {
+			t.unfedFor = 0
+		}
+	}
+	was := t.witnessed
+	t.raise(reachedBy(t.oneIsHonest(), heights))
+	byPeers := t.byPeers()
+	if t.unfedFor > aheadTicks {
+		t.raise(byPeers)
+	}
+	if t.behindFor++; t.witnessed != was || byPeers <= t.witnessed.Height() {
+		t.behindFor = 0
+	}
+}
+
+// byPeers is the height that over a third of a relay's peers, and two at least, take as witnessed.
+func (t *Tally) byPeers() uint64 {
+	var heights []uint64
+	for peer, l := range t.links {
+		if t.g.IsRelay(peer) && l.chosen {
+			heights = append(heights, t.place(l.named))
+		}
+	}
+	return reachedBy(max(2, len(heights)/3+1), heights)
+}
+
+// Chosen says whether the layout gave this node a peer. Strangers could outnumber the rest.
+func (t *Tally) Chosen(peer genesis.Node, chosen bool) { t.link(peer).chosen = chosen }
+
+// Withheld reports whether a relay's builders seem to keep the others' pledges from it.
+func (t *Tally) Withheld() bool { return t.behindFor > aheadTicks }

@@ -1,0 +1,238 @@
+// Package witness tells when a batch would outlive every builder's disk.
+//
+// Builders that forget a batch can replace it, until relays have its notice. So a batch is *witnessed*, and
+// clients are told that it is final, only once a quorum of the jury has synced that notice or a later one.
+// And a starting builder *surveys* a quorum of the jury before it votes at a height that it may have forgotten.
+//
+// Invariant: those two quorums share more than a tenth of the jury. The jury follows from the roster
+// alone, a relay that is away counts against, and every node counts for itself, by pledges that only
+// their makers can tag. So a builder that passes pledges on can hold them back, and can't make them up.
+//
+// Pledges go the other way too. A relay takes a batch as witnessed when so many builders do that one is honest.
+package witness
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// repeatTicks is how soon a pledge that says nothing new is made again, for a node that missed it or could not yet place it.
+const repeatTicks = 4
+
+// Chain is what the node has verified.
+type Chain interface {
+	Roster() *roster.Roster
+	Tip() *chain.Notice
+	// Kept returns a recent notice that the node has acted on, or nil. Those of neighbouring heights are linked by their hashes.
+	Kept(height uint64) *chain.Notice
+	Fork() string
+}
+
+// Tally is one node's pledges, and its count of the others'. It is a part of a core.Machine, and as pure.
+type Tally struct {
+	g     *genesis.Genesis
+	self  genesis.Node
+	chain Chain
+	keys  *vouch.Keys
+
+	ticks     uint64
+	links     map[genesis.Node]*link
+	words     map[genesis.Node]word // by their makers, which are of the other role
+	marks     map[*chain.Notice]wire.Mark
+	witnessed *chain.Notice
+
+	counting // a builder's
+	saving   // a relay's
+}
+
+// A word is the most that one key has pledged.
+type word struct {
+	dialKey item.Hash
+	reached uint64 // the highest that it has named, of the notices that this node has
+	// surveyed says that a relay has answered this life of a builder, and newest is the highest that it has named in doing so.
+	surveyed bool
+	newest   uint64
+}
+
+type link struct {
+	chosen bool
+	named  wire.Mark // witnessed, by its last Beat
+	feeds  []genesis.Node
+
+	pledged wire.Mark // what this node last pledged on it
+	dueAt   uint64
+	lives   map[genesis.Node]uint64      // at a relay: the builders', by the pledges that came this way
+	passing map[genesis.Node]wire.Pledge // at a builder: for its next Beat, by their makers
+}
+
+// New returns a tally that has heard nothing.
+func New(cfg core.Config, c Chain, keys *vouch.Keys) *Tally {
+	t := &Tally{
+		g: cfg.Genesis, self: cfg.Self, chain: c, keys: keys,
+		links: map[genesis.Node]*link{}, words: map[genesis.Node]word{}, marks: map[*chain.Notice]wire.Mark{},
+	}
+	life := sha256.Sum256(append(cfg.Random[:], "life"...))
+	t.life, t.givenUp = max(1, binary.BigEndian.Uint64(life[:])), cfg.AbsentRelays
+	return t
+}
+
+// Witnessed returns the newest notice that is known to be, or nil. It never falls, and stands still after a fork.
+func (t *Tally) Witnessed() *chain.Notice { return t.witnessed }
+
+// Tick is called once a tick, before the Beats.
+func (t *Tally) Tick() {
+	t.ticks++
+	maps.DeleteFunc(t.marks, func(n *chain.Notice, _ wire.Mark) bool { return t.chain.Kept(n.Height()) != n })
+	switch {
+	case t.g.BlockInterval() == 0 || t.chain.Fork() != "":
+	case t.g.IsRelay(t.self):
+		t.advancePledge()
+		t.countBuilders()
+	default:
+		t.countRelays()
+	}
+}
+
+// Forget is called when a link ends. What was pledged on it stays true.
+func (t *Tally) Forget(peer genesis.Node) { delete(t.links, peer) }
+
+func (t *Tally) link(peer genesis.Node) *link {
+	if t.links[peer] == nil {
+		t.links[peer] = &link{lives: map[genesis.Node]uint64{}, passing: map[genesis.Node]wire.Pledge{}}
+	}
+	return t.links[peer]
+}
+
+func (t *Tally) mark(n *chain.Notice) wire.Mark {
+	m, known := t.marks[n]
+	if !known && n != nil {
+		hash := n.Head.Hash()
+		m = wire.Mark{Height: n.Height(), Hash: [wire.MarkBytes]byte(hash[:])}
+		t.marks[n] = m
+	}
+	return m
+}
+
+// place returns the height of a mark if it names a notice of this node's, and otherwise 0.
+func (t *Tally) place(m wire.Mark) uint64 {
+	if t.mark(t.chain.Kept(m.Height)) != m {
+		return 0
+	}
+	return m.Height
+}
+
+func (t *Tally) raise(height uint64) {
+	if n := t.chain.Kept(height); n.Height() > t.witnessed.Height() {
+		t.witnessed = n
+	}
+}
+
+// Beat adds to one that is about to go to a peer.
+func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
+	if t.g.BlockInterval() == 0 {
+		return
+	}
+	l := t.link(peer)
+	b.Witnessed = t.mark(t.witnessed)
+	for _, maker := range slices.Sorted(maps.Keys(l.passing)) {
+		b.Pledges = append(b.Pledges, l.passing[maker])
+	}
+	clear(l.passing)
+	switch relay := t.g.IsRelay(t.self); {
+	case relay && !t.g.IsRelay(peer):
+		b.Pledges = t.pledge(l, t.mark(t.pledged), t.builders(), func(builder genesis.Node) uint64 { return l.lives[builder] })
+	case !relay && t.g.IsRelay(peer):
+		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, []genesis.Node{peer}, t.ownLife)...)
+	case !relay:
+		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, l.feeds, t.ownLife)...)
+	}
+}
+
+// pledge names a notice to some nodes by way of a link, if that is due.
+func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, life func(genesis.Node) uint64) (pledges []wire.Pledge) {
+	if m == l.pledged && t.ticks < l.dueAt {
+		return nil
+	}
+	for _, n := range to {
+		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Life: life(n)}, false
+		if p.Tag, ok = t.keys.PledgeTag(n, p); ok {
+			pledges = append(pledges, p)
+		}
+	}
+	if len(pledges) > 0 {
+		l.pledged, l.dueAt = m, t.ticks+repeatTicks
+	}
+	return pledges
+}
+
+// Heard takes a peer's Beat.
+func (t *Tally) Heard(peer genesis.Node, b *wire.Beat) {
+	if t.g.BlockInterval() == 0 {
+		return
+	}
+	l := t.link(peer)
+	if !slices.Equal(l.feeds, b.Feeds) {
+		l.dueAt = 0
+	}
+	l.named, l.feeds = b.Witnessed, b.Feeds
+	for _, p := range b.Pledges {
+		switch next := t.links[p.To]; {
+		case t.g.IsRelay(p.From) == t.g.IsRelay(p.To), t.g.IsRelay(peer) && p.From != peer:
+		case p.To == t.self:
+			t.take(l, p)
+		case p.From == peer && !t.g.IsRelay(t.self) && next != nil && len(next.passing) < wire.MaxVouchers(t.g):
+			next.passing[peer] = p
+		}
+	}
+}
+
+func (t *Tally) take(by *link, p wire.Pledge) {
+	if tag, ok := t.keys.PledgeTag(p.From, p); !ok || tag != p.Tag {
+		return
+	}
+	w := t.words[p.From]
+	if key := t.keys.DialKey(p.From); key != w.dialKey {
+		w = word{dialKey: key}
+	}
+	w.reached = max(w.reached, t.place(p.Mark))
+	switch {
+	case t.g.IsRelay(t.self) && by.lives[p.From] != p.Life: // an old one, replayed, spoils only the link that it came by
+		by.lives[p.From], by.dueAt = p.Life, 0
+	case !t.g.IsRelay(t.self) && p.Life == t.life:
+		w.surveyed, w.newest = true, max(w.newest, p.Mark.Height)
+	}
+	t.words[p.From] = w
+}
+
+// builders lists those that have seats.
+func (t *Tally) builders() (seated []genesis.Node) {
+	for n := len(t.g.Relays); n < t.g.Nodes(); n++ {
+		if holder := t.chain.Roster().Latest(n); !holder.Vacant() {
+			seated = append(seated, n)
+		}
+	}
+	return seated
+}
+
+// oneIsHonest is the fewest builders of which that is so.
+func (t *Tally) oneIsHonest() int { return (t.chain.Roster().Builders()-1)/3 + 1 }
+
+// reachedBy returns the greatest height that so many of some are at or above.
+func reachedBy(count int, heights []uint64) uint64 {
+	if count > len(heights) {
+		return 0
+	}
+	slices.SortFunc(heights, func(a, b uint64) int { return cmp.Compare(b, a) })
+	return heights[count-1]
+}

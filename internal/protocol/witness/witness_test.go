@@ -1,0 +1,375 @@
+package witness_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
+	"github.com/tidewater-chain/tidewater/internal/protocol/witness"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// roundTicks is enough for pledges to go from relays to builders, and back.
+const roundTicks = 8
+
+// A node is a tally, and the chain as its follower would have it.
+type node struct {
+	*witness.Tally
+	roster *roster.Roster
+	kept   map[uint64]*chain.Notice
+	tip    *chain.Notice
+	fork   string
+	down   bool
+	tamper func(to genesis.Node, b *wire.Beat)
+}
+
+func (n *node) Roster() *roster.Roster           { return n.roster }
+func (n *node) Tip() *chain.Notice               { return n.tip }
+func (n *node) Kept(height uint64) *chain.Notice { return n.kept[height] }
+func (n *node) Fork() string                     { return n.fork }
+
+// A court is nodes whose Beats arrive at once. Each relay has links with the builders that it is dealt.
+type court struct {
+	g        *genesis.Genesis
+	roster   *roster.Roster
+	nodes    []*node
+	links    [][]genesis.Node
+	lives    byte
+	relays   []genesis.Node
+	builders []genesis.Node
+}
+
+func newCourt(relays, builders int) *court {
+	return courtOf(fixture.NewChain(relays, builders, time.Second).Genesis)
+}
+
+func courtOf(g *genesis.Genesis) *court {
+	c := &court{g: g, roster: roster.New(g), nodes: make([]*node, g.Nodes()), links: make([][]genesis.Node, g.Nodes())}
+	layout := overlay.NewLayout(g)
+	for n := range g.Nodes() {
+		if c.start(n); g.IsRelay(n) {
+			c.relays = append(c.relays, n)
+			continue
+		}
+		c.builders = append(c.builders, n)
+		for _, peer := range layout.Peers(n) {
+			c.link(n, peer)
+		}
+	}
+	return c
+}
+
+func (c *court) link(a, b genesis.Node) {
+	if !slices.Contains(c.links[a], b) {
+		c.links[a], c.links[b] = append(c.links[a], b), append(c.links[b], a)
+	}
+}
+
+// start begins a node's next life, with no notice.
+func (c *court) start(self genesis.Node, givenUp ...genesis.Node) *node {
+	c.lives++
+	cfg := core.Config{Genesis: c.g, Self: self, Secret: vouch.SimulatedSecret(self), Random: [32]byte{c.lives, byte(self)}, AbsentRelays: givenUp}
+	keys := vouch.NewKeys(cfg, 0, len(c.g.Relays))
+	if c.g.IsRelay(self) {
+		keys = vouch.NewKeys(cfg, len(c.g.Relays), c.g.Nodes())
+	}
+	derive, _ := keys.Refresh(c.roster, roster.Epoch{Relays: c.roster.Number(), Builders: c.roster.Number()})
+	keys.Derived(derive.Run(nil).(vouch.Derived))
+	n := &node{roster: c.roster, kept: map[uint64]*chain.Notice{}}
+	n.Tally, c.nodes[self] = witness.New(cfg, n, keys), n
+	for _, peer := range c.links[self] {
+		c.nodes[peer].Forget(self)
+	}
+	return n
+}
+
+func notice(height uint64) *chain.Notice {
+	return &chain.Notice{Head: chain.Head{Height: height, Time: item.Time(height)}}
+}
+
+func rival(height uint64) *chain.Notice {
+	return &chain.Notice{Head: chain.Head{Height: height, Time: item.Time(height), Builder: 1}}
+}
+
+// give has some nodes keep a notice, and save it.
+func (c *court) give(n *chain.Notice, to ...genesis.Node) {
+	for _, self := range to {
+		c.nodes[self].kept[n.Height()], c.nodes[self].tip = n, n
+		c.nodes[self].NoteSaved(n)
+	}
+}
+
+func (c *court) all() []genesis.Node { return slices.Concat(c.relays, c.builders) }
+
+func (c *court) setDown(down bool, nodes ...genesis.Node) {
+	for _, n := range nodes {
+		c.nodes[n].down = down
+		for _, peer := range c.links[n] {
+			c.nodes[peer].Forget(n)
+		}
+	}
+}
+
+func (c *court) tick(times int) {
+	for range times {
+		for self, n := range c.nodes {
+			if n.down {
+				continue
+			}
+			n.Tick()
+			up := slices.DeleteFunc(slices.Clone(c.links[self]), func(peer genesis.Node) bool { return c.nodes[peer].down })
+			feeds := slices.DeleteFunc(slices.Clone(up), func(peer genesis.Node) bool { return !c.g.IsRelay(peer) })
+			for _, peer := range up {
+				b := new(wire.Beat)
+				if !c.g.IsRelay(self) && !c.g.IsRelay(peer) {
+					b.Feeds = feeds
+				}
+				if n.Beat(peer, b); n.tamper != nil {
+					n.tamper(peer, b)
+				}
+				c.nodes[peer].Chosen(self, true)
+				c.nodes[peer].Heard(self, b)
+			}
+		}
+	}
+}
+
+func (c *court) wantWitnessed(t *testing.T, height uint64, at ...genesis.Node) {
+	t.Helper()
+	for _, n := range at {
+		if got := c.nodes[n].Witnessed().Height(); got != height {
+			t.Fatalf("%s takes height %d as witnessed, want %d", c.g.Describe(n), got, height)
+		}
+	}
+}
+
+func (c *court) wantSurveyed(t *testing.T, want bool, at ...genesis.Node) {
+	t.Helper()
+	for _, n := range at {
+		if why := c.nodes[n].Unsurveyed(); (why == "") != want {
+			t.Fatalf("%s has surveyed the relays: %v, want %v (%s)", c.g.Describe(n), !want, want, why)
+		}
+	}
+}
+
+// amend gives a seat another entry, in a block that some nodes have.
+func (c *court) amend(height uint64, seat genesis.Node, to genesis.Member) {
+	c.roster = c.roster.With(&roster.Amendment{Number: c.roster.Number() + 1, Height: height, Grants: []roster.Grant{{Change: roster.Change{Node: seat, Member: to}}}})
+	for _, n := range c.nodes {
+		n.roster = c.roster
+	}
+}
+
+func withhold(_ genesis.Node, b *wire.Beat) { b.Witnessed, b.Pledges = wire.Mark{}, nil }
+
+func TestTwoQuorumsShareMoreThanATenthAndOutliveTheFaultsThatAreAllowed(t *testing.T) {
+	for all := 1; all <= 16_000; all++ {
+		q := witness.Quorum(all)
+		if shared := 2*q - all; shared <= all/10 || q > all-all/3 || all > 100 && q > all-all/3-all/10 {
+			t.Fatalf("a quorum of %d is %d", all, q)
+		}
+	}
+}
+
+func TestRelaysThatAreAwayCountAgainst(t *testing.T) {
+	for _, size := range [][2]int{{1, 1}, {2, 1}, {1, 4}, {4, 4}, {6, 4}, {7, 13}, {60, 13}} {
+		for up := range size[0] + 1 {
+			c := newCourt(size[0], size[1])
+			c.give(notice(1), c.all()...)
+			c.setDown(true, c.relays[up:]...)
+			c.tick(roundTicks)
+			enough := up >= witness.Quorum(size[0])
+			c.wantSurveyed(t, enough, c.builders...) // those with no feed too
+			c.wantWitnessed(t, map[bool]uint64{true: 1}[enough], slices.Concat(c.relays[:up], c.builders)...)
+		}
+	}
+}
+
+// A tenth of the relays and under a third of the builders say whatever helps a fork, and every builder loses its disk.
+func TestNoSurveyMissesAWitnessedBatch(t *testing.T) {
+	witnessed := 0
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c := newCourt(1+random.IntN(24), 1+random.IntN(7))
+		relays := random.Perm(len(c.relays))
+		hostile, honest := relays[:len(relays)/10], relays[len(relays)/10:]
+		traitors, builders := c.builders[:(len(c.builders)-1)/3], c.builders[(len(c.builders)-1)/3:]
+		var overheard []wire.Pledge
+		for _, n := range c.relays {
+			c.nodes[n].tamper = func(_ genesis.Node, b *wire.Beat) { overheard = append(overheard, b.Pledges...) }
+		}
+		c.tick(roundTicks)
+		lie := func(m wire.Mark) {
+			for _, n := range traitors {
+				old := slices.Clone(overheard)
+				c.nodes[n].tamper = func(to genesis.Node, b *wire.Beat) {
+					b.Witnessed, b.Pledges = m, append(b.Pledges, old...)
+					for _, p := range old {
+						p.Mark, p.Life = m, b.Pledges[0].Life
+						b.Pledges = append(b.Pledges, p)
+					}
+				}
+			}
+		}
+		hash := notice(1).Head.Hash()
+		lie(wire.Mark{Height: 1, Hash: [wire.MarkBytes]byte(hash[:])})
+		knowing := honest[:random.IntN(len(honest)+1)]
+		c.give(notice(1), slices.Concat(hostile, knowing, c.builders)...)
+		c.tick(roundTicks)
+		if !slices.ContainsFunc(slices.Concat(knowing, builders), func(n genesis.Node) bool { return c.nodes[n].Witnessed() != nil }) {
+			continue
+		}
+		witnessed++
+		c.setDown(true, knowing...)
+		for _, n := range slices.Concat(hostile, c.builders) {
+			c.start(n)
+		}
+		lie(wire.Mark{})
+		c.tick(roundTicks)
+		c.wantSurveyed(t, false, builders...)
+	}
+	if witnessed < 20 {
+		t.Errorf("only %d seeds had a witnessed batch", witnessed)
+	}
+}
+
+func TestASurveyEndsOnlyOnceTheBuilderHasWhatTheRelaysName(t *testing.T) {
+	c := newCourt(6, 4)
+	c.give(notice(1), c.relays[:3]...)
+	c.tick(roundTicks)
+	c.wantSurveyed(t, false, c.builders...)
+	c.give(notice(1), c.builders...)
+	c.wantSurveyed(t, true, c.builders...)
+}
+
+func TestAHostileThirdAndTenthCannotHoldUpABatchAtFullSize(t *testing.T) {
+	g := *fixture.NewChain(4000, 40, time.Second).Genesis
+	g.Shards = 16
+	c := courtOf(&g)
+	for _, n := range c.builders[:13] {
+		c.nodes[n].tamper = withhold
+	}
+	free := slices.DeleteFunc(slices.Clone(c.relays), func(n genesis.Node) bool { return c.nodes[c.links[n][0]].tamper != nil })
+	c.setDown(true, free[:400]...)
+	c.give(notice(1), c.all()...)
+	c.tick(5)
+	c.wantSurveyed(t, true, c.builders[13:]...)
+	c.wantWitnessed(t, 1, slices.Concat(free[400:], c.builders[13:])...)
+}
+
+func TestRelaysForWhichNoBuilderHasRoomAreNotWaitedFor(t *testing.T) {
+	c := newCourt(300, 1)
+	c.give(notice(1), c.all()...)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 1, c.builders...)
+}
+
+func TestPledgesForARivalWitnessNothing(t *testing.T) {
+	c := newCourt(4, 4)
+	c.give(rival(1), c.all()[:7]...)
+	c.give(notice(1), 7)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 1, 6)
+	c.wantWitnessed(t, 0, 7)
+
+	c.nodes[7].fork = "it has met the rival"
+	c.give(rival(2), c.all()...)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 0, 7)
+}
+
+func TestARelayLooksForTheLinksBetweenItsPledges(t *testing.T) {
+	c := newCourt(1, 1)
+	c.give(notice(1), c.all()...)
+	c.give(notice(3), c.all()...)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 1, c.builders...)
+	c.nodes[0].kept[2] = notice(2)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 3, c.builders...)
+
+	c.give(notice(5), c.all()...) // and nobody has 4
+	c.tick(4 * roundTicks)
+	c.wantWitnessed(t, 5, c.builders...)
+}
+
+func TestDeadRelaysCanBeRemoved(t *testing.T) {
+	c := newCourt(5, 4)
+	dead := c.relays[1:]
+	c.setDown(true, dead...)
+	for _, n := range c.builders {
+		c.start(n, dead...)
+	}
+	c.tick(roundTicks)
+	c.wantSurveyed(t, true, c.builders...) // so the chain goes on
+	for i, relay := range dead {
+		c.wantWitnessed(t, 0, c.builders...)
+		c.give(notice(uint64(i+1)), c.all()...)
+		c.amend(uint64(i+1), relay, genesis.Member{})
+		c.tick(roundTicks)
+	}
+	c.wantWitnessed(t, 4, c.builders...)
+}
+
+func TestNewRelaysCountOnlyOnceTheOldCouldTellOfThem(t *testing.T) {
+	c := newCourt(9, 1)
+	g, full := *c.g, c.g
+	g.Relays = slices.Concat(g.Relays[:3], make([]genesis.Member, 6))
+	c.g, c.roster = &g, roster.New(&g)
+	for seat := 3; seat < 9; seat++ {
+		c.amend(uint64(seat-2), seat, full.Relays[seat])
+	}
+	for _, n := range c.all() {
+		c.start(n)
+	}
+	for height := range uint64(7) {
+		c.give(notice(height+1), c.all()[2:]...)
+	}
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 0, c.builders...) // a builder with only genesis would be content with relays 0 and 1
+	c.give(notice(7), 1)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 7, c.builders...)
+}
+
+func TestARelayTakesNoOneBuildersWord(t *testing.T) {
+	c := newCourt(6, 4)
+	c.give(notice(1), c.all()...)
+	own := c.links[0][0]
+	for _, n := range c.builders {
+		if n != own {
+			c.nodes[n].kept = nil
+		}
+	}
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 1, own)
+	c.wantWitnessed(t, 0, 0)
+}
+
+func TestARelayGoesByItsPeersOnlyIfItHasNoBuilder(t *testing.T) {
+	c := newCourt(12, 7)
+	own := c.links[0]
+	for _, n := range own {
+		c.nodes[n].tamper = withhold
+	}
+	for _, peer := range c.relays[1:] {
+		c.link(0, peer)
+	}
+	c.give(notice(1), c.all()...)
+	c.tick(3 * roundTicks)
+	if c.wantWitnessed(t, 0, 0); !c.nodes[0].Withheld() {
+		t.Error("it doesn't suspect its builders")
+	}
+	c.setDown(true, own...)
+	c.tick(2 * roundTicks)
+	c.wantWitnessed(t, 1, 0)
+}

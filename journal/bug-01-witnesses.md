@@ -1,0 +1,41 @@
+# Bug 1: batches that were served as final were replaced
+
+**How it showed.** One relay had been down. Everything stopped, the builders came back on old or empty disks, and that relay was back first.
+They made new batches at heights that clients had been served, and `verify` called both versions final. Nobody was hostile, and no relay lost its disk.
+
+**Cause.** A batch was witnessed by most of the feeds that were linked, and a starting builder heard out the feeds that were linked. One relay could be all of the first, and another all of the second.
+
+## The fix, and why it holds
+
+The missing invariant is that the two sets meet. The rules are in [the protocol](../docs/protocol.md#witnessed), and the code is `internal/protocol/witness`.
+
+Both are now counted against the *jury*, which follows from the roster alone, and both need `q = ⌊(n + ⌊n/10⌋)/2⌋ + 1` of its `n` relays. So they share `2q − n > n/10`.
+
+Say batch B at height h was witnessed, and a rival becomes final later. The two commits share an honest builder, so that one has restarted and forgotten B. It signed again either
+because a batch was final that was sealed after its start, and then we take that batch for the rival and argue again; or after a survey. The survey shares with B's witnesses an honest relay that kept its disk. That relay
+named h or more, and counted only once the builder had verified a notice as high. A builder signs nothing at a height for which it has a notice.
+
+| | |
+| --- | --- |
+| hostile relays | A tenth may pledge what they have not saved, and deny what they have. One honest relay is left. Relays that lose their disks use up the same tenth. |
+| hostile builders | They carry pledges, which are tagged with a secret that only the relay and the addressee have. A replay can't end a survey, since the answer has a number that the builder drew at its start. They can hold their feeds' pledges back: with 13 of 40, and a hostile tenth elsewhere, 2,300 of 4,000 are left, and 2,201 are needed. |
+| dead builders, builders with no feed | Relays are counted, and not builders. A pledge counts by whichever builder it comes. |
+| shards | Every shard's part of a notice has the head and its commit, so the jury is of all shards. One that is cut off whole counts against. |
+| too few builders | Relays for which no builder has a place are left out of the jury. The tenth is then a tenth of the rest. |
+| a wiped builder with only genesis | It surveys the jury of genesis. So a later jury counts only once a quorum of each earlier one has saved the amendment that ended it. The survey then finds that amendment, and begins again with the next jury. |
+| dead relays | The chain needs no witnesses, so it can remove them, and the removed are excused from that rule. If it is halted too, `--give-up-on-relays` excuses them from the survey. |
+
+**What it assumes.**
+
+- A relay that was removed while it was away, or given up on, stays away. If it returns and speaks to a builder with an old roster, it counts as a hostile one.
+- B was witnessed before the survey. If it was decided before and is witnessed only after, the survey can miss it. Two quorums of witnesses meet too, and a relay looks for the notices between
+  one pledge and the next, so it then finds the fork and pledges no more. It does not if the rival chain has run for longer than notices are kept, 130 s at most, with those relays cut off from it from the survey on. We have no test of that case, and no cure.
+- An engine that is embedded does its own recovery, and gets no survey.
+
+**Designs that failed, on paper.** Most of each builder's dealt feeds, at enough builders: a hostile tenth can be most of the feeds of seven builders, and with 13 hostile ones that is half, so no
+threshold is both safe and live. Builders' own lists of the relays that have saved: one hostile builder could name them all. Relays' signatures: 2.4 KB each, for each block.
+
+**Tests.** `TestARelayThatWasAwayCannotVouchThatTheChainHasNothingMore` and `TestOneRelayOfThreeWitnessesNothing`, on real nodes, fail without the fix. `TestNoSurveyMissesAWitnessedBatch` and the others in `witness` play the rows above.
+
+**Cost.** While 45% of the relays are away nothing new is served, and a new or halted chain doesn't start. That is one relay of two, or two of four. A pledge is about 40 bytes: for each block, and at least every four ticks, a relay
+sends one for each builder and gets as many, and a builder sends each other builder two for each feed. By arithmetic that is 0.8 KB/s at a relay and 240 KB/s at a builder, with 4,000 and 40 and blocks of 2 s or more. The Beat's format has changed.
