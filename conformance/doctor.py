@@ -109,6 +109,14 @@ def coverage_of_another_item(record, facts):
     _change(record.downloads, download, key="00" * 32)
 
 
+@caught_by(sealing.coverage_verifies)
+def no_proof_for_a_pending_item(record, facts):
+    download = next(d for d in record.downloads if d.what == "coverage")
+    item = next(s for s in facts.accepted if s.answered + TICK < facts.ends_by(s.id) and (s.id in facts.inclusion or not facts.loss[0])
+                and facts.running(download.builder, s.answered, s.answered))
+    record.downloads.append(download._replace(key=item.id, sent=item.answered, answered=item.answered, status=404))
+
+
 @caught_by(sealing.one_segment_per_name)
 def a_name_used_twice(record, facts):
     record.announcements.append(record.announcements[0]._replace(digest="00" * 32))

@@ -54,8 +54,20 @@ def coverage_verifies(facts):
             except Invalid as why:
                 yield f"{where}: {why}"
         elif (download.status == 404 and download.answered + CLOCK_SLACK < facts.ends_by(download.key)
-              and facts.running(download.builder, download.sent, download.answered)):
+              and facts.running(download.builder, download.sent, download.answered) and not _in_a_lost_batch(facts, download)):
             yield f"{where}: not found"
+
+
+def _in_a_lost_batch(facts, download):
+    """Whether this process of the builder may have settled the item, by a batch that was lost before anybody could fetch it.
+
+    A story tells which batch that was, if one was asked for in time. Otherwise it can be any such batch that was sealed after the item was sent.
+    """
+    item, life = download.key, facts.life(download.builder, download.sent)
+    return item not in facts.inclusion and any(
+        d.height <= facts.loss[0] and d.height not in facts.chain and d.height == facts.unseen.get(item, d.height)
+        and life.start < d.at and facts.sent[item][0].sent - CLOCK_SLACK < d.time <= download.answered + CLOCK_SLACK
+        for d in facts.record.decisions)
 
 
 def one_segment_per_name(facts):
