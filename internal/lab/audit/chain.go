@@ -6,11 +6,15 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
-// stallTicks is how long a chain that goes on may finalize nothing, beside a block
-// interval for its next block, and one for each builder that may fail to propose.
-const stallTicks = 20
+const (
+	// stallTicks is how long a chain that goes on may finalize nothing, beside a block interval and some lost turns.
+	stallTicks = 20
+	// lostTurnsTicks is for all the turns that are lost at one height. Nobody chooses their order, so few come in a row.
+	lostTurnsTicks = 20
+)
 
 const stoodStill = "the chain stood still"
 
@@ -21,7 +25,6 @@ func (a *audit) checkChainGoesOn() {
 		return
 	}
 	finals := slices.Sorted(maps.Values(firstSeenFinal(a.seen.Batches)))
-	interval := record.At(a.plan.Network.BlockInterval.Duration)
 	since, mostAway := record.Time(0), 0
 	for t := record.Time(0); t <= min(record.At(a.plan.End()), a.seen.Machine.End); t += a.tick {
 		away := a.world.buildersAway(t-a.tick, t)
@@ -29,11 +32,19 @@ func (a *audit) checkChainGoesOn() {
 			since, mostAway = t, 0
 			continue
 		}
-		if mostAway = max(mostAway, away); t-since > stallTicks*a.tick+record.Time(1+mostAway)*interval {
+		if mostAway = max(mostAway, away); t-since > a.longestStall(mostAway) {
 			a.found.add(Inclusion, stoodStill, "no batch became final from %v to %v, with %d of the %d builders away at most", since, t, mostAway, a.plan.Network.Builders)
 			since, mostAway = t, 0
 		}
 	}
+}
+
+// longestStall allows a block interval for each builder that is away, up to lostTurnsTicks. Whatever
+// the settings, it ends halfway from when the block is due to the end of an item's longest life.
+func (a *audit) longestStall(away int) record.Time {
+	interval := record.At(a.plan.Network.BlockInterval.Duration)
+	lostTurns := min(record.Time(away)*interval, lostTurnsTicks*a.tick)
+	return min(interval+stallTicks*a.tick+lostTurns, (interval+record.At(item.MaxLifetime))/2)
 }
 
 const keptBack = "a batch was decided, and long kept from clients"

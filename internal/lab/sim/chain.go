@@ -23,7 +23,7 @@ const (
 
 // A consensus is the model of the chain's engine, as one actor.
 //
-// Builders propose in turn from their real pools, and the real ledger derives
+// Builders propose in the order of chain.Turns from their real pools, and the real ledger derives
 // each batch, so notices are real but for their signatures. Votes are not
 // modelled: a block is final some round trips after its proposal, once more
 // than two thirds of the builders are honest, are running and reach each other.
@@ -36,6 +36,8 @@ type consensus struct {
 	attempt uint64
 	turn    int
 	round   int
+	// slow counts the failed rounds whose proposers could be reached. Only those lengthen the next.
+	slow int
 
 	finalized []core.Finalized // within the horizon
 	told      []uint64         // by builder: the height that it has been given
@@ -96,18 +98,22 @@ func (c *consensus) askForProposal() {
 		c.after(lookAgain, c.askForProposal)
 		return
 	}
-	c.attempt, c.turn = c.attempt+1, (c.turn+1)%len(c.told)
+	turns := chain.Turns(c.roster, c.ledger.Tip().Height+1)
+	c.attempt, c.turn = c.attempt+1, turns[c.round%len(turns)]
 	attempt, proposer := c.attempt, c.hosts[c.builder(c.turn)]
-	if _, reached := c.quorum(proposer.node); reached && c.told[c.turn] == c.ledger.Tip().Height {
+	_, reached := c.quorum(proposer.node)
+	if reached && c.told[c.turn] == c.ledger.Tip().Height {
 		c.post(proposer.actor, 0, func() {
 			if p := proposer.process; p != nil {
 				p.do(func() { p.step(core.Propose{Request: attempt}) })
 			}
 		})
 	}
-	c.after(chain.ProposeTimeout(c.genesis, c.round), func() {
+	c.after(chain.ProposeTimeout(c.genesis, c.slow), func() {
 		if c.attempt == attempt {
-			c.round++
+			if c.round++; reached || c.round > len(turns) {
+				c.slow++
+			}
 			c.askForProposal()
 		}
 	})
@@ -167,7 +173,7 @@ func (c *consensus) finalize(draft *chain.Draft, sealed time.Duration) {
 	head := draft.Head
 	f := core.Finalized{Notice: c.commits().Sign(&draft.Block), Census: c.ledger.Apply(head, draft.Batch)}
 	c.roster = f.Notice.Amend(c.roster)
-	c.finalized, c.round = withinHorizon(c.finalized, f), 0
+	c.finalized, c.round, c.slow = withinHorizon(c.finalized, f), 0, 0
 
 	entry := c.open(draft.Batch)
 	entry.Builder, entry.Height, entry.Final = c.builder(int(head.Builder)), head.Height, true

@@ -136,7 +136,7 @@ func (s *session) openLog(height int64) {
 }
 
 func (s *session) assemble() error {
-	states := sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{DiscardABCIResponses: true})
+	states := dealer{sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{DiscardABCIResponses: true}), s.Verifier}
 	blocks := blockStore{store.NewBlockStore(dbm.NewMemDB()), s}
 	state, err := s.restore(states, blocks.BlockStore)
 	if err != nil {
@@ -147,7 +147,7 @@ func (s *session) assemble() error {
 	pool, evidence := &mempool.NopMempool{}, sm.EmptyEvidencePool{}
 	executor := sm.NewBlockExecutor(states, log, app, pool, evidence, blocks)
 	s.consensus = consensus.NewState(s.config, state, executor, blocks, pool, evidence)
-	s.consensus.SetLogger(log)
+	s.consensus.SetLogger(roundWatcher{log, s.beginRound})
 	s.board = &switchboard{reactor: consensus.NewReactor(s.consensus, false), peers: p2p.NewPeerSet(), budgets: s.budgets, sent: s.sent, admit: s.admit}
 	s.board.reactor.SetLogger(log)
 	s.board.reactor.SetEventBus(s.events)
@@ -188,10 +188,7 @@ func (s *session) restore(states sm.Store, blocks *store.BlockStore) (sm.State, 
 	if err != nil {
 		return sm.State{}, err
 	}
-	state, err := s.Verifier.stateAfter(signed)
-	if err != nil {
-		return sm.State{}, err
-	}
+	state := s.Verifier.stateAfter(signed)
 	return state, errors.Join(states.Bootstrap(state), blocks.SaveSeenCommit(signed.Height, signed.Commit))
 }
 

@@ -169,7 +169,9 @@ type peer struct {
 	cancel     context.CancelCauseFunc
 }
 
-func (p *peer) ID() p2p.ID      { return p2p.ID(strconv.Itoa(p.builder)) }
+func idOf(builder int) p2p.ID { return p2p.ID(strconv.Itoa(builder)) }
+
+func (p *peer) ID() p2p.ID      { return idOf(p.builder) }
 func (p *peer) String() string  { return "builder " + string(p.ID()) }
 func (p *peer) IsRunning() bool { return p.ctx.Err() == nil }
 

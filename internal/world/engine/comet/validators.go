@@ -2,8 +2,6 @@ package comet
 
 import (
 	"bytes"
-	"fmt"
-	"slices"
 
 	"github.com/cometbft/cometbft/crypto/mldsa65"
 	cmtmath "github.com/cometbft/cometbft/libs/math"
@@ -77,48 +75,14 @@ func (v *Verifier) Vouched(commit []byte, t chain.Trust) bool {
 	return err == nil && v.validatorsAt(t.Roster, t.Height+1).VerifyCommitLightTrusting(v.genesis.ChainID, signed.Commit, trustLevel) == nil
 }
 
-// proposersAt is validatorsAt with the priorities that CometBFT would have come to, block by block.
-func (v *Verifier) proposersAt(r *roster.Roster, height uint64) (*types.ValidatorSet, error) {
-	validators, at := v.genesis.Validators.Copy(), uint64(1)
-	for _, a := range r.Amendments()[:r.InForceAfter(height-1)] {
-		if updates := updatesIn(r, a.Height); updates != nil {
-			rotate(validators, a.Height+1-at)
-			if err := validators.UpdateWithChangeSet(updates); err != nil {
-				return nil, fmt.Errorf("amendment %d: %w", a.Number, err)
-			}
-			at = a.Height + 1
-		}
-	}
-	rotate(validators, height-at)
-	return validators, nil
-}
-
-// rotate passes so many heights. Equal validators soon propose in turn, and from then on their priorities repeat.
-func rotate(validators *types.ValidatorSet, heights uint64) {
-	size := uint64(validators.Size())
-	for heights > 0 {
-		before, steps := validators.Copy(), min(heights, size)
-		for range steps {
-			validators.IncrementProposerPriority(1)
-		}
-		heights -= steps
-		if slices.EqualFunc(before.Validators, validators.Validators, func(a, b *types.Validator) bool { return a.ProposerPriority == b.ProposerPriority }) {
-			heights %= size
-		}
-	}
-}
-
 // stateAfter returns CometBFT's state after a finalized block. Blocks
 // execute nothing, so the header and the roster say it all.
-func (v *Verifier) stateAfter(signed *types.SignedHeader) (state sm.State, err error) {
-	state = v.genesis.Copy()
+func (v *Verifier) stateAfter(signed *types.SignedHeader) sm.State {
+	state := v.genesis.Copy()
 	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = signed.Height, signed.Commit.BlockID, signed.Time
 	state.LastResultsHash = sm.TxResultsHash(results())
 	state.LastHeightValidatorsChanged, state.LastHeightConsensusParamsChanged = signed.Height+2, signed.Height+1
-	for i, validators := range []**types.ValidatorSet{&state.LastValidators, &state.Validators, &state.NextValidators} {
-		if *validators, err = v.proposersAt(v.roster(), uint64(signed.Height)+uint64(i)); err != nil {
-			break
-		}
-	}
-	return state, err
+	r, height := v.roster(), uint64(signed.Height)
+	state.LastValidators, state.Validators, state.NextValidators = v.validatorsAt(r, height), v.validatorsAt(r, height+1), v.validatorsAt(r, height+2)
+	return state
 }

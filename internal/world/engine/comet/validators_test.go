@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	sm "github.com/cometbft/cometbft/state"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -37,9 +38,10 @@ func (s *seat) startAfter(r *roster.Roster) {
 func (s *seat) requireSameProposers() {
 	s.t.Helper()
 	state := s.engine.latest.Load().consensus.GetState()
-	derived := fixture.Must(s.verifier.proposersAt(s.roster.Current(), uint64(state.LastBlockHeight)+2))
-	if !reflect.DeepEqual(derived.Validators, state.NextValidators.Validators) || !reflect.DeepEqual(derived.GetProposer(), state.NextValidators.GetProposer()) {
-		s.t.Errorf("after height %d, CometBFT has %v, and the roster gives %v", state.LastBlockHeight, state.NextValidators, derived)
+	derived := s.verifier.validatorsAt(s.roster.Current(), uint64(state.LastBlockHeight)+1)
+	dealer{verifier: s.engine.Verifier}.deal(sm.State{LastBlockHeight: state.LastBlockHeight, Validators: derived})
+	if !reflect.DeepEqual(derived.Validators, state.Validators.Validators) || !reflect.DeepEqual(derived.GetProposer(), state.Validators.GetProposer()) {
+		s.t.Errorf("after height %d, CometBFT has %v, and the roster gives %v", state.LastBlockHeight, state.Validators, derived)
 	}
 }
 

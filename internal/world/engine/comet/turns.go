@@ -1,0 +1,71 @@
+package comet
+
+import (
+	"github.com/cometbft/cometbft/crypto/tmhash"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	sm "github.com/cometbft/cometbft/state"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+)
+
+// Invariant: a builder that is hostile or down costs the chain its own turn, and no other. Nothing here bears on safety:
+// it decides only who proposes, and how long that one is waited for.
+
+// dealer makes CometBFT's proposers those of chain.Turns. CometBFT would go round the builders in the order
+// of their keys. It saves each state just before it goes on from that very one, and no hash covers the priorities.
+type dealer struct {
+	sm.Store
+	verifier *Verifier
+}
+
+func (d dealer) Save(state sm.State) error {
+	d.deal(state)
+	return d.Store.Save(state)
+}
+
+func (d dealer) Bootstrap(state sm.State) error {
+	d.deal(state)
+	return d.Store.Bootstrap(state)
+}
+
+// deal gives the first turn away, and ranks the rest: each new round goes to the highest priority, which then becomes the lowest.
+func (d dealer) deal(state sm.State) {
+	r, after := d.verifier.roster(), uint64(state.LastBlockHeight)
+	members, turns := electorate(r, after), chain.Turns(r, after+1)
+	for round, builder := range turns {
+		_, v := state.Validators.GetByAddressMut(tmhash.SumTruncated(members[builder].ValidatorKey))
+		if v.ProposerPriority = int64((len(turns) - round) % len(turns)); round == 0 {
+			state.Validators.Proposer = v
+		}
+	}
+}
+
+// roundWatcher calls a function on the consensus goroutine as each round begins, before CometBFT
+// times the round or proposes in it. Its logger is the only one that it tells of that moment.
+type roundWatcher struct {
+	cmtlog.Logger
+	begin func()
+}
+
+func (w roundWatcher) With(attrs ...any) cmtlog.Logger {
+	return roundWatcher{w.Logger.With(attrs...), w.begin}
+}
+
+func (w roundWatcher) Debug(msg string, _ ...any) {
+	if msg == "entering propose step" {
+		w.begin()
+	}
+}
+
+// beginRound takes back what CometBFT adds to its timeouts for the turns of builders that are
+// down. Timeouts grow in case the network is slow, of which such a turn says nothing.
+func (s *session) beginRound() {
+	turns, down := chain.Turns(s.Verifier.roster(), uint64(s.consensus.Height)), int32(0)
+	for _, builder := range turns[:min(int(s.consensus.Round), len(turns))] {
+		if builder != s.Backbone.Self() && !s.board.peers.Has(idOf(builder)) {
+			down++
+		}
+	}
+	first := s.consensusConfig()
+	s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = first.Propose(-down), first.Prevote(-down), first.Precommit(-down)
+}
