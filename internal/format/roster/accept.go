@@ -46,7 +46,7 @@ func (r *Roster) Newcomers(q *Request) []Change {
 }
 
 // checkAcceptances requires one for each new key, and no other.
-func (r *Roster) checkAcceptances(q *Request) error {
+func (r *Roster) checkAcceptances(q *Request, verified bool) error {
 	awaited, signed := r.Newcomers(q), q.signed()
 	for i, a := range q.Acceptances {
 		key, hash := a.key()
@@ -55,7 +55,7 @@ func (r *Roster) checkAcceptances(q *Request) error {
 			return fmt.Errorf("%w: acceptance %d is by no new key of the request, or is there twice", ErrUnauthorized, i)
 		}
 		c := awaited[at]
-		if !key.Verify(genesis.ContextAccept, signed, a.Bytes) || !c.Member.SignedAsValidator(genesis.ContextAccept, signed, a.Validator) {
+		if !verified && (!key.Verify(genesis.ContextAccept, signed, a.Bytes) || !c.Member.SignedAsValidator(genesis.ContextAccept, signed, a.Validator)) {
 			return fmt.Errorf("%w: the acceptance for %s is not of this request, or not by the keys in its entry", ErrUnauthorized, r.g.Describe(c.Node))
 		}
 		awaited = slices.Delete(awaited, at, at+1)

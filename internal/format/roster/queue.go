@@ -1,19 +1,28 @@
 package roster
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Queue is the requests that wait for a block. It has two for each seat at most: the newest
-// by its holder, and the newest by the builders. The zero value is empty.
-type Queue struct{ waiting []waiting }
+// by its holder, and the newest by the builders. The zero value is empty. It is safe for concurrent use.
+//
+// Invariant: what a request costs to verify is paid once, by whoever adds it, and holds up no proposer.
+// From then on it costs a few look-ups for each of its changes, and keeps only the signatures that give it force.
+type Queue struct {
+	mu      sync.Mutex
+	waiting []waiting
+}
 
 type waiting struct {
 	*Request
 	byBuilders bool
+	size       int
 }
 
 // Add checks a request, and keeps it in place of any on the same authority about one of its seats.
@@ -26,34 +35,45 @@ func (w *Queue) Add(r *Roster, network item.Network, q *Request) error {
 	for _, c := range q.Changes {
 		seats[c.Node] = true
 	}
+	bare := *q
+	bare.Signatures = slices.DeleteFunc(slices.Clone(q.Signatures), func(s Signature) bool {
+		_, hash := s.key()
+		n := r.indexed().keys[string(hash[:])]
+		return r.Latest(n).MemberKey != hash || !seats[n] && !byBuilders
+	})
+	encoded := AppendRequests(nil, &bare)
+	if limit := MaxRequestBytes(r.g); len(encoded) > limit {
+		return fmt.Errorf("%w: it takes %d bytes, at most %d; make several requests", ErrInvalid, len(encoded), limit)
+	}
+	own, err := ParseRequests(encoded) // so as to keep nothing of the caller's memory
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.waiting = slices.DeleteFunc(w.waiting, func(old waiting) bool {
 		return old.byBuilders == byBuilders && slices.ContainsFunc(old.Changes, func(c Change) bool { return seats[c.Node] })
 	})
-	w.waiting = append(w.waiting, waiting{q, byBuilders})
+	w.waiting = append(w.waiting, waiting{own[0], byBuilders, len(encoded)})
 	return nil
 }
 
 // Next returns requests that a block of some time can grant together, and forgets those that have been
 // overtaken. The builders' come first, so that no holder can keep its removal out of a block.
 func (w *Queue) Next(r *Roster, network item.Network, at item.Time) (next []*Request) {
-	var changes []Change
-	room := MaxRequestBytes(r.g)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	together, room, open := r.draft(), MaxRequestBytes(r.g), at >= r.OpenFrom()
 	for _, byBuilders := range []bool{true, false} {
-		if !byBuilders && at < r.OpenFrom() {
-			break
-		}
 		w.waiting = slices.DeleteFunc(w.waiting, func(q waiting) bool {
-			size := len(AppendRequests(nil, q.Request))
-			if q.byBuilders != byBuilders || size > room && len(next) > 0 {
+			if q.byBuilders != byBuilders || q.size > room {
 				return false
 			}
-			if _, err := r.Check(network, q.Request); err != nil || size > room {
-				return true
+			stillByBuilders, err := r.check(network, q.Request, verified)
+			if err == nil && (stillByBuilders || open) && together.add(q.Changes) == nil {
+				next, room = append(next, q.Request), room-q.size
 			}
-			if joined := slices.Concat(changes, q.Changes); r.fit(joined) == nil {
-				next, changes, room = append(next, q.Request), joined, room-size
-			}
-			return false
+			return err != nil
 		})
 	}
 	return next

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
 
@@ -74,10 +76,20 @@ func (q *Request) Sign(s *genesis.Signer) {
 
 // Check returns nil if the roster would grant a request, and says whether that is on the builders' authority.
 func (r *Roster) Check(network item.Network, q *Request) (byBuilders bool, err error) {
+	return r.check(network, q, unverified)
+}
+
+// Whether a request's signatures are known to be of it, by the keys that they name. No amendment changes that.
+const (
+	unverified = false
+	verified   = true
+)
+
+func (r *Roster) check(network item.Network, q *Request, verified bool) (byBuilders bool, err error) {
 	if err := r.CheckChanges(network, q); err != nil {
 		return false, err
 	}
-	signers, builders, err := r.signers(q)
+	signers, builders, err := r.signers(q, verified)
 	if err != nil {
 		return false, err
 	}
@@ -93,7 +105,7 @@ func (r *Roster) Check(network item.Network, q *Request) (byBuilders bool, err e
 			return false, fmt.Errorf("%w: a change to %s needs its holder's, or %d builders', and has %d", ErrUnauthorized, r.g.Describe(c.Node), quorum, builders)
 		}
 	}
-	return byBuilders, r.checkAcceptances(q) // last, since anybody can make hundreds
+	return byBuilders, r.checkAcceptances(q, verified) // last, since anybody can make hundreds
 }
 
 // CheckChanges is Check for a request that is yet to be signed.
@@ -125,28 +137,28 @@ func (r *Roster) CheckChanges(network item.Network, q *Request) error {
 	if n := len(r.Newcomers(q)); n > MaxNewcomers {
 		return fmt.Errorf("%w: it has %d new keys, at most %d; make several requests", ErrInvalid, n, MaxNewcomers)
 	}
-	return r.fit(q.Changes)
+	return r.draft().add(q.Changes)
 }
 
 // signers returns the seats whose holders have signed, and how many of those are builders'. The
 // signature of a builder that has gone since counts for nothing, and any other stranger's is an error.
-func (r *Roster) signers(q *Request) (seats map[genesis.Node]bool, builders int, _ error) {
+func (r *Roster) signers(q *Request, verified bool) (seats map[genesis.Node]bool, builders int, _ error) {
 	seats, seen, signed := make(map[genesis.Node]bool), make(map[item.Hash]bool), q.signed()
 	for i, s := range q.Signatures {
 		key, hash := s.key()
 		if key == nil {
 			return nil, 0, fmt.Errorf("%w: signature %d has a key of %d bytes, not %d", ErrUnauthorized, i, len(s.Key), genesis.PublicKeySize)
 		}
-		n, term, known := r.Find(hash)
+		n, known := r.indexed().keys[string(hash[:])]
 		concerned := known && (!r.g.IsRelay(n) || slices.ContainsFunc(q.Changes, func(c Change) bool { return c.Node == n }))
 		switch {
 		case !concerned || seen[hash]:
 			return nil, 0, fmt.Errorf("%w: the key %v is neither a builder's nor of a seat that would change, or has signed twice", ErrUnauthorized, hash)
-		case !key.Verify(genesis.ContextRoster, signed, s.Bytes):
+		case !verified && !key.Verify(genesis.ContextRoster, signed, s.Bytes):
 			return nil, 0, fmt.Errorf("%w: that of %s is not of this request", ErrUnauthorized, r.g.Describe(n))
 		}
 		seen[hash] = true
-		if r.Latest(n).Holds(term) {
+		if r.Latest(n).MemberKey == hash {
 			if seats[n] = true; !r.g.IsRelay(n) {
 				builders++
 			}
@@ -155,22 +167,34 @@ func (r *Roster) signers(q *Request) (seats map[genesis.Node]bool, builders int,
 	return seats, builders, nil
 }
 
-// fit checks that changes can be made together. Addresses in genesis
-// may differ between nodes, so its verdict never depends on one.
-func (r *Roster) fit(changes []Change) error {
-	seats, keys, relays, builders := make(map[genesis.Node]bool), r.keys(), r.relays(), r.Builders()
+// A draft is changes that can be made together.
+type draft struct {
+	*Roster
+	seats            map[genesis.Node]bool
+	newKeys          map[string]bool
+	relays, builders int // that would be left
+	bytes            int // of the grants
+}
+
+func (r *Roster) draft() *draft {
+	return &draft{Roster: r, seats: map[genesis.Node]bool{}, newKeys: map[string]bool{}, relays: r.indexed().relays, builders: r.Builders()}
+}
+
+// add takes all of some changes, or none. Addresses in genesis may differ between nodes, so its verdict never depends on one.
+func (d *draft) add(changes []Change) error {
+	seats, keys, relays, builders := make(map[genesis.Node]bool), make(map[string]bool), d.relays, d.builders
 	for _, c := range changes {
-		was := r.Latest(c.Node)
-		err := r.checkEntry(c, was, keys)
-		if seats[c.Node] {
+		was := d.Latest(c.Node)
+		err := d.checkEntry(c, was, keys)
+		if seats[c.Node] || d.seats[c.Node] {
 			err = errors.New("it is changed twice")
 		}
 		if err != nil {
-			return fmt.Errorf("%w: %s: %w", ErrInvalid, r.g.Describe(c.Node), err)
+			return fmt.Errorf("%w: %s: %w", ErrInvalid, d.g.Describe(c.Node), err)
 		}
 		seats[c.Node] = true
 		seated := &builders
-		if r.g.IsRelay(c.Node) {
+		if d.g.IsRelay(c.Node) {
 			seated = &relays
 		}
 		switch {
@@ -188,16 +212,24 @@ func (r *Roster) fit(changes []Change) error {
 	if 3*2*relays <= builders {
 		return fmt.Errorf("%w: %d relays would be left, and %d builders need %d; admit one first, or replace this one", ErrInvalid, relays, builders, builders/6+1)
 	}
-	if size := len(changesOf(changes)); size > MaxGrantBytes-len(changes) {
-		return fmt.Errorf("%w: they take %d bytes, at most %d; make several requests", ErrInvalid, size+len(changes), MaxGrantBytes)
+	size := d.bytes + len(changesOf(changes)) + len(changes)
+	if size > MaxGrantBytes {
+		return fmt.Errorf("%w: they take %d bytes, at most %d; make several requests", ErrInvalid, size, MaxGrantBytes)
 	}
+	maps.Copy(d.seats, seats)
+	maps.Copy(d.newKeys, keys)
+	d.relays, d.builders, d.bytes = relays, builders, size
 	return nil
 }
 
-// checkEntry adds the entry's keys to those that have been used.
-func (r *Roster) checkEntry(c Change, was Holder, used map[string]bool) error {
+// checkEntry adds the entry's keys to some that are new.
+func (d *draft) checkEntry(c Change, was Holder, newKeys map[string]bool) error {
+	used := func(key []byte) bool {
+		_, seated := d.indexed().keys[string(key)]
+		return seated || d.newKeys[string(key)] || newKeys[string(key)]
+	}
 	m, validatorBytes := c.Member, mldsa65.PublicKeySize
-	if r.g.IsRelay(c.Node) || m.Vacant() {
+	if d.g.IsRelay(c.Node) || m.Vacant() {
 		validatorBytes = 0
 	}
 	switch {
@@ -215,10 +247,10 @@ func (r *Roster) checkEntry(c Change, was Holder, used map[string]bool) error {
 		return nil
 	case was.Term == set.MaxTerm:
 		return fmt.Errorf("it has had %d keys, which is the most", set.MaxTerm)
-	case used[string(m.MemberKey[:])] || validatorBytes > 0 && used[string(m.ValidatorKey)]:
+	case used(m.MemberKey[:]) || validatorBytes > 0 && used(m.ValidatorKey):
 		return errors.New("the key is in the roster, or has been; make a new one")
 	}
-	used[string(m.MemberKey[:])], used[string(m.ValidatorKey)] = true, true
+	newKeys[string(m.MemberKey[:])], newKeys[string(m.ValidatorKey)] = true, true
 	return nil
 }
 
@@ -231,17 +263,24 @@ func isAddress(address string) bool {
 	return err == nil && len(address) <= maxAddressBytes && !strings.ContainsFunc(address, func(c rune) bool { return c <= ' ' || c > '~' })
 }
 
-// keys returns every key that has ever had a seat.
-func (r *Roster) keys() map[string]bool {
-	used := make(map[string]bool, r.g.Nodes())
-	note := func(m *genesis.Member) { used[string(m.MemberKey[:])], used[string(m.ValidatorKey)] = true, true }
-	for n := range r.g.Nodes() {
-		note(r.g.Member(n))
-		for _, h := range r.history[n] {
-			note(&h.Member)
+// An index spares each request a pass over every seat.
+type index struct {
+	once   sync.Once
+	keys   map[string]genesis.Node // every member key and validator key that has ever had a seat
+	relays int                     // that are seated
+}
+
+func (r *Roster) indexed() *index {
+	i := &r.index
+	i.once.Do(func() {
+		i.keys, i.relays = make(map[string]genesis.Node, r.g.Nodes()), r.relays()
+		for n := range r.g.Nodes() {
+			for _, h := range append(slices.Clip(r.history[n]), Holder{Member: *r.g.Member(n)}) {
+				i.keys[string(h.MemberKey[:])], i.keys[string(h.ValidatorKey)] = n, n
+			}
 		}
-	}
-	return used
+	})
+	return i
 }
 
 // Grant returns what the requests in a block of some time come to. It fails if any can't be granted with the rest.
@@ -262,12 +301,19 @@ func (r *Roster) Grant(network item.Network, at item.Time, requests []*Request) 
 	if len(requests) < 2 {
 		return grants, nil
 	}
-	return grants, r.fit(changes)
+	return grants, r.draft().add(changes)
 }
 
 // Granting returns the amendment that made a request's changes, or nil.
 func (r *Roster) Granting(q *Request) *Amendment {
-	for _, a := range r.amendments[min(q.Since, r.Number()):] {
+	if len(q.Changes) == 0 {
+		return nil
+	}
+	for _, h := range r.history[q.Changes[0].Node] { // no other amendment can have
+		if h.Since <= q.Since || !q.Changes[0].same(Change{q.Changes[0].Node, h.Member}) {
+			continue
+		}
+		a := r.amendments[h.Since-1]
 		lacks := func(c Change) bool {
 			return !slices.ContainsFunc(a.Grants, func(g Grant) bool { return g.same(c) })
 		}

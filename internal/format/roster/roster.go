@@ -56,6 +56,7 @@ type Roster struct {
 	g          *genesis.Genesis
 	amendments []*Amendment
 	history    map[genesis.Node][]Holder // of the seats that have changed, after genesis
+	index      index                     // made only where requests are checked
 }
 
 // Holder is a seat's entry, from one amendment until the next that changes it.
@@ -89,7 +90,7 @@ func (r *Roster) OpenFrom() item.Time {
 
 // With returns the roster after the next amendment, which must be final.
 func (r *Roster) With(a *Amendment) *Roster {
-	next := &Roster{r.g, append(slices.Clip(r.amendments), a), make(map[genesis.Node][]Holder, len(r.history)+len(a.Grants))}
+	next := &Roster{g: r.g, amendments: append(slices.Clip(r.amendments), a), history: make(map[genesis.Node][]Holder, len(r.history)+len(a.Grants))}
 	maps.Copy(next.history, r.history)
 	for _, grant := range a.Grants {
 		h := r.Latest(grant.Node)

@@ -7,18 +7,11 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // requestService passes on a request to change the roster, so that it need not wait for one builder's turn.
 const requestService = "roster-request"
-
-// requests are those that wait for a block. They are kept in memory only: whoever wants a change asks until it is final.
-type requests struct {
-	sync.Mutex
-	roster.Queue
-}
 
 // Request checks a request to change the roster, and has the next proposer put it in a block.
 func (v *Validator) Request(ctx context.Context, q *roster.Request) error {
@@ -35,8 +28,6 @@ func (v *Validator) Request(ctx context.Context, q *roster.Request) error {
 }
 
 func (v *Validator) enqueue(q *roster.Request) error {
-	v.requests.Lock()
-	defer v.requests.Unlock()
 	return v.requests.Add(v.Roster.Current(), v.Network, q)
 }
 
@@ -48,10 +39,10 @@ func (v *Validator) answerRequest(_ int, encoded []byte) ([]byte, error) {
 	return nil, v.enqueue(parsed[0])
 }
 
-func (v *Validator) nextRequests(at item.Time) []byte {
-	v.requests.Lock()
-	defer v.requests.Unlock()
-	return roster.AppendRequests(nil, v.requests.Next(v.Roster.Current(), v.Network, at)...)
+// nextRequests is for a block that is yet to be dated, so that the choice takes none of its time.
+func (v *Validator) nextRequests() []byte {
+	earliest := v.Now().Add(-v.Tick.Of(chain.MaxAge))
+	return roster.AppendRequests(nil, v.requests.Next(v.Roster.Current(), v.Network, earliest)...)
 }
 
 // grant completes a draft by the roster, which also has a say in its segments.

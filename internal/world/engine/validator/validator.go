@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -84,7 +85,7 @@ type Validator struct {
 	resumed uint64       // the tip that it found on its disk
 
 	gaps      chan struct{} // wakes the backfill; sent to under mu
-	requests  requests
+	requests  roster.Queue  // in memory only: whoever wants a change asks until it is final
 	suppliers suppliers
 
 	unavailable atomic.Int32              // proposals since the tip whose segments it could not gather
@@ -208,6 +209,7 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 	if v.turningUp() {
 		return nil, errTurningUp
 	}
+	requests := v.nextRequests()
 	aggregate, err := v.Pool.Aggregate(ctx, int(v.unavailable.Load()))
 	if err != nil {
 		return nil, err
@@ -216,7 +218,7 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 	draft, err := ledger.Draft(v.Network, v.Limits, v.Backbone.Self(), aggregate)
 	v.narrowing.Unlock()
 	if err == nil {
-		err = v.grant(draft, aggregate.Set, v.nextRequests(draft.Head.Time))
+		err = v.grant(draft, aggregate.Set, requests)
 	}
 	if err != nil {
 		return nil, err
