@@ -104,7 +104,7 @@ Both failures pass if the same peers censor only a few origins. In shards a rela
 
 ### Proposers in a row
 
-Turns go by the hashes of keys, so hostile builders can choose theirs to be in a row. [In the simulator](../scenarios/open/proposers-in-a-row.toml), with 13 of 40, the chain stood for longer than the audit's 66 s, and 1,262 of 2,632 items expired. They lived 30 to 60 s.
+This [has been mended since](bug-22-turns-in-a-row.md). Turns went by the hashes of keys, so hostile builders can choose theirs to be in a row. [In the simulator](../scenarios/regressions/proposers-in-a-row.toml), with 13 of 40, the chain stood for longer than the audit's 66 s, and 1,262 of 2,632 items expired. They lived 30 to 60 s.
 
 The real engine is worse, in two ways. Each round is 1.5 s longer than the last, and not 1. And the next height begins one turn after the last one *began*, so it meets all of the row again but one.
 We sorted 22 builders' keys by hand, and killed seven in a row, on real processes. **Blocks came after 53, 41, 32, 23 and 16 s,** where the interval was 4, and 63 of 861 items expired.

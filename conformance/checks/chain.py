@@ -9,6 +9,7 @@ from . import delivery
 from .facts import ATTACKS, DOWN, SIX_TICKS, TRICKS, group
 
 STANDSTILL = 20 * TICK
+LOST_TURNS = 20 * TICK
 
 
 def included_once(facts):
@@ -85,8 +86,8 @@ def losses_are_real(facts):
 
 
 def chain_goes_on(facts):
-    """while under a third of the builders are away, the next batch takes at most 20 ticks, an interval, and one for each who is"""
-    record, away = facts.record, list(_absences(facts))
+    """while under a third of the builders are away, the next batch takes at most 20 ticks, an interval, and one for each who is, up to 20 ticks more"""
+    record, away, interval = facts.record, list(_absences(facts)), facts.record.genesis["block_interval_ms"]
     decided, since, most = {time // TICK for time in facts.finalized.values()}, record.start, 0
     for tick in range(int(record.start // TICK), int(record.end // TICK)):
         time = tick * TICK
@@ -94,7 +95,7 @@ def chain_goes_on(facts):
         most = max(most, absent)
         if tick in decided or 3 * absent >= len(record.builders):
             since, most = time + TICK, 0
-        elif facts.lateness(since + STANDSTILL + (1 + most) * record.genesis["block_interval_ms"], time) > 0:
+        elif facts.lateness(since + STANDSTILL + interval + min(most * interval, LOST_TURNS), time) > 0:
             yield f"it stood still from {facts.clock(since)} until after {facts.clock(time)}"
             since = NEVER
 

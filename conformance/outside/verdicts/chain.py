@@ -126,7 +126,7 @@ def chain_goes_on(j):
         if over:
             j.seen[41 if doubt else 40] += 1
             longest = max(longest, time - since)
-            if time - since > (allowed := 20 * TICK + (1 + most) * j.interval):
+            if time - since > (allowed := 20 * TICK + j.interval + min(most * j.interval, 20 * TICK)):
                 yield Miss(41 if doubt else 40, "the chain stands still",
                            f"for {(time - since) / 1000:.1f} s from {j.t(since)}, with {most} of {r.builders} builders away; {allowed / 1000:.0f} s are allowed", j.starved(since, time))
             since, most = time + TICK, 0

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
@@ -99,6 +100,25 @@ func TestTheChainGoesOnWhileUnderAThirdAreAway(t *testing.T) {
 	gap(30*second, wiped, fault("kill", "9s", "3s", `builders = "2"`)).breaks(Inclusion, stoodStill)
 	gap(30*second, fault("wipe", "9100ms", "400ms", `builders = "0"`), down).breaks(Inclusion, stoodStill)
 	gap(30*second, fault("kill", "10100ms", "900ms", `builders = "0"`), down).breaks(Inclusion, stoodStill)
+}
+
+func TestTheChainMayNeverStandForAsLongAsAnItemLives(t *testing.T) {
+	for _, c := range []struct {
+		tick, interval time.Duration
+		away           int
+		most           record.Time
+	}{
+		{500 * time.Millisecond, 10 * time.Second, 13, 30 * second},
+		{500 * time.Millisecond, 4 * time.Second, 7, 24 * second},
+		{500 * time.Millisecond, time.Second, 6, 17 * second},
+		{3 * time.Second, 60 * time.Second, 13, 90 * second},
+	} {
+		a := audit{plan: new(scenario.Plan), ticked: ticked{tick: record.At(c.tick)}}
+		a.plan.Network.BlockInterval.Duration = c.interval
+		if got := a.longestStall(c.away); got != c.most {
+			t.Errorf("%+v: it may stand for %v", c, got)
+		}
+	}
 }
 
 func TestASlowBuilderHarmsOnlyItself(t *testing.T) {

@@ -1,0 +1,15 @@
+# Bug 24: valid requests to change the roster stopped the chain
+
+**How it showed.** 400 relays of 4,000 each asked for the same new key, and a hostile builder signed too, with 20 keys that it had held. No block came in 60 s, and the request to remove them timed out.
+
+**Cause.** Each proposer verified every waiting request again, and twice for each made a map of every key, after it had dated its block. The block was then too old to propose, so no request was ever granted or forgotten.
+Requests were also verified under the lock that the proposer needed.
+
+**Fix.** A request is verified once, as it is added, and outside the lock. It keeps only the signatures that give it force. After that a proposer only looks up whether its signers and seats are still the same,
+in an index that is made once for each roster, and it does so before it dates its block.
+
+**Test.** `TestRequestsThatWaitCostAProposerLittleAndTheirAuthorsCanBeRemoved`.
+
+**Cost.** One map of the keys at each builder that has checked a request. With 400 such requests and 13 hostile builders, a proposal spends 5 ms on the queue, where it spent 1.26 s.
+
+**Not taken.** Checking only a block's worth at each turn would leave an honest request behind hundreds of stale ones for several rotations.
