@@ -8,7 +8,7 @@ Requests were also verified under the lock that the proposer needed.
 **Fix.** A request is verified once, as it is added, and outside the lock. It keeps only the signatures that give it force. After that a proposer only looks up whether its signers and seats are still the same,
 in an index that is made once for each roster, and it does so before it dates its block.
 
-**Test.** `TestRequestsThatWaitCostAProposerLittleAndTheirAuthorsCanBeRemoved`.
+**Test.** `TestRequestsThatWaitCostAProposerLittleAndTheirAuthorsCanBeRemoved`. On real processes the first case now has 5 blocks in the 60 s, and the removal comes into force.
 
 **Cost.** One map of the keys at each builder that has checked a request. With 400 such requests and 13 hostile builders, a proposal spends 5 ms on the queue, where it spent 1.26 s.
 

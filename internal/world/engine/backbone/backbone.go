@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxRequestBytes holds the largest request: the names of all of a batch's segments.
+	// maxRequestBytes holds the largest of the usual requests: the names of all of a batch's segments.
 	maxRequestBytes = 4 << 20
 	// maxCallsEach bounds one builder's calls to one service, of which all but one are waiting.
 	maxCallsEach = 6
@@ -83,7 +83,12 @@ func (b *Backbone) HandleStreams(service string, handle func(from int, stream ne
 
 // Handle answers the calls to a service: each builder's one at a time, and within its Budget.
 func (b *Backbone) Handle(service string, answer func(from int, request []byte) ([]byte, error)) {
-	b.HandleFiles(service, func(from int, request []byte) (File, error) {
+	b.HandleLarge(service, maxRequestBytes, answer)
+}
+
+// HandleLarge is Handle for requests of up to limit bytes.
+func (b *Backbone) HandleLarge(service string, limit int, answer func(from int, request []byte) ([]byte, error)) {
+	b.handle(service, limit, func(from int, request []byte) (File, error) {
 		reply, err := answer(from, request)
 		return InMemory(reply), err
 	})
@@ -104,13 +109,17 @@ func (inMemory) Close() error { return nil }
 
 // HandleFiles is Handle for large replies, which it closes.
 func (b *Backbone) HandleFiles(service string, answer func(from int, request []byte) (File, error)) {
+	b.handle(service, maxRequestBytes, answer)
+}
+
+func (b *Backbone) handle(service string, limit int, answer func(from int, request []byte) (File, error)) {
 	budgets, callers := b.Budgets(), make([]caller, b.builders)
 	for i := range callers {
 		callers[i].turn, callers[i].budget = make(chan struct{}, 1), &budgets[i]
 	}
 	b.HandleStreams(service, func(from int, stream net.Conn) {
 		c := watched{stream}
-		if callers[from].serve(c, func(request []byte) (File, error) { return answer(from, request) }) == nil {
+		if callers[from].serve(c, limit, func(request []byte) (File, error) { return answer(from, request) }) == nil {
 			_, _ = c.Read(make([]byte, 1)) // closing before the caller does could cut the reply short
 		}
 	})
@@ -123,7 +132,7 @@ type caller struct {
 	budget *Budget
 }
 
-func (c *caller) serve(conn watched, answer func(request []byte) (File, error)) error {
+func (c *caller) serve(conn watched, limit int, answer func(request []byte) (File, error)) error {
 	defer c.calls.Add(-1)
 	if c.calls.Add(1) > maxCallsEach {
 		return errBusy
@@ -140,7 +149,7 @@ func (c *caller) serve(conn watched, answer func(request []byte) (File, error)) 
 		return errBusy
 	}
 	time.Sleep(owed)
-	request, err := readFrame(conn, maxRequestBytes)
+	request, err := readFrame(conn, limit)
 	if c.budget.Charge(callBytes + CheckedWeight*len(request)); err != nil {
 		return err
 	}

@@ -130,6 +130,7 @@ func New(cfg Config) (*Engine, error) {
 	e.silent.Store(new("it is starting"))
 	e.hindered(nil)
 	cfg.Backbone.Handle(witnessService, e.testify)
+	cfg.Backbone.HandleLarge(endorsementService, e.maxEndorsementBytes(), e.hearEndorsement)
 	cfg.Backbone.HandleStreams(consensusService, func(from int, stream net.Conn) {
 		if s := e.latest.Load(); s != nil && !slices.Contains(e.Absent, from) {
 			s.accept(from, stream)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -50,6 +51,7 @@ type session struct {
 	consensus *consensus.State
 	board     *switchboard
 	recorder  *recorder
+	told      atomic.Pointer[endorsement] // the latest that another builder has sent with its block
 
 	mu      sync.Mutex // orders new streams with the end of ctx
 	streams sync.WaitGroup
@@ -82,6 +84,7 @@ func (e *Engine) startSession(ctx context.Context, signing bool) (*session, erro
 	}
 	e.latest.Store(s)
 	s.spawn(s.recorder.keepSyncing)
+	s.spawn(s.passOnEndorsements)
 	for _, builder := range e.others() {
 		if builder > e.Backbone.Self() {
 			s.spawn(func() { s.keepDialling(builder) })

@@ -57,11 +57,19 @@ func (w roundWatcher) Debug(msg string, _ ...any) {
 	}
 }
 
-// beginRound takes back what CometBFT adds to its timeouts for the turns of builders that are
-// down. Timeouts grow in case the network is slow, of which such a turn says nothing.
 func (s *session) beginRound() {
-	turns, down := chain.Turns(s.Verifier.roster(), uint64(s.consensus.Height)), int32(0)
-	for _, builder := range turns[:min(int(s.consensus.Round), len(turns))] {
+	turns, round := chain.Turns(s.Verifier.roster(), uint64(s.consensus.Height)), int(s.consensus.Round)
+	s.timeRound(turns[:min(round, len(turns))])
+	if s.signing && turns[round%len(turns)] == s.Backbone.Self() {
+		s.takeUpEndorsement()
+	}
+}
+
+// timeRound takes back what CometBFT adds to its timeouts for the turns of builders that are
+// down. Timeouts grow in case the network is slow, of which such a turn says nothing.
+func (s *session) timeRound(failed []int) {
+	var down int32
+	for _, builder := range failed {
 		if builder != s.Backbone.Self() && !s.board.peers.Has(idOf(builder)) {
 			down++
 		}

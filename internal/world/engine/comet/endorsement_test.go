@@ -1,0 +1,119 @@
+package comet
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+)
+
+// A hostile builder uses its turn to lock the honest one whose turn is last, and then keeps quiet. Any other block is
+// then a vote short. The next round has begun by then, but the one after that must have the block that is locked.
+func TestALockThatOneBuilderWasShownFailsNoFurtherTurns(t *testing.T) {
+	c := newCouncil(t, 4)
+	var slow atomic.Pointer[seat]
+	var takenUp atomic.Uint64 // a height. One that is locked would not vet the block again.
+	for _, s := range c.seats {
+		s.wrap = func(app chain.App) chain.App {
+			return hooked{App: app, vetted: func(p chain.Proposal, err error) {
+				if err == nil && p.Endorsed && p.Head.Builder == 3 && p.Proposer == s.index {
+					takenUp.Store(p.Head.Height)
+				}
+				for p.Proposer == 3 && slow.Load() == s && t.Context().Err() == nil {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}}
+		}
+	}
+	c.start()
+	c.advance(1, c.seats...)
+	honest, h := c.seats[:3], c.seats[3].turn()
+	var height uint64
+	c.await("a turn in which the trick works", func() bool {
+		turn := h.awaitTurn(honest)
+		height = uint64(turn.Height)
+		return h.lockTheLast(turn, honest, &slow)
+	})
+	c.await("the height to be decided", func() bool { return honest[0].height() >= height })
+	if takenUp.Load() != height {
+		t.Error("nobody but the builder that was locked on the block proposed it again")
+	}
+}
+
+// lockTheLast shows a quorum's prevotes to one builder, which is slow to vet until the others have left the round.
+// It reports false if gossip or a timeout spoilt that.
+func (h *traitor) lockTheLast(turn *cstypes.RoundState, honest []*seat, slow *atomic.Pointer[seat]) bool {
+	turns := chain.Turns(honest[0].roster.Current(), uint64(turn.Height))
+	last := h.seats[turns[(int(turn.Round)+len(turns)-1)%len(turns)]]
+	rest := slices.DeleteFunc(slices.Clone(honest), func(s *seat) bool { return s == last })
+	inRound := func(s *seat) bool { r := s.round(); return r.Height == turn.Height && r.Round == turn.Round }
+
+	parts, id := partsOf(h.validBlock(honest[0], turn), 0)
+	shown, denied := h.ballot(turn, cmtproto.PrevoteType, id), h.ballot(turn, cmtproto.PrevoteType, types.BlockID{})
+	slow.Store(last)
+	h.cast(denied, rest...)
+	h.cast(shown, last)
+	h.propose(turn, parts, id, honest...)
+	h.vote(turn, cmtproto.PrecommitType, types.BlockID{}, rest...)
+	for limit := time.Now().Add(10 * time.Second); slices.ContainsFunc(rest, inRound) && time.Now().Before(limit); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	unaware := !slices.ContainsFunc(rest, func(s *seat) bool { return inRound(s) || s.round().ValidBlock != nil })
+	slow.Store(nil)
+	h.await("the round to end", func() bool { return !inRound(last) })
+	r := last.round()
+	return unaware && r.Height == turn.Height && r.LockedRound == turn.Round
+}
+
+func TestAnEndorsementNeedsAQuorumForThatVeryBlock(t *testing.T) {
+	c, honest, h := oneTraitorOfFour(t)
+	turn := h.awaitTurn(honest)
+	block := h.validBlock(honest[0], turn)
+	parts, id := partsOf(block, 0)
+	padded, _ := partsOf(block, 1)
+	votes := func(kind cmtproto.SignedMsgType, id types.BlockID, builders ...int) (signed []*types.Vote) {
+		for _, builder := range builders {
+			s := c.seats[builder]
+			voter := &traitor{seat: s, secret: s.engine.key, address: s.engine.self}
+			vote := voter.ballot(turn, kind, id)
+			voter.cast(vote)
+			signed = append(signed, fixture.Must(types.VoteFromProto(vote)))
+		}
+		return signed
+	}
+	open := func(e endorsement, height int64) error {
+		_, err := honest[0].engine.openEndorsement(fixture.Must(e.encode()), height)
+		return err
+	}
+	const prevote = cmtproto.PrevoteType
+	good := endorsement{prevotes: votes(prevote, id, 0, 1, 3), parts: parts}
+	if err := open(good, turn.Height); err != nil {
+		t.Fatal(err)
+	}
+	if open(good, turn.Height+1) == nil {
+		t.Error("it is good at another height")
+	}
+	forged := votes(prevote, id, 0, 1, 3)
+	forged[0].Signature = forged[2].Signature
+	for what, e := range map[string]endorsement{
+		"no votes":       {parts: parts},
+		"too few":        {prevotes: votes(prevote, id, 0, 3)},
+		"one twice":      {prevotes: votes(prevote, id, 0, 3, 3)},
+		"a forged one":   {prevotes: forged},
+		"precommits":     {prevotes: votes(cmtproto.PrecommitType, id, 0, 1, 3)},
+		"for no block":   {prevotes: votes(prevote, types.BlockID{}, 0, 1, 3)},
+		"for two things": {prevotes: append(votes(prevote, id, 3), votes(prevote, types.BlockID{}, 0, 1, 2)...)},
+		"other bytes":    {prevotes: good.prevotes, parts: padded},
+	} {
+		if open(e, turn.Height) == nil {
+			t.Errorf("%s: it was taken", what)
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# Bug 23: one hostile turn made every honest turn fail
+
+**How it showed.** Four hostile builders of thirteen showed a quorum's prevotes to one honest builder alone, the one whose turn was last, and then kept quiet. The next block came after 97 s and 12 rounds.
+
+**Cause.** That builder was locked, so every other block was a vote short. CometBFT proposes a block again only if it saw the quorum during that very round, and gossips no older round's votes.
+
+**Fix.** Once a round is lost, a builder that has a block with a quorum's prevotes sends both to the next proposer, on the new service `chain-endorsement`. That one checks them, proposes the latest such block, and sends the prevotes to all.
+The block goes too, since hostile builders choose who has seen it. Locks and votes are as they were.
+
+**Tests.** `TestALockThatOneBuilderWasShownFailsNoFurtherTurns`, `TestAnEndorsementNeedsAQuorumForThatVeryBlock`. The first case now takes 5 s and 2 rounds, in both runs in which the trick's timing worked.
+
+**Cost.** Nothing while no round fails after a quorum's prevotes. Otherwise each builder that knows sends one other the block and about 90 KB, with 40 builders, in each round; and the proposer sends each builder the 90 KB.
+
+**What is left.** If the builder locks only after the others have begun the next round, that round is lost too: nobody could have known before its proposal.
