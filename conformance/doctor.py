@@ -415,10 +415,9 @@ def a_batch_given_up_that_all_have(record, facts):
     _rewrite_head(record, record.certificates[2], field=6, value=1)
 
 
-@caught_by(chain.included_once)
-def an_item_included_that_a_lost_batch_could_have(record, facts):
-    height = _batch(facts)[1].height
-    _rewrite_head(record, next(c for c in record.certificates if c.height == height), field=7, value=int(record.end))
+@caught_by(chain.losses_are_real)
+def items_barred_though_relays_have_their_tags(record, facts):
+    _rewrite_head(record, record.certificates[2], field=9, value=int(record.end))
 
 
 @caught_by(chain.chain_goes_on)

@@ -82,7 +82,10 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 		state = "ready, but not voting: " + s.Chain.NotVoting
 	}
 	if c := s.Chain; c != nil && c.LostHeight > 0 {
-		state += fmt.Sprintf("; batch %d was lost, and since then no item that expires by %s is included", c.LostHeight, time.UnixMilli(int64(c.LostUntil)).UTC().Format(time.RFC3339))
+		state += fmt.Sprintf("; batch %d was lost", c.LostHeight)
+	}
+	if c := s.Chain; c != nil && c.LostUntil > 0 {
+		state += fmt.Sprintf(", and since then no item that expires by %s is included", time.UnixMilli(int64(c.LostUntil)).UTC().Format(time.RFC3339))
 	}
 	if s.Shedding != "" {
 		state += "; " + s.Shedding

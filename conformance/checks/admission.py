@@ -27,7 +27,7 @@ def refusals_are_explicit(facts):
     for s in facts.valid:
         code = s.answer.get("code")
         refused = REFUSALS.get(code) == s.status and s.retry_after.isdigit() and "retry_after_ms" in s.answer
-        if s.status not in (0, 200) and not refused and not aged(s) and not facts.ruled_out(s):
+        if s.status not in (0, 200) and not refused and not aged(s):
             yield f"{facts.describe(s)}: {s.status} {s.answer}"
 
 

@@ -21,14 +21,13 @@ def included_once(facts):
         last_height, last_time = height, batch.time
         for item in included.intersection(batch.included):
             yield f"batch {height} includes {item[:12]} again"
-        included.update(batch.included)
-        lost_until = facts.heads[height].loss_time if height in facts.heads else 0
-        for item in set(batch.entries) - included:
-            if item in facts.sent and facts.sent[item][0].expiry > max(batch.time, lost_until):
-                yield f"batch {height} settles {item[:12]} and does not include it"
         for item in batch.included:
-            if item in facts.sent and facts.sent[item][0].expiry <= lost_until:
-                yield f"batch {height} includes {item[:12]}, which a lost batch could have"
+            if facts.unseen.get(item, height) != height:
+                yield f"batch {height} includes {item[:12]}, which its relay says is in the lost batch {facts.unseen[item]}"
+        included.update(batch.included)
+        for item in set(batch.entries) - included - facts.unseen.keys():
+            if item in facts.sent and facts.sent[item][0].expiry > batch.time:
+                yield f"batch {height} settles {item[:12]} and does not include it"
 
 
 def included_in_two_blocks(facts):
@@ -42,12 +41,8 @@ def included_in_two_blocks(facts):
                                  and facts.life(builder, due - SIX_TICKS) == facts.life(builder, batch.time))
     for item, heights in chances.items():
         included = facts.inclusion[item].height if item in facts.inclusion else NEVER
-        if len(missed := sorted(height for height in heights if height < included and not _barred(facts, item, height))) >= 2:
+        if len(missed := sorted(height for height in heights if height < included)) >= 2:
             yield f"{item[:12]} was left out of batches {missed}"
-
-
-def _barred(facts, item, height):
-    return height in facts.heads and facts.sent[item][0].expiry <= facts.heads[height].loss_time
 
 
 def batch_lists_are_whole(facts):
@@ -76,7 +71,10 @@ def commits_verify(facts):
 
 
 def losses_are_real(facts):
-    """the chain gives up a batch only if a quorum, and all who had served it, have lost their disks"""
+    """the chain gives up a batch only if a quorum, and all who had served it, have lost their disks; and bars no item for it"""
+    for head in facts.heads.values():
+        if head.bar_time:  # no scenario destroys a notice at every relay of a shard
+            yield f"batch {head.height} bars the items that expire by {facts.clock(head.bar_time)}"
     for height in {head.loss_height for head in facts.heads.values()} - {0}:
         given_up = min(head.time for head in facts.heads.values() if head.loss_height == height)
         written = max((time for below, time in facts.finalized.items() if below <= height), default=0)

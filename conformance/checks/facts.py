@@ -165,12 +165,6 @@ class Facts:
         """The height and the time of the chain's latest loss, or zeros. chain.losses_are_real judges it."""
         return max(((head.loss_height, head.loss_time) for head in self.heads.values()), default=(0, 0))
 
-    def ruled_out(self, s):
-        """Whether a submission was rejected for its expiry, and a loss does rule that out."""
-        height, until = self.loss
-        return (s.status == 422 and s.answer.get("code") == "expires_too_soon" and s.expiry <= until
-                and all(batch.time < s.answered for batch in self.chain.values() if batch.height <= height))
-
     @cached_property
     def unseen(self):
         """The height of each item that its relay says is in a batch which was lost before anybody could fetch it."""

@@ -16,7 +16,7 @@ def bad_input_is_rejected(facts):
     for s in facts.record.submissions:
         code = s.answer.get("code")
         # The expiry is checked before the proof, and a client that was held up may have let it come too near.
-        excused = (s.flaw == "too-soon" or REJECTIONS.get(s.flaw) == (422, "bad_proof")) and (aged(s) or facts.ruled_out(s))
+        excused = (s.flaw == "too-soon" or REJECTIONS.get(s.flaw) == (422, "bad_proof")) and aged(s)
         if s.flaw and s.status and code not in REFUSALS and not excused and (s.status, code) != REJECTIONS[s.flaw]:
             yield f"{s.flaw} {facts.describe(s)}: {s.status} {code}"
 

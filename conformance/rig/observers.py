@@ -43,8 +43,8 @@ class Observers:
         for item in accepted - self.swept[relay.number]:
             reply = await self._story(relay, item)
             story = reply.json()
-            ruled_out = story.get("state") == "undecided" and story["expiry_ms"] <= self.loss.get("lost_until", 0)
-            if reply.status == 404 or story.get("final") or ruled_out:
+            no_census = story.get("state") == "undecided" and self.loss  # stories.py says whether that excuses it
+            if reply.status == 404 or story.get("final") or no_census:
                 self.swept[relay.number].add(item)
         return accepted == self.swept[relay.number]
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from .blake3 import blake3
 from .codec import Reader, require
 
-FIXED = struct.Struct(">QqqIIqQq32s32s32s32s32s")
+FIXED = struct.Struct(">QqqIIqQqQq32s32s32s32s32s")
 EXTENDED = 1 << 31  # added to the builder once the roster has changed
 IN_FORCE_AFTER = 12  # ticks, for a relay's entry
 
@@ -19,6 +19,7 @@ class Head(NamedTuple):
     items: int
     loss_height: int
     loss_time: int
+    bar_time: int
     grants: dict  # node -> its new member key, or zeros if the seat is vacated
 
 
@@ -28,13 +29,13 @@ def read_head(final_batch):
     require(file.raw(4) == b"TWF1", "it is not a final batch")
     file.uint()
     start = file.at
-    height, time, _, builder, items, _, loss_height, loss_time, *_, parent = FIXED.unpack(file.raw(FIXED.size))
+    height, time, _, builder, items, _, loss_height, loss_time, _, bar_time, *_, parent = FIXED.unpack(file.raw(FIXED.size))
     grants = {}
     if builder & EXTENDED:
         file.uint()
         grants = dict(_grants(Reader(file.raw(file.uint()))))
         file.raw(32)
-    return Head(blake3(final_batch[start:file.at]), parent, height, time, items, loss_height, loss_time, grants)
+    return Head(blake3(final_batch[start:file.at]), parent, height, time, items, loss_height, loss_time, bar_time, grants)
 
 
 def _grants(reader):

@@ -110,6 +110,8 @@ func (b *builderRole) apply(effect core.Effect) bool {
 		b.sealed(e)
 	case core.Proposed:
 		b.chain.proposals.take(e.Request)(e)
+	case core.FetchedPart:
+		b.chain.parts.take(e.Request)(e)
 	default:
 		return false
 	}

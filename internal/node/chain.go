@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
@@ -38,7 +39,9 @@ type chainSeat struct {
 	hearsay atomic.Pointer[comet.Hearsay]
 	curtain curtain
 
-	proposals requests[core.Proposed] // belongs to the loop
+	// These belong to the loop.
+	proposals requests[core.Proposed]
+	parts     requests[core.FetchedPart]
 }
 
 func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
@@ -57,7 +60,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	}
 	builders := backbone.New(b.opts.Genesis, b.self, b.opts.Services(b.host))
 	cfg := validator.Config{
-		Tick:    b.opts.Genesis.Tick(),
+		Tick: b.opts.Genesis.Tick(), Relays: c, Shards: b.opts.Genesis.ShardCount(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
 		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage, Now: c.time,
 	}
@@ -147,6 +150,14 @@ func (c *chainSeat) Segments(ctx context.Context, s *chain.Settlement) (held []*
 		}
 	}
 	return held, nil
+}
+
+// Part implements validator.Relays.
+func (c *chainSeat) Part(ctx context.Context, height uint64, shard int, except []genesis.Node) (genesis.Node, []byte, error) {
+	part, err := c.parts.ask(ctx, c.node, func(request uint64) core.Event {
+		return core.FetchPart{Request: request, Height: height, Shard: shard, Except: except}
+	})
+	return part.From, part.Encoded, err
 }
 
 // Finalized implements validator.Pool.

@@ -109,21 +109,39 @@ func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testi
 	}
 }
 
+// Here the batch's notice is lost as well, from every relay.
 func TestARelayTakesNoItemThatALossHasRuledOutAndCallsNoneLost(t *testing.T) {
 	w := newLoneChain(t)
 	relay, stopRelay := w.start(0, vfs.Default)
 	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
-	w.start(1, vfs.NewMem())
+	_, stopPeer := w.start(1, vfs.NewMem())
 	early, earlier := w.liveBody(1), w.liveBody(2)
 	w.awaitFinal(builder, w.submit(relay)) // which expires after both
+	w.awaitHeight(relay, w.awaitHeight(builder, 0)+2)
 	stopBuilder()
 	fixture.Must(relay.Submit(t.Context(), early, w.Part(early).Proof))
+	stopPeer()
+	stopRelay()
+	if err := os.RemoveAll(filepath.Join(w.folder(0), "tip", "recent")); err != nil {
+		t.Fatal(err)
+	}
+	relay, stopRelay = w.start(0, vfs.Default)
+	w.start(1, vfs.NewMem())
 
 	w.start(theBuilder, w.wipe(theBuilder))
-	heard := w.awaitStatus("the loss", relay, func(s client.Status) bool { return s.Chain.LostHeight > 0 && s.Items == 0 }).Height
-	_, err := relay.Submit(t.Context(), earlier, w.Part(earlier).Proof)
-	if problem := client.AsProblem(err); problem == nil || problem.Code != string(core.CodeExpiresSoon) {
-		t.Errorf("for an item that the chain will never include, got %v", err)
+	heard := w.awaitStatus("the loss", relay, func(s client.Status) bool { return s.Ready && s.Chain.LostUntil > 0 && s.Items == 0 }).Height
+	w.eventually("word that it has let go of the item", func(ctx context.Context) error {
+		story, err := relay.Story(ctx, early.ID())
+		if err == nil && story.State != client.StateUndecided {
+			err = fmt.Errorf("it holds nothing, and says %+v", story)
+		}
+		return err
+	})
+	for _, body := range []item.Body{early, earlier} {
+		_, err := relay.Submit(t.Context(), body, w.Part(body).Proof)
+		if problem := client.AsProblem(err); problem == nil || problem.Code != string(core.CodeExpiresSoon) {
+			t.Errorf("for an item that the chain will never include, got %v", err)
+		}
 	}
 	w.awaitHeight(relay, heard+20) // and a checkpoint without the settled segment
 	stopRelay()

@@ -30,6 +30,7 @@ type relayRole struct {
 	*node
 	disk    *store.Log
 	tip     *tipFile     // nil if there is no chain
+	notices *noticeFiles // likewise
 	checker *app.Checker // nil if there is no application
 
 	// These belong to the loop.
@@ -60,12 +61,16 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		}
 		r.tip = file
 		r.relay.Follower().Recall(tip)
+		if r.notices, err = openNotices(n, r.relay.Follower()); err != nil {
+			return nil, nil, errors.Join(err, file.close(), disk.Close())
+		}
 	}
 	return r, r.relay, nil
 }
 
 // follow saves a notice only after the roster, without which it may not verify.
 func (r *relayRole) follow(f *follower.Follower) {
+	r.notices.save(f)
 	if r.roster.Synced() {
 		r.tip.save(f.Tip())
 	}
@@ -124,7 +129,7 @@ func (r *relayRole) drain() {
 
 func (r *relayRole) close() error {
 	if r.tip != nil {
-		return errors.Join(r.tip.close(), r.disk.Close())
+		return errors.Join(r.notices.close(), r.tip.close(), r.disk.Close())
 	}
 	return r.disk.Close()
 }

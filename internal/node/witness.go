@@ -87,7 +87,7 @@ func (n *node) chainStatus() *core.ChainStatus {
 	f := n.protocol.Follower()
 	status := &core.ChainStatus{Fork: f.Fork(), TooFarBehind: f.TooFarBehind(), Checkpoint: f.Trust().Checkpoint.String()}
 	if tip := f.Tip(); tip != nil {
-		status.LostHeight, status.LostUntil = tip.Head.Lost.Height, tip.Head.Lost.Until
+		status.LostHeight, status.LostUntil = tip.Head.Lost.Height, tip.Head.Barred.Until
 	}
 	if b, ok := n.role.(*builderRole); ok {
 		status.NotVoting, status.Missing = b.chain.notVoting(), b.chain.app.Missing()

@@ -74,7 +74,7 @@ def builders_answers(j):
             yield Miss(25 if a.said["final"] else 26, "a builder's story names a batch that doesn't have the item", f"{a.key[:12]}, {j.where(a)}: {a.said['height']}")
         elif state in (404, "covered", "expired") and j.final_since(a.key) + SIX < a.sent and not gone(key[0]):
             yield stale(a, f"{'404' if state == 404 else f'`{state}`'} for an included item", f"{a.key[:12]}, in batch {key[0]}, final at {j.t(j.final_since(a.key))}")
-        elif state == 404 and a.answered + SLACK < s.expiry > j.lost_until and any(life.start < at < a.sent for at in j.covered.get((a.key, a.node), ())):
+        elif state == 404 and a.answered + SLACK < s.expiry and any(life.start < at < a.sent for at in j.covered.get((a.key, a.node), ())):
             yield Miss(35, f"404 for an item that it announced, {j.state_of(a.node, a.sent)}", f"{a.key[:12]}, {j.where(a)}; it is in batch {key and key[0]}")
     by_target = group((sends[0] for sends in j.sent.values()), lambda s: s.target)
     for a in j.asks["account"]:
@@ -82,7 +82,7 @@ def builders_answers(j):
         life, (pool, past) = j.life(a.node, a.answered), a.said
         for s in by_target[a.key]:
             key = j.included.get(s.id)
-            if s.id in pool or s.id in past or s.expiry <= j.lost_until or key and gone(key[0]):
+            if s.id in pool or s.id in past or key and gone(key[0]):
                 continue
             if j.final_since(s.id) + SIX < a.sent:
                 yield stale(a, "an account's lists lack an included item", f"{s.id[:12]}, in batch {key[0]}")

@@ -85,7 +85,7 @@ class Facts:
         self.settled = {item: key for key, batch in sorted(self.batches.items(), key=lambda pair: -pair[1].time) for item in batch.entries}
         self.unseen = sorted(key for key in self.heard if key not in self.batches)
         self.lost_height = max((head.loss_height for head in self.heads.values()), default=0)
-        self.lost_until = max((head.loss_time for head in self.heads.values()), default=0)
+        self.lost_until = max((head.bar_time for head in self.heads.values()), default=0)
         self.told = {a.key: a.said["height"] for a in self.ok("story") if a.said["state"] == "included"}
 
     # Helpers

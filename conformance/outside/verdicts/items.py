@@ -17,7 +17,7 @@ def submissions(j):
         aged = s.status == 422 and (code == "expires_too_soon" and left < 3000 or code == "expired" and left <= 0)
         ruled_out = code == "expires_too_soon" and "lost a batch" in s.said.get("detail", "")
         j.seen[7 if s.flaw else 13] += 1
-        if s.flaw and s.status and code not in REFUSALS and code != "checker_failing" and not aged and not ruled_out and (s.status, code) != REJECTIONS[s.flaw]:
+        if s.flaw and s.status and code not in REFUSALS and code != "checker_failing" and not aged and (s.status, code) != REJECTIONS[s.flaw]:
             yield Miss(7, "bad input", what)
         if not s.flaw and s.status not in (0, 200) and not aged:
             if REFUSALS.get(code, 503 if code == "checker_failing" else 0) != s.status or not s.retry_after.isdigit():

@@ -1,17 +1,19 @@
 package chain
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/batch"
 )
 
-// A ledger that has skipped a batch holds only what came after it. The rest is its gap, which
-// narrows from the top as batches turn up, until none is left or the chain gives it up.
+// A ledger that has skipped a batch has the items of only those that came after it. The rest is its gap, which
+// narrows from the top as batches turn up, until none is left or the chain gives it up. That costs the censuses.
 //
-// A hostile builder may choose whose gap narrows, and when. So ledgers need not have the same
-// gap to derive the same head: each concedes any that it has had. The first was lacked by a
+// It knows the items of a batch in the gap by the tags in the batch's notice. Where it lacks even a part of
+// that, its blank begins, which narrows likewise. Giving that up bars every item that could be in it.
+//
+// A hostile builder may choose whose gap or blank narrows, and when. So ledgers need not have the same
+// to derive the same head: each concedes any that it has had. The first was lacked by a
 // quorum, so that concedes nothing which an earlier vote would not have.
 
 // Loss is what the chain would lose with a head's batch.
@@ -23,19 +25,64 @@ func (h Head) LossBelow() Loss { return Loss{h.Height - 1, min(h.LastExpiry, h.P
 // Exceeds reports whether a loss gives up anything that another doesn't.
 func (l Loss) Exceeds(other Loss) bool { return l.Height > other.Height || l.Until > other.Until }
 
-// Skip passes over a finalized batch that is not to be had.
-func (l *Ledger) Skip(head Head) { *l = Ledger{tip: head, gaps: []Loss{head.Loss()}} }
+// NeedsTags reports whether the batch after this one depends on which items some earlier ones included.
+func (h Head) NeedsTags(of Loss) bool { return of.Height > h.Barred.Height && !h.tooLateFor(of.Until) }
 
-// Gap returns what the ledger lacks, if that matters and the chain has not given it up, or else the zero value.
+// lack is each extent that a gap or a blank has had, the least last.
+type lack []Loss
+
+func (l lack) now() Loss {
+	if len(l) == 0 {
+		return Loss{}
+	}
+	return l[len(l)-1]
+}
+
+// narrow takes the head at the top, and passes below it if the rest of that height is known too.
+func (l *lack) narrow(head Head, known bool) {
+	if l.now().Exceeds(head.Loss()) {
+		*l = append(*l, head.Loss())
+	}
+	if known {
+		*l = append(*l, head.LossBelow())
+	}
+}
+
+// choose returns what a draft says: the last head's loss if nothing more is lacked, or else a proposer's if it may be conceded.
+func (l lack) choose(lacked, last, claimed Loss) Loss {
+	switch {
+	case lacked == Loss{}:
+		return last
+	case slices.Contains(l, claimed):
+		return claimed
+	}
+	return lacked
+}
+
+// Skip passes over a finalized batch that is not to be had. The notices are those that could be, from
+// its height downwards. They are taken at once, so that no proposer can have their items barred.
+func (l *Ledger) Skip(head Head, notices ...*Notice) {
+	*l = Ledger{tip: head, gaps: lack{head.Loss()}, blanks: lack{head.Loss()}}
+	for _, n := range notices {
+		l.Recall(n)
+	}
+	l.blanks = lack{l.blanks.now()}
+}
+
+// Gap returns the batches that the ledger lacks, if that matters and the chain has not given them up, or else the zero value.
 func (l *Ledger) Gap() Loss {
-	if len(l.gaps) == 0 {
-		return Loss{}
+	if gap := l.gaps.now(); gap.Height > l.tip.Lost.Height && gap.Until > max(l.tip.Time, l.tip.Lost.Until) {
+		return gap
 	}
-	gap := l.gaps[len(l.gaps)-1]
-	if gap.Height <= l.tip.Lost.Height || l.tip.tooLateFor(gap.Until) {
-		return Loss{}
+	return Loss{}
+}
+
+// Blank is Gap for the batches of which it lacks the tags as well.
+func (l *Ledger) Blank() Loss {
+	if blank := l.blanks.now(); l.tip.NeedsTags(blank) {
+		return blank
 	}
-	return gap
+	return Loss{}
 }
 
 // Narrow takes the head at the top of the gap, and its batch unless that is nil. It ignores any other.
@@ -43,15 +90,20 @@ func (l *Ledger) Narrow(head Head, b *batch.Batch) {
 	if l.Gap().Height != head.Height {
 		return
 	}
-	if l.Gap().Exceeds(head.Loss()) {
-		l.gaps = append(l.gaps, head.Loss())
+	if l.gaps.narrow(head, b != nil); b != nil {
+		l.live = append(l.include(nil, head.Height, b), l.live...)
 	}
-	if b != nil {
-		l.gaps, l.live = append(l.gaps, head.LossBelow()), append(l.include(nil, head.Height, b), l.live...)
+	if l.blanks.now().Height == head.Height {
+		l.blanks.narrow(head, b != nil)
 	}
 }
 
-// loss is what the ledger's own drafts say.
-func (l *Ledger) loss() Loss { return cmp.Or(l.Gap(), l.tip.Lost) }
-
-func (l *Ledger) concedes(lost Loss) bool { return l.Gap() != Loss{} && slices.Contains(l.gaps, lost) }
+// Recall takes the notice at the top of the blank. It ignores any other, and all but the head of one that is not whole.
+func (l *Ledger) Recall(n *Notice) {
+	if l.blanks.now().Height != n.Height() {
+		return
+	}
+	if l.blanks.narrow(n.Head, n.Settlement.Whole()); n.Settlement.Whole() {
+		l.recalled = append(l.recalled, recall(n.Settlement))
+	}
+}

@@ -1,6 +1,8 @@
 package chain_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -34,7 +36,7 @@ func TestALedgerConcedesEachGapThatItHasHadAndNoOther(t *testing.T) {
 		proposal := next(dawn + 30)
 		own := func(l *chain.Ledger) chain.Head { return fixture.Must(l.Draft(network.ID, limits, 0, proposal)).Head }
 		derives := func(head chain.Head) bool {
-			return fixture.Must(holed.DraftWith(head.Lost, network.ID, limits, 0, proposal)).Head == head
+			return fixture.Must(holed.DraftWith(head, network.ID, limits, 0, proposal)).Head == head
 		}
 		var proposed []chain.Head
 		for holed.Gap().Height != 0 {
@@ -45,7 +47,7 @@ func TestALedgerConcedesEachGapThatItHasHadAndNoOther(t *testing.T) {
 				}
 			}
 			more := chain.Loss{Height: proposed[0].Lost.Height + 1, Until: dawn + 61}
-			if said := fixture.Must(holed.DraftWith(more, network.ID, limits, 0, proposal)).Head.Lost; said != holed.Gap() {
+			if said := fixture.Must(holed.DraftWith(chain.Head{Lost: more}, network.ID, limits, 0, proposal)).Head.Lost; said != holed.Gap() {
 				t.Fatalf("it concedes %+v, and only ever lacked %+v", said, proposed[0].Lost)
 			}
 			if top := history[holed.Gap().Height-1]; rapid.Bool().Draw(t, "only the notice") && holed.Gap() != top.Head.Loss() {
@@ -69,4 +71,51 @@ func TestAVerdictDeniesNothingThatALostBatchMayHaveIncluded(t *testing.T) {
 	if height, known := fixture.Must(chain.OpenVerdict(encoded, commits)).Fate(body.ID(), body.Expiry()); known {
 		t.Errorf("the verdict is height %d, and the item was in batch 1", height)
 	}
+}
+
+// Given the notices of what it skips, a ledger includes and repeats just what one that lost nothing does. It bars only what lies below them.
+func TestTagsStandInForALostBatch(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var whole, holed chain.Ledger
+		next := func(at item.Time) proof.Aggregate {
+			var segments []*set.Segment
+			for shard := range 3 {
+				segments = append(segments, cell(fixture.Tick, shard, 0, rapid.IntRange(0, 30).Draw(t, "nonce")))
+			}
+			return proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: at}
+		}
+		limits := chain.LimitsOf(network.Genesis)
+		var notices []*chain.Notice // newest first
+		for i := range 5 {
+			d := fixture.Must(whole.Draft(network.ID, limits, 0, next(dawn+item.Time(2*i))))
+			whole.Apply(d.Head, d.Batch)
+			var parts []*chain.Notice
+			for shard := range 3 {
+				if chain.Join(parts...) != nil {
+					t.Fatalf("%d parts of three make a whole", shard)
+				}
+				parts = append(parts, fixture.Must(chain.OpenPart(commits.Sign(&d.Block).Part(shard), shard, commits)))
+			}
+			notices = slices.Insert(notices, 0, chain.Join(parts...))
+		}
+		known := rapid.IntRange(0, len(notices)).Draw(t, "known")
+		holed.Skip(notices[0].Head, notices[:known]...)
+		proposal, first := next(dawn+10), holed.Blank()
+		claim := chain.Head{Barred: notices[0].Head.Loss()}
+		if said := fixture.Must(holed.DraftWith(claim, network.ID, limits, 0, proposal)).Head.Barred; said != first {
+			t.Fatalf("it concedes the bar %+v, and only ever lacked %+v", said, first)
+		}
+		want := fixture.Must(whole.Draft(network.ID, limits, 0, proposal))
+		for _, n := range notices[known:] {
+			for id, body := range fixture.Must(holed.Draft(network.ID, limits, 0, proposal)).Batch.Items() {
+				if _, fresh := maps.Collect(want.Batch.Items())[id]; !fresh || body.Expiry() <= holed.Blank().Until {
+					t.Fatalf("with the blank %+v it includes item %v", holed.Blank(), id)
+				}
+			}
+			holed.Recall(n)
+		}
+		if got := fixture.Must(holed.Draft(network.ID, limits, 0, proposal)).Head; got.Barred != (chain.Loss{}) || got.Included != want.Head.Included || got.Settlement != want.Head.Settlement {
+			t.Fatalf("with every tag it derives %+v, want %+v", got, want.Head)
+		}
+	})
 }

@@ -30,11 +30,12 @@ var ErrUnfit = errors.New("not fit for the next batch")
 // joins needs those, and no snapshot. The zero value is the ledger at genesis.
 //
 // It may have had to skip a batch. The invariant is that it has every included
-// item that expires after the tip's time, the chain's loss and its own gap, and drafts no other.
+// item that expires after the tip's time, the chain's bar and its own blank, or that item's tag, and drafts no other.
 type Ledger struct {
-	tip  Head
-	gaps []Loss      // since it last skipped a batch, each less than the one before
-	live []inclusion // in the chain's order
+	tip          Head
+	gaps, blanks lack        // since it last skipped a batch
+	recalled     []recalled  // the batches between its blank and its gap
+	live         []inclusion // in the chain's order
 	// heights has the same, and some that have expired. They are filed by expiry, so as to be dropped a map at a time.
 	heights map[item.Time]map[item.ID]uint64
 	drafted *Census // the last draft's, which is most often the next batch's
@@ -61,20 +62,18 @@ type Draft struct {
 // Draft derives the next batch from an aggregate, whose cutoff becomes its
 // time. It does not check the proof, and does not change what the ledger has.
 func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
-	return l.DraftWith(l.loss(), network, limits, builder, a)
+	return l.DraftWith(Head{}, network, limits, builder, a)
 }
 
-// DraftWith is Draft with another's idea of what is lost, which it takes if it has had that idea itself.
-func (l *Ledger) DraftWith(lost Loss, network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
-	if !l.concedes(lost) {
-		lost = l.loss()
-	}
+// DraftWith is Draft with another head's idea of what is lost and barred, which it takes if it has had that idea itself.
+func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
 	items, err := l.measure(limits, a)
 	if err != nil {
 		return nil, err
 	}
 	head := Head{
-		Height: l.tip.Height + 1, Time: a.Cutoff, Previous: l.tip.Time, LastExpiry: l.tip.LastExpiry, Lost: lost,
+		Height: l.tip.Height + 1, Time: a.Cutoff, Previous: l.tip.Time, LastExpiry: l.tip.LastExpiry,
+		Lost: l.gaps.choose(l.Gap(), l.tip.Lost, claimed.Lost), Barred: l.blanks.choose(l.Blank(), l.tip.Barred, claimed.Barred),
 		Builder: uint32(builder), Root: a.Statement().Root, Roster: l.tip.Roster,
 	}
 	if l.tip.Height > 0 {
@@ -86,7 +85,7 @@ func (l *Ledger) DraftWith(lost Loss, network item.Network, limits Limits, build
 	taken := make(map[item.ID]struct{}, items)
 	settler := settler{printer: printerFor(head.Root)}
 	for _, row := range a.Set.Rows() {
-		var repeats []byte
+		var repeats, tags []byte
 		for _, s := range row.Segments() {
 			position := -1
 			b.Parts = append(b.Parts, batch.NewPart(s, func(id item.ID, body item.Body) bool {
@@ -94,21 +93,38 @@ func (l *Ledger) DraftWith(lost Loss, network item.Network, limits Limits, build
 				if head.tooLateFor(body.Expiry()) {
 					return false
 				}
-				if earlier, included := l.heights[fileOf(body.Expiry())][id]; included {
+				if earlier := l.includedAt(id, body.Expiry()); earlier != 0 {
 					repeats = appendRepeat(repeats, s.Name().Origin, position, head.Height-earlier)
 					return false
 				}
 				before := len(taken)
-				taken[id], head.LastExpiry = struct{}{}, max(head.LastExpiry, body.Expiry())
-				return len(taken) > before
+				if taken[id] = struct{}{}; len(taken) == before {
+					return false
+				}
+				t := tagOf(head.Root, id)
+				tags, head.LastExpiry = append(tags, t[:]...), max(head.LastExpiry, body.Expiry())
+				return true
 			}))
 		}
-		settler.add(row, repeats)
+		settler.add(row, repeats, tags)
 	}
 	encoded, root := settler.finish()
 	head.Items, head.Included, head.Settlement = uint32(len(taken)), IncludedIn(b).Root(), root
 	settlement, err := ParseSettlement(head, encoded)
 	return &Draft{Block{Head: head, Settlement: settlement, Proof: a.Proof}, b}, err
+}
+
+// includedAt returns the height of the batch that included a live item, or 0.
+func (l *Ledger) includedAt(id item.ID, expiry item.Time) uint64 {
+	if height, included := l.heights[fileOf(expiry)][id]; included {
+		return height
+	}
+	for _, r := range l.recalled {
+		if r.includes(id, expiry) {
+			return r.height
+		}
+	}
+	return 0
 }
 
 // measure counts an aggregate's items, and checks it against a batch's limits.
@@ -155,6 +171,7 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	}
 	l.live = slices.DeleteFunc(l.live, func(in inclusion) bool { return in.expiry <= head.Time })
 	maps.DeleteFunc(l.heights, func(file item.Time, _ map[item.ID]uint64) bool { return file < fileOf(head.Time) })
+	l.recalled = slices.DeleteFunc(l.recalled, func(r recalled) bool { return r.until <= head.Time })
 	l.tip, l.drafted = head, nil
 	l.live = l.include(l.live, head.Height, b)
 	if census.Root() != head.Census {

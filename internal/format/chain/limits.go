@@ -16,14 +16,14 @@ const (
 	// signatureBytes is one ML-DSA-65 precommit in a commit, rounded up.
 	signatureBytes = 3400
 	// settledBytes is the most that a segment adds to a settlement: its print, and a row of its own.
-	settledBytes = 16
+	settledBytes = 17
 )
 
 // Limits bounds a network's blocks.
 type Limits struct {
 	// Items counts those in a batch's segments, included or not.
 	Items, Segments int
-	// NoticeBytes holds the largest batch's settlement, even if all of its items were included before, its commit and an amendment.
+	// NoticeBytes holds the largest batch's settlement, with a tag or a repeat for each of its items, its commit and an amendment.
 	NoticeBytes int
 	// CommitBytes is the part of that for the commit.
 	CommitBytes int
@@ -41,7 +41,7 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems))
 	l.Segments = min(l.Items, max(cells, quickSegments))
 	l.CommitBytes = signatureBytes*len(g.Builders) + 4<<10
-	l.NoticeBytes = settledBytes*l.Segments + repeatBytes*l.Items + l.CommitBytes + roster.MaxGrantBytes + 4<<10
+	l.NoticeBytes = settledBytes*l.Segments + max(tagBytes, repeatBytes)*l.Items + l.CommitBytes + roster.MaxGrantBytes + 4<<10
 	l.BatchBytes = (item.MaxSize+1)*l.Items + 48*l.Segments + 1<<20
 	return l
 }

@@ -27,7 +27,9 @@ type Head struct {
 
 	// LastExpiry is the latest of any item that this batch or an earlier one included, or 0.
 	LastExpiry item.Time
-	Lost       Loss // the latest that the chain has had
+	// Lost is the latest batch that the builders have had to go on without. No census speaks of what could be in it.
+	// Barred is the latest of which they lacked the tags too. Nothing that could be in it is included.
+	Lost, Barred Loss
 
 	Root       item.Hash // of the batch's set
 	Included   item.Hash // see Included
@@ -42,15 +44,14 @@ type Head struct {
 	Order item.Hash // of the batch's order, or zeros for the default
 }
 
-// A Loss is a finalized batch that the builders have had to go on without. They can't tell
-// which items it included, so they include none that it might have, and deny none.
+// A Loss is a finalized batch, with all below it, that the builders have given up.
 type Loss struct {
 	Height uint64
 	Until  item.Time // no item of that batch, or of an earlier one, expires after this
 }
 
 // HeadBytes is the length of an encoded head, with the default order, until the roster first changes.
-const HeadBytes = 6*8 + 2*4 + 5*32
+const HeadBytes = 8*8 + 2*4 + 5*32
 
 // extended is the bit of an encoded Builder that says that Roster and the two fields after it follow the rest.
 // In Items, it says that Order comes last.
@@ -62,7 +63,7 @@ type fixedHead struct {
 	Time, Previous                             item.Time
 	Builder, Items                             uint32
 	LastExpiry                                 item.Time
-	Lost                                       Loss
+	Lost, Barred                               Loss
 	Root, Included, Settlement, Census, Parent item.Hash
 }
 
@@ -70,14 +71,14 @@ type fixedHead struct {
 func (h Head) Statement() set.Statement { return set.Statement{Root: h.Root, Cutoff: h.Time} }
 
 // tooLateFor reports whether the batch may not include an item with that expiry.
-func (h Head) tooLateFor(expiry item.Time) bool { return expiry <= max(h.Time, h.Lost.Until) }
+func (h Head) tooLateFor(expiry item.Time) bool { return expiry <= max(h.Time, h.Barred.Until) }
 
 // Hash names the head, and so the whole block.
 func (h Head) Hash() item.Hash { return blake3.Sum256(h.Append(nil)) }
 
 // Append encodes the head's fields in order, big-endian.
 func (h Head) Append(b []byte) []byte {
-	fixed := fixedHead{h.Height, h.Time, h.Previous, h.Builder, h.Items, h.LastExpiry, h.Lost, h.Root, h.Included, h.Settlement, h.Census, h.Parent}
+	fixed := fixedHead{h.Height, h.Time, h.Previous, h.Builder, h.Items, h.LastExpiry, h.Lost, h.Barred, h.Root, h.Included, h.Settlement, h.Census, h.Parent}
 	if h.Roster > 0 {
 		fixed.Builder |= extended
 	}
@@ -112,7 +113,7 @@ func ParseHead(b []byte) (Head, error) {
 func ReadHead(r *codec.Reader) Head {
 	var f fixedHead
 	_, _ = binary.Decode(r.Bytes(HeadBytes), binary.BigEndian, &f) // the reader reports a head that is cut short
-	h := Head{f.Height, f.Time, f.Previous, f.Builder &^ extended, f.Items &^ extended, f.LastExpiry, f.Lost, f.Root, f.Included, f.Settlement, f.Census, f.Parent, 0, "", item.Hash{}, item.Hash{}}
+	h := Head{f.Height, f.Time, f.Previous, f.Builder &^ extended, f.Items &^ extended, f.LastExpiry, f.Lost, f.Barred, f.Root, f.Included, f.Settlement, f.Census, f.Parent, 0, "", item.Hash{}, item.Hash{}}
 	if f.Builder&extended != 0 {
 		if h.Roster = uint32(r.Index("roster", math.MaxInt32)); h.Roster == 0 {
 			r.Failf("a head is extended for a roster that has not changed")
@@ -182,6 +183,28 @@ func (n *Notice) Part(shard int) []byte {
 		n.parts[shard] = encodeNotice(n.Head, n.Commit, n.Settlement.part(shard))
 	}
 	return n.parts[shard]
+}
+
+// Join returns the whole notice that some parts of one make, or nil while any that has rows is missing.
+// They must all have the same head.
+func Join(notices ...*Notice) *Notice {
+	if len(notices) == 0 {
+		return nil
+	}
+	parts := make([][]byte, set.MaxShards)
+	for _, n := range notices {
+		_, own, _, _ := cutParts(n.Settlement.encoded) // it has been parsed before
+		for shard, part := range own {
+			if len(part) > 0 {
+				parts[shard] = part
+			}
+		}
+	}
+	settlement, err := ParseSettlement(notices[0].Head, encodeWhole(parts))
+	if err != nil {
+		return nil
+	}
+	return NewNotice(&Block{Head: notices[0].Head, Settlement: settlement}, notices[0].Commit)
 }
 
 // OpenNotice decodes a notice, whole or any shard's, and checks that it was finalized. It keeps the slice.

@@ -21,7 +21,7 @@ const (
 // partsDepth has a leaf for every shard that any network may have, so a path is 224 bytes and needs no genesis to read.
 var partsDepth = depthFor(set.MaxShards)
 
-// Settlement names the segments of a batch, at four bytes each. It is immutable.
+// Settlement names the segments of a batch, at four bytes each, and its items, at eight. It is immutable.
 //
 // It has a part for each shard, under a root in the head. A builder has them
 // all, and a relay only its own, which is enough for every story that it tells:
@@ -49,6 +49,7 @@ type SettledRow struct {
 
 	prints  []byte // by rising origin
 	repeats []byte // the live items that an earlier batch included, in order
+	tags    []byte // of the items that this batch includes, in order
 }
 
 func printerFor(root item.Hash) *set.Printer { return set.NewPrinter(set.Salt(root[:])) }
@@ -60,7 +61,7 @@ type settler struct {
 	last    [set.MaxShards]set.Tick
 }
 
-func (s *settler) add(row *set.Row, repeats []byte) {
+func (s *settler) add(row *set.Row, repeats, tags []byte) {
 	w := &s.parts[row.ID().Shard]
 	w.Tick(row.Tick(), &s.last[row.ID().Shard])
 	w.Bitmap(row.Origins())
@@ -69,13 +70,23 @@ func (s *settler) add(row *set.Row, repeats []byte) {
 	}
 	w.Count(len(repeats) / repeatBytes)
 	w.Bytes(repeats)
+	w.Count(len(tags) / tagBytes)
+	w.Bytes(tags)
 }
 
 // finish returns the whole settlement's encoding, and its root.
 func (s *settler) finish() ([]byte, item.Hash) {
-	parts, used := make([][]byte, set.MaxShards), 0
+	parts := make([][]byte, set.MaxShards)
 	for shard := range parts {
-		if parts[shard] = s.parts[shard].Buffer(); len(parts[shard]) > 0 {
+		parts[shard] = s.parts[shard].Buffer()
+	}
+	return encodeWhole(parts), newTree(partsDepth, parts).root()
+}
+
+func encodeWhole(parts [][]byte) []byte {
+	used := 0
+	for shard, part := range parts {
+		if len(part) > 0 {
 			used = shard + 1
 		}
 	}
@@ -86,7 +97,7 @@ func (s *settler) finish() ([]byte, item.Hash) {
 		w.Count(len(part))
 		w.Bytes(part)
 	}
-	return w.Buffer(), newTree(partsDepth, parts).root()
+	return w.Buffer()
 }
 
 // repeatKey orders repeats as the items are ordered.
@@ -147,6 +158,7 @@ func (s *Settlement) readRows(shard int, part []byte) error {
 		row.Origins = slices.Clone(row.Origins) // it was read into room for every origin, 2 KB, and is kept for minutes
 		row.prints = r.Bytes(printBytes * row.Origins.Len())
 		row.repeats = r.Bytes(repeatBytes * r.Count("repeats", len(part), repeatBytes))
+		row.tags = r.Bytes(tagBytes * r.Count("tags", len(part), tagBytes))
 		if row.Origins.Empty() || row.Tick <= before {
 			r.Failf("row %v is empty or out of order", row.RowID)
 		}

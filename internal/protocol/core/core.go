@@ -236,6 +236,19 @@ type (
 		Aggregate proof.Aggregate
 		Refusal   *Refusal
 	}
+	// FetchPart is an event that asks the builder's relays in one shard, but for some, for
+	// their part of a notice. It gets exactly one FetchedPart.
+	FetchPart struct {
+		Request, Height uint64
+		Shard           int
+		Except          []genesis.Node
+	}
+	// FetchedPart is an effect. Encoded has not been checked, and is nil if no relay had any.
+	FetchedPart struct {
+		Request uint64
+		From    genesis.Node
+		Encoded []byte
+	}
 	// Finalized is an event: a batch is final, and on this builder's disk.
 	Finalized struct {
 		Notice *chain.Notice

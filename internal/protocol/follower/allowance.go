@@ -10,7 +10,7 @@ import (
 // have answerBytes of answers in a tick, and be ahead by savedBytes. All its peers together then take a tenth of a 1 Gbit/s line.
 const answerBytes, savedBytes = 32 << 10, 512 << 10
 
-// A relay's peers are few, and catch up from it alone. They may have so many times that, and save up for a whole window of rated notices.
+// A relay's peers are few, and catch up from it alone. They may have so many times that, and save up for four rated notices of one mesh, or a shard's whole window.
 const relayAnswerTimes, relaySavedTimes = 2, 16
 
 // allowances go by who a peer is, and outlive its links. One that has had its share gets empty answers.

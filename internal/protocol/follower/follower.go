@@ -31,8 +31,8 @@ import (
 )
 
 const (
-	// maxKept bounds the notices in memory when blocks are very frequent.
-	maxKept = 128
+	// maxKept bounds the notices in memory when blocks are very frequent. It is a horizon of 128 ms blocks.
+	maxKept = 1024
 	// lateTicks is how long an answer may take before another peer is asked
 	// too. A rated notice needs a few round trips on a cold connection.
 	lateTicks = 4
@@ -57,6 +57,9 @@ type Follower struct {
 	tip    *chain.Notice // the highest that is believed, which need not be in kept
 	peers  []*peer       // relays first, then builders
 
+	errands   []*errand         // as many as the builder has calls under way
+	inherited map[uint64][]byte // from a relay's disk, until they are kept or too old
+
 	witness
 	archive
 	inquiries
@@ -79,6 +82,7 @@ type peer struct {
 	inquiry    *inquiry // unanswered
 	answeredAt uint64   // when its last inquiry was taken up
 
+	running
 	amending
 	// uninvited is a relay that the layout does not send here. One that is hostile can have a link with every builder.
 	uninvited bool
@@ -101,7 +105,7 @@ type Checked struct {
 // New returns a follower that starts its effects with emit. With no chain it never has any.
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
-	h.allowances = newAllowances(cfg.Genesis.IsRelay(cfg.Self))
+	h.allowances, h.inherited = newAllowances(cfg.Genesis.IsRelay(cfg.Self)), make(map[uint64][]byte)
 	h.trust = chain.TrustIn(cmp.Or(cfg.Roster, roster.New(cfg.Genesis)))
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
 		h.relay, h.witness = cfg.Genesis.IsRelay(cfg.Self), newWitness(h)
@@ -162,6 +166,7 @@ func (h *Follower) Tick(now item.Time) {
 	if h.refill(); !h.relay {
 		h.survey()
 	}
+	h.runErrands()
 	h.pull()
 	h.pullAmendment()
 	h.examine()
@@ -191,7 +196,7 @@ func (h *Follower) send(to *peer, m wire.Message) { h.emit(core.Send{Peer: to.no
 
 func (h *Follower) serve(to *peer, height uint64) {
 	reply := new(wire.Notice)
-	if n := h.held(height); n != nil && !to.served[height] {
+	if n := h.held(height); n != nil && (!to.served[height] || h.feeds(to.node)) {
 		part := func() []byte { return n.Part(h.shardFor(to.node)) }
 		if height == h.tip.Height() && height > h.newest[to.node] {
 			h.newest[to.node], reply.Encoded = height, part()
@@ -199,6 +204,8 @@ func (h *Follower) serve(to *peer, height uint64) {
 			reply.Encoded = h.afford(to, part)
 		}
 		to.served[height] = reply.Encoded != nil
+	} else if h.feeds(to.node) && h.inherited[height] != nil {
+		reply.Encoded = h.afford(to, func() []byte { return h.inherited[height] })
 	}
 	h.send(to, reply)
 }
@@ -237,7 +244,7 @@ func (h *Follower) wants(p *peer, height uint64) bool {
 }
 
 func (h *Follower) idle(p *peer) bool {
-	return p.asked == 0 && p.unread == nil && h.ticks >= p.restUntil
+	return p.asked == 0 && len(p.errands) == 0 && p.unread == nil && h.ticks >= p.restUntil
 }
 
 // rest leaves a peer alone that had nothing to give. The longer it took to say so, the longer it held others' answers up.
@@ -264,6 +271,8 @@ func (h *Follower) awaited(height uint64) bool {
 
 func (h *Follower) receiveNotice(from *peer, encoded []byte) error {
 	switch kept := h.kept[from.asked]; {
+	case len(from.errands) > 0:
+		h.receivePart(from, encoded)
 	case from.asked == 0 || from.checking:
 		return fmt.Errorf("a notice of %d bytes that was not asked for", len(encoded))
 	case len(encoded) == 0:
@@ -357,6 +366,7 @@ func (h *Follower) Finalized(f core.Finalized) {
 func (h *Follower) keep(n *chain.Notice) {
 	h.kept[n.Height()] = n
 	maps.DeleteFunc(h.kept, func(height uint64, _ *chain.Notice) bool { return h.tooOld(height) })
+	maps.DeleteFunc(h.inherited, func(height uint64, _ []byte) bool { return h.tooOld(height) || h.kept[height] != nil })
 	for _, p := range h.peers {
 		maps.DeleteFunc(p.served, func(height uint64, _ bool) bool { return h.tooOld(height) })
 	}

@@ -25,7 +25,7 @@ type amending struct {
 	unread *unread
 }
 
-// maxUnread is twice a rated notice of one mesh. Anybody can make up a larger one, and a builder has 167 peers.
+// maxUnread is what a builder keeps for each of its 167 peers, any of which can make one up. A rated notice of one mesh is larger, and comes again.
 const maxUnread = 1 << 20
 
 type unread struct {

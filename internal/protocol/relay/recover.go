@@ -117,6 +117,8 @@ func (r *Relay) reconcile(disk core.Recovered) {
 		gone := !held[s.ID] && r.mesh.Live(s.Segment) == nil
 		if gone && s.Expiry > max(r.mesh.Time(), r.lostUntil()) {
 			ss.move(s, core.StateLost)
+		} else if gone && s.Expiry <= r.lostUntil() {
+			ss.letGo(s.ID)
 		}
 	}
 }

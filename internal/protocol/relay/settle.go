@@ -18,10 +18,10 @@ func (r *Relay) followered(e follower.Checked) {
 	}
 }
 
-// lostUntil is the expiry up to which the chain settles items without including them, since it has lost a batch.
+// lostUntil is the expiry up to which the chain settles items without including them, since it has lost a batch and its tags.
 func (r *Relay) lostUntil() item.Time {
 	if tip := r.mesh.Follower().Tip(); tip != nil {
-		return tip.Head.Lost.Until
+		return tip.Head.Barred.Until
 	}
 	return 0
 }
@@ -32,8 +32,17 @@ func (r *Relay) endStories(s *set.Segment) {
 		for position, body := range s.Items() {
 			if height := settlement.IncludedAt(s.Name(), position, body.Expiry()); height != 0 {
 				r.stories.end(body.ID(), height)
+			} else {
+				r.stories.letGo(body.ID())
 			}
 		}
+	}
+}
+
+// letGo is for an item that no new batch can include, and that the relay no longer carries. An earlier batch may have it.
+func (ss *stories) letGo(id item.ID) {
+	if s, ok := ss.byID[id]; ok && s.pending() {
+		ss.move(s, core.StateUndecided)
 	}
 }
 

@@ -34,6 +34,8 @@ var Wrongs = []Wrong{
 	{"Head.Lost.Height", func(b *chain.Block) { b.Head.Lost.Height++ }},
 	{"Head.Lost.Until", func(b *chain.Block) { b.Head.Lost.Until = b.Head.Time.Add(chain.Horizon) }},
 	{"Head.Lost.Until", func(b *chain.Block) { b.Head.Lost.Until = -1 }}, // which even no gap exceeds
+	{"Head.Barred.Height", func(b *chain.Block) { b.Head.Barred.Height++ }},
+	{"Head.Barred.Until", func(b *chain.Block) { b.Head.Barred.Until = b.Head.Time.Add(chain.Horizon) }},
 	{"Head.Root", func(b *chain.Block) { b.Head.Root[0]++ }},
 	{"Head.Included", func(b *chain.Block) { b.Head.Included[0]++ }},
 	{"Head.Settlement", func(b *chain.Block) { b.Head.Settlement[0]++ }},

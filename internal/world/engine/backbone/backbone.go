@@ -20,8 +20,8 @@ import (
 const (
 	// maxRequestBytes holds the largest of the usual requests: the names of all of a batch's segments.
 	maxRequestBytes = 4 << 20
-	// maxCallsEach bounds one builder's calls to one service, of which all but one are waiting.
-	maxCallsEach = 6
+	// MaxCallsEach bounds one builder's calls to one service, of which all but one are waiting.
+	MaxCallsEach = 6
 	// stallTimeout ends a call on which no byte moves. A slow call is not a stalled one.
 	stallTimeout = 5 * time.Second
 	// Patience is ample for any reply but a large batch.
@@ -134,7 +134,7 @@ type caller struct {
 
 func (c *caller) serve(conn watched, limit int, answer func(request []byte) (File, error)) error {
 	defer c.calls.Add(-1)
-	if c.calls.Add(1) > maxCallsEach {
+	if c.calls.Add(1) > MaxCallsEach {
 		return errBusy
 	}
 	patience := time.Now().Add(stallTimeout) // the caller's
@@ -165,7 +165,12 @@ func (c *caller) serve(conn watched, limit int, answer func(request []byte) (Fil
 
 // Call sends a request to a builder's service, and returns a reply of at most limit bytes.
 // A reply can drip for ever without stalling, so it gives up after Patience, unless ctx has a deadline of its own.
-func (b *Backbone) Call(ctx context.Context, to int, service string, request []byte, limit int) (reply []byte, err error) {
+func (b *Backbone) Call(ctx context.Context, to int, service string, request []byte, limit int) ([]byte, error) {
+	return b.CallWatched(ctx, to, service, request, limit, func(int) {})
+}
+
+// CallWatched is Call, and tells of the reply's bytes as they arrive.
+func (b *Backbone) CallWatched(ctx context.Context, to int, service string, request []byte, limit int, arrived func(bytes int)) (reply []byte, err error) {
 	if _, bounded := ctx.Deadline(); !bounded {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, Patience)
@@ -188,7 +193,18 @@ func (b *Backbone) Call(ctx context.Context, to int, service string, request []b
 	if err := writeFrame(c, statusOK, InMemory(request)); err != nil {
 		return nil, err
 	}
-	return readFrame(c, limit)
+	return readFrame(counted{c, arrived}, limit)
+}
+
+type counted struct {
+	from    io.Reader
+	arrived func(bytes int)
+}
+
+func (c counted) Read(p []byte) (int, error) {
+	n, err := c.from.Read(p)
+	c.arrived(n)
+	return n, err
 }
 
 func writeFrame(w io.Writer, status byte, payload File) error {

@@ -51,7 +51,7 @@ func TestACallReturnsItsReplyOrWhyNot(t *testing.T) {
 
 func TestABuilderThatHangsCostsBoundedTimeAndCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		entered, release := make(chan struct{}, 2*maxCallsEach), make(chan struct{})
+		entered, release := make(chan struct{}, 2*MaxCallsEach), make(chan struct{})
 		defer close(release)
 		b := serve(func(int, []byte) ([]byte, error) {
 			entered <- struct{}{}

@@ -81,6 +81,7 @@ type seat struct {
 	key      genesis.Key
 	keep     int
 	absent   []int
+	relays   validator.Relays          // or nil
 	unfed    bool                      // no relay links to it
 	blind    bool                      // the mesh brings it nothing
 	deaf     atomic.Bool               // it can call and be called, but has no consensus streams
@@ -264,7 +265,7 @@ func (s *seat) start() {
 	v := validator.New(validator.Config{
 		Tick:    set.DefaultCadence,
 		Limits:  chain.LimitsOf(s.Genesis),
-		Network: s.ID, Pool: s, Prover: s.Prover, Roster: s.roster, Verifier: verifier, Backbone: builders,
+		Network: s.ID, Pool: s, Relays: s.relays, Shards: s.Genesis.ShardCount(), Prover: s.Prover, Roster: s.roster, Verifier: verifier, Backbone: builders,
 		Batches: s.batches, Notices: notices, Keep: s.keep, Log: log, Damaged: s.damaged, Now: s.now,
 	})
 	s.validator = v

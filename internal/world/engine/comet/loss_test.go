@@ -50,12 +50,21 @@ func (c *council) includeDoomed() uint64 {
 }
 
 // wantResumed submits the doomed item again, with one that a lost batch may have had and one that it can't have.
-func (c *council) wantResumed(lost uint64) {
+// The former is barred if the tags of some height are lost too, and only then.
+func (c *council) wantResumed(lost, barred uint64) {
 	c.t.Helper()
 	c.offer(c.Segment(fixture.Tick+1, 1, earlier, doomed, later))
 	for _, s := range c.seats {
 		s.awaitIncluded(later)
-		for _, nonce := range []int{earlier, doomed} {
+		out, bar := []int{earlier, doomed}, chain.Loss{Height: barred, Until: c.Body(doomed).Expiry()}
+		if barred == 0 {
+			s.awaitIncluded(earlier)
+			out, bar = []int{doomed}, chain.Loss{}
+		}
+		if said := s.validator.Tip().Head.Barred; said != bar {
+			c.t.Errorf("the chain bars %+v, want %+v", said, bar)
+		}
+		for _, nonce := range out {
 			for _, height := range s.inclusions()[c.Body(nonce).ID()] {
 				if height > lost {
 					c.t.Errorf("item %d is in batch %d, after the loss of batch %d", nonce, height, lost)
@@ -79,7 +88,7 @@ func TestTheChainGoesOnWithoutWhatEveryBuilderHasLost(t *testing.T) {
 				s.lose(folder, lost)
 			}
 			c.start()
-			c.wantResumed(lost)
+			c.wantResumed(lost, map[string]uint64{"/notices": lost}[folder])
 
 			// A builder that starts afterwards must not wait for it either, and must agree.
 			c.seats[0].stop()
@@ -174,7 +183,7 @@ func TestWithEveryDiskLostBuildersGoOnFromAPartOfANotice(t *testing.T) {
 	maps.DeleteFunc(c.signed, func(at signature, _ bool) bool { return uint64(at.Height) > heard.Height() })
 	only.wipe()
 	only.start()
-	c.wantResumed(heard.Height())
+	c.wantResumed(heard.Height(), heard.Height()-1) // the last batch is empty, so that part has all its tags
 }
 
 // This is one procedure in docs/operations.md.

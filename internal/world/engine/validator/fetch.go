@@ -2,6 +2,7 @@ package validator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ const (
 	segmentsService = "chain-segments" // some segments of a proposal
 	batchService    = "chain-batch"    // the file of a head, finalized or only staged
 	noticeService   = "chain-notice"   // the notice of a height
+	partService     = "chain-part"     // one shard's part of that, from the builder's relays
 )
 
 func (v *Validator) serve() {
@@ -35,6 +37,7 @@ func (v *Validator) serve() {
 		}
 		return orNothing(v.read(v.Notices, height))
 	})
+	v.Backbone.Handle(partService, v.answerPart)
 	v.Backbone.HandleFiles(batchService, v.answerBatch)
 }
 
@@ -86,7 +89,7 @@ func (v *Validator) gather(ctx context.Context, p chain.Proposal) (set.Set, erro
 		if !p.Endorsed { // or else it needs the time to ask for the file
 			bytes += int(v.unavailable.Load()) * underestimate
 		}
-		if err := v.askAround(ctx, builders, query{segmentsService, g.request, bytes, v.Limits.BatchBytes, g.accept}); err != nil {
+		if err := v.askAround(ctx, builders, query{segmentsService, g.request, bytes, v.Limits.BatchBytes, g.accept, false}); err != nil {
 			v.unavailable.Add(1)
 			return set.Set{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
@@ -221,7 +224,7 @@ func (v *Validator) retrieve(ctx context.Context, head chain.Head) (b *batch.Bat
 		return b, nil
 	}
 	request := func() []byte { return head.Append(nil) }
-	if err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), head.Height), query{batchService, request, int(head.Items) * item.TypicalSize, v.Limits.BatchBytes, accept}); err != nil {
+	if err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), head.Height), query{batchService, request, int(head.Items) * item.TypicalSize, v.Limits.BatchBytes, accept, true}); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return b, nil
@@ -259,32 +262,51 @@ func (v *Validator) notice(ctx context.Context, height uint64) (*chain.Notice, e
 	if own != nil && own.Settlement.Whole() {
 		return own, nil
 	}
-	verifier, err := v.verifierFor(height, own)
-	if err != nil {
+	if _, err := v.verifierFor(height, own); err != nil {
 		return nil, fmt.Errorf("notice %d: %w", height, err)
 	}
+	n, err := v.fromBuilders(ctx, height, own, v.opener(ctx, height, own, nil))
+	if n == nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// fromBuilders brings a notice to the disk. It fails unless that is whole, but returns any part that there is.
+func (v *Validator) fromBuilders(ctx context.Context, height uint64, own *chain.Notice, open opener) (*chain.Notice, error) {
 	var w codec.Writer
 	w.Uint(height)
 	best := own
 	accept := func(reply []byte) error {
-		n, err := chain.OpenNotice(reply, verifier)
+		n, err := open(reply)
 		if err != nil {
 			return err
 		}
-		if n.Height() != height {
-			return fmt.Errorf("got notice %d", n.Height())
-		}
-		if best = n; !n.Settlement.Whole() {
+		if !n.Settlement.Whole() {
+			best = cmp.Or(best, n)
 			return errLacks
 		}
+		best = n
 		return nil
 	}
-	err = v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), height), query{noticeService, w.Buffer, 0, v.Limits.NoticeBytes, accept})
-	switch best {
-	case nil:
-		return nil, fmt.Errorf("notice %d: %w", height, err)
-	case own:
-		return own, nil
+	err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), height), query{noticeService, w.Buffer, 0, v.Limits.NoticeBytes, accept, true})
+	if err != nil {
+		err = fmt.Errorf("notice %d: %w", height, err)
 	}
-	return best, v.Notices.Put(height, best.Bytes())
+	if best != own {
+		if failure := v.putNotice(best); failure != nil {
+			return nil, failure
+		}
+	}
+	return best, err
+}
+
+// putNotice never puts a part in the place of a notice, which may be whole by now.
+func (v *Validator) putNotice(n *chain.Notice) error {
+	v.storing.Lock()
+	defer v.storing.Unlock()
+	if !n.Settlement.Whole() && v.Notices.Has(n.Height()) {
+		return nil
+	}
+	return v.Notices.Put(n.Height(), n.Bytes())
 }

@@ -13,9 +13,7 @@ import (
 )
 
 const (
-	// spread is how many heights are fetched at once, each from another
-	// builder. One at a time would barely outrun 2 s blocks on long round
-	// trips; many more would hold too many rated batches in memory.
+	// spread is how many batches are opened at once. Many more would hold too many rated ones in memory.
 	spread = 4
 	// retryPause is the wait after no builder could supply something.
 	retryPause = 500 * time.Millisecond
@@ -45,8 +43,8 @@ func (v *Validator) Run(ctx context.Context) {
 				v.Log.Warn("cannot catch up with the chain yet", "height", tip.Height(), "err", err)
 			}
 			retry = time.After(retryPause)
-		} else if v.gap().Height != 0 {
-			if v.turnsUp(ctx, changed) {
+		} else if v.gap().Height != 0 || v.blank().Height != 0 {
+			if v.turnsUp(ctx, tip, changed) {
 				continue
 			}
 			retry = time.After(retryPause)
@@ -64,38 +62,63 @@ func (v *Validator) Run(ctx context.Context) {
 func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 	v.behindSince.Store(new(time.Now()))
 	defer v.behindSince.Store(nil)
-	notices, err := v.noticesUpTo(ctx, tip)
-	if err != nil && !errors.Is(err, ErrLost) {
+	v.suppliers.forgetWhoLacked()
+	v.parts.tidy()
+	floor := max(v.ledger.Tip().Height, tip.Head.Lost.Height)
+	var notices []*chain.Notice // newest first
+	var unsupplied *chain.Notice
+	var err error
+	for n, failure := range v.history(ctx, tip, tip.Height(), floor) {
+		if unsupplied, err = n, failure; err == nil {
+			notices = append(notices, n)
+		}
+	}
+	slices.Reverse(notices)
+	switch below := tip.Height() - uint64(len(notices)); {
+	case errors.Is(err, ErrLost) && unsupplied != nil:
+		err = v.skip(ctx, tip, unsupplied.Head, unsupplied)
+	case errors.Is(err, ErrLost): // nobody has that head, and the next tells enough of it
+		err = v.skip(ctx, tip, standIn(notices[0].Head.LossBelow()), nil)
+	case err != nil || below == v.ledger.Tip().Height:
+	case below == tip.Head.Lost.Height:
+		err = v.skip(ctx, tip, standIn(tip.Head.Lost), nil)
+	default:
+		v.startAbove(ctx, below)
+	}
+	if err != nil {
 		return err
 	}
-	first := notices[0].Head
-	if first.Height != v.ledger.Tip().Height+1 {
-		if own := max(v.resumed, v.told); own < first.Height {
-			v.dropReplaced(ctx, own)
-		}
-		v.advance(func() {
-			v.ledger, v.recent = new(chain.Ledger), nil
-			v.fillFrom(first.Height - 1)
-		})
-	}
-	if err != nil { // nobody has the head before the first, which tells enough of it
-		lost := first.LossBelow()
-		v.skip(chain.Head{Height: lost.Height, LastExpiry: lost.Until})
-	}
-	return v.applyAll(ctx, notices)
+	return v.applyAll(ctx, tip, notices)
 }
 
-func (v *Validator) applyAll(ctx context.Context, notices []*chain.Notice) error {
-	for len(notices) > 0 {
-		batches, errs := v.keepAll(ctx, notices[:min(spread, len(notices))])
-		for i, err := range errs {
-			if errors.Is(err, ErrLost) {
-				return v.applyAboveLoss(ctx, notices)
-			} else if err != nil {
+// startAbove begins a new ledger, and leaves the batches up to a height to the backfill.
+func (v *Validator) startAbove(ctx context.Context, height uint64) {
+	if own := max(v.resumed, v.told); own <= height && own < v.Tip().Height() {
+		v.dropReplaced(ctx, own)
+	}
+	v.advance(func() {
+		v.ledger, v.recent = new(chain.Ledger), nil
+		v.fillFrom(height)
+	})
+}
+
+func (v *Validator) applyAll(ctx context.Context, tip *chain.Notice, notices []*chain.Notice) error {
+	for group := range slices.Chunk(notices, spread) {
+		batches, errs := v.keepAll(ctx, group)
+		above := len(group) // the highest that is lost, since only the tags of those below it matter
+		for above > 0 && !errors.Is(errs[above-1], ErrLost) {
+			above--
+		}
+		if above > 0 {
+			if err := v.skip(ctx, tip, group[above-1].Head, group[above-1]); err != nil {
 				return err
 			}
-			v.announce(notices[0], v.ledger.Apply(notices[0].Head, batches[i]))
-			notices = notices[1:]
+		}
+		for i := above; i < len(group); i++ {
+			if errs[i] != nil {
+				return errs[i]
+			}
+			v.announce(group[i], v.ledger.Apply(group[i].Head, batches[i]))
 		}
 	}
 	return nil
@@ -109,30 +132,6 @@ func (v *Validator) announce(n *chain.Notice, census *chain.Census) {
 	}
 	v.prune(n.Head)
 	v.advance(func() { v.applied = n.Height() })
-}
-
-// noticesUpTo returns, oldest first, the notices that the ledger needs to reach the tip.
-// If it fails at one, it returns those above it.
-func (v *Validator) noticesUpTo(ctx context.Context, tip *chain.Notice) (notices []*chain.Notice, _ error) {
-	defer func() { slices.Reverse(notices) }()
-	floor := max(v.ledger.Tip().Height, tip.Head.Lost.Height)
-	for top := tip.Height(); top > floor; top = notices[len(notices)-1].Height() - 1 {
-		group, errs := inParallel(int(min(spread, top-floor)), func(i int) (*chain.Notice, error) {
-			return v.notice(ctx, top-uint64(i))
-		})
-		if errs[0] != nil {
-			return notices, errs[0]
-		}
-		for i, n := range group {
-			if errs[i] != nil {
-				break // it heads the next group
-			}
-			if notices = append(notices, n); n.Head.Previous.Add(chain.Horizon) <= tip.Head.Time {
-				return notices, nil
-			}
-		}
-	}
-	return notices, nil
 }
 
 // inParallel returns the results of n calls.

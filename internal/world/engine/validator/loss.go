@@ -8,90 +8,148 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
-// The keeper skips a batch that a quorum lack. A quorum stored it before they voted, so no
-// hostile minority can bring that about: only lost disks can. Until the chain has given the batch
-// up the keeper still asks for it, and the builder votes meanwhile: see [chain.Ledger.Gap].
+// The keeper skips a batch that a quorum lack. A quorum stored it before they voted, so no hostile minority can bring
+// that about: only lost disks can. It goes on by the tags in the notices, from relays if need be. Until the chain has
+// given the batch up the keeper still asks for it, and the builder votes meanwhile: see [chain.Ledger.Gap].
 //
-// Invariant: builders that alone have the history can't hold the chain up for long by withholding it.
+// Invariant: nothing is given up while it keeps arriving, but those that alone have the history can hold
+// the chain up by doling it out only for holdOut, and for as long again with the tags.
 
-// holdOut is how long that is: once while the builder catches up, and once more if batches then turn up.
-const holdOut = 10 * time.Second
+const (
+	// holdOut leaves most of a life to the items that wait. One builder can supply 375 small blocks in that time, over round trips of 200 ms.
+	holdOut = 45 * time.Second
+	// linkTime lets relays find a builder that has just started, and other builders get as far as this one.
+	linkTime = 5 * time.Second
+)
 
 // errTurningUp passes a proposer's turn, so that the chain doesn't give up what an honest builder has just come back with.
 var errTurningUp = errors.New("batches that seemed lost are turning up")
 
-// applyAboveLoss is for notices whose first batch is lost. It looks for the highest that is, since nothing below that matters.
-func (v *Validator) applyAboveLoss(ctx context.Context, notices []*chain.Notice) error {
-	above := len(notices)
-	for lost := false; !lost && above > 1; {
-		_, errs := v.keepAll(ctx, notices[max(1, above-spread):above])
-		for _, err := range slices.Backward(errs) {
-			if lost = errors.Is(err, ErrLost); lost {
-				break
-			} else if err != nil {
-				return err
+// standIn is all that a ledger needs of the head of a lost batch that is below the tip.
+func standIn(lost chain.Loss) chain.Head {
+	return chain.Head{Height: lost.Height, LastExpiry: lost.Until}
+}
+
+// recall returns the notices that have the tags of a lost batch and those below it, newest first, as far as they
+// matter after the tip and can be had. The last may be only a part. It fails if too few builders answer to tell.
+func (v *Validator) recall(ctx context.Context, tip *chain.Notice, lost chain.Loss) (notices []*chain.Notice, _ error) {
+	if !tip.Head.NeedsTags(lost) {
+		return nil, nil
+	}
+	began := time.Now()
+	defer v.behindSince.Store(v.behindSince.Swap(&began))
+	take := func(ctx context.Context, height uint64, above <-chan struct{}, here chan<- struct{}) (*chain.Notice, error) {
+		for linked := time.Now().Add(linkTime); ; {
+			n, err := v.seek(ctx, height, above)
+			if err == nil {
+				close(here)
 			}
-			above--
+			if !errors.Is(err, ErrLost) || v.Relays == nil || time.Now().After(linked) || v.outOfPatience() || !wait.For(ctx, retryPause) {
+				return n, err
+			}
 		}
 	}
-	v.skip(notices[above-1].Head)
-	for _, n := range notices[:above] {
-		v.announce(n, nil)
+	for n, err := range v.descend(ctx, lost.Height, tip.Head.Barred.Height, take) {
+		if err != nil && !errors.Is(err, ErrLost) {
+			return nil, err
+		}
+		if n != nil {
+			notices = append(notices, n)
+		}
+		if err != nil || !tip.Head.NeedsTags(n.Head.LossBelow()) {
+			break
+		}
 	}
-	return v.applyAll(ctx, notices[above:])
+	return notices, nil
 }
 
-func (v *Validator) skip(head chain.Head) {
-	v.Log.Error("a quorum of the builders lack a finalized batch or its notice; going on without it",
-		"height", head.Height, "its_items_expire_by", head.LastExpiry)
+// skip takes up the chain just above a batch that is lost, whose notice may be nil.
+func (v *Validator) skip(ctx context.Context, tip *chain.Notice, lost chain.Head, notice *chain.Notice) error {
+	heldFor := time.Since(*v.behindSince.Load())
+	notices, err := v.recall(ctx, tip, lost.Loss())
+	if err != nil {
+		return err
+	}
+	v.startAbove(ctx, lost.Height)
 	v.narrowing.Lock()
-	v.ledger.Skip(head)
-	v.firstTurnedUp = time.Time{}
+	v.ledger.Skip(lost, notices...)
+	v.firstTurnedUp, v.heldFor = time.Time{}, heldFor
 	v.narrowing.Unlock()
-	v.advance(func() { v.fillFrom(head.Height) })
+	if lost.Height <= tip.Head.Lost.Height { // the chain has been through this
+		return nil
+	}
+	v.Log.Error("a quorum of the builders lack a finalized batch or its notice; going on without it",
+		"height", lost.Height, "its_items_expire_by", lost.LastExpiry, "notices_found", len(notices))
+	if len(notices) == 0 && notice != nil {
+		notices = append(notices, notice)
+	}
+	for _, n := range slices.Backward(notices) {
+		if _, applied, _ := v.progress(); n.Height() > applied {
+			v.announce(n, nil)
+		}
+	}
+	return nil
 }
 
-// outOfPatience reports whether the keeper has been catching up for so long that it waits for no builder that a quorum can do without.
-func (v *Validator) outOfPatience() bool {
-	since := v.behindSince.Load()
-	return since != nil && time.Since(*since) > holdOut
+// endOfPatience is when to stop waiting for builders that a quorum can do without, and for relays, in a wait that began at a moment.
+func (v *Validator) endOfPatience(began time.Time) time.Time {
+	if since := v.behindSince.Load(); since != nil && since.Before(began) {
+		began = *since
+	}
+	return began.Add(holdOut)
 }
 
-// gap is for the keeper, and for the engine's calls once they have caught up. So is narrow.
+func (v *Validator) outOfPatience() bool { return time.Until(v.endOfPatience(time.Now())) <= 0 }
+
+// gap is for the keeper, and for the engine's calls once they have caught up. So are blank and their narrowing.
 func (v *Validator) gap() chain.Loss {
 	v.narrowing.Lock()
 	defer v.narrowing.Unlock()
 	return v.ledger.Gap()
 }
 
-// narrow fetches what is at the top of the gap, if there is one: its notice if that tells more, or else its batch.
-func (v *Validator) narrow(ctx context.Context) error {
-	gap := v.gap()
-	if gap.Height == 0 {
-		return nil
-	}
+func (v *Validator) blank() chain.Loss {
+	v.narrowing.Lock()
+	defer v.narrowing.Unlock()
+	return v.ledger.Blank()
+}
+
+// narrowGap fetches what is at the top of a gap: its notice if that tells more, or else its batch. It reports whether that helped.
+func (v *Validator) narrowGap(ctx context.Context, gap chain.Loss) bool {
 	n, err := v.notice(ctx, gap.Height)
 	var b *batch.Batch
 	if err == nil && !gap.Exceeds(n.Head.Loss()) {
 		b, err = v.keep(ctx, n.Head)
 	}
-	if err != nil {
-		return err
-	}
-	v.narrowing.Lock()
-	defer v.narrowing.Unlock()
-	v.ledger.Narrow(n.Head, b)
-	if v.lastTurnedUp = time.Now(); v.firstTurnedUp.IsZero() {
-		v.firstTurnedUp = v.lastTurnedUp
-		v.Log.Info("what seemed lost is turning up", "height", gap.Height)
-	}
-	return nil
+	return err == nil && v.narrow(func() { v.ledger.Narrow(n.Head, b) })
 }
 
-// turnsUp narrows the gap, unless there is a new tip to see to first.
-func (v *Validator) turnsUp(ctx context.Context, changed <-chan struct{}) bool {
+// narrowBlank does the same with the notice at the top of a blank.
+func (v *Validator) narrowBlank(ctx context.Context, blank chain.Loss) bool {
+	n, _ := v.seek(ctx, blank.Height, nil)
+	return n != nil && v.narrow(func() { v.ledger.Recall(n) })
+}
+
+// narrow gives the ledger something, and reports whether it then lacks less.
+func (v *Validator) narrow(give func()) bool {
+	v.narrowing.Lock()
+	defer v.narrowing.Unlock()
+	gap, blank := v.ledger.Gap(), v.ledger.Blank()
+	if give(); gap == v.ledger.Gap() && blank == v.ledger.Blank() {
+		return false
+	}
+	if v.lastTurnedUp = time.Now(); v.firstTurnedUp.IsZero() {
+		v.firstTurnedUp = v.lastTurnedUp
+		v.Log.Info("what seemed lost is turning up", "height", max(gap.Height, blank.Height))
+	}
+	return true
+}
+
+// turnsUp narrows the blank and the gap, unless there is a new tip to see to first. Where one batch has turned up, it asks for many.
+func (v *Validator) turnsUp(ctx context.Context, tip *chain.Notice, changed <-chan struct{}) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -101,21 +159,40 @@ func (v *Validator) turnsUp(ctx context.Context, changed <-chan struct{}) bool {
 		case <-ctx.Done():
 		}
 	}()
-	return v.narrow(ctx) == nil
+	if blank := v.blank(); blank.Height != 0 && v.narrowBlank(ctx, blank) {
+		return true
+	}
+	if gap := v.gap(); gap.Height == 0 || !v.narrowGap(ctx, gap) {
+		return false
+	}
+	for n, err := range v.history(ctx, tip, v.gap().Height, tip.Head.Lost.Height) {
+		if err != nil {
+			break
+		}
+		for gap := v.gap(); gap.Height >= n.Height() && v.narrowGap(ctx, gap); {
+			gap = v.gap()
+		}
+		if v.gap().Height == 0 {
+			break
+		}
+	}
+	return true
 }
 
-// narrowTo fetches what a proposer's loss says that it has. If that doesn't come, the block won't be derived.
-func (v *Validator) narrowTo(ctx context.Context, lost chain.Loss) {
-	// Each turn must lower the gap, so that no value of the proposer's keeps this going.
-	for gap := v.gap(); gap.Height != 0 && gap.Exceeds(lost) && ctx.Err() == nil; gap = v.gap() {
-		if v.narrow(ctx) != nil || v.gap() == gap {
-			return
-		}
+// narrowTo fetches what a proposer's head says that it has. If that doesn't come, the block won't be derived.
+// Each turn must leave less lacking, so that no value of the proposer's keeps this going.
+func (v *Validator) narrowTo(ctx context.Context, head chain.Head) {
+	for gap := v.gap(); gap.Height != 0 && gap.Exceeds(head.Lost) && ctx.Err() == nil && v.narrowGap(ctx, gap); {
+		gap = v.gap()
+	}
+	for blank := v.blank(); blank.Height != 0 && blank.Exceeds(head.Barred) && ctx.Err() == nil && v.narrowBlank(ctx, blank); {
+		blank = v.blank()
 	}
 }
 
 func (v *Validator) turningUp() bool {
 	v.narrowing.Lock()
 	defer v.narrowing.Unlock()
-	return v.ledger.Gap().Height != 0 && time.Since(v.lastTurnedUp) < answerTime && time.Since(v.firstTurnedUp) < holdOut
+	lacks := v.ledger.Gap().Height != 0 || v.ledger.Blank().Height != 0
+	return lacks && time.Since(v.lastTurnedUp) < veryLate*answerTime && v.heldFor+time.Since(v.firstTurnedUp) < holdOut
 }

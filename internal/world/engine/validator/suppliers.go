@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 )
 
@@ -18,6 +19,12 @@ const (
 	// supplyBytesPerS is what it should manage of a large one. One that is slower is still listened to.
 	answerTime      = 750 * time.Millisecond
 	supplyBytesPerS = 10 << 20
+	// veryLate times that, with nothing useful from a builder, ends the wait for it. Useful is a
+	// true answer or usefulBytes of one, to any call, since each builder's calls are answered in turn.
+	veryLate    = 4
+	usefulBytes = 64 << 10
+	// callsEach is how many calls to one service may be at one builder. It refuses more than one beyond that.
+	callsEach = backbone.MaxCallsEach - 1
 )
 
 // errLacks is an honest answer, and of no use.
@@ -31,33 +38,82 @@ type query struct {
 	bytes, limit int
 	// accept is given one answer at a time, and fails until it is content with what it has had.
 	accept func([]byte) error
+	// insist is for what would be given up. A call that fails is then made again, since a builder that is busy may have it.
+	insist bool
 }
 
-// suppliers counts the times that each builder has lied to this one, or kept it waiting. Those with the fewest are asked first.
+// suppliers is what this builder has seen of each other one.
 type suppliers struct {
-	mu       sync.Mutex
-	failures map[int]int
+	mu    sync.Mutex
+	known map[int]*supplier
 }
 
-// order sorts builders, and begins with another of the best for each turn, to spread the load.
+type supplier struct {
+	failures int       // the times that it has lied, or kept this builder waiting
+	lacked   bool      // its last answer since the keeper began to catch up
+	usefulAt time.Time // see veryLate
+	calls    map[string]chan struct{}
+}
+
+// of is called with s.mu held.
+func (s *suppliers) of(builder int) *supplier {
+	if s.known == nil {
+		s.known = make(map[int]*supplier)
+	}
+	if s.known[builder] == nil {
+		s.known[builder] = &supplier{calls: make(map[string]chan struct{})}
+	}
+	return s.known[builder]
+}
+
+func (s *suppliers) each(do func(*supplier), builders ...int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, builder := range builders {
+		do(s.of(builder))
+	}
+}
+
+// order puts first the builders with the fewest failures, and of those the ones that have had things. It
+// begins with another of the best for each turn, to spread the load.
 func (s *suppliers) order(builders []int, turn uint64) []int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	rank := func(builder int) int {
+		if s.of(builder).lacked {
+			return 2*s.of(builder).failures + 1
+		}
+		return 2 * s.of(builder).failures
+	}
 	first := turn % uint64(max(1, len(builders)))
 	builders = slices.Concat(builders[first:], builders[:first])
-	slices.SortStableFunc(builders, func(a, b int) int { return cmp.Compare(s.failures[a], s.failures[b]) })
+	slices.SortStableFunc(builders, func(a, b int) int { return cmp.Compare(rank(a), rank(b)) })
 	return builders
 }
 
-func (s *suppliers) fail(builders ...int) {
+func (s *suppliers) fail(builders ...int) { s.each(func(b *supplier) { b.failures++ }, builders...) }
+
+func (s *suppliers) wasUseful(builder int) {
+	s.each(func(b *supplier) { b.usefulAt = time.Now() }, builder)
+}
+
+func (s *suppliers) forgetWhoLacked() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.failures == nil {
-		s.failures = make(map[int]int)
+	for _, b := range s.known {
+		b.lacked = false
 	}
-	for _, builder := range builders {
-		s.failures[builder]++
-	}
+}
+
+// places returns a semaphore for the calls to one service at a builder.
+func (s *suppliers) places(builder int, service string) (places chan struct{}) {
+	s.each(func(b *supplier) {
+		if b.calls[service] == nil {
+			b.calls[service] = make(chan struct{}, callsEach)
+		}
+		places = b.calls[service]
+	}, builder)
+	return places
 }
 
 type answer struct {
@@ -66,31 +122,35 @@ type answer struct {
 	err   error
 }
 
+// due is when an honest builder should have answered.
+func (q query) due() time.Duration {
+	return answerTime + time.Duration(q.bytes)*time.Second/supplyBytesPerS
+}
+
 // askAround hedges: it asks the next builder when one has been of no use, or is late, and goes on listening to those
 // that are late. So nobody can hold it up for long. Each that is late makes it slower to ask
 // another, since the fault may be this builder's own line.
 //
 // It fails with ErrLost if a quorum, this builder included, have nothing to give, and the rest are of no use or very late.
 func (v *Validator) askAround(ctx context.Context, builders []int, q query) error {
-	const veryLate = 4
-	due := answerTime + time.Duration(q.bytes)*time.Second/supplyBytesPerS
-	calls, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan answer, len(builders))
-	var awaited []int // in the order that they were asked
+	var awaited, failed []int // in the order that they were asked
 	lacking, quorum, failure := 1, chain.Quorum(v.Roster.Current().Builders()), errors.New("too few builders have answered")
-	for len(builders)+len(awaited) > 0 {
-		var late <-chan time.Time
+	for {
 		if len(builders) > 0 {
-			go v.ask(calls, builders[0], q, q.request(), backbone.Patience+4*veryLate*(due-answerTime), answers)
+			go v.ask(ctx, builders[0], q, q.request(), 0, answers)
 			awaited, builders = append(awaited, builders[0]), builders[1:]
 		}
-		if len(builders) > 0 {
-			late = time.After(time.Duration(len(awaited)) * due)
-		} else if lacking >= quorum && v.outOfPatience() {
-			late = time.After(due - answerTime)
-		} else if lacking >= quorum {
-			late = time.After(veryLate * due)
+		var late <-chan time.Time
+		switch {
+		case len(builders) > 0:
+			late = time.After(time.Duration(len(awaited)) * q.due())
+		case lacking >= quorum:
+			return v.outwait(ctx, awaited, failed, q, answers)
+		case len(awaited) == 0:
+			return fmt.Errorf("%d builders lack it; %w", lacking, failure)
 		}
 		select {
 		case a := <-answers:
@@ -104,39 +164,97 @@ func (v *Validator) askAround(ctx context.Context, builders []int, q query) erro
 			default:
 				failure = err
 			}
-			awaited = slices.Delete(awaited, place, place+1)
-		case <-late:
-			if len(builders) == 0 {
-				v.suppliers.fail(awaited...)
-				return ErrLost
+			if awaited = slices.Delete(awaited, place, place+1); a.err != nil && q.insist {
+				failed = append(failed, a.from)
 			}
+		case <-late:
 		case <-ctx.Done():
 			return errors.Join(failure, ctx.Err())
 		}
 	}
-	if lacking >= quorum {
-		return ErrLost
-	}
-	return fmt.Errorf("%d builders lack it; %w", lacking, failure)
 }
 
-func (v *Validator) ask(ctx context.Context, builder int, q query, request []byte, patience time.Duration, answers chan<- answer) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// outwait is for the builders that are left when a quorum lack something: those that have not answered, and those whose
+// calls have failed. It waits while any of them is of use, until the end of its patience.
+func (v *Validator) outwait(ctx context.Context, silent, failed []int, q query, answers chan answer) error {
+	for _, builder := range failed {
+		go v.ask(ctx, builder, q, q.request(), retryPause, answers)
+	}
+	began := time.Now()
+	for left := slices.Concat(silent, failed); len(left) > 0; {
+		hope := began
+		v.suppliers.each(func(b *supplier) {
+			if b.usefulAt.After(hope) {
+				hope = b.usefulAt
+			}
+		}, left...)
+		rest := min(time.Until(hope.Add(veryLate*q.due())), time.Until(v.endOfPatience(began)))
+		if rest <= 0 {
+			v.suppliers.fail(silent...)
+			break
+		}
+		select {
+		case a := <-answers:
+			if v.judge(a, q) == nil {
+				return nil
+			}
+			sender := func(builder int) bool { return builder == a.from }
+			if silent = slices.DeleteFunc(silent, sender); a.err != nil && q.insist {
+				go v.ask(ctx, a.from, q, q.request(), retryPause, answers)
+			} else {
+				left = slices.DeleteFunc(left, sender)
+			}
+		case <-time.After(rest):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return cmp.Or(ctx.Err(), ErrLost)
+}
+
+// ask calls a builder after a pause, and sends one answer unless ctx ends first.
+func (v *Validator) ask(ctx context.Context, builder int, q query, request []byte, pause time.Duration, answers chan<- answer) {
+	if pause > 0 && !wait.For(ctx, pause) {
+		return
+	}
+	places := v.suppliers.places(builder, q.service)
+	select {
+	case places <- struct{}{}:
+		defer func() { <-places }()
+	case <-ctx.Done():
+		return
+	}
+	// A call can drip for ever, so it has a time to end by. That is put off, within holdOut, while it is useful.
+	ctx, cancel := context.WithTimeout(ctx, max(holdOut, q.patience()))
 	defer cancel()
-	reply, err := v.Backbone.Call(ctx, builder, q.service, request, q.limit)
+	end, arrived := time.Now().Add(q.patience()), 0
+	overdue := time.AfterFunc(q.patience(), cancel)
+	defer overdue.Stop()
+	reply, err := v.Backbone.CallWatched(ctx, builder, q.service, request, q.limit, func(bytes int) {
+		if arrived += bytes; arrived >= usefulBytes {
+			arrived = 0
+			v.suppliers.wasUseful(builder)
+			overdue.Reset(max(time.Until(end), veryLate*answerTime))
+		}
+	})
 	answers <- answer{builder, reply, err}
 }
 
+func (q query) patience() time.Duration { return backbone.Patience + 4*veryLate*(q.due()-answerTime) }
+
 // judge holds nothing against a builder that is down. That costs little, and it would be asked last for long after its return.
 func (v *Validator) judge(a answer, q query) error {
-	switch {
-	case a.err != nil:
+	if a.err != nil {
 		return a.err
-	case len(a.reply) == 0:
-		return errLacks
 	}
-	err := q.accept(a.reply)
-	if err != nil && err != errLacks {
+	err := errLacks
+	if len(a.reply) > 0 {
+		err = q.accept(a.reply)
+	}
+	v.suppliers.each(func(b *supplier) { b.lacked = err == errLacks }, a.from)
+	if err == nil {
+		v.suppliers.wasUseful(a.from)
+	} else if err != errLacks {
 		v.suppliers.fail(a.from)
 	}
 	return err

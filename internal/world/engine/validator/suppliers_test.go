@@ -2,8 +2,10 @@ package validator
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,9 +21,11 @@ import (
 )
 
 // others are builders 1 to 3 of four, each of which has, lacks, lies about or hangs over whatever it is asked.
+// Some have it, but are busy for a while, or send it slowly.
 type others struct {
 	first genesis.Node
 	ways  [3]string
+	began time.Time
 }
 
 func (others) Handle(string, func(genesis.Node, net.Conn)) {}
@@ -30,25 +34,46 @@ func (o others) Open(_ context.Context, peer genesis.Node, _ string) (net.Conn, 
 	near, far := net.Pipe()
 	go func() {
 		_, _ = far.Read(make([]byte, 5))
+		switch way := o.ways[peer-o.first-1]; {
+		case way == "busy" && time.Since(o.began) < 2*answerTime:
+			_ = far.Close()
+		case way == "busy":
+			_, _ = far.Write([]byte{0, 0, 0, 0, 1, 'y'})
+		case way == "thin":
+			trickle(far, 20, usefulBytes)
+		case way == "endless":
+			trickle(far, 200, usefulBytes)
+		case way == "drips":
+			trickle(far, 200, 1)
+		}
 		_, _ = far.Write(map[string][]byte{"has": {0, 0, 0, 0, 1, 'y'}, "lies": {0, 0, 0, 0, 1, 'n'}, "lacks": {0, 0, 0, 0, 0}}[o.ways[peer-o.first-1]])
 	}()
 	return near, nil
+}
+
+// trickle sends so many pieces, one a second.
+func trickle(c net.Conn, pieces, bytes int) {
+	_, err := c.Write(binary.BigEndian.AppendUint32([]byte{0}, uint32(pieces*bytes)))
+	for ; err == nil && pieces > 0; pieces-- {
+		time.Sleep(time.Second)
+		_, err = c.Write([]byte(strings.Repeat("y", bytes)))
+	}
 }
 
 // asker returns builder 0's way to fetch something.
 func asker(t *testing.T, ways [3]string) func(turn uint64) error {
 	g := fixture.NewChain(2, 4, time.Second).Genesis
 	v := &Validator{Config: Config{
-		Backbone: backbone.New(g, 2, others{2, ways}),
+		Backbone: backbone.New(g, 2, others{2, ways, time.Now()}),
 		Roster:   fixture.Must(store.OpenRoster(vfs.NewMem(), "/", roster.New(g), chaintest.Commits{Builders: 4}, nil)),
 	}}
 	return func(turn uint64) error {
-		return v.askAround(t.Context(), v.suppliers.order(v.Backbone.Others(), turn), query{"", func() []byte { return nil }, 0, 1, func(reply []byte) error {
-			if string(reply) != "y" {
+		return v.askAround(t.Context(), v.suppliers.order(v.Backbone.Others(), turn), query{"", func() []byte { return nil }, 0, 1 << 30, func(reply []byte) error {
+			if reply[0] != 'y' {
 				return errors.New("wrong")
 			}
 			return nil
-		}})
+		}, true})
 	}
 }
 
@@ -64,6 +89,21 @@ func TestOnlyWhatAQuorumLackAndNobodySuppliesIsLost(t *testing.T) {
 					t.Errorf("%v: after %v, %v", ways, time.Since(began), err)
 				}
 			}
+		})
+	}
+}
+
+func TestNothingIsLostWhileItArrivesAtAUsefulRateWithinABound(t *testing.T) {
+	for way, want := range map[string]struct {
+		err    error
+		within time.Duration
+	}{"busy": {nil, 4 * answerTime}, "thin": {nil, 21 * time.Second}, "drips": {ErrLost, 5 * answerTime}, "endless": {ErrLost, holdOut + answerTime}} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			if err := asker(t, [3]string{"lacks", way, "lacks"})(0); !errors.Is(err, want.err) || time.Since(began) > want.within {
+				t.Errorf("%s: after %v, %v; want %+v", way, time.Since(began), err, want)
+			}
+			time.Sleep(2 * time.Second) // for the sender to notice
 		})
 	}
 }

@@ -58,6 +58,8 @@ type Config struct {
 	Tick     set.Cadence
 	Limits   chain.Limits
 	Pool     Pool
+	Relays   Relays // may be nil
+	Shards   int
 	Prover   proof.System
 	Roster   *store.Roster
 	Verifier chain.Verifier // following that roster
@@ -87,6 +89,8 @@ type Validator struct {
 	gaps      chan struct{} // wakes the backfill; sent to under mu
 	requests  roster.Queue  // in memory only: whoever wants a change asks until it is final
 	suppliers suppliers
+	parts     parts
+	storing   sync.Mutex // see putNotice
 
 	unavailable atomic.Int32              // proposals since the tip whose segments it could not gather
 	behindSince atomic.Pointer[time.Time] // nil unless the keeper is catching up
@@ -94,6 +98,7 @@ type Validator struct {
 	// narrowing guards the ledger while applied is the tip, and these times.
 	narrowing                   sync.Mutex
 	firstTurnedUp, lastTurnedUp time.Time
+	heldFor                     time.Duration // how long it had been catching up when it last skipped a batch
 
 	mu sync.Mutex
 	// The keeper moves a ledger on only while applied is below the tip, and the
@@ -274,9 +279,9 @@ func (v *Validator) derive(ctx context.Context, p chain.Proposal) (*batch.Batch,
 	if err != nil {
 		return nil, err
 	}
-	v.narrowTo(ctx, block.Head.Lost)
+	v.narrowTo(ctx, block.Head)
 	v.narrowing.Lock()
-	draft, err := ledger.DraftWith(block.Head.Lost, v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
+	draft, err := ledger.DraftWith(block.Head, v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
 	v.narrowing.Unlock()
 	if err == nil {
 		err = errors.Join(v.grant(draft, segments, block.Requests), draft.Reorder(block.Order))

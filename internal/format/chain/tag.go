@@ -1,0 +1,52 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/zeebo/blake3"
+
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+const tagBytes = 8
+
+// A tag stands for an included item in a notice. Relays keep notices, so
+// builders that have lost a batch can still tell which items not to include again.
+//
+// It is salted with the batch's root. A bare prefix of the ID would let anybody make two items with one tag in 2^32
+// tries. Now it takes 2^64 over the batch's items, and then costs only the maker's own item, and only if that batch is lost.
+type tag [tagBytes]byte
+
+func tagOf(root item.Hash, id item.ID) tag {
+	var salted [2 * hashBytes]byte
+	copy(salted[:], root[:])
+	copy(salted[hashBytes:], id[:])
+	sum := blake3.Sum256(salted[:])
+	return tag(sum[:])
+}
+
+// recalled is a batch that is known only by its notice.
+type recalled struct {
+	height uint64
+	root   item.Hash
+	until  item.Time // none of its items expires after this
+	tags   map[tag]struct{}
+}
+
+func recall(s *Settlement) recalled {
+	r := recalled{s.head.Height, s.head.Root, min(s.head.LastExpiry, s.head.Time.Add(Horizon)), make(map[tag]struct{})}
+	for _, row := range s.rows {
+		for t := range slices.Chunk(row.tags, tagBytes) {
+			r.tags[tag(t)] = struct{}{}
+		}
+	}
+	return r
+}
+
+func (r recalled) includes(id item.ID, expiry item.Time) bool {
+	if expiry > r.until || len(r.tags) == 0 {
+		return false
+	}
+	_, found := r.tags[tagOf(r.root, id)]
+	return found
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+func (w *network) place(relay *client.Node, body item.Body) {
+	w.t.Helper()
+	w.eventually("submit", func(ctx context.Context) error {
+		_, err := relay.Submit(ctx, body, w.Part(body).Proof)
+		return err
+	})
+}
+
+func (w *network) heightOf(relay *client.Node, body item.Body) (height uint64) {
+	w.t.Helper()
+	w.eventually("an inclusion", func(ctx context.Context) error {
+		story, err := relay.Story(ctx, body.ID())
+		if height = story.Height; err == nil && (story.State != client.StateIncluded || !story.Final) {
+			err = fmt.Errorf("it says %+v", story)
+		}
+		return err
+	})
+	return height
+}
+
+func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
+	for name, restart := range map[string]bool{"the relays stay up": false, "the relays restart": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newLoneChain(t)
+			relay, stopRelay := w.start(0, vfs.Default)
+			peer, stopPeer := w.start(1, vfs.Default)
+			builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
+			waiting, later, included := w.liveBody(1), w.liveBody(2), w.liveBody(3) // the last expires last
+			w.place(relay, included)
+			first := w.heightOf(relay, included)
+			w.awaitHeight(relay, w.awaitHeight(builder, first+5))
+			stopBuilder()
+			w.place(relay, waiting)
+			if restart {
+				w.eventually("the notice on a disk", func(context.Context) error {
+					names, err := vfs.Default.List(filepath.Join(w.folder(0), "tip", "recent"))
+					if err == nil && !slices.Contains(names, fmt.Sprintf("%020d.batch", first)) {
+						err = fmt.Errorf("it has %v", names)
+					}
+					return err
+				})
+				stopRelay()
+				stopPeer()
+				relay, _ = w.start(0, vfs.Default)
+				peer, _ = w.start(1, vfs.Default)
+			}
+
+			w.start(theBuilder, w.wipe(theBuilder))
+			lost := w.awaitStatus("the loss", relay, func(s client.Status) bool { return s.Chain.LostHeight > 0 }).Chain
+			if lost.LostUntil != 0 {
+				t.Fatalf("items are barred: %+v", lost)
+			}
+			w.place(relay, later)
+			w.place(peer, included)
+			if a, b := w.heightOf(relay, waiting), w.heightOf(relay, later); min(a, b) <= lost.LostHeight {
+				t.Errorf("items that came after batch %d are in %d and %d", lost.LostHeight, a, b)
+			}
+			if again := w.heightOf(peer, included); again != first {
+				t.Errorf("the item of batch %d is also in %d: %+v", first, again, fixture.Must(peer.Status(t.Context())).Chain)
+			}
+		})
+	}
+}

@@ -1,0 +1,111 @@
+package follower
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+)
+
+// Builders that have lost a batch need its notice, to know which items not to include again. If they have lost
+// that too, they get it back from the relays, a shard's part at a time. The follower only fetches: whoever asked checks it.
+
+const (
+	// errandsAtOnce is how many pulls may be at one relay. One would take a round trip for each block of the horizon.
+	errandsAtOnce = 4
+	// errandTicks ends an errand that relays keep waiting.
+	errandTicks = 5 * lateTicks
+)
+
+// An errand is a request that has had no answer yet. Each relay that has been asked is added to its Except.
+type errand struct {
+	core.FetchPart
+	began, askedAt uint64 // in ticks
+}
+
+// running is a peer's part in errands. A link's answers come in the order of its pulls, so
+// it has either these or one pull of the follower's own.
+type running struct {
+	errands []*errand
+	movedAt uint64 // when it began on the first
+}
+
+// FetchPart starts an errand.
+func (h *Follower) FetchPart(e core.FetchPart) {
+	e.Except = slices.Clone(e.Except)
+	h.errands = append(h.errands, &errand{FetchPart: e, began: h.ticks})
+	h.runErrands()
+}
+
+func (h *Follower) runErrands() {
+	for _, e := range slices.Clone(h.errands) {
+		if h.ticks-e.began >= errandTicks || !h.pursue(e) {
+			h.finish(e, core.FetchedPart{})
+		}
+	}
+}
+
+// pursue asks another relay if none has been asked, or the last is late. It reports whether any may yet answer.
+func (h *Follower) pursue(e *errand) bool {
+	out := slices.ContainsFunc(h.peers, func(p *peer) bool { return slices.Contains(p.errands, e) })
+	if out && h.ticks-e.askedAt < lateTicks {
+		return true
+	}
+	var best *peer
+	hope := out && h.ticks-e.askedAt < 2*lateTicks
+	for _, p := range h.peers {
+		if !h.mayHave(p, e) {
+			continue
+		}
+		if hope = true; p.asked == 0 && p.unread == nil && len(p.errands) < errandsAtOnce && (best == nil || len(p.errands) < len(best.errands)) {
+			best = p
+		}
+	}
+	if best != nil {
+		if len(best.errands) == 0 {
+			best.movedAt = h.ticks
+		}
+		best.errands, e.Except, e.askedAt = append(best.errands, e), append(e.Except, best.node), h.ticks
+		h.send(best, &wire.NoticePull{Height: e.Height})
+	}
+	return hope
+}
+
+// mayHave leaves out a relay that is sitting on an earlier pull.
+func (h *Follower) mayHave(p *peer, e *errand) bool {
+	stuck := p.asked != 0 && h.ticks-p.askedAt >= 2*lateTicks || len(p.errands) > 0 && h.ticks-p.movedAt >= 2*lateTicks
+	return h.genesis.IsRelay(p.node) && h.genesis.Seat(p.node).Shard == e.Shard && p.height >= e.Height && !stuck && !slices.Contains(e.Except, p.node)
+}
+
+func (h *Follower) receivePart(from *peer, encoded []byte) {
+	e := from.errands[0]
+	if from.errands, from.movedAt = from.errands[1:], h.ticks; len(encoded) > 0 {
+		h.finish(e, core.FetchedPart{From: from.node, Encoded: encoded})
+	}
+	h.runErrands()
+}
+
+func (h *Follower) finish(e *errand, answer core.FetchedPart) {
+	if i := slices.Index(h.errands, e); i >= 0 {
+		h.errands, answer.Request = slices.Delete(h.errands, i, i+1), e.Request
+		h.emit(answer)
+	}
+}
+
+// feeds reports whether this is a relay, and a peer a builder. That may have a notice again on one link, within its allowance.
+func (h *Follower) feeds(to genesis.Node) bool { return h.relay && !h.genesis.IsRelay(to) }
+
+// Recent returns the notices that a relay should have on its disk, newest first, and the lowest height that is still of use.
+func (h *Follower) Recent() (notices []*chain.Notice, oldest uint64) {
+	for oldest = h.tip.Height() + 1; oldest > 1 && !h.tooOld(oldest-1); oldest-- {
+		if n := h.kept[oldest-1]; n != nil {
+			notices = append(notices, n)
+		}
+	}
+	return notices, oldest
+}
+
+// Inherit takes one of those from an earlier life. It is only for builders' errands: the relay itself acts on what its peers send.
+func (h *Follower) Inherit(height uint64, encoded []byte) { h.inherited[height] = encoded }

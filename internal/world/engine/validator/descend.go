@@ -1,0 +1,80 @@
+package validator
+
+import (
+	"context"
+	"iter"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+)
+
+// widest bounds the heights that are fetched at once. A call takes three round trips, and a horizon has tens or hundreds of blocks.
+const widest = 32
+
+// A step fetches something of one height. It closes here once the height's notice is on the disk, and above is that of the height above, or nil.
+type step func(_ context.Context, height uint64, above <-chan struct{}, here chan<- struct{}) (*chain.Notice, error)
+
+// descend takes a step at each height from top down to just above floor, many at once, and yields their results in that order.
+// It ends with the first that fails.
+func (v *Validator) descend(ctx context.Context, top, floor uint64, take step) iter.Seq2[*chain.Notice, error] {
+	type result struct {
+		notice *chain.Notice
+		err    error
+	}
+	width := min(widest, callsEach*max(2, len(v.Backbone.Others())))
+	return func(yield func(*chain.Notice, error) bool) {
+		var steps sync.WaitGroup
+		defer steps.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var pending []chan result
+		var last chan struct{}
+		for next := top; next > floor || len(pending) > 0; pending = pending[1:] {
+			for ; next > floor && len(pending) < width; next-- {
+				height, above, here, done := next, last, make(chan struct{}), make(chan result, 1)
+				steps.Go(func() {
+					n, err := take(ctx, height, above, here)
+					done <- result{n, err}
+				})
+				pending, last = append(pending, done), here
+			}
+			if r := <-pending[0]; !yield(r.notice, r.err) || r.err != nil {
+				return
+			}
+		}
+	}
+}
+
+// history yields the notices from top down to just above floor, or to the tip's horizon. If they are many it brings their
+// batches to the disk as well. When it fails at a batch, it yields that batch's notice with the error.
+func (v *Validator) history(ctx context.Context, tip *chain.Notice, top, floor uint64) iter.Seq2[*chain.Notice, error] {
+	most := int64(2 * v.Limits.Items) // what spread rated batches have
+	room := semaphore.NewWeighted(most)
+	take := func(ctx context.Context, height uint64, above <-chan struct{}, here chan<- struct{}) (*chain.Notice, error) {
+		n, err := v.seek(ctx, height, above)
+		if n == nil && height == tip.Height() { // its file may have gone, and a newer tip have come
+			n = tip
+		} else if n == nil {
+			return nil, err
+		}
+		if close(here); top-floor <= spread || v.Batches.Has(height) || n.Head.Time.Add(chain.Horizon) <= tip.Head.Time {
+			return n, nil
+		}
+		items := min(int64(n.Head.Items), most)
+		if err := room.Acquire(ctx, items); err != nil {
+			return n, err
+		}
+		defer room.Release(items)
+		_, err = v.keep(ctx, n.Head)
+		return n, err
+	}
+	return func(yield func(*chain.Notice, error) bool) {
+		for n, err := range v.descend(ctx, top, floor, take) {
+			if !yield(n, err) || err != nil || n.Head.Previous.Add(chain.Horizon) <= tip.Head.Time {
+				return
+			}
+		}
+	}
+}
