@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -32,6 +33,23 @@ func (w *network) heightOf(relay *client.Node, body item.Body) (height uint64) {
 		return err
 	})
 	return height
+}
+
+func TestAFinalBatchOutlivesTheBuildersDisksWithinTheHorizon(t *testing.T) {
+	w := newLoneChain(t)
+	relay, _ := w.start(0, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
+	body := w.liveBody(1)
+	w.place(relay, body)
+	w.awaitFinal(builder, body.ID())
+	height := w.heightOf(relay, body)
+	stopBuilder()
+
+	builder, _ = w.start(theBuilder, w.wipe(theBuilder))
+	w.awaitHeight(builder, w.awaitHeight(relay, 0)+10)
+	_, err := builder.BatchFile(t.Context(), height)
+	knownbug.Expect(t, 26, err != nil, "no relay has failed, and batch %d is gone: %v", height, err)
 }
 
 func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {

@@ -61,18 +61,20 @@ func TestTheChainGivesUpNothingThatAnHonestBuilderIsServing(t *testing.T) {
 }
 
 // Each call takes three round trips, so the time before it votes depends on how many it has under way.
-func TestAWipedBuilderFetchesManyHeightsAtOnce(t *testing.T) {
-	c := newCouncil(t, 4)
-	c.witnessed.Store(true)
-	c.start()
-	c.advance(20, c.seats...)
-	wiped := c.seats[3]
-	wiped.stop()
-	wiped.wipe()
-	const many = 12
+// All that came before it is former builders', whose notices are checked each by the one above.
+func TestANewBuilderFetchesManyHeightsAtOnce(t *testing.T) {
+	c := newCouncil(t, 4, 3)
+	founders, joiner := c.seats[:3], c.seats[3]
+	for _, s := range founders {
+		s.start()
+	}
+	c.advance(30, founders...)
+	founders[0].change(joiner.index, joiner.key.Builder("joiner:1"), founders...)
+	c.advance(2, founders...)
+	const many = 10
 	var waiting atomic.Int32
 	var enough atomic.Bool
-	for _, s := range c.seats[:3] {
+	for _, s := range founders {
 		s.intercept(func(net.Conn) {
 			defer waiting.Add(-1)
 			if waiting.Add(1) >= many {
@@ -81,8 +83,8 @@ func TestAWipedBuilderFetchesManyHeightsAtOnce(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 		})
 	}
-	wiped.start()
-	if c.advance(1, wiped); !enough.Load() {
+	joiner.startAfter(founders[0].roster.Current())
+	if c.advance(1, joiner); !enough.Load() {
 		t.Errorf("it never had %d calls under way", many)
 	}
 }
