@@ -94,8 +94,8 @@ func (h *Follower) finish(e *errand, answer core.FetchedPart) {
 	}
 }
 
-// feeds reports whether this is a relay, and a peer a builder. That may have a notice again on one link, within its allowance.
-func (h *Follower) feeds(to genesis.Node) bool { return h.relay && !h.genesis.IsRelay(to) }
+// supplies reports whether this is a relay, and a peer a builder. That may have a notice again on one link, within its allowance.
+func (h *Follower) supplies(to genesis.Node) bool { return h.relay && !h.genesis.IsRelay(to) }
 
 // Recent returns the notices that a relay should have on its disk, newest first, and the lowest height that is still of use.
 func (h *Follower) Recent() (notices []*chain.Notice, oldest uint64) {

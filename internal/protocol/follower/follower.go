@@ -196,7 +196,7 @@ func (h *Follower) send(to *peer, m wire.Message) { h.emit(core.Send{Peer: to.no
 
 func (h *Follower) serve(to *peer, height uint64) {
 	reply := new(wire.Notice)
-	if n := h.held(height); n != nil && (!to.served[height] || h.feeds(to.node)) {
+	if n := h.held(height); n != nil && (!to.served[height] || h.supplies(to.node)) {
 		part := func() []byte { return n.Part(h.shardFor(to.node)) }
 		if height == h.tip.Height() && height > h.newest[to.node] {
 			h.newest[to.node], reply.Encoded = height, part()
@@ -204,7 +204,7 @@ func (h *Follower) serve(to *peer, height uint64) {
 			reply.Encoded = h.afford(to, part)
 		}
 		to.served[height] = reply.Encoded != nil
-	} else if h.feeds(to.node) && h.inherited[height] != nil {
+	} else if h.supplies(to.node) && h.inherited[height] != nil {
 		reply.Encoded = h.afford(to, func() []byte { return h.inherited[height] })
 	}
 	h.send(to, reply)

@@ -29,14 +29,14 @@ func (s *seat) intercept(first func(net.Conn)) {
 	}
 }
 
-// The one builder that has the history is far away, and drops some calls.
+// The builders are far apart, and the one that has the history drops some calls.
 func TestTheChainGivesUpNothingThatAnHonestBuilderIsServing(t *testing.T) {
 	const pending, included = 58_000, 59_000 // which live for two minutes
 	c := newCouncil(t, 4)
 	c.witnessed.Store(true)
 	c.start()
 	c.offer(c.Segment(fixture.Tick, 0, included))
-	c.advance(30, c.seats...)
+	c.advance(65, c.seats...) // a horizon of 2 s blocks
 	survivor, wiped := c.seats[0], c.seats[1:]
 	for _, s := range wiped {
 		s.stop()
@@ -52,6 +52,7 @@ func TestTheChainGivesUpNothingThatAnHonestBuilderIsServing(t *testing.T) {
 	})
 	for _, s := range wiped {
 		s.start()
+		s.intercept(func(net.Conn) { time.Sleep(500 * time.Millisecond) })
 	}
 	c.offer(c.Segment(fixture.Tick+1, 0, pending))
 	survivor.awaitIncluded(pending)
