@@ -211,6 +211,12 @@ def an_included_item_rejected_as_expired(record, facts):
     record.submissions.append(included._replace(status=422, answer={"code": "expired"}))
 
 
+@caught_by(stories.inclusions_are_found_again)
+def an_inclusion_forgotten(record, facts):
+    _tell(record, _calm_item(facts), after=1, state="included", final=True, height=facts.loss[0] + 1)
+    _tell(record, _calm_item(facts), after=2, status=404)
+
+
 @caught_by(stories.final_is_final)
 def a_final_story_taken_back(record, facts):
     _tell(record, _calm_item(facts), after=1, state="included", final=True)

@@ -131,7 +131,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 
 type builderCmd struct {
 	nodeFlags
-	KeepBatches uint32 `env:"TIDEWATER_KEEP_BATCHES" default:"1000" placeholder:"N" help:"How many of the newest batches to keep, or 0 for all (${default}). Those of the last 130 s, or 260 s with a chain, are kept whatever this says. They take 6 MB a second at 20,000 items a second."`
+	KeepBatches uint32 `env:"TIDEWATER_KEEP_BATCHES" default:"1000" placeholder:"N" help:"How many of the newest batches to keep, or 0 for all (${default}). Those of the last 130 s, or 790 s with a chain, are kept whatever this says. They take 6 MB a second at 20,000 items a second."`
 	GiveUpOn    []int  `env:"TIDEWATER_GIVE_UP_ON" placeholder:"N" help:"Neither wait for nor take the testimony and votes of these builders, given by their numbers. Only for ending a halt: see docs/operations.md."`
 
 	GiveUpOnRelays []int `env:"TIDEWATER_GIVE_UP_ON_RELAYS" placeholder:"N" help:"Start to vote without these relays' word on the chain's height. Only for ending a halt: see docs/operations.md."`

@@ -83,6 +83,17 @@ def expired_means_never_included(facts):
             yield facts.describe(s)
 
 
+def inclusions_are_found_again(facts):
+    """a relay that has lost its disk denies no item that it had told as finally included"""
+    for stories in _told(facts).values():
+        told = next((s for s in stories if s.status == 200 and s.answer["final"] and s.answer["state"] == "included"), None)
+        if told and told.answer["height"] > facts.loss[0]:
+            resent = min((s.sent for s in facts.sent[told.id] if s.relay == told.relay and told.answered < s.answered), default=NEVER)
+            for story in stories:
+                if told.answered < story.sent and story.answered < resent and story.status in (200, 404) and story.answer.get("state") != "included":
+                    yield f"{_where(facts, story)}: {story.status} {story.answer}"
+
+
 def final_is_final(facts):
     """a final story never changes"""
     for (relay, _), stories in _told(facts).items():
@@ -121,4 +132,4 @@ def _where(facts, story):
 
 
 CHECKS = [bad_input_is_rejected, never_denied, stories_are_true, final_is_final]
-CHAIN_CHECKS = [stories_end, expired_means_never_included]
+CHAIN_CHECKS = [stories_end, expired_means_never_included, inclusions_are_found_again]

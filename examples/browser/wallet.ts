@@ -33,7 +33,7 @@ function follow(relay: string, id: string, changed: (story: Story) => void): Pro
       }
     });
     events.onerror = () => {
-      if (events.readyState === EventSource.CLOSED) reject(new Error("the relay no longer tells this item's story; send it again"));
+      if (events.readyState === EventSource.CLOSED) reject(new Error("the relay no longer tells this item's story; send the same bytes again"));
     };
   });
 }

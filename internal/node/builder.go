@@ -62,8 +62,12 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 	}
 	b := &builderRole{
 		node: n, batches: batches, own: shelf{Batches: batches, keep: n.opts.KeepBatches},
-		feed: api.NewFeed(), builder: builder.New(cfg), unwritten: make(chan unwritten, maxUnwritten),
+		feed: api.NewFeed(), unwritten: make(chan unwritten, maxUnwritten),
 	}
+	if cfg.Commits != nil {
+		cfg.Records = records{b}
+	}
+	b.builder = builder.New(cfg)
 	if cfg.Commits != nil {
 		owners, err := store.OpenBatches(n.opts.FS, filepath.Join(n.opts.Dir, "sealed"))
 		if err != nil {
@@ -180,6 +184,10 @@ func (b *builderRole) close() error {
 		return errors.Join(b.lookups.close(), b.own.Close(), b.batches.Close())
 	}
 	return b.batches.Close()
+}
+
+func (b *builderRole) story(ctx context.Context, id item.ID) (core.Story, error) {
+	return look(ctx, b.node, func() (core.Story, bool) { return b.builder.Story(id) })
 }
 
 // Coverage implements api.Builder.

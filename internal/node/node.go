@@ -50,6 +50,8 @@ type role interface {
 	tend()
 	// amend adds to the machine's status, on the loop, what only the role knows.
 	amend(*core.Status)
+	// story is api.Node's Story.
+	story(context.Context, item.ID) (core.Story, error)
 	// drain winds the role's work up while the loop still runs.
 	drain()
 	// close releases the disk after the loop has ended.
@@ -59,7 +61,6 @@ type role interface {
 // protocol is what a relay's machine and a builder's have in common.
 type protocol interface {
 	core.Machine
-	Story(item.ID) (core.Story, bool)
 	Segment(set.Name) *set.Segment
 	Follower() *follower.Follower
 }
@@ -294,11 +295,7 @@ func (n *node) status() core.Status {
 
 // Story implements api.Node.
 func (n *node) Story(ctx context.Context, id item.ID) (core.Story, error) {
-	story, err := look(ctx, n, func() (core.Story, bool) { return n.protocol.Story(id) })
-	if n.opts.Genesis.IsRelay(n.self) && errors.Is(err, errUnready) {
-		err = api.ErrNotFound // a client should send again what is not on its disk, and not wait for peers
-	}
-	return story, err
+	return n.role.story(ctx, id)
 }
 
 // Segment implements api.Node.

@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -24,6 +26,12 @@ const (
 	drainPoll  set.Ticks = 0.1
 	// pullTime lets the last proof reach the peers, and their pulls be answered.
 	pullTime set.Ticks = 1
+
+	// A client that asks for a story waits up to searchWait for a builder's search, which begins at the
+	// next tick. At most maxSearchers do, and each looks every searchPoll; the rest are told to try again.
+	searchWait   = relay.AnswerWithin
+	searchPoll   = 50 * time.Millisecond
+	maxSearchers = 64
 )
 
 type relayRole struct {
@@ -32,6 +40,8 @@ type relayRole struct {
 	tip     *tipFile     // nil if there is no chain
 	notices *noticeFiles // likewise
 	checker *app.Checker // nil if there is no application
+
+	searchers atomic.Int32
 
 	// These belong to the loop.
 	relay       *relay.Relay
@@ -132,6 +142,33 @@ func (r *relayRole) close() error {
 		return errors.Join(r.notices.close(), r.tip.close(), r.disk.Close())
 	}
 	return r.disk.Close()
+}
+
+func (r *relayRole) story(ctx context.Context, id item.ID) (core.Story, error) {
+	story, err := r.tell(ctx, id)
+	if !errors.Is(err, relay.ErrCatchingUp) {
+		return story, err
+	}
+	defer r.searchers.Add(-1)
+	if r.searchers.Add(1) > maxSearchers {
+		return story, err
+	}
+	for deadline := time.Now().Add(searchWait); errors.Is(err, relay.ErrCatchingUp) && time.Now().Before(deadline) && wait.For(ctx, searchPoll); {
+		story, err = r.tell(ctx, id)
+	}
+	return story, err
+}
+
+func (r *relayRole) tell(ctx context.Context, id item.ID) (story core.Story, err error) {
+	var known bool
+	var refusal *core.Refusal
+	switch err = r.call(ctx, func() { story, known, refusal = r.relay.Tell(id) }); {
+	case refusal != nil:
+		err = refusal
+	case err == nil && !known:
+		err = api.ErrNotFound
+	}
+	return story, err
 }
 
 // Screen implements api.Relay.

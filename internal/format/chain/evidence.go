@@ -61,21 +61,45 @@ func (in *Included) Root() item.Hash { return in.tree.root() }
 // Evidence returns the file that shows that an item was included, given the
 // batch's certificate, or false if the batch does not include it.
 func (in *Included) Evidence(certificate []byte, id item.ID) ([]byte, bool) {
+	position, ok := in.position(id)
+	if !ok {
+		return nil, false
+	}
+	w := codec.AppendTo([]byte(batch.InclusionMagic))
+	w.Count(len(certificate))
+	w.Bytes(certificate)
+	w.Bytes(id[:])
+	in.writeOpening(&w, position)
+	return w.Buffer(), true
+}
+
+func (in *Included) position(id item.ID) (int, bool) {
 	for i, leaf := range in.leaves {
 		for at := 0; at < len(leaf); at += hashBytes {
 			if item.ID(leaf[at:]) == id {
-				w := codec.AppendTo([]byte(batch.InclusionMagic))
-				w.Count(len(certificate))
-				w.Bytes(certificate)
-				w.Bytes(id[:])
-				w.Count(i*leafIDs + at/hashBytes)
-				w.Bytes(leaf)
-				w.Bytes(in.tree.path(i))
-				return w.Buffer(), true
+				return i*leafIDs + at/hashBytes, true
 			}
 		}
 	}
-	return nil, false
+	return 0, false
+}
+
+func (in *Included) writeOpening(w *codec.Writer, position int) {
+	w.Count(position)
+	w.Bytes(in.leaves[position/leafIDs])
+	w.Bytes(in.tree.path(position / leafIDs))
+}
+
+// readOpening fails the reader unless what comes next shows that a head's batch includes an item.
+func readOpening(r *codec.Reader, head Head, id item.ID) {
+	items := int(head.Items)
+	position := r.Index("position", items)
+	index, leaves := position/leafIDs, (items+leafIDs-1)/leafIDs
+	leaf := r.Bytes(hashBytes * min(leafIDs, items-index*leafIDs))
+	path := r.Bytes(hashBytes * depthFor(leaves))
+	if r.OK() && (item.ID(leaf[position%leafIDs*hashBytes:]) != id || climb(index, leaf, path) != head.Included) {
+		r.Failf("item %v is not under the head of batch %d", id, head.Height)
+	}
 }
 
 // OpenEvidence checks what Included.Evidence returned, and returns the item and the head of its batch.
@@ -88,14 +112,8 @@ func OpenEvidence(file []byte, v Verifier) (item.ID, Head, error) {
 	if err != nil {
 		return item.ID{}, Head{}, err
 	}
-	items := int(head.Items)
-	id, position := r.Hash(), r.Index("position", items)
-	index, leaves := position/leafIDs, (items+leafIDs-1)/leafIDs
-	leaf := r.Bytes(hashBytes * min(leafIDs, items-index*leafIDs))
-	path := r.Bytes(hashBytes * depthFor(leaves))
-	if r.OK() && (item.ID(leaf[position%leafIDs*hashBytes:]) != id || climb(index, leaf, path) != head.Included) {
-		r.Failf("item %v is not under the head of batch %d", id, head.Height)
-	}
+	id := r.Hash()
+	readOpening(&r, head, id)
 	if err := r.Finish(); err != nil {
 		return item.ID{}, Head{}, fmt.Errorf("%w: evidence: %w", ErrMalformed, err)
 	}

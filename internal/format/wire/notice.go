@@ -15,13 +15,15 @@ type NoticePull struct{ Height uint64 }
 type Notice struct{ Encoded []byte }
 
 // Inquiry asks whether items were included, and gets exactly one Verdict. The
-// answer comes from the census in which Expiry falls.
+// answer comes from the census in which Expiry falls. Or it is a Search of the
+// batches, for items of which none expires before Expiry.
 type Inquiry struct {
 	Expiry item.Time
 	IDs    []item.ID // at most chain.MaxInquiry
+	Search bool
 }
 
-// Verdict holds a chain.Verdict, or nothing if the sender cannot give one.
+// Verdict holds a chain.Verdict, or chain.Findings for a search, or nothing if the sender cannot answer.
 type Verdict struct{ Encoded []byte }
 
 // AmendmentPull asks for one of the roster's amendments, and gets exactly one Amendment.
@@ -49,6 +51,7 @@ func (*Inquiry) Kind() Kind { return KindInquiry }
 func (*Verdict) Kind() Kind { return KindVerdict }
 
 func (m *Inquiry) encode(w *codec.Writer) {
+	w.Bool(m.Search)
 	w.Int(int64(m.Expiry))
 	w.Count(len(m.IDs))
 	for _, id := range m.IDs {
@@ -57,7 +60,7 @@ func (m *Inquiry) encode(w *codec.Writer) {
 }
 
 func decodeInquiry(r *codec.Reader) *Inquiry {
-	m := &Inquiry{Expiry: item.Time(r.Int())}
+	m := &Inquiry{Search: r.Bool(), Expiry: item.Time(r.Int())}
 	for range r.Count("items", chain.MaxInquiry, len(item.ID{})) {
 		m.IDs = append(m.IDs, r.Hash())
 	}

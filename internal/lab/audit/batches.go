@@ -122,18 +122,26 @@ func (a *audit) checkStories() {
 		earlier, wasFinal := final[story.Seq]
 		same := story.Final && story.State == earlier.State && story.Height == earlier.Height
 		retired := story.State == record.Unknown && story.Asked >= a.ledger.items[s.item].expiry+record.At(core.StoryRetention)
-		// A lost disk may take an ending with it, but cannot make another.
-		lost := !story.Final && relay.under(earlier.Asked, story.Asked, scenario.Wipe, scenario.Rollback)
+		lost := !story.Final && relay.under(earlier.Asked, story.Asked, scenario.Wipe, scenario.Rollback) && mayRemain(earlier, story)
 		if what == "" && wasFinal && !same && !retired && !lost {
 			subject, what = Inclusion, "a final answer changed"
 		}
 		if what != "" {
 			a.found.add(subject, what, "item %d at relay %d, asked at %v", s.item, s.relay, story.Asked)
 		}
-		if delete(final, story.Seq); story.Final {
+		if story.Final {
 			final[story.Seq] = story
 		}
 	}
+}
+
+// mayRemain reports whether a relay that has lost an ending with its disk may tell a story that is not final.
+// It must find an inclusion again before it answers. Of an item that is in no batch it may know nothing.
+func mayRemain(ending, story record.Story) bool {
+	if ending.State == record.Included {
+		return story.State == record.Included && story.Height == ending.Height
+	}
+	return story.State == record.Unknown || story.State == record.Undecided
 }
 
 // judgeStory returns what is wrong with a story, if anything. The records know the chain up to the height top.

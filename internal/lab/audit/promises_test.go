@@ -367,4 +367,10 @@ func TestAnOldDiskMayLoseAnEndingButNotAnItem(t *testing.T) {
 	told(fault("kill", "35s", "1s", `relays = "0"`), second, lost).breaks(Durable, "forgot")
 
 	told(rollback, second, included(copied+1), record.Story{Asked: expired + 1, State: record.Expired}).breaks(Inclusion, "expired, for an included item")
+
+	wipe := fault("wipe", "35s", "1s", `relays = "0"`)
+	told(wipe, second, included(copied), record.Story{Asked: expired, State: record.Included, Height: 1}).passes()
+	for _, state := range []record.State{record.Unknown, record.Pending, record.Lost, record.Undecided} {
+		told(wipe, second, included(copied), record.Story{Asked: expired, State: state}).breaks(Inclusion, "final answer changed")
+	}
 }

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
@@ -41,6 +43,8 @@ type consensus struct {
 
 	finalized []core.Finalized // within the horizon
 	told      []uint64         // by builder: the height that it has been given
+	// batches is kept only in a run where a disk is lost, since it takes much memory.
+	batches map[uint64]*batch.Batch
 }
 
 func (w *world) commits() chaintest.Commits {
@@ -49,6 +53,9 @@ func (w *world) commits() chaintest.Commits {
 
 func (w *world) startChain(a *actor) {
 	w.consensus = &consensus{world: w, actor: a, told: make([]uint64, w.plan.Network.Builders)}
+	if slices.ContainsFunc(w.plan.Outages, func(o scenario.Outage) bool { return o.Kind == scenario.Wipe || o.Kind == scenario.Rollback }) {
+		w.consensus.batches = make(map[uint64]*batch.Batch)
+	}
 	w.consensus.planErrands()
 	a.after(BootTime/2, w.consensus.askForProposal)
 }
@@ -174,6 +181,9 @@ func (c *consensus) finalize(draft *chain.Draft, sealed time.Duration) {
 	f := core.Finalized{Notice: c.commits().Sign(&draft.Block), Census: c.ledger.Apply(head, draft.Batch)}
 	c.roster = f.Notice.Amend(c.roster)
 	c.finalized, c.round, c.slow = withinHorizon(c.finalized, f), 0, 0
+	if c.batches != nil {
+		c.batches[head.Height] = draft.Batch
+	}
 
 	entry := c.open(draft.Batch)
 	entry.Builder, entry.Height, entry.Final = c.builder(int(head.Builder)), head.Height, true
@@ -201,8 +211,8 @@ func (c *consensus) tell(tip uint64) {
 			continue
 		}
 		for _, f := range c.finalized {
-			if f.Notice.Height() > told {
-				c.post(builder.actor, 0, func() { builder.learn(f) })
+			if b := c.batches[f.Notice.Height()]; f.Notice.Height() > told {
+				c.post(builder.actor, 0, func() { builder.learn(f, b) })
 			}
 		}
 		c.told[i] = tip
@@ -213,11 +223,26 @@ func (c *consensus) tell(tip uint64) {
 }
 
 // learn keeps a batch through any fault: one that a disk loses is soon fetched again.
-func (h *host) learn(f core.Finalized) {
+func (h *host) learn(f core.Finalized, b *batch.Batch) {
+	if b != nil {
+		h.history.Add(f.Notice, b)
+	}
 	h.finalized = withinHorizon(h.finalized, f)
 	if h.process != nil {
 		h.process.apply(f)
 	}
+}
+
+// records is a builder's history. The model has no word from the other builders, so it is current while blocks come.
+type records struct {
+	*chaintest.Records
+	host *host
+}
+
+func (r records) Span() (first, last uint64, current bool) {
+	first, last, _ = r.Records.Span()
+	n, g := r.Notice(last), r.host.genesis
+	return first, last, n != nil && wallAt(r.host.now).Sub(n.Head.Time) < g.BlockInterval()+g.Tick().Of(4)
 }
 
 func (p *process) apply(f core.Finalized) { p.do(func() { p.step(f) }) }

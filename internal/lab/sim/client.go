@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
+	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -145,16 +146,30 @@ const storyPoll = 5 * time.Second
 
 // askStories asks the relay about every nth item that it ever accepted.
 func (h *host) askStories(nth int) {
+	for i := 0; i < len(h.accepted); i += nth {
+		h.askStory(h.accepted[i], h.now+relay.AnswerWithin)
+	}
+}
+
+// askStory waits, as a node's API does, while the relay finds out. One that has kept
+// its disk has no need to, though it can't know that: the audit gets what it has at once.
+func (h *host) askStory(s *scenario.Send, until time.Duration) {
 	if h.process == nil || !h.process.running() {
 		return
 	}
-	for i := 0; i < len(h.accepted); i += nth {
-		s := h.accepted[i]
-		story, _ := h.process.relay.Story(h.items.Body(*s, wallAt(0)).ID())
-		h.recorder.Story(record.Story{
-			Seq: s.Seq, Asked: record.At(h.now), State: storyStates[story.State], Final: story.Final, Height: story.Height,
-		})
+	id := h.items.Body(*s, wallAt(0)).ID()
+	story, _ := h.process.relay.Story(id)
+	if h.amnesiac {
+		if _, _, unsure := h.process.relay.Tell(id); unsure != nil {
+			if h.now < until {
+				h.after(lookAgain, func() { h.askStory(s, until) })
+			}
+			return
+		}
 	}
+	h.recorder.Story(record.Story{
+		Seq: s.Seq, Asked: record.At(h.now), State: storyStates[story.State], Final: story.Final, Height: story.Height,
+	})
 }
 
 // pollStories lets the audit see whether a final story ever changes.

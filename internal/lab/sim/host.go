@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
@@ -35,9 +36,11 @@ type host struct {
 	sends     []scenario.Send // of its clients, in order
 	unsent    []scenario.Send // the end of that
 	accepted  []*scenario.Send
-	batches   uint64           // sealed with no chain, in all its lives
-	shelf     []shelved        // those of them that may have a live item
-	finalized []core.Finalized // a builder's, within the horizon
+	batches   uint64            // sealed with no chain, in all its lives
+	shelf     []shelved         // those of them that may have a live item
+	finalized []core.Finalized  // a builder's, within the horizon
+	history   chaintest.Records // and all of them, if the chain keeps its batches
+	amnesiac  bool              // its disk has been wiped or rolled back
 
 	usage          record.Sample         // of the current second
 	work           cost.Work             // likewise
@@ -129,6 +132,7 @@ func (h *host) suffer(step scenario.Step) {
 		if h.process != nil {
 			h.process.end("")
 		}
+		h.amnesiac = h.amnesiac || kind == scenario.Wipe || kind == scenario.Rollback
 		switch kind {
 		case scenario.Wipe:
 			h.wipe()

@@ -108,6 +108,9 @@ func (p *process) boot() {
 		config.Commits = p.commits()
 	}
 	if p.plan.IsBuilder(p.node) {
+		if p.consensus != nil && p.consensus.batches != nil {
+			config.Records = records{&p.history, p.host}
+		}
 		p.builder = builder.New(config)
 		for _, s := range slices.Backward(p.shelf) {
 			p.builder.Recall(s.Batch)

@@ -41,6 +41,7 @@ type Config struct {
 	Cores   int                                                  // how many folds may run at once
 	Uplink  float64                                              // what its line can send, in bytes a second; 0 if that is ample
 	Commits chain.Verifier                                       // nil if there is no chain
+	Records chain.Records                                        // a builder's, if there is a chain
 	Random  [32]byte                                             // secret and new at every start; the source of salts
 	Shape   overlay.Shape                                        // nil in a node; experiments/provers races other overlays
 
@@ -130,7 +131,7 @@ const (
 	LaneTick  Lane = iota // the tick's fold
 	LanePeer              // checking what peers sent
 	LaneSpare             // bundles, checkpoints and seals
-	LaneItem              // checking what clients sent
+	LaneItem              // checking what clients sent; at a builder, reading its disk for relays
 )
 
 // Widths says how many tasks may run at once, in the lanes that must not hold up the others. Anybody can

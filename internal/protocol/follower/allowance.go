@@ -36,9 +36,11 @@ func (a allowances) refill() {
 	maps.DeleteFunc(a.ahead, func(_ genesis.Node, bytes int) bool { return bytes <= 0 })
 }
 
+func (a allowances) affords(to *peer) bool { return a.ahead[to.node] < a.most }
+
 // afford returns an answer, if the peer may have one.
 func (h *Follower) afford(to *peer, answer func() []byte) []byte {
-	if h.ahead[to.node] >= h.most {
+	if !h.affords(to) {
 		return nil
 	}
 	encoded := answer()

@@ -63,6 +63,8 @@ type Follower struct {
 	witness
 	archive
 	inquiries
+	searches
+	desk
 	allowances
 }
 
@@ -81,6 +83,7 @@ type peer struct {
 
 	inquiry    *inquiry // unanswered
 	answeredAt uint64   // when its last inquiry was taken up
+	consulting bool     // that waits for the disk
 
 	running
 	amending
@@ -98,14 +101,18 @@ type Checked struct {
 	amendment bool // it was one, and not a notice
 	roster    *roster.Roster
 
-	inquiry *inquiry // in place of the above
-	verdict *chain.Verdict
+	inquiry  *inquiry // in place of the above
+	verdict  *chain.Verdict
+	findings *chain.Findings
+
+	consulted *consultation // or of all the above
 }
 
 // New returns a follower that starts its effects with emit. With no chain it never has any.
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
 	h.allowances, h.inherited = newAllowances(cfg.Genesis.IsRelay(cfg.Self)), make(map[uint64][]byte)
+	h.records = cfg.Records
 	h.trust = chain.TrustIn(cmp.Or(cfg.Roster, roster.New(cfg.Genesis)))
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
 		h.relay, h.witness = cfg.Genesis.IsRelay(cfg.Self), newWitness(h)
@@ -156,6 +163,7 @@ func (h *Follower) Forget(node genesis.Node) {
 		gone := h.peers[i]
 		h.peers = slices.Delete(h.peers, i, i+1)
 		h.passOn(gone, nil)
+		h.desk.forget(gone)
 	}
 }
 
@@ -307,8 +315,9 @@ func (h *Follower) check(from *peer, encoded []byte) {
 
 // Outcome is what a task has found. At most one of its parts is set.
 type Outcome struct {
-	Notice  *chain.Notice // finalized, and new to this node
-	Verdict *chain.Verdict
+	Notice   *chain.Notice // finalized, and new to this node
+	Verdict  *chain.Verdict
+	Findings *chain.Findings
 	// Offence is why Offender's link should end: honest peers pass on only notices that they have checked.
 	Offence  error
 	Offender genesis.Node
@@ -316,6 +325,13 @@ type Outcome struct {
 
 // Checked takes a task's result.
 func (h *Follower) Checked(c Checked) Outcome {
+	if c.consulted != nil {
+		h.consulted(c.consulted)
+		return Outcome{}
+	}
+	if c.inquiry != nil && c.inquiry.sought != nil {
+		return Outcome{Findings: h.searched(c.inquiry, c.findings)}
+	}
 	if c.inquiry != nil {
 		if c.verdict != nil && h.believe(c.verdict.Head()) != nil {
 			c.verdict = nil

@@ -16,14 +16,19 @@ import (
 // and 250 blocks at any load well below it.
 const archiveBytes = 96 << 20
 
-// archive is a builder's latest censuses, oldest first.
+// archive is the censuses that a builder has in memory, in the order that they are to go.
 type archive struct {
 	censuses []core.Finalized
 	bytes    int
 }
 
-func (a *archive) add(f core.Finalized) {
-	a.censuses, a.bytes = append(a.censuses, f), a.bytes+f.Census.Size()
+func (a *archive) add(f core.Finalized) { a.insert(len(a.censuses), f) }
+
+// addOld keeps one that was made again, while there is room beside the latest.
+func (a *archive) addOld(f core.Finalized) { a.insert(0, f) }
+
+func (a *archive) insert(at int, f core.Finalized) {
+	a.censuses, a.bytes = slices.Insert(a.censuses, at, f), a.bytes+f.Census.Size()
 	for a.bytes > archiveBytes && len(a.censuses) > 1 {
 		a.bytes -= a.censuses[0].Census.Size()
 		a.censuses = slices.Delete(a.censuses, 0, 1)
@@ -32,7 +37,7 @@ func (a *archive) add(f core.Finalized) {
 
 func (a *archive) verdict(m *wire.Inquiry) []byte {
 	for _, f := range a.censuses {
-		if f.Notice.Head.Closes(m.Expiry) {
+		if !m.Search && f.Notice.Head.Closes(m.Expiry) {
 			return f.Census.Verdict(f.Notice, m.IDs)
 		}
 	}
@@ -56,6 +61,9 @@ type inquiries struct {
 type inquiry struct {
 	client *peer // on whose behalf; nil for this node's own
 	doubts []Doubt
+
+	sought []item.ID // in place of doubts, if it is a search
+	tip    uint64    // when that began
 }
 
 // Inquire asks about the earliest doubts that a finalized batch has closed,
@@ -69,15 +77,7 @@ func (h *Follower) Inquire(doubts func(closed item.Time) []Doubt) {
 		h.after, h.idleUntil = 0, h.ticks+restTicks
 		return
 	}
-	// Builders come last, so this tries them first, and then relays that may have one.
-	var witness *peer
-	for range h.peers {
-		if p := h.peers[len(h.peers)-1-h.turn%len(h.peers)]; p.inquiry == nil {
-			witness = p
-			break
-		}
-		h.turn++
-	}
+	witness := h.idleWitness(&h.turn)
 	if witness == nil {
 		return
 	}
@@ -89,6 +89,18 @@ func (h *Follower) Inquire(doubts func(closed item.Time) []Doubt) {
 	}
 	witness.inquiry, h.idleUntil = &inquiry{doubts: slices.Clone(open)}, h.ticks+lateTicks
 	h.send(witness, m)
+}
+
+// idleWitness moves a turn on to a peer that has no inquiry to answer, or returns nil.
+// Builders come last, so it tries them first, and then relays that may have one.
+func (h *Follower) idleWitness(turn *int) *peer {
+	for range h.peers {
+		if p := h.peers[len(h.peers)-1-*turn%len(h.peers)]; p.inquiry == nil {
+			return p
+		}
+		*turn++
+	}
+	return nil
 }
 
 // answer takes up one inquiry a tick from each peer. A relay has no census, and
@@ -103,6 +115,9 @@ func (h *Follower) answer(from *peer, m *wire.Inquiry) {
 			return
 		}
 		reply.Encoded = h.afford(from, func() []byte { return h.archive.verdict(m) })
+		if reply.Encoded == nil && h.consult(from, m) {
+			return
+		}
 	}
 	h.send(from, reply)
 }
@@ -127,6 +142,13 @@ func (h *Follower) receiveVerdict(from *peer, encoded []byte) error {
 	commits, under := h.commits.Under(h.Roster()), h.Roster().Number()
 	h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
 		// A bad verdict is no offence: a relay passes on a builder's unread.
+		if q.sought != nil {
+			findings, _ := chain.OpenFindings(encoded, commits)
+			if findings != nil {
+				findings.Included = slices.DeleteFunc(findings.Included, func(f chain.Found) bool { return f.Head.RosterBefore() > under })
+			}
+			return Checked{findings: findings, inquiry: q}
+		}
 		verdict, _ := chain.OpenVerdict(encoded, commits)
 		if verdict != nil && verdict.Head().RosterBefore() > under {
 			verdict = nil // its signers may have left by an amendment that has come since

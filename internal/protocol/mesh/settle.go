@@ -24,8 +24,8 @@ func (m *Mesh) Finalized(e core.Finalized) {
 }
 
 // Followered takes the result of a follower's task, and drops what a new notice
-// settles. A verdict is for the role, and is returned.
-func (m *Mesh) Followered(e follower.Checked) *chain.Verdict {
+// settles. Verdicts and findings are for the role.
+func (m *Mesh) Followered(e follower.Checked) follower.Outcome {
 	outcome := m.follower.Checked(e)
 	if outcome.Offence != nil {
 		m.peers.Convict(outcome.Offender, outcome.Offence)
@@ -34,7 +34,7 @@ func (m *Mesh) Followered(e follower.Checked) *chain.Verdict {
 		m.settle(outcome.Notice.Settlement)
 	}
 	m.reseat()
-	return outcome.Verdict
+	return outcome
 }
 
 // settledInStep bounds the cells that one step drops. A block has nearly all that were pending.

@@ -16,7 +16,7 @@ type recovery struct {
 type recovered struct{ core.Recovered }
 
 // recover checks the disk's proofs like anyone else's, so that no fold can fail
-// on them. Stories are told meanwhile, by what the disk seems to hold.
+// on them. Stories go meanwhile by what the disk seems to hold.
 func (r *Relay) recover() {
 	disk := *r.recovering
 	r.reconcile(disk)

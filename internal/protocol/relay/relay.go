@@ -4,8 +4,8 @@
 // on the way if there is no room for it yet (admit.go); bundled if the
 // relay is busy, closed into a segment, folded (segment.go); and checkpointed,
 // after which its own proof is no longer needed (checkpoint.go). A start takes
-// back what the disk and the peers still have (recover.go). Package mesh takes
-// in what peers have; the relay folds it and passes it on (spread.go), and watches
+// back what the disk and the peers still have (recover.go), and asks builders about
+// the rest (recall.go). Package mesh takes in what peers have; the relay folds it and passes it on (spread.go), and watches
 // whether its builders do the same (builders.go).
 //
 // From the answer until it expires or is included, an item is on disk with a
@@ -56,6 +56,7 @@ type Relay struct {
 	lineup
 	checkpoints
 	recovery
+	recall
 	delivery
 	solitude
 }
@@ -73,7 +74,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r.publisher.SetUplink(cfg.Uplink)
 	r.gate = credit.NewGate(r.ledger, r.seat.Origin)
 	r.intake = newIntake(recovered)
-	r.recovering = &recovered
+	r.recovering, r.absent = &recovered, make(map[item.ID]time.Duration)
 	r.stories.restore(recovered.Stories)
 	return r
 }
@@ -125,7 +126,7 @@ func (r *Relay) Status() core.Status {
 	return s
 }
 
-// Story tells what became of an item that this relay accepted.
+// Story is what the relay has on an item. Clients get Tell's answer.
 func (r *Relay) Story(id item.ID) (core.Story, bool) { return r.stories.tell(id) }
 
 // Segment returns a segment that the relay holds under a verified proof, or nil.
@@ -181,6 +182,7 @@ func (r role) Tick() {
 		r.stories.sweep(r.mesh.Time(), r.cfg.Genesis.BlockInterval() == 0)
 	}
 	r.mesh.Follower().Inquire(r.stories.doubts)
+	r.search()
 	if r.mesh.MayFold() {
 		r.fold()
 	}

@@ -13,8 +13,11 @@ import (
 // expires first, a verdict says whether it was included through another relay.
 
 func (r *Relay) followered(e follower.Checked) {
-	if verdict := r.mesh.Followered(e); verdict != nil {
-		r.stories.judge(verdict)
+	switch outcome := r.mesh.Followered(e); {
+	case outcome.Verdict != nil:
+		r.stories.judge(outcome.Verdict)
+	case outcome.Findings != nil:
+		r.recalled(outcome.Findings)
 	}
 }
 

@@ -41,6 +41,7 @@ func (s *saga) blocks(n int) {
 				s.included[id] = d.Head.Height
 			}
 			n := chaintest.Commits{}.Sign(&d.Block)
+			s.Records.Add(n, d.Batch)
 			s.Post(sagaBuilder, core.Finalized{Notice: n, Census: s.ledger.Apply(d.Head, d.Batch)})
 		}
 		s.Ticks(1)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
@@ -40,7 +41,7 @@ func (s *Server) goalOf(r *http.Request) (goal, error) {
 	return goals[name], err
 }
 
-// follow yields an item's story at each look, until ctx ends, the client loses its slot, or the relay stops or can't tell.
+// follow yields an item's story at each look, until ctx ends, the client loses its slot, or the relay stops or has forgotten it.
 func (s *Server) follow(ctx context.Context, c *caller, story core.Story) iter.Seq[core.Story] {
 	return func(yield func(core.Story) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -56,10 +57,13 @@ func (s *Server) follow(ctx context.Context, c *caller, story core.Story) iter.S
 				return
 			default:
 			}
-			var err error
-			if story, err = s.Node.Story(ctx, story.ID); err != nil {
+			news, err := s.Node.Story(ctx, story.ID)
+			if refusal, refused := errors.AsType[*core.Refusal](err); refused && refusal.Code == core.CodeNotReady {
+				continue // it is finding out
+			} else if err != nil {
 				return
 			}
+			story = news
 		}
 	}
 }

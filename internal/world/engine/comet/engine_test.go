@@ -377,7 +377,7 @@ func TestABuilderJoinsAfterPruning(t *testing.T) {
 		s.start()
 	}
 	c.advance(2, old...)
-	const later = 300_000 // milliseconds, and the nonce of an item that is alive then
+	const later = 830_000 // milliseconds, and the nonce of an item that is alive then
 	c.skipped.Add(later)
 	c.offer(c.Segment(fixture.Tick+later/500, 0, later))
 	for _, s := range old {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 const (
@@ -187,11 +188,11 @@ func (v *Validator) put(b *batch.Batch) error {
 	return v.Batches.Put(b.Height, file)
 }
 
-// prune deletes what is beyond both the setting and twice the horizon: a
-// builder that joins needs one horizon, and may take another to fetch it.
+// prune deletes what is beyond both the setting and the batches that a relay's story may depend on.
+// That is enough for a builder that joins, which needs one horizon, and may take another to fetch it.
 func (v *Validator) prune(applied chain.Head) {
 	v.recent = append(v.recent, applied)
-	expired := slices.IndexFunc(v.recent, func(h chain.Head) bool { return h.Time.Add(2*chain.Horizon) > applied.Time })
+	expired := slices.IndexFunc(v.recent, func(h chain.Head) bool { return h.Time.Add(core.StoryRetention+chain.Horizon) > applied.Time })
 	if expired == 0 {
 		return // after a start, nothing is known of the times of older batches
 	}

@@ -1,0 +1,69 @@
+package chaintest
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// Records is a chain.Records in memory, of consecutive batches.
+type Records struct {
+	Batches []Record // oldest first
+	Stale   bool     // the builder has not caught up
+}
+
+// A Record is one finalized batch.
+type Record struct {
+	Notice *chain.Notice
+	Batch  *batch.Batch
+}
+
+// Add takes a later batch, and drops the rest if that leaves a gap.
+func (r *Records) Add(n *chain.Notice, b *batch.Batch) {
+	if _, last, _ := r.Span(); n.Height() != last+1 {
+		r.Batches = nil
+	}
+	r.Batches = append(r.Batches, Record{n, b})
+}
+
+// Span implements chain.Records.
+func (r *Records) Span() (first, last uint64, current bool) {
+	if len(r.Batches) == 0 {
+		return 1, 0, !r.Stale
+	}
+	return r.Batches[0].Notice.Height(), r.Batches[len(r.Batches)-1].Notice.Height(), !r.Stale
+}
+
+func (r *Records) at(height uint64) Record {
+	if first, last, _ := r.Span(); first <= height && height <= last {
+		return r.Batches[height-first]
+	}
+	return Record{}
+}
+
+// Notice implements chain.Records.
+func (r *Records) Notice(height uint64) *chain.Notice { return r.at(height).Notice }
+
+// Batch implements chain.Records.
+func (r *Records) Batch(height uint64) *batch.Batch { return r.at(height).Batch }
+
+// Heights implements chain.Records.
+func (r *Records) Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error) {
+	wanted, heights := make(map[item.ID]bool), make(map[item.ID]uint64)
+	for _, id := range ids {
+		wanted[id] = true
+	}
+	for _, record := range slices.Backward(r.Batches) {
+		if record.Batch.Time < since {
+			break
+		}
+		for id := range record.Batch.Items() {
+			if wanted[id] {
+				heights[id] = record.Notice.Height()
+			}
+		}
+	}
+	return heights, nil
+}

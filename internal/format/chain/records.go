@@ -1,0 +1,176 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// Records is a builder's finalized batches, from which it answers what its memory can't.
+// Its methods may read the disk, and are called off the builder's loop.
+type Records interface {
+	// Span is the unbroken run of heights that ends with its newest; none if first is above last.
+	// It is current if the builder has caught up, and so knows that the chain has no more.
+	Span() (first, last uint64, current bool)
+	// Notice and Batch return nil for what can't be read.
+	Notice(height uint64) *Notice
+	Batch(height uint64) *batch.Batch
+	// Heights says where some items are included. It may leave out the batches from before a time.
+	Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error)
+}
+
+// Recount makes again the census in which an expiry falls, and returns it with its notice, or nils.
+func Recount(r Records, expiry item.Time) (*Notice, *Census) {
+	first, last, _ := r.Span()
+	height := first + uint64(sort.Search(int(last+1-first), func(i int) bool {
+		n := r.Notice(first + uint64(i))
+		return n != nil && n.Head.Time >= expiry
+	}))
+	if height > last {
+		return nil, nil
+	}
+	n := r.Notice(height)
+	if n == nil || !n.Head.Closes(expiry) || expiry <= n.Head.Lost.Until {
+		return nil, nil
+	}
+	var earlier [][]inclusion // newest first
+	for height--; height >= first; height-- {
+		b := r.Batch(height)
+		if b == nil || b.Time.Add(Horizon) <= n.Head.Previous {
+			break
+		}
+		var closed []inclusion
+		for id, body := range b.Items() {
+			if n.Head.Closes(body.Expiry()) {
+				closed = append(closed, inclusion{id, body.Expiry(), height})
+			}
+		}
+		earlier = append(earlier, closed)
+	}
+	slices.Reverse(earlier)
+	census := (&Ledger{live: slices.Concat(earlier...)}).census(n.Head)
+	if census.Root() != n.Head.Census { // it lacks a batch that mattered
+		return nil, nil
+	}
+	return n, census
+}
+
+// Findings is what a builder found when it searched its batches for some items. That one is
+// included comes with evidence. That one is absent is the builder's word, and says nothing of later batches.
+type Findings struct {
+	Included []Found
+	Absent   []item.ID
+	Through  uint64 // the newest height that was searched
+}
+
+// Found is some items of one batch.
+type Found struct {
+	Head   Head
+	Bodies []item.Body
+}
+
+// Search returns the encoded Findings for at most MaxInquiry items, of which none expires before a time.
+// It leaves out those that the builder can't tell of, and those that come after the answer is full.
+func Search(r Records, ids []item.ID, earliest item.Time) []byte {
+	since := earliest.Add(-Horizon)
+	first, last, current := r.Span()
+	heights, err := r.Heights(ids, since)
+	if err != nil {
+		return nil
+	}
+	if again, _, _ := r.Span(); again > first { // a batch may have been pruned, or found damaged, before it was searched
+		first = again
+	}
+	var absent []item.ID
+	byHeight := make(map[uint64][]item.ID)
+	for _, id := range ids {
+		if height, included := heights[id]; !included {
+			absent = append(absent, id)
+		} else if first <= height && !slices.Contains(byHeight[height], id) {
+			byHeight[height] = append(byHeight[height], id)
+		}
+	}
+	if !current || !reachesBack(r, first, last, since) {
+		absent = nil
+	}
+	w := codec.AppendTo(nil)
+	w.Uint(last)
+	w.Count(len(absent))
+	for _, id := range absent {
+		w.Bytes(id[:])
+	}
+	for _, id := range ids { // in the order asked, so that the first is never left out
+		if height := heights[id]; byHeight[height] != nil && len(w.Buffer()) < fullBytes {
+			writeFound(&w, r, height, byHeight[height])
+			delete(byHeight, height)
+		}
+	}
+	return w.Buffer()
+}
+
+// reachesBack reports whether a run of heights has every batch since a time that anybody can have.
+func reachesBack(r Records, first, last uint64, since item.Time) bool {
+	if first == 1 {
+		return true
+	}
+	oldest, newest := r.Notice(first), r.Notice(last)
+	return oldest != nil && oldest.Head.Previous < since || newest != nil && newest.Head.Lost.Height+1 >= first
+}
+
+func writeFound(w *codec.Writer, r Records, height uint64, ids []item.ID) {
+	n, b := r.Notice(height), r.Batch(height)
+	if n == nil || b == nil {
+		return
+	}
+	var bodies []item.Body
+	for id, body := range b.Items() {
+		if slices.Contains(ids, id) {
+			bodies = append(bodies, body)
+		}
+	}
+	included := IncludedIn(b)
+	w.Bytes(n.Certificate())
+	w.Count(len(bodies))
+	for _, body := range bodies {
+		position, _ := included.position(body.ID())
+		w.Bytes(body)
+		included.writeOpening(w, position)
+	}
+}
+
+// OpenFindings decodes what Search returned, and checks its evidence.
+func OpenFindings(encoded []byte, v Verifier) (*Findings, error) {
+	r := codec.NewReader(encoded)
+	f := &Findings{Through: r.Uint()}
+	for range r.Count("absent items", MaxInquiry, hashBytes) {
+		f.Absent = append(f.Absent, r.Hash())
+	}
+	for left := MaxInquiry; r.OK() && r.More(); {
+		head, commit := readCertified(&r)
+		found, count := Found{Head: head}, r.Count("items", left, item.HeaderSize)
+		if left -= count; count == 0 {
+			r.Failf("batch %d is named for no item", head.Height)
+		}
+		for range count {
+			if body := r.Body(); r.OK() {
+				readOpening(&r, head, body.ID())
+				found.Bodies = append(found.Bodies, body)
+			}
+		}
+		if !r.OK() {
+			break
+		}
+		if err := v.Verify(head, commit); err != nil {
+			return nil, err
+		}
+		f.Included = append(f.Included, found)
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("%w: findings: %w", ErrMalformed, err)
+	}
+	return f, nil
+}

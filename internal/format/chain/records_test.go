@@ -1,0 +1,75 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// recorded has item n in batch n, for 1 to 3. Batch 4 is too late for item 1, and batch 5 for the rest.
+func recorded() *chaintest.Records {
+	var ledger chain.Ledger
+	records := new(chaintest.Records)
+	for i, at := range []item.Time{dawn - 50_000, dawn - 40_000, dawn - 30_000, dawn + 1, dawn + 10} {
+		var segments []*set.Segment
+		if i < 3 {
+			segments = append(segments, network.Segment(fixture.Tick+set.Tick(i), 0, i+1))
+		}
+		d := fixture.Must(draft(&ledger, at, segments...))
+		ledger.Apply(d.Head, d.Batch)
+		records.Add(commits.Sign(&d.Block), d.Batch)
+	}
+	return records
+}
+
+func TestACensusIsMadeAgainOnlyFromEveryBatchThatMatters(t *testing.T) {
+	for lacks := range 4 {
+		records := recorded()
+		records.Batches = records.Batches[lacks:]
+		for nonce, want := range map[int]uint64{1: 1, 2: 2, 3: 3, 4: 0} {
+			body := network.Body(nonce)
+			n, census := chain.Recount(records, body.Expiry())
+			if needs := min(nonce, 2); (census == nil) != (lacks >= needs) {
+				t.Fatalf("without %d batches, for item %d, a census was made: %v", lacks, nonce, census != nil)
+			} else if census == nil {
+				continue
+			}
+			verdict := fixture.Must(chain.OpenVerdict(census.Verdict(n, []item.ID{body.ID()}), commits))
+			if height, known := verdict.Fate(body.ID(), body.Expiry()); !known || height != want {
+				t.Errorf("item %d is told as in batch %d, known: %v", nonce, height, known)
+			}
+		}
+	}
+	if _, census := chain.Recount(recorded(), dawn+11); census != nil {
+		t.Error("a census was made for an expiry that no batch has closed")
+	}
+}
+
+func TestNoChangeToFindingsShowsAFalseInclusion(t *testing.T) {
+	ids := []item.ID{network.Body(2).ID(), network.Body(4).ID()}
+	records, short := recorded(), chaintest.Commits{Builders: 0}
+	for i := range records.Batches {
+		n := records.Batches[i].Notice
+		records.Batches[i].Notice = short.Sign(&chain.Block{Head: n.Head, Settlement: n.Settlement})
+	}
+	encoded := chain.Search(records, ids, dawn)
+	f := fixture.Must(chain.OpenFindings(encoded, short))
+	if len(f.Included) != 1 || !slices.Equal(f.Absent, ids[1:]) || f.Through != 5 {
+		t.Fatalf("the findings are %+v", f)
+	}
+	for at := range encoded {
+		flipped := slices.Clone(encoded)
+		flipped[at] ^= 1
+		for _, changed := range [][]byte{encoded, flipped, encoded[:at]} {
+			f, err := chain.OpenFindings(changed, short)
+			if err == nil && slices.ContainsFunc(f.Included, func(in chain.Found) bool { return in.Head.Height != 2 || in.Bodies[0].ID() != ids[0] }) {
+				t.Fatalf("with a change at byte %d, the findings are %+v", at, f)
+			}
+		}
+	}
+}

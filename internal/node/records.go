@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"math"
+
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/index"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// records is a builder's disk as a chain.Records. Its reads fail once the builder is draining, so that none holds up its end.
+type records struct{ b *builderRole }
+
+func (r records) Span() (first, last uint64, current bool) {
+	_, behind := r.b.Heights(math.MaxUint64) // first, so that the run is no older than the word that it is current
+	history, err := r.b.chain.history()
+	if err != nil || len(history.Heights) == 0 {
+		return history.Applied + 1, history.Applied, behind == nil && err == nil
+	}
+	return history.Heights[0], history.Heights[len(history.Heights)-1], behind == nil
+}
+
+func (r records) Notice(height uint64) *chain.Notice { return r.b.chain.app.Notice(height) }
+
+func (r records) Batch(height uint64) *batch.Batch {
+	if r.b.draining.Load() {
+		return nil
+	}
+	file, err := r.b.chain.app.File(height)
+	if err != nil {
+		return nil
+	}
+	b, _ := batch.Decode(file)
+	return b
+}
+
+func (r records) Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error) {
+	heights := make(map[item.ID]uint64)
+	for _, id := range ids {
+		if r.b.draining.Load() {
+			return nil, errStopped
+		}
+		hits, err := r.b.lookups.Find(context.Background(), index.Query{Field: index.ID, Value: id, Since: since}, 1)
+		if err != nil {
+			return nil, err
+		}
+		if len(hits) > 0 {
+			heights[id] = hits[0].Height
+		}
+	}
+	return heights, nil
+}

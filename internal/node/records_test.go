@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+func TestAWipedRelayAsksABuildersDiskBeforeItDeniesAnItem(t *testing.T) {
+	w, builderDisk := newLoneChain(t), vfs.NewMem()
+	relay, stop := w.start(0, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	builder, stopBuilder := w.start(theBuilder, builderDisk)
+	id := w.submit(relay)
+	var told client.Story
+	w.eventually("its ending", func(ctx context.Context) (err error) {
+		if told, err = relay.Story(ctx, id); err == nil && !told.Final {
+			err = fmt.Errorf("the story is %+v", told)
+		}
+		return err
+	})
+	w.awaitHeight(builder, told.Height+5)
+	stop()
+	stopBuilder()
+
+	relay, _ = w.start(0, w.wipe(0))
+	w.start(theBuilder, builderDisk)
+	firstAnswer := func(id item.ID) (story client.Story, status int) {
+		w.eventually("an answer", func(ctx context.Context) (err error) {
+			story, err = relay.Story(ctx, id)
+			if p := client.AsProblem(err); p != nil && !p.Refused() {
+				status, err = p.Status, nil
+			}
+			return err
+		})
+		return story, status
+	}
+	if story, status := firstAnswer(id); story.State != client.StateIncluded || story.Height != told.Height || story.Expiry != told.Expiry {
+		t.Errorf("it had said %+v, and now says %d %+v", told, status, story)
+	}
+	if story, status := firstAnswer(item.ID{1}); status != http.StatusNotFound {
+		t.Errorf("of an item that nobody sent it says %d %+v", status, story)
+	}
+}

@@ -1,0 +1,119 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// maxSought items that have no story may wait for a search: two seconds' worth.
+	maxSought = 4 * chain.MaxInquiry
+	// absentFor is how long a builder's word that an item is in no batch is passed on.
+	absentFor set.Ticks = 2
+)
+
+// ErrCatchingUp is Tell's answer while the relay finds out.
+var ErrCatchingUp = core.Refuse(core.CodeNotReady, "this relay has restarted, and has yet to find out whether a batch has the item; try again, or ask a builder. Sending the same bytes again is safe")
+
+// recall is how a relay finds out what an earlier life may have known.
+//
+// No relay can tell an old or empty disk from its own latest. Invariant: it says nothing of an
+// item that an earlier life may have seen included, until a builder has searched its batches for it.
+// That goes for each story that it inherits with no ending, and for any item of which it has
+// no story, for as long as that life's stories would have been kept.
+type recall struct {
+	sought []item.ID                 // that clients have asked about, oldest first
+	absent map[item.ID]time.Duration // when a builder last said so of one of those
+	// Clients and the disk take turns, since strangers can ask about anything.
+	clientsNext bool
+}
+
+// Tell is Story for clients. It returns ErrCatchingUp until it can vouch for the answer, and sets about that.
+func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
+	story, known := r.stories.tell(id)
+	switch s := r.stories.byID[id]; {
+	case known && (!s.inherited || s.Final):
+	case !known && (!r.remembers || r.recovering != nil): // peers may yet bring it back
+		return core.Story{}, false, ErrCatchingUp
+	case r.cfg.Genesis.BlockInterval() == 0:
+	case !known && r.mesh.Steady()-r.startedAt > item.MaxLifetime+core.StoryRetention:
+	case known && s.State != core.StateLost:
+		return core.Story{}, false, ErrCatchingUp
+	case !r.lately(id): // the relay holds no copy, so no notice would tell it
+		if len(r.sought) < maxSought && !slices.Contains(r.sought, id) {
+			r.sought = append(r.sought, id)
+		}
+		return core.Story{}, false, ErrCatchingUp
+	}
+	return story, known, nil
+}
+
+func (r *Relay) lately(id item.ID) bool {
+	at, said := r.absent[id]
+	return said && r.mesh.Steady()-at < r.cfg.Genesis.Tick().Of(absentFor)
+}
+
+// search is called once a tick. It waits for the relay to catch up, which ends most stories for nothing.
+func (r *Relay) search() {
+	maps.DeleteFunc(r.absent, func(id item.ID, _ time.Duration) bool { return !r.lately(id) })
+	if r.cfg.Genesis.BlockInterval() == 0 || !r.remembers || r.recovering != nil {
+		return
+	}
+	ids := r.stories.unrecalled(chain.MaxInquiry)
+	if len(r.sought) > 0 && (r.clientsNext || len(ids) == 0) {
+		ids, r.clientsNext = slices.Clone(r.sought[:min(len(r.sought), chain.MaxInquiry)]), true
+	} else {
+		r.clientsNext = false
+	}
+	earliest := r.mesh.Time()
+	for _, id := range ids {
+		if s, known := r.stories.byID[id]; known {
+			earliest = min(earliest, s.Expiry)
+		} else {
+			earliest = min(earliest, r.mesh.Time().Add(-core.StoryRetention))
+		}
+	}
+	if len(ids) == 0 || !r.mesh.Follower().Search(ids, earliest) {
+		return
+	}
+	if r.clientsNext { // a client that is still waiting asks again
+		r.sought = slices.Delete(r.sought, 0, len(ids))
+	}
+	r.clientsNext = !r.clientsNext
+}
+
+// unrecalled lists the first few inherited stories that wait for a search, but for the lost, which clients ask about.
+func (ss *stories) unrecalled(most int) (ids []item.ID) {
+	for _, s := range ss.open {
+		if s.inherited && !s.Final && s.State != core.StateLost && len(ids) < most {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+func (r *Relay) recalled(f *chain.Findings) {
+	for _, id := range f.Absent {
+		if s, known := r.stories.byID[id]; known && s.State != core.StateLost {
+			s.inherited = false // from here on, a notice or a verdict tells
+		} else {
+			r.absent[id] = r.mesh.Steady()
+		}
+	}
+	for _, found := range f.Included {
+		for _, body := range found.Bodies {
+			if id := body.ID(); body.Expiry().Add(core.StoryRetention) < r.mesh.Time() && r.stories.byID[id] == nil {
+				r.absent[id] = r.mesh.Steady() // its story would be forgotten by now
+			} else {
+				r.stories.begin(id, body.Expiry())
+				r.stories.end(id, found.Head.Height)
+			}
+		}
+	}
+}

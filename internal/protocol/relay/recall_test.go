@@ -1,0 +1,146 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// hear asks relay 0 about an item at each block, and returns each new thing that it says.
+func (s *saga) hear(body item.Body, blocks int) (said []core.State, last core.Story) {
+	for range blocks {
+		s.blocks(1)
+		if story, known, unsure := s.Relay(0).Tell(body.ID()); unsure == nil && known {
+			said, last = append(said, story.State), story
+		} else if unsure == nil {
+			said, last = append(said, "not found"), story
+		}
+	}
+	return slices.Compact(said), last
+}
+
+func (s *saga) wantIncluded(body item.Body, blocks int) {
+	s.t.Helper()
+	said, last := s.hear(body, blocks)
+	if height := s.included[body.ID()]; height == 0 || len(said) != 1 || last.Height != height || !last.Final {
+		s.t.Errorf("the item is in batch %d. The relay said %q, and in the end %+v", height, said, last)
+	}
+}
+
+func TestStoriesEndAfterALongAbsenceThoughTheBuilderHasRestarted(t *testing.T) {
+	s := newSaga(t)
+	passedOn, kept := lasting(s.Stage, 10*time.Second), lasting(s.Stage, 11*time.Second)
+	accept(t, s.Stage, 0, passedOn)
+	s.Ticks(2)
+	accept(t, s.Stage, 0, kept)
+	s.Kill(0)
+	s.blocks(150)
+	s.Kill(sagaBuilder)
+	s.Start(sagaBuilder)
+	s.blocks(5)
+	s.Start(0)
+	s.wantIncluded(passedOn, 15)
+	if said, last := s.hear(kept, 1); last.State != core.StateExpired || s.included[kept.ID()] != 0 {
+		t.Errorf("of the item that it never passed on, the relay says %q", said)
+	}
+}
+
+func TestARelayOnAnOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
+	for name, c := range map[string]struct {
+		lifetime time.Duration
+		disk     func(old core.Recovered) core.Recovered
+	}{
+		"old, while the item lives": {time.Minute, func(old core.Recovered) core.Recovered { return old }},
+		"old, after its expiry":     {8 * time.Second, func(old core.Recovered) core.Recovered { return old }},
+		"empty":                     {8 * time.Second, func(core.Recovered) core.Recovered { return core.Recovered{} }},
+		"with only the story": {time.Minute, func(old core.Recovered) core.Recovered {
+			body := old.Items[0].Body
+			return core.Recovered{Checkpoint: core.Checkpoint{Stories: []core.Story{{ID: body.ID(), State: core.StateAccepted, Expiry: body.Expiry()}}}}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSaga(t)
+			body := lasting(s.Stage, c.lifetime)
+			accept(t, s.Stage, 0, body)
+			old := core.Recovered{Items: slices.Clone(s.Nodes[0].Disk.Items)}
+			s.blocks(12)
+			s.Kill(0)
+			s.Nodes[0].Disk = c.disk(old)
+			s.Start(0)
+			s.wantIncluded(body, 15)
+		})
+	}
+}
+
+func TestARelayDeniesAnItemOnlyOnTheWordOfABuilderThatHasEveryBatch(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*saga)
+		want  []core.State
+	}{
+		"it has":             {func(*saga) {}, []core.State{"not found"}},
+		"it is catching up":  {func(s *saga) { s.Records.Stale = true }, nil},
+		"it lacks the first": {func(s *saga) { s.Records.Batches = s.Records.Batches[1:] }, nil},
+		"it is behind the relay": {func(s *saga) {
+			s.Intercept = func(_ int, e core.Effect) core.Effect {
+				if send, ok := e.(core.Send); ok && send.Message.Kind() == wire.KindVerdict {
+					if v := send.Message.(*wire.Verdict); len(v.Encoded) > 0 {
+						v.Encoded[0] = 1 // the height that it searched
+					}
+				}
+				return e
+			}
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSaga(t)
+			s.blocks(3)
+			c.spoil(s)
+			if said, _ := s.hear(s.Body(1), 10); !slices.Equal(said, c.want) {
+				t.Errorf("the relay said %q, want %q", said, c.want)
+			}
+		})
+	}
+}
+
+func TestInquiriesTakeTurnsAtABuildersDisk(t *testing.T) {
+	s := newSaga(t)
+	var held []core.Task
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if task, ok := e.(core.Task); ok && from == sagaBuilder && task.Lane == core.LaneItem {
+			held = append(held, task)
+			return nil
+		}
+		if send, ok := e.(core.Send); ok && send.Message.Kind() == wire.KindVerdict {
+			return nil // nobody's follower asked
+		}
+		return e
+	}
+	for range 10 {
+		for relay := range 2 {
+			s.Post(sagaBuilder, core.Received{Peer: relay, Message: &wire.Inquiry{Search: true, IDs: []item.ID{{byte(relay)}}}})
+		}
+		s.Ticks(1)
+	}
+	s.Nodes[sagaBuilder].Effects = nil
+	for done := 0; done < len(held); done++ {
+		if len(held) != done+1 {
+			t.Fatalf("%d searches are under way", len(held)-done)
+		}
+		s.Post(sagaBuilder, held[done].Run(nil))
+		s.Ticks(1)
+	}
+	var answered []int
+	for _, send := range stage.Effects[core.Send](s.Nodes[sagaBuilder]) {
+		if send.Message.Kind() == wire.KindVerdict {
+			answered = append(answered, send.Peer)
+		}
+	}
+	if !slices.Equal(answered, []int{0, 1}) {
+		t.Errorf("the disk answered relays %v, want each once", answered)
+	}
+}
