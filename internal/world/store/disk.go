@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pool "github.com/libp2p/go-buffer-pool"
@@ -94,6 +96,7 @@ func (d folder) write(name string, parts ...[]byte) error {
 	return errors.Join(writeSynced(file, parts...), file.Close())
 }
 
+// read returns a file. If parts of it are unreadable, it returns the rest with a *CorruptError.
 func (d folder) read(name string) ([]byte, error) {
 	file, err := d.fs.Open(d.join(name))
 	if err != nil {
@@ -105,10 +108,40 @@ func (d folder) read(name string) ([]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, info.Size())
-	if _, err := io.ReadFull(file, data); err != nil {
+	if _, err = io.ReadFull(file, data); errors.Is(err, syscall.EIO) {
+		err = salvage(file, d.join(name), data)
+	}
+	if err != nil && !isCorrupt(err) {
 		return nil, fmt.Errorf("read %s: %w", d.join(name), err)
 	}
-	return data, nil
+	return data, err
+}
+
+// salvage reads a file again by pages, and leaves zeros for those that fail again. That is how a bad
+// sector shows, and a flipped bit where the file system has checksums. The error spans all of them.
+func salvage(file vfs.File, path string, data []byte) error {
+	const pageBytes = 4 << 10
+	var bad *CorruptError
+	for at := 0; at < len(data); at += pageBytes {
+		page := data[at:min(at+pageBytes, len(data))]
+		switch n, err := file.ReadAt(page, int64(at)); {
+		case errors.Is(err, syscall.EIO):
+			clear(page)
+			bad = cmp.Or(bad, &CorruptError{File: path, Offset: int64(at)})
+			bad.Bytes = int64(at+len(page)) - bad.Offset
+		case n < len(page):
+			return err
+		}
+	}
+	if bad != nil {
+		return bad
+	}
+	return nil
+}
+
+func isCorrupt(err error) bool {
+	_, corrupt := errors.AsType[*CorruptError](err)
+	return corrupt
 }
 
 // remove deletes a file. The deletion is not synced: whatever this package

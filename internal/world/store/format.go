@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"log/slog"
 	"strings"
 
@@ -34,7 +33,7 @@ func markLine(text string) string {
 // mark returns a mark's text, or "" if it is missing or damaged.
 func (d folder) mark(name string) (string, error) {
 	data, err := d.read(name)
-	if errors.Is(err, fs.ErrNotExist) {
+	if isDamage(err) {
 		return "", nil
 	}
 	if text, _, _ := strings.Cut(string(data), ", checksum "); markLine(text) == string(data) {

@@ -86,7 +86,8 @@ func (j *journal) replay(take func(payload []byte) (uint64, error)) (damage []er
 
 func (j *journal) replayFile(file *journalFile, take func(payload []byte) (uint64, error)) (corrupt []span, _ error) {
 	data, err := j.dir.read(file.name)
-	if err != nil {
+	unreadable, partly := errors.AsType[*CorruptError](err)
+	if err != nil && !partly {
 		return nil, err
 	}
 	f, size := newFramer(file.name), int64(len(data))
@@ -101,6 +102,9 @@ func (j *journal) replayFile(file *journalFile, take func(payload []byte) (uint6
 	records, corrupt := f.scan(data)
 	if size < f.synced {
 		corrupt = append(corrupt, span{size, f.synced})
+	}
+	if partly && len(corrupt) == 0 { // at the end of a file, zeros pass for a write that was never synced
+		corrupt = append(corrupt, span{unreadable.Offset, unreadable.Offset + unreadable.Bytes})
 	}
 	for _, r := range records {
 		if rank, err := take(r.payload); err == nil {

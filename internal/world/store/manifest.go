@@ -145,6 +145,5 @@ func (m *manifest) closeFile() {
 
 // isDamage tells a file that is gone or unreadable from a disk that can't be read at all.
 func isDamage(err error) bool {
-	_, corrupt := errors.AsType[*CorruptError](err)
-	return corrupt || errors.Is(err, fs.ErrNotExist)
+	return isCorrupt(err) || errors.Is(err, fs.ErrNotExist)
 }

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// withBadPage fails each read of a file that touches the page at an offset.
+func withBadPage(disk vfs.FS, name string, at int64) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.HasSuffix(op.Path, "/"+name) && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt && op.Offset == at) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+func TestAnUnreadablePageIsReportedAndCostsNoMoreThanItsContents(t *testing.T) {
+	const page = 4 << 10
+	disk := vfs.NewMem()
+	l, _ := open(t, disk)
+	new(confirmed).work(l, 1)
+	l.Close()
+	sound := make(map[string][]byte)
+	for _, name := range slices.DeleteFunc(files(disk, ""), func(name string) bool { return name == "LOCK" }) {
+		sound[name] = contents(disk, name)
+	}
+	for name, data := range sound {
+		for _, at := range []int{0, (len(data) - 1) / page * page} {
+			zeroed := slices.Clone(data)
+			clear(zeroed[at:min(at+page, len(data))])
+			sound[name] = zeroed
+			want, _, _ := recoverFrom(diskOf(sound))
+			sound[name] = data
+			got, reports, err := recoverFrom(withBadPage(diskOf(sound), name, int64(at)))
+			if got.Damage = want.Damage; err != nil || reports == 0 || !reflect.DeepEqual(got.Stories, want.Stories) || len(got.Items) != len(want.Items) {
+				t.Errorf("%s, at %d: %d reports, %v; %d items, want %d", name, at, reports, err, len(got.Items), len(want.Items))
+			}
+		}
+		if _, reports, err := recoverFrom(withBadPage(diskOf(sound), name, -1)); err != nil || reports != 0 {
+			t.Errorf("%s could be read at the second try, and there are %d reports, %v", name, reports, err)
+		}
+	}
+}
