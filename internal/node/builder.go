@@ -135,7 +135,7 @@ func (b *builderRole) sealed(e core.Sealed) {
 	select {
 	case b.unwritten <- u:
 	default:
-		b.report(u, errDiskBehind)
+		go b.report(u, errDiskBehind) // it posts to the loop, which this is
 	}
 }
 
@@ -148,6 +148,7 @@ func (b *builderRole) write(sealed *batch.Batch) error {
 
 func (b *builderRole) report(u unwritten, err error) {
 	if b.noteWrite(err) != nil {
+		b.post(core.Unstored{Batch: u.batch}) // before the answer, so that a retry has its items
 		u.answer(core.Sealed{Refusal: core.Refuse(core.CodeDisk, "the batch could not be stored; the builder's log says why")})
 		return
 	}

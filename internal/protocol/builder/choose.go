@@ -14,7 +14,7 @@ import (
 // All of this is for a seal's task.
 
 // unsealed returns, oldest first and each once, the items in reach that have not been sealed and are alive at some time.
-func unsealed(live snapshot, sealedUntil map[item.ID]item.Time, reaches func(set.Name) bool, at item.Time) (candidates []candidate, sources []*source) {
+func unsealed(live snapshot, sealedItems map[item.ID]sealing, reaches func(set.Name) bool, at item.Time) (candidates []candidate, sources []*source) {
 	seen := map[item.ID]bool{}
 	for _, r := range live {
 		for _, s := range r.segments {
@@ -24,7 +24,7 @@ func unsealed(live snapshot, sealedUntil map[item.ID]item.Time, reaches func(set
 			from := &source{Segment: s, ids: s.IDs()}
 			sources = append(sources, from)
 			for i, body := range s.Items() {
-				if _, sealed := sealedUntil[from.ids[i]]; sealed || body.Expiry() <= at {
+				if _, sealed := sealedItems[from.ids[i]]; sealed || body.Expiry() <= at {
 					continue
 				}
 				if from.left++; !seen[from.ids[i]] { // a copy is looked at again, in case the first is dropped unsealed

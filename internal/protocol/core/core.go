@@ -221,6 +221,8 @@ type (
 		Batch   *batch.Batch
 		Refusal *Refusal
 	}
+	// Unstored is an event: a sealed batch could not be stored, so nobody has it, and it is as if it had not been sealed.
+	Unstored struct{ Batch *batch.Batch }
 )
 
 // A builder's part in the chain.
