@@ -45,7 +45,7 @@ func TestARelaysKeySignsItsLeaveOnlyWhenItHasHandedOnAndThenAcceptsNoMore(t *tes
 	submitted, err := run("submit --relay " + api(0))
 	check(t, err)
 	leaver.Stop(patience)
-	refused(sign+" --dir relay0", "before a builder had confirmed")
+	refused(sign+" --dir relay0", "before its last items were included")
 
 	n.start("builder", "builder0").AwaitReady(ctx, client.NewNode(api(2), nil))
 	leaver = n.start("relay", "relay0")

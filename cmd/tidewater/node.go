@@ -126,6 +126,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
+	opts.HandOn = handOnSignal()
 	return runNode(ctx, opts)
 }
 

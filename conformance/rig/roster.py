@@ -21,7 +21,7 @@ async def join(run, nodes):
 async def rekey(run, nodes):
     """A relay's own request. It keeps its folder."""
     node, = nodes
-    await node.end(signal.SIGTERM)
+    await _hand_on(node)
     await _amend(run, node, ["rekey", node.seat, node.next_entry], [[node.key_file, "--dir", node.disk], [node.next_key]])
     yield
     node.take_next_key(run.helpdesk)
@@ -32,7 +32,7 @@ async def rekey(run, nodes):
 async def leave(run, nodes):
     node, = nodes
     node.gone = True
-    await node.end(signal.SIGTERM)
+    await _hand_on(node)
     await _amend(run, node, ["leave", node.seat], [[node.key_file, "--dir", node.disk]])
     yield
 
@@ -55,6 +55,13 @@ async def replace(run, nodes):
     yield
     node.take_next_key(run.helpdesk)
     node.start(lost_from=0)
+
+
+async def _hand_on(node):
+    node.process.send_signal(signal.SIGUSR1)
+    while "handed on" not in (await node.api.call("/v1/status")).json().get("not_ready", ""):
+        await asyncio.sleep(0.1)
+    await node.end(signal.SIGTERM)
 
 
 def _quorum(run):

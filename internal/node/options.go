@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,6 +58,8 @@ type Options struct {
 	Uplink float64
 	// KeepBatches is how many of its newest batches a builder keeps at least; 0 is all.
 	KeepBatches int
+	// HandOn, when it yields, has a relay refuse new items and go on with the rest, as it must before it leaves.
+	HandOn <-chan os.Signal
 	// Absent lists builders, by their index, that this builder is to vote without.
 	Absent []int
 	// AbsentRelays likewise lists relays, whose word on the chain's height it is not to wait for.

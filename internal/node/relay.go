@@ -101,8 +101,14 @@ func (r *relayRole) apply(effect core.Effect) bool {
 	return true
 }
 
-// tend tries the disk once a tick while any write fails, since no client may come to a relay that is not ready.
+// tend heeds the operator, and tries the disk once a tick while any write fails, since no client may come to a relay that is not ready.
 func (r *relayRole) tend() {
+	select {
+	case <-r.opts.HandOn:
+		r.log.Info("taking no more items until it is restarted")
+		r.relay.Drain()
+	default:
+	}
 	g := r.opts.Genesis
 	if time.Since(r.probedAt) >= g.Tick().Length() && (r.diskFailing.Load() || r.disk.Trouble(relay.AnswerWithin) != nil) {
 		r.probedAt = time.Now()
@@ -121,18 +127,20 @@ func (r *relayRole) amend(s *core.Status) {
 func (r *relayRole) expose(cfg *api.Config) { cfg.Relay = r }
 
 func (r *relayRole) drain() {
-	drained := false
+	drained, handedOn := false, false
 	for deadline := time.Now().Add(r.opts.Genesis.Tick().Of(drainLimit)); !drained && time.Now().Before(deadline); {
 		_ = r.call(context.Background(), func() { // fails only once the loop has ended
 			r.relay.Drain()
-			drained = r.relay.HandedOn()
+			drained, handedOn = r.relay.Delivered(), r.relay.HandedOn()
 		})
 		time.Sleep(r.opts.Genesis.Tick().Of(drainPoll))
 	}
 	if !drained {
 		r.log.Warn("stopping before a builder has confirmed its last items; they are on its disk")
-	} else if err := r.disk.HandedOn(); err != nil {
-		r.log.Warn("cannot note that a builder has all its items", "err", err)
+	} else if handedOn {
+		if err := r.disk.HandedOn(); err != nil {
+			r.log.Warn("cannot note that it has handed on all its items", "err", err)
+		}
 	}
 	time.Sleep(r.opts.Genesis.Tick().Of(pullTime))
 }

@@ -67,7 +67,7 @@ func (h *host) stopFor(change *scenario.PlannedChange) {
 	}
 	var drain func()
 	drain = func() {
-		if p.relay.Drain(); p.relay.HandedOn() {
+		if p.relay.Drain(); p.relay.Delivered() {
 			p.after(tick.Of(pullTime), end)
 		} else {
 			p.later(tick.Of(drainPoll), drain)

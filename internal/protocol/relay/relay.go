@@ -147,16 +147,22 @@ func (r *Relay) Drain() { r.draining = true }
 // Drained reports whether every item that was accepted has gone out to the peers.
 func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && len(r.requests) == 0 }
 
-// HandedOn reports whether a builder has also had the last of them, so that none needs this relay any more.
-func (r *Relay) HandedOn() bool {
+// Delivered reports whether a builder has also had the last of them, so that a short absence delays none.
+func (r *Relay) Delivered() bool {
 	reached := func(p *peers.Peer) bool { return p.Beat.Report.Reached >= r.lastName }
-	return r.Drained() && r.recovering == nil && (r.ownItems == 0 || slices.ContainsFunc(r.reporting(), reached))
+	return r.HandedOn() || r.Drained() && r.recovering == nil && slices.ContainsFunc(r.reporting(), reached)
 }
+
+// HandedOn reports whether every one is included or past its expiry, so that none needs this relay's disk any more.
+// Nothing less will do: other nodes hold an item only in memory.
+func (r *Relay) HandedOn() bool { return r.Drained() && r.recovering == nil && r.ownItems == 0 }
 
 func (r *Relay) notReady() string {
 	switch why := r.mesh.NotReady(); {
+	case r.draining && r.HandedOn():
+		return "it takes no more items, and has handed on all that it took"
 	case r.draining:
-		return "it is shutting down"
+		return "it takes no more items, and still carries some"
 	case why != "" && (why != mesh.CatchingUp || !r.remembers):
 		return why
 	case !r.mesh.Roster().Latest(r.cfg.Self).Holds(r.cfg.Term):

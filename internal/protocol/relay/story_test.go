@@ -102,3 +102,15 @@ func TestWithNoChainASealedItemIsNeverToldAsExpired(t *testing.T) {
 		t.Errorf("the story is %+v", story)
 	}
 }
+
+func TestARelayHasHandedOnOnlyWhatNoRestartOfTheOthersCanLose(t *testing.T) {
+	s := newSaga(t)
+	accept(t, s.Stage, 0, s.Body(1))
+	s.Relay(0).Drain()
+	if s.Ticks(12); !s.Covered(s.Body(1)) || s.Relay(0).HandedOn() {
+		t.Errorf("no batch has the item. The builder has it in memory: %v; it is handed on: %v", s.Covered(s.Body(1)), s.Relay(0).HandedOn())
+	}
+	if s.blocks(3); !s.Relay(0).HandedOn() || !strings.Contains(s.Relay(0).Status().NotReady, "handed on") {
+		t.Errorf("the item is in batch %d, and the relay says: %s", s.included[s.Body(1).ID()], s.Relay(0).Status().NotReady)
+	}
+}

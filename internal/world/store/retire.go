@@ -11,10 +11,10 @@ import (
 
 // A relay that is cut off can't hear that its key has left, and would accept items that nobody will
 // include. So its key signs its own end only through its folder, and this mark keeps two things true:
-// a builder has all that the key accepted there, and the key will accept nothing more there.
+// all that the key accepted there is included or has expired, and the key will accept nothing more there.
 const (
 	stoppedFile = "STOPPED"
-	handedOn    = "a builder has all that it accepted"
+	handedOn    = "all that it accepted is included or has expired"
 )
 
 func retired(key item.Hash) string { return fmt.Sprintf("the key %v has signed its own end", key) }
@@ -33,7 +33,7 @@ func (l *Log) Resume(key item.Hash) error {
 	return errors.Join(l.dir.remove(stoppedFile), l.dir.sync())
 }
 
-// HandedOn notes that the relay accepts no more, and that a builder has all that it did.
+// HandedOn notes that the relay accepts no more, and that all that it did is included or has expired.
 func (l *Log) HandedOn() error { return l.dir.setMark(stoppedFile, handedOn) }
 
 // Retire keeps a key from running on a relay's folder again. It fails unless the relay has stopped, and handed on.
@@ -47,7 +47,7 @@ func (o Owner) Retire(disk vfs.FS, path string, key item.Hash) error {
 	}
 	defer lock.Close()
 	if text, err := dir.mark(stoppedFile); text != handedOn && text != retired(key) {
-		return errors.Join(fmt.Errorf("%s ended before a builder had confirmed its last items: start it, and stop it again when it is ready", o.Seat), err)
+		return errors.Join(fmt.Errorf("%s ended before its last items were included: start it, send it SIGUSR1, and stop it when its status says that it has handed on", o.Seat), err)
 	}
 	return dir.setMark(stoppedFile, retired(key))
 }
