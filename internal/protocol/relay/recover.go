@@ -57,6 +57,9 @@ func (r *Relay) recovered(e recovered) {
 	r.recovering = nil
 	r.saved = core.Checkpoint{Column: e.Column, Through: e.Through}
 	for s := range e.Column.Set.Segments() {
+		if r.loseIfVoid(s) {
+			continue
+		}
 		for _, body := range s.Items() {
 			r.stories.accept(body.ID(), body.Expiry())
 		}

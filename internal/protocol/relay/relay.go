@@ -189,6 +189,7 @@ func (r role) Tick() {
 	}
 	r.mesh.Follower().Inquire(r.stories.doubts)
 	r.search()
+	r.loseUnsignable()
 	if r.mesh.MayFold() {
 		r.fold()
 	}
@@ -213,6 +214,7 @@ func (r role) Dropped(segments []*set.Segment) {
 		if s.Name().Origin == r.seat.Origin {
 			r.ownItems -= s.Len()
 			r.endStories(s)
+			r.loseIfVoid(s)
 		}
 	}
 }

@@ -194,5 +194,10 @@ func (r *Relay) segmentFolded() {
 	for _, id := range r.closed.IDs {
 		r.stories.cover(id, r.closedName)
 	}
+	if !r.mesh.Roster().MaySign(r.cfg.Self, r.cfg.Term, r.closedName.Tick) { // it has heard during the fold
+		for _, id := range r.closed.IDs {
+			r.stories.lose(id)
+		}
+	}
 	r.closed = run{}
 }

@@ -149,8 +149,10 @@ func (r *Relay) adopt(column proof.Aggregate) {
 	for _, opened := range column.Set.Rows() {
 		row := r.mesh.Pool().Row(opened.ID())
 		for _, s := range opened.Pick(opened.Origins().Minus(row.Known)) {
-			row.Prove(s)
-			proven = append(proven, s)
+			if !r.mesh.Roster().Void(s) {
+				row.Prove(s)
+				proven = append(proven, s)
+			}
 		}
 	}
 	r.mesh.Proven(&fold.Whole{Aggregate: column, From: r.cfg.Self}, proven)

@@ -1,0 +1,40 @@
+package relay
+
+import (
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A relay that is cut off may hear late that its key's term has ended. What it has accepted
+// since will never be included through it, so it says lost, and clients send those items elsewhere.
+
+// loseIfVoid reports whether one of the relay's segments is from beyond its key's term.
+func (r *Relay) loseIfVoid(s *set.Segment) bool {
+	if !r.mesh.Roster().Void(s) {
+		return false
+	}
+	for _, body := range s.Items() {
+		r.stories.lose(body.ID())
+	}
+	return true
+}
+
+func (ss *stories) lose(id item.ID) {
+	if s, ok := ss.byID[id]; ok && s.pending() {
+		ss.move(s, core.StateLost)
+	}
+}
+
+// loseUnsignable is for the items that are in no segment when the key can sign no more.
+func (r *Relay) loseUnsignable() {
+	seats := r.mesh.Roster()
+	if !seats.Latest(r.cfg.Self).Follows(r.cfg.Term) || seats.MaySign(r.cfg.Self, r.cfg.Term, r.mesh.Row()) {
+		return
+	}
+	for _, s := range r.stories.open {
+		if s.State == core.StateAccepted {
+			r.stories.move(s, core.StateLost)
+		}
+	}
+}
