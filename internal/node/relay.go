@@ -101,8 +101,9 @@ func (r *relayRole) apply(effect core.Effect) bool {
 	return true
 }
 
-// tend heeds the operator, and tries the disk once a tick while any write fails, since no client may come to a relay that is not ready.
+// tend heeds twins and the operator, and tries the disk once a tick while any write fails, since no client may come to a relay that is not ready.
 func (r *relayRole) tend() {
+	r.relay.Displace(r.host.Displaced())
 	select {
 	case <-r.opts.HandOn:
 		r.log.Info("taking no more items until it is restarted")

@@ -43,6 +43,7 @@ type Relay struct {
 	window     window
 	stories    stories
 	draining   bool
+	displaced  bool
 	started    bool
 	remembers  bool // it has caught up once, so it knows its own column, and accepting takes no more than that
 	startedAt  time.Duration
@@ -144,6 +145,10 @@ func (r *Relay) Tally() *witness.Tally { return r.mesh.Tally() }
 // Drain makes the relay refuse new items, and go on with the rest.
 func (r *Relay) Drain() { r.draining = true }
 
+// Displace says whether another process has this relay's key, at its address in the roster. Both would
+// give their segments the same names, and peers keep one of each, so this one then accepts nothing.
+func (r *Relay) Displace(displaced bool) { r.displaced = displaced }
+
 // Drained reports whether every item that was accepted has gone out to the peers.
 func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && len(r.requests) == 0 }
 
@@ -163,6 +168,8 @@ func (r *Relay) notReady() string {
 		return "it takes no more items, and has handed on all that it took"
 	case r.draining:
 		return "it takes no more items, and still carries some"
+	case r.displaced:
+		return "another process has its key, at its address in the roster"
 	case why != "" && (why != mesh.CatchingUp || !r.remembers):
 		return why
 	case !r.mesh.Roster().Latest(r.cfg.Self).Holds(r.cfg.Term):

@@ -215,7 +215,7 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 		return errors.New("the signature is not of this session")
 	}
 	if members.seats[peer].MemberKey == theirs.Key.Hash() { // a successor is no twin
-		s.twins.note(peer, theirs.Run, c.began)
+		s.twins.note(peer, theirs.Run, c.began, c.dialled)
 	}
 	c.peer, c.key, c.version, c.column = peer, theirs.Key.Hash(), agreed, theirs.Column
 	return nil

@@ -25,6 +25,10 @@ type twins struct {
 	mu     sync.Mutex
 	peers  map[genesis.Node]*runs // at most the roster
 	sought time.Time
+	owed   bool // another call, as soon as one may be made
+	met    bool // another run has answered the call that is under way
+	// displaced is whether another run answered the last call, and so is the one that the roster lists.
+	displaced bool
 }
 
 type runs struct {
@@ -34,7 +38,7 @@ type runs struct {
 }
 
 // note takes a handshake that began at some time, and has just succeeded.
-func (t *twins) note(peer genesis.Node, r run, began time.Time) {
+func (t *twins) note(peer genesis.Node, r run, began time.Time, dialled bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.peers[peer] == nil {
@@ -44,7 +48,7 @@ func (t *twins) note(peer genesis.Node, r run, began time.Time) {
 	switch {
 	case peer == t.self:
 		if r != t.own {
-			p.doubled = now
+			p.doubled, t.met = now, t.met || dialled
 		}
 	case r == p.current:
 	case began.Before(p.changed): // it may be the last word of a run that has ended
@@ -56,21 +60,31 @@ func (t *twins) note(peer genesis.Node, r run, began time.Time) {
 	}
 }
 
-// SeekTwin dials this node's own address in the roster, unless it has just done so.
+// SeekTwin dials this node's own address in the roster, now or as soon as it may.
 // Of two twins, at most one listens there, and the handshake shows each to the other.
-func (h *Host) SeekTwin() {
+func (h *Host) SeekTwin() { h.seekTwin(true) }
+
+// Displaced reports whether another process with this node's key is at its address in the roster.
+// It also makes the calls that are due, so a node that cares asks often.
+func (h *Host) Displaced() bool { return h.seekTwin(false) }
+
+func (h *Host) seekTwin(wanted bool) (displaced bool) {
 	t := h.handshaker.twins
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if time.Since(t.sought) < seekEvery {
-		return
+	if t.owed = t.owed || wanted || t.displaced; !t.owed || time.Since(t.sought) < seekEvery {
+		return t.displaced
 	}
-	t.sought = time.Now()
+	t.sought, t.owed = time.Now(), false
 	h.tasks.Go(func() {
 		if c, err := h.connect(h.ctx, t.self, linkService, wire.Column{}); err == nil {
 			c.close() // the other end has turned it away already
 		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.displaced, t.met = t.met, false
 	})
+	return t.displaced
 }
 
 // Twins lists in order the nodes, this one included, that have been seen running twice at once since a time.
