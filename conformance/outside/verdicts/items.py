@@ -75,7 +75,10 @@ def stories(j):
             if final and final.answered < a.sent and not any(l.disk != "kept" and final.answered < l.start <= a.answered for l in j.lives[relay]):
                 if state == "404" or any(a.said.get(k) != final.said.get(k) for k in ("state", "final", "height")):
                     yield Miss(25, "a final story changes", f"{what}; it was {final.said['state']} {final.said.get('height', '')}")
-            if state != "included" and since + SIX < a.sent:
+            # Any relay that is sent an included item carries that copy, and says so, until a block settles it as a repeat.
+            copied = old and state in ("accepted", "covered", "undecided") and any(
+                s.node == relay and s.status == 200 and s.said["state"] != "included" and old.start < s.answered and s.sent <= a.answered for s in j.sent[item])
+            if state != "included" and since + SIX < a.sent and not copied:
                 if not old and state == "expired":
                     yield Miss(29, "`expired` of an item in a lost batch" if key[0] <= j.lost_height else f"`expired` {j.state_of(relay, a.sent)}", f"{what}; batch {key[0]} was final at {j.t(since)}")
                 elif old and (state in ("expired", "lost", "404") or since + SIX < old.start):

@@ -111,9 +111,16 @@ func (r *Relay) recalled(f *chain.Findings) {
 			if id := body.ID(); body.Expiry().Add(core.StoryRetention) < r.mesh.Time() && r.stories.byID[id] == nil {
 				r.absent[id] = r.mesh.Steady() // its story would be forgotten by now
 			} else {
-				r.stories.begin(id, body.Expiry())
-				r.stories.end(id, found.Head.Height)
+				r.stories.found(body, found.Head.Height)
 			}
 		}
 	}
+}
+
+// found ends a story as a search has. If the disk has none to go back to, it needn't wait for a checkpoint: the next life would search again.
+func (ss *stories) found(body item.Body, height uint64) {
+	if id := body.ID(); ss.byID[id] == nil {
+		ss.begin(id, body.Expiry()).onDisk = true
+	}
+	ss.end(body.ID(), height)
 }

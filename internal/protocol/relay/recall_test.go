@@ -77,6 +77,19 @@ func TestARelayOnAnOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	}
 }
 
+func TestAnEndingThatAWipedRelayFindsAgainIsFinalAtOnce(t *testing.T) {
+	s := newSaga(t)
+	accept(t, s.Stage, 0, s.Body(1))
+	s.blocks(10)
+	s.Kill(0)
+	s.Nodes[0].Disk = core.Recovered{}
+	s.Start(0)
+	s.blocks(10)
+	if said, last := s.hear(s.Body(1), 2); len(said) != 1 || !last.Final {
+		t.Errorf("the relay said %q, and then %+v", said, last)
+	}
+}
+
 func TestARelayDeniesAnItemOnlyOnTheWordOfABuilderThatHasEveryBatch(t *testing.T) {
 	for name, c := range map[string]struct {
 		spoil func(*saga)
