@@ -155,12 +155,14 @@ func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && len(r.requests) 
 // Delivered reports whether a builder has also had the last of them, so that a short absence delays none.
 func (r *Relay) Delivered() bool {
 	reached := func(p *peers.Peer) bool { return p.Beat.Report.Reached >= r.lastName }
-	return r.HandedOn() || r.Drained() && r.recovering == nil && slices.ContainsFunc(r.reporting(), reached)
+	return r.Drained() && r.recovering == nil && (r.ownItems == 0 || slices.ContainsFunc(r.reporting(), reached))
 }
 
 // HandedOn reports whether every one is included or past its expiry, so that none needs this relay's disk any more.
 // Nothing less will do: other nodes hold an item only in memory.
-func (r *Relay) HandedOn() bool { return r.Drained() && r.recovering == nil && r.ownItems == 0 }
+func (r *Relay) HandedOn() bool {
+	return r.Drained() && r.recovering == nil && !slices.ContainsFunc(r.stories.open, (*story).pending)
+}
 
 func (r *Relay) notReady() string {
 	switch why := r.mesh.NotReady(); {
