@@ -71,6 +71,8 @@ func TestARelayThatLostAnItemSaysSoAndTheWalletSendsItAgain(t *testing.T) {
 	second.Kill()
 	check(t, os.Remove(checkpoint))
 	n.start("relay", "relay0")
+	n.start("relay", "relay1")
+	n.start("builder", "builder0") // until that has looked, the relay can't know that no batch has the item
 	awaitState(ctx, t, relay, receipt.Story.ID, client.StateLost)
 
 	status, err := relay.Status(ctx)
@@ -85,8 +87,6 @@ func TestARelayThatLostAnItemSaysSoAndTheWalletSendsItAgain(t *testing.T) {
 		}
 	}
 
-	n.start("relay", "relay1")
-	n.start("builder", "builder0")
 	_, err = wallet.Wait(ctx, receipt, nil)
 	check(t, err)
 }

@@ -40,12 +40,20 @@ class Observers:
     async def sweep_stories(self, relay):
         """Asks for the story of every item that a relay accepted. Returns whether all that it has are final."""
         accepted = {s.id for s in self.record.submissions if s.relay == relay.number and s.status == 200}
-        for item in accepted - self.swept[relay.number]:
+        waiting = accepted - self.swept[relay.number]
+
+        async def ask():
+            while waiting:
+                await sweep(waiting.pop())
+
+        async def sweep(item):
             reply = await self._story(relay, item)
             story = reply.json()
             no_census = story.get("state") == "undecided" and self.loss  # stories.py says whether that excuses it
             if reply.status == 404 or story.get("final") or no_census:
                 self.swept[relay.number].add(item)
+
+        await asyncio.gather(*(ask() for _ in range(16)))  # a relay that has lost its disk asks a builder, once a tick
         return accepted == self.swept[relay.number]
 
     async def sweep_batches(self, builder):
