@@ -53,11 +53,15 @@ func (w *world) commits() chaintest.Commits {
 
 func (w *world) startChain(a *actor) {
 	w.consensus = &consensus{world: w, actor: a, told: make([]uint64, w.plan.Network.Builders)}
-	if slices.ContainsFunc(w.plan.Outages, func(o scenario.Outage) bool { return o.Kind == scenario.Wipe || o.Kind == scenario.Rollback }) {
+	if slices.ContainsFunc(w.plan.Outages, losesDisk) {
 		w.consensus.batches = make(map[uint64]*batch.Batch)
 	}
 	w.consensus.planErrands()
 	a.after(BootTime/2, w.consensus.askForProposal)
+}
+
+func losesDisk(o scenario.Outage) bool {
+	return o.Kind == scenario.Wipe || o.Kind == scenario.Rollback || o.Change != nil && o.Change.Kind == scenario.Replace
 }
 
 func (c *consensus) builder(index int) genesis.Node { return c.plan.Network.Relays + index }

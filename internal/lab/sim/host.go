@@ -132,12 +132,11 @@ func (h *host) suffer(step scenario.Step) {
 		if h.process != nil {
 			h.process.end("")
 		}
-		h.amnesiac = h.amnesiac || kind == scenario.Wipe || kind == scenario.Rollback
 		switch kind {
 		case scenario.Wipe:
 			h.wipe()
 		case scenario.Rollback:
-			h.disk.durable, h.kept = h.backups[step.Outage], h.rosterBackups[step.Outage]
+			h.disk.durable, h.kept, h.amnesiac = h.backups[step.Outage], h.rosterBackups[step.Outage], true
 			h.shelf = slices.DeleteFunc(h.shelf, func(s shelved) bool { return s.at > h.now-scenario.RollbackAge })
 		}
 	}
@@ -154,7 +153,7 @@ func (h *host) suffer(step scenario.Step) {
 	}
 }
 
-func (h *host) wipe() { h.disk.durable, h.shelf, h.kept = contents{}, nil, nil }
+func (h *host) wipe() { h.disk.durable, h.shelf, h.kept, h.amnesiac = contents{}, nil, nil, true }
 
 // restart starts a process if there is none, and neither a fault nor a change to its seat keeps it down.
 func (h *host) restart() {
