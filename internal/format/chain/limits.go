@@ -45,3 +45,13 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 	l.BatchBytes = (item.MaxSize+1)*l.Items + 48*l.Segments + 1<<20
 	return l
 }
+
+// Interval is how long after a block the next is due. One that holds more than admission lets in between two may
+// have left a backlog, behind which new items would expire. So the next follows it at once.
+func Interval(g *genesis.Genesis, last *Notice) time.Duration {
+	l := LimitsOf(g)
+	if 8*int(last.Head.Items) > 5*l.Items || last.Settlement.Len() >= l.Segments { // 125% of one interval, of the two that fit
+		return 0
+	}
+	return g.BlockInterval()
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -112,4 +113,27 @@ func BenchmarkRatedNotice(b *testing.B) {
 			b.ReportMetric(float64(len(encoded)), "notice-B")
 		})
 	}
+}
+
+func TestABlockThatMayHaveLeftABacklogIsFollowedAtOnce(t *testing.T) {
+	g := rated(10, 4, time.Second)
+	limits := chain.LimitsOf(g)
+	for items, want := range map[int]time.Duration{0: time.Second, limits.Items * 5 / 8: time.Second, limits.Items*5/8 + 1: 0, limits.Items: 0} {
+		var segments []*set.Segment
+		for i := range items {
+			segments = append(segments, cell(set.Tick(i)*1_000_000, 0, 0, i))
+		}
+		a := proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: fixture.Now, Proof: make(proof.Proof, proof.Size)}
+		d := fixture.Must(new(chain.Ledger).Draft(network.ID, limits, 0, a))
+		if got := chain.Interval(g, chaintest.Commits{Builders: 4}.Sign(&d.Block)); got != want {
+			t.Errorf("after %d items of at most %d, the next block is due in %v, want %v", items, limits.Items, got, want)
+		}
+	}
+}
+
+// After a halt the pool is full, and each of its items is owed within two blocks.
+func TestTwoBlocksHoldAFullPool(t *testing.T) {
+	g := rated(20_000, 4000, 10*time.Second)
+	items := chain.LimitsOf(g).Items
+	knownbug.Expect(t, 28, 2*items < g.PoolLimit(), "a block holds %d items, and the pool %d", items, g.PoolLimit())
 }

@@ -293,7 +293,7 @@ func (e *Engine) untilNextBlock() time.Duration {
 	if tip == nil {
 		return 0
 	}
-	return min(e.interval, max(0, tip.Head.Time.Add(e.interval).Sub(e.Now())))
+	return min(e.interval, max(0, tip.Head.Time.Add(chain.Interval(e.Genesis, tip)).Sub(e.Now())))
 }
 
 // arrivals remembers when each builder sent its latest proposal. Whoever knew a
