@@ -231,3 +231,12 @@ func TestBodiesAreServedAtABoundedRateOverAllOfAPeersLinks(t *testing.T) {
 		t.Errorf("%d bytes were served in the last tick, want up to %d", last, most)
 	}
 }
+
+func TestAnAnswerWithNoRoomForStubsLeavesNothingOut(t *testing.T) {
+	large := fixture.NewNetwork(4, "free").Segment(fixture.Tick, 0, make([]int, 160)...)
+	pull := &wire.Pull{Rows: []wire.RowPull{{RowID: large.Name().Row(), Stubs: set.Bitmap{1}}}}
+	find := func(set.RowID, set.Bitmap) []*set.Segment { return []*set.Segment{large} }
+	if answer := publish.Answer(pull, find, wire.AnswerBytes(g), 0); len(answer.Segments) != 1 {
+		t.Errorf("a segment of %d bytes was left out, and its row can't be opened", len(large.Bodies()))
+	}
+}

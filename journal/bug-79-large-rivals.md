@@ -1,0 +1,11 @@
+# Bug 79: large rivals kept builders from opening honest feeds' rows
+
+**How it showed.** A hostile tenth gave builders other versions of their segments than relays had. Honest items took 10 ticks.
+
+**Cause.** To open a row a builder needs the feed's stub of each rival. With no room for stubs, the feed sent small segments whole and left large ones out.
+
+**Fix.** It sends those whole too.
+
+**Test.** `TestAnAnswerWithNoRoomForStubsLeavesNothingOut`.
+
+**Cost.** Bytes under that attack, within the limit on an answer.
