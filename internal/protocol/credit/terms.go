@@ -67,6 +67,21 @@ func (l *Ledger) Consult(r Reports) {
 	l.Heed(t)
 }
 
+// Overlooks reports whether a relay in one mesh hears under a tenth of the rating from others, and sees no need for a level so low.
+func (l *Ledger) Overlooks(level float64) bool {
+	var others float64
+	for t := l.now - maxLag; t < l.now-fresh; t++ {
+		others += float64(l.used.at(t).used-l.own.at(t).used) / (maxLag - fresh)
+	}
+	return others < l.rating/10 && level < l.alone.terms.Level
+}
+
+// Warn holds such a relay to its builders' level, until Unwarn.
+func (l *Ledger) Warn(level float64) { l.Heed(Terms{level, 0}) }
+
+// Unwarn leaves a relay in one mesh to its own budget.
+func (l *Ledger) Unwarn() { l.heeded, l.terms = false, l.alone.terms }
+
 // doubtful reports whether anyone denies an overload, or the relay has only its peers' word,
 // or hears of just one or two builders, and so many may be hostile.
 func (r Reports) doubtful() bool {

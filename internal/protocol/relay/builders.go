@@ -95,9 +95,12 @@ func (r *Relay) watchBuilders() {
 	for i := range r.sent {
 		if s := &r.sent[i]; !s.judged && overlay.Closed(r.cfg.Genesis, s.name.Row()).Add(r.cfg.Genesis.Tick().Of(vouchedWithin)) <= r.mesh.Time() {
 			s.judged = true
-			r.judge(s)
+			if r.judge(s); !r.vouchedFor(s) {
+				r.noteUnvouched(s.name)
+			}
 		}
 	}
+	r.pursue()
 	r.forgiveInAHalt()
 }
 
@@ -162,7 +165,7 @@ func (r *Relay) peersHave() bool {
 
 // Beat tells a peer what the builders say, and how far its column has come, if the relay can be counted on to pass that on.
 func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
-	if p.IsRelay() {
+	if p.IsRelay() && r.cfg.Genesis.ShardCount() > 1 {
 		beat.Hearsay = r.hearsay()
 	}
 	if p.IsRelay() && r.fed {

@@ -1,0 +1,11 @@
+# Bug 31: a censored relay that missed its vouchers never left its builder
+
+**How it showed.** A relay's peers and builder censored it, and it restarted, or stalled for 700 ms, just after its last items. All ten expired.
+
+**Cause.** A segment was judged once. A stall excused it for good, and a restart forgot it.
+
+**Fix.** `relay/pursue.go`. A relay remembers its live segments that too few have vouched for. Once a block has passed one over, it shows its column to one builder after another, until a third have had it.
+
+**Tests.** `a-censored-relay-restarts` and `a-censored-relay-stalls`, in which nothing may expire. They are in `scenarios/open`, since the items are still 5 to 7 ticks late, as in bug 81.
+
+**Cost.** A round of links for each relay whose unvouched segment a block leaves out. With no chain, for each relay that restarts with items pending.
