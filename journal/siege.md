@@ -81,7 +81,7 @@ Segments that are included, and not yet expired, can be replayed as in 2 until a
 At the rated load's Zipf rates a replay alone made nothing late, with 16 to 250 origins in each shard: the reserve, and a feed's share of work, absorbed it. So a plotter first uses up the reserve with its own old segments.
 With 16 origins in each shard, **124 honest cells missed their six ticks** in 10 s, and with the plotter alone none. Those are `included-rows` and `no-included-rows` in the rig, where the blocks never come. We have not run it on processes.
 
-Unlike an expired segment, an included one can't be told by itself from one that is owed. The cure is for a starting builder to settle by notices, as a relay does, before it has the batches. It would need them faster than peers now allow.
+Unlike an expired segment, an included one can't be told by itself from one that is owed. The cure is for a starting builder to settle by notices, as a relay does, before it has the batches. It would need them faster than peers now allow. It was [mended another way](bug-78-replayed-rows.md).
 
 ### Witnesses
 
@@ -98,9 +98,9 @@ A relay judges its inputs by what it holds, so if they all prove the empty set i
 | that relay is busy | passes | passes |
 | it is wiped and killed, and so is a builder | passes | passes |
 | an overload | **125.2% of the rating is accepted** | passes |
-| an overload, and 100 items/s more at that relay | [**142.4%**](../scenarios/open/a-blind-relay-in-an-overload.toml) | passes |
+| an overload, and 100 items/s more at that relay | [**142.4%**](../scenarios/regressions/a-blind-relay-in-an-overload.toml) | passes |
 
-Both failures pass if the same peers censor only a few origins. In shards a relay has its terms from its builders. In one mesh it works them out from what it hears, and takes silence for spare credit. The cure is to heed builders there too.
+Both failures pass if the same peers censor only a few origins. In shards a relay has its terms from its builders. In one mesh it works them out from what it hears, and takes silence for spare credit. It now [heeds builders there too](bug-40-a-blind-relay.md).
 
 ### Proposers in a row
 

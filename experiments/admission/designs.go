@@ -77,7 +77,7 @@ func (l *creditLedger) gate(origin int) gate {
 	return g
 }
 func (l *creditLedger) carry(s *set.Segment) bool { return l.Carry(s) }
-func (l *creditLedger) waits(origin int) bool     { return l.Waiting().Has(origin) }
+func (l *creditLedger) waits(origin int) bool     { return l.Waiting(0).Has(origin) }
 
 func (l *creditLedger) tick(row set.Tick) []int {
 	l.Tick(row, l.world.situation(l.view))

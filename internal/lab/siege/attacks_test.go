@@ -51,6 +51,7 @@ var attacks = []attack{
 	{name: "hostage", atStart: true, feed: both(beatInThePast, proveFullColumns)},
 	{name: "unreadable-notices", feed: showAnUnreadableNotice},
 	{name: "private-blocks", feed: proveFullColumns},
+	{name: "hoards-and-answers", feed: hoardOrAnswerHeavily},
 	{name: "lagging-haves", builder: both(seemToLag, haveEverything)},
 }
 
@@ -301,6 +302,15 @@ func proveFullColumns(p *peer) {
 		}
 		return full
 	})
+}
+
+// hoardOrAnswerHeavily fills both the builder's room for old segments and its room for unproven ones.
+func hoardOrAnswerHeavily(p *peer) {
+	if p.feedsOf(p.g.Seat(p.node).Shard)[0] == p.node {
+		proveFullColumns(p)
+	} else {
+		answerHeavily(p)
+	}
 }
 
 // beatInThePast keeps a feed's beats from ever being newer than the builder's start.

@@ -99,7 +99,7 @@ func (b *Backfill) announce(peer *peers.Peer) {
 	for ; len(m.backlog) > 0; m.backlog = m.backlog[1:] {
 		id := m.backlog[0]
 		origins := b.announced[id].And(b.pool.Find(id).Live)
-		if room -= wire.RowBytes(origins); room < 0 {
+		if room -= wire.RowBytes(origins); room < 0 || len(have.Rows) >= wire.MaxRows*b.g.ShardCount() {
 			break
 		}
 		if !origins.Empty() {

@@ -56,7 +56,7 @@ func (b *Backfill) Have(peer *peers.Peer, have *wire.Have) (overdue bool) {
 	return overdue
 }
 
-// Level reports whether we have all of a shard that a builder had before some row, as far as it has said.
+// Level reports whether we have, or have deferred, all of a shard that a builder had before some row, as far as it has said.
 func (b *Backfill) Level(peer *peers.Peer, shard int, before set.Tick) bool {
 	m := b.member(peer)
 	if !m.described.Has(shard) {
@@ -64,7 +64,7 @@ func (b *Backfill) Level(peer *peers.Peer, shard int, before set.Tick) bool {
 	}
 	for _, has := range []cells{m.fresh, m.old} {
 		for id, origins := range has {
-			if id.Shard == shard && id.Tick < before && b.news(id, origins) != nil {
+			if id.Shard == shard && id.Tick < before && b.pool.Find(id).HasNews(b.news(id, origins)) {
 				return false
 			}
 		}
@@ -100,10 +100,15 @@ func (b *Backfill) Ask(builders []*peers.Peer, pace Pace) {
 	}
 	var candidates []candidate
 	var failures []int
+	for _, m := range b.members { // one that is no longer to be asked must not keep what it was given
+		if m.link != nil && slices.ContainsFunc(m.asks, func(a ask) bool { return b.now >= a.until }) {
+			b.review(m, pace.Patient)
+		}
+	}
 	for _, peer := range builders {
 		m := b.member(peer)
 		wait, now := b.wait(peer, pace)
-		if now || slices.ContainsFunc(m.asks, func(a ask) bool { return b.now >= a.until }) {
+		if now {
 			b.review(m, pace.Patient)
 		}
 		if failures = append(failures, m.failures); now && len(m.fresh)+len(m.old) > 0 {

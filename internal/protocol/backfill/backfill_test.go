@@ -36,7 +36,7 @@ type builder struct {
 
 func newBuilder(index int) *builder {
 	g, b := network.Genesis, &builder{pool: pool.New(network.Genesis)}
-	b.Backfill = backfill.New(g, relays+index, b.pool, func(int) set.Bitmap { return b.waiting })
+	b.Backfill = backfill.New(g, relays+index, b.pool, func(set.RowID) set.Bitmap { return b.waiting })
 	b.table = peers.NewTable(g, overlay.NewLayout(g), relays+index, func(e core.Effect) { b.sent = append(b.sent, e.(core.Send)) }, b.Unlinked)
 	b.wake()
 	return b
@@ -301,4 +301,75 @@ func TestWhatWouldBeDeferredIsAskedForOnlyOnceItsOriginHasCredit(t *testing.T) {
 	if b.ask(); len(take[*wire.Want](b)) != 1 {
 		t.Error("it did not ask when the origin had credit again")
 	}
+}
+
+func TestADeferredCellIsAskedForOnceItsOriginNoLongerWaits(t *testing.T) {
+	us, s := newBuilder(0), network.Segment(fixture.Tick-20, 1, 0)
+	us.pool.Row(s.Name().Row()).Defer(s)
+	us.waiting.Add(1)
+	if us.hear(us.link(1), have(s.Name())); len(take[*wire.Want](us)) > 0 {
+		t.Fatal("it was asked for while its origin waited")
+	}
+	us.waiting = nil // no feed offers it any more
+	for range 4 {
+		us.wake()
+		us.ask()
+	}
+	if len(take[*wire.Want](us)) == 0 {
+		t.Error("it was not asked of the builder that has it")
+	}
+}
+
+// A builder that says that it lags is no longer among those to ask, and is not hung up on either.
+func TestABuilderThatIsNoLongerAskedKeepsNoCellReserved(t *testing.T) {
+	us, cell := newBuilder(0), set.Name{Tick: fixture.Tick - 3}
+	us.hear(us.link(1), have(cell))
+	honest := us.link(2)
+	us.hear(honest, have(cell))
+	if asked := take[*wire.Want](us); len(asked) != 1 || asked[0].Peer == honest.Node {
+		t.Fatalf("it asked %v, want only the first", asked)
+	}
+	for range 8 {
+		us.wake()
+		us.Ask([]*peers.Peer{honest}, backfill.Pace{})
+	}
+	if len(take[*wire.Want](us)) == 0 {
+		t.Error("the other builder that has the cell was not asked within two ticks")
+	}
+}
+
+// In one large mesh a link comes up while 45 s of rows are pending, and then one relay's backlog of 115 s comes.
+func TestNewsAndBacklogTogetherFitInAHave(t *testing.T) {
+	const relays = 4000
+	n := fixture.NewChain(relays, 4, time.Second)
+	g, decoder, p := n.Genesis, wire.NewDecoder(n.Genesis), pool.New(n.Genesis)
+	b := backfill.New(g, relays, p, nil)
+	table := peers.NewTable(g, overlay.NewLayout(g), relays, func(e core.Effect) {
+		if _, err := decoder.Decode(wire.Append(nil, e.(core.Send).Message)); err != nil {
+			t.Errorf("the other builder would ban this one: %v", err)
+		}
+	}, b.Unlinked)
+	p.Advance(fixture.Tick)
+	b.Advance(0, fixture.Now)
+	body := n.Body(0)
+	prove := func(age set.Tick, origin int) {
+		s := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick - 3 - age, Origin: origin}, 1, body))
+		p.Row(s.Name().Row()).Prove(s)
+	}
+	tick := func() {
+		table.Tick()
+		b.Tick(table.Linked())
+	}
+	for age := range set.Tick(90) {
+		for origin := 0; origin < relays; origin += 4 {
+			prove(age, origin)
+		}
+		tick()
+	}
+	table.Connected(relays+1, false).HearBeat(&wire.Beat{Sure: true}, 0)
+	tick()
+	for age := range set.Tick(230) {
+		prove(age, 1)
+	}
+	tick()
 }

@@ -79,8 +79,11 @@ type run struct {
 	lull          int // ticks since there was any to speak of
 }
 
-// NewBudget takes the ledgers of the shards that share a rating. Until it has heard otherwise, an overload may be going on.
+// NewBudget takes the ledgers of the shards that share a rating, and at a builder its memory. Until it has heard otherwise, an overload may be going on.
 func NewBudget(ledgers ...*Ledger) *Budget {
+	for _, l := range ledgers {
+		l.warehouse = ledgers[0].warehouse
+	}
 	return &Budget{ledgers: ledgers, terms: Terms{Level: math.Inf(1)}, quiet: fresh}
 }
 

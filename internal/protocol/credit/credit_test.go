@@ -48,7 +48,7 @@ func newNode(g *genesis.Genesis, builder bool) *node {
 
 func (n *node) hear(s *set.Segment) bool {
 	origin := s.Name().Origin
-	if n.Waiting().Has(origin) || !n.Carry(s) {
+	if n.Waiting(s.Name().Tick).Has(origin) || !n.Carry(s) {
 		n.deferred[origin] = append(n.deferred[origin], s)
 		return false
 	}
@@ -220,7 +220,7 @@ func TestAFloodIsHeldToTheBoundAndDefersNobodyElse(t *testing.T) {
 					continue
 				}
 				for old := c.oldRows; old >= 0; old-- {
-					if n.Waiting().Has(origin) && len(n.deferred[origin]) > 2 {
+					if n.Waiting(0).Has(origin) && len(n.deferred[origin]) > 2 {
 						break // it has enough on offer
 					}
 					n.hear(full(n.row-set.Tick(100*old), origin))
@@ -253,11 +253,11 @@ func TestEveryDeferredSegmentGetsItsTurn(t *testing.T) {
 		}
 		// An origin pays for each segment as for its largest, at an equal share or more, and may wait as long again for its tick.
 		for range int(2 * float64(weight+64) / n.share()) {
-			if n.tick(); n.Waiting().Empty() {
+			if n.tick(); n.Waiting(0).Empty() {
 				return
 			}
 		}
-		t.Fatalf("origins %v are still waiting", slices.Collect(n.Waiting().All()))
+		t.Fatalf("origins %v are still waiting", slices.Collect(n.Waiting(0).All()))
 	})
 }
 
@@ -286,7 +286,7 @@ func TestAnHonestOriginThatWasDeferredOnceStopsWaiting(t *testing.T) {
 		n.Tick(n.row, s)
 		n.Carry(segment(n.row-1, 2, 20, 0))
 	}
-	if n.Waiting().Has(2) {
+	if n.Waiting(0).Has(2) {
 		t.Error("it is still waiting, well within its allowance")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -34,12 +35,14 @@ type allowance struct {
 	turnsUntil    set.Tick
 	hurried       float64 // what it has had by turns, or young from the reserve, less what it has earned since
 	inrush        float64 // what it has had for nothing, since the node fell behind
+	floods        bool    // its young segments are among those that wait; at a relay, all are
+	backlog
 }
 
 // A queue decides which segments are carried now.
 //
-// Invariant: but for about a pool's worth in each catch-up, all that is carried has been paid for from its origin's allowance or from the
-// reserve. Both fill at bounded rates. A waiting origin's fills too, so every deferred segment gets its turn.
+// Invariant: but for about a pool's worth in each catch-up, all that is carried has been paid for from its origin's allowance, from the
+// reserve or as arrears (backlog.go). All fill at bounded rates. A waiting origin's fills too, so every deferred segment gets its turn.
 type queue struct {
 	slack                float64
 	reserve, fullReserve float64
@@ -49,21 +52,29 @@ type queue struct {
 	earned  float64
 	own     *account // the relay's, or nil
 	waiting set.Bitmap
-	turns   []int
+	// flooding is the origins whose young segments wait too.
+	flooding set.Bitmap
+	turns    []int
+
+	warehouse *warehouse // a builder's, or nil
+	held      float64    // this shard's part of what that holds,
+	claimants int        // and of those that wait for it
 }
 
-func (l *Ledger) openQueue(builder bool, builders int) {
+func (l *Ledger) openQueue(g *genesis.Genesis, builder bool) {
 	l.earned = math.Inf(1)
 	l.slack, l.fullReserve = relaySlack, reserveBytes/itemBytes
 	if l.sharded {
 		l.fullReserve /= 2
 	}
 	if builder {
-		l.slack, l.fullReserve, l.earned = builderSlack, 2*l.fullReserve, leastDrip/float64(builders)
+		l.slack, l.fullReserve, l.earned = builderSlack, 2*l.fullReserve, leastDrip/float64(len(g.Builders))
+		l.warehouse = newWarehouse(g)
 	}
 	l.reserve = l.fullReserve
 	for i := range l.accounts {
-		l.accounts[i].balance = l.savings(&l.accounts[i])
+		a := &l.accounts[i]
+		a.balance, a.saved = l.savings(a), l.savings(a)
 	}
 }
 
@@ -76,32 +87,76 @@ func (l *Ledger) savings(a *account) float64 {
 // Carry counts a segment that has just been proven, the node's own too. It reports
 // whether the segment goes live. If not it is deferred, and kept as a stub.
 func (l *Ledger) Carry(s *set.Segment) bool {
-	name, weight := s.Name(), weigh(s.Len(), len(s.Bodies()))
+	weight := weigh(s.Len(), len(s.Bodies()))
+	return l.carry(s.Name(), weight, float32(weight)*float32(s.Demand())/float32(s.Len()))
+}
+
+func (l *Ledger) carry(name set.Name, weight float64, asked float32) bool {
 	a := &l.accounts[name.Origin]
 	afforded := weight <= a.balance
+	l.hear(a, name.Tick)
 	carried := l.pay(a, name, weight)
 	if !carried {
-		l.waiting.Add(name.Origin)
+		l.wait(name.Origin, !l.apart(name.Tick) && !l.inArrears(a, name.Tick))
+	} else if l.warehouse != nil {
+		l.held, l.warehouse.held = l.held+weight, l.warehouse.held+weight
 	}
-	if a.largest = max(a.largest, weight); !l.waiting.Has(name.Origin) { // so a flood takes no credit from the others
-		l.note(a, afforded, entry{name.Tick, float32(weight), float32(weight) * float32(s.Demand()) / float32(s.Len())})
+	if a.largest = max(a.largest, weight); carried && !l.flooding.Has(name.Origin) { // so a flood takes no credit from the others
+		l.believe(a, name.Tick, weight)
+		l.note(a, afforded, entry{name.Tick, float32(weight), asked})
 	}
 	return carried
 }
 
+func (l *Ledger) old(row set.Tick) bool { return row < l.now-maxLag }
+
+// apart reports whether a row's segments are paid for as a builder's backlog.
+func (l *Ledger) apart(row set.Tick) bool { return l.warehouse != nil && l.old(row) }
+
+// reserveFor is what is left of the reserve for a row. A builder keeps half of it for young segments.
+func (l *Ledger) reserveFor(row set.Tick) float64 {
+	if l.apart(row) {
+		return l.reserve - l.fullReserve/2
+	}
+	return l.reserve
+}
+
+func (l *Ledger) wait(origin int, floods bool) {
+	if l.waiting.Add(origin); floods {
+		l.accounts[origin].floods = true
+		l.flooding.Add(origin)
+	}
+}
+
+// fits is for any node. A relay's pool is bounded by what it lets origins have.
+func (l *Ledger) fits(weight, room float64) bool {
+	return l.warehouse == nil || l.warehouse.fits(weight, room)
+}
+
+// uncrowded reports whether there is room for what is nobody's own credit. A relay keeps a part of its pool for its clients.
+func (l *Ledger) uncrowded(part float64) bool {
+	if l.warehouse != nil {
+		return l.warehouse.fits(0, sharedRoom)
+	}
+	return float64(l.situation.Pending) < part*l.pool
+}
+
 func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
 	// A young segment that leaps far over what its origin has asked for is deferred at the first honest node, and spreads no further.
-	old := name.Tick < l.now-maxLag
+	old := l.old(name.Tick)
 	backlog := old || weight <= 2*a.asked+4*leastDepth && l.mayHurry(a)
 	switch {
+	case !l.fits(weight, wholeRoom) || old && !l.fits(weight, oldRoom):
+		return false
 	case a == l.own || l.situation.CatchingUp && l.rushIn(a, weight):
+	case (l.apart(name.Tick) || l.inArrears(a, name.Tick)) && l.payBacklog(a, name.Tick, weight):
 	case a.turns > 0 && l.now <= a.turnsUntil:
 		a.turns, a.balance, a.hurried = a.turns-1, a.balance-weight, a.hurried+weight
-	case l.waiting.Has(name.Origin):
+	case l.Waiting(name.Tick).Has(name.Origin):
 		return false
-	case weight <= a.balance:
+	case weight <= a.balance && (!l.apart(name.Tick) || a.floods):
 		a.balance -= weight
-	case backlog && weight <= l.reserve && float64(l.situation.Pending) < l.pool*3/4:
+	case backlog && weight <= l.reserveFor(name.Tick) && l.uncrowded(0.75):
 		if l.reserve -= weight; !old {
 			a.hurried += weight
 		}
@@ -112,11 +167,12 @@ func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
 }
 
 // rushIn reports whether a node that is catching up may take a segment for nothing. Hostile origins have many pools' worth to give it.
+// Beyond an origin's own part, a builder goes on to its arrears.
 func (l *Ledger) rushIn(a *account, weight float64) bool {
 	switch {
 	case a.inrush+weight <= inrushParts*l.pool/l.origins():
 		a.inrush += weight
-	case l.inrush+weight <= max(l.pool/2, l.fullReserve):
+	case l.warehouse == nil && l.inrush+weight <= max(l.pool/2, l.fullReserve):
 		l.inrush += weight
 	default:
 		return false
@@ -127,10 +183,13 @@ func (l *Ledger) rushIn(a *account, weight float64) bool {
 func (l *Ledger) mayHurry(a *account) bool { return a.hurried < hurriedCeilings*l.ceiling }
 
 func (l *Ledger) refill() {
-	l.waiting, l.turns = slices.Clone(l.situation.Deferred), l.turns[:0]
+	l.waiting, l.flooding, l.turns = slices.Clone(l.situation.Deferred), nil, l.turns[:0]
+	if l.warehouse != nil {
+		l.restock()
+	}
 	drip, pace := (l.slack-1)*max(l.equalPart, leastDrip/(relaySlack-1)), l.slack*l.share()
 	hurry := pace
-	if l.reserve = min(l.reserve+drip, l.fullReserve); l.reserve == l.fullReserve && float64(l.situation.Pending) < l.pool/2 {
+	if l.reserve = min(l.reserve+drip, l.fullReserve); l.reserve == l.fullReserve && l.uncrowded(0.5) {
 		hurry = max(pace, drip/float64(max(1, l.waiting.Len())))
 	}
 	level := l.terms.Level
@@ -146,22 +205,41 @@ func (l *Ledger) refill() {
 			a.turns = 0
 		}
 		a.hurried = max(0, a.hurried-l.slack*a.rate-l.earned)
-		switch deferred := l.situation.Deferred.Has(origin); {
-		case deferred && l.mayHurry(a):
+		deferred := l.situation.Deferred.Has(origin)
+		switch a.floods = deferred && (a.floods || l.warehouse == nil); {
+		case a.floods && l.mayHurry(a):
 			l.serve(a, origin, hurry)
-		case deferred:
+		case a.floods:
 			l.serve(a, origin, pace)
-		case a.turns == 0:
+		case !deferred && a.turns == 0:
 			a.largest = 0
 		}
-		if l.waiting.Has(origin) {
-			continue
+		unused := 0.0
+		if a.floods && l.waiting.Has(origin) {
+			l.flooding.Add(origin)
+		} else {
+			unused = l.earn(a, level)
 		}
-		// An allowance rises no sooner than a gate can, and falls slowly, since the gate may hear of an overload later.
-		credit := min(level, max(l.share(), l.claim(a, l.heard(a)-fresh, fresh, mostAsked))+l.calmSpare()/2)
-		a.rate = max(credit, a.rate*(1-1.0/maxLag))
-		a.balance = min(a.balance+l.slack*a.rate, l.savings(a))
+		if l.warehouse != nil {
+			l.serveBacklog(a, origin, unused)
+		}
+		if !l.fits(l.ceiling, oldRoom) { // or bodies would be fetched only to be thrown away
+			l.waiting.Add(origin)
+		}
+		if !l.fits(l.ceiling, wholeRoom) {
+			l.flooding.Add(origin)
+		}
 	}
+}
+
+// earn adds a tick's credit to an origin's balance, and returns what that has no room for.
+// An allowance rises no sooner than a gate can, and falls slowly, since the gate may hear of an overload later.
+func (l *Ledger) earn(a *account, level float64) (unused float64) {
+	credit := min(level, max(l.share(), l.claim(a, l.heard(a)-fresh, fresh, mostAsked))+l.calmSpare()/2)
+	a.rate = max(credit, a.rate*(1-1.0/maxLag))
+	earned := a.balance + l.slack*a.rate
+	a.balance = min(earned, l.savings(a))
+	return min(earned-a.balance, l.slack*a.rate)
 }
 
 // serve gives an origin the turns that it can pay for. Those that must save up for theirs take them in different
@@ -170,7 +248,7 @@ func (l *Ledger) serve(a *account, origin int, pace float64) {
 	size := max(a.largest, 1)
 	a.balance = min(a.balance+pace, l.savings(a)+pace+2*size)
 	saving, period := size > l.savings(a)/2, set.Tick(math.Ceil(size/pace))
-	if saving && (l.now+set.Tick(origin))%period != 0 {
+	if saving && (l.now+set.Tick(origin))%period != 0 || !l.fits(size, oldRoom) {
 		return
 	}
 	for range min(int(a.balance/size), mostTurns) {
@@ -182,8 +260,13 @@ func (l *Ledger) serve(a *account, origin int, pace float64) {
 	}
 }
 
-// Waiting returns the origins whose new segments should be fetched only as stubs for now. The caller must not change it.
-func (l *Ledger) Waiting() set.Bitmap { return l.waiting }
+// Waiting returns the origins whose segments in a row should be fetched only as stubs for now. The caller must not change it.
+func (l *Ledger) Waiting(row set.Tick) set.Bitmap {
+	if l.old(row) {
+		return l.waiting
+	}
+	return l.flooding
+}
 
 // Turns lists, after Tick, the origins whose oldest deferred segment is to be fetched whole
 // now, once for each segment. Carry takes those that come within six ticks.

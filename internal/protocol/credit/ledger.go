@@ -49,8 +49,8 @@ type Situation struct {
 	// Unheard is set while no peer or builder echoes this node's beats in time. The
 	// others' silence may then be this node's own delay, and their credit is not taken over.
 	Unheard bool
-	// Pending counts the shard's live items.
-	Pending int
+	// Pending counts the shard's live items, and Bytes their bodies.
+	Pending, Bytes int
 	// Deferred is the origins with deferred segments on offer.
 	Deferred set.Bitmap
 }
@@ -104,7 +104,7 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 	}
 	l.alone = NewBudget(l)
 	l.terms = l.alone.terms
-	l.openQueue(builder, len(g.Builders))
+	l.openQueue(g, builder)
 	return l
 }
 

@@ -405,3 +405,40 @@ func TestTheOldRowsOfAPeerThatProvesNothingAreLookedAtOnceATick(t *testing.T) {
 		t.Errorf("%d rows were looked at %d times in %d ticks", rows, w.looks, ticks)
 	}
 }
+
+func TestAllPeersTogetherCanMakeUsHoldOnlySoMuch(t *testing.T) {
+	const most = 290<<20 + relays*2<<20 // all that they share, its margin, and their own parts
+	w, bodies := newWorld(), network.Segment(0, 0, make([]int, 360)...).Bodies()
+	for node := range relays {
+		p := w.link(node)
+		p.pushes = func(s set.Set) []*set.Segment { return slices.Collect(s.Segments()) }
+		for age := range set.Tick(15) {
+			var row []*set.Segment
+			for origin := range relays {
+				row = append(row, fixture.Must(set.NewSegment(set.Name{Tick: w.row() - set.Tick(15*node) - age, Origin: origin}, 0, bodies)))
+			}
+			p.offer(row, false)
+		}
+	}
+	held := 0
+	for _, r := range w.pool.Rows() {
+		for origin := range r.Held.All() {
+			held += len(r.Cell(origin).Bodies())
+		}
+	}
+	if held > most || held < most/2 {
+		t.Errorf("%d MB are held on the word of %d peers", held>>20, relays)
+	}
+}
+
+func TestAnExportEndsADeferral(t *testing.T) {
+	w := newWorld()
+	w.waiting.Add(3)
+	s := network.Segment(w.row(), 3, genuine)
+	w.link(0).offer([]*set.Segment{s}, true)
+	w.run(20 * set.DefaultTick)
+	w.Remove(0)
+	if proven := w.Import(fixture.Must(set.Of(s))); len(proven) != 1 || w.pool.Live(s.Name()) == nil {
+		t.Error("a deferred segment whose only feed has gone was not taken from another builder")
+	}
+}

@@ -9,11 +9,24 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// What a peer delivers is held for heldTicks on its word alone, and no more is asked of it past maxHeldBytes.
+// What a peer delivers is held for heldTicks on its word alone, and no more is asked of it past maxHeldBytes. A builder has
+// too many feeds to let each have that. So beyond ownHeldBytes they share allHeldBytes, half of it only for those with no strike.
 const (
 	heldTicks    = 16
 	maxHeldBytes = 16 << 20
+	ownHeldBytes = 1 << 20
+	allHeldBytes = 192 << 20
 )
+
+// full reports whether a peer has had its share of memory. What was asked for before then may take a further margin, as a part of the share.
+func (f *Fetcher) full(r *record, margin float64) bool {
+	own, all := float64(r.heldBytes)/(1+margin), float64(f.heldBytes)/(1+margin/2)
+	return own >= maxHeldBytes || own >= ownHeldBytes && (all >= allHeldBytes || r.strikes > 0 && all >= allHeldBytes/2)
+}
+
+func (f *Fetcher) countHeld(r *record, bytes int) {
+	r.heldBytes, f.heldBytes = r.heldBytes+bytes, f.heldBytes+bytes
+}
 
 // holdings is what is kept on one peer's word: at most one version of any cell. So however many lie, a cell has two places to look in.
 type holdings struct {
@@ -72,7 +85,7 @@ func (f *Fetcher) holdRow(s *source, vr *viewRow, segments []*set.Segment) error
 		f.charge(s, 1)
 		wanted := !segment.IsStub() && !r.Known.Has(origin) && !r.Deferred.Has(origin)
 		have := s.view.version(vr, r, s.held[vr.RowID], origin)
-		if have != nil && !(wanted && have.IsStub()) || s.heldBytes >= 2*maxHeldBytes {
+		if have != nil && !(wanted && have.IsStub()) || f.full(s.record, 1) {
 			continue
 		}
 		switch {
@@ -106,13 +119,13 @@ func (f *Fetcher) deliver(s *source, r *pool.Row, segment *set.Segment) {
 	h.undecided.Add(origin)
 	if at := h.cells.Rank(origin); replaces {
 		f.pool.Forget(h.deliveries[at].segment)
-		s.heldBytes -= wire.Weight(h.deliveries[at].segment)
+		f.countHeld(s.record, -wire.Weight(h.deliveries[at].segment))
 		h.deliveries[at] = delivery{segment, f.ticks}
 	} else {
 		h.deliveries = slices.Insert(h.deliveries, at, delivery{segment, f.ticks})
 	}
 	r.Put(segment)
-	s.heldBytes += wire.Weight(segment)
+	f.countHeld(s.record, wire.Weight(segment))
 	f.charge(s, holdWork)
 }
 
@@ -132,7 +145,7 @@ func (f *Fetcher) reviewHoldings(r *record) {
 				return false
 			}
 			h.cells.Remove(d.segment.Name().Origin)
-			r.heldBytes -= wire.Weight(d.segment)
+			f.countHeld(r, -wire.Weight(d.segment))
 			return true
 		})
 		if len(h.deliveries) == 0 {

@@ -87,7 +87,7 @@ func (w *world) Emit(e core.Effect) {
 	w.after(step, func() { w.Checked(e.(core.Task).Run(rootsAsProofs{}).(fetch.Checked)) })
 }
 func (w *world) Wants(genesis.Node, set.RowID, set.Bitmap) bool { w.looks++; return !w.lazy }
-func (w *world) Waiting(int) set.Bitmap                         { return w.waiting }
+func (w *world) Waiting(set.RowID) set.Bitmap                   { return w.waiting }
 func (w *world) Void(*set.Segment) bool                         { return false }
 func (w *world) Expired(s *set.Segment) bool                    { return s.Expiry() <= fixture.Now.Add(w.now) }
 func (w *world) Carry(*set.Segment) bool                        { return true }

@@ -36,7 +36,7 @@ func (m *Mesh) TickLedgers() {
 	for _, shard := range m.carried {
 		ledger := m.ledgers[shard]
 		ledger.Tick(m.Row(), credit.Situation{
-			CatchingUp: m.behind, Pending: m.pool.Shard(shard).Items, Deferred: deferred[shard],
+			CatchingUp: m.behind, Pending: m.pool.Shard(shard).Items, Bytes: m.pool.Shard(shard).Bytes, Deferred: deferred[shard],
 			Unheard: !slices.ContainsFunc(m.peers.Linked(), (*peers.Peer).Live),
 		})
 		m.fetcher.Resume(shard, ledger.Turns())
@@ -50,7 +50,7 @@ func (m owner) Wants(peer genesis.Node, id set.RowID, origins set.Bitmap) bool {
 	return m.role.Wants(peer, id, origins)
 }
 
-func (m owner) Waiting(shard int) set.Bitmap { return m.ledgers[shard].Waiting() }
+func (m owner) Waiting(id set.RowID) set.Bitmap { return m.ledgers[id.Shard].Waiting(id.Tick) }
 
 func (m owner) Expired(s *set.Segment) bool { return m.clock.Trusted() && s.Expiry() <= m.Time() }
 

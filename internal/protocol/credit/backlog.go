@@ -1,0 +1,148 @@
+package credit
+
+import (
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A builder pays for old segments apart from young ones. An old one may be anybody's replay, or one of
+// the hundreds that a relay had to accept while it could not be heard. Neither says that its origin is flooding.
+//
+// Invariant: no old segment makes a young one wait. What an origin made while it was silent here is its arrears, and is
+// carried at once from its own savings and then from a store that all share. Nothing tells a cut from a flood that was kept
+// back, so that store is bounded, fills no faster than a network may accept, and goes in equal parts to those that wait for it.
+// Whatever is claimed, a builder holds no more than its room. The rest waits at its origin.
+
+const (
+	// ratedPool is a full pool at the rated load. It weighs about 500 MB at a builder, which has 2 GB however small its network is.
+	ratedPool = 1_250_000
+	// A builder's room, in such pools. It takes what is nobody's own credit up to sharedRoom. Old segments fill it to oldRoom,
+	// which is what all shards, or both sides of a cut, may hold. The rest keeps young ones coming from one block to the next.
+	sharedRoom, oldRoom, wholeRoom = 1.5, 2, 2.25
+	// storedPools is the most that the store of arrears holds.
+	storedPools = 0.5
+	// cutOff is what relays that can't be heard may accept together, in ratings: promise 5 holds each side to its own 125%.
+	cutOff = 1.25
+)
+
+// A warehouse is what a builder's ledgers have in common.
+type warehouse struct {
+	unit    float64  // of its room
+	horizon set.Tick // no older row has a live item
+	held    float64  // the weight of all live segments
+	store   float64  // for arrears
+
+	sharedAt  set.Tick
+	claimants int     // origins whose arrears wait, in all shards
+	portion   float64 // of the store, for each of them in this tick
+}
+
+func newWarehouse(g *genesis.Genesis) *warehouse {
+	unit := float64(max(ratedPool, g.PoolLimit()))
+	return &warehouse{unit: unit, horizon: set.Tick(item.MaxLifetime/g.Tick().Length()) + maxLag, store: storedPools * unit}
+}
+
+// fits reports whether some more would leave the builder within a part of its room.
+func (w *warehouse) fits(weight, room float64) bool { return w.held+weight <= room*w.unit }
+
+// A backlog is what a builder lets one origin's old segments cost it.
+type backlog struct {
+	saved         float64 // of its credit, that young segments did not use
+	promised      float64 // of that, to the turns that it has been given
+	promisedUntil set.Tick
+
+	heardAt    set.Tick // when a young segment last came
+	silentUpTo set.Tick // rows up to this one are arrears,
+	owedUntil  set.Tick // for as long as they keep coming
+}
+
+func (l *Ledger) inArrears(a *account, row set.Tick) bool {
+	return l.warehouse != nil && l.now <= a.owedUntil && row <= a.silentUpTo
+}
+
+// hear notes when a segment came. A flooder's turns go oldest first, so a later row shows that it has had its arrears.
+func (l *Ledger) hear(a *account, row set.Tick) {
+	switch {
+	case l.inArrears(a, row):
+		a.owedUntil = l.now + window
+	case a.floods && l.old(row):
+		a.owedUntil = 0
+	}
+	if !l.old(row) {
+		a.heardAt = l.now
+	}
+}
+
+// payBacklog is for an old segment, or a young one of an origin's arrears.
+func (l *Ledger) payBacklog(a *account, row set.Tick, weight float64) bool {
+	w, arrears := l.warehouse, l.inArrears(a, row)
+	switch {
+	case a.promised > 0:
+		a.promised -= weight
+		a.saved, a.promised = a.saved+min(0, a.promised), max(0, a.promised)
+	case weight <= a.saved && (arrears || !a.floods):
+		a.saved -= weight
+	case arrears && weight+l.claimed() <= w.store && w.fits(weight, sharedRoom):
+		w.store -= weight
+	default:
+		return false
+	}
+	return true
+}
+
+// claimed is what must be left in the store for those that wait: a tick's refill.
+func (l *Ledger) claimed() float64 { return cutOff * l.rating * min(1, float64(l.warehouse.claimants)) }
+
+// believe lets an origin go on at the pace of its latest arrears. Its credit here has lapsed, but its gate knew nothing of that.
+func (l *Ledger) believe(a *account, row set.Tick, weight float64) {
+	if row >= l.now-span && (l.inArrears(a, row) || l.warehouse != nil && l.situation.CatchingUp) {
+		a.rate = max(a.rate, min(weight, l.terms.Level))
+	}
+}
+
+// restock is for each tick, before the origins' turns.
+func (l *Ledger) restock() {
+	w := l.warehouse
+	held := max(float64(l.situation.Pending), float64(l.situation.Bytes)/itemBytes)
+	w.held, l.held = w.held+held-l.held, held
+	if w.sharedAt != l.now { // this is the first of the shards
+		w.sharedAt, w.store, w.portion = l.now, min(w.store+cutOff*l.rating, storedPools*w.unit), 0
+		if w.claimants > 0 {
+			w.portion = max(0, min(w.store, sharedRoom*w.unit-w.held)) / float64(w.claimants)
+		}
+	}
+	w.claimants, l.claimants = w.claimants-l.claimants, 0
+}
+
+// serveBacklog adds to an origin's savings, and gives it the turns that those pay for. A flooder has turns only for its arrears.
+func (l *Ledger) serveBacklog(a *account, origin int, earned float64) {
+	w, deferred := l.warehouse, l.situation.Deferred.Has(origin)
+	if a.floods || a.heardAt == 0 { // to be kept waiting is not to be silent
+		a.heardAt = l.now
+	}
+	if l.now-a.heardAt > maxLag || l.behind() {
+		a.silentUpTo, a.owedUntil = l.now, l.now+window
+	}
+	if l.now > a.promisedUntil {
+		a.saved, a.promised = a.saved+a.promised, 0
+	}
+	owed, size := l.inArrears(a, l.now-w.horizon), max(a.largest, 1)
+	most := l.savings(a) + 2*size
+	if owed {
+		most += l.slack * l.share() * float64(w.horizon)
+	}
+	a.saved = min(a.saved+min(earned, l.slack*(l.share()+l.calmSpare()/2)), most) // no more than an idle origin's, whatever demand it claims
+	if !deferred || a.floods && !owed {
+		return
+	}
+	if owed {
+		granted := max(0, min(w.portion, w.store, mostTurns*size-a.saved))
+		w.store, a.saved, a.owedUntil = w.store-granted, a.saved+granted, l.now+window
+		w.claimants, l.claimants = w.claimants+1, l.claimants+1
+	}
+	for i := 0; i < mostTurns && a.saved >= size && a.promised < fresh*mostTurns*size && w.fits(size, oldRoom); i++ {
+		a.saved, a.promised, a.promisedUntil = a.saved-size, a.promised+size, l.now+maxLag
+		l.turns = append(l.turns, origin)
+	}
+}

@@ -1,0 +1,16 @@
+# Bug 15: after a long cut, builders took the backlog for a flood
+
+**How it showed.** Sixteen busy relays were cut off for 98 s, within the rating. After the heal 31,137 of their items expired.
+
+**Cause.** A builder had only each origin's savings and a small reserve for old segments, and shut the reserve when its pool was three quarters full.
+One deferred segment then made all of that origin's wait, new ones too, and they came at an equal share's pace.
+
+**Fix.** `credit/backlog.go`. Old segments have their own balance, so none makes a young one wait. The rows of an origin's silence are its arrears: it saves for
+them while it is silent, and all share a store beside. While arrears wait, the store goes to them in equal parts. The builder's memory bounds all of it, where nothing
+bounded it before: no more than 930 MB of bodies. An origin's latest arrears also restore its credit, which had lapsed in the cut.
+
+**Tests.** `credit/backlog_test.go`, with the ledger of a full-size mesh; `a-long-cut-looks-like-a-flood` and `a-backlog-meets-a-full-pool` in `scenarios/regressions`.
+In the first reproduction nothing is deferred now, and none of 265,305 items expires. Much of that backlog is still covered late, since 60 MB must cross in 3 s.
+
+**Cost.** Nothing tells a cut from a flood that was kept back. So hostile relays that fall silent can make every builder carry 625,000 items at once, and then 125% of the rating.
+While they do, a busy honest relay's backlog beyond its own savings comes no faster than each of theirs. Relays defer as before, since they have no memory to spare.
