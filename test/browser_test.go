@@ -4,8 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"slices"
@@ -49,6 +53,58 @@ func TestAPageOnAnAllowedOriginSendsAndFollowsAnItem(t *testing.T) {
 	sender, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("#sender").textContent`))
 	check(t, err)
 	wantSaid(t, []byte(said), "It is from "+sender)
+}
+
+// silentRelay passes all but submissions on to a real one. Those it reads, and hangs up on.
+func silentRelay(t *testing.T, bodies chan<- []byte) string {
+	proxy := httputil.NewSingleHostReverseProxy(fixture.Must(url.Parse(devnet.Relays[2])))
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		body, _ := io.ReadAll(r.Body)
+		select {
+		case bodies <- body:
+		default:
+		}
+		panic(http.ErrAbortHandler)
+	}))
+	t.Cleanup(relay.Close)
+	return relay.URL
+}
+
+func TestAPageOnAnAllowedOriginSignsNoSecondPaymentAfterASilence(t *testing.T) {
+	if _, err := os.Stat(example + "/dist/wallet.js"); err != nil {
+		t.Skip("the example is not built; .ci/run browser builds it")
+	}
+	ctx, bodies := openBrowser(t), make(chan []byte, 100)
+	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
+		chromedp.SendKeys("[name=relay]", silentRelay(t, bodies)), chromedp.SendKeys("[name=builder]", devnet.Builders[1]),
+		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)),
+		chromedp.SendKeys("[name=amount]", "1"), chromedp.SendKeys("[name=fee]", "3")))
+	for clicks := 1; clicks <= 2; clicks++ {
+		check(t, chromedp.Do(ctx, chromedp.Click("button")))
+		await(ctx, t, fmt.Sprint(`all("ol")[0].textContent.split("Failed").length > `, clicks))
+	}
+	if len(bodies) < 2 {
+		t.Fatalf("two clicks sent %d items", len(bodies))
+	}
+	for first := <-bodies; len(bodies) > 0; {
+		if !bytes.Equal(<-bodies, first) {
+			t.Fatal("the second click signed another payment")
+		}
+	}
+}
+
+func TestThePythonWalletSaysThatAnUnansweredItemMayBeIncluded(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("python3 is not on the PATH")
+	}
+	cmd := exec.CommandContext(start(t), "python3", "-Bc", `import sys, wallet; wallet.submit(sys.argv[1:], b"item", b"proof")`, silentRelay(t, nil))
+	cmd.Dir = "../examples/python"
+	said, _ := cmd.CombinedOutput()
+	wantSaid(t, said, "may yet be included")
 }
 
 // serveProofs returns the URL of a prover for the devnet.

@@ -45,15 +45,21 @@ async function prove(prover: string, signed: Blob): Promise<Blob> {
   return response.blob();
 }
 
+/** What has been sent and has not ended, by payment. A relay that gave no answer may have it, so to sign it again could pay twice. */
+const unsettled = new Map<string, Blob>();
+
 async function send(relay: string, builder: string, prover: string, payment: Payment): Promise<void> {
   // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
   const { network } = await call<Status>(new URL("/v1/status", relay));
-  const submission = await prove(prover, sign(network, payment));
+  const which = `${network} ${payment.target} ${payment.amount}`;
+  const submission = unsettled.get(which) ?? (await prove(prover, sign(network, payment)));
+  unsettled.set(which, submission);
   const headers = { "Content-Type": "application/octet-stream" };
   const { id } = await call<Story>(new URL("/v1/items", relay), { method: "POST", headers, body: submission });
   say(`The relay has item ${id} on its disk.`);
 
   const ending = await follow(relay, id, (story) => say(`It is ${story.state}${story.final ? ", and that is final" : ""}.`));
+  unsettled.delete(which);
   if (ending.state !== "included") return;
 
   // This builder may be a moment behind the relay.
@@ -70,5 +76,8 @@ const form = document.querySelector("form")!;
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   const { relay, builder, prover, target, amount, fee } = Object.fromEntries(new FormData(form)) as Record<string, string>;
-  send(relay, builder, prover, { target, amount: BigInt(amount), fee: BigInt(fee) }).catch((error) => say(`Failed: ${error}`));
+  send(relay, builder, prover, { target, amount: BigInt(amount), fee: BigInt(fee) }).catch((error) => {
+    say(`Failed: ${error}`);
+    if (unsettled.size) say("It may be included all the same. Sending it again from this page is safe: that sends the same item.");
+  });
 });

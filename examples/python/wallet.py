@@ -20,6 +20,7 @@ import urllib.request
 
 HEADER_BYTES = 107  # of an item; its last two are the payload's length
 PROOF_BYTES = 131072
+MAY_BE_INCLUDED = "; but a relay may have it, so it may yet be included: look it up before you sign another"
 
 
 def call(url, body=None):
@@ -48,17 +49,21 @@ def prove(prover, **fields):
 
 def submit(relays, item, proof):
     """Returns the relay that accepted. Sending the same bytes again is always safe."""
+    doubt = ""
     for relay in relays * 10:
         try:
             status, answer = call(relay + "/v1/items", item + proof)
         except (OSError, http.client.HTTPException):
+            doubt = MAY_BE_INCLUDED
             continue
         if status == 200:
             return relay
+        if answer["code"] == "disk_failing":  # the sync may yet end
+            doubt = MAY_BE_INCLUDED
         if status not in (429, 503):
-            sys.exit(f"{answer['code']}: {answer['detail']}")
+            sys.exit(f"{answer['code']}: {answer['detail']}{doubt}")
         time.sleep(answer["retry_after_ms"] / 1000)
-    sys.exit("no relay accepted the item")
+    sys.exit(f"no relay said that it accepted the item{doubt}")
 
 
 def events(stream):
