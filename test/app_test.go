@@ -212,6 +212,7 @@ func TestAnOutsideProgramOrdersBlocksAndCannotHoldThemUp(t *testing.T) {
 	s.wantAnswer(s.item(10_003, unlucky), "declined", "thirteen is unlucky")
 
 	s.app.Pause()
+	s.app.AwaitFrozen()
 	s.wantAnswer(fresh, "checker_failing", "")
 	s.wantAnswer(accepted, "", "")
 	s.awaitOrder(false, appBuilders)

@@ -3,9 +3,11 @@
 package launch
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"time"
 )
@@ -43,6 +45,20 @@ func (p *Process) Wait() error {
 
 // Pause freezes the process.
 func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+
+// AwaitFrozen waits until a Pause has reached every thread, which on busy cores is not at once. Without /proc it can't tell.
+func (p *Process) AwaitFrozen() {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.cmd.Process.Pid))
+	for _, path := range threads {
+		for {
+			status, err := os.ReadFile(path)
+			if err != nil || bytes.Contains(status, []byte("State:\tT")) || bytes.Contains(status, []byte("State:\tZ")) {
+				break
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
 
 // Resume wakes a paused process.
 func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
