@@ -50,11 +50,11 @@ func TestARelayThatEntersAnothersDialKeyGetsNoVouchersForIt(t *testing.T) {
 	const honest, thief, builder = 0, 1, 2
 	g := fixture.NewChain(2, 1, 0).Genesis
 	g.Relays[thief].DialKey = g.Relays[honest].DialKey
-	keys := NewKeys(core.Config{Self: builder, Secret: Secret(fixture.Key(builder))}, 0, 1)
+	keys := NewKeys(core.Config{Self: builder, Secret: Secret(fixture.Key(builder))}, 0, builder)
 	task, _ := keys.Refresh(roster.New(g), roster.Epoch{})
 	keys.Derived(task.Run(nil).(Derived))
-	stolen, _ := keys.Tag(thief, 7)
-	if wanted, ok := keys.Tag(honest, 7); !ok || stolen == wanted {
+	stolen, given := keys.Tag(thief, 7)
+	if wanted, ok := keys.Tag(honest, 7); !ok || !given || stolen == wanted {
 		t.Error("the builder's voucher for the thief is one for its victim")
 	}
 }

@@ -4,13 +4,17 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/common/expfmt"
 )
 
-// getMetrics holds its turn only while it gathers, so a client that reads nothing keeps no other waiting.
+// scrapePause keeps scrapes, of a few milliseconds each, to a small part of a core.
+const scrapePause = 25 * time.Millisecond
+
+// getMetrics does not hold its turn while it writes, so a client that reads nothing keeps no other waiting.
 func (s *Server) getMetrics(w http.ResponseWriter, r *http.Request) error {
 	if s.scrapes.Take(r.Context(), callerOf(r).address) != nil {
 		panic(http.ErrAbortHandler) // the client has gone, or its connection has been given to another
@@ -20,7 +24,7 @@ func (s *Server) getMetrics(w http.ResponseWriter, r *http.Request) error {
 	for _, family := range families {
 		err = errors.Join(err, expfmt.NewEncoder(text, format).Encode(family))
 	}
-	s.scrapes.Release()
+	time.AfterFunc(scrapePause, s.scrapes.Release)
 	if err == nil {
 		s.download(w, r, string(format), payload{data: text.Bytes()})
 	}
