@@ -85,7 +85,7 @@ func TestAPageOnAnAllowedOriginSignsNoSecondPaymentAfterASilence(t *testing.T) {
 		chromedp.SendKeys("[name=amount]", "1"), chromedp.SendKeys("[name=fee]", "3")))
 	for clicks := 1; clicks <= 2; clicks++ {
 		check(t, chromedp.Do(ctx, chromedp.Click("button")))
-		await(ctx, t, fmt.Sprint(`all("ol")[0].textContent.split("Failed").length > `, clicks))
+		await(ctx, t, fmt.Sprint(`all("ol")[0].textContent.split("Failed:").length > `, clicks))
 	}
 	if len(bodies) < 2 {
 		t.Fatalf("two clicks sent %d items", len(bodies))
