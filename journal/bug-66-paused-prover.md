@@ -2,10 +2,12 @@
 
 **How it showed.** With its prover stopped, a relay went from 64 MB to 570 in 150 s. Apart from that, a relay says `prover_busy` for about 6 s after a prover that hung has resumed.
 
-**Cause.** Each lost fold doubles the patience, up to 64 times, and checks shared it. Peers bring more at every tick, and each holds its proof while it waits. The refusals were not traced; by reading, the hang passes for a shortage of CPU, after which the relay's window reopens slowly.
+**Cause.** Each lost fold doubles the patience, up to 64 times, and checks shared it. Peers bring more at every tick, and each holds its proof while it waits. Worse, gRPC keeps every request that is queued behind a write which is stuck, even after its call has been given up. The refusals were not traced; by reading, the hang passes for a shortage of CPU, after which the relay's window reopens slowly.
 
-**Fix.** Checks keep the plain patience of 20 ticks. Nothing has been tried for the refusals.
+**Fix.** Checks keep the plain patience of 20 ticks, and a socket that is left unread for 6 ticks is closed, which frees the queue. The same relay then had 116, 102, 72, 72 and 90 MB, at 30 s apart. Nothing has been tried for the refusals.
 
-**Test.** `TestChecksGetNoMorePatienceWhenFoldsDo`, in `internal/world/prover`. `conformance/outside/run sidecars` shows the refusals.
+**Test.** `TestChecksGetNoMorePatienceWhenFoldsDo` and `TestAProverThatStopsReadingIsHungUpOn`, in `internal/world/prover`. `conformance/outside/run sidecars` shows the refusals.
 
-**Cost.** A check that takes over 20 ticks fails, and is asked again.
+**Cost.** A check that takes over 20 ticks fails, and is asked again. A pause of over 6 ticks loses the fold in progress.
+
+**Tried, and not enough.** The plain patience alone: the relay still grew by 70 MB in each 30 s, to 538.

@@ -33,6 +33,8 @@ const (
 	// A check gets no more: peers bring others at every tick, and each holds its proof while it waits.
 	patience     set.Ticks = 20
 	maxDoublings int32     = 6
+	// readWithin is how long a prover may leave its socket unread. However busy, it reads: gRPC has its own flow control.
+	readWithin set.Ticks = 6
 	// restartTime is how long a call waits for a prover that has gone. One that a supervisor
 	// restarts at once then costs only that moment, where a failed call would cost a tick and refusals.
 	restartTime = 500 * time.Millisecond
@@ -61,7 +63,11 @@ type Client struct {
 func Dial(g *genesis.Genesis, socket string) (*Client, error) {
 	conn, err := grpc.NewClient("passthrough:///localhost",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", socket)
+			conn, err := new(net.Dialer).DialContext(ctx, "unix", socket)
+			if err != nil {
+				return nil, err
+			}
+			return impatientConn{conn, g.Tick().Of(readWithin)}, nil
 		}),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -75,6 +81,24 @@ func Dial(g *genesis.Genesis, socket string) (*Client, error) {
 		return nil, err
 	}
 	return &Client{network: g.Network(), sizes: g.ProofSizes(), patience: g.Tick().Of(patience), conn: conn, remote: pb.NewProverClient(conn)}, nil
+}
+
+// An impatientConn fails when a write is stuck. While one is, gRPC keeps every later request, even after
+// its call has been given up; once the connection is gone, calls wait with nothing queued.
+type impatientConn struct {
+	net.Conn
+	within time.Duration
+}
+
+func (c impatientConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(c.within)); err != nil {
+		return 0, err
+	}
+	n, err := c.Conn.Write(p)
+	if err != nil {
+		_ = c.Close() // gRPC leaves that to its reader, which would wait for ever
+	}
+	return n, err
 }
 
 // Close makes every call fail, those in progress too.

@@ -11,7 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
@@ -199,6 +202,30 @@ func TestChecksGetNoMorePatienceWhenFoldsDo(t *testing.T) {
 	began := time.Now()
 	if err := client.Verify(set.Statement{}, make(proof.Proof, proof.Size)); !proof.Failed(err) || time.Since(began) >= client.patience<<maxDoublings {
 		t.Errorf("after %v: %v", time.Since(began), err)
+	}
+}
+
+func TestAProverThatStopsReadingIsHungUpOn(t *testing.T) {
+	dir := fixture.Must(os.MkdirTemp("", "prover"))
+	defer os.RemoveAll(dir)
+	socket := filepath.Join(dir, "socket")
+	l, client := fixture.Must(Listen(socket)), fixture.Must(Dial(network.Genesis, socket))
+	defer l.Close()
+	defer client.Close()
+	client.patience = time.Minute
+	failed := make(chan error)
+	go func() { failed <- client.Verify(set.Statement{}, make(proof.Proof, 8<<20)) }()
+
+	// It says that it has room for anything, as a prover that is then paused has done.
+	conn := fixture.Must(l.Accept())
+	defer conn.Close()
+	l.Close()
+	frames := http2.NewFramer(conn, conn)
+	if err := errors.Join(frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: windowBytes}), frames.WriteWindowUpdate(0, windowBytes)); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-failed; !proof.Failed(err) || status.Code(err) != codes.Unavailable {
+		t.Errorf("the connection, and all that was queued on it, outlived the call: %v", err)
 	}
 }
 
