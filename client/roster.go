@@ -12,7 +12,8 @@ import (
 type RosterPage struct {
 	Number     uint32   `json:"number"`     // how many the node knows in all
 	Amendments [][]byte `json:"amendments"` // their certificates, which package verify checks
-	// Tip is, on the last page, the certificate of the node's newest batch. It shows that no later amendment came before that.
+	// Tip is, on the last page, the certificate of the node's newest witnessed batch. It shows that no later amendment came before that.
+	// Without it, the last amendments may yet be replaced, or the node may be behind.
 	Tip []byte `json:"tip,omitempty"`
 }
 

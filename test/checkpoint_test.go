@@ -44,7 +44,9 @@ func TestANodeThatIsTooFarBehindSaysSoAndTakesACheckpoint(t *testing.T) {
 		s.kill(n)
 		s.start(n, "--checkpoint", renewed)
 	}
+	s.start(leaver, "--checkpoint", renewed) // a chain of two relays starts only with both
 	s.awaitReadyAbove(relay, 1)
+	s.kill(leaver)
 	s.wantExit(s.command("roster", "--api", s.api(builder)), 1, "--checkpoint")
 	roster := func(args ...string) string {
 		return s.must(append([]string{"roster"}, append(args, "--api", s.api(builder), "--checkpoint", renewed)...)...)
@@ -58,8 +60,10 @@ func TestANodeThatIsTooFarBehindSaysSoAndTakesACheckpoint(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(s.dir, s.name(relay))))
 	s.start(relay, "--join", s.api(builder))
 	s.awaitTooFarBehind(relay)
-	s.kill(relay)
+	s.wantExit(s.command("checkpoint", "--api", s.api(relay)), 1, "ask another node")
+	s.awaitReadyAbove(builder, 1)
 	checkpoint := s.must("checkpoint", "--api", s.api(builder))
+	s.kill(relay)
 	s.wantExit(s.node(relay, "--checkpoint", checkpoint[:len(checkpoint)-1]), 2, "not a whole checkpoint")
 	s.wantExit(s.node(relay, "--checkpoint", checkpoint), 2, "--join")
 	s.start(relay, "--checkpoint", checkpoint, "--join", s.api(builder))
@@ -72,4 +76,17 @@ func TestANodeThatIsTooFarBehindSaysSoAndTakesACheckpoint(t *testing.T) {
 	s.write("roster.json", roster("history"))
 	s.wantExit(s.command("verify", "batch"), 3, "Proven: ")
 	wantSaid(t, []byte(s.must("verify", "batch", "--roster", "roster.json", "--checkpoint", checkpoint)), "\nFinal: ")
+}
+
+func TestARelayThatHasNotCaughtUpGivesNoCheckpointAndNoRoster(t *testing.T) {
+	s := newSite(t, "--relays", "2")
+	s.start(0)
+	for node := client.NewNode(s.api(0), nil); ; time.Sleep(50 * time.Millisecond) {
+		if _, err := node.History(s.ctx, 0); err == nil { // which --join needs, ready or not
+			break
+		}
+		check(t, s.ctx.Err())
+	}
+	s.wantExit(s.command("checkpoint", "--api", s.api(0)), 1, "may be behind")
+	s.wantExit(s.command("roster", "--api", s.api(0)), 1, "may not know the latest")
 }

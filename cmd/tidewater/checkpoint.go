@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -32,7 +33,7 @@ operator whom you know, and not over a connection that others could tamper with.
 func (c *checkpointCmd) Run(ctx context.Context, k *kong.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	status, err := client.NewNode(c.API, nil).Status(ctx)
+	status, err := c.await(ctx)
 	var checkpoint chain.Checkpoint
 	switch {
 	case err != nil:
@@ -42,6 +43,12 @@ func (c *checkpointCmd) Run(ctx context.Context, k *kong.Context) error {
 		err = errors.New(status.Chain.Fork)
 	case status.Chain.TooFarBehind != "" && !c.Renew:
 		err = fmt.Errorf("%s; ask another node, or if the whole network has stood still, use --renew", status.Chain.TooFarBehind)
+	case c.Renew:
+		err = checkpoint.UnmarshalText([]byte(status.Chain.Unwitnessed))
+	case !status.Ready:
+		err = fmt.Errorf("it is not ready, and so may be behind: %s", status.NotReady)
+	case status.Chain.Checkpoint == "":
+		err = errors.New("it knows of no batch that relays have witnessed; try again, or ask another node")
 	default:
 		err = checkpoint.UnmarshalText([]byte(status.Chain.Checkpoint))
 	}
@@ -55,6 +62,22 @@ func (c *checkpointCmd) Run(ctx context.Context, k *kong.Context) error {
 	fmt.Fprintf(k.Stderr, "Height %d, after %d amendments, as of %s.\n", checkpoint.Height, checkpoint.Amendments, utc(checkpoint.AsOf))
 	_, err = fmt.Fprintln(k.Stdout, checkpoint)
 	return err
+}
+
+// await gives a node a while to hear that the batches which it has are witnessed, and returns its last status.
+func (c *checkpointCmd) await(ctx context.Context) (client.Status, error) {
+	node := client.NewNode(c.API, nil)
+	status, err := node.Status(ctx)
+	for decided := status.Height; err == nil && !c.Renew && status.Ready && status.Chain != nil; {
+		var witnessed chain.Checkpoint
+		if witnessed.UnmarshalText([]byte(status.Chain.Checkpoint)) == nil && witnessed.Height >= decided || !wait.For(ctx, askPause) {
+			break
+		}
+		if next, err := node.Status(ctx); err == nil {
+			status = next
+		}
+	}
+	return status, err
 }
 
 // withRemedy says what to do about an error that leaves the truth open.

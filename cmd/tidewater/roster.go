@@ -83,10 +83,28 @@ func (s *rosterSource) update(ctx context.Context) (_ *roster.Roster, err error)
 	return s.trust.Roster, err
 }
 
+// fetchCurrent is for the commands that say what the roster is. A node that is not ready may lack amendments.
+func (s *rosterSource) fetchCurrent(ctx context.Context) (*roster.Roster, error) {
+	asking, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	unready := client.NewNode(s.API, nil).Ready(asking)
+	r, err := s.fetch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if expired := s.trust.Expired(item.TimeOf(time.Now())); expired != nil { // and the node has shown no head to say so of
+		return nil, withRemedy(expired)
+	}
+	if unready != nil {
+		return nil, fmt.Errorf("--api %s: it may not know the latest roster: %w", s.API, unready)
+	}
+	return r, nil
+}
+
 type rosterShowCmd struct{ rosterSource }
 
 func (c *rosterShowCmd) Run(ctx context.Context, k *kong.Context) error {
-	r, err := c.fetch(ctx)
+	r, err := c.fetchCurrent(ctx)
 	if err != nil {
 		return err
 	}
@@ -110,7 +128,7 @@ func (c *rosterShowCmd) Run(ctx context.Context, k *kong.Context) error {
 type rosterHistoryCmd struct{ rosterSource }
 
 func (c *rosterHistoryCmd) Run(ctx context.Context, k *kong.Context) error {
-	r, err := c.fetch(ctx)
+	r, err := c.fetchCurrent(ctx)
 	if err != nil {
 		return err
 	}

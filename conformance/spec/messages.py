@@ -13,7 +13,7 @@ def witnessing(reader):
     """Reads past what a Beat says is witnessed, and its pledges."""
     def mark():
         if reader.uint():
-            reader.raw(16)
+            reader.int(), reader.raw(16)
 
     if reader.flag():
         mark()

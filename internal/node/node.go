@@ -25,6 +25,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
+	"github.com/tidewater-chain/tidewater/internal/protocol/witness"
 	"github.com/tidewater-chain/tidewater/internal/version"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/app"
@@ -63,6 +64,7 @@ type protocol interface {
 	core.Machine
 	Segment(set.Name) *set.Segment
 	Follower() *follower.Follower
+	Tally() *witness.Tally
 }
 
 type node struct {
@@ -82,8 +84,9 @@ type node struct {
 
 	draining    atomic.Bool
 	diskFailing atomic.Bool
-	unclaimed   atomic.Bool  // see claimFolder
-	damage      atomic.Int64 // see noteDamage
+	unclaimed   atomic.Bool                  // see claimFolder
+	damage      atomic.Int64                 // see noteDamage
+	witnessed   atomic.Pointer[chain.Notice] // the newest that is
 
 	posted  chan core.Event
 	calls   chan func()

@@ -241,6 +241,8 @@ type rosterAPI struct {
 	*node
 }
 
+func (a rosterAPI) Witnessed() *chain.Notice { return a.witnessed.Load() }
+
 func (a rosterAPI) Request(ctx context.Context, q *roster.Request) error {
 	return a.role.(*builderRole).chain.app.Request(ctx, q)
 }

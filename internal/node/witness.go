@@ -75,6 +75,7 @@ func (n *node) watchChain() {
 			n.log.Error("this node is too far behind to tell which chain is true, and stops until its operator says", "reason", behind)
 		}
 	}
+	n.witnessed.Store(n.protocol.Tally().Witnessed())
 	n.saveRoster()
 	n.role.follow(follower)
 }
@@ -85,7 +86,10 @@ func (n *node) chainStatus() *core.ChainStatus {
 		return nil
 	}
 	f := n.protocol.Follower()
-	status := &core.ChainStatus{Fork: f.Fork(), TooFarBehind: f.TooFarBehind(), Checkpoint: f.Trust().Checkpoint.String()}
+	status := &core.ChainStatus{Fork: f.Fork(), TooFarBehind: f.TooFarBehind(), Unwitnessed: f.Trust().Checkpoint.String()}
+	if witnessed := n.witnessed.Load(); witnessed != nil {
+		status.Checkpoint = witnessed.Head.Checkpoint().String()
+	}
 	if tip := f.Tip(); tip != nil {
 		status.LostHeight, status.LostUntil = tip.Head.Lost.Height, tip.Head.Barred.Until
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
@@ -74,6 +75,13 @@ func TestOneRelayOfThreeWitnessesNothing(t *testing.T) {
 	j.awaitTicks(juryBuilder, 8)
 	_, err := builder.BatchFile(t.Context(), unwitnessed)
 	wantNotReady(t, "a batch that one relay has saved", err)
+	for _, n := range []int{0, juryBuilder} {
+		var checkpoint chain.Checkpoint
+		_ = checkpoint.UnmarshalText([]byte(j.awaitTicks(n, 0).Chain.Checkpoint)) // it may have none
+		if checkpoint.Height >= unwitnessed {
+			t.Errorf("node %d gives a checkpoint of height %d, which may yet be replaced", n, checkpoint.Height)
+		}
+	}
 	j.up(1)
 	j.awaitFile(builder, unwitnessed)
 }

@@ -123,7 +123,14 @@ func (t Trust) After(n *Notice) Trust {
 	if r.Number() != h.Roster {
 		return t
 	}
-	return Trust{Checkpoint{h.Height, h.Time, max(h.Time, t.AsOf), h.Hash(), h.Roster, h.lastAmendment()}, r, n}
+	next := Trust{h.Checkpoint(), r, n}
+	next.AsOf = max(h.Time, t.AsOf)
+	return next
+}
+
+// Checkpoint returns the one that vouches for a head, as of its own time.
+func (h Head) Checkpoint() Checkpoint {
+	return Checkpoint{h.Height, h.Time, h.Time, h.Hash(), h.Roster, h.lastAmendment()}
 }
 
 // Amended returns the trust after the last amendment of a roster that OpenAmendment returned, if its head is to be believed.

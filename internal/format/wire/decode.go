@@ -155,6 +155,7 @@ func (d *Decoder) witnessing(r *codec.Reader, m *Beat) {
 
 func readMark(r *codec.Reader) (m Mark) {
 	if m.Height = r.Uint(); m.Height > 0 {
+		m.Time = item.Time(r.Int())
 		r.Fill(m.Hash[:])
 	}
 	return m

@@ -159,6 +159,7 @@ func (m *Beat) encode(w *codec.Writer) {
 
 func (m *Mark) encode(w *codec.Writer) {
 	if w.Uint(m.Height); m.Height > 0 {
+		w.Int(int64(m.Time))
 		w.Bytes(m.Hash[:])
 	}
 }

@@ -100,6 +100,7 @@ const MarkBytes = 16
 // A Mark names a batch. The zero value names none.
 type Mark struct {
 	Height uint64
+	Time   item.Time
 	Hash   [MarkBytes]byte
 }
 

@@ -44,7 +44,8 @@ type Status struct {
 type ChainStatus struct {
 	Fork         string `json:"fork,omitempty"`           // two finalized batches that contradict each other
 	TooFarBehind string `json:"too_far_behind,omitempty"` // why the node needs a checkpoint
-	Checkpoint   string `json:"checkpoint"`               // of the newest head that it believes
+	Checkpoint   string `json:"checkpoint,omitempty"`     // of the newest head that is witnessed
+	Unwitnessed  string `json:"unwitnessed"`              // of the newest that is believed
 	NotVoting    string `json:"not_voting,omitempty"`     // why a builder is silent
 	Missing      int    `json:"batches_missing"`          // finalized batches that a builder should serve, and lacks
 	// LostHeight is the latest batch that the chain has had to go on without. If a notice was lost too, it has since included no item that expires by LostUntil.

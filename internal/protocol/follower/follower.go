@@ -127,11 +127,11 @@ func (h *Follower) Tip() *chain.Notice { return h.tip }
 // Kept returns a recent notice that the node has acted on, or nil.
 func (h *Follower) Kept(height uint64) *chain.Notice { return h.kept[height] }
 
-// Settling returns the settlement that a segment is in, among the notices that are kept, or nil.
-func (h *Follower) Settling(s *set.Segment) *chain.Settlement {
+// Settling returns the notice that settles a segment, among those that are kept, or nil.
+func (h *Follower) Settling(s *set.Segment) *chain.Notice {
 	for age := range min(h.window, h.tip.Height()) {
 		if n := h.kept[h.tip.Height()-age]; n != nil && n.Settlement.Settles(s) {
-			return n.Settlement
+			return n
 		}
 	}
 	return nil

@@ -100,7 +100,12 @@ func (ss *stories) unrecalled(most int) (ids []item.ID) {
 
 func (r *Relay) recalled(f *chain.Findings) {
 	for _, id := range f.Absent {
-		if s, known := r.stories.byID[id]; known && s.State != core.StateLost {
+		s, known := r.stories.byID[id]
+		if known && s.State == core.StateIncluded && !s.Final && s.decidedBy == nil { // by a batch that has been replaced
+			s.Height = 0
+			r.stories.move(s, core.StateLost)
+		}
+		if known && s.State != core.StateLost {
 			s.inherited = false // from here on, a notice or a verdict tells
 		} else {
 			r.absent[id] = r.mesh.Steady()
@@ -110,7 +115,7 @@ func (r *Relay) recalled(f *chain.Findings) {
 		for _, body := range found.Bodies {
 			if id := body.ID(); body.Expiry().Add(core.StoryRetention) < r.mesh.Time() && r.stories.byID[id] == nil {
 				r.absent[id] = r.mesh.Steady() // its story would be forgotten by now
-			} else {
+			} else if r.mesh.Tally().Vouches(found.Head) {
 				r.stories.found(body, found.Head.Height)
 			}
 		}

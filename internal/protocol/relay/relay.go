@@ -198,7 +198,8 @@ func (r role) Tick() {
 	if r.mesh.Clock().Trusted() {
 		r.stories.sweep(r.mesh.Time(), r.cfg.Genesis.BlockInterval() == 0)
 	}
-	r.mesh.Follower().Inquire(r.stories.doubts)
+	r.followWitnesses()
+	r.mesh.Follower().Inquire(r.witnessedDoubts)
 	r.search()
 	r.loseUnsignable()
 	if r.mesh.MayFold() {

@@ -4,6 +4,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
+	"github.com/tidewater-chain/tidewater/internal/protocol/witness"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -11,10 +12,12 @@ import (
 // With a chain, a story ends in one of two ways. Nearly always a notice settles
 // the item's segment, and says where the item was included. If instead the item
 // expires first, a verdict says whether it was included through another relay.
+//
+// Either ends it only once its batch is witnessed, since until then another may take its place.
 
 func (r *Relay) followered(e follower.Checked) {
 	switch outcome := r.mesh.Followered(e); {
-	case outcome.Verdict != nil:
+	case outcome.Verdict != nil && r.mesh.Tally().Vouches(outcome.Verdict.Head()):
 		r.stories.judge(outcome.Verdict)
 	case outcome.Findings != nil:
 		r.recalled(outcome.Findings)
@@ -31,10 +34,10 @@ func (r *Relay) lostUntil() item.Time {
 
 // endStories looks for the notice that settled one of this relay's segments.
 func (r *Relay) endStories(s *set.Segment) {
-	if settlement := r.mesh.Follower().Settling(s); settlement != nil {
+	if n := r.mesh.Follower().Settling(s); n != nil {
 		for position, body := range s.Items() {
-			if height := settlement.IncludedAt(s.Name(), position, body.Expiry()); height != 0 {
-				r.stories.end(body.ID(), height)
+			if height := n.Settlement.IncludedAt(s.Name(), position, body.Expiry()); height != 0 {
+				r.stories.decide(body.ID(), height, n)
 			} else {
 				r.stories.letGo(body.ID())
 			}
@@ -49,13 +52,51 @@ func (ss *stories) letGo(id item.ID) {
 	}
 }
 
+// decide says that an item is included, by a notice that is yet to be witnessed.
+func (ss *stories) decide(id item.ID, height uint64, by *chain.Notice) {
+	if s, ok := ss.byID[id]; ok && !s.Final {
+		s.Height, s.decidedBy = height, by
+		ss.move(s, core.StateIncluded)
+	}
+}
+
+// followWitnesses is for each tick. It ends the stories whose notices lead, hash by hash, to a witnessed one.
+// Where the relay can't tell that, as after a restart, the story waits for a verdict.
+func (r *Relay) followWitnesses() {
+	tally, witnessed := r.mesh.Tally(), r.mesh.Tally().Witnessed()
+	for _, s := range r.stories.open {
+		switch n := s.decidedBy; {
+		case n == nil:
+		case r.mesh.Follower().Kept(n.Height()) != n:
+			s.decidedBy = nil
+		case n.Height() <= witnessed.Height() && tally.Links(n.Height(), witnessed):
+			r.stories.end(s.ID, s.Height)
+		}
+	}
+	if tally.Withheld() {
+		for _, p := range r.mesh.Peers().Linked() {
+			if !p.IsRelay() && p.Met <= r.mesh.Steady()-r.cfg.Genesis.Tick().Of(witness.AheadTicks) {
+				p.Doubt()
+			}
+		}
+	}
+}
+
+// witnessedDoubts leaves out those on which no verdict would be final yet.
+func (r *Relay) witnessedDoubts(closed item.Time) []follower.Doubt {
+	if n := r.mesh.Tally().Witnessed(); n != nil {
+		return r.stories.doubts(min(closed, n.Head.Time))
+	}
+	return nil
+}
+
 // end closes a story as included at a height, or as expired if that is 0.
 func (ss *stories) end(id item.ID, height uint64) {
 	s, ok := ss.byID[id]
 	if !ok || s.Final {
 		return
 	}
-	if s.Height, s.Final = height, true; height == 0 {
+	if s.Height, s.Final, s.decidedBy = height, true, nil; height == 0 {
 		ss.move(s, core.StateExpired)
 	} else {
 		ss.move(s, core.StateIncluded)

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -27,6 +28,8 @@ type story struct {
 	inherited  bool // an earlier life began it, and no search has cleared it: see recall
 	dirty      bool
 	onDisk     bool // the ending is
+
+	decidedBy *chain.Notice // says that it is included, and is not witnessed yet
 }
 
 func (s *story) pending() bool { return s.State == core.StateAccepted || s.State == core.StateCovered }
@@ -104,8 +107,8 @@ func (ss *stories) touch(s *story) {
 func (ss *stories) sweep(now item.Time, expiryEnds bool) {
 	forgotten := func(s *story) bool { return s.Expiry.Add(core.StoryRetention) < now }
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
-		if !s.Final && s.Expiry <= now && (expiryEnds || s.State != core.StateUndecided) {
-			s.Final = expiryEnds
+		if !s.Final && s.Expiry <= now && s.decidedBy == nil && (expiryEnds || s.State != core.StateUndecided) {
+			s.Final, s.Height = expiryEnds, 0
 			ss.move(s, core.StateUndecided)
 		}
 		if s.Final || forgotten(s) {

@@ -19,6 +19,7 @@ type saga struct {
 	t        *testing.T
 	ledger   chain.Ledger
 	included map[item.ID]uint64
+	unsaved  bool // only relay 0 can save notices
 }
 
 const sagaBuilder = 3
@@ -46,7 +47,7 @@ func (s *saga) blocks(n int) {
 		}
 		s.Ticks(1)
 		for relay := range sagaBuilder { // as its node does
-			if s.Nodes[relay].Machine != nil {
+			if s.Nodes[relay].Machine != nil && (relay == 0 || !s.unsaved) {
 				s.Relay(relay).Tally().NoteSaved(s.Relay(relay).Follower().Tip())
 			}
 		}
@@ -112,5 +113,33 @@ func TestARelayHasHandedOnOnlyWhatNoRestartOfTheOthersCanLose(t *testing.T) {
 	}
 	if s.blocks(3); !s.Relay(0).HandedOn() || !strings.Contains(s.Relay(0).Status().NotReady, "handed on") {
 		t.Errorf("the item is in batch %d, and the relay says: %s", s.included[s.Body(1).ID()], s.Relay(0).Status().NotReady)
+	}
+}
+
+func TestAStoryIsFinalOnlyOnceItsBatchIsWitnessed(t *testing.T) {
+	s := newSaga(t)
+	s.unsaved = true
+	body := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, body)
+	s.blocks(10)
+	if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateIncluded || story.Final {
+		t.Errorf("one relay of three has saved the notice, and the story is %+v", story)
+	}
+	s.unsaved = false
+	s.blocks(8)
+	if story, _ := s.Relay(0).Story(body.ID()); story.Height != s.included[body.ID()] || !story.Final {
+		t.Errorf("all have saved the notice, and the story is %+v", story)
+	}
+}
+
+func TestAVerdictCountsOnlyOnceItsBatchIsWitnessed(t *testing.T) {
+	s := newSaga(t)
+	s.unsaved = true
+	body := lasting(s.Stage, 4*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.Ticks(40)
+	s.blocks(12)
+	if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateUndecided {
+		t.Errorf("the batch that is too late for it may be replaced, and the story is %+v", story)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -119,8 +120,10 @@ func (t *Tally) Unsurveyed() string {
 	}
 	t.draw(&t.latest, r.Number())
 	var absent []genesis.Node
+	// A notice that is lower than the tip and later is of another chain: the tip may be one that was replaced.
+	ahead := func(m wire.Mark) bool { return m.Height > tip.Height() || m.Height > 0 && m.Time > tip.Head.Time }
 	for relay, key := range t.latest.keys {
-		if w := t.words[relay]; (w.dialKey != key || !w.surveyed || w.newest > tip.Height()) && !slices.Contains(t.givenUp, relay) {
+		if w := t.words[relay]; (w.dialKey != key || !w.surveyed || ahead(w.newest)) && !slices.Contains(t.givenUp, relay) {
 			absent = append(absent, relay)
 		}
 	}

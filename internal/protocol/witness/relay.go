@@ -8,8 +8,8 @@ import (
 const (
 	// gapTicks is how long a relay seeks the notices between the last that it pledged and a newer one. They may be lost.
 	gapTicks = 20
-	// aheadTicks is how long a relay's peers may know more than its builders have told it: the round of a pledge, twice.
-	aheadTicks = 2 * (repeatTicks + 2)
+	// AheadTicks is how long a relay's peers may know more than its builders have told it: the round of a pledge, twice.
+	AheadTicks = 2 * (repeatTicks + 2)
 )
 
 // saving is what a relay pledges, and how long it has waited for word.
@@ -61,7 +61,7 @@ func (t *Tally) countBuilders() {
 	was := t.witnessed
 	t.raise(reachedBy(t.oneIsHonest(), heights))
 	byPeers := t.byPeers()
-	if t.unfedFor > aheadTicks {
+	if t.unfedFor > AheadTicks {
 		t.raise(byPeers)
 	}
 	if t.behindFor++; t.witnessed != was || byPeers <= t.witnessed.Height() {
@@ -84,4 +84,4 @@ func (t *Tally) byPeers() uint64 {
 func (t *Tally) Chosen(peer genesis.Node, chosen bool) { t.link(peer).chosen = chosen }
 
 // Withheld reports whether a relay's builders seem to keep the others' pledges from it.
-func (t *Tally) Withheld() bool { return t.behindFor > aheadTicks }
+func (t *Tally) Withheld() bool { return t.behindFor > AheadTicks }

@@ -62,7 +62,7 @@ type word struct {
 	reached uint64 // the highest that it has named, of the notices that this node has
 	// surveyed says that a relay has answered this life of a builder, and newest is the highest that it has named in doing so.
 	surveyed bool
-	newest   uint64
+	newest   wire.Mark
 }
 
 type link struct {
@@ -89,6 +89,12 @@ func New(cfg core.Config, c Chain, keys *vouch.Keys) *Tally {
 
 // Witnessed returns the newest notice that is known to be, or nil. It never falls, and stands still after a fork.
 func (t *Tally) Witnessed() *chain.Notice { return t.witnessed }
+
+// Vouches reports whether a batch is witnessed, as far as the node can tell of one that it may no longer have the notice of.
+func (t *Tally) Vouches(head chain.Head) bool {
+	kept := t.chain.Kept(head.Height)
+	return head.Height <= t.witnessed.Height() && (kept == nil || kept.Head == head)
+}
 
 // Tick is called once a tick, before the Beats.
 func (t *Tally) Tick() {
@@ -118,7 +124,7 @@ func (t *Tally) mark(n *chain.Notice) wire.Mark {
 	m, known := t.marks[n]
 	if !known && n != nil {
 		hash := n.Head.Hash()
-		m = wire.Mark{Height: n.Height(), Hash: [wire.MarkBytes]byte(hash[:])}
+		m = wire.Mark{Height: n.Height(), Time: n.Head.Time, Hash: [wire.MarkBytes]byte(hash[:])}
 		t.marks[n] = m
 	}
 	return m
@@ -150,6 +156,7 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	}
 	clear(l.passing)
 	switch relay := t.g.IsRelay(t.self); {
+	case t.chain.Fork() != "":
 	case relay && !t.g.IsRelay(peer):
 		b.Pledges = t.pledge(l, t.mark(t.pledged), t.builders(), func(builder genesis.Node) uint64 { return l.lives[builder] })
 	case !relay && t.g.IsRelay(peer):
@@ -210,7 +217,9 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	case t.g.IsRelay(t.self) && by.lives[p.From] != p.Life: // an old one, replayed, spoils only the link that it came by
 		by.lives[p.From], by.dueAt = p.Life, 0
 	case !t.g.IsRelay(t.self) && p.Life == t.life:
-		w.surveyed, w.newest = true, max(w.newest, p.Mark.Height)
+		if w.surveyed = true; p.Mark.Height >= w.newest.Height {
+			w.newest = p.Mark
+		}
 	}
 	t.words[p.From] = w
 }

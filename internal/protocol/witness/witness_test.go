@@ -221,7 +221,7 @@ func TestNoSurveyMissesAWitnessedBatch(t *testing.T) {
 			}
 		}
 		hash := notice(1).Head.Hash()
-		lie(wire.Mark{Height: 1, Hash: [wire.MarkBytes]byte(hash[:])})
+		lie(wire.Mark{Height: 1, Time: 1, Hash: [wire.MarkBytes]byte(hash[:])})
 		knowing := honest[:random.IntN(len(honest)+1)]
 		c.give(notice(1), slices.Concat(hostile, knowing, c.builders)...)
 		c.tick(roundTicks)
@@ -249,6 +249,14 @@ func TestASurveyEndsOnlyOnceTheBuilderHasWhatTheRelaysName(t *testing.T) {
 	c.wantSurveyed(t, false, c.builders...)
 	c.give(notice(1), c.builders...)
 	c.wantSurveyed(t, true, c.builders...)
+}
+
+func TestASurveyDoesNotConfirmALongerBranchThatWasReplaced(t *testing.T) {
+	c := newCourt(6, 4)
+	c.give(&chain.Notice{Head: chain.Head{Height: 5, Time: 100}}, c.relays[1:]...)
+	c.give(notice(9), slices.Concat(c.relays[:1], c.builders)...)
+	c.tick(roundTicks)
+	c.wantSurveyed(t, false, c.builders...)
 }
 
 func TestAHostileThirdAndTenthCannotHoldUpABatchAtFullSize(t *testing.T) {

@@ -26,6 +26,8 @@ const (
 // Roster is what the API needs of a node whose network has a chain.
 type Roster interface {
 	Trust() chain.Trust
+	// Witnessed is the newest notice that is, or nil.
+	Witnessed() *chain.Notice
 	// Request is called only at a builder. It returns once the other builders have been told, or ctx has ended.
 	Request(context.Context, *roster.Request) error
 }
@@ -36,8 +38,9 @@ func (s *Server) getRoster(w http.ResponseWriter, r *http.Request) error {
 		return core.Reject(codeBadRequest, "after: want a number of amendments, got %.40q", r.URL.Query().Get("after"))
 	}
 	trust := chain.TrustIn(roster.New(s.Genesis))
+	var witnessed *chain.Notice
 	if s.Roster != nil {
-		trust = s.Roster.Trust()
+		witnessed, trust = s.Roster.Witnessed(), s.Roster.Trust()
 	}
 	amendments := trust.Roster.Amendments()
 	page := client.RosterPage{Number: uint32(len(amendments)), Amendments: [][]byte{}}
@@ -45,8 +48,8 @@ func (s *Server) getRoster(w http.ResponseWriter, r *http.Request) error {
 		page.Amendments = append(page.Amendments, amendments[i].Certificate)
 	}
 	return s.lookup(w, r, "application/json", func(context.Context) ([]byte, error) {
-		if after+pageAmendments >= uint64(len(amendments)) {
-			page.Tip = trust.Certificate()
+		if after+pageAmendments >= uint64(len(amendments)) && witnessed != nil && witnessed.Head.Roster == page.Number {
+			page.Tip = witnessed.Certificate()
 		}
 		return jsonLine(page)
 	})

@@ -15,6 +15,7 @@ import (
 type founders struct{}
 
 func (founders) Trust() chain.Trust                             { return chain.TrustIn(roster.New(testGenesis())) }
+func (founders) Witnessed() *chain.Notice                       { return nil }
 func (founders) Request(context.Context, *roster.Request) error { return nil }
 
 func TestARequestToChangeTheRosterDecodesToLittle(t *testing.T) {
