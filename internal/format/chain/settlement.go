@@ -18,6 +18,9 @@ const (
 	repeatBytes = 6 // origin, position in the segment, and how many heights ago
 )
 
+// maxRows in one shard's part is twice what a pool can hold, even with the shortest tick. Nine bytes make a row, and it can take 2 KB.
+const maxRows = 512
+
 // partsDepth has a leaf for every shard that any network may have, so a path is 224 bytes and needs no genesis to read.
 var partsDepth = depthFor(set.MaxShards)
 
@@ -152,7 +155,7 @@ func parseSettlement(head Head, encoded []byte) (*Settlement, error) {
 }
 
 func (s *Settlement) readRows(shard int, part []byte) error {
-	r := codec.NewReader(part)
+	r, earlier := codec.NewReader(part), len(s.rows)
 	for last, before := set.Tick(0), set.Tick(-1); r.More(); before = last {
 		row := SettledRow{RowID: set.RowID{Tick: r.Tick(&last), Shard: shard}, Origins: r.Bitmap(set.MaxOrigins)}
 		row.Origins = slices.Clone(row.Origins) // it was read into room for every origin, 2 KB, and is kept for minutes
@@ -162,7 +165,9 @@ func (s *Settlement) readRows(shard int, part []byte) error {
 		if row.Origins.Empty() || row.Tick <= before {
 			r.Failf("row %v is empty or out of order", row.RowID)
 		}
-		s.rows = append(s.rows, row)
+		if s.rows = append(s.rows, row); len(s.rows)-earlier > maxRows {
+			r.Failf("over %d rows", maxRows)
+		}
 	}
 	return r.Finish()
 }

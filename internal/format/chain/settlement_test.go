@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -136,4 +137,23 @@ func TestTwoBlocksHoldAFullPool(t *testing.T) {
 	g := rated(20_000, 4000, 10*time.Second)
 	items := chain.LimitsOf(g).Items
 	knownbug.Expect(t, 28, 2*items < g.PoolLimit(), "a block holds %d items, and the pool %d", items, g.PoolLimit())
+}
+
+// Each row has only the last origin, which takes two bytes to say and 2 KB to hold.
+func TestAPartHasNoMoreRowsThanAPoolCouldHold(t *testing.T) {
+	var origins set.Bitmap
+	origins.Add(set.MaxOrigins - 1)
+	for rows, want := range map[int]error{int(chain.Horizon / time.Duration(genesis.ShortestTick)): nil, 100_000: chain.ErrMalformed} {
+		var part codec.Writer
+		var last set.Tick
+		for range rows {
+			part.Tick(last+1, &last)
+			part.Bitmap(origins)
+			part.Prints([]set.Print{1})
+			part.Count(0)
+		}
+		if _, err := chain.SettlementOf(part.Buffer()); !errors.Is(err, want) {
+			t.Errorf("%d rows: got %v, want %v", rows, err, want)
+		}
+	}
 }

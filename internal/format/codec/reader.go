@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -215,6 +216,7 @@ type SegmentLimits struct {
 	Origins int // each origin is below this
 	Items   int // in one segment
 	Bytes   int // of all bodies and stubs' digests together
+	Count   int // of segments, or 0 for as many as Bytes has room for
 }
 
 // minSegmentBytes is a stub's three one-byte numbers and its digest.
@@ -243,7 +245,7 @@ func (r *Reader) PackedSegments(limits SegmentLimits, cadence set.Cadence) []*se
 type segmentMaker func(name set.Name, title set.Title, demand uint16, bodies []byte) (*set.Segment, error)
 
 func (r *Reader) segments(limits SegmentLimits, newSegment segmentMaker) []*set.Segment {
-	count := r.Count("segments", limits.Bytes/len(item.Hash{}), minSegmentBytes)
+	count := r.Count("segments", cmp.Or(limits.Count, limits.Bytes/len(item.Hash{})), minSegmentBytes)
 	if count == 0 {
 		return nil
 	}

@@ -144,7 +144,8 @@ func (g *gathering) accept(reply []byte) error {
 	r := codec.NewReader(reply)
 	var segments []*set.Segment
 	for r.More() && len(segments) <= len(g.missing) {
-		segments = append(segments, r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: g.limits.Items, Bytes: g.limits.BatchBytes})...)
+		limits := codec.SegmentLimits{Origins: set.MaxOrigins, Items: g.limits.Items, Bytes: g.limits.BatchBytes, Count: len(g.missing)}
+		segments = append(segments, r.Segments(limits)...)
 	}
 	if err := r.Finish(); err != nil {
 		return err

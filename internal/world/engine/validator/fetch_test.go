@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // FuzzSegmentsService plays another builder, both asking for a proposal's segments and answering.
@@ -37,4 +40,17 @@ func FuzzSegmentsService(f *testing.F) {
 			t.Fatal("a reply passed for the proposal, with other segments")
 		}
 	})
+}
+
+// A stub is 35 bytes in a reply, which may have hundreds of megabytes, and several times that in memory.
+func TestAReplyWithMoreSegmentsThanAreMissingIsNotDecoded(t *testing.T) {
+	n := fixture.NewChain(2, 1, time.Second)
+	limits, wanted := chain.LimitsOf(n.Genesis), n.Segment(fixture.Tick, 0, 1)
+	g := gathering{block: fixture.Must(new(chain.Ledger).Draft(n.ID, limits, 0, n.Aggregate(wanted))).Block, limits: limits}
+	_ = g.add(nil) // fails, and lists what is missing
+	var reply codec.Writer
+	reply.Segments(slices.Repeat([]*set.Segment{set.Stub(wanted.Name(), item.Hash{1})}, 10_000))
+	if allocations := testing.AllocsPerRun(1, func() { _ = g.accept(reply.Buffer()) }); allocations > 100 {
+		t.Errorf("it took %v allocations", allocations)
+	}
 }
