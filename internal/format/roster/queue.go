@@ -26,10 +26,9 @@ type waiting struct {
 }
 
 // Add checks a request, and keeps it in place of any on the same authority about one of its seats.
-func (w *Queue) Add(r *Roster, network item.Network, q *Request) error {
-	byBuilders, err := r.Check(network, q)
-	if err != nil {
-		return err
+func (w *Queue) Add(r *Roster, network item.Network, q *Request) (byBuilders bool, err error) {
+	if byBuilders, err = r.Check(network, q); err != nil {
+		return false, err
 	}
 	seats := make(map[genesis.Node]bool)
 	for _, c := range q.Changes {
@@ -43,11 +42,11 @@ func (w *Queue) Add(r *Roster, network item.Network, q *Request) error {
 	})
 	encoded := AppendRequests(nil, &bare)
 	if limit := MaxRequestBytes(r.g); len(encoded) > limit {
-		return fmt.Errorf("%w: it takes %d bytes, at most %d; make several requests", ErrInvalid, len(encoded), limit)
+		return false, fmt.Errorf("%w: it takes %d bytes, at most %d; make several requests", ErrInvalid, len(encoded), limit)
 	}
 	own, err := ParseRequests(encoded) // so as to keep nothing of the caller's memory
 	if err != nil {
-		return err
+		return false, err
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -55,7 +54,7 @@ func (w *Queue) Add(r *Roster, network item.Network, q *Request) error {
 		return old.byBuilders == byBuilders && slices.ContainsFunc(old.Changes, func(c Change) bool { return seats[c.Node] })
 	})
 	w.waiting = append(w.waiting, waiting{own[0], byBuilders, len(encoded)})
-	return nil
+	return byBuilders, nil
 }
 
 // Next returns requests that a block of some time can grant together, and forgets those that have been

@@ -26,7 +26,7 @@ func TestRequestsThatWaitCostAProposerLittleAndTheirAuthorsCanBeRemoved(t *testi
 		for _, s := range append(accomplices, key(seat).Signer()) {
 			q.Sign(s)
 		}
-		if err := queue.Add(r, n.ID, q); err != nil {
+		if _, err := queue.Add(r, n.ID, q); err != nil {
 			t.Fatal(err)
 		}
 		removal.Changes = append(removal.Changes, roster.Change{Node: seat})
@@ -46,7 +46,7 @@ func TestRequestsThatWaitCostAProposerLittleAndTheirAuthorsCanBeRemoved(t *testi
 	for builder := 2; builder < 7; builder++ {
 		removal.Sign(key(relays + builder).Signer())
 	}
-	if err := queue.Add(r, n.ID, removal); err != nil {
+	if _, err := queue.Add(r, n.ID, removal); err != nil {
 		t.Fatal(err)
 	}
 	grants := fixture.Must(r.Grant(n.ID, fixture.Now, queue.Next(r, n.ID, fixture.Now)))
@@ -60,7 +60,7 @@ func TestRequestsThatWaitCostAProposerLittleAndTheirAuthorsCanBeRemoved(t *testi
 
 func TestAQueuedRequestLapsesWithItsSigners(t *testing.T) {
 	var queue roster.Queue
-	if err := queue.Add(first, network.ID, network.Request(first, 0, nobody, quorum...)); err != nil {
+	if _, err := queue.Add(first, network.ID, network.Request(first, 0, nobody, quorum...)); err != nil {
 		t.Fatal(err)
 	}
 	r := grant(first, network.Request(first, 3, key(100).Builder("new:1"), key(3)))

@@ -100,7 +100,7 @@ func TestTheLargestAdmissionFitsInABlock(t *testing.T) {
 		q.Sign(key(builder).Signer())
 	}
 	var queue roster.Queue
-	if err := queue.Add(r, network.ID, q); err != nil || len(queue.Next(r, network.ID, 0)) != 1 {
+	if _, err := queue.Add(r, network.ID, q); err != nil || len(queue.Next(r, network.ID, 0)) != 1 {
 		t.Errorf("it is refused, or never comes to a block: %v", err)
 	}
 	q.Changes = append(q.Changes, roster.Change{Node: roster.MaxNewcomers, Member: key(99).Relay("x:1")})

@@ -108,7 +108,7 @@ func TestAThiefCannotOutrunItsRemoval(t *testing.T) {
 	r := grant(first, network.Request(first, 0, newcomer, key(0)))
 	var queue roster.Queue
 	for _, q := range []*roster.Request{network.Request(r, 0, key(101).Relay("x:1"), key(100)), removal} {
-		if err := queue.Add(r, network.ID, q); err != nil {
+		if _, err := queue.Add(r, network.ID, q); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -125,7 +125,8 @@ func TestMembersCannotMakeTheHistoryGrowFastNorDelayTheBuilders(t *testing.T) {
 		r = grant(r, move())
 	}
 	var queue roster.Queue
-	if _, err := r.Grant(network.ID, fixture.Now, []*roster.Request{move()}); err == nil || queue.Add(r, network.ID, move()) != nil {
+	_, unqueued := queue.Add(r, network.ID, move())
+	if _, err := r.Grant(network.ID, fixture.Now, []*roster.Request{move()}); err == nil || unqueued != nil {
 		t.Fatalf("after %d amendments at once, another move was granted, or not even queued", r.Number())
 	}
 	if len(queue.Next(r, network.ID, fixture.Now)) != 0 || len(queue.Next(r, network.ID, fixture.Now.Add(9*time.Hour))) != 1 {

@@ -127,7 +127,7 @@ func (c *consensus) runErrands() {
 		case !free || c.now < e.due:
 		case e.request == nil || e.request.Since < r.Number() && r.Granting(e.request) == nil:
 			e.request = c.operator.Request(r, e.change, e.nodes...)
-			if err := c.queue.Add(r, c.network, e.request); err != nil {
+			if _, err := c.queue.Add(r, c.network, e.request); err != nil {
 				c.recorder.Problem(fmt.Sprintf("the %s of nodes %v: %v", e.change.Kind, e.nodes, err))
 			}
 		case r.InForce(e.request, wallAt(c.now), c.ledger.Tip().Height):

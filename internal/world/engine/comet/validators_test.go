@@ -3,8 +3,11 @@ package comet
 import (
 	"errors"
 	"maps"
+	"net"
 	"reflect"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	sm "github.com/cometbft/cometbft/state"
@@ -148,4 +151,37 @@ func (c *council) forgetSignaturesUnknownTo(survivor *seat) {
 		return at.builder != survivor.index && uint64(at.Height) > final && !held[at]
 	})
 	c.t.Logf("above height %d, %d signatures are held and %d are not", final, len(held), before-len(c.signed))
+}
+
+func TestRepeatedRequestsSpendLittleOfABuildersHandshakes(t *testing.T) {
+	c := newCouncil(t, 4)
+	s, h := c.seats[0], c.seats[3]
+	s.start() // alone, so that the requests stay valid
+	var told atomic.Int32
+	h.mu.Lock()
+	h.services = map[string]func(genesis.Node, net.Conn){"roster-request": func(_ genesis.Node, conn net.Conn) {
+		told.Add(1)
+		conn.Close()
+	}}
+	h.mu.Unlock()
+	post := func(signers ...*seat) {
+		q := s.Request(s.roster.Current(), relays+h.index, h.key.Builder("moved:1"))
+		for _, signer := range signers {
+			q.Sign(signer.key.Signer())
+		}
+		for range 100 {
+			if err := s.validator.Request(t.Context(), q); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	began := time.Now()
+	post(h)
+	byHolder := told.Load()
+	if most := 17 + int32(time.Since(began)/time.Second); byHolder > most {
+		t.Errorf("it dialled %d times, where %d would do", byHolder, most)
+	}
+	if post(c.seats[:3]...); told.Load() < byHolder+16 {
+		t.Error("a holder's requests kept a quorum's from the other builders")
+	}
 }

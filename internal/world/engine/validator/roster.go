@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/set"
@@ -13,9 +15,21 @@ import (
 // requestService passes on a request to change the roster, so that it need not wait for one builder's turn.
 const requestService = "roster-request"
 
+// Passing a request on takes a handshake with each builder, from the quota that also fetches batches. Anybody can repeat a
+// request, so holders' get an eighth of that quota, and a quorum's another. Any more wait for this builder's own turn.
+const (
+	tellEvery set.Ticks = 2
+	tellBurst           = 16
+)
+
+func newTellings(tick set.Cadence) map[bool]*rate.Limiter {
+	each := rate.Every(tick.Of(tellEvery))
+	return map[bool]*rate.Limiter{false: rate.NewLimiter(each, tellBurst), true: rate.NewLimiter(each, tellBurst)}
+}
+
 // Request checks a request to change the roster, and has the next proposer put it in a block.
 func (v *Validator) Request(ctx context.Context, q *roster.Request) error {
-	if err := v.enqueue(q); err != nil {
+	if byBuilders, err := v.enqueue(q); err != nil || !v.tellings[byBuilders].Allow() {
 		return err
 	}
 	encoded := roster.AppendRequests(nil, q)
@@ -27,7 +41,7 @@ func (v *Validator) Request(ctx context.Context, q *roster.Request) error {
 	return nil
 }
 
-func (v *Validator) enqueue(q *roster.Request) error {
+func (v *Validator) enqueue(q *roster.Request) (byBuilders bool, _ error) {
 	return v.requests.Add(v.Roster.Current(), v.Network, q)
 }
 
@@ -36,7 +50,8 @@ func (v *Validator) answerRequest(_ int, encoded []byte) ([]byte, error) {
 	if limit := roster.MaxRequestBytes(v.Roster.Current().Genesis()); err != nil || len(parsed) != 1 || len(encoded) > limit {
 		return nil, fmt.Errorf("want one request, of at most %d bytes", limit)
 	}
-	return nil, v.enqueue(parsed[0])
+	_, err = v.enqueue(parsed[0])
+	return nil, err
 }
 
 // nextRequests is for a block that is yet to be dated, so that the choice takes none of its time.

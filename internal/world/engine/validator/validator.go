@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
@@ -86,8 +88,9 @@ type Validator struct {
 	told    uint64       // the highest batch that the pool has heard of
 	resumed uint64       // the tip that it found on its disk
 
-	gaps      chan struct{} // wakes the backfill; sent to under mu
-	requests  roster.Queue  // in memory only: whoever wants a change asks until it is final
+	gaps      chan struct{}          // wakes the backfill; sent to under mu
+	tellings  map[bool]*rate.Limiter // of requests to the other builders, by whether those are a quorum's
+	requests  roster.Queue           // in memory only: whoever wants a change asks until it is final
 	suppliers suppliers
 	parts     parts
 	storing   sync.Mutex // see putNotice
@@ -123,7 +126,7 @@ type candidate struct {
 // New returns a validator that resumes from the newest notice on its disk, and
 // answers other builders. It can vote only while Run runs.
 func New(cfg Config) *Validator {
-	v := &Validator{Config: cfg, ledger: new(chain.Ledger), changed: make(chan struct{}), gaps: make(chan struct{}, 1)}
+	v := &Validator{Config: cfg, tellings: newTellings(cfg.Tick), ledger: new(chain.Ledger), changed: make(chan struct{}), gaps: make(chan struct{}, 1)}
 	for _, height := range slices.Backward(cfg.Notices.Heights()) {
 		if v.tip, _ = v.storedNotice(height); v.tip != nil {
 			break
