@@ -173,7 +173,8 @@ func (e *Engine) maxEndorsementBytes() int {
 }
 
 // openEndorsement checks one for a height. It decodes the block last, when it is known that honest builders have voted for those very bytes.
-func (e *Engine) openEndorsement(encoded []byte, height int64) (opened endorsement, _ error) {
+func (e *Engine) openEndorsement(encoded []byte, height int64) (opened endorsement, err error) {
+	defer survive(&err)
 	if t := e.Trust(); t.Former(uint64(height)) {
 		return opened, fmt.Errorf("height %d is former builders'", height)
 	}

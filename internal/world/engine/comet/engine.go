@@ -94,6 +94,11 @@ type Engine struct {
 	budgets  []backbone.Budget // for the consensus streams
 	sent     []backbone.Budget // for their other direction: a builder chooses what it seems to lack
 
+	// See ask.
+	answered []backbone.Budget // by witness
+	awaiting []sync.Mutex      // by witness; held by the question that may have a large answer
+	weighing sync.Mutex
+
 	// signed belongs to the consensus goroutine of a session that signs, and otherwise to Run.
 	signed signState
 	// life is Run's context. A failing disk is tried again until it ends.
@@ -125,6 +130,7 @@ func New(cfg Config) (*Engine, error) {
 		return nil, fmt.Errorf("the validator_key of builder %d is not this key's", cfg.Backbone.Self())
 	}
 	e.arrivals.last = make([]arrival, len(cfg.Genesis.Builders))
+	e.answered, e.awaiting = cfg.Backbone.Budgets(), make([]sync.Mutex, len(cfg.Genesis.Builders))
 	e.signed = e.load()
 	e.lifeID.Store(rand.Uint64())
 	e.silent.Store(new("it is starting"))

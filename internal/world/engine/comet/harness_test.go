@@ -87,6 +87,7 @@ type seat struct {
 	deaf     atomic.Bool               // it can call and be called, but has no consensus streams
 	cautious atomic.Bool               // its last proposal came after one that was unavailable
 	wrap     func(chain.App) chain.App // or nil
+	tune     func(*Engine)             // before it runs, or nil
 	faults   errorfs.Injector          // for its disk, or nil
 	logTo    io.Writer                 // or nil
 
@@ -278,6 +279,9 @@ func (s *seat) start() {
 		Genesis: s.Genesis, Key: s.key, Verifier: verifier, Trust: s.roster.Trust, App: app,
 		Backbone: builders, Absent: s.absent, WAL: fixture.Must(store.OpenWAL(disk, s.dir)), Signed: watched, Now: s.now, Log: log, Relays: s.ownHearsay, Damaged: s.damaged,
 	}))
+	if s.tune != nil {
+		s.tune(s.engine)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { v.Run(ctx) })

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -224,6 +225,8 @@ func lockAndRelease(t *testing.T, locks int32) {
 	c.await("a builder to say why it can't vote", func() bool {
 		return slices.ContainsFunc(c.seats, func(s *seat) bool { return strings.HasPrefix(s.engine.Silent(), Bound) })
 	})
+	c.outwait()
+	knownbug.Expect(t, 56, c.hearsay().Tip.Height() < uint64(height), "every builder is up, and the chain waits for operators at height %d", height)
 	restart(func(s *seat) {
 		maps.DeleteFunc(c.signed, func(at signature, _ bool) bool { return at.Height >= height }) // on purpose
 		if err := s.disk.RemoveAll("/signed"); err != nil {

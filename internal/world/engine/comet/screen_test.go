@@ -3,6 +3,8 @@ package comet
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -126,4 +129,25 @@ func (a panicking) Vet(ctx context.Context, p chain.Proposal) error {
 		panic(a.panics.Add(1))
 	}
 	return a.App.Vet(ctx, p)
+}
+
+// Each block has a million empty transactions, pieces of evidence or signatures.
+func TestABlockOfEmptyValuesIsRefusedBeforeItIsDecoded(t *testing.T) {
+	field := func(number byte, value []byte) []byte {
+		return append(binary.AppendUvarint([]byte{number<<3 | 2}, uint64(len(value))), value...)
+	}
+	many := func(number byte) []byte { return bytes.Repeat(field(number, nil), 1<<20) }
+	for name, encoded := range map[string][]byte{
+		"transactions": slices.Concat(field(1, nil), field(2, many(1)), field(3, nil), field(4, nil)),
+		"evidence":     slices.Concat(field(1, nil), field(2, nil), field(3, many(1)), field(4, nil)),
+		"signatures":   slices.Concat(field(1, nil), field(2, nil), field(3, nil), field(4, many(4))),
+		"commits":      slices.Concat(field(1, nil), field(2, nil), field(3, nil), field(4, nil), field(4, many(4))),
+	} {
+		parts := types.NewPartSetFromData(encoded, types.BlockPartSizeBytes)
+		var err error
+		used := allocated(func() { err = checkBlock(sm.State{LastValidators: new(types.ValidatorSet)}, parts, parts.GetPart(0)) })
+		if err == nil || used > 2*len(encoded) {
+			t.Errorf("%d bytes of %s took %d, and gave %v", len(encoded), name, used, err)
+		}
+	}
 }

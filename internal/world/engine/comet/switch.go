@@ -20,11 +20,14 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 )
 
+// maxMessageBytes holds a block's part with its proof. A thousand messages can be waiting for consensus.
+const maxMessageBytes = int(types.BlockPartSizeBytes) + 4<<10
+
 // StreamConfig tunes CometBFT's multiplexer for a few fast links.
 func StreamConfig() conn.MConnConfig {
 	cfg := conn.DefaultMConnConfig()
 	cfg.SendRate, cfg.RecvRate = 100<<20, 100<<20 // the default would take a second over one block
-	cfg.MaxPacketMsgPayloadSize = 16 << 10        // a vote in one packet, and one TLS record
+	cfg.MaxPacketMsgPayloadSize = payloadBytes
 	cfg.FlushThrottle = 5 * time.Millisecond
 	cfg.PingInterval, cfg.PongTimeout = 6*time.Second, 5*time.Second
 	return cfg
@@ -79,11 +82,15 @@ func (s *switchboard) TryBroadcast(e p2p.Envelope) {
 // or ctx ends, and says which.
 func (s *switchboard) carry(ctx context.Context, builder int, stream net.Conn) error {
 	defer stream.Close()
-	p := &peer{builder: builder, CMap: cmap.NewCMap()}
+	p := &peer{builder: builder, sent: &s.sent[builder], CMap: cmap.NewCMap()}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	defer p.cancel(nil)
 	receive := func(channel byte, encoded []byte) { s.receive(p, channel, encoded) }
-	p.mux = conn.NewMConnectionWithConfig(stream, s.reactor.GetChannels(), receive, p.fail, StreamConfig())
+	channels := s.reactor.GetChannels()
+	for _, channel := range channels {
+		channel.RecvMessageCapacity = maxMessageBytes
+	}
+	p.mux = conn.NewMConnectionWithConfig(meter(p.ctx, stream, &s.budgets[builder]), channels, receive, p.fail, StreamConfig())
 	p.mux.SetLogger(s.reactor.Logger)
 	s.reactor.InitPeer(p)
 	if err := p.mux.Start(); err != nil {
@@ -135,6 +142,9 @@ func (s *switchboard) receive(from *peer, channel byte, encoded []byte) {
 		return
 	}
 	message, err := wrapped.Unwrap()
+	if size := wrapped.Size(); err == nil && size != len(encoded) {
+		err = fmt.Errorf("a message of %d bytes, of which %d mean anything", len(encoded), size)
+	}
 	if err != nil {
 		from.fail(err)
 		return
@@ -146,11 +156,11 @@ func (s *switchboard) receive(from *peer, channel byte, encoded []byte) {
 	}
 }
 
-// costOf counts as a Budget does. Each message takes a turn of the one consensus goroutine, and all but a block's parts may have a signature.
+// costOf counts as a Budget does, beyond the message's packets. Each message takes a turn of the one consensus goroutine, and all but a block's parts may have a signature.
 func costOf(message proto.Message, bytes int) int {
 	const turnBytes = 2 << 10
 	if _, part := message.(*cmtcons.BlockPart); part {
-		return turnBytes + bytes
+		return turnBytes
 	}
 	return turnBytes + backbone.CheckedWeight*bytes
 }
@@ -164,6 +174,7 @@ type peer struct {
 	unused
 	*cmap.CMap // where the reactor keeps what it knows of the peer
 	builder    int
+	sent       *backbone.Budget
 	mux        *conn.MConnection
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -178,7 +189,14 @@ func (p *peer) IsRunning() bool { return p.ctx.Err() == nil }
 // GetRemovalFailed is asked by p2p.PeerSet.
 func (p *peer) GetRemovalFailed() bool { return false }
 
-func (p *peer) Send(e p2p.Envelope) bool    { return p.send(e, p.mux.Send) }
+// Send is what gossip calls, in a loop, for as long as the builder seems to lack something.
+func (p *peer) Send(e p2p.Envelope) bool {
+	return p.send(e, func(channel byte, encoded []byte) bool {
+		wait.For(p.ctx, p.sent.Charge(packetCost+len(encoded)))
+		return p.mux.Send(channel, encoded)
+	})
+}
+
 func (p *peer) TrySend(e p2p.Envelope) bool { return p.send(e, p.mux.TrySend) }
 
 func (p *peer) send(e p2p.Envelope, enqueue func(channel byte, encoded []byte) bool) bool {

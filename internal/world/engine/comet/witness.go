@@ -22,6 +22,10 @@ const (
 	maxShown = maxVotes + 2
 	// voteBytes is more than a vote or a proposal takes.
 	voteBytes = 4 << 10
+	// usualNoticeBytes holds that of a block of 2 s at the full size.
+	usualNoticeBytes = 512 << 10
+	// jsonWeight is what a byte of it takes to decode, as a Budget counts.
+	jsonWeight = 4
 )
 
 // testimony is what one builder knows that another may have missed or
@@ -114,13 +118,25 @@ type findings struct {
 	proposal *cmtproto.Proposal
 }
 
+// ask may be called again before a witness has answered. Only one of its answers can then
+// be larger than usual. All are decoded one at a time, and within the witness's budget.
 func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
 	mine := e.App.Tip().Height()
-	limit := 2 * (chain.LimitsOf(e.Genesis).NoticeBytes + (maxShown+1)*voteBytes) // in base 64
+	if owed := e.answered[witness].Charge(0); owed > 0 {
+		return findings{}, fmt.Errorf("builder %d has had its share for the next %v", witness, owed)
+	}
+	noticeBytes := chain.LimitsOf(e.Genesis).NoticeBytes
+	if e.awaiting[witness].TryLock() {
+		defer e.awaiting[witness].Unlock()
+	} else {
+		noticeBytes = min(noticeBytes, usualNoticeBytes)
+	}
+	limit := 3 * (noticeBytes + (maxShown+1)*voteBytes) / 2 // in base 64
 	reply, err := e.Backbone.Call(ctx, witness, witnessService, binary.BigEndian.AppendUint64(nil, mine), limit)
 	if err != nil {
 		return findings{}, err
 	}
+	e.answered[witness].Charge(jsonWeight * len(reply))
 	f, err := e.weigh(reply)
 	if err != nil {
 		return findings{}, fmt.Errorf("testimony of builder %d: %w", witness, err)
@@ -130,6 +146,8 @@ func (e *Engine) ask(ctx context.Context, witness int) (findings, error) {
 
 func (e *Engine) weigh(reply []byte) (f findings, err error) {
 	defer survive(&err)
+	e.weighing.Lock()
+	defer e.weighing.Unlock()
 	t, err := parseTestimony(reply)
 	if err != nil {
 		return findings{}, err
