@@ -150,7 +150,8 @@ func TestAPartHasNoMoreRowsThanAPoolCouldHold(t *testing.T) {
 			part.Tick(last+1, &last)
 			part.Bitmap(origins)
 			part.Prints([]set.Print{1})
-			part.Count(0)
+			part.Count(0) // repeats
+			part.Count(0) // tags
 		}
 		if _, err := chain.SettlementOf(part.Buffer()); !errors.Is(err, want) {
 			t.Errorf("%d rows: got %v, want %v", rows, err, want)

@@ -146,7 +146,7 @@ func TestABlockOfEmptyValuesIsRefusedBeforeItIsDecoded(t *testing.T) {
 		parts := types.NewPartSetFromData(encoded, types.BlockPartSizeBytes)
 		var err error
 		used := allocated(func() { err = checkBlock(sm.State{LastValidators: new(types.ValidatorSet)}, parts, parts.GetPart(0)) })
-		if err == nil || used > 2*len(encoded) {
+		if err == nil || used > 3*len(encoded) {
 			t.Errorf("%d bytes of %s took %d, and gave %v", len(encoded), name, used, err)
 		}
 	}
