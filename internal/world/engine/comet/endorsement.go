@@ -67,15 +67,25 @@ func (s *session) passOnEndorsements() {
 
 // mayDecide reports whether those who have precommitted no block leave a quorum.
 func mayDecide(precommits *types.VoteSet) bool {
-	against := slices.DeleteFunc(precommits.List(), func(v types.Vote) bool { return !v.BlockID.IsZero() })
+	against := slices.DeleteFunc(listOf(precommits), func(v *types.Vote) bool { return !v.BlockID.IsZero() })
 	return precommits.Size()-len(against) >= chain.Quorum(precommits.Size())
+}
+
+// listOf is VoteSet.List, which takes no lock, for a set that consensus may be adding to.
+func listOf(set *types.VoteSet) (votes []*types.Vote) {
+	for i := range int32(set.Size()) {
+		if vote := set.GetByIndex(i); vote != nil {
+			votes = append(votes, vote)
+		}
+	}
+	return votes
 }
 
 func quorumIn(prevotes *types.VoteSet) (quorum []*types.Vote) {
 	id, _ := prevotes.TwoThirdsMajority()
-	for _, vote := range prevotes.List() {
+	for _, vote := range listOf(prevotes) {
 		if vote.BlockID.Equals(id) && len(quorum) < chain.Quorum(prevotes.Size()) {
-			quorum = append(quorum, &vote)
+			quorum = append(quorum, vote)
 		}
 	}
 	return quorum
