@@ -122,7 +122,7 @@ func TestABlockThatMayHaveLeftABacklogIsFollowedAtOnce(t *testing.T) {
 	for items, want := range map[int]time.Duration{0: time.Second, limits.Items * 5 / 8: time.Second, limits.Items*5/8 + 1: 0, limits.Items: 0} {
 		var segments []*set.Segment
 		for i := range items {
-			segments = append(segments, cell(set.Tick(i)*1_000_000, 0, 0, i))
+			segments = append(segments, cell(fixture.Tick, 0, i, i))
 		}
 		a := proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: fixture.Now, Proof: make(proof.Proof, proof.Size)}
 		d := fixture.Must(new(chain.Ledger).Draft(network.ID, limits, 0, a))
