@@ -8,6 +8,9 @@ import (
 	"io"
 	"net"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
@@ -18,6 +21,10 @@ const (
 	payloadBytes = 16 << 10
 	// packetCost is for decoding one, as a Budget counts.
 	packetCost = 512
+	// pingCost is for a packet that is no piece of a message. It draws an answer, in a write of its own.
+	pingCost = 64 << 10
+	// leastPause keeps the pauses from costing more than the packets.
+	leastPause = 5 * time.Millisecond
 )
 
 // metered is a stream that is read no faster than its builder's budget allows. It charges
@@ -48,7 +55,7 @@ func (m *metered) Read(p []byte) (int, error) {
 }
 
 func (m *metered) nextPacket() error {
-	const maxBytes = payloadBytes + 64
+	const maxBytes, pieceField = payloadBytes + 64, 3
 	size, err := binary.ReadUvarint(m.from)
 	if err != nil {
 		return err
@@ -62,7 +69,11 @@ func (m *metered) nextPacket() error {
 	if _, err := io.ReadFull(m.from, packet); err != nil {
 		return err
 	}
-	if owed := m.budget.Charge(packetCost + len(packet)); owed > 0 && !wait.For(m.ctx, owed) {
+	cost := packetCost + len(packet)
+	if field, _, _ := protowire.ConsumeTag(packet); field != pieceField {
+		cost += pingCost
+	}
+	if owed := m.budget.Charge(cost); owed > leastPause && !wait.For(m.ctx, owed) {
 		return m.ctx.Err()
 	}
 	if !hasAtMost(1, packet) { // protobuf would decode each of thousands, and keep the last

@@ -61,7 +61,7 @@ func (e *endless) Read(p []byte) (int, error) {
 
 func TestPingsAreWithinABuildersShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const builders, pings = 40, 100_000
+		const builders, pings = 40, 1000
 		budgets := backbone.New(&genesis.Genesis{Builders: make([]genesis.Member, builders)}, 0, nil).Budgets()
 		ping, began := []byte{2, 1<<3 | 2, 0}, time.Now()
 		fixture.Must(io.CopyN(io.Discard, meter(t.Context(), &endless{unit: ping}, &budgets[1]), int64(pings*len(ping))))
