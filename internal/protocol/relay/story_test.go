@@ -143,3 +143,15 @@ func TestAVerdictCountsOnlyOnceItsBatchIsWitnessed(t *testing.T) {
 		t.Errorf("the batch that is too late for it may be replaced, and the story is %+v", story)
 	}
 }
+
+// A segment stays until its last item expires. A batch that this builder has yet to hear of may have the others.
+func TestABuilderNeverSaysExpired(t *testing.T) {
+	s := newSaga(t)
+	brief := lasting(s.Stage, 4*time.Second)
+	accept(t, s.Stage, 0, brief)
+	accept(t, s.Stage, 0, lasting(s.Stage, time.Minute))
+	s.Ticks(12)
+	if story, _ := s.Builder().Story(brief.ID()); story.State != core.StateUndecided {
+		t.Errorf("the builder says %+v", story)
+	}
+}
