@@ -75,12 +75,13 @@ type Found struct {
 
 // Search returns the encoded Findings for at most MaxInquiry items, of which none expires before a time.
 // It leaves out those that the builder can't tell of, and those that come after the answer is full.
-func Search(r Records, ids []item.ID, earliest item.Time) []byte {
+// It also returns the lowest height that they name, or the newest.
+func Search(r Records, ids []item.ID, earliest item.Time) (encoded []byte, lowest uint64) {
 	since := earliest.Add(-Horizon)
 	first, last, current := r.Span()
 	heights, err := r.Heights(ids, since)
-	if err != nil {
-		return nil
+	if lowest = last; err != nil {
+		return nil, lowest
 	}
 	if again, _, _ := r.Span(); again > first { // a batch may have been pruned, or found damaged, before it was searched
 		first = again
@@ -107,9 +108,10 @@ func Search(r Records, ids []item.ID, earliest item.Time) []byte {
 		if height := heights[id]; byHeight[height] != nil && len(w.Buffer()) < fullBytes {
 			writeFound(&w, r, height, byHeight[height])
 			delete(byHeight, height)
+			lowest = min(lowest, height)
 		}
 	}
-	return w.Buffer()
+	return w.Buffer(), lowest
 }
 
 // reachesBack reports whether a run of heights has every batch since a time that anybody can have.

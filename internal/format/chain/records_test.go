@@ -57,7 +57,7 @@ func TestNoChangeToFindingsShowsAFalseInclusion(t *testing.T) {
 		n := records.Batches[i].Notice
 		records.Batches[i].Notice = short.Sign(&chain.Block{Head: n.Head, Settlement: n.Settlement})
 	}
-	encoded := chain.Search(records, ids, dawn)
+	encoded, _ := chain.Search(records, ids, dawn)
 	f := fixture.Must(chain.OpenFindings(encoded, short))
 	if len(f.Included) != 1 || !slices.Equal(f.Absent, ids[1:]) || f.Through != 5 {
 		t.Fatalf("the findings are %+v", f)

@@ -142,7 +142,7 @@ var messages = rapid.OneOf(
 	rapid.Map(rapid.Uint64(), func(height uint64) wire.Message { return &wire.NoticePull{Height: height} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Notice{Encoded: b} }),
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message { return &wire.Inquiry{Search: len(ids)%2 == 0, Expiry: 7, IDs: ids} }),
-	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Verdict{Encoded: b} }),
+	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:]} }),
 	rapid.Map(rapid.Uint32Range(1, 1<<20), func(n uint32) wire.Message { return &wire.AmendmentPull{Number: n} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Amendment{Certificate: b} }),
 	rapid.Custom(func(t *rapid.T) wire.Message {

@@ -89,7 +89,7 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	case KindInquiry:
 		m = decodeInquiry(&r)
 	case KindVerdict:
-		m = &Verdict{Encoded: d.opaque(&r)}
+		m = &Verdict{Encoded: d.opaque(&r), Trail: d.opaque(&r)}
 	default:
 		r.Failf("no message is of this kind")
 	}

@@ -110,6 +110,7 @@ func encode(w *codec.Writer, m Message) {
 		m.encode(w)
 	case *Verdict:
 		writeOpaque(w, m.Encoded)
+		writeOpaque(w, m.Trail)
 	default:
 		panic(fmt.Sprintf("wire: %T has no encoding", m))
 	}

@@ -24,7 +24,10 @@ type Inquiry struct {
 }
 
 // Verdict holds a chain.Verdict, or chain.Findings for a search, or nothing if the sender cannot answer.
-type Verdict struct{ Encoded []byte }
+type Verdict struct {
+	Encoded []byte
+	Trail   []byte // a chain.Trail from its lowest head, if former builders signed that
+}
 
 // AmendmentPull asks for one of the roster's amendments, and gets exactly one Amendment.
 type AmendmentPull struct{ Number uint32 }

@@ -38,12 +38,14 @@ func (a allowances) refill() {
 
 func (a allowances) affords(to *peer) bool { return a.ahead[to.node] < a.most }
 
+func (a allowances) spend(on *peer, bytes int) { a.ahead[on.node] += bytes }
+
 // afford returns an answer, if the peer may have one.
 func (h *Follower) afford(to *peer, answer func() []byte) []byte {
 	if !h.affords(to) {
 		return nil
 	}
 	encoded := answer()
-	h.ahead[to.node] += len(encoded)
+	h.spend(to, len(encoded))
 	return encoded
 }

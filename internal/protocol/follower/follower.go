@@ -104,6 +104,7 @@ type Checked struct {
 	inquiry  *inquiry // in place of the above
 	verdict  *chain.Verdict
 	findings *chain.Findings
+	trail    *chain.Trail
 
 	consulted *consultation // or of all the above
 }
@@ -162,7 +163,7 @@ func (h *Follower) Forget(node genesis.Node) {
 	if i, found := h.find(node); found {
 		gone := h.peers[i]
 		h.peers = slices.Delete(h.peers, i, i+1)
-		h.passOn(gone, nil)
+		h.passOn(gone, new(wire.Verdict))
 		h.desk.forget(gone)
 	}
 }
@@ -195,7 +196,7 @@ func (h *Follower) Receive(from genesis.Node, m wire.Message) error {
 	case *wire.Inquiry:
 		h.answer(p, m)
 	case *wire.Verdict:
-		return h.receiveVerdict(p, m.Encoded)
+		return h.receiveVerdict(p, m)
 	}
 	return nil
 }
@@ -330,10 +331,10 @@ func (h *Follower) Checked(c Checked) Outcome {
 		return Outcome{}
 	}
 	if c.inquiry != nil && c.inquiry.sought != nil {
-		return Outcome{Findings: h.searched(c.inquiry, c.findings)}
+		return Outcome{Findings: h.searched(c.inquiry, c.findings, c.trail)}
 	}
 	if c.inquiry != nil {
-		if c.verdict != nil && h.believe(c.verdict.Head()) != nil {
+		if c.verdict != nil && !h.believes(c.verdict.Head(), c.trail) {
 			c.verdict = nil
 		}
 		h.conclude(c.inquiry, c.verdict)

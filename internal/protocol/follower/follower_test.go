@@ -31,11 +31,12 @@ var (
 
 // A town is followers whose messages and tasks all finish within the tick.
 type town struct {
-	nodes  []*node
-	links  [][2]genesis.Node
-	queue  []func()
-	ledger chain.Ledger
-	now    item.Time // if later than the last block
+	nodes   []*node
+	links   [][2]genesis.Node
+	queue   []func()
+	ledger  chain.Ledger
+	records chaintest.Records // the builder's
+	now     item.Time         // if later than the last block
 }
 
 type node struct {
@@ -55,7 +56,11 @@ func townOf(g *genesis.Genesis, links ...[2]genesis.Node) *town {
 	t := &town{links: links}
 	for self := range relays + 1 {
 		n := &node{fates: map[item.ID]uint64{}}
-		n.Follower = follower.New(core.Config{Genesis: g, Self: self, Commits: commits}, func(e core.Effect) {
+		cfg := core.Config{Genesis: g, Self: self, Commits: commits}
+		if self == builder {
+			cfg.Records = &t.records
+		}
+		n.Follower = follower.New(cfg, func(e core.Effect) {
 			t.queue = append(t.queue, func() { t.perform(self, e) })
 		})
 		t.nodes = append(t.nodes, n)

@@ -35,13 +35,14 @@ func (a *archive) insert(at int, f core.Finalized) {
 	}
 }
 
-func (a *archive) verdict(m *wire.Inquiry) []byte {
+// censusFor returns the zero value if the archive can't answer an inquiry.
+func (a *archive) censusFor(m *wire.Inquiry) core.Finalized {
 	for _, f := range a.censuses {
 		if !m.Search && f.Notice.Head.Closes(m.Expiry) {
-			return f.Census.Verdict(f.Notice, m.IDs)
+			return f
 		}
 	}
-	return nil
+	return core.Finalized{}
 }
 
 // Doubt is an item that expired with its segment unsettled. It may still have
@@ -114,48 +115,77 @@ func (h *Follower) answer(from *peer, m *wire.Inquiry) {
 			h.send(builder, m)
 			return
 		}
-		reply.Encoded = h.afford(from, func() []byte { return h.archive.verdict(m) })
-		if reply.Encoded == nil && h.consult(from, m) {
+		f := h.archive.censusFor(m)
+		if (f.Census == nil || h.trust.Former(f.Notice.Height())) && h.consult(from, m) {
 			return
 		}
+		if f.Census != nil && h.affords(from) {
+			reply.Encoded = f.Census.Verdict(f.Notice, m.IDs)
+		}
 	}
-	h.send(from, reply)
+	h.sendVerdict(from, reply)
+}
+
+// sendVerdict sends an empty one in its place if the peer has had its share.
+func (h *Follower) sendVerdict(to *peer, m *wire.Verdict) {
+	if h.afford(to, func() []byte { return m.Encoded }) == nil {
+		m = new(wire.Verdict)
+	}
+	h.spend(to, len(m.Trail))
+	h.send(to, m)
 }
 
 // passOn ends the inquiry at a peer, and sends the verdict to the relay that it was for, if any.
-func (h *Follower) passOn(witness *peer, encoded []byte) {
+func (h *Follower) passOn(witness *peer, m *wire.Verdict) {
 	if q := witness.inquiry; q != nil && q.client != nil && h.linked(q.client) {
-		h.send(q.client, &wire.Verdict{Encoded: h.afford(q.client, func() []byte { return encoded })})
+		h.sendVerdict(q.client, m)
 	}
 	witness.inquiry = nil
 }
 
-func (h *Follower) receiveVerdict(from *peer, encoded []byte) error {
+func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
 	q := from.inquiry
 	if q == nil {
 		return errors.New("a verdict that was not asked for")
 	}
-	h.passOn(from, encoded)
+	h.passOn(from, m)
 	if q.client != nil {
 		return nil
 	}
-	commits, under := h.commits.Under(h.Roster()), h.Roster().Number()
+	commits := knownSigners{h.commits.Under(h.Roster()), h.Roster().Number()}
 	h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
 		// A bad verdict is no offence: a relay passes on a builder's unread.
+		c := Checked{inquiry: q}
 		if q.sought != nil {
-			findings, _ := chain.OpenFindings(encoded, commits)
-			if findings != nil {
-				findings.Included = slices.DeleteFunc(findings.Included, func(f chain.Found) bool { return f.Head.RosterBefore() > under })
-			}
-			return Checked{findings: findings, inquiry: q}
+			c.findings, _ = chain.OpenFindings(m.Encoded, commits)
+		} else {
+			c.verdict, _ = chain.OpenVerdict(m.Encoded, commits)
 		}
-		verdict, _ := chain.OpenVerdict(encoded, commits)
-		if verdict != nil && verdict.Head().RosterBefore() > under {
-			verdict = nil // its signers may have left by an amendment that has come since
-		}
-		return Checked{verdict: verdict, inquiry: q}
+		c.trail, _ = chain.OpenTrail(m.Trail, commits)
+		return c
 	}})
 	return nil
+}
+
+// knownSigners refuses a head from beyond some amendments, since its signers may have left by one that has come since.
+type knownSigners struct {
+	chain.Verifier
+	amendments uint32
+}
+
+func (k knownSigners) Verify(head chain.Head, commit []byte) error {
+	if head.RosterBefore() > k.amendments {
+		return chain.ErrOldRoster
+	}
+	return k.Verifier.Verify(head, commit)
+}
+
+// believes reports whether a head in an answer is the chain's.
+func (h *Follower) believes(head chain.Head, trail *chain.Trail) bool {
+	if trail.Passes(head) {
+		head = trail.Last
+	}
+	return h.believe(head) == nil
 }
 
 // conclude goes on with the same witness if it was of use. If not, it tries

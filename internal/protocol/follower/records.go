@@ -23,7 +23,7 @@ type consultation struct {
 	from  *peer
 	asked *wire.Inquiry
 
-	encoded   []byte
+	reply     wire.Verdict
 	recounted core.Finalized
 }
 
@@ -41,22 +41,32 @@ func (h *Follower) consult(from *peer, m *wire.Inquiry) bool {
 }
 
 func (h *Follower) consultNext() {
-	for !h.busy && len(h.queue) > 0 {
-		c, records := h.queue[0], h.records
-		h.queue = slices.Delete(h.queue, 0, 1)
-		if c.encoded = h.archive.verdict(c.asked); c.encoded != nil { // it was recounted for another
-			h.reply(c)
-			continue
-		}
-		h.busy = true
-		h.emit(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
-			if c.asked.Search {
-				c.encoded = chain.Search(records, c.asked.IDs, c.asked.Expiry)
-			} else if n, census := chain.Recount(records, c.asked.Expiry); n != nil {
-				c.encoded, c.recounted = census.Verdict(n, c.asked.IDs), core.Finalized{Notice: n, Census: census}
-			}
-			return Checked{consulted: c}
-		}})
+	if h.busy || len(h.queue) == 0 {
+		return
+	}
+	c, records, trust := h.queue[0], h.records, h.trust
+	archived := h.archive.censusFor(c.asked) // it may have been made for another meanwhile
+	h.busy, h.queue = true, slices.Delete(h.queue, 0, 1)
+	h.emit(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
+		c.read(records, archived, trust)
+		return Checked{consulted: c}
+	}})
+}
+
+func (c *consultation) read(records chain.Records, f core.Finalized, trust chain.Trust) {
+	const framing = 16
+	var lowest uint64
+	if c.asked.Search {
+		c.reply.Encoded, lowest = chain.Search(records, c.asked.IDs, c.asked.Expiry)
+	} else if f.Census == nil {
+		f.Notice, f.Census = chain.Recount(records, c.asked.Expiry)
+		c.recounted = f
+	}
+	if f.Census != nil {
+		c.reply.Encoded, lowest = f.Census.Verdict(f.Notice, c.asked.IDs), f.Notice.Height()
+	}
+	if c.reply.Encoded != nil {
+		c.reply.Trail = chain.TrailFrom(records, lowest, trust, chain.MaxVerdictBytes-framing-len(c.reply.Encoded))
 	}
 }
 
@@ -64,15 +74,10 @@ func (h *Follower) consulted(c *consultation) {
 	if c.recounted.Census != nil {
 		h.archive.addOld(c.recounted)
 	}
-	h.busy = false
-	h.reply(c)
-	h.consultNext()
-}
-
-func (h *Follower) reply(c *consultation) {
-	if c.from.consulting = false; h.linked(c.from) {
-		h.send(c.from, &wire.Verdict{Encoded: h.afford(c.from, func() []byte { return c.encoded })})
+	if h.busy, c.from.consulting = false, false; h.linked(c.from) {
+		h.sendVerdict(c.from, &c.reply)
 	}
+	h.consultNext()
 }
 
 func (d *desk) forget(gone *peer) {

@@ -31,7 +31,7 @@ func (h *Follower) Search(ids []item.ID, earliest item.Time) bool {
 
 // searched keeps of a peer's findings what was asked for and is believed. Builders take turns, so that
 // one which denies everything is not the only one asked. Relays, which pass a search on, come after a failure.
-func (h *Follower) searched(q *inquiry, f *chain.Findings) *chain.Findings {
+func (h *Follower) searched(q *inquiry, f *chain.Findings, trail *chain.Trail) *chain.Findings {
 	if f == nil {
 		f = new(chain.Findings)
 	}
@@ -39,7 +39,7 @@ func (h *Follower) searched(q *inquiry, f *chain.Findings) *chain.Findings {
 	f.Absent = slices.DeleteFunc(f.Absent, func(id item.ID) bool { return unasked(id) || f.Through < q.tip })
 	f.Included = slices.DeleteFunc(f.Included, func(found chain.Found) bool {
 		return slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return unasked(b.ID()) }) ||
-			h.believe(found.Head) != nil || h.contradiction(found.Head) != nil
+			!h.believes(found.Head, trail) || h.contradiction(found.Head) != nil
 	})
 	h.searchTurn, h.searchAt = h.searchTurn+1, 0
 	if relays, _ := h.find(len(h.genesis.Relays)); len(f.Absent)+len(f.Included) > 0 && relays < len(h.peers) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
@@ -112,6 +113,50 @@ func TestAVerdictOfFormerBuildersCountsOnlyByItsHash(t *testing.T) {
 			t.Errorf("forged is %v, and the fates are %v", forged, n.fates)
 		}
 	}
+}
+
+// The victim has no notice of their time, so only a trail can show it that block 2 is the chain's.
+func TestAVerdictOfFormerBuildersComesWithATrailOfHashes(t *testing.T) {
+	for name, forge := range map[string]func(notices []*chain.Notice){
+		"true": nil,
+		"another head": func(notices []*chain.Notice) {
+			notices[2] = resigned(notices[2], func(h *chain.Head) { h.Items++ })
+		},
+		"and a trail to it": func(notices []*chain.Notice) {
+			notices[2] = resigned(notices[2], func(h *chain.Head) { h.Items++ })
+			for height := 3; height <= lastOfTheOld; height++ {
+				notices[height] = resigned(notices[height], func(h *chain.Head) { h.Parent = notices[height-1].Head.Hash() })
+			}
+		},
+	} {
+		town, h := handedOver(network.Genesis, [2]int{builder, victim})
+		notices := slices.Clone(h.Notices)
+		if forge != nil {
+			forge(notices)
+		}
+		for _, n := range notices[1:] {
+			town.records.Add(n, new(batch.Batch))
+		}
+		town.nodes[builder].tamper = func(m wire.Message) wire.Message {
+			if m.Kind() == wire.KindNotice {
+				return new(wire.Notice)
+			}
+			return m
+		}
+		n := town.nodes[victim]
+		n.Adopt(h.Trust)
+		n.Recall(h.Notices[tip])
+		n.doubts = []follower.Doubt{{ID: item.ID{1}, Expiry: h.Notices[2].Head.Time}}
+		if town.tick(10); (len(n.fates) == 0) != (forge != nil) {
+			t.Errorf("%s: the fates are %v", name, n.fates)
+		}
+	}
+}
+
+func resigned(n *chain.Notice, alter func(*chain.Head)) *chain.Notice {
+	b := &chain.Block{Head: n.Head, Settlement: n.Settlement}
+	alter(&b.Head)
+	return commits.Sign(b)
 }
 
 func TestANodeThatIsTooFarBehindBelievesNobodyUntilItHasACheckpoint(t *testing.T) {
