@@ -29,7 +29,7 @@ func openStore(disk vfs.FS, dir string, n *fixture.Network) proofLog {
 	return proofLog{
 		put: func(e core.Log) error { log.Append(e, done); return <-result },
 		forget: func(through uint64) error {
-			log.Checkpoint(core.Checkpoint{Through: through}, fixture.Now, done)
+			log.Checkpoint(core.Checkpoint{Through: through}, 0, done)
 			return <-result
 		},
 		close: log.Close,

@@ -231,7 +231,7 @@ func (r *relay) foldUntil(ctx context.Context, clock func() item.Time) {
 			continue
 		}
 		saved := make(chan error)
-		r.log.Checkpoint(core.Checkpoint{Column: r.column, Through: through}, clock(), func(err error) { saved <- err })
+		r.log.Checkpoint(core.Checkpoint{Column: r.column, Through: through}, clock().Sub(0), func(err error) { saved <- err })
 		err := <-saved
 		for _, answer := range folded.answers {
 			answer <- err

@@ -94,7 +94,7 @@ func (r *relayRole) apply(effect core.Effect) bool {
 	case core.Log:
 		r.disk.Append(e, func(err error) { r.post(core.Logged{Seq: e.Seq, Err: r.noteWrite(err)}) })
 	case core.Checkpoint:
-		r.disk.Checkpoint(e, r.machine.Status().Time, func(err error) { r.post(core.Checkpointed{Err: r.noteWrite(err)}) })
+		r.disk.Checkpoint(e, r.now().Steady, func(err error) { r.post(core.Checkpointed{Err: r.noteWrite(err)}) })
 	default:
 		return false
 	}

@@ -109,6 +109,7 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		Echo:       item.Time(r.Int()),
 		Held:       time.Duration(r.Int()),
 		Sure:       r.Bool(),
+		Lead:       item.Time(r.Int()),
 		Offers:     r.Uint(),
 		Wanted:     r.Bool(),
 		Subscribed: r.Bool(),

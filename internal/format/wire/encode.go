@@ -121,6 +121,7 @@ func (m *Beat) encode(w *codec.Writer) {
 	w.Int(int64(m.Echo))
 	w.Int(int64(m.Held))
 	w.Bool(m.Sure)
+	w.Int(int64(m.Lead))
 	w.Uint(m.Offers)
 	w.Bool(m.Wanted)
 	w.Bool(m.Subscribed)

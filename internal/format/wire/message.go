@@ -69,6 +69,9 @@ type Beat struct {
 	Held time.Duration
 	// Sure says that the sender's peers have confirmed its clock.
 	Sure bool
+	// Lead is how many milliseconds the sender's wall clock is ahead of Time, if it has jumped. A builder
+	// says so only if most of its feeds' have jumped with it.
+	Lead item.Time
 	// Offers counts the offers that the sender has received on this link.
 	Offers uint64
 	// Wanted says that the sender needs this link. A link that neither end wants is closed.

@@ -12,6 +12,9 @@ const vouchersInTick = 2
 
 // Beat tells a feed what the builders have of it, and another builder what this one has of that one's feeds.
 func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
+	if !b.seconded {
+		beat.Lead = 0
+	}
 	if !p.IsRelay() {
 		beat.Feeds = b.feeds
 		if p.Beat != nil {

@@ -43,9 +43,13 @@ type proposed struct {
 // propose folds the ripe segments, whole, for the chain. Which of their items
 // the batch includes is for the chain's ledger to say.
 func (b *Builder) propose(e core.Propose) {
-	why := b.mesh.NotReady()
+	why := b.mayNotDate()
 	if why == mesh.Alone && b.mesh.Clock().Trusted() && b.mesh.Roster().Builders() == 1 {
 		why = "" // it has nobody to catch up with, and nobody to leave its turn to
+	}
+	if why == "" && b.mesh.Leapt() && b.mesh.Pending() == 0 {
+		// The chain's time never goes back. An item that is alive shows that some client's clock agrees, and without one nobody is waiting.
+		why = "its clock is far beyond the last batch, and no item bears that time out"
 	}
 	if b.proposing {
 		why = "its last proposal is still being proven"

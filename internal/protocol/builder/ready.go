@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
@@ -18,12 +19,19 @@ func (b role) ReviewClock(o mesh.Opinions) {
 	oneIsHonest := func(of []clock.Opinion, says func(clock.Opinion) bool) bool {
 		return 3*(len(of)-len(without(of, says))) >= b.mesh.Roster().Builders()
 	}
+	if b.followsWallClock(o) {
+		b.mesh.FollowWallClock()
+		return
+	}
 	switch {
 	case !c.Confirmed() && others > 0 && 2*len(o.Builders) <= others && b.mesh.Ticks() < mesh.BuilderWait:
 		return
 	case others == 0:
 		c.Learn(now.Steady, o.SureRelays)
 	case len(o.SureBuilders) > 1 && oneIsHonest(o.SureBuilders, c.DeniedBy):
+		if 3*clock.Agreeing(o.SureBuilders) < b.mesh.Roster().Builders() {
+			break
+		}
 		c.Learn(now.Steady, o.SureBuilders)
 	default:
 		c.Learn(now.Steady, o.SureBuilders, o.SureRelays)
@@ -38,6 +46,29 @@ func (b role) ReviewClock(o mesh.Opinions) {
 		o.All = o.SureBuilders
 	}
 	c.Review(now, o.All)
+}
+
+// followsWallClock reports whether the whole network's wall clocks have jumped: its own, most of its feeds', and
+// those of a quorum of builders that say as much of theirs. Then all have slept, or their time source has been
+// mended. One that has no feeds waits for another to go first.
+func (b *Builder) followsWallClock(o mesh.Opinions) bool {
+	c, now := b.mesh.Clock(), b.mesh.Now()
+	b.seconded = 2*c.Seconding(now, o.EveryRelay) > len(o.EveryRelay)
+	unfed := len(o.EveryRelay) == 0
+	follows := (b.seconded || unfed && c.Followed(now, o.EveryBuilder)) && 1+c.Seconding(now, o.EveryBuilder) >= chain.Quorum(b.mesh.Roster().Builders())
+	b.seconded = b.seconded || unfed
+	return follows
+}
+
+func (role) ClockSet() {}
+
+// mayNotDate says why the builder should not date a batch now, or returns "".
+func (b *Builder) mayNotDate() string {
+	why := b.mesh.NotReady()
+	if why == "" && b.mesh.OnTrial() {
+		return "every wall clock has just jumped, and may jump back"
+	}
+	return why
 }
 
 func without(opinions []clock.Opinion, says func(clock.Opinion) bool) []clock.Opinion {

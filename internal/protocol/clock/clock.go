@@ -3,11 +3,13 @@
 // A node's time is its steady clock plus an offset, taken from the wall clock
 // at start. If that is wrong, it is learnt from relays and builders that are sure of
 // their own and agree. Once it has been confirmed, the wall clock can't move it, beyond a
-// slow slew, unless peers agree with the wall clock. And peers can't move it at all:
-// they can only dispute it, and so stop the node from acting on it.
+// slow slew, unless peers agree with the wall clock, or theirs have moved with it. And peers
+// can't move a time that the wall clock bears out: they can only dispute it, and so stop the node from acting on it.
 //
-// Once confirmed, the offset is always one that at least half of the peers have
-// shown to be within maxError of their own. A slow peer shows nothing either way.
+// Once confirmed, the offset is always one that at least half of the peers have shown
+// to be within maxError of their own, or of their wall clocks. A slow peer shows nothing either way.
+//
+// All of that can be wrong together. So what can't be undone waits for the steady clock too: see [Clock.Kept].
 package clock
 
 import (
@@ -31,6 +33,8 @@ const (
 	slew = 2 * time.Millisecond
 	// drift is how far it can follow while a beat is on its way there and back, on a link that is still in use.
 	drift = 12 * slew
+	// latest is in the year 10889. Every time up to it has a tick that can be encoded, and no sum of a few overflows.
+	latest item.Time = 1 << 48
 )
 
 // Clock is a node's time, and what is known about whether it is right.
@@ -40,14 +44,32 @@ type Clock struct {
 	disputed  bool // most peers have disagreed with it, and it has not been confirmed since
 	jumped    bool // the wall clock has left it
 
-	setAt time.Duration // by the steady clock, when the offset last changed by more than a slew
+	// By the steady clock: when it began, and when the offset last changed by more than a slew, or 0.
+	startedAt, setAt time.Duration
 }
 
 // New starts from the wall clock, unconfirmed.
-func New(now core.Now) Clock { return Clock{offset: now.Wall.Add(-now.Steady)} }
+func New(now core.Now) Clock { return Clock{offset: now.Wall.Add(-now.Steady), startedAt: now.Steady} }
 
 // At returns the node's time at a reading of the steady clock.
 func (c *Clock) At(steady time.Duration) item.Time { return c.offset.Add(steady) }
+
+// SetAt is when the clock was started or last set, by the steady clock.
+func (c *Clock) SetAt() time.Duration { return max(c.startedAt, c.setAt) }
+
+// Kept is for how long the time has gone by the steady clock alone. So much has really passed, whoever was wrong about the date.
+func (c *Clock) Kept(steady time.Duration) time.Duration { return steady - c.SetAt() }
+
+// Lead is how far the wall clock is ahead of the time, if it has left it, or else 0.
+func (c *Clock) Lead(now core.Now) item.Time {
+	if lead := now.Wall - c.At(now.Steady); lead.Sub(0).Abs() > tolerance {
+		return lead
+	}
+	return 0
+}
+
+// Learnable reports whether peers may set the time: it was never confirmed, or neither they nor the wall clock bear it out any more.
+func (c *Clock) Learnable() bool { return !c.confirmed || c.disputed && c.jumped }
 
 // Confirmed reports whether the time is good enough to name segments by.
 func (c *Clock) Confirmed() bool { return c.confirmed }
@@ -67,15 +89,18 @@ func (c *Clock) String() string {
 	return "ok"
 }
 
-// Opinion is the range of offsets that one peer's beat allows.
-type Opinion struct{ least, most item.Time }
+// Opinion is the range of offsets that one peer's beat allows, and the lead of its wall clock.
+type Opinion struct{ least, most, lead item.Time }
+
+func (o Opinion) middle() item.Time { return o.least + (o.most-o.least)/2 }
 
 // Hear turns a beat into an opinion. The peer read its clock before now, and
 // Held after it got the beat that it echoes. Delay therefore widens the range,
 // and never makes a right clock look wrong. An echo from before the clock was set would, and says nothing.
 func (c *Clock) Hear(b *wire.Beat, steady time.Duration) (Opinion, bool) {
 	since := c.setAt == 0 || c.At(c.setAt-drift) <= b.Echo && b.Echo <= c.At(steady-b.Held+drift)
-	return Opinion{least: b.Time.Add(-steady), most: c.offset + b.Time.Add(-b.Held) - b.Echo}, b.Echo != 0 && since
+	possible := 0 < b.Time && b.Time < latest && -latest < b.Lead && b.Lead < latest
+	return Opinion{b.Time.Add(-steady), c.offset + b.Time.Add(-b.Held) - b.Echo, b.Lead}, b.Echo != 0 && since && possible
 }
 
 // denies reports whether an offset is certainly wrong, if the peer is right.
@@ -86,6 +111,19 @@ func (o Opinion) denies(offset item.Time) bool {
 // confirms reports whether an offset is certainly good enough, if the peer is right.
 func (o Opinion) confirms(offset item.Time) bool {
 	return !o.denies(offset) && offset.Add(-maxError) <= o.least && o.most <= offset.Add(maxError)
+}
+
+// pins reports whether an offset is so near the peer's, for certain, that no two which it pins deny each other.
+func (o Opinion) pins(offset item.Time) bool {
+	return offset.Add(-tolerance/2) <= o.least && o.least <= o.most && o.most <= offset.Add(tolerance/2)
+}
+
+// Agreeing is the most of some opinions that would teach one and the same time.
+func Agreeing(opinions []Opinion) (most int) {
+	for _, o := range opinions {
+		most = max(most, count(opinions, Opinion.pins, o.middle()))
+	}
+	return most
 }
 
 // ConfirmedBy reports whether one opinion, if it is right, shows the time to be good enough.
@@ -108,21 +146,42 @@ func (c *Clock) DecidedBy(opinions []Opinion) bool {
 		2*count(opinions, Opinion.denies, c.offset) > max(len(opinions), 2)
 }
 
-// Learn sets a clock that has never been confirmed by groups of peers, if most of each
-// group find it wrong and over two thirds of each agree on another time.
+// Learn sets a Learnable clock by groups of peers, if most of each group find it wrong and over two thirds of each
+// agree on another time. A slow peer teaches nothing: if its delay is all one way, the middle of its range is off by half of that.
 func (c *Clock) Learn(steady time.Duration, groups ...[]Opinion) {
-	if c.confirmed {
+	if !c.Learnable() {
 		return
 	}
 	for _, o := range groups[0] {
-		offset := o.least + (o.most-o.least)/2
+		offset := o.middle()
 		if !slices.ContainsFunc(groups, func(g []Opinion) bool {
-			return 2*count(g, Opinion.confirms, c.offset) >= len(g) || 3*count(g, Opinion.confirms, offset) <= 2*len(g)
+			return 2*count(g, Opinion.confirms, c.offset) >= len(g) || 3*count(g, Opinion.pins, offset) <= 2*len(g)
 		}) {
 			c.offset, c.setAt = offset, steady
 			return
 		}
 	}
+}
+
+// Seconding counts the peers whose wall clocks have left this node's time, for where its own has gone. Some may have followed theirs.
+func (c *Clock) Seconding(now core.Now, opinions []Opinion) int {
+	if c.Lead(now) == 0 {
+		return 0
+	}
+	return count(opinions, func(o Opinion, wall item.Time) bool {
+		theirs := Opinion{least: o.least + o.lead, most: o.most + o.lead}
+		return theirs.confirms(wall) && theirs.denies(c.offset)
+	}, New(now).offset)
+}
+
+// Followed reports whether some peer that seconds the wall clock goes by that time already.
+func (c *Clock) Followed(now core.Now, opinions []Opinion) bool {
+	return c.Seconding(now, slices.DeleteFunc(slices.Clone(opinions), func(o Opinion) bool { return o.lead != 0 })) > 0
+}
+
+// Follow sets the time by the wall clock.
+func (c *Clock) Follow(now core.Now) {
+	c.offset, c.jumped, c.setAt = New(now).offset, false, now.Steady
 }
 
 // Review weighs the wall clock and the opinions of the live peers.
@@ -134,9 +193,10 @@ func (c *Clock) Review(now core.Now, opinions []Opinion) {
 	gap := wall.Sub(c.offset)
 	slewed := c.offset.Add(min(max(gap, -slew), slew))
 	c.jumped = gap.Abs() > tolerance
+	pinned := 2*count(opinions, Opinion.pins, wall) >= len(opinions)
 	switch {
-	case (c.jumped || denied(c.offset)) && confirmed(wall) && !confirmed(c.offset):
-		c.offset, c.jumped, c.setAt = wall, false, now.Steady // the wall clock was corrected
+	case (c.jumped && pinned || denied(c.offset)) && confirmed(wall) && !confirmed(c.offset):
+		c.Follow(now) // the wall clock was corrected
 	case !c.jumped && (!c.confirmed || confirmed(slewed)):
 		c.offset = slewed
 	}

@@ -124,3 +124,26 @@ func TestAMinorityNeitherConfirmsAWrongClockNorDisputesARightOne(t *testing.T) {
 		t.Errorf("only %d clocks ended up trusted, though 2,500 were right", trusted)
 	}
 }
+
+func TestPeersThatAreSlowOneWayTeachNoTime(t *testing.T) {
+	clock, now := New(core.Now{Wall: epoch}), time.Second
+	slow := heard(&clock, now, 0, 700*time.Millisecond, 0)
+	if clock.Learn(now, []Opinion{slow, slow}); clock.At(now) != epoch.Add(now) {
+		t.Errorf("a right clock was set off by %v", clock.At(now).Sub(epoch.Add(now)))
+	}
+}
+
+func TestOnlyATimeThatTheWallClockHasLeftIsUnlearnt(t *testing.T) {
+	for wall, want := range map[time.Duration]time.Duration{time.Hour: 0, time.Minute: time.Minute} {
+		clock := New(core.Now{Wall: epoch.Add(wall)})
+		for i, told := range []time.Duration{time.Minute, time.Minute, 0, 0} {
+			now := time.Duration(i+1) * time.Second
+			opinions := []Opinion{heard(&clock, now, told, 0, 0)}
+			clock.Learn(now, opinions)
+			clock.Review(core.Now{Steady: now, Wall: epoch.Add(now + wall)}, opinions)
+		}
+		if off := clock.At(0).Sub(epoch); off != want || clock.Trusted() != (want == 0) {
+			t.Errorf("with its wall clock off by %v, the clock is %v and off by %v; want %v", wall, &clock, off, want)
+		}
+	}
+}

@@ -189,10 +189,15 @@ type (
 	// then forget the items logged with Seq <= Through. Checkpointed follows.
 	// A relay has one outstanding at most.
 	Checkpoint struct {
-		Column  proof.Aggregate // the relay's own live segments; no proof if there are none
+		Column  proof.Aggregate // the segments that the relay keeps; no proof if there are none
 		Through uint64
 		Stories []Story // those that changed; keep the newest of each for StoryRetention
+		Names   []Span  // that the relay has signed segments by
+		// Now is the time by which old stories may be deleted, or 0 if none may. It is not stored.
+		Now item.Time
 	}
+	// Span is the ticks from First to Last.
+	Span struct{ First, Last set.Tick }
 	// Checkpointed is an event.
 	Checkpointed struct{ Err error }
 )

@@ -92,6 +92,7 @@ func (l *Ledger) Carry(s *set.Segment) bool {
 }
 
 func (l *Ledger) carry(name set.Name, weight float64, asked float32) bool {
+	name.Tick += l.setBack
 	a := &l.accounts[name.Origin]
 	afforded := weight <= a.balance
 	l.hear(a, name.Tick)
@@ -262,6 +263,7 @@ func (l *Ledger) serve(a *account, origin int, pace float64) {
 
 // Waiting returns the origins whose segments in a row should be fetched only as stubs for now. The caller must not change it.
 func (l *Ledger) Waiting(row set.Tick) set.Bitmap {
+	row += l.setBack
 	if l.old(row) {
 		return l.waiting
 	}

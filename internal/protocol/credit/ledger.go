@@ -67,7 +67,8 @@ type Ledger struct {
 	mostItems       float64 // in a segment
 	sharded         bool
 
-	now       set.Tick
+	now       set.Tick // never falls: rows are counted here as if the node's clock had not been set back
+	setBack   set.Tick // by which it has been, in all
 	situation Situation
 	skipped   bool // ticks, just now: the node was paused, and has yet to hear what happened
 	accounts  []account
@@ -110,6 +111,9 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 
 // Tick works out the shard's own terms from what has been heard. Call it once a tick, with the row that is being closed.
 func (l *Ledger) Tick(row set.Tick, s Situation) {
+	if row += l.setBack; row < l.now {
+		l.setBack, row = l.setBack+l.now+1-row, l.now+1
+	}
 	l.skipped = l.now != 0 && row > l.now+fresh
 	l.now, l.situation = row, s
 	l.levels[uint64(row)%history] = l.terms.Level

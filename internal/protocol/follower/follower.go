@@ -128,6 +128,11 @@ func (h *Follower) Tip() *chain.Notice { return h.tip }
 // Kept returns a recent notice that the node has acted on, or nil.
 func (h *Follower) Kept(height uint64) *chain.Notice { return h.kept[height] }
 
+// AllKept lists the notices that are kept, oldest first.
+func (h *Follower) AllKept() []*chain.Notice {
+	return slices.SortedFunc(maps.Values(h.kept), func(a, b *chain.Notice) int { return cmp.Compare(a.Height(), b.Height()) })
+}
+
 // Settling returns the notice that settles a segment, among those that are kept, or nil.
 func (h *Follower) Settling(s *set.Segment) *chain.Notice {
 	for age := range min(h.window, h.tip.Height()) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
@@ -107,7 +106,7 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 }
 
 func (m *Mesh) beat(p *peers.Peer) {
-	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Height: m.follower.Tip().Height()}
+	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Lead: m.clock.Lead(m.now), Height: m.follower.Tip().Height()}
 	if p.IsRelay() {
 		b.Offers = m.fetcher.Offers(p.Node)
 	}
@@ -133,39 +132,4 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 		m.beat(p) // at once, so that the peer can confirm its clock
 	}
 	m.role.Heard(p)
-}
-
-// BuilderWait is the ticks for which a starting node waits to hear the time from builders.
-// A clock that is confirmed stays so, and the relays that it hears first may all be hostile.
-const BuilderWait = 4
-
-// DenialsWait is the ticks for which it goes on waiting, if a few builders deny its time. It must be ready in 20.
-const DenialsWait = 14
-
-// Opinions is what the peers say of the node's clock. Only those that the layout chose have a say.
-type Opinions struct {
-	All, Relays, Builders, SureRelays, SureBuilders []clock.Opinion
-}
-
-func (m *Mesh) opinions() (o Opinions) {
-	for _, p := range m.peers.Linked() {
-		if p.Opinion == nil || !p.Chosen() || !p.Heard() {
-			continue
-		}
-		if m.clock.Confirmed() && !p.Beat.Sure && !m.clock.ConfirmedBy(*p.Opinion) {
-			continue // one that has just started with a wrong clock must learn ours, and not unsettle it
-		}
-		if o.All = append(o.All, *p.Opinion); p.IsRelay() {
-			o.Relays = append(o.Relays, *p.Opinion)
-		} else {
-			o.Builders = append(o.Builders, *p.Opinion)
-		}
-		switch {
-		case p.Beat.Sure && p.IsRelay():
-			o.SureRelays = append(o.SureRelays, *p.Opinion)
-		case p.Beat.Sure:
-			o.SureBuilders = append(o.SureBuilders, *p.Opinion)
-		}
-	}
-	return o
 }

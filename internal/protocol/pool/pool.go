@@ -1,7 +1,7 @@
 // Package pool holds the segments that a node has: one version of each cell, which need not be proven yet.
 //
 // Invariant: a cell goes from unknown to live to dropped, or straight to dropped,
-// and never back; and a live cell keeps its one version. Deferring a cell is no
+// and never back unless the clock goes back; and a live cell keeps its one version. Deferring a cell is no
 // step on that way: it stays unknown, and is asked for later.
 package pool
 
@@ -184,6 +184,26 @@ func (p *Pool) Expire(now item.Time, trusted bool) (dropped []*set.Segment) {
 	}
 	p.Linger(dropped)
 	return dropped
+}
+
+// DropFuture drops the rows that are ahead of a clock which has been set back, as if they had never come.
+func (p *Pool) DropFuture() (dropped []*set.Segment) {
+	first, _ := p.search(set.RowID{Tick: p.now + futureTicks + 1})
+	for _, r := range p.rows[first:] {
+		dropped, *p.slot(r.ID) = r.expire(math.MaxInt64, dropped), nil
+	}
+	p.rows = slices.Delete(p.rows, first, len(p.rows))
+	for _, r := range p.rows {
+		*p.slot(r.ID) = r
+	}
+	return dropped
+}
+
+// Reopen makes every dropped cell unknown again, since a fast clock may be why it was dropped.
+func (p *Pool) Reopen() {
+	for _, r := range p.rows {
+		r.Known = append(r.Known[:0], r.Live...)
+	}
 }
 
 // Settle drops the cells of a row that a finalized batch has. Those that have not come

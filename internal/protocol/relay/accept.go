@@ -99,6 +99,9 @@ func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.B
 	obstacle := r.obstacle(from)
 	if obstacle != core.CodeNotReady {
 		if rejection := checkLifetime(body.Expiry(), r.mesh.Time(), r.cfg.Genesis.MinLifetime()); rejection != nil {
+			if r.mesh.InDoubt() {
+				return core.Refuse(core.CodeNotReady, "by this relay's clock the item's expiry is out of range, but that clock is new, and in doubt; try again, or try another")
+			}
 			return rejection
 		}
 		if until := r.lostUntil(); body.Expiry() <= until {

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -24,10 +26,14 @@ type checkpoints struct {
 
 type columnProven struct{ proof proof.Proof }
 
+func (r *Relay) checkpointPeriod() uint64 {
+	return max(checkpointTicks, uint64(checkpointShare*r.mesh.FoldTime(2)/r.cfg.Genesis.Tick().Length()))
+}
+
 // checkpoint saves the relay's own column under one proof, if that is due and
 // would let the log shrink or a story stand.
 func (r *Relay) checkpoint() {
-	period := max(checkpointTicks, uint64(checkpointShare*r.mesh.FoldTime(2)/r.cfg.Genesis.Tick().Length()))
+	period := r.checkpointPeriod()
 	if r.nextSeq-r.saved.Through <= shortLog {
 		period *= 2
 	}
@@ -43,7 +49,7 @@ func (r *Relay) checkpoint() {
 	if !grown && !emptied && next.Through == r.saved.Through && !r.stories.changed() {
 		return
 	}
-	next.Stories = r.stories.beginSave()
+	next.Stories, next.Names, next.Now = r.stories.beginSave(), r.usedNames(), r.forgetsBy()
 	r.saving, r.savedAt = &next, r.mesh.Ticks()
 	if !grown {
 		r.mesh.Emit(next)
@@ -54,33 +60,45 @@ func (r *Relay) checkpoint() {
 	if last := r.saved.Column; last.Proof != nil { // its rows are whole, so only the new ones need opening
 		witness.Inputs = append(witness.Inputs, last.Input())
 	}
+	for _, a := range r.stranded {
+		witness.Inputs = append(witness.Inputs, a.Input())
+	}
 	r.mesh.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) {
 		p, err := system.Fold(witness)
 		return columnProven{p}, err
 	}))
 }
 
-// column returns the relay's own segments that are in its aggregate, or live in
-// the last checkpoint, and whether any of them is not in that checkpoint.
+// column returns the segments that the relay keeps, of those in the last checkpoint
+// and in its aggregates, and whether any of them is not in that checkpoint.
 func (r *Relay) column() (column set.Set, grown bool) {
 	var segments []*set.Segment
 	for s := range r.saved.Column.Set.Segments() {
-		if r.mesh.Live(s.Name()) != nil {
+		if r.keeps(s) {
 			segments = append(segments, s)
 		}
 	}
-	for _, row := range r.mesh.Aggregate().Set.Rows() {
-		if s := row.Segment(r.seat.Origin); s != nil && s.Term() == r.cfg.Term && r.mesh.Live(s.Name()) != nil && r.saved.Column.Set.Segment(s.Name()) == nil {
-			segments, grown = append(segments, s), true
+	saved := len(segments)
+	add := func(a proof.Aggregate) (added bool) {
+		for s := range r.ownIn(a.Set) {
+			if s.Term() == r.cfg.Term && r.saved.Column.Set.Segment(s.Name()) == nil && r.keeps(s) {
+				segments, added = append(segments, s), true
+			}
 		}
+		return added
 	}
+	r.stranded = slices.DeleteFunc(r.stranded, func(a proof.Aggregate) bool { return !add(a) })
+	add(r.mesh.Aggregate())
 	column, _ = set.Of(segments...) // they come from sets, so their origins are in range
-	return column, grown
+	return column, len(segments) > saved
 }
 
-// foldedThrough is the highest Seq up to which every logged item has been in an aggregate.
+// foldedThrough is the highest Seq up to which every logged item has been in an aggregate, or been let go.
 func (r *Relay) foldedThrough() uint64 {
 	first := r.nextSeq
+	for _, w := range r.late {
+		first = min(first, w.seqs[0])
+	}
 	for seq := range r.unfolded {
 		first = min(first, seq)
 	}

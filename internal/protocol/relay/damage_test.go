@@ -39,7 +39,7 @@ func newOnFiles(t *testing.T, n *fixture.Network) *onFiles {
 		if e, ok := effect.(core.Log); ok && from == 0 {
 			d.log.Append(e, done)
 		} else if e, ok := effect.(core.Checkpoint); ok && from == 0 {
-			d.log.Checkpoint(e, d.Time(), done)
+			d.log.Checkpoint(e, d.Time().Sub(fixture.Now), done)
 		} else {
 			return effect
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -73,8 +74,17 @@ func (r *Relay) forgotten() bool {
 // ReviewClock is content with one builder that is sure of the time, and agrees. If none does, it goes by the builders
 // rather than its peers, since most of a shard may be hostile. But so may its two builders: where its peers confirm the time
 // and they deny it, it asks one builder after another, until one agrees or an honest one must be among those that don't.
+// So it does before it learns a time, whatever its peers say.
 func (r role) ReviewClock(o mesh.Opinions) {
-	c := r.mesh.Clock()
+	c, builders := r.mesh.Clock(), r.mesh.Roster().Builders()
+	if r.followsWallClock(o) {
+		r.mesh.FollowWallClock()
+		return
+	}
+	if !c.Confirmed() && r.hearsTooFew(o) {
+		o.All = slices.Concat(slices.DeleteFunc(o.Relays, c.ConfirmedBy), o.Builders)
+		o.Relays = nil
+	}
 	if slices.ContainsFunc(o.SureBuilders, c.ConfirmedBy) {
 		for _, builder := range slices.Sorted(maps.Keys(r.denials)) {
 			if c.DeniedBy(r.denials[builder]) {
@@ -85,9 +95,11 @@ func (r role) ReviewClock(o mesh.Opinions) {
 		c.Review(r.mesh.Now(), slices.DeleteFunc(o.SureBuilders, c.DeniedBy))
 		return
 	}
-	if slices.ContainsFunc(o.SureBuilders, c.DeniedBy) && c.ConfirmedByHalf(o.Relays) {
+	denied := slices.ContainsFunc(o.SureBuilders, c.DeniedBy)
+	mayBeMisled := denied && c.Learnable() && builders > 3 // of fewer, none is hostile
+	if mayBeMisled || denied && c.ConfirmedByHalf(o.Relays) {
 		switch denials := r.gatherDenials(); {
-		case 3*len(denials) >= r.mesh.Roster().Builders() && len(denials) > 1:
+		case 3*len(denials) >= builders && len(denials) > 1:
 			o.SureBuilders = denials
 		case c.Confirmed() || r.mesh.Ticks() >= mesh.DenialsWait:
 			c.Review(r.mesh.Now(), o.Relays)
@@ -99,6 +111,7 @@ func (r role) ReviewClock(o mesh.Opinions) {
 	switch {
 	case len(o.SureBuilders) < 2 && r.mesh.Ticks() < mesh.BuilderWait:
 		return
+	case mayBeMisled && 3*clock.Agreeing(o.SureBuilders) < builders: // the honest ones among them may tell another time
 	case len(o.SureBuilders) > 1 || r.cfg.Genesis.ShardSize(r.seat.Shard) == 1:
 		c.Learn(r.mesh.Steady(), o.SureBuilders)
 	default:
@@ -108,6 +121,21 @@ func (r role) ReviewClock(o mesh.Opinions) {
 		o.All = o.SureBuilders
 	}
 	c.Review(r.mesh.Now(), o.All)
+}
+
+// followsWallClock reports whether the wall clocks of all its builders and most of its peers have jumped with its
+// own, and one of the builders has followed. They have heard from the whole network.
+func (r *Relay) followsWallClock(o mesh.Opinions) bool {
+	c, now := r.mesh.Clock(), r.mesh.Now()
+	return c.Followed(now, o.EveryBuilder) && c.Seconding(now, o.EveryBuilder) == len(o.EveryBuilder) &&
+		2*c.Seconding(now, o.EveryRelay) >= len(o.EveryRelay)
+}
+
+// hearsTooFew reports whether the relays that have started with this one are too few to risk its log on: an item
+// is closed into a row only once. Those that it reaches first may be on its own machine, with the same clock.
+func (r *Relay) hearsTooFew(o mesh.Opinions) bool {
+	usual := min(overlay.MaxRelayLinks, r.cfg.Genesis.ShardSize(r.seat.Shard)-1)
+	return len(r.unfolded)+len(r.late) > 0 && !r.outlived() && 2*len(o.Relays) < usual && !slices.ContainsFunc(o.SureRelays, r.mesh.Clock().ConfirmedBy)
 }
 
 // gatherDenials notes the builders that deny the relay's time, has others dialled, and returns all that have denied it since one agreed.

@@ -67,8 +67,10 @@ func (r *Relay) recovered(e recovered) {
 	}
 	r.adopt(e.Column)
 	clear(r.unfolded)
+	seen := make(map[item.ID]bool) // a late item may have been logged again
 	for _, logged := range e.Items {
-		if !r.stories.saved(logged.Body.ID()) {
+		if id := logged.Body.ID(); !r.stories.saved(id) && !seen[id] {
+			seen[id] = true
 			r.unfolded[logged.Seq] = struct{}{}
 			r.enqueue(logged)
 		}

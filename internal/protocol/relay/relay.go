@@ -8,8 +8,8 @@
 // the rest (recall.go). Package mesh takes in what peers have; the relay folds it and passes it on (spread.go), and watches
 // whether its builders do the same (builders.go).
 //
-// From the answer until it expires or is included, an item is on disk with a
-// proof: its own in the log, or a checkpoint's.
+// From the answer until it has certainly expired or is included, an item is on disk
+// with a proof: its own in the log, or a checkpoint's (custody.go).
 package relay
 
 import (
@@ -55,6 +55,8 @@ type Relay struct {
 	lobby
 	borrower
 	lineup
+	names
+	custody
 	checkpoints
 	recovery
 	recall
@@ -78,6 +80,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r.gate = credit.NewGate(r.ledger, r.seat.Origin)
 	r.intake = newIntake(recovered)
 	r.recovering, r.absent = &recovered, make(map[item.ID]time.Duration)
+	r.earlier = recovered.Names
 	r.stories.restore(recovered.Stories)
 	return r
 }
@@ -95,7 +98,9 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 	case itemChecked:
 		r.itemChecked(e)
 	case core.Logged:
-		r.logged(e)
+		if !r.tookRelogged(e) {
+			r.logged(e)
+		}
 	case bundled:
 		r.bundled(e)
 	case recovered:
@@ -163,7 +168,8 @@ func (r *Relay) Delivered() bool {
 // HandedOn reports whether every one is included or past its expiry, so that none needs this relay's disk any more.
 // Nothing less will do: other nodes hold an item only in memory.
 func (r *Relay) HandedOn() bool {
-	return r.Drained() && r.recovering == nil && !slices.ContainsFunc(r.stories.open, (*story).pending)
+	mayBeAlive := func(s *story) bool { return s.pending() || s.State == core.StateUndecided && r.mesh.InDoubt() }
+	return r.Drained() && r.recovering == nil && !slices.ContainsFunc(r.stories.open, mayBeAlive)
 }
 
 func (r *Relay) notReady() string {
@@ -180,7 +186,9 @@ func (r *Relay) notReady() string {
 		return "its key is leaving the roster"
 	case r.recovering != nil || r.backlog:
 		return "it is proving again the items in its log"
-	case r.mesh.Ticks() <= restartGap || r.lastName > r.mesh.Row()+1:
+	case r.behindTheChain():
+		return "its clock is behind the time of the last batch"
+	case r.namesRunOut():
 		return "it may have used the names of the coming ticks"
 	}
 	return ""
@@ -195,8 +203,9 @@ func (r role) Tick() {
 	r.watchBuilders()
 	r.window.tick(r.shortage())
 	r.shares.Tick(r.perTick())
+	r.tendCustody()
 	if r.mesh.Clock().Trusted() {
-		r.stories.sweep(r.mesh.Time(), r.cfg.Genesis.BlockInterval() == 0)
+		r.stories.sweep(r.mesh.Time(), r.forgetsBy(), r.cfg.Genesis.BlockInterval() == 0)
 	}
 	r.followWitnesses()
 	r.mesh.Follower().Inquire(r.witnessedDoubts)

@@ -133,8 +133,11 @@ func TestTheLogShrinksAndTheEndingIsKept(t *testing.T) {
 		t.Fatalf("the disk has %d item proofs, want a checkpoint in their place", len(disk.Items))
 	}
 	s.Ticks(20)
-	if s.Nodes[0].Disk.Column.Proof != nil || s.Relay(1).Status().Items > 0 {
-		t.Error("the expired item is still held")
+	if s.Relay(0).Status().Items > 0 || s.Relay(1).Status().Items > 0 {
+		t.Error("the expired item is still carried")
+	}
+	if s.Ticks(ticksIn(item.MaxLifetime)); s.Nodes[0].Disk.Column.Proof != nil {
+		t.Error("the expired item is still on the disk, after the longest lifetime")
 	}
 	s.Kill(0)
 	s.Start(0)

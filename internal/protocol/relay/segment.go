@@ -21,9 +21,6 @@ const (
 	bundlesPerSegment = 6
 	// maxBundlers is enough cores to fill the largest segment in a tick.
 	maxBundlers = 12
-	// restartGap is the ticks that a starting relay leaves unnamed. Its last life
-	// may have named one tick ahead, by a clock that peers held to within another.
-	restartGap = 2
 )
 
 // run is a part, with its items as they were logged.
@@ -42,8 +39,7 @@ type lineup struct {
 	bundling   int // parts that the bundlers have
 	closed     run // what the running fold has
 	closedName set.Name
-	lastName   set.Tick // the latest of this relay's segments that it knows of
-	backlog    bool     // recovered items are more than one tick's fold can take
+	backlog    bool // recovered items are more than one tick's fold can take
 }
 
 type bundled struct {
@@ -78,6 +74,7 @@ func (r *Relay) takeWaiting(n, room int) (parts []proof.Part, joined run) {
 		if len(parts) == n || len(w.IDs) > room {
 			return false
 		}
+		r.keepIfLate(w)
 		room -= len(w.IDs)
 		parts = append(parts, w.Part)
 		joined.IDs, joined.since = append(joined.IDs, w.IDs...), min(joined.since, w.since)
@@ -153,17 +150,11 @@ func (r *Relay) bundled(e bundled) {
 
 // fold closes this tick's segment, and starts the tick's fold.
 func (r *Relay) fold() {
+	r.strand()
 	r.foldAndOffer(r.closeSegment())
 	if len(r.waiting) == 0 && r.bundlers == 0 {
 		r.backlog = false
 	}
-}
-
-// freshName returns a name for this tick's segment that no life of the relay has used, if there is one.
-func (r *Relay) freshName() (set.Name, bool) {
-	clock, row := r.mesh.Clock(), r.mesh.Row()
-	used := max(r.lastName, r.cfg.Genesis.Tick().At(clock.At(r.startedAt))+restartGap)
-	return set.Name{Tick: max(row, used+1), Shard: r.seat.Shard, Origin: r.seat.Origin}, clock.Confirmed() && used <= row
 }
 
 func (r *Relay) closeSegment() *proof.Own {
@@ -183,6 +174,7 @@ func (r *Relay) closeSegment() *proof.Own {
 	if err != nil {
 		panic(fmt.Sprint("relay: a body has changed since it was parsed: ", err))
 	}
+	r.useName(name.Tick)
 	r.noteClosed(name)
 	return &proof.Own{Segment: segment, Parts: parts, Signature: r.cfg.Sign(segment)}
 }
@@ -193,6 +185,7 @@ func (r *Relay) segmentFolded() {
 	}
 	for _, id := range r.closed.IDs {
 		r.stories.cover(id, r.closedName)
+		r.stories.resume(id, max(r.mesh.Time(), r.lostUntil()))
 	}
 	if !r.mesh.Roster().MaySign(r.cfg.Self, r.cfg.Term, r.closedName.Tick) { // it has heard during the fold
 		for _, id := range r.closed.IDs {

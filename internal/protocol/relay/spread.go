@@ -143,24 +143,6 @@ func (role) Imported(genesis.Node, set.Set) {}
 
 func (r role) Unlinked(p *peers.Peer) { r.publisher.Unlinked(p) }
 
-// adopt makes live the segments of the relay's own column from disk, whose proof it has verified.
-func (r *Relay) adopt(column proof.Aggregate) {
-	var proven []*set.Segment
-	for _, opened := range column.Set.Rows() {
-		row := r.mesh.Pool().Row(opened.ID())
-		for _, s := range opened.Pick(opened.Origins().Minus(row.Known)) {
-			if !r.mesh.Roster().Void(s) {
-				row.Prove(s)
-				proven = append(proven, s)
-			}
-		}
-	}
-	r.mesh.Proven(&fold.Whole{Aggregate: column, From: r.cfg.Self}, proven)
-	if r.ownItems > 0 {
-		r.mesh.Peers().HasSegment()
-	}
-}
-
 // showColumn has each dial of a builder name the relay's live segments, so that one which lacks any finds it a place.
 func (r *Relay) showColumn(effects []core.Effect) []core.Effect {
 	for i, effect := range effects {

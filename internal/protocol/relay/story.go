@@ -104,8 +104,8 @@ func (ss *stories) touch(s *story) {
 
 // sweep notes which items have passed their expiry, and forgets old stories. A batch may have
 // such an item. With no chain, nobody will ever tell the relay, so the story ends undecided.
-func (ss *stories) sweep(now item.Time, expiryEnds bool) {
-	forgotten := func(s *story) bool { return s.Expiry.Add(core.StoryRetention) < now }
+func (ss *stories) sweep(now, forgetBy item.Time, expiryEnds bool) {
+	forgotten := func(s *story) bool { return s.Expiry.Add(core.StoryRetention) < forgetBy }
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
 		if !s.Final && s.Expiry <= now && s.decidedBy == nil && (expiryEnds || s.State != core.StateUndecided) {
 			s.Final, s.Height = expiryEnds, 0

@@ -134,9 +134,9 @@ func (l *Log) Append(entry core.Log, done func(error)) {
 }
 
 // Checkpoint replaces the last checkpoint, and then deletes what is no longer
-// needed at time now. It doesn't block, and calls done as Append does.
-func (l *Log) Checkpoint(c core.Checkpoint, now item.Time, done func(error)) {
-	enqueue(l, l.checkpoints, func() { done(l.checkpoint(c, now)) }, done)
+// needed. Steady is a monotonic clock's reading. It doesn't block, and calls done as Append does.
+func (l *Log) Checkpoint(c core.Checkpoint, steady time.Duration, done func(error)) {
+	enqueue(l, l.checkpoints, func() { done(l.checkpoint(c, steady)) }, done)
 }
 
 func enqueue[T any](l *Log, queue chan<- T, request T, done func(error)) {
@@ -186,15 +186,15 @@ func (l *Log) commit(first appendRequest) {
 
 // checkpoint gives space back even when it fails. Or else a disk that the log
 // itself had filled would never have room for the checkpoint that empties it.
-func (l *Log) checkpoint(c core.Checkpoint, now item.Time) error {
+func (l *Log) checkpoint(c core.Checkpoint, steady time.Duration) error {
 	err := l.writeCheckpoint(c)
 	if err == nil {
-		err = l.prune(c.Through, now, false)
+		err = l.prune(c.Through, c.Now, false)
 	}
 	if err == nil {
 		l.stuck = stall{}
-	} else if through, due := l.stuck.expiredThrough(c.Through, now); due {
-		_ = l.prune(through, now, true) // err says already that the disk is failing
+	} else if through, due := l.stuck.expiredThrough(c.Through, steady); due {
+		_ = l.prune(through, c.Now, true) // err says already that the disk is failing
 	}
 	return err
 }
@@ -220,19 +220,20 @@ func (l *Log) prune(through uint64, now item.Time, forced bool) error {
 // stall remembers the first of a run of failed checkpoints.
 type stall struct {
 	through uint64
-	since   item.Time
+	since   time.Duration // by the steady clock
+	begun   bool
 }
 
 // expiredThrough notes a failed checkpoint. Now and then it returns a sequence
 // number up to which every item has expired.
-func (s *stall) expiredThrough(through uint64, now item.Time) (expired uint64, due bool) {
-	if s.since == 0 {
-		*s = stall{through, now}
+func (s *stall) expiredThrough(through uint64, now time.Duration) (expired uint64, due bool) {
+	if !s.begun {
+		*s = stall{through, now, true}
 	}
-	if now.Sub(s.since) <= item.MaxLifetime+clockSlack {
+	if now-s.since <= item.MaxLifetime+clockSlack {
 		return 0, false
 	}
-	expired, *s = s.through, stall{through, now}
+	expired, *s = s.through, stall{through, now, true}
 	return expired, true
 }
 

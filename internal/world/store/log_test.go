@@ -85,7 +85,8 @@ func logItems(t *testing.T, l *Log, first, last uint64) {
 }
 
 func logCheckpoint(l *Log, c core.Checkpoint, now item.Time) error {
-	return await(func(done func(error)) { l.Checkpoint(c, now, done) })
+	c.Now = now
+	return await(func(done func(error)) { l.Checkpoint(c, now.Sub(fixture.Now), done) })
 }
 
 func seqs(recovered core.Recovered) (list []uint64) {

@@ -29,6 +29,11 @@ func encodeCheckpoint(network item.Network, c core.Checkpoint) []byte {
 	w := codec.AppendTo(nil)
 	w.Bytes(network[:])
 	w.Uint(c.Through)
+	w.Count(len(c.Names))
+	for _, span := range c.Names {
+		w.Int(int64(span.First))
+		w.Int(int64(span.Last))
+	}
 	w.Int(int64(c.Column.Cutoff))
 	segments := slices.Collect(c.Column.Set.Segments())
 	w.Segments(segments)
@@ -42,6 +47,9 @@ func decodeCheckpoint(payload []byte) (network item.Network, c core.Checkpoint, 
 	r := codec.NewReader(payload)
 	r.Fill(network[:])
 	c.Through = r.Uint()
+	for range r.Count("spans of names", len(payload), 2) {
+		c.Names = append(c.Names, core.Span{First: set.Tick(r.Int()), Last: set.Tick(r.Int())})
+	}
 	c.Column.Cutoff = item.Time(r.Int())
 	segments := r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: math.MaxUint16, Bytes: len(payload)})
 	if len(segments) > 0 {

@@ -1,0 +1,121 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// BuilderWait is the ticks for which a starting node waits to hear the time from builders.
+// A clock that is confirmed stays so, and the relays that it hears first may all be hostile.
+const BuilderWait = 4
+
+// DenialsWait is the ticks for which it goes on waiting, if a few builders deny its time. It must be ready in 20.
+const DenialsWait = 14
+
+// trialTime is as long as the chain can wait for a jump to be taken back, and still have its next block within 20 ticks.
+const trialTime set.Ticks = 12
+
+// Opinions is what the peers say of the node's clock. Only those that the layout chose have a say.
+type Opinions struct {
+	All, Relays, Builders, SureRelays, SureBuilders []clock.Opinion
+	// These leave out nobody for being unsure, as all are for a moment when the whole network's clocks are set.
+	EveryRelay, EveryBuilder []clock.Opinion
+}
+
+func (m *Mesh) opinions() (o Opinions) {
+	for _, p := range m.peers.Linked() {
+		if p.Opinion == nil || !p.Chosen() || !p.Heard() {
+			continue
+		}
+		if p.IsRelay() {
+			o.EveryRelay = append(o.EveryRelay, *p.Opinion)
+		} else {
+			o.EveryBuilder = append(o.EveryBuilder, *p.Opinion)
+		}
+		if m.clock.Confirmed() && !p.Beat.Sure && !m.clock.ConfirmedBy(*p.Opinion) {
+			continue // one that has just started with a wrong clock must learn ours, and not unsettle it
+		}
+		if o.All = append(o.All, *p.Opinion); p.IsRelay() {
+			o.Relays = append(o.Relays, *p.Opinion)
+		} else {
+			o.Builders = append(o.Builders, *p.Opinion)
+		}
+		switch {
+		case p.Beat.Sure && p.IsRelay():
+			o.SureRelays = append(o.SureRelays, *p.Opinion)
+		case p.Beat.Sure:
+			o.SureBuilders = append(o.SureBuilders, *p.Opinion)
+		}
+	}
+	return o
+}
+
+// reviewClock has the role weigh the time. If that is then set, what was done by the old one is done again.
+func (m *Mesh) reviewClock() {
+	was, actedOn := m.Time(), m.clock.Confirmed()
+	m.role.ReviewClock(m.opinions())
+	m.Advance(m.now)
+	by := m.Time().Sub(was)
+	if by.Abs() <= m.cadence.Length() {
+		return
+	}
+	if by < 0 {
+		m.turnBack(actedOn)
+	}
+	for _, n := range m.follower.AllKept() { // the pool passed over their rows, or has just forgotten them
+		m.settle(n.Settlement)
+	}
+	m.role.ClockSet()
+}
+
+// turnBack lets go of the future. If the node had acted on its time, it also wants back what it dropped as
+// expired. Peers offer a cell once on a link, so it begins new ones, and catches up as after a start.
+func (m *Mesh) turnBack(actedOn bool) {
+	m.drop(m.pool.DropFuture())
+	for _, shard := range m.carried {
+		for origin, tick := range m.reached[shard] {
+			if _, last := m.pool.Young(); tick > last {
+				m.reached[shard][origin] = 0
+			}
+		}
+	}
+	if !actedOn {
+		return
+	}
+	m.pool.Reopen()
+	for _, p := range slices.Clone(m.peers.Linked()) {
+		m.peers.HangUp(p, "this node's clock was set back")
+	}
+	m.fallBehind()
+}
+
+// FollowWallClock is for when the whole network's wall clocks have jumped.
+func (m *Mesh) FollowWallClock() {
+	leapt := m.Leapt()
+	m.clock.Follow(m.now)
+	if backAtTheChain := leapt && !m.Leapt(); !backAtTheChain {
+		m.onTrialUntil = m.now.Steady + m.cadence.Of(trialTime)
+	}
+}
+
+// OnTrial reports whether the node has followed such a jump so lately that it may yet be taken back. Nothing final is dated or denied by it.
+func (m *Mesh) OnTrial() bool { return m.now.Steady < m.onTrialUntil }
+
+// InDoubt reports whether the time, though peers may confirm it, is too new to tell anybody that an item is dead.
+func (m *Mesh) InDoubt() bool { return m.Leapt() || m.OnTrial() }
+
+// Kept is how long the node's time has gone by its steady clock alone.
+func (m *Mesh) Kept() time.Duration { return m.clock.Kept(m.now.Steady) }
+
+// Leapt reports whether the clock was started or set so far beyond the last batch that every item would have expired.
+// Either the chain has long stood still, or the clock is wrong, and the peers that confirm it may have the same source.
+// The doubt ends with the next batch, or when it has lasted as long as a story can wait for its ending.
+func (m *Mesh) Leapt() bool {
+	tip := m.follower.Tip()
+	return tip != nil && m.clock.At(m.clock.SetAt()).Sub(tip.Head.Time) > chain.Horizon && m.Kept() < core.StoryRetention
+}

@@ -1,0 +1,202 @@
+package relay
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// custody is the accepted items that the relay's clock says are dead, or not yet born.
+//
+// Invariant: no clock takes an item off the disk. It stays until the chain has ended its story, or the longest
+// lifetime has passed on the steady clock since the relay's time was last started or set. If that time turns
+// out to be wrong, the item is carried on. A segment waits in the checkpoint, and an item that needs another in the log.
+type custody struct {
+	late     []run             // single items that had expired when they were taken from the log, with their own proofs
+	stranded []proof.Aggregate // from before the clock was set, until a checkpoint has their segments
+	clockSet bool              // since the last fold began
+	revived  bool              // it carries items again whose stories may have given up on them
+	relogged map[uint64]uint64 // by the Seq of a late item's new record, until that is synced: the Seq of its old one
+}
+
+func (r role) ClockSet() {
+	r.clockSet, r.revived = true, true
+	r.endRunOfNames()
+}
+
+// strand comes before a fold, which would leave out what the clock's setting has dropped.
+func (r *Relay) strand() {
+	if r.clockSet {
+		r.clockSet, r.stranded = false, append(r.stranded, r.mesh.Aggregate())
+	}
+}
+
+// ownIn yields the segments of a set that are of this relay's column.
+func (r *Relay) ownIn(s set.Set) iter.Seq[*set.Segment] {
+	return func(yield func(*set.Segment) bool) {
+		for _, row := range s.Rows() {
+			if own := row.Segment(r.seat.Origin); own != nil && !yield(own) {
+				return
+			}
+		}
+	}
+}
+
+// outlived reports whether anything that was accepted before the clock was last set must have expired.
+func (r *Relay) outlived() bool { return r.mesh.Kept() >= item.MaxLifetime }
+
+// keeps reports whether one of the relay's segments belongs in its checkpoint. If it no longer does, its stories are told.
+func (r *Relay) keeps(s *set.Segment) bool {
+	if r.mesh.Live(s.Name()) != nil {
+		return true
+	}
+	var ids []item.ID
+	for _, id := range s.EachID() {
+		ids = append(ids, id)
+	}
+	switch {
+	case r.stories.decided(ids) || r.loseIfVoid(s):
+		return false
+	case r.mesh.Follower().Settling(s) != nil:
+		r.endStories(s) // it was not live when its notice came
+		return false
+	case r.outlived() && !r.mesh.Pool().Current(s.Name().Row()):
+		r.stories.giveUp(ids, r.mesh.Time())
+		return false
+	}
+	return true
+}
+
+// adopt makes live the relay's own segments, under a proof that it has verified, whose rows have come and whose cells are unknown.
+func (r *Relay) adopt(a proof.Aggregate) {
+	var proven []*set.Segment
+	pool := r.mesh.Pool()
+	for s := range r.ownIn(a.Set) {
+		if id := s.Name().Row(); pool.Current(id) && !pool.Find(id).Known.Has(r.seat.Origin) && !r.mesh.Roster().Void(s) {
+			pool.Row(id).Prove(s)
+			proven = append(proven, s)
+		}
+	}
+	if len(proven) > 0 {
+		r.revived = true
+		r.mesh.Proven(&fold.Whole{Aggregate: a, From: r.cfg.Self}, proven)
+		r.mesh.Peers().HasSegment()
+	}
+}
+
+// tendCustody is for each tick.
+func (r *Relay) tendCustody() {
+	r.adopt(r.saved.Column)
+	for _, a := range r.stranded {
+		r.adopt(a)
+	}
+	if r.revived && r.mesh.Clock().Trusted() {
+		r.revived = false
+		for _, cells := range r.mesh.Pool().Column(r.seat) {
+			for _, id := range r.mesh.Pool().Find(cells.RowID).Cell(r.seat.Origin).EachID() {
+				r.stories.resume(id, max(r.mesh.Time(), r.lostUntil()))
+			}
+		}
+	}
+	r.late = slices.DeleteFunc(r.late, func(w run) bool { return r.letsGo(w) || r.retryLate(w) })
+	r.early = slices.DeleteFunc(r.early, r.letsGo)
+	r.relog()
+}
+
+// letsGo gives up a run that is set aside, if it may, and reports whether it did.
+func (r *Relay) letsGo(w run) bool {
+	waited := r.cfg.Genesis.Tick().Of(set.Ticks(r.mesh.Ticks() - w.since))
+	if !r.stories.decided(w.IDs) && (!r.outlived() || waited < item.MaxLifetime) {
+		return false
+	}
+	for _, seq := range w.seqs {
+		delete(r.unfolded, seq)
+	}
+	r.stories.giveUp(w.IDs, r.mesh.Time())
+	return true
+}
+
+// keepIfLate is for a run that is about to be proven with others. If it has expired by a wrong clock, its segment will be in a row that comes too late.
+func (r *Relay) keepIfLate(w run) {
+	if len(w.bodies) == 1 && w.bodies[0].Expiry() <= r.mesh.Time() {
+		w.seqs = slices.Clone(w.seqs)
+		r.late = append(r.late, w)
+	}
+}
+
+// retryLate has a late item wait for another segment, if it is alive after all and its first has been folded.
+func (r *Relay) retryLate(w run) bool {
+	if _, unfolded := r.unfolded[w.seqs[0]]; unfolded || w.bodies[0].Expiry() <= r.mesh.Time() {
+		return false
+	}
+	r.waiting, r.unfolded[w.seqs[0]] = append(r.waiting, w), struct{}{}
+	return true
+}
+
+// relog writes the late items again once twice as many others have come after them, since the log shrinks only from its start.
+func (r *Relay) relog() {
+	if len(r.relogged) > 0 {
+		return
+	}
+	r.relogged = nil
+	next := r.nextSeq
+	for _, w := range r.late {
+		if next-w.seqs[0] > uint64(shortLog+3*len(r.late)) {
+			if r.relogged == nil {
+				r.relogged = make(map[uint64]uint64)
+			}
+			r.relogged[r.nextSeq] = w.seqs[0]
+			r.mesh.Emit(core.Log{Seq: r.nextSeq, Body: w.bodies[0], Proof: w.Proof})
+			if r.nextSeq++; len(r.relogged) == shortLog { // a few in each tick, so that no client waits behind them
+				return
+			}
+		}
+	}
+}
+
+// tookRelogged reports whether a write was one of relog's.
+func (r *Relay) tookRelogged(e core.Logged) bool {
+	old, ours := r.relogged[e.Seq]
+	delete(r.relogged, e.Seq)
+	if i := slices.IndexFunc(r.late, func(w run) bool { return ours && w.seqs[0] == old }); i >= 0 && e.Err == nil {
+		r.late[i].seqs[0] = e.Seq
+	}
+	return ours
+}
+
+// forgetsBy is the time by which old stories go: the node's, once that has been kept for as long as any story lasts. Until then it is 0.
+func (r *Relay) forgetsBy() item.Time {
+	if r.mesh.Kept() < item.MaxLifetime+core.StoryRetention {
+		return 0
+	}
+	return r.mesh.Time()
+}
+
+// decided reports whether the chain has ended the stories of all of some items.
+func (ss *stories) decided(ids []item.ID) bool {
+	return !slices.ContainsFunc(ids, func(id item.ID) bool {
+		s := ss.byID[id]
+		return s != nil && s.State != core.StateIncluded && s.State != core.StateExpired
+	})
+}
+
+// giveUp notes that the relay no longer has some items. Only those that a fast clock accepted can still be alive.
+func (ss *stories) giveUp(ids []item.ID, now item.Time) {
+	for _, id := range ids {
+		if s := ss.byID[id]; s != nil && s.pending() && s.Expiry > now {
+			ss.move(s, core.StateLost)
+		}
+	}
+}
+
+// resume notes that an item is in a live segment. Its story goes on, if only a fast clock had it pass its expiry.
+func (ss *stories) resume(id item.ID, now item.Time) {
+	if s := ss.byID[id]; s != nil && !s.Final && s.State == core.StateUndecided && s.Expiry > now {
+		ss.move(s, core.StateCovered)
+	}
+}

@@ -1,0 +1,362 @@
+package relay_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// timed is a stage with clocks to set, on which one builder's proposals become final.
+type timed struct {
+	*stage.Stage
+	ledger   chain.Ledger
+	last     core.Finalized
+	included map[item.ID]bool
+	proposer genesis.Node
+}
+
+func newTimed(relays, builders int) *timed {
+	n := fixture.NewChain(relays, builders, time.Second)
+	s := &timed{Stage: stage.New(n), included: map[item.ID]bool{}, proposer: n.Genesis.Nodes() - 1}
+	s.seconds(2)
+	return s
+}
+
+// seconds lets time pass, and asks for a block in each second.
+func (s *timed) seconds(n int) {
+	for range n {
+		s.Nodes[s.proposer].Effects = nil
+		s.Post(s.proposer, core.Propose{Request: 1})
+		s.Ticks(1)
+		for _, p := range stage.Effects[core.Proposed](s.Nodes[s.proposer]) {
+			if d, err := s.ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate); p.Refusal == nil && err == nil {
+				s.last = core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block), Census: s.ledger.Apply(d.Head, d.Batch)}
+				for id := range d.Batch.Items() {
+					s.included[id] = true
+				}
+				s.tellBuilders()
+			}
+		}
+		s.Ticks(1)
+	}
+}
+
+func (s *timed) tellBuilders() {
+	for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+		s.Post(b, s.last)
+	}
+}
+
+func (s *timed) restartAll() {
+	restartAll(s.Stage, func() {})
+	s.tellBuilders()
+}
+
+func skewAll(s *stage.Stage, by time.Duration) {
+	for _, n := range s.Nodes {
+		n.Skew = by
+	}
+}
+
+// offBy checks that every node is ready, with its time so far from the stage's.
+func offBy(t *testing.T, s *stage.Stage, want time.Duration) {
+	t.Helper()
+	for i, n := range s.Nodes {
+		if status := n.Status(); !status.Ready || (status.Time.Sub(s.Time())-want).Abs() > set.DefaultTick {
+			t.Errorf("node %d is off by %v, want %v; its clock is %q, and it is not ready if: %q", i, status.Time.Sub(s.Time()), want, status.Clock, status.NotReady)
+		}
+	}
+}
+
+func TestUnderAThirdOfTheBuildersCannotSetARestartedRelaysClock(t *testing.T) {
+	const relays = 10
+	for _, lie := range []item.Time{600_000, -30_000, math.MaxInt64 / 4} {
+		for _, peersToo := range []bool{false, true} {
+			t.Run(fmt.Sprint(lie, peersToo), func(t *testing.T) {
+				t.Parallel()
+				s := newTimed(relays, 7)
+				liars := slices.DeleteFunc(overlay.Peers(s.Genesis, 0), func(n genesis.Node) bool { return s.Genesis.IsRelay(n) && !peersToo })
+				for slices.Contains(liars, s.proposer) {
+					s.proposer--
+				}
+				body := lasting(s.Stage, 100*time.Second)
+				accept(t, s.Stage, 0, body)
+				s.Intercept = func(from int, e core.Effect) core.Effect {
+					send, _ := e.(core.Send)
+					if b, ok := send.Message.(*wire.Beat); ok && send.Peer == 0 && slices.Contains(liars, from) {
+						told := *b
+						told.Time, told.Sure = b.Time+lie, true
+						return core.Send{Peer: 0, Message: &told}
+					}
+					return e
+				}
+				for relay := range relays {
+					s.Kill(relay)
+				}
+				s.Start(0)
+				s.Ticks(2)
+				for relay := 1; relay < relays; relay++ {
+					s.Start(relay)
+				}
+				s.seconds(12)
+				if off := s.Relay(0).Status().Time.Sub(s.Time()); off.Abs() > set.DefaultTick {
+					t.Errorf("the liars have set its clock off by %v", off)
+				}
+				s.Intercept = nil
+				if s.seconds(6); !s.included[body.ID()] {
+					t.Error("the item is in no batch")
+				}
+			})
+		}
+	}
+}
+
+func TestNoClockTakesAnItemOffTheDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		ticks             int // from its acceptance until the clocks go wrong
+		before, afterward bool
+	}{
+		"in the log, restarted twice":           {0, true, true},
+		"in the log, mended while running":      {0, true, false},
+		"in the checkpoint, restarted twice":    {14, true, true},
+		"in the checkpoint, mended":             {14, true, false},
+		"in a fold as the clocks jump":          {1, false, true},
+		"in a fold as the clocks jump and back": {1, false, false},
+	} {
+		for _, ahead := range []time.Duration{110 * time.Second, time.Hour} {
+			t.Run(fmt.Sprint(name, ", ", ahead), func(t *testing.T) {
+				t.Parallel()
+				s := newStage(3)
+				s.Ticks(6)
+				body := lasting(s, 100*time.Second)
+				accept(t, s, 0, body)
+				s.Ticks(c.ticks)
+				if skewAll(s, ahead); c.before {
+					restartAll(s, func() {})
+				}
+				s.Ticks(40)
+				offBy(t, s, ahead)
+				if skewAll(s, 0); c.afterward {
+					restartAll(s, func() {})
+				}
+				s.Ticks(20)
+				if offBy(t, s, 0); !s.Covered(body) {
+					t.Error("the item is lost")
+				}
+			})
+		}
+	}
+}
+
+func TestItemsThatExpiredInTheLogDoNotKeepItFromShrinking(t *testing.T) {
+	const others = 160
+	s := newStage(3)
+	late := lasting(s, 4*time.Second)
+	accept(t, s, 0, late)
+	s.Kill(0)
+	s.Ticks(10)
+	s.Start(0)
+	s.Ticks(8)
+	for i := range others {
+		accept(t, s, 0, s.Body(1+i))
+		s.Ticks(i % 4 / 3)
+	}
+	s.Ticks(14)
+	logged := func() bool {
+		return slices.ContainsFunc(s.Nodes[0].Disk.Items, func(l core.Log) bool { return l.Body.ID() == late.ID() })
+	}
+	if items := len(s.Nodes[0].Disk.Items); !logged() || items > others/3 {
+		t.Errorf("the log has %d items; the expired one is among them: %v", items, logged())
+	}
+	if s.Ticks(ticksIn(item.MaxLifetime)); len(s.Nodes[0].Disk.Items) > 0 {
+		t.Errorf("the log has %d items after the longest lifetime", len(s.Nodes[0].Disk.Items))
+	}
+}
+
+func TestNoClockTakesAStoryOffTheDisk(t *testing.T) {
+	for _, confirmed := range []bool{false, true} {
+		d := newOnFiles(t, fixture.NewNetwork(3, "free"))
+		body := lasting(d.Stage, 4*time.Second)
+		accept(t, d.Stage, 0, body)
+		d.Ticks(30)
+		accept(t, d.Stage, 0, d.Body(1)) // so that a checkpoint will be due
+		d.Ticks(2)
+		skewAll(d.Stage, 2*time.Hour)
+		d.restart(confirmed, func([]string) {})
+		d.Ticks(30)
+		_, told := d.Relay(0).Story(body.ID())
+		skewAll(d.Stage, 0)
+		d.restart(true, func([]string) {})
+		if _, kept := d.Relay(0).Story(body.ID()); !told || !kept {
+			t.Errorf("with a wrong clock that peers share (%v), the story is told: %v; and after it: %v", confirmed, told, kept)
+		}
+	}
+}
+
+func TestNoticesThatComeBeforeTheTimeIsLearntAreApplied(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Minute} {
+		s := newTimed(3, 1)
+		body := lasting(s.Stage, 100*time.Second)
+		accept(t, s.Stage, 0, body)
+		s.Ticks(14) // a checkpoint has it
+		s.Kill(0)
+		s.seconds(3)
+		s.Nodes[0].Skew = skew
+		s.Start(0)
+		s.seconds(15)
+		if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateIncluded || s.Relay(0).Status().Items > 0 {
+			t.Errorf("started %v wrong, it holds %d items, and says %+v", skew, s.Relay(0).Status().Items, story)
+		}
+	}
+}
+
+func TestTheNetworkFollowsItsWallClocksOnlyIfAllHaveJumped(t *testing.T) {
+	for _, size := range [][2]int{{1, 1}, {3, 1}, {1, 4}, {8, 4}} {
+		for _, by := range []time.Duration{30 * time.Second, -30 * time.Second} {
+			t.Run(fmt.Sprint(size, by), func(t *testing.T) {
+				t.Parallel()
+				s := stage.New(fixture.NewChain(size[0], size[1], 0))
+				for _, relays := range []bool{true, false} {
+					for i, n := range s.Nodes {
+						if n.Skew = 0; s.Genesis.IsRelay(i) == relays {
+							n.Skew = by
+						}
+					}
+					s.Ticks(10)
+					offBy(t, s, 0)
+					skewAll(s, 0)
+					s.Ticks(2)
+				}
+				skewAll(s, by)
+				s.Ticks(16)
+				offBy(t, s, by)
+				body := lasting(s, by+10*time.Second)
+				accept(t, s, 0, body)
+				if s.Ticks(6); !s.Covered(body) {
+					t.Error("an item is not covered by the new time")
+				}
+			})
+		}
+	}
+}
+
+func TestAMomentsJumpOfEveryWallClockDatesNoBatch(t *testing.T) {
+	s := newTimed(4, 4)
+	skewAll(s.Stage, 20*time.Second)
+	body := lasting(s.Stage, 100*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.seconds(4)
+	if code := answer(t)(s.Submit(1, lasting(s.Stage, 10*time.Second))); code != core.CodeNotReady {
+		t.Errorf("a valid item got %q", code)
+	}
+	if tip := s.ledger.Tip(); tip.Time > s.Time() {
+		t.Fatalf("batch %d is dated %v ahead", tip.Height, tip.Time.Sub(s.Time()))
+	}
+	skewAll(s.Stage, 0)
+	if s.seconds(12); !s.included[body.ID()] {
+		t.Error("the item is in no batch")
+	}
+}
+
+func TestANameThatAFastClockSignedIsPassedOver(t *testing.T) {
+	const ahead = item.MaxLifetime + 30*time.Second // so that the segment itself is gone when its row comes
+	s := newStage(2)
+	used := map[set.Name]item.Hash{}
+	name := func(body item.Body) {
+		t.Helper()
+		a, _ := s.Submit(0, body)
+		if s.Ticks(1); a.Refusal == nil {
+			story, _ := s.Relay(0).Story(body.ID())
+			if segment := s.Relay(0).Segment(story.Segment); segment != nil {
+				if digest, before := used[story.Segment]; before && digest != segment.Digest() {
+					t.Fatalf("it has signed two segments as %v", story.Segment)
+				}
+				used[story.Segment] = segment.Digest()
+			}
+		}
+	}
+	skewAll(s, ahead)
+	restartAll(s, func() {})
+	s.Ticks(8)
+	for range 16 {
+		name(lasting(s, ahead+time.Minute))
+	}
+	until := s.Time().Add(ahead)
+	skewAll(s, 0)
+	restartAll(s, func() {})
+	s.Ticks(8)
+	accept(t, s, 0, lasting(s, time.Minute))
+	s.Ticks(ticksIn(item.MaxLifetime + 10*time.Second))
+	restartAll(s, func() {})
+	for s.Time() < until.Add(10*time.Second) {
+		name(lasting(s, time.Minute))
+	}
+	accept(t, s, 0, lasting(s, time.Minute))
+}
+
+func TestTheChainTakesNoFarDateThatNoClientBearsOut(t *testing.T) {
+	s := newTimed(4, 4)
+	body := lasting(s.Stage, 100*time.Second)
+	accept(t, s.Stage, 0, body)
+	skewAll(s.Stage, time.Hour)
+	s.restartAll()
+	s.seconds(15)
+	if tip := s.ledger.Tip(); tip.Time > s.Time() {
+		t.Fatalf("batch %d is dated %v ahead", tip.Height, tip.Time.Sub(s.Time()))
+	}
+	if code := answer(t)(s.Submit(1, lasting(s.Stage, time.Minute))); code != core.CodeNotReady {
+		t.Errorf("a valid item got %q", code)
+	}
+	skewAll(s.Stage, 0)
+	s.seconds(8)
+	if story, _ := s.Relay(0).Story(body.ID()); !s.included[body.ID()] || story.State != core.StateIncluded {
+		t.Errorf("included: %v; the story is %+v", s.included[body.ID()], story)
+	}
+}
+
+// To the nodes this is the same as an outage of an hour.
+func TestTheFirstItemStartsTheChainAfterALongOutage(t *testing.T) {
+	s := newTimed(4, 4)
+	skewAll(s.Stage, time.Hour)
+	s.restartAll()
+	s.seconds(5)
+	body := lasting(s.Stage, time.Hour+10*time.Second)
+	accept(t, s.Stage, 0, body)
+	if s.seconds(4); !s.included[body.ID()] {
+		t.Error("the item is in no batch")
+	}
+}
+
+func TestTheChainGoesOnPastAFalseDate(t *testing.T) {
+	s := newTimed(4, 4)
+	skewAll(s.Stage, time.Minute)
+	s.restartAll()
+	s.seconds(6)
+	height := s.ledger.Tip().Height
+	skewAll(s.Stage, 0)
+	s.seconds(20)
+	knownbug.Expect(t, 13, s.ledger.Tip().Height <= height+2, "the chain waits at height %d for its last date, which is %v ahead", height, s.ledger.Tip().Time.Sub(s.Time()))
+	if code := answer(t)(s.Submit(0, lasting(s.Stage, 10*time.Second))); code != core.CodeNotReady {
+		t.Errorf("an item that no batch can include got %q", code)
+	}
+	s.seconds(50)
+	body := lasting(s.Stage, 10*time.Second)
+	accept(t, s.Stage, 0, body)
+	if s.seconds(4); !s.included[body.ID()] {
+		t.Error("the chain has not gone on, though that date has passed")
+	}
+}

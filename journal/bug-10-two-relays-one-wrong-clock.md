@@ -1,0 +1,21 @@
+# Bug 10: two relays with one wrong clock deleted what they had accepted
+
+**How it showed.** A machine with two relays came back an hour ahead, and its network 5 s late. Each confirmed the other's clock. Both closed their
+logs' items into a row of the future, dropped them as expired, and checkpointed.
+
+**Cause.** The disk followed the pool, and the pool followed the clock. No rule for confirming a clock can be right every time.
+
+**Fix.** The disk no longer follows the clock. An accepted item stays until the chain has ended its story, or 120 s have passed on the steady clock since
+the time was started or last set. A segment waits in the checkpoint, and is made live again whenever its row is current and its cell unknown. An item
+that had expired when it was closed may be in a false row, so it stays in the log too, for a second segment; it is logged again now and then, so that the log can still shrink.
+And a relay with items in its log is not confirmed by a few relays that have only just started too.
+
+**Tests.** `TestNoClockTakesAnItemOffTheDisk`, `TestItemsThatExpiredInTheLogDoNotKeepItFromShrinking`, and `scenarios/regressions/one-machine-wrong-clock.toml`.
+
+**Cost.** With no chain, or in a halt, a checkpoint has 120 s of the relay's items, however short their lives: at 160 items/s of 300 bytes that is 5.8 MB, as long
+lives already made it. A few relays that restart with items in their logs, cut off from all others, are not ready for up to 120 s.
+
+**Left.** An item that expires by the clock that accepted it, before any checkpoint has it (6 s at most), is not kept. One that a confirmed fast clock closes waits for its row.
+
+**Not taken.** Leaving expired items out of segments. That changes what restarted relays are charged, and `comeback.toml` then accepted 125.2% of its rating, where 125% is allowed (5 of its seeds 1 to 12 fail on the code before this, which is bug 84).
+Ending the wait when the chain's time has passed the items: that is a clock too ([bug 13](bug-13-all-clocks-ahead.md)).
