@@ -42,7 +42,7 @@ type BlockID struct {
 type Turn struct {
 	// Proposer is the builder whose turn it is, by its index among the builders.
 	Proposer int
-	// Round counts the attempts at this height that have failed. Each lets a block be a tick older.
+	// Round counts the attempts at this height that have failed.
 	Round int
 	// Endorsed says that a quorum has vetted this very block in an earlier round, so that it may be any age, and anybody's.
 	Endorsed bool
@@ -72,7 +72,7 @@ func (c *Chain) Propose(ctx context.Context) (block []byte, _ error) {
 	if err := c.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	b, err := c.cfg.App.Propose(ctx)
+	b, err := c.cfg.App.Propose(ctx, 0)
 	if err != nil {
 		return nil, err
 	}

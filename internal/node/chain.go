@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -127,8 +128,10 @@ func (c *chainSeat) leave() {
 }
 
 // Aggregate implements validator.Pool.
-func (c *chainSeat) Aggregate(ctx context.Context, unavailable int) (proof.Aggregate, error) {
-	proposed, err := c.proposals.ask(ctx, c.node, func(request uint64) core.Event { return core.Propose{Request: request, Unavailable: unavailable} })
+func (c *chainSeat) Aggregate(ctx context.Context, unavailable int, lead time.Duration) (proof.Aggregate, error) {
+	proposed, err := c.proposals.ask(ctx, c.node, func(request uint64) core.Event {
+		return core.Propose{Request: request, Unavailable: unavailable, Lead: lead}
+	})
 	if proposed.Refusal != nil {
 		err = proposed.Refusal
 	}

@@ -28,8 +28,9 @@ import (
 type App interface {
 	// Tip returns the newest notice that Finalize has made durable, or nil.
 	Tip() *Notice
-	// Propose seals a batch for the height after the tip.
-	Propose(context.Context) (*Block, error)
+	// Propose seals a batch for the height after the tip. It dates it later than it expects to be done by a
+	// lead, which is how much longer the engine waits for it than in a first round, and holds it if it is early.
+	Propose(_ context.Context, lead time.Duration) (*Block, error)
 	// Vet returns nil if this builder may vote for a block at the height after
 	// the tip. The batch is then on its disk.
 	Vet(context.Context, Proposal) error
@@ -67,12 +68,16 @@ const MaxAge set.Ticks = 2
 // Timely reports whether a proposal's time can be the true time of sealing.
 //
 // An endorsed block may be any age: builders can be bound to it, so refusing it
-// would halt the chain for good. A block may be a little older with each round
-// that fails, or a network slower than the allowance would do the same.
+// would halt the chain for good. No other is excused, however many rounds have failed:
+// a proposer that is slow, or far away, dates its block ahead instead.
 func (p Proposal) Timely(tick set.Cadence) bool {
-	allowance := tick.Of(MaxAge)
-	age := p.Arrived.Sub(p.Head.Time)
-	return p.Endorsed || -allowance <= age && age <= allowance+tick.Of(set.Ticks(p.Round))
+	return p.Endorsed || p.Arrived.Sub(p.Head.Time).Abs() <= tick.Of(MaxAge)
+}
+
+// Hold is how long a proposer keeps a block that it has dated ahead by a lead. It lets it go a tick
+// before its time, which leaves three ticks for the way to the voters, and one for their clocks.
+func Hold(tick set.Cadence, lead time.Duration, dated, now item.Time) time.Duration {
+	return max(0, min(lead, dated.Sub(now)-tick.Length()))
 }
 
 // ProposeTimeout is how long builders wait for a round's proposal before they

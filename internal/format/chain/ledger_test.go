@@ -180,11 +180,21 @@ func TestTimeliness(t *testing.T) {
 		want     bool
 	}{
 		{1000, 0, false, true}, {1001, 0, false, false}, {-1000, 0, false, true}, {-1001, 9, false, false},
-		{2000, 2, false, true}, {2001, 2, false, false}, {3_600_000, 1, true, true},
+		{1000, 2, false, true}, {1001, 2, false, false}, {5000, 12, false, false}, {3_600_000, 1, true, true},
 	} {
 		p := chain.Proposal{Round: c.round, Arrived: fixture.Now + c.age, Endorsed: c.endorsed}
 		if p.Head.Time = fixture.Now; p.Timely(set.DefaultCadence) != c.want {
 			t.Errorf("%+v: timely is %v", c, p.Timely(set.DefaultCadence))
+		}
+	}
+}
+
+func TestABlockThatIsDatedAheadIsHeldUntilATickBeforeItsTime(t *testing.T) {
+	for _, c := range []struct{ lead, early, hold time.Duration }{
+		{0, time.Second, 0}, {3 * time.Second, 3 * time.Second, 2500 * time.Millisecond}, {3 * time.Second, -time.Second, 0}, {time.Second, time.Hour, time.Second},
+	} {
+		if hold := chain.Hold(set.DefaultCadence, c.lead, fixture.Now.Add(c.early), fixture.Now); hold != c.hold {
+			t.Errorf("%+v: it is held for %v", c, hold)
 		}
 	}
 }

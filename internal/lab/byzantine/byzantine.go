@@ -99,14 +99,14 @@ type app struct {
 	*Builder
 }
 
-func (a app) Propose(ctx context.Context) (*chain.Block, error) {
-	block, err := a.App.Propose(ctx)
+func (a app) Propose(ctx context.Context, lead time.Duration) (*chain.Block, error) {
+	block, err := a.App.Propose(ctx, lead)
 	if err != nil {
 		return nil, err
 	}
 	var rival *chain.Block
 	if a.has(equivocates) && wait.For(ctx, 2*time.Millisecond) { // so that it is as valid, at another time
-		rival, _ = a.App.Propose(ctx)
+		rival, _ = a.App.Propose(ctx, lead)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/shaper"
@@ -126,6 +127,29 @@ func (s *subject) left(peer genesis.Node, message wire.Message) {
 // A witness is a machine that can show the proof which covers a segment.
 type witness interface {
 	Cover(*set.Segment) (*batch.Coverage, bool)
+}
+
+// watchProposals notes the true time at which each of the chain's batches is sealed. It wraps another wrapper, or nil.
+func (s *subject) watchProposals(inner func(chain.App) chain.App) func(chain.App) chain.App {
+	return func(app chain.App) chain.App {
+		if inner != nil {
+			app = inner(app)
+		}
+		return proposer{app, s}
+	}
+}
+
+type proposer struct {
+	chain.App
+	*subject
+}
+
+func (p proposer) Propose(ctx context.Context, lead time.Duration) (*chain.Block, error) {
+	block, err := p.App.Propose(ctx, lead)
+	if err == nil {
+		p.notes.add(time.Now(), Note{Kind: Sealed, Claimed: block.Head.Time})
+	}
+	return block, err
 }
 
 // watched notes the true time at which each batch is sealed, the size of the pool, and what the node owes its prover.

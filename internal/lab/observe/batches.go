@@ -102,7 +102,11 @@ func (l *life) checkBatch(ctx context.Context, listed client.Batch) error {
 	if at, announced := l.seen[listing{l.builder, listed.Height, listed.Time}]; announced {
 		entry.Seen = at
 	}
-	if at, here := l.sealed[seal{l.builder, listed.Time}]; here {
+	sealer := l.builder
+	if entry.Final && entry.Opened {
+		sealer = entry.Proposer
+	}
+	if at, here := l.sealed[seal{sealer, listed.Time}]; here {
 		entry.Sealed = at
 	}
 	l.mu.Unlock()

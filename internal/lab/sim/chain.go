@@ -111,12 +111,15 @@ func (c *consensus) askForProposal() {
 	}
 	turns := chain.Turns(c.roster, c.ledger.Tip().Height+1)
 	c.attempt, c.turn = c.attempt+1, turns[c.round%len(turns)]
-	attempt, proposer := c.attempt, c.hosts[c.builder(c.turn)]
+	attempt, lead, proposer := c.attempt, c.lead(), c.hosts[c.builder(c.turn)]
 	_, reached := c.quorum(proposer.node)
 	if reached && c.told[c.turn] == c.ledger.Tip().Height {
 		c.post(proposer.actor, 0, func() {
 			if p := proposer.process; p != nil {
-				p.do(func() { p.step(core.Propose{Request: attempt}) })
+				p.do(func() {
+					p.lead = lead
+					p.step(core.Propose{Request: attempt, Lead: lead})
+				})
 			}
 		})
 	}
@@ -130,11 +133,16 @@ func (c *consensus) askForProposal() {
 	})
 }
 
+func (c *consensus) lead() time.Duration {
+	return chain.ProposeTimeout(c.genesis, c.slow) - chain.ProposeTimeout(c.genesis, 0)
+}
+
 func (p *process) proposed(e core.Proposed) {
 	var drafting time.Duration
 	for s := range e.Aggregate.Set.Segments() {
 		drafting += time.Duration(s.Len()) * chain.DraftTime
 	}
+	drafting += chain.Hold(p.genesis.Tick(), p.lead, e.Aggregate.Cutoff, wallAt(p.now+drafting))
 	c, sealed := p.consensus, p.now+drafting
 	p.post(c.actor, drafting, func() { c.vet(e, sealed) })
 }

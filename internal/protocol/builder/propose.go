@@ -32,6 +32,7 @@ type selected struct {
 	set.Set
 	inputs   []proof.Input
 	drafting time.Duration // that the chain will take over them, on an idle core
+	lead     time.Duration
 }
 
 type proposed struct {
@@ -77,7 +78,7 @@ func (b *Builder) propose(e core.Propose) {
 		waiting := c.choose(slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool {
 			return !gathering.Reaches(s.Name()) || !chain.Fits(s.Segment, now)
 		}), limits)
-		result := selected{request: e.Request, inputs: gathering.Inputs}
+		result := selected{request: e.Request, lead: e.Lead, inputs: gathering.Inputs}
 		for _, s := range waiting {
 			result.drafting += time.Duration(s.Len()) * chain.DraftTime
 		}
@@ -88,7 +89,7 @@ func (b *Builder) propose(e core.Propose) {
 
 // proveProposal dates a proposal as late as it can be: for when the block should go out, on a machine that is busy.
 func (b *Builder) proveProposal(e selected) {
-	at := b.mesh.Time().Add(b.mesh.FoldTime(len(e.inputs)) + min(2*e.drafting, e.drafting+b.cfg.Genesis.Tick().Length()))
+	at := b.mesh.Time().Add(e.lead + b.mesh.FoldTime(len(e.inputs)) + min(2*e.drafting, e.drafting+b.cfg.Genesis.Tick().Length()))
 	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(system proof.System) core.Event {
 		result := proposed{Proposed: core.Proposed{Request: e.request, Aggregate: proof.Aggregate{Set: e.Set, Cutoff: at}}, drafting: e.drafting}
 		result.Aggregate.Proof, result.err = system.Fold(proof.Fold{Inputs: e.inputs, Output: e.Set, Cutoff: at})
@@ -170,7 +171,7 @@ func (b *Builder) proposed(e proposed) {
 		e.Proposed = core.Proposed{Request: e.Request, Refusal: core.RefuseForProver(e.err)}
 	case e.err != nil: // the inputs were verified, and reach every segment
 		panic(fmt.Sprint("builder: proving a proposal failed: ", e.err))
-	case age > b.cfg.Genesis.Tick().Of(chain.MaxAge): // after a failed round, the others would vote for it
+	case age > b.cfg.Genesis.Tick().Of(chain.MaxAge):
 		e.Proposed = core.Proposed{Request: e.Request, Refusal: core.Refuse(core.CodeProverBusy, "the proposal would be sealed %v after its time", age)}
 	}
 	b.proposing = false

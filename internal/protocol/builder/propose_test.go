@@ -88,3 +88,14 @@ func TestAfterAnUnavailableProposalLittleThatCameLateIsProposed(t *testing.T) {
 		}
 	}
 }
+
+func TestALeadDatesAProposalLater(t *testing.T) {
+	s := stage.New(fixture.NewChain(relays, 1, time.Second))
+	s.Ticks(6)
+	earliest := s.Time().Add(3 * time.Second)
+	s.Post(builder, core.Propose{Lead: 3 * time.Second})
+	s.Ticks(1)
+	if p := stage.Effects[core.Proposed](s.Nodes[builder])[0]; p.Refusal != nil || p.Aggregate.Cutoff < earliest {
+		t.Errorf("it is dated %v too soon; refusal: %v", earliest.Sub(p.Aggregate.Cutoff), p.Refusal)
+	}
+}

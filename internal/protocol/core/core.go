@@ -236,7 +236,8 @@ type (
 	// proof, and gets exactly one Proposed. They stay in the pool until Finalized.
 	Propose struct {
 		Request     uint64
-		Unavailable int // proposals at this height whose segments the builder could not get in time
+		Unavailable int           // proposals at this height whose segments the builder could not get in time
+		Lead        time.Duration // by which to date it later than it expects to be done
 	}
 	// Proposed is an effect.
 	Proposed struct {

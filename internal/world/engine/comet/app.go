@@ -33,9 +33,10 @@ type application struct {
 // PrepareProposal proposes an empty block if there is no batch to propose.
 // Everybody refuses that, which ends the round sooner than silence would.
 func (a application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	ctx, cancel := context.WithTimeout(a.ctx, a.config.Propose(a.consensus.Round))
+	timeout := a.config.Propose(a.consensus.Round)
+	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
-	block, err := a.App.Propose(ctx)
+	block, err := a.App.Propose(ctx, timeout-chain.ProposeTimeout(a.Genesis, 0))
 	if err != nil {
 		a.Log.Warn("no batch to propose", "height", request.Height, "err", err)
 		return &abci.ResponsePrepareProposal{}, nil

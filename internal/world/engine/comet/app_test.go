@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -38,8 +39,8 @@ func TestNoBuilderVotesForABlockWithAnyFieldWrong(t *testing.T) {
 	only := c.seats[0]
 	var withItems, withGrants atomic.Bool
 	only.wrap = func(app chain.App) chain.App {
-		return hooked{App: app, propose: func(ctx context.Context) (*chain.Block, error) {
-			block, err := app.Propose(ctx)
+		return hooked{App: app, propose: func(ctx context.Context, lead time.Duration) (*chain.Block, error) {
+			block, err := app.Propose(ctx, lead)
 			if err != nil {
 				return nil, err
 			}
@@ -69,13 +70,13 @@ func TestNoBuilderVotesForAFileThatAClientCouldNotOpen(t *testing.T) {
 	only := c.seats[0]
 	refusal := make(chan error, 1)
 	only.wrap = func(app chain.App) chain.App {
-		return hooked{App: app, propose: func(ctx context.Context) (*chain.Block, error) {
+		return hooked{App: app, propose: func(ctx context.Context, lead time.Duration) (*chain.Block, error) {
 			d := fixture.Must(new(chain.Ledger).Draft(c.ID, chain.LimitsOf(c.Genesis), 2*set.MaxOrigins, c.prove()))
 			select {
 			case refusal <- app.Vet(ctx, chain.Proposal{Block: d.Block, Endorsed: true}):
 			default:
 			}
-			return app.Propose(ctx)
+			return app.Propose(ctx, lead)
 		}}
 	}
 	c.start()
@@ -93,8 +94,8 @@ func TestTheSealerOfEachBatchIsItsProposer(t *testing.T) {
 			var lies atomic.Int32
 			var spoilt sync.Map
 			c.seats[3].wrap = func(app chain.App) chain.App {
-				return hooked{App: app, propose: func(ctx context.Context) (*chain.Block, error) {
-					block, err := app.Propose(ctx)
+				return hooked{App: app, propose: func(ctx context.Context, lead time.Duration) (*chain.Block, error) {
+					block, err := app.Propose(ctx, lead)
 					if err == nil {
 						block = wrong.In(*block)
 						spoilt.Store(block.Head, lies.Add(1))

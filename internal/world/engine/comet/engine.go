@@ -294,12 +294,13 @@ func (e *Engine) insist(complaint string, write func() error) error {
 	return err
 }
 
+// untilNextBlock allows for a tip that is dated ahead, since no block can be dated before it.
 func (e *Engine) untilNextBlock() time.Duration {
 	tip := e.App.Tip()
 	if tip == nil {
 		return 0
 	}
-	return min(e.interval, max(0, tip.Head.Time.Add(chain.Interval(e.Genesis, tip)).Sub(e.Now())))
+	return min(e.interval+e.Genesis.Tick().Of(chain.MaxAge), max(0, tip.Head.Time.Add(chain.Interval(e.Genesis, tip)).Sub(e.Now())))
 }
 
 // arrivals remembers when each builder sent its latest proposal. Whoever knew a

@@ -56,15 +56,15 @@ func TestOneBuilderIsAChainByItself(t *testing.T) {
 // hooked is an App with some of its calls watched or replaced.
 type hooked struct {
 	chain.App
-	propose func(context.Context) (*chain.Block, error)
+	propose func(context.Context, time.Duration) (*chain.Block, error)
 	vetted  func(chain.Proposal, error)
 }
 
-func (h hooked) Propose(ctx context.Context) (*chain.Block, error) {
+func (h hooked) Propose(ctx context.Context, lead time.Duration) (*chain.Block, error) {
 	if h.propose != nil {
-		return h.propose(ctx)
+		return h.propose(ctx, lead)
 	}
-	return h.App.Propose(ctx)
+	return h.App.Propose(ctx, lead)
 }
 
 func (h hooked) Vet(ctx context.Context, p chain.Proposal) error {
@@ -196,7 +196,7 @@ func TestAHostileProposersBatchIsNeverFinalized(t *testing.T) {
 			var hostile atomic.Bool
 			var refusals atomic.Int32
 			c.seats[0].wrap = func(app chain.App) chain.App {
-				return hooked{App: app, propose: func(context.Context) (*chain.Block, error) {
+				return hooked{App: app, propose: func(context.Context, time.Duration) (*chain.Block, error) {
 					if !hostile.Load() {
 						return nil, errors.New("biding its time")
 					}
@@ -241,9 +241,9 @@ func TestAProposerKnowsWhenTheOneBeforeItWasUnavailable(t *testing.T) {
 	var hostile atomic.Bool
 	hostile.Store(true)
 	c.seats[0].wrap = func(app chain.App) chain.App {
-		return hooked{App: app, propose: func(ctx context.Context) (*chain.Block, error) {
+		return hooked{App: app, propose: func(ctx context.Context, lead time.Duration) (*chain.Block, error) {
 			if !hostile.Load() || app.Tip() == nil {
-				return app.Propose(ctx)
+				return app.Propose(ctx, lead)
 			}
 			var ledger chain.Ledger
 			ledger.Apply(app.Tip().Head, new(batch.Batch))

@@ -46,6 +46,7 @@ type council struct {
 	began    time.Time
 	skipped  atomic.Int64 // milliseconds added to every clock
 	seats    []*seat
+	sluggish atomic.Int64 // how much longer than it expects each proposal takes, as a Duration
 	// With witnessed, relays hear of each batch. Without, they know of none.
 	witnessed atomic.Bool
 	damage    atomic.Int32
@@ -392,15 +393,21 @@ func (s *seat) pool() []*set.Segment {
 }
 
 // Aggregate implements validator.Pool.
-func (s *seat) Aggregate(_ context.Context, unavailable int) (proof.Aggregate, error) {
+func (s *seat) Aggregate(_ context.Context, unavailable int, lead time.Duration) (proof.Aggregate, error) {
 	s.cautious.Store(unavailable > 0)
-	return s.prove(s.pool()...), nil
+	a := s.proveAt(s.now().Add(lead), s.pool()...)
+	time.Sleep(time.Duration(s.sluggish.Load()))
+	return a, nil
 }
 
 func (c *council) prove(segments ...*set.Segment) proof.Aggregate {
+	return c.proveAt(c.now(), segments...)
+}
+
+func (c *council) proveAt(cutoff item.Time, segments ...*set.Segment) proof.Aggregate {
 	a := c.Network.Aggregate(segments...)
 	input := a.Input()
-	a.Cutoff = c.now()
+	a.Cutoff = cutoff
 	a.Proof = fixture.Must(c.Prover.Fold(proof.Fold{Inputs: []proof.Input{input}, Output: a.Set, Cutoff: a.Cutoff}))
 	return a
 }

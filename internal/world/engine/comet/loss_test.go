@@ -109,11 +109,11 @@ func TestABatchThatTurnsUpInTimeIsNotGivenUp(t *testing.T) {
 	for _, s := range c.seats[:3] {
 		s.lose("/batches", lost)
 		s.wrap = func(app chain.App) chain.App {
-			return hooked{App: app, propose: func(ctx context.Context) (*chain.Block, error) {
+			return hooked{App: app, propose: func(ctx context.Context, lead time.Duration) (*chain.Block, error) {
 				if held.Load() {
 					return nil, errors.New("not yet")
 				}
-				return app.Propose(ctx)
+				return app.Propose(ctx, lead)
 			}}
 		}
 		s.start()

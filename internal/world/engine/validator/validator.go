@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -47,7 +48,8 @@ var (
 type Pool interface {
 	// Aggregate folds the segments that wait into one proof, cut off now. It is told how many proposals
 	// at this height have had segments that could not be fetched in time, so that its own doesn't go the same way.
-	Aggregate(_ context.Context, unavailable int) (proof.Aggregate, error)
+	// A lead puts the cutoff later.
+	Aggregate(_ context.Context, unavailable int, lead time.Duration) (proof.Aggregate, error)
 	// Segments returns the whole segments that the builder holds under these names.
 	Segments(context.Context, *chain.Settlement) ([]*set.Segment, error)
 	// Finalized is called, in order, with each batch that is on the disk. The census may be nil.
@@ -96,6 +98,7 @@ type Validator struct {
 	storing   sync.Mutex // see putNotice
 
 	unavailable atomic.Int32              // proposals since the tip whose segments it could not gather
+	lateDrafts  atomic.Int32              // its own since the tip, which were done too long after their time
 	behindSince atomic.Pointer[time.Time] // nil unless the keeper is catching up
 
 	// narrowing guards the ledger while applied is the tip, and these times.
@@ -177,6 +180,7 @@ func (v *Validator) Finalize(n *chain.Notice) error {
 		return err
 	}
 	v.unavailable.Store(0)
+	v.lateDrafts.Store(0)
 	v.advance(func() { v.tip = n })
 	return nil
 }
@@ -209,7 +213,7 @@ func (v *Validator) caughtUp(ctx context.Context) (*chain.Ledger, error) {
 
 // Propose implements chain.App. The batch goes to the disk when this builder
 // vets it like any other, so the block does not wait for that.
-func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
+func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Block, error) {
 	ledger, err := v.caughtUp(ctx)
 	if err != nil {
 		return nil, err
@@ -218,7 +222,8 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 		return nil, errTurningUp
 	}
 	requests := v.nextRequests()
-	aggregate, err := v.Pool.Aggregate(ctx, int(v.unavailable.Load()))
+	lead = max(lead, v.Tick.Of(chain.MaxAge*set.Ticks(v.lateDrafts.Load())))
+	aggregate, err := v.Pool.Aggregate(ctx, int(v.unavailable.Load()), lead)
 	if err != nil {
 		return nil, err
 	}
@@ -232,8 +237,12 @@ func (v *Validator) Propose(ctx context.Context) (*chain.Block, error) {
 		return nil, err
 	}
 	v.order(ctx, draft)
-	if age := v.Now().Sub(draft.Head.Time); age > v.Tick.Of(chain.MaxAge) { // after a failed round, the others would vote for it
+	if age := v.Now().Sub(draft.Head.Time); age > v.Tick.Of(chain.MaxAge) {
+		v.lateDrafts.Add(1)
 		return nil, fmt.Errorf("%w: it was drafted %v after its time", ErrUntimely, age)
+	}
+	if hold := chain.Hold(v.Tick, lead, draft.Head.Time, v.Now()); hold > 0 && !wait.For(ctx, hold) {
+		return nil, fmt.Errorf("%w: its time has not come", ErrUntimely)
 	}
 	v.remember(candidate{draft, aggregate.Set})
 	return &draft.Block, nil
