@@ -23,6 +23,9 @@ const ripeTicks = 3
 // sureItems can be sent to every voter in a round: 8 MiB, or 2.6 s of a line of 1 Gbit/s for 39.
 const sureItems = 16 << 10
 
+// rivalItems can be sent to every voter without holding up the first round. No voter has an equivocator's, at any height.
+const rivalItems = sureItems / 8
+
 // excusedProposals may have been unavailable by their own proposers' doing. Hostile turns seldom come more in a row.
 const excusedProposals = 2
 
@@ -106,22 +109,26 @@ type pending struct {
 // caution keeps a block to what its voters can get. They fetch from the proposer whatever they lack, and a hostile
 // relay can give each builder a block's worth that no other has: in old rows, or as rivals, which nobody would ask for.
 //
-// Invariant: a block has at most sureItems of known equivocators. Once a proposal has been unavailable, that
-// goes for all that came late too. If more are, blocks shrink until one passes, and shows up the rivals.
+// Invariant: a block has at most rivalItems of known equivocators. Once a proposal has been unavailable, it has at most
+// sureItems of those and of all that came late. If more are, blocks shrink until one passes, and shows up the rivals.
 type caution struct {
 	equivocators []set.Bitmap // by shard
 	unavailable  int
 }
 
 func (c caution) choose(waiting []pending, limits chain.Limits) []*set.Segment {
-	var usual, doubtful []*set.Segment
+	var usual, late, rivals []*set.Segment
 	for _, s := range waiting {
-		if name := s.Name(); c.equivocators[name.Shard].Has(name.Origin) || s.late && c.unavailable > 0 {
-			doubtful = append(doubtful, s.Segment)
-		} else {
+		switch name := s.Name(); {
+		case c.equivocators[name.Shard].Has(name.Origin):
+			rivals = append(rivals, s.Segment)
+		case s.late && c.unavailable > 0:
+			late = append(late, s.Segment)
+		default:
 			usual = append(usual, s.Segment)
 		}
 	}
+	doubtful := append(share(rivals, chain.Limits{Items: min(rivalItems, limits.Items), Segments: limits.Segments}), late...)
 	sure := chain.Limits{Items: min(sureItems, limits.Items), Segments: limits.Segments}
 	limits.Items = max(sure.Items, limits.Items>>max(0, c.unavailable-excusedProposals))
 	return share(append(share(doubtful, sure), usual...), limits)

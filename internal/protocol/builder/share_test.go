@@ -70,8 +70,8 @@ func TestABlockHasLittleThatItsVotersMayLack(t *testing.T) {
 	for row := fixture.Tick; row < fixture.Tick+rows; row++ {
 		b.mesh.Pool().Advance(row)
 		came := []*set.Segment{network.Segment(row, honest, 0)}
-		for origin, tick := range map[int]set.Tick{late: row - 20, rival: row, timely: row} {
-			came = append(came, fixture.Must(set.NewSegment(set.Name{Tick: tick, Origin: origin}, 0, bodies)))
+		for _, name := range []set.Name{{Origin: late, Tick: row - 20}, {Origin: rival, Tick: row}, {Origin: timely, Tick: row}} {
+			came = append(came, fixture.Must(set.NewSegment(name, 0, bodies)))
 		}
 		for _, s := range came {
 			b.mesh.Pool().Row(s.Name().Row()).Prove(s)
@@ -81,8 +81,8 @@ func TestABlockHasLittleThatItsVotersMayLack(t *testing.T) {
 	}
 	b.mesh.Pool().Settle(set.RowID{Tick: fixture.Tick}, set.Bitmap{1 << rival}, func(*set.Segment) bool { return false })
 	waiting := byArrival(b.snapshot(func(r *pool.Row) set.Bitmap { return r.Live }), b.index.arrivals())
-	const all, sure = rows * items, sureItems
-	for unavailable, want := range map[int][4]int{0: {rows, all, sure, all}, 1: {rows, sure / 2, sure / 2, all}, 9: {rows, sure / 3, sure / 3, sure / 3}} {
+	const all, sure, few = rows * items, sureItems, rivalItems
+	for unavailable, want := range map[int][4]int{0: {rows, all, few, all}, 1: {rows, sure - few, few, all}, 9: {rows, (sure - few) / 2, few, (sure-few)/2 - items}} {
 		var got [4]int
 		c := caution{[]set.Bitmap{b.mesh.Pool().Shard(0).Equivocators}, unavailable}
 		for _, s := range c.choose(waiting, chain.LimitsOf(network.Genesis)) {
