@@ -13,5 +13,5 @@ The turn of a builder with which there is no stream lengthens no later round. Th
 
 **Cost.** No byte. All builders must change together. A builder can now be first at two heights in a row, across the end of a rotation.
 
-**What is left.** Rows still come by chance, k turns long at under one height in 3^k. The order is public, so whoever can pick which third of the builders to corrupt or stop can pick those that are in a row at one height, once.
+**What is left** is bug 92, which `scenarios/open/seats-picked-for-one-height.toml` shows. Rows still come by chance, k turns long at under one height in 3^k. The order is public, so whoever can pick which third of the builders to corrupt or stop can pick those that are in a row at one height, once.
 A draw from a block's hash would be worse, since its proposer could try blocks until it liked the outcome.

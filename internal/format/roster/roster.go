@@ -25,12 +25,12 @@ import (
 // for the block to be final, for its notice to spread, and for a relay that leaves to hand on.
 const LeadTicks = 12
 
-// Every node keeps every amendment's certificate, which is 90 KB with 40 builders. So members' own
-// requests are granted only while there have been fewer than paceAmendments within pacePeriod:
-// hostile ones then add 9 MB a day at most, until the builders remove them.
+// Every node keeps every amendment's certificate, which is 90 KB with 40 builders. So members' own requests
+// need one of paceAmendments tokens, of which one comes back in each paceInterval: hostile ones then add 9 MB
+// a day at most, until the builders remove them. Each amendment takes one if there is any, and none runs up a debt.
 const (
 	paceAmendments = 32
-	pacePeriod     = 8 * time.Hour
+	paceInterval   = 15 * time.Minute
 )
 
 // Amendment is what one block changed.
@@ -56,6 +56,7 @@ type Roster struct {
 	g          *genesis.Genesis
 	amendments []*Amendment
 	history    map[genesis.Node][]Holder // of the seats that have changed, after genesis
+	rested     item.Time                 // when all the tokens are back
 	index      index                     // made only where requests are checked
 }
 
@@ -85,12 +86,14 @@ func (r *Roster) OpenFrom() item.Time {
 	if len(r.amendments) < paceAmendments {
 		return 0
 	}
-	return r.g.Tick().Start(r.amendments[len(r.amendments)-paceAmendments].From).Add(pacePeriod)
+	return r.rested.Add(-(paceAmendments - 1) * paceInterval)
 }
 
 // With returns the roster after the next amendment, which must be final.
 func (r *Roster) With(a *Amendment) *Roster {
 	next := &Roster{g: r.g, amendments: append(slices.Clip(r.amendments), a), history: make(map[genesis.Node][]Holder, len(r.history)+len(a.Grants))}
+	from := r.g.Tick().Start(a.From)
+	next.rested = min(max(r.rested, from).Add(paceInterval), from.Add(paceAmendments*paceInterval))
 	maps.Copy(next.history, r.history)
 	for _, grant := range a.Grants {
 		h := r.Latest(grant.Node)

@@ -135,6 +135,21 @@ func TestMembersCannotMakeTheHistoryGrowFastNorDelayTheBuilders(t *testing.T) {
 	grant(r, network.Request(r, 0, nobody, quorum...))
 }
 
+func TestMembersKeepOthersWaitingForOneIntervalAndStayWithinThePace(t *testing.T) {
+	const interval, days = 15 * time.Minute, 10
+	r, now := first, fixture.Now
+	for now < fixture.Now.Add(days*24*time.Hour) { // a hostile member amends as soon as it may
+		r = r.With(&roster.Amendment{Number: r.Number() + 1, From: network.Genesis.Tick().At(now)})
+		if wait := r.OpenFrom().Sub(now); wait > interval {
+			t.Fatalf("after amendment %d, others must wait for %v", r.Number(), wait)
+		}
+		now = max(now.Add(time.Second), r.OpenFrom())
+	}
+	if most := uint32(32 + 96*days); r.Number() > most {
+		t.Errorf("it made %d amendments, at most %d", r.Number(), most)
+	}
+}
+
 func TestBuildersThatHaveLeftHaveNoSayAndTheLastCannotLeave(t *testing.T) {
 	r := grant(first, network.Request(first, 3, key(100).Builder("new:1"), key(3)))
 	want(t, "a quorum with the old key", r, network.Request(r, 0, nobody, quorum...), roster.ErrUnauthorized)

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -39,4 +41,23 @@ func TestAfterAPowerLossFormerBuildersAreStillFormer(t *testing.T) {
 	if writes > 7 {
 		t.Errorf("%d of %d blocks cost a write", writes, h.Height)
 	}
+}
+
+func TestAmendmentsThatAreOnTheDiskLeaveMemory(t *testing.T) {
+	g, commits := fixture.NewChain(1, 1, time.Second).Genesis, chaintest.Commits{}
+	h := chaintest.NewHistory(g, fixture.Now, func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
+	s := fixture.Must(store.OpenRoster(vfs.NewMem(), "/roster", roster.New(g), commits, func(err error) { t.Error(err) }))
+	const amendments = 100
+	for port := range amendments {
+		h.Add(roster.Change{Node: 0, Member: fixture.Key(0).Relay(fmt.Sprint("moved:", port))})
+		s.Finalized(h.Notices[h.Height])
+	}
+	if err := s.Sync(); err != nil || s.Current().Number() != amendments {
+		t.Fatalf("it has %d amendments: %v", s.Current().Number(), err)
+	}
+	held := 0
+	for _, a := range s.Current().Amendments() {
+		held += min(1, len(a.Certificate))
+	}
+	knownbug.Expect(t, 65, held > amendments/2, "%d of %d certificates are still in memory", held, amendments)
 }
