@@ -18,7 +18,7 @@ const (
 	repeatBytes = 6 // origin, position in the segment, and how many heights ago
 )
 
-// maxRows in one shard's part is twice what a pool can hold, even with the shortest tick. Nine bytes make a row, and it can take 2 KB.
+// maxRows in one shard's part is all that a pool has room for, and twice a lifetime of the shortest ticks. Nine bytes make a row, and it can take 2 KB.
 const maxRows = 512
 
 // partsDepth has a leaf for every shard that any network may have, so a path is 224 bytes and needs no genesis to read.

@@ -310,3 +310,21 @@ func TestAFailureOfCometBFTsLogIsToldWithoutItsStack(t *testing.T) {
 		t.Errorf("it logged %q, and gave the cause as %v", logged.String(), cause)
 	}
 }
+
+// Their ledgers still have its items, so at first they refuse to give it up, and neither pair is a quorum.
+func TestBuildersThatKeptRunningAgreeThatABatchIsLost(t *testing.T) {
+	c := newCouncil(t, 4)
+	lost := c.includeDoomed()
+	c.advance(keptBlocks, c.seats...) // until nobody has it in memory
+	for _, s := range c.seats[2:] {
+		s.stop()
+		s.lose("/batches", lost)
+	}
+	for _, s := range c.seats[:2] {
+		s.batches.Discard(lost)
+	}
+	for _, s := range c.seats[2:] {
+		s.start()
+	}
+	c.wantResumed(lost, 0)
+}

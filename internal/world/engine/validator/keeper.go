@@ -30,13 +30,18 @@ func (v *Validator) Run(ctx context.Context) {
 	filling.Go(func() { v.repair(ctx) })
 
 	for failures := 0; ctx.Err() == nil; {
-		tip, applied, changed := v.progress()
+		v.mu.Lock()
+		tip, applied, remaking, changed := v.tip, v.applied, v.remaking, v.changed
+		v.mu.Unlock()
 		var retry <-chan time.Time
-		if tip.Height() > applied {
+		if tip.Height() > applied || remaking {
 			err := v.catchUp(ctx, tip)
 			v.mu.Lock()
 			v.stuck = err
 			v.mu.Unlock()
+			if err == nil && remaking {
+				v.advance(func() { v.remaking = false })
+			}
 			if err == nil {
 				failures = 0
 				continue
@@ -98,7 +103,7 @@ func (v *Validator) startAbove(ctx context.Context, height uint64) {
 		v.dropReplaced(ctx, own)
 	}
 	v.advance(func() {
-		v.ledger, v.recent = new(chain.Ledger), nil
+		v.ledger, v.base, v.recent = new(chain.Ledger), height, nil
 		v.fillFrom(height)
 	})
 }
@@ -132,7 +137,7 @@ func (v *Validator) announce(n *chain.Notice, census *chain.Census) {
 		v.Pool.Finalized(n, census)
 	}
 	v.prune(n.Head)
-	v.advance(func() { v.applied = n.Height() })
+	v.advance(func() { v.applied = max(v.applied, n.Height()) })
 }
 
 // inParallel returns the results of n calls.

@@ -190,6 +190,21 @@ func (v *Validator) narrowTo(ctx context.Context, head chain.Head) {
 	}
 }
 
+// reconsider is for a block that this builder can't derive. If that gives up a batch which the ledger has
+// applied, and which a quorum do lack now, the keeper makes the ledger again from the disk, as it would after a restart.
+func (v *Validator) reconsider(ctx context.Context, lost uint64) {
+	v.mu.Lock()
+	applied := v.base < lost && lost <= v.applied && v.pruned <= lost && v.tip.Head.Lost.Height < lost
+	v.mu.Unlock()
+	if !applied || !errors.Is(v.fetch(ctx, lost), ErrLost) {
+		return
+	}
+	v.Log.Warn("a batch that this builder has applied is lost; it goes through the others again", "height", lost)
+	v.narrowing.Lock()
+	defer v.narrowing.Unlock()
+	v.advance(func() { v.ledger, v.remaking = new(chain.Ledger), true })
+}
+
 func (v *Validator) turningUp() bool {
 	v.narrowing.Lock()
 	defer v.narrowing.Unlock()

@@ -112,6 +112,8 @@ type Validator struct {
 	ledger     *chain.Ledger
 	tip        *chain.Notice
 	applied    uint64
+	base       uint64        // the ledger began with the batch above this
+	remaking   bool          // see reconsider; it is as if applied were below the tip
 	changed    chan struct{} // closed when either of them does
 	filling    uint64        // see History
 	pruned     uint64        // what is below this height was deleted on purpose
@@ -194,9 +196,9 @@ func behind(applied, tip uint64) (far bool, _ error) {
 func (v *Validator) caughtUp(ctx context.Context) (*chain.Ledger, error) {
 	for {
 		v.mu.Lock()
-		ledger, tip, applied, changed := v.ledger, v.tip, v.applied, v.changed
+		ledger, tip, applied, remaking, changed := v.ledger, v.tip, v.applied, v.remaking, v.changed
 		v.mu.Unlock()
-		if tip.Height() == applied {
+		if tip.Height() == applied && !remaking {
 			return ledger, nil
 		}
 		far, err := behind(applied, tip.Height())
@@ -302,6 +304,7 @@ func (v *Validator) derive(ctx context.Context, p chain.Proposal) (*batch.Batch,
 		return nil, err
 	}
 	if draft.Head != block.Head {
+		v.reconsider(ctx, block.Head.Lost.Height)
 		return nil, fmt.Errorf("%w: it claims %d items and the loss of batch %d, and they make %d and %d",
 			ErrNotDerived, block.Head.Items, block.Head.Lost.Height, draft.Head.Items, draft.Head.Lost.Height)
 	}
