@@ -227,7 +227,7 @@ func TestNoFieldOfABlockACommitOrATestimonyMakesABuilderPanic(t *testing.T) {
 		commit := slices.Concat(tip.Commit[:32], encoded)
 		err := c.verifier.Verify(tip.Head, commit)
 		if wantNoPanic(t, field, err); err == nil {
-			wantNoPanic(t, field, resumeFrom(e, &chain.Notice{Head: tip.Head, Commit: commit}))
+			wantNoPanic(t, field, resumeFrom(e, &chain.Notice{Head: tip.Head, Commit: commit, Settlement: tip.Settlement}))
 		}
 	})
 
