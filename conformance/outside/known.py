@@ -5,4 +5,5 @@ A marked scenario fails if one of those holds, or if any other breaks.
 """
 
 KNOWN_BUGS = {
+    "every-copy-of-a-vote-is-lost": {90: {44}},
 }

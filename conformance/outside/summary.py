@@ -9,9 +9,18 @@ from verdicts.facts import group
 
 FAILED = "THE CHECKER FAILED"
 PROMISES = {int(number): text.strip() for number, text in re.findall(r"^\| (\d+) \| ([^|]*)", Path(__file__).with_name("PROMISES.md").read_text(), re.M)}
-# These hold if the promises of SAFETY do in the scenario that has their faults.
-BY_SCENARIO = {45: "churn-disks", 46: "new-builder-needed", 50: "sidecars", 51: "sidecars"}
 SAFETY = {1, 2, 4, 7, 8, 11, 13, 16, 24, 25}
+SERVICE = SAFETY | {3, 14, 15, 19, 20, 23, 32, 40, 42, 43}
+# A promise that some kind of fault breaks nothing holds if these others do, in the scenarios that have that fault.
+BY_SCENARIO = {
+    45: {"churn-disks": SAFETY},
+    46: {"new-builder-needed": SAFETY, "roster-changes": SERVICE},
+    47: {"hostile-members": SERVICE},
+    48: dict.fromkeys(["floods", "one-address-floods", "strangers-ask-for-changes"], SERVICE),
+    49: dict.fromkeys(["one-clock-wrong", "two-relays-wake-ahead", "a-quiet-relay-wakes-ahead"], SERVICE),
+    50: {"sidecars": SAFETY},
+    51: {"sidecars": SAFETY, "applications-fail": SERVICE},
+}
 
 Result = namedtuple("Result", "name lines seen misses", defaults=[Counter(), ()])
 
@@ -45,7 +54,7 @@ def sum_up(results):
 def verdict(promise, results):
     real, starved, seen = [], [], 0
     for result in results:
-        wanted = {promise} | SAFETY if BY_SCENARIO.get(promise) == result.name else {promise}
+        wanted = {promise} | BY_SCENARIO.get(promise, {}).get(result.name, set())
         real += [result.name] * bool(wanted & promises(result, False))
         starved += [result.name] * bool(wanted & promises(result, True))
         seen += result.seen[promise] + result.seen[13] * (wanted > {promise})

@@ -34,9 +34,9 @@ BROKEN = (OSError, EOFError)
 class Tap:
     """The handle by which a run controls the tap's process."""
 
-    def __init__(self, record, nodes, unwrap, folder):
+    def __init__(self, record, nodes, unwrap, folder, decoder=Decoder):
         self._pipe, theirs = multiprocessing.Pipe()
-        arguments = [node.host for node in nodes], [unwrap, *folder.glob("*.key")], record.hostile and Gang(record.genesis)
+        arguments = [node.host for node in nodes], [unwrap, *folder.glob("*.key")], record.hostile and Gang(record.genesis), decoder
         multiprocessing.Process(target=_main, args=(theirs, *arguments), daemon=True).start()
         theirs.close()
         self._pipe.recv()
@@ -61,7 +61,8 @@ def _main(pipe, *arguments):
 
 
 class _Switch:
-    def __init__(self, hosts, unwrap, gang):
+    def __init__(self, hosts, unwrap, gang, decoder):
+        self.decoder = decoder
         self.hosts, self.gang, self.tricks, self.ends = hosts, gang, {}, {}
         self.orders, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
@@ -135,7 +136,7 @@ class _Switch:
 
     async def _carry(self, way, back, source, sink):
         """Reads at once, whatever the receiver does, so that the times recorded are those of sending."""
-        seen, start, end = Decoder(way.service, self.gang and self.gang.overhear), now(), None
+        seen, start, end = self.decoder(way.service, self.gang and self.gang.overhear), now(), None
         self.flows.append(lambda: Flow(way.sender, way.receiver, seen.protocol, start, end or now(), *seen.notes()))
         delivery = asyncio.create_task(self._deliver((way.sender, way.receiver), way.queue, sink))
         with suppress(*BROKEN):

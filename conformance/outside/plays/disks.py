@@ -1,5 +1,7 @@
 """Nodes that come back on old or empty disks."""
 
+from spec.turns import turns
+
 from .play import play, sleep, together
 
 
@@ -179,3 +181,38 @@ async def relays_forget(n):
     n.heal()
     n.start([r[0]])
     await n.at(58)
+
+
+async def forget_a_vote(n, forgetful, how):
+    """Two builders of four die, so that the next proposer and one other vote for its block, and wait. Some of those then restart, before the dead ones return."""
+    order = [n.builders[builder] for builder in turns(4, await n.next("decided") + 1)]
+    await n.kill(order[2:])
+    await sleep(5)
+    await n.bounce(order[:forgetful], 0.2, how)
+    await sleep(3)
+    n.start(order[2:])
+    await n.next("decided", 60)
+    await n.next("batch")
+
+
+@play(tap=True, cores=2, asking=0.3, rate=10, settle=False)
+async def votes_on_links(n):
+    """The tap reads the votes. Builders come back on their own, old and empty disks in the middle of a vote, of which some node keeps a copy."""
+    await n.at(4)
+    await n.snapshot(n.builders)
+    for forgetful, how in ((1, n.rollback), (1, n.wipe), (2, n.kill)):
+        await forget_a_vote(n, forgetful, how)
+    for how in (n.rollback, n.wipe):
+        await n.next("decided")
+        await sleep(1.9)
+        await n.bounce(n.builders[3:], 0.2, how)
+        await sleep(10)
+
+
+@play(tap=True, cores=2, asking=0.3, rate=10, settle=False)
+async def every_copy_of_a_vote_is_lost(n):
+    """The same, but the only two builders that had each other's votes both lose their disks."""
+    await n.at(4)
+    await n.snapshot(n.builders)
+    for how in (n.rollback, n.wipe):
+        await forget_a_vote(n, 2, how)

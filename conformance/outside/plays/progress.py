@@ -1,6 +1,7 @@
 """The chain's progress, ratings and deadlines."""
 
 from record import now
+from spec.turns import turns as drawn_turns
 
 from .play import play, sleep
 
@@ -17,6 +18,15 @@ async def turns_in_a_row(n):
     dead = [n.builders[turns[(height + 2 + i) % 19]] for i in range(6)]
     n.note(f"after height {height}, {[node.name for node in dead]} die")
     await n.bounce(dead, 75)
+    await sleep(10)
+
+
+@play(relays=10, builders=19, rate=10, lifetime=(8, 20), asking=0.1, cores=4, round_trip=(20, 60), interval="1s", settle=False)
+async def drawn_turns_in_a_row(n):
+    """The same, but the six are those that the protocol's draw puts first at one height."""
+    await n.at(8)
+    height = await n.next("decided")
+    await n.bounce([n.builders[builder] for builder in drawn_turns(19, height + 2)[:6]], 45)
     await sleep(10)
 
 
@@ -87,3 +97,12 @@ async def delay_as_a_cut_heals(n):
         await sleep(6)
         n.delay(0)
     await n.at(46)
+
+
+@play(relays=12, rating=100, interval="0s", settings={"pool_items": 7200}, habits="plain", asking=0.1, cores=2.5, lifetime=(85, 90), settle=False,
+      loads=[(80, 90, 0), (125, 90, 50)])
+async def long_cut_with_a_backlog(n):
+    """With no chain, so that the pools are fairly full, the one busy relay is cut off for 30 s. The load is within the rating."""
+    await n.at(80)
+    await n.part(n.relays[:2], 30)
+    await n.at(130)

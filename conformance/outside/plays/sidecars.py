@@ -1,6 +1,9 @@
 """What runs beside a node."""
 
 import asyncio
+import contextlib
+import random
+import re
 import signal
 import subprocess
 
@@ -50,13 +53,65 @@ async def sidecars(n):
     fault.end = now()
     for path, body in (("/v1/batches", b"{}"), ("/debug/pprof/heap", None)):
         status = (await n.builders[2].api.call(path, body)).status
-        n.record.direct.append((52, status == 403, f"{path} with no token: {status}"))
+        n.expect(52, status == 403, f"{path} with no token: {status}")
     await n.at(48)
     a, b = n.relays[4:6]
     await n.kill([a, b])
     files = lambda: {path: path.read_bytes() for path in a.disk.rglob("*") if path.is_file()}
     before = files()
     code, *_ = await asyncio.wait_for(n.command("relay", "--genesis", b.genesis, "--key", b.key, "--dir", a.disk, "--api", f"{b.host}:19000"), 10)
-    n.record.direct.append((54, code == 2 and files() == before, f"a relay on another's folder exits with {code}"))
+    n.expect(54, code == 2 and files() == before, f"a relay on another's folder exits with {code}")
     n.start([a, b])
     await n.at(58)
+
+
+class Application:
+    """A checker and an orderer at one socket. It answers as its `mood` says."""
+    WRONG = [b"HTTP/1.1 500 Oops\r\nContent-Length: 0\r\n\r\n", b"not HTTP\r\n\r\n", b'HTTP/1.1 200 OK\r\nContent-Length: 76\r\n\r\n{"top":["' + b"ab" * 32 + b'"]}']
+
+    def __init__(self):
+        self.mood, self.draw = "well", random.Random(1)
+
+    async def serve(self, reader, writer):
+        with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.closing(writer):
+            while True:
+                head = (await reader.readuntil(b"\r\n\r\n")).lower()
+                if length := re.search(rb"content-length: (\d+)", head):
+                    await reader.readexactly(int(length[1]))
+                else:
+                    await reader.readuntil(b"\r\n0\r\n\r\n")
+                while self.mood == "hung":
+                    await sleep(0.1)
+                if self.mood == "dead":
+                    return
+                right = b"HTTP/1.1 204 No Content\r\n\r\n" if b"/check" in head else b'HTTP/1.1 200 OK\r\nContent-Length: 14\r\n\r\n{"rest":"age"}'
+                writer.write(self.draw.choice(self.WRONG) if self.mood == "wrong" else right)
+
+
+async def with_an_application(n):
+    n.application = Application()
+    await asyncio.start_unix_server(n.application.serve, n.folder / "app.sock", limit=1 << 22)
+    for node in n.relays[:1] + n.builders:
+        node.flags = ["--app-socket", n.folder / "app.sock"]
+
+
+@play(prepare=with_an_application, lifetime=(10, 20), asking=0.5)
+async def applications_fail(n):
+    """One relay's checker, and every builder's orderer, hang, die and answer wrongly. The relay restarts meanwhile."""
+    relay = n.relays[0]
+    await n.at(8)
+    for mood in ("hung", "dead", "wrong"):
+        fault, n.application.mood = n.begin("app", [relay]), mood
+        await sleep(3)
+        await n.bounce([relay], 0.2)
+        await sleep(5)
+        fault.end, n.application.mood = now(), "well"
+        await sleep(4)
+    await sleep(2)
+    failing = [fault for fault in n.record.faults if fault.kind == "app"]
+    for s in n.record.sends:
+        if s.node == relay.number and s.habit == "plain" and s.status and s.said.get("code") != "not_ready":
+            if any(f.start < s.sent and s.answered < f.end for f in failing):
+                n.expect(51, s.said.get("code") == "checker_failing", f"while its checker fails, the relay says {s.status} {s.said.get('code')}")
+            elif not any(f.start < s.answered and s.sent < f.end + 1000 for f in failing):
+                n.expect(51, s.said.get("code") != "checker_failing", "`checker_failing` while the checker is well")

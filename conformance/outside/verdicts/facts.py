@@ -26,6 +26,7 @@ class Facts:
         r = self.r = record
         self.seen, self.figures, self.domain = Counter(), [], Domain.of(r.genesis)
         self.relays, self.builders = range(r.relays), range(r.relays, r.relays + r.builders)
+        self.hostile = r.hostile
         self.interval = r.genesis["block_interval_ms"]
         self.lives, self.asks = group(r.lives, lambda life: life.node), group(r.asks, lambda a: a.what)
         self.valid = [s for s in r.sends if not s.flaw]

@@ -155,7 +155,8 @@ def inclusion(j):
         promise = 11 if kept else 10 if held else 9
         j.seen.update([11] if kept else [9, 10] if held else [9])
         missed = [height for (height, time), batch in j.batches.items() if (height, time) in j.stands and s.sent < time < s.expiry
-                  and (not key or height < key[0]) and j.due(s, j.life(j.builders[batch.builder], time)) < time]
+                  and (not key or height < key[0]) and j.builders[batch.builder] not in j.hostile
+                  and j.due(s, j.life(j.builders[batch.builder], time)) < time]
         if len(missed) >= 2 and not (promise == 9 and key):
             kind = "ruled out by a lost batch" if s.expiry <= j.lost_until else "included late" if key else "never included"
             yield Miss(promise, kind, f"{item[:12]} accepted by {j.where(s)}, to live until {j.t(s.expiry)}: left out of {len(missed)} batches from {min(missed)}")

@@ -1,10 +1,14 @@
 """Nodes stay up, admit the rating, and keep to their bounds."""
 
 from bisect import bisect_left
+from collections import Counter, defaultdict
 
 from checks.facts import REFUSALS
+from checks.traffic import BUILDER_IN, BUILDER_LINKS, ONE_MESH, RELAY_LINKS_TROUBLED
 
 from .facts import SIX, TICK, Miss, group
+
+RELAY_MEMORY, BUILDER_MEMORY = 250e6, 2e9
 
 
 def nodes(j):
@@ -26,7 +30,8 @@ def nodes(j):
         if not said["ready"] and s.sent > r.start and "left the roster" not in said["not_ready"] and not any(a <= s.answered and s.sent < b + 10_000 for a, b in trouble):
             yield Miss(15, "not ready, 10 s after every fault: " + said.get("not_ready", "")[:20], f"{j.where(s)}: {said.get('not_ready')}", j.starved(s.sent - SIX, s.sent))
         forked = len(j.heard) > len(j.stands)
-        alarms = {"a ban": said.get("bans") or said.get("banned_by"), "a twin": said.get("twins"), "a fork": not forked and said.get("chain", {}).get("fork"),
+        alarms = {"a ban": [ban for ban in said.get("bans", []) + said.get("banned_by", []) if ban["peer"] not in j.hostile],
+                  "a twin": set(said.get("twins", ())).difference(j.hostile), "a fork": not forked and said.get("chain", {}).get("fork"),
                   "damage": said["disk_damage"] and all(life.disk == "kept" for life in j.lives[s.node] if life.start < s.answered)}
         yield from (Miss(43, alarm, f"{j.where(s)}: {text}") for alarm, text in alarms.items() if text)
 
@@ -53,7 +58,7 @@ def admission(j):
                 yield Miss(22, f"under 90% of a rating of {rating}", f"{low[2]:.0%} in the 10 s from {j.t(low[0])}", j.starved(low[0], low[0] + 10_000))
     offered = sorted(s.sent for s in j.valid)
     calm = [s for s in j.valid if s.status and s.sent > r.start + 10_000 and not any(a <= s.answered and s.sent < b + SIX for a, b in spans)
-            and j.running(s.node, s.sent - 2000, s.answered + 3000) and not j.faults(s.sent - 2000, s.answered, s.node, {"cut", "disk", "prover", "app"})
+            and j.running(s.node, s.sent - 2000, s.answered + 3000) and not j.faults(s.sent - 2000, s.answered, s.node, {"cut", "disk", "prover", "app", "drain"})
             and 2 * sum(j.up(n, s.sent) for n in j.relays) > r.relays
             and (rating >= 100 or bisect_left(offered, s.sent) - bisect_left(offered, s.sent - SIX) <= 1.25 * 3 * rating)]
     j.seen[23] += len(calm)
@@ -73,6 +78,40 @@ def traffic(j):
                 yield Miss(18, "too many proofs, or an item's", f"{j.name(sender)} to {j.name(receiver)} at {j.t(time)}", j.starved(time - SIX, time))
                 soonest = 0
             soonest = max(soonest + TICK, time - j.stalled(time - SIX, time))
+
+
+def bounds(j):
+    """Promise 19, but for the disk. These are the bounds of the full size, so a small network shows only a gross excess."""
+    for node, samples in group(j.r.memory, lambda sample: sample[0]).items():
+        j.seen[19] += 1
+        _, at, peak = max(samples, key=lambda sample: sample[2])
+        if peak > (RELAY_MEMORY if node in j.relays else BUILDER_MEMORY):
+            yield Miss(19, "memory", f"{j.name(node)} had taken {peak / 1e6:.0f} MB by {j.t(at)}")
+    for s in j.r.statuses:
+        relays = sum(peer in j.relays for peer in s.said["links"])
+        if s.node in j.relays and (relays > RELAY_LINKS_TROUBLED or len(s.said["links"]) - relays > BUILDER_LINKS):
+            yield Miss(19, "links", f"{j.where(s)}: {s.said['links']}")
+    seconds = defaultdict(Counter)
+    for _, receiver, reads in j.r.bytes:
+        for time, size in reads:
+            seconds[receiver][time // 1000] += size
+    for node, sizes in seconds.items():
+        rate, start = max((sum(sizes[start + i] for i in range(10)) / 10, start) for start in sizes)
+        if rate > (ONE_MESH.relay_in_troubled if node in j.relays else BUILDER_IN):
+            yield Miss(19, "bytes", f"{rate / 1e6:.1f} MB/s into {j.name(node)} from {j.t(1000 * start)}")
+
+
+def votes(j):
+    """Promise 44."""
+    blocks = defaultdict(set)
+    for cast, errors in j.r.votes:
+        yield from (Miss(44, "the tap could not read the votes", error) for error in errors)
+        for builder, *step, block in cast:
+            blocks[builder, *step].add(block)
+    j.seen[44] += len(blocks)
+    for (builder, height, round, kind), named in blocks.items():
+        if len(named) > 1:
+            yield Miss(44, "two votes in one step", f"validator {builder[:8]} at height {height}, round {round}: a {kind} for each of {sorted(named)}")
 
 
 def direct(j):

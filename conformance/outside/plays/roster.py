@@ -1,0 +1,175 @@
+"""Who is a member, and what the commands tell a wallet that checks for itself."""
+
+import json
+import signal
+
+from record import NEVER, now
+from rig.nodes import API_PORT, PEER_PORT, TAP_PORT
+from spec.codec import Reader
+
+from .play import play, sleep
+
+
+def api(node):
+    return "--api", f"{node.host}:{API_PORT}"
+
+
+async def ask(n, *command, node=None):
+    code, said, complaint = await n.command(*command, *api(node or n.builders[0]))
+    if code:
+        raise RuntimeError(f"{command}: {complaint}")
+    return said
+
+
+async def draft(n, change, *signers):
+    """Returns the file of a request. Each signer is a key's file, and any flags."""
+    request = n.folder / "request.json"
+    request.write_text(await ask(n, "roster", *change))
+    for signer in signers:
+        await ask(n, "roster", "sign", request, "--key", *signer)
+    return request
+
+
+def keys(nodes):
+    return [[node.key] for node in nodes]
+
+
+async def members(n):
+    """The genesis file's members as they are amended, without the head that moves on."""
+    return json.loads(await ask(n, "roster", "history")).get("amendments")
+
+
+@play(relays=7, hostile=[6], lifetime=(10, 20), asking=0.5)
+async def roster_changes(n):
+    """Requests that lack a signer are posted to every builder. Then a relay changes its key, and one is removed, goes on running, and returns with an empty disk."""
+    thief, owner = *n.hostile, n.relays[0]
+    key, entry = (owner.disk.with_suffix(s) for s in (".next.key", ".next.json"))
+    n.keygen(owner, key, entry, TAP_PORT)
+    await n.at(3)
+    before = await members(n)
+    for what, change, signers in (("with no signature", ["remove", owner.name], []),
+                                  ("by half of the builders", ["remove", owner.name], keys(n.builders[:2])),
+                                  ("without the new key", ["replace", owner.name, entry], keys(n.builders)),
+                                  ("by the new key alone", ["replace", owner.name, entry], [[key]])):
+        await post(n, what, (await draft(n, change, *signers)).read_text())
+    await post(n, "with the signatures of another", (await draft(n, ["remove", thief.name], *keys(n.builders))).read_text(), owner.number)
+    await sleep(8)
+    n.expect(46, await members(n) == before, "the roster after those requests")
+
+    await hand_on(n, owner)
+    await ask(n, "roster", "submit", await draft(n, ["rekey", owner.name, entry], [owner.key, "--dir", owner.disk], [key]), "--timeout", "60s")
+    owner.key, owner.flags = key, ["--listen", f"{owner.host}:{PEER_PORT}", "--join", api(n.builders[0])[1]]
+    n.start([owner])
+    n.expect(46, await members(n) != before, "the roster after a request that was signed")
+
+    await ask(n, "roster", "submit", await draft(n, ["remove", thief.name], *keys(n.builders[:3])), "--timeout", "60s")
+    out = now() + 3000
+    await sleep(6)
+    await n.bounce([thief], 0.5, n.wipe)
+    await sleep(10)
+    linked = {s.node for s in n.record.statuses if s.sent > out and thief.number in s.said["links"]}
+    n.expect(52, not linked, f"nodes that link to a removed key: {sorted(linked)}")
+
+
+async def hand_on(n, relay):
+    """Drains a relay and stops it, as docs/operations.md says. It is not ready meanwhile."""
+    fault = n.begin("drain", [relay])
+    relay.process.send_signal(signal.SIGUSR1)
+    while "handed on" not in (await relay.api.call("/v1/status")).json().get("not_ready", ""):
+        await sleep(0.1)
+    await n.stop([relay])
+    fault.end = now()
+
+
+async def post(n, what, text, seat=None):
+    """Gives a request to each builder, without the command that would check it first."""
+    if seat is not None:
+        changed = json.loads(text)
+        changed["changes"][0]["node"] = seat
+        text = json.dumps(changed)
+    for builder in n.builders:
+        reply = await builder.api.call("/v1/roster", text.encode())
+        n.expect(46, reply.json().get("code") == "bad_change", f"a request {what}: {reply.status} {reply.body[:200]}")
+
+
+async def verify(n, file, *flags):
+    """Runs `tidewater verify` as a wallet that is up to date would."""
+    (n.folder / "roster.json").write_text(await ask(n, "roster", "history"))
+    checkpoint = (await ask(n, "checkpoint")).strip()
+    code, said, complaint = await n.command("verify", "--roster", "roster.json", "--checkpoint", checkpoint, *flags, "-", data=file)
+    return code, f"exits with {code}: {(said + complaint).strip()[-100:]}"
+
+
+async def fetch(builder, path):
+    give_up = now() + 30_000
+    while (reply := await builder.api.call(path)).status != 200:
+        if now() > give_up:
+            raise TimeoutError(path)
+        await sleep(0.05)
+    return reply.body
+
+
+def with_height(bare, height):
+    reader = Reader(bare)
+    reader.raw(12), reader.uint()
+    return bare[:12] + bytes([height]) + bare[reader.at:]
+
+
+@play(cores=1, asking=0.3, lifetime=(5, 10))
+async def false_files(n):
+    """Whoever serves a file changes it, or serves another kind. A wallet goes by the exit code of `verify`."""
+    builder = n.builders[0]
+    await n.at(3)
+    await n.next("decided")
+    item = (await n.relays[0].api.call("/v1/items", await n.make_item(20))).json()["id"]
+    coverage = await fetch(builder, f"/v1/items/{item}/proof")
+    final, bare = await fetch(builder, "/v1/batches/4"), await fetch(builder, "/v1/batches/4?commit=false")
+    code, said = await verify(n, final)
+    n.expect(37, code == 0, f"verify of a final batch {said}")
+    for what, file, flags in (("a batch with no commit", bare, []),
+                              ("a batch with no commit, and height 0", with_height(bare, 0), ["--list"]),
+                              ("a batch with another height", final[:-len(bare)] + with_height(bare, 5), []),
+                              ("coverage in place of evidence", coverage, ["--item", item]),
+                              ("a batch that lacks the item", final, ["--item", "00" * 32])):
+        code, said = await verify(n, file, *flags)
+        n.expect(37, code != 0, f"verify of {what} {said}")
+
+
+@play(cores=1, asking=0.3, lifetime=(10, 20))
+async def checkpoint_from_an_empty_disk(n):
+    """A relay comes back with an empty disk behind a cut, and is asked for a checkpoint."""
+    relay = n.relays[5]
+    await n.at(12)
+    await n.wipe([relay])
+    n.cut([relay])
+    n.start([relay])
+    await sleep(3)
+    code, said, _ = await n.command("checkpoint", *api(relay))
+    n.expect(26, code != 0, f"a node that knows nothing of the chain gives the checkpoint {said[:40]}")
+    n.heal()
+    await sleep(8)
+
+
+async def another_history(n):
+    """The founders run the same genesis for a few blocks, and keep those to themselves."""
+    n.start(n.nodes)
+    n.rivals = [await fetch(n.builders[0], f"/v1/batches/{height}") for height in (1, 3, 6)]
+    await n.wipe(n.nodes)
+    n.record.lives.clear()
+    for node in n.nodes:
+        node.disk_state, node.good_until = "kept", NEVER
+
+
+@play(prepare=another_history, interval="1s", round_trip=(2, 20), rate=5, cores=1, asking=0.3, lifetime=(10, 20), settle=False)
+async def former_builders(n):
+    """Three builders of four are replaced, one at a time. They then show a wallet another history, which they signed while they were members."""
+    for builder in n.builders[1:]:
+        await n.replace(builder)
+        await n.ready([builder])
+        give_up = now() + 60_000
+        while (await builder.api.call("/v1/status")).json().get("chain", {}).get("not_voting") and now() < give_up:
+            await sleep(0.5)
+    await sleep(5)
+    for file in n.rivals:
+        code, said = await verify(n, file)
+        n.expect(53, code != 0, f"verify of former builders' history {said}")
