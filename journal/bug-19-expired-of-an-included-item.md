@@ -1,0 +1,25 @@
+# Bug 19: `expired` was said of included items
+
+**How it showed.** After a restart, a pause or a cut, a relay said `expired` of items that had been final for minutes. A resend near the expiry was told to sign again, which pays twice. On an old or empty disk a relay said `expired`, `lost` or 404 of items that it had told as included. After a long absence and a rolling restart of the builders, some stories never ended.
+
+**Cause.** The clock alone made a story `expired`. Censuses were only in builders' memory. And a relay took its disk for its latest, which it can't know.
+
+**Fix.**
+
+- Only a verdict says `expired`, and only as final. Past its expiry an item is `undecided`, at builders too. The code `expired` is for such a story alone; any other late item gets `expires_too_soon`, with a warning that an earlier copy may be included.
+- A builder makes any census again from its batches, and checks it against the head. It keeps batches for as long as a story can depend on them.
+- After a start, a relay has a builder search those batches before it tells a story that had not ended, and for 13 minutes before it says 404 or `lost`. An inclusion comes with evidence. Until then the answer is 503.
+- An answer that former builders signed comes with a trail of heads, up to one of the present builders. Without that, a relay that was wiped after a builder's replacement said 503 for minutes: conformance's `roster` showed it.
+
+**Tests.** In `relay`: `TestAnItemIsExpiredOnlyByTheChainsVerdict`, `TestNoRelayTellsAClientToSignAnIncludedItemAgain`, `TestABuilderNeverSaysExpired`, `TestStoriesEndAfterALongAbsenceThoughTheBuilderHasRestarted` and `TestARelayOnAnOldOrEmptyDiskCatchesUpBeforeItAnswers`. Also `TestAWipedRelayAsksABuildersDiskBeforeItDeniesAnItem` in `node`, and `TestAVerdictOfFormerBuildersComesWithATrailOfHashes` in `follower`. The audit and conformance have lost their excuses.
+`conformance/outside/run resends relay-long-away relays-forget` shows it no more.
+
+**Cost.** A new state, another code for late items, and new fields in Inquiry and Verdict. In a relay's first 13 minutes a 404 takes about a tick. A restarted relay says 503 of its open stories while no builder that has caught up can be reached. A builder keeps 790 s of batches at least, where it kept 260: 5.5 GB at the rated load, below the default. Inquiries may take half of one of its cores. To make a census again reads 130 s of batches; that was not timed at the rated load.
+
+**What is left.**
+
+- That an item is in no batch *yet* is a builder's word, since no head commits to it. A hostile one can make a restarted relay say 404, `lost` or pending. It can't make it say `expired`.
+- A relay that is sent an included item again says `accepted` until a block settles that copy, on a new disk too. It can't tell that from a new item, so the only cure would hold up every acknowledgement for two minutes after each start.
+- An item that a lost batch may have had, and that no later one settles, stays `undecided`. That goes with bug 26.
+
+**Tried, and not kept.** An ending that a search brought back first waited for a checkpoint, like any other. A client that had been told `final` then heard it again as not final. The next life would search again, so it now needs no disk.

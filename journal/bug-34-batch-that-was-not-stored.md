@@ -1,0 +1,11 @@
+# Bug 34: a batch that could not be stored took its items with it
+
+**How it showed.** A builder's disk was full for a moment. The items of its own batch were never sealed again, though the owner had been told to retry.
+
+**Cause.** The machine counted items as sealed, and was not told that the write had failed.
+
+**Fix.** `core.Unstored` tells it, before the owner has an answer. It counts the batches that have each item, since an owner may list one twice: simply forgetting the failed batch's items would seal again what a stored batch has.
+
+**Tests.** `TestAnItemIsSealedAgainOnlyIfNoStoredBatchHasIt` and `TestWithNoChainAFullDiskCostsNoItemItsBatch`.
+
+**Cost.** Eight bytes for each item that is sealed and alive. While its disk is full, a builder with no chain proves its whole pool at each seal.

@@ -1,0 +1,11 @@
+# Bug 50: with no chain, a sealed item ended as `expired`
+
+**How it showed.** An item was in a builder's batch, and its relay said `expired`, finally.
+
+**Cause.** With no chain a relay hears nothing of what is sealed, and took the expiry for the ending.
+
+**Fix.** Such a story ends as `undecided`, and a resend never gets the code `expired`: see [bug 19](bug-19-expired-of-an-included-item.md). It is still final, since the relay will learn no more, so streams end.
+
+**Test.** `TestWithNoChainASealedItemIsNeverToldAsExpired`.
+
+**Cost.** With no chain a client must look in the builders' batches, as it always had to.
