@@ -43,7 +43,7 @@ var mutants = []mutant{
 
 	{"gap-forgotten", "format/chain/ledger.go", "l.blanks.choose(l.Blank(), l.tip.Barred, claimed.Barred)", "l.tip.Barred", ledger},
 	{"any-loss-conceded", "format/chain/gap.go", "slices.Contains(l, claimed)", "slices.Contains(l, claimed) || claimed != Loss{}", ledger},
-	{"loss-denied", "format/chain/census.go", " && expiry > v.head.Lost.Until", "", ledger},
+	{"loss-denied", "format/chain/census.go", " && (height != 0 || expiry > v.head.Lost.Until)", "", ledger},
 	{"served-unwitnessed", "node/builder.go", "case err != nil || height <= witnessed:", "case err != nil || height <= max(witnessed, history.Tip):", "-run Witness|Saved ./internal/node"},
 
 	{

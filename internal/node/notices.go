@@ -27,7 +27,7 @@ func openNotices(n *node, f *follower.Follower) (*noticeFiles, error) {
 	}
 	for _, height := range files.Heights() {
 		if encoded, err := files.Get(height); err == nil {
-			f.Inherit(height, encoded)
+			f.Inherit(encoded)
 		} else {
 			n.log.Warn("cannot read a recent notice", "height", height, "err", err)
 			files.Discard(height)

@@ -32,7 +32,7 @@ const (
 // has expired for good. That is how a relay learns the fate of an item whose
 // segment was never settled, and which may have been included through another
 // relay. Each expiry falls in exactly one census, so one opening answers it.
-// A census says nothing of the items that a lost batch may have included.
+// A census lacks the items of lost batches, so it can't deny one that such a batch may have included.
 type Census struct {
 	buckets [censusBuckets][]byte // entries, by the top bits of the ID and then in the chain's order
 	tree    tree
@@ -131,7 +131,7 @@ func heightIn(bucket, id []byte) uint64 {
 // and never will be. It returns false if the verdict does not speak of the item.
 func (v *Verdict) Fate(id item.ID, expiry item.Time) (height uint64, known bool) {
 	height, known = v.heights[id]
-	return height, known && v.head.Closes(expiry) && expiry > v.head.Lost.Until
+	return height, known && v.head.Closes(expiry) && (height != 0 || expiry > v.head.Lost.Until)
 }
 
 // Closes reports whether this is the first batch too late for an item with that expiry.

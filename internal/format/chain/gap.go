@@ -71,7 +71,7 @@ func (l *Ledger) Skip(head Head, notices ...*Notice) {
 
 // Gap returns the batches that the ledger lacks, if that matters and the chain has not given them up, or else the zero value.
 func (l *Ledger) Gap() Loss {
-	if gap := l.gaps.now(); gap.Height > l.tip.Lost.Height && gap.Until > max(l.tip.Time, l.tip.Lost.Until) {
+	if gap := l.gaps.now(); gap.Height > l.tip.Lost.Height && gap.Until > l.tip.Time {
 		return gap
 	}
 	return Loss{}

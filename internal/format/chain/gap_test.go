@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -118,4 +119,21 @@ func TestTagsStandInForALostBatch(t *testing.T) {
 			t.Fatalf("with every tag it derives %+v, want %+v", got, want.Head)
 		}
 	})
+}
+
+func TestAfterALossAVerdictEndsEachStory(t *testing.T) {
+	var whole, holed chain.Ledger
+	included, never, lost := network.Body(1), network.Body(2), network.Body(3)
+	first := fixture.Must(draft(&whole, fixture.Now, network.Segment(fixture.Tick, 0, 3)))
+	holed.Skip(first.Head, commits.Sign(&first.Block))
+	d := fixture.Must(draft(&holed, fixture.Now+10, network.Segment(fixture.Tick, 1, 1)))
+	holed.Apply(d.Head, d.Batch)
+	d = fixture.Must(draft(&holed, lost.Expiry()))
+	encoded := holed.Apply(d.Head, d.Batch).Verdict(commits.Sign(&d.Block), []item.ID{included.ID(), never.ID()})
+	verdict := fixture.Must(chain.OpenVerdict(encoded, commits))
+	if height, known := verdict.Fate(included.ID(), included.Expiry()); !known || height != 2 {
+		t.Errorf("of the item of batch 2 it says %d, %v", height, known)
+	}
+	_, known := verdict.Fate(never.ID(), never.Expiry())
+	knownbug.Expect(t, 26, !known, "it can't say that an item was never included, since a lost batch may have had it")
 }

@@ -153,7 +153,7 @@ func Fits(s *set.Segment, at item.Time) bool { return !s.IsStub() && s.Expiry() 
 func (l *Ledger) census(head Head) *Census {
 	c := new(Census)
 	for _, in := range l.live {
-		if head.Lost.Until < in.expiry && in.expiry <= head.Time {
+		if head.Lost.Height < in.height && in.expiry <= head.Time {
 			c.add(in.id, in.height)
 		}
 	}

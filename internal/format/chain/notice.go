@@ -27,7 +27,7 @@ type Head struct {
 
 	// LastExpiry is the latest of any item that this batch or an earlier one included, or 0.
 	LastExpiry item.Time
-	// Lost is the latest batch that the builders have had to go on without. No census speaks of what could be in it.
+	// Lost is the latest batch that the builders have had to go on without. No census denies what could be in it.
 	// Barred is the latest of which they lacked the tags too. Nothing that could be in it is included.
 	Lost, Barred Loss
 

@@ -34,7 +34,7 @@ func Recount(r Records, expiry item.Time) (*Notice, *Census) {
 		return nil, nil
 	}
 	n := r.Notice(height)
-	if n == nil || !n.Head.Closes(expiry) || expiry <= n.Head.Lost.Until {
+	if n == nil || !n.Head.Closes(expiry) {
 		return nil, nil
 	}
 	var earlier [][]inclusion // newest first

@@ -1,10 +1,13 @@
 package follower
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
@@ -99,13 +102,26 @@ func (h *Follower) supplies(to genesis.Node) bool { return h.relay && !h.genesis
 
 // Recent returns the notices that a relay should have on its disk, newest first, and the lowest height that is still of use.
 func (h *Follower) Recent() (notices []*chain.Notice, oldest uint64) {
-	for oldest = h.tip.Height() + 1; oldest > 1 && !h.tooOld(oldest-1); oldest-- {
-		if n := h.kept[oldest-1]; n != nil {
-			notices = append(notices, n)
-		}
+	notices = slices.SortedFunc(maps.Values(h.kept), func(a, b *chain.Notice) int { return cmp.Compare(b.Height(), a.Height()) })
+	oldest = h.tip.Height()
+	if len(notices) > 0 {
+		oldest = notices[len(notices)-1].Height()
+	}
+	for height := range h.inherited {
+		oldest = min(oldest, height)
 	}
 	return notices, oldest
 }
 
-// Inherit takes one of those from an earlier life. It is only for builders' errands: the relay itself acts on what its peers send.
-func (h *Follower) Inherit(height uint64, encoded []byte) { h.inherited[height] = encoded }
+// An heirloom is one of those from an earlier life. It is only for builders' errands: the relay itself acts on what its peers send.
+type heirloom struct {
+	head    chain.Head
+	encoded []byte
+}
+
+// Inherit takes one.
+func (h *Follower) Inherit(encoded []byte) {
+	r := codec.NewReader(encoded)
+	head := chain.ReadHead(&r)
+	h.inherited[head.Height] = heirloom{head, encoded}
+}

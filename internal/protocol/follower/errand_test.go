@@ -3,12 +3,29 @@ package follower_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
+	"github.com/tidewater-chain/tidewater/proof"
 )
+
+func TestARelayKeepsAHorizonOfNoticesThoughBlocksComeEarly(t *testing.T) {
+	town := newTown([2]genesis.Node{0, builder})
+	for i := range 2 * window {
+		at := fixture.Now.Add(time.Duration(i) * time.Second)
+		d := fixture.Must(town.ledger.Draft(network.ID, chain.LimitsOf(network.Genesis), 0, proof.Aggregate{Cutoff: at}))
+		town.nodes[builder].Finalized(core.Finalized{Notice: commits.Sign(&d.Block), Census: town.ledger.Apply(d.Head, d.Batch)})
+		town.tick(1)
+	}
+	if held, oldest := town.nodes[0].Recent(); len(held) != 2*window || oldest != 1 {
+		t.Errorf("of %d notices within the horizon it has %d, from height %d", 2*window, len(held), oldest)
+	}
+}
 
 func TestAWipedBuilderGetsEachNoticeBackFromTheOneRelayThatAnswers(t *testing.T) {
 	town := newTown([2]genesis.Node{0, builder}, [2]genesis.Node{1, builder}, [2]genesis.Node{2, builder})

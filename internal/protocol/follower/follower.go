@@ -51,14 +51,14 @@ type Follower struct {
 
 	ticks uint64
 	now   item.Time
-	// kept holds notices in (tip-window, tip]. Older ones settle only segments that have expired.
+	// kept holds notices in (tip-window, tip], and any older that is not spent.
 	kept   map[uint64]*chain.Notice
 	window uint64
 	tip    *chain.Notice // the highest that is believed, which need not be in kept
 	peers  []*peer       // relays first, then builders
 
-	errands   []*errand         // as many as the builder has calls under way
-	inherited map[uint64][]byte // from a relay's disk, until they are kept or too old
+	errands   []*errand           // as many as the builder has calls under way
+	inherited map[uint64]heirloom // from a relay's disk, until they are kept or too old
 
 	witness
 	archive
@@ -112,7 +112,7 @@ type Checked struct {
 // New returns a follower that starts its effects with emit. With no chain it never has any.
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
-	h.allowances, h.inherited = newAllowances(cfg.Genesis.IsRelay(cfg.Self)), make(map[uint64][]byte)
+	h.allowances, h.inherited = newAllowances(cfg.Genesis.IsRelay(cfg.Self)), make(map[uint64]heirloom)
 	h.records = cfg.Records
 	h.trust = chain.TrustIn(cmp.Or(cfg.Roster, roster.New(cfg.Genesis)))
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
@@ -218,8 +218,8 @@ func (h *Follower) serve(to *peer, height uint64) {
 			reply.Encoded = h.afford(to, part)
 		}
 		to.served[height] = reply.Encoded != nil
-	} else if h.supplies(to.node) && h.inherited[height] != nil {
-		reply.Encoded = h.afford(to, func() []byte { return h.inherited[height] })
+	} else if h.supplies(to.node) && h.inherited[height].encoded != nil {
+		reply.Encoded = h.afford(to, func() []byte { return h.inherited[height].encoded })
 	}
 	h.send(to, reply)
 }
@@ -275,6 +275,11 @@ func (h *Follower) ask(p *peer, height uint64) {
 
 func (h *Follower) tooOld(height uint64) bool {
 	return height < h.tip.Height() && h.tip.Height()-height >= h.window
+}
+
+// spent reports whether a notice is of no more use. Blocks that clear a backlog come sooner than the interval, so a horizon may have more than the window.
+func (h *Follower) spent(head chain.Head) bool {
+	return h.tooOld(head.Height) && (head.Time.Add(chain.Horizon) <= h.tip.Head.Time || h.tip.Height()-head.Height >= maxKept)
 }
 
 func (h *Follower) awaited(height uint64) bool {
@@ -387,8 +392,8 @@ func (h *Follower) Finalized(f core.Finalized) {
 
 func (h *Follower) keep(n *chain.Notice) {
 	h.kept[n.Height()] = n
-	maps.DeleteFunc(h.kept, func(height uint64, _ *chain.Notice) bool { return h.tooOld(height) })
-	maps.DeleteFunc(h.inherited, func(height uint64, _ []byte) bool { return h.tooOld(height) || h.kept[height] != nil })
+	maps.DeleteFunc(h.kept, func(_ uint64, n *chain.Notice) bool { return h.spent(n.Head) })
+	maps.DeleteFunc(h.inherited, func(height uint64, n heirloom) bool { return h.spent(n.head) || h.kept[height] != nil })
 	for _, p := range h.peers {
 		maps.DeleteFunc(p.served, func(height uint64, _ bool) bool { return h.tooOld(height) })
 	}
