@@ -6,6 +6,7 @@ import random
 
 from record import Announcement, Catalogue, Decision, Download, Listing, Lookup, Status, Story, now
 from scenarios import SEED
+from spec.heads import read_head
 from spec.seats import seat
 
 RETRY_S = 0.05
@@ -40,6 +41,7 @@ class Observers:
     async def sweep_stories(self, relay):
         """Asks for the story of every item that a relay accepted. Returns whether all that it has are final."""
         accepted = {s.id for s in self.record.submissions if s.relay == relay.number and s.status == 200}
+        loss_time = read_head(self.finals[max(self.finals)][1]).loss_time if self.finals else 0
         waiting = accepted - self.swept[relay.number]
 
         async def ask():
@@ -49,7 +51,7 @@ class Observers:
         async def sweep(item):
             reply = await self._story(relay, item)
             story = reply.json()
-            no_census = story.get("state") == "undecided" and self.loss  # stories.py says whether that excuses it
+            no_census = story.get("state") == "undecided" and story["expiry_ms"] <= loss_time
             if reply.status == 404 or story.get("final") or no_census:
                 self.swept[relay.number].add(item)
 

@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/blake3"
 
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const tagBytes = 8
@@ -23,6 +24,17 @@ func tagOf(root item.Hash, id item.ID) tag {
 	copy(salted[hashBytes:], id[:])
 	sum := blake3.Sum256(salted[:])
 	return tag(sum[:])
+}
+
+// Tags reports whether the batch includes an item by way of some segment of a row.
+func (s *Settlement) Tags(row set.RowID, id item.ID) bool {
+	want := tagOf(s.head.Root, id)
+	for t := range slices.Chunk(s.row(row).tags, tagBytes) {
+		if tag(t) == want {
+			return true
+		}
+	}
+	return false
 }
 
 // recalled is a batch that is known only by its notice.

@@ -101,7 +101,7 @@ func (ss *stories) unrecalled(most int) (ids []item.ID) {
 func (r *Relay) recalled(f *chain.Findings) {
 	for _, id := range f.Absent {
 		s, known := r.stories.byID[id]
-		if known && s.State == core.StateIncluded && !s.Final && s.decidedBy == nil { // by a batch that has been replaced
+		if known && s.State == core.StateIncluded && !s.Final && s.decidedBy == nil && s.Height > r.lostHeight() { // by a batch that has been replaced
 			s.Height = 0
 			r.stories.move(s, core.StateLost)
 		}

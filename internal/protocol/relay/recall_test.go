@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -156,4 +157,22 @@ func TestInquiriesTakeTurnsAtABuildersDisk(t *testing.T) {
 	if !slices.Equal(answered, []int{0, 1}) {
 		t.Errorf("the disk answered relays %v, want each once", answered)
 	}
+}
+
+func TestAStoryThatARestartInterruptsEndsThoughItsBatchIsLost(t *testing.T) {
+	s := newSaga(t)
+	s.unsaved = true
+	body := s.Body(1)
+	accept(t, s.Stage, 0, body)
+	s.blocks(8) // it is included, and on the disk as that, but not witnessed
+	s.Kill(0)
+	var notices []*chain.Notice
+	for height := s.ledger.Tip().Height; height > 0; height-- {
+		notices = append(notices, s.Records.Notice(height))
+	}
+	s.ledger.Skip(s.ledger.Tip(), notices...)
+	s.Records.Batches, s.unsaved = nil, false
+	s.blocks(2)
+	s.Start(0)
+	s.wantIncluded(body, 15)
 }

@@ -32,6 +32,13 @@ func (r *Relay) lostUntil() item.Time {
 	return 0
 }
 
+func (r *Relay) lostHeight() uint64 {
+	if tip := r.mesh.Follower().Tip(); tip != nil {
+		return tip.Head.Lost.Height
+	}
+	return 0
+}
+
 // endStories looks for the notice that settled one of this relay's segments.
 func (r *Relay) endStories(s *set.Segment) {
 	if n := r.mesh.Follower().Settling(s); n != nil {
@@ -61,11 +68,16 @@ func (ss *stories) decide(id item.ID, height uint64, by *chain.Notice) {
 }
 
 // followWitnesses is for each tick. It ends the stories whose notices lead, hash by hash, to a witnessed one.
-// Where the relay can't tell that, as after a restart, the story waits for a verdict.
+// Where the relay can't tell that, as after a restart, the story waits for a verdict. None
+// can speak for a lost batch, so there the item's tag leads back to the notice.
 func (r *Relay) followWitnesses() {
 	tally, witnessed := r.mesh.Tally(), r.mesh.Tally().Witnessed()
 	for _, s := range r.stories.open {
 		switch n := s.decidedBy; {
+		case n == nil && s.State == core.StateIncluded && !s.Final:
+			if n = r.mesh.Follower().Kept(s.Height); n != nil && n.Head.Height <= r.lostHeight() && n.Settlement.Tags(s.Segment.Row(), s.ID) {
+				s.decidedBy = n
+			}
 		case n == nil:
 		case r.mesh.Follower().Kept(n.Height()) != n:
 			s.decidedBy = nil
