@@ -89,6 +89,18 @@ func CutCertificate(file []byte) (certificate, bare []byte, err error) {
 	return certificate, r.Rest(), nil
 }
 
+// TimeWithin is how much of a bare file TimeOf needs. No batch is shorter.
+const TimeWithin = 48
+
+// TimeOf returns the time of the batch whose bare file begins so, and checks nothing.
+func TimeOf(start []byte) item.Time {
+	r := codec.NewReader(start)
+	r.Bytes(len(batchMagic) + len(item.Network{}))
+	r.Uint() // the height
+	r.Uint() // the builder
+	return item.Time(r.Int())
+}
+
 // UnmarshalBinary reads a batch's file, and passes over its certificate if it has one.
 // It checks the form only: call Verify next, or see package verify for finality.
 func (b *Batch) UnmarshalBinary(file []byte) error {

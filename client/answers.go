@@ -104,11 +104,14 @@ type Batch struct {
 // list what still matters of them.
 type Gap struct {
 	// Reason is "slow" if the builder no longer has the events after the cursor,
-	// and "restart" if the cursor comes from an earlier run of the builder.
+	// and "restart" if the cursor comes from an earlier run of the builder. It may also be GapInBatches.
 	Reason string `json:"reason"`
 	// Missed counts the skipped events. After a restart it is unknown, and 0.
 	Missed uint64 `json:"missed"`
 }
+
+// GapInBatches is the reason for a Gap that skips only Batch events: the builder was away for those heights, or lacks them.
+const GapInBatches = "batches"
 
 // A BatchPage is part of the list of a builder's batches, lowest first.
 type BatchPage struct {

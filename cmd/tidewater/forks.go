@@ -21,6 +21,7 @@ type forksCmd struct {
 	Count    uint64 `default:"4" help:"How many seeds to try. Each takes about a minute."`
 	Parallel int    `default:"4" help:"How many to run at once. Each needs about a third of a core."`
 	Hostile  bool   `help:"Make as many builders hostile as the chain can bear: they propose wrong blocks, equivocate, or run twice with one key."`
+	Relays   bool   `help:"Also leave relays down, behind and cut off, while the builders lose their disks."`
 	Program  string `type:"existingfile" placeholder:"FILE" help:"The tidewater binary that the nodes run; by default, this one."`
 }
 
@@ -44,7 +45,7 @@ func (c *forksCmd) Run(ctx context.Context, k *kong.Context) (err error) {
 	runs.SetLimit(c.Parallel)
 	for seed := c.Seed; seed < c.Seed+c.Count && ctx.Err() == nil; seed++ {
 		runs.Go(func() error {
-			r, err := forks.Run(ctx, c.Program, seed, c.Hostile)
+			r, err := forks.Run(ctx, c.Program, seed, forks.Options{Hostile: c.Hostile, Relays: c.Relays})
 			if err != nil {
 				return fmt.Errorf("seed %d: %w", seed, err)
 			}

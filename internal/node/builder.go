@@ -233,6 +233,9 @@ func (b *builderRole) Witnessed() uint64 {
 	if b.chain == nil {
 		return math.MaxUint64
 	}
+	if b.chain.hearsay.Load().Fork != "" {
+		return 0
+	}
 	return b.chain.curtain.witnessed.Load()
 }
 
@@ -245,7 +248,7 @@ func (b *builderRole) Heights(from uint64) ([]uint64, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !b.chain.engine.CaughtUp(min(history.Applied, witnessed)) || max(from, 1) <= history.Filling {
+		if !b.chain.caughtUp(min(history.Applied, witnessed)) || max(from, 1) <= history.Filling {
 			return nil, errChainBehind
 		}
 		end, _ := slices.BinarySearch(history.Heights, witnessed+1)
@@ -275,7 +278,7 @@ func (b *builderRole) withheld(height uint64) error {
 		return err
 	case height <= history.Tip:
 		return errUnwitnessed
-	case !b.chain.engine.CaughtUp(history.Applied):
+	case !b.chain.caughtUp(history.Applied):
 		return errChainBehind
 	}
 	return api.ErrNotFound
@@ -291,7 +294,7 @@ func (b *builderRole) chainFile(height uint64) ([]byte, error) {
 	switch {
 	case !errors.Is(err, store.ErrNoBatch):
 		return file, err
-	case stored || before.Awaits(height) || b.chain.app.History().Awaits(height) || !b.chain.engine.CaughtUp(before.Applied):
+	case stored || before.Awaits(height) || b.chain.app.History().Awaits(height) || !b.chain.caughtUp(before.Applied):
 		return nil, errChainBehind
 	}
 	return nil, api.ErrNotFound

@@ -23,6 +23,9 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
+// currentFor leaves other builders one of the six ticks, in which to count a batch's witnesses.
+const currentFor set.Ticks = 5
+
 // chainSeat is a builder's seat on the chain: a validator and its engine, on
 // goroutines of their own. It is the validator's Pool.
 type chainSeat struct {
@@ -39,6 +42,8 @@ type chainSeat struct {
 	lead    atomic.Int64
 	hearsay atomic.Pointer[comet.Hearsay]
 	curtain curtain
+	// currentUntil is when, by the steady clock, what it has heard of the chain gets too old to go by.
+	currentUntil atomic.Int64
 
 	// These belong to the loop.
 	proposals requests[core.Proposed]
@@ -98,6 +103,15 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
 	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady(), Unsurveyed: tally.Unsurveyed()})
 	c.curtain.raise(c.feed, tally.Witnessed().Height())
+	at := c.builder.Time(now)
+	age := at.Sub(max(tally.CurrentAsOf(at), at.Add(-time.Hour)))
+	c.currentUntil.Store(int64(now.Steady - age + c.opts.Genesis.Tick().Of(currentFor)))
+}
+
+// caughtUp reports whether the builder may say that the chain has nothing above a height that it has reached.
+// It must find that out at its start, and again and again, since it can't tell a cut or a pause from a halt.
+func (c *chainSeat) caughtUp(height uint64) bool {
+	return c.now().Steady < time.Duration(c.currentUntil.Load()) && c.engine.CaughtUp(height)
 }
 
 // notVoting says why the builder votes for no block, or returns "".
@@ -166,6 +180,6 @@ func (c *chainSeat) Part(ctx context.Context, height uint64, shard int, except [
 // Finalized implements validator.Pool.
 func (c *chainSeat) Finalized(n *chain.Notice, census *chain.Census) {
 	c.log.Info("finalized", "height", n.Height(), "items", n.Head.Items, "builder", n.Head.Builder, "age", c.time().Sub(n.Head.Time))
-	c.curtain.decided(c.feed, client.Batch{Height: n.Height(), Time: n.Head.Time, Items: int(n.Head.Items)})
+	c.curtain.decided(c.feed, client.Batch{Height: n.Height(), Time: n.Head.Time, Items: int(n.Head.Items)}, c.batches.Has(n.Height()))
 	c.post(core.Finalized{Notice: n, Census: census})
 }

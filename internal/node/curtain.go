@@ -19,14 +19,25 @@ type curtain struct {
 	witnessed atomic.Uint64
 
 	mu      sync.Mutex
-	waiting []client.Batch
+	waiting []client.Batch // of consecutive heights, and so of one chain
+	last    uint64         // the last height that was decided, or 0
+	told    uint64         // the stream has accounted for the heights up to this
 }
 
-// decided announces a batch that is not to be served yet.
-func (c *curtain) decided(feed *api.Feed, b client.Batch) {
+// decided announces a batch that is not to be served yet. A gap takes the place of one that
+// the builder has not stored, and of those that wait at a jump in the heights: they may be of a branch that was replaced.
+func (c *curtain) decided(feed *api.Feed, b client.Batch, stored bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.waiting = append(c.waiting[max(0, len(c.waiting)+1-maxUnwitnessed):], b)
+	if c.last == 0 {
+		c.told = b.Height - 1
+	}
+	if !stored || b.Height != c.last+1 {
+		c.waiting = nil
+	}
+	if c.last = b.Height; stored {
+		c.waiting = append(c.waiting[max(0, len(c.waiting)+1-maxUnwitnessed):], b)
+	}
 	feed.Decided(b)
 }
 
@@ -36,7 +47,11 @@ func (c *curtain) raise(feed *api.Feed, height uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for ; len(c.waiting) > 0 && c.waiting[0].Height <= height; c.waiting = c.waiting[1:] {
-		c.waiting[0].Final = true
-		feed.Batch(c.waiting[0])
+		b := c.waiting[0]
+		if b.Height > c.told+1 {
+			feed.Skipped(b.Height - c.told - 1)
+		}
+		b.Final, c.told = true, b.Height
+		feed.Batch(b)
 	}
 }

@@ -2,14 +2,23 @@ package node
 
 import (
 	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/world/api"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // A jury is three relays on real disks, of which two are a quorum, and a builder.
@@ -84,4 +93,72 @@ func TestOneRelayOfThreeWitnessesNothing(t *testing.T) {
 	}
 	j.up(1)
 	j.awaitFile(builder, unwitnessed)
+}
+
+func TestABuilderThatIsCutOffDeniesNothingAndServesWhatItHas(t *testing.T) {
+	w, relay := newChain(t, 2)
+	_, stopOther := w.start(theBuilder+1, vfs.NewMem())
+	builder, _ := w.start(theBuilder, vfs.NewMem())
+	included := w.submit(relay)
+	w.awaitFinal(builder, included)
+	w.eventually("a denial", func(ctx context.Context) error {
+		if _, err := builder.BatchFile(ctx, 1<<20); client.AsProblem(err) == nil || client.AsProblem(err).Refused() {
+			return fmt.Errorf("got %v", err)
+		}
+		return nil
+	})
+	stopOther()
+	pending := w.submit(relay)
+	w.awaitCovered(builder, pending)
+	since := w.awaitStatus("its ticks", builder, func(client.Status) bool { return true }).Ticks
+	w.awaitStatus("six ticks", builder, func(s client.Status) bool { return s.Ticks > since+6 })
+
+	_, err := builder.BatchFile(t.Context(), 1<<20)
+	wantNotReady(t, "a batch that it lacks", err)
+	_, err = builder.Batches(t.Context(), 0, 0)
+	wantNotReady(t, "the list", err)
+	for what, id := range map[string]item.ID{"an unknown item": {1}, "a pending item": pending} {
+		_, err = builder.Story(t.Context(), id)
+		wantNotReady(t, what, err)
+	}
+	story, err := builder.Story(t.Context(), included)
+	if err == nil {
+		_, err = builder.BatchFile(t.Context(), story.Height)
+	}
+	if err != nil || !story.Final {
+		t.Errorf("of a witnessed batch's item it says %+v, %v", story, err)
+	}
+}
+
+func TestTheStreamHasAGapForEachBatchThatItDoesNotAnnounce(t *testing.T) {
+	var c curtain
+	feed := api.NewFeed()
+	for _, height := range []uint64{4, 5, 6, 20, 21, 22, 23} {
+		if c.decided(feed, client.Batch{Height: height}, height != 22); height != 6 { // which was replaced while it was away
+			c.raise(feed, height)
+		}
+	}
+	listener := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	server := api.New(api.Config{
+		Node: waiting{}, Genesis: fixture.NewChain(1, 1, time.Second).Genesis, Builder: new(builderRole), Feed: feed,
+		Registry: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
+	})
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	serving.Go(func() { _ = server.Serve(ctx, listener) })
+	var told []string
+	for e := range client.NewNode(listener.Addr().String(), nil).Follow(ctx, client.FromOldest) {
+		if e.Gap != nil {
+			told = append(told, fmt.Sprint("gap of ", e.Gap.Missed))
+		} else if e.Batch != nil {
+			if told = append(told, fmt.Sprint(e.Batch.Height)); e.Batch.Height == 23 {
+				break
+			}
+		}
+	}
+	if got, want := strings.Join(told, ", "), "4, 5, gap of 14, 20, 21, gap of 1, 23"; got != want {
+		t.Errorf("it told %s, want %s", got, want)
+	}
 }

@@ -128,10 +128,15 @@ type episode struct {
 	relays bool // they all restart too, on their own disks
 	// absent builders stay down until the rest have had time to go on without them.
 	absent []int
+
+	// behind relays are away from the start, and come back with the builders. Those that are away go as the builders die, and come back last.
+	behind, away []int
+	cut          bool // they are frozen, and not killed
 }
 
 func (e episode) String() string {
-	return fmt.Sprintf("lagging %v, killed %v, disks %v, absent %v, relays restart: %v", e.lagging, e.killed, e.fates, e.absent, e.relays)
+	return fmt.Sprintf("lagging %v, killed %v, disks %v, absent %v; relays restart: %v, behind %v, away %v, cut off: %v",
+		e.lagging, e.killed, e.fates, e.absent, e.relays, e.behind, e.away, e.cut)
 }
 
 // draw leans towards what is hard: many disks lost at once, while the builders that know most are away.
@@ -163,6 +168,19 @@ func draw(random *rand.Rand, builders int) episode {
 		}
 	}
 	return e
+}
+
+// addOutage takes away some relays, and then in their place all or most of those that know more. Every other time, no builder then has a good disk.
+func (e *episode) addOutage(random *rand.Rand, relays int) {
+	order, behind := random.Perm(relays), 1+min(random.IntN(relays-1), random.IntN(relays-1))
+	e.behind, e.away, e.cut = order[:behind], order[behind:relays-random.IntN(4)/3], random.IntN(2) == 0
+	if random.IntN(2) == 0 {
+		e.lagging, e.absent, e.killed = nil, nil, order // there are as many builders
+		all := []fate{old, empty}[random.IntN(2)]
+		for _, builder := range e.killed {
+			e.fates[builder] = all
+		}
+	}
 }
 
 func between(random *rand.Rand, least, most time.Duration) time.Duration {

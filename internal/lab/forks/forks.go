@@ -57,7 +57,7 @@ const (
 	Recovered Ending = "recovered"
 	// Lost is the same, but for batches of which an episode left no honest builder a copy.
 	Lost Ending = "went on without a lost batch"
-	// Unheard means a second batch at a height that no client was served, no relay had heard of,
+	// Unheard means a second batch at a height that no client was served, no relay in reach had heard of,
 	// and no honest builder that came back on its own disk. No design can exclude it: see docs/guarantees.md.
 	Unheard Ending = "replaced a batch that nobody had heard of"
 
@@ -90,6 +90,7 @@ type run struct {
 	Result
 	*network
 	random   *rand.Rand // for the disks, whose files differ from run to run
+	outages  *rand.Rand // for the relays; nil if they have none
 	verifier *verify.Verifier
 
 	final map[uint64]chain.Head
@@ -104,10 +105,16 @@ type run struct {
 	lost, beyondReach uint64
 }
 
+// Options add to what a seed draws, and change none of the rest.
+type Options struct {
+	Hostile bool // builders
+	Relays  bool // are left down, behind and cut off
+}
+
 // Run plays one seed with the tidewater binary at program. An error means that it could not.
-func Run(ctx context.Context, program string, seed uint64, hostile bool) (Result, error) {
+func Run(ctx context.Context, program string, seed uint64, o Options) (Result, error) {
 	draws := rand.New(rand.NewPCG(seed, 0))
-	cast := drawCast(rand.New(rand.NewPCG(seed, 2)), []int{4, 4, 4, 4, 5, 7}[draws.IntN(6)], hostile)
+	cast := drawCast(rand.New(rand.NewPCG(seed, 2)), []int{4, 4, 4, 4, 5, 7}[draws.IntN(6)], o.Hostile)
 	ports, err := launch.ReservePorts(2 * portsEach * cast.builders)
 	if err != nil {
 		return Result{}, err
@@ -120,6 +127,9 @@ func Run(ctx context.Context, program string, seed uint64, hostile bool) (Result
 	r := &run{
 		Result: Result{Cast: cast.String()}, random: rand.New(rand.NewPCG(seed, 1)),
 		final: map[uint64]chain.Head{}, items: map[chain.Head][]item.ID{}, unheard: map[uint64]bool{}, replaced: map[uint64]chain.Head{},
+	}
+	if o.Relays {
+		r.outages = rand.New(rand.NewPCG(seed, 3))
 	}
 	if r.network, err = newNetwork(program, dir, cast, ports.First); err == nil {
 		err = errors.Join(r.play(ctx, draws), ctx.Err())
@@ -145,6 +155,9 @@ func (r *run) play(ctx context.Context, draws *rand.Rand) (err error) {
 	}
 	for i := 0; i < episodes && recovered && err == nil && r.Ending == "" && len(r.replaced) == 0; i++ {
 		e := draw(draws, len(r.builders))
+		if r.outages != nil {
+			e.addOutage(r.outages, len(r.relays))
+		}
 		r.Episodes = append(r.Episodes, e.String())
 		if err = r.strike(ctx, e); err == nil {
 			recovered, err = r.recover(ctx)
@@ -164,6 +177,22 @@ func (r *run) pick(builders []int) (nodes []*node) {
 	return nodes
 }
 
+func (r *run) pickRelays(relays []int) (nodes []*node) {
+	for _, i := range relays {
+		nodes = append(nodes, r.relays[i])
+	}
+	return nodes
+}
+
+// takeAway kills some relays, or freezes them. To the other nodes that is a cut: their links stay open, and nothing comes.
+func (e episode) takeAway(relays []*node) {
+	for _, n := range relays {
+		if n.freeze(); !e.cut {
+			kill(n)
+		}
+	}
+}
+
 // strike plays an episode up to the return of the absent.
 func (r *run) strike(ctx context.Context, e episode) (err error) {
 	for _, n := range r.pick(e.lagging) {
@@ -171,6 +200,8 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 			kill(n)
 		}
 	}
+	behind, away := r.pickRelays(e.behind), r.pickRelays(e.away)
+	e.takeAway(behind)
 	for _, pause := range e.waits {
 		for _, n := range r.builders {
 			err = errors.Join(err, n.backUp())
@@ -179,8 +210,10 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 	}
 	served := highestServed(ctx, r.honest())
 	kill(r.pick(e.killed)...)
+	served, heardOf := max(served, highestWitnessed(ctx, r.relays)), highest(ctx, away)
+	e.takeAway(away)
 	err = errors.Join(err, r.noteWhatWasHeard(ctx, e, served))
-	known := max(r.Height, highest(ctx, r.relays))
+	known := max(r.Height, heardOf, highest(ctx, r.relays))
 	if e.relays {
 		wait.For(ctx, relayGrace)
 		kill(r.relays...)
@@ -190,18 +223,18 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 	}
 	err = errors.Join(err, r.noteWhatWasKept(e, known))
 	for _, n := range r.nodes() {
-		if !slices.Contains(r.pick(e.absent), n) {
+		if !slices.Contains(r.pick(e.absent), n) && !slices.Contains(away, n) {
 			err = errors.Join(err, n.start())
 		}
 	}
-	if len(e.absent) > 0 {
+	if len(e.absent)+len(away) > 0 {
 		wait.For(ctx, absence)
 	}
 	return err
 }
 
 // noteWhatWasHeard reads the disks of the builders that are down, and sets apart
-// the newest batches, if no client could have had them, and no relay knows them, and no builder that will return unharmed.
+// the newest batches, if no client could have had them, and no relay that stays knows them, and no builder that will return unharmed.
 func (r *run) noteWhatWasHeard(ctx context.Context, e episode, served uint64) error {
 	struck, heard := item.TimeOf(time.Now()), max(served, highest(ctx, r.relays))
 	for i, n := range slices.Concat(r.builders, r.twins) {
@@ -221,7 +254,7 @@ func (r *run) noteWhatWasHeard(ctx context.Context, e episode, served uint64) er
 	}
 	clear(r.unheard)
 	for height := heard + 1; height <= r.Height; height++ {
-		r.unheard[height] = struck.Sub(r.final[height].Time) < hearingTime
+		r.unheard[height] = struck.Sub(r.final[height].Time) < hearingTime || len(e.away) > 0
 	}
 	return nil
 }
@@ -255,7 +288,23 @@ func lastGap(heights map[uint64]bool, top uint64) uint64 {
 
 func highest(ctx context.Context, nodes []*node) (height uint64) {
 	for _, n := range nodes {
-		height = max(height, n.status(ctx).Height)
+		if !n.frozen {
+			height = max(height, n.status(ctx).Height)
+		}
+	}
+	return height
+}
+
+// highestWitnessed is the last batch that some relay's final stories may name.
+func highestWitnessed(ctx context.Context, relays []*node) (height uint64) {
+	for _, n := range relays {
+		if n.frozen {
+			continue
+		}
+		var checkpoint chain.Checkpoint
+		if status := n.status(ctx).Chain; status != nil && checkpoint.UnmarshalText([]byte(status.Checkpoint)) == nil {
+			height = max(height, checkpoint.Height)
+		}
 	}
 	return height
 }

@@ -66,9 +66,10 @@ type word struct {
 }
 
 type link struct {
-	chosen bool
-	named  wire.Mark // witnessed, by its last Beat
-	feeds  []genesis.Node
+	chosen  bool
+	named   wire.Mark // witnessed, by its last Beat
+	feeds   []genesis.Node
+	reports []report // a builder's, at another
 
 	pledged wire.Mark // what this node last pledged on it
 	dueAt   uint64
@@ -193,6 +194,9 @@ func (t *Tally) Heard(peer genesis.Node, b *wire.Beat) {
 		l.dueAt = 0
 	}
 	l.named, l.feeds = b.Witnessed, b.Feeds
+	if !t.g.IsRelay(t.self) && !t.g.IsRelay(peer) {
+		l.noteReport(b)
+	}
 	for _, p := range b.Pledges {
 		switch next := t.links[p.To]; {
 		case t.g.IsRelay(p.From) == t.g.IsRelay(p.To), t.g.IsRelay(peer) && p.From != peer:

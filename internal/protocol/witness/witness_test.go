@@ -381,3 +381,26 @@ func TestARelayGoesByItsPeersOnlyIfItHasNoBuilder(t *testing.T) {
 	c.tick(2 * roundTicks)
 	c.wantWitnessed(t, 1, 0)
 }
+
+func TestABuilderIsCurrentOnlyAsOfWhatAQuorumHasSaid(t *testing.T) {
+	const now = 1000
+	ahead := wire.Mark{Height: 2}
+	for name, c := range map[string]struct {
+		beats []wire.Beat
+		want  item.Time
+	}{
+		"all are level":            {[]wire.Beat{{Echo: 700}, {Echo: 800, Held: 100 * time.Millisecond}, {Echo: 990}}, 900},
+		"one says that it is more": {[]wire.Beat{{Echo: 700}, {Echo: 900}, {Echo: 990, Witnessed: ahead}}, 700},
+		"two do":                   {[]wire.Beat{{Echo: 700}, {Echo: 900, Witnessed: ahead}, {Echo: 990, Witnessed: ahead}}, 0},
+		"two are away":             {[]wire.Beat{{Echo: 990}}, 0},
+		"they waited out a pause":  {[]wire.Beat{{Time: now, Echo: 100}, {Time: now, Echo: 100}, {Time: now, Echo: 990}}, 100},
+	} {
+		builder := newCourt(1, 4).nodes[1]
+		for i, b := range c.beats {
+			builder.Heard(2+i, &b)
+		}
+		if got := builder.CurrentAsOf(now); got != c.want {
+			t.Errorf("%s: it is current as of %d, want %d", name, got, c.want)
+		}
+	}
+}

@@ -119,6 +119,11 @@ func (f *Feed) Batch(b client.Batch) {
 	f.publish("batch", framingBytes, jsonOf(b))
 }
 
+// Skipped announces that so many heights, before the next batch's, get no event.
+func (f *Feed) Skipped(heights uint64) {
+	f.publish("gap", framingBytes, jsonOf(client.Gap{Reason: client.GapInBatches, Missed: heights}))
+}
+
 func (f *Feed) publish(name string, size int, payload func([]byte) []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

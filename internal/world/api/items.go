@@ -51,14 +51,18 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 	if miss == nil {
 		q.Since = pending.Expiry.Add(-chain.Horizon)
 	}
+	behind := s.vouch(math.MaxUint64)
 	hits, incomplete, err := s.findIncluded(ctx, q, 1)
 	switch {
 	case err != nil:
 		return fullStory{}, err
 	case len(hits) > 0:
+		if story := s.includedStory(hits[0]); story.Final { // it is right, whatever else is missing
+			return story, nil
+		}
 		return s.includedStory(hits[0]), s.vouch(math.MaxUint64)
-	case miss == nil:
-		return pending, nil
+	case miss == nil: // that it is pending says that no batch has it
+		return pending, cmp.Or(behind, s.vouch(math.MaxUint64))
 	}
 	return fullStory{}, cmp.Or(incomplete, miss)
 }

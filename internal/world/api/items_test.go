@@ -138,11 +138,13 @@ type unsure struct{ Builder }
 
 func (unsure) Heights(uint64) ([]uint64, error) { return nil, core.Refuse(core.CodeNotReady, "unsure") }
 
-func TestABuilderThatIsUnsureOfTheChainTellsOnlyWhatIsPending(t *testing.T) {
+func TestABuilderThatIsUnsureOfTheChainTellsOnlyWhatIsFinal(t *testing.T) {
 	r := newIndexedRig(t, func(s *Server) { s.Builder = unsure{s.Builder} })
-	must(r.client.Story(t.Context(), r.segments[4].IDs()[0]))(t)
-	included := r.segments[0].IDs()[0]
-	for _, id := range []item.ID{included, {1}} {
+	included, pending := r.segments[0].IDs()[0], r.segments[4].IDs()[0]
+	if story := must(r.client.Story(t.Context(), included))(t); !story.Final {
+		t.Errorf("of a witnessed batch's item it says %+v", story)
+	}
+	for _, id := range []item.ID{pending, {1}} {
 		_, err := r.client.Story(t.Context(), id)
 		wantProblem(t, err, 503, core.CodeNotReady)
 	}

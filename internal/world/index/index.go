@@ -181,7 +181,11 @@ func (x *Index) search(height uint64, q Query, limit int) (hits []Hit, tooOld bo
 	}
 	defer file.Close()
 	t := table{file, height}
-	if at, err := t.time(); err != nil || at < q.Since {
+	at, err := t.time()
+	if err == nil {
+		err = x.sealedAt(height, at)
+	}
+	if err != nil || at < q.Since {
 		return nil, err == nil, err
 	}
 	entries, err := t.entries(q.Field, q.Value)
@@ -190,6 +194,20 @@ func (x *Index) search(height uint64, q Query, limit int) (hits []Hit, tooOld bo
 	}
 	hits, err = x.read(height, entries, q, limit)
 	return hits, false, err
+}
+
+// sealedAt fails unless a table's time is that of the stored batch, which may have replaced the one that was indexed.
+func (x *Index) sealedAt(height uint64, at item.Time) error {
+	file, err := x.batches.Peek(height)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var start [batch.TimeWithin]byte
+	if _, err := file.ReadAt(start[:], 0); err != nil || batch.TimeOf(start[:]) != at {
+		return errDamaged
+	}
+	return nil
 }
 
 // read fetches the entries' items, last first, and keeps those that really match.

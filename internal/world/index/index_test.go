@@ -29,8 +29,12 @@ func open(disk vfs.FS, dir string) *Index {
 }
 
 // finalize stores a batch of payments among so many accounts, and returns them.
-func (x *Index) finalize(height uint64, items, accounts int) (bodies []item.Body) {
-	b := batch.Batch{Height: height, Time: item.Time(height), Proof: make([]byte, proof.Size)}
+func (x *Index) finalize(height uint64, items, accounts int) []item.Body {
+	return x.finalizeAt(item.Time(height), height, items, accounts)
+}
+
+func (x *Index) finalizeAt(at item.Time, height uint64, items, accounts int) (bodies []item.Body) {
+	b := batch.Batch{Height: height, Time: at, Proof: make([]byte, proof.Size)}
 	for i := range items {
 		body := fixture.Must(item.Item{
 			Kind: item.Transaction, Sender: account(i % accounts), Target: account(i / 2 % accounts),
@@ -106,6 +110,18 @@ func TestPagesHaveExactlyTheItemsThatMatchWhateverIsDamaged(t *testing.T) {
 }
 
 // BenchmarkRatedBatch indexes 200,000 items, and then looks for an item in that batch and for one in none of 1,000.
+func TestABatchThatTakesAnothersPlaceIsIndexed(t *testing.T) {
+	x := open(vfs.NewMem(), "")
+	x.finalize(1, 3, 3)
+	fixture.Must(x.Find(t.Context(), Query{}, 1)) // which makes the table
+	x.batches.Discard(1)
+	for _, body := range x.finalizeAt(2, 1, 12, 5) {
+		if hits, err := x.Find(t.Context(), Query{Field: ID, Value: body.ID()}, 1); len(hits) != 1 {
+			t.Fatalf("item %v is in batch 1, and the index finds %v, %v", body.ID(), hits, err)
+		}
+	}
+}
+
 func BenchmarkRatedBatch(b *testing.B) {
 	x := open(vfs.Default, b.TempDir())
 	for height := range uint64(999) {

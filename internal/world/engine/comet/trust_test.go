@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet/comettest"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -123,9 +124,9 @@ func TestANewBuilderTakesNoFalsePastFromAFormerQuorum(t *testing.T) {
 }
 
 // A builder went down with a notice that nobody else kept, and is back when the chain is too far on to contradict it.
-func TestABuilderThatWasLongAwayDropsABatchThatWasReplaced(t *testing.T) {
-	c := newCouncil(t, 4)
-	others, away := c.seats[:3], c.seats[3]
+// leaveWithReplaced stops the last builder with a notice that the chain has replaced, and runs the chain far beyond that.
+func (c *council) leaveWithReplaced(away *seat) chain.Head {
+	others := c.seats[:3]
 	c.start()
 	c.advance(2, c.seats...)
 	away.stop()
@@ -135,19 +136,27 @@ func TestABuilderThatWasLongAwayDropsABatchThatWasReplaced(t *testing.T) {
 	signers := comettest.Voting(away.roster.Current(), height, others[0].key, others[1].key, others[2].key, away.key)
 	notices := fixture.Must(store.OpenBatches(away.disk, "/notices"))
 	if err := errors.Join(notices.Put(height, signers.Sign(&replaced.Block).Bytes()), notices.Close()); err != nil {
-		t.Fatal(err)
+		c.t.Fatal(err)
 	}
 	c.advance(3, others...)
-	c.skipped.Add(chain.Horizon.Milliseconds())
-	c.advance(2, others...)
-	c.skipped.Add(chain.Horizon.Milliseconds())
-	c.advance(2, others...)
+	c.outliveHorizon(others...)
+	away.dir = c.t.TempDir()
+	return replaced.Head
+}
 
-	away.dir = t.TempDir()
+func (s *seat) holds(head chain.Head) bool {
+	file, err := s.validator.Notices.Get(head.Height)
+	return err == nil && bytes.HasPrefix(file, head.Append(nil))
+}
+
+func TestABuilderThatWasLongAwayDropsABatchThatWasReplaced(t *testing.T) {
+	c := newCouncil(t, 4)
+	away := c.seats[3]
+	replaced := c.leaveWithReplaced(away)
 	away.start()
 	c.advance(1, c.seats...)
-	if file, err := away.validator.Notices.Get(height); err == nil && bytes.HasPrefix(file, replaced.Head.Append(nil)) {
-		t.Errorf("it has caught up, and still takes the replaced batch %d for final", height)
+	if away.holds(replaced) {
+		t.Errorf("it has caught up, and still takes the replaced batch %d for final", replaced.Height)
 	}
 }
 
@@ -160,4 +169,25 @@ func (s *seat) impersonate(answers map[string]func(request []byte) []byte) {
 	for service, answer := range answers {
 		builders.Handle(service, func(_ int, request []byte) ([]byte, error) { return answer(request), nil })
 	}
+}
+
+func TestANodeWithOnlyGenesisTakesNoFalsePastFromAFormerQuorum(t *testing.T) {
+	g, founder, successor := fixture.NewChain(1, 1, time.Second).Genesis, fixture.Key(1), fixture.Key(100)
+	g.TimeMs, g.TrustingPeriodMs = int64(fixture.Now), time.Hour.Milliseconds()
+	truth := chaintest.NewHistory(g, fixture.Now, comettest.Signer(founder, successor))
+	truth.Add(roster.Change{Node: 1, Member: successor.Builder("new:1")})
+	forgery := chaintest.NewHistory(g, fixture.Now+1, comettest.Signer(founder))
+	for range 3 {
+		truth.Add()
+		forgery.Add()
+	}
+	verifier, now := fixture.Must(NewVerifier(g)), truth.At(truth.Height).Time
+	open := func(by chain.Trust) error {
+		_, err := chain.OpenNotice(forgery.Notices[forgery.Height].Bytes(), by.Verifier(verifier, now))
+		return err
+	}
+	if open(truth.At(truth.Height)) == nil {
+		t.Error("a node that is up to date believes the founder")
+	}
+	knownbug.Expect(t, 53, open(chain.TrustIn(roster.New(g))) == nil, "a new node believes a block that the founder signed after it had left")
 }

@@ -24,6 +24,7 @@ const (
 	batchService    = "chain-batch"    // the file of a head, finalized or only staged
 	noticeService   = "chain-notice"   // the notice of a height
 	partService     = "chain-part"     // one shard's part of that, from the builder's relays
+	belowService    = "chain-below"    // the highest batch that the builder has below a height
 )
 
 func (v *Validator) serve() {
@@ -37,6 +38,7 @@ func (v *Validator) serve() {
 		}
 		return orNothing(v.read(v.Notices, height))
 	})
+	v.Backbone.Handle(belowService, v.answerBelow)
 	v.Backbone.Handle(partService, v.answerPart)
 	v.Backbone.HandleFiles(batchService, v.answerBatch)
 }

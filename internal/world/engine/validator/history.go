@@ -13,6 +13,9 @@ type History struct {
 	Filling uint64
 }
 
+// skipped is a batch that the keeper has gone on without. It is still awaited until a later block says whether the chain has.
+type skipped struct{ height, atTip uint64 }
+
 // Awaits reports whether the batch of a height, if it is not stored, is on its way.
 func (h History) Awaits(height uint64) bool {
 	return h.Applied < height && height <= h.Tip || 0 < height && height <= h.Filling
@@ -22,6 +25,9 @@ func (h History) Awaits(height uint64) bool {
 func (v *Validator) History() History {
 	v.mu.Lock()
 	h := History{Applied: v.applied, Tip: v.tip.Height(), Filling: v.filling}
+	if v.applied <= v.skipped.atTip {
+		h.Filling = max(h.Filling, v.skipped.height)
+	}
 	v.mu.Unlock()
 	h.Heights = runAround(v.Batches.Heights(), max(h.Applied, 1)) // read last, so it has all that h speaks of
 	return h

@@ -73,6 +73,9 @@ func (v *Validator) skip(ctx context.Context, tip *chain.Notice, lost chain.Head
 	if err != nil {
 		return err
 	}
+	if lost.Height > tip.Head.Lost.Height {
+		v.advance(func() { v.skipped = skipped{lost.Height, tip.Height()} })
+	}
 	v.startAbove(ctx, lost.Height)
 	v.narrowing.Lock()
 	v.ledger.Skip(lost, notices...)

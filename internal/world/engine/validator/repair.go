@@ -3,6 +3,7 @@ package validator
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -104,11 +105,12 @@ func (v *Validator) repair(ctx context.Context) {
 
 // backfill fetches the older batches that this builder is set to retain, so that
 // each file that is lost does not leave one copy fewer for good. It works down each
-// gap until nobody has the next, and returns the highest failure.
+// gap until nobody has the next, goes on from the highest that anybody has, and returns the first failure.
 func (v *Validator) backfill(ctx context.Context) (failure error) {
 	v.mu.Lock()
 	top, wanted := max(v.filling, v.applied), v.oldestWanted(v.tip.Height())
 	v.mu.Unlock()
+	guides, offers := v.Backbone.Others(), []uint64(nil)
 	for height := top; height >= wanted && ctx.Err() == nil; height-- {
 		if v.Batches.Has(height) && v.Notices.Has(height) {
 			continue
@@ -120,14 +122,40 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 		if failure == nil {
 			failure = err
 		}
-		stored := v.Batches.Heights()
-		below, _ := slices.BinarySearch(stored, height)
-		if below == 0 {
-			break
+		if i := slices.Index(offers, height); i >= 0 { // so a liar costs a pass one fetch
+			guides = slices.Delete(guides, i, i+1)
 		}
-		height = stored[below-1] + 1
+		offers, _ = inParallel(len(guides), func(i int) (uint64, error) { return v.askBelow(ctx, guides[i], height), nil })
+		height = slices.Max(append(slices.Clip(offers), highestBelow(v.Batches.Heights(), height))) + 1
 	}
 	return failure
+}
+
+// highestBelow returns the last of some rising heights that is below one, or 0.
+func highestBelow(heights []uint64, height uint64) uint64 {
+	if below, _ := slices.BinarySearch(heights, height); below > 0 {
+		return heights[below-1]
+	}
+	return 0
+}
+
+func (v *Validator) answerBelow(_ int, request []byte) ([]byte, error) {
+	if len(request) != 8 {
+		return nil, fmt.Errorf("a height of %d bytes", len(request))
+	}
+	whole := slices.DeleteFunc(slices.Clone(v.Batches.Heights()), func(height uint64) bool { return !v.Notices.Has(height) })
+	return binary.BigEndian.AppendUint64(nil, highestBelow(whole, binary.BigEndian.Uint64(request))), nil
+}
+
+// askBelow returns 0 if the builder has nothing there, or doesn't say. The next pass asks again.
+func (v *Validator) askBelow(ctx context.Context, builder int, height uint64) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
+	defer cancel()
+	reply, err := v.Backbone.Call(ctx, builder, belowService, binary.BigEndian.AppendUint64(nil, height), 8)
+	if err != nil || len(reply) != 8 || binary.BigEndian.Uint64(reply) >= height {
+		return 0
+	}
+	return binary.BigEndian.Uint64(reply)
 }
 
 // Missing counts the batches that this builder should serve and can't: those that

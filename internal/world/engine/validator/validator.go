@@ -116,10 +116,11 @@ type Validator struct {
 	remaking   bool          // see reconsider; it is as if applied were below the tip
 	changed    chan struct{} // closed when either of them does
 	filling    uint64        // see History
-	pruned     uint64        // what is below this height was deleted on purpose
-	lost       uint64        // the lowest batch that it has discarded, or 0
-	stuck      error         // why the keeper can't reach the tip, or nil
-	candidates []candidate   // newest last
+	skipped    skipped
+	pruned     uint64      // what is below this height was deleted on purpose
+	lost       uint64      // the lowest batch that it has discarded, or 0
+	stuck      error       // why the keeper can't reach the tip, or nil
+	candidates []candidate // newest last
 }
 
 // candidate is a block that this builder has derived, and the segments that it did so from.
