@@ -3,6 +3,7 @@ package comet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -60,7 +61,7 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 	}
 	round := a.consensus.Round
 	if a.signing && a.lockedAgainst(request.Hash) {
-		a.hindered(fmt.Errorf("%s: it is locked on another than the proposal", Bound))
+		a.bound(errors.New("it is locked on another than the proposal"))
 		return errLocked
 	}
 	sealer := a.seatOf(request.ProposerAddress)
@@ -74,7 +75,7 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsedIn(request.Hash) >= 0,
 	}
 	if err = a.App.Vet(ctx, p); err != nil && p.Endorsed {
-		a.hindered(fmt.Errorf("%s: it can't check the one that a quorum prevoted for: %w", Bound, err))
+		a.bound(fmt.Errorf("it can't check the one that a quorum prevoted for: %w", err))
 	}
 	return err
 }

@@ -182,6 +182,14 @@ func (e *Engine) hindered(by error) {
 	e.hindrance.Store(&why)
 }
 
+// bound says in the status, and once in the log, that a block which the builder can't use keeps it from voting.
+func (e *Engine) bound(how error) {
+	why := fmt.Sprint(Bound, ": ", how)
+	if was := e.hindrance.Swap(&why); *was != why {
+		e.Log.Warn("not voting", "reason", why)
+	}
+}
+
 // CaughtUp reports whether a builder that has the batches up to a height has
 // all that were final when it started. Its disk can't tell it that, so the answer is
 // no until its relays and a quorum have testified. It may be called from any goroutine.
@@ -232,7 +240,7 @@ func (e *Engine) awaitNewerTip(ctx context.Context) *chain.Notice {
 				return newer
 			}
 			if state := e.latest.Load().consensus.GetRoundState(); state.Step == cstypes.RoundStepCommit && state.ProposalBlock == nil {
-				e.hindered(fmt.Errorf("%s: a quorum has precommitted it, and it has not come", Bound))
+				e.bound(errors.New("a quorum has precommitted it, and it has not come"))
 			}
 		}
 	}
