@@ -18,12 +18,12 @@ const requestService = "roster-request"
 // Passing a request on takes a handshake with each builder, from the quota that also fetches batches. Anybody can repeat a
 // request, so holders' get an eighth of that quota, and a quorum's another. Any more wait for this builder's own turn.
 const (
-	tellEvery set.Ticks = 2
-	tellBurst           = 16
+	tellEveryTicks = 2
+	tellBurst      = 16
 )
 
 func newTellings(tick set.Cadence) map[bool]*rate.Limiter {
-	each := rate.Every(tick.Of(tellEvery))
+	each := rate.Every(tick.Of(tellEveryTicks))
 	return map[bool]*rate.Limiter{false: rate.NewLimiter(each, tellBurst), true: rate.NewLimiter(each, tellBurst)}
 }
 
