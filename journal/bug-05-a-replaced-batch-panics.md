@@ -1,0 +1,12 @@
+# Bug 5: a builder that held a replaced batch panicked at every start
+
+**How it showed.** Three builders of four went back to just before a batch. The fourth had it, and died with `+2/3 committed an invalid block` as they went on.
+
+**Cause.** CometBFT panics at a commit for a block that doesn't follow its tip, and the log replayed that.
+
+**Fix.** Such a block never gets into consensus, and no replay can crash a builder: see bug 2.
+
+**Test.** `TestACommitThatDoesNotFollowTheTipStopsNobody`, in `internal/world/engine/comet`, crashes the old code.
+In `conformance/outside/run fourth-builder-back-soon` the builder now stays up, and says that the chain has forked. That run still failed, as the builder is then not ready, and for bugs 44 and 45.
+
+**Cost.** See bug 2.

@@ -1,0 +1,12 @@
+# Bug 8: a power cut during a vote stopped the chain
+
+**How it showed.** The builders lost power while precommits were on their way. They came back locked on a block that none of them had.
+
+**Cause.** The record of the lock was durable, and the log with the block was not: nobody synced its name, or its folder's. A log that needed mending was also deleted before the new one was written.
+
+**Fix.** The log of bug 7. All that led to a signature is durable before that is made, names included, and no file is replaced before its successor is whole.
+
+**Tests.** `TestNoPowerLossLeavesALockWithoutItsBlock`, in `internal/world/engine/comet`, cuts the power before every write of two heights, and starts a builder on what is left. It fails if the folder's sync is taken out, as does the test of `store.WAL`.
+`conformance/outside/run power-as-votes-fly` failed on the old code, and now passes, through 8 cuts.
+
+**Cost.** One sync of the folder for each height. The two syncs after a builder's own votes have gone, since the signer has those.

@@ -1,0 +1,16 @@
+# Bug 56: builders that were locked on a lost block, or differed on a lost batch, needed operators
+
+**The second is fixed.** A builder that kept running still had a lost batch's items in its ledger, so it refused every block that gave the batch up. With two such of four, nothing passed until they were restarted.
+Now a builder that refuses such a block looks for the batch itself. If a quorum lack it, the keeper makes the ledger again from the disk, as a restart would.
+`TestBuildersThatKeptRunningAgreeThatABatchIsLost`, in `internal/world/engine/comet`, hangs without that. It costs the builder its votes for as long as a start's catching up takes.
+
+**The first is open, since we know no safe way to release a lock.** Bugs 7 and 8 were the ways to lose a locked block with no disk lost. What is left needs every copy of the log gone, while the locks survive in a record or at a witness.
+
+The idea was to release them once every builder says that it lacks the block. Take four builders, of which two have precommitted it, and one is honest and has not. The fourth says that it has nothing.
+It may be honest. Or it may have the block, those two precommits and its own, which is a valid commit. The other three can't tell these apart, and in the second case a release makes a second batch at that height.
+Only denials by 2f + 1 builders show that no commit exists. With 3f + 1 builders those are a quorum, whose prevotes release the locks already.
+
+So the halt stays, the status names it, and [operators](../docs/operations.md#a-halt-with-every-builder-present) decide whether they trust each other.
+`TestOperatorsReleaseBuildersThatAreLockedOnALostBlock` has the expected failure.
+
+**Not tried.** A second copy of a locked block, beside the record, would outlive a damaged log, but not an old disk.
