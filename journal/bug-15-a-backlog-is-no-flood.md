@@ -10,7 +10,13 @@ them while it is silent, and all share a store beside. While arrears wait, the s
 bounded it before: no more than 930 MB of bodies. An origin's latest arrears also restore its credit, which had lapsed in the cut.
 
 **Tests.** `credit/backlog_test.go`, with the ledger of a full-size mesh; `a-long-cut-looks-like-a-flood` and `a-backlog-meets-a-full-pool` in `scenarios/regressions`.
-In the first reproduction nothing is deferred now, and none of 265,305 items expires. Much of that backlog is still covered late, since 60 MB must cross in 3 s.
+In the first reproduction nothing is deferred now, and none of 265,305 items expires.
+
+**At full size,** once, in the simulator: 4,000 relays in 16 shards, 40 builders and 19,000 items/s. Half of the relays were cut off for 35 s, and from 8 s before the heal a tenth squatted
+(`full-blocks`), half of them behind the cut. The five builders that we sampled held at most 594 MB of bodies. The simulator has no true memory. In the siege `hoards-and-answers`, over 80 ticks, one real builder's heap reached 1,284 MB.
+
+**Still open.** That run failed. For 8 s after the heal those builders gained almost nothing, old or new, and the backlog then took 12 s more. So **40,177 of 949,579 items expired** at honest relays, with lives of 50 to 60 s.
+With 500 relays and 5 builders the same run passes. `scenarios/open/a-long-backlog-is-late.toml` shows only the lateness.
 
 **Cost.** Nothing tells a cut from a flood that was kept back. So hostile relays that fall silent can make every builder carry 625,000 items at once, and then 125% of the rating.
 While they do, a busy honest relay's backlog beyond its own savings comes no faster than each of theirs. Relays defer as before, since they have no memory to spare.

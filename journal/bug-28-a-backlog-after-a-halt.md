@@ -6,7 +6,7 @@
 
 **Fix.** A block that has more than admission lets in between two, or the most segments, is followed at once (`chain.Interval`).
 
-**Tests.** `TestABlockThatMayHaveLeftABacklogIsFollowedAtOnce`. The reproduction needs a million items, and is too large for CI. No test runs CometBFT with a block so full.
+**Tests.** `TestABlockThatMayHaveLeftABacklogIsFollowedAtOnce`. The reproduction needs a million items, and is too large for CI. In it none expires now, where 17,191 did just before this change. No test runs CometBFT with a block so full.
 
 **Cost.** Builders derive and vote on full blocks back to back while a backlog lasts, also one of hostile relays' making.
 
