@@ -12,12 +12,15 @@
 - A relay whose clock is behind the last batch accepts nothing, since no batch could include it.
 
 **Tests.** `TestTheChainTakesNoFarDateThatNoClientBearsOut`, `TestTheFirstItemStartsTheChainAfterALongOutage`, `TestNoClockTakesAnItemOffTheDisk`.
-In the first reproduction (`TestClocksThatAreAllAnHourAheadLoseNoItemAndDateNoBatch`) all 486 accepted items are now included, and no batch has a false date. It still fails the audit, for what happens while the false time lasts: items are late, stories say `undecided`, and a builder announces items that it then drops.
+In the first reproduction, on real processes, all 486 accepted items are now included, and no batch has a false date. It still fails the audit, for what happens while the false time lasts: items are late, and a builder announces items that it then drops.
+`TestClocksThatAreAllAnHourAheadLoseNoItem` simulates it. That says nothing of dates, since the simulator's chain judges them by the true time.
 
 **Cost.** After every builder has been down for over 130 s, an idle network makes no empty block, and so no change to its roster, for up to 10 minutes. Its rounds fail meanwhile and grow longer, so the first item may wait for the next.
 
 **Still open.** A false date is still taken if it is under 130 s ahead, or lasts 10 minutes, or one client shares it. The items that it passes are then finally
 expired, and the chain waits for it. `TestTheChainGoesOnPastAFalseDate` is expected to fail.
+
+While all clocks are behind, or less than 130 s ahead, relays also reject valid items for their expiry.
 
 A way back was designed, and not built. A batch at time T makes "never included" final for every expiry up to T, and the ledger forgets the items that expired by then. To go
 back safely, a leap would have to close only the 130 s after the last batch; the batch that goes back would have to bar the next 130 s, as a loss does; and every later head would have to bar

@@ -94,7 +94,7 @@ func TestScenariosThatOnceFailed(t *testing.T) {
 }
 
 // While every node has the false time, items are late and stories say that they don't know. Nothing worse may come of it.
-func TestClocksThatAreAllAnHourAheadLoseNoItemAndDateNoBatch(t *testing.T) {
+func TestClocksThatAreAllAnHourAheadLoseNoItem(t *testing.T) {
 	result, err := search.Try(t.Context(), fixture.Must(os.ReadFile("testdata/clocks/all-ahead.toml")))
 	if err != nil {
 		t.Fatal(err)
