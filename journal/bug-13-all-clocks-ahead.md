@@ -11,7 +11,7 @@
   the first item starts the chain; under a false date none fits, and relays refuse them with a time to retry. The wait ends after 10 minutes, so that stories still get their endings.
 - A relay whose clock is behind the last batch accepts nothing, since no batch could include it.
 
-**Tests.** `TestTheChainTakesNoFarDateThatNoClientBearsOut`, `TestTheFirstItemStartsTheChainAfterALongOutage`, `TestNoClockTakesAnItemOffTheDisk`.
+**Tests.** `TestTheChainTakesNoFarDateThatNoClientBearsOut`, `TestAnExpiredItemBearsNoDateOut` (the first version took any item in the pool for a live one), `TestTheFirstItemStartsTheChainAfterALongOutage`, `TestNoClockTakesAnItemOffTheDisk`.
 In the first reproduction, on real processes, all 486 accepted items are now included, and no batch has a false date. It still fails the audit, for what happens while the false time lasts: items are late, and a builder announces items that it then drops.
 `TestClocksThatAreAllAnHourAheadLoseNoItem` simulates it. That says nothing of dates, since the simulator's chain judges them by the true time.
 

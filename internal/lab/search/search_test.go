@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
@@ -93,15 +94,15 @@ func TestScenariosThatOnceFailed(t *testing.T) {
 	}
 }
 
-// While every node has the false time, items are late and stories say that they don't know. Nothing worse may come of it.
+// While every node has the false time, items are late, stories say that they don't know, and the chain waits. Nothing worse may come of it.
 func TestClocksThatAreAllAnHourAheadLoseNoItem(t *testing.T) {
 	result, err := search.Try(t.Context(), fixture.Must(os.ReadFile("testdata/clocks/all-ahead.toml")))
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, v := range result.Violations {
-		meanwhile := v.Subject == audit.SixTicks || v.What == "a relay gave an item up early" || v.What == "coverage was announced without a proof that verifies"
-		if !meanwhile {
+		meanwhile := []string{"a relay gave an item up early", "coverage was announced without a proof that verifies", "the chain stood still"}
+		if v.Subject != audit.SixTicks && !slices.Contains(meanwhile, v.What) {
 			t.Error(v)
 		}
 	}

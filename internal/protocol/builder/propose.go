@@ -51,7 +51,7 @@ func (b *Builder) propose(e core.Propose) {
 	if why == mesh.Alone && b.mesh.Clock().Trusted() && b.mesh.Roster().Builders() == 1 {
 		why = "" // it has nobody to catch up with, and nobody to leave its turn to
 	}
-	if why == "" && b.mesh.Leapt() && b.mesh.Pending() == 0 {
+	if why == "" && b.mesh.Leapt() && !b.holdsALiveItem() {
 		// The chain's time never goes back. An item that is alive shows that some client's clock agrees, and without one nobody is waiting.
 		why = "its clock is far beyond the last batch, and no item bears that time out"
 	}
@@ -88,6 +88,13 @@ func (b *Builder) propose(e core.Propose) {
 		result.Set, _ = set.Of(waiting...) // they come from the pool, so their origins are in range
 		return result
 	}})
+}
+
+// holdsALiveItem looks at expiries, since a segment that has just come stays in the pool until the next tick.
+func (b *Builder) holdsALiveItem() bool {
+	return slices.ContainsFunc(b.mesh.Pool().Rows(), func(r *pool.Row) bool {
+		return slices.ContainsFunc(r.Pick(r.Live), func(s *set.Segment) bool { return s.Expiry() > b.mesh.Time() })
+	})
 }
 
 // proveProposal dates a proposal as late as it can be: for when the block should go out, on a machine that is busy.

@@ -328,6 +328,29 @@ func TestTheChainTakesNoFarDateThatNoClientBearsOut(t *testing.T) {
 	}
 }
 
+func TestAnExpiredItemBearsNoDateOut(t *testing.T) {
+	s := newTimed(4, 4)
+	accept(t, s.Stage, 0, lasting(s.Stage, 100*time.Second))
+	skewAll(s.Stage, time.Hour)
+	s.restartAll()
+	asked := 0
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		switch e := e.(type) {
+		case core.Covered: // it stays in the pool until the next tick
+			asked++
+			s.Post(from, core.Propose{Request: 1})
+		case core.Proposed:
+			if e.Refusal == nil {
+				t.Errorf("builder %d proposes a batch that is dated %v ahead", from, e.Aggregate.Cutoff.Sub(s.Time()))
+			}
+		}
+		return e
+	}
+	if s.Ticks(20); asked == 0 {
+		t.Error("the item came to no builder")
+	}
+}
+
 // To the nodes this is the same as an outage of an hour.
 func TestTheFirstItemStartsTheChainAfterALongOutage(t *testing.T) {
 	s := newTimed(4, 4)
