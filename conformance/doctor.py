@@ -112,7 +112,7 @@ def coverage_of_another_item(record, facts):
 @caught_by(sealing.coverage_verifies)
 def no_proof_for_a_pending_item(record, facts):
     download = next(d for d in record.downloads if d.what == "coverage")
-    item = next(s for s in facts.accepted if s.answered + TICK < facts.ends_by(s.id) and (s.id in facts.inclusion or not facts.loss[0])
+    item = next(s for s in facts.accepted if s.answered + 3 * TICK < facts.ends_by(s.id) and (s.id in facts.inclusion or not facts.loss[0])
                 and facts.running(download.builder, s.answered, s.answered))
     record.downloads.append(download._replace(key=item.id, sent=item.answered, answered=item.answered, status=404))
 

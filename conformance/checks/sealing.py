@@ -6,6 +6,8 @@ from spec.files import verify_batch, verify_coverage
 
 from .facts import CLOCK_SLACK, group
 
+EVENT_LAG = 50
+
 
 def batches_verify(facts):
     """every batch verifies offline, with no item repeated or expired"""
@@ -54,8 +56,15 @@ def coverage_verifies(facts):
             except Invalid as why:
                 yield f"{where}: {why}"
         elif (download.status == 404 and download.answered + CLOCK_SLACK < facts.ends_by(download.key)
-              and facts.running(download.builder, download.sent, download.answered) and not _in_a_lost_batch(facts, download)):
+              and facts.running(download.builder, download.sent, download.answered)
+              and not _decided(facts, download) and not _in_a_lost_batch(facts, download)):
             yield f"{where}: not found"
+
+
+def _decided(facts, download):
+    """Whether the item's batch had been announced. It may be dated a little later than that."""
+    batch = facts.settlement.get(download.key)
+    return batch and facts.finalized.get(batch.height, NEVER) <= download.answered + EVENT_LAG
 
 
 def _in_a_lost_batch(facts, download):

@@ -8,6 +8,8 @@ from spec.files import verify_coverage
 
 from .facts import SLACK, TICK, Miss, group
 
+EVENT_LAG = 50  # an item leaves the pool when its batch is decided, which can be before the batch's own time
+
 
 def sealing(j):
     """Promises 1 to 4, and 6."""
@@ -53,7 +55,7 @@ def proofs(j):
                 verify_coverage(j.domain, j.r.files[a.said], bytes.fromhex(a.key))
             except Invalid as why:
                 yield Miss(5, "a proof does not verify", f"{a.key[:12]}, {j.where(a)}: {why}")
-        elif a.status == 404 and a.answered + SLACK < min(s.expiry, j.settled.get(a.key, (0, NEVER))[1]):
+        elif a.status == 404 and a.answered + SLACK < min(s.expiry, j.settled.get(a.key, (0, NEVER))[1]) and a.answered + EVENT_LAG < j.heard.get(j.settled.get(a.key), NEVER):
             if any(s.sent < j.heard[key] and key[1] < a.answered for key in j.unseen):
                 j.seen["404s for proofs of items in batches that were decided and never served"] += 1
             else:
