@@ -10,4 +10,4 @@ On real processes the lab now sees when each of the chain's batches is sealed, s
 **Tests.** `TestTimeliness`, `TestABlockThatIsDatedAheadIsHeldUntilATickBeforeItsTime`. The first case passes, also with its hostile seats picked for the new order of turns.
 
 **Cost.** While a proposal needs over three ticks to reach a quorum, no block is made; before, enough rounds would have let one through, with a false date.
-After k lost rounds whose proposers were not down, a proposer that is quick waits k seconds, less a tick.
+After k lost rounds whose proposers were not down, a proposer that is quick waits k half-seconds, less a tick. The first form of this fix halted a starved chain: see [bug 30](bug-30-starved-proposers.md).

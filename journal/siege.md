@@ -58,7 +58,7 @@ Longer rounds did not end the halt. A voter guessed the size from the items that
 | **count the proposals that were unavailable** | that happens only under attack, or in a real shortage, so other runs are as they were |
 
 After one, a proposer takes only 16,384 items that came late. Known equivocators always have that bound, and a final block now shows them up. From the third, blocks halve, which is for rivals that came in time.
-A voter also waits longer after each. **The attack still costs a round at each height:** blocks came every 8.7 s, where the interval was 4. We have not run it at full size, nor with rivals that all come in time.
+A voter also waits longer after each. **The attack still cost a round at each height** ([until later](bug-57-private-blocks.md)): blocks came every 8.7 s, where the interval was 4. We have not run it at full size, nor with rivals that all come in time.
 
 ## What failed
 

@@ -29,7 +29,7 @@ type App interface {
 	// Tip returns the newest notice that Finalize has made durable, or nil.
 	Tip() *Notice
 	// Propose seals a batch for the height after the tip. It dates it later than it expects to be done by a
-	// lead, which is how much longer the engine waits for it than in a first round, and holds it if it is early.
+	// lead, and holds it if it is early. See Lead.
 	Propose(_ context.Context, lead time.Duration) (*Block, error)
 	// Vet returns nil if this builder may vote for a block at the height after
 	// the tip. The batch is then on its disk.
@@ -72,6 +72,12 @@ const MaxAge set.Ticks = 2
 // a proposer that is slow, or far away, dates its block ahead instead.
 func (p Proposal) Timely(tick set.Cadence) bool {
 	return p.Endorsed || p.Arrived.Sub(p.Head.Time).Abs() <= tick.Of(MaxAge)
+}
+
+// Lead is by how much a proposer dates its block ahead, in a round with some timeout. It is half of what
+// failed rounds have added, so that the time to draft a block and the time to send it both grow.
+func Lead(g *genesis.Genesis, timeout time.Duration) time.Duration {
+	return (timeout - ProposeTimeout(g, 0)) / 2
 }
 
 // Hold is how long a proposer keeps a block that it has dated ahead by a lead. It lets it go a tick

@@ -111,7 +111,7 @@ func (c *consensus) askForProposal() {
 	}
 	turns := chain.Turns(c.roster, c.ledger.Tip().Height+1)
 	c.attempt, c.turn = c.attempt+1, turns[c.round%len(turns)]
-	attempt, lead, proposer := c.attempt, c.lead(), c.hosts[c.builder(c.turn)]
+	attempt, lead, proposer := c.attempt, chain.Lead(c.genesis, chain.ProposeTimeout(c.genesis, c.slow)), c.hosts[c.builder(c.turn)]
 	_, reached := c.quorum(proposer.node)
 	if reached && c.told[c.turn] == c.ledger.Tip().Height {
 		c.post(proposer.actor, 0, func() {
@@ -131,10 +131,6 @@ func (c *consensus) askForProposal() {
 			c.askForProposal()
 		}
 	})
-}
-
-func (c *consensus) lead() time.Duration {
-	return chain.ProposeTimeout(c.genesis, c.slow) - chain.ProposeTimeout(c.genesis, 0)
 }
 
 func (p *process) proposed(e core.Proposed) {

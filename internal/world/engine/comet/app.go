@@ -37,7 +37,7 @@ func (a application) PrepareProposal(_ context.Context, request *abci.RequestPre
 	timeout := a.config.Propose(a.consensus.Round)
 	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
-	block, err := a.App.Propose(ctx, timeout-chain.ProposeTimeout(a.Genesis, 0))
+	block, err := a.App.Propose(ctx, chain.Lead(a.Genesis, timeout))
 	if err != nil {
 		a.Log.Warn("no batch to propose", "height", request.Height, "err", err)
 		return &abci.ResponsePrepareProposal{}, nil

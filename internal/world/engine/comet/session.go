@@ -168,6 +168,7 @@ func (s *session) admit(from int, message proto.Message) bool {
 	switch m := message.(type) {
 	case *cmtcons.Proposal:
 		s.arrivals.note(from, m.Proposal.BlockID.Hash, s.Now())
+		return len(m.Proposal.Signature) > 0 // see announce
 	case *cmtcons.Vote:
 		if t := s.Trust(); t.Former(uint64(m.Vote.GetHeight())) || t.Expired(s.Now()) != nil {
 			return false

@@ -125,6 +125,7 @@ func (s signer) SignProposal(chainID string, proposal *cmtproto.Proposal) (err e
 	if err := s.maySign(step{proposal.Height, proposal.Round, proposal.Type}); err != nil {
 		return err
 	}
+	s.announce(*proposal)
 	if proposal.Signature, err = s.key.Sign(types.ProposalSignBytes(chainID, proposal)); err != nil {
 		return err
 	}

@@ -1,8 +1,12 @@
 package comet
 
 import (
+	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/tmhash"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -76,4 +80,11 @@ func (s *session) timeRound(failed []int) {
 	}
 	first := s.consensusConfig()
 	s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = first.Propose(-down), first.Prevote(-down), first.Precommit(-down)
+}
+
+// announce sends a proposal at once, unsigned. Voters judge a block's time by when they first hear its hash, and
+// the signed one waits for the disk, and then for its proposer's own vetting, which can take longer than they allow.
+func (s *session) announce(unsigned cmtproto.Proposal) {
+	s.arrivals.note(s.Backbone.Self(), unsigned.BlockID.Hash, s.Now())
+	s.board.TryBroadcast(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.Proposal{Proposal: unsigned}})
 }

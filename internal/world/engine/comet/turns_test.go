@@ -43,24 +43,41 @@ func TestTurnsAreDealtAndThatOfABuilderThatIsDownLengthensNoOther(t *testing.T) 
 	c.await("two turns to be taken over", func() bool { return takenOver.Load() >= 2 })
 }
 
-// Each draft is done over two ticks after the time that its builder gives it, as on a machine that is short of cores.
-func TestProposersThatAreSlowerThanTheyThinkGetTimelyBlocksThrough(t *testing.T) {
-	for name, builders := range map[string]int{"by the engine's lead": 4, "by its own, with an engine that gives none": 1} {
+// On a machine that is short of cores, any step of a proposal may take longer than the first round, or than a block may be old.
+func TestSlowProposersGetTimelyBlocksThrough(t *testing.T) {
+	const delay = 1800 * time.Millisecond
+	for name, slow := range map[string]struct {
+		builders                    int
+		choosing, drafting, vetting time.Duration
+		noLead                      bool
+	}{
+		"before they date a block":                  {builders: 4, choosing: delay},
+		"after they have":                           {builders: 4, drafting: delay},
+		"and their engine gives them no lead":       {builders: 1, drafting: delay, noLead: true},
+		"over their own, which holds up its gossip": {builders: 4, vetting: delay},
+	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCouncil(t, builders)
+			c := newCouncil(t, slow.builders)
+			var starved atomic.Int64 // 1, once they are
 			for _, s := range c.seats {
 				s.wrap = func(app chain.App) chain.App {
-					return hooked{App: app, propose: func(ctx context.Context, lead time.Duration) (*chain.Block, error) {
-						if builders == 1 {
+					propose := func(ctx context.Context, lead time.Duration) (*chain.Block, error) {
+						if time.Sleep(slow.choosing * time.Duration(starved.Load())); slow.noLead {
 							lead = 0
 						}
 						return app.Propose(ctx, lead)
+					}
+					return hooked{App: app, propose: propose, vetted: func(p chain.Proposal, _ error) {
+						if p.Proposer == s.index {
+							time.Sleep(slow.vetting * time.Duration(starved.Load()))
+						}
 					}}
 				}
 			}
 			c.start()
-			c.sluggish.Store(int64(1200 * time.Millisecond))
-			c.advance(3, c.seats...)
+			starved.Store(1)
+			c.sluggish.Store(int64(slow.drafting))
+			c.advance(2, c.seats...)
 		})
 	}
 }
