@@ -108,6 +108,15 @@ func (b *Batches) Has(height uint64) bool {
 	return found
 }
 
+// Size is a little more than Get would return, or 0 if there is no file. It reads none of it.
+func (b *Batches) Size(height uint64) int {
+	info, err := b.dir.fs.Stat(b.dir.join(batchName(height)))
+	if err != nil {
+		return 0
+	}
+	return int(info.Size())
+}
+
 // Discard forgets a height whose file is damaged or gone.
 func (b *Batches) Discard(height uint64) {
 	b.writing.Lock()

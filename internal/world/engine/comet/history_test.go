@@ -17,19 +17,19 @@ import (
 )
 
 // intercept has a function run before a builder answers any call for its history. It may close the connection.
-func (s *seat) intercept(first func(net.Conn)) {
+func (s *seat) intercept(first func(service string, conn net.Conn)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, service := range []string{"chain-notice", "chain-batch"} {
+	for _, service := range []string{"chain-notice", "chain-batch", "chain-run"} {
 		answer := s.services[service]
 		s.services[service] = func(from genesis.Node, conn net.Conn) {
-			first(conn)
+			first(service, conn)
 			answer(from, conn)
 		}
 	}
 }
 
-// The builders are far apart, and the one that has the history drops some calls.
+// The builders are far apart, and the one that has the history drops some calls, and all that ask for a run.
 func TestTheChainGivesUpNothingThatAnHonestBuilderIsServing(t *testing.T) {
 	const pending, included = 58_000, 59_000 // which live for two minutes
 	c := newCouncil(t, 4)
@@ -45,14 +45,14 @@ func TestTheChainGivesUpNothingThatAnHonestBuilderIsServing(t *testing.T) {
 	c.outwait()
 	c.forgetSignaturesUnknownTo(survivor)
 	var calls atomic.Int32
-	survivor.intercept(func(conn net.Conn) {
-		if time.Sleep(500 * time.Millisecond); calls.Add(1)%20 == 0 {
+	survivor.intercept(func(service string, conn net.Conn) {
+		if time.Sleep(500 * time.Millisecond); calls.Add(1)%20 == 0 || service == "chain-run" {
 			_ = conn.Close()
 		}
 	})
 	for _, s := range wiped {
 		s.start()
-		s.intercept(func(net.Conn) { time.Sleep(500 * time.Millisecond) })
+		s.intercept(func(string, net.Conn) { time.Sleep(500 * time.Millisecond) })
 	}
 	c.offer(c.Segment(fixture.Tick+1, 0, pending))
 	survivor.awaitIncluded(pending)
@@ -61,33 +61,33 @@ func TestTheChainGivesUpNothingThatAnHonestBuilderIsServing(t *testing.T) {
 	}
 }
 
-// Each call takes three round trips, so the time before it votes depends on how many it has under way.
+// Each call takes three round trips, so the time before it votes depends on how many it makes.
 // All that came before it is former builders', whose notices are checked each by the one above.
-func TestANewBuilderFetchesManyHeightsAtOnce(t *testing.T) {
+func TestANewBuilderFetchesManyHeightsInACall(t *testing.T) {
 	c := newCouncil(t, 4, 3)
 	founders, joiner := c.seats[:3], c.seats[3]
 	for _, s := range founders {
 		s.start()
 	}
-	c.advance(30, founders...)
+	const heights = 60
+	c.advance(heights, founders...)
 	founders[0].change(joiner.index, joiner.key.Builder("joiner:1"), founders...)
 	c.advance(2, founders...)
-	const many = 10
-	var waiting atomic.Int32
-	var enough atomic.Bool
+	var calls atomic.Int32
 	for _, s := range founders {
-		s.intercept(func(net.Conn) {
-			defer waiting.Add(-1)
-			if waiting.Add(1) >= many {
-				enough.Store(true)
+		s.intercept(func(service string, _ net.Conn) {
+			if service != "chain-run" && calls.Add(1) > heights {
+				time.Sleep(3 * time.Second) // so that a slow machine can't make up the count before the runs are in
 			}
 			time.Sleep(500 * time.Millisecond)
 		})
 	}
 	joiner.startAfter(founders[0].roster.Current())
-	if c.advance(1, joiner); !enough.Load() {
-		t.Errorf("it never had %d calls under way", many)
+	c.await("the history", func() bool { return joiner.batches.Has(1) })
+	if calls.Load() >= 2*heights {
+		t.Errorf("it made %d calls for about %d heights", calls.Load(), heights)
 	}
+	c.advance(1, joiner)
 }
 
 // feeds stands for a builder's relays, which are all of one shard. The first lies.

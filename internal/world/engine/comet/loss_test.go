@@ -146,6 +146,7 @@ func TestABuilderThatDolesOutLostBatchesCannotKeepTheChainHalted(t *testing.T) {
 	}
 	miser.deaf.Store(true)
 	miser.start()
+	miser.Handle("chain-run", func(_ genesis.Node, conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
 	var doled [4]atomic.Int64 // when, to each builder
 	miser.Handle("chain-batch", func(from genesis.Node, conn net.Conn) {
 		request := make([]byte, 5+chain.HeadBytes)

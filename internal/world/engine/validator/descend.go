@@ -13,17 +13,18 @@ import (
 // widest bounds the heights that are fetched at once. A call takes three round trips, and a horizon has tens or hundreds of blocks.
 const widest = 32
 
+func (v *Validator) width() int { return min(widest, callsEach*max(2, len(v.Backbone.Others()))) }
+
 // A step fetches something of one height. It closes here once the height's notice is on the disk, and above is that of the height above, or nil.
 type step func(_ context.Context, height uint64, above <-chan struct{}, here chan<- struct{}) (*chain.Notice, error)
 
 // descend takes a step at each height from top down to just above floor, many at once, and yields their results in that order.
 // It ends with the first that fails.
-func (v *Validator) descend(ctx context.Context, top, floor uint64, take step) iter.Seq2[*chain.Notice, error] {
+func descend(ctx context.Context, top, floor uint64, width int, take step) iter.Seq2[*chain.Notice, error] {
 	type result struct {
 		notice *chain.Notice
 		err    error
 	}
-	width := min(widest, callsEach*max(2, len(v.Backbone.Others())))
 	return func(yield func(*chain.Notice, error) bool) {
 		var steps sync.WaitGroup
 		defer steps.Wait()
@@ -71,7 +72,14 @@ func (v *Validator) history(ctx context.Context, tip *chain.Notice, top, floor u
 		return n, err
 	}
 	return func(yield func(*chain.Notice, error) bool) {
-		for n, err := range v.descend(ctx, top, floor, take) {
+		var beside sync.WaitGroup
+		defer beside.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if width := uint64(v.width()); top > floor+width && !v.Batches.Has(top-width) {
+			beside.Go(func() { v.fetchRuns(ctx, tip, top, floor) })
+		}
+		for n, err := range descend(ctx, top, floor, v.width(), take) {
 			if !yield(n, err) || err != nil || n.Head.Previous.Add(chain.Horizon) <= tip.Head.Time {
 				return
 			}

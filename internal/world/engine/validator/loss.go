@@ -52,7 +52,7 @@ func (v *Validator) recall(ctx context.Context, tip *chain.Notice, lost chain.Lo
 			}
 		}
 	}
-	for n, err := range v.descend(ctx, lost.Height, tip.Head.Barred.Height, take) {
+	for n, err := range descend(ctx, lost.Height, tip.Head.Barred.Height, v.width(), take) {
 		if err != nil && !errors.Is(err, ErrLost) {
 			return nil, err
 		}
