@@ -1,5 +1,7 @@
 # Going on without a batch
 
+*Since then, tags in the notices have ended the barring of items ([bug 18](bug-18-a-lost-batch-bars-other-items.md)), and the wait for a slow builder has changed ([bug 17](bug-17-batches-given-up-while-served.md)).*
+
 ## The problem
 
 The next batch depends on which items the last 130 s included, and only batches say that. So when every copy of one was lost, the chain halted, and the way back was a new genesis.

@@ -1,0 +1,17 @@
+# Bug 17: the chain gave up batches that an honest builder was serving
+
+**How it showed.** Three builders of four lost their disks. The fourth had everything, and answered each call in 0.5 s. The others skipped batches all the same, and the chain finalized their loss.
+
+**Cause.** After 10 s of catching up, which is less than an ordinary one took, the last builder to be asked had no time at all to answer. Patience went by the clock, and not by whether anything was arriving.
+A call that failed, as one does when its builder is busy, counted at once as one that had nothing. And `catchUp` indexed an empty list if the tip's own notice was lost while a newer tip came.
+
+**Fix.** Once a quorum lack something, the rest have 3 s from the last true answer, or 64 KiB, that any of them sent, and failed calls are made again. Those that had things are asked first, and no builder gets more calls than it will take.
+The whole wait ends after 45 s, which includes any time for which batches turn up after a skip. The keeper now has the tip's notice in hand, so there is no empty list; no test reaches that race.
+
+**Tests.** `TestTheChainGivesUpNothingThatAnHonestBuilderIsServing`, in `comet`, and `TestNothingIsLostWhileItArrivesAtAUsefulRateWithinABound`, in `validator`.
+On real processes, the three wiped builders skipped nothing, and the one whose log we read voted 6.5 s after it heard of the tip. `tidewater forks --hostile --seed 5061 --count 1` passes.
+
+**Cost.** A hostile builder that alone has the history can hold the chain up for 45 s, where it was about 20: it need only send 22 KB/s, true or not. A dead builder adds 3 s to each finding of a loss.
+
+**What is left.** A history that takes over 45 s to arrive is still given up in part, as a rated one from a single builder would be. Waiting for it would expire the items that wait.
+Since [bug 18](bug-18-a-lost-batch-bars-other-items.md) that bars no item, and the backfill goes on fetching the batches.

@@ -1,0 +1,28 @@
+# Bug 18: a lost batch barred up to 130 s of items that were never in it
+
+**How it showed.** With every builder wiped or rolled back, 124 to 229 acknowledged items expired beside a running chain, and new ones got 422.
+
+**Cause.** Only a batch said which items it included. Without it, the ledger had to rule out all that it could have had.
+
+**Fix.** Each settled row of a notice has an 8-byte tag for every item that it includes. Relays keep a horizon of notices, now on disk too. A builder that skips a batch first gets the notices back,
+each shard's part from its own relays or through another builder, and takes an item with such a tag as a repeat. A head has a *bar* beside its loss, which is set only where a part can't be had.
+The tags are fetched before the skip. Fetched afterwards, every builder would once have lacked them, and would vote for a hostile proposer's bar.
+
+| option | why not, or why |
+| --- | --- |
+| a bare prefix of the ID | Anybody can make two items with one prefix in 2^32 tries. After a loss, builders with and without the batch would differ on them. |
+| the ledger goes by prefixes always, and needs no batches | The same two items would get a wrong story with no loss at all. |
+| relays work the list out from the segments that they held | It costs no bytes, but one segment that a hostile origin kept from its shard spoils it. |
+| **a hash of the batch's root and the ID** | A collision takes 2^64 tries over the batch's items, is with the maker's own item, and matters only if that batch is lost. |
+
+Censuses now list all that was included above the loss. A story that a restart left `included` but not final, in a batch since lost, ends by its tag; a first version of this fix let it become `lost`.
+
+**Tests.** `TestALostBatchCostsNoItemThatWasNotInIt`, in `node`; `TestBuildersPutLostNoticesTogetherFromEachOthersRelays`, in `comet`; `TestTagsStandInForALostBatch`, in `chain`. Conformance no longer excuses a 422 or an item left out after a loss, and fails on any bar.
+In `conformance/outside/run all-builders-wiped all-builders-rolled-back` all 2,626 accepted items were included. In `builders-forget-a-decision` 1 of 1,115 was never included, and the check found no block that owed it. None was included twice.
+
+**Cost.** 8 bytes for each included item, in the block and in one shard's notice, and 16 in each head. `BenchmarkRatedNotice`, with 42,500 items, goes from 373 to 713 KB in one mesh, and from 109 to 131 KB in 16 shards.
+The rest is arithmetic, and was not run at full size. At the rating a relay takes 160 KB/s more in one mesh and 10 KB/s in shards, and holds 21 MB or 1.3 MB more. In one mesh, 10 s that have two notices come to the very bound of 8.9 MB/s.
+A rated block grows by 1.6 MB, which the builders must gossip. A relay syncs one more file a block. While tags stand in, drafting hashes each item once for each lost batch.
+
+**What is left.** If a batch is lost, and some shard's part of its notice is gone from every builder and every relay that feeds one, nothing says what it included, and the bar is the only way to include nothing twice.
+That takes the loss of those relays' disks too, their absence for over 5 s as the builders return, or builders that all fail in the second before that shard has heard.

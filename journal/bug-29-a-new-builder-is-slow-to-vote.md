@@ -1,0 +1,18 @@
+# Bug 29: a new or wiped builder took up to 98 s to vote
+
+**How it showed.** In `conformance/outside/run new-builder-needed` the chain stood still for 98 s or more, with one builder of four down and another new.
+
+**Cause.** A builder needs 130 s of notices and batches before it votes. It fetched four at a time, each on a new connection, and former builders' notices one at a time, since each is checked by the one above.
+
+**Fix.** It fetches up to 32 heights at once, from the top down, and only the checking waits for the height above. Beside that it asks for runs of 24 small blocks in one call. Runs only fill the disk, so one that is withheld delays nothing.
+
+| in that scenario | the longest wait for a block |
+| --- | --- |
+| many heights at once, and no runs | 22.5 and 15.5 s, on busy cores; 12 are allowed |
+| with runs | 3.0 s, and no item expired; the new builder had 101 blocks 2.5 s after it heard of them |
+
+**Test.** `TestANewBuilderFetchesManyHeightsInACall`, in `comet`.
+
+**Cost.** The first few heights may come twice, and some beyond the horizon come early. Up to 16 MB of runs are in memory.
+
+**What is left.** At the rating the horizon is 780 MB, which takes as long as the line does; that was not run. A wiped builder that can't hear from another waits for a different reason, which is bug 55.
