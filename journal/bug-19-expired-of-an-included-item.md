@@ -22,4 +22,4 @@
 - A relay that is sent an included item again says `accepted` until a block settles that copy, on a new disk too. It can't tell that from a new item, so the only cure would hold up every acknowledgement for two minutes after each start.
 - An item that a lost batch may have had, and that no later one settles, stays `undecided`. That goes with bug 26.
 
-**Tried, and not kept.** An ending that a search brought back first waited for a checkpoint, like any other. A client that had been told `final` then heard it again as not final. The next life would search again, so it now needs no disk.
+**Tried, and not kept.** An ending that a search brought back first waited for a checkpoint, like any other. A client that had been told `final` then heard it again as not final. The next life would search again, so it now needs no disk. And findings first had only the items that were asked for, each with a commit and a leaf. A peer's allowance then gave a wiped relay about four stories a second, and conformance's `chain` left over 1,000 untold. Now they have the relay's other items of that batch too.

@@ -69,7 +69,7 @@ func (in *Included) Evidence(certificate []byte, id item.ID) ([]byte, bool) {
 	w.Count(len(certificate))
 	w.Bytes(certificate)
 	w.Bytes(id[:])
-	in.writeOpening(&w, position)
+	in.writeOpening(&w, position, -1)
 	return w.Buffer(), true
 }
 
@@ -84,22 +84,34 @@ func (in *Included) position(id item.ID) (int, bool) {
 	return 0, false
 }
 
-func (in *Included) writeOpening(w *codec.Writer, position int) {
-	w.Count(position)
-	w.Bytes(in.leaves[position/leafIDs])
-	w.Bytes(in.tree.path(position / leafIDs))
+// writeOpening leaves out a leaf whose index is that of the opening before, and returns its own.
+func (in *Included) writeOpening(w *codec.Writer, position, before int) (index int) {
+	if w.Count(position); position/leafIDs != before {
+		w.Bytes(in.leaves[position/leafIDs])
+		w.Bytes(in.tree.path(position / leafIDs))
+	}
+	return position / leafIDs
+}
+
+// opened is a leaf that has been checked, or the zero value.
+type opened struct {
+	index int
+	leaf  []byte
 }
 
 // readOpening fails the reader unless what comes next shows that a head's batch includes an item.
-func readOpening(r *codec.Reader, head Head, id item.ID) {
-	items := int(head.Items)
+func readOpening(r *codec.Reader, head Head, id item.ID, o opened) opened {
+	items, under := int(head.Items), true
 	position := r.Index("position", items)
-	index, leaves := position/leafIDs, (items+leafIDs-1)/leafIDs
-	leaf := r.Bytes(hashBytes * min(leafIDs, items-index*leafIDs))
-	path := r.Bytes(hashBytes * depthFor(leaves))
-	if r.OK() && (item.ID(leaf[position%leafIDs*hashBytes:]) != id || climb(index, leaf, path) != head.Included) {
+	if index, leaves := position/leafIDs, (items+leafIDs-1)/leafIDs; o.leaf == nil || o.index != index {
+		o = opened{index, r.Bytes(hashBytes * min(leafIDs, items-index*leafIDs))}
+		path := r.Bytes(hashBytes * depthFor(leaves))
+		under = r.OK() && climb(index, o.leaf, path) == head.Included
+	}
+	if r.OK() && (!under || item.ID(o.leaf[position%leafIDs*hashBytes:]) != id) {
 		r.Failf("item %v is not under the head of batch %d", id, head.Height)
 	}
+	return o
 }
 
 // OpenEvidence checks what Included.Evidence returned, and returns the item and the head of its batch.
@@ -113,7 +125,7 @@ func OpenEvidence(file []byte, v Verifier) (item.ID, Head, error) {
 		return item.ID{}, Head{}, err
 	}
 	id := r.Hash()
-	readOpening(&r, head, id)
+	readOpening(&r, head, id, opened{})
 	if err := r.Finish(); err != nil {
 		return item.ID{}, Head{}, fmt.Errorf("%w: evidence: %w", ErrMalformed, err)
 	}

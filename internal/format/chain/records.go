@@ -2,13 +2,18 @@ package chain
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
 )
+
+// Findings have at most maxFound items of one batch. Those that were not asked for may take maxOtherLeaves, which is 64 KiB.
+const maxFound, maxOtherLeaves = 512, 8
 
 // Records is a builder's finalized batches, from which it answers what its memory can't.
 // Its methods may read the disk, and are called off the builder's loop.
@@ -123,24 +128,51 @@ func reachesBack(r Records, first, last uint64, since item.Time) bool {
 	return oldest != nil && oldest.Head.Previous < since || newest != nil && newest.Head.Lost.Height+1 >= first
 }
 
+// writeFound adds to the items that were asked for some others that came through the same relays. One that
+// has lost its disk will be asked about those next, and they cost little beside the commit and the leaves.
 func writeFound(w *codec.Writer, r Records, height uint64, ids []item.ID) {
 	n, b := r.Notice(height), r.Batch(height)
 	if n == nil || b == nil {
 		return
 	}
-	var bodies []item.Body
-	for id, body := range b.Items() {
-		if slices.Contains(ids, id) {
-			bodies = append(bodies, body)
-		}
+	seats := make(map[genesis.Seat]bool)
+	for seat, e := range seated(b) {
+		seats[seat] = seats[seat] || slices.Contains(ids, e.ID)
 	}
-	included := IncludedIn(b)
+	var bodies []item.Body
+	var positions []int
+	position, others, leaves := 0, 0, 0
+	for seat, e := range seated(b) {
+		asked := slices.Contains(ids, e.ID)
+		if asked || seats[seat] && others < maxFound-MaxInquiry && leaves < maxOtherLeaves {
+			if len(positions) == 0 || positions[len(positions)-1]/leafIDs != position/leafIDs {
+				leaves++
+			}
+			if bodies, positions = append(bodies, e.Body), append(positions, position); !asked {
+				others++
+			}
+		}
+		position++
+	}
+	included, leaf := IncludedIn(b), -1
 	w.Bytes(n.Certificate())
 	w.Count(len(bodies))
-	for _, body := range bodies {
-		position, _ := included.position(body.ID())
+	for i, body := range bodies {
 		w.Bytes(body)
-		included.writeOpening(w, position)
+		leaf = included.writeOpening(w, positions[i], leaf)
+	}
+}
+
+// seated yields a batch's included items, in the order of their positions, with the seats of their segments.
+func seated(b *batch.Batch) iter.Seq2[genesis.Seat, batch.Entry] {
+	return func(yield func(genesis.Seat, batch.Entry) bool) {
+		for _, p := range b.Parts {
+			for _, e := range p.Entries {
+				if e.Body != nil && !yield(genesis.Seat{Shard: p.Name.Shard, Origin: p.Name.Origin}, e) {
+					return
+				}
+			}
+		}
 	}
 }
 
@@ -151,15 +183,16 @@ func OpenFindings(encoded []byte, v Verifier) (*Findings, error) {
 	for range r.Count("absent items", MaxInquiry, hashBytes) {
 		f.Absent = append(f.Absent, r.Hash())
 	}
-	for left := MaxInquiry; r.OK() && r.More(); {
+	for r.OK() && r.More() {
 		head, commit := readCertified(&r)
-		found, count := Found{Head: head}, r.Count("items", left, item.HeaderSize)
-		if left -= count; count == 0 {
-			r.Failf("batch %d is named for no item", head.Height)
+		found, count := Found{Head: head}, r.Count("items", maxFound, item.HeaderSize)
+		if count == 0 || len(f.Included) == MaxInquiry {
+			r.Failf("batch %d is named for no item, or is one too many", head.Height)
 		}
+		var last opened
 		for range count {
 			if body := r.Body(); r.OK() {
-				readOpening(&r, head, body.ID())
+				last = readOpening(&r, head, body.ID(), last)
 				found.Bodies = append(found.Bodies, body)
 			}
 		}

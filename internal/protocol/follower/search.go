@@ -29,7 +29,7 @@ func (h *Follower) Search(ids []item.ID, earliest item.Time) bool {
 	return true
 }
 
-// searched keeps of a peer's findings what was asked for and is believed. Builders take turns, so that
+// searched keeps of a peer's findings the batches that were asked for and are believed. Builders take turns, so that
 // one which denies everything is not the only one asked. Relays, which pass a search on, come after a failure.
 func (h *Follower) searched(q *inquiry, f *chain.Findings, trail *chain.Trail) *chain.Findings {
 	if f == nil {
@@ -38,7 +38,7 @@ func (h *Follower) searched(q *inquiry, f *chain.Findings, trail *chain.Trail) *
 	unasked := func(id item.ID) bool { return !slices.Contains(q.sought, id) }
 	f.Absent = slices.DeleteFunc(f.Absent, func(id item.ID) bool { return unasked(id) || f.Through < q.tip })
 	f.Included = slices.DeleteFunc(f.Included, func(found chain.Found) bool {
-		return slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return unasked(b.ID()) }) ||
+		return !slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return !unasked(b.ID()) }) ||
 			!h.believes(found.Head, trail) || h.contradiction(found.Head) != nil
 	})
 	h.searchTurn, h.searchAt = h.searchTurn+1, 0

@@ -14,6 +14,8 @@ import (
 const (
 	// maxSought items that have no story may wait for a search: two seconds' worth.
 	maxSought = 4 * chain.MaxInquiry
+	// After maxFound stories, at 10 MB, a search begins one only for an item that it was for.
+	maxFound = 1 << 16
 	// absentFor is how long a builder's word that an item is in no batch is passed on.
 	absentFor set.Ticks = 2
 )
@@ -32,6 +34,8 @@ type recall struct {
 	absent map[item.ID]time.Duration // when a builder last said so of one of those
 	// Clients and the disk take turns, since strangers can ask about anything.
 	clientsNext bool
+	searched    []item.ID // in the last search
+	begun       int       // stories, by searches
 }
 
 // Tell is Story for clients. It returns ErrCatchingUp until it can vouch for the answer, and sets about that.
@@ -82,7 +86,7 @@ func (r *Relay) search() {
 	if len(ids) == 0 || !r.mesh.Follower().Search(ids, earliest) {
 		return
 	}
-	if r.clientsNext { // a client that is still waiting asks again
+	if r.searched = ids; r.clientsNext { // a client that is still waiting asks again
 		r.sought = slices.Delete(r.sought, 0, len(ids))
 	}
 	r.clientsNext = !r.clientsNext
@@ -113,7 +117,13 @@ func (r *Relay) recalled(f *chain.Findings) {
 	}
 	for _, found := range f.Included {
 		for _, body := range found.Bodies {
-			if id := body.ID(); body.Expiry().Add(core.StoryRetention) < r.mesh.Time() && r.stories.byID[id] == nil {
+			id := body.ID()
+			if r.stories.byID[id] == nil {
+				if r.begun++; r.begun > maxFound && !slices.Contains(r.searched, id) {
+					continue
+				}
+			}
+			if body.Expiry().Add(core.StoryRetention) < r.mesh.Time() && r.stories.byID[id] == nil {
 				r.absent[id] = r.mesh.Steady() // its story would be forgotten by now
 			} else if r.mesh.Tally().Vouches(found.Head) {
 				r.stories.found(body, found.Head.Height)

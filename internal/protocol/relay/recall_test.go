@@ -91,6 +91,25 @@ func TestAnEndingThatAWipedRelayFindsAgainIsFinalAtOnce(t *testing.T) {
 	}
 }
 
+func TestOneSearchBringsBackAllOfARelaysStoriesInABatch(t *testing.T) {
+	const items = 20
+	s := newSaga(t)
+	for nonce := range items {
+		accept(t, s.Stage, nonce%2, s.Body(nonce))
+	}
+	s.blocks(10)
+	s.Kill(0)
+	s.Nodes[0].Disk = core.Recovered{}
+	s.Start(0)
+	s.blocks(10)
+	s.hear(s.Body(0), 2)
+	for nonce := range items {
+		if story, _ := s.Relay(0).Story(s.Body(nonce).ID()); story.Final != (nonce%2 == 0) {
+			t.Errorf("item %d was sent to relay %d, and relay 0 has %+v", nonce, nonce%2, story)
+		}
+	}
+}
+
 func TestARelayDeniesAnItemOnlyOnTheWordOfABuilderThatHasEveryBatch(t *testing.T) {
 	for name, c := range map[string]struct {
 		spoil func(*saga)
