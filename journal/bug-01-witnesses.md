@@ -13,7 +13,7 @@ Both are now counted against the *jury*, which follows from the roster alone, an
 
 Say batch B at height h was witnessed, and a rival becomes final later. The two commits share an honest builder, so that one has restarted and forgotten B. It signed again either
 because a batch was final that was sealed after its start, and then we take that batch for the rival and argue again; or after a survey. The survey shares with B's witnesses an honest relay that kept its disk. That relay
-named h or more, and counted only once the builder had verified a notice as high. A builder signs nothing at a height for which it has a notice.
+named h or more, and counted only once the builder had verified a notice as high, and as late. A builder signs nothing at a height for which it has a notice.
 
 | | |
 | --- | --- |
@@ -29,7 +29,7 @@ named h or more, and counted only once the builder had verified a notice as high
 
 - A relay that was removed while it was away, or given up on, stays away. If it returns and speaks to a builder with an old roster, it counts as a hostile one.
 - B was witnessed before the survey. If it was decided before and is witnessed only after, the survey can miss it. Two quorums of witnesses meet too, and a relay looks for the notices between
-  one pledge and the next, so it then finds the fork and pledges no more. It does not if the rival chain has run for longer than notices are kept, 130 s at most, with those relays cut off from it from the survey on. We have no test of that case, and no cure.
+  one pledge and the next, so it doesn't help to witness the rival. It can't tell if the rival chain has run for longer than notices are kept, 130 s at most, with those relays cut off from it from the survey on. We have no test of that case, and no cure.
 - An engine that is embedded does its own recovery, and gets no survey.
 
 **Designs that failed, on paper.** Most of each builder's dealt feeds, at enough builders: a hostile tenth can be most of the feeds of seven builders, and with 13 hostile ones that is half, so no
@@ -37,5 +37,8 @@ threshold is both safe and live. Builders' own lists of the relays that have sav
 
 **Tests.** `TestARelayThatWasAwayCannotVouchThatTheChainHasNothingMore` and `TestOneRelayOfThreeWitnessesNothing`, on real nodes, fail without the fix. `TestNoSurveyMissesAWitnessedBatch` and the others in `witness` play the rows above.
 
-**Cost.** While 45% of the relays are away nothing new is served, and a new or halted chain doesn't start. That is one relay of two, or two of four. A pledge is about 40 bytes: for each block, and at least every four ticks, a relay
-sends one for each builder and gets as many, and a builder sends each other builder two for each feed. By arithmetic that is 0.8 KB/s at a relay and 240 KB/s at a builder, with 4,000 and 40 and blocks of 2 s or more. The Beat's format has changed.
+**Cost.** While 45% of the relays are away nothing new is served, and a new or halted chain doesn't start. That is one relay of two, or two of four. A pledge is about 45 bytes: for each block, and at least every four ticks, a relay
+sends one for each builder and gets as many, and a builder sends each other builder two for each feed. By arithmetic that is 0.9 KB/s at a relay and 180 KB/s from a builder to the rest, with 4,000 and 40 and blocks of 2 s or more. The Beat's format has changed.
+
+**Afterwards.** In the outside check's `stale-relay-first`, `one-witness-wiped`, `one-witness-rolled-back` and `two-builders-rolled-back`, one run each, no batch that was served was replaced.
+In the last three, batches that were never witnessed still were. That costs their items and needs operators, and is bug 94. `tidewater forks --relays` now leaves relays down, behind and frozen, and passed seeds 1 to 9.

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -161,4 +162,27 @@ func TestTheStreamHasAGapForEachBatchThatItDoesNotAnnounce(t *testing.T) {
 	if got, want := strings.Join(told, ", "), "4, 5, gap of 14, 20, 21, gap of 1, 23"; got != want {
 		t.Errorf("it told %s, want %s", got, want)
 	}
+}
+
+func TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed(t *testing.T) {
+	j := newJury(t)
+	j.down(1, 2)
+	id := j.submit(j.apis[0])
+	story := func(ctx context.Context) client.Story {
+		story, _ := j.apis[0].Story(ctx, id)
+		return story
+	}
+	j.awaitStatus("the item's batch", j.apis[0], func(client.Status) bool { return story(t.Context()).State == client.StateIncluded })
+	replaced := story(t.Context()).Height
+	j.awaitTicks(0, 16) // for a checkpoint without the item
+	j.down(juryBuilder, 0)
+
+	j.wipe(juryBuilder)
+	j.up(1, 2, juryBuilder)
+	j.awaitFile(j.apis[juryBuilder], replaced)
+	j.up(0)
+	s := j.awaitStatus("an end", j.apis[0], func(s client.Status) bool {
+		return s.Chain != nil && s.Chain.Fork != "" || s.Lost > 0 || story(t.Context()).Final
+	})
+	knownbug.Expect(t, 94, s.Chain.Fork != "" || s.Lost > 0, "it has dropped the item, and says %+v, %q", story(t.Context()), s.Chain.Fork)
 }

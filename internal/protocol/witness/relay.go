@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"cmp"
+
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
@@ -16,6 +18,7 @@ const (
 type saving struct {
 	saved, pledged *chain.Notice
 	gapFor         uint64
+	rival          bool   // the chain that it now follows does not go on from the pledged notice
 	unfedFor       uint64 // ticks with no link to a builder
 	behindFor      uint64 // ticks for which its peers have known more
 }
@@ -27,14 +30,17 @@ func (t *Tally) NoteSaved(n *chain.Notice) {
 	}
 }
 
-// advancePledge first looks for the hashes from one pledge to the next. A rival chain
-// shows only at the height where it parts, and the relay should not pledge for both.
+// advancePledge first looks for the hashes from one pledge to the next. A rival chain shows only at
+// the height where it parts, and the relay pledges for that only once it is witnessed without it.
 func (t *Tally) advancePledge() {
 	if t.saved == t.pledged {
 		return
 	}
-	if t.gapFor++; t.gapFor > gapTicks || t.Links(t.pledged.Height(), t.saved) {
-		t.pledged, t.gapFor = t.saved, 0
+	next := cmp.Or(t.chain.Kept(t.pledged.Height()+1), t.saved)
+	t.rival = t.rival || next.Height() == t.pledged.Height()+1 && next.Head.Parent != t.pledged.Head.Hash()
+	t.gapFor++
+	if t.witnessed.Height() > t.pledged.Height() || !t.rival && (t.gapFor > gapTicks || t.Links(t.pledged.Height(), t.saved)) {
+		t.pledged, t.gapFor, t.rival = t.saved, 0, false
 	}
 }
 

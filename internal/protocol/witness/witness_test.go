@@ -93,7 +93,11 @@ func (c *court) start(self genesis.Node, givenUp ...genesis.Node) *node {
 }
 
 func notice(height uint64) *chain.Notice {
-	return &chain.Notice{Head: chain.Head{Height: height, Time: item.Time(height)}}
+	n := &chain.Notice{Head: chain.Head{Height: height, Time: item.Time(height)}}
+	if height > 1 {
+		n.Head.Parent = notice(height - 1).Head.Hash()
+	}
+	return n
 }
 
 func rival(height uint64) *chain.Notice {
@@ -308,6 +312,20 @@ func TestARelayLooksForTheLinksBetweenItsPledges(t *testing.T) {
 	c.give(notice(5), c.all()...) // and nobody has 4
 	c.tick(4 * roundTicks)
 	c.wantWitnessed(t, 5, c.builders...)
+}
+
+func TestARelayHelpsToWitnessNoRivalOfWhatItHasPledged(t *testing.T) {
+	c := newCourt(3, 1)
+	c.nodes[0].NoteSaved(rival(1)) // from its disk, so that the follower no longer has it to compare
+	c.give(notice(2), 0, 1, 3)
+	c.tick(4 * roundTicks)
+	c.wantWitnessed(t, 0, c.builders...)
+
+	c.give(notice(2), 2)
+	c.tick(roundTicks)
+	c.give(notice(3), 0, 1, 3)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 3, c.builders...)
 }
 
 func TestDeadRelaysCanBeRemoved(t *testing.T) {
