@@ -17,8 +17,8 @@ const BuilderWait = 4
 // DenialsWait is the ticks for which it goes on waiting, if a few builders deny its time. It must be ready in 20.
 const DenialsWait = 14
 
-// trialTime is as long as the chain can wait for a jump to be taken back, and still have its next block within 20 ticks.
-const trialTime set.Ticks = 12
+// trialTime is how long a jump has to be taken back. It fails two rounds of the chain at most: they grow, and a block is due within 20 ticks.
+const trialTime set.Ticks = 6
 
 // Opinions is what the peers say of the node's clock. Only those that the layout chose have a say.
 type Opinions struct {

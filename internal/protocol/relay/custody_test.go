@@ -259,7 +259,7 @@ func TestAMomentsJumpOfEveryWallClockDatesNoBatch(t *testing.T) {
 	skewAll(s.Stage, 20*time.Second)
 	body := lasting(s.Stage, 100*time.Second)
 	accept(t, s.Stage, 0, body)
-	s.seconds(4)
+	s.seconds(2)
 	if code := answer(t)(s.Submit(1, lasting(s.Stage, 10*time.Second))); code != core.CodeNotReady {
 		t.Errorf("a valid item got %q", code)
 	}
