@@ -15,7 +15,7 @@ In the first reproduction nothing is deferred now, and none of 265,305 items exp
 **At full size,** once, in the simulator: 4,000 relays in 16 shards, 40 builders and 19,000 items/s. Half of the relays were cut off for 35 s, and from 8 s before the heal a tenth squatted
 (`full-blocks`), half of them behind the cut. The five builders that we sampled held at most 594 MB of bodies. The simulator has no true memory. In the siege `hoards-and-answers`, over 80 ticks, one real builder's heap reached 1,284 MB.
 
-**Still open.** That run failed. For 8 s after the heal those builders gained almost nothing, old or new, and the backlog then took 12 s more. So **40,177 of 949,579 items expired** at honest relays, with lives of 50 to 60 s.
+**Still open.** That run failed. For 8 s after the heal those builders gained almost nothing, old or new, as in [bug 95](bug-95-a-storm-of-dials.md), which has since been eased. And the backlog then took 12 s more. So **40,177 of 949,579 items expired** at honest relays, with lives of 50 to 60 s.
 With 500 relays and 5 builders the same run passes. `scenarios/open/a-long-backlog-is-late.toml` shows only the lateness.
 
 **Cost.** Nothing tells a cut from a flood that was kept back. So hostile relays that fall silent can make every builder carry 625,000 items at once, and then 125% of the rating.

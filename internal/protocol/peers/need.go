@@ -26,9 +26,18 @@ func (t *Table) believeNeed(p *Peer) {
 
 // isHome reports whether this builder is the first in a relay's lane that is alive. Need
 // can't be checked, and if it counted at every builder, a few liars could take the places of all.
+// If most of the others seem late, the delay is this builder's own. To take them for dead would bring it every relay's dials.
 func (t *Table) isHome(relay *Peer) bool {
+	lead := 0 // of the late builders over the live ones
+	for _, other := range t.linked {
+		if !other.IsRelay() && other.Live() {
+			lead--
+		} else if !other.IsRelay() {
+			lead++
+		}
+	}
 	return !slices.ContainsFunc(t.linked, func(other *Peer) bool {
-		if other.IsRelay() || !other.Live() {
+		if other.IsRelay() || !other.Live() && lead < 2 {
 			return false
 		}
 		rank, ok := t.shape.Rank(other.Node, relay.Node)

@@ -129,3 +129,29 @@ func TestDiallingAgainRenewsNoNeed(t *testing.T) {
 		t.Errorf("a liar took a place %d times in 20 ticks, want once in 4", evictions)
 	}
 }
+
+func TestABuilderThatHearsAllOthersLateIsNotEveryRelaysHome(t *testing.T) {
+	g, _ := crowded()
+	g.Builders = append(g.Builders, g.Builders...)
+	builder, layout := len(g.Relays), overlay.NewLayout(g)
+	n := &node{g: g, Table: peers.NewTable(g, layout, builder, func(core.Effect) {}, func(*peers.Peer) {})}
+	for other := builder + 1; other < g.Nodes(); other++ {
+		n.Connected(other, false) // and their beats wait behind a storm of handshakes
+	}
+	for origin := range g.ShardSize(0) {
+		n.connect(g.RelayAt(genesis.Seat{Origin: origin}))
+	}
+	strangers := 0
+	for origin := range g.ShardSize(0) {
+		relay := g.RelayAt(genesis.Seat{Origin: origin})
+		if layout.Lanes(relay)[genesis.Rings].Candidate(0) == builder || n.Find(relay) != nil {
+			continue
+		}
+		if strangers++; n.Connected(relay, true) != nil {
+			t.Fatalf("%d, whose home is another builder, took a feed's place", relay)
+		}
+	}
+	if strangers == 0 {
+		t.Fatal("every relay had a place, so this shows nothing")
+	}
+}
