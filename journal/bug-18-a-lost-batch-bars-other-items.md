@@ -16,6 +16,7 @@ The tags are fetched before the skip. Fetched afterwards, every builder would on
 | **a hash of the batch's root and the ID** | A collision takes 2^64 tries over the batch's items, is with the maker's own item, and matters only if that batch is lost. |
 
 Censuses now list all that was included above the loss. A story that a restart left `included` but not final, in a batch since lost, ends by its tag; a first version of this fix let it become `lost`.
+Conformance also showed that a doubt which no census can answer hid those of the next census for good, and that lost batches were announced as `decided` again. Both are mended.
 
 **Tests.** `TestALostBatchCostsNoItemThatWasNotInIt`, in `node`; `TestBuildersPutLostNoticesTogetherFromEachOthersRelays`, in `comet`; `TestTagsStandInForALostBatch`, in `chain`. Conformance no longer excuses a 422 or an item left out after a loss, and fails on any bar.
 In `conformance/outside/run all-builders-wiped all-builders-rolled-back` all 2,626 accepted items were included. In `builders-forget-a-decision` 1 of 1,115 was never included, and the check found no block that owed it. None was included twice.

@@ -37,8 +37,8 @@ func (c *curtain) decided(feed *api.Feed, b client.Batch, stored bool) {
 	}
 	if c.last = b.Height; stored {
 		c.waiting = append(c.waiting[max(0, len(c.waiting)+1-maxUnwitnessed):], b)
+		feed.Decided(b)
 	}
-	feed.Decided(b)
 }
 
 // raise serves the batches up to a height, and announces them as final.

@@ -317,3 +317,17 @@ func TestADoubtThatNobodyCanAnswerBlocksNoLaterOne(t *testing.T) {
 		t.Errorf("in doubt: %v, want only the first", asker.doubts)
 	}
 }
+
+// Such a doubt stays for good, so what is passed over with it would be passed over every time.
+func TestADoubtThatALossLeavesOpenHidesNoneInTheNextCensus(t *testing.T) {
+	town := newTown([2]int{builder, 0})
+	town.finalize(1, network.Segment(fixture.Tick, 0, 0))
+	lost := town.ledger.Tip()
+	town.ledger.Skip(lost)
+	open := follower.Doubt{ID: item.ID{1}, Expiry: lost.LastExpiry}
+	town.nodes[0].doubts = []follower.Doubt{open, {ID: item.ID{2}, Expiry: open.Expiry + 1}}
+	town.finalize(8) // one of which has the first doubt's expiry as its time
+	if town.tick(40); !slices.Equal(town.nodes[0].doubts, []follower.Doubt{open}) {
+		t.Errorf("in doubt: %v, want only the first", town.nodes[0].doubts)
+	}
+}

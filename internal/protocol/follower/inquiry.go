@@ -199,5 +199,11 @@ func (h *Follower) conclude(q *inquiry, verdict *chain.Verdict) {
 		}
 	}
 	h.after = min(q.doubts[len(q.doubts)-1].Expiry, q.doubts[0].Expiry.Add(h.genesis.BlockInterval()))
+	// A doubt that a loss leaves open is there at every pass, and must not take with it any that can be answered.
+	if first := q.doubts[0].Expiry; verdict != nil && verdict.Head().Closes(first) {
+		h.after = min(h.after, verdict.Head().Time)
+	} else if until := h.tip.Head.Lost.Until; first <= until {
+		h.after = min(h.after, until)
+	}
 	h.turn, h.idleUntil = h.turn+1, 0
 }
