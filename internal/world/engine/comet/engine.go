@@ -277,29 +277,41 @@ func (e *Engine) finalize(n *chain.Notice) {
 // waits meanwhile: it takes each step once, and a vote left out could be the
 // one that the others need to move on.
 func (e *Engine) insist(complaint string, write func() error) error {
-	complain := func(err error) {
-		e.Log.Error(complaint+"; consensus waits for the disk", "err", err)
-		e.hindered(fmt.Errorf("its disk is failing: %s: %w", complaint, err))
+	err := e.attempt(complaint, write)
+	if err == nil {
+		return nil
 	}
+	defer e.hindered(nil)
+	for err != nil {
+		if e.complain(complaint, err); !wait.For(e.life, retryPause) {
+			break
+		}
+		err = e.attempt(complaint, write)
+	}
+	return err
+}
+
+// attempt makes one write, and complains while that hangs. Even one that may fail keeps consensus from the disk until it does.
+func (e *Engine) attempt(complaint string, write func() error) error {
 	complained := make(chan struct{})
 	hung := time.AfterFunc(e.overdue(), func() {
 		defer close(complained)
-		complain(errHung)
+		e.complain(complaint, errHung)
 	})
 	err := write()
 	if !hung.Stop() {
 		<-complained
-	} else if err == nil {
-		return nil
-	}
-	defer e.hindered(nil)
-	if err != nil {
-		complain(err)
-	}
-	for err != nil && wait.For(e.life, retryPause) {
-		err = write()
+		e.hindered(nil)
 	}
 	return err
+}
+
+// complain says in the status, and once in the log, that the disk keeps the builder from voting.
+func (e *Engine) complain(complaint string, err error) {
+	why := fmt.Sprintf("its disk is failing: %s: %v", complaint, err)
+	if was := e.hindrance.Swap(&why); *was != why {
+		e.Log.Error(complaint+"; consensus waits for the disk", "err", err)
+	}
 }
 
 // untilNextBlock allows for a tip that is dated ahead, since no block can be dated before it.

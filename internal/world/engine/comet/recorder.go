@@ -18,8 +18,11 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
-// syncPause is the longest that a message stays off the disk when no signature waits for it.
-const syncPause = time.Second
+const (
+	// syncPause is the longest that a message stays off the disk when no signature waits for it.
+	syncPause    = time.Second
+	logComplaint = "cannot write the consensus log"
+)
 
 var errLogGoesOn = errors.New("its log has more of the next height, which only a new session can replay")
 
@@ -49,7 +52,7 @@ func (r *recorder) Wait()        {}
 
 func (r *recorder) Stop() error {
 	r.settle(&r.consensus.RoundState)
-	return r.log.sync()
+	return r.attempt(logComplaint, r.log.sync)
 }
 
 func (r *recorder) Write(logged consensus.WALMessage) error {
@@ -78,7 +81,7 @@ func (r *recorder) WriteSync(logged consensus.WALMessage) error {
 		return r.Write(logged)
 	}
 	r.settle(nil)
-	_ = r.log.sync()
+	_ = r.attempt(logComplaint, r.log.sync)
 	if r.openLog(end.Height + 1); r.replaying == nil && len(r.log.list()) > 0 {
 		r.cancel(errLogGoesOn)
 	}
@@ -88,14 +91,14 @@ func (r *recorder) WriteSync(logged consensus.WALMessage) error {
 // FlushAndSync comes before each signature.
 func (r *recorder) FlushAndSync() error {
 	r.settle(nil)
-	return r.insist("cannot write the consensus log", r.log.sync)
+	return r.insist(logComplaint, r.log.sync)
 }
 
 // keepSyncing saves the other builders' votes, to which this one may have to testify.
 func (r *recorder) keepSyncing() {
 	for wait.For(r.ctx, syncPause) {
 		r.settle(r.consensus.GetRoundState())
-		_ = r.log.sync() // the next signature insists, and complains
+		_ = r.attempt(logComplaint, r.log.sync) // the next signature insists
 	}
 }
 

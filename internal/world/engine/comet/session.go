@@ -132,7 +132,7 @@ func (s *session) start() (err error) {
 }
 
 func (s *session) openLog(height int64) {
-	if err := s.log.open(height); err != nil {
+	if err := s.attempt("cannot open the consensus log", func() error { return s.log.open(height) }); err != nil {
 		s.Log.Error("cannot read the consensus log; going on without it", "height", height, "err", err)
 		s.lifeID.Add(1)
 	}

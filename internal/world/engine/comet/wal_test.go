@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -89,6 +90,35 @@ func TestABuilderWhoseLogCannotBeWrittenSaysSoAndThenResumes(t *testing.T) {
 			defer broken.Store(false)
 			c.await("its reason", func() bool { return strings.Contains(s.engine.Silent(), want.Error()) && logged.Load() })
 			broken.Store(false)
+			c.advance(2, c.seats...)
+			c.await("it to have no complaint", func() bool { return s.engine.Silent() == "" })
+		})
+	}
+}
+
+// Signatures are not all that waits for the log: so do the end of a height, and whatever comes during a sync in the background.
+func TestAHangAtAnyStepOfTheLogIsReported(t *testing.T) {
+	t.Parallel()
+	for _, caller := range []string{"FlushAndSync", "WriteSync", "keepSyncing"} {
+		t.Run(caller, func(t *testing.T) {
+			c := newCouncil(t, 3)
+			s := c.seats[0]
+			var hung atomic.Bool
+			release := make(chan struct{})
+			s.beforeEachWrite(func(string) error {
+				if stack := debug.Stack(); bytes.Contains(stack, []byte("(*consensusLog)")) && bytes.Contains(stack, []byte(caller)) {
+					hung.Store(true)
+					<-release
+				}
+				return nil
+			})
+			for _, s := range c.seats {
+				s.start()
+			}
+			resume := sync.OnceFunc(func() { close(release) })
+			defer resume()
+			c.await("its reason", func() bool { return hung.Load() && strings.Contains(s.engine.Silent(), errHung.Error()) })
+			resume()
 			c.advance(2, c.seats...)
 			c.await("it to have no complaint", func() bool { return s.engine.Silent() == "" })
 		})
