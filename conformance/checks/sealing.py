@@ -62,9 +62,10 @@ def coverage_verifies(facts):
 
 
 def _decided(facts, download):
-    """Whether the item's batch had been announced. It may be dated a little later than that."""
+    """Whether the item's batch had been announced. It may be dated a little later than that, and may have been lost since."""
     batch = facts.settlement.get(download.key)
-    return batch and facts.finalized.get(batch.height, NEVER) <= download.answered + EVENT_LAG
+    height = batch.height if batch else facts.unseen.get(download.key)
+    return facts.finalized.get(height, NEVER) <= download.answered + EVENT_LAG
 
 
 def _in_a_lost_batch(facts, download):
