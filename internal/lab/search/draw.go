@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
@@ -88,7 +87,7 @@ func (d *draft) file(name string, seed uint64) []byte {
 	for _, l := range d.loads {
 		file = fmt.Appendf(file, "\n[[load]]\nfrom = %q\nuntil = %q\nitems_per_s = %.1f\n%s", l.from, l.until, l.share*float64(d.rating), l.rest)
 	}
-	for _, f := range d.notAllAlike(withOneWrongClock(d.faults)) {
+	for _, f := range withOneWrongClock(d.faults) {
 		file = f.append(file)
 	}
 	file = append(file, d.tables...)
@@ -143,7 +142,7 @@ func (d *draft) fault() fault {
 }
 
 // withOneWrongClock narrows to one node each skew during which a process starts.
-// Running nodes must ride out any number of wrong clocks, unless notAllAlike applies. But one that starts has
+// Running nodes must ride out any number of wrong clocks. But one that starts has
 // only its own clock and its peers' to go by, and nothing can tell it the time if
 // most of those are wrong alike; promise 1 speaks of one node's clock.
 func withOneWrongClock(faults []fault) []fault {
@@ -155,24 +154,6 @@ func withOneWrongClock(faults []fault) []fault {
 			faults[i].relays, faults[i].builders = "", oneNode
 		default:
 			faults[i].relays = oneNode
-		}
-	}
-	return faults
-}
-
-// notAllAlike turns the builders' clocks the other way, in a skew of a quorum of them and of many relays. When nearly
-// all wall clocks jump alike, no node can tell that from a sleep of the whole network, after which it must follow them.
-func (d *draft) notAllAlike(faults []fault) []fault {
-	for i, f := range faults {
-		quorum := f.builders == "all" || f.builders != "" && d.builders == 1
-		few := f.relays == "" || d.relays > 2 && (f.relays == oneNode || f.relays == "10%")
-		if f.kind == scenario.Skew && quorum && !few {
-			opposite, behind := strings.CutPrefix(f.by, "-")
-			if !behind {
-				opposite = "-" + f.by
-			}
-			faults[i].builders = ""
-			faults = append(faults, fault{f.kind, f.at, f.until, "", f.builders, opposite})
 		}
 	}
 	return faults

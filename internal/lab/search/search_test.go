@@ -131,8 +131,8 @@ func TestTheDrawsReachEveryKindOfTrouble(t *testing.T) {
 
 func TestSeedsDrawWhatTheyAlwaysHave(t *testing.T) {
 	for family, want := range map[search.Family]string{
-		search.Basic:    "250f8f876b0b27eadb7d77daf6ee94ebac63bf48e1a23c3f69d9ec3995b26143",
-		search.Harsh:    "f56b138fab6e6392a516e14ed562930fd73252e11ecf95c7c46f1a6196d6f9f2",
+		search.Basic:    "b33333c506b34c0eeadf0a239d71d26d428a6d956e87ce15c933736b22ac6d08",
+		search.Harsh:    "36cd274ea98f56f03c7eaa9c3897d4de2975b1bd549b708a985eaeaaeeaea74c",
 		search.Traitors: "0533020bdbc38d28dc4a0f0734e4f3c553e732239facc4c6d8c0ed5c0f3cbccd",
 	} {
 		files := sha256.New()

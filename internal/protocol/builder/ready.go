@@ -53,11 +53,10 @@ func (b role) ReviewClock(o mesh.Opinions) {
 // mended. One that has no feeds waits for another to go first.
 func (b *Builder) followsWallClock(o mesh.Opinions) bool {
 	c, now := b.mesh.Clock(), b.mesh.Now()
-	b.seconded = 2*c.Seconding(now, o.EveryRelay) > len(o.EveryRelay)
 	unfed := len(o.EveryRelay) == 0
-	follows := (b.seconded || unfed && c.Followed(now, o.EveryBuilder)) && 1+c.Seconding(now, o.EveryBuilder) >= chain.Quorum(b.mesh.Roster().Builders())
-	b.seconded = b.seconded || unfed
-	return follows
+	b.seconded = unfed || 2*c.Seconding(now, o.EveryRelay) > len(o.EveryRelay)
+	quorum := c.Lead(now) != 0 && 1+c.Seconding(now, o.EveryBuilder) >= chain.Quorum(b.mesh.Roster().Builders())
+	return b.mesh.TryJump(b.seconded && quorum) && (!unfed || c.Followed(now, o.EveryBuilder))
 }
 
 func (role) ClockSet() {}

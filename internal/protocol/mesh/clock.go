@@ -1,13 +1,13 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 // BuilderWait is the ticks for which a starting node waits to hear the time from builders.
@@ -17,8 +17,12 @@ const BuilderWait = 4
 // DenialsWait is the ticks for which it goes on waiting, if a few builders deny its time. It must be ready in 20.
 const DenialsWait = 14
 
-// trialTime is how long a jump has to be taken back. It fails two rounds of the chain at most: they grow, and a block is due within 20 ticks.
-const trialTime set.Ticks = 6
+const (
+	// trialTicks is how long a jump has to be taken back. It fails two rounds of the chain at most: they grow, and a block is due within 20 ticks.
+	trialTicks = 6
+	// followTicks is how much longer a node expects to wait, if a builder must go first.
+	followTicks = 3
+)
 
 // Opinions is what the peers say of the node's clock. Only those that the layout chose have a say.
 type Opinions struct {
@@ -94,19 +98,28 @@ func (m *Mesh) turnBack(actedOn bool) {
 	m.fallBehind()
 }
 
-// FollowWallClock is for when the whole network's wall clocks have jumped.
-func (m *Mesh) FollowWallClock() {
-	leapt := m.Leapt()
-	m.clock.Follow(m.now)
-	if backAtTheChain := leapt && !m.Leapt(); !backAtTheChain {
-		m.onTrialUntil = m.now.Steady + m.cadence.Of(trialTime)
+// TryJump is told in each review whether the whole network's wall clocks have jumped, and reports whether that has
+// lasted long enough to be followed. So one that is soon taken back drops nothing. One that undoes a leap needs no trial.
+func (m *Mesh) TryJump(seconded bool) bool {
+	if !seconded {
+		m.jumpedAt = 0
+		return false
 	}
+	m.jumpedAt = cmp.Or(m.jumpedAt, m.ticks)
+	backAtTheChain := m.Leapt() && m.now.Wall.Sub(m.follower.Tip().Head.Time) <= chain.Horizon
+	return backAtTheChain || m.ticks-m.jumpedAt >= trialTicks
 }
 
-// OnTrial reports whether the node has followed such a jump so lately that it may yet be taken back. Nothing final is dated or denied by it.
-func (m *Mesh) OnTrial() bool { return m.now.Steady < m.onTrialUntil }
+// FollowWallClock ends a jump's trial.
+func (m *Mesh) FollowWallClock() {
+	m.clock.Follow(m.now)
+	m.jumpedAt = 0
+}
 
-// InDoubt reports whether the time, though peers may confirm it, is too new to tell anybody that an item is dead.
+// OnTrial reports whether such a jump may be about to be followed. Either time may be the right one, so nothing final is dated or denied by it.
+func (m *Mesh) OnTrial() bool { return m.jumpedAt != 0 && m.ticks-m.jumpedAt <= trialTicks+followTicks }
+
+// InDoubt reports whether the time, though peers may confirm it, is too unsure to tell anybody that an item is dead.
 func (m *Mesh) InDoubt() bool { return m.Leapt() || m.OnTrial() }
 
 // Kept is how long the node's time has gone by its steady clock alone.

@@ -98,9 +98,13 @@ func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.B
 	}
 	obstacle := r.obstacle(from)
 	if obstacle != core.CodeNotReady {
-		if rejection := checkLifetime(body.Expiry(), r.mesh.Time(), r.cfg.Genesis.MinLifetime()); rejection != nil {
+		rejection := checkLifetime(body.Expiry(), r.mesh.Time(), r.cfg.Genesis.MinLifetime())
+		if rejection == nil && r.mesh.OnTrial() {
+			rejection = checkLifetime(body.Expiry(), r.mesh.Now().Wall, r.cfg.Genesis.MinLifetime())
+		}
+		if rejection != nil {
 			if r.mesh.InDoubt() {
-				return core.Refuse(core.CodeNotReady, "by this relay's clock the item's expiry is out of range, but that clock is new, and in doubt; try again, or try another")
+				return core.Refuse(core.CodeNotReady, "by this relay's clock the item's expiry is out of range, but that clock is in doubt; try again, or try another")
 			}
 			return rejection
 		}

@@ -383,3 +383,50 @@ func TestTheChainGoesOnPastAFalseDate(t *testing.T) {
 		t.Error("the chain has not gone on, though that date has passed")
 	}
 }
+
+func TestAJumpThatIsSoonTakenBackCostsNoNodeItsReadiness(t *testing.T) {
+	for _, by := range []time.Duration{2 * time.Second, time.Hour, -time.Minute} {
+		s := newTimed(4, 4)
+		s.seconds(4)
+		for tick := range 12 {
+			if skewAll(s.Stage, 0); tick < 4 {
+				skewAll(s.Stage, by)
+			}
+			s.Ticks(1)
+			offBy(t, s.Stage, 0)
+		}
+	}
+}
+
+func TestNoItemThatExpiredDuringASleepIsAcceptedWhileTheJumpIsOnTrial(t *testing.T) {
+	s := newTimed(4, 4)
+	skewAll(s.Stage, 30*time.Second)
+	s.Ticks(4)
+	if code := answer(t)(s.Submit(0, lasting(s.Stage, 20*time.Second))); code != core.CodeNotReady {
+		t.Errorf("an item that has expired by every wall clock got %q", code)
+	}
+}
+
+func TestNoBuilderHoldsARelayAtATimeThatAllHaveLeft(t *testing.T) {
+	for name, c := range map[string]struct{ from, to time.Duration }{"a sleep": {0, time.Minute}, "a mended source": {time.Hour, 0}} {
+		t.Run(name, func(t *testing.T) {
+			s := newTimed(6, 4)
+			skewAll(s.Stage, c.from)
+			s.restartAll()
+			s.seconds(6)
+			liar := slices.Min(slices.DeleteFunc(overlay.Peers(s.Genesis, 0), s.Genesis.IsRelay))
+			s.Intercept = func(from int, e core.Effect) core.Effect {
+				send, _ := e.(core.Send)
+				if b, ok := send.Message.(*wire.Beat); ok && from == liar && s.Genesis.IsRelay(send.Peer) {
+					told := *b
+					told.Time, told.Lead, told.Sure = s.Time().Add(c.from), 0, true
+					return core.Send{Peer: send.Peer, Message: &told}
+				}
+				return e
+			}
+			skewAll(s.Stage, c.to)
+			s.seconds(15)
+			offBy(t, s.Stage, c.to)
+		})
+	}
+}

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -124,11 +126,21 @@ func (r role) ReviewClock(o mesh.Opinions) {
 }
 
 // followsWallClock reports whether the wall clocks of all its builders and most of its peers have jumped with its
-// own, and one of the builders has followed. They have heard from the whole network.
+// own, and one of the builders has followed. They have heard from the whole network. A hostile one could so hold
+// the relay back, but the last batch's date is a quorum's word, and stands for theirs.
 func (r *Relay) followsWallClock(o mesh.Opinions) bool {
 	c, now := r.mesh.Clock(), r.mesh.Now()
-	return c.Followed(now, o.EveryBuilder) && c.Seconding(now, o.EveryBuilder) == len(o.EveryBuilder) &&
-		2*c.Seconding(now, o.EveryRelay) >= len(o.EveryRelay)
+	peersToo := 2*c.Seconding(now, o.EveryRelay) >= len(o.EveryRelay)
+	buildersToo := c.Seconding(now, o.EveryBuilder) == max(1, len(o.EveryBuilder))
+	r.mesh.TryJump(peersToo && buildersToo) // only so that it is in doubt while the builders try it
+	chainToo := r.nearTheChain(now.Wall) && !r.nearTheChain(r.mesh.Time()) && c.Lead(now) != 0
+	return chainToo && r.behindTheChain() || peersToo && (buildersToo || chainToo) && c.Followed(now, o.EveryBuilder)
+}
+
+// nearTheChain reports whether a right clock could read t just as the last batch became final.
+func (r *Relay) nearTheChain(t item.Time) bool {
+	tip := r.mesh.Follower().Tip()
+	return tip != nil && t.Sub(tip.Head.Time).Abs() <= r.cfg.Genesis.Tick().Of(2*chain.MaxAge)
 }
 
 // hearsTooFew reports whether the relays that have started with this one are too few to risk its log on: an item
