@@ -2,6 +2,7 @@ package comet
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -35,6 +36,7 @@ type recorder struct {
 	*session
 	refused   *types.PartSet // see screen
 	replaying *entry         // nil once the replay is over
+	locked    *types.PartSet // the latest lock's block. CometBFT lets go of it sooner than the signer does.
 	lookedIn  int32          // see dropOldBlocks
 
 	mu      sync.Mutex
@@ -58,6 +60,7 @@ func (r *recorder) Stop() error {
 func (r *recorder) Write(logged consensus.WALMessage) error {
 	state := &r.consensus.RoundState
 	if _, step := logged.(types.EventDataRoundState); step {
+		r.locked = cmp.Or(state.LockedBlockParts, r.locked)
 		r.settle(nil)
 		return nil
 	}
@@ -154,7 +157,7 @@ func (r *recorder) dropOldBlocks() {
 	}
 	r.lookedIn = state.Round
 	r.log.drop(func(e *entry) bool {
-		held := e.parts == state.LockedBlockParts || e.parts == state.ValidBlockParts || e.parts == state.ProposalBlockParts
+		held := e.parts == r.locked || e.parts == state.ValidBlockParts || e.parts == state.ProposalBlockParts
 		return e.parts != nil && !held && e.round <= state.Round-keptRounds
 	})
 }

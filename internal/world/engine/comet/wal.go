@@ -11,7 +11,7 @@ import (
 const (
 	// keptHeights stay on the disk, so that a notice which every builder has lost can be decided again.
 	keptHeights = 32
-	// keptRounds have their blocks in the log. Of earlier rounds it has the votes, and only the blocks that consensus still holds.
+	// keptRounds have their blocks in the log. Of earlier rounds it has the votes, and only the blocks that are locked or endorsed.
 	keptRounds = 4
 	// readAttempts tell a passing error from a file that will never be read again.
 	readAttempts = 8

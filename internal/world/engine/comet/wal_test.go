@@ -21,6 +21,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
@@ -283,6 +284,61 @@ func TestALongHaltLeavesFewBlocksInTheLogAndAmongThemTheEndorsedOne(t *testing.T
 	victim.start()
 	c.await("its session", func() bool { return victim.engine.latest.Load() != nil })
 	if !victim.round().ValidBlock.HashesTo(valid.Hash()) {
+		t.Error("the restart lost the block")
+	}
+}
+
+// A quorum's prevotes for no block unlock CometBFT, but not the signer. The block is then only the
+// latest that was endorsed, and one that another builder tells of takes its place there.
+func TestAnEndorsementDoesNotCostTheLogTheBlockOfALock(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.start()
+	c.advance(1, c.seats...)
+	victim, traitors := c.seats[0], []*traitor{c.seats[1].turn(), c.seats[2].turn(), c.seats[3].turn()}
+	at := victim.awaitStandstill(traitors)
+	turns := chain.Turns(victim.roster.Current(), uint64(at.Height))
+	proposer := func() int { return turns[int(at.Round)%len(turns)] }
+	prevote := func(id types.BlockID) {
+		for _, h := range traitors {
+			h.vote(at, cmtproto.PrevoteType, id, victim)
+		}
+		c.await("the round", func() bool { return victim.round().Round == at.Round })
+	}
+	for at.Round += 2; proposer() == victim.index; {
+		at.Round++
+	}
+	block := traitors[0].validBlock(victim, at)
+	parts, id := partsOf(block, 0)
+	prevote(id)
+	traitors[proposer()-1].propose(at, parts, id, victim)
+	c.await("the lock", func() bool { return victim.round().LockedBlock != nil })
+	at.Round++
+	prevote(types.BlockID{})
+	c.await("CometBFT to unlock", func() bool { return victim.round().LockedBlock == nil })
+
+	at.Round++
+	later := endorsement{parts: parts}
+	for _, h := range traitors {
+		vote := h.ballot(at, cmtproto.PrevoteType, id)
+		h.cast(vote)
+		later.prevotes = append(later.prevotes, fixture.Must(types.VoteFromProto(vote)))
+	}
+	at.Round++
+	prevote(types.BlockID{})
+	if _, err := victim.engine.hearEndorsement(traitors[0].index, fixture.Must(later.encode())); err != nil {
+		t.Fatal(err)
+	}
+	for range len(turns) + keptRounds {
+		at.Round++
+		prevote(types.BlockID{})
+	}
+	if round := victim.round().ValidRound; round != later.prevotes[0].Round {
+		t.Fatalf("it has taken up the endorsement of round %d", round)
+	}
+	victim.stop()
+	victim.start()
+	c.await("its session", func() bool { return victim.engine.latest.Load() != nil })
+	if !victim.round().ValidBlock.HashesTo(id.Hash) {
 		t.Error("the restart lost the block")
 	}
 }
