@@ -22,6 +22,8 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/wait"
@@ -174,8 +176,8 @@ func (s *appSite) wantOnTime(first, last uint64) {
 		if n := len(blocks); n > 0 {
 			longest = max(longest, b.Time.Sub(blocks[n-1].Time))
 		}
-		if n := len(blocks); n >= appBuilders && b.Builder != blocks[n-appBuilders].Builder {
-			s.Errorf("batch %d is builder %d's, in the turn of builder %d", height, b.Builder, blocks[n-appBuilders].Builder)
+		if first := chain.Turns(roster.New(s.genesis), height)[0]; b.Builder != first {
+			s.Errorf("batch %d is builder %d's, in the turn of builder %d", height, b.Builder, first)
 		}
 		blocks = append(blocks, b)
 	}
