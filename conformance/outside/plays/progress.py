@@ -8,7 +8,7 @@ from .play import play, sleep
 
 @play(relays=10, builders=19, rate=10, lifetime=(8, 20), asking=0.1, cores=4, round_trip=(20, 60), interval="1s", settle=False)
 async def turns_in_a_row(n):
-    """Six builders of nineteen die, whose turns are in a row. Items live 8 to 20 s."""
+    """Six builders of nineteen die, whose turns would be in a row if the last rotation came again. Items live 8 to 20 s."""
     turns = {}
     for height in range(4, 23):
         while (reply := await n.builders[0].api.call(f"/v1/batches/{height}/items?limit=1")).status != 200 and now() < n.record.start + 90_000:
@@ -26,7 +26,7 @@ async def drawn_turns_in_a_row(n):
     """The same, but the six are those that the protocol's draw puts first at one height."""
     await n.at(8)
     height = await n.next("decided")
-    await n.bounce([n.builders[builder] for builder in drawn_turns(19, height + 2)[:6]], 45)
+    await n.bounce([n.builders[builder] for builder in drawn_turns(19, height + 2)[:6]], 75)
     await sleep(10)
 
 
