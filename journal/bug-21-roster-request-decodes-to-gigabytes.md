@@ -9,3 +9,5 @@
 **Test.** `TestARequestToChangeTheRosterDecodesToLittle` and `TestTheLargestRequestIsStillDecoded`, in `internal/world/api`.
 
 **Cost.** None: no request that could be granted has as many commas.
+
+**Attacked** by someone who did not write it. It broke. A request that lost its share of the memory was hung up on, but went on waiting for its turn with its body if it had sent a byte ahead: net/http then no longer watches the connection. About 900 requests of 3.6 MB in 12 s took a builder with one core to 2,246 MB. Hanging up now ends the connection's requests too, and the same run peaks at 498 MB. `TestARequestThatLosesItsShareOfMemoryStopsWaiting` fails without that.

@@ -28,6 +28,7 @@ type caller struct {
 	conn    net.Conn
 	address fair.Source
 	slot    *edge.Slot
+	cancel  context.CancelFunc // of its requests
 	// How its proofs' checks have turned out: a new item; or a bad proof, a repeat or an item that was declined.
 	accepted, wasted int
 	// crowdedOut is set when it got no check. Most of a flood is never checked, and would otherwise pass for newcomers.
@@ -63,7 +64,8 @@ type callerKey struct{}
 func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
 
 func (s *Server) connected(ctx context.Context, conn net.Conn) context.Context {
-	c := &caller{conn: socketOf(conn), address: edge.SourceOf(conn.RemoteAddr())}
+	ctx, cancel := context.WithCancel(ctx)
+	c := &caller{conn: socketOf(conn), address: edge.SourceOf(conn.RemoteAddr()), cancel: cancel}
 	c.slot = s.connections.Enter(c.address.In(classSilent), 1, s.hangUp(c, "connection"))
 	s.callers.Store(conn, c)
 	return context.WithValue(ctx, callerKey{}, c)
@@ -77,6 +79,7 @@ func (s *Server) connectionChanged(conn net.Conn, state http.ConnState) {
 	case http.StateIdle:
 		c.slot.Move(c.address.In(classIdle))
 	case http.StateClosed:
+		c.cancel()
 		c.slot.Leave()
 		s.callers.Delete(conn)
 	}
@@ -87,5 +90,6 @@ func (s *Server) hangUp(c *caller, what string) func() {
 	return func() {
 		s.metrics.evictions.WithLabelValues(what).Inc()
 		_ = c.conn.Close()
+		c.cancel() // net/http stops watching a connection that has sent ahead, and its request would wait on with all that it holds
 	}
 }
