@@ -9,3 +9,5 @@
 **Test.** `TestRequestsAreHeldToARateAndWalletsAreNot` and `TestScrapersThatReadNothingKeepNoOtherWaiting`, in `internal/world/api`. `TestANodeNeedNotTakeUpEveryDialOfAStranger`, in `internal/world/p2p`, is expected to fail.
 
 **Cost.** Each core answers at most 2,000 other requests a second; more wait. Metrics are no longer compressed.
+
+**Attacked** by someone who did not write it. A stranger could still be answered with no turn and no upload: a chunked body that is an item alone, with a `sent` that any relay refuses. A refusal of less than a whole submission now takes a turn. `TestARefusalThatCostNoUploadTakesATurn` fails without that.

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -97,4 +99,21 @@ func TestRequestsAreHeldToARateAndWalletsAreNot(t *testing.T) {
 	if err := r.submitGood(); err != nil {
 		t.Errorf("with every turn taken: %v", err)
 	}
+}
+
+func TestARefusalThatCostNoUploadTakesATurn(t *testing.T) {
+	r := newRig(t, func(s *Server) { s.requests = edge.NewTurns(1, maxConnections) })
+	r.change(func() { r.refusal = core.Refuse(core.CodeNotReady, "it was not running when the item was sent") })
+	began := time.Now()
+	for range 6 {
+		resp, answer := r.send("POST", "/v1/items", io.MultiReader(bytes.NewReader(newBody()))) // of no declared length
+		wantAnswer(t, resp, answer, 503, core.CodeNotReady)
+	}
+	if took := time.Since(began); took < 5*requestTime {
+		t.Errorf("an item with no proof was refused six times in %v, with one turn", took)
+	}
+	if err := r.server.requests.Take(t.Context(), fair.Source{}); err != nil {
+		t.Fatal(err)
+	}
+	wantProblem(t, r.submitGood(), 503, core.CodeNotReady)
 }

@@ -43,7 +43,7 @@ const (
 	// maxWaitingLookups is about as many batches as can be read within readTimeout.
 	maxWaitingLookups = 512
 
-	// A request takes one of requestTurns for requestTime, unless it is a submission that is accepted or refused: so each core answers 2,000 others
+	// A request takes one of requestTurns for requestTime, unless it is a whole submission that is accepted or refused: so each core answers 2,000 others
 	// a second, at about 0.1 ms each. With no bound, one client's connections keep the loop and the prover waiting for a core.
 	requestTurns = 64
 	requestTime  = 32 * time.Millisecond

@@ -38,6 +38,8 @@ func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
 	outcome, code := labelsOf(err)
 	if cutOff != nil || upload.N == 0 || code == string(codeSlowUpload) {
 		w.Header().Set("Connection", "close")
+	} else if outcome == "refused" && maxDiscardBytes-upload.N < int64(s.Genesis.ProofSizes().Least) {
+		s.awaitTurn(r) // a chunked body can be refused before it is seen to have no proof
 	}
 	s.metrics.uploadBytes.Add(float64(maxDiscardBytes - upload.N))
 	s.metrics.submissions.WithLabelValues(outcome, code).Inc()
