@@ -83,6 +83,9 @@ func TestVerifyTellsAGoodBatchFromAnAlteredOne(t *testing.T) {
 	}
 	sealed.Parts[0].Entries[1].Body = n.Body(3)
 	writeFile(t, "altered", string(fixture.Must(sealed.MarshalBinary())))
+	if _, err := execute(t, "verify", "good", "--item", ""); err == nil {
+		t.Error("a script whose ID is empty is told that the batch has its item")
+	}
 	if _, err := execute(t, "verify", "altered"); !errors.Is(err, proof.ErrInvalid) {
 		t.Errorf("an altered batch gave %v", err)
 	}

@@ -22,7 +22,7 @@ import (
 
 type verifyCmd struct {
 	File      *os.File  `arg:"" help:"A batch, or evidence of inclusion or of coverage, as a builder serves it; - for standard input."`
-	Item      []item.ID `placeholder:"ID" help:"Fail unless the file vouches for this item."`
+	Item      []item.ID `placeholder:"ID" sep:"none" help:"Fail unless the file vouches for this item. Repeat the flag for several."`
 	Height    uint64    `placeholder:"N" help:"Fail unless the file is of the batch at this height."`
 	ProofOnly bool      `help:"Ask only whether a proof covers the items, of coverage or a batch that was sealed for its owner. That shows no inclusion."`
 	Genesis   string    `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
