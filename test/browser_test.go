@@ -101,10 +101,21 @@ func TestThePythonWalletSaysThatAnUnansweredItemMayBeIncluded(t *testing.T) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip("python3 is not on the PATH")
 	}
-	cmd := exec.CommandContext(start(t), "python3", "-Bc", `import sys, wallet; wallet.submit(sys.argv[1:], b"item", b"proof")`, silentRelay(t, nil))
-	cmd.Dir = "../examples/python"
-	said, _ := cmd.CombinedOutput()
-	wantSaid(t, said, "may yet be included")
+	ctx, relays := start(t), []string{silentRelay(t, nil)}
+	for code, status := range map[string]int{"timeout": 503, "disk_failing": 503, "internal": 500} {
+		unsure := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(status)
+			fmt.Fprintf(w, `{"code": %q, "detail": "", "retry_after_ms": 1}`, code)
+		}))
+		defer unsure.Close()
+		relays = append(relays, unsure.URL)
+	}
+	for _, relay := range relays {
+		cmd := exec.CommandContext(ctx, "python3", "-Bc", `import sys, wallet; wallet.submit(sys.argv[1:], b"item", b"proof")`, relay)
+		cmd.Dir = "../examples/python"
+		said, _ := cmd.CombinedOutput()
+		wantSaid(t, said, "may yet be included")
+	}
 }
 
 // serveProofs returns the URL of a prover for the devnet.

@@ -58,7 +58,7 @@ def submit(relays, item, proof):
             continue
         if status == 200:
             return relay
-        if answer["code"] == "disk_failing":  # the sync may yet end
+        if answer["code"] in ("timeout", "disk_failing", "internal"):  # it may yet reach the relay's disk
             doubt = MAY_BE_INCLUDED
         if status not in (429, 503):
             sys.exit(f"{answer['code']}: {answer['detail']}{doubt}")
