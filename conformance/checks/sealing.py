@@ -63,9 +63,10 @@ def coverage_verifies(facts):
 
 def _decided(facts, download):
     """Whether the item's batch had been announced. It may be dated a little later than that, and may have been lost since."""
-    batch = facts.settlement.get(download.key)
-    height = batch.height if batch else facts.unseen.get(download.key)
-    return facts.finalized.get(height, NEVER) <= download.answered + EVENT_LAG
+    by = download.answered + EVENT_LAG
+    if batch := facts.settlement.get(download.key):  # one that it replaced had the same height, and may have lacked the item
+        return any((word.height, word.time) == (batch.height, batch.time) and word.at <= by for word in facts.record.decisions + facts.record.listings)
+    return facts.finalized.get(facts.unseen.get(download.key), NEVER) <= by
 
 
 def _in_a_lost_batch(facts, download):
