@@ -9,3 +9,5 @@
 **Test.** `TestTheGuideReplacesTheOnlyBuilderAndLosesNoBatch`, in `test`. It deletes the folder if the guide says to.
 
 **Cost.** `submit` returns about a tick later. A relay that never hangs up makes it time out, saying that the change may yet be in force.
+
+**Attacked** by someone who did not write it. The relays were killed before the amendment, and between it and the next block. `submit` never said that the change was in force: it timed out both times, so the guide's next line is not reached.

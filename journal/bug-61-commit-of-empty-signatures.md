@@ -9,3 +9,5 @@
 **Test.** `TestACommitOfEmptySignaturesDecodesToLittle`, in `internal/world/engine/comet`.
 
 **Cost.** None.
+
+**Attacked** by someone who did not write it. By reading only: a full commit takes about 3,355 bytes for each builder, under the 3,400 that are allowed, and spare seats count too.

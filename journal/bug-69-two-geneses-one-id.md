@@ -9,3 +9,5 @@
 **Test.** `TestBytesCannotMoveBetweenFieldsUnderOneNetworkID`, in `genesis`.
 
 **Cost.** Names have at most 64 bytes. No ID has changed.
+
+**Attacked** by someone who did not write it. By reading, no bytes can move: the optional lines are shorter than a validator key, so no shift keeps the total length. The ID has 64 bits, so whoever makes a genesis can still find two with one ID in about 2^32 hashes; nobody else can match a given one that way.

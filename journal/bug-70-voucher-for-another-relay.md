@@ -9,3 +9,5 @@
 **Test.** `TestARelayThatEntersAnothersDialKeyGetsNoVouchersForIt`, in `internal/protocol/vouch`.
 
 **Cost.** A change of protocol: relays and builders must be upgraded together.
+
+**Attacked** by someone who did not write it. By reading only. A member that enters another's dial key, as a relay or as a builder, is given no tag that names its victim's seat.
