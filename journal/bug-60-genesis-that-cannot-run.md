@@ -9,3 +9,5 @@
 **Test.** `TestGenesisRefusesSettingsThatNoNetworkCouldRunWith`, in `cmd/tidewater`.
 
 **Cost.** The rating is at most a million items a second.
+
+**Attacked** by someone who did not write it. Extreme ratings, intervals, ticks and trusting periods all made blocks, or were refused. But `--relays 3 --spare-relays 1000` never made one. With so many seats for each builder most feed none, and those were the only ones that were taken, so the builder had no link. A builder with no feed now takes a relay that has room, when no other builder can spare one. That network then had 7 blocks in 10 s. No other layout changes. `TestABuilderHasAFeedHoweverManySeatsAreSpare`, in `internal/protocol/overlay`, fails without it.

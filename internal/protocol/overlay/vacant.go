@@ -71,11 +71,17 @@ func (l *Layout) deal(taken []bool) *sparse {
 	return s
 }
 
-// giveFeed takes one from the builder that has most. A builder votes only when it has
-// heard its relays, and in a small network all those that would feed it may be vacant.
+// giveFeed takes one from the builder that has most, or else a relay that has room. A builder votes only
+// when it has heard its relays, and all those that would feed it, or that would feed any, may be vacant.
 func (s *sparse) giveFeed(builder genesis.Node, feeds []int) {
 	richest := slices.Index(feeds, slices.Max(feeds))
 	if feeds[richest] < 2 {
+		for relay, fed := range s.builders {
+			if s.seated(relay) && len(fed) < MaxBuilderLinks {
+				s.builders[relay], feeds[builder] = append(fed, builder), 1
+				break
+			}
+		}
 		return
 	}
 	relay := slices.IndexFunc(s.builders, func(fed []genesis.Node) bool { return slices.Contains(fed, richest) })
@@ -102,6 +108,7 @@ func (s *sparse) Lanes(self genesis.Node) []Lane {
 		switch {
 		case s.g.IsRelay(self) && i == genesis.Rings:
 			first = s.builders[self]
+			lane.Want = max(lane.Want, len(first))
 		case !s.g.IsRelay(self) && i > 0:
 			first = s.feeds(self, i-1)
 			lane.Want = min(1, len(first))
