@@ -13,3 +13,4 @@
 **Tried, and not kept.** Failing such files only when a checkpoint is given. Without one, a script would still take a batch with no commit for a signed one.
 
 **Attacked** by someone who did not write it. By reading, no kind of file gets an easier question under any of the flags, and an empty `--checkpoint` is refused. But `--item ''`, as a script gives it when it failed to get the ID, was taken for no item, so any batch passed. It is now an error, and several IDs need a flag each. `TestVerifyTellsAGoodBatchFromAnAlteredOne` fails without that.
+The first reproduction exits with 3 for both files, and `TestAFileCannotChooseAnEasierQuestion` fails if `Batch` passes a file with no commit.

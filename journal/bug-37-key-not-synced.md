@@ -9,3 +9,5 @@
 **Test.** `TestAKeyIsSavedOnlyOnceItAndItsNameAreSynced`, in `genesis`. It watches the syncs; no power is cut.
 
 **Cost.** Two syncs for each key.
+
+**Attacked** by someone who did not write it. The test fails with the folder's sync taken out. No power was cut.

@@ -11,3 +11,5 @@
 **Cost.** One more synced write for each move.
 
 **Tried, and not kept.** Listening only at the address in force. A builder that is restarted just after the others have the block, and just before it has, would then stay at an address that nobody dials.
+
+**Attacked** by someone who did not write it. The first reproduction made 20 blocks in its 40 s again. No variant was run.

@@ -11,3 +11,5 @@
 **Cost.** To shut down or remove the last relays, one must admit others first.
 
 **Tried, and not kept.** The rule of genesis, a relay for each two builders. The guide's own rehearsal goes below that, to two relays and five builders, and works.
+
+**Attacked** by someone who did not write it. At the bound, on real processes: one relay was left with five builders, and two with eleven. Every builder was then killed at once and started again. Both chains went on, and served final batches. The first reproduction is refused.

@@ -6,8 +6,10 @@
 
 **Fix.** Checks keep the plain patience of 20 ticks, and a socket that is left unread for 6 ticks is closed, which frees the queue. The same relay then had 116, 102, 72, 72 and 90 MB, at 30 s apart. Nothing has been tried for the refusals.
 
-**Test.** `TestChecksGetNoMorePatienceWhenFoldsDo` and `TestAProverThatStopsReadingIsHungUpOn`, in `internal/world/prover`. `conformance/outside/run sidecars` shows the refusals.
+**Test.** `TestChecksGetNoMorePatienceWhenFoldsDo` and `TestAProverThatStopsReadingIsHungUpOn`, in `internal/world/prover`. `conformance/outside/run sidecars` showed the refusals before the fix, and no test is now certain to.
 
 **Cost.** A check that takes over 20 ticks fails, and is asked again. A pause of over 6 ticks loses the fold in progress.
 
 **Tried, and not enough.** The plain patience alone: the relay still grew by 70 MB in each 30 s, to 538.
+
+**Attacked** by someone who did not write it. On ten cores `sidecars` passed: the last refusal came 1.2 s after the prover resumed. On three busy cores, with hangs of 2, 5, 9 and 13 s, the refusals went on for 6 s after the last. So they are not gone. Each was one run.
