@@ -68,8 +68,13 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 	if sealer != int(block.Head.Builder) {
 		return fmt.Errorf("the header names builder %d, and the head builder %d", sealer, block.Head.Builder)
 	}
-	ctx, cancel := context.WithTimeout(a.ctx, 2*a.config.Propose(round))
+	timeout := 2 * a.config.Propose(round)
+	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
+	defer a.watch(timeout+a.overdue(), func() { // the App stores the batch, and no context ends a write
+		a.hindered(errVetHung)
+		a.Log.Warn("not voting", "reason", errVetHung)
+	})()
 	p := chain.Proposal{
 		Block: *block, Round: int(round), Proposer: a.seatOf(a.consensus.Validators.GetProposer().Address),
 		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsedIn(request.Hash) >= 0,

@@ -41,7 +41,10 @@ import (
 // retryPause is the wait before asking other builders again, or a disk that has failed.
 const retryPause = 250 * time.Millisecond
 
-var errHung = errors.New("the write has not returned")
+var (
+	errHung    = errors.New("the write has not returned")
+	errVetHung = errors.New("its check of a proposal has not returned, for want of its disk or its prover")
+)
 
 // Cell is one small value that survives a crash. Load returns nil before the first Save.
 type Cell interface {
@@ -293,17 +296,23 @@ func (e *Engine) insist(complaint string, write func() error) error {
 
 // attempt makes one write, and complains while that hangs. Even one that may fail keeps consensus from the disk until it does.
 func (e *Engine) attempt(complaint string, write func() error) error {
+	defer e.watch(e.overdue(), func() { e.complain(complaint, errHung) })()
+	return write()
+}
+
+// watch complains unless done is called in time. A later call withdraws the complaint.
+func (e *Engine) watch(patience time.Duration, complain func()) (done func()) {
 	complained := make(chan struct{})
-	hung := time.AfterFunc(e.overdue(), func() {
+	hung := time.AfterFunc(patience, func() {
 		defer close(complained)
-		e.complain(complaint, errHung)
+		complain()
 	})
-	err := write()
-	if !hung.Stop() {
-		<-complained
-		e.hindered(nil)
+	return func() {
+		if !hung.Stop() {
+			<-complained
+			e.hindered(nil)
+		}
 	}
-	return err
 }
 
 // complain says in the status, and once in the log, that the disk keeps the builder from voting.

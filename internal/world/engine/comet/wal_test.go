@@ -97,17 +97,17 @@ func TestABuilderWhoseLogCannotBeWrittenSaysSoAndThenResumes(t *testing.T) {
 	}
 }
 
-// Signatures are not all that waits for the log: so do the end of a height, and whatever comes during a sync in the background.
-func TestAHangAtAnyStepOfTheLogIsReported(t *testing.T) {
+// Consensus waits for the disk before a signature, as a height ends, during a sync in the background, and while the App stores a batch.
+func TestEachWriteAtWhichConsensusCanHangIsReported(t *testing.T) {
 	t.Parallel()
-	for _, caller := range []string{"FlushAndSync", "WriteSync", "keepSyncing"} {
+	for caller, want := range map[string]error{"FlushAndSync": errHung, "WriteSync": errHung, "keepSyncing": errHung, "ProcessProposal": errVetHung} {
 		t.Run(caller, func(t *testing.T) {
 			c := newCouncil(t, 3)
 			s := c.seats[0]
 			var hung atomic.Bool
 			release := make(chan struct{})
 			s.beforeEachWrite(func(string) error {
-				if stack := debug.Stack(); bytes.Contains(stack, []byte("(*consensusLog)")) && bytes.Contains(stack, []byte(caller)) {
+				if bytes.Contains(debug.Stack(), []byte("."+caller)) {
 					hung.Store(true)
 					<-release
 				}
@@ -118,7 +118,7 @@ func TestAHangAtAnyStepOfTheLogIsReported(t *testing.T) {
 			}
 			resume := sync.OnceFunc(func() { close(release) })
 			defer resume()
-			c.await("its reason", func() bool { return hung.Load() && strings.Contains(s.engine.Silent(), errHung.Error()) })
+			c.await("its reason", func() bool { return hung.Load() && strings.Contains(s.engine.Silent(), want.Error()) })
 			resume()
 			c.advance(2, c.seats...)
 			c.await("it to have no complaint", func() bool { return s.engine.Silent() == "" })
