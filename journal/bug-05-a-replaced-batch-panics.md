@@ -7,6 +7,8 @@
 **Fix.** Such a block never gets into consensus, and no replay can crash a builder: see bug 2.
 
 **Test.** `TestACommitThatDoesNotFollowTheTipStopsNobody`, in `internal/world/engine/comet`, crashes the old code.
-In `conformance/outside/run fourth-builder-back-soon` the builder now stays up, and says that the chain has forked. That run still failed, as the builder is then not ready, and for bugs 44 and 45.
+In `conformance/outside/run fourth-builder-back-soon` the builder now stays up, and says that the chain has forked. It is then not ready, and a `decided` event has named the replaced batch. That is bug 94, and the run is marked as its expected failure.
 
 **Cost.** See bug 2.
+
+**Attacked.** Someone who did not write it played that scenario three times. No node crashed, the other three builders went on, and only those two promises broke.

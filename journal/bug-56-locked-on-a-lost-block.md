@@ -14,3 +14,5 @@ So the halt stays, the status names it, and [operators](../docs/operations.md#a-
 `TestOperatorsReleaseBuildersThatAreLockedOnALostBlock` has the expected failure.
 
 **Not tried.** A second copy of a locked block, beside the record, would outlive a damaged log, but not an old disk.
+
+**Attacked.** Someone who did not write it read the path by which a builder makes its ledger again. A hostile proposer can name any height, but nothing happens unless this builder and a quorum lack that batch. No attack was run.

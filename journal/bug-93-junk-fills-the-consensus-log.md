@@ -9,3 +9,7 @@
 **Tests.** `TestWhatConsensusRefusesIsNotLogged` and `TestALongHaltLeavesFewBlocksInTheLogAndAmongThemTheEndorsedOne`, in `internal/world/engine/comet`.
 
 **Cost.** From the fifth round of a height on, the file may be written afresh in each round.
+
+**Attacked.** Someone who did not write it broke the rule for which blocks stay. A quorum's prevotes for no block unlock CometBFT, but not the signer. If another builder then told of a later endorsement,
+the locked block left the log four rounds on, and a restart had a lock without its block, as in bug 8. The log now keeps the block of the latest lock, whatever CometBFT holds.
+`TestAnEndorsementDoesNotCostTheLogTheBlockOfALock` failed without that. It costs at most one more block in the log.
