@@ -22,3 +22,5 @@ On real processes, the first reproduction now kills nobody, and the chain goes o
 
 **Not taken.** Dropping the whole log after a panic can leave a lock without its block, which is bug 8.
 If some unknown message made the running consensus panic, its sender could do that again after each restart of the session, a second later.
+
+**Attacked.** Someone who did not write it ran the first reproduction again on real processes, and nobody died. They also read CometBFT's handling of each message and of a block's time for another way to a panic or a halt, and found none.

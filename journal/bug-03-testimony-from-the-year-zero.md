@@ -9,3 +9,5 @@
 **Test.** `TestTestimonyFromTheYearZeroStopsNobody`, in `internal/world/engine/comet`, crashes the old code. On real processes, the first reproduction now kills nobody.
 
 **Cost.** None.
+
+**Attacked.** Someone who did not write it ran the first reproduction again on real processes, and nobody died.

@@ -10,3 +10,5 @@ Nor does it cover the round of the block's last commit, which is a second way th
 **Test.** `TestOneBlockInTwoEncodingsStopsNobody`, in `internal/world/engine/comet`, has both ways, and each crashes the old code. On real processes, the first reproduction now kills nobody.
 
 **Cost.** See bug 2.
+
+**Attacked.** Someone who did not write it ran the first reproduction again on real processes, and nobody died. They found no other field that the hash leaves out and the screen lets through, by reading.

@@ -10,3 +10,5 @@
 On real processes, the height now went from 6 to 29 in the 45 s after that proposal.
 
 **Cost.** None.
+
+**Attacked.** Someone who did not write it read both loops, and ran the test that vets each extreme of a head. Nothing hung.

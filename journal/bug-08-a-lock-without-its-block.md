@@ -10,3 +10,8 @@
 `conformance/outside/run power-as-votes-fly` failed on the old code, and now passes, through 8 cuts.
 
 **Cost.** One sync of the folder for each height. The two syncs after a builder's own votes have gone, since the signer has those.
+
+**Attacked.** Someone who did not write it ran six councils of four for 70 s each, with random cuts, 381 stops that kept only what was synced, and one in 25 of the engine's writes failing.
+No builder recorded two signatures at one step, and each chain went on. Of 2,062 disks taken as if the power had failed before a write, 321 had a lock above their tip, and each of those had its block.
+That program is not in the tree. A long halt could still lose a lock's block: see bug 93, where that is mended.
+By reading, a log that can't be read for 2 s at a start is taken for damaged, and written over. The lock stays, but that builder's copy of the block is gone.

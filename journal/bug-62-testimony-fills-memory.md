@@ -9,3 +9,5 @@
 **Tests.** `TestATestimonyOfEmptyVotesDecodesToLittle` and `TestAWitnessCannotPileUpLargeAnswers`, in `internal/world/engine/comet`. On real processes, the builder now stayed within 80 MB, in two starts.
 
 **Cost.** By the sums, with 40 builders an honest answer with a notice of 5 MB puts the next question to that witness off by about 6 s.
+
+**Attacked.** Someone who did not write it read the decoder and its budget, and found nothing. No new attack was run.

@@ -13,3 +13,5 @@ On real processes, pings took a builder from 0.04 of a core to 0.05. Under 120 r
 **Cost.** With 40 builders, one sends another 3.2 MB/s after the first 6.4 MB, which is the rate at which the other would read. During a flood, an honest holder's request may wait for the turn of the builder that it was given to.
 
 **Tried first.** At 512 bytes for each ping, they still took 0.42 of a core: the answer is a write of its own.
+
+**Attacked.** Someone who did not write it read CometBFT's gossip for a loop or a send that no budget covers, and found none. No new attack was run.
