@@ -3,6 +3,7 @@ package follower
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -26,6 +27,16 @@ const (
 type errand struct {
 	core.FetchPart
 	began, askedAt uint64 // in ticks
+	asked          int
+}
+
+// due is how many relays should have been asked by now. Once the errand is late that doubles
+// each second tick, so all that a builder can have are asked before it ends, however many stall.
+func (e *errand) due(ticks uint64) int {
+	if age := ticks - e.began; age >= lateTicks {
+		return 2 << ((age - lateTicks) / 2)
+	}
+	return 1
 }
 
 // running is a peer's part in errands. A link's answers come in the order of its pulls, so
@@ -50,30 +61,41 @@ func (h *Follower) runErrands() {
 	}
 }
 
-// pursue asks another relay if none has been asked, or the last is late. It reports whether any may yet answer.
+// pursue asks another relay if none has been asked or the last is late, and more as they are due. It reports whether any may yet answer.
 func (h *Follower) pursue(e *errand) bool {
 	out := slices.ContainsFunc(h.peers, func(p *peer) bool { return slices.Contains(p.errands, e) })
-	if out && h.ticks-e.askedAt < lateTicks {
+	enough := func() bool { return out && h.ticks-e.askedAt < lateTicks && e.asked >= e.due(h.ticks) }
+	if enough() {
 		return true
 	}
-	var best *peer
-	hope := out && h.ticks-e.askedAt < 2*lateTicks
-	for _, p := range h.peers {
-		if !h.mayHave(p, e) {
+	holders := h.holders(e)
+	for _, p := range holders {
+		if enough() || p.asked != 0 || p.unread != nil || len(p.errands) >= errandsAtOnce {
 			continue
 		}
-		if hope = true; p.asked == 0 && p.unread == nil && len(p.errands) < errandsAtOnce && (best == nil || len(p.errands) < len(best.errands)) {
-			best = p
+		if len(p.errands) == 0 {
+			p.movedAt = h.ticks
 		}
+		p.errands, e.Except = append(p.errands, e), append(e.Except, p.node)
+		e.asked, e.askedAt, out = e.asked+1, h.ticks, true
+		h.send(p, &wire.NoticePull{Height: e.Height})
 	}
-	if best != nil {
-		if len(best.errands) == 0 {
-			best.movedAt = h.ticks
+	return len(holders) > 0 || out && h.ticks-e.askedAt < 2*lateTicks
+}
+
+// holders lists the relays that are left to ask: those that the layout chose first, and of those the least busy.
+// Otherwise their order differs for each errand and builder, so that hostile ones can't take the seats that are asked first.
+func (h *Follower) holders(e *errand) []*peer {
+	holders := slices.DeleteFunc(slices.Clone(h.peers), func(p *peer) bool { return !h.mayHave(p, e) })
+	rand.New(rand.NewPCG(e.Request, e.Height<<32|uint64(h.self))).Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	rank := func(p *peer) int {
+		if p.uninvited {
+			return errandsAtOnce + len(p.errands)
 		}
-		best.errands, e.Except, e.askedAt = append(best.errands, e), append(e.Except, best.node), h.ticks
-		h.send(best, &wire.NoticePull{Height: e.Height})
+		return len(p.errands)
 	}
-	return hope
+	slices.SortStableFunc(holders, func(a, b *peer) int { return rank(a) - rank(b) })
+	return holders
 }
 
 // mayHave leaves out a relay that is sitting on an earlier pull.

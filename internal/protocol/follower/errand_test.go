@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -53,6 +55,59 @@ func TestAWipedBuilderGetsEachNoticeBackFromTheOneRelayThatAnswers(t *testing.T)
 	for _, n := range held {
 		if !bytes.Equal(fetched[n.Height()], n.Bytes()) {
 			t.Errorf("for notice %d it got %d bytes", n.Height(), len(fetched[n.Height()]))
+		}
+	}
+}
+
+// The hostile relays have the lowest numbers, and answer just before they are late. The builder asks again after each lie.
+func TestRelaysThatStallCannotKeepABuilderFromAnHonestOne(t *testing.T) {
+	const feeds, patience = 128, 40 // ticks
+	g := fixture.NewChain(feeds, 1, interval).Genesis
+	history := chaintest.NewHistory(g, fixture.Now, func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
+	history.Add()
+	truth := history.Notices[1].Bytes()
+	for name, c := range map[string]struct {
+		hostile int
+		invited bool
+		answer  []byte
+	}{
+		"all but one have nothing": {feeds - 1, true, nil},
+		"a quarter lie":            {feeds / 4, true, []byte("lie")},
+		"uninvited ones lie":       {feeds - 1, false, []byte("lie")},
+	} {
+		var effects []core.Effect
+		h := follower.New(core.Config{Genesis: g, Self: feeds, Commits: commits}, func(e core.Effect) { effects = append(effects, e) })
+		h.Finalized(core.Finalized{Notice: history.Notices[1]})
+		for relay := range feeds {
+			h.Heard(relay, 1)
+			h.Chosen(relay, c.invited || relay >= c.hostile)
+		}
+		ask, stalled := core.FetchPart{Height: 1}, map[int][]genesis.Node{}
+		var got []byte
+		h.FetchPart(ask)
+		for tick := 0; tick < patience && !bytes.Equal(got, truth); tick++ {
+			h.Tick(fixture.Now)
+			for _, relay := range stalled[tick] {
+				_ = h.Receive(relay, &wire.Notice{Encoded: c.answer})
+			}
+			for ; len(effects) > 0; effects = effects[1:] {
+				switch e := effects[0].(type) {
+				case core.Send:
+					if e.Peer < c.hostile {
+						stalled[tick+3] = append(stalled[tick+3], e.Peer)
+					} else {
+						_ = h.Receive(e.Peer, &wire.Notice{Encoded: truth})
+					}
+				case core.FetchedPart:
+					if got = e.Encoded; got != nil && !bytes.Equal(got, truth) {
+						ask.Request, ask.Except = ask.Request+1, append(ask.Except, e.From)
+						h.FetchPart(ask)
+					}
+				}
+			}
+		}
+		if !bytes.Equal(got, truth) {
+			t.Errorf("%s: after %d lies it has %q", name, len(ask.Except), got)
 		}
 	}
 }
