@@ -15,7 +15,8 @@ const tagBytes = 8
 // builders that have lost a batch can still tell which items not to include again.
 //
 // It is salted with the batch's root. A bare prefix of the ID would let anybody make two items with one tag in 2^32
-// tries. Now it takes 2^64 over the batch's items, and then costs only the maker's own item, and only if that batch is lost.
+// tries. Now it takes 2^64 over the batch's items, 2^47 for a rated one, and costs one item, and only if that batch is
+// lost. To hit somebody else's item, a proposer must make those tries in its own turn.
 type tag [tagBytes]byte
 
 func tagOf(root item.Hash, id item.ID) tag {

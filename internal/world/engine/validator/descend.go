@@ -2,6 +2,8 @@ package validator
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"sync"
 
@@ -48,6 +50,49 @@ func descend(ctx context.Context, top, floor uint64, width int, take step) iter.
 	}
 }
 
+// lineage is descend for the notices of the tip's chain. It fails at one that the notice above it does not name.
+func (v *Validator) lineage(ctx context.Context, tip *chain.Notice, top, floor uint64, take step) iter.Seq2[*chain.Notice, error] {
+	return func(yield func(*chain.Notice, error) bool) {
+		var child *chain.Notice
+		if top < tip.Height() {
+			child = v.ownNotice(top + 1)
+		}
+		for n, err := range descend(ctx, top, floor, v.width(), take) {
+			if failure := v.confirm(ctx, n, child); failure != nil {
+				yield(nil, failure)
+				return
+			}
+			if child = n; !yield(n, err) {
+				return
+			}
+		}
+	}
+}
+
+var errReplaced = errors.New("it had the notice of a batch that was replaced, and now has the chain's")
+
+// confirm checks a notice by the one above, if there are both. A commit is not enough: a batch that nobody heard of may
+// have been replaced, and it tells nothing of the chain's items. Then this fails, having sought the right notice for the next try.
+func (v *Validator) confirm(ctx context.Context, n, child *chain.Notice) error {
+	if n == nil || child == nil || n.Head.Hash() == child.Head.Parent {
+		return nil
+	}
+	height, why := n.Height(), fmt.Errorf("it is %v, and the chain has %v", n.Head.Hash(), child.Head.Parent)
+	if file, err := v.File(height); err == nil {
+		if _, err := v.open(n.Head, file); err == nil {
+			v.discard(v.Batches, height, why)
+		}
+	}
+	v.discard(v.Notices, height, why)
+	open := func(encoded []byte) (*chain.Notice, error) {
+		return chain.OpenNotice(encoded, byHash{v.Verifier, child.Head.Parent})
+	}
+	if right, err := v.seekRest(ctx, height, nil, open); right == nil {
+		return err
+	}
+	return errReplaced
+}
+
 // history yields the notices from top down to just above floor, or to the tip's horizon. If they are many it brings their
 // batches to the disk as well. When it fails at a batch, it yields that batch's notice with the error.
 func (v *Validator) history(ctx context.Context, tip *chain.Notice, top, floor uint64) iter.Seq2[*chain.Notice, error] {
@@ -79,7 +124,7 @@ func (v *Validator) history(ctx context.Context, tip *chain.Notice, top, floor u
 		if width := uint64(v.width()); top > floor+width && !v.Batches.Has(top-width) {
 			beside.Go(func() { v.fetchRuns(ctx, tip, top, floor) })
 		}
-		for n, err := range descend(ctx, top, floor, v.width(), take) {
+		for n, err := range v.lineage(ctx, tip, top, floor, take) {
 			if !yield(n, err) || err != nil || n.Head.Previous.Add(chain.Horizon) <= tip.Head.Time {
 				return
 			}

@@ -153,11 +153,19 @@ func inParallel[T any](n int, call func(i int) (T, error)) ([]T, []error) {
 
 // fetch brings a height's notice and batch to the disk.
 func (v *Validator) fetch(ctx context.Context, height uint64) error {
-	n, err := v.notice(ctx, height)
+	n, err := v.confirmedNotice(ctx, height)
 	if err == nil {
 		_, err = v.keep(ctx, n.Head)
 	}
 	return err
+}
+
+func (v *Validator) confirmedNotice(ctx context.Context, height uint64) (*chain.Notice, error) {
+	n, err := v.notice(ctx, height)
+	if err == nil {
+		err = v.confirm(ctx, n, v.ownNotice(height+1))
+	}
+	return n, err
 }
 
 func (v *Validator) keepAll(ctx context.Context, notices []*chain.Notice) ([]*batch.Batch, []error) {

@@ -16,13 +16,18 @@ import (
 // given the batch up the keeper still asks for it, and the builder votes meanwhile: see [chain.Ledger.Gap].
 //
 // Invariant: nothing is given up while it keeps arriving, but those that alone have the history can hold
-// the chain up by doling it out only for holdOut, and for as long again with the tags.
+// the chain up by doling it out only for holdOut, and for as long again with the tags. Relays may add relayTime to each.
 
 const (
 	// holdOut leaves most of a life to the items that wait. One builder can supply 375 small blocks in that time, over round trips of 200 ms.
 	holdOut = 45 * time.Second
+	// gapTime is the part of that for which turns are passed while only batches turn up, and every tag is known.
+	// Giving those up costs censuses and no item, while each second of a halt is taken from every item that waits.
+	gapTime = 10 * time.Second
 	// linkTime lets relays find a builder that has just started, and other builders get as far as this one.
 	linkTime = 5 * time.Second
+	// relayTime comes after holdOut, and is only for relays. So no builder can use up the time in which they are asked.
+	relayTime = 15 * time.Second
 )
 
 // errTurningUp passes a proposer's turn, so that the chain doesn't give up what an honest builder has just come back with.
@@ -41,6 +46,9 @@ func (v *Validator) recall(ctx context.Context, tip *chain.Notice, lost chain.Lo
 	}
 	began := time.Now()
 	defer v.behindSince.Store(v.behindSince.Swap(&began))
+	if lost.Height > tip.Head.Lost.Height { // those that have just lost a batch are the less likely to have its notice
+		v.parts.seek()
+	}
 	take := func(ctx context.Context, height uint64, above <-chan struct{}, here chan<- struct{}) (*chain.Notice, error) {
 		for linked := time.Now().Add(linkTime); ; {
 			n, err := v.seek(ctx, height, above)
@@ -52,7 +60,7 @@ func (v *Validator) recall(ctx context.Context, tip *chain.Notice, lost chain.Lo
 			}
 		}
 	}
-	for n, err := range descend(ctx, lost.Height, tip.Head.Barred.Height, v.width(), take) {
+	for n, err := range v.lineage(ctx, tip, lost.Height, tip.Head.Barred.Height, take) {
 		if err != nil && !errors.Is(err, ErrLost) {
 			return nil, err
 		}
@@ -97,7 +105,7 @@ func (v *Validator) skip(ctx context.Context, tip *chain.Notice, lost chain.Head
 	return nil
 }
 
-// endOfPatience is when to stop waiting for builders that a quorum can do without, and for relays, in a wait that began at a moment.
+// endOfPatience is when to stop waiting for builders that a quorum can do without, in a wait that began at a moment.
 func (v *Validator) endOfPatience(began time.Time) time.Time {
 	if since := v.behindSince.Load(); since != nil && since.Before(began) {
 		began = *since
@@ -105,7 +113,8 @@ func (v *Validator) endOfPatience(began time.Time) time.Time {
 	return began.Add(holdOut)
 }
 
-func (v *Validator) outOfPatience() bool { return time.Until(v.endOfPatience(time.Now())) <= 0 }
+// outOfPatience reports whether it is too late for relays as well.
+func (v *Validator) outOfPatience() bool { return time.Since(v.endOfPatience(time.Now())) >= relayTime }
 
 // gap is for the keeper, and for the engine's calls once they have caught up. So are blank and their narrowing.
 func (v *Validator) gap() chain.Loss {
@@ -122,7 +131,7 @@ func (v *Validator) blank() chain.Loss {
 
 // narrowGap fetches what is at the top of a gap: its notice if that tells more, or else its batch. It reports whether that helped.
 func (v *Validator) narrowGap(ctx context.Context, gap chain.Loss) bool {
-	n, err := v.notice(ctx, gap.Height)
+	n, err := v.confirmedNotice(ctx, gap.Height)
 	var b *batch.Batch
 	if err == nil && !gap.Exceeds(n.Head.Loss()) {
 		b, err = v.keep(ctx, n.Head)
@@ -133,7 +142,7 @@ func (v *Validator) narrowGap(ctx context.Context, gap chain.Loss) bool {
 // narrowBlank does the same with the notice at the top of a blank.
 func (v *Validator) narrowBlank(ctx context.Context, blank chain.Loss) bool {
 	n, _ := v.seek(ctx, blank.Height, nil)
-	return n != nil && v.narrow(func() { v.ledger.Recall(n) })
+	return n != nil && v.confirm(ctx, n, v.ownNotice(blank.Height+1)) == nil && v.narrow(func() { v.ledger.Recall(n) })
 }
 
 // narrow gives the ledger something, and reports whether it then lacks less.
@@ -211,6 +220,7 @@ func (v *Validator) reconsider(ctx context.Context, lost uint64) {
 func (v *Validator) turningUp() bool {
 	v.narrowing.Lock()
 	defer v.narrowing.Unlock()
-	lacks := v.ledger.Gap().Height != 0 || v.ledger.Blank().Height != 0
-	return lacks && time.Since(v.lastTurnedUp) < veryLate*answerTime && v.heldFor+time.Since(v.firstTurnedUp) < holdOut
+	since := time.Since(v.firstTurnedUp)
+	worthIt := v.ledger.Blank().Height != 0 || v.ledger.Gap().Height != 0 && since < gapTime
+	return worthIt && time.Since(v.lastTurnedUp) < veryLate*answerTime && v.heldFor+since < holdOut
 }

@@ -79,7 +79,11 @@ func (v *Validator) seek(ctx context.Context, height uint64, above <-chan struct
 	if own != nil && own.Settlement.Whole() {
 		return own, nil
 	}
-	open := v.opener(ctx, height, own, above)
+	return v.seekRest(ctx, height, own, v.opener(ctx, height, own, above))
+}
+
+// seekRest is seek, given any part that is here.
+func (v *Validator) seekRest(ctx context.Context, height uint64, own *chain.Notice, open opener) (*chain.Notice, error) {
 	var found []*chain.Notice
 	if v.parts.seeking() { // it takes long to hear from every builder that it lacks this one too
 		found = v.fromRelays(ctx, height, own, open)
@@ -133,10 +137,12 @@ func (v *Validator) fromRelays(ctx context.Context, height uint64, own *chain.No
 
 // ownPart asks this builder's relays until one gives a true part, or returns nil.
 func (v *Validator) ownPart(ctx context.Context, name partName, open opener) *chain.Notice {
-	if n := v.parts.get(name); n != nil || v.Relays == nil {
-		return n
+	if n := v.parts.get(name); n != nil {
+		if _, err := open(n.Part(name.shard)); err == nil { // or else it is of a batch that was replaced
+			return n
+		}
 	}
-	for liars := []genesis.Node(nil); !v.outOfPatience(); {
+	for liars := []genesis.Node(nil); v.Relays != nil && !v.outOfPatience(); {
 		from, encoded, err := v.Relays.Part(ctx, name.height, name.shard, liars)
 		if err != nil || encoded == nil {
 			break
