@@ -36,7 +36,9 @@ func TestTheChainGivesUpNothingThatAnHonestBuilderIsServing(t *testing.T) {
 	c.witnessed.Store(true)
 	c.start()
 	c.offer(c.Segment(fixture.Tick, 0, included))
-	c.advance(65, c.seats...) // a horizon of 2 s blocks
+	for range 5 { // a horizon of 2 s blocks
+		c.advance(13, c.seats...)
+	}
 	survivor, wiped := c.seats[0], c.seats[1:]
 	for _, s := range wiped {
 		s.stop()
@@ -70,7 +72,8 @@ func TestANewBuilderFetchesManyHeightsInACall(t *testing.T) {
 		s.start()
 	}
 	const heights = 60
-	c.advance(heights, founders...)
+	c.advance(heights/2, founders...)
+	c.advance(heights/2, founders...)
 	founders[0].change(joiner.index, joiner.key.Builder("joiner:1"), founders...)
 	c.advance(2, founders...)
 	var calls atomic.Int32

@@ -26,6 +26,12 @@ import (
 // An item's expiry rises with its nonce.
 const earlier, doomed, later = 1, 2, 3
 
+// livingFor returns the nonce of an item that expires so long from now, however long the test has taken to get here.
+func (c *council) livingFor(life time.Duration) int {
+	const most = 60_000 // for a segment of the first ticks
+	return min(most, int(c.now().Add(life)-c.Body(0).Expiry()))
+}
+
 func (c *council) stopAll() {
 	for _, s := range c.seats {
 		s.stop()
@@ -163,9 +169,10 @@ func TestABuilderThatDolesOutLostBatchesCannotKeepTheChainHalted(t *testing.T) {
 	for _, s := range honest {
 		s.start()
 	}
-	c.offer(c.Segment(fixture.Tick+1, 1, doomed, later))
+	waiting := c.livingFor(45 * time.Second)
+	c.offer(c.Segment(fixture.Tick+1, 1, doomed, waiting))
 	for _, s := range honest {
-		s.awaitIncluded(later)
+		s.awaitIncluded(waiting)
 		if heights := s.inclusions()[c.Body(doomed).ID()]; len(heights) > 0 {
 			t.Errorf("the item of batch %d is also in %v", first, heights)
 		}
