@@ -13,7 +13,7 @@ The tags are fetched before the skip. Fetched afterwards, every builder would on
 | a bare prefix of the ID | Anybody can make two items with one prefix in 2^32 tries. After a loss, builders with and without the batch would differ on them. |
 | the ledger goes by prefixes always, and needs no batches | The same two items would get a wrong story with no loss at all. |
 | relays work the list out from the segments that they held | It costs no bytes, but one segment that a hostile origin kept from its shard spoils it. |
-| **a hash of the batch's root and the ID** | A collision takes 2^64 tries over the batch's items, is with the maker's own item, and matters only if that batch is lost. |
+| **a hash of the batch's root and the ID** | A collision takes 2^64 tries over the batch's items, 2^47 at the rating, and costs one item only if that batch is lost. To hit another's item, a proposer must make them in its turn. |
 
 Censuses now list all that was included above the loss. A story that a restart left `included` but not final, in a batch since lost, ends by its tag; a first version of this fix let it become `lost`.
 Conformance also showed that a doubt which no census can answer hid those of the next census for good, and that lost batches were announced as `decided` again. Both are mended.
@@ -27,3 +27,14 @@ A rated block grows by 1.6 MB, which the builders must gossip. A relay syncs one
 
 **What is left.** If a batch is lost, and some shard's part of its notice is gone from every builder and every relay that feeds one, nothing says what it included, and the bar is the only way to include nothing twice.
 That takes the loss of those relays' disks too, their absence for over 5 s as the builders return, or builders that all fail in the second before that shard has heard.
+`TestRelaysThatAreAwayAsTheBuildersReturnCostNoItem` shows the second, and is expected to fail.
+
+**Attacked.** Someone who did not write it broke it in three ways. Each is mended, and each test fails without that.
+
+| attack | what came of it | the mend, and its test |
+| --- | --- | --- |
+| A relay, another builder or the builder's own disk has the notice of a batch that was replaced. | It passed for the chain's, by its commit. The builder would have **included an item twice,** and kept the replaced batch to serve. | Each notice is checked by the head above it. `TestAReplacedBatchDoesNotStandInForTheChains` |
+| One hostile builder drips its answer to a call for a notice. | It used up the 45 s before any relay was asked, and the builder would have **barred** others' items. | After a new loss relays are asked first, and they have 15 s of their own. `TestABuilderThatDripsNoticesCannotUseUpTheTimeForRelays` |
+| Hostile relays with low numbers answer late, with nothing or with a lie. | They were always asked first, one at a time, so no honest one was in time. That too means a bar. | Invited relays go first, in an order that changes, and a late errand asks twice as many each second. `TestRelaysThatStallCannotKeepABuilderFromAnHonestOne` |
+
+Against liars that last is a matter of odds: each that is asked before an honest relay costs up to 2 s of the 60. The mends cost up to 15 s more of a halt, and some parts that come twice.

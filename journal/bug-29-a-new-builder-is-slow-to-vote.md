@@ -16,3 +16,5 @@
 **Cost.** The first few heights may come twice, and some beyond the horizon come early. Up to 16 MB of runs are in memory.
 
 **What is left.** At the rating the horizon is 780 MB, which takes as long as the line does; that was not run. A wiped builder that can't hear from another waits for a different reason, which is bug 55.
+
+**Attacked.** A builder that catches up took any notice with a valid commit, so another could give it a batch that had been replaced. That is [mended](bug-18-a-lost-batch-bars-other-items.md), after the fetch, so the heights still come at once. Runs were only read, and the scenario was not played again.

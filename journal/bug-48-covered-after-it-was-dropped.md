@@ -9,3 +9,5 @@
 **Test.** `TestARelayTakesNoItemThatALossHasRuledOutAndCallsNoneLost`, in `internal/node`.
 
 **Cost.** None.
+
+**Attacked.** Only by reading, and by running its test again. Nothing was found.
