@@ -109,7 +109,9 @@ func (d folder) read(name string) ([]byte, error) {
 	}
 	data := make([]byte, info.Size())
 	if _, err = io.ReadFull(file, data); errors.Is(err, syscall.EIO) {
-		err = salvage(file, d.join(name), data)
+		if salvaged := salvage(file, d.join(name), data); !d.isOutage(name, salvaged, data) {
+			err = salvaged
+		}
 	}
 	if err != nil && !isCorrupt(err) {
 		return nil, fmt.Errorf("read %s: %w", d.join(name), err)
@@ -137,6 +139,43 @@ func salvage(file vfs.File, path string, data []byte) error {
 		return bad
 	}
 	return nil
+}
+
+// isOutage tells a disk that reads nothing just now from a damaged file, which is in time deleted.
+// It is one if none of the file could be read, nor the start of the next few.
+func (d folder) isOutage(name string, salvaged error, data []byte) bool {
+	const probes = 4
+	if !isCorrupt(salvaged) || slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) {
+		return false
+	}
+	names, err := d.list("")
+	failed := 0
+	for _, other := range names {
+		if other == name || failed == probes {
+			continue
+		}
+		switch err := d.probe(other); {
+		case err == nil:
+			return false
+		case errors.Is(err, syscall.EIO):
+			failed++
+		}
+	}
+	return err != nil || failed > 0
+}
+
+// probe reads the first byte of a file. It returns io.EOF for an empty one, which it doesn't open: closing a lock file would release it.
+func (d folder) probe(name string) error {
+	if info, err := d.fs.Stat(d.join(name)); err != nil || info.Size() == 0 {
+		return cmp.Or(err, io.EOF)
+	}
+	file, err := d.fs.Open(d.join(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(make([]byte, 1), 0)
+	return err
 }
 
 func isCorrupt(err error) bool {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 	"strings"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
 // withBadPage fails each read of a file that touches the page at an offset.
@@ -46,5 +49,33 @@ func TestAnUnreadablePageIsReportedAndCostsNoMoreThanItsContents(t *testing.T) {
 		if _, reports, err := recoverFrom(withBadPage(diskOf(sound), name, -1)); err != nil || reports != 0 {
 			t.Errorf("%s could be read at the second try, and there are %d reports, %v", name, reports, err)
 		}
+	}
+}
+
+// What is taken for damage is deleted in time, and these files are sound.
+func TestADiskThatReadsNothingIsNotTakenForDamage(t *testing.T) {
+	out := func(disk vfs.FS) vfs.FS {
+		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}
+	disk := vfs.NewMem()
+	l, _ := open(t, disk)
+	logItems(t, l, 1, 3)
+	l.Close()
+	if got, _, err := recoverFrom(out(disk)); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the log opened with %d of its 3 items: %v", len(got.Items), err)
+	}
+
+	batches := fixture.Must(OpenBatches(out(vfs.NewMem()), dir))
+	defer batches.Close()
+	if err := errors.Join(batches.Put(1, []byte("one")), batches.Put(2, []byte("two"))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := batches.Get(1); isDamage(err) || !errors.Is(err, syscall.EIO) {
+		t.Errorf("reading a batch: %v", err)
 	}
 }
