@@ -118,6 +118,12 @@ func OpenVerdict(encoded []byte, v Verifier) (*Verdict, error) {
 // Head is that of the batch whose census it is.
 func (v *Verdict) Head() Head { return v.head }
 
+// Omits reports whether the verdict leaves out an item that its census is for.
+func (v *Verdict) Omits(id item.ID, expiry item.Time) bool {
+	_, opened := v.heights[id]
+	return !opened && v.head.Closes(expiry)
+}
+
 func heightIn(bucket, id []byte) uint64 {
 	for entry := range slices.Chunk(bucket, entryBytes) {
 		if height, found := bytes.CutPrefix(entry, id); found {

@@ -331,3 +331,22 @@ func TestADoubtThatALossLeavesOpenHidesNoneInTheNextCensus(t *testing.T) {
 		t.Errorf("in doubt: %v, want only the first", town.nodes[0].doubts)
 	}
 }
+
+func TestAPeerThatDolesOutVerdictsIsNotTheOnlyOneAsked(t *testing.T) {
+	const miser = 3
+	town := newTown([2]int{builder, 0}, [2]int{builder, miser}, [2]int{0, 1}, [2]int{1, miser})
+	town.nodes[miser].tamper = func(m wire.Message) wire.Message {
+		if q, ok := m.(*wire.Inquiry); ok {
+			return &wire.Inquiry{Expiry: q.Expiry, IDs: q.IDs[:1]}
+		}
+		return m
+	}
+	asker := town.nodes[1]
+	for i := range chain.MaxInquiry {
+		asker.doubts = append(asker.doubts, follower.Doubt{ID: item.ID{byte(i)}, Expiry: fixture.Now + 1})
+	}
+	town.finalize(2)
+	if town.tick(12); len(asker.doubts) > 0 {
+		t.Errorf("%d of %d doubts are left", len(asker.doubts), chain.MaxInquiry)
+	}
+}

@@ -188,12 +188,15 @@ func (h *Follower) believes(head chain.Head, trail *chain.Trail) bool {
 	return h.believe(head) == nil
 }
 
-// conclude goes on with the same witness if it was of use. If not, it tries
+// conclude goes on with the same witness if it told all that it could. If it was of no use, it tries
 // another, on later doubts, so that one that nobody can answer blocks no others.
 // It passes over one block's worth at most, since the rest are in other censuses.
 func (h *Follower) conclude(q *inquiry, verdict *chain.Verdict) {
 	if verdict != nil {
 		if _, known := verdict.Fate(q.doubts[0].ID, q.doubts[0].Expiry); known {
+			if slices.ContainsFunc(q.doubts, func(d Doubt) bool { return verdict.Omits(d.ID, d.Expiry) }) {
+				h.turn++ // or it could dole them out one by one
+			}
 			h.idleUntil = 0
 			return
 		}
