@@ -75,10 +75,7 @@ def stories(j):
             if final and final.answered < a.sent and not any(l.disk != "kept" and final.answered < l.start <= a.answered for l in j.lives[relay]):
                 if state == "404" or any(a.said.get(k) != final.said.get(k) for k in ("state", "final", "height")):
                     yield Miss(25, "a final story changes", f"{what}; it was {final.said['state']} {final.said.get('height', '')}")
-            # Any relay that is sent an included item carries that copy, and says so, until a block settles it as a repeat.
-            copied = old and state in ("accepted", "covered", "undecided") and any(
-                s.node == relay and s.status == 200 and s.said["state"] != "included" and old.start < s.answered and s.sent <= a.answered for s in j.sent[item])
-            if state != "included" and since + SIX < a.sent and not copied:
+            if state != "included" and since + SIX < a.sent:
                 if not old and state == "expired":
                     yield Miss(29, "`expired` of an item in a lost batch" if key[0] <= j.lost_height else f"`expired` {j.state_of(relay, a.sent)}", f"{what}; batch {key[0]} was final at {j.t(since)}")
                 elif old and (state in ("expired", "lost", "404") or since + SIX < old.start):
@@ -89,9 +86,13 @@ def stories(j):
                 final = a
                 endings[item].add((state, a.said.get("height")))
         last = answers[-1]
+        if j.interval and last.status in (200, 503):
+            calm = max([ack.expiry] + [f.end for f in j.r.faults if f.end < NEVER] + [life.start for life in j.r.lives])
+        if j.interval and last.status == 503 and last.sent > calm + 25_000:
+            if not any(a.status == 404 or a.status == 200 and a.said["final"] for a in answers if a.answered > j.life(relay, last.answered).start):
+                yield Miss(33, "still 503", f"{item[:12]}, {j.where(last)}; it expired at {j.t(ack.expiry)}")
         if j.interval and last.status == 200:
             j.seen[33] += last.said["final"]
-            calm = max([ack.expiry] + [f.end for f in j.r.faults if f.end < NEVER] + [life.start for life in j.r.lives])
             if not last.said["final"] and last.sent > calm + 25_000:
                 why = "ruled out by a lost batch" if ack.expiry <= j.lost_until else "though it is included" if key else "and it is not included"
                 yield Miss(33, f"still `{last.said['state']}` and not final, {why}", f"{item[:12]}, {j.where(last)}; it expired at {j.t(ack.expiry)}")
