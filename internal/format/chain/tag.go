@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/zeebo/blake3"
@@ -36,6 +37,12 @@ func (s *Settlement) Tags(row set.RowID, id item.ID) bool {
 		}
 	}
 	return false
+}
+
+// MayInclude is true of each item that the batch includes by way of the parts that are here, and hardly ever of another.
+func (s *Settlement) MayInclude(id item.ID) bool {
+	want := tagOf(s.head.Root, id)
+	return slices.ContainsFunc(s.rows, func(row SettledRow) bool { return bytes.Contains(row.tags, want[:]) })
 }
 
 // recalled is a batch that is known only by its notice.

@@ -48,6 +48,7 @@ type request struct {
 	repeat   bool // the relay had the item when it came
 	queued   *fair.Entry[*request]
 	checked  bool
+	resent   bool      // it may be included already, and waits for a search
 	obstacle core.Code // while it is in the lobby
 	took     bool      // room, and a place in the log
 	answered bool
@@ -55,7 +56,8 @@ type request struct {
 
 type itemChecked struct {
 	*request
-	err error
+	err    error
+	tagged bool // in a notice from before the start
 }
 
 // Wasted implements core.Check.
@@ -174,8 +176,10 @@ func (r *Relay) submitted(e core.Submitted) {
 func (r *Relay) startChecks() {
 	for ; r.checks < checksPerCore*max(1, r.cfg.Cores) && r.unchecked.Size() > 0; r.checks++ {
 		q, _ := r.unchecked.Pop()
+		notices := r.earlierNotices(q.Body)
 		r.mesh.Emit(core.Task{Lane: core.LaneItem, Run: func(system proof.System) core.Event {
-			return itemChecked{q, system.VerifyItem(q.id, q.Proof)}
+			err := system.VerifyItem(q.id, q.Proof)
+			return itemChecked{q, err, err == nil && tagged(notices, q.id)}
 		}})
 	}
 }
@@ -192,6 +196,8 @@ func (r *Relay) itemChecked(e itemChecked) {
 		r.answer(q, core.RefuseForProver(e.err))
 	case e.err != nil:
 		r.answer(q, core.Reject(core.CodeBadProof, "the proof does not verify for item %v; prove this exact body, for this network", q.id))
+	case (e.tagged || !r.remembers) && r.unsure(q.id):
+		q.resent = true
 	case !r.joins(q):
 		r.admit(q)
 	}
@@ -256,6 +262,8 @@ func (r *Relay) answerOverdue() {
 		case r.mesh.Steady() < q.deadline:
 		case q.obstacle != "":
 			r.answer(q, r.refuse(q.Source, q.obstacle))
+		case q.resent:
+			r.answer(q, ErrCatchingUp)
 		case q.checked:
 			r.answer(q, core.Refuse(core.CodeDisk, "this relay's disk did not sync the item in time; try again, or try another"))
 		default:

@@ -5,7 +5,7 @@
 // relay is busy, closed into a segment, folded (segment.go); and checkpointed,
 // after which its own proof is no longer needed (checkpoint.go). A start takes
 // back what the disk and the peers still have (recover.go), and asks builders about
-// the rest (recall.go). Package mesh takes in what peers have; the relay folds it and passes it on (spread.go), and watches
+// the rest (recall.go, resend.go). Package mesh takes in what peers have; the relay folds it and passes it on (spread.go), and watches
 // whether its builders do the same (builders.go).
 //
 // From the answer until it has certainly expired or is included, an item is on disk
@@ -209,6 +209,7 @@ func (r role) Tick() {
 	}
 	r.followWitnesses()
 	r.mesh.Follower().Inquire(r.witnessedDoubts)
+	r.tendResent()
 	r.search()
 	r.loseUnsignable()
 	if r.mesh.MayFold() {
