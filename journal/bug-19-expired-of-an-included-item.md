@@ -16,10 +16,16 @@
 
 **Cost.** A new state, another code for late items, and new fields in Inquiry and Verdict. In a relay's first 13 minutes a 404 takes about a tick. A restarted relay says 503 of its open stories while no builder that has caught up can be reached. A builder keeps 790 s of batches at least, where it kept 260: 5.5 GB at the rated load, below the default. Inquiries may take half of one of its cores. To make a census again reads 130 s of batches; that was not timed at the rated load.
 
-**What is left.**
+**Attacked.** Someone who did not write it found these, and mended the first two.
 
-- That an item is in no batch *yet* is a builder's word, since no head commits to it. A hostile one can make a restarted relay say 404, `lost` or pending. It can't make it say `expired`.
-- A relay that is sent an included item again says `accepted` until a block settles that copy, on a new disk too. It can't tell that from a new item, so the only cure would hold up every acknowledgement for two minutes after each start.
-- An item that a lost batch may have had, and that no later one settles, stays `undecided`. That goes with bug 26.
+- A relay on an old or empty disk answered `accepted` when it was sent an included item again, and the outside check had been loosened to allow that. The check is as it was. Such a submission now waits for a search, and gets 503 if none comes in time. The tags in the notices pick it out, so new items don't wait: `TestARelayThatHasForgottenAnIncludedItemDoesNotCallItPendingWhenItComesAgain`. Under the restored check, `relays-forget` broke promise 31 in 16 answers before that, and in none after, in one run each. For 130 s after a start, an item's check may also read up to 20 MB of tags; that was not timed.
+- A peer that answered one doubt of each inquiry was never left, so stories ended one a tick. Another is now asked: `TestAPeerThatDolesOutVerdictsIsNotTheOnlyOneAsked`.
+- [A replaced batch can end a story wrongly](bug-97-a-replaced-batch-ends-a-story.md), and [a crowded bucket can keep one from ending](bug-98-a-crowded-bucket.md).
+
+**Still open.** Each of these has an expected failure. None makes a relay say `expired`.
+
+- That an item is in no batch *yet* is a builder's word, since no head commits to it. A hostile one, or a relay that passes it on, can make a restarted relay say 404, `lost` or pending: `TestNoBuilderMakesAWipedRelayDenyAnIncludedItem`.
+- A wiped relay that has yet to fetch the batch's notice, or whose item was included by way of another shard, still answers a resend with `accepted`, until a block settles that copy: `TestAWipedRelayThatLacksTheNoticeDoesNotCallAnIncludedItemPending`. It can't tell that item from a new one, and to refuse both would stop it whenever the builders are away.
+- An item that a lost batch may have had stays `undecided`, and a wiped relay says 404 of it. That goes with bug 26: `TestAfterALossAVerdictEndsEachStory` and `TestAWipedRelayDoesNotDenyAnItemOfALostBatch`.
 
 **Tried, and not kept.** An ending that a search brought back first waited for a checkpoint, like any other. A client that had been told `final` then heard it again as not final. The next life would search again, so it now needs no disk. And findings first had only the items that were asked for, each with a commit and a leaf. A peer's allowance then gave a wiped relay about four stories a second, and conformance's `chain` left over 1,000 untold. Now they have the relay's other items of that batch too.

@@ -9,3 +9,5 @@
 **Tests.** `TestAnItemIsSealedAgainOnlyIfNoStoredBatchHasIt` and `TestWithNoChainAFullDiskCostsNoItemItsBatch`.
 
 **Cost.** Eight bytes for each item that is sealed and alive. While its disk is full, a builder with no chain proves its whole pool at each seal.
+
+**Attacked.** Someone who did not write it read it for a write that fails after its rename, and for a failure that is heard of during the next seal, and found no fault: the next batch takes the failed one's number, and replaces its file. They ran only its tests.

@@ -9,3 +9,5 @@
 **Cost.** A relay that is started beside its old process at another address refuses for up to 10 s after that has stopped.
 
 **Still open.** A twin that can't reach that address accepts: `TestARelayThatCannotReachItsTwinAcceptsNothing` is expected to fail. Refusing whenever the call fails would stop every relay that can't reach itself through its NAT. One that was running first accepts until its next call, and both go on taking each other's links. Not tried: having peers tell a relay that they have seen its twin.
+
+**Attacked.** Someone who did not write it read it and ran its tests. One call that fails is taken for the twin's end, so the displaced one then accepts until it calls again: that is the open case too.

@@ -9,3 +9,5 @@
 **Test.** `TestWithNoChainASealedItemIsNeverToldAsExpired`.
 
 **Cost.** With no chain a client must look in the builders' batches, as it always had to.
+
+**Attacked.** Someone who did not write it traced each place that says `expired`, as a state or a code. All go by a verdict, and with no chain there is none.

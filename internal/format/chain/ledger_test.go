@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -100,6 +101,29 @@ func TestAVerdictOpensNoMoreOnceItIsFull(t *testing.T) {
 	if height, _ := fixture.Must(chain.OpenVerdict(encoded, commits)).Fate(ids[0], fixture.Now+1); height != 1 || len(encoded)-len(notice.Commit) > 300<<10 {
 		t.Errorf("a verdict of %d bytes has the first item at height %d", len(encoded), height)
 	}
+}
+
+func TestAVerdictSpeaksOfAnItemHoweverFullItsBucketIs(t *testing.T) {
+	const ground, segments = 250, 5
+	crumb := item.Item{Kind: item.Transaction, Network: network.ID, Expiry: fixture.Now + 1}
+	var crowd []*set.Segment
+	for origin := range segments {
+		var bodies []byte
+		for found := 0; found < ground; crumb.Nonce++ {
+			if body := fixture.Must(crumb.Encode()); body.ID()[0] == 0 && body.ID()[1] < 16 {
+				bodies, found = append(bodies, body...), found+1
+			}
+		}
+		crowd = append(crowd, fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick, Origin: origin}, 0, bodies)))
+	}
+	var ledger chain.Ledger
+	d := fixture.Must(draft(&ledger, fixture.Now, crowd...))
+	ledger.Apply(d.Head, d.Batch)
+	d = fixture.Must(draft(&ledger, fixture.Now+60_000))
+	var victim item.ID // of the same bucket
+	encoded := ledger.Apply(d.Head, d.Batch).Verdict(commits.Sign(&d.Block), []item.ID{victim})
+	_, known := fixture.Must(chain.OpenVerdict(encoded, commits)).Fate(victim, fixture.Now+1)
+	knownbug.Expect(t, 98, !known, "no verdict ends the story of an item whose bucket has %d others", ground*segments)
 }
 
 func TestASettlementDoesNotSettleARival(t *testing.T) {

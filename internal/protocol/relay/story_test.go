@@ -20,6 +20,8 @@ type saga struct {
 	ledger   chain.Ledger
 	included map[item.ID]uint64
 	unsaved  bool // only relay 0 can save notices
+
+	unrecorded bool // the builder's records take no more batches
 }
 
 const sagaBuilder = 3
@@ -42,7 +44,9 @@ func (s *saga) blocks(n int) {
 				s.included[id] = d.Head.Height
 			}
 			n := chaintest.Commits{}.Sign(&d.Block)
-			s.Records.Add(n, d.Batch)
+			if !s.unrecorded {
+				s.Records.Add(n, d.Batch)
+			}
 			s.Post(sagaBuilder, core.Finalized{Notice: n, Census: s.ledger.Apply(d.Head, d.Batch)})
 		}
 		s.Ticks(1)
