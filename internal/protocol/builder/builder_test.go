@@ -51,6 +51,39 @@ func TestEveryItemIsSealedOnceThoughTwoRelaysAcceptedIt(t *testing.T) {
 	}
 }
 
+func TestAFalselyDatedBatchMakesARestartedBuilderSealNothingTwice(t *testing.T) {
+	s := stage.New(fixture.NewNetwork(relays, "free"))
+	restartAll := func(skew time.Duration) {
+		for i := range s.Nodes {
+			s.Kill(i)
+		}
+		for i, n := range s.Nodes {
+			n.Skew = skew
+			s.Start(i)
+		}
+		for _, sealed := range slices.Backward(stage.Effects[core.Sealed](s.Nodes[builder])) {
+			s.Builder().Recall(sealed.Batch)
+		}
+		s.Ticks(16)
+	}
+	submit := func(nonce int) {
+		it := s.Body(nonce).Decode()
+		it.Expiry = s.Time().Add(100 * time.Second)
+		s.Submit(0, fixture.Must(it.Encode()))
+		s.Ticks(8)
+	}
+	submit(0)
+	restartAll(time.Hour)
+	s.Post(builder, core.Seal{Request: 1})
+	s.Ticks(1)
+	restartAll(0)
+	s.Ticks(int(item.MaxLifetime / set.DefaultTick))
+	submit(1)
+	if got := nonces(t, s, 0); !slices.Equal(got, []uint64{0, 1}) {
+		t.Errorf("sealed %v", got)
+	}
+}
+
 func TestCoverageOutlivesTheFeeds(t *testing.T) {
 	s := stage.New(fixture.NewNetwork(relays, "free"))
 	s.Submit(0, s.Body(0))
