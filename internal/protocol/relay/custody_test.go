@@ -365,22 +365,27 @@ func TestTheFirstItemStartsTheChainAfterALongOutage(t *testing.T) {
 }
 
 func TestTheChainGoesOnPastAFalseDate(t *testing.T) {
-	s := newTimed(4, 4)
-	skewAll(s.Stage, time.Minute)
-	s.restartAll()
-	s.seconds(6)
-	height := s.ledger.Tip().Height
-	skewAll(s.Stage, 0)
-	s.seconds(20)
-	knownbug.Expect(t, 13, s.ledger.Tip().Height <= height+2, "the chain waits at height %d for its last date, which is %v ahead", height, s.ledger.Tip().Time.Sub(s.Time()))
-	if code := answer(t)(s.Submit(0, lasting(s.Stage, 10*time.Second))); code != core.CodeNotReady {
-		t.Errorf("an item that no batch can include got %q", code)
-	}
-	s.seconds(50)
-	body := lasting(s.Stage, 10*time.Second)
-	accept(t, s.Stage, 0, body)
-	if s.seconds(4); !s.included[body.ID()] {
-		t.Error("the chain has not gone on, though that date has passed")
+	for name, restart := range map[string]bool{"taken at a restart": true, "taken while running": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newTimed(4, 4)
+			if skewAll(s.Stage, time.Minute); restart {
+				s.restartAll()
+			}
+			s.seconds(6)
+			height := s.ledger.Tip().Height
+			skewAll(s.Stage, 0)
+			s.seconds(20)
+			knownbug.Expect(t, 13, s.ledger.Tip().Height <= height+2, "the chain waits at height %d for its last date, which is %v ahead", height, s.ledger.Tip().Time.Sub(s.Time()))
+			if code := answer(t)(s.Submit(0, lasting(s.Stage, 10*time.Second))); code != core.CodeNotReady {
+				t.Errorf("an item that no batch can include got %q", code)
+			}
+			s.seconds(50)
+			body := lasting(s.Stage, 10*time.Second)
+			accept(t, s.Stage, 0, body)
+			if s.seconds(4); !s.included[body.ID()] {
+				t.Error("the chain has not gone on, though that date has passed")
+			}
+		})
 	}
 }
 
