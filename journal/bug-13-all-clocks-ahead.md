@@ -22,7 +22,7 @@ and the items that relays now keep were sealed twice. A builder whose time is be
 `TestAFalselyDatedBatchMakesARestartedBuilderSealNothingTwice`.
 
 They also simulated 12 relays and 4 builders whose wall clocks all jump while they run, by 2 s, 20 s and an hour ahead, and 20 s and an hour behind. Jumps of 1, 2.9 and 3.4 s passed the audit.
-Those of 3.9 and 8 s were followed, and failed it: builders were briefly not ready, items were late, and in the longer ones the chain stood for 12.5 s. None lost an item or gave a wrong answer.
+Those of 3.9 and 8 s were followed, and failed it: builders were briefly not ready, items were late, and in the longer ones the simulator's chain, which takes no false date, stood for 12.5 s. The audit found nothing else.
 
 **Still open.** A false date is still taken if it is under 130 s ahead, or lasts 10 minutes, or one client shares it. Since the fix of [bug 14](bug-14-all-machines-sleep.md) that needs no restart, but only a jump that lasts over 3 s.
 The items that it passes are then finally expired, and the chain waits for it. `TestTheChainGoesOnPastAFalseDate` is expected to fail, in both ways.
