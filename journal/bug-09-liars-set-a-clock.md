@@ -18,3 +18,5 @@ were settled already, or panicked on a tick that can't be encoded. After one ite
 while the time passes through names that a fast clock used. A checkpoint is longer by at most 16 spans.
 
 **Left.** Names that were signed before a life's first checkpoint are known only to peers.
+
+**Attacked.** Someone who did not write it read the rules for learning a time and for names, and ran its scenarios and tests again, also under the race detector. It held. The same reading found [bug 87](bug-87-all-peers-confirm-a-wrong-clock.md).

@@ -19,3 +19,5 @@ lives already made it. A few relays that restart with items in their logs, cut o
 
 **Not taken.** Leaving expired items out of segments. That changes what restarted relays are charged, and `comeback.toml` then accepted 125.2% of its rating, where 125% is allowed (5 of its seeds 1 to 12 fail on the code before this, which is bug 84).
 Ending the wait when the chain's time has passed the items: that is a clock too ([bug 13](bug-13-all-clocks-ahead.md)).
+
+**Attacked.** Someone who did not write it read `custody.go` and the store's pruning for a way to lose an item by a clock, found none, and ran its scenario and tests again. Failing disks were not tried. That items now outlive a false time let a builder seal some twice: see [bug 13](bug-13-all-clocks-ahead.md).

@@ -12,3 +12,5 @@ is done, a builder answers 503 for the proof of an item that it holds.
 **Tests.** `TestAProofThatAFastClockDatedIsMadeAgain`, and `scenarios/regressions/a-wrong-cutoff-is-kept.toml`. No test catches the 503, which lasts a tick.
 
 **Cost.** One fold and one offer, when a clock is set back.
+
+**Attacked.** Someone who did not write it ran its scenario again, and it held. No variant was tried.

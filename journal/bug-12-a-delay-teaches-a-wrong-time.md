@@ -11,3 +11,5 @@ unlearnt: peers may set a clock again once they dispute it, if the wall clock do
 **Tests.** `TestPeersThatAreSlowOneWayTeachNoTime`, `TestOnlyATimeThatTheWallClockHasLeftIsUnlearnt`, and `scenarios/regressions/a-delay-teaches-a-wrong-time.toml`.
 
 **Cost.** A node whose clock really is wrong is not ready while its round trips are over 300 ms, unless that clock is mended.
+
+**Attacked.** Someone who did not write it read the rules, and ran its scenario again. It held. No variant was run.

@@ -10,3 +10,5 @@ A disk whose checkpoints fail gives up its old items by the steady clock too.
 **Test.** `TestNoClockTakesAStoryOffTheDisk`.
 
 **Cost.** Old stories stay for 12 minutes after each start. A relay that never runs for so long deletes none: about 1 MB a minute at the busiest.
+
+**Attacked.** Someone who did not write it read every place that prunes, and ran its test again. None deletes a story by a clock that has just been set. A far expiry can keep stories too long: see [bug 13](bug-13-all-clocks-ahead.md).

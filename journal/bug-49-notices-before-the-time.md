@@ -9,3 +9,5 @@
 **Test.** `TestNoticesThatComeBeforeTheTimeIsLearntAreApplied`.
 
 **Cost.** One pass over at most 128 notices, when a clock is set.
+
+**Attacked.** Someone who did not write it read the fix, and ran its test again under the race detector. It held. No variant was run.

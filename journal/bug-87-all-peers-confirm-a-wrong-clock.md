@@ -1,7 +1,16 @@
-# Bug 87: a relay with one builder believes a wrong clock that its peers confirm (refuted)
+# Bug 87: a relay with one builder believed a wrong clock that its peers confirmed
 
-The documents admitted this, and review could not show it in six runs. The limit was out of date: a relay whose one builder denies its clock dials others, and
-learns the time from a third of them, whatever its peers say. `scenarios/regressions/wrong-clock-one-builder.toml` holds that, with 256 relays and 4 builders.
-Nothing was changed for it.
+**How it showed.** The documents admitted it, but review could not show it, and it was first taken for refuted: a relay whose one link to a builder denies its clock dials others, and
+learns the time from a third of them. `scenarios/regressions/wrong-clock-one-builder.toml` holds that, with 256 relays and 4 builders.
 
-It is another matter if that builder is hostile too, and confirms the very error of the relay's own clock. The relay then believes it, but [deletes nothing by it](bug-10-two-relays-one-wrong-clock.md).
+**Attacked.** Someone else then ran that scenario with 64 relays and one, two and three builders. With one it failed in both seeds: the relay came up 2 s ahead, about 80 of its items were late, and a few were never included.
+
+**Cause.** It took two builders' denials to outvote the peers. Where there is only one, the peers decided after 14 ticks.
+
+**Fix.** In a network of one builder, a starting relay learns the time from that builder, if it is sure and denies the relay's clock.
+
+**Tests.** `TestPeersCannotConfirmAWrongClockThatTheOnlyBuilderDenies`, and `scenarios/regressions/wrong-clock-sole-builder.toml`.
+
+**Cost.** Such a relay takes the only builder's word, right or wrong. It is not ready while that builder denies its clock over a round trip too long to learn from.
+
+**Left.** The relay still believes its own wrong clock if a hostile builder confirms it too, or if it can reach too few builders for 14 ticks. It [deletes nothing by it](bug-10-two-relays-one-wrong-clock.md).

@@ -435,3 +435,22 @@ func TestNoBuilderHoldsARelayAtATimeThatAllHaveLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestPeersCannotConfirmAWrongClockThatTheOnlyBuilderDenies(t *testing.T) {
+	const wrong = 30 * time.Second
+	s := newTimed(8, 1)
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		send, _ := e.(core.Send)
+		if b, ok := send.Message.(*wire.Beat); ok && send.Peer == 0 && s.Genesis.IsRelay(from) {
+			told := *b
+			told.Time = b.Time.Add(wrong)
+			return core.Send{Peer: 0, Message: &told}
+		}
+		return e
+	}
+	s.Kill(0)
+	s.Nodes[0].Skew = wrong
+	s.Start(0)
+	s.seconds(10)
+	offBy(t, s.Stage, 0)
+}

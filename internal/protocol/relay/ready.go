@@ -103,6 +103,9 @@ func (r role) ReviewClock(o mesh.Opinions) {
 		switch denials := r.gatherDenials(); {
 		case 3*len(denials) >= builders && len(denials) > 1:
 			o.SureBuilders = denials
+		case builders == 1 && !c.Confirmed(): // there is no other to ask, and it is not hostile
+			c.Learn(r.mesh.Steady(), o.SureBuilders)
+			return
 		case c.Confirmed() || r.mesh.Ticks() >= mesh.DenialsWait:
 			c.Review(r.mesh.Now(), o.Relays)
 			return
