@@ -33,6 +33,7 @@ type network struct {
 	genesis *genesis.Genesis
 	prover  *countingProver
 	port    int
+	way     time.Duration // from a proposer to its voters
 
 	mu     sync.Mutex
 	chains map[int]*embed.Chain // of the builders that are running
@@ -130,12 +131,14 @@ func (n *network) decide(ctx context.Context, proposer *embed.Chain) error {
 	if err != nil {
 		return err
 	}
+	time.Sleep(n.way)
+	turn := embed.Turn{Proposer: proposer.Self(), Round: int(n.way / (100 * time.Millisecond)), Delay: 2 * n.way}
 	var id embed.BlockID
 	for _, voter := range n.chains {
-		if _, err := voter.Vet(ctx, block[:len(block)-1], embed.Turn{Proposer: proposer.Self()}); err == nil {
+		if _, err := voter.Vet(ctx, block[:len(block)-1], turn); err == nil {
 			n.Error("a block that was cut short passed")
 		}
-		if id, err = voter.Vet(ctx, block, embed.Turn{Proposer: proposer.Self()}); err != nil {
+		if id, err = voter.Vet(ctx, block, turn); err != nil {
 			return err
 		}
 	}
@@ -215,6 +218,16 @@ func TestBuildersVetEachOthersBlocksForAnotherEngine(t *testing.T) {
 }
 
 // The engine keeps no record, and fails the test if it is ever given a second block for a height.
+func TestAnotherEngineGoesOnWhileItsBlocksAreLongOnTheirWay(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.way = 1700 * time.Millisecond
+	var builder *client.Node
+	for node := range n.genesis.Nodes() {
+		builder, _ = n.start(node)
+	}
+	n.finalBatch(builder, 1)
+}
+
 func TestASequencerThatLosesItsDiskDoesNotBeginAgain(t *testing.T) {
 	n := newNetwork(t, 1)
 	relay, _ := n.start(0)

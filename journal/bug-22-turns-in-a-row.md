@@ -15,3 +15,6 @@ The turn of a builder with which there is no stream lengthens no later round. Th
 
 **What is left** is bug 92, which `scenarios/open/seats-picked-for-one-height.toml` shows. Rows still come by chance, k turns long at under one height in 3^k. The order is public, so whoever can pick which third of the builders to corrupt or stop can pick those that are in a row at one height, once.
 A draw from a block's hash would be worse, since its proposer could try blocks until it liked the outcome.
+
+**Attacked.** The Go tests fail with a fixed rotation, with no dealing, and with every lost turn lengthening the next.
+By reading: hostile builders that keep streams with only some others make those disagree on a round's length. A proposer may then hold its block for longer than voters wait, but only after several lost turns in a row, and later rounds mend that. It was not run.

@@ -13,3 +13,5 @@ in an index that is made once for each roster, and it does so before it dates it
 **Cost.** One map of the keys at each builder that has checked a request. With 400 such requests and 13 hostile builders, a proposal spends 5 ms on the queue, where it spent 1.26 s.
 
 **Not taken.** Checking only a block's worth at each turn would leave an honest request behind hundreds of stale ones for several rotations.
+
+**Attacked.** By reading only: the queue was searched for a request that is granted on a check that an amendment has made stale, or that keeps out a removal. None was found.

@@ -16,3 +16,9 @@ and voters heard of it only after its proposer's vetting, when it was too old. T
 **Cost.** One small message to each builder for each proposal, and the wait that [bug 42](bug-42-backdated-batches.md) records.
 
 **Not shown.** The halt of 35 s at full size, under attack, needs many machines, and was not run again. It may have been this bug or bug 22. The audit would now fail it.
+
+**Attacked.** The first case was run again: the whole backlog was in one block about 25 s after the halt, and nothing expired.
+The 1,565 seem to be the load generator's. That run's blocks had items until 180 s, though its load was to end at 100 s, and expiries go by the schedule, so the last items came with next to no life left. Its audit found none that was owed a block. We did not trace them one by one.
+
+The opposite error could still halt the chain. A builder that was starved expects its folds to take up to 16 times their price, and a block was held for no longer than its lead. So one that was done over two ticks early was refused in every round.
+An early block is now always held: `TestProposersThatAreQuickerThanTheyThinkGetTimelyBlocksThrough`. We saw that only in the test.

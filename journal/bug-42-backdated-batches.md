@@ -9,5 +9,12 @@ On real processes the lab now sees when each of the chain's batches is sealed, s
 
 **Tests.** `TestTimeliness`, `TestABlockThatIsDatedAheadIsHeldUntilATickBeforeItsTime`. The first case passes, also with its hostile seats picked for the new order of turns.
 
-**Cost.** While a proposal needs over three ticks to reach a quorum, no block is made; before, enough rounds would have let one through, with a false date.
+**Cost.** Two small messages each way on each consensus stream, every 2 s.
 After k lost rounds whose proposers were not down, a proposer that is quick waits k half-seconds, less a tick. The first form of this fix halted a starved chain: see [bug 30](bug-30-starved-proposers.md).
+
+**Attacked.** `TestTimeliness` fails with the old rule. But the fix had made a halt: with all that four builders send delayed by 1.7 s, on real processes, every proposal came 1.2 s old, no block was made for the whole 65 s, and 1,286 of 3,521 items expired. The old code lost none.
+Builders now time an echo on each consensus stream. Where over a third of them are more than two ticks away, a block may be as old as that way is long, and never older than the old rule allowed. The same run then has a block every 27 s, and nothing expires (one run of each).
+Another engine had the same halt, and now gives its own measure. The tests are `TestTheChainGoesOnWhileTheWayTakesLongerThanABlockMayBeOld`, `TestUnderAThirdOfTheBuildersAddNothingToTheDelayThatIsAllowedFor`,
+`TestABlockMayBeAsOldAsTheWayIsLongOnceRoundsHaveFailed` and `TestAnotherEngineGoesOnWhileItsBlocksAreLongOnTheirWay`.
+
+**What is left.** During such a delay, a hostile proposer can date a batch back by as much. No voter can tell that from an honest block, so the only other choice is the halt. The simulator's model has no echo, and halts there.

@@ -11,3 +11,5 @@
 **Cost.** Honest relays that have made rivals, as two processes with one key may, share those 2,048 items with the hostile ones.
 
 **What is left.** Each hostile relay can still cost rounds until a block shows it up, and again at a builder that has restarted. We did not build voters' fetching from each other, and have not run this at full size.
+
+**Attacked.** Its test fails with the old share. Many fresh equivocators were not tried.

@@ -12,3 +12,5 @@
 
 **Still open.** That wait of 15 minutes, or a few times that; a pace for each seat would end it, once old amendments cost no memory (bug 65).
 And the bug's second half, which we did not try: a node that took a removed key's segment never asks for the next holder's of that tick. `TestASeatsNextHolderCanFillTheCellOfAVoidSegment` shows it.
+
+**Attacked.** Its test fails with the old window. Nothing more was run.

@@ -57,6 +57,8 @@ type Proposal struct {
 	Proposer int
 	// Arrived is when this builder first heard of the block, by its own clock.
 	Arrived item.Time
+	// Delay is half the round trip that this builder has measured to over a third of the builders, or 0.
+	Delay time.Duration
 	// Endorsed says that more than two thirds of the builders voted for this
 	// very block in an earlier round, and so found it timely then, and its proposer's own.
 	Endorsed bool
@@ -68,10 +70,12 @@ const MaxAge set.Ticks = 2
 // Timely reports whether a proposal's time can be the true time of sealing.
 //
 // An endorsed block may be any age: builders can be bound to it, so refusing it
-// would halt the chain for good. No other is excused, however many rounds have failed:
-// a proposer that is slow, or far away, dates its block ahead instead.
+// would halt the chain for good. Failed rounds alone excuse no other: a proposer that is slow
+// dates its block ahead instead. That is no help if the way itself takes longer than a block may be old. Then
+// it may be as old as the way is long, by a tick more for each failed round, or the chain would halt and its items expire.
 func (p Proposal) Timely(tick set.Cadence) bool {
-	return p.Endorsed || p.Arrived.Sub(p.Head.Time).Abs() <= tick.Of(MaxAge)
+	age, allowance := p.Arrived.Sub(p.Head.Time), tick.Of(MaxAge)
+	return p.Endorsed || -allowance <= age && age <= max(allowance, min(p.Delay, allowance+tick.Of(set.Ticks(p.Round))))
 }
 
 // Lead is by how much a proposer dates its block ahead, in a round with some timeout. It is half of what
@@ -80,10 +84,10 @@ func Lead(g *genesis.Genesis, timeout time.Duration) time.Duration {
 	return (timeout - ProposeTimeout(g, 0)) / 2
 }
 
-// Hold is how long a proposer keeps a block that it has dated ahead by a lead. It lets it go a tick
+// Hold is how long a proposer keeps a block that is done early, by its lead or because it was quicker than it expected. It lets it go a tick
 // before its time, which leaves three ticks for the way to the voters, and one for their clocks.
-func Hold(tick set.Cadence, lead time.Duration, dated, now item.Time) time.Duration {
-	return max(0, min(lead, dated.Sub(now)-tick.Length()))
+func Hold(tick set.Cadence, dated, now item.Time) time.Duration {
+	return max(0, dated.Sub(now)-tick.Length())
 }
 
 // ProposeTimeout is how long builders wait for a round's proposal before they

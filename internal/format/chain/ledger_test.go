@@ -213,11 +213,28 @@ func TestTimeliness(t *testing.T) {
 	}
 }
 
-func TestABlockThatIsDatedAheadIsHeldUntilATickBeforeItsTime(t *testing.T) {
-	for _, c := range []struct{ lead, early, hold time.Duration }{
-		{0, time.Second, 0}, {3 * time.Second, 3 * time.Second, 2500 * time.Millisecond}, {3 * time.Second, -time.Second, 0}, {time.Second, time.Hour, time.Second},
+func TestABlockMayBeAsOldAsTheWayIsLongOnceRoundsHaveFailed(t *testing.T) {
+	for _, c := range []struct {
+		delay  time.Duration
+		round  int
+		oldest item.Time
+	}{
+		{time.Second, 12, 1000}, {2 * time.Second, 0, 1000}, {2 * time.Second, 1, 1500}, {2 * time.Second, 12, 2000},
 	} {
-		if hold := chain.Hold(set.DefaultCadence, c.lead, fixture.Now.Add(c.early), fixture.Now); hold != c.hold {
+		for age, want := range map[item.Time]bool{-1001: false, -1000: true, c.oldest: true, c.oldest + 1: false} {
+			p := chain.Proposal{Round: c.round, Arrived: fixture.Now + age, Delay: c.delay}
+			if p.Head.Time = fixture.Now; p.Timely(set.DefaultCadence) != want {
+				t.Errorf("%+v: at an age of %d ms, timely is %v", c, age, !want)
+			}
+		}
+	}
+}
+
+func TestABlockThatIsDatedAheadIsHeldUntilATickBeforeItsTime(t *testing.T) {
+	for _, c := range []struct{ early, hold time.Duration }{
+		{500 * time.Millisecond, 0}, {time.Second, 500 * time.Millisecond}, {3 * time.Second, 2500 * time.Millisecond}, {-time.Second, 0},
+	} {
+		if hold := chain.Hold(set.DefaultCadence, fixture.Now.Add(c.early), fixture.Now); hold != c.hold {
 			t.Errorf("%+v: it is held for %v", c, hold)
 		}
 	}

@@ -50,7 +50,7 @@ func (b *Builder) intercept(peer genesis.Node, outer net.Conn) net.Conn {
 		_, _ = in.Stop(), s.out.Stop() // one has stopped by itself
 		_, _ = inner.Close(), outer.Close()
 	})
-	failed, channels := func(any) { go end() }, new(consensus.Reactor).GetChannels
+	failed, channels := func(any) { go end() }, comet.Channels
 	in = conn.NewMConnectionWithConfig(inner, channels(), s.pass, failed, comet.StreamConfig())
 	s.out = conn.NewMConnectionWithConfig(outer, channels(), func(channel byte, m []byte) { in.Send(channel, bytes.Clone(m)) }, failed, comet.StreamConfig())
 	for _, c := range []*conn.MConnection{in, s.out} {

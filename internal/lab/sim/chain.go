@@ -116,10 +116,7 @@ func (c *consensus) askForProposal() {
 	if reached && c.told[c.turn] == c.ledger.Tip().Height {
 		c.post(proposer.actor, 0, func() {
 			if p := proposer.process; p != nil {
-				p.do(func() {
-					p.lead = lead
-					p.step(core.Propose{Request: attempt, Lead: lead})
-				})
+				p.do(func() { p.step(core.Propose{Request: attempt, Lead: lead}) })
 			}
 		})
 	}
@@ -138,7 +135,7 @@ func (p *process) proposed(e core.Proposed) {
 	for s := range e.Aggregate.Set.Segments() {
 		drafting += time.Duration(s.Len()) * chain.DraftTime
 	}
-	drafting += chain.Hold(p.genesis.Tick(), p.lead, e.Aggregate.Cutoff, wallAt(p.now+drafting))
+	drafting += chain.Hold(p.genesis.Tick(), e.Aggregate.Cutoff, wallAt(p.now+drafting))
 	c, sealed := p.consensus, p.now+drafting
 	p.post(c.actor, drafting, func() { c.vet(e, sealed) })
 }

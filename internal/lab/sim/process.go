@@ -43,7 +43,6 @@ type process struct {
 	encoded []byte // the last message that did
 
 	started                 time.Duration
-	lead                    time.Duration // of its latest proposal
 	launched, paused, ended bool
 
 	loop

@@ -46,7 +46,9 @@ type council struct {
 	began    time.Time
 	skipped  atomic.Int64 // milliseconds added to every clock
 	seats    []*seat
-	sluggish atomic.Int64 // how much longer than it expects each proposal takes, as a Duration
+	sluggish atomic.Int64  // how much longer than it expects each proposal takes, as a Duration
+	eager    atomic.Int64  // and how much less
+	lag      time.Duration // of consensus streams, each way
 	// With witnessed, relays hear of each batch. Without, they know of none.
 	witnessed atomic.Bool
 	damage    atomic.Int32
@@ -379,6 +381,9 @@ func (s *seat) Open(_ context.Context, peer genesis.Node, service string) (net.C
 		return nil, errors.New("unreachable")
 	}
 	near, far := net.Pipe()
+	if s.lag > 0 && service == consensusService {
+		far = lagging(far, s.lag)
+	}
 	s.pipes = append(s.pipes, pipe{s.index, peer - relays, near})
 	go handler(relays+s.index, far)
 	return near, nil
@@ -395,7 +400,7 @@ func (s *seat) pool() []*set.Segment {
 // Aggregate implements validator.Pool.
 func (s *seat) Aggregate(_ context.Context, unavailable int, lead time.Duration) (proof.Aggregate, error) {
 	s.cautious.Store(unavailable > 0)
-	a := s.proveAt(s.now().Add(lead), s.pool()...)
+	a := s.proveAt(s.now().Add(lead+time.Duration(s.eager.Load())), s.pool()...)
 	time.Sleep(time.Duration(s.sluggish.Load()))
 	return a, nil
 }

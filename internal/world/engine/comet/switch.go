@@ -6,6 +6,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -31,6 +32,11 @@ func StreamConfig() conn.MConnConfig {
 	cfg.FlushThrottle = 5 * time.Millisecond
 	cfg.PingInterval, cfg.PongTimeout = 6*time.Second, 5*time.Second
 	return cfg
+}
+
+// Channels lists those of a consensus stream.
+func Channels() []*conn.ChannelDescriptor {
+	return append(new(consensus.Reactor).GetChannels(), &conn.ChannelDescriptor{ID: echoChannel, Priority: 10, SendQueueCapacity: 4})
 }
 
 // switchboard joins the consensus reactor to the backbone's streams.
@@ -82,11 +88,11 @@ func (s *switchboard) TryBroadcast(e p2p.Envelope) {
 // or ctx ends, and says which.
 func (s *switchboard) carry(ctx context.Context, builder int, stream net.Conn) error {
 	defer stream.Close()
-	p := &peer{builder: builder, sent: &s.sent[builder], CMap: cmap.NewCMap()}
+	p := &peer{builder: builder, sent: &s.sent[builder], began: time.Now(), CMap: cmap.NewCMap()}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	defer p.cancel(nil)
 	receive := func(channel byte, encoded []byte) { s.receive(p, channel, encoded) }
-	channels := s.reactor.GetChannels()
+	channels := Channels()
 	for _, channel := range channels {
 		channel.RecvMessageCapacity = maxMessageBytes
 	}
@@ -103,6 +109,7 @@ func (s *switchboard) carry(ctx context.Context, builder int, stream net.Conn) e
 	for _, routine := range []func(*consensus.Reactor, p2p.Peer, *consensus.PeerState){gossipData, gossipVotes, gossipMajorities} {
 		go s.gossip(p, routine)
 	}
+	go p.keepTiming()
 	sendStep(s.reactor, p)
 	<-p.ctx.Done()
 	s.leave(p)
@@ -136,6 +143,10 @@ func (s *switchboard) leave(p *peer) {
 }
 
 func (s *switchboard) receive(from *peer, channel byte, encoded []byte) {
+	if channel == echoChannel {
+		s.hearEcho(from, encoded)
+		return
+	}
 	var wrapped cmtcons.Message
 	if err := wrapped.Unmarshal(encoded); err != nil {
 		from.fail(err)
@@ -176,6 +187,8 @@ type peer struct {
 	builder    int
 	sent       *backbone.Budget
 	mux        *conn.MConnection
+	began      time.Time
+	roundTrip  atomic.Int64 // of the latest echo, as a Duration
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 }

@@ -59,7 +59,7 @@ func oneTraitorOfFour(t *testing.T) (c *council, honest []*seat, h *traitor) {
 
 func (h *traitor) accept(from genesis.Node, c net.Conn) {
 	count := func(_ byte, message []byte) { h.received.Add(int64(len(message))) }
-	stream := conn.NewMConnectionWithConfig(c, new(consensus.Reactor).GetChannels(), count, func(any) {}, StreamConfig())
+	stream := conn.NewMConnectionWithConfig(c, Channels(), count, func(any) {}, StreamConfig())
 	stream.SetLogger(cmtlog.NewNopLogger())
 	_ = stream.Start() // it fails only the second time
 	h.streams.Store(from-relays, stream)

@@ -81,3 +81,11 @@ func TestSlowProposersGetTimelyBlocksThrough(t *testing.T) {
 		})
 	}
 }
+
+// A machine that was starved a moment ago expects its folds to take many times their price.
+func TestProposersThatAreQuickerThanTheyThinkGetTimelyBlocksThrough(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.start()
+	c.eager.Store(int64(1300 * time.Millisecond))
+	c.advance(2, c.seats...)
+}

@@ -244,7 +244,7 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 		v.lateDrafts.Add(1)
 		return nil, fmt.Errorf("%w: it was drafted %v after its time", ErrUntimely, age)
 	}
-	if hold := chain.Hold(v.Tick, lead, draft.Head.Time, v.Now()); hold > 0 && !wait.For(ctx, hold) {
+	if hold := chain.Hold(v.Tick, draft.Head.Time, v.Now()); hold > 0 && !wait.For(ctx, hold) {
 		return nil, fmt.Errorf("%w: its time has not come", ErrUntimely)
 	}
 	v.remember(candidate{draft, aggregate.Set})
