@@ -12,3 +12,5 @@ The block goes too, since hostile builders choose who has seen it. Locks and vot
 **Cost.** Nothing while no round fails after a quorum's prevotes. Otherwise each builder that knows sends one other the block and about 90 KB, with 40 builders, in each round; and the proposer sends each builder the 90 KB.
 
 **What is left.** If the builder locks only after the others have begun the next round, that round is lost too: nobody could have known before its proposal.
+
+**Attacked.** By reading only, for an endorsement that is replayed, is of a later round, or names a block that nobody can supply. No halt was found. Its first test passed five runs under the race detector, two of them on two cores.

@@ -17,4 +17,4 @@ Builders now time an echo on each consensus stream. Where over a third of them a
 Another engine had the same halt, and now gives its own measure. The tests are `TestTheChainGoesOnWhileTheWayTakesLongerThanABlockMayBeOld`, `TestUnderAThirdOfTheBuildersAddNothingToTheDelayThatIsAllowedFor`,
 `TestABlockMayBeAsOldAsTheWayIsLongOnceRoundsHaveFailed` and `TestAnotherEngineGoesOnWhileItsBlocksAreLongOnTheirWay`.
 
-**What is left.** During such a delay, a hostile proposer can date a batch back by as much. No voter can tell that from an honest block, so the only other choice is the halt. The simulator's model has no echo, and halts there.
+**What is left.** During such a delay, a hostile proposer can date a batch back by as much. No voter can tell that from an honest block, so the only other choice is the halt. `TestALongWayLetsNoProposerDateABlockBack` is its expected failure. The simulator's model has no echo, and halts there.

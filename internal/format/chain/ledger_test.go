@@ -230,6 +230,13 @@ func TestABlockMayBeAsOldAsTheWayIsLongOnceRoundsHaveFailed(t *testing.T) {
 	}
 }
 
+// A voter can't tell this block from an honest one that took that long, and to refuse both would halt the chain.
+func TestALongWayLetsNoProposerDateABlockBack(t *testing.T) {
+	p := chain.Proposal{Round: 2, Arrived: fixture.Now, Delay: 2 * time.Second}
+	p.Head.Time = fixture.Now.Add(-p.Delay)
+	knownbug.Expect(t, 42, p.Timely(set.DefaultCadence), "a block that came at once, dated %v back, is timely", p.Delay)
+}
+
 func TestABlockThatIsDatedAheadIsHeldUntilATickBeforeItsTime(t *testing.T) {
 	for _, c := range []struct{ early, hold time.Duration }{
 		{500 * time.Millisecond, 0}, {time.Second, 500 * time.Millisecond}, {3 * time.Second, 2500 * time.Millisecond}, {-time.Second, 0},
