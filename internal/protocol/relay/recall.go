@@ -105,7 +105,10 @@ func (ss *stories) unrecalled(most int) (ids []item.ID) {
 func (r *Relay) recalled(f *chain.Findings) {
 	for _, id := range f.Absent {
 		s, known := r.stories.byID[id]
-		if known && s.State == core.StateIncluded && !s.Final && s.decidedBy == nil && s.Height > r.lostHeight() { // by a batch that has been replaced
+		if known && s.State == core.StateIncluded && !s.Final && s.decidedBy == nil && s.Height > r.lostHeight() {
+			if !r.replaced(s, f.Through) {
+				continue
+			}
 			s.Height = 0
 			r.stories.move(s, core.StateLost)
 		}
@@ -130,6 +133,13 @@ func (r *Relay) recalled(f *chain.Findings) {
 			}
 		}
 	}
+}
+
+// replaced reports whether another batch has taken the place of the one that included an item. A builder's word that it
+// lacks the item is not enough: it may lie, or have searched through a height that gives the batch up as lost.
+func (r *Relay) replaced(s *story, through uint64) bool {
+	n := r.mesh.Follower().Kept(s.Height)
+	return n != nil && !n.Settlement.Tags(s.Segment.Row(), s.ID) && through <= r.mesh.Follower().Tip().Height()
 }
 
 // found ends a story as a search has. If the disk has none to go back to, it needn't wait for a checkpoint: the next life would search again.

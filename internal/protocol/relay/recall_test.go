@@ -178,12 +178,11 @@ func TestInquiriesTakeTurnsAtABuildersDisk(t *testing.T) {
 	}
 }
 
-func TestAStoryThatARestartInterruptsEndsThoughItsBatchIsLost(t *testing.T) {
-	s := newSaga(t)
+// loseUnwitnessed stops relay 0 with an item on its disk as included, but not as witnessed. Then the chain loses every batch.
+func (s *saga) loseUnwitnessed(body item.Body) {
 	s.unsaved = true
-	body := s.Body(1)
-	accept(t, s.Stage, 0, body)
-	s.blocks(8) // it is included, and on the disk as that, but not witnessed
+	accept(s.t, s.Stage, 0, body)
+	s.blocks(8)
 	s.Kill(0)
 	var notices []*chain.Notice
 	for height := s.ledger.Tip().Height; height > 0; height-- {
@@ -192,6 +191,36 @@ func TestAStoryThatARestartInterruptsEndsThoughItsBatchIsLost(t *testing.T) {
 	s.ledger.Skip(s.ledger.Tip(), notices...)
 	s.Records.Batches, s.unsaved = nil, false
 	s.blocks(2)
+}
+
+func TestAStoryThatARestartInterruptsEndsThoughItsBatchIsLost(t *testing.T) {
+	s := newSaga(t)
+	body := s.Body(1)
+	s.loseUnwitnessed(body)
 	s.Start(0)
 	s.wantIncluded(body, 15)
+}
+
+func TestARelayThatHearsOfALossLateCallsNothingLostAndEndsItsStories(t *testing.T) {
+	for name, lifetime := range map[string]time.Duration{"the item lives": time.Minute, "it expires meanwhile": 15 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			s := newSaga(t)
+			body := lasting(s.Stage, lifetime)
+			s.loseUnwitnessed(body)
+			s.Intercept = func(from int, e core.Effect) core.Effect {
+				if send, ok := e.(core.Send); ok && from == 0 && send.Message.Kind() == wire.KindNoticePull {
+					return core.Send{Peer: send.Peer, Message: &wire.NoticePull{Height: 1 << 30}}
+				}
+				return e
+			}
+			s.Start(0)
+			if said, _ := s.hear(body, 10); slices.Contains(said, core.StateLost) {
+				t.Errorf("before it had the notices the relay said %q", said)
+			}
+			s.Intercept = nil
+			if said, last := s.hear(body, 25); last.Height != s.included[body.ID()] || !last.Final {
+				t.Errorf("the item is in batch %d. The relay said %q, and in the end %+v", s.included[body.ID()], said, last)
+			}
+		})
+	}
 }

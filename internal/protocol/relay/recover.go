@@ -87,7 +87,7 @@ func (ss *stories) restore(written []core.Story) {
 			s = new(story)
 			ss.byID[w.ID], ss.open = s, append(ss.open, s)
 		}
-		s.Story, s.onDisk = w, w.Final
+		s.Story, s.onDisk, s.decidedAt = w, w.Final, w.Height
 	}
 	for _, s := range ss.open {
 		if s.State == core.StateLost {

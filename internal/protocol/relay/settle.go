@@ -63,7 +63,7 @@ func (ss *stories) letGo(id item.ID) {
 // decide says that an item is included, by a notice that is yet to be witnessed.
 func (ss *stories) decide(id item.ID, height uint64, by *chain.Notice) {
 	if s, ok := ss.byID[id]; ok && !s.Final {
-		s.Height, s.decidedBy = height, by
+		s.Height, s.decidedAt, s.decidedBy = height, height, by
 		ss.move(s, core.StateIncluded)
 	}
 }
@@ -75,9 +75,9 @@ func (r *Relay) followWitnesses() {
 	tally, witnessed := r.mesh.Tally(), r.mesh.Tally().Witnessed()
 	for _, s := range r.stories.open {
 		switch n := s.decidedBy; {
-		case n == nil && s.State == core.StateIncluded && !s.Final:
-			if n = r.mesh.Follower().Kept(s.Height); n != nil && n.Head.Height <= r.lostHeight() && n.Settlement.Tags(s.Segment.Row(), s.ID) {
-				s.decidedBy = n
+		case n == nil && s.decidedAt != 0 && !s.Final:
+			if n = r.mesh.Follower().Kept(s.decidedAt); n != nil && n.Head.Height <= r.lostHeight() && n.Settlement.Tags(s.Segment.Row(), s.ID) {
+				r.stories.decide(s.ID, s.decidedAt, n)
 			}
 		case n == nil:
 		case r.mesh.Follower().Kept(n.Height()) != n:

@@ -30,6 +30,7 @@ type story struct {
 	onDisk     bool // the ending is
 
 	decidedBy *chain.Notice // says that it is included, and is not witnessed yet
+	decidedAt uint64        // the Height that it was last said to be included at, though it may be undecided again
 }
 
 func (s *story) pending() bool { return s.State == core.StateAccepted || s.State == core.StateCovered }
