@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -20,7 +21,8 @@ type saving struct {
 	gapFor         uint64
 	rival          bool   // the chain that it now follows does not go on from the pledged notice
 	unfedFor       uint64 // ticks with no link to a builder
-	behindFor      uint64 // ticks for which its peers have known more
+	owed           uint64 // a height that its peers take as witnessed, and it doesn't
+	behindFor      uint64 // ticks for which that has been so
 }
 
 // NoteSaved takes the newest notice that a relay has synced.
@@ -64,14 +66,14 @@ func (t *Tally) countBuilders() {
 			t.unfedFor = 0
 		}
 	}
-	was := t.witnessed
 	t.raise(reachedBy(t.oneIsHonest(), heights))
 	byPeers := t.byPeers()
 	if t.unfedFor > AheadTicks {
 		t.raise(byPeers)
 	}
-	if t.behindFor++; t.witnessed != was || byPeers <= t.witnessed.Height() {
-		t.behindFor = 0
+	t.owed, t.behindFor = min(t.owed, byPeers), t.behindFor+1
+	if t.owed <= t.witnessed.Height() { // progress alone won't do, since a builder can dole out old pledges
+		t.owed, t.behindFor = math.MaxUint64, 0
 	}
 }
 

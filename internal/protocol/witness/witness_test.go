@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
@@ -398,6 +399,52 @@ func TestARelayGoesByItsPeersOnlyIfItHasNoBuilder(t *testing.T) {
 	c.setDown(true, own...)
 	c.tick(2 * roundTicks)
 	c.wantWitnessed(t, 1, 0)
+}
+
+func TestARelaySuspectsABuilderThatDolesOutOldPledges(t *testing.T) {
+	const slower = 8 // than the chain
+	c := newCourt(12, 7)
+	for _, builder := range c.links[0] {
+		var held [][]wire.Pledge
+		c.nodes[builder].tamper = func(to genesis.Node, b *wire.Beat) {
+			if to == 0 {
+				held = append(held, b.Pledges)
+				b.Pledges = held[len(held)/slower]
+			}
+		}
+	}
+	for _, peer := range c.relays[1:] {
+		c.link(0, peer)
+	}
+	c.tick(1)
+	suspects := false
+	for height := range uint64(120) {
+		c.give(notice(height+1), c.all()...)
+		c.tick(1)
+		suspects = suspects || c.nodes[0].Witnessed() != nil && c.nodes[0].Withheld() && height > 80
+		if c.nodes[1].Withheld() && !slices.Contains(c.links[0], c.links[1][0]) {
+			t.Fatal("a relay suspects an honest builder")
+		}
+	}
+	if !suspects {
+		t.Errorf("it takes height %d as witnessed and its peers %d, and it suspects nothing", c.nodes[0].Witnessed().Height(), c.nodes[1].Witnessed().Height())
+	}
+}
+
+func TestAHostileBuilderAndADeadRelayCannotHoldUpEveryBatch(t *testing.T) {
+	c := newCourt(6, 4)
+	feeds := func(builder genesis.Node) []genesis.Node {
+		return slices.DeleteFunc(slices.Clone(c.links[builder]), func(n genesis.Node) bool { return !c.g.IsRelay(n) })
+	}
+	hostile := slices.MaxFunc(c.builders, func(a, b genesis.Node) int { return len(feeds(a)) - len(feeds(b)) })
+	c.nodes[hostile].tamper = withhold
+	c.setDown(true, slices.IndexFunc(c.relays, func(n genesis.Node) bool { return !slices.Contains(feeds(hostile), n) }))
+	for height := range uint64(10) {
+		c.give(notice(height+1), c.all()...)
+		c.tick(roundTicks)
+	}
+	moves := slices.ContainsFunc(c.nodes, func(n *node) bool { return n != c.nodes[hostile] && n.Witnessed() != nil || n.Withheld() })
+	knownbug.Expect(t, 97, !moves, "five relays of six have saved ten batches; none is witnessed, and no relay seeks another builder")
 }
 
 func TestABuilderIsCurrentOnlyAsOfWhatAQuorumHasSaid(t *testing.T) {
