@@ -34,6 +34,7 @@ type chainSeat struct {
 	engine  Voter
 	notices *store.Batches
 	signed  *store.Cell
+	jury    *store.Cell
 	wal     *store.WAL
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -64,6 +65,10 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	if c.wal, err = store.OpenWAL(b.opts.FS, filepath.Join(dir, "consensus")); err != nil {
 		return nil, errors.Join(err, c.notices.Close(), c.signed.Close())
 	}
+	if c.jury, err = store.OpenCell(b.opts.FS, filepath.Join(dir, "jury")); err != nil {
+		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close())
+	}
+	c.recallJury()
 	builders := backbone.New(b.opts.Genesis, b.self, b.opts.Services(b.host))
 	cfg := validator.Config{
 		Tick: b.opts.Genesis.Tick(), Relays: c, Shards: b.opts.Genesis.ShardCount(),
@@ -82,11 +87,12 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		Now: c.time, Relays: func() comet.Hearsay { return *c.hearsay.Load() }, Damaged: b.noteDamage,
 	})
 	if err != nil {
-		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close())
+		return nil, errors.Join(err, c.closeFiles())
 	}
 	var ctx context.Context
 	ctx, c.stop = context.WithCancel(context.Background())
 	c.running.Go(func() { c.app.Run(ctx) })
+	c.running.Go(func() { c.keepJury(ctx) })
 	c.running.Go(func() {
 		if c.call(ctx, func() { c.follow(b.builder.Follower()) }) == nil {
 			c.engine.Run(ctx)
@@ -136,9 +142,13 @@ func (c *chainSeat) time() item.Time { return item.Time(c.lead.Load()).Add(c.now
 func (c *chainSeat) leave() {
 	c.stop()
 	c.running.Wait()
-	if err := errors.Join(c.notices.Close(), c.signed.Close(), c.wal.Close()); err != nil {
+	if err := c.closeFiles(); err != nil {
 		c.log.Warn("cannot release the chain's files", "err", err)
 	}
+}
+
+func (c *chainSeat) closeFiles() error {
+	return errors.Join(c.notices.Close(), c.signed.Close(), c.wal.Close(), c.jury.Close())
 }
 
 // Aggregate implements validator.Pool.

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"context"
+	"encoding/binary"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -56,6 +59,25 @@ func (f *tipFile) save(tip *chain.Notice) {
 func (f *tipFile) close() error {
 	f.writer.Wait()
 	return f.cell.Close()
+}
+
+// keepJury saves a witnessed height under each new roster. Without it, builders
+// that restart together would serve nothing until they had heard from most of every roster that there has been.
+func (c *chainSeat) keepJury(ctx context.Context) {
+	for saved := uint32(0); wait.For(ctx, c.opts.Genesis.Tick().Length()); {
+		n := c.witnessed.Load()
+		if n != nil && n.Head.RosterBefore() > saved && c.noteWrite(c.jury.Save(binary.BigEndian.AppendUint64(nil, n.Height()))) == nil {
+			saved = n.Head.RosterBefore()
+		}
+	}
+}
+
+func (c *chainSeat) recallJury() {
+	if height, err := c.jury.Load(); err != nil {
+		c.noteDamage("the witnessed height", err)
+	} else if len(height) == 8 {
+		c.builder.Tally().Recall(binary.BigEndian.Uint64(height))
+	}
 }
 
 // watchChain passes on, several times a tick, what the follower has seen, and tells it what the rest of the node has.

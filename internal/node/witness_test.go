@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,11 +16,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 // A jury is three relays on real disks, of which two are a quorum, and a builder.
@@ -94,6 +98,29 @@ func TestOneRelayOfThreeWitnessesNothing(t *testing.T) {
 	}
 	j.up(1)
 	j.awaitFile(builder, unwitnessed)
+}
+
+func TestABuilderThatRestartsNeedsNoWordFromAnEarlierRoster(t *testing.T) {
+	n := fixture.NewChain(3, 1, 200*time.Millisecond)
+	newcomer := n.Genesis.Relays[2]
+	n.Genesis.Relays[2] = genesis.Member{}
+	n.ID, n.Prover = n.Genesis.Network(), fixture.Must(proof.NewStandIn(n.Genesis)).Unmetered()
+	j := &jury{network: networkOf(t, n)}
+	j.up(0, 1, juryBuilder)
+	builder := j.apis[juryBuilder]
+	j.awaitFile(builder, 1)
+	q := j.Request(roster.New(j.Genesis), 2, newcomer, fixture.Key(juryBuilder))
+	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+		t.Fatal(err)
+	}
+	relay, _ := j.start(2, vfs.Default, func(o *Options) { o.Join = []string{builder.URL()} })
+	j.awaitStatus("its seat", relay, func(s client.Status) bool { return s.Ready })
+	j.awaitFile(builder, j.awaitHeight(builder, 0)+2)
+	j.awaitTicks(juryBuilder, 6) // in which it saves that
+	j.down(1, juryBuilder)
+
+	j.up(juryBuilder) // with two relays of three, but one of the first two
+	j.awaitFile(j.apis[juryBuilder], j.awaitHeight(relay, 0)+2)
 }
 
 func TestABuilderThatIsCutOffDeniesNothingAndServesWhatItHas(t *testing.T) {

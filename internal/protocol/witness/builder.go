@@ -32,8 +32,12 @@ type counting struct {
 	layout *overlay.Layout
 	latest jury
 	// oldest is of the first roster whose jury may not know that its term is over.
-	oldest jury
+	oldest   jury
+	recalled uint64 // a height that an earlier life took as witnessed
 }
+
+// Recall takes a witnessed height from a builder's disk. The juries from before it have done their part, and may have died since.
+func (t *Tally) Recall(height uint64) { t.recalled = height }
 
 // A jury is the relays whose pledges count, under the roster with so many amendments.
 type jury struct {
@@ -63,7 +67,7 @@ func (t *Tally) countRelays() {
 	t.raise(t.byOtherBuilders())
 	r := t.chain.Roster()
 	t.draw(&t.latest, r.Number())
-	t.draw(&t.oldest, max(t.oldest.number, r.InForceAfter(t.witnessed.Height())))
+	t.draw(&t.oldest, max(t.oldest.number, r.InForceAfter(max(t.recalled, t.witnessed.Height()))))
 	for range rostersInTick {
 		begins, ends := term(r, t.oldest.number)
 		if reached := t.reached(t.oldest, false); reached >= begins {
