@@ -60,6 +60,12 @@ func (j *jury) awaitTicks(n int, ticks uint64) client.Status {
 	return j.awaitStatus("some ticks", j.apis[n], func(s client.Status) bool { return s.Ticks >= until })
 }
 
+func witnessedBy(s client.Status) uint64 {
+	var checkpoint chain.Checkpoint
+	_ = checkpoint.UnmarshalText([]byte(s.Chain.Checkpoint)) // it may have none
+	return checkpoint.Height
+}
+
 func TestARelayThatWasAwayCannotVouchThatTheChainHasNothingMore(t *testing.T) {
 	j := newJury(t)
 	j.down(2)
@@ -90,10 +96,8 @@ func TestOneRelayOfThreeWitnessesNothing(t *testing.T) {
 	_, err := builder.BatchFile(t.Context(), unwitnessed)
 	wantNotReady(t, "a batch that one relay has saved", err)
 	for _, n := range []int{0, juryBuilder} {
-		var checkpoint chain.Checkpoint
-		_ = checkpoint.UnmarshalText([]byte(j.awaitTicks(n, 0).Chain.Checkpoint)) // it may have none
-		if checkpoint.Height >= unwitnessed {
-			t.Errorf("node %d gives a checkpoint of height %d, which may yet be replaced", n, checkpoint.Height)
+		if height := witnessedBy(j.awaitTicks(n, 0)); height >= unwitnessed {
+			t.Errorf("node %d gives a checkpoint of height %d, which may yet be replaced", n, height)
 		}
 	}
 	j.up(1)
@@ -207,9 +211,17 @@ func TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed(t *testing.
 	j.wipe(juryBuilder)
 	j.up(1, 2, juryBuilder)
 	j.awaitFile(j.apis[juryBuilder], replaced)
+	for _, n := range []int{1, 2} {
+		j.awaitStatus("word of the witnesses", j.apis[n], func(s client.Status) bool { return s.Chain != nil && witnessedBy(s) >= replaced })
+	}
 	j.up(0)
 	s := j.awaitStatus("an end", j.apis[0], func(s client.Status) bool {
 		return s.Chain != nil && s.Chain.Fork != "" || s.Lost > 0 || story(t.Context()).Final
 	})
 	knownbug.Expect(t, 94, s.Chain.Fork != "" || s.Lost > 0, "it has dropped the item, and says %+v, %q", story(t.Context()), s.Chain.Fork)
+	for _, n := range []int{1, 2, juryBuilder} {
+		if fork := j.awaitTicks(n, 4).Chain.Fork; fork != "" {
+			t.Errorf("node %d is on the witnessed chain, and has stopped: %s", n, fork)
+		}
+	}
 }

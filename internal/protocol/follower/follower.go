@@ -362,6 +362,10 @@ func (h *Follower) Checked(c Checked) Outcome {
 		h.pullAmendment()
 		return Outcome{}
 	}
+	if h.outranked(c.notice.Head, c.from) {
+		h.rest(c.from, c.from.askedAt)
+		return Outcome{}
+	}
 	if c.err = h.believe(c.notice.Head); c.err != nil {
 		return h.disbelieved(c, c.from.askedAt)
 	}

@@ -28,6 +28,7 @@ type witness struct {
 	tipAt      uint64 // the tick at which the tip last rose
 	stallTicks uint64
 	fork       string // the first contradiction between two finalized batches
+	undisputed func(by genesis.Node) *chain.Notice
 
 	listened int // ticks for which a builder has had a relay
 	surveyed bool
@@ -65,6 +66,25 @@ func (h *Follower) admit(n *chain.Notice) bool {
 	}
 	h.trust = h.trust.After(n)
 	return true
+}
+
+// Heed takes a function that returns the newest witnessed notice, or nil if a peer says that some other chain's is witnessed.
+func (h *Follower) Heed(undisputed func(by genesis.Node) *chain.Notice) { h.undisputed = undisputed }
+
+// outranked reports whether a peer's notice is of a branch that was replaced before it was witnessed. No client
+// was told that it is final, so it is no reason to stop the chain that they rely on. The peer raises the alarm for itself.
+func (h *Follower) outranked(head chain.Head, from *peer) bool {
+	if h.undisputed == nil || h.trust.Former(head.Height) {
+		return false
+	}
+	n := h.undisputed(from.node)
+	for n.Height() > head.Height && h.kept[n.Height()-1] != nil { // hash by hash, since what is kept below a gap may be the rival's
+		n = h.kept[n.Height()-1]
+	}
+	if n.Height() > head.Height {
+		return !leadsTo(head, n.Head)
+	}
+	return n != nil && !leadsTo(n.Head, head)
 }
 
 // contradiction returns a notice that can't be in one chain with a head, or nil.

@@ -99,6 +99,41 @@ func TestANodeThatMeetsASecondChainIsNotReady(t *testing.T) {
 	}
 }
 
+func TestOnlyTheSideThatWasNeverWitnessedStopsForASecondChain(t *testing.T) {
+	for name, c := range map[string]struct {
+		second    int    // batches after the third, where the first chain has five
+		witnessed uint64 // or 0, if that is disputed
+		stops     bool
+	}{
+		"the first is longer":           {second: 2, witnessed: 4},
+		"both have one height":          {second: 5, witnessed: 8},
+		"the second has overtaken it":   {second: 6, witnessed: 9},
+		"only what both have is":        {second: 2, witnessed: 3, stops: true},
+		"both are said to be witnessed": {second: 2, stops: true},
+	} {
+		town := newTown([2]int{builder, 0}, [2]int{builder, 1})
+		town.finalize(3)
+		town.tick(stallTicks)
+		from := town.ledger.Tip()
+		town.links = town.links[:1]
+		town.finalize(5)
+		town.tick(stallTicks)
+		town.links = [][2]int{{builder, 1}}
+		town.branch(from, 6*interval)
+		town.finalize(c.second - 1)
+		town.tick(stallTicks)
+
+		stale, relay := town.nodes[0], town.nodes[1]
+		relay.Heed(func(int) *chain.Notice { return relay.Kept(c.witnessed) })
+		stale.Heed(func(int) *chain.Notice { return stale.Kept(3) })
+		town.links = [][2]int{{0, 1}}
+		town.tick(stallTicks)
+		if (relay.Fork() != "") != c.stops || stale.Fork() == "" || len(relay.blamed) > 0 {
+			t.Errorf("%s: the first chain's relay says %q; the second's says %q, and blames %v", name, stale.Fork(), relay.Fork(), relay.blamed)
+		}
+	}
+}
+
 func TestAPeerThatIsOnlyBehindIsNoFork(t *testing.T) {
 	town := newTown([2]int{builder, 0}, [2]int{builder, 1})
 	town.finalize(2)

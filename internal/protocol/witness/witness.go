@@ -91,6 +91,14 @@ func New(cfg core.Config, c Chain, keys *vouch.Keys) *Tally {
 // Witnessed returns the newest notice that is known to be, or nil. It never falls, and stands still after a fork.
 func (t *Tally) Witnessed() *chain.Notice { return t.witnessed }
 
+// Undisputed is Witnessed, or nil if a peer names as witnessed a batch that this node can't place in its own chain.
+func (t *Tally) Undisputed(by genesis.Node) *chain.Notice {
+	if l := t.links[by]; l != nil && t.place(l.named) != l.named.Height {
+		return nil
+	}
+	return t.witnessed
+}
+
 // Vouches reports whether a batch is witnessed, as far as the node can tell of one that it may no longer have the notice of.
 func (t *Tally) Vouches(head chain.Head) bool {
 	kept := t.chain.Kept(head.Height)

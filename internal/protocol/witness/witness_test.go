@@ -300,6 +300,21 @@ func TestPledgesForARivalWitnessNothing(t *testing.T) {
 	c.wantWitnessed(t, 0, 7)
 }
 
+func TestAPeerThatTakesARivalAsWitnessedDisputesTheChain(t *testing.T) {
+	c := newCourt(1, 1)
+	c.give(notice(1), c.all()...)
+	c.tick(roundTicks)
+	builder := c.nodes[1]
+	if builder.Undisputed(0) == nil {
+		t.Error("a relay of the same chain disputes it")
+	}
+	for _, height := range []uint64{1, 2} {
+		if builder.Heard(0, &wire.Beat{Witnessed: wire.Mark{Height: height}}); builder.Undisputed(0) != nil {
+			t.Errorf("a relay that names another batch %d does not dispute it", height)
+		}
+	}
+}
+
 func TestARelayLooksForTheLinksBetweenItsPledges(t *testing.T) {
 	c := newCourt(1, 1)
 	c.give(notice(1), c.all()...)
