@@ -279,6 +279,21 @@ func TestAHostileThirdAndTenthCannotHoldUpABatchAtFullSize(t *testing.T) {
 	c.wantWitnessed(t, 1, slices.Concat(free[400:], c.builders[13:])...)
 }
 
+func TestADeadThirdAndASilentTenthCannotHoldUpABatchAtFullSize(t *testing.T) {
+	g := *fixture.NewChain(4000, 40, time.Second).Genesis
+	g.Shards = 16
+	c := courtOf(&g)
+	relays := rand.New(rand.NewPCG(1, 0)).Perm(4000)
+	c.setDown(true, relays[:1334]...)
+	for _, n := range relays[1334:1734] {
+		c.nodes[n].tamper = withhold
+	}
+	c.give(notice(1), c.all()...)
+	c.tick(5)
+	c.wantSurveyed(t, true, c.builders...)
+	c.wantWitnessed(t, 1, slices.Concat(relays[1734:], c.builders)...)
+}
+
 func TestRelaysForWhichNoBuilderHasRoomAreNotWaitedFor(t *testing.T) {
 	c := newCourt(300, 1)
 	c.give(notice(1), c.all()...)
@@ -459,7 +474,7 @@ func TestAHostileBuilderAndADeadRelayCannotHoldUpEveryBatch(t *testing.T) {
 		c.tick(roundTicks)
 	}
 	moves := slices.ContainsFunc(c.nodes, func(n *node) bool { return n != c.nodes[hostile] && n.Witnessed() != nil || n.Withheld() })
-	knownbug.Expect(t, 97, !moves, "five relays of six have saved ten batches; none is witnessed, and no relay seeks another builder")
+	knownbug.Expect(t, 99, !moves, "five relays of six have saved ten batches; none is witnessed, and no relay seeks another builder")
 }
 
 func TestABuilderIsCurrentOnlyAsOfWhatAQuorumHasSaid(t *testing.T) {
