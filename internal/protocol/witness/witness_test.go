@@ -461,20 +461,21 @@ func TestARelaySuspectsABuilderThatDolesOutOldPledges(t *testing.T) {
 	}
 }
 
-func TestAHostileBuilderAndADeadRelayCannotHoldUpEveryBatch(t *testing.T) {
-	c := newCourt(6, 4)
-	feeds := func(builder genesis.Node) []genesis.Node {
-		return slices.DeleteFunc(slices.Clone(c.links[builder]), func(n genesis.Node) bool { return !c.g.IsRelay(n) })
+func TestHostileBuildersAndDeadRelaysTogetherCannotHoldUpEveryBatch(t *testing.T) {
+	c := newCourt(400, 4)
+	for _, n := range c.builders[:1] {
+		c.nodes[n].tamper = withhold
 	}
-	hostile := slices.MaxFunc(c.builders, func(a, b genesis.Node) int { return len(feeds(a)) - len(feeds(b)) })
-	c.nodes[hostile].tamper = withhold
-	c.setDown(true, slices.IndexFunc(c.relays, func(n genesis.Node) bool { return !slices.Contains(feeds(hostile), n) }))
-	for height := range uint64(10) {
+	free := slices.DeleteFunc(slices.Clone(c.relays), func(n genesis.Node) bool {
+		return !slices.ContainsFunc(c.links[n], func(builder genesis.Node) bool { return c.nodes[builder].tamper == nil })
+	})
+	c.setDown(true, free[:100]...)
+	for height := range uint64(4) {
 		c.give(notice(height+1), c.all()...)
 		c.tick(roundTicks)
 	}
-	moves := slices.ContainsFunc(c.nodes, func(n *node) bool { return n != c.nodes[hostile] && n.Witnessed() != nil || n.Withheld() })
-	knownbug.Expect(t, 99, !moves, "five relays of six have saved ten batches; none is witnessed, and no relay seeks another builder")
+	moves := slices.ContainsFunc(c.nodes, func(n *node) bool { return n.tamper == nil && n.Witnessed() != nil || n.Withheld() })
+	knownbug.Expect(t, 99, !moves, "300 relays of 400 have saved four batches; none is witnessed, and no relay seeks another builder")
 }
 
 func TestABuilderIsCurrentOnlyAsOfWhatAQuorumHasSaid(t *testing.T) {
