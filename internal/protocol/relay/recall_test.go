@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -223,4 +224,16 @@ func TestARelayThatHearsOfALossLateCallsNothingLostAndEndsItsStories(t *testing.
 			}
 		})
 	}
+}
+
+func TestAStoryEndsThoughOnlyTheLogHadItsItemAndItsBatchIsLost(t *testing.T) {
+	s := newSaga(t)
+	body := lasting(s.Stage, 8*time.Second)
+	accept(t, s.Stage, 0, body)
+	crashed := core.Recovered{Items: slices.Clone(s.Nodes[0].Disk.Items)}
+	s.loseUnwitnessed(s.Body(2))
+	s.Nodes[0].Disk = crashed
+	s.Start(0)
+	_, last := s.hear(body, 25)
+	knownbug.Expect(t, 96, s.included[body.ID()] != 0 && last.State == core.StateUndecided, "it is in batch %d, and the relay says %+v", s.included[body.ID()], last)
 }

@@ -500,3 +500,20 @@ func TestABuilderIsCurrentOnlyAsOfWhatAQuorumHasSaid(t *testing.T) {
 		}
 	}
 }
+
+func TestABuilderIsNotCurrentWhileAnotherHasCountedMoreWitnesses(t *testing.T) {
+	const now = 1000
+	c := newCourt(6, 4)
+	lucky, other := c.builders[0], c.nodes[c.builders[1]]
+	for _, n := range c.nodes { // a cut is about to take the relays, and one builder has their last pledges first
+		n.tamper = func(_ genesis.Node, b *wire.Beat) {
+			b.Echo, b.Pledges = now, slices.DeleteFunc(b.Pledges, func(p wire.Pledge) bool { return p.To != lucky })
+		}
+	}
+	c.give(notice(1), c.all()...)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 1, lucky)
+	c.setDown(true, append(c.relays, lucky)...)
+	c.tick(2 * roundTicks)
+	knownbug.Expect(t, 43, other.Witnessed() == nil && other.CurrentAsOf(now) == now, "batch 1 has been served, and another builder would give a list without it")
+}
