@@ -18,7 +18,7 @@ named h or more, and counted only once the builder had verified a notice as high
 | | |
 | --- | --- |
 | hostile relays | A tenth may pledge what they have not saved, and deny what they have. One honest relay is left. Relays that lose their disks use up the same tenth. |
-| hostile builders | They carry pledges, which are tagged with a secret that only the relay and the addressee have. A replay can't end a survey, since the answer has a number that the builder drew at its start. They can hold their feeds' pledges back: with 13 of 40, and a hostile tenth elsewhere, 2,300 of 4,000 are left, and 2,201 are needed. |
+| hostile builders | They carry pledges, which are tagged with a secret that only the relay and the addressee have. A replay can't end a survey, since the answer has a number that the builder drew at its start. They can hold their feeds' pledges back: with 13 of 40, and a hostile tenth elsewhere, 2,300 of 4,000 are left, and 2,201 are needed. That leaves room for only 99 dead ones: see [bug 99](bug-99-pledges-held-back.md). |
 | dead builders, builders with no feed | Relays are counted, and not builders. A pledge counts by whichever builder it comes. |
 | shards | Every shard's part of a notice has the head and its commit, so the jury is of all shards. One that is cut off whole counts against. |
 | too few builders | Relays for which no builder has a place are left out of the jury. The tenth is then a tenth of the rest. |
@@ -42,3 +42,13 @@ sends one for each builder and gets as many, and a builder sends each other buil
 
 **Afterwards.** In the outside check's `stale-relay-first`, `one-witness-wiped`, `one-witness-rolled-back` and `two-builders-rolled-back`, one run each, no batch that was served was replaced.
 In the last three, batches that were never witnessed still were. That costs their items and needs operators, and is bug 94. `tidewater forks --relays` now leaves relays down, behind and frozen, and passed seeds 1 to 9.
+
+**Attacked.** Someone who did not write it went through the argument row by row, and found no way to replace a served batch beyond what it assumes. One assumption was not stated: a relay remembers only in memory that it has
+met a rival of its pledge, so after a restart it may pledge the rival. The four scenarios were played twice more (`two-builders-rolled-back` once), and no served batch was replaced. What broke was availability:
+
+- **Builders that restarted together needed a quorum of every roster that there had been.** With two relays at genesis, and one of them dead, nothing was served again, however many had joined since. A builder now keeps a
+  witnessed height in `chain/jury`, which costs one write for each amendment and each start. `TestABuilderThatRestartsNeedsNoWordFromAnEarlierRoster` fails without that. Builders that have all lost their disks still need those relays, or their removal.
+- Hostile builders and dead relays add up: [bug 99](bug-99-pledges-held-back.md), open.
+- One relay with a replaced branch halted the chain: [bug 94](bug-94-unwitnessed-branch.md), mended in part.
+
+4,000 relays with a third dead and a tenth silent do witness and survey, in `TestADeadThirdAndASilentTenthCannotHoldUpABatchAtFullSize`, which plays the pledges alone. `sharded-faults` was not run.

@@ -10,3 +10,7 @@ waited out a pause don't count. A skipped batch is awaited until the next block.
 **Tests.** `TestABuilderThatIsCutOffDeniesNothingAndServesWhatItHas`, `TestABuilderIsCurrentOnlyAsOfWhatAQuorumHasSaid`.
 
 **Cost.** A builder can't tell a halt from a cut, so while a third of the builders are down the rest answer 503 for lists, `latest` and pending items' stories. Proofs and the pool are served as before.
+
+**Attacked, and one case is open.** In `two-builders-rolled-back`, played by someone who did not write the fix, one builder had the relays' last pledges just before a cut took it and them away. It served batch 3. The other three had that batch, could not
+count its witnesses, and were a quorum, so for 20 s they gave lists and a `latest` that ended at 2. `TestABuilderIsNotCurrentWhileAnotherHasCountedMoreWitnesses` shows it, and is expected to fail.
+The cure would be a 503 from a builder that has held an unwitnessed batch for five ticks. It was not tried: witnessing often takes nearly that long, so it needs measuring under load.

@@ -10,3 +10,5 @@ Two of the three are fixed.
 
 To withhold all that no hash links to the tip would withhold every batch below a lost one, against [bug 47](bug-47-below-a-hole.md). The builder would have to keep on its disk how far its own were
 witnessed, and withhold only the rest. That was not tried.
+
+**Attacked** only by reading, by someone who did not write it, which found nothing more.

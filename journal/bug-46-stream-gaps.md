@@ -9,3 +9,5 @@
 **Test.** `TestTheStreamHasAGapForEachBatchThatItDoesNotAnnounce`.
 
 **Cost.** Readers meet a new reason for a gap.
+
+**Attacked.** Someone who did not write it took the fix out, and the test failed: the stream went from 5 to 20, and announced the batch that was not stored.

@@ -9,3 +9,5 @@
 **Test.** `TestABuilderFetchesTheBatchesBelowOneThatNobodyHas`.
 
 **Cost.** One small call to each builder for each hole, in each pass. Passes are a minute apart in the end, so a batch that returns with an absent builder is a 404 here for up to that long.
+
+**Attacked** only by reading, by someone who did not write it. A builder that lies about what it has costs a pass one fetch, and can't hide another's offer.
