@@ -52,3 +52,4 @@ met a rival of its pledge, so after a restart it may pledge the rival. The four 
 - One relay with a replaced branch halted the chain: [bug 94](bug-94-unwitnessed-branch.md), mended in part.
 
 4,000 relays with a third dead and a tenth silent do witness and survey, in `TestADeadThirdAndASilentTenthCannotHoldUpABatchAtFullSize`, which plays the pledges alone. `sharded-faults` was not run.
+With the quorum put down to one relay, each of CI's three seeds of `tidewater forks --relays` finds a fork.
