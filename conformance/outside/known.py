@@ -2,6 +2,7 @@
 
 Each has the bug's number, and exactly the promises that it breaks there, as in  "rating-10": {84: {21}}.
 A marked scenario fails if one of those holds, or if any other breaks.
+The marks are from few runs. After lost disks, 5, 9, 11, 33 and 35 depend on which items were in flight, so read the misses before you trust a surprise.
 """
 
 KNOWN_BUGS = {
@@ -11,4 +12,17 @@ KNOWN_BUGS = {
     "rating-10": {84: {21}},
     "rating-40": {84: {21}},
     "every-copy-of-a-vote-is-lost": {90: {44}},
+    "all-wake-ahead": {13: {3, 5, 14, 15, 23, 35}},
+    "relays-forget": {25: {9}},
+    "all-builders-wiped": {26: {28, 35}},
+    "all-builders-rolled-back": {26: {28, 35}},
+    "builders-old-and-empty": {26: {28, 33}},
+    "builders-forget-a-decision": {26: {33, 35}, 94: {26}},
+    "stale-relay-first": {26: {28, 33, 35}, 100: {41}},
+    "wiped-builder-needed": {55: {41}},
+    "most-builders-forget": {43: {34}, 55: {41}},
+    "most-builders-forget-a-decision": {94: {15, 26}},
+    "one-witness-rolled-back": {94: {11, 15, 23, 26, 33}},
+    "one-witness-wiped": {94: {15, 23, 26, 27, 33, 41, 42}},
+    "two-builders-rolled-back": {43: {34}, 94: {15, 23, 26, 33, 37, 41, 42}},
 }
