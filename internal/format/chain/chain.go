@@ -16,6 +16,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
@@ -37,6 +38,8 @@ type App interface {
 	// Finalize makes a notice the tip. It is above the last, though not always
 	// by one: an engine that has fallen behind goes straight to the newest.
 	Finalize(*Notice) error
+	// Recent returns the batch at a height if that is the tip's and is still in memory, or else nil.
+	Recent(height uint64) *batch.Batch
 }
 
 // Verifier checks an engine's evidence that the builders of a head's height finalized it. Whether

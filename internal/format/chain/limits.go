@@ -3,6 +3,7 @@ package chain
 import (
 	"time"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
@@ -48,9 +49,17 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 
 // Interval is how long after a block the next is due. One that holds more than admission lets in between two may
 // have left a backlog, behind which new items would expire. So the next follows it at once.
-func Interval(g *genesis.Genesis, last *Notice) time.Duration {
-	l := LimitsOf(g)
-	if 8*int(last.Head.Items) > 5*l.Items || last.Settlement.Len() >= l.Segments { // 125% of one interval, of the two that fit
+//
+// Copies and expired items take room too, and only its batch shows those. That is nil for a builder that does not have it at hand.
+func Interval(g *genesis.Genesis, last *Notice, b *batch.Batch) time.Duration {
+	l, items := LimitsOf(g), int(last.Head.Items)
+	if b != nil {
+		items = 0
+		for _, p := range b.Parts {
+			items += len(p.Entries)
+		}
+	}
+	if 8*items > 5*l.Items || last.Settlement.Len() >= l.Segments { // 125% of one interval, of the two that fit
 		return 0
 	}
 	return g.BlockInterval()

@@ -126,7 +126,7 @@ func TestABlockThatMayHaveLeftABacklogIsFollowedAtOnce(t *testing.T) {
 		}
 		a := proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: fixture.Now, Proof: make(proof.Proof, proof.Size)}
 		d := fixture.Must(new(chain.Ledger).Draft(network.ID, limits, 0, a))
-		if got := chain.Interval(g, chaintest.Commits{Builders: 4}.Sign(&d.Block)); got != want {
+		if got := chain.Interval(g, chaintest.Commits{Builders: 4}.Sign(&d.Block), nil); got != want {
 			t.Errorf("after %d items of at most %d, the next block is due in %v, want %v", items, limits.Items, got, want)
 		}
 	}

@@ -196,7 +196,7 @@ func (c *consensus) finalize(draft *chain.Draft, sealed time.Duration) {
 	c.recorder.Batch(entry)
 
 	c.tell(head.Height)
-	c.after(max(0, sealed+chain.Interval(c.genesis, f.Notice)-c.now), c.askForProposal)
+	c.after(max(0, sealed+chain.Interval(c.genesis, f.Notice, draft.Batch)-c.now), c.askForProposal)
 }
 
 func withinHorizon(list []core.Finalized, newest core.Finalized) []core.Finalized {

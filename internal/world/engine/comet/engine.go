@@ -329,7 +329,8 @@ func (e *Engine) untilNextBlock() time.Duration {
 	if tip == nil {
 		return 0
 	}
-	return min(e.interval+e.Genesis.Tick().Of(chain.MaxAge), max(0, tip.Head.Time.Add(chain.Interval(e.Genesis, tip)).Sub(e.Now())))
+	due := tip.Head.Time.Add(chain.Interval(e.Genesis, tip, e.App.Recent(tip.Height())))
+	return min(e.interval+e.Genesis.Tick().Of(chain.MaxAge), max(0, due.Sub(e.Now())))
 }
 
 // arrivals remembers when each builder sent its latest proposal. Whoever knew a

@@ -52,6 +52,7 @@ type council struct {
 	// With witnessed, relays hear of each batch. Without, they know of none.
 	witnessed atomic.Bool
 	damage    atomic.Int32
+	backlog   []proof.Aggregate // for the first heights, proven beforehand
 
 	mu      sync.Mutex
 	pending []*set.Segment
@@ -400,6 +401,9 @@ func (s *seat) pool() []*set.Segment {
 // Aggregate implements validator.Pool.
 func (s *seat) Aggregate(_ context.Context, unavailable int, lead time.Duration) (proof.Aggregate, error) {
 	s.cautious.Store(unavailable > 0)
+	if height := s.height(); height < uint64(len(s.backlog)) {
+		return s.redate(s.backlog[height], s.now().Add(lead)), nil
+	}
 	a := s.proveAt(s.now().Add(lead+time.Duration(s.eager.Load())), s.pool()...)
 	time.Sleep(time.Duration(s.sluggish.Load()))
 	return a, nil
@@ -410,7 +414,10 @@ func (c *council) prove(segments ...*set.Segment) proof.Aggregate {
 }
 
 func (c *council) proveAt(cutoff item.Time, segments ...*set.Segment) proof.Aggregate {
-	a := c.Network.Aggregate(segments...)
+	return c.redate(c.Network.Aggregate(segments...), cutoff)
+}
+
+func (c *council) redate(a proof.Aggregate, cutoff item.Time) proof.Aggregate {
 	input := a.Input()
 	a.Cutoff = cutoff
 	a.Proof = fixture.Must(c.Prover.Fold(proof.Fold{Inputs: []proof.Input{input}, Output: a.Set, Cutoff: a.Cutoff}))
