@@ -20,3 +20,13 @@ With 500 relays and 5 builders the same run passes. `scenarios/open/a-long-backl
 
 **Cost.** Nothing tells a cut from a flood that was kept back. So hostile relays that fall silent can make every builder carry 625,000 items at once, and then 125% of the rating.
 While they do, a busy honest relay's backlog beyond its own savings comes no faster than each of theirs. Relays defer as before, since they have no memory to spare.
+
+**Attacked.** Someone who did not write it found two things.
+
+- **Arrears can fill every block with copies,** and a busy honest relay's items then expired. That is mended: see [bug 28](bug-28-a-backlog-after-a-halt.md).
+- **The room does not keep a builder within 2 GB. This is open.** In the siege, with the limits on arrears lifted so as to get there at once, one real builder held 2.75 million items of 330 bytes, and its other feeds answered heavily.
+  Its live heap was 1,415 MB. But the room leaves out the chain's ledger, which hostile arrears feed at 125% of the rating: four million included items took 499 MB. Vetting a full block took 298 MB more, so **2,212 MB** in all.
+  Those parts were put together in one process; no run of a network has got there. `TestABuilderWhoseRoomIsFullFitsInItsMemory` adds them up, and is expected to fail.
+  A smaller room would defer honest backlogs again. To count the ledger against the shared room is untried.
+
+The full-size run was begun again after bug 95's fix, and stopped before the heal for lack of time. So how many items expire in it now is not known.

@@ -9,3 +9,6 @@
 **Tests.** `a-censored-relay-restarts` and `a-censored-relay-stalls`, in which nothing may expire. They are in `scenarios/open`, since the items are still 5 to 7 ticks late, as in bug 81.
 
 **Cost.** A round of links for each relay whose unvouched segment a block leaves out. With no chain, for each relay that restarts with items pending.
+
+**Attacked.** Someone who did not write it ran the scenario with a restart of 5 s, two restarts, three stalls, a cut, and a restart in a halt. All of the relay's items were included.
+In the halt they were still covered late, as they were with no chain. By reading, after a large heal every relay whose backlog misses the first block makes its round of links at once; that was not run.

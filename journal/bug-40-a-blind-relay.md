@@ -12,3 +12,5 @@ To believe two would be quicker, but two hostile builders could then throttle a 
 **Cost.** A round of links, in which the relay stays open. Hostile builders can make a relay in an idle network look for a second one.
 
 **Left.** By reading, peers that all show the relay just over a tenth of the rating still hide the rest, and so does one hostile builder among its own, beside such peers. No attack plays those.
+
+**Attacked.** Someone who did not write it read the fix, and found no more than is left above. No new attack was run.

@@ -9,3 +9,5 @@
 **Test.** `TestAllPeersTogetherCanMakeUsHoldOnlySoMuch`. In `go test ./internal/lab/siege -bench Siege/heavy-answers -benchtime 60x` the heap is now 372 MB.
 
 **Cost.** Hostile feeds that have no strike yet can fill what is shared, for 16 ticks. Meanwhile an honest feed's row of over 1 MiB may have to wait.
+
+**Attacked.** Someone who did not write it ran heavy answers beside a pool that was full. No honest cell was late; for the heap, see [bug 15](bug-15-a-backlog-is-no-flood.md).
