@@ -38,3 +38,15 @@ That takes the loss of those relays' disks too, their absence for over 5 s as th
 | Hostile relays with low numbers answer late, with nothing or with a lie. | They were always asked first, one at a time, so no honest one was in time. That too means a bar. | Invited relays go first, in an order that changes, and a late errand asks twice as many each second. `TestRelaysThatStallCannotKeepABuilderFromAnHonestOne` |
 
 Against liars that last is a matter of odds: each that is asked before an honest relay costs up to 2 s of the 60. The mends cost up to 15 s more of a halt, and some parts that come twice.
+
+With the mends, `all-builders-wiped` and `all-builders-rolled-back` included all 2,634 accepted items, and broke only what [bug 26](bug-26-a-final-batch-is-gone.md) does. `conformance/run --only builders-disks` passed its one run.
+Before them, `builders-forget-a-decision` never included 4 of 1,139, left 3 included items' stories `undecided`, and announced two batches that were then replaced. Those were not traced.
+
+**Bytes,** in simulated heats of 32 s, with all of this round's changes up to then. The earlier figures are of older commits and longer runs.
+
+| | worst relay, MB/s in | earlier | bound |
+| --- | --- | --- | --- |
+| `quarter`: the full rate, 1,000 relays in one mesh | 8.67 | 8.42 | 8.9 |
+| two shards of `sharded`, with 5 builders | 1.58 | 1.63, for all 16 | 1.9 |
+
+**`rated` itself was not run, and probably misses the bound now:** it took 8.68 in the simulator and 8.82 on machines, and 0.25 more is 8.93 and 9.07. The bound stays. In `quarter` the worst builder took 43.8 MB/s of its 45, where it took 33.3; tags are too small to explain that.
