@@ -2,7 +2,8 @@
 
 Each has the bug's number, and exactly the promises that it breaks there, as in  "rating-10": {84: {21}}.
 A marked scenario fails if one of those holds, or if any other breaks.
-The marks are from few runs. After lost disks, 5, 9, 11, 33 and 35 depend on which items were in flight, so read the misses before you trust a surprise.
+The marks are from few runs, most at f6e32bd, so those of bug 94 are older than its partial mend.
+After lost disks, 5, 9, 11, 33 and 35 depend on which items were in flight, so read the misses before you trust a surprise.
 """
 
 KNOWN_BUGS = {
