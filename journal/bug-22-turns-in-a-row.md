@@ -18,3 +18,5 @@ A draw from a block's hash would be worse, since its proposer could try blocks u
 
 **Attacked.** The Go tests fail with a fixed rotation, with no dealing, and with every lost turn lengthening the next.
 By reading: hostile builders that keep streams with only some others make those disagree on a round's length. A proposer may then hold its block for longer than voters wait, but only after several lost turns in a row, and later rounds mend that. It was not run.
+
+`sharded-hostile-builders` was simulated once, with the built-in costs. The chain never stood still, and no honest item expired, but the run **failed**: 623,606 pairs were late, 76,927 were never covered, and 49 items missed their two blocks. We did not trace that, or run the old code the same way.
