@@ -1,0 +1,107 @@
+# The bugs, by number
+
+A review at 2efa78f found the first 89, and numbered them worst first. The rest were found while those were mended.
+The README's [known issues](../README.md#known-issues) say what is left of each that is open.
+
+| bug | | |
+| --- | --- | --- |
+| [1](bug-01-witnesses.md) | batches that were served as final were replaced | closed |
+| [2](bug-02-a-block-dated-at-the-end-of-time.md) | one proposal's date crashed every builder, again at each start | closed |
+| [3](bug-03-testimony-from-the-year-zero.md) | one testimony's date crashed every builder that asked | closed |
+| [4](bug-04-one-block-in-two-encodings.md) | one block in two encodings kept a builder down for good | closed |
+| [5](bug-05-a-replaced-batch-panics.md) | a builder that held a replaced batch panicked at every start | closed |
+| [6](bug-06-a-negative-loss-spins.md) | one proposal made every builder spin for ever | closed |
+| [7](bug-07-a-full-disk-stops-the-chain.md) | a disk that was full for 3 s stopped the chain for good | closed |
+| [8](bug-08-a-lock-without-its-block.md) | a power cut during a vote stopped the chain | closed |
+| [9](bug-09-liars-set-a-clock.md) | liars set a restarted relay's clock | closed |
+| [10](bug-10-two-relays-one-wrong-clock.md) | two relays with one wrong clock deleted what they had accepted | closed |
+| [11](bug-11-a-wrong-cutoff-is-kept.md) | a proof kept a wrong clock's cutoff | closed |
+| [12](bug-12-a-delay-teaches-a-wrong-time.md) | a delay taught nodes a wrong time | closed |
+| [13](bug-13-all-clocks-ahead.md) | every node restarted an hour ahead | open, in whole or part |
+| [14](bug-14-all-machines-sleep.md) | after all machines slept, nodes stayed behind for good | closed |
+| [15](bug-15-a-backlog-is-no-flood.md) | after a long cut, builders took the backlog for a flood | open, in whole or part |
+| [16](bug-16-a-deferred-cell.md) | a deferred cell was never asked of another builder | closed |
+| [17](bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | closed |
+| [18](bug-18-a-lost-batch-bars-other-items.md) | a lost batch barred up to 130 s of items that were never in it | open, in whole or part |
+| [19](bug-19-expired-of-an-included-item.md) | `expired` was said of included items | open, in whole or part |
+| [20](bug-20-verify-asks-one-question.md) | `verify` let the file choose the question | closed |
+| [21](bug-21-roster-request-decodes-to-gigabytes.md) | a stranger's request took gigabytes | closed |
+| [22](bug-22-turns-in-a-row.md) | builders whose turns were in a row held up the chain | closed |
+| [23](bug-23-one-turn-fails-the-rest.md) | one hostile turn made every honest turn fail | closed |
+| [24](bug-24-requests-stop-the-chain.md) | valid requests to change the roster stopped the chain | closed |
+| [25](bug-25-one-disk.md) | an acknowledged item is on one disk | open, in whole or part |
+| [26](bug-26-a-final-batch-is-gone.md) | a final batch is gone for good if a quorum's disks are lost | open, in whole or part |
+| [27](bug-27-a-clock-deletes-stories.md) | a wrong clock deleted the stories | closed |
+| [28](bug-28-a-backlog-after-a-halt.md) | after a halt, new items waited behind the backlog | open, in whole or part |
+| [29](bug-29-a-new-builder-is-slow-to-vote.md) | a new or wiped builder took up to 98 s to vote | closed |
+| [30](bug-30-starved-proposers.md) | a proposer that was short of cores threw its drafts away | closed |
+| [31](bug-31-a-censored-relay.md) | a censored relay that missed its vouchers never left its builder | closed |
+| [32](bug-32-a-lagging-builder.md) | a builder that said that it lagged kept a cell reserved | closed |
+| [33](bug-33-unreadable-sector.md) | one unreadable sector kept a relay from starting | closed |
+| [34](bug-34-batch-that-was-not-stored.md) | a batch that could not be stored took its items with it | closed |
+| [35](bug-35-leaving-with-items.md) | a relay that left could take accepted items with it | closed |
+| [36](bug-36-replacing-the-only-builder.md) | replacing the only builder could end the chain | closed |
+| [37](bug-37-key-not-synced.md) | `keygen` handed out a public key before the secret was synced | closed |
+| [38](bug-38-removed-while-cut-off.md) | a relay that was removed while cut off | open, in whole or part |
+| [39](bug-39-two-processes-one-key.md) | two processes with one key both accepted | open, in whole or part |
+| [40](bug-40-a-blind-relay.md) | a relay whose peers proved the empty set could not see an overload | closed |
+| [41](bug-41-items-that-no-block-can-include.md) | relays accept items that no block can include | open, in whole or part |
+| [42](bug-42-backdated-batches.md) | a batch could be dated 5 s back | open, in whole or part |
+| [43](bug-43-stale-builder.md) | a builder that was behind denied what was final | open, in whole or part |
+| [44](bug-44-replaced-batch.md) | a builder called a replaced batch final, kept it, or went on indexing it | open, in whole or part |
+| [45](bug-45-final-before-witnessed.md) | final stories and checkpoints named a batch that nobody had witnessed | closed |
+| [46](bug-46-stream-gaps.md) | the stream skipped batches silently, and announced ones that could not be fetched | closed |
+| [47](bug-47-below-a-hole.md) | a builder answered 404 for good for a batch that another had | closed |
+| [48](bug-48-covered-after-it-was-dropped.md) | a relay said `covered`, and 200, for an item that it had dropped | closed |
+| [49](bug-49-notices-before-the-time.md) | notices that came before the time was learnt were never applied | closed |
+| [50](bug-50-sealed-and-expired.md) | with no chain, a sealed item ended as `expired` | closed |
+| [51](bug-51-commit-served-before-sync.md) | an embedded engine's commit was served before it was synced | closed |
+| [52](bug-52-not-caught-up.md) | nodes that had not caught up answered as if they had | closed |
+| [53](bug-53-former-builders.md) | former builders can mislead a node that has no checkpoint | open, in whole or part |
+| [54](bug-54-prove-and-submit.md) | `prove --stdin` fell out of step, and `roster submit` waited in vain | closed |
+| [55](bug-55-a-builder-in-doubt-waits.md) | a builder in doubt waits for every other | open, in whole or part |
+| [56](bug-56-locked-on-a-lost-block.md) | builders that were locked on a lost block, or differed on a lost batch, needed operators | open, in whole or part |
+| [57](bug-57-private-blocks.md) | one relay cost every block a round | closed |
+| [58](bug-58-crash-while-moving.md) | one crash while a builder moved halted a small chain | closed |
+| [59](bug-59-last-relay-leaves.md) | the last relay could leave | closed |
+| [60](bug-60-genesis-that-cannot-run.md) | `genesis` accepted settings with which no node starts | closed |
+| [61](bug-61-commit-of-empty-signatures.md) | one notice took a relay to 700 MB | closed |
+| [62](bug-62-testimony-fills-memory.md) | one testimony took a starting builder to 4 GB | closed |
+| [63](bug-63-a-proposal-decodes-to-gigabytes.md) | a proposal of 7 MB took 1.75 GB to parse | closed |
+| [64](bug-64-unproven-answers.md) | unproven answers were bounded for each feed, and not in all | closed |
+| [65](bug-65-amendments-stay-in-memory.md) | every amendment stays in memory | open, in whole or part |
+| [66](bug-66-paused-prover.md) | a paused prover made its node's memory grow | open, in whole or part |
+| [67](bug-67-one-address-floods-the-api.md) | one address kept wallets from a relay, and blinded its metrics | open, in whole or part |
+| [68](bug-68-work-outside-any-budget.md) | pings, gossip and repeated requests were outside any budget | closed |
+| [69](bug-69-two-geneses-one-id.md) | two genesis files could have one network ID | closed |
+| [70](bug-70-voucher-for-another-relay.md) | a voucher for one relay was good for another | closed |
+| [71](bug-71-web-page-takes-profiles.md) | a web page could take a node's profiles | closed |
+| [72](bug-72-too-many-rows.md) | an honest Have could have too many rows | closed |
+| [73](bug-73-builders-behind-under-attack.md) | at full size, builders fall behind under attack | open, in whole or part |
+| [74](bug-74-relays-start-at-once.md) | items are late when a third of the relays start at once | open, in whole or part |
+| [75](bug-75-late-on-their-own-side.md) | items are late on their own side of a partition | open, in whole or part |
+| [76](bug-76-late-as-a-cut-heals.md) | items are late as a cut heals under a delay | open, in whole or part |
+| [77](bug-77-late-after-a-long-cut.md) | a long cut's backlog, and a long tick's return, are late | open, in whole or part |
+| [78](bug-78-replayed-rows.md) | replayed included segments made items late at a restarted builder | closed |
+| [79](bug-79-large-rivals.md) | large rivals kept builders from opening honest feeds' rows | closed |
+| [80](bug-80-late-beside-hostile-builders.md) | items are a tick late beside hostile builders | open, in whole or part |
+| [81](bug-81-censored-all-round.md) | a relay that is censored all round takes up to 11 ticks | open, in whole or part |
+| [82](bug-82-shortages.md) | in a shortage, items are late and answers take over 2 s | open, in whole or part |
+| [83](bug-83-overload-with-a-long-tick.md) | with a long tick, an overload is accepted at about 70% of the rating | open, in whole or part |
+| [84](bug-84-over-the-rating.md) | over 125% of a small rating is accepted | open, in whole or part |
+| [85](bug-85-under-the-rating.md) | under 90% is accepted, or refusals outlast an overload | open, in whole or part |
+| [86](bug-86-refused-within-the-rating.md) | valid items are refused within the rating | open, in whole or part |
+| [87](bug-87-all-peers-confirm-a-wrong-clock.md) | a relay with one builder believed a wrong clock that its peers confirmed | closed |
+| [88](bug-88-requests-wait.md) | hostile members could make others' requests wait 8 hours | open, in whole or part |
+| [89](bug-89-speed.md) | two bounds of speed are missed | open, in whole or part |
+| [90](bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | open, in whole or part |
+| [91](bug-91-example-wallets-call-silence-failure.md) | the example wallets took silence for failure | closed |
+| [92](bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | open, in whole or part |
+| [93](bug-93-junk-fills-the-consensus-log.md) | a hostile builder could fill another's consensus log | closed |
+| [94](bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open, in whole or part |
+| [95](bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | open, in whole or part |
+| [96](bug-96-lost-on-a-builders-word.md) | a relay that had kept its disk said `lost` of included items | open, in whole or part |
+| [97](bug-97-a-replaced-batch-ends-a-story.md) | a replaced batch can end a story wrongly | open, in whole or part |
+| [98](bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | open, in whole or part |
+| [99](bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | open, in whole or part |
+| [100](bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open, in whole or part |

@@ -1,0 +1,109 @@
+# Tests that changed with the corrections
+
+Every test or check that was changed or replaced after 2efa78f, with the verdict of someone who did not write the change.
+Four had been made weaker, and were restored or mended: the search's draws, promise 31, `drawn-turns-in-a-row`, and one excuse for a 404.
+
+## Witnesses, and answers about the chain (bugs 1 and 43 to 47)
+
+- follower/saved_test.go was deleted with the rule that it tested, and witness_test.go replaces it. Each old case has a counterpart or is the bug itself. As strict, but for one thing: the old test showed that hostile builders alone can't hold a batch up; now they can together with dead relays (bug 99, with an expected failure).
+- Four tests of internal/node use a chain whose second relay seat is vacant, and two give up on the absent relay, since a chain of two relays now starts only with both. Assertions and limits are unchanged. As strict.
+- test/checkpoint_test.go starts the second relay until the chain runs, and takes its checkpoint while the builder has a peer. It gains an assertion. As strict.
+- The API's test of an unsure builder required bug 43 (a pending story), and is reversed. Stricter about denials; it no longer wants a 503 for a witnessed item, which is a true answer. Right.
+- The set-up of TestABuilderThatWasLongAwayDrops... moved into a helper. Not compared line by line.
+- The observer takes a `gap` with the reason `batches` as no problem. Such jumps were silent before, and other gaps still count. As strict.
+- `forks --relays` has its own random stream, so old seeds draw the same. Its excuse for an unserved batch applies only when relays were taken away, and a relay's checkpoint now counts as served. Stricter for old seeds.
+- `.ci/run restored` marks bug 55 in the scenario, and still wants exactly one standstill and nothing else. As strict.
+- Conformance's lying builder names a made-up witnessed batch in place of `saved`, and passes on no pledge. As strict.
+
+## The engine (bugs 2 to 8, 56, 62, 63, 68)
+
+- `TestSIGHUPAfterALogWasClosedKillsNobody` was deleted with its subject: CometBFT's own log, which asked for that signal, is no longer opened. `TestANodeOutlivesSIGHUPAndStatusNamesItsNetworkAndVersion` still sends it to a whole node. As strict.
+- The engine's harness keeps the consensus log on the disk that loses unsynced data at each stop, where it used the real one. Stricter.
+- `TestABlockThatMayHaveLeftABacklogIsFollowedAtOnce` puts its segments in one row, since a shard may have only 512. Its counts and assertions are the same. As strict.
+- `TestOperatorsReleaseBuildersThatAreLockedOnALostBlock` gained a wait, and the expected failure of bug 56. Nothing was removed. As strict.
+- `TestPingsAreWithinABuildersShare`, new this round, sends 1,000 pings in place of 100,000, and still demands that they take 10 s. A hundred times stricter.
+- `TestABlockOfEmptyValuesIsRefusedBeforeItIsDecoded`, new this round, had its limit raised from twice the block's size to three times, for the race detector. Checked: the detector doubles the one copy (2.01 times), and without the fix the test takes 43 to 200 times the size, and fails. It still shows the bug. Kept.
+- Tests of the roster's queue changed only for a second result of `Queue.Add`. As strict.
+
+## Clocks (bugs 9 to 14)
+
+- The search's draws for network-wide skews, and two pinned hashes: changed so that builders' clocks jumped the other way. **Weaker; undone.** Basic seeds 43 and 51 failed because a jump of half a second was followed at once. The system now tries a jump before it follows it, and the old draws and hashes pass.
+- `TestTheLogShrinksAndTheEndingIsKept`: waits 120 s for an expired item to leave the disk, where it waited 7 s. The old demand contradicts the fix of bug 10. It still wants the item out of the pools at the old moment, and now checks both relays. Accepted.
+- `TestClocksThatAreAllAnHourAheadLoseNoItem`: new in this round, and replaces nothing. It lets late items and a standing chain pass while the false time lasts, which is the open part of bug 13, and still demands that no item expires. Accepted.
+- The store's test helper, and conformance's reader of the Beat: mechanical. Accepted.
+- `TestTheChainGoesOnPastAFalseDate` (expected to fail): the reviewer added a second case, with no restart. The first is as it was.
+
+## Backlogs (bugs 15, 16, 40)
+
+- `credit_test.go`, `experiments/admission`, and the fakes in `fetch` and `backfill` pass a row to `Waiting`, which now takes one. Each gives an old row or the segment's own. No limit, load or seed changed: as strict.
+- `a-blind-relay-in-an-overload` moved to the regressions, since it passes. Only its comment changed: stricter, since it must now pass.
+- `seed-3049862-too-much-accepted-in-a-delay` moved there too, and lost its mark. The scenario is the same: stricter.
+
+## Lost batches (bugs 17, 18, 48)
+
+- comet `wantResumed`: it required that an item which was never in the lost batch stay out, which was the bug. It now requires that item in, unless the notices are lost too, and compares the head's loss and bar exactly. Stricter.
+- node `TestARelayTakesNoItemThatALossHasRuledOut…`: it also deletes the relays' notices, since nothing is ruled out otherwise. It keeps each assertion, and adds two. Stricter.
+- conformance: the excuses for a 422 and for items left out after a loss are gone, and any bar fails. Stricter. "Includes what a lost batch could have" became "includes what a relay says was in it", which is now the right rule; no forgery exercises that new clause.
+- conformance/outside: three excuses by the loss's time are gone. Stricter.
+- conformance's sweep of stories stops asking about an `undecided` one only if it expires by the loss's time. That is exactly what `stories_end` excused before and still does. An earlier form stopped too soon, and caused a false failure. As strict.
+- conformance's `coverage_verifies` allows a 404 for an item's proof once its batch was announced, also where that batch was then lost. The item must be named in that batch by its relay, and a later batch that has it takes precedence. It is the rule for any other batch, and such an item is not pending. As strict, though here it takes the relay's word, having no file.
+- comet `TestABuilderThatDolesOut…`: its miser also sits on the new service for runs, without which it would not be a miser. As strict.
+- `DraftWith`'s argument, two mutants and a query's new field: mechanical.
+
+## Stories (bugs 19, 35)
+
+- Outside check, promise 31: allowed a pending answer after a resend to a relay that had lost its disk. **Weaker: restored**, row and check, and the relay was mended. What remains has expected failures (bug 19).
+- Outside check, promise 33: unchanged, but it judged only answers of 200, so the fix's new 503 could last for ever unseen. **Made stricter:** a 503 at the deadline now breaks it.
+- A submission past its expiry expects `expires_too_soon` in place of `expired` (relay, wallet test, conformance): the issue asks for it. The same inputs, still one exact code. As strict.
+- `expired` that was not final is `undecided` (client, relay and damage tests, conformance's `stories_end` and sweep): a new name for the same moments, and `expired` is now refused there. As strict.
+- The audit: `expired` fails if the item is included, if it is not final, or with no chain; `lost` after a rollback has lost its excuse; an inclusion may come back only at its height. Stricter.
+- The simulator asks a relay that has lost a disk as clients do, and records no 503; on real processes no 503 is recorded either. No answer is excused, but fewer are judged just after a restart. That a 503 ends is judged by conformance's `stories_end` and the outside check's promise 33. Accepted.
+- Conformance has two new checks, and `stories_end` has lost an excuse. Stricter. The new `inclusions_are_found_again` stops at a resend, which the outside check judges.
+- Conformance's last sweep asks 16 at a time, since a wiped relay takes a tick over each story that it must look up. The same questions, verdicts and deadline. Accepted; the wait is recorded as a cost of bug 19.
+- Conformance's leave and change of key send SIGUSR1 first, as the guide now says. No check changed. As strict.
+- `TestARelayThatLostAnItemSaysSoAndTheWalletSendsItAgain` starts the builder before it awaits `lost`, which the relay can't know sooner. Still only the wallet has the item. As strict.
+- `TestABuilderJoinsAfterPruning` jumps 830 s in place of 300, since batches are kept for 790 s in place of 260. It must still prune. As strict.
+- The leave test expects other words in one refusal. As strict.
+
+## Turns (bugs 22 to 24, 30, 42, 57)
+
+- `requireSameProposers` (comet): it compared the engine's next validators with a derivation that has gone; it now compares their priorities and proposer with what a starting builder deals. As strict. `TestTurnsAreDealt…` checks the dealing itself, and fails without it.
+- "The chain stood still", in the audit and both conformance checks: the allowance for builders that are away is capped. Only stricter.
+- `proposers-in-a-row.toml` moved to the regressions with its seed, load and limits. Its seats no longer have their turns in a row, so it shows only that seats don't choose the order. The case that it used to play is `open/seats-picked-for-one-height.toml`, an expected failure. Nothing is hidden.
+- `TestTimeliness`: a block 2 s old in round 2 is now refused. Stricter; it fails with the old rule.
+- On processes the lab records when the chain's batches are sealed. The check of a batch's time is stricter. Inclusion now counts a block from when it was sealed, as in the simulator, which can be up to a tick before its date: that is a tick kinder to the system, and right, since a block can't take what comes after it is sealed.
+- `TestABlockHasLittleThatItsVotersMayLack`: known equivocators get 2,048 items, with the same tolerance. Stricter for them; it fails with the old share.
+- `wantOnTime` (test/app_test.go): it wanted each batch's builder to be that of four heights before; it now wants the first in the drawn order. As strict, and it also checks the first four batches.
+- Other edits to the engine's tests only pass the new `lead` on.
+
+## `verify` and the roster (bugs 20, 36, 59, 70)
+
+- `verify`'s tests give `--proof-only` for coverage and owners' batches. Why: without it those files now fail, as they should. **As strict,** and one also wants exit 3 without the flag.
+- The takeover test names its forged item with `--item`. Why: it would be refused for lacking that, and prove nothing. **As strict:** its last step still wants exit 3 and the same words.
+- `TestOneTargetsLeavingDoesNotVoidARemovalOfSeveral` admits a third relay first, since the last two may no longer go. **As strict:** the same removals and assertions.
+- The guide's rehearsal keeps the replaced builder's folder. **Follows the guide.** A new builder on an empty disk is still rehearsed, by the one that joins next.
+- The test of tags sets `Self`, which a tag now hashes. **As strict.**
+
+## The outside checks, and the marks of open scenarios
+
+- `coverage_verifies` excuses a 404 for an item of a batch that was lost before anybody fetched it. Why: that item has left the pool. **Sound:** the excuse needs a loss that the chain records, and a decision after the item was sent; the new forgery shows that another 404 is caught. It is looser only in that, with no story, any such lost batch will do.
+- Both checks take an item as no longer pending 50 ms before its batch's `decided` event, since a batch may be dated ahead. **The outside check's is sound. The other was weaker, and is mended:** it went by the height alone, so the event of a replaced batch excused every 404 until its replacement. It now matches the batch's time too.
+- The forgery `no_proof_for_a_pending_item` picks an item with three ticks left, where it picked one. Why: a batch may be dated two ticks ahead. **Sound;** no limit of a check moved.
+- The forgeries on links use the busiest link between two honest relays. Why: they could pick a link that the checks leave out, and then went uncaught. **As strict:** the same forgeries must be caught by the same checks.
+- The outside check exits with 2 for a miss on starved cores, and counts a node of 4 GB as crashed. **Stricter.**
+- Its promise 23 excuses a relay that the scenario drains. **Sound:** only `roster-changes` drains, and a draining relay is meant to refuse.
+- Its last sweep asks 32 stories at once. Why: one at a time it never finished where relays were unsure. **As strict:** the same questions and the same deadline, and no story gets longer to become final. Before and since, a story whose last answer is a 503 is not judged for promise 33.
+- `turns-in-a-row` is unchanged, but since turns are drawn its six dead builders are no longer in a row. `drawn-turns-in-a-row` replaces it, but kept them down for 45 s where the old one had 75. **Weaker, and mended:** it is 75 s now, with the same network, load and bound. Both are played.
+- `seed-3000350-idle-and-surrounded`: its mark went from "covered late" to "never covered", since its late items are now included first. Nothing else in the file changed. **Sound:** it still fails, and must fail exactly so.
+- `builders-fall-behind-under-attack`, new in this round, lost its chain so that its mark doesn't turn on whether a late item is included first. **A change of workload, but no weaker on what it shows:** with no chain no pair escapes by inclusion. It no longer has the chain's load on the builders.
+- `seed-3049862` lost its mark and moved to the regressions, as did `proposers-in-a-row` and `a-blind-relay-in-an-overload`, which had none. Only comments changed. **Stricter:** they must now pass. No other mark in `scenarios/open` had changed by f6e32bd.
+
+## Changed by those reviewers, and checked by another
+
+These were checked by reading the differences.
+
+- `TestABuilderThatDolesOutLostBatchesCannotKeepTheChainHalted` failed once under the race detector. Its item expired 60 s after the test began, and on busy cores the set-up took 49 s of that, before any fault. The item now lives 45 s from the fault, where on idle cores it had about 50. The same miser and assertions. As strict.
+- Two tests of fetching history, both new, await the blocks of their set-up in steps. No fault is under way then, and no assertion changed. As strict.
+- `TestABlockThatIsDatedAheadIsHeldUntilATickBeforeItsTime`, which is new, required an early block to go out early, and that could halt a chain. It now requires the block to be held. Stricter.
+- `TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed` and `TestTheChainGoesOnPastAFalseDate`, both expected to fail, gained an assertion and a case. Two set-ups moved into functions. As strict.
+- The outside check's promise 33 also breaks if a story is still 503 at its deadline, and conformance matches a decided batch by its time as well as its height. Stricter.
