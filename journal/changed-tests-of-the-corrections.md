@@ -107,3 +107,8 @@ These were checked by reading the differences.
 - `TestABlockThatIsDatedAheadIsHeldUntilATickBeforeItsTime`, which is new, required an early block to go out early, and that could halt a chain. It now requires the block to be held. Stricter.
 - `TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed` and `TestTheChainGoesOnPastAFalseDate`, both expected to fail, gained an assertion and a case. Two set-ups moved into functions. As strict.
 - The outside check's promise 33 also breaks if a story is still 503 at its deadline, and conformance matches a decided batch by its time as well as its height. Stricter.
+
+## Changed last
+
+- `TestALostBatchCostsNoItemThatWasNotInIt`, which is new, failed once on an overloaded machine, with items barred, and in none of 60 runs after that. Its builder had stopped 120 ms after two blocks in one tick, and the notice below the tip was then found nowhere.
+  Relays pull the newest first, so by our reading they never had it, which is the open part of [bug 18](bug-18-a-lost-batch-bars-other-items.md). The test now makes sure that a relay has every notice before it wipes the builder. Its fault, limits and assertions are the same.
