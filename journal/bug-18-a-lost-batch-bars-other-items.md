@@ -51,4 +51,4 @@ Before them, `builders-forget-a-decision` never included 4 of 1,139, left 3 incl
 
 **`rated` itself was not run, and probably misses the bound now:** it took 8.68 in the simulator and 8.82 on machines, and 0.25 more is 8.93 and 9.07. The bound stays. In `quarter` the worst builder took 43.8 MB/s of its 45, where it took 33.3; tags are too small to explain that.
 
-**Also left to try.** Relays pull the newest notice first. If all builders stop between that pull and the next, the notice below is lost with their disks, and items are barred. Pulling a short gap oldest first would leave no such hole.
+**Also left to try.** Relays pull the newest notice first. If all builders stop between that pull and the next, the notice below is lost with their disks, and items are barred. Pulling a short gap oldest first would leave no such hole; that has not been tried. `TestARelayWhoseBuilderStopsBetweenTwoPullsHasNoHoleBelowItsTip` is expected to fail.

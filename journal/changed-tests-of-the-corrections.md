@@ -111,4 +111,7 @@ These were checked by reading the differences.
 ## Changed last
 
 - `TestALostBatchCostsNoItemThatWasNotInIt`, which is new, failed once on an overloaded machine, with items barred, and in none of 60 runs after that. Its builder had stopped 120 ms after two blocks in one tick, and the notice below the tip was then found nowhere.
-  Relays pull the newest first, so by our reading they never had it, which is the open part of [bug 18](bug-18-a-lost-batch-bars-other-items.md). The test now makes sure that a relay has every notice before it wipes the builder. Its fault, limits and assertions are the same.
+  Relays pull the newest first, so by our reading they never had it, which is the open part of [bug 18](bug-18-a-lost-batch-bars-other-items.md). The test now makes sure that a relay has every notice before it wipes the builder. 
+  Someone who did not write that found it **weaker by itself**: the old test was right, and the new one steps round a real hole, in a loop with no bound. As they asked, the loop is bounded, and the hole has a line in the README and a certain
+  expected failure, `TestARelayWhoseBuilderStopsBetweenTwoPullsHasNoHoleBelowItsTip`. When the hole is mended, the loop must go.
+- The test of holding a block has its case of an hour again, which had been dropped. The same reader found the new arguments in the tests of `embed` and the engine as strict.

@@ -65,11 +65,16 @@ func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 			first := w.heightOf(relay, included)
 			w.awaitHeight(relay, w.awaitHeight(builder, first+5))
 			// Relays pull the newest notice first, so the builder can stop before they have one below it. That
-			// notice would be lost everywhere too, which is the open part of bug 18, and not this test's fault.
-			for stopBuilder(); !w.haveEveryNotice(relay, peer); stopBuilder() {
-				t.Log("the relays lack a notice, so the builder runs a little longer")
+			// notice would be lost everywhere too, which is open: package follower has its expected failure, of bug 18.
+			// One more run must fill the hole, unless it ends in another.
+			stopBuilder()
+			for runs := 1; !w.haveEveryNotice(relay, peer); runs++ {
+				if runs == 3 {
+					t.Fatal("the relays still lack a notice")
+				}
 				builder, stopBuilder = w.start(theBuilder, disk)
 				w.awaitHeight(relay, w.awaitHeight(builder, fixture.Must(relay.Status(t.Context())).Height+1))
+				stopBuilder()
 			}
 			w.place(relay, waiting)
 			if restart {

@@ -240,6 +240,7 @@ func TestALongWayLetsNoProposerDateABlockBack(t *testing.T) {
 func TestABlockThatIsDatedAheadIsHeldUntilATickBeforeItsTime(t *testing.T) {
 	for _, c := range []struct{ early, hold time.Duration }{
 		{500 * time.Millisecond, 0}, {time.Second, 500 * time.Millisecond}, {3 * time.Second, 2500 * time.Millisecond}, {-time.Second, 0},
+		{time.Hour, time.Hour - 500*time.Millisecond},
 	} {
 		if hold := chain.Hold(set.DefaultCadence, fixture.Now.Add(c.early), fixture.Now); hold != c.hold {
 			t.Errorf("%+v: it is held for %v", c, hold)

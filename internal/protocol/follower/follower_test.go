@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/item"
@@ -160,6 +161,26 @@ func TestARelayCatchesUpOnTheNoticesThatStillMatter(t *testing.T) {
 	if got := town.nodes[1].notices; len(got) != window || slices.Min(got) != 6 {
 		t.Errorf("it has notices %v, want the last %d", got, window)
 	}
+}
+
+// If the builders now lose their disks, the chain goes on from the relay's tip, and bars whatever a notice below that could have had.
+func TestARelayWhoseBuilderStopsBetweenTwoPullsHasNoHoleBelowItsTip(t *testing.T) {
+	town := newTown([2]int{builder, 0})
+	town.finalize(1)
+	town.tick(3)
+	town.finalize(2)
+	relay := town.nodes[0]
+	town.nodes[builder].tamper = func(m wire.Message) wire.Message {
+		if len(relay.notices) > 1 {
+			return nil
+		}
+		return m
+	}
+	town.tick(3)
+	if len(relay.notices) != 2 {
+		t.Fatalf("it has notices %v, want two", relay.notices)
+	}
+	knownbug.Expect(t, 18, relay.Tip().Height() == 3 && relay.Kept(2) == nil, "it has notices %v", relay.notices)
 }
 
 func TestALiarIsBlamedOrPassedOver(t *testing.T) {
