@@ -115,3 +115,5 @@ These were checked by reading the differences.
   Someone who did not write that found it **weaker by itself**: the old test was right, and the new one steps round a real hole, in a loop with no bound. As they asked, the loop is bounded, and the hole has a line in the README and a certain
   expected failure, `TestARelayWhoseBuilderStopsBetweenTwoPullsHasNoHoleBelowItsTip`. When the hole is mended, the loop must go.
 - The test of holding a block has its case of an hour again, which had been dropped. The same reader found the new arguments in the tests of `embed` and the engine as strict.
+- CI runs the engine's tests under the race detector after the other packages, and not beside them. Beside them, two gave up waiting in one run and one in another. `TestABuilderJoinsAfterPruning` had then used 64 s before its last wait, and takes 17 s in all by itself.
+  `TestAHostileProposersBatchIsNeverFinalized/expired` passed 36 runs of 36 by itself; that it too had starved is inferred. No test's limits, timing, workload or seed changed, and every package still runs.
