@@ -117,3 +117,4 @@ These were checked by reading the differences.
 - The test of holding a block has its case of an hour again, which had been dropped. The same reader found the new arguments in the tests of `embed` and the engine as strict.
 - CI runs the engine's tests under the race detector after the other packages, and not beside them. Beside them, two gave up waiting in one run and one in another. `TestABuilderJoinsAfterPruning` had then used 64 s before its last wait, and takes 17 s in all by itself.
   `TestAHostileProposersBatchIsNeverFinalized/expired` passed 36 runs of 36 by itself; that it too had starved is inferred. No test's limits, timing, workload or seed changed, and every package still runs.
+- With the machine to themselves, but 32 at a time, they still slowed each other: `TestTheChainGivesUpNothingThatAnHonestBuilderIsServing` took 100 s to reach its last wait, and failed. CI now runs six at a time. Nobody else has reviewed that.
