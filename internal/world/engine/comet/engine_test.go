@@ -151,6 +151,9 @@ func (c *council) draft(ledger *chain.Ledger, a proof.Aggregate) *chain.Block {
 	return &fixture.Must(ledger.Draft(c.ID, chain.LimitsOf(c.Genesis), 0, a)).Block
 }
 
+// unsettledTick is another at each height. An honest block settles a segment that was offered, and the next attempt needs one that builders still hold.
+func unsettledTick(l *chain.Ledger) set.Tick { return fixture.Tick + set.Tick(l.Tip().Height) }
+
 // Each of hostileBlocks is given a ledger that is at the tip and has forgotten every item.
 var hostileBlocks = map[string]struct {
 	want  error
@@ -165,12 +168,12 @@ var hostileBlocks = map[string]struct {
 		return c.draft(l, c.prove(c.Segment(fixture.Tick+1, 0, freshItem)))
 	}},
 	"repeated": {validator.ErrNotDerived, func(c *council, l *chain.Ledger) *chain.Block {
-		again := c.Segment(fixture.Tick+1, 0, includedItem)
+		again := c.Segment(unsettledTick(l), 0, includedItem)
 		c.offer(again)
 		return c.draft(l, c.prove(again))
 	}},
 	"expired": {validator.ErrNotDerived, func(c *council, l *chain.Ledger) *chain.Block {
-		stale := c.Segment(fixture.Tick+1, 0, expiredItem)
+		stale := c.Segment(unsettledTick(l), 0, expiredItem)
 		c.offer(stale)
 		b := c.draft(l, c.prove(stale))
 		id := c.Body(expiredItem).ID()

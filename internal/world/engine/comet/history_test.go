@@ -31,7 +31,7 @@ func (s *seat) intercept(first func(service string, conn net.Conn)) {
 
 // The builders are far apart, and the one that has the history drops some calls, and all that ask for a run.
 func TestTheChainGivesUpNothingThatAnHonestBuilderIsServing(t *testing.T) {
-	const pending, included = 58_000, 59_000 // which live for two minutes
+	const included = 59_000 // which lives for two minutes
 	c := newCouncil(t, 4)
 	c.witnessed.Store(true)
 	c.start()
@@ -56,7 +56,8 @@ func TestTheChainGivesUpNothingThatAnHonestBuilderIsServing(t *testing.T) {
 		s.start()
 		s.intercept(func(string, net.Conn) { time.Sleep(500 * time.Millisecond) })
 	}
-	c.offer(c.Segment(fixture.Tick+1, 0, pending))
+	pending := int(c.now().Add(giveUp) - c.Body(0).Expiry()) // however long the history took to make
+	c.offer(c.Segment(set.DefaultCadence.At(c.now()), 0, pending))
 	survivor.awaitIncluded(pending)
 	if lost := survivor.validator.Tip().Head.Lost; lost.Height != 0 {
 		t.Errorf("the chain has given up batch %d, which builder 0 has", lost.Height)
