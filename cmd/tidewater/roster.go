@@ -133,8 +133,8 @@ func (c *rosterHistoryCmd) Run(ctx context.Context, k *kong.Context) error {
 		return err
 	}
 	history := client.RosterPage{Number: r.Number(), Tip: c.trust.Certificate()}
-	for _, a := range r.Amendments() {
-		history.Amendments = append(history.Amendments, a.Certificate)
+	if history.Amendments, err = roster.Certificates(r.Amendments()); err != nil {
+		return err
 	}
 	return json.NewEncoder(k.Stdout).Encode(history)
 }

@@ -135,8 +135,11 @@ func (h Head) Checkpoint() Checkpoint {
 
 // Amended returns the trust after the last amendment of a roster that OpenAmendment returned, if its head is to be believed.
 func (t Trust) Amended(r *roster.Roster, now item.Time) (Trust, error) {
-	certificate := codec.NewReader(r.Amendments()[r.Number()-1].Certificate)
-	if err := t.Check(ReadHead(&certificate), now); err != nil {
+	encoded, err := r.Amendments()[r.Number()-1].Certificate.Read()
+	if certificate := codec.NewReader(encoded); err == nil {
+		err = t.Check(ReadHead(&certificate), now)
+	}
+	if err != nil {
 		return t, fmt.Errorf("amendment %d: %w", r.Number(), err)
 	}
 	return t.Merge(TrustIn(r))

@@ -25,7 +25,7 @@ import (
 // for the block to be final, for its notice to spread, and for a relay that leaves to hand on.
 const LeadTicks = 12
 
-// Every node keeps every amendment's certificate, which is 90 KB with 40 builders. So members' own requests
+// Every node keeps every amendment's certificate on its disk. So members' own requests
 // need one of paceAmendments tokens, of which one comes back in each paceInterval: hostile ones then add 9 MB
 // a day at most, until the builders remove them. Each amendment takes one if there is any, and none runs up a debt.
 const (
@@ -41,8 +41,8 @@ type Amendment struct {
 	Head   item.Hash
 	From   set.Tick
 	Grants []Grant
-	// Certificate is the block's head and its commit, which have all of the above.
-	Certificate []byte
+	// Certificate has all of the above.
+	Certificate *Certificate
 }
 
 // Grant is a change that was made.

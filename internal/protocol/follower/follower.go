@@ -107,6 +107,7 @@ type Checked struct {
 	trail    *chain.Trail
 
 	consulted *consultation // or of all the above
+	read      *reading      // or this
 }
 
 // New returns a follower that starts its effects with emit. With no chain it never has any.
@@ -338,6 +339,10 @@ type Outcome struct {
 func (h *Follower) Checked(c Checked) Outcome {
 	if c.consulted != nil {
 		h.consulted(c.consulted)
+		return Outcome{}
+	}
+	if c.read != nil {
+		h.amendmentRead(c.from, c.read)
 		return Outcome{}
 	}
 	if c.inquiry != nil && c.inquiry.sought != nil {

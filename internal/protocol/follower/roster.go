@@ -63,13 +63,36 @@ func (h *Follower) pullAmendment() {
 }
 
 func (h *Follower) serveAmendment(to *peer, number uint32) {
-	reply := new(wire.Amendment)
-	if to.given < number && number <= h.Roster().Number() {
-		if reply.Certificate = h.afford(to, func() []byte { return h.Roster().Amendments()[number-1].Certificate }); reply.Certificate != nil {
-			to.given = number
-		}
+	if number <= to.given || number > h.Roster().Number() || !h.affords(to) {
+		h.send(to, new(wire.Amendment))
+		return
 	}
-	h.send(to, reply)
+	certificate := h.Roster().Amendments()[number-1].Certificate
+	to.given = number
+	h.spend(to, certificate.Size())
+	if held := certificate.Held(); held != nil {
+		h.send(to, &wire.Amendment{Certificate: held})
+		return
+	}
+	h.emit(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
+		encoded, _ := certificate.Read() // the store reports damage, and the peer asks another
+		return Checked{from: to, read: &reading{number, encoded}}
+	}})
+}
+
+// A reading is what the disk gave for an amendment: nothing, if it failed.
+type reading struct {
+	number  uint32
+	encoded []byte
+}
+
+func (h *Follower) amendmentRead(to *peer, r *reading) {
+	if r.encoded == nil {
+		to.given = min(to.given, r.number-1)
+	}
+	if h.linked(to) {
+		h.send(to, &wire.Amendment{Certificate: r.encoded})
+	}
 }
 
 func (h *Follower) receiveAmendment(from *peer, certificate []byte) error {

@@ -2,6 +2,7 @@ package follower_test
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
@@ -87,5 +88,29 @@ func TestNeitherAFalseAmendmentNorSilenceHoldsUpTheTrueOnes(t *testing.T) {
 	town.tick(2)
 	if n := town.nodes[0]; n.Roster().Number() != 5 || !slices.Equal(n.blamed, []genesis.Node{1}) {
 		t.Errorf("it has %d amendments, and blamed %v", n.Roster().Number(), n.blamed)
+	}
+}
+
+func TestAmendmentsAreServedFromTheDiskAndAnUnreadableOneIsNoOffence(t *testing.T) {
+	town := absent([2]genesis.Node{0, builder})
+	readable := false
+	for _, a := range town.nodes[builder].Roster().Amendments() {
+		encoded := a.Certificate.Held()
+		a.Certificate.Release(func() ([]byte, error) {
+			if !readable && a.Number == 3 {
+				return nil, io.ErrUnexpectedEOF
+			}
+			return encoded, nil
+		})
+	}
+	town.tick(6)
+	if n := town.nodes[0]; n.Roster().Number() != 2 || n.blamed != nil {
+		t.Errorf("with the third unreadable it has %d amendments, and blamed %v", n.Roster().Number(), n.blamed)
+	}
+	readable = true
+	town.amend(false)
+	town.tick(12)
+	if n := town.nodes[0]; n.Roster().Number() != 5 {
+		t.Errorf("it has %d amendments", n.Roster().Number())
 	}
 }

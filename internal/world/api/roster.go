@@ -43,12 +43,12 @@ func (s *Server) getRoster(w http.ResponseWriter, r *http.Request) error {
 		witnessed, trust = s.Roster.Witnessed(), s.Roster.Trust()
 	}
 	amendments := trust.Roster.Amendments()
-	page := client.RosterPage{Number: uint32(len(amendments)), Amendments: [][]byte{}}
-	for i := after; i < min(after+pageAmendments, uint64(len(amendments))); i++ {
-		page.Amendments = append(page.Amendments, amendments[i].Certificate)
-	}
-	return s.lookup(w, r, "application/json", func(context.Context) ([]byte, error) {
-		if after+pageAmendments >= uint64(len(amendments)) && witnessed != nil && witnessed.Head.Roster == page.Number {
+	page, number := client.RosterPage{Number: uint32(len(amendments))}, uint64(len(amendments))
+	return s.lookup(w, r, "application/json", func(context.Context) (_ []byte, err error) {
+		if page.Amendments, err = roster.Certificates(amendments[min(after, number):min(after+pageAmendments, number)]); err != nil {
+			return nil, core.Refuse(core.CodeNotReady, "this node cannot read an amendment from its disk; try another")
+		}
+		if after+pageAmendments >= number && witnessed != nil && witnessed.Head.Roster == page.Number {
 			page.Tip = witnessed.Certificate()
 		}
 		return jsonLine(page)

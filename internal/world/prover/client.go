@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/prover/pb"
 	"github.com/tidewater-chain/tidewater/item"
@@ -56,7 +57,7 @@ type Client struct {
 	remote pb.ProverClient
 	bases  bases // what the prover is believed to keep
 
-	amendments [][]byte // see Entitle
+	amendments []*roster.Amendment // see Entitle
 }
 
 // Dial returns a client of the prover at a Unix socket, which need not be there yet.
@@ -144,7 +145,7 @@ func (c *Client) Fold(f proof.Fold) (proof.Proof, error) {
 		c.bases.forget()
 		whole := encodeFold(c.network, f, new(bases))
 		if whole.Own != nil {
-			whole.Own.Amendments = c.amendments
+			whole.Own.Amendments, _ = roster.Certificates(c.amendments) // the store reports damage, and those before it may be enough
 		}
 		p, err = prove(c, c.remote.Fold, whole)
 	}

@@ -16,11 +16,7 @@ import (
 
 // Entitle gives the client the amendments that show its relay's title to a seat, for whenever
 // the prover asks. It must be called before the first fold.
-func (c *Client) Entitle(r *roster.Roster) {
-	for _, a := range r.Amendments() {
-		c.amendments = append(c.amendments, a.Certificate)
-	}
-}
+func (c *Client) Entitle(r *roster.Roster) { c.amendments = r.Amendments() }
 
 // titled is a stand-in that checks for itself, from genesis, the amendments that it is sent.
 type titled struct {

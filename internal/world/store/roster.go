@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -24,6 +25,7 @@ const (
 type Roster struct {
 	files   *Batches
 	current atomic.Pointer[chain.Trust]
+	damaged func(error)
 
 	writing sync.Mutex
 	saved   atomic.Pointer[chain.Checkpoint]
@@ -36,7 +38,7 @@ func OpenRoster(disk vfs.FS, path string, from *roster.Roster, v chain.Verifier,
 	if err != nil {
 		return nil, err
 	}
-	s := &Roster{files: files}
+	s := &Roster{files: files, damaged: damaged}
 	t, err := s.load(from, v)
 	if err != nil {
 		damaged(err)
@@ -58,6 +60,7 @@ func (s *Roster) load(r *roster.Roster, v chain.Verifier) (chain.Trust, error) {
 			return chain.TrustIn(r), err
 		}
 		r = next
+		s.release(r.Amendments()[r.Number()-1])
 	}
 	var c chain.Checkpoint
 	text, err := s.files.dir.load(checkpointName)
@@ -70,6 +73,28 @@ func (s *Roster) load(r *roster.Roster, v chain.Verifier) (chain.Trust, error) {
 	return chain.TrustIn(r).Resume(c, r)
 }
 
+// release takes a certificate that is on the disk out of memory.
+func (s *Roster) release(a *roster.Amendment) {
+	a.Certificate.Release(func() ([]byte, error) {
+		certificate, err := s.files.Get(uint64(a.Number))
+		if err != nil {
+			s.damaged(err)
+		}
+		return certificate, err
+	})
+}
+
+// releaseSaved does so for all of a roster's that are. Each part of a node may have made its own copy of an amendment.
+func (s *Roster) releaseSaved(r *roster.Roster) {
+	saved, own := int(s.saved.Load().Amendments), s.Current().Amendments()
+	for i, a := range slices.Backward(r.Amendments()[:min(saved, len(own), int(r.Number()))]) {
+		if a.Head != own[i].Head || a.Certificate.Held() == nil {
+			return
+		}
+		s.release(a)
+	}
+}
+
 // Trust returns what is believed.
 func (s *Roster) Trust() chain.Trust { return *s.current.Load() }
 
@@ -78,6 +103,7 @@ func (s *Roster) Current() *roster.Roster { return s.current.Load().Roster }
 
 // Believe takes a trust, unless there is a higher one or it is of another chain. It does not wait for the disk.
 func (s *Roster) Believe(t chain.Trust) {
+	s.releaseSaved(t.Roster)
 	for {
 		old := s.current.Load()
 		if merged, _ := old.Merge(t); merged == *old || s.current.CompareAndSwap(old, &merged) {
@@ -109,13 +135,18 @@ func (s *Roster) Sync() error {
 	}
 	t := s.Trust()
 	for _, a := range t.Roster.Amendments()[s.saved.Load().Amendments:] {
-		if err := s.files.Put(uint64(a.Number), a.Certificate); err != nil {
+		certificate, err := a.Certificate.Read()
+		if err == nil {
+			err = s.files.Put(uint64(a.Number), certificate)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	err := s.files.dir.replace(checkpointName, []byte(t.Checkpoint.String()))
 	if err == nil {
 		s.saved.Store(new(t.Checkpoint))
+		s.releaseSaved(t.Roster)
 	}
 	return err
 }

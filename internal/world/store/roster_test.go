@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +13,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -43,21 +44,41 @@ func TestAfterAPowerLossFormerBuildersAreStillFormer(t *testing.T) {
 	}
 }
 
+// The history's roster stands for that of another part of the node, which has made its own copies.
 func TestAmendmentsThatAreOnTheDiskLeaveMemory(t *testing.T) {
 	g, commits := fixture.NewChain(1, 1, time.Second).Genesis, chaintest.Commits{}
 	h := chaintest.NewHistory(g, fixture.Now, func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
-	s := fixture.Must(store.OpenRoster(vfs.NewMem(), "/roster", roster.New(g), commits, func(err error) { t.Error(err) }))
+	disk, damage := vfs.NewCrashableMem(), 0
+	open := func(disk vfs.FS) *store.Roster {
+		return fixture.Must(store.OpenRoster(disk, "/roster", roster.New(g), commits, func(error) { damage++ }))
+	}
+	s := open(disk)
 	const amendments = 100
 	for port := range amendments {
 		h.Add(roster.Change{Node: 0, Member: fixture.Key(0).Relay(fmt.Sprint("moved:", port))})
 		s.Finalized(h.Notices[h.Height])
 	}
+	want := fixture.Must(roster.Certificates(h.Roster.Amendments()))
+	if s.Raise(h.Roster); h.Roster.Amendments()[0].Certificate.Held() == nil {
+		t.Error("a certificate left memory before it was on the disk")
+	}
 	if err := s.Sync(); err != nil || s.Current().Number() != amendments {
 		t.Fatalf("it has %d amendments: %v", s.Current().Number(), err)
 	}
-	held := 0
-	for _, a := range s.Current().Amendments() {
-		held += min(1, len(a.Certificate))
+	s.Raise(h.Roster)
+	for name, r := range map[string]*roster.Roster{"the store": s.Current(), "another part": h.Roster, "a restart": open(disk.CrashClone(vfs.CrashCloneCfg{})).Current()} {
+		if slices.ContainsFunc(r.Amendments(), func(a *roster.Amendment) bool { return a.Certificate.Held() != nil }) {
+			t.Errorf("%s still has certificates in memory", name)
+		}
+		if got, err := roster.Certificates(r.Amendments()); !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("%s reads other certificates: %v", name, err)
+		}
 	}
-	knownbug.Expect(t, 65, held > amendments/2, "%d of %d certificates are still in memory", held, amendments)
+
+	if err := disk.Remove(fmt.Sprintf("/roster/%020d.batch", 3)); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := roster.Certificates(s.Current().Amendments()); len(got) != 2 || err == nil || damage != 1 {
+		t.Errorf("with the third file gone it read %d, and reported damage %d times: %v", len(got), damage, err)
+	}
 }

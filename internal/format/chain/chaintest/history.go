@@ -65,7 +65,7 @@ func (h *History) At(height uint64) chain.Trust {
 // Source is a chain.Source.
 func (h *History) Source(after uint32) (certificates [][]byte, _ error) {
 	for _, a := range h.Roster.Amendments()[min(after, h.Amendments):] {
-		certificates = append(certificates, a.Certificate)
+		certificates = append(certificates, a.Certificate.Held())
 	}
 	return append(certificates, h.Certificate()), nil
 }

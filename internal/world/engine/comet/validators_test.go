@@ -80,7 +80,7 @@ func TestBuildersJoinChangeKeysAndLeave(t *testing.T) {
 	}
 	r := roster.New(c.Genesis)
 	for _, amendment := range a.roster.Current().Amendments() {
-		r = fixture.Must(chain.OpenAmendment(r, amendment.Certificate, c.verifier))
+		r = fixture.Must(chain.OpenAmendment(r, fixture.Must(amendment.Certificate.Read()), c.verifier))
 	}
 	if err := c.verifier.Under(r).Verify(tip.Head, tip.Commit); err != nil {
 		t.Errorf("by the amendments: %v", err)
