@@ -223,6 +223,13 @@ func (r *Roster) Void(s *set.Segment) bool {
 	return !r.MaySign(relay, s.Term(), name.Tick) || s.Title() != set.TitleOf(s.Term(), r.Title(relay, s.Term()))
 }
 
+// Contested reports whether the seat of a void segment was another key's in its tick, and not vacant.
+func (r *Roster) Contested(s *set.Segment) bool {
+	name := s.Name()
+	h := r.Holder(r.g.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin}), Epoch{Relays: r.inForceAt(name.Tick)})
+	return !h.Vacant()
+}
+
 // MaySign reports whether a relay's seat is in a term in a tick.
 func (r *Roster) MaySign(relay genesis.Node, term set.Term, tick set.Tick) bool {
 	return r.Holder(relay, Epoch{Relays: r.inForceAt(tick)}).Holds(term)

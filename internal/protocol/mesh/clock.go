@@ -71,14 +71,12 @@ func (m *Mesh) reviewClock() {
 	if by < 0 {
 		m.turnBack(actedOn)
 	}
-	for _, n := range m.follower.AllKept() { // the pool passed over their rows, or has just forgotten them
-		m.settle(n.Settlement)
-	}
+	m.settleAgain() // the pool passed over their rows, or has just forgotten them
 	m.role.ClockSet()
 }
 
 // turnBack lets go of the future. If the node had acted on its time, it also wants back what it dropped as
-// expired. Peers offer a cell once on a link, so it begins new ones, and catches up as after a start.
+// expired.
 func (m *Mesh) turnBack(actedOn bool) {
 	m.drop(m.pool.DropFuture())
 	for _, shard := range m.carried {
@@ -92,8 +90,13 @@ func (m *Mesh) turnBack(actedOn bool) {
 		return
 	}
 	m.pool.Reopen()
+	m.relink("this node's clock was set back")
+}
+
+// relink is for when cells are wanted again. Peers offer each once on a link, so it begins new ones, and catches up as after a start.
+func (m *Mesh) relink(why string) {
 	for _, p := range slices.Clone(m.peers.Linked()) {
-		m.peers.HangUp(p, "this node's clock was set back")
+		m.peers.HangUp(p, why)
 	}
 	m.fallBehind()
 }

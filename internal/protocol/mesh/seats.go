@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"slices"
+
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -34,7 +36,7 @@ func (m *Mesh) reseat() {
 	}
 	m.Emit(m.seats)
 	if r != was.Roster { // only a node that hears of an amendment late can hold any
-		m.drop(m.pool.DropAll(r.Void))
+		m.dropVoid(r)
 	}
 	changed := r.Changed(was.Epoch, m.seats.Epoch)
 	if len(changed) == 0 {
@@ -50,6 +52,31 @@ func (m *Mesh) reseat() {
 	for _, n := range newKeys {
 		m.fetcher.Forget(n)
 	}
+}
+
+// dropVoid lets go of what keys signed after their terms. If another key had the seat by then, its segment of that tick is still wanted.
+func (m *Mesh) dropVoid(r *roster.Roster) {
+	void := m.pool.DropAll(r.Void)
+	m.drop(void)
+	for _, s := range void {
+		if r.Contested(s) {
+			m.contested = append(m.contested, s.Name())
+		}
+	}
+}
+
+// vacate asks for those cells again, once the node's own aggregate has lost them: a fold takes a cell that it has to be the live one.
+func (m *Mesh) vacate() {
+	folded := func(name set.Name) bool { return m.folder.Aggregate().Set.Segment(name) != nil }
+	if len(m.contested) == 0 || m.folder.Folding() || slices.ContainsFunc(m.contested, folded) {
+		return
+	}
+	for _, name := range m.contested {
+		m.pool.Vacate(name)
+	}
+	m.contested = nil
+	m.settleAgain()
+	m.relink("this node took a removed key's segment")
 }
 
 // unseated says why the node has no seat in this tick, or returns "".

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // A thief has relay 0's key, and pays no heed to its removal. Relay 1 has not heard of that, and carries its segments on.
@@ -122,5 +123,40 @@ func TestANewKeysSegmentsWaitForItsAmendmentAndAForgersForEver(t *testing.T) {
 		if s.Ticks(6); s.Covered(body) == forged || (s.Relay(peer).Segment(story.Segment) == nil) != forged {
 			t.Errorf("forged is %v, and covered %v", forged, s.Covered(body))
 		}
+	}
+}
+
+// The seat's old key and its new one sign the same tick, on two sides of a cut. Each side is played by itself.
+func TestASeatsNextHolderCanFillTheCellOfAVoidSegment(t *testing.T) {
+	const seat, behind, builder = 0, 1, 4
+	sign := func(heard bool) (*stage.Stage, *chaintest.History, set.Name) {
+		s := stage.New(fixture.NewChain(4, 1, time.Second))
+		h := chaintest.NewHistory(s.Genesis, s.Time(), func(_ *roster.Roster, b *chain.Block) *chain.Notice { return chaintest.Commits{}.Sign(b) })
+		h.Add(roster.Change{Node: seat, Member: fixture.Key(100).Relay("new:1")})
+		if s.Kill(seat); heard {
+			s.Post(builder, core.Finalized{Notice: h.Notices[1]})
+			s.Nodes[seat].Key, s.Nodes[seat].Roster = fixture.Key(100), h.Roster
+		}
+		s.Ticks(roster.LeadTicks + 4)
+		s.Start(seat)
+		s.Ticks(12)
+		s.Submit(seat, s.Body(1))
+		s.Ticks(40)
+		story, _ := s.Relay(seat).Story(s.Body(1).ID())
+		return s, h, story.Segment
+	}
+	there, _, name := sign(true)
+	here, h, same := sign(false)
+	if name != same || here.Relay(behind).Segment(name) == nil {
+		t.Fatalf("the keys signed %v and %v, and the relay holds %v", name, same, here.Relay(behind).Segment(name))
+	}
+	here.Kill(seat)
+	here.Post(builder, core.Finalized{Notice: h.Notices[1]})
+	n := here.Nodes[seat]
+	n.Key, n.Roster, n.Disk = fixture.Key(100), h.Roster, there.Nodes[seat].Disk
+	here.Start(seat)
+	here.Ticks(20)
+	if s := here.Relay(behind).Segment(name); s == nil || s.Term() != 1 || !here.Covered(here.Body(1)) {
+		t.Errorf("the relay has a segment in that cell: %v; the builder covers the item: %v", s != nil, here.Covered(here.Body(1)))
 	}
 }

@@ -37,6 +37,13 @@ func (m *Mesh) Followered(e follower.Checked) follower.Outcome {
 	return outcome
 }
 
+// settleAgain goes through every notice that is kept.
+func (m *Mesh) settleAgain() {
+	for _, n := range m.follower.AllKept() {
+		m.settle(n.Settlement)
+	}
+}
+
 // settledInStep bounds the cells that one step drops. A block has nearly all that were pending.
 const settledInStep = 4096
 

@@ -1,7 +1,7 @@
 // Package pool holds the segments that a node has: one version of each cell, which need not be proven yet.
 //
 // Invariant: a cell goes from unknown to live to dropped, or straight to dropped,
-// and never back unless the clock goes back; and a live cell keeps its one version. Deferring a cell is no
+// and never back unless the clock goes back or its segment was void; and a live cell keeps its one version. Deferring a cell is no
 // step on that way: it stays unknown, and is asked for later.
 package pool
 
@@ -203,6 +203,13 @@ func (p *Pool) DropFuture() (dropped []*set.Segment) {
 func (p *Pool) Reopen() {
 	for _, r := range p.rows {
 		r.Known = append(r.Known[:0], r.Live...)
+	}
+}
+
+// Vacate makes one dropped cell unknown again.
+func (p *Pool) Vacate(name set.Name) {
+	if r := p.Find(name.Row()); r != noRow && !r.Live.Has(name.Origin) {
+		r.Known.Remove(name.Origin)
 	}
 }
 

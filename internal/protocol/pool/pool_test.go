@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -143,16 +142,4 @@ func TestACellNeverGoesBackAndKeepsItsOneVersion(t *testing.T) {
 		m.Advance(fixture.Tick)
 		t.Repeat(m.actions())
 	})
-}
-
-// A node that was cut off took a removed key's segment, and drops it when it hears of the amendment.
-func TestASeatsNextHolderCanFillTheCellOfAVoidSegment(t *testing.T) {
-	p, void := pool.New(network.Genesis), network.Segment(fixture.Tick, 0, 1)
-	p.Advance(fixture.Tick)
-	row := p.Row(void.Name().Row())
-	row.Prove(void)
-	if len(p.DropAll(func(s *set.Segment) bool { return s == void })) != 1 {
-		t.Fatal("the void segment stays")
-	}
-	knownbug.Expect(t, 88, !row.HasNews(set.Bitmap{1}), "the node will never ask for the next holder's segment of that tick")
 }
