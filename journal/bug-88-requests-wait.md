@@ -1,16 +1,17 @@
-# Bug 88: hostile members could make others' requests wait 8 hours
+# Bug 88: hostile members could make others' requests wait 8 hours, and a removed key could take its successor's cell
 
-**How it showed.** By reading: after 32 amendments within 8 hours, no member's own request was granted until the first of them was that old.
+**How it showed.** Both by reading. After 32 amendments within 8 hours, no member's own request was granted until the first of them was that old.
+And a node that took a removed key's segment, while it had not heard of the removal, never took the next holder's segment of that tick.
 
-**Cause.** The bound on the roster's growth was a window, which a burst closes for its whole length.
+**Cause.** The bound on the roster's growth was one window for all members, which any of them could close. A dropped cell was never wanted again.
 
-**Fix, in part.** It is a bucket of 32 tokens, and one comes back each 15 minutes. Growth is still 96 amendments a day. Each block that gets a token takes the requests that have waited longest, unless its proposer is hostile.
+**Fix.** Each seat has a turn of its own, once in 15 minutes times the number of seats. Only further requests share a bucket: 32 tokens, of which one comes back each 15 minutes.
+Some such bound must stay, since every amendment is on every disk for good.
+A node that drops a void segment, in a tick for which another key had the seat, waits until its own aggregate has lost that cell. It then wants the cell again, and begins new links, since peers offer a cell once on each.
 
-**Test.** `TestMembersKeepOthersWaitingForOneIntervalAndStayWithinThePace`.
+**Test.** `TestAMemberKeepsNoOtherWaitingAndStaysWithinThePace` and `TestAllMembersTogetherStayWithinTwiceThePace`; `TestASeatsNextHolderCanFillTheCellOfAVoidSegment`, which plays both keys on whole machines.
 
-**Cost.** None but the changed rule.
+**Cost.** If every member is hostile the roster grows by 192 amendments a day, and not 96. A node that had taken such a segment catches up as after a start, once.
 
-**Still open.** That wait of 15 minutes, or a few times that; a pace for each seat would end it, once old amendments cost no memory (bug 65).
-And the bug's second half, which we did not try: a node that took a removed key's segment never asks for the next holder's of that tick. `TestASeatsNextHolderCanFillTheCellOfAVoidSegment` shows it.
-
-**Attacked.** Its test fails with the old window. Nothing more was run.
+**Tried, and not enough.** The bucket alone: one member could still make all others wait for a block in each 15 minutes.
+Wanting the cell again at once: the builder took the new segment, but its aggregate kept the old one under that name, and so the item had no proof.

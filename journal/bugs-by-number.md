@@ -92,7 +92,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [85](bug-85-under-the-rating.md) | under 90% is accepted, or refusals outlast an overload | open, in whole or part |
 | [86](bug-86-refused-within-the-rating.md) | valid items are refused within the rating | open, in whole or part |
 | [87](bug-87-all-peers-confirm-a-wrong-clock.md) | a relay with one builder believed a wrong clock that its peers confirmed | closed |
-| [88](bug-88-requests-wait.md) | hostile members could make others' requests wait 8 hours | open, in whole or part |
+| [88](bug-88-requests-wait.md) | hostile members could make others' requests wait 8 hours | closed |
 | [89](bug-89-speed.md) | two bounds of speed are missed | open, in whole or part |
 | [90](bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | open, in whole or part |
 | [91](bug-91-example-wallets-call-silence-failure.md) | the example wallets took silence for failure | closed |

@@ -156,8 +156,8 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	if byBuilders, err := r.Check(q.Network, q); err == nil && !byBuilders && r.OpenFrom() > item.TimeOf(time.Now().Add(c.Timeout)) {
-		return fmt.Errorf("the roster has changed so often that members' own requests must wait until %s; the builders can sign it sooner", utc(r.OpenFrom()))
+	if byBuilders, err := r.Check(q.Network, q); err == nil && !byBuilders && r.OpenFrom(q.Changes) > item.TimeOf(time.Now().Add(c.Timeout)) {
+		return fmt.Errorf("this seat and the roster have changed so often that its own request must wait until %s; the builders can sign it sooner", utc(r.OpenFrom(q.Changes)))
 	}
 	builder := client.NewNode(c.API, nil)
 	if err := c.checkWitness(ctx, builder, r, q); err != nil {

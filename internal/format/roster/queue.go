@@ -62,14 +62,14 @@ func (w *Queue) Add(r *Roster, network item.Network, q *Request) (byBuilders boo
 func (w *Queue) Next(r *Roster, network item.Network, at item.Time) (next []*Request) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	together, room, open := r.draft(), MaxRequestBytes(r.g), at >= r.OpenFrom()
+	together, room := r.draft(), MaxRequestBytes(r.g)
 	for _, byBuilders := range []bool{true, false} {
 		w.waiting = slices.DeleteFunc(w.waiting, func(q waiting) bool {
 			if q.byBuilders != byBuilders || q.size > room {
 				return false
 			}
 			stillByBuilders, err := r.check(network, q.Request, verified)
-			if err == nil && (stillByBuilders || open) && together.add(q.Changes) == nil {
+			if err == nil && (stillByBuilders || at >= r.OpenFrom(q.Changes)) && together.add(q.Changes) == nil {
 				next, room = append(next, q.Request), room-q.size
 			}
 			return err != nil

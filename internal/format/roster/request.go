@@ -291,8 +291,8 @@ func (r *Roster) Grant(network item.Network, at item.Time, requests []*Request) 
 		if err != nil {
 			return nil, err
 		}
-		if !byBuilders && at < r.OpenFrom() {
-			return nil, fmt.Errorf("%w: members' own requests must wait until %d", ErrInvalid, r.OpenFrom())
+		if !byBuilders && at < r.OpenFrom(q.Changes) {
+			return nil, fmt.Errorf("%w: members' own requests must wait until %d", ErrInvalid, r.OpenFrom(q.Changes))
 		}
 		for _, c := range q.Changes {
 			changes, grants = append(changes, c), append(grants, Grant{c, byBuilders})

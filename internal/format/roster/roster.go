@@ -25,9 +25,9 @@ import (
 // for the block to be final, for its notice to spread, and for a relay that leaves to hand on.
 const LeadTicks = 12
 
-// Every node keeps every amendment's certificate on its disk. So members' own requests
-// need one of paceAmendments tokens, of which one comes back in each paceInterval: hostile ones then add 9 MB
-// a day at most, until the builders remove them. Each amendment takes one if there is any, and none runs up a debt.
+// Every node keeps every amendment's certificate on its disk, so members' own requests are paced. Each seat has a turn
+// that nobody can take from it, so seldom that all of them together have one in each paceInterval. Beyond that they share
+// paceAmendments tokens, of which one comes back in each paceInterval. Each amendment takes one if there is any, and none runs up a debt.
 const (
 	paceAmendments = 32
 	paceInterval   = 15 * time.Minute
@@ -66,7 +66,8 @@ type Holder struct {
 	Term  set.Term
 	Since uint32 // the amendment's number, or 0 for genesis
 
-	decided uint32 // the last in which the builders changed the seat
+	decided uint32    // the last in which the builders changed the seat
+	asked   item.Time // when the last change that they did not sign came into force, or 0
 }
 
 // New returns the roster of genesis.
@@ -81,12 +82,18 @@ func (r *Roster) Number() uint32 { return uint32(len(r.amendments)) }
 // Amendments lists them in order. The caller must not change it.
 func (r *Roster) Amendments() []*Amendment { return r.amendments }
 
-// OpenFrom is the earliest time of a block that may grant members' own requests. The builders' never wait.
-func (r *Roster) OpenFrom() item.Time {
+// OpenFrom is the earliest time of a block that may grant members' own changes. The builders' never wait.
+func (r *Roster) OpenFrom(changes []Change) item.Time {
 	if len(r.amendments) < paceAmendments {
 		return 0
 	}
-	return r.rested.Add(-(paceAmendments - 1) * paceInterval)
+	var turn item.Time
+	for _, c := range changes {
+		if asked := r.Latest(c.Node).asked; asked != 0 {
+			turn = max(turn, asked.Add(time.Duration(r.g.Nodes())*paceInterval))
+		}
+	}
+	return min(turn, r.rested.Add(-(paceAmendments-1)*paceInterval))
 }
 
 // With returns the roster after the next amendment, which must be final.
@@ -102,6 +109,8 @@ func (r *Roster) With(a *Amendment) *Roster {
 		}
 		if h.Member, h.Since = grant.Member, a.Number; grant.ByBuilders {
 			h.decided = a.Number
+		} else {
+			h.asked = from
 		}
 		next.history[grant.Node] = append(slices.Clip(r.history[grant.Node]), h)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -121,7 +122,7 @@ func TestAThiefCannotOutrunItsRemoval(t *testing.T) {
 func TestMembersCannotMakeTheHistoryGrowFastNorDelayTheBuilders(t *testing.T) {
 	r := first
 	move := func() *roster.Request { return network.Request(r, 0, key(0).Relay("x:1"), key(0)) }
-	for r.OpenFrom() <= fixture.Now && r.Number() < 100 {
+	for r.OpenFrom(move().Changes) <= fixture.Now && r.Number() < 100 {
 		r = grant(r, move())
 	}
 	var queue roster.Queue
@@ -135,15 +136,41 @@ func TestMembersCannotMakeTheHistoryGrowFastNorDelayTheBuilders(t *testing.T) {
 	grant(r, network.Request(r, 0, nobody, quorum...))
 }
 
-func TestMembersKeepOthersWaitingForOneIntervalAndStayWithinThePace(t *testing.T) {
+func moveOf(seat genesis.Node) []roster.Change {
+	return []roster.Change{{Node: seat, Member: *network.Genesis.Member(seat)}}
+}
+
+func movedAt(r *roster.Roster, seat genesis.Node, at item.Time) *roster.Roster {
+	return r.With(&roster.Amendment{Number: r.Number() + 1, From: network.Genesis.Tick().At(at), Grants: []roster.Grant{{Change: moveOf(seat)[0]}}})
+}
+
+func TestAllMembersTogetherStayWithinTwiceThePace(t *testing.T) {
+	const days = 10
+	r, seats := first, network.Genesis.Nodes()
+	for now := fixture.Now; now < fixture.Now.Add(days*24*time.Hour); now = now.Add(time.Minute) {
+		for seat := range seats {
+			for r.OpenFrom(moveOf(seat)) <= now {
+				r = movedAt(r, seat, now)
+			}
+		}
+	}
+	if most := uint32(32 + seats + 2*96*days); r.Number() > most {
+		t.Errorf("they made %d amendments, at most %d", r.Number(), most)
+	}
+}
+
+func TestAMemberKeepsNoOtherWaitingAndStaysWithinThePace(t *testing.T) {
 	const interval, days = 15 * time.Minute, 10
 	r, now := first, fixture.Now
 	for now < fixture.Now.Add(days*24*time.Hour) { // a hostile member amends as soon as it may
-		r = r.With(&roster.Amendment{Number: r.Number() + 1, From: network.Genesis.Tick().At(now)})
-		if wait := r.OpenFrom().Sub(now); wait > interval {
-			t.Fatalf("after amendment %d, others must wait for %v", r.Number(), wait)
+		r = movedAt(r, 0, now)
+		if wait := r.OpenFrom(moveOf(0)).Sub(now); wait > interval {
+			t.Fatalf("after amendment %d, a second request must wait for %v", r.Number(), wait)
 		}
-		now = max(now.Add(time.Second), r.OpenFrom())
+		if open := r.OpenFrom(moveOf(1)); open > now {
+			t.Fatalf("after amendment %d, another member must wait for %v", r.Number(), open.Sub(now))
+		}
+		now = max(now.Add(time.Second), r.OpenFrom(moveOf(0)))
 	}
 	if most := uint32(32 + 96*days); r.Number() > most {
 		t.Errorf("it made %d amendments, at most %d", r.Number(), most)
