@@ -70,7 +70,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [63](bug-63-a-proposal-decodes-to-gigabytes.md) | a proposal of 7 MB took 1.75 GB to parse | closed |
 | [64](bug-64-unproven-answers.md) | unproven answers were bounded for each feed, and not in all | closed |
 | [65](bug-65-amendments-stay-in-memory.md) | every amendment stays in memory | closed |
-| [66](bug-66-paused-prover.md) | a paused prover made its node's memory grow | open, in whole or part |
+| [66](bug-66-paused-prover.md) | a paused prover made its node's memory grow | closed |
 | [67](bug-67-one-address-floods-the-api.md) | one address kept wallets from a relay, and blinded its metrics | open, in whole or part |
 | [68](bug-68-work-outside-any-budget.md) | pings, gossip and repeated requests were outside any budget | closed |
 | [69](bug-69-two-geneses-one-id.md) | two genesis files could have one network ID | closed |

@@ -8,6 +8,9 @@ import (
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
+// maxRest is well within the time that a client's check may wait. A check that took longer has waited for a prover or a disk that hung, which is no work.
+const maxRest = 500 * time.Millisecond
+
 // workers runs the machine's tasks, each on a goroutine of its own. The machine
 // bounds how many there are, and keeps its folds within the node's cores.
 type workers struct {
@@ -39,7 +42,7 @@ func (w *workers) start(task core.Task) {
 		w.observe(task.Lane, time.Since(asked))
 		w.post(result)
 		if check, ok := result.(core.Check); ok && check.Wasted() {
-			time.Sleep(took)
+			time.Sleep(min(took, maxRest))
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -55,6 +56,22 @@ func TestWastedChecksGetHalfOfTheLane(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACheckThatHungDoesNotHoldUpTheNextForAsLongAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hang = 10 * time.Second
+		w, start := newWorkers(nil, 1, func(core.Event) {}, func(core.Lane, time.Duration) {}), time.Now()
+		w.start(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
+			time.Sleep(hang)
+			return check(true)
+		}})
+		synctest.Wait()
+		w.start(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event { return check(false) }})
+		if w.running.Wait(); time.Since(start)-hang > relay.AnswerWithin/2 {
+			t.Errorf("the next check ran %v after the hang had ended", time.Since(start)-hang)
+		}
+	})
 }
 
 func TestSpareWorkLeavesThreadsForChecksAndTheTick(t *testing.T) {

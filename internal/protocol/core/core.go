@@ -169,7 +169,7 @@ const (
 )
 
 // A Check is what a task of LaneItem returns. The core that ran a wasted one rests for
-// as long again, so that a flood gets half of the lane, even where that is the only core.
+// as long again, up to half a second, so that a flood gets half of the lane, even where that is the only core.
 type Check interface{ Wasted() bool }
 
 // A relay's disk.
