@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,12 +17,17 @@ const walSuffix = ".wal"
 // WAL is a builder's consensus log: a file of records for each height. It is not safe for concurrent use.
 //
 // Invariant: no crash and no failed write loses a record that was saved, unless a later Replace left it out.
+// A file that could not be read is not replaced, but set aside, and a later Read tries it again.
 type WAL struct {
 	dir  folder
 	lock io.Closer
 
 	file   vfs.File // the last that Replace wrote, or nil if a write has failed since
 	framer framer
+
+	// Of the height that was last read:
+	unread bool     // its file could not be
+	merged []string // those that had been set aside, and could
 }
 
 // OpenWAL opens or creates the folder.
@@ -37,22 +45,65 @@ func OpenWAL(disk vfs.FS, path string) (*WAL, error) {
 
 func walName(height uint64) string { return fmt.Sprintf("%020d%s", height, walSuffix) }
 
-// Read returns a height's records, less any that are torn or damaged.
-func (w *WAL) Read(height uint64) (records [][]byte, err error) {
-	data, err := w.dir.read(walName(height))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	frames, _ := newFramer(walName(height)).scan(data)
-	for _, f := range frames {
-		records = append(records, f.payload)
-	}
-	return records, err
+// asides lists the files of a height that have been set aside, oldest first.
+func (w *WAL) asides(height uint64) ([]string, error) {
+	names, err := w.dir.list(walSuffix)
+	prefix := strings.TrimSuffix(walName(height), walSuffix)
+	return slices.DeleteFunc(names, func(name string) bool { return name == walName(height) || !strings.HasPrefix(name, prefix) }), err
 }
 
-// Replace durably makes these all of a height's records. The old ones stay until the new are whole.
+// Read returns a height's records, less any that are torn or damaged. After an error it is worth calling again.
+func (w *WAL) Read(height uint64) (records [][]byte, _ error) {
+	names, failure := w.asides(height)
+	w.merged = nil
+	for _, name := range append(names, walName(height)) {
+		data, err := w.dir.read(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+		frames, _ := newFramer(walName(height)).scan(data)
+		for _, f := range frames {
+			records = append(records, f.payload)
+		}
+		if failure = errors.Join(failure, err); name == walName(height) {
+			w.unread = err != nil
+		} else if err == nil {
+			w.merged = append(w.merged, name)
+		}
+	}
+	return records, failure
+}
+
+// Readable reports whether Read would succeed. It changes nothing.
+func (w *WAL) Readable(height uint64) bool {
+	_, err := (&WAL{dir: w.dir}).Read(height)
+	return err == nil
+}
+
+func (w *WAL) setAside(height uint64) error {
+	names, err := w.asides(height)
+	if err != nil {
+		return err
+	}
+	var last int
+	if len(names) > 0 {
+		last, _ = strconv.Atoi(strings.Split(names[len(names)-1], ".")[1])
+	}
+	name := fmt.Sprintf("%020d.%09d%s", height, last+1, walSuffix)
+	if err = w.dir.fs.Rename(w.dir.join(walName(height)), w.dir.join(name)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// Replace durably makes these all of a height's records, but for any that the last Read failed on. The old ones stay until the new are whole.
 func (w *WAL) Replace(height uint64, records [][]byte) (err error) {
-	w.leaveFile()
+	if w.leaveFile(); w.unread {
+		if err := w.setAside(height); err != nil {
+			return err
+		}
+		w.unread = false
+	}
 	if w.file, err = w.dir.create(partial); err != nil {
 		w.file = nil
 		return err
@@ -66,8 +117,10 @@ func (w *WAL) Replace(height uint64, records [][]byte) (err error) {
 	}
 	if err != nil {
 		w.leaveFile()
+		return err
 	}
-	return err
+	w.merged = slices.DeleteFunc(w.merged, func(name string) bool { return w.dir.remove(name) == nil })
+	return nil
 }
 
 // Append durably adds to what Replace wrote last. Nobody knows what a failed

@@ -242,6 +242,9 @@ func (e *Engine) awaitNewerTip(ctx context.Context) *chain.Notice {
 			if newer := e.newerTip(ctx, e.latest.Load().board.linked()); newer != nil {
 				return newer
 			}
+			if e.log.readable() {
+				return nil // the next session has all of it
+			}
 			if state := e.latest.Load().consensus.GetRoundState(); state.Step == cstypes.RoundStepCommit && state.ProposalBlock == nil {
 				e.bound(errors.New("a quorum has precommitted it, and it has not come"))
 			}

@@ -132,8 +132,12 @@ func (s *session) start() (err error) {
 }
 
 func (s *session) openLog(height int64) {
-	if err := s.attempt("cannot open the consensus log", func() error { return s.log.open(height) }); err != nil {
-		s.Log.Error("cannot read the consensus log; going on without it", "height", height, "err", err)
+	again := s.log.partial // and what it has not synced is then forgotten
+	err := s.attempt("cannot open the consensus log", func() error { return s.log.open(height) })
+	if err != nil {
+		s.Log.Error("cannot read the consensus log; going on without it until it can be", "height", height, "err", err)
+	}
+	if err != nil || again {
 		s.lifeID.Add(1)
 	}
 }

@@ -13,13 +13,14 @@ const (
 	keptHeights = 32
 	// keptRounds have their blocks in the log. Of earlier rounds it has the votes, and only the blocks that are locked or endorsed.
 	keptRounds = 4
-	// readAttempts tell a passing error from a file that will never be read again.
+	// readAttempts are made before consensus goes on without the log.
 	readAttempts = 8
 )
 
 // WAL is the disk under the consensus log. A store.WAL is one.
 type WAL interface {
 	Read(height uint64) ([][]byte, error)
+	Readable(height uint64) bool
 	Replace(height uint64, records [][]byte) error
 	Append(records [][]byte) error
 	Prune(oldest uint64) error
@@ -36,7 +37,8 @@ type consensusLog struct {
 	mu      sync.Mutex
 	height  int64
 	entries []*entry
-	saved   int // of the entries are in the height's file. With 0 that must be written afresh.
+	saved   int  // of the entries are in the height's file. With 0 that must be written afresh.
+	partial bool // some of the height's records could not be read
 }
 
 // entry is a message of CometBFT's own log, in its encoding.
@@ -51,7 +53,7 @@ type entry struct {
 func (l *consensusLog) open(height int64) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if height == l.height {
+	if height == l.height && !l.partial {
 		return nil
 	}
 	records, err := l.disk.Read(uint64(height))
@@ -59,12 +61,19 @@ func (l *consensusLog) open(height int64) error {
 		time.Sleep(retryPause)
 		records, err = l.disk.Read(uint64(height))
 	}
-	l.height, l.entries, l.saved = height, nil, 0
+	l.height, l.entries, l.saved, l.partial = height, nil, 0, err != nil
 	for _, record := range records {
 		l.entries = append(l.entries, &entry{encoded: record})
 	}
 	_ = l.disk.Prune(uint64(max(0, height-keptHeights))) // the next height tries again
 	return err
+}
+
+// readable reports whether records that could not be read can be now, for which a new session is needed.
+func (l *consensusLog) readable() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.partial && l.disk.Readable(uint64(l.height))
 }
 
 func (l *consensusLog) list() []*entry {

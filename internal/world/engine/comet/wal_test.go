@@ -182,6 +182,32 @@ func TestNoPowerLossLeavesALockWithoutItsBlock(t *testing.T) {
 	}
 }
 
+// Only the logs have the block, and all three builders are needed. They go on voting meanwhile, and so write new logs.
+func TestALogThatCannotBeReadAtAStartIsReadLater(t *testing.T) {
+	c := newCouncil(t, 3)
+	c.start()
+	c.advance(1, c.seats...)
+	_, lock := c.cutAtFirstLock()
+	c.stopAll()
+	c.watch(nil)
+	var mended atomic.Bool
+	for _, s := range c.seats {
+		s.faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if !mended.Load() && op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".wal") {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		s.start()
+	}
+	c.isolate()
+	c.await("a later round", func() bool {
+		return !slices.ContainsFunc(c.seats, func(s *seat) bool { return s.engine.latest.Load() == nil || s.round().Round <= lock.Round+1 })
+	})
+	mended.Store(true)
+	c.advance(2, c.seats...)
+}
+
 func timeoutEntry(height int64, round int32, step uint32) []byte {
 	timeout := &cmtcons.TimeoutInfo{Height: height, Round: round, Step: step}
 	return fixture.Must((&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_TimeoutInfo{TimeoutInfo: timeout}}).Marshal())
