@@ -105,3 +105,5 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [98](bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | open, in whole or part |
 | [99](bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | open, in whole or part |
 | [100](bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open, in whole or part |
+| [101](bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refuse items while hostile ones flood | open, in whole or part |
+| [103](bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | open, in whole or part |

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
@@ -161,6 +162,15 @@ func TestAResumedRelayTakesAnItemThatSaysThatItWasJustSent(t *testing.T) {
 	if codes := answers(s); codes[""] != 1 || codes[core.CodeNotReady] != 2 {
 		t.Errorf("two sat through the pause and one did not, and the answers are %v", codes)
 	}
+}
+
+// A pause of five ticks costs no link, so nothing excuses a refusal after it.
+func TestAResumedRelayTakesANewItemThatDoesNotSayWhenItWasSent(t *testing.T) {
+	s := newStage(3)
+	pause(s, 5)
+	s.Post(0, core.Wake{})
+	code := answer(t)(s.Submit(0, s.Body(0)))
+	knownbug.Expect(t, 103, code == core.CodeNotReady, "an item that was sent once the relay ran again was answered with %q", code)
 }
 
 func TestAResumedRelayRefusesOnlyThoseWhoWaitedThroughThePause(t *testing.T) {
