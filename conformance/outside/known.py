@@ -2,19 +2,21 @@
 
 Each has the bug's number, and exactly the promises that it breaks there, as in  "rating-10": {84: {21}}.
 A marked scenario fails if one of those holds, or if any other breaks.
-The marks are from few runs, most at f6e32bd, so those of bug 94 are older than its partial mend.
-After lost disks, 5, 9, 11, 33 and 35 depend on which items were in flight, so read the misses before you trust a surprise.
+The marks are from few runs, so read the misses before you trust a surprise.
 """
 
 KNOWN_BUGS = {
     "delay-as-a-cut-heals": {76: {14, 23}},
     "former-builders": {53: {37}},
+    "former-builders-return": {53: {37}},
+    "the-only-builder-is-replaced": {53: {37}},
+    "removed-while-cut-off": {38: {11}},
     "fourth-builder-back-soon": {94: {15, 26}},
     "rating-10": {84: {21}},
     "rating-40": {84: {21}},
     "every-copy-of-a-vote-is-lost": {90: {44}},
     "all-wake-ahead": {13: {3, 5, 14, 15, 23, 35}},
-    "relays-forget": {25: {9}},
+    "relays-forget": {25: {9}, 19: {31}},
     "all-builders-wiped": {26: {28, 35}},
     "all-builders-rolled-back": {26: {28, 35}},
     "builders-old-and-empty": {26: {28, 33}},
@@ -26,4 +28,9 @@ KNOWN_BUGS = {
     "one-witness-rolled-back": {94: {11, 15, 23, 26, 33}},
     "one-witness-wiped": {94: {15, 23, 26, 27, 33, 41, 42}},
     "two-builders-rolled-back": {43: {34}, 94: {15, 23, 26, 33, 37, 41, 42}},
+}
+
+# These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
+BY_CHANCE = {
+    "churn-disks": {25: {9}},
 }

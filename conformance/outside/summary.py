@@ -4,22 +4,24 @@ import re
 from collections import Counter, namedtuple
 from pathlib import Path
 
-from known import KNOWN_BUGS
+from known import BY_CHANCE, KNOWN_BUGS
 from verdicts.facts import group
 
 FAILED = "THE CHECKER FAILED"
 PROMISES = {int(number): text.strip() for number, text in re.findall(r"^\| (\d+) \| ([^|]*)", Path(__file__).with_name("PROMISES.md").read_text(), re.M)}
 SAFETY = {1, 2, 4, 7, 8, 11, 13, 16, 24, 25}
-SERVICE = SAFETY | {3, 14, 15, 19, 20, 23, 32, 40, 42, 43}
+ANSWERS = set(range(24, 40))
+ALL = set(range(1, 45))
 # A promise that some kind of fault breaks nothing holds if these others do, in the scenarios that have that fault.
 BY_SCENARIO = {
-    45: {"churn-disks": SAFETY},
-    46: {"new-builder-needed": SAFETY, "roster-changes": SERVICE},
-    47: {"hostile-members": SERVICE},
-    48: dict.fromkeys(["floods", "one-address-floods", "strangers-ask-for-changes"], SERVICE),
-    49: dict.fromkeys(["one-clock-wrong", "two-relays-wake-ahead", "a-quiet-relay-wakes-ahead"], SERVICE),
-    50: {"sidecars": SAFETY},
-    51: {"sidecars": SAFETY, "applications-fail": SERVICE},
+    45: dict.fromkeys(["churn-disks", "damaged-files"], SAFETY | ANSWERS),
+    46: dict.fromkeys(["new-builder-needed", "roster-changes", "a-relay-leaves", "the-only-builder-is-replaced", "removed-while-cut-off"], ALL),
+    47: dict.fromkeys(["hostile-members", "hostile-members-in-shards"], ALL),
+    48: dict.fromkeys(["floods", "one-address-floods", "strangers-ask-for-changes"], ALL),
+    49: dict.fromkeys(["one-clock-wrong", "two-relays-wake-ahead", "a-quiet-relay-wakes-ahead", "a-lone-relay-wakes-ahead-and-restarts"], ALL),
+    50: {"sidecars": ALL},
+    51: {"sidecars": SAFETY, "applications-fail": ALL},
+    53: {"former-builders-return": ANSWERS - {37} | {15, 43}},
 }
 
 Result = namedtuple("Result", "name lines seen misses", defaults=[Counter(), ()])
@@ -75,7 +77,7 @@ def surprises(result):
         yield "the checker itself failed"
         return
     marks, broken = KNOWN_BUGS.get(result.name, {}), promises(result, False)
-    if others := broken.difference(*marks.values()):
+    if others := broken.difference(*marks.values(), *BY_CHANCE.get(result.name, {}).values()):
         yield f"it breaks {sorted(others)}"
     for bug, marked in marks.items():
         if held := marked - broken - promises(result, True):

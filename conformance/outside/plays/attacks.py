@@ -27,6 +27,10 @@ async def hostile_members(n):
     await n.at(70)
 
 
+play(name="hostile-members-in-shards", tap=True, relays=10, hostile=[9, 13], cores=3, asking=0.5, lifetime=(10, 20),
+     genesis=["--shards", "2", "--fan-in", "4"])(hostile_members)
+
+
 async def stranger(n, program, *arguments, data):
     """Runs a flood in a process of its own, so that it can't stall the clients, and notes what befell it."""
     pipe = asyncio.subprocess.PIPE

@@ -59,6 +59,19 @@ async def a_quiet_relay_wakes_ahead(n):
     await n.at(40)
 
 
+@play(clocks=True, relays=4, rate=10, lifetime=(30, 35), habits="plain", asking=0.5, cores=1)
+async def a_lone_relay_wakes_ahead_and_restarts(n):
+    """A relay that has told stories is cut off, runs for a while with its clock two hours ahead, and restarts with a right one."""
+    relay = n.relays[:1]
+    await n.at(12)
+    n.cut(relay)
+    await wake(n, relay, 2 * HOUR)
+    await sleep(6)
+    await wake(n, relay, 0)
+    n.heal()
+    await n.at(32)
+
+
 @play(clocks=True, rate=10, lifetime=(50, 60), habits="plain", asking=0.5, cores=1, settle=False)
 async def all_wake_ahead(n):
     """Every node restarts with its clock an hour ahead. The clocks are mended 8 s later, and later still every node restarts again."""

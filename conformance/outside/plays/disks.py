@@ -1,5 +1,7 @@
 """Nodes that come back on old or empty disks."""
 
+import random
+
 from spec.turns import turns
 
 from .play import play, sleep, together
@@ -181,6 +183,19 @@ async def relays_forget(n):
     n.heal()
     n.start([r[0]])
     await n.at(58)
+
+
+@play(lifetime=(8, 20), asking=0.5, cores=1)
+async def damaged_files(n):
+    """One relay and one builder at a time come back with about half of their files flipped or cut short."""
+    draw = random.Random(n.play.seed)
+    for turn in range(4):
+        await n.at(10 + 12 * turn)
+        nodes = [n.relays[turn], n.builders[turn]]
+        for node in nodes:
+            await n.damage(node, draw)
+        n.start(nodes)
+    await sleep(12)
 
 
 async def forget_a_vote(n, forgetful, how):

@@ -152,6 +152,23 @@ async def one_disk_was_full(n):
     await sleep(15)
 
 
+@play(interval="0s", relays=3, builders=2, rate=5, asking=0.3, cores=1)
+async def seals_on_a_full_disk(n):
+    """With no chain, a builder's disk is full as its owner asks for a batch. The owner asks again afterwards."""
+    builder = n.builders[0]
+    await n.at(4)
+    full = n.spawn(n.disk_full([builder], 6))
+    item = (await n.relays[0].api.call("/v1/items", await n.make_item(60))).json()["id"]
+    await sleep(4)
+    n.note(f"a seal on the full disk got {(await builder.api.call('/v1/batches', b'{}')).status}")
+    await full
+    await sleep(4)
+    await builder.api.call("/v1/batches", b"{}")
+    heights = [batch["height"] for batch in (await builder.api.call("/v1/batches")).json()["batches"]]
+    pages = [(await builder.api.call(f"/v1/batches/{height}/items")).body for height in heights]
+    n.expect(6, sum(item.encode() in page for page in pages) == 1, f"the batches that have {item[:12]} are not just one of {heights}")
+
+
 @play(proofs=120, cores=2, lifetime=(4, 25))
 async def churn_one_mesh(n):
     """Kills, stops, pauses, cuts and full disks at random. Each builder is asked for 120 proofs a second."""
@@ -270,7 +287,7 @@ async def all_suspended(n):
     n.note(f"ready, clock and error in ms of each node: {[(s.get('ready'), s.get('clock'), round(s.get('time_ms', 0) - now())) for s in said]}")
 
 
-@play(long=True, rate=2, relays=3, asking=0.1, cores=0.6, lifetime=(5, 30))
+@play(rate=2, relays=3, asking=0.1, cores=0.6, lifetime=(5, 30))
 async def ten_minutes(n):
     """Relays restart now and then for over ten minutes, and are asked for old stories."""
     for minute in range(1, 10):

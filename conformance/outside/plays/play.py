@@ -22,7 +22,7 @@ def play(rate=20, **settings):
         PLAYS[name] = SimpleNamespace(**dict(
             name=name, script=script, about=script.__doc__, relays=6, builders=4, prover="free", rating=200, interval="2s", genesis=[], round_trip=(20, 200),
             loads=[(NEVER, rate, 0.5)], lifetime=(10, 30), habits="mixed", asking=1, proofs=15, power=False, tap=False, settle=True, seed=1, cores=1.3,
-            prepare=nothing, long=False, clocks=False, settings={}, hostile=[]) | settings)
+            payload=(0, 300), prepare=nothing, clocks=False, settings={}, hostile=[]) | settings)
         return script
     return register
 

@@ -76,6 +76,11 @@ async def overload_as_relays_return(n):
     await n.nap(n.relays[:6], 8)
 
 
+@play(rating=100, habits="plain", payload=(405, 406), asking=0.1, settle=False, cores=1.5, lifetime=(8, 15), loads=[(40, 90, 0)])
+async def large_items(n):
+    """Items of the largest size, at nine tenths of the rating. No fault."""
+
+
 @play(relays=18, rating=120, habits="plain", prover="rated", asking=0.1, settle=False, cores=4.5, lifetime=(10, 20), loads=[(60, 110, 0.5)])
 async def a_third_restart(n):
     """A third of the relays restart at once, three times, near the rating and with the rated prover."""

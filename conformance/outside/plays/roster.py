@@ -1,13 +1,14 @@
 """Who is a member, and what the commands tell a wallet that checks for itself."""
 
 import json
+import shutil
 import signal
 
 from record import NEVER, now
 from rig.nodes import API_PORT, PEER_PORT, TAP_PORT
 from spec.codec import Reader
 
-from .play import play, sleep
+from .play import play, sleep, together
 
 
 def api(node):
@@ -92,6 +93,78 @@ async def post(n, what, text, seat=None):
         n.expect(46, reply.json().get("code") == "bad_change", f"a request {what}: {reply.status} {reply.body[:200]}")
 
 
+@play(relays=5, rate=15, lifetime=(20, 30), asking=0.5, cores=1)
+async def a_relay_leaves(n):
+    """The busiest relay leaves by the guide, and every other node is killed as soon as it has stopped. Then the builders try to remove all the rest."""
+    relay = n.relays[0]
+    await n.at(8)
+    await hand_on(n, relay)
+    await n.bounce(n.nodes[1:], 1)
+    await n.ready(n.nodes[1:])
+    await ask(n, "roster", "submit", await draft(n, ["leave", relay.name], [relay.key, "--dir", relay.disk]), "--timeout", "60s")
+    try:
+        await ask(n, "roster", "submit", await draft(n, ["remove", *(other.name for other in n.relays[1:])], *keys(n.builders)), "--timeout", "20s")
+        n.expect(46, False, "the last relays were removed")
+    except RuntimeError as refusal:
+        n.note(str(refusal).strip()[-150:])
+    await sleep(8)
+
+
+@play(relays=3, builders=1, rate=10, lifetime=(20, 30), asking=0.5, cores=1)
+async def the_only_builder_is_replaced(n):
+    """Its seat goes to a new key, by the guide, and later every node restarts."""
+    builder = n.builders[0]
+    key, entry = (builder.disk.with_suffix(s) for s in (".next.key", ".next.json"))
+    n.keygen(builder, key, entry, TAP_PORT)
+    await n.at(10)
+    await ask(n, "roster", "submit", await draft(n, ["replace", builder.name, entry], [key], [builder.key]), "--timeout", "60s")
+    await n.stop([builder])
+    builder.key, builder.flags = key, ["--listen", f"{builder.host}:{PEER_PORT}", "--join", api(n.relays[0])[1]]
+    n.start([builder])
+    await sleep(15)
+    await n.bounce(n.nodes, 1)
+    await sleep(15)
+
+
+async def offer(n, to, seconds):
+    """Sends items to a process that no other client uses, and returns the IDs of those that it accepts."""
+    accepted, until = [], now() + 1000 * seconds
+    while now() < until:
+        if (reply := await to.call("/v1/items", await n.make_item(60))).status == 200:
+            accepted.append(reply.json()["id"])
+        await sleep(0.25)
+    return accepted
+
+
+async def expect_included(n, items):
+    await sleep(15)
+    lacking = [item for item in items if (await n.builders[0].api.call(f"/v1/items/{item}")).json().get("state") != "included"]
+    n.expect(11, not lacking, f"{len(lacking)} of {len(items)} accepted items are in no batch 15 s later")
+
+
+@play(hostile=[5], rate=10, lifetime=(10, 20), asking=0.3, cores=1)
+async def removed_while_cut_off(n):
+    """Two relays are cut off together. The builders remove one, whose clients go on sending until the cut has healed."""
+    removed = n.hostile[0]
+    await n.at(4)
+    n.cut([removed, n.relays[4]])
+    await ask(n, "roster", "submit", await draft(n, ["remove", removed.name], *keys(n.builders)), "--timeout", "60s")
+    accepted = await offer(n, removed.api, 4)
+    n.heal()
+    await expect_included(n, accepted + await offer(n, removed.api, 4))
+
+
+@play(hostile=[5], rate=10, lifetime=(10, 20), asking=0.3, cores=1)
+async def twin_relays(n):
+    """An operator starts a second process with a relay's key, and clients send to both."""
+    relay = n.hostile[0]
+    await n.at(4)
+    twin = n.start_beside(relay, relay.key, n.folder / "twin")
+    first, second = await together(offer(n, relay.api, 20), offer(n, twin, 20))
+    n.note(f"the first accepted {len(first)} items, and the second {len(second)}")
+    await expect_included(n, first + second)
+
+
 async def verify(n, file, *flags):
     """Runs `tidewater verify` as a wallet that is up to date would."""
     (n.folder / "roster.json").write_text(await ask(n, "roster", "history"))
@@ -154,15 +227,16 @@ async def another_history(n):
     """The founders run the same genesis for a few blocks, and keep those to themselves."""
     n.start(n.nodes)
     n.rivals = [await fetch(n.builders[0], f"/v1/batches/{height}") for height in (1, 3, 6)]
+    await n.kill(n.nodes)
+    for builder in n.builders:
+        shutil.copytree(builder.disk, builder.disk.with_suffix(".rival"))
     await n.wipe(n.nodes)
     n.record.lives.clear()
     for node in n.nodes:
         node.disk_state, node.good_until = "kept", NEVER
 
 
-@play(prepare=another_history, interval="1s", round_trip=(2, 20), rate=5, cores=1, asking=0.3, lifetime=(10, 20), settle=False)
-async def former_builders(n):
-    """Three builders of four are replaced, one at a time. They then show a wallet another history, which they signed while they were members."""
+async def replace_most(n):
     for builder in n.builders[1:]:
         await n.replace(builder)
         await n.ready([builder])
@@ -170,6 +244,29 @@ async def former_builders(n):
         while (await builder.api.call("/v1/status")).json().get("chain", {}).get("not_voting") and now() < give_up:
             await sleep(0.5)
     await sleep(5)
+
+
+@play(prepare=another_history, interval="1s", round_trip=(2, 20), rate=5, cores=1, asking=0.3, lifetime=(10, 20), settle=False)
+async def former_builders(n):
+    """Three builders of four are replaced, one at a time. They then show a wallet another history, which they signed while they were members."""
+    await replace_most(n)
     for file in n.rivals:
         code, said = await verify(n, file)
         n.expect(53, code != 0, f"verify of former builders' history {said}")
+
+
+@play(prepare=another_history, interval="1s", round_trip=(2, 20), rate=5, cores=1.3, asking=0.3, lifetime=(10, 20), settle=False)
+async def former_builders_return(n):
+    """The same three start again, with their old keys and that history. A relay with an empty disk and a true checkpoint asks them first."""
+    await replace_most(n)
+    former = [n.start_beside(b, b.disk.with_suffix(".key"), b.disk.with_suffix(".rival")) for b in n.builders[1:]]
+    await sleep(5)
+    for to in former:
+        assert (await to.call("/v1/roster")).status == 200, "a former builder is not running, so nothing would be tried"
+    relay = n.relays[5]
+    relay.flags = ["--checkpoint", (await ask(n, "checkpoint")).strip(), *(flag for to in [*former, n.builders[0].api] for flag in ("--join", f"{to.host}:{to.port}"))]
+    await n.bounce([relay], 0.5, n.wipe)
+    await sleep(15)
+    for node in n.nodes:
+        history = json.loads(await ask(n, "roster", "history", node=node)).get("amendments") or []
+        n.expect(53, len(history) == 3, f"{node.name} has {len(history)} of the 3 amendments")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import random
 import re
 import signal
@@ -26,6 +27,13 @@ async def with_sidecars(n):
     n.builders[1].flags = ["--app-socket", n.folder / "absent.sock"]
     n.builders[2].flags = ["--token", "secret", "--pprof"]
     await sleep(1)
+
+
+async def expect_refused(n, node, genesis, folder):
+    files = lambda: {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+    before = files()
+    code, *_ = await asyncio.wait_for(n.command(node.role, "--genesis", genesis, "--key", node.key, "--dir", folder, "--api", f"{node.host}:19000"), 10)
+    n.expect(54, code == 2 and files() == before, f"a {node.role} on another's folder exits with {code}")
 
 
 @play(prepare=with_sidecars, lifetime=(15, 30))
@@ -57,12 +65,22 @@ async def sidecars(n):
     await n.at(48)
     a, b = n.relays[4:6]
     await n.kill([a, b])
-    files = lambda: {path: path.read_bytes() for path in a.disk.rglob("*") if path.is_file()}
-    before = files()
-    code, *_ = await asyncio.wait_for(n.command("relay", "--genesis", b.genesis, "--key", b.key, "--dir", a.disk, "--api", f"{b.host}:19000"), 10)
-    n.expect(54, code == 2 and files() == before, f"a relay on another's folder exits with {code}")
+    await expect_refused(n, b, b.genesis, a.disk)
     n.start([a, b])
     await n.at(58)
+
+
+@play(relays=3, builders=1, rate=5, asking=0.3, cores=1, lifetime=(10, 20))
+async def another_networks_folder(n):
+    """A relay and a builder are each started on their own folder, with their own key, and the genesis file of another network."""
+    await n.at(6)
+    for node in (n.relays[0], n.builders[0]):
+        other = node.disk.with_suffix(".other")
+        other.write_text(json.dumps(json.loads(node.genesis.read_text()) | {"seed": "2"}))
+        await n.kill([node])
+        await expect_refused(n, node, other, node.disk)
+        n.start([node])
+    await sleep(8)
 
 
 class Application:

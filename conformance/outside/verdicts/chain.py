@@ -28,9 +28,9 @@ def one_chain(j):
         holders = {node for when, node, how, h, time, _ in j.named if how == "file" and (h, time) == (height, j.chain[height]) and not j.forgot(node, when, NEVER)
                    and not any(l.disk != "kept" and l.start > when for l in j.lives[node])}
         j.seen.update([27] + [28] * any(j.forgot(b, at, NEVER) is not None for b in j.builders))
-        if lacking := [j.name(a.node) for a in answers if a.status == 404]:
+        if lacking := [j.name(a.node) for a in answers if a.status == 404 or a.status != 200 and a.sent > j.calm + 25_000]:
             some = len(lacking) < len(answers) or holders
-            yield Miss(27 if some else 28, "some builders have lost a final batch" if some else "no builder has a final batch", f"height {height}: 404 at {lacking}")
+            yield Miss(27 if some else 28, "some builders have lost a final batch" if some else "no builder has a final batch", f"height {height}: not served at {lacking}")
 
 
 def builders_answers(j):

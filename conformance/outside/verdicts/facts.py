@@ -39,6 +39,7 @@ class Facts:
         for e in r.events:
             for item in e.data if e.kind == "covered" else ():
                 self.covered[item, e.node].append(e.at)
+        self.calm = max([f.end for f in r.faults if f.end < NEVER] + [life.start for life in r.lives])  # from then on nothing befalls any node
         self.apart = cache(self._apart)
         self._read_chain()
 
@@ -87,6 +88,7 @@ class Facts:
         self.unseen = sorted(key for key in self.heard if key not in self.batches)
         self.lost_height = max((head.loss_height for head in self.heads.values()), default=0)
         self.lost_until = max((head.bar_time for head in self.heads.values()), default=0)
+        self.sealed = {item for _, batch in self.own for item in batch.included if not self.interval}  # with no chain, that is all there is
         self.told = {a.key: a.said["height"] for a in self.ok("story") if a.said["state"] == "included"}
 
     # Helpers
@@ -139,6 +141,9 @@ class Facts:
         if self.faults(time - 5000, time, node, {"disk", "prover"}):
             return "while its disk or prover fails"
         return "with no recent fault of its own"
+
+    def reported_damage(self, life):
+        return any(s.node == life.node and life.start < s.sent < life.end and s.said["disk_damage"] for s in self.r.statuses)
 
     def final_since(self, item):
         return self.final.get(self.included.get(item), NEVER)

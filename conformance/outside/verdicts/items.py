@@ -35,6 +35,8 @@ def submissions(j):
         if code == "expired" and not s.flaw and first and first.answered < s.sent and j.final_since(s.id) + SIX < s.sent:
             lost = j.forgot(s.node, first.answered, s.answered)
             yield Miss(30 if lost else 29, "a resend is told `expired`, and to sign again", what)
+        elif code == "expired" and not s.flaw and (s.id in j.included or s.id in j.sealed):
+            yield Miss(12, "a copy of an included item is told `expired`", what)
         if s.habit == "wait":
             j.seen[38] += 1
             if s.status == 200 and j.running(s.node, s.sent, s.answered + 1000) and (s.answered - s.sent > 33_000 or not s.said["final"] and s.answered - s.sent < 29_000):
@@ -49,7 +51,7 @@ def submissions(j):
 
 
 def stories(j):
-    """Promises 8, 12, 25, 26, 29 to 33, and 39."""
+    """Promises 8, 12, 25, 26, 29 to 33, 39 and 45."""
     told = j.asks["story"] + [as_story(s) for s in j.valid if s.status == 200]
     endings = defaultdict(set)
     for (relay, item), answers in group(sorted(told, key=lambda a: a.answered), lambda a: (a.node, a.key)).items():
@@ -66,12 +68,18 @@ def stories(j):
                 j.seen[39] += 1
             if state in ("404", "lost") and not old and ack.answered < a.sent:
                 yield Miss(39 if a.sent > ack.expiry + 120_000 else 8, f"{state} {j.state_of(relay, a.sent)}", what)
-            if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, ack.expiry) or state == "expired" and a.answered + SLACK < ack.expiry):
+            if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, ack.expiry) or state in ("expired", "undecided") and a.answered + SLACK < ack.expiry):
                 yield Miss(32, "another item, or expired early", what)
             if state == "included" and (key and key[0] != a.said["height"] or not key and (a.said["height"], j.chain.get(a.said["height"])) in j.batches):
                 yield Miss(25 if a.said["final"] else 26, "a story names a batch that doesn't have the item", f"{what}; the chain has it at {key and key[0]}")
-            if state == "expired" and a.said["final"] and (key or item in j.told):
+            if state == "expired" and a.said["final"] and (key or item in j.told or item in j.sealed):
                 yield Miss(25, "finally expired, and included", what)
+            if j.interval and state not in ("included", "expired", "404") and a.said["final"]:
+                yield Miss(25, "final, with no ending", what)
+            if state in ("404", "lost") and life.disk == "damaged" and old is life:
+                j.seen["denials after damage"] += 1
+                if not j.reported_damage(life):
+                    yield Miss(45, "a denial with no `disk_damage`", what)
             if final and final.answered < a.sent and not any(l.disk != "kept" and final.answered < l.start <= a.answered for l in j.lives[relay]):
                 if state == "404" or any(a.said.get(k) != final.said.get(k) for k in ("state", "final", "height")):
                     yield Miss(25, "a final story changes", f"{what}; it was {final.said['state']} {final.said.get('height', '')}")
@@ -85,9 +93,7 @@ def stories(j):
             if a.status == 200 and a.said["final"]:
                 final = a
                 endings[item].add((state, a.said.get("height")))
-        last = answers[-1]
-        if j.interval and last.status in (200, 503):
-            calm = max([ack.expiry] + [f.end for f in j.r.faults if f.end < NEVER] + [life.start for life in j.r.lives])
+        last, calm = answers[-1], max(ack.expiry, j.calm)
         if j.interval and last.status == 503 and last.sent > calm + 25_000:
             if not any(a.status == 404 or a.status == 200 and a.said["final"] for a in answers if a.answered > j.life(relay, last.answered).start):
                 yield Miss(33, "still 503", f"{item[:12]}, {j.where(last)}; it expired at {j.t(ack.expiry)}")

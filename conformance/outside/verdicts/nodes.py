@@ -9,6 +9,9 @@ from checks.traffic import BUILDER_IN, BUILDER_LINKS, ONE_MESH, RELAY_LINKS_TROU
 from .facts import SIX, TICK, Miss, group
 
 RELAY_MEMORY, BUILDER_MEMORY = 250e6, 2e9
+# From docs/operations.md: a few seconds of uploads, and a story for each item; and 7 MB for each second of batches, for at least 130 s.
+UPLOAD_BYTES, STORY_BYTES, BUILDER_DISK_PER_S = 132e3, 1e3, 7e6
+RELAY_DISK_FIXED = 20e6  # its log is deleted by whole files of 8 MiB
 
 
 def nodes(j):
@@ -81,12 +84,20 @@ def traffic(j):
 
 
 def bounds(j):
-    """Promise 19, but for the disk. These are the bounds of the full size, so a small network shows only a gross excess."""
+    """Promise 19. But for a relay's disk these are the bounds of the full size, so a small network shows only a gross excess."""
     for node, samples in group(j.r.memory, lambda sample: sample[0]).items():
         j.seen[19] += 1
         _, at, peak = max(samples, key=lambda sample: sample[2])
         if peak > (RELAY_MEMORY if node in j.relays else BUILDER_MEMORY):
             yield Miss(19, "memory", f"{j.name(node)} had taken {peak / 1e6:.0f} MB by {j.t(at)}")
+    uploads = group(j.acks.values(), lambda s: s.node)
+    for node, samples in group(getattr(j.r, "disks", ()), lambda sample: sample[0]).items():
+        _, at, peak = max(samples, key=lambda sample: sample[2])
+        times = sorted(s.sent for s in uploads[node])
+        busiest = max((bisect_left(times, time + 10_000) - i for i, time in enumerate(times)), default=0)
+        relays_bound = RELAY_DISK_FIXED + busiest * UPLOAD_BYTES + len(times) * STORY_BYTES
+        if peak > (relays_bound if node in j.relays else BUILDER_DISK_PER_S * max(130, (at - j.r.start) / 1000)):
+            yield Miss(19, "disk", f"{j.name(node)} had {peak / 1e6:.0f} MB at {j.t(at)}, and accepted {busiest} items in its busiest 10 s")
     for s in j.r.statuses:
         relays = sum(peer in j.relays for peer in s.said["links"])
         if s.node in j.relays and (relays > RELAY_LINKS_TROUBLED or len(s.said["links"]) - relays > BUILDER_LINKS):
