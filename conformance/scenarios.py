@@ -159,6 +159,7 @@ SCENARIOS = [
     little("one-shard-overloaded", 0, [
         Step(15, 60, "deny", [L3]),
         Step(15, 60, "withhold", [9]),
+        Step(33, 2, "kill", [0, 1]),
         Step(50, 2, "kill", [0]),
     ], LITTLE_SHARDS)._replace(loads=[
         # One shard must be given the whole rating, and then the other, while a builder says that there is none to give.
