@@ -199,7 +199,7 @@ type Chain struct {
 	Unwitnessed  string `json:"unwitnessed"`              // the same of the newest that it believes, which may yet be replaced
 	NotVoting    string `json:"not_voting,omitempty"`     // why a builder is silent
 	Missing      int    `json:"batches_missing"`          // finalized batches that a builder should serve, and lacks
-	// LostHeight is the latest batch that the chain has had to go on without. If a notice was lost too, it has since included no item that expires by LostUntil.
+	// LostHeight is the latest batch that the chain has had to go on without. While it lacks a notice too, it includes no item that expires by LostUntil.
 	LostHeight uint64    `json:"lost_height,omitempty"`
 	LostUntil  item.Time `json:"lost_until,omitempty"`
 }

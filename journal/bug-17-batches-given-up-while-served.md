@@ -16,6 +16,6 @@ On real processes, the three wiped builders skipped nothing, and the one whose l
 **What is left.** A history that takes over 45 s to arrive is still given up in part, as a rated one from a single builder would be. Waiting for it would expire the items that wait.
 Since [bug 18](bug-18-a-lost-batch-bars-other-items.md) that bars no item, and the backfill goes on fetching the batches.
 
-**Attacked.** After a skip, turns were passed for up to 45 s while batches turned up, though their tags were known and so no item was at stake. That is now 10 s, as it was before the fix, and 45 s only while tags are lacking:
+**Attacked.** After a skip, turns were passed for up to 45 s while batches turned up, though their tags were known and so no item was at stake. That is now 10 s, as it was before the fix:
 `TestBatchesThatTurnUpSlowlyHaltTheChainOnlyBrieflyOnceTheirTagsAreKnown`. `TestABuilderThatDolesOutLostBatchesCannotKeepTheChainHalted` takes 18 s, before the fix and after. It failed once in CI, under `-race`, for another reason:
 on starved cores its setting up took 43 to 49 s of the 60 that its item lived, and 5 of 8 such runs did not finish. The item now lives 45 s from the fault, where it had about 50, and 7 of 7 passed. Forty wiped builders were not tried.

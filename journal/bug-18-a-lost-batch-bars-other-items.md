@@ -6,7 +6,13 @@
 
 **Fix.** Each settled row of a notice has an 8-byte tag for every item that it includes. Relays keep a horizon of notices, now on disk too. A builder that skips a batch first gets the notices back,
 each shard's part from its own relays or through another builder, and takes an item with such a tag as a repeat. A head has a *bar* beside its loss, which is set only where a part can't be had.
-The tags are fetched before the skip. Fetched afterwards, every builder would once have lacked them, and would vote for a hostile proposer's bar.
+The tags are fetched before the skip, so that as a rule no builder has lacked them, and none would vote for a hostile proposer's bar.
+
+**A bar gives nothing up.** At first it was for good, so relays that were away for 5 s cost items. Now it binds only the block that has it, and builders ask for the tags for as long as they matter.
+A segment with a barred item gives the block its other items, and is *deferred*: no node drops it, and it is proposed again when the bar changes. Waiting for the relays instead would halt the chain for up to 130 s
+when the tags are really gone. Leaving such segments out of blocks would hold up the other items in them.
+
+**Relays leave no hole.** They pulled the newest notice first, so builders that stopped between two pulls took the one below with them. A relay that is within 16 ticks of a peer now takes them in order.
 
 | option | why not, or why |
 | --- | --- |
@@ -18,16 +24,20 @@ The tags are fetched before the skip. Fetched afterwards, every builder would on
 Censuses now list all that was included above the loss. A story that a restart left `included` but not final, in a batch since lost, ends by its tag; a first version of this fix let it become `lost`.
 Conformance also showed that a doubt which no census can answer hid those of the next census for good, and that lost batches were announced as `decided` again. Both are mended.
 
-**Tests.** `TestALostBatchCostsNoItemThatWasNotInIt`, in `node`; `TestBuildersPutLostNoticesTogetherFromEachOthersRelays`, in `comet`; `TestTagsStandInForALostBatch`, in `chain`. Conformance no longer excuses a 422 or an item left out after a loss, and fails on any bar.
+**Tests.** `TestALostBatchCostsNoItemThatWasNotInIt`, in `node`; `TestBuildersPutLostNoticesTogetherFromEachOthersRelays`, in `comet`; `TestTagsStandInForALostBatch`, in `chain`.
+For the bar, `TestRelaysThatAreAwayAsTheBuildersReturnCostNoItem`, `TestABarLastsOnlyUntilTheTagsComeAndDropsNoSegment` and `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp`; for the hole, `TestARelayWhoseBuilderStopsBetweenTwoPullsHasNoHoleBelowItsTip`. The first and the last were expected failures.
+Conformance no longer excuses a 422 or an item left out after a loss, and fails on any bar.
 In `conformance/outside/run all-builders-wiped all-builders-rolled-back` all 2,626 accepted items were included. In `builders-forget-a-decision` 1 of 1,115 was never included, and the check found no block that owed it. None was included twice.
 
 **Cost.** 8 bytes for each included item, in the block and in one shard's notice, and 16 in each head. `BenchmarkRatedNotice`, with 42,500 items, goes from 373 to 713 KB in one mesh, and from 109 to 131 KB in 16 shards.
 The rest is arithmetic, and was not run at full size. At the rating a relay takes 160 KB/s more in one mesh and 10 KB/s in shards, and holds 21 MB or 1.3 MB more. In one mesh, 10 s that have two notices come to the very bound of 8.9 MB/s.
 A rated block grows by 1.6 MB, which the builders must gossip. A relay syncs one more file a block. While tags stand in, drafting hashes each item once for each lost batch.
 
-**What is left.** If a batch is lost, and some shard's part of its notice is gone from every builder and every relay that feeds one, nothing says what it included, and the bar is the only way to include nothing twice.
-That takes the loss of those relays' disks too, their absence for over 5 s as the builders return, or builders that all fail in the second before that shard has heard.
-`TestRelaysThatAreAwayAsTheBuildersReturnCostNoItem` shows the second, and is expected to fail.
+Deferred segments stay in every pool for up to 130 s. A relay that is a few blocks behind takes a round trip for each.
+
+**What is left.** If a batch is lost, and some shard's part of its notice is gone from every builder and relay, or stays out of reach until the items expire, the barred items are never included.
+No fix is possible there: two histories that differ only in whether the batch had an item leave the nodes in reach with the same knowledge, but for hashes, and to include it in one is to include it twice in the other.
+`TestAnItemIsIncludedThoughEveryCopyOfABatchAndOfItsTagsIsGone` is expected to fail.
 
 **Attacked.** Someone who did not write it broke it in three ways. Each is mended, and each test fails without that.
 
@@ -49,6 +59,4 @@ Before them, `builders-forget-a-decision` never included 4 of 1,139, left 3 incl
 | `quarter`: the full rate, 1,000 relays in one mesh | 8.67 | 8.42 | 8.9 |
 | two shards of `sharded`, with 5 builders | 1.58 | 1.63, for all 16 | 1.9 |
 
-**`rated` itself was not run, and probably misses the bound now:** it took 8.68 in the simulator and 8.82 on machines, and 0.25 more is 8.93 and 9.07. The bound stays. In `quarter` the worst builder took 43.8 MB/s of its 45, where it took 33.3; tags are too small to explain that.
-
-**Also left to try.** Relays pull the newest notice first. If all builders stop between that pull and the next, the notice below is lost with their disks, and items are barred. Pulling a short gap oldest first would leave no such hole; that has not been tried. `TestARelayWhoseBuilderStopsBetweenTwoPullsHasNoHoleBelowItsTip` is expected to fail.
+**`rated` itself was not run, and probably misses the bound now:** it took 8.68 in the simulator and 8.82 on machines, and 0.25 more is 8.93 and 9.07. The bound stays. `TestTheTagsOfARatedBlockFitInARelaysBoundOnBytes` is the expected failure: it measures a notice's bytes for each item, and adds them to the 8.82, which makes 8.98. It fails outright over 9.0. In `quarter` the worst builder took 43.8 MB/s of its 45, where it took 33.3; tags are too small to explain that.

@@ -4,9 +4,9 @@
 
 **Cause.** A notice settled the segment without including the item. The relay dropped the segment, and left the story alone.
 
-**Fix.** Such a story is `undecided` at once, since a lost batch may have the item, and sending it again gets 422 with the reason. Since [bug 18](bug-18-a-lost-batch-bars-other-items.md) it takes the loss of the notice too.
+**Fix.** No notice settles a segment while an item of it is barred, so the relay still carries the item, and `covered` is true: see [bug 18](bug-18-a-lost-batch-bars-other-items.md). A first fix dropped the item, and said `undecided` and 422.
 
-**Test.** `TestARelayTakesNoItemThatALossHasRuledOutAndCallsNoneLost`, in `internal/node`.
+**Test.** `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp`, in `internal/node`.
 
 **Cost.** None.
 

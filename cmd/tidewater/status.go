@@ -85,7 +85,7 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 		state += fmt.Sprintf("; batch %d was lost", c.LostHeight)
 	}
 	if c := s.Chain; c != nil && c.LostUntil > 0 {
-		state += fmt.Sprintf(", and since then no item that expires by %s is included", time.UnixMilli(int64(c.LostUntil)).UTC().Format(time.RFC3339))
+		state += fmt.Sprintf(", and until its notice turns up no item that expires by %s is included", time.UnixMilli(int64(c.LostUntil)).UTC().Format(time.RFC3339))
 	}
 	if s.Shedding != "" {
 		state += "; " + s.Shedding

@@ -41,7 +41,7 @@ var mutants = []mutant{
 	{"one-witness", "protocol/follower/saved.go", "max(fed/3+1, min(hostile+1, fed-hostile))", "max(1, fed/3)", follower},
 	{"uninvited-witness", "protocol/follower/saved.go", ".uninvited = !chosen", ".uninvited = false", follower},
 
-	{"gap-forgotten", "format/chain/ledger.go", "l.blanks.choose(l.Blank(), l.tip.Barred, claimed.Barred)", "l.tip.Barred", ledger},
+	{"gap-forgotten", "format/chain/ledger.go", "l.blanks.choose(l.Blank(), Loss{}, claimed.Barred)", "Loss{}", ledger},
 	{"any-loss-conceded", "format/chain/gap.go", "slices.Contains(l, claimed)", "slices.Contains(l, claimed) || claimed != Loss{}", ledger},
 	{"loss-denied", "format/chain/census.go", " && (height != 0 || expiry > v.head.Lost.Until)", "", ledger},
 	{"served-unwitnessed", "node/builder.go", "case err != nil || height <= witnessed:", "case err != nil || height <= max(witnessed, history.Tip):", "-run Witness|Saved ./internal/node"},

@@ -109,8 +109,8 @@ func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testi
 	}
 }
 
-// Here the batch's notice is lost as well, from every relay.
-func TestARelayTakesNoItemThatALossHasRuledOutAndCallsNoneLost(t *testing.T) {
+// Here the batch's notice is out of reach as well, at every relay.
+func TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp(t *testing.T) {
 	w := newLoneChain(t)
 	relay, stopRelay := w.start(0, vfs.Default)
 	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
@@ -122,32 +122,38 @@ func TestARelayTakesNoItemThatALossHasRuledOutAndCallsNoneLost(t *testing.T) {
 	fixture.Must(relay.Submit(t.Context(), early, w.Part(early).Proof))
 	stopPeer()
 	stopRelay()
-	if err := os.RemoveAll(filepath.Join(w.folder(0), "tip", "recent")); err != nil {
+	recent := filepath.Join(w.folder(0), "tip", "recent")
+	if err := os.Rename(recent, recent+".away"); err != nil {
 		t.Fatal(err)
 	}
 	relay, stopRelay = w.start(0, vfs.Default)
 	w.start(1, vfs.NewMem())
 
 	w.start(theBuilder, w.wipe(theBuilder))
-	heard := w.awaitStatus("the loss", relay, func(s client.Status) bool { return s.Ready && s.Chain.LostUntil > 0 && s.Items == 0 }).Height
-	w.eventually("word that it has let go of the item", func(ctx context.Context) error {
+	heard := w.awaitStatus("the bar", relay, func(s client.Status) bool { return s.Ready && s.Chain.LostUntil > 0 }).Height
+	_, err := relay.Submit(t.Context(), earlier, w.Part(earlier).Proof)
+	if problem := client.AsProblem(err); problem == nil || problem.Code != string(core.CodeNotReady) {
+		t.Errorf("for an item that the chain may never include, got %v", err)
+	}
+	w.awaitHeight(relay, heard+20) // and a checkpoint after the blocks that barred it
+	w.eventually("word that it still has the item", func(ctx context.Context) error {
 		story, err := relay.Story(ctx, early.ID())
-		if err == nil && story.State != client.StateUndecided {
-			err = fmt.Errorf("it holds nothing, and says %+v", story)
+		if held := fixture.Must(relay.Status(ctx)).Items; err == nil && (story.State != client.StateCovered || held != 1) {
+			t.Fatalf("it holds %d items, and of the barred one it says %+v", held, story)
 		}
 		return err
 	})
-	for _, body := range []item.Body{early, earlier} {
-		_, err := relay.Submit(t.Context(), body, w.Part(body).Proof)
-		if problem := client.AsProblem(err); problem == nil || problem.Code != string(core.CodeExpiresSoon) {
-			t.Errorf("for an item that the chain will never include, got %v", err)
-		}
-	}
-	w.awaitHeight(relay, heard+20) // and a checkpoint without the settled segment
 	stopRelay()
+	if err := errors.Join(os.RemoveAll(recent), os.Rename(recent+".away", recent)); err != nil {
+		t.Fatal(err)
+	}
 	relay, _ = w.start(0, vfs.Default)
 	if status := w.awaitStatus("its return", relay, func(s client.Status) bool { return s.Ready }); status.Lost > 0 {
 		t.Errorf("its disk is sound, and it says that it has lost %d items", status.Lost)
+	}
+	w.place(relay, earlier)
+	if a, b := w.heightOf(relay, early), w.heightOf(relay, earlier); min(a, b) <= heard+20 {
+		t.Errorf("the items that were barred at height %d are in batches %d and %d", heard+20, a, b)
 	}
 }
 

@@ -58,24 +58,12 @@ func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 			w := newLoneChain(t)
 			relay, stopRelay := w.start(0, vfs.Default)
 			peer, stopPeer := w.start(1, vfs.Default)
-			disk := vfs.NewMem()
-			builder, stopBuilder := w.start(theBuilder, disk)
+			builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
 			waiting, later, included := w.liveBody(1), w.liveBody(2), w.liveBody(3) // the last expires last
 			w.place(relay, included)
 			first := w.heightOf(relay, included)
 			w.awaitHeight(relay, w.awaitHeight(builder, first+5))
-			// Relays pull the newest notice first, so the builder can stop before they have one below it. That
-			// notice would be lost everywhere too, which is open: package follower has its expected failure, of bug 18.
-			// One more run must fill the hole, unless it ends in another.
 			stopBuilder()
-			for runs := 1; !w.haveEveryNotice(relay, peer); runs++ {
-				if runs == 3 {
-					t.Fatal("the relays still lack a notice")
-				}
-				builder, stopBuilder = w.start(theBuilder, disk)
-				w.awaitHeight(relay, w.awaitHeight(builder, fixture.Must(relay.Status(t.Context())).Height+1))
-				stopBuilder()
-			}
 			w.place(relay, waiting)
 			if restart {
 				w.eventually("the notice on a disk", func(context.Context) error {
@@ -106,20 +94,4 @@ func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 			}
 		})
 	}
-}
-
-// haveEveryNotice reports whether relay 0 has saved each notice up to the newest that these relays know, once they have had time to share them.
-func (w *network) haveEveryNotice(relays ...*client.Node) bool {
-	var newest uint64
-	for _, relay := range relays {
-		until := w.awaitStatus("a status", relay, func(client.Status) bool { return true }).Ticks + 2
-		newest = max(newest, w.awaitStatus("two ticks", relay, func(s client.Status) bool { return s.Ticks >= until }).Height)
-	}
-	names := fixture.Must(vfs.Default.List(filepath.Join(w.folder(0), "tip", "recent")))
-	for height := range newest {
-		if !slices.Contains(names, fmt.Sprintf("%020d.batch", height+1)) {
-			return false
-		}
-	}
-	return true
 }

@@ -10,7 +10,8 @@ import (
 // narrows from the top as batches turn up, until none is left or the chain gives it up. That costs the censuses.
 //
 // It knows the items of a batch in the gap by the tags in the batch's notice. Where it lacks even a part of
-// that, its blank begins, which narrows likewise. Giving that up bars every item that could be in it.
+// that, its blank begins, which narrows likewise. That is never given up: it lasts until the tags come, or its items have
+// expired. Meanwhile each block bars every item that could be in it, and defers that item's segment, which nodes go on carrying.
 //
 // A hostile builder may choose whose gap or blank narrows, and when. So ledgers need not have the same
 // to derive the same head: each concedes any that it has had. The first was lacked by a
@@ -26,7 +27,7 @@ func (h Head) LossBelow() Loss { return Loss{h.Height - 1, min(h.LastExpiry, h.P
 func (l Loss) Exceeds(other Loss) bool { return l.Height > other.Height || l.Until > other.Until }
 
 // NeedsTags reports whether the batch after this one depends on which items some earlier ones included.
-func (h Head) NeedsTags(of Loss) bool { return of.Height > h.Barred.Height && !h.tooLateFor(of.Until) }
+func (h Head) NeedsTags(of Loss) bool { return of.Height > 0 && of.Until > h.Time }
 
 // lack is each extent that a gap or a blank has had, the least last.
 type lack []Loss
@@ -48,7 +49,7 @@ func (l *lack) narrow(head Head, known bool) {
 	}
 }
 
-// choose returns what a draft says: the last head's loss if nothing more is lacked, or else a proposer's if it may be conceded.
+// choose returns what a draft says: the given loss if nothing is lacked, or else a proposer's if it may be conceded.
 func (l lack) choose(lacked, last, claimed Loss) Loss {
 	switch {
 	case lacked == Loss{}:
@@ -77,7 +78,7 @@ func (l *Ledger) Gap() Loss {
 	return Loss{}
 }
 
-// Blank is Gap for the batches of which it lacks the tags as well.
+// Blank returns the batches of which it lacks the tags as well, if that matters, or else the zero value.
 func (l *Ledger) Blank() Loss {
 	if blank := l.blanks.now(); l.tip.NeedsTags(blank) {
 		return blank

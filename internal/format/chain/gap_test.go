@@ -137,3 +137,53 @@ func TestAfterALossAVerdictEndsEachStory(t *testing.T) {
 	_, known := verdict.Fate(never.ID(), never.Expiry())
 	knownbug.Expect(t, 26, !known, "it can't say that an item was never included, since a lost batch may have had it")
 }
+
+func TestABarLastsOnlyUntilTheTagsComeAndDropsNoSegment(t *testing.T) {
+	var whole, holed chain.Ledger
+	lost := fixture.Must(draft(&whole, fixture.Now, network.Segment(fixture.Tick, 0, 2)))
+	holed.Skip(lost.Head)
+	mixed, clear := network.Segment(fixture.Tick, 1, 1, 2, 3), network.Segment(fixture.Tick, 2, 4)
+	barred := fixture.Must(draft(&holed, fixture.Now+10, mixed, clear))
+	if s := fixture.Must(chain.OpenPart(commits.Sign(&barred.Block).Part(0), 0, commits)).Settlement; barred.Head.Items != 2 || !s.Has(mixed) || s.Settles(mixed) || !s.Settles(clear) {
+		t.Fatalf("under the bar it includes %d items, and has the rows %+v", barred.Head.Items, s.Rows())
+	}
+	holed.Apply(barred.Head, barred.Batch)
+	holed.Recall(commits.Sign(&lost.Block))
+	d := fixture.Must(draft(&holed, fixture.Now+20, mixed))
+	for position, want := range []uint64{3, 1, 2} {
+		if got := d.Settlement.IncludedAt(mixed.Name(), position, network.Body(1+position).Expiry()); got != want || !d.Settlement.Settles(mixed) {
+			t.Errorf("with the tags, item %d is in batch %d, want %d", 1+position, got, want)
+		}
+	}
+}
+
+// Nothing is left that could tell the two items apart, so to include one is to risk including the other twice.
+func TestAnItemIsIncludedThoughEveryCopyOfABatchAndOfItsTagsIsGone(t *testing.T) {
+	var whole, holed chain.Ledger
+	holed.Skip(fixture.Must(draft(&whole, fixture.Now, network.Segment(fixture.Tick, 0, 2))).Head)
+	d := fixture.Must(draft(&holed, fixture.Now+10, network.Segment(fixture.Tick, 1, 1, 2)))
+	if _, again := maps.Collect(d.Batch.Items())[network.Body(2).ID()]; again {
+		t.Fatal("an item is included twice")
+	}
+	knownbug.Expect(t, 18, d.Head.Items == 0, "it bars an item that was in no batch")
+}
+
+// CI can't hold the 4,000 relays of scenarios/rated.toml. So this adds what a relay is really sent
+// for a rated block's items to what the worst one took in that run, on machines, before there were tags.
+func TestTheTagsOfARatedBlockFitInARelaysBoundOnBytes(t *testing.T) {
+	const bound, untagged, items, seconds = 8.9e6, 8.82e6, 200_000, 10
+	const sample = 1000
+	noticeBytes := func(nonce func(i int) int) int {
+		var segments []*set.Segment
+		for i := range sample + 1 {
+			segments = append(segments, cell(fixture.Tick, 0, i, nonce(i)))
+		}
+		return len(commits.Sign(&fixture.Must(draft(new(chain.Ledger), fixture.Now, segments...)).Block).Part(0))
+	}
+	perItem := float64(noticeBytes(func(i int) int { return i })-noticeBytes(func(int) int { return 0 })) / sample
+	taken := untagged + perItem*items/seconds
+	if taken > 9e6 {
+		t.Errorf("at %.1f bytes an item it takes %.0f a second, which is more than the cost that was recorded", perItem, taken)
+	}
+	knownbug.Expect(t, 18, taken > bound, "the worst relay of one mesh takes %.0f bytes a second, over the bound of %.0f", taken, bound)
+}

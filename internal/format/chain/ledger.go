@@ -30,7 +30,7 @@ var ErrUnfit = errors.New("not fit for the next batch")
 // joins needs those, and no snapshot. The zero value is the ledger at genesis.
 //
 // It may have had to skip a batch. The invariant is that it has every included
-// item that expires after the tip's time, the chain's bar and its own blank, or that item's tag, and drafts no other.
+// item that expires after the tip's time and its own blank, or that item's tag, and drafts no other.
 type Ledger struct {
 	tip          Head
 	gaps, blanks lack        // since it last skipped a batch
@@ -73,7 +73,7 @@ func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, bu
 	}
 	head := Head{
 		Height: l.tip.Height + 1, Time: a.Cutoff, Previous: l.tip.Time, LastExpiry: l.tip.LastExpiry,
-		Lost: l.gaps.choose(l.Gap(), l.tip.Lost, claimed.Lost), Barred: l.blanks.choose(l.Blank(), l.tip.Barred, claimed.Barred),
+		Lost: l.gaps.choose(l.Gap(), l.tip.Lost, claimed.Lost), Barred: l.blanks.choose(l.Blank(), Loss{}, claimed.Barred),
 		Builder: uint32(builder), Root: a.Statement().Root, Roster: l.tip.Roster,
 	}
 	if l.tip.Height > 0 {
@@ -83,14 +83,18 @@ func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, bu
 	head.Census = l.drafted.Root()
 	b := &batch.Batch{Network: network, Height: head.Height, Builder: builder, Time: head.Time, Proof: a.Proof}
 	taken := make(map[item.ID]struct{}, items)
-	settler := settler{printer: printerFor(head.Root)}
+	settler := settler{printer: printerFor(head.Root), barring: head.bars()}
 	for _, row := range a.Set.Rows() {
 		var repeats, tags []byte
+		var deferred set.Bitmap
 		for _, s := range row.Segments() {
 			position := -1
 			b.Parts = append(b.Parts, batch.NewPart(s, func(id item.ID, body item.Body) bool {
 				position++
 				if head.tooLateFor(body.Expiry()) {
+					if body.Expiry() > head.Time {
+						deferred.Add(s.Name().Origin)
+					}
 					return false
 				}
 				if earlier := l.includedAt(id, body.Expiry()); earlier != 0 {
@@ -106,7 +110,7 @@ func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, bu
 				return true
 			}))
 		}
-		settler.add(row, repeats, tags)
+		settler.add(row, repeats, tags, deferred)
 	}
 	encoded, root := settler.finish()
 	head.Items, head.Included, head.Settlement = uint32(len(taken)), IncludedIn(b).Root(), root

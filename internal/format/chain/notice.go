@@ -28,7 +28,7 @@ type Head struct {
 	// LastExpiry is the latest of any item that this batch or an earlier one included, or 0.
 	LastExpiry item.Time
 	// Lost is the latest batch that the builders have had to go on without. No census denies what could be in it.
-	// Barred is the latest of which they lacked the tags too. Nothing that could be in it is included.
+	// Barred is the latest of which they still lack the tags too. This batch includes nothing that could be in it, but a later one may.
 	Lost, Barred Loss
 
 	Root       item.Hash // of the batch's set
@@ -72,6 +72,8 @@ func (h Head) Statement() set.Statement { return set.Statement{Root: h.Root, Cut
 
 // tooLateFor reports whether the batch may not include an item with that expiry.
 func (h Head) tooLateFor(expiry item.Time) bool { return expiry <= max(h.Time, h.Barred.Until) }
+
+func (h Head) bars() bool { return h.Barred != Loss{} }
 
 // Hash names the head, and so the whole block.
 func (h Head) Hash() item.Hash { return blake3.Sum256(h.Append(nil)) }

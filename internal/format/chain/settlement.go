@@ -49,6 +49,8 @@ const allShards = -1
 type SettledRow struct {
 	set.RowID
 	Origins set.Bitmap
+	// Deferred are those of the origins whose segments have a barred item. They are in the batch, but not settled by it.
+	Deferred set.Bitmap
 
 	prints  []byte // by rising origin
 	repeats []byte // the live items that an earlier batch included, in order
@@ -60,11 +62,12 @@ func printerFor(root item.Hash) *set.Printer { return set.NewPrinter(set.Salt(ro
 // settler writes a settlement's parts, from rows that are given in order.
 type settler struct {
 	printer *set.Printer
+	barring bool
 	parts   [set.MaxShards]codec.Writer
 	last    [set.MaxShards]set.Tick
 }
 
-func (s *settler) add(row *set.Row, repeats, tags []byte) {
+func (s *settler) add(row *set.Row, repeats, tags []byte, deferred set.Bitmap) {
 	w := &s.parts[row.ID().Shard]
 	w.Tick(row.Tick(), &s.last[row.ID().Shard])
 	w.Bitmap(row.Origins())
@@ -75,6 +78,9 @@ func (s *settler) add(row *set.Row, repeats, tags []byte) {
 	w.Bytes(repeats)
 	w.Count(len(tags) / tagBytes)
 	w.Bytes(tags)
+	if s.barring {
+		w.Bitmap(deferred)
+	}
 }
 
 // finish returns the whole settlement's encoding, and its root.
@@ -162,6 +168,9 @@ func (s *Settlement) readRows(shard int, part []byte) error {
 		row.prints = r.Bytes(printBytes * row.Origins.Len())
 		row.repeats = r.Bytes(repeatBytes * r.Count("repeats", len(part), repeatBytes))
 		row.tags = r.Bytes(tagBytes * r.Count("tags", len(part), tagBytes))
+		if s.head.bars() {
+			row.Deferred = slices.Clone(r.Bitmap(set.MaxOrigins))
+		}
 		if row.Origins.Empty() || row.Tick <= before {
 			r.Failf("row %v is empty or out of order", row.RowID)
 		}
@@ -221,8 +230,18 @@ func (s *Settlement) row(id set.RowID) *SettledRow {
 	return &s.rows[i]
 }
 
-// Settles reports whether this very segment is in the batch, and not a rival of the same name.
+// Settles reports whether the batch has a segment, and leaves nothing of it to carry.
 func (s *Settlement) Settles(segment *set.Segment) bool {
+	return s.Has(segment) && !s.Defers(segment.Name())
+}
+
+// Defers reports whether the batch has a segment of that name, and has barred some live item of it.
+func (s *Settlement) Defers(name set.Name) bool {
+	return s.head.bars() && s.row(name.Row()).Deferred.Has(name.Origin)
+}
+
+// Has reports whether this very segment is in the batch, and not a rival of the same name.
+func (s *Settlement) Has(segment *set.Segment) bool {
 	row, origin := s.row(segment.Name().Row()), segment.Name().Origin
 	if !row.Origins.Has(origin) {
 		return false
@@ -230,8 +249,8 @@ func (s *Settlement) Settles(segment *set.Segment) bool {
 	return set.Print(binary.BigEndian.Uint32(row.prints[printBytes*row.Origins.Rank(origin):])) == s.printer.Print(segment)
 }
 
-// IncludedAt returns the height at which an item of a settled segment was
-// included. It returns 0 for an item that the batch was too late for, which is not to
+// IncludedAt returns the height at which an item of one of the batch's segments was
+// included. It returns 0 for an item that the batch barred or was too late for, which is not to
 // say that it was never included: only a [Verdict] can say that.
 func (s *Settlement) IncludedAt(segment set.Name, position int, expiry item.Time) uint64 {
 	if s.head.tooLateFor(expiry) {

@@ -77,9 +77,11 @@ func (b *Builder) propose(e core.Propose) {
 	for shard := range b.shards {
 		c.equivocators = append(c.equivocators, slices.Clone(b.mesh.Pool().Shard(shard).Equivocators))
 	}
+	deferring := b.mesh.Follower().Deferring()
 	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {
 		waiting := c.choose(slices.DeleteFunc(byArrival(live, arrivals), func(s pending) bool {
-			return !gathering.Reaches(s.Name()) || !chain.Fits(s.Segment, now)
+			deferred := slices.ContainsFunc(deferring, func(n *chain.Notice) bool { return n.Settlement.Defers(s.Name()) })
+			return deferred || !gathering.Reaches(s.Name()) || !chain.Fits(s.Segment, now)
 		}), limits)
 		result := selected{request: e.Request, lead: e.Lead, inputs: gathering.Inputs}
 		for _, s := range waiting {

@@ -5,7 +5,7 @@
 // its sender's notices go. A relay pulls each notice once, from one peer, checks
 // its commit in a task, and keeps it for peers that are behind. Only its own shard's
 // part of a notice ever comes to it. They may come in any
-// order, and a gap harms nothing but the time for which its segments are carried.
+// order, but a relay that keeps up takes them in the chain's, so that no builder can stop and leave it a hole.
 // Whatever a peer sends is believed only as a light client would: see trust.go.
 //
 // Notices also go the other way. A builder pulls one that is above its own, so
@@ -38,6 +38,9 @@ const (
 	lateTicks = 4
 	// restTicks is how long a peer that had nothing to give is left alone.
 	restTicks = 4
+	// A relay is keeping up with a peer if it lacks no more than the blocks of so many ticks, or than shortGap.
+	// Further behind it is no witness that the others rely on, and fetches from all of its peers at once.
+	shortGapTicks, shortGap = 16, 2
 )
 
 // Follower is one node's notices, and what it knows of its peers'.
@@ -54,6 +57,7 @@ type Follower struct {
 	// kept holds notices in (tip-window, tip], and any older that is not spent.
 	kept   map[uint64]*chain.Notice
 	window uint64
+	near   uint64        // see shortGap
 	tip    *chain.Notice // the highest that is believed, which need not be in kept
 	peers  []*peer       // relays first, then builders
 
@@ -77,6 +81,7 @@ type peer struct {
 	askedAt   uint64 // in ticks
 	checking  bool
 	seen      uint64 // the last height that it was asked for while that was its tip
+	tried     uint64 // the last height that it was asked for
 	restUntil uint64
 	// served stops a peer from having the same notice twice on one link.
 	served map[uint64]bool
@@ -119,6 +124,7 @@ func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
 		h.relay, h.witness = cfg.Genesis.IsRelay(cfg.Self), newWitness(h)
 		h.window = min(maxKept, uint64(chain.Horizon/interval)+1)
+		h.near = min(h.window, shortGap+uint64(cfg.Genesis.Tick().Of(shortGapTicks)/interval))
 	}
 	return h
 }
@@ -142,6 +148,14 @@ func (h *Follower) Settling(s *set.Segment) *chain.Notice {
 		}
 	}
 	return nil
+}
+
+// Deferring returns the kept notices that have the same bar as the tip. The segments that they defer have nothing more to give while that lasts.
+func (h *Follower) Deferring() []*chain.Notice {
+	if h.tip == nil || h.tip.Head.Barred == (chain.Loss{}) {
+		return nil
+	}
+	return slices.DeleteFunc(h.AllKept(), func(n *chain.Notice) bool { return n.Head.Barred != h.tip.Head.Barred })
 }
 
 // Heard takes the height in a peer's Beat.
@@ -232,7 +246,7 @@ func (h *Follower) held(height uint64) *chain.Notice {
 	return h.kept[height]
 }
 
-// pull asks each idle peer for the highest notice that it should have and that
+// pull asks each idle peer for the highest notice that it should have, that is in turn, and that
 // is neither here nor on its way. Which relay goes first changes with each block.
 func (h *Follower) pull() {
 	relays, _ := h.find(len(h.genesis.Relays))
@@ -242,12 +256,25 @@ func (h *Follower) pull() {
 		if i < relays {
 			p = h.peers[(i+int(h.tip.Height()%uint64(relays)))%relays]
 		}
-		for height := p.height; h.idle(p) && height > 0 && !h.tooOld(height) && p.height-height < h.window; height-- {
+		for height := h.inTurn(p); h.idle(p) && height > 0 && !h.tooOld(height) && p.height-height < h.window; height-- {
 			if h.wants(p, height) && (urgent || !h.awaited(height)) {
 				h.ask(p, height)
 			}
 		}
 	}
+}
+
+// inTurn is the highest notice to ask a peer for. A relay that keeps up raises its tip one height at a time: if the
+// builders lost their disks between two pulls, a notice below it would be gone. It passes over one that the peer has failed to give.
+func (h *Follower) inTurn(p *peer) uint64 {
+	if !h.relay || p.height <= h.tip.Height() || p.height-h.tip.Height() > h.near {
+		return p.height
+	}
+	next := max(h.tip.Height(), p.tried) + 1
+	for next < p.height && !h.checkable(next) {
+		next++
+	}
+	return min(next, p.height)
 }
 
 // wants is true of all that a relay lacks, and could believe. A builder wants only a tip above its own.
@@ -268,7 +295,7 @@ func (h *Follower) rest(p *peer, askedAt uint64) {
 }
 
 func (h *Follower) ask(p *peer, height uint64) {
-	if p.asked, p.askedAt = height, h.ticks; height == p.height {
+	if p.asked, p.tried, p.askedAt = height, height, h.ticks; height == p.height {
 		p.seen = height
 	}
 	h.send(p, &wire.NoticePull{Height: height})

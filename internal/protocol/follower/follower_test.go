@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/item"
@@ -177,10 +176,21 @@ func TestARelayWhoseBuilderStopsBetweenTwoPullsHasNoHoleBelowItsTip(t *testing.T
 		return m
 	}
 	town.tick(3)
-	if len(relay.notices) != 2 {
-		t.Fatalf("it has notices %v, want two", relay.notices)
+	if !slices.Equal(relay.notices, []uint64{1, 2}) {
+		t.Errorf("it has notices %v, want the first two", relay.notices)
 	}
-	knownbug.Expect(t, 18, relay.Tip().Height() == 3 && relay.Kept(2) == nil, "it has notices %v", relay.notices)
+}
+
+func TestARelayPassesOverANoticeThatItsPeerLacks(t *testing.T) {
+	town := newTown([2]int{builder, 0})
+	town.finalize(1)
+	town.tick(3)
+	lost := town.draft()
+	town.ledger.Apply(lost.Head, lost.Batch)
+	town.finalize(1)
+	if town.tick(10); !slices.Equal(town.nodes[0].notices, []uint64{1, 3}) {
+		t.Errorf("it has notices %v, want all that there are", town.nodes[0].notices)
+	}
 }
 
 func TestALiarIsBlamedOrPassedOver(t *testing.T) {

@@ -111,7 +111,7 @@ func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.B
 			return rejection
 		}
 		if until := r.lostUntil(); body.Expiry() <= until {
-			return core.Reject(core.CodeExpiresSoon, "the chain has lost a batch and its notice, which may have had this item, and includes none that expires by %d; this one expires at %d", until, body.Expiry())
+			return core.Refuse(core.CodeNotReady, "the chain has lost a batch and its notice, which may have had this item, and until that notice turns up it includes none that expires by %d; this one expires at %d", until, body.Expiry())
 		}
 	}
 	if obstacle == "" || r.mayWait(from, obstacle) {

@@ -99,7 +99,7 @@ func (r *Relay) tendCustody() {
 		r.revived = false
 		for _, cells := range r.mesh.Pool().Column(r.seat) {
 			for _, id := range r.mesh.Pool().Find(cells.RowID).Cell(r.seat.Origin).EachID() {
-				r.stories.resume(id, max(r.mesh.Time(), r.lostUntil()))
+				r.stories.resume(id, r.mesh.Time())
 			}
 		}
 	}

@@ -118,12 +118,9 @@ func (r *Relay) reconcile(disk core.Recovered) {
 		if s.inherited = true; !s.pending() {
 			continue
 		}
-		// A sound disk lets go of an item without an ending only when it has expired, or the chain has ruled it out.
-		gone := !held[s.ID] && r.mesh.Live(s.Segment) == nil
-		if gone && s.Expiry > max(r.mesh.Time(), r.lostUntil()) {
+		// A sound disk lets go of an item without an ending only when it has expired.
+		if gone := !held[s.ID] && r.mesh.Live(s.Segment) == nil; gone && s.Expiry > r.mesh.Time() {
 			ss.move(s, core.StateLost)
-		} else if gone && s.Expiry <= r.lostUntil() {
-			ss.letGo(s.ID)
 		}
 	}
 }

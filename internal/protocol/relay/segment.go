@@ -185,7 +185,7 @@ func (r *Relay) segmentFolded() {
 	}
 	for _, id := range r.closed.IDs {
 		r.stories.cover(id, r.closedName)
-		r.stories.resume(id, max(r.mesh.Time(), r.lostUntil()))
+		r.stories.resume(id, r.mesh.Time())
 	}
 	if !r.mesh.Roster().MaySign(r.cfg.Self, r.cfg.Term, r.closedName.Tick) { // it has heard during the fold
 		for _, id := range r.closed.IDs {

@@ -19,13 +19,15 @@ func (r *Relay) followered(e follower.Checked) {
 	switch outcome := r.mesh.Followered(e); {
 	case outcome.Verdict != nil && r.mesh.Tally().Vouches(outcome.Verdict.Head()):
 		r.stories.judge(outcome.Verdict)
+	case outcome.Notice != nil:
+		r.noteDeferred(outcome.Notice)
 	case outcome.Findings != nil:
 		r.recalled(outcome.Findings)
 		r.tendResent()
 	}
 }
 
-// lostUntil is the expiry up to which the chain settles items without including them, since it has lost a batch and its tags.
+// lostUntil is the expiry up to which the chain bars items for now, since it has lost a batch and lacks its tags.
 func (r *Relay) lostUntil() item.Time {
 	if tip := r.mesh.Follower().Tip(); tip != nil {
 		return tip.Head.Barred.Until
@@ -48,6 +50,22 @@ func (r *Relay) endStories(s *set.Segment) {
 				r.stories.decide(body.ID(), height, n)
 			} else {
 				r.stories.letGo(body.ID())
+			}
+		}
+	}
+}
+
+// noteDeferred tells of the items that a batch includes from segments which the relay must go on carrying.
+func (r *Relay) noteDeferred(n *chain.Notice) {
+	for _, row := range n.Settlement.Rows() {
+		if !row.Deferred.Has(r.seat.Origin) {
+			continue
+		}
+		if s := r.mesh.Live(row.Cell(r.seat.Origin)); s != nil && n.Settlement.Has(s) {
+			for position, body := range s.Items() {
+				if height := n.Settlement.IncludedAt(s.Name(), position, body.Expiry()); height != 0 {
+					r.stories.decide(body.ID(), height, n)
+				}
 			}
 		}
 	}

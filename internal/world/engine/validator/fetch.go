@@ -111,7 +111,7 @@ type gathering struct {
 
 // add keeps the segments that belong, and fails while any is missing.
 func (g *gathering) add(segments []*set.Segment) (err error) {
-	segments = slices.DeleteFunc(segments, func(s *set.Segment) bool { return s.IsStub() || !g.block.Settlement.Settles(s) })
+	segments = slices.DeleteFunc(segments, func(s *set.Segment) bool { return s.IsStub() || !g.block.Settlement.Has(s) })
 	found, err := set.Of(append(slices.Collect(g.found.Segments()), segments...)...)
 	if err != nil {
 		return err

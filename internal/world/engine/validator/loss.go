@@ -14,6 +14,7 @@ import (
 // The keeper skips a batch that a quorum lack. A quorum stored it before they voted, so no hostile minority can bring
 // that about: only lost disks can. It goes on by the tags in the notices, from relays if need be. Until the chain has
 // given the batch up the keeper still asks for it, and the builder votes meanwhile: see [chain.Ledger.Gap].
+// Tags that don't come in time are asked for until they no longer matter: see [chain.Ledger.Blank].
 //
 // Invariant: nothing is given up while it keeps arriving, but those that alone have the history can hold
 // the chain up by doling it out only for holdOut, and for as long again with the tags. Relays may add relayTime to each.
@@ -21,7 +22,7 @@ import (
 const (
 	// holdOut leaves most of a life to the items that wait. One builder can supply 375 small blocks in that time, over round trips of 200 ms.
 	holdOut = 45 * time.Second
-	// gapTime is the part of that for which turns are passed while only batches turn up, and every tag is known.
+	// gapTime is the part of that for which turns are passed while batches turn up.
 	// Giving those up costs censuses and no item, while each second of a halt is taken from every item that waits.
 	gapTime = 10 * time.Second
 	// linkTime lets relays find a builder that has just started, and other builders get as far as this one.
@@ -55,12 +56,12 @@ func (v *Validator) recall(ctx context.Context, tip *chain.Notice, lost chain.Lo
 			if err == nil {
 				close(here)
 			}
-			if !errors.Is(err, ErrLost) || v.Relays == nil || time.Now().After(linked) || v.outOfPatience() || !wait.For(ctx, retryPause) {
+			if !errors.Is(err, ErrLost) || v.Relays == nil || height <= tip.Head.Barred.Height || time.Now().After(linked) || v.outOfPatience() || !wait.For(ctx, retryPause) {
 				return n, err
 			}
 		}
 	}
-	for n, err := range v.lineage(ctx, tip, lost.Height, tip.Head.Barred.Height, take) {
+	for n, err := range v.lineage(ctx, tip, lost.Height, 0, take) {
 		if err != nil && !errors.Is(err, ErrLost) {
 			return nil, err
 		}
@@ -141,6 +142,7 @@ func (v *Validator) narrowGap(ctx context.Context, gap chain.Loss) bool {
 
 // narrowBlank does the same with the notice at the top of a blank.
 func (v *Validator) narrowBlank(ctx context.Context, blank chain.Loss) bool {
+	v.parts.seek()
 	n, _ := v.seek(ctx, blank.Height, nil)
 	return n != nil && v.confirm(ctx, n, v.ownNotice(blank.Height+1)) == nil && v.narrow(func() { v.ledger.Recall(n) })
 }
@@ -221,6 +223,6 @@ func (v *Validator) turningUp() bool {
 	v.narrowing.Lock()
 	defer v.narrowing.Unlock()
 	since := time.Since(v.firstTurnedUp)
-	worthIt := v.ledger.Blank().Height != 0 || v.ledger.Gap().Height != 0 && since < gapTime
+	worthIt := v.ledger.Gap().Height != 0 && since < gapTime
 	return worthIt && time.Since(v.lastTurnedUp) < veryLate*answerTime && v.heldFor+since < holdOut
 }

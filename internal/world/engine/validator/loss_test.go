@@ -19,7 +19,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -141,14 +140,14 @@ func (r *ruin) has(builder int, drafts ...*chain.Draft) {
 
 // resume runs the keeper for a while, and returns what the builder would then do with both items.
 func (r *ruin) resume(t *testing.T, within time.Duration) *chain.Draft {
-	if err := r.v.Finalize(r.notice(r.chain[tipHeight])); err != nil {
+	if err := r.v.Finalize(r.notice(r.chain[len(r.chain)-1])); err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), within)
 	defer cancel()
 	r.v.Run(ctx)
 	time.Sleep(2 * holdOut) // for the others to notice
-	if _, applied, _ := r.v.progress(); applied != tipHeight {
+	if _, applied, _ := r.v.progress(); applied != r.v.Tip().Height() {
 		t.Fatalf("after %v it has applied %d batches: %v", within, applied, r.v.Stuck())
 	}
 	return r.draft(r.v.ledger, r.Segment(fixture.Tick+1, 1, pending, included))
@@ -209,9 +208,16 @@ func TestAReplacedBatchDoesNotStandInForTheChains(t *testing.T) {
 func TestRelaysThatAreAwayAsTheBuildersReturnCostNoItem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRuin()
-		r.linkedAt = time.Now().Add(4 * linkTime)
+		r.linkedAt = time.Now().Add(3 * holdOut)
 		d := r.resume(t, 3*linkTime)
-		knownbug.Expect(t, 18, d.Head.Barred != chain.Loss{}, "it would bar %+v, though relays have every tag", d.Head.Barred)
+		if d.Head.Items != 0 || d.Settlement.Settles(r.Segment(fixture.Tick+1, 1, pending, included)) {
+			t.Fatalf("without the tags it includes %d items, or has their segment dropped", d.Head.Items)
+		}
+		if err := r.v.put(d.Batch); err != nil {
+			t.Fatal(err)
+		}
+		r.chain = append(r.chain, d)
+		r.wantOnlyPending(t, r.resume(t, holdOut))
 	})
 }
 
