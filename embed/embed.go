@@ -11,6 +11,7 @@ import (
 	"log/slog"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/node"
@@ -55,6 +56,10 @@ type Config struct {
 
 	// Listen is the host:port for peers, if not the one in Genesis.
 	Listen string
+	// Join lists the API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one.
+	Join []string
+	// Checkpoint is the operator's word on the chain, for a node that has been away for longer than the trusting period.
+	Checkpoint verify.Checkpoint
 	// Token lets a builder's owner seal from another machine.
 	Token string
 	// Origins are those whose pages may call the API, and Certificate has it served over TLS.
@@ -76,6 +81,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	opts := node.Options{
 		Genesis: c.Genesis, Key: c.Key, Dir: c.Dir, API: c.API, Address: c.Listen, Token: c.Token, Origins: c.Origins,
+		Join: c.Join, Checkpoint: c.Checkpoint,
 		Certificate: c.Certificate, KeepBatches: c.KeepBatches, Log: c.Log, Seams: node.Seams{Prover: c.Prover},
 	}
 	if c.Checker != nil {

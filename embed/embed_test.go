@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/embed"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
@@ -29,11 +30,12 @@ const relays = 2
 // A network is embedded nodes in this process, with an engine and a prover of their own.
 type network struct {
 	*testing.T
-	ctx     context.Context
-	genesis *genesis.Genesis
-	prover  *countingProver
-	port    int
-	way     time.Duration // from a proposer to its voters
+	ctx       context.Context
+	genesis   *genesis.Genesis
+	prover    *countingProver
+	port      int
+	way       time.Duration       // from a proposer to its voters
+	configure func(*embed.Config) // or nil
 
 	mu     sync.Mutex
 	chains map[int]*embed.Chain // of the builders that are running
@@ -80,6 +82,9 @@ func (n *network) config(node genesis.Node) embed.Config {
 func (n *network) start(node genesis.Node) (api *client.Node, stop func()) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	config := n.config(node)
+	if n.configure != nil {
+		n.configure(&config)
+	}
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := embed.Run(ctx, config); err != nil {
@@ -268,6 +273,21 @@ func TestANodeNeedsTheEngineThatGenesisNames(t *testing.T) {
 		change(&config)
 		if err := embed.Run(n.ctx, config); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestANodeOfANetworkThatIsOlderThanItsTrustingPeriodStartsFromACheckpoint(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.genesis.Engine, n.genesis.TrustingPeriodMs, n.genesis.TimeMs = "", time.Hour.Milliseconds(), time.Now().Add(-2*time.Hour).UnixMilli()
+	n.prover = &countingProver{System: fixture.Must(proof.NewStandIn(n.genesis))}
+	n.configure = func(c *embed.Config) { c.Engine, c.Checkpoint = nil, verify.Checkpoint{AsOf: item.TimeOf(time.Now())} }
+	relay, _ := n.start(0)
+	n.start(1)
+	n.start(relays)
+	for relay.Ready(n.ctx) != nil {
+		if !wait.For(n.ctx, 50*time.Millisecond) {
+			t.Fatal(relay.Ready(t.Context()))
 		}
 	}
 }

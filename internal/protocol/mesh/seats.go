@@ -50,7 +50,9 @@ func (m *Mesh) reseat() {
 	}
 	m.peers.Reseat(m.seatedShape(), newKeys)
 	for _, n := range newKeys {
-		m.fetcher.Forget(n)
+		if m.fetcher.Forget(n); m.cfg.Genesis.IsRelay(n) {
+			m.pool.Pardon(m.cfg.Genesis.Seat(n))
+		}
 	}
 }
 

@@ -38,6 +38,13 @@ type Pool struct {
 	lingered  []*set.Segment
 	ticks     int
 	shards    []Shard
+	pardons   []pardon // oldest first
+}
+
+// A pardon is for a seat that changed hands in a tick.
+type pardon struct {
+	genesis.Seat
+	at set.Tick
 }
 
 // Shard is what the pool knows of one shard as a whole.
@@ -70,6 +77,13 @@ func (p *Pool) Current(id set.RowID) bool {
 
 // Shard returns a shard's totals.
 func (p *Pool) Shard(shard int) *Shard { return &p.shards[shard] }
+
+// Pardon is for a seat that has a new key, which does not answer for the old one's rivals. Those can
+// turn up until their rows have gone, so the seat is cleared now, and once more then.
+func (p *Pool) Pardon(seat genesis.Seat) {
+	p.shards[seat.Shard].Equivocators.Remove(seat.Origin)
+	p.pardons = append(p.pardons, pardon{seat, p.now})
+}
 
 // Total adds up the shards' totals.
 func (p *Pool) Total() (total Shard) {
@@ -158,6 +172,9 @@ func (p *Pool) Page(after set.Name, limit int) (page []*set.Segment) {
 // horizon. By a clock that is in doubt it drops only what would not fit in a set.
 func (p *Pool) Expire(now item.Time, trusted bool) (dropped []*set.Segment) {
 	oldest := p.now - p.horizon
+	for ; len(p.pardons) > 0 && p.pardons[0].at < oldest; p.pardons = p.pardons[1:] {
+		p.shards[p.pardons[0].Shard].Equivocators.Remove(p.pardons[0].Origin)
+	}
 	if !trusted {
 		now, oldest = math.MinInt64, math.MinInt64
 	}

@@ -2,7 +2,9 @@ package pool_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/item"
@@ -142,4 +144,24 @@ func TestACellNeverGoesBackAndKeepsItsOneVersion(t *testing.T) {
 		m.Advance(fixture.Tick)
 		t.Repeat(m.actions())
 	})
+}
+
+func TestASeatsNextHolderDoesNotAnswerForTheLastOnesRivals(t *testing.T) {
+	p, seat := pool.New(network.Genesis), genesis.Seat{}
+	p.Advance(fixture.Tick)
+	marks := &p.Shard(0).Equivocators
+	marks.Add(0)
+	marks.Add(1)
+	if p.Pardon(seat); marks.Has(0) || !marks.Has(1) {
+		t.Fatalf("after the first seat has changed hands, the marks are %v", marks)
+	}
+	marks.Add(0) // more of the old key's rivals turn up
+	p.Advance(fixture.Tick + 300)
+	if p.Expire(fixture.Now.Add(150*time.Second), true); marks.Has(0) || !marks.Has(1) {
+		t.Errorf("once all that the old key signed has gone, the marks are %v", marks)
+	}
+	marks.Add(0)
+	if p.Expire(fixture.Now.Add(151*time.Second), true); !marks.Has(0) {
+		t.Error("the new key was pardoned for its own")
+	}
 }

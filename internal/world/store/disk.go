@@ -67,6 +67,19 @@ func (d folder) sync() error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
+// writeAgain makes durable some bytes that a file is seen to have. A sync alone would not, if an earlier one has failed: the kernel
+// then calls the pages clean. A full disk that copies on write refuses even this, and the sync is all that can be done there.
+func (d folder) writeAgain(name string, data []byte, at int64) error {
+	file, err := d.fs.OpenReadWrite(d.join(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(slices.Clone(data), at); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
+		err = nil
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
 func (d folder) syncFile(name string) error {
 	file, err := d.fs.Open(d.join(name))
 	if err != nil {

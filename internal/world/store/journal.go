@@ -13,7 +13,7 @@ import (
 
 // A journal is a series of append-only files of records. Each record has a
 // rank (an item's sequence number, a story's time), and space is given back by
-// deleting whole files whose ranks are all low enough. Nothing is rewritten.
+// deleting whole files whose ranks are all low enough. No record is ever changed.
 //
 // A file is never appended to after a restart or a failure. After a failed
 // sync the kernel may have marked lost pages clean, so a later sync that
@@ -95,7 +95,11 @@ func (j *journal) replayFile(file *journalFile, take func(payload []byte) (uint6
 	// A process that was killed may have left records that it never synced.
 	// They are about to be called durable, so they must be.
 	if !f.endsInMark(data) {
-		if err := j.dir.syncFile(file.name); err != nil {
+		from := min(f.synced, size)
+		if partly { // zeros in place of a bad sector would hide it
+			from = min(size, max(from, unreadable.Offset+unreadable.Bytes))
+		}
+		if err := j.dir.writeAgain(file.name, data[from:], from); err != nil {
 			return nil, err
 		}
 	}

@@ -85,7 +85,9 @@ type Log struct {
 	running     sync.WaitGroup
 	trouble     trouble
 
-	stuck stall // the checkpoint goroutine's own
+	// These are the checkpoint goroutine's own.
+	stuck     stall
+	forfeited []journalFile
 	// storyRank is the latest expiry of any story so far, and each new record's rank.
 	// So files go oldest first, and no ending is deleted before its beginning.
 	storyRank uint64
@@ -189,32 +191,47 @@ func (l *Log) commit(first appendRequest) {
 func (l *Log) checkpoint(c core.Checkpoint, steady time.Duration) error {
 	err := l.writeCheckpoint(c)
 	if err == nil {
-		err = l.prune(c.Through, c.Now, false)
+		err = l.prune(c.Through, c.Now)
 	}
 	if err == nil {
 		l.stuck = stall{}
 	} else if through, due := l.stuck.expiredThrough(c.Through, steady); due {
-		_ = l.prune(through, c.Now, true) // err says already that the disk is failing
+		l.forfeit(through, c.Now)
 	}
 	return err
 }
 
-// prune strikes the files that are no longer needed off the manifest, and deletes
-// them. If forced, it risks a false report of damage to get the space back.
-func (l *Log) prune(through uint64, now item.Time, forced bool) error {
-	items, stories := l.items.spent(through), l.stories.spent(uint64(max(now.Add(-storyLife), 0)))
+// prune strikes the files that are no longer needed off the manifest, and deletes them.
+func (l *Log) prune(through uint64, now item.Time) error {
+	items, stories := l.spent(through, now)
 	err := l.manifest.commit(func() {
-		for _, file := range slices.Concat(items, stories) {
+		for _, file := range slices.Concat(items, stories, l.forfeited) {
 			delete(l.manifest.lengths, file.id)
 		}
 	})
-	if err != nil && !forced {
-		return err
+	if err == nil {
+		l.forfeited = nil
+		l.remove(items, stories)
 	}
+	return err
+}
+
+// forfeit deletes expired items whose stories could not be saved. The manifest lists
+// them until a checkpoint has succeeded, so a start before that knows that it has forgotten something.
+func (l *Log) forfeit(through uint64, now item.Time) {
+	items, stories := l.spent(through, now)
+	l.forfeited = slices.Concat(l.forfeited, items, stories)
+	l.remove(items, stories)
+}
+
+func (l *Log) spent(through uint64, now item.Time) (items, stories []journalFile) {
+	return l.items.spent(through), l.stories.spent(uint64(max(now.Add(-storyLife), 0)))
+}
+
+func (l *Log) remove(items, stories []journalFile) {
 	if err := errors.Join(l.items.remove(items), l.stories.remove(stories)); err != nil {
 		l.logger.Warn("old log files will be deleted at a later checkpoint", "error", err)
 	}
-	return err
 }
 
 // stall remembers the first of a run of failed checkpoints.

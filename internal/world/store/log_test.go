@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -250,6 +251,97 @@ func TestALogThatFilledItsDiskMakesRoomAsItemsExpire(t *testing.T) {
 		if left := files(disk, ""); err == nil || len(left) != 2+step.files { // and the lock and the manifest
 			t.Errorf("after %v: error %v, files %v", step.after, err, left)
 		}
+	}
+}
+
+// The manifest is written in place, which a full disk allows.
+func TestItemsThatWereDeletedBeforeTheirStoriesWereSavedCountAsDamage(t *testing.T) {
+	for _, savedAfterAll := range []bool{false, true} {
+		var full atomic.Bool
+		disk := beforeEachWrite(vfs.NewMem(), func(op errorfs.Op) error {
+			if full.Load() && op.Kind == errorfs.OpFileWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		l, _ := open(t, disk)
+		logItems(t, l, 1, 4)
+		full.Store(true)
+		late := fixture.Now.Add(item.MaxLifetime + clockSlack + time.Second)
+		if logCheckpoint(l, checkpointThrough(4), fixture.Now) == nil || logCheckpoint(l, checkpointThrough(4), late) == nil {
+			t.Fatal("a full disk took a checkpoint")
+		}
+		if full.Store(!savedAfterAll); savedAfterAll && logCheckpoint(l, checkpointThrough(4), late) != nil {
+			t.Fatal("a disk with room took none")
+		}
+		if _, r := reopen(t, l, disk); len(r.Items) > 0 || (r.Damage == 0) != savedAfterAll {
+			t.Errorf("a restart finds %d items, %d stories and damage in %d places", len(r.Items), len(r.Stories), r.Damage)
+		}
+	}
+}
+
+// forgetful is a disk as Linux has it: a failed sync marks its pages clean, so they are still read, but never written.
+type forgetful struct {
+	*vfs.MemFS
+	failing bool
+	stale   map[string]span // by path
+}
+
+type forgetfulFile struct {
+	vfs.File
+	disk  *forgetful
+	path  string
+	dirty span
+}
+
+func (d *forgetful) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.MemFS.Create(path, c)
+	return &forgetfulFile{File: f, disk: d, path: path}, err
+}
+
+func (d *forgetful) OpenReadWrite(path string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.MemFS.OpenReadWrite(path, c, opts...)
+	return &forgetfulFile{File: f, disk: d, path: path}, err
+}
+
+func (f *forgetfulFile) Write(p []byte) (int, error) {
+	f.dirty.end += int64(len(p))
+	return f.File.Write(p)
+}
+
+func (f *forgetfulFile) WriteAt(p []byte, at int64) (int, error) {
+	if s, stale := f.disk.stale[f.path]; stale && at <= s.start && s.end <= at+int64(len(p)) {
+		delete(f.disk.stale, f.path)
+	}
+	return f.File.WriteAt(p, at)
+}
+
+func (f *forgetfulFile) SyncData() error { return f.Sync() }
+
+func (f *forgetfulFile) Sync() error {
+	if f.disk.failing {
+		f.disk.stale[f.path] = f.dirty
+		return syscall.EIO
+	}
+	f.dirty.start = f.dirty.end
+	return f.File.Sync()
+}
+
+func TestAnItemThatARestartFindsIsDurableThoughItsFirstSyncFailed(t *testing.T) {
+	disk := &forgetful{MemFS: vfs.NewCrashableMem(), stale: map[string]span{}}
+	l, _ := open(t, disk)
+	logItems(t, l, 1, 1)
+	if disk.failing = true; logItem(l, 2) == nil {
+		t.Fatal("a failed sync confirmed an item")
+	}
+	disk.failing = false
+	_, found := reopen(t, l, disk)
+	left := disk.CrashClone(vfs.CrashCloneCfg{})
+	for path, s := range disk.stale {
+		clear(fixture.Must(left.UnsafeGetFileDataBuffer(path))[s.start:s.end])
+	}
+	if _, r := open(t, left); !slices.Equal(seqs(r), seqs(found)) {
+		t.Errorf("a restart found %v, which the relay then calls accepted, and after a power cut there are %v", seqs(found), seqs(r))
 	}
 }
 

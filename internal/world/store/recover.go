@@ -20,7 +20,7 @@ type recovery struct {
 	damage []error
 }
 
-// recover reads all that is intact, and reports the rest. It writes nothing, so a relay can start on a full disk.
+// recover reads all that is intact, and reports the rest. It needs no room, so a relay can start on a full disk.
 func (l *Log) recover() (core.Recovered, error) {
 	r := recovery{Log: l}
 	for _, read := range []func() error{r.readManifest, r.readCheckpoint, r.readItems, r.readStories} {
