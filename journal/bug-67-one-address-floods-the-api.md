@@ -6,6 +6,10 @@
 
 **Fix.** Every request takes a turn, shared by source, but a submission that is accepted or refused. Metrics are gathered in a turn of their own, and then sent like any download. **Left:** nothing bounds the rate of new connections at either port, each of which costs about 0.15 ms.
 
+**Considered for the dials, and not built.** Most of a dial's cost is spent before the node can read a byte, so only the kernel could turn it away, by its address alone.
+Accepting at a fixed pace would do that to all addresses alike: a flood at ten times the pace would then turn away nine honest dials in ten, where today it costs them nothing.
+A socket filter that shuns the busiest addresses for a second would end a flood from a few. But it would shut out a member who shares an address with the flood, whose handshakes nobody can spend today, and it can't list a botnet.
+
 **Test.** `TestRequestsAreHeldToARateAndWalletsAreNot` and `TestScrapersThatReadNothingKeepNoOtherWaiting`, in `internal/world/api`. `TestANodeNeedNotTakeUpEveryDialOfAStranger`, in `internal/world/p2p`, is expected to fail.
 
 **Cost.** Each core answers at most 2,000 other requests a second; more wait. Metrics are no longer compressed.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
@@ -174,6 +175,7 @@ func (b *builderRole) expose(cfg *api.Config) {
 // drain leaves the chain. No other node depends on a builder's pool.
 func (b *builderRole) drain() {
 	if b.chain != nil {
+		defer time.AfterFunc(time.Second, b.closeProver).Stop() // the engine may be waiting for one that hangs
 		b.chain.leave()
 	}
 }

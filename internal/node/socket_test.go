@@ -13,10 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // ailing is a prover to which something happens in the middle of a fold that has a new segment.
@@ -95,5 +97,51 @@ func TestAFoldThatIsSlowOrNeverEndsCostsNoItem(t *testing.T) {
 			w.awaitSealed(builder, w.submit(relay))
 			w.resumes(relay)
 		})
+	}
+}
+
+// stalling is a prover whose checks hang, once it is told.
+type stalling struct {
+	proof.System
+	ctx     context.Context
+	stalled atomic.Bool
+}
+
+func (s *stalling) Verify(statement set.Statement, p proof.Proof) error {
+	if s.stalled.Load() {
+		<-s.ctx.Done()
+	}
+	return s.System.Verify(statement, p)
+}
+
+// vetWatch calls a function before each Vet.
+type vetWatch struct {
+	chain.App
+	before func()
+}
+
+func (v vetWatch) Vet(ctx context.Context, p chain.Proposal) error {
+	v.before()
+	return v.App.Vet(ctx, p)
+}
+
+func TestABuilderStopsThoughItsProverHangsInTheMiddleOfAVote(t *testing.T) {
+	w, vetting := newLoneChain(t), make(chan struct{})
+	hangs := &stalling{System: w.Prover, ctx: t.Context()}
+	w.serveProver(hangs)
+	socket := w.socket
+	w.socket = ""
+	w.start(0, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	_, stop := w.start(theBuilder, vfs.NewMem(), func(o *Options) {
+		o.ProverSocket = socket
+		o.App = func(app chain.App) chain.App {
+			return vetWatch{app, sync.OnceFunc(func() { hangs.stalled.Store(true); close(vetting) })}
+		}
+	})
+	<-vetting
+	began := time.Now()
+	if stop(); time.Since(began) > 9*time.Second {
+		t.Errorf("it took %v to stop, and a call to its prover is given up after 10 s", time.Since(began))
 	}
 }

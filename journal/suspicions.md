@@ -1,0 +1,32 @@
+# What the review only read
+
+The review at 2efa78f ended with suspicions that it had not run. This is what came of each.
+
+| suspicion | verdict | by |
+| --- | --- | --- |
+| A sync after a failed one is trusted. | true: bug 104 | its test |
+| Items are deleted before their stories are saved, with no report. | true: bug 105 | its test |
+| "Handed on" is one builder's word. | true: bug 35 | its tests |
+| A replaced relay says `covered` of void items, and adopts them from its disk. | true: bug 38 | its tests |
+| A builder whose backfill failed once answers 404. | see bugs 43 and 47 | reading |
+| The consensus log is deleted before it is written again. | true: bug 8 | its tests |
+| Hostile builders' junk fills the consensus log, and a panic is replayed. | true: bugs 2 to 8 | `TestWhatConsensusRefusesIsNotLogged` |
+| One failed call to the only builder that has a batch gives it up. | true: bug 17 | `TestTheChainGivesUpNothingThatAnHonestBuilderIsServing` |
+| The keeper indexes an empty list if its tip's notice is unreadable. | no longer: it uses the tip that it has in memory | reading |
+| The wallets take silence for failure. | true: bug 91 | its tests |
+| An embedded node has no checkpoint, and can't join. | true: bug 106 | its test |
+| A seat's new holder inherits the mark of an equivocator. | true: bug 107 | its test |
+| A hung prover delays a builder's stop. | true: bug 108 | its test |
+| The validator holds its lock while it deletes a file. | true: bug 109 | its test |
+| Genesis allows a block that CometBFT refuses. | true: bug 60 | its test |
+| The roster can leave too few relays to feed the builders. | true: bug 59 | its test |
+| The devnet's page, and profiles, are open to a rebound page or a tunnel. | true: bug 71 | its tests |
+| Unproven answers are bounded only for each member. | true: bug 64 | its tests |
+| The rollup waits for ever for a batch that is lost. | true, and right: it can't know its balances without that batch | reading |
+| Whoever makes a genesis can find two with one ID, in about 2^32 hashes. | true; see bug 69 | arithmetic |
+| With no chain, or blocks over a minute apart, long lifetimes fill the pool within the rating. | not tested | |
+| `HEAD` on a batch reads the whole file. | not tested; it takes a turn like any read | |
+| The quota of a link does not count TLS records of one byte. | not tested | |
+| A clock that was learnt drifts until it is disputed. | not tested since the clock was designed anew | |
+| A relay with a wrong clock can't learn the time while it reaches no builder. | not tested since then either | |
+| With 64 shards, rows that come when over 8 ticks old are never announced. | not tested | |
