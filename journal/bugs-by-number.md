@@ -112,3 +112,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [106](bug-106-embedded-nodes-could-not-join.md) | an embedded node could not join, or start once genesis was old | closed |
 | [107](bug-107-an-inherited-mark.md) | a seat's new holder was taken for an equivocator | closed |
 | [108](bug-108-a-hung-prover-delays-a-stop.md) | a builder whose prover hung took 10 s to stop | closed |
+| [109](bug-109-a-lock-across-a-deletion.md) | a disk that hung over a damaged file stopped a builder's loop | closed |

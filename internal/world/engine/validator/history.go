@@ -24,7 +24,7 @@ func (h History) Awaits(height uint64) bool {
 // History may be called from any goroutine.
 func (v *Validator) History() History {
 	v.mu.Lock()
-	h := History{Applied: v.applied, Tip: v.tip.Height(), Filling: v.filling}
+	h := History{Applied: v.applied, Tip: v.tip.Height(), Filling: max(v.filling, min(v.going.Load(), v.applied))}
 	if v.applied <= v.skipped.atTip {
 		h.Filling = max(h.Filling, v.skipped.height)
 	}

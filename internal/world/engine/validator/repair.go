@@ -43,12 +43,17 @@ func (v *Validator) discard(files *store.Batches, height uint64, why error) {
 		what = "notice"
 	}
 	v.Damaged(fmt.Sprint(what, " ", height), why)
+	v.discarding.Lock()
+	defer v.discarding.Unlock()
+	v.going.Store(height)
+	defer v.going.Store(0)
+	files.Discard(height)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if files == v.Batches {
 		v.lost = min(cmp.Or(v.lost, height), height)
 	}
-	if files.Discard(height); height <= v.applied {
+	if height <= v.applied {
 		v.fillFrom(height)
 	}
 }

@@ -97,6 +97,9 @@ type Validator struct {
 	parts     parts
 	storing   sync.Mutex // see putNotice
 
+	discarding sync.Mutex
+	going      atomic.Uint64 // the height whose file is being discarded, or 0
+
 	unavailable atomic.Int32              // proposals since the tip whose segments it could not gather
 	lateDrafts  atomic.Int32              // its own since the tip, which were done too long after their time
 	behindSince atomic.Pointer[time.Time] // nil unless the keeper is catching up

@@ -1,0 +1,11 @@
+# Bug 109: a disk that hung over a damaged file stopped a builder's loop
+
+**How it showed.** It was a suspicion from reading the code, which the test below confirmed.
+
+**Cause.** The validator deleted a damaged file under the lock that the loop takes to ask for its history.
+
+**Fix.** The file is deleted outside that lock, and its height counts as awaited meanwhile.
+
+**Test.** `TestADiskThatHangsOverADamagedFileHoldsUpNoQuestion`, in `internal/world/engine/validator`.
+
+**Cost.** None.
