@@ -3,6 +3,7 @@ package chain
 import (
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sort"
 
@@ -64,12 +65,17 @@ func Recount(r Records, expiry item.Time) (*Notice, *Census) {
 	return n, census
 }
 
-// Findings is what a builder found when it searched its batches for some items. That one is
-// included comes with evidence. That one is absent is the builder's word, and says nothing of later batches.
+// Findings is what builders found when they searched their batches for some items.
 type Findings struct {
-	Included []Found
-	Absent   []item.ID
-	Through  uint64 // the newest height that was searched
+	Included []Found // with evidence
+	Absence          // by their word
+	Current  bool    // enough of them had caught up, so Through was the chain's height, or is above that
+}
+
+// An Absence is some items that are in no batch up to a height. It says nothing of later batches.
+type Absence struct {
+	Absent  []item.ID
+	Through uint64
 }
 
 // Found is some items of one batch.
@@ -78,15 +84,23 @@ type Found struct {
 	Bodies []item.Body
 }
 
-// Search returns the encoded Findings for at most MaxInquiry items, of which none expires before a time.
-// It leaves out those that the builder can't tell of, and those that come after the answer is full.
-// It also returns the lowest height that they name, or the newest.
-func Search(r Records, ids []item.ID, earliest item.Time) (encoded []byte, lowest uint64) {
+// A Lookup is where a builder's batches have some items.
+type Lookup struct {
+	// Absence is nil unless the builder has caught up. It leaves out the items that it can't tell of.
+	Absence *Absence
+
+	ids      []item.ID
+	heights  map[item.ID]uint64
+	byHeight map[uint64][]item.ID
+}
+
+// LookUp is for at most MaxInquiry items, of which none expires before a time.
+func LookUp(r Records, ids []item.ID, earliest item.Time) (l Lookup) {
 	since := earliest.Add(-Horizon)
 	first, last, current := r.Span()
 	heights, err := r.Heights(ids, since)
-	if lowest = last; err != nil {
-		return nil, lowest
+	if err != nil {
+		return l
 	}
 	if again, _, _ := r.Span(); again > first { // a batch may have been pruned, or found damaged, before it was searched
 		first = again
@@ -100,20 +114,25 @@ func Search(r Records, ids []item.ID, earliest item.Time) (encoded []byte, lowes
 			byHeight[height] = append(byHeight[height], id)
 		}
 	}
-	if !current || !reachesBack(r, first, last, since) {
+	if absent != nil && !reachesBack(r, first, last, since) {
 		absent = nil
 	}
-	w := codec.AppendTo(nil)
-	w.Uint(last)
-	w.Count(len(absent))
-	for _, id := range absent {
-		w.Bytes(id[:])
+	if current {
+		l.Absence = &Absence{absent, last}
 	}
-	for _, id := range ids { // in the order asked, so that the first is never left out
-		if height := heights[id]; byHeight[height] != nil && len(w.Buffer()) < fullBytes {
-			writeFound(&w, r, height, byHeight[height])
-			delete(byHeight, height)
-			lowest = min(lowest, height)
+	l.ids, l.heights, l.byHeight = ids, heights, byHeight
+	return l
+}
+
+// Evidence encodes that of the items which were found, but for those that come after the answer is full.
+// It also returns the lowest height that it names, if there is any.
+func (l Lookup) Evidence(r Records) (encoded []byte, lowest uint64) {
+	w, written := codec.AppendTo(nil), make(map[uint64]bool)
+	lowest = math.MaxUint64
+	for _, id := range l.ids { // in the order asked, so that the first is never left out
+		if height := l.heights[id]; l.byHeight[height] != nil && !written[height] && len(w.Buffer()) < fullBytes {
+			writeFound(&w, r, height, l.byHeight[height])
+			written[height], lowest = true, min(lowest, height)
 		}
 	}
 	return w.Buffer(), lowest
@@ -176,13 +195,10 @@ func seated(b *batch.Batch) iter.Seq2[genesis.Seat, batch.Entry] {
 	}
 }
 
-// OpenFindings decodes what Search returned, and checks its evidence.
+// OpenFindings decodes what Lookup.Evidence returned, and checks it.
 func OpenFindings(encoded []byte, v Verifier) (*Findings, error) {
 	r := codec.NewReader(encoded)
-	f := &Findings{Through: r.Uint()}
-	for range r.Count("absent items", MaxInquiry, hashBytes) {
-		f.Absent = append(f.Absent, r.Hash())
-	}
+	f := new(Findings)
 	for r.OK() && r.More() {
 		head, commit := readCertified(&r)
 		found, count := Found{Head: head}, r.Count("items", maxFound, item.HeaderSize)

@@ -57,9 +57,10 @@ func TestNoChangeToFindingsShowsAFalseInclusion(t *testing.T) {
 		n := records.Batches[i].Notice
 		records.Batches[i].Notice = short.Sign(&chain.Block{Head: n.Head, Settlement: n.Settlement})
 	}
-	encoded, _ := chain.Search(records, ids, dawn)
+	found := chain.LookUp(records, ids, dawn)
+	encoded, _ := found.Evidence(records)
 	f := fixture.Must(chain.OpenFindings(encoded, short))
-	if len(f.Included) != 1 || !slices.Equal(f.Absent, ids[1:]) || f.Through != 5 {
+	if len(f.Included) != 1 || !slices.Equal(found.Absence.Absent, ids[1:]) || found.Absence.Through != 5 {
 		t.Fatalf("the findings are %+v", f)
 	}
 	for at := range encoded {

@@ -27,7 +27,7 @@ const (
 
 var (
 	network = fixture.NewNetwork(1, "free")
-	rated   = &genesis.Genesis{Relays: make([]genesis.Member, shards*relays), Shards: shards, RatedItemsPerS: 20_000, BlockIntervalMs: 1000}
+	rated   = &genesis.Genesis{Relays: make([]genesis.Member, shards*relays), Builders: make([]genesis.Member, 1), Shards: shards, RatedItemsPerS: 20_000, BlockIntervalMs: 1000}
 	decoder = wire.NewDecoder(rated)
 )
 
@@ -141,8 +141,13 @@ var messages = rapid.OneOf(
 	rapid.Map(rapid.IntRange(0, wire.MaxAsked), func(n int) wire.Message { return &wire.Loan{Asked: n, Lent: n / 2} }),
 	rapid.Map(rapid.Uint64(), func(height uint64) wire.Message { return &wire.NoticePull{Height: height} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Notice{Encoded: b} }),
-	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message { return &wire.Inquiry{Search: len(ids)%2 == 0, Expiry: 7, IDs: ids} }),
-	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:]} }),
+	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message {
+		search := len(ids) % 2
+		return &wire.Inquiry{Search: search == 1, Asker: search, Nonce: uint64(search) << 60, Anchor: 9, Expiry: 7, IDs: ids}
+	}),
+	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message {
+		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Through: 5, Absent: 1 << 63, Tag: [8]byte{b[0]}}}}
+	}),
 	rapid.Map(rapid.Uint32Range(1, 1<<20), func(n uint32) wire.Message { return &wire.AmendmentPull{Number: n} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Amendment{Certificate: b} }),
 	rapid.Custom(func(t *rapid.T) wire.Message {

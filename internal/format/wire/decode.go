@@ -28,6 +28,7 @@ type Decoder struct {
 	shards          int
 	setBudget       int
 	nodes, vouchers int
+	builders        int
 	noticeBytes     int // 0 if there is no chain
 }
 
@@ -35,7 +36,7 @@ type Decoder struct {
 func NewDecoder(g *genesis.Genesis) *Decoder {
 	shards := g.ShardCount()
 	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}, cadence: g.Tick(), proofs: g.ProofSizes(), shards: shards, setBudget: SetBudget(g)}
-	d.nodes, d.vouchers = g.Nodes(), MaxVouchers(g)
+	d.nodes, d.vouchers, d.builders = g.Nodes(), MaxVouchers(g), len(g.Builders)
 	if g.BlockInterval() > 0 {
 		d.noticeBytes = max(chain.LimitsOf(g).NoticeBytes, chain.MaxVerdictBytes)
 	}
@@ -87,9 +88,9 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 	case KindAmendment:
 		m = &Amendment{Certificate: d.opaque(&r)}
 	case KindInquiry:
-		m = decodeInquiry(&r)
+		m = d.inquiry(&r)
 	case KindVerdict:
-		m = &Verdict{Encoded: d.opaque(&r), Trail: d.opaque(&r)}
+		m = d.verdict(&r)
 	default:
 		r.Failf("no message is of this kind")
 	}

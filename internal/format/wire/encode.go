@@ -109,8 +109,7 @@ func encode(w *codec.Writer, m Message) {
 	case *Inquiry:
 		m.encode(w)
 	case *Verdict:
-		writeOpaque(w, m.Encoded)
-		writeOpaque(w, m.Trail)
+		m.encode(w)
 	default:
 		panic(fmt.Sprintf("wire: %T has no encoding", m))
 	}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"github.com/tidewater-chain/tidewater/genesis"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
@@ -20,13 +21,27 @@ type Notice struct{ Encoded []byte }
 type Inquiry struct {
 	Expiry item.Time
 	IDs    []item.ID // at most chain.MaxInquiry
+	Anchor uint64    // the lowest height from which the asker knows the chain's hashes
 	Search bool
+
+	// A search's Denials are tagged for these.
+	Asker genesis.Node
+	Nonce uint64
 }
 
 // Verdict holds a chain.Verdict, or chain.Findings for a search, or nothing if the sender cannot answer.
 type Verdict struct {
 	Encoded []byte
-	Trail   []byte // a chain.Trail from its lowest head, if former builders signed that
+	Trail   []byte // a chain.Trail from the anchor towards its lowest head, if that is below
+	Denials []Denial
+}
+
+// A Denial is the word of a builder that has caught up that some of a search's items are in no batch.
+type Denial struct {
+	Builder genesis.Node
+	Through uint64 // its newest height
+	Absent  uint64 // a bit for each of the search's IDs, from the least
+	Tag     [8]byte
 }
 
 // AmendmentPull asks for one of the roster's amendments, and gets exactly one Amendment.
@@ -55,6 +70,11 @@ func (*Verdict) Kind() Kind { return KindVerdict }
 
 func (m *Inquiry) encode(w *codec.Writer) {
 	w.Bool(m.Search)
+	if m.Search {
+		w.Count(m.Asker)
+		w.Uint(m.Nonce)
+	}
+	w.Uint(m.Anchor)
 	w.Int(int64(m.Expiry))
 	w.Count(len(m.IDs))
 	for _, id := range m.IDs {
@@ -62,10 +82,37 @@ func (m *Inquiry) encode(w *codec.Writer) {
 	}
 }
 
-func decodeInquiry(r *codec.Reader) *Inquiry {
-	m := &Inquiry{Search: r.Bool(), Expiry: item.Time(r.Int())}
+func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
+	m := &Inquiry{Search: r.Bool()}
+	if m.Search {
+		m.Asker, m.Nonce = r.Index("node", d.nodes), r.Uint()
+	}
+	m.Anchor, m.Expiry = r.Uint(), item.Time(r.Int())
 	for range r.Count("items", chain.MaxInquiry, len(item.ID{})) {
 		m.IDs = append(m.IDs, r.Hash())
+	}
+	return m
+}
+
+func (m *Verdict) encode(w *codec.Writer) {
+	writeOpaque(w, m.Encoded)
+	writeOpaque(w, m.Trail)
+	w.Count(len(m.Denials))
+	for _, d := range m.Denials {
+		w.Count(d.Builder)
+		w.Uint(d.Through)
+		w.Uint(d.Absent)
+		w.Bytes(d.Tag[:])
+	}
+}
+
+func (d *Decoder) verdict(r *codec.Reader) *Verdict {
+	const minDenialBytes = 3 + len(Denial{}.Tag)
+	m := &Verdict{Encoded: d.opaque(r), Trail: d.opaque(r)}
+	for range r.Count("denials", d.builders, minDenialBytes) {
+		denial := Denial{Builder: r.Index("node", d.nodes), Through: r.Uint(), Absent: r.Uint()}
+		r.Fill(denial.Tag[:])
+		m.Denials = append(m.Denials, denial)
 	}
 	return m
 }

@@ -68,6 +68,8 @@ type Follower struct {
 	archive
 	inquiries
 	searches
+	denials
+	lineage
 	desk
 	allowances
 }
@@ -109,7 +111,8 @@ type Checked struct {
 	inquiry  *inquiry // in place of the above
 	verdict  *chain.Verdict
 	findings *chain.Findings
-	trail    *chain.Trail
+	trail    []chain.Head
+	denials  []wire.Denial
 
 	consulted *consultation // or of all the above
 	read      *reading      // or this
@@ -119,7 +122,8 @@ type Checked struct {
 func New(cfg core.Config, emit func(core.Effect)) *Follower {
 	h := &Follower{genesis: cfg.Genesis, commits: cfg.Commits, self: cfg.Self, emit: emit, kept: make(map[uint64]*chain.Notice)}
 	h.allowances, h.inherited = newAllowances(cfg.Genesis.IsRelay(cfg.Self)), make(map[uint64]heirloom)
-	h.records = cfg.Records
+	h.records, h.random = cfg.Records, cfg.Random
+	h.lineage = lineage{func() *chain.Notice { return nil }, make(map[uint64]item.Hash)}
 	h.trust = chain.TrustIn(cmp.Or(cfg.Roster, roster.New(cfg.Genesis)))
 	if interval := cfg.Genesis.BlockInterval(); interval > 0 {
 		h.relay, h.witness = cfg.Genesis.IsRelay(cfg.Self), newWitness(h)
@@ -194,6 +198,9 @@ func (h *Follower) Tick(now item.Time) {
 	h.ticks, h.now = h.ticks+1, now
 	if h.refill(); !h.relay {
 		h.survey()
+		h.poll()
+	} else {
+		h.noteWitnessed()
 	}
 	h.runErrands()
 	h.pull()
@@ -372,11 +379,11 @@ func (h *Follower) Checked(c Checked) Outcome {
 		h.amendmentRead(c.from, c.read)
 		return Outcome{}
 	}
-	if c.inquiry != nil && c.inquiry.sought != nil {
-		return Outcome{Findings: h.searched(c.inquiry, c.findings, c.trail)}
-	}
 	if c.inquiry != nil {
-		if c.verdict != nil && !h.believes(c.verdict.Head(), c.trail) {
+		if h.trace(c.trail...); c.inquiry.search != nil {
+			return Outcome{Findings: h.searched(c.inquiry, c.findings, c.denials)}
+		}
+		if c.verdict != nil && !h.inLineage(c.verdict.Head()) {
 			c.verdict = nil
 		}
 		h.conclude(c.inquiry, c.verdict)

@@ -63,6 +63,7 @@ func townOf(g *genesis.Genesis, links ...[2]genesis.Node) *town {
 		n.Follower = follower.New(cfg, func(e core.Effect) {
 			t.queue = append(t.queue, func() { t.perform(self, e) })
 		})
+		n.RelyOn(n.Tip)
 		t.nodes = append(t.nodes, n)
 	}
 	return t

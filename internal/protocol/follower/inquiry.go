@@ -60,11 +60,12 @@ type inquiries struct {
 }
 
 type inquiry struct {
-	client *peer // on whose behalf; nil for this node's own
-	doubts []Doubt
+	client  *peer         // on whose behalf; nil for this node's own
+	seconds *consultation // or a builder's, that waits for others' denials
+	doubts  []Doubt
 
-	sought []item.ID // in place of doubts, if it is a search
-	tip    uint64    // when that began
+	search       *wire.Inquiry // in place of doubts
+	tip, askedAt uint64        // when that began
 }
 
 // Inquire asks about the earliest doubts that a finalized batch has closed,
@@ -84,7 +85,7 @@ func (h *Follower) Inquire(doubts func(closed item.Time) []Doubt) {
 	}
 	slices.SortFunc(open, func(a, b Doubt) int { return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), slices.Compare(a.ID[:], b.ID[:])) })
 	open = open[:min(len(open), chain.MaxInquiry)]
-	m := &wire.Inquiry{Expiry: open[0].Expiry}
+	m := &wire.Inquiry{Expiry: open[0].Expiry, Anchor: h.trace()}
 	for _, d := range open {
 		m.IDs = append(m.IDs, d.ID)
 	}
@@ -106,9 +107,10 @@ func (h *Follower) idleWitness(turn *int) *peer {
 
 // answer takes up one inquiry a tick from each peer. A relay has no census, and
 // passes the inquiry to a builder that it feeds: not every relay has one.
+// A builder asks another for all of its relays, so only the queue at the disk paces those.
 func (h *Follower) answer(from *peer, m *wire.Inquiry) {
 	reply := new(wire.Verdict)
-	if from.answeredAt < h.ticks {
+	if from.answeredAt < h.ticks || m.Search && !h.relay && !h.genesis.IsRelay(from.node) {
 		from.answeredAt = h.ticks
 		if builder := h.peers[len(h.peers)-1]; h.relay && !h.genesis.IsRelay(builder.node) && builder != from && builder.inquiry == nil {
 			builder.inquiry = &inquiry{client: from}
@@ -116,7 +118,7 @@ func (h *Follower) answer(from *peer, m *wire.Inquiry) {
 			return
 		}
 		f := h.archive.censusFor(m)
-		if (f.Census == nil || h.trust.Former(f.Notice.Height())) && h.consult(from, m) {
+		if (f.Census == nil || f.Notice.Height() < m.Anchor) && h.consult(from, m) {
 			return
 		}
 		if f.Census != nil && h.affords(from) {
@@ -128,10 +130,10 @@ func (h *Follower) answer(from *peer, m *wire.Inquiry) {
 
 // sendVerdict sends an empty one in its place if the peer has had its share.
 func (h *Follower) sendVerdict(to *peer, m *wire.Verdict) {
-	if h.afford(to, func() []byte { return m.Encoded }) == nil {
+	if !h.affords(to) {
 		m = new(wire.Verdict)
 	}
-	h.spend(to, len(m.Trail))
+	h.spend(to, wire.Size(m))
 	h.send(to, m)
 }
 
@@ -139,6 +141,8 @@ func (h *Follower) sendVerdict(to *peer, m *wire.Verdict) {
 func (h *Follower) passOn(witness *peer, m *wire.Verdict) {
 	if q := witness.inquiry; q != nil && q.client != nil && h.linked(q.client) {
 		h.sendVerdict(q.client, m)
+	} else if q != nil && q.seconds != nil {
+		h.seconded(q.seconds, witness.node, m)
 	}
 	witness.inquiry = nil
 }
@@ -149,43 +153,23 @@ func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
 		return errors.New("a verdict that was not asked for")
 	}
 	h.passOn(from, m)
-	if q.client != nil {
+	if q.client != nil || q.seconds != nil {
+		h.poll()
 		return nil
 	}
-	commits := knownSigners{h.commits.Under(h.Roster()), h.Roster().Number()}
+	commits := h.commits.Under(h.Roster())
 	h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
 		// A bad verdict is no offence: a relay passes on a builder's unread.
-		c := Checked{inquiry: q}
-		if q.sought != nil {
+		c := Checked{inquiry: q, denials: m.Denials}
+		if q.search != nil {
 			c.findings, _ = chain.OpenFindings(m.Encoded, commits)
 		} else {
 			c.verdict, _ = chain.OpenVerdict(m.Encoded, commits)
 		}
-		c.trail, _ = chain.OpenTrail(m.Trail, commits)
+		c.trail, _ = chain.ParseTrail(m.Trail)
 		return c
 	}})
 	return nil
-}
-
-// knownSigners refuses a head from beyond some amendments, since its signers may have left by one that has come since.
-type knownSigners struct {
-	chain.Verifier
-	amendments uint32
-}
-
-func (k knownSigners) Verify(head chain.Head, commit []byte) error {
-	if head.RosterBefore() > k.amendments {
-		return chain.ErrOldRoster
-	}
-	return k.Verifier.Verify(head, commit)
-}
-
-// believes reports whether a head in an answer is the chain's.
-func (h *Follower) believes(head chain.Head, trail *chain.Trail) bool {
-	if trail.Passes(head) {
-		head = trail.Last
-	}
-	return h.believe(head) == nil
 }
 
 // conclude goes on with the same witness if it told all that it could. If it was of no use, it tries

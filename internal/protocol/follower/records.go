@@ -25,6 +25,8 @@ type consultation struct {
 
 	reply     wire.Verdict
 	recounted core.Finalized
+	absence   *chain.Absence
+	canvass
 }
 
 // Wasted implements core.Check, so that the core rests after the disk has been consulted.
@@ -44,20 +46,25 @@ func (h *Follower) consultNext() {
 	if h.busy || len(h.queue) == 0 {
 		return
 	}
-	c, records, trust := h.queue[0], h.records, h.trust
+	c, records := h.queue[0], h.records
+	forRelay := h.genesis.IsRelay(c.from.node)
 	archived := h.archive.censusFor(c.asked) // it may have been made for another meanwhile
 	h.busy, h.queue = true, slices.Delete(h.queue, 0, 1)
 	h.emit(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
-		c.read(records, archived, trust)
+		c.read(records, archived, forRelay)
 		return Checked{consulted: c}
 	}})
 }
 
-func (c *consultation) read(records chain.Records, f core.Finalized, trust chain.Trust) {
-	const framing = 16
+// read leaves the evidence out of a search for another builder, which has its own.
+func (c *consultation) read(records chain.Records, f core.Finalized, forRelay bool) {
+	const room = 32 << 10 // for the framing, and the denials of as many builders as a commit can have
 	var lowest uint64
 	if c.asked.Search {
-		c.reply.Encoded, lowest = chain.Search(records, c.asked.IDs, c.asked.Expiry)
+		found := chain.LookUp(records, c.asked.IDs, c.asked.Expiry)
+		if c.absence = found.Absence; forRelay {
+			c.reply.Encoded, lowest = found.Evidence(records)
+		}
 	} else if f.Census == nil {
 		f.Notice, f.Census = chain.Recount(records, c.asked.Expiry)
 		c.recounted = f
@@ -66,7 +73,7 @@ func (c *consultation) read(records chain.Records, f core.Finalized, trust chain
 		c.reply.Encoded, lowest = f.Census.Verdict(f.Notice, c.asked.IDs), f.Notice.Height()
 	}
 	if c.reply.Encoded != nil {
-		c.reply.Trail = chain.TrailFrom(records, lowest, trust, chain.MaxVerdictBytes-framing-len(c.reply.Encoded))
+		c.reply.Trail = chain.Trail(records, c.asked.Anchor, lowest, chain.MaxVerdictBytes-room-len(c.reply.Encoded))
 	}
 }
 
@@ -74,10 +81,19 @@ func (h *Follower) consulted(c *consultation) {
 	if c.recounted.Census != nil {
 		h.archive.addOld(c.recounted)
 	}
-	if h.busy, c.from.consulting = false, false; h.linked(c.from) {
-		h.sendVerdict(c.from, &c.reply)
+	if h.busy = false; h.deny(c) {
+		c.began, h.canvassing = h.ticks, append(h.canvassing, c)
+		h.poll()
+	} else {
+		h.reply(c)
 	}
 	h.consultNext()
+}
+
+func (h *Follower) reply(c *consultation) {
+	if c.from.consulting = false; h.linked(c.from) {
+		h.sendVerdict(c.from, new(c.reply)) // a copy, since a late denial may yet be added
+	}
 }
 
 func (d *desk) forget(gone *peer) {

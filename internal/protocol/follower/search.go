@@ -1,6 +1,8 @@
 package follower
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -12,10 +14,11 @@ import (
 type searches struct {
 	searchTurn int    // whom to ask next
 	searchAt   uint64 // in ticks: when the search that is under way is late
+	random     [32]byte
 }
 
 // Search has a builder look for some items, of which none expires before a time, unless a search is under way.
-// A relay calls it at most once a tick, and asks again for what the findings leave out.
+// A relay calls it at most once a tick, and asks again for what the findings leave out. With no items, it learns the chain's height.
 func (h *Follower) Search(ids []item.ID, earliest item.Time) bool {
 	if h.ticks < h.searchAt {
 		return false
@@ -24,25 +27,30 @@ func (h *Follower) Search(ids []item.ID, earliest item.Time) bool {
 	if p == nil {
 		return false
 	}
-	p.inquiry, h.searchAt = &inquiry{sought: ids, tip: h.tip.Height()}, h.ticks+lateTicks
-	h.send(p, &wire.Inquiry{Expiry: earliest, IDs: ids, Search: true})
+	nonce := sha256.Sum256(binary.BigEndian.AppendUint64(append(h.random[:], "search"...), h.ticks))
+	m := &wire.Inquiry{Expiry: earliest, IDs: ids, Anchor: h.trace(), Search: true, Asker: h.self, Nonce: binary.BigEndian.Uint64(nonce[:])}
+	p.inquiry, h.searchAt = &inquiry{search: m, tip: h.tip.Height(), askedAt: h.ticks}, h.ticks+lateTicks
+	h.send(p, m)
 	return true
 }
 
-// searched keeps of a peer's findings the batches that were asked for and are believed. Builders take turns, so that
-// one which denies everything is not the only one asked. Relays, which pass a search on, come after a failure.
-func (h *Follower) searched(q *inquiry, f *chain.Findings, trail *chain.Trail) *chain.Findings {
+// searched keeps of a peer's findings the batches that were asked for and are the chain's. Builders take turns, so that
+// one which doles its answers out is not the only one asked. Relays, which pass a search on, come after a failure.
+func (h *Follower) searched(q *inquiry, f *chain.Findings, denials []wire.Denial) *chain.Findings {
 	if f == nil {
 		f = new(chain.Findings)
 	}
-	unasked := func(id item.ID) bool { return !slices.Contains(q.sought, id) }
-	f.Absent = slices.DeleteFunc(f.Absent, func(id item.ID) bool { return unasked(id) || f.Through < q.tip })
+	if h.ticks-q.askedAt > lateTicks { // it may have been held back until it was no longer true
+		q.tip = h.tip.Height()
+	}
+	if a := h.absence(q.search, denials, q.tip); a != nil {
+		f.Absence, f.Current = *a, true
+	}
 	f.Included = slices.DeleteFunc(f.Included, func(found chain.Found) bool {
-		return !slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return !unasked(b.ID()) }) ||
-			!h.believes(found.Head, trail) || h.contradiction(found.Head) != nil
+		return !h.inLineage(found.Head) || !slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return slices.Contains(q.search.IDs, b.ID()) })
 	})
 	h.searchTurn, h.searchAt = h.searchTurn+1, 0
-	if relays, _ := h.find(len(h.genesis.Relays)); len(f.Absent)+len(f.Included) > 0 && relays < len(h.peers) {
+	if relays, _ := h.find(len(h.genesis.Relays)); (len(f.Absent)+len(f.Included) > 0 || f.Current && len(q.search.IDs) == 0) && relays < len(h.peers) {
 		h.searchTurn %= len(h.peers) - relays
 	}
 	return f

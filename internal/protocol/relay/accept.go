@@ -49,6 +49,7 @@ type request struct {
 	queued   *fair.Entry[*request]
 	checked  bool
 	resent   bool      // it may be included already, and waits for a search
+	blind    bool      // the relay lacks tags that would tell whether it is
 	obstacle core.Code // while it is in the lobby
 	took     bool      // room, and a place in the log
 	answered bool
@@ -176,7 +177,8 @@ func (r *Relay) submitted(e core.Submitted) {
 func (r *Relay) startChecks() {
 	for ; r.checks < checksPerCore*max(1, r.cfg.Cores) && r.unchecked.Size() > 0; r.checks++ {
 		q, _ := r.unchecked.Pop()
-		notices := r.earlierNotices(q.Body)
+		notices, blind := r.earlierNotices(q.Body)
+		q.blind = blind
 		r.mesh.Emit(core.Task{Lane: core.LaneItem, Run: func(system proof.System) core.Event {
 			err := system.VerifyItem(q.id, q.Proof)
 			return itemChecked{q, err, err == nil && tagged(notices, q.id)}
@@ -245,7 +247,9 @@ func (r *Relay) logged(e core.Logged) {
 		refusal = core.Refuse(core.CodeDisk, "this relay cannot write its log (%v); try another", e.Err)
 	} else {
 		r.enqueue(core.Log{Seq: e.Seq, Body: first.Body, Proof: first.Proof})
-		r.bundle()
+		if r.bundle(); first.blind {
+			r.stories.doubt(first.id)
+		}
 	}
 	for _, q := range slices.Clone(r.requests) {
 		if q.id == first.id && q.checked {
@@ -281,7 +285,7 @@ func (r *Relay) answer(q *request, refusal *core.Refusal) {
 	r.requests = slices.DeleteFunc(r.requests, func(other *request) bool { return other == q })
 	a := core.Answer{Request: q.Request, Refusal: refusal}
 	if refusal == nil {
-		a.Story, _ = r.stories.tell(q.id)
+		a.Story = r.receipt(q)
 		a.Repeat = !q.took
 	}
 	r.mesh.Emit(a)

@@ -8,23 +8,134 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-func TestNoBuilderMakesAWipedRelayDenyAnIncludedItem(t *testing.T) {
-	s := newSaga(t)
-	body := s.Body(1)
-	s.forgetting(body, true)
-	s.Records.Batches[s.included[body.ID()]-1].Batch = new(batch.Batch)
-	said, _ := s.hear(body, 10)
-	if slices.Contains(said, core.StateExpired) {
-		t.Errorf("the relay said %q", said)
+// withFourBuilders is the least network in which one may be hostile.
+func withFourBuilders(t *testing.T) *saga { return sagaOf(t, fixture.NewChain(3, 4, time.Second)) }
+
+// hide starts a builder again, with records in which no batch has any item.
+func (s *saga) hide(builder int) {
+	hiding := new(chaintest.Records)
+	s.Kill(builder)
+	s.Nodes[builder].Records = hiding
+	s.Start(builder)
+	s.Intercept = func(_ int, e core.Effect) core.Effect {
+		for _, r := range s.Records.Batches[len(hiding.Batches):] {
+			hiding.Add(r.Notice, new(batch.Batch))
+		}
+		return e
 	}
-	knownbug.Expect(t, 19, slices.Contains(said, "not found"), "on the word of a builder that hides the item, the relay said %q", said)
+	s.blocks(6)
+}
+
+func TestNoBuilderMakesAWipedRelayDenyAnIncludedItem(t *testing.T) {
+	for builder := sagaBuilder; builder < sagaBuilder+4; builder++ {
+		s := withFourBuilders(t)
+		s.hide(builder)
+		s.forgetting(s.Body(1), true)
+		s.wantIncluded(s.Body(1), 10)
+		if said, _ := s.hear(s.Body(2), 10); !slices.Equal(said, []core.State{"not found"}) {
+			t.Errorf("with builder %d hostile, of an item that nobody sent the relay said %q", builder, said)
+		}
+	}
+}
+
+// Whoever passes a search on has every answer in its hands.
+func TestNoPeerMakesAWipedRelayDenyAnIncludedItem(t *testing.T) {
+	var earlier []wire.Denial
+	for name, c := range map[string]struct {
+		ask    func(*wire.Inquiry)
+		answer func([]wire.Denial) []wire.Denial
+	}{
+		"it asks about another item":  {ask: func(m *wire.Inquiry) { m.IDs = make([]item.ID, len(m.IDs)) }},
+		"it asks about later batches": {ask: func(m *wire.Inquiry) { m.Expiry = m.Expiry.Add(time.Hour) }},
+		"it alters the denials": {answer: func(denials []wire.Denial) []wire.Denial {
+			for i := range denials {
+				denials[i].Absent = 1
+			}
+			return denials
+		}},
+		"it repeats one": {answer: func(denials []wire.Denial) []wire.Denial {
+			return slices.Repeat(slices.DeleteFunc(denials, func(d wire.Denial) bool { return d.Absent == 0 }), 4)
+		}},
+		"it has kept some from before the inclusion": {answer: func([]wire.Denial) []wire.Denial { return earlier }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := withFourBuilders(t)
+			s.hide(sagaBuilder)
+			hide, lying := s.Intercept, false
+			s.Intercept = func(from int, e core.Effect) core.Effect {
+				send, _ := hide(from, e).(core.Send)
+				switch m := send.Message.(type) {
+				case *wire.Inquiry:
+					if altered := *m; lying && from == 0 && c.ask != nil {
+						c.ask(&altered)
+						return core.Send{Peer: send.Peer, Message: &altered}
+					}
+				case *wire.Verdict:
+					if send.Peer == 0 && !lying && len(m.Denials) > 0 {
+						earlier = m.Denials
+					} else if send.Peer == 0 && lying && c.answer != nil {
+						return core.Send{Peer: 0, Message: &wire.Verdict{Denials: c.answer(slices.Clone(m.Denials))}}
+					}
+				}
+				return e
+			}
+			if said, _ := s.hear(s.Body(1), 3); len(said) != 1 {
+				t.Fatalf("before it was sent, the relay said %q", said)
+			}
+			lying = true
+			s.forgetting(s.Body(1), true)
+			s.starve(new(wire.Notice)) // or its tip would show some of these to be stale
+			if said, _ := s.hear(s.Body(1), 10); slices.Contains(said, "not found") {
+				t.Errorf("the relay said %q", said)
+			}
+		})
+	}
+}
+
+func TestADenialThatIsHeldBackCountsOnlyIfNoBatchHasComeSince(t *testing.T) {
+	s := newSaga(t)
+	s.blocks(3)
+	var held []core.Received
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && send.Peer == 0 && send.Message.Kind() == wire.KindVerdict {
+			held = append(held, core.Received{Peer: from, Message: send.Message})
+			return nil
+		}
+		return e
+	}
+	s.hear(s.Body(1), 2)
+	accept(t, s.Stage, 1, s.Body(1))
+	s.blocks(8)
+	s.Post(0, held[0])
+	s.Ticks(1)
+	if _, known, unsure := s.Relay(0).Tell(s.Body(1).ID()); !known && unsure == nil {
+		t.Errorf("it denies an item of batch %d", s.included[s.Body(1).ID()])
+	}
+}
+
+func TestBuildersThatHangDoNotKeepARelayFromDenyingAnItem(t *testing.T) {
+	for hung := sagaBuilder; hung < sagaBuilder+4; hung++ {
+		s := withFourBuilders(t)
+		s.blocks(3)
+		s.Intercept = func(from int, e core.Effect) core.Effect {
+			if send, ok := e.(core.Send); ok && from == hung && send.Message.Kind() == wire.KindVerdict {
+				return nil
+			}
+			return e
+		}
+		if said, _ := s.hear(s.Body(1), 6); !slices.Equal(said, []core.State{"not found"}) {
+			t.Errorf("with builder %d hung, the relay said %q", hung, said)
+		}
+	}
 }
 
 func TestAWipedRelayDoesNotDenyAnItemOfALostBatch(t *testing.T) {
@@ -64,7 +175,9 @@ func TestNoBuilderEndsAStoryByABatchThatWasReplaced(t *testing.T) {
 		segment := s.Segment(fixture.Tick, 0, 1)
 		s.deceive(s.rival(proof.Aggregate{Set: fixture.Must(set.Of(segment)), Cutoff: s.Time()}))
 		_, last := s.hear(s.Body(1), 15)
-		knownbug.Expect(t, 97, last.State == core.StateIncluded && last.Final, "the item is in no batch of the chain, and the story is %+v", last)
+		if last.State == core.StateIncluded {
+			t.Errorf("the item is in no batch of the chain, and the story is %+v", last)
+		}
 	})
 	t.Run("expired, if the builders' clocks were ahead", func(t *testing.T) {
 		s := newSaga(t)
@@ -78,6 +191,43 @@ func TestNoBuilderEndsAStoryByABatchThatWasReplaced(t *testing.T) {
 		if s.included[body.ID()] == 0 {
 			t.Fatal("the item was not included")
 		}
-		knownbug.Expect(t, 97, last.State == core.StateExpired, "the item is in batch %d, and the story is %+v", s.included[body.ID()], last)
+		if last.State == core.StateExpired {
+			t.Errorf("the item is in batch %d, and the story is %+v", s.included[body.ID()], last)
+		}
 	})
+}
+
+// Here the builder has every true head above the replaced one, and ends its trail with a false one that leads to that.
+func TestNoTrailLeadsToABatchThatWasReplaced(t *testing.T) {
+	s := newSaga(t)
+	s.Kill(0)
+	rival := s.rival(proof.Aggregate{Set: fixture.Must(set.Of(s.Segment(fixture.Tick, 0, 1))), Cutoff: s.Time()})
+	s.blocks(int(chain.Horizon/time.Second) + 10)
+	s.Records.Batches[rival.Notice.Height()-1] = rival
+	s.Intercept = func(_ int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && send.Message.Kind() == wire.KindVerdict {
+			m := send.Message.(*wire.Verdict)
+			m.Trail = childOf(rival.Notice.Head).Append(m.Trail)
+		}
+		return e
+	}
+	s.Start(0)
+	if said, _ := s.hear(s.Body(1), 15); slices.Contains(said, core.StateIncluded) {
+		t.Errorf("the item is in no batch of the chain, and the relay said %q", said)
+	}
+}
+
+// childOf returns a head that names another as its parent.
+func childOf(parent chain.Head) chain.Head {
+	return chain.Head{Height: parent.Height + 1, Parent: parent.Hash()}
+}
+
+func TestAStoryEndsByABatchThatIsSeveralTrailsAway(t *testing.T) {
+	s := newSaga(t)
+	accept(t, s.Stage, 0, s.Body(1))
+	s.Ticks(4)
+	s.Kill(0)
+	s.blocks(420)
+	s.Start(0)
+	s.wantIncluded(s.Body(1), 15)
 }

@@ -16,22 +16,22 @@ const (
 	maxSought = 4 * chain.MaxInquiry
 	// After maxFound stories, at 10 MB, a search begins one only for an item that it was for.
 	maxFound = 1 << 16
-	// absentFor is how long a builder's word that an item is in no batch is passed on.
+	// absentFor is how long the builders' word that an item is in no batch is passed on.
 	absentFor set.Ticks = 2
 )
 
 // ErrCatchingUp is Tell's answer while the relay finds out.
-var ErrCatchingUp = core.Refuse(core.CodeNotReady, "this relay has restarted, and has yet to find out whether a batch has the item; try again, or ask a builder. Sending the same bytes again is safe")
+var ErrCatchingUp = core.Refuse(core.CodeNotReady, "this relay has started lately, and has yet to find out whether a batch has the item; try again, or ask a builder. Sending the same bytes again is safe")
 
 // recall is how a relay finds out what an earlier life may have known.
 //
 // No relay can tell an old or empty disk from its own latest. Invariant: it says nothing of an
-// item that an earlier life may have seen included, until a builder has searched its batches for it.
+// item that an earlier life may have seen included, until builders have searched their batches for it.
 // That goes for each story that it inherits with no ending, and for any item of which it has
 // no story, for as long as that life's stories would have been kept.
 type recall struct {
 	sought []item.ID                 // that clients have asked about, oldest first
-	absent map[item.ID]time.Duration // when a builder last said so of one of those
+	absent map[item.ID]time.Duration // when builders last said so of one of those
 	// Clients and the disk take turns, since strangers can ask about anything.
 	clientsNext bool
 	searched    []item.ID // in the last search
@@ -42,7 +42,7 @@ type recall struct {
 func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	story, known := r.stories.tell(id)
 	switch s := r.stories.byID[id]; {
-	case known && (!s.inherited || s.Final):
+	case known && (!s.inherited || s.Final || s.decidedBy != nil):
 	case !known && (!r.remembers || r.recovering != nil): // peers may yet bring it back
 		return core.Story{}, false, ErrCatchingUp
 	case r.cfg.Genesis.BlockInterval() == 0:
@@ -83,7 +83,7 @@ func (r *Relay) search() {
 			earliest = min(earliest, r.mesh.Time().Add(-core.StoryRetention))
 		}
 	}
-	if len(ids) == 0 || !r.mesh.Follower().Search(ids, earliest) {
+	if len(ids) == 0 && !r.seeksPeak() || !r.mesh.Follower().Search(ids, earliest) {
 		return
 	}
 	if r.searched = ids; r.clientsNext { // a client that is still waiting asks again
@@ -103,6 +103,9 @@ func (ss *stories) unrecalled(most int) (ids []item.ID) {
 }
 
 func (r *Relay) recalled(f *chain.Findings) {
+	if f.Current {
+		r.notePeak(f.Through)
+	}
 	for _, id := range f.Absent {
 		s, known := r.stories.byID[id]
 		if known && s.State == core.StateIncluded && !s.Final && s.decidedBy == nil && s.Height > r.lostHeight() {
@@ -128,7 +131,7 @@ func (r *Relay) recalled(f *chain.Findings) {
 			}
 			if body.Expiry().Add(core.StoryRetention) < r.mesh.Time() && r.stories.byID[id] == nil {
 				r.absent[id] = r.mesh.Steady() // its story would be forgotten by now
-			} else if r.mesh.Tally().Vouches(found.Head) {
+			} else {
 				r.stories.found(body, found.Head.Height)
 			}
 		}

@@ -120,14 +120,7 @@ func TestARelayDeniesAnItemOnlyOnTheWordOfABuilderThatHasEveryBatch(t *testing.T
 		"it is catching up":  {func(s *saga) { s.Records.Stale = true }, nil},
 		"it lacks the first": {func(s *saga) { s.Records.Batches = s.Records.Batches[1:] }, nil},
 		"it is behind the relay": {func(s *saga) {
-			s.Intercept = func(_ int, e core.Effect) core.Effect {
-				if send, ok := e.(core.Send); ok && send.Message.Kind() == wire.KindVerdict {
-					if v := send.Message.(*wire.Verdict); len(v.Encoded) > 0 {
-						v.Encoded[0] = 1 // the height that it searched
-					}
-				}
-				return e
-			}
+			s.Records.Batches, s.unrecorded = s.Records.Batches[:1], true
 		}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

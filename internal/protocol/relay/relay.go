@@ -60,6 +60,7 @@ type Relay struct {
 	checkpoints
 	recovery
 	recall
+	hindsight
 	delivery
 	pursuit
 	warning

@@ -10,16 +10,73 @@ import (
 
 // The answer to a submission is a story too, and the item may be one that an earlier life saw included. New items
 // can't all wait for a search, so the tags in the notices pick out those that do. A tag alone ends no story.
+//
+// Where the relay lacks tags that it would need, it can't tell such an item from a new one. To refuse both would stop it
+// whenever the builders are away. So it takes the item, answers that it is undecided, and has it searched for like an inherited one.
+
+// hindsight is what a relay knows of the chain as it was at its start.
+type hindsight struct {
+	peak      uint64 // no higher batch was final then
+	peakKnown bool
+}
+
+func (h *hindsight) notePeak(height uint64) {
+	if !h.peakKnown || height < h.peak {
+		h.peak, h.peakKnown = height, true
+	}
+}
+
+// looksBack reports whether an item that was included before the start may still be alive.
+func (r *Relay) looksBack() bool {
+	return r.cfg.Genesis.BlockInterval() > 0 && r.mesh.Steady()-r.startedAt <= chain.Horizon
+}
 
 // earlierNotices lists those that the relay has of the batches from before its start that could include an item.
-func (r *Relay) earlierNotices(body item.Body) []*chain.Notice {
-	if r.mesh.Steady()-r.startedAt > chain.Horizon || !r.unsure(body.ID()) {
-		return nil
+// It is blind if they are not all of those, or have only its own shard's tags.
+func (r *Relay) earlierNotices(body item.Body) (notices []*chain.Notice, blind bool) {
+	if !r.looksBack() || !r.unsure(body.ID()) {
+		return nil, false
 	}
-	start, expiry := r.mesh.Clock().At(r.startedAt), body.Expiry()
-	return slices.DeleteFunc(r.mesh.Follower().AllKept(), func(n *chain.Notice) bool {
-		return n.Head.Time > start || expiry > n.Head.LastExpiry
-	})
+	f, expiry, past := r.mesh.Follower(), body.Expiry(), r.hindsight
+	for _, n := range f.AllKept() {
+		if r.sealedSinceStart(n) {
+			past.notePeak(n.Height() - 1)
+		}
+		if (!past.peakKnown || n.Height() <= past.peak) && expiry <= n.Head.LastExpiry {
+			notices, blind = append(notices, n), blind || !n.Settlement.Whole()
+		}
+	}
+	lacked := past.peak
+	for f.Kept(lacked) != nil {
+		lacked--
+	}
+	above := f.Kept(lacked + 1)
+	return notices, blind || !past.peakKnown || lacked > 0 && (above == nil || expiry <= above.Head.LossBelow().Until)
+}
+
+// seeksPeak reports whether only the builders can tell how high the chain was at the start.
+func (r *Relay) seeksPeak() bool {
+	return r.looksBack() && !r.peakKnown && !r.sealedSinceStart(r.mesh.Follower().Tip())
+}
+
+func (r *Relay) sealedSinceStart(n *chain.Notice) bool {
+	return n != nil && n.Head.Time > r.mesh.Clock().At(r.startedAt).Add(r.cfg.Genesis.Tick().Of(chain.MaxAge))
+}
+
+// doubt has a search clear the story of an item that the relay took blind.
+func (ss *stories) doubt(id item.ID) {
+	if s, ok := ss.byID[id]; ok && s.pending() {
+		s.inherited = true
+	}
+}
+
+// receipt is the story in the answer to a submission.
+func (r *Relay) receipt(q *request) core.Story {
+	story, known := r.stories.tell(q.id)
+	if s := r.stories.byID[q.id]; known && q.blind && s.inherited && s.pending() {
+		story.State = core.StateUndecided
+	}
+	return story
 }
 
 // tagged is for a task, since a horizon has 20 MB of tags at rated load.
@@ -47,8 +104,10 @@ func (r *Relay) tendResent() {
 		}
 		if q.resent = r.unsure(q.id); q.resent && !slices.Contains(r.sought, q.id) {
 			r.sought = slices.Insert(r.sought[:min(len(r.sought), maxSought-1)], 0, q.id)
-		} else if !q.resent && !r.joins(q) {
-			r.admit(q)
+		} else if !q.resent {
+			if q.blind = false; !r.joins(q) {
+				r.admit(q)
+			}
 		}
 	}
 }

@@ -3,10 +3,11 @@ package relay_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -33,7 +34,11 @@ func (s *saga) resend(body item.Body) core.Answer {
 
 // starve makes each message of one kind to relay 0 an empty one.
 func (s *saga) starve(empty wire.Message) {
-	s.Intercept = func(_ int, e core.Effect) core.Effect {
+	before := s.Intercept
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if before != nil {
+			e = before(from, e)
+		}
 		if send, ok := e.(core.Send); ok && send.Peer == 0 && send.Message.Kind() == empty.Kind() {
 			return core.Send{Peer: 0, Message: empty}
 		}
@@ -71,10 +76,66 @@ func TestWhileNoBuilderSearchesOnlyAnItemThatMayBeIncludedIsRefused(t *testing.T
 }
 
 func TestAWipedRelayThatLacksTheNoticeDoesNotCallAnIncludedItemPending(t *testing.T) {
+	for name, lacks := range map[string]func(s *saga){
+		"any notice": func(s *saga) { s.starve(new(wire.Notice)) },
+		"any word of the chain": func(s *saga) {
+			s.starve(new(wire.Notice))
+			s.starve(new(wire.Verdict))
+		},
+		"only that one": func(s *saga) {
+			s.Intercept = func(from int, e core.Effect) core.Effect {
+				if send, ok := e.(core.Send); ok && from == 0 {
+					if pull, ok := send.Message.(*wire.NoticePull); ok && pull.Height == s.included[s.Body(1).ID()] {
+						return core.Send{Peer: send.Peer, Message: &wire.NoticePull{Height: 1 << 30}}
+					}
+				}
+				return e
+			}
+		},
+	} {
+		for _, wiped := range []bool{false, true} {
+			s := newSaga(t)
+			s.forgetting(s.Body(1), wiped)
+			lacks(s)
+			s.blocks(6)
+			s.wantNotPending(s.Body(1), name)
+		}
+	}
+}
+
+func (s *saga) wantNotPending(body item.Body, why string) {
+	s.t.Helper()
+	a := s.resend(body)
+	said, _ := s.hear(body, 5)
+	if said = append(said, a.Story.State); s.included[body.ID()] == 0 || slices.Contains(said, core.StateAccepted) || slices.Contains(said, core.StateCovered) {
+		s.t.Errorf("%s: the item is in batch %d. The answer is %+v, %v, and the relay said %q", why, s.included[body.ID()], a.Story, a.Refusal, said)
+	}
+}
+
+func TestAWipedRelayDoesNotCallPendingAnItemThatAnotherShardHadIncluded(t *testing.T) {
+	n := fixture.NewChain(3, 1, time.Second)
+	n.Genesis.Shards = 2
+	s := sagaOf(t, n)
+	accept(t, s.Stage, 1, s.Body(1))
+	s.blocks(1)
+	s.forgetting(s.Body(1), true)
+	s.blocks(8)
+	s.wantNotPending(s.Body(1), "in another shard")
+}
+
+func TestARelayThatCannotTellANewItemFromAnIncludedOneTakesItAndFindsOut(t *testing.T) {
 	s := newSaga(t)
 	s.forgetting(s.Body(1), true)
 	s.starve(new(wire.Notice))
 	s.blocks(6)
-	a := s.resend(s.Body(1))
-	knownbug.Expect(t, 19, a.Story.State == core.StateAccepted, "the item is in batch %d, and the answer is %+v", s.included[s.Body(1).ID()], a.Story)
+	if a := s.resend(s.Body(2)); a.Refusal != nil || a.Story.State != core.StateUndecided {
+		t.Errorf("the answer is %+v, %v", a.Story, a.Refusal)
+	}
+	s.Intercept = nil
+	if _, last := s.hear(s.Body(2), 20); last.Height != s.included[s.Body(2).ID()] || !last.Final {
+		t.Errorf("the item is in batch %d, and the story is %+v", s.included[s.Body(2).ID()], last)
+	}
+	if a := s.resend(s.Body(3)); a.Story.State != core.StateAccepted {
+		t.Errorf("with every notice, the answer is %+v, %v", a.Story, a.Refusal)
+	}
 }

@@ -17,7 +17,7 @@ import (
 
 func (r *Relay) followered(e follower.Checked) {
 	switch outcome := r.mesh.Followered(e); {
-	case outcome.Verdict != nil && r.mesh.Tally().Vouches(outcome.Verdict.Head()):
+	case outcome.Verdict != nil:
 		r.stories.judge(outcome.Verdict)
 	case outcome.Notice != nil:
 		r.noteDeferred(outcome.Notice)

@@ -25,7 +25,7 @@ type stories struct {
 type story struct {
 	core.Story      // Final here means ended
 	carried    bool // this life of the relay has the item with a proof
-	inherited  bool // an earlier life began it, and no search has cleared it: see recall
+	inherited  bool // an earlier life began it, or may have, and no search has cleared it: see recall
 	dirty      bool
 	onDisk     bool // the ending is
 

@@ -26,8 +26,11 @@ type saga struct {
 
 const sagaBuilder = 3
 
-func newSaga(t *testing.T) *saga {
-	s := &saga{Stage: stage.New(fixture.NewChain(3, 1, time.Second)), t: t, included: map[item.ID]uint64{}}
+func newSaga(t *testing.T) *saga { return sagaOf(t, fixture.NewChain(3, 1, time.Second)) }
+
+// sagaOf may have other builders, which never propose.
+func sagaOf(t *testing.T, n *fixture.Network) *saga {
+	s := &saga{Stage: stage.New(n), t: t, included: map[item.ID]uint64{}}
 	s.blocks(2)
 	return s
 }
@@ -47,7 +50,10 @@ func (s *saga) blocks(n int) {
 			if !s.unrecorded {
 				s.Records.Add(n, d.Batch)
 			}
-			s.Post(sagaBuilder, core.Finalized{Notice: n, Census: s.ledger.Apply(d.Head, d.Batch)})
+			census := s.ledger.Apply(d.Head, d.Batch)
+			for builder := sagaBuilder; builder < len(s.Nodes); builder++ {
+				s.Post(builder, core.Finalized{Notice: n, Census: census})
+			}
 		}
 		s.Ticks(1)
 		for relay := range sagaBuilder { // as its node does

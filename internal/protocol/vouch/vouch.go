@@ -8,6 +8,7 @@
 package vouch
 
 import (
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -92,6 +93,23 @@ func (k *Keys) PledgeTag(n genesis.Node, p wire.Pledge) (tag [8]byte, ok bool) {
 	}
 	sum := sha256.Sum256(append(message, p.Mark.Hash[:]...))
 	return [8]byte(sum[:]), true
+}
+
+// DenialTag returns that of a denial to or from a node, if there is one. It binds the search too.
+func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (tag [8]byte, ok bool) {
+	if !k.shared(n) {
+		return tag, false
+	}
+	message := []byte{'D'}
+	for _, field := range [...]uint64{uint64(d.Builder), d.Through, d.Absent, uint64(search.Asker), search.Nonce, uint64(search.Expiry)} {
+		message = binary.BigEndian.AppendUint64(message, field)
+	}
+	for _, id := range search.IDs {
+		message = append(message, id[:]...)
+	}
+	mac := hmac.New(sha256.New, k.keys[n-k.first].secret[:]) // since the length varies
+	mac.Write(message)
+	return [8]byte(mac.Sum(nil)), true
 }
 
 // DialKey is that of the holder with whom a seat's tags are shared.

@@ -99,12 +99,6 @@ func (t *Tally) Undisputed(by genesis.Node) *chain.Notice {
 	return t.witnessed
 }
 
-// Vouches reports whether a batch is witnessed, as far as the node can tell of one that it may no longer have the notice of.
-func (t *Tally) Vouches(head chain.Head) bool {
-	kept := t.chain.Kept(head.Height)
-	return head.Height <= t.witnessed.Height() && (kept == nil || kept.Head == head)
-}
-
 // Tick is called once a tick, before the Beats.
 func (t *Tally) Tick() {
 	t.ticks++

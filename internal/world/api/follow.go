@@ -71,12 +71,16 @@ func (s *Server) follow(ctx context.Context, c *caller, story core.Story) iter.S
 // tell answers with the story once it has reached the goal, or else as far as it has come.
 // The item is accepted, so however the wait ends, the answer is a success.
 func (s *Server) tell(w http.ResponseWriter, r *http.Request, story core.Story, reached goal) error {
-	if reached != nil && !reached(story) {
+	receipt := story
+	arrived := func() bool { // an undecided receipt says only that the relay has yet to find out
+		return reached(story) && (story != receipt || story.State != core.StateUndecided)
+	}
+	if reached != nil && !arrived() {
 		ctx, cancel := context.WithTimeout(r.Context(), maxWait)
 		defer cancel()
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(maxWait + writeTimeout)) // fails only if the client has gone
 		for story = range s.follow(ctx, callerOf(r), story) {
-			if reached(story) {
+			if arrived() {
 				break
 			}
 		}

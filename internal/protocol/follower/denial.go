@@ -1,0 +1,107 @@
+package follower
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
+)
+
+// No head commits to what is in no batch yet, so that can only be somebody's word.
+//
+// Invariant: a relay takes it from so many builders that one is honest, each under a secret that those two
+// share, and for the very search that it began. Its own builder gathers those denials. It can hold them back, and can't make them up.
+
+// canvassTicks is how long a builder waits for others that neither answer nor hang up.
+const canvassTicks = 5 * lateTicks
+
+// denials is a follower's part in them.
+type denials struct {
+	keys       *vouch.Keys
+	canvassing []*consultation // a builder's, oldest first: one for each relay at most
+}
+
+// canvass is where a builder has got to in gathering the others' denials.
+type canvass struct {
+	began   uint64 // in ticks
+	polled  []*peer
+	awaited int
+}
+
+// TagWith takes the secrets that the node shares with those of the other role.
+func (h *Follower) TagWith(keys *vouch.Keys) { h.keys = keys }
+
+func (h *Follower) oneIsHonest() int { return (h.Roster().Builders()-1)/3 + 1 }
+
+// deny adds this builder's denial to a reply, if it has one. It reports whether the asker needs others too.
+func (h *Follower) deny(c *consultation) bool {
+	if c.absence == nil {
+		return false
+	}
+	d := wire.Denial{Builder: h.self, Through: c.absence.Through}
+	for i, id := range c.asked.IDs {
+		if slices.Contains(c.absence.Absent, id) {
+			d.Absent |= 1 << i
+		}
+	}
+	tag, ok := h.keys.DenialTag(c.asked.Asker, c.asked, d)
+	if d.Tag = tag; ok {
+		c.reply.Denials = []wire.Denial{d}
+	}
+	return h.genesis.IsRelay(c.from.node) && h.oneIsHonest() > 1 && (d.Absent != 0 || len(c.asked.IDs) == 0)
+}
+
+// poll gives each idle builder the oldest search that it has not had, and answers those that need wait no more.
+// This builder can't check a tag, so it waits for a quorum, of which enough are honest.
+func (h *Follower) poll() {
+	relays, _ := h.find(len(h.genesis.Relays))
+	h.canvassing = slices.DeleteFunc(h.canvassing, func(c *consultation) bool {
+		left := slices.DeleteFunc(slices.Clone(h.peers[relays:]), func(p *peer) bool { return slices.Contains(c.polled, p) })
+		if len(c.reply.Denials) >= chain.Quorum(h.Roster().Builders()) || len(left)+c.awaited == 0 || h.ticks-c.began >= canvassTicks || !h.linked(c.from) {
+			h.reply(c)
+			return true
+		}
+		for _, p := range left {
+			if p.inquiry == nil {
+				p.inquiry, c.polled, c.awaited = &inquiry{seconds: c}, append(c.polled, p), c.awaited+1
+				h.send(p, c.asked)
+			}
+		}
+		return false
+	})
+}
+
+// seconded takes another builder's answer, which is empty if its link has ended.
+func (h *Follower) seconded(c *consultation, by genesis.Node, m *wire.Verdict) {
+	again := slices.ContainsFunc(c.reply.Denials, func(d wire.Denial) bool { return d.Builder == by })
+	if c.awaited--; len(m.Denials) == 1 && m.Denials[0].Builder == by && !again {
+		c.reply.Denials = append(slices.Clip(c.reply.Denials), m.Denials[0])
+	}
+}
+
+// absence returns what enough builders deny, of those that had searched through a height or further, or nil if too few had.
+func (h *Follower) absence(asked *wire.Inquiry, denials []wire.Denial, through uint64) *chain.Absence {
+	var valid []wire.Denial
+	for _, d := range denials {
+		tag, ok := h.keys.DenialTag(d.Builder, asked, d)
+		again := slices.ContainsFunc(valid, func(v wire.Denial) bool { return v.Builder == d.Builder })
+		if ok && tag == d.Tag && !again && d.Through >= through && h.keys.DialKey(d.Builder) == h.Roster().Latest(d.Builder).DialKey {
+			valid = append(valid, d)
+		}
+	}
+	needed := h.oneIsHonest()
+	if len(valid) < needed {
+		return nil
+	}
+	slices.SortStableFunc(valid, func(a, b wire.Denial) int { return cmp.Compare(a.Through, b.Through) })
+	a := &chain.Absence{Through: valid[needed-1].Through}
+	for i, id := range asked.IDs {
+		if of := slices.DeleteFunc(slices.Clone(valid), func(d wire.Denial) bool { return d.Absent>>i&1 == 0 }); len(of) >= needed {
+			a.Absent, a.Through = append(a.Absent, id), max(a.Through, of[needed-1].Through)
+		}
+	}
+	return a
+}
