@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// censusDepth makes 4,096 buckets: at rated load, 2 KB each.
-	censusDepth   = 12
-	censusBuckets = 1 << censusDepth
+	// leafEntries are opened together. Leaves are cut by count, so no choice of IDs makes one longer.
+	leafEntries = 32
+	// maxCensusDepth has room for far more items than are ever alive.
+	maxCensusDepth = 32
 	// An entry is an ID, and the height at which it was included.
 	entryBytes = 32 + 8
 
@@ -21,7 +22,7 @@ const (
 	MaxInquiry = 64
 	// MaxVerdictBytes leaves a quarter for the commit, which is that of 450 builders.
 	MaxVerdictBytes = 4 << 20
-	// A verdict is full when its buckets have fullBytes, which is twice what MaxInquiry have at rated load.
+	// Findings are full when they have fullBytes, which is twice the longest verdict at rated load.
 	fullBytes = 256 << 10
 )
 
@@ -34,54 +35,67 @@ const (
 // relay. Each expiry falls in exactly one census, so one opening answers it.
 // A census lacks the items of lost batches, so it can't deny one that such a batch may have included.
 type Census struct {
-	buckets [censusBuckets][]byte // entries, by the top bits of the ID and then in the chain's order
-	tree    tree
+	entries []entry // until it is closed
+	// A leaf has its count, the range of IDs that it speaks for, and each entry in that range. So it is never as long as an inner node.
+	leaves [][]byte
+	tree   tree
 }
 
-func bucketOf(id item.ID) int { return int(binary.BigEndian.Uint16(id[:]) >> (16 - censusDepth)) }
-
-func (c *Census) add(id item.ID, height uint64) {
-	bucket := &c.buckets[bucketOf(id)]
-	*bucket = binary.BigEndian.AppendUint64(append(*bucket, id[:]...), height)
+type entry struct {
+	id     item.ID
+	height uint64
 }
 
-func (c *Census) close() { c.tree = newTree(censusDepth, c.buckets[:]) }
+func (c *Census) add(id item.ID, height uint64) { c.entries = append(c.entries, entry{id, height}) }
+
+func (c *Census) close() {
+	slices.SortFunc(c.entries, func(a, b entry) int { return bytes.Compare(a.id[:], b.id[:]) })
+	from := make([]byte, hashBytes)
+	for rest := c.entries; len(rest) > 0 || c.leaves == nil; {
+		count, below := min(len(rest), leafEntries), bytes.Repeat([]byte{0xff}, hashBytes)
+		if count < len(rest) {
+			below = rest[count].id[:]
+		}
+		leaf := append(append(append(make([]byte, 0, leafBytes(count)), byte(count)), from...), below...)
+		for _, e := range rest[:count] {
+			leaf = binary.BigEndian.AppendUint64(append(leaf, e.id[:]...), e.height)
+		}
+		c.leaves, rest, from = append(c.leaves, leaf), rest[count:], below
+	}
+	c.entries, c.tree = nil, newTree(depthFor(len(c.leaves)), c.leaves)
+}
+
+func leafBytes(entries int) int { return 1 + 2*hashBytes + entries*entryBytes }
+
+// locate is 0 if a leaf speaks for an ID, and otherwise says on which side of it the leaf is.
+func locate(leaf []byte, id item.ID) int {
+	switch from, below := leaf[1:][:hashBytes], leaf[1+hashBytes:][:hashBytes]; {
+	case bytes.Compare(below, id[:]) <= 0:
+		return -1
+	case bytes.Compare(from, id[:]) > 0:
+		return 1
+	}
+	return 0
+}
 
 // Root commits to the census.
 func (c *Census) Root() item.Hash { return c.tree.root() }
 
 // Size is about how many bytes of memory the census holds.
-func (c *Census) Size() int {
-	size := 32*len(c.tree) + 24*len(c.buckets)
-	for _, bucket := range c.buckets {
-		size += cap(bucket)
-	}
-	return size
-}
+func (c *Census) Size() int { return 32*len(c.tree) + (24+leafBytes(leafEntries))*len(c.leaves) }
 
-// Verdict returns evidence of the fate of at most MaxInquiry items. The notice
-// is the one whose head binds the census. An item is left out if somebody has
-// ground so many IDs into its bucket that the verdict could be too long to send,
-// and so are those that come after the verdict is full.
+// Verdict returns evidence of the fate of at most MaxInquiry items. The notice is the one whose head binds the census.
 func (c *Census) Verdict(n *Notice, ids []item.ID) []byte {
-	const maxBucketBytes = MaxVerdictBytes * 3 / 4 / MaxInquiry
-	opened := 0
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id item.ID) bool {
-		size := len(c.buckets[bucketOf(id)])
-		if size > maxBucketBytes || opened >= fullBytes {
-			return true
-		}
-		opened += size
-		return false
-	})
 	w := writeCertified(n.Head, n.Commit)
+	w.Count(depthFor(len(c.leaves)))
 	w.Count(len(ids))
 	for _, id := range ids {
-		bucket := c.buckets[bucketOf(id)]
+		index, _ := slices.BinarySearchFunc(c.leaves, id, locate)
+		index = min(index, len(c.leaves)-1) // for the ID of all ones, which no item has
 		w.Bytes(id[:])
-		w.Count(len(bucket) / entryBytes)
-		w.Bytes(bucket)
-		w.Bytes(c.tree.path(bucketOf(id)))
+		w.Count(index)
+		w.Bytes(c.leaves[index])
+		w.Bytes(c.tree.path(index))
 	}
 	return w.Buffer()
 }
@@ -94,17 +108,18 @@ type Verdict struct {
 
 // OpenVerdict decodes what Census.Verdict returned, and checks all of it.
 func OpenVerdict(encoded []byte, v Verifier) (*Verdict, error) {
-	const pathBytes = 32 * censusDepth
 	r := codec.NewReader(encoded)
 	head, commit := readCertified(&r)
 	verdict := &Verdict{head: head, heights: make(map[item.ID]uint64)}
-	for range r.Count("items", MaxInquiry, pathBytes) {
-		id := r.Hash()
-		bucket := r.Bytes(entryBytes * r.Count("entries", MaxVerdictBytes, entryBytes))
-		if climb(bucketOf(id), bucket, r.Bytes(pathBytes)) != head.Census {
+	depth := r.Index("depth", maxCensusDepth)
+	for range r.Count("items", MaxInquiry, hashBytes) {
+		id, index, count := r.Hash(), r.Index("leaf", 1<<depth), r.Byte()
+		leaf := append([]byte{count}, r.Bytes(leafBytes(int(count))-1)...)
+		if path := r.Bytes(hashBytes * depth); !r.OK() || locate(leaf, id) != 0 || climb(index, leaf, path) != head.Census {
 			r.Failf("the opening for item %v is not in census %d", id, head.Height)
+			break
 		}
-		verdict.heights[id] = heightIn(bucket, id[:])
+		verdict.heights[id] = heightIn(leaf[leafBytes(0):], id[:])
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: verdict: %w", ErrMalformed, err)
@@ -124,8 +139,8 @@ func (v *Verdict) Omits(id item.ID, expiry item.Time) bool {
 	return !opened && v.head.Closes(expiry)
 }
 
-func heightIn(bucket, id []byte) uint64 {
-	for entry := range slices.Chunk(bucket, entryBytes) {
+func heightIn(entries, id []byte) uint64 {
+	for entry := range slices.Chunk(entries, entryBytes) {
 		if height, found := bytes.CutPrefix(entry, id); found {
 			return binary.BigEndian.Uint64(height)
 		}

@@ -1,7 +1,9 @@
 package chain_test
 
 import (
+	"bytes"
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -83,12 +85,12 @@ func TestEachItemIsIncludedOnceAndItsFateIsToldTruly(t *testing.T) {
 	})
 }
 
-func TestAVerdictOpensNoMoreOnceItIsFull(t *testing.T) {
+func TestGroundIDsMakeNoVerdictLong(t *testing.T) {
 	const ground = 200
 	var bodies []byte
 	var ids []item.ID
 	for crumb := (item.Item{Kind: item.Transaction, Network: network.ID, Expiry: fixture.Now + 1}); len(ids) < ground; crumb.Nonce++ {
-		if body := fixture.Must(crumb.Encode()); body.ID()[0] == 0 && body.ID()[1] < 16 { // all in one bucket
+		if body := fixture.Must(crumb.Encode()); body.ID()[0] == 0 && body.ID()[1] < 16 {
 			bodies, ids = append(bodies, body...), append(ids, body.ID())
 		}
 	}
@@ -103,7 +105,7 @@ func TestAVerdictOpensNoMoreOnceItIsFull(t *testing.T) {
 	}
 }
 
-func TestAVerdictSpeaksOfAnItemHoweverFullItsBucketIs(t *testing.T) {
+func TestAVerdictSpeaksOfAnItemHoweverManyIDsAreNearIt(t *testing.T) {
 	const ground, segments = 250, 5
 	crumb := item.Item{Kind: item.Transaction, Network: network.ID, Expiry: fixture.Now + 1}
 	var crowd []*set.Segment
@@ -120,10 +122,29 @@ func TestAVerdictSpeaksOfAnItemHoweverFullItsBucketIs(t *testing.T) {
 	d := fixture.Must(draft(&ledger, fixture.Now, crowd...))
 	ledger.Apply(d.Head, d.Batch)
 	d = fixture.Must(draft(&ledger, fixture.Now+60_000))
-	var victim item.ID // of the same bucket
-	encoded := ledger.Apply(d.Head, d.Batch).Verdict(commits.Sign(&d.Block), []item.ID{victim})
-	_, known := fixture.Must(chain.OpenVerdict(encoded, commits)).Fate(victim, fixture.Now+1)
-	knownbug.Expect(t, 98, !known, "no verdict ends the story of an item whose bucket has %d others", ground*segments)
+	census, notice := ledger.Apply(d.Head, d.Batch), commits.Sign(&d.Block)
+	want := map[item.ID]uint64{{}: 0, {0xff}: 0}
+	for _, s := range crowd {
+		for _, id := range s.IDs() {
+			want[id] = 1
+			id[len(id)-1]--
+			want[id] = 0
+		}
+	}
+	for ids := range slices.Chunk(slices.Collect(maps.Keys(want)), chain.MaxInquiry) {
+		verdict := fixture.Must(chain.OpenVerdict(census.Verdict(notice, ids), commits))
+		for _, id := range ids {
+			if height, known := verdict.Fate(id, fixture.Now+1); !known || height != want[id] {
+				t.Fatalf("among %d others, item %v is told as at height %d, known: %v", ground*segments, id, height, known)
+			}
+		}
+	}
+	// Another leaf is as true, and lacks the item.
+	included, far := crowd[0].IDs()[0], item.ID{0xff, 1, 2, 3}
+	lie := bytes.Replace(census.Verdict(notice, []item.ID{far}), far[:], included[:], 1)
+	if _, err := chain.OpenVerdict(lie, commits); !errors.Is(err, chain.ErrMalformed) {
+		t.Errorf("the opening of another leaf gave %v", err)
+	}
 }
 
 func TestASettlementDoesNotSettleARival(t *testing.T) {

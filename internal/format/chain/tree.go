@@ -11,7 +11,7 @@ import (
 const hashBytes = len(item.Hash{})
 
 // A tree is a complete Merkle tree, in which node i has the children 2i and 2i+1.
-// A verifier always knows its depth, so a leaf needs no tag to tell it from an inner node.
+// A verifier knows its depth, or that no leaf is 64 bytes, so a leaf needs no tag to tell it from an inner node.
 type tree []item.Hash
 
 // depthFor returns the depth of the least tree with room for so many leaves.

@@ -19,7 +19,7 @@ import (
 
 const (
 	blocks, interval = 30, 4 * time.Second
-	// groundItems fill one bucket of a census, as far as a verdict will open it. Each takes 4,096 hashes to find.
+	// groundItems crowd one place in a census. Each takes 4,096 hashes to find.
 	groundItems = 1200
 	// groundExpiry is when they expired.
 	groundExpiry = fixture.Now - 60_000

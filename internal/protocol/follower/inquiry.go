@@ -12,9 +12,9 @@ import (
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
-// archiveBytes bounds a builder's censuses: about 100 s of them at rated load,
-// and 250 blocks at any load well below it.
-const archiveBytes = 96 << 20
+// archiveBytes bounds a builder's censuses: about 100 s of them at rated load.
+// At any load well below it, archiveBlocks bounds the notices that they keep alive.
+const archiveBytes, archiveBlocks = 96 << 20, 250
 
 // archive is the censuses that a builder has in memory, in the order that they are to go.
 type archive struct {
@@ -29,7 +29,7 @@ func (a *archive) addOld(f core.Finalized) { a.insert(0, f) }
 
 func (a *archive) insert(at int, f core.Finalized) {
 	a.censuses, a.bytes = slices.Insert(a.censuses, at, f), a.bytes+f.Census.Size()
-	for a.bytes > archiveBytes && len(a.censuses) > 1 {
+	for a.bytes > archiveBytes && len(a.censuses) > 1 || len(a.censuses) > archiveBlocks {
 		a.bytes -= a.censuses[0].Census.Size()
 		a.censuses = slices.Delete(a.censuses, 0, 1)
 	}
