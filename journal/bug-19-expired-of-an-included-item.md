@@ -8,24 +8,23 @@
 
 - Only a verdict says `expired`, and only as final. Past its expiry an item is `undecided`, at builders too. The code `expired` is for such a story alone; any other late item gets `expires_too_soon`, with a warning that an earlier copy may be included.
 - A builder makes any census again from its batches, and checks it against the head. It keeps batches for as long as a story can depend on them.
-- After a start, a relay has a builder search those batches before it tells a story that had not ended, and for 13 minutes before it says 404 or `lost`. An inclusion comes with evidence. Until then the answer is 503.
-- An answer that former builders signed comes with a trail of heads, up to one of the present builders. Without that, a relay that was wiped after a builder's replacement said 503 for minutes: conformance's `roster` showed it.
+- After a start, a relay has builders search those batches before it tells a story that had not ended, and for 13 minutes before it says 404 or `lost`. An inclusion comes with evidence. Until then the answer is 503.
+- That an item is in no batch *yet* can only be somebody's word, since no head commits to it. The relay takes it from over a third of the builders, each under the secret of its vouchers, and for that very search. Its own builder gathers those denials, and can only hold them back. One that comes late counts only if no batch has come since.
+- A relay that is sent an item, and lacks the tags that would show whether an earlier life saw it included, takes it and answers `undecided`. The story then waits for a search. It learns which notices it needs from a batch dated after its start, or from the builders' denials.
+- An old head in an answer comes with a trail of hashes: see [bug 97](bug-97-a-replaced-batch-ends-a-story.md).
 
-**Tests.** In `relay`: `TestAnItemIsExpiredOnlyByTheChainsVerdict`, `TestNoRelayTellsAClientToSignAnIncludedItemAgain`, `TestABuilderNeverSaysExpired`, `TestStoriesEndAfterALongAbsenceThoughTheBuilderHasRestarted` and `TestARelayOnAnOldOrEmptyDiskCatchesUpBeforeItAnswers`. Also `TestAWipedRelayAsksABuildersDiskBeforeItDeniesAnItem` in `node`, and `TestAVerdictOfFormerBuildersComesWithATrailOfHashes` in `follower`. The audit and conformance have lost their excuses.
+**Tests.** In `relay`: `TestAnItemIsExpiredOnlyByTheChainsVerdict`, `TestNoRelayTellsAClientToSignAnIncludedItemAgain`, `TestABuilderNeverSaysExpired`, `TestStoriesEndAfterALongAbsenceThoughTheBuilderHasRestarted` and `TestARelayOnAnOldOrEmptyDiskCatchesUpBeforeItAnswers`. Also `TestAWipedRelayAsksABuildersDiskBeforeItDeniesAnItem` in `node`, and `TestAVerdictOfFormerBuildersComesWithATrailOfHashes` in `follower`. Against liars: `TestNoBuilderMakesAWipedRelayDenyAnIncludedItem`, `TestNoPeerMakesAWipedRelayDenyAnIncludedItem`, `TestADenialThatIsHeldBackCountsOnlyIfNoBatchHasComeSince`, `TestAWipedRelayThatLacksTheNoticeDoesNotCallAnIncludedItemPending` and `TestAWipedRelayDoesNotCallPendingAnItemThatAnotherShardHadIncluded`. The audit and conformance have lost their excuses.
 `conformance/outside/run resends relay-long-away relays-forget` shows it no more.
 
-**Cost.** A new state, another code for late items, and new fields in Inquiry and Verdict. In a relay's first 13 minutes a 404 takes about a tick. A restarted relay says 503 of its open stories while no builder that has caught up can be reached. A builder keeps 790 s of batches at least, where it kept 260: 5.5 GB at the rated load, below the default. Inquiries may take half of one of its cores. To make a census again reads 130 s of batches; that was not timed at the rated load.
+**Cost.** A new state, another code for late items, and new fields in Inquiry and Verdict. In a relay's first 13 minutes a 404 takes about a tick. A restarted relay says 503 of its open stories unless over a third of the builders have caught up and can be reached. A search that finds an item absent is made by every builder, where it was made by one, and its answer has up to 22 bytes for each of a quorum; many relays restarting at once were not timed. In its first 130 s a relay answers `undecided` to new items too, and 503 of their stories, until the builders have answered; with shards it does so for each item that expires no later than one included before its start. A builder keeps 790 s of batches at least, where it kept 260: 5.5 GB at the rated load, below the default. Inquiries may take half of one of its cores. To make a census again reads 130 s of batches; that was not timed at the rated load.
 
-**Attacked.** Someone who did not write it found these, and mended the first two.
+**Attacked.** Someone who did not write it found these.
 
 - A relay on an old or empty disk answered `accepted` when it was sent an included item again, and the outside check had been loosened to allow that. The check is as it was. Such a submission now waits for a search, and gets 503 if none comes in time. The tags in the notices pick it out, so new items don't wait: `TestARelayThatHasForgottenAnIncludedItemDoesNotCallItPendingWhenItComesAgain`. Under the restored check, `relays-forget` broke promise 31 in 16 answers before that, and in none after, in one run each. For 130 s after a start, an item's check may also read up to 20 MB of tags; that was not timed.
 - A peer that answered one doubt of each inquiry was never left, so stories ended one a tick. Another is now asked: `TestAPeerThatDolesOutVerdictsIsNotTheOnlyOneAsked`.
-- [A replaced batch can end a story wrongly](bug-97-a-replaced-batch-ends-a-story.md), and [a crowded bucket can keep one from ending](bug-98-a-crowded-bucket.md).
+- A hostile builder or peer could make a restarted relay deny an included item, and one that lacked a notice called it `accepted`. The denials and `undecided` above mend those.
+- [A replaced batch could end a story wrongly](bug-97-a-replaced-batch-ends-a-story.md), and [a crowded bucket could keep one from ending](bug-98-a-crowded-bucket.md).
 
-**Still open.** Each of these has an expected failure. None makes a relay say `expired`.
-
-- That an item is in no batch *yet* is a builder's word, since no head commits to it. A hostile one, or a relay that passes it on, can make a restarted relay say 404, `lost` or pending: `TestNoBuilderMakesAWipedRelayDenyAnIncludedItem`.
-- A wiped relay that has yet to fetch the batch's notice, or whose item was included by way of another shard, still answers a resend with `accepted`, until a block settles that copy: `TestAWipedRelayThatLacksTheNoticeDoesNotCallAnIncludedItemPending`. It can't tell that item from a new one, and to refuse both would stop it whenever the builders are away.
-- An item that a lost batch may have had stays `undecided`, and a wiped relay says 404 of it. That goes with bug 26: `TestAfterALossAVerdictEndsEachStory` and `TestAWipedRelayDoesNotDenyAnItemOfALostBatch`.
+What a relay says of the items of a batch that every builder has lost goes with [bug 26](bug-26-a-final-batch-is-gone.md).
 
 **Tried, and not kept.** An ending that a search brought back first waited for a checkpoint, like any other. A client that had been told `final` then heard it again as not final. The next life would search again, so it now needs no disk. And findings first had only the items that were asked for, each with a commit and a leaf. A peer's allowance then gave a wiped relay about four stories a second, and conformance's `chain` left over 1,000 untold. Now they have the relay's other items of that batch too.

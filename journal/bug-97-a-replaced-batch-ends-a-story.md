@@ -1,10 +1,15 @@
-# Bug 97: a replaced batch can end a story wrongly (open)
+# Bug 97: a replaced batch could end a story wrongly
 
-**How it shows.** Builders lose their disks and replace a batch that was not yet witnessed, and a hostile one keeps the first. Minutes later it answers a restarted relay from that. The relay says `included`, finally, of an item that is in no batch of the chain.
-If the first batch was also dated later than the one that replaced it, which takes wrong clocks at a quorum of builders, the relay can say `expired` of an included item.
+**How it showed.** Builders lost their disks and replaced a batch that was not yet witnessed, and a hostile one kept the first. Minutes later it answered a restarted relay from that. The relay said `included`, finally, of an item that was in no batch of the chain.
+If the first batch was also dated later than the one that replaced it, the relay could say `expired` of an included item.
 
-**Cause.** A relay keeps 130 s of notices. It believes an older head by its commit, if its time fits those around it, and a replaced batch has both. Verdicts were always believed so. Findings, which came with [bug 19](bug-19-expired-of-an-included-item.md), let a single replaced batch do it.
+**Cause.** A relay keeps 130 s of notices. It believed an older head by its commit, if its time fitted those around it, and a replaced batch has both.
 
-**Test.** `TestNoBuilderEndsAStoryByABatchThatWasReplaced` is expected to fail, in both ways.
+**Fix.** A head ends a story only if it leads by hashes to one that is witnessed. The relay says in each inquiry how far down it knows them, and the builder sends the heads from there, 256 at a time. The relay keeps their hashes, so it pays for each once.
+That also serves for heads that former builders signed, and replaces the trail that those had.
 
-**Not tried.** An old head should lead by hashes to one that is witnessed. A trail could do that, but it grows with the relay's absence, and a builder reads a whole notice for each of its heads. A head that commits to all those before it would keep the evidence short.
+**Tests.** `TestNoBuilderEndsAStoryByABatchThatWasReplaced`, which failed in both ways before, `TestNoTrailLeadsToABatchThatWasReplaced` and `TestAStoryEndsByABatchThatIsSeveralTrailsAway`.
+
+**Cost.** A relay that has been away for over 130 s gets 232 bytes for each older block that it must pass, and the builder reads that block's notice. It keeps up to 8,192 hashes. A relay that had not seen a batch witnessed before a later notice was lost can't end a story by it.
+
+**Not chosen.** A head that commits to all before it would make the evidence shorter. But a builder that joins, or skips a lost batch, would need a snapshot to draft one.

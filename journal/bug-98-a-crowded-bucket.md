@@ -1,9 +1,11 @@
-# Bug 98: a crowded bucket keeps a story from ending (open)
+# Bug 98: a crowded bucket kept a story from ending
 
-**How it shows.** Anybody can have 1,229 items included whose IDs begin with the same 12 bits as another's, and which expire with it. If that one's segment is not settled before its expiry, its story stays `undecided` until it is forgotten. It never says anything false.
+**How it showed.** Anybody could have 1,229 items included whose IDs began with the same 12 bits as another's, and which expired with it. If that one's segment was not settled before its expiry, its story stayed `undecided` until it was forgotten.
 
-**Cause.** A verdict opens a whole bucket of the census, and leaves out any of over 48 KiB.
+**Cause.** A verdict opened a whole bucket of the census, and left out any of over 48 KiB.
 
-**Test.** `TestAVerdictSpeaksOfAnItemHoweverFullItsBucketIs` is expected to fail.
+**Fix.** A census is sorted by ID, and cut into leaves by count. Each names the range of IDs that it speaks for, so one leaf of at most 1,345 bytes answers for any item, and a verdict leaves none out.
 
-**Not tried.** A higher limit would only raise the price, and let a peer ask for megabytes. With each bucket sorted and under a tree of its own, two neighbours would show that an item is absent.
+**Test.** `TestAVerdictSpeaksOfAnItemHoweverManyIDsAreNearIt`. Its first form failed before.
+
+**Cost.** A builder sorts each census as it drafts a block, which was not timed. The census root is another.

@@ -23,7 +23,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [16](bug-16-a-deferred-cell.md) | a deferred cell was never asked of another builder | closed |
 | [17](bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | closed |
 | [18](bug-18-a-lost-batch-bars-other-items.md) | a lost batch barred up to 130 s of items that were never in it | open, in whole or part |
-| [19](bug-19-expired-of-an-included-item.md) | `expired` was said of included items | open, in whole or part |
+| [19](bug-19-expired-of-an-included-item.md) | `expired` was said of included items | closed |
 | [20](bug-20-verify-asks-one-question.md) | `verify` let the file choose the question | closed |
 | [21](bug-21-roster-request-decodes-to-gigabytes.md) | a stranger's request took gigabytes | closed |
 | [22](bug-22-turns-in-a-row.md) | builders whose turns were in a row held up the chain | closed |
@@ -101,8 +101,8 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [94](bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open, in whole or part |
 | [95](bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | open, in whole or part |
 | [96](bug-96-lost-on-a-builders-word.md) | a relay that had kept its disk said `lost` of included items | open, in whole or part |
-| [97](bug-97-a-replaced-batch-ends-a-story.md) | a replaced batch can end a story wrongly | open, in whole or part |
-| [98](bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | open, in whole or part |
+| [97](bug-97-a-replaced-batch-ends-a-story.md) | a replaced batch can end a story wrongly | closed |
+| [98](bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | closed |
 | [99](bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | open, in whole or part |
 | [100](bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open, in whole or part |
 | [101](bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refuse items while hostile ones flood | open, in whole or part |
