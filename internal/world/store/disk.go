@@ -122,7 +122,8 @@ func (d folder) read(name string) ([]byte, error) {
 	}
 	data := make([]byte, info.Size())
 	if _, err = io.ReadFull(file, data); errors.Is(err, syscall.EIO) {
-		if salvaged := salvage(file, d.join(name), data); !d.isOutage(name, salvaged, data) {
+		wasThere := d.syncs()
+		if salvaged := salvage(file, d.join(name), data); !isCorrupt(salvaged) || wasThere && !d.isOutage(name, data) && d.syncs() {
 			err = salvaged
 		}
 	}
@@ -154,11 +155,16 @@ func salvage(file vfs.File, path string, data []byte) error {
 	return nil
 }
 
+// syncs reports whether the disk is there. A read can't show that, since the cache may answer it.
+func (d folder) syncs() bool {
+	return errors.Join(d.write(probeFile, []byte{1}), d.remove(probeFile)) == nil
+}
+
 // isOutage tells a disk that reads nothing just now from a damaged file, which is in time deleted.
 // It is one if none of the file could be read, nor the start of the next few.
-func (d folder) isOutage(name string, salvaged error, data []byte) bool {
+func (d folder) isOutage(name string, data []byte) bool {
 	const probes = 4
-	if !isCorrupt(salvaged) || slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) {
+	if slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) {
 		return false
 	}
 	names, err := d.list("")

@@ -79,3 +79,31 @@ func TestADiskThatReadsNothingIsNotTakenForDamage(t *testing.T) {
 		t.Errorf("reading a batch: %v", err)
 	}
 }
+
+func TestAnOutageThatSparesWhatIsCachedIsNotTakenForDamage(t *testing.T) {
+	for name, cached := range map[string]func(errorfs.Op) bool{
+		"another file":  func(op errorfs.Op) bool { return strings.HasSuffix(op.Path, batchName(2)) },
+		"its last page": func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileReadAt && op.Offset == 4<<10 },
+	} {
+		away := false
+		batches := fixture.Must(OpenBatches(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			reads := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
+			if away && (reads && !cached(op) || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+				return syscall.EIO
+			}
+			return nil
+		})), dir))
+		defer batches.Close()
+		if err := errors.Join(batches.Put(1, slices.Repeat([]byte{1}, 6<<10)), batches.Put(2, []byte("two"))); err != nil {
+			t.Fatal(err)
+		}
+		away = true
+		if _, err := batches.Get(1); isDamage(err) || !errors.Is(err, syscall.EIO) {
+			t.Errorf("with %s in the cache: %v", name, err)
+		}
+		away = false
+		if _, err := batches.Get(1); err != nil {
+			t.Errorf("once the disk is back: %v", err)
+		}
+	}
+}
