@@ -4,10 +4,17 @@
 
 **Cause.** A relay already called its own address to find a twin, but only reported it.
 
-**Fix.** The one whose call is answered by the other refuses items. It calls again every 10 s, and takes over when the other has gone. Test: `TestOfTwoRelaysWithOneKeyOnlyTheOneAtItsAddressAccepts`.
+**Fix.** The process at the roster's address is the relay. One whose call is answered by another refuses items, calls again every 10 s, and takes over when the other has gone.
+One that can't reach that address, as behind a NAT, has three peers call it and say which run answered. Until one of them answers, its last finding stands, so one failed call is no longer taken for the twin's end. It accepts nothing before the first finding.
 
-**Cost.** A relay that is started beside its old process at another address refuses for up to 10 s after that has stopped.
+**Tests.** `TestOfTwoRelaysWithOneKeyOnlyTheOneAtItsAddressAccepts`, and `TestARelayThatCannotReachItsTwinAcceptsNothing`, which failed before the peers called.
 
-**Still open.** A twin that can't reach that address accepts: `TestARelayThatCannotReachItsTwinAcceptsNothing` is expected to fail. Refusing whenever the call fails would stop every relay that can't reach itself through its NAT. One that was running first accepts until its next call, and both go on taking each other's links. Not tried: having peers tell a relay that they have seen its twin.
+**Cost.** A relay that is started beside its old process at another address refuses for up to 10 s after that has stopped. One that can't call itself makes up to six more handshakes each time, and waits for the first of those as it starts. If nobody at all can reach it at its address, a hostile peer can make it refuse.
 
-**Attacked.** Someone who did not write it read it and ran its tests. One call that fails is taken for the twin's end, so the displaced one then accepts until it calls again: that is the open case too.
+**Still open.** The address must tell them apart. `TestOfTwinsThatTheirAddressDoesNotTellApartOnlyOneAccepts` is expected to fail.
+
+- If it leads each side of a cut to its own twin, each sees just what a lone relay sees in that cut, where it must accept. No fix is possible that keeps that promise.
+- If it leads to neither, both accept. To refuse then would stop every relay that takes no calls.
+- If it moves to a new process, the old one accepts until its next call, which comes when it loses a link, and at most every 10 s. For the new one to wait out a lease would delay every start.
+
+**Attacked.** Someone who did not write it read the first fix and ran its tests, and found that one failed call ended the refusal.

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/app"
+	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -103,7 +104,8 @@ func (r *relayRole) apply(effect core.Effect) bool {
 
 // tend heeds twins and the operator, and tries the disk once a tick while any write fails, since no client may come to a relay that is not ready.
 func (r *relayRole) tend() {
-	r.relay.Displace(r.host.Displaced())
+	place := r.host.Place()
+	r.relay.Displace(place == p2p.Displaced, place == p2p.Unsure)
 	select {
 	case <-r.opts.HandOn:
 		r.log.Info("taking no more items until it is restarted")

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
@@ -32,29 +33,56 @@ func TestOfTwoRelaysWithOneKeyOnlyTheOneAtItsAddressAccepts(t *testing.T) {
 	w.eventually("the twin to take over", other.Ready)
 }
 
-func TestARelayThatCannotReachItsTwinAcceptsNothing(t *testing.T) {
-	w := newNetwork(t)
-	w.start(1, vfs.NewMem())
-	w.start(theBuilder, vfs.NewMem())
-	reaching := func(only string) func(*Options) {
-		return func(o *Options) {
-			o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-				if address != only {
-					return nil, errors.New("no route")
-				}
-				return w.dial(ctx, address)
+// routed lets a node dial only some addresses, each of which leads to the listener that it names.
+func (w *network) routed(routes map[string]string) func(*Options) {
+	return func(o *Options) {
+		o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if routes[address] == "" {
+				return nil, errors.New("no route")
 			}
+			return w.dial(ctx, routes[address])
 		}
 	}
-	listed, _ := w.start(0, vfs.NewMem(), reaching(w.Genesis.Relays[1].Address))
-	w.submit(listed)
-	other, _ := w.start(0, vfs.NewMem(), unlisted, reaching(w.Genesis.Builders[0].Address))
+}
+
+func (w *network) reaching(only genesis.Node) func(*Options) {
+	address := w.Genesis.Member(only).Address
+	return w.routed(map[string]string{address: address})
+}
+
+// acceptsBesideItsTwin waits for a relay to accept an item, or to say that it has a twin.
+func (w *network) acceptsBesideItsTwin(relay *client.Node) bool {
 	var err error
 	w.eventually("its acceptance, or its word that it has a twin", func(ctx context.Context) error {
-		if err = w.offer(ctx, other); err != nil && !strings.Contains(fixture.Must(other.Status(t.Context())).NotReady, "another process") {
+		if err = w.offer(ctx, relay); err != nil && !strings.Contains(fixture.Must(relay.Status(w.t.Context())).NotReady, "another process") {
 			return err
 		}
 		return nil
 	})
-	knownbug.Expect(t, 39, err == nil, "both processes accept items")
+	return err == nil
+}
+
+func TestARelayThatCannotReachItsTwinAcceptsNothing(t *testing.T) {
+	w := newNetwork(t)
+	w.start(1, vfs.NewMem())
+	w.start(theBuilder, vfs.NewMem())
+	listed, stop := w.start(0, vfs.NewMem(), w.reaching(1))
+	w.submit(listed)
+	other, _ := w.start(0, vfs.NewMem(), unlisted, w.reaching(theBuilder))
+	if w.acceptsBesideItsTwin(other) {
+		t.Error("both processes accept items")
+	}
+	stop()
+	w.eventually("the twin to take over", other.Ready)
+}
+
+func TestOfTwinsThatTheirAddressDoesNotTellApartOnlyOneAccepts(t *testing.T) {
+	w := newNetwork(t)
+	w.start(1, vfs.NewMem())
+	w.start(theBuilder, vfs.NewMem())
+	home, peer, builder := w.Genesis.Member(0).Address, w.Genesis.Member(1).Address, w.Genesis.Member(theBuilder).Address
+	first, _ := w.start(0, vfs.NewMem(), w.routed(map[string]string{home: home, peer: peer}))
+	w.submit(first)
+	second, _ := w.start(0, vfs.NewMem(), unlisted, w.routed(map[string]string{home: "elsewhere:1", builder: builder}))
+	knownbug.Expect(t, 39, w.acceptsBesideItsTwin(second), "the address leads each to itself, and both accept items")
 }

@@ -44,6 +44,7 @@ type Relay struct {
 	stories    stories
 	draining   bool
 	displaced  bool
+	unplaced   bool
 	started    bool
 	remembers  bool // it has caught up once, so it knows its own column, and accepting takes no more than that
 	startedAt  time.Duration
@@ -153,9 +154,9 @@ func (r *Relay) Tally() *witness.Tally { return r.mesh.Tally() }
 // Drain makes the relay refuse new items, and go on with the rest.
 func (r *Relay) Drain() { r.draining = true }
 
-// Displace says whether another process has this relay's key, at its address in the roster. Both would
+// Displace says whether another process has this relay's key, at its address in the roster, or that is yet to be seen. Both would
 // give their segments the same names, and peers keep one of each, so this one then accepts nothing.
-func (r *Relay) Displace(displaced bool) { r.displaced = displaced }
+func (r *Relay) Displace(displaced, unsure bool) { r.displaced, r.unplaced = displaced, unsure }
 
 // Drained reports whether every item that was accepted has gone out to the peers.
 func (r *Relay) Drained() bool { return len(r.unfolded) == 0 && len(r.requests) == 0 }
@@ -191,6 +192,8 @@ func (r *Relay) notReady() string {
 		return "its clock is behind the time of the last batch"
 	case r.namesRunOut():
 		return "it may have used the names of the coming ticks"
+	case r.unplaced:
+		return "it has yet to find out who is at its address in the roster"
 	}
 	return ""
 }

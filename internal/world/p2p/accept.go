@@ -38,8 +38,10 @@ func (h *Host) greet(raw net.Conn) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		switch {
-		case c.peer == h.cfg.Self:
+		case c.peer == h.cfg.Self, c.service == pingService:
 			c.close()
+		case c.service == callBackService:
+			h.tasks.Go(func() { h.callBack(c) })
 		case c.service == linkService:
 			h.adopt(c)
 		default:

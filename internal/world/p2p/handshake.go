@@ -37,6 +37,7 @@ func (r Refusal) Error() string { return string(r) }
 type conn struct {
 	peer    genesis.Node
 	key     item.Hash // that it proved
+	run     run
 	began   time.Time // its handshake
 	dialled bool      // by this end
 	service string
@@ -217,6 +218,6 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 	if members.seats[peer].MemberKey == theirs.Key.Hash() { // a successor is no twin
 		s.twins.note(peer, theirs.Run, c.began, c.dialled)
 	}
-	c.peer, c.key, c.version, c.column = peer, theirs.Key.Hash(), agreed, theirs.Column
+	c.peer, c.key, c.run, c.version, c.column = peer, theirs.Key.Hash(), theirs.Run, agreed, theirs.Column
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 
-// linkService names the protocol of a link, the only one that relays speak.
+// linkService names the protocol of a link, the only one in which relays send messages.
 const linkService = "link"
 
 // maxCalls bounds one builder's connections to another's services. A few are
@@ -39,9 +39,9 @@ func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net
 }
 
 func (h *Host) offers(peer genesis.Node) []string {
-	offered := []string{linkService}
+	offered := []string{linkService, pingService}
 	if h.cfg.Genesis.IsRelay(peer) {
-		return offered
+		return append(offered, callBackService)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

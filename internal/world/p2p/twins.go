@@ -1,16 +1,31 @@
 package p2p
 
 import (
+	"context"
+	"io"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
 // seekEvery spaces out a node's calls to itself, each of which costs two handshakes' CPU.
 const seekEvery = 10 * time.Second
+
+const (
+	// maxCallers are asked to call a relay that can't call itself, and linkPause is how often it looks for the first.
+	maxCallers = 3
+	linkPause  = 50 * time.Millisecond
+	// askAgain is for when none of them answers.
+	askAgain = 2 * time.Second
+
+	callBackService = "call-back"
+	pingService     = "ping" // ends with its handshake
+)
 
 // A run is one start of a node: a random number, which it signs in each hello.
 type run [16]byte
@@ -22,14 +37,25 @@ type twins struct {
 	self genesis.Node
 	own  run
 
-	mu     sync.Mutex
-	peers  map[genesis.Node]*runs // at most the roster
-	sought time.Time
-	owed   bool // another call, as soon as one may be made
-	met    bool // another run has answered the call that is under way
-	// displaced is whether another run answered the last call, and so is the one that the roster lists.
-	displaced bool
+	mu      sync.Mutex
+	peers   map[genesis.Node]*runs // at most the roster
+	sought  time.Time
+	owed    bool // another search, as soon as one may be made
+	seeking bool
+	met     bool // another run has answered the call that is under way
+	called  bool // somebody has reached this run since that began
+	place   Place
 }
+
+// A Place says whether a process is the one that the roster means by its key.
+type Place uint8
+
+// The places.
+const (
+	Unsure     Place = iota // its first search has not ended
+	Unrivalled              // it is at its address in the roster, or nobody is known to be
+	Displaced               // another run is there
+)
 
 type runs struct {
 	current, previous run
@@ -45,6 +71,7 @@ func (t *twins) note(peer genesis.Node, r run, began time.Time, dialled bool) {
 		t.peers[peer] = new(runs)
 	}
 	p, now := t.peers[peer], time.Now()
+	t.called = t.called || !dialled && (peer != t.self || r == t.own)
 	switch {
 	case peer == t.self:
 		if r != t.own {
@@ -64,27 +91,117 @@ func (t *twins) note(peer genesis.Node, r run, began time.Time, dialled bool) {
 // Of two twins, at most one listens there, and the handshake shows each to the other.
 func (h *Host) SeekTwin() { h.seekTwin(true) }
 
-// Displaced reports whether another process with this node's key is at its address in the roster.
-// It also makes the calls that are due, so a node that cares asks often.
-func (h *Host) Displaced() bool { return h.seekTwin(false) }
+// Place also makes the calls that are due, so a node that cares asks often.
+func (h *Host) Place() Place { return h.seekTwin(false) }
 
-func (h *Host) seekTwin(wanted bool) (displaced bool) {
+func (h *Host) seekTwin(wanted bool) Place {
 	t := h.handshaker.twins
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.owed = t.owed || wanted || t.displaced; !t.owed || time.Since(t.sought) < seekEvery {
-		return t.displaced
+	if t.place == Unsure && t.called {
+		t.place = Unrivalled
 	}
-	t.sought, t.owed = time.Now(), false
+	if t.owed = t.owed || wanted || t.place == Displaced; !t.owed || t.seeking || time.Since(t.sought) < seekEvery {
+		return t.place
+	}
+	t.sought, t.owed, t.seeking, t.met, t.called = time.Now(), false, true, false, false
 	h.tasks.Go(func() {
-		if c, err := h.connect(h.ctx, t.self, linkService, wire.Column{}); err == nil {
-			c.close() // the other end has turned it away already
+		found := h.whoIsAtHome()
+		for found == Unsure && h.cfg.Genesis.IsRelay(t.self) && !t.wasCalled() && wait.For(h.ctx, askAgain) {
+			found = h.whoIsAtHome() // a call that fails is not the twin's end
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.displaced, t.met = t.met, false
+		switch t.seeking = false; {
+		case t.met:
+			t.place = Displaced
+		case t.called:
+			t.place = Unrivalled
+		case found != Unsure:
+			t.place = found
+		}
 	})
-	return t.displaced
+	return t.place
+}
+
+func (t *twins) wasCalled() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.called
+}
+
+// whoIsAtHome calls the node's own address. Not every relay can reach that, so it then has some peers call.
+// A hostile one may lie, but is not heeded if any call reaches this run.
+func (h *Host) whoIsAtHome() (found Place) {
+	t := h.handshaker.twins
+	if c, err := h.connect(h.ctx, t.self, linkService, wire.Column{}); err == nil {
+		c.close() // the other end has turned it away already
+		return Unrivalled
+	}
+	if !h.cfg.Genesis.IsRelay(t.self) {
+		return Unsure
+	}
+	var peers []genesis.Node
+	for len(peers) == 0 && wait.For(h.ctx, linkPause) {
+		peers = h.somePeers()
+	}
+	answers := make(chan Place, len(peers))
+	for _, peer := range peers {
+		go func() { answers <- h.haveCalled(peer) }()
+	}
+	for range peers {
+		found = max(found, <-answers)
+	}
+	return found
+}
+
+// somePeers lists a few that the node has had links with, and first those that it still has.
+func (h *Host) somePeers() []genesis.Node {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	peers := slices.Collect(maps.Keys(h.links))
+	for peer := range h.spacings {
+		if h.links[peer] == nil {
+			peers = append(peers, peer)
+		}
+	}
+	return peers[:min(len(peers), maxCallers)]
+}
+
+func (h *Host) haveCalled(peer genesis.Node) Place {
+	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
+	defer cancel()
+	c, err := h.connect(ctx, peer, callBackService, wire.Column{})
+	if err != nil {
+		return Unsure
+	}
+	defer c.close()
+	defer context.AfterFunc(ctx, c.close)()
+	var answered run
+	if _, err := io.ReadFull(c.stream, answered[:]); err != nil {
+		return Unsure
+	}
+	if answered == (run{}) || answered == h.handshaker.twins.own {
+		return Unrivalled
+	}
+	return Displaced
+}
+
+// callBack tells a relay which run answers at its address, or zeros. It costs this node no more handshakes than the relay.
+func (h *Host) callBack(c *conn) {
+	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
+	defer cancel()
+	defer c.close()
+	defer context.AfterFunc(ctx, c.close)()
+	var answered run
+	if home, err := h.connect(ctx, c.peer, pingService, wire.Column{}); err == nil {
+		if home.close(); home.key == c.key { // a successor is no twin
+			answered = home.run
+		}
+	}
+	if _, err := c.stream.Write(answered[:]); err == nil {
+		_, _ = c.stream.Read(make([]byte, 1)) // until it hangs up, since closing first could cut the answer short
+	}
 }
 
 // Twins lists in order the nodes, this one included, that have been seen running twice at once since a time.
