@@ -32,10 +32,13 @@ func (r *Relay) looksBack() bool {
 }
 
 // earlierNotices lists those that the relay has of the batches from before its start that could include an item.
-// It is blind if they are not all of those, or have only its own shard's tags.
+// It is blind if they are not all of those, or have only its own shard's tags, or it doesn't know the time.
 func (r *Relay) earlierNotices(body item.Body) (notices []*chain.Notice, blind bool) {
-	if !r.looksBack() || !r.unsure(body.ID()) {
+	if !r.unsure(body.ID()) {
 		return nil, false
+	}
+	if blind = !r.mesh.Clock().Trusted(); !r.looksBack() {
+		return nil, blind
 	}
 	f, expiry, past := r.mesh.Follower(), body.Expiry(), r.hindsight
 	for _, n := range f.AllKept() {

@@ -139,3 +139,14 @@ func TestARelayThatCannotTellANewItemFromAnIncludedOneTakesItAndFindsOut(t *test
 		t.Errorf("with every notice, the answer is %+v, %v", a.Story, a.Refusal)
 	}
 }
+
+func TestARelayOnAnOldDiskCallsNoIncludedItemPendingBeforeItIsReady(t *testing.T) {
+	for ticks := range 6 {
+		s := newSaga(t)
+		body := lasting(s.Stage, 6*time.Second)
+		s.forgetting(body, false)
+		s.starve(new(wire.Notice))
+		s.Ticks(ticks)
+		s.wantNotPending(body, "after its expiry")
+	}
+}
