@@ -10,13 +10,13 @@
 - A builder makes any census again from its batches, and checks it against the head. It keeps batches for as long as a story can depend on them.
 - After a start, a relay has builders search those batches before it tells a story that had not ended, and for 13 minutes before it says 404 or `lost`. An inclusion comes with evidence. Until then the answer is 503.
 - That an item is in no batch *yet* can only be somebody's word, since no head commits to it. The relay takes it from over a third of the builders, each under the secret of its vouchers, and for that very search. Its own builder gathers those denials, and can only hold them back. One that comes late counts only if no batch has come since.
-- A relay that is sent an item, and lacks the tags that would show whether an earlier life saw it included, takes it and answers `undecided`. The story then waits for a search. It learns which notices it needs from a batch dated after its start, or from the builders' denials.
+- A relay that is sent an item, and lacks the tags that would show whether an earlier life saw it included, takes it and answers `undecided`. It says so until a search or a notice tells. It learns which notices it needs from a batch dated after its start, or from the builders' denials.
 - An old head in an answer comes with a trail of hashes: see [bug 97](bug-97-a-replaced-batch-ends-a-story.md).
 
 **Tests.** In `relay`: `TestAnItemIsExpiredOnlyByTheChainsVerdict`, `TestNoRelayTellsAClientToSignAnIncludedItemAgain`, `TestABuilderNeverSaysExpired`, `TestStoriesEndAfterALongAbsenceThoughTheBuilderHasRestarted` and `TestARelayOnAnOldOrEmptyDiskCatchesUpBeforeItAnswers`. Also `TestAWipedRelayAsksABuildersDiskBeforeItDeniesAnItem` in `node`, and `TestAVerdictOfFormerBuildersComesWithATrailOfHashes` in `follower`. Against liars: `TestNoBuilderMakesAWipedRelayDenyAnIncludedItem`, `TestNoPeerMakesAWipedRelayDenyAnIncludedItem`, `TestADenialThatIsHeldBackCountsOnlyIfNoBatchHasComeSince`, `TestAWipedRelayThatLacksTheNoticeDoesNotCallAnIncludedItemPending` and `TestAWipedRelayDoesNotCallPendingAnItemThatAnotherShardHadIncluded`. The audit and conformance have lost their excuses.
 `conformance/outside/run resends relay-long-away relays-forget` shows it no more.
 
-**Cost.** A new state, another code for late items, and new fields in Inquiry and Verdict. In a relay's first 13 minutes a 404 takes about a tick. A restarted relay says 503 of its open stories unless over a third of the builders have caught up and can be reached. A search that finds an item absent is made by every builder, where it was made by one, and its answer has up to 22 bytes for each of a quorum; many relays restarting at once were not timed. In its first 130 s a relay answers `undecided` to new items too, and 503 of their stories, until the builders have answered; with shards it does so for each item that expires no later than one included before its start. A builder keeps 790 s of batches at least, where it kept 260: 5.5 GB at the rated load, below the default. Inquiries may take half of one of its cores. To make a census again reads 130 s of batches; that was not timed at the rated load.
+**Cost.** A new state, another code for late items, and new fields in Inquiry and Verdict. In a relay's first 13 minutes a 404 takes about a tick. A restarted relay says 503 of its open stories unless over a third of the builders have caught up and can be reached. A search that finds an item absent is made by every builder, where it was made by one, and its answer has up to 22 bytes for each of a quorum; many relays restarting at once were not timed. In its first 130 s a relay answers `undecided` to new items too, until the builders have answered; with shards it does so for each item that expires no later than one included before its start. A builder keeps 790 s of batches at least, where it kept 260: 5.5 GB at the rated load, below the default. Inquiries may take half of one of its cores. To make a census again reads 130 s of batches; that was not timed at the rated load.
 
 **Attacked.** Someone who did not write it found these.
 

@@ -4,6 +4,8 @@ from record import NEVER, Story
 
 from .facts import CLOCK_SLACK, REFUSALS, aged, group
 
+HORIZON = 130  # seconds
+
 REJECTIONS = {
     "forged": (422, "bad_proof"), "borrowed-proof": (422, "bad_proof"), "altered": (422, "bad_proof"),
     "wrong-network": (422, "wrong_network"), "truncated": (400, "truncated"), "oversized": (413, "oversized"),
@@ -67,13 +69,21 @@ def _lie(facts, story):
         return "it is of another item"
     if answer["state"] == "included":
         return None if answer["height"] == (batch.height if batch else facts.unseen.get(story.id)) else "the chain disagrees"
-    if answer["state"] in ("expired", "undecided") and story.answered + CLOCK_SLACK < expiry:
+    if answer["state"] in ("expired", "undecided") and story.answered + CLOCK_SLACK < expiry and not _finding_out(facts, story):
         return "it expired early"
     if answer["state"] == "expired" and (batch or story.id in facts.unseen or not answer["final"] or not facts.record.chained):
         return "it is expired without the chain's verdict"
     if answer["final"] and answer["state"] != ("expired" if facts.record.chained else "undecided"):
         return "it is final and wrong"
     return None
+
+
+def _finding_out(facts, story):
+    """Whether it is of an item that a relay took as undecided, as it may for a horizon after its start."""
+    return facts.record.chained and story.answer["state"] == "undecided" and not story.answer["final"] and any(
+        s.relay == story.relay and s.status == 200 and s.answer["state"] == "undecided" and s.sent <= story.answered
+        and any(life.start <= s.answered and s.sent <= life.start + HORIZON for life in facts.lives[s.relay])
+        for s in facts.sent[story.id])
 
 
 def expired_means_never_included(facts):

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -43,6 +44,7 @@ type Generator struct {
 
 	mu       sync.Mutex
 	accepted []scenario.Send
+	unsure   sync.Map // by Seq: those that a relay which had just started took as undecided
 
 	// provers has a place for each send that is being proven. One that waits for a
 	// place holds no proof yet, so falling behind costs no memory, and leaves cores for the replies.
@@ -95,8 +97,11 @@ func (g *Generator) submit(ctx context.Context, relay *client.Node, send scenari
 		WroteRequest: func(httptrace.WroteRequestInfo) { written.Store(true) },
 	})
 	answer := record.Answer{Seq: send.Seq, Sent: g.Clock.Now()}
-	_, err = relay.Submit(ctx, body, itemProof)
+	receipt, err := relay.Submit(ctx, body, itemProof)
 	answer.Answered = g.Clock.Now()
+	if receipt.State == client.StateUndecided {
+		g.unsure.Store(send.Seq, true)
+	}
 	answer.Outcome, answer.Code = classify(err)
 	g.Recorder.Answer(answer)
 	if answer.Outcome != record.Unanswered && written.Load() {
@@ -153,6 +158,9 @@ func (g *Generator) ask(ctx context.Context, send scenario.Send) bool {
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	told, err := g.Relays[genesis.Node(send.Relay)].Story(ctx, g.Items.Body(send, g.Clock.Start()).ID())
+	if _, unsure := g.unsure.Load(send.Seq); unsure && told.State == client.StateUndecided && item.TimeOf(time.Now()) < told.Expiry {
+		return true // it has not given the item up, but is still finding out, as with a 503
+	}
 	if problem := client.AsProblem(err); err == nil || problem != nil && problem.Status == http.StatusNotFound {
 		g.Recorder.Story(record.Story{
 			Seq: send.Seq, Asked: g.Clock.Now(), State: states[told.State], Final: told.Final, Height: told.Height,

@@ -43,6 +43,8 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	story, known := r.stories.tell(id)
 	switch s := r.stories.byID[id]; {
 	case known && (!s.inherited || s.Final || s.decidedBy != nil):
+	case known && s.doubted && (s.pending() || s.State == core.StateUndecided):
+		return s.undecided(), true, nil
 	case !known && (!r.remembers || r.recovering != nil): // peers may yet bring it back
 		return core.Story{}, false, ErrCatchingUp
 	case r.cfg.Genesis.BlockInterval() == 0:

@@ -69,7 +69,7 @@ func (r *Relay) sealedSinceStart(n *chain.Notice) bool {
 // doubt has a search clear the story of an item that the relay took blind.
 func (ss *stories) doubt(id item.ID) {
 	if s, ok := ss.byID[id]; ok && s.pending() {
-		s.inherited = true
+		s.inherited, s.doubted = true, true
 	}
 }
 
@@ -77,9 +77,14 @@ func (ss *stories) doubt(id item.ID) {
 func (r *Relay) receipt(q *request) core.Story {
 	story, known := r.stories.tell(q.id)
 	if s := r.stories.byID[q.id]; known && q.blind && s.inherited && s.pending() {
-		story.State = core.StateUndecided
+		s.doubted = true
+		return s.undecided()
 	}
 	return story
+}
+
+func (s *story) undecided() core.Story {
+	return core.Story{ID: s.ID, State: core.StateUndecided, Expiry: s.Expiry}
 }
 
 // tagged is for a task, since a horizon has 20 MB of tags at rated load.

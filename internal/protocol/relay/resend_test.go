@@ -131,6 +131,11 @@ func TestARelayThatCannotTellANewItemFromAnIncludedOneTakesItAndFindsOut(t *test
 	if a := s.resend(s.Body(2)); a.Refusal != nil || a.Story.State != core.StateUndecided {
 		t.Errorf("the answer is %+v, %v", a.Story, a.Refusal)
 	}
+	s.starve(new(wire.Verdict))
+	s.resend(s.Body(4))
+	if said, _ := s.hear(s.Body(4), 3); !slices.Equal(said, []core.State{core.StateUndecided}) {
+		t.Errorf("while no builder answers, the relay says %q", said)
+	}
 	s.Intercept = nil
 	if _, last := s.hear(s.Body(2), 20); last.Height != s.included[s.Body(2).ID()] || !last.Final {
 		t.Errorf("the item is in batch %d, and the story is %+v", s.included[s.Body(2).ID()], last)
