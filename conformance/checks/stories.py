@@ -4,7 +4,7 @@ from record import NEVER, Story
 
 from .facts import CLOCK_SLACK, REFUSALS, aged, group
 
-HORIZON = 130  # seconds
+HORIZON = 130_000  # ms
 
 REJECTIONS = {
     "forged": (422, "bad_proof"), "borrowed-proof": (422, "bad_proof"), "altered": (422, "bad_proof"),
