@@ -16,7 +16,7 @@ KNOWN_BUGS = {
     "rating-40": {84: {21}},
     "every-copy-of-a-vote-is-lost": {90: {44}},
     "all-wake-ahead": {13: {3, 5, 14, 15, 23, 35}},
-    "relays-forget": {25: {9}, 19: {31}},
+    "relays-forget": {25: {9}},
     "all-builders-wiped": {26: {28, 35}},
     "all-builders-rolled-back": {26: {28, 35}},
     "builders-old-and-empty": {26: {28, 33}},
