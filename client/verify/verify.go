@@ -159,7 +159,7 @@ func (v *Verifier) Inclusion(file []byte, of item.ID) (Inclusion, error) {
 	if id != of {
 		return Inclusion{}, fmt.Errorf("it is evidence for item %v, and not %v", id, of)
 	}
-	return Inclusion{id, head.Height, head.Time, j.Finality}, nil
+	return Inclusion{id, head.Height, head.Date(), j.Finality}, nil
 }
 
 // Coverage checks a builder's evidence of coverage, and returns the one or more items that its proof covers. They may never be included.

@@ -8,6 +8,7 @@ from .codec import Reader, require
 
 FIXED = struct.Struct(">QqqIIqQqQq32s32s32s32s32s")
 EXTENDED = 1 << 31  # added to the builder once the roster has changed
+LEAPT = 1 << 30  # added to the items if the head has a leap, which begins with the batch's date
 IN_FORCE_AFTER = 12  # ticks, for a relay's entry
 
 
@@ -35,7 +36,12 @@ def read_head(final_batch):
         file.uint()
         grants = dict(_grants(Reader(file.raw(file.uint()))))
         file.raw(32)
-    return Head(blake3(final_batch[start:file.at]), parent, height, time, items, loss_height, loss_time, bar_time, grants)
+    if items & LEAPT:
+        time, *_ = (file.int() for _ in range(6))
+        file.uint()
+        for _ in range(2 * file.uint()):
+            file.int()
+    return Head(blake3(final_batch[start:file.at]), parent, height, time, items & ~LEAPT, loss_height, loss_time, bar_time, grants)
 
 
 def _grants(reader):

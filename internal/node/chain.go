@@ -41,6 +41,7 @@ type chainSeat struct {
 
 	// lead is how far the machine's time is ahead of the steady clock, in milliseconds.
 	lead    atomic.Int64
+	watch   atomic.Pointer[chain.Watch]
 	hearsay atomic.Pointer[comet.Hearsay]
 	curtain curtain
 	// currentUntil is when, by the steady clock, what it has heard of the chain gets too old to go by.
@@ -54,6 +55,7 @@ type chainSeat struct {
 func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	c = &chainSeat{builderRole: b}
 	c.hearsay.Store(new(comet.Hearsay))
+	c.watch.Store(&chain.Watch{Since: b.now().Wall})
 	c.lead.Store(int64(b.now().Wall) - b.now().Steady.Milliseconds())
 	dir := filepath.Join(b.opts.Dir, "chain")
 	if c.notices, err = store.OpenBatches(b.opts.FS, filepath.Join(dir, "notices")); err != nil {
@@ -74,6 +76,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		Tick: b.opts.Genesis.Tick(), Relays: c, Shards: b.opts.Genesis.ShardCount(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
 		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage, Now: c.time,
+		Watch: func() chain.Watch { return *c.watch.Load() },
 	}
 	if b.opts.Order != nil {
 		cfg.Order = app.NewOrderer(b.opts.Order, b.watchApp()).Order
@@ -105,6 +108,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 // machine's time, which peers have confirmed and the wall clock may contradict.
 func (c *chainSeat) follow(f *follower.Follower) {
 	now, tally := c.now(), c.builder.Tally()
+	c.watch.Store(new(c.builder.Watch()))
 	c.lead.Store(int64(c.builder.Time(now)) - now.Steady.Milliseconds())
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
 	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady(), Unsurveyed: tally.Unsurveyed()})
@@ -189,7 +193,7 @@ func (c *chainSeat) Part(ctx context.Context, height uint64, shard int, except [
 
 // Finalized implements validator.Pool.
 func (c *chainSeat) Finalized(n *chain.Notice, census *chain.Census) {
-	c.log.Info("finalized", "height", n.Height(), "items", n.Head.Items, "builder", n.Head.Builder, "age", c.time().Sub(n.Head.Time))
-	c.curtain.decided(c.feed, client.Batch{Height: n.Height(), Time: n.Head.Time, Items: int(n.Head.Items)}, c.batches.Has(n.Height()))
+	c.log.Info("finalized", "height", n.Height(), "items", n.Head.Items, "builder", n.Head.Builder, "age", c.time().Sub(n.Head.Date()))
+	c.curtain.decided(c.feed, client.Batch{Height: n.Height(), Time: n.Head.Date(), Items: int(n.Head.Items)}, c.batches.Has(n.Height()))
 	c.post(core.Finalized{Notice: n, Census: census})
 }

@@ -77,7 +77,7 @@ func amend(r *roster.Roster, head Head, certificate []byte) (*roster.Roster, err
 	}
 	return r.With(&roster.Amendment{
 		Number: head.Roster, Height: head.Height, Time: head.Time, Head: head.Hash(),
-		From: g.Tick().At(head.Time) + roster.LeadTicks, Grants: grants, Certificate: roster.Hold(certificate),
+		From: g.Tick().At(head.Date()) + roster.LeadTicks, Grants: grants, Certificate: roster.Hold(certificate),
 	}), nil
 }
 

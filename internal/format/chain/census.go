@@ -26,8 +26,8 @@ const (
 	fullBytes = 256 << 10
 )
 
-// Census lists every included item that expired after the previous batch's
-// time and no later than this one's. It is immutable.
+// Census lists every included item whose expiry a batch closes: nearly always,
+// after the previous batch's time and no later than this one's. It is immutable.
 //
 // No later batch can include such an item, so whatever the census leaves out
 // has expired for good. That is how a relay learns the fate of an item whose
@@ -154,6 +154,3 @@ func (v *Verdict) Fate(id item.ID, expiry item.Time) (height uint64, known bool)
 	height, known = v.heights[id]
 	return height, known && v.head.Closes(expiry) && (height != 0 || expiry > v.head.Lost.Until)
 }
-
-// Closes reports whether this is the first batch too late for an item with that expiry.
-func (h Head) Closes(expiry item.Time) bool { return h.Previous < expiry && expiry <= h.Time }

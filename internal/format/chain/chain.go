@@ -77,7 +77,7 @@ const MaxAge set.Ticks = 2
 // dates its block ahead instead. That is no help if the way itself takes longer than a block may be old. Then
 // it may be as old as the way is long, by a tick more for each failed round, or the chain would halt and its items expire.
 func (p Proposal) Timely(tick set.Cadence) bool {
-	age, allowance := p.Arrived.Sub(p.Head.Time), tick.Of(MaxAge)
+	age, allowance := p.Arrived.Sub(p.Head.Date()), tick.Of(MaxAge)
 	return p.Endorsed || -allowance <= age && age <= max(allowance, min(p.Delay, allowance+tick.Of(set.Ticks(p.Round))))
 }
 

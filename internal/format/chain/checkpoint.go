@@ -20,7 +20,7 @@ var ErrOtherChain = errors.New("the checkpoint is of another chain")
 type Checkpoint struct {
 	Height uint64
 	Time   item.Time // the head's
-	AsOf   item.Time // the moment: the head's time, unless somebody knows that the chain stood still for longer
+	AsOf   item.Time // the moment: the head's date, unless somebody knows that the chain stood still for longer
 	Head   item.Hash
 
 	Amendments uint32    // up to and including this block's
@@ -112,5 +112,5 @@ func (t Trust) follow(certificate []byte, commits Verifier, now item.Time) (Trus
 	if err := t.Verifier(commits, now).Verify(n.Head, n.Commit); err != nil {
 		return t, err
 	}
-	return t.After(n), nil
+	return t.After(n).Dated(now), nil
 }

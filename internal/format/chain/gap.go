@@ -21,13 +21,19 @@ import (
 func (h Head) Loss() Loss { return Loss{h.Height, h.LastExpiry} }
 
 // LossBelow is what it would lose with the batch before, as far as this head tells.
-func (h Head) LossBelow() Loss { return Loss{h.Height - 1, min(h.LastExpiry, h.Previous.Add(Horizon))} }
+// Only one with a leap can come after items that outlive the horizon of Previous.
+func (h Head) LossBelow() Loss {
+	if h.Leap.Date != 0 {
+		return Loss{h.Height - 1, h.LastExpiry}
+	}
+	return Loss{h.Height - 1, min(h.LastExpiry, h.Previous.Add(Horizon))}
+}
 
 // Exceeds reports whether a loss gives up anything that another doesn't.
 func (l Loss) Exceeds(other Loss) bool { return l.Height > other.Height || l.Until > other.Until }
 
 // NeedsTags reports whether the batch after this one depends on which items some earlier ones included.
-func (h Head) NeedsTags(of Loss) bool { return of.Height > 0 && of.Until > h.Time }
+func (h Head) NeedsTags(of Loss) bool { return of.Height > 0 && h.needs(of) }
 
 // lack is each extent that a gap or a blank has had, the least last.
 type lack []Loss
@@ -50,14 +56,14 @@ func (l *lack) narrow(head Head, known bool) {
 }
 
 // choose returns what a draft says: the given loss if nothing is lacked, or else a proposer's if it may be conceded.
-func (l lack) choose(lacked, last, claimed Loss) Loss {
+func (l lack) choose(by Head, lacked, last, claimed Loss) Loss {
 	switch {
 	case lacked == Loss{}:
-		return last
-	case slices.Contains(l, claimed):
+		return by.bound(last)
+	case slices.ContainsFunc(l, func(had Loss) bool { return by.bound(had) == claimed }):
 		return claimed
 	}
-	return lacked
+	return by.bound(lacked)
 }
 
 // Skip passes over a finalized batch that is not to be had. The notices are those that could be, from
@@ -72,7 +78,7 @@ func (l *Ledger) Skip(head Head, notices ...*Notice) {
 
 // Gap returns the batches that the ledger lacks, if that matters and the chain has not given them up, or else the zero value.
 func (l *Ledger) Gap() Loss {
-	if gap := l.gaps.now(); gap.Height > l.tip.Lost.Height && gap.Until > l.tip.Time {
+	if gap := l.gaps.now(); gap.Height > l.tip.Lost.Height && l.tip.needs(gap) {
 		return gap
 	}
 	return Loss{}

@@ -1,10 +1,10 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -25,12 +25,12 @@ const (
 // ErrUnfit means that no batch may be made of a set, or at a time.
 var ErrUnfit = errors.New("not fit for the next batch")
 
-// Ledger is the chain's whole state: the included items that have not expired.
+// Ledger is the chain's whole state: the included items whose expiries are not closed.
 // It follows from the batches within Horizon of the tip, so a builder that
 // joins needs those, and no snapshot. The zero value is the ledger at genesis.
 //
 // It may have had to skip a batch. The invariant is that it has every included
-// item that expires after the tip's time and its own blank, or that item's tag, and drafts no other.
+// item whose expiry is open and after its own blank, or that item's tag, and drafts no other.
 type Ledger struct {
 	tip          Head
 	gaps, blanks lack        // since it last skipped a batch
@@ -60,28 +60,29 @@ type Draft struct {
 }
 
 // Draft derives the next batch from an aggregate, whose cutoff becomes its
-// time. It does not check the proof, and does not change what the ledger has.
+// date and its time. It does not check the proof, and does not change what the ledger has.
 func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
 	return l.DraftWith(Head{}, network, limits, builder, a)
 }
 
 // DraftWith is Draft with another head's idea of what is lost and barred, which it takes if it has had that idea itself.
+// It takes that head's time too, if it has one: see [Watch].
 func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
-	items, err := l.measure(limits, a)
+	at := cmp.Or(claimed.Time, a.Cutoff)
+	items, err := l.measure(limits, at, a)
 	if err != nil {
 		return nil, err
 	}
-	head := Head{
-		Height: l.tip.Height + 1, Time: a.Cutoff, Previous: l.tip.Time, LastExpiry: l.tip.LastExpiry,
-		Lost: l.gaps.choose(l.Gap(), l.tip.Lost, claimed.Lost), Barred: l.blanks.choose(l.Blank(), Loss{}, claimed.Barred),
-		Builder: uint32(builder), Root: a.Statement().Root, Roster: l.tip.Roster,
-	}
+	head := l.tip.next(at, a.Cutoff)
+	head.Lost = l.gaps.choose(l.tip, l.Gap(), l.tip.Lost, claimed.Lost) // its census may close what a run included
+	head.Barred = l.blanks.choose(head, l.Blank(), Loss{}, claimed.Barred)
+	head.Builder, head.Root, head.Roster = uint32(builder), a.Statement().Root, l.tip.Roster
 	if l.tip.Height > 0 {
 		head.Parent, head.Amendment = l.tip.Hash(), l.tip.lastAmendment()
 	}
 	l.drafted = l.census(head)
 	head.Census = l.drafted.Root()
-	b := &batch.Batch{Network: network, Height: head.Height, Builder: builder, Time: head.Time, Proof: a.Proof}
+	b := &batch.Batch{Network: network, Height: head.Height, Builder: builder, Time: head.Date(), Proof: a.Proof}
 	taken := make(map[item.ID]struct{}, items)
 	settler := settler{printer: printerFor(head.Root), barring: head.bars()}
 	for _, row := range a.Set.Rows() {
@@ -92,7 +93,7 @@ func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, bu
 			b.Parts = append(b.Parts, batch.NewPart(s, func(id item.ID, body item.Body) bool {
 				position++
 				if head.tooLateFor(body.Expiry()) {
-					if body.Expiry() > head.Time {
+					if body.Expiry() > head.Date() && !head.Closed(body.Expiry()) {
 						deferred.Add(s.Name().Origin)
 					}
 					return false
@@ -132,11 +133,9 @@ func (l *Ledger) includedAt(id item.ID, expiry item.Time) uint64 {
 }
 
 // measure counts an aggregate's items, and checks it against a batch's limits.
-func (l *Ledger) measure(limits Limits, a proof.Aggregate) (items int, err error) {
-	// A settlement counts heights back in 16 bits, which this keeps within Horizon.
-	const minGap = Horizon/math.MaxUint16 + time.Millisecond
-	if a.Cutoff < l.tip.Time.Add(minGap) {
-		return 0, fmt.Errorf("%w: time %d is not after the last batch's, %d", ErrUnfit, a.Cutoff, l.tip.Time)
+func (l *Ledger) measure(limits Limits, at item.Time, a proof.Aggregate) (items int, err error) {
+	if at < l.tip.Time.Add(minGap) || at > a.Cutoff {
+		return 0, fmt.Errorf("%w: time %d is not after the last batch's, %d, or is after its date, %d", ErrUnfit, at, l.tip.Time, a.Cutoff)
 	}
 	segments := 0
 	for s := range a.Set.Segments() {
@@ -157,7 +156,7 @@ func Fits(s *set.Segment, at item.Time) bool { return !s.IsStub() && s.Expiry() 
 func (l *Ledger) census(head Head) *Census {
 	c := new(Census)
 	for _, in := range l.live {
-		if head.Lost.Height < in.height && in.expiry <= head.Time {
+		if head.Lost.Height < in.height && head.Closed(in.expiry) {
 			c.add(in.id, in.height)
 		}
 	}
@@ -173,9 +172,11 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	if census == nil || census.Root() != head.Census {
 		census = l.census(head)
 	}
-	l.live = slices.DeleteFunc(l.live, func(in inclusion) bool { return in.expiry <= head.Time })
-	maps.DeleteFunc(l.heights, func(file item.Time, _ map[item.ID]uint64) bool { return file < fileOf(head.Time) })
-	l.recalled = slices.DeleteFunc(l.recalled, func(r recalled) bool { return r.until <= head.Time })
+	l.live = slices.DeleteFunc(l.live, func(in inclusion) bool { return head.Closed(in.expiry) })
+	maps.DeleteFunc(l.heights, func(file item.Time, _ map[item.ID]uint64) bool {
+		return file < fileOf(head.Time) || fileOf(head.Leap.Closing.After) < file && file < fileOf(head.Leap.Closing.Until)
+	})
+	l.recalled = slices.DeleteFunc(l.recalled, func(r recalled) bool { return !head.needs(Loss{r.height, r.until}) })
 	l.tip, l.drafted = head, nil
 	l.live = l.include(l.live, head.Height, b)
 	if census.Root() != head.Census {
@@ -184,14 +185,14 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	return census
 }
 
-// include files those of a batch's items that are still alive, and appends them to a list.
+// include files those of a batch's items whose expiries are open, and appends them to a list.
 func (l *Ledger) include(list []inclusion, height uint64, b *batch.Batch) []inclusion {
 	if l.heights == nil {
 		l.heights = make(map[item.Time]map[item.ID]uint64)
 	}
 	for id, body := range b.Items() {
 		expiry := body.Expiry()
-		if expiry <= l.tip.Time {
+		if l.tip.Closed(expiry) {
 			continue
 		}
 		file := fileOf(expiry)

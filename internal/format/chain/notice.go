@@ -19,13 +19,13 @@ var ErrMalformed = errors.New("chain data is malformed")
 
 // Head is the part of a block that a commit vouches for directly. It binds all the rest.
 type Head struct {
-	Height   uint64 // from 1
-	Time     item.Time
+	Height   uint64    // from 1
+	Time     item.Time // every expiry up to it is closed; it always rises, and is the batch's date unless Leap has one
 	Previous item.Time // the Time of the batch before, or 0
 	Builder  uint32    // the index of the one that sealed it
 	Items    uint32    // how many the batch includes
 
-	// LastExpiry is the latest of any item that this batch or an earlier one included, or 0.
+	// LastExpiry is the latest of any item that this batch or an earlier one included, or 0. It leaves out what the end of a far run has closed.
 	LastExpiry item.Time
 	// Lost is the latest batch that the builders have had to go on without. No census denies what could be in it.
 	// Barred is the latest of which they still lack the tags too. This batch includes nothing that could be in it, but a later one may.
@@ -42,6 +42,8 @@ type Head struct {
 	Amendment item.Hash // the hash of the last earlier head that has one, or zeros
 
 	Order item.Hash // of the batch's order, or zeros for the default
+
+	Leap Leap
 }
 
 // A Loss is a finalized batch, with all below it, that the builders have given up.
@@ -50,12 +52,15 @@ type Loss struct {
 	Until  item.Time // no item of that batch, or of an earlier one, expires after this
 }
 
-// HeadBytes is the length of an encoded head, with the default order, until the roster first changes.
+// HeadBytes is the length of an encoded head, with the default order and no leap, until the roster first changes.
 const HeadBytes = 8*8 + 2*4 + 5*32
 
 // extended is the bit of an encoded Builder that says that Roster and the two fields after it follow the rest.
-// In Items, it says that Order comes last.
+// In Items, it says that Order comes next.
 const extended = 1 << 31
+
+// leapt is the bit of an encoded Items that says that Leap comes after all of those.
+const leapt = 1 << 30
 
 // fixedHead is the part of a head that is always encoded.
 type fixedHead struct {
@@ -68,10 +73,12 @@ type fixedHead struct {
 }
 
 // Statement is what the batch's proof is about.
-func (h Head) Statement() set.Statement { return set.Statement{Root: h.Root, Cutoff: h.Time} }
+func (h Head) Statement() set.Statement { return set.Statement{Root: h.Root, Cutoff: h.Date()} }
 
 // tooLateFor reports whether the batch may not include an item with that expiry.
-func (h Head) tooLateFor(expiry item.Time) bool { return expiry <= max(h.Time, h.Barred.Until) }
+func (h Head) tooLateFor(expiry item.Time) bool {
+	return expiry <= max(h.Date(), h.Barred.Until) || h.Closed(expiry)
+}
 
 func (h Head) bars() bool { return h.Barred != Loss{} }
 
@@ -87,6 +94,9 @@ func (h Head) Append(b []byte) []byte {
 	if h.Ordered() {
 		fixed.Items |= extended
 	}
+	if h.Leap != (Leap{}) {
+		fixed.Items |= leapt
+	}
 	b, _ = binary.Append(b, binary.BigEndian, fixed) // fails only on a type with no fixed size
 	w := codec.AppendTo(b)
 	if h.Roster > 0 {
@@ -97,6 +107,9 @@ func (h Head) Append(b []byte) []byte {
 	}
 	if h.Ordered() {
 		w.Bytes(h.Order[:])
+	}
+	if h.Leap != (Leap{}) {
+		h.Leap.write(&w)
 	}
 	return w.Buffer()
 }
@@ -115,7 +128,7 @@ func ParseHead(b []byte) (Head, error) {
 func ReadHead(r *codec.Reader) Head {
 	var f fixedHead
 	_, _ = binary.Decode(r.Bytes(HeadBytes), binary.BigEndian, &f) // the reader reports a head that is cut short
-	h := Head{f.Height, f.Time, f.Previous, f.Builder &^ extended, f.Items &^ extended, f.LastExpiry, f.Lost, f.Barred, f.Root, f.Included, f.Settlement, f.Census, f.Parent, 0, "", item.Hash{}, item.Hash{}}
+	h := Head{f.Height, f.Time, f.Previous, f.Builder &^ extended, f.Items &^ (extended | leapt), f.LastExpiry, f.Lost, f.Barred, f.Root, f.Included, f.Settlement, f.Census, f.Parent, 0, "", item.Hash{}, item.Hash{}, Leap{}}
 	if f.Builder&extended != 0 {
 		if h.Roster = uint32(r.Index("roster", math.MaxInt32)); h.Roster == 0 {
 			r.Failf("a head is extended for a roster that has not changed")
@@ -127,6 +140,9 @@ func ReadHead(r *codec.Reader) Head {
 		if h.Order = r.Hash(); !h.Ordered() {
 			r.Failf("a head is extended for the default order")
 		}
+	}
+	if f.Items&leapt != 0 {
+		h.Leap = readLeap(r)
 	}
 	return h
 }

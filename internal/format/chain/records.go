@@ -34,7 +34,7 @@ func Recount(r Records, expiry item.Time) (*Notice, *Census) {
 	first, last, _ := r.Span()
 	height := first + uint64(sort.Search(int(last+1-first), func(i int) bool {
 		n := r.Notice(first + uint64(i))
-		return n != nil && n.Head.Time >= expiry
+		return n != nil && n.Head.Closed(expiry)
 	}))
 	if height > last {
 		return nil, nil
@@ -44,9 +44,13 @@ func Recount(r Records, expiry item.Time) (*Notice, *Census) {
 		return nil, nil
 	}
 	var earlier [][]inclusion // newest first
-	for height--; height >= first; height-- {
+	before := r.Notice(height - 1)
+	for height--; height >= first && before != nil; height-- {
+		if at := r.Notice(height); at != nil && before.Head.Bygone(at.Head, 0) {
+			break
+		}
 		b := r.Batch(height)
-		if b == nil || b.Time.Add(Horizon) <= n.Head.Previous {
+		if b == nil {
 			break
 		}
 		var closed []inclusion
@@ -98,7 +102,7 @@ type Lookup struct {
 func LookUp(r Records, ids []item.ID, earliest item.Time) (l Lookup) {
 	since := earliest.Add(-Horizon)
 	first, last, current := r.Span()
-	heights, err := r.Heights(ids, since)
+	heights, err := r.Heights(ids, since.Add(-Horizon)) // a search ends at the first date before that, and dates may have fallen back
 	if err != nil {
 		return l
 	}
@@ -144,7 +148,7 @@ func reachesBack(r Records, first, last uint64, since item.Time) bool {
 		return true
 	}
 	oldest, newest := r.Notice(first), r.Notice(last)
-	return oldest != nil && oldest.Head.Previous < since || newest != nil && newest.Head.Lost.Height+1 >= first
+	return oldest != nil && oldest.Head.Previous < since && oldest.Head.LossBelow().Until < since.Add(Horizon) || newest != nil && newest.Head.Lost.Height+1 >= first
 }
 
 // writeFound adds to the items that were asked for some others that came through the same relays. One that

@@ -54,7 +54,7 @@ type recalled struct {
 }
 
 func recall(s *Settlement) recalled {
-	r := recalled{s.head.Height, s.head.Root, min(s.head.LastExpiry, s.head.Time.Add(Horizon)), make(map[tag]struct{})}
+	r := recalled{s.head.Height, s.head.Root, min(s.head.LastExpiry, s.head.Date().Add(Horizon)), make(map[tag]struct{})}
 	for _, row := range s.rows {
 		for t := range slices.Chunk(row.tags, tagBytes) {
 			r.tags[tag(t)] = struct{}{}

@@ -128,9 +128,17 @@ func (t Trust) After(n *Notice) Trust {
 	return next
 }
 
-// Checkpoint returns the one that vouches for a head, as of its own time.
+// Dated returns the trust as of its head's date, if that has come. After a long outage it is far beyond the head's time.
+func (t Trust) Dated(now item.Time) Trust {
+	if t.certified != nil && t.certified.Head.Date() < now.Add(MaxDrift) {
+		t.AsOf = max(t.AsOf, t.certified.Head.Date())
+	}
+	return t
+}
+
+// Checkpoint returns the one that vouches for a head, as of its own date.
 func (h Head) Checkpoint() Checkpoint {
-	return Checkpoint{h.Height, h.Time, h.Time, h.Hash(), h.Roster, h.lastAmendment()}
+	return Checkpoint{h.Height, h.Time, h.Date(), h.Hash(), h.Roster, h.lastAmendment()}
 }
 
 // Amended returns the trust after the last amendment of a roster that OpenAmendment returned, if its head is to be believed.

@@ -147,7 +147,7 @@ type proposer struct {
 func (p proposer) Propose(ctx context.Context, lead time.Duration) (*chain.Block, error) {
 	block, err := p.App.Propose(ctx, lead)
 	if err == nil {
-		p.notes.add(time.Now(), Note{Kind: Sealed, Claimed: block.Head.Time})
+		p.notes.add(time.Now(), Note{Kind: Sealed, Claimed: block.Head.Date()})
 	}
 	return block, err
 }

@@ -52,7 +52,7 @@ func (b *Builder) propose(e core.Propose) {
 		why = "" // it has nobody to catch up with, and nobody to leave its turn to
 	}
 	if why == "" && b.mesh.Leapt() && !b.holdsALiveItem() {
-		// The chain's time never goes back. An item that is alive shows that some client's clock agrees, and without one nobody is waiting.
+		// A false date misleads whoever reads it. An item that is alive shows that some client's clock agrees, and without one nobody is waiting.
 		why = "its clock is far beyond the last batch, and no item bears that time out"
 	}
 	if b.proposing {

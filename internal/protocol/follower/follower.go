@@ -314,7 +314,7 @@ func (h *Follower) tooOld(height uint64) bool {
 
 // spent reports whether a notice is of no more use. Blocks that clear a backlog come sooner than the interval, so a horizon may have more than the window.
 func (h *Follower) spent(head chain.Head) bool {
-	return h.tooOld(head.Height) && (head.Time.Add(chain.Horizon) <= h.tip.Head.Time || h.tip.Height()-head.Height >= maxKept)
+	return h.tooOld(head.Height) && (h.tip.Head.Bygone(head, 0) || h.tip.Height()-head.Height >= maxKept)
 }
 
 func (h *Follower) awaited(height uint64) bool {

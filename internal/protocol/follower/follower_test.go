@@ -117,8 +117,8 @@ func (t *town) tick(times int) {
 		}
 		for _, n := range t.nodes {
 			n.Tick(max(t.now, t.ledger.Tip().Time))
-			n.Inquire(func(closed item.Time) []follower.Doubt {
-				return slices.DeleteFunc(slices.Clone(n.doubts), func(d follower.Doubt) bool { return d.Expiry > closed })
+			n.Inquire(func(tip chain.Head) []follower.Doubt {
+				return slices.DeleteFunc(slices.Clone(n.doubts), func(d follower.Doubt) bool { return !tip.Closed(d.Expiry) })
 			})
 		}
 		for ; len(t.queue) > 0; t.queue = t.queue[1:] {

@@ -70,11 +70,11 @@ type inquiry struct {
 
 // Inquire asks about the earliest doubts that a finalized batch has closed,
 // unless an inquiry is under way. A relay calls it once a tick.
-func (h *Follower) Inquire(doubts func(closed item.Time) []Doubt) {
+func (h *Follower) Inquire(doubts func(closedBy chain.Head) []Doubt) {
 	if h.tip == nil || h.ticks < h.idleUntil {
 		return
 	}
-	open := slices.DeleteFunc(doubts(h.tip.Head.Time), func(d Doubt) bool { return d.Expiry <= h.after })
+	open := slices.DeleteFunc(doubts(h.tip.Head), func(d Doubt) bool { return d.Expiry <= h.after })
 	if len(open) == 0 {
 		h.after, h.idleUntil = 0, h.ticks+restTicks
 		return
@@ -188,7 +188,7 @@ func (h *Follower) conclude(q *inquiry, verdict *chain.Verdict) {
 	h.after = min(q.doubts[len(q.doubts)-1].Expiry, q.doubts[0].Expiry.Add(h.genesis.BlockInterval()))
 	// A doubt that a loss leaves open is there at every pass, and must not take with it any that can be answered.
 	if first := q.doubts[0].Expiry; verdict != nil && verdict.Head().Closes(first) {
-		h.after = min(h.after, verdict.Head().Time)
+		h.after = min(h.after, max(first, verdict.Head().Settled()))
 	} else if until := h.tip.Head.Lost.Until; first <= until {
 		h.after = min(h.after, until)
 	}

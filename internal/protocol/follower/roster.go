@@ -127,7 +127,7 @@ func (h *Follower) amendmentChecked(c Checked) Outcome {
 		c.from.unread = nil
 		return h.disbelieved(c, c.from.pulledAt)
 	}
-	h.trust = amended.After(h.tip)
+	h.trust = amended.After(h.tip).Dated(h.now)
 	h.pullAmendment()
 	return Outcome{}
 }

@@ -16,7 +16,7 @@ func (h *Follower) Trust() chain.Trust { return h.trust }
 // Adopt takes what another part of the node believes: its disk, its operator or its engine.
 func (h *Follower) Adopt(t chain.Trust) {
 	merged, err := h.trust.Merge(t)
-	if h.trust = merged.After(h.tip); err != nil {
+	if h.trust = merged.After(h.tip).Dated(h.now); err != nil {
 		h.fork = cmp.Or(h.fork, err.Error())
 	}
 }

@@ -64,7 +64,7 @@ func (h *Follower) admit(n *chain.Notice) bool {
 	if n.Height() > h.tip.Height() {
 		h.tip, h.tipAt = n, h.ticks
 	}
-	h.trust = h.trust.After(n)
+	h.trust = h.trust.After(n).Dated(h.now)
 	return true
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // BuilderWait is the ticks for which a starting node waits to hear the time from builders.
@@ -109,7 +110,7 @@ func (m *Mesh) TryJump(seconded bool) bool {
 		return false
 	}
 	m.jumpedAt = cmp.Or(m.jumpedAt, m.ticks)
-	backAtTheChain := m.Leapt() && m.now.Wall.Sub(m.follower.Tip().Head.Time) <= chain.Horizon
+	backAtTheChain := m.Leapt() && m.now.Wall.Sub(m.follower.Tip().Head.Date()) <= chain.Horizon
 	return backAtTheChain || m.ticks-m.jumpedAt >= trialTicks
 }
 
@@ -125,6 +126,21 @@ func (m *Mesh) OnTrial() bool { return m.jumpedAt != 0 && m.ticks-m.jumpedAt <= 
 // InDoubt reports whether the time, though peers may confirm it, is too unsure to tell anybody that an item is dead.
 func (m *Mesh) InDoubt() bool { return m.Leapt() || m.OnTrial() }
 
+// Watch is what the node can vouch for of the chain's time.
+func (m *Mesh) Watch() chain.Watch {
+	return chain.Watch{Since: m.clock.At(m.clock.SetAt()), Anchored: m.anchoredAt > m.clock.SetAt()}
+}
+
+// anchor notes a batch that has closed all up to its date, if that is one which the clock has read since it was set.
+func (m *Mesh) anchor(head chain.Head) {
+	if head.Time == head.Date() && m.Watch().Since <= head.Time && !m.TooEarlyFor(head.Time) {
+		m.anchoredAt = m.now.Steady
+	}
+}
+
+// TooEarlyFor reports whether a batch's date or time is further ahead of the node's clock than two right ones allow.
+func (m *Mesh) TooEarlyFor(t item.Time) bool { return t > m.Time().Add(m.cadence.Of(2*chain.MaxAge)) }
+
 // Kept is how long the node's time has gone by its steady clock alone.
 func (m *Mesh) Kept() time.Duration { return m.clock.Kept(m.now.Steady) }
 
@@ -133,5 +149,5 @@ func (m *Mesh) Kept() time.Duration { return m.clock.Kept(m.now.Steady) }
 // The doubt ends with the next batch, or when it has lasted as long as a story can wait for its ending.
 func (m *Mesh) Leapt() bool {
 	tip := m.follower.Tip()
-	return tip != nil && m.clock.At(m.clock.SetAt()).Sub(tip.Head.Time) > chain.Horizon && m.Kept() < core.StoryRetention
+	return tip != nil && m.clock.At(m.clock.SetAt()).Sub(tip.Head.Date()) > chain.Horizon && m.Kept() < core.StoryRetention
 }

@@ -19,7 +19,8 @@ func (m *Mesh) Tally() *witness.Tally { return m.tally }
 // Finalized takes a batch that this builder has from the chain itself.
 func (m *Mesh) Finalized(e core.Finalized) {
 	m.follower.Finalized(e)
-	m.settle(e.Notice.Settlement)
+	m.anchor(e.Notice.Head)
+	m.settle(e.Notice)
 	m.reseat()
 }
 
@@ -31,7 +32,7 @@ func (m *Mesh) Followered(e follower.Checked) follower.Outcome {
 		m.peers.Convict(outcome.Offender, outcome.Offence)
 	}
 	if outcome.Notice != nil {
-		m.settle(outcome.Notice.Settlement)
+		m.settle(outcome.Notice)
 	}
 	m.reseat()
 	return outcome
@@ -40,7 +41,7 @@ func (m *Mesh) Followered(e follower.Checked) follower.Outcome {
 // settleAgain goes through every notice that is kept.
 func (m *Mesh) settleAgain() {
 	for _, n := range m.follower.AllKept() {
-		m.settle(n.Settlement)
+		m.settle(n)
 	}
 }
 
@@ -53,8 +54,13 @@ type settling struct {
 	rows []chain.SettledRow
 }
 
-func (m *Mesh) settle(s *chain.Settlement) {
-	m.settling = append(m.settling, settling{s, s.Rows()})
+// settle passes over a batch whose date has leapt, and has not come by this node's clock. It may have
+// left out items that are alive, so its segments are carried again. The ledger knows which of their items are repeats.
+func (m *Mesh) settle(n *chain.Notice) {
+	if n.Head.Time < n.Head.Date() && m.TooEarlyFor(n.Head.Date()) {
+		return
+	}
+	m.settling = append(m.settling, settling{n.Settlement, n.Settlement.Rows()})
 	m.Settle(settledInStep)
 }
 

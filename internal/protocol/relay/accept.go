@@ -111,6 +111,9 @@ func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.B
 			}
 			return rejection
 		}
+		if tip := r.mesh.Follower().Tip(); tip != nil && tip.Head.RulesOut(body.Expiry(), r.mesh.Time()) {
+			return core.Reject(core.CodeExpiresSoon, "wrong clocks once took the chain past this item's expiry, %d, so no batch can include it; others may still do. %s", body.Expiry(), mayBeIncluded)
+		}
 		if until := r.lostUntil(); body.Expiry() <= until {
 			return core.Refuse(core.CodeNotReady, "the chain has lost a batch and its notice, which may have had this item, and until that notice turns up it includes none that expires by %d; this one expires at %d", until, body.Expiry())
 		}

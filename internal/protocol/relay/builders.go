@@ -117,7 +117,7 @@ func (r *Relay) sentInTime(p *peers.Peer) bool {
 func (r *Relay) forgiveInAHalt() {
 	interval := r.cfg.Genesis.BlockInterval()
 	halt, tip := 2*interval+r.cfg.Genesis.Tick().Of(haltedAfter), r.mesh.Follower().Tip()
-	if interval > 0 && (tip == nil || tip.Head.Time.Add(halt) < r.mesh.Time()) {
+	if interval > 0 && (tip == nil || tip.Head.Date().Add(halt) < r.mesh.Time()) {
 		r.mesh.Peers().Forgive(halt)
 	}
 }

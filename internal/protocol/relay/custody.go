@@ -64,12 +64,23 @@ func (r *Relay) keeps(s *set.Segment) bool {
 		return false
 	case r.mesh.Follower().Settling(s) != nil:
 		r.endStories(s) // it was not live when its notice came
-		return false
+		return !r.outlived() && r.leftOpen(s)
 	case r.outlived() && !r.mesh.Pool().Current(s.Name().Row()):
 		r.stories.giveUp(ids, r.mesh.Time())
 		return false
 	}
 	return true
+}
+
+// leftOpen reports whether a settled segment has an item that only its batch's date kept out. That date may be false.
+func (r *Relay) leftOpen(s *set.Segment) bool {
+	settled, tip := r.mesh.Follower().Settling(s).Head, r.mesh.Follower().Tip().Head
+	for _, body := range s.Items() {
+		if body.Expiry() <= settled.Date() && !tip.Closed(body.Expiry()) {
+			return true
+		}
+	}
+	return false
 }
 
 // adopt makes live the relay's own segments, under a proof that it has verified, whose rows have come and whose cells are unknown.

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/protocol/builder"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/item"
@@ -26,6 +27,7 @@ type timed struct {
 	ledger   chain.Ledger
 	last     core.Finalized
 	included map[item.ID]bool
+	twice    bool // some item was included
 	proposer genesis.Node
 }
 
@@ -43,9 +45,10 @@ func (s *timed) seconds(n int) {
 		s.Post(s.proposer, core.Propose{Request: 1})
 		s.Ticks(1)
 		for _, p := range stage.Effects[core.Proposed](s.Nodes[s.proposer]) {
-			if d, err := s.ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate); p.Refusal == nil && err == nil {
+			if d, err := s.ledger.DraftWith(chain.Head{Time: s.Nodes[s.proposer].Machine.(*builder.Builder).Watch().Time(s.ledger.Tip(), p.Aggregate.Cutoff)}, s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate); p.Refusal == nil && err == nil {
 				s.last = core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block), Census: s.ledger.Apply(d.Head, d.Batch)}
 				for id := range d.Batch.Items() {
+					s.twice = s.twice || s.included[id]
 					s.included[id] = true
 				}
 				s.tellBuilders()
@@ -263,8 +266,8 @@ func TestAMomentsJumpOfEveryWallClockDatesNoBatch(t *testing.T) {
 	if code := answer(t)(s.Submit(1, lasting(s.Stage, 10*time.Second))); code != core.CodeNotReady {
 		t.Errorf("a valid item got %q", code)
 	}
-	if tip := s.ledger.Tip(); tip.Time > s.Time() {
-		t.Fatalf("batch %d is dated %v ahead", tip.Height, tip.Time.Sub(s.Time()))
+	if tip := s.ledger.Tip(); tip.Date() > s.Time() {
+		t.Fatalf("batch %d is dated %v ahead", tip.Height, tip.Date().Sub(s.Time()))
 	}
 	skewAll(s.Stage, 0)
 	if s.seconds(12); !s.included[body.ID()] {
@@ -315,8 +318,8 @@ func TestTheChainTakesNoFarDateThatNoClientBearsOut(t *testing.T) {
 	skewAll(s.Stage, time.Hour)
 	s.restartAll()
 	s.seconds(15)
-	if tip := s.ledger.Tip(); tip.Time > s.Time() {
-		t.Fatalf("batch %d is dated %v ahead", tip.Height, tip.Time.Sub(s.Time()))
+	if tip := s.ledger.Tip(); tip.Date() > s.Time() {
+		t.Fatalf("batch %d is dated %v ahead", tip.Height, tip.Date().Sub(s.Time()))
 	}
 	if code := answer(t)(s.Submit(1, lasting(s.Stage, time.Minute))); code != core.CodeNotReady {
 		t.Errorf("a valid item got %q", code)
@@ -365,27 +368,72 @@ func TestTheFirstItemStartsTheChainAfterALongOutage(t *testing.T) {
 }
 
 func TestTheChainGoesOnPastAFalseDate(t *testing.T) {
-	for name, restart := range map[string]bool{"taken at a restart": true, "taken while running": false} {
-		t.Run(name, func(t *testing.T) {
-			s := newTimed(4, 4)
-			if skewAll(s.Stage, time.Minute); restart {
-				s.restartAll()
-			}
-			s.seconds(6)
-			height := s.ledger.Tip().Height
-			skewAll(s.Stage, 0)
-			s.seconds(20)
-			knownbug.Expect(t, 13, s.ledger.Tip().Height <= height+2, "the chain waits at height %d for its last date, which is %v ahead", height, s.ledger.Tip().Time.Sub(s.Time()))
-			if code := answer(t)(s.Submit(0, lasting(s.Stage, 10*time.Second))); code != core.CodeNotReady {
-				t.Errorf("an item that no batch can include got %q", code)
-			}
-			s.seconds(50)
-			body := lasting(s.Stage, 10*time.Second)
-			accept(t, s.Stage, 0, body)
-			if s.seconds(4); !s.included[body.ID()] {
-				t.Error("the chain has not gone on, though that date has passed")
-			}
-		})
+	for name, c := range map[string]struct{ before, afterward bool }{
+		"taken at a restart": {true, false}, "taken while running": {false, false}, "mended at a restart": {true, true},
+	} {
+		for _, ahead := range []time.Duration{time.Minute, time.Hour} {
+			t.Run(fmt.Sprint(name, ", ", ahead), func(t *testing.T) {
+				t.Parallel()
+				s := newTimed(4, 4)
+				short, long := lasting(s.Stage, 55*time.Second), lasting(s.Stage, 110*time.Second) // in one segment
+				accept(t, s.Stage, 0, short)
+				accept(t, s.Stage, 0, long)
+				alone := lasting(s.Stage, 54*time.Second)
+				accept(t, s.Stage, 1, alone)
+				s.Ticks(2)
+				if skewAll(s.Stage, ahead); c.before {
+					s.restartAll()
+				}
+				s.seconds(6)
+				shared := lasting(s.Stage, ahead+30*time.Second) // by a client with the same error
+				accept(t, s.Stage, 2, shared)
+				if s.seconds(4); !s.included[shared.ID()] {
+					t.Fatal("no batch has taken the false date")
+				}
+				height := s.ledger.Tip().Height
+				if skewAll(s.Stage, 0); c.afterward {
+					s.restartAll()
+				}
+				if s.seconds(12); s.ledger.Tip().Height <= height+2 {
+					t.Fatalf("the chain waits at height %d for its last date, which is %v ahead", height, s.ledger.Tip().Date().Sub(s.Time()))
+				}
+				fresh := lasting(s.Stage, 10*time.Second)
+				accept(t, s.Stage, 0, fresh)
+				s.Submit(3, shared)
+				s.seconds(8)
+				for i, c := range []struct {
+					relay int
+					body  item.Body
+				}{{0, short}, {0, long}, {1, alone}, {0, fresh}} {
+					if story, _ := s.Relay(c.relay).Story(c.body.ID()); !s.included[c.body.ID()] || story.State != core.StateIncluded {
+						t.Errorf("item %d is included: %v; its story is %+v", i, s.included[c.body.ID()], story)
+					}
+				}
+				if s.twice {
+					t.Error("an item is in two batches")
+				}
+			})
+		}
+	}
+}
+
+// To the nodes this is the same as a sleep of a minute, after which stories must end some time.
+func TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial(t *testing.T) {
+	s := newTimed(1, 1)
+	skewAll(s.Stage, time.Minute)
+	s.seconds(130)
+	height := s.ledger.Tip().Height
+	skewAll(s.Stage, 0)
+	s.seconds(20)
+	knownbug.Expect(t, 13, s.ledger.Tip().Height <= height+6, "the chain waits for its last date, which is %v ahead", s.ledger.Tip().Date().Sub(s.Time()))
+	if code := answer(t)(s.Submit(0, lasting(s.Stage, 10*time.Second))); code != core.CodeNotReady {
+		t.Errorf("an item that no batch can include got %q", code)
+	}
+	s.seconds(50)
+	body := lasting(s.Stage, 10*time.Second)
+	accept(t, s.Stage, 0, body)
+	if s.seconds(4); !s.included[body.ID()] {
+		t.Error("the chain has not gone on, though that date has passed")
 	}
 }
 

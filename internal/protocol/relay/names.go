@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -46,11 +45,11 @@ func (r *Relay) spanned(t set.Tick) bool {
 		})
 }
 
-// behindTheChain reports whether a batch is dated further ahead of the relay's clock than two right ones allow. One of them
-// is wrong. Names up to that date may have been used, and no item that expires by then can be included.
+// behindTheChain reports whether the chain's time is ahead of the relay's clock. One of them is wrong.
+// Names up to that time may have been used, and no item that expires by then can be included.
 func (r *Relay) behindTheChain() bool {
 	tip := r.mesh.Follower().Tip()
-	return tip != nil && tip.Head.Time > r.mesh.Time().Add(r.cfg.Genesis.Tick().Of(2*chain.MaxAge))
+	return tip != nil && r.mesh.TooEarlyFor(tip.Head.Time)
 }
 
 // namesRunOut reports whether an item that is accepted now might find no name for its segment.

@@ -67,5 +67,5 @@ func (r *Relay) passedOver(u unvouched) bool {
 		return due.Add(g.Tick().Of(chainlessWait)) <= r.mesh.Time()
 	}
 	tip := r.mesh.Follower().Tip()
-	return tip != nil && due <= tip.Head.Time
+	return tip != nil && due <= tip.Head.Date()
 }

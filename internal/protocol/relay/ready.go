@@ -137,13 +137,13 @@ func (r *Relay) followsWallClock(o mesh.Opinions) bool {
 	buildersToo := c.Seconding(now, o.EveryBuilder) == max(1, len(o.EveryBuilder))
 	r.mesh.TryJump(peersToo && buildersToo) // only so that it is in doubt while the builders try it
 	chainToo := r.nearTheChain(now.Wall) && !r.nearTheChain(r.mesh.Time()) && c.Lead(now) != 0
-	return chainToo && r.behindTheChain() || peersToo && (buildersToo || chainToo) && c.Followed(now, o.EveryBuilder)
+	return chainToo && r.mesh.TooEarlyFor(r.mesh.Follower().Tip().Head.Date()) || peersToo && (buildersToo || chainToo) && c.Followed(now, o.EveryBuilder)
 }
 
 // nearTheChain reports whether a right clock could read t just as the last batch became final.
 func (r *Relay) nearTheChain(t item.Time) bool {
 	tip := r.mesh.Follower().Tip()
-	return tip != nil && t.Sub(tip.Head.Time).Abs() <= r.cfg.Genesis.Tick().Of(2*chain.MaxAge)
+	return tip != nil && t.Sub(tip.Head.Date()).Abs() <= r.cfg.Genesis.Tick().Of(2*chain.MaxAge)
 }
 
 // hearsTooFew reports whether the relays that have started with this one are too few to risk its log on: an item

@@ -114,9 +114,9 @@ func (r *Relay) followWitnesses() {
 }
 
 // witnessedDoubts leaves out those on which no verdict would be final yet.
-func (r *Relay) witnessedDoubts(closed item.Time) []follower.Doubt {
+func (r *Relay) witnessedDoubts(tip chain.Head) []follower.Doubt {
 	if n := r.mesh.Tally().Witnessed(); n != nil {
-		return r.stories.doubts(min(closed, n.Head.Time))
+		return r.stories.doubts(func(expiry item.Time) bool { return tip.Closed(expiry) && n.Head.Closed(expiry) })
 	}
 	return nil
 }
@@ -134,10 +134,10 @@ func (ss *stories) end(id item.ID, height uint64) {
 	}
 }
 
-// doubts lists the items with no ending that a batch of this time is too late for.
-func (ss *stories) doubts(closed item.Time) (doubts []follower.Doubt) {
+// doubts lists the items with no ending whose expiries are closed.
+func (ss *stories) doubts(closed func(item.Time) bool) (doubts []follower.Doubt) {
 	for _, s := range ss.open {
-		if !s.Final && s.Expiry <= closed {
+		if !s.Final && closed(s.Expiry) {
 			doubts = append(doubts, follower.Doubt{ID: s.ID, Expiry: s.Expiry})
 		}
 	}

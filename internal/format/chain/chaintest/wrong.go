@@ -51,10 +51,25 @@ var Wrongs = []Wrong{
 			b.Head.Roster, b.Head.Grants = b.Head.Roster+1, "\x00"
 		}
 	}},
+	{"Head.Leap.Date", func(b *chain.Block) { b.Head.Leap.Date = b.Head.Date() + 1 }},
+	{"Head.Leap.From", inLeap(func(l *chain.Leap) { l.From++ })},
+	{"Head.Leap.Over", inLeap(func(l *chain.Leap) { l.Over++ })},
+	{"Head.Leap.Ended.Height", inLeap(func(l *chain.Leap) { l.Ended.Height++ })},
+	{"Head.Leap.Ended.Until", inLeap(func(l *chain.Leap) { l.Ended.Until++ })},
+	{"Head.Leap.Closing.After", inLeap(func(l *chain.Leap) { l.Closing.After++ })},
+	{"Head.Leap.Closing.Until", inLeap(func(l *chain.Leap) { l.Closing.Until = l.Date.Add(chain.Horizon) })},
+	{"Head.Leap.Closed", inLeap(func(l *chain.Leap) { l.Closed[0].Until = l.Date.Add(chain.Horizon) })},
 	{"Head.Order", func(b *chain.Block) { b.Head.Order[0]++ }},
 	{"Head.Order", func(b *chain.Block) { b.Order, b.Head.Order = batch.Order{Rest: batch.ByAge}, item.Hash{1} }},
 	{"Order.Top", func(b *chain.Block) { reorder(b, batch.Order{Top: []item.ID{{1}}}) }},
 	{"Order.Rest", func(b *chain.Block) { reorder(b, batch.Order{Rest: batch.ByAge + 1}) }},
+}
+
+func inLeap(plant func(*chain.Leap)) func(*chain.Block) {
+	return func(b *chain.Block) {
+		b.Head.Leap.Date = b.Head.Date()
+		plant(&b.Head.Leap)
+	}
 }
 
 func reorder(b *chain.Block, o batch.Order) { b.Order, b.Head.Order = o, chain.HashOf(o) }

@@ -332,7 +332,7 @@ func (e *Engine) untilNextBlock() time.Duration {
 	if tip == nil {
 		return 0
 	}
-	due := tip.Head.Time.Add(chain.Interval(e.Genesis, tip, e.App.Recent(tip.Height())))
+	due := tip.Head.Date().Add(chain.Interval(e.Genesis, tip, e.App.Recent(tip.Height())))
 	return min(e.interval+e.Genesis.Tick().Of(chain.MaxAge), max(0, due.Sub(e.Now())))
 }
 

@@ -220,7 +220,7 @@ func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) 
 		v.silent = "its relays have not yet told it the chain's height, and confirmed its clock"
 	case unelected != "":
 		v.silent = unelected
-	case r.tip != nil && r.tip.Head.Time > started.Add(tick.Of(sealSlack)):
+	case r.tip != nil && r.tip.Head.SealedAfter(started.Add(tick.Of(sealSlack))):
 	case r.unsurveyed != "":
 		v.silent = r.unsurveyed
 	case doubt == "" && (r.allTogether(0) || r.together(r.stall, r.sound()) >= quorum):

@@ -105,7 +105,7 @@ func (v *Validator) history(ctx context.Context, tip *chain.Notice, top, floor u
 		} else if n == nil {
 			return nil, err
 		}
-		if close(here); top-floor <= spread || v.Batches.Has(height) || n.Head.Time.Add(chain.Horizon) <= tip.Head.Time {
+		if close(here); top-floor <= spread || v.Batches.Has(height) || tip.Head.Bygone(n.Head, 0) {
 			return n, nil
 		}
 		items := min(int64(n.Head.Items), most)
@@ -125,7 +125,7 @@ func (v *Validator) history(ctx context.Context, tip *chain.Notice, top, floor u
 			beside.Go(func() { v.fetchRuns(ctx, tip, top, floor) })
 		}
 		for n, err := range v.lineage(ctx, tip, top, floor, take) {
-			if !yield(n, err) || err != nil || n.Head.Previous.Add(chain.Horizon) <= tip.Head.Time {
+			if !yield(n, err) || err != nil || tip.Head.BygoneBelow(n.Head) {
 				return
 			}
 		}

@@ -205,7 +205,7 @@ func (v *Validator) put(b *batch.Batch) error {
 // That is enough for a builder that joins, which needs one horizon, and may take another to fetch it.
 func (v *Validator) prune(applied chain.Head) {
 	v.recent = append(v.recent, applied)
-	expired := slices.IndexFunc(v.recent, func(h chain.Head) bool { return h.Time.Add(core.StoryRetention+chain.Horizon) > applied.Time })
+	expired := slices.IndexFunc(v.recent, func(h chain.Head) bool { return h == applied || !applied.Bygone(h, core.StoryRetention) })
 	if expired == 0 {
 		return // after a start, nothing is known of the times of older batches
 	}

@@ -16,7 +16,7 @@ func (v *Validator) order(ctx context.Context, draft *chain.Draft) {
 	if v.Order == nil || draft.Head.Items == 0 {
 		return
 	}
-	patience := draft.Head.Time.Add(orderTime).Sub(v.Now())
+	patience := draft.Head.Date().Add(orderTime).Sub(v.Now())
 	if round, ok := ctx.Deadline(); ok {
 		patience = min(patience, time.Until(round)/2)
 	}

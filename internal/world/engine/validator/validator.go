@@ -77,6 +77,8 @@ type Config struct {
 	Order func(context.Context, *chain.Draft)
 	Log   *slog.Logger
 	Now   func() item.Time
+	// Watch, if set, says how far that time may be taken for the chain's. Otherwise it always may.
+	Watch func() chain.Watch
 	// Damaged is told of each file that is found damaged or gone. It may be called from any goroutine.
 	Damaged func(what string, err error)
 }
@@ -234,7 +236,7 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 		return nil, err
 	}
 	v.narrowing.Lock()
-	draft, err := ledger.Draft(v.Network, v.Limits, v.Backbone.Self(), aggregate)
+	draft, err := ledger.DraftWith(chain.Head{Time: v.watch().Time(ledger.Tip(), aggregate.Cutoff)}, v.Network, v.Limits, v.Backbone.Self(), aggregate)
 	v.narrowing.Unlock()
 	if err == nil {
 		err = v.grant(draft, aggregate.Set, requests)
@@ -243,11 +245,11 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 		return nil, err
 	}
 	v.order(ctx, draft)
-	if age := v.Now().Sub(draft.Head.Time); age > v.Tick.Of(chain.MaxAge) {
+	if age := v.Now().Sub(draft.Head.Date()); age > v.Tick.Of(chain.MaxAge) {
 		v.lateDrafts.Add(1)
 		return nil, fmt.Errorf("%w: it was drafted %v after its time", ErrUntimely, age)
 	}
-	if hold := chain.Hold(v.Tick, draft.Head.Time, v.Now()); hold > 0 && !wait.For(ctx, hold) {
+	if hold := chain.Hold(v.Tick, draft.Head.Date(), v.Now()); hold > 0 && !wait.For(ctx, hold) {
 		return nil, fmt.Errorf("%w: its time has not come", ErrUntimely)
 	}
 	v.remember(candidate{draft, aggregate.Set})
@@ -258,7 +260,10 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 // checked, the rest of the head is derived from them, and the file is then opened as a client would.
 func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 	if !p.Timely(v.Tick) {
-		return fmt.Errorf("%w: it arrived at age %v in round %d", ErrUntimely, p.Arrived.Sub(p.Head.Time), p.Round)
+		return fmt.Errorf("%w: it arrived at age %v in round %d", ErrUntimely, p.Arrived.Sub(p.Head.Date()), p.Round)
+	}
+	if tip := v.Tip(); !p.Endorsed && tip != nil && !v.watch().Allows(tip.Head, p.Head) {
+		return fmt.Errorf("%w: it takes the chain's time on by %v, which this builder has not seen pass", ErrUntimely, p.Head.Time.Sub(tip.Head.Time))
 	}
 	if !p.Endorsed && int(p.Head.Builder) != p.Proposer {
 		return fmt.Errorf("%w: it names builder %d, in the turn of builder %d", ErrNotProposer, p.Head.Builder, p.Proposer)
@@ -284,6 +289,13 @@ func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 	return v.Batches.Stage(p.Head.Height, p.Head.Hash(), file)
 }
 
+func (v *Validator) watch() chain.Watch {
+	if v.Watch == nil {
+		return chain.Watch{Anchored: true}
+	}
+	return v.Watch()
+}
+
 func (v *Validator) derive(ctx context.Context, p chain.Proposal) (*batch.Batch, error) {
 	block := p.Block
 	if c, known := v.candidate(block.Head.Hash()); known && bytes.Equal(c.Proof, block.Proof) && bytes.Equal(c.Requests, block.Requests) {
@@ -299,7 +311,7 @@ func (v *Validator) derive(ctx context.Context, p chain.Proposal) (*batch.Batch,
 	}
 	v.narrowTo(ctx, block.Head)
 	v.narrowing.Lock()
-	draft, err := ledger.DraftWith(block.Head, v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Time, Proof: block.Proof})
+	draft, err := ledger.DraftWith(block.Head, v.Network, v.Limits, int(block.Head.Builder), proof.Aggregate{Set: segments, Cutoff: block.Head.Date(), Proof: block.Proof})
 	v.narrowing.Unlock()
 	if err == nil {
 		err = errors.Join(v.grant(draft, segments, block.Requests), draft.Reorder(block.Order))

@@ -1,0 +1,226 @@
+package chain
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// A batch's date is by the builders' wall clocks, which can all be wrong together. So nothing final rests on it. What is
+// final is that an expiry is closed: its items are in a census and out of the ledger, and no later batch includes one.
+//
+// Invariant: an expiry that is closed stays so, and the ledger has every included item whose expiry is open. Dates may
+// then fall back without leave, since no item can be included twice, nor one that a census has denied.
+//
+// A head closes all up to its Time, which is nearly always its date. When the dates leap, the time goes on by the steady clock:
+//
+//   - Within Horizon of the dates it catches up after a trial, as long as an item's life.
+//   - Further from them it stays behind until it reaches the first of those dates, so that there is always a way back. Once it has
+//     closed what was included before the leap, batches close the expiries from that first date to their own as well.
+//
+// A date that falls back from such a run closes what the run included. That span stays closed when its true time comes.
+
+const (
+	// minGap is the least from one head's time to the next. A settlement counts heights back in 16 bits, which this keeps within Horizon.
+	minGap = Horizon/math.MaxUint16 + time.Millisecond
+	// maxSpans bounds the spans that a head carries. Beyond that, the nearest two are taken for one.
+	maxSpans = 8
+)
+
+// A Span is the expiries after one time, up to another.
+type Span struct{ After, Until item.Time }
+
+func (s Span) has(expiry item.Time) bool { return s.After < expiry && expiry <= s.Until }
+
+// Leap is what a head needs besides its time, once dates have leapt. It is zeros when nothing is left of that.
+type Leap struct {
+	Date item.Time // the batch's, which is no earlier than the head's time
+
+	// From is the first date of the run that the batch is in, if that is far from the time, or else 0. No item
+	// that was included before the run, and whose expiry is open, expires after Over.
+	From, Over item.Time
+	// Ended is the last batch of the last run that ended ahead of the time, and that run's Over.
+	Ended Loss
+
+	Closing Span           // by this batch, beyond its time
+	Closed  [maxSpans]Span // by earlier ones, beyond Previous; in order, and then zeros
+}
+
+// Date is the batch's time: when it was sealed, by the builders' clocks.
+func (h Head) Date() item.Time { return cmp.Or(h.Leap.Date, h.Time) }
+
+// Closed reports whether this batch or an earlier one has closed an expiry.
+func (h Head) Closed(expiry item.Time) bool {
+	return expiry <= h.Time || h.Leap.Date != 0 && (h.Leap.Closing.has(expiry) || h.Leap.closedBefore(expiry))
+}
+
+// Closes reports whether this is the batch that closes an expiry.
+func (h Head) Closes(expiry item.Time) bool {
+	return h.Previous < expiry && h.Closed(expiry) && !h.Leap.closedBefore(expiry)
+}
+
+func (l *Leap) closedBefore(expiry item.Time) bool {
+	return l.Closed[0] != Span{} && slices.ContainsFunc(l.Closed[:], func(s Span) bool { return s.has(expiry) })
+}
+
+// RulesOut reports whether an expiry beyond the head's time is closed, or will be by a batch of some date.
+func (h Head) RulesOut(expiry, date item.Time) bool {
+	return expiry > h.Time && h.Leap.Date != 0 && h.next(h.Time, date).Closed(expiry)
+}
+
+// Settled is a time up to which the expiry of every included item is closed.
+func (h Head) Settled() item.Time {
+	if h.Leap.From != 0 && h.Leap.Closing.After == h.Leap.From {
+		return h.Leap.Closing.Until
+	}
+	return h.Time
+}
+
+// bound takes out of a loss what the end of a run has closed.
+func (h Head) bound(l Loss) Loss {
+	if l.Height <= h.Leap.Ended.Height {
+		l.Until = min(l.Until, h.Leap.Ended.Until)
+	}
+	return l
+}
+
+// needs reports whether some batches may have an item whose expiry is still open.
+func (h Head) needs(l Loss) bool { return h.bound(l).Until > h.Settled() }
+
+// Bygone reports whether an earlier batch, with all below it, has had no bearing on new ones for some time.
+func (h Head) Bygone(earlier Head, since time.Duration) bool {
+	return max(earlier.Time.Add(Horizon), h.bound(earlier.Loss()).Until).Add(since) <= h.Settled()
+}
+
+// BygoneBelow reports whether the batches below an earlier one have no bearing on new ones, as far as its head tells.
+func (h Head) BygoneBelow(earlier Head) bool {
+	return earlier.Previous.Add(Horizon) <= h.Settled() && !h.needs(earlier.LossBelow())
+}
+
+// SealedAfter reports whether the batch was sealed after a clock read t. A date that has leapt shows
+// that only to a clock that has leapt with it, since it may be a false one.
+func (h Head) SealedAfter(t item.Time) bool {
+	return h.Time > t || h.Leap.From != 0 && h.Leap.From <= t && t < h.Date()
+}
+
+// runsOn reports whether a date is of the same run of far ones as the head's.
+func (h Head) runsOn(date item.Time) bool {
+	return h.Leap.From != 0 && h.Leap.From <= date && date <= h.Date().Add(Horizon)
+}
+
+// next returns the height, the times and the leap of the head after this one, and its LastExpiry before it includes anything.
+func (h Head) next(at, date item.Time) Head {
+	n := Head{Height: h.Height + 1, Time: at, Previous: h.Time, LastExpiry: h.LastExpiry}
+	was, l := h.Leap, Leap{Date: date, Closed: joined(h.Time, append(h.Leap.Closed[:], h.Leap.Closing))}
+	if l.Closed[0] != (Span{}) {
+		l.Ended = was.Ended
+	}
+	switch borneOut := h.LastExpiry > was.From; {
+	case at >= was.From: // there is no run, or the time has reached it
+	case h.runsOn(date):
+		if l.From, l.Over = was.From, was.Over; borneOut && at >= was.Over && date > was.From {
+			l.Closing = Span{was.From, date}
+		}
+	case borneOut:
+		l.Closing, l.Ended, n.LastExpiry = Span{was.From, h.LastExpiry}, Loss{h.Height, was.Over}, was.Over
+	}
+	if l.From == 0 && date > at.Add(Horizon) {
+		l.From, l.Over = date, n.LastExpiry
+	}
+	if l != (Leap{Date: at}) || n.LastExpiry > h.Time.Add(Horizon) { // see LossBelow
+		n.Leap = l
+	}
+	return n
+}
+
+// joined returns at most maxSpans that have all that some spans have after a time.
+func joined(after item.Time, spans []Span) (joined [maxSpans]Span) {
+	spans = slices.DeleteFunc(spans, func(s Span) bool { return s.Until <= after })
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.After, b.After) })
+	for len(spans) > 1 {
+		gap, nearest := func(i int) item.Time { return spans[i+1].After - spans[i].Until }, 0
+		for i := range len(spans) - 1 {
+			if gap(i) < gap(nearest) {
+				nearest = i
+			}
+		}
+		if gap(nearest) > 0 && len(spans) <= maxSpans {
+			break
+		}
+		spans[nearest].Until = max(spans[nearest].Until, spans[nearest+1].Until)
+		spans = slices.Delete(spans, nearest+1, nearest+2)
+	}
+	copy(joined[:], spans)
+	return joined
+}
+
+// A Watch is what a builder's steady clock lets it vouch for. It takes a true outage for a leap too.
+type Watch struct {
+	Since    item.Time // from when its time has gone by the steady clock alone
+	Anchored bool      // since then it has seen a batch whose time was its date, and its own
+}
+
+// steady is the tip's time, and what has certainly passed between the tip and a date.
+func (w Watch) steady(tip Head, date item.Time) item.Time {
+	return min(date, tip.Time.Add(max(minGap, date.Sub(max(tip.Date(), w.Since)))))
+}
+
+// Time is the one that a proposer gives the head after the tip.
+func (w Watch) Time(tip Head, date item.Time) item.Time {
+	steady := w.steady(tip, date)
+	switch {
+	case tip.runsOn(date):
+		if steady >= tip.Leap.From && tip.LastExpiry > tip.Leap.From {
+			return date
+		}
+	case w.sure(tip), date <= steady.Add(Horizon) && date.Sub(w.Since) >= item.MaxLifetime:
+		return date
+	}
+	return steady
+}
+
+func (w Watch) sure(tip Head) bool { return tip.Height == 0 || w.Anchored && tip.Leap.From == 0 }
+
+// Allows reports whether a voter lets a head have its time. Builders' watches differ, so it asks only that the way back is kept.
+func (w Watch) Allows(tip, head Head) bool {
+	if tip.runsOn(head.Date()) {
+		steady := Watch{}.steady(tip, head.Date())
+		return head.Time <= steady || steady >= tip.Leap.From
+	}
+	return w.sure(tip) || head.Time <= w.steady(tip, head.Date()).Add(Horizon)
+}
+
+func (l *Leap) write(w *codec.Writer) {
+	for _, t := range [...]item.Time{l.Date, l.From, l.Over, l.Ended.Until, l.Closing.After, l.Closing.Until} {
+		w.Int(int64(t))
+	}
+	w.Uint(l.Ended.Height)
+	spans := l.Closed[:]
+	for len(spans) > 0 && spans[len(spans)-1] == (Span{}) {
+		spans = spans[:len(spans)-1]
+	}
+	w.Count(len(spans))
+	for _, s := range spans {
+		w.Int(int64(s.After))
+		w.Int(int64(s.Until))
+	}
+}
+
+func readLeap(r *codec.Reader) (l Leap) {
+	for _, t := range [...]*item.Time{&l.Date, &l.From, &l.Over, &l.Ended.Until, &l.Closing.After, &l.Closing.Until} {
+		*t = item.Time(r.Int())
+	}
+	l.Ended.Height = r.Uint()
+	spans := r.Count("spans", maxSpans, 2)
+	for i := range spans {
+		l.Closed[i] = Span{item.Time(r.Int()), item.Time(r.Int())}
+	}
+	if l.Date == 0 || spans > 0 && l.Closed[spans-1] == (Span{}) {
+		r.Failf("a head's leap has no date, or ends with an empty span")
+	}
+	return l
+}

@@ -1,0 +1,208 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// dated is a chain whose builders share one clock, which can be set.
+type dated struct {
+	ledger  chain.Ledger
+	records chaintest.Records
+	watch   chain.Watch
+	now     item.Time
+}
+
+func newDated() *dated {
+	c := &dated{now: fixture.Now, watch: chain.Watch{Anchored: true}}
+	c.block(time.Second)
+	return c
+}
+
+func (c *dated) leap(by time.Duration) {
+	c.now = c.now.Add(by)
+	c.watch = chain.Watch{Since: c.now}
+}
+
+func expiring(at item.Time) item.Body {
+	return fixture.Must(item.Item{Kind: item.Transaction, Network: network.ID, Expiry: at}.Encode())
+}
+
+func (c *dated) draft(l *chain.Ledger, at item.Time, bodies []item.Body) (*chain.Draft, error) {
+	var segments []*set.Segment
+	for i, body := range bodies {
+		if s := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick + set.Tick(i)}, 0, body)); chain.Fits(s, c.now) {
+			segments = append(segments, s)
+		}
+	}
+	return l.DraftWith(chain.Head{Time: at}, network.ID, chain.LimitsOf(network.Genesis), 0, proof.Aggregate{Set: fixture.Must(set.Of(segments...)), Cutoff: c.now})
+}
+
+func (c *dated) apply(d *chain.Draft) *chain.Census {
+	c.records.Add(commits.Sign(&d.Block), d.Batch)
+	return c.ledger.Apply(d.Head, d.Batch)
+}
+
+// block lets time pass, and finalizes what an honest builder proposes.
+func (c *dated) block(after time.Duration, bodies ...item.Body) chain.Head {
+	c.now = c.now.Add(after)
+	d := fixture.Must(c.draft(&c.ledger, c.watch.Time(c.ledger.Tip(), c.now), bodies))
+	c.apply(d)
+	return d.Head
+}
+
+// joiner returns the ledger of a builder that has fetched only what the heads say that it needs.
+func (c *dated) joiner() (l *chain.Ledger, fetched int) {
+	tip, all := c.ledger.Tip(), c.records.Batches
+	first := len(all) - 1
+	for first > 0 && !tip.BygoneBelow(all[first].Notice.Head) {
+		first--
+	}
+	l = new(chain.Ledger)
+	if first > 0 {
+		l.Skip(all[first-1].Notice.Head)
+	}
+	for _, r := range all[first:] {
+		l.Apply(r.Notice.Head, r.Batch)
+	}
+	return l, len(all) - first
+}
+
+// Clocks are set anyhow, proposers give any time that the ledger takes, and every item is sent again in every block.
+func TestNoWayPastAFalseDateIncludesAnItemTwiceOrOneThatWasDenied(t *testing.T) {
+	errors := []time.Duration{0, 0, 0, 20 * time.Second, 2 * time.Minute, 3 * time.Minute, 10 * time.Minute, time.Hour, 2 * time.Hour, 9000 * time.Hour}
+	rapid.Check(t, func(t *rapid.T) {
+		c, off := newDated(), time.Duration(0)
+		var bodies []item.Body
+		includedAt, told := map[item.ID]uint64{}, map[item.ID]bool{}
+		for range rapid.IntRange(5, 16).Draw(t, "blocks") {
+			if rapid.IntRange(0, 2).Draw(t, "stays") == 0 {
+				was := off
+				off = rapid.SampledFrom(errors).Draw(t, "error")
+				c.leap(off - was)
+			}
+			c.now = c.now.Add(rapid.SampledFrom([]time.Duration{1, 15, 70, 125}).Draw(t, "seconds") * time.Second)
+			bodies = append(bodies, expiring(c.now.Add(time.Duration(rapid.IntRange(-5, 125).Draw(t, "life"))*time.Second)))
+			tip := c.ledger.Tip()
+			at := c.watch.Time(tip, c.now)
+			if rapid.IntRange(0, 5).Draw(t, "honest") == 0 && c.now > tip.Time {
+				at = item.Time(rapid.Int64Range(int64(tip.Time), int64(c.now)).Draw(t, "time"))
+			}
+			sent := bodies[:len(bodies)-rapid.IntRange(0, 1).Draw(t, "held back")]
+			d, err := c.draft(&c.ledger, at, sent)
+			if err != nil {
+				continue
+			}
+			joiner, _ := c.joiner()
+			if again := fixture.Must(c.draft(joiner, at, sent)); again.Head != d.Head {
+				t.Fatalf("a builder that joins derives\n%+v, and the others\n%+v", again.Head, d.Head)
+			}
+			for id, body := range d.Batch.Items() {
+				if includedAt[id] != 0 || told[id] || body.Expiry() <= d.Batch.Time || tip.RulesOut(body.Expiry(), c.now) {
+					t.Fatalf("batch %d includes an item that has expired, is ruled out or denied, or is in batch %d", d.Head.Height, includedAt[id])
+				}
+				includedAt[id] = d.Head.Height
+			}
+			census, notice := c.apply(d), fixture.Must(chain.OpenNotice(commits.Sign(&d.Block).Bytes(), commits))
+			if notice.Head != d.Head {
+				t.Fatalf("the head %+v is decoded as %+v", d.Head, notice.Head)
+			}
+			for _, body := range bodies {
+				id, expiry := body.ID(), body.Expiry()
+				if tip.Closed(expiry) && !d.Head.Closed(expiry) {
+					t.Fatalf("batch %d opens an expiry again", d.Head.Height)
+				}
+				if !d.Head.Closes(expiry) {
+					continue
+				}
+				height, known := fixture.Must(chain.OpenVerdict(census.Verdict(notice, []item.ID{id}), commits)).Fate(id, expiry)
+				if _, again := chain.Recount(&c.records, expiry); !known || height != includedAt[id] || tip.Closed(expiry) || again == nil {
+					t.Fatalf("census %d (made again: %v) says height %d (%v) of an item in batch %d", d.Head.Height, again != nil, height, known, includedAt[id])
+				}
+				told[id] = true
+			}
+		}
+	})
+}
+
+func TestTheChainComesBackFromAFarDateHoweverLongItStood(t *testing.T) {
+	const ahead = time.Hour
+	c := newDated()
+	c.leap(ahead)
+	var theirs []item.Body // of clients that share the error
+	for range 60 {
+		theirs = append(theirs, expiring(c.now.Add(time.Minute)))
+		if head := c.block(10*time.Second, theirs[len(theirs)-1]); head.Items != 1 {
+			t.Fatalf("batch %d has %d items", head.Height, head.Items)
+		}
+	}
+	if _, fetched := c.joiner(); !c.ledger.Tip().Closed(c.now) || fetched > 15 {
+		t.Errorf("as after a true outage, stories must end, and the ledger be short; it takes %d batches, and the tip is %+v", fetched, c.ledger.Tip())
+	}
+	c.leap(-ahead)
+	if head := c.block(time.Second, expiring(c.now.Add(time.Minute))); head.Items != 1 || head.Date() != c.now {
+		t.Fatalf("with the clocks mended the head is %+v", head)
+	}
+	if _, fetched := c.joiner(); fetched > 15 {
+		t.Errorf("a builder that joins fetches %d batches", fetched)
+	}
+	for end := c.now.Add(ahead + time.Minute); c.now < end; {
+		if head := c.block(50*time.Second, slices.Clone(theirs[:30])...); head.Items != 0 {
+			t.Fatalf("batch %d includes an item again", head.Height)
+		}
+	}
+	if head := c.block(time.Second, expiring(c.now.Add(time.Minute))); head.Items != 1 || head.Leap != (chain.Leap{}) {
+		t.Errorf("when that date has really passed, the head is %+v", head)
+	}
+}
+
+func TestALossUnderAFalseDateBarsNothingOnceTheClocksAreMended(t *testing.T) {
+	c := newDated()
+	c.leap(time.Hour)
+	c.ledger.Skip(c.block(time.Second, expiring(c.now.Add(time.Minute))))
+	if head := c.block(time.Second); head.Barred.Until <= c.now {
+		t.Fatalf("the loss is not barred: %+v", head)
+	}
+	c.leap(-time.Hour)
+	if head := c.block(time.Second, expiring(c.now.Add(time.Minute))); head.Items != 1 {
+		t.Errorf("the head is %+v", head)
+	}
+}
+
+func TestTheTimeCatchesUpWithTrueDates(t *testing.T) {
+	for outage, within := range map[time.Duration]time.Duration{time.Minute: item.MaxLifetime, 10 * time.Minute: 10*time.Minute + chain.Horizon} {
+		c := newDated()
+		c.leap(outage)
+		for end := c.now.Add(within); c.now < end; {
+			c.block(10*time.Second, expiring(c.now.Add(time.Minute)))
+		}
+		if tip := c.ledger.Tip(); tip.Time != c.now {
+			t.Errorf("%v after an outage of %v the time is %v behind", within, outage, c.now.Sub(tip.Time))
+		}
+	}
+}
+
+func TestNoProposerClosesTheWayBackFromAFarDate(t *testing.T) {
+	c := newDated()
+	c.leap(time.Hour)
+	for range 3 {
+		tip := c.ledger.Tip()
+		c.now = c.now.Add(time.Second)
+		if hasty := fixture.Must(c.draft(&c.ledger, c.now, nil)); c.watch.Allows(tip, hasty.Head) {
+			t.Errorf("batch %d may close all up to a date that only wall clocks bear out", hasty.Head.Height)
+		}
+		if head := c.block(0); !c.watch.Allows(tip, head) || head.SealedAfter(fixture.Now.Add(time.Minute)) {
+			t.Errorf("an honest head is refused, or passes for new by a right clock: %+v", head)
+		}
+	}
+}
