@@ -7,7 +7,7 @@ from .blake3 import blake3
 from .codec import Reader, require
 
 FIXED = struct.Struct(">QqqIIqQqQq32s32s32s32s32s")
-EXTENDED = 1 << 31  # added to the builder once the roster has changed
+EXTENDED = 1 << 31  # added to the builder once the roster has changed, and to the items if the batch has an order
 LEAPT = 1 << 30  # added to the items if the head has a leap, which begins with the batch's date
 IN_FORCE_AFTER = 12  # ticks, for a relay's entry
 
@@ -24,10 +24,10 @@ class Head(NamedTuple):
     grants: dict  # node -> its new member key, or zeros if the seat is vacated
 
 
-def read_head(final_batch):
+def read_head(final_batch, kinds=(b"TWF1",)):
     """Takes the start of a batch's file with its commit."""
     file = Reader(final_batch)
-    require(file.raw(4) == b"TWF1", "it is not a final batch")
+    require(file.raw(4) in kinds, "it is not a final batch")
     file.uint()
     start = file.at
     height, time, _, builder, items, _, loss_height, loss_time, _, bar_time, *_, parent = FIXED.unpack(file.raw(FIXED.size))
@@ -36,12 +36,14 @@ def read_head(final_batch):
         file.uint()
         grants = dict(_grants(Reader(file.raw(file.uint()))))
         file.raw(32)
+    if items & EXTENDED:
+        file.raw(32)
     if items & LEAPT:
         time, *_ = (file.int() for _ in range(6))
         file.uint()
         for _ in range(2 * file.uint()):
             file.int()
-    return Head(blake3(final_batch[start:file.at]), parent, height, time, items & ~LEAPT, loss_height, loss_time, bar_time, grants)
+    return Head(blake3(final_batch[start:file.at]), parent, height, time, items & ~(LEAPT | EXTENDED), loss_height, loss_time, bar_time, grants)
 
 
 def _grants(reader):

@@ -61,7 +61,7 @@ class Beat(NamedTuple):
     time: int
     echo: int
     held: int
-    sure: bool
+    sure: int  # 2 is added if it is anchored
     lead: int
     offers: int
     wanted: bool
@@ -74,7 +74,7 @@ class Beat(NamedTuple):
     @classmethod
     def read(cls, message):
         r = Reader(message[1:])
-        fields = [field() for field in (r.int, r.int, r.int, r.flag, r.int, r.uint, r.flag, r.flag, r.uint)]
+        fields = [field() for field in (r.int, r.int, r.int, r.uint, r.int, r.uint, r.flag, r.flag, r.uint)]
         start = r.at
         witnessing(r)
         return cls(*fields, r.data[start:r.at], (r.int(), r.uint(), r.uint()) if r.flag() else (), r.data[r.at:])

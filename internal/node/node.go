@@ -324,10 +324,13 @@ func look[T any](ctx context.Context, n *node, lookup func() (T, bool)) (found T
 
 var errUnready = core.Refuse(core.CodeNotReady, "this node is not ready, so it may lack what others have; /readyz says why")
 
-// unready returns, on the loop, the refusal of a node that is not ready, or nil.
+// unready returns, on the loop, the refusal of a node that may lack what others have, or nil.
 func (n *node) unready() error {
 	if !n.machine.Status().Ready {
 		return errUnready
+	}
+	if b, ok := n.role.(*builderRole); ok && b.builder.InDoubt() {
+		return core.Refuse(core.CodeNotReady, "this builder's clock is far beyond the last batch, so it may have dropped items that are alive; try again")
 	}
 	return nil
 }

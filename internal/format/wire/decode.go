@@ -105,11 +105,13 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 }
 
 func (d *Decoder) beat(r *codec.Reader) *Beat {
+	at, echo, held, clock := r.Int(), r.Int(), r.Int(), r.Index("state of a clock", (clockSure|clockAnchored)+1)
 	m := &Beat{
-		Time:       item.Time(r.Int()),
-		Echo:       item.Time(r.Int()),
-		Held:       time.Duration(r.Int()),
-		Sure:       r.Bool(),
+		Time:       item.Time(at),
+		Echo:       item.Time(echo),
+		Held:       time.Duration(held),
+		Sure:       clock&clockSure != 0,
+		Anchored:   clock&clockAnchored != 0,
 		Lead:       item.Time(r.Int()),
 		Offers:     r.Uint(),
 		Wanted:     r.Bool(),

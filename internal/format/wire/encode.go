@@ -119,7 +119,14 @@ func (m *Beat) encode(w *codec.Writer) {
 	w.Int(int64(m.Time))
 	w.Int(int64(m.Echo))
 	w.Int(int64(m.Held))
-	w.Bool(m.Sure)
+	clock := 0
+	if m.Sure {
+		clock |= clockSure
+	}
+	if m.Anchored {
+		clock |= clockAnchored
+	}
+	w.Count(clock)
 	w.Int(int64(m.Lead))
 	w.Uint(m.Offers)
 	w.Bool(m.Wanted)

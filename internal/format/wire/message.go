@@ -60,6 +60,11 @@ func AnswerCells(g *genesis.Genesis) int {
 // Message is a pointer to one of this package's message types.
 type Message interface{ Kind() Kind }
 
+const (
+	clockSure = 1 << iota
+	clockAnchored
+)
+
 // Beat says that the sender is alive, what it has heard, and what it wants.
 type Beat struct {
 	Time item.Time // by the sender's clock
@@ -69,6 +74,8 @@ type Beat struct {
 	Held time.Duration
 	// Sure says that the sender's peers have confirmed its clock.
 	Sure bool
+	// Anchored says that a batch has agreed with that clock, since it was started or set. It shares a byte with Sure.
+	Anchored bool
 	// Lead is how many milliseconds the sender's wall clock is ahead of Time, if it has jumped. A builder
 	// says so only if most of its feeds' have jumped with it.
 	Lead item.Time

@@ -51,10 +51,7 @@ func (b *Builder) propose(e core.Propose) {
 	if why == mesh.Alone && b.mesh.Clock().Trusted() && b.mesh.Roster().Builders() == 1 {
 		why = "" // it has nobody to catch up with, and nobody to leave its turn to
 	}
-	if why == "" && b.mesh.Leapt() && !b.holdsALiveItem() {
-		// A false date misleads whoever reads it. An item that is alive shows that some client's clock agrees, and without one nobody is waiting.
-		why = "its clock is far beyond the last batch, and no item bears that time out"
-	}
+	why = cmp.Or(why, b.mayNotLeap())
 	if b.proposing {
 		why = "its last proposal is still being proven"
 	}
@@ -90,6 +87,15 @@ func (b *Builder) propose(e core.Propose) {
 		result.Set, _ = set.Of(waiting...) // they come from the pool, so their origins are in range
 		return result
 	}})
+}
+
+// mayNotLeap keeps a date that may be false from whoever would read it. An item that is alive
+// shows that some client's clock agrees, and without one nobody is waiting.
+func (b *Builder) mayNotLeap() string {
+	if b.mesh.Leapt() && !b.holdsALiveItem() {
+		return "its clock is far beyond the last batch, and no item bears that time out"
+	}
+	return ""
 }
 
 // holdsALiveItem looks at expiries, since a segment that has just come stays in the pool until the next tick.

@@ -30,6 +30,8 @@ type Opinions struct {
 	All, Relays, Builders, SureRelays, SureBuilders []clock.Opinion
 	// These leave out nobody for being unsure, as all are for a moment when the whole network's clocks are set.
 	EveryRelay, EveryBuilder []clock.Opinion
+
+	anchoring int // relays that confirm the time, and have seen the chain agree with theirs
 }
 
 func (m *Mesh) opinions() (o Opinions) {
@@ -38,7 +40,9 @@ func (m *Mesh) opinions() (o Opinions) {
 			continue
 		}
 		if p.IsRelay() {
-			o.EveryRelay = append(o.EveryRelay, *p.Opinion)
+			if o.EveryRelay = append(o.EveryRelay, *p.Opinion); p.Beat.Anchored && m.clock.ConfirmedBy(*p.Opinion) {
+				o.anchoring++
+			}
 		} else {
 			o.EveryBuilder = append(o.EveryBuilder, *p.Opinion)
 		}
@@ -63,7 +67,11 @@ func (m *Mesh) opinions() (o Opinions) {
 // reviewClock has the role weigh the time. If that is then set, what was done by the old one is done again.
 func (m *Mesh) reviewClock() {
 	was, actedOn := m.Time(), m.clock.Confirmed()
-	m.role.ReviewClock(m.opinions())
+	o := m.opinions()
+	if m.relaysAnchored = 0; 2*o.anchoring > len(o.EveryRelay) {
+		m.relaysAnchored = m.now.Steady
+	}
+	m.role.ReviewClock(o)
 	m.Advance(m.now)
 	by := m.Time().Sub(was)
 	if by.Abs() <= m.cadence.Length() {
@@ -126,10 +134,12 @@ func (m *Mesh) OnTrial() bool { return m.jumpedAt != 0 && m.ticks-m.jumpedAt <= 
 // InDoubt reports whether the time, though peers may confirm it, is too unsure to tell anybody that an item is dead.
 func (m *Mesh) InDoubt() bool { return m.Leapt() || m.OnTrial() }
 
-// Watch is what the node can vouch for of the chain's time.
+// Watch is what the node can vouch for of the chain's time. If it has restarted, most of its relays can speak for it.
 func (m *Mesh) Watch() chain.Watch {
-	return chain.Watch{Since: m.clock.At(m.clock.SetAt()), Anchored: m.anchoredAt > m.clock.SetAt()}
+	return chain.Watch{Since: m.clock.At(m.clock.SetAt()), Anchored: m.anchored() || m.relaysAnchored > m.clock.SetAt()}
 }
+
+func (m *Mesh) anchored() bool { return m.anchoredAt > m.clock.SetAt() }
 
 // anchor notes a batch that has closed all up to its date, if that is one which the clock has read since it was set.
 func (m *Mesh) anchor(head chain.Head) {
@@ -146,8 +156,8 @@ func (m *Mesh) Kept() time.Duration { return m.clock.Kept(m.now.Steady) }
 
 // Leapt reports whether the clock was started or set so far beyond the last batch that every item would have expired.
 // Either the chain has long stood still, or the clock is wrong, and the peers that confirm it may have the same source.
-// The doubt ends with the next batch, or when it has lasted as long as a story can wait for its ending.
+// The doubt ends with the next batch, on the word of relays that stayed up, or when it has lasted as long as a story can wait for its ending.
 func (m *Mesh) Leapt() bool {
 	tip := m.follower.Tip()
-	return tip != nil && m.clock.At(m.clock.SetAt()).Sub(tip.Head.Date()) > chain.Horizon && m.Kept() < core.StoryRetention
+	return tip != nil && m.clock.At(m.clock.SetAt()).Sub(tip.Head.Date()) > chain.Horizon && m.Kept() < core.StoryRetention && !m.Watch().Anchored
 }

@@ -32,6 +32,7 @@ func (m *Mesh) Followered(e follower.Checked) follower.Outcome {
 		m.peers.Convict(outcome.Offender, outcome.Offence)
 	}
 	if outcome.Notice != nil {
+		m.anchor(outcome.Notice.Head)
 		m.settle(outcome.Notice)
 	}
 	m.reseat()

@@ -324,6 +324,11 @@ func TestTheChainTakesNoFarDateThatNoClientBearsOut(t *testing.T) {
 	if code := answer(t)(s.Submit(1, lasting(s.Stage, time.Minute))); code != core.CodeNotReady {
 		t.Errorf("a valid item got %q", code)
 	}
+	s.Post(s.proposer, core.Seal{Request: 1})
+	s.Ticks(1)
+	if sealed := stage.Effects[core.Sealed](s.Nodes[s.proposer]); len(sealed) != 1 || sealed[0].Refusal == nil || !s.Builder().InDoubt() {
+		t.Errorf("by that date a builder denies items, or seals for its owner: %+v", sealed)
+	}
 	skewAll(s.Stage, 0)
 	s.seconds(8)
 	if story, _ := s.Relay(0).Story(body.ID()); !s.included[body.ID()] || story.State != core.StateIncluded {
@@ -414,6 +419,21 @@ func TestTheChainGoesOnPastAFalseDate(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestRelaysThatStayUpVouchForTheTimeOfBuildersThatRestart(t *testing.T) {
+	s := newTimed(8, 4)
+	for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+		s.Kill(b)
+	}
+	s.Ticks(60)
+	for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+		s.Start(b)
+	}
+	s.tellBuilders()
+	if s.seconds(12); s.Time().Sub(s.ledger.Tip().Time) > 2*time.Second {
+		t.Errorf("expiries are closed %v late", s.Time().Sub(s.ledger.Tip().Time))
 	}
 }
 
