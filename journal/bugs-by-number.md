@@ -18,7 +18,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [11](bug-11-a-wrong-cutoff-is-kept.md) | a proof kept a wrong clock's cutoff | closed |
 | [12](bug-12-a-delay-teaches-a-wrong-time.md) | a delay taught nodes a wrong time | closed |
 | [13](bug-13-all-clocks-ahead.md) | every node restarted an hour ahead | open, in whole or part |
-| [14](bug-14-all-machines-sleep.md) | after all machines slept, nodes stayed behind for good | closed |
+| [14](bug-14-all-machines-sleep.md) | after all machines slept, nodes stayed behind for good | open, in whole or part |
 | [15](bug-15-a-backlog-is-no-flood.md) | after a long cut, builders took the backlog for a flood | open, in whole or part |
 | [16](bug-16-a-deferred-cell.md) | a deferred cell was never asked of another builder | closed |
 | [17](bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | closed |
@@ -91,7 +91,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [84](bug-84-over-the-rating.md) | over 125% of a small rating is accepted | open, in whole or part |
 | [85](bug-85-under-the-rating.md) | under 90% is accepted, or refusals outlast an overload | open, in whole or part |
 | [86](bug-86-refused-within-the-rating.md) | valid items are refused within the rating | open, in whole or part |
-| [87](bug-87-all-peers-confirm-a-wrong-clock.md) | a relay with one builder believed a wrong clock that its peers confirmed | closed |
+| [87](bug-87-all-peers-confirm-a-wrong-clock.md) | a relay with one builder believed a wrong clock that its peers confirmed | open, in whole or part |
 | [88](bug-88-requests-wait.md) | hostile members could make others' requests wait 8 hours | closed |
 | [89](bug-89-speed.md) | two bounds of speed are missed | open, in whole or part |
 | [90](bug-90-a-vote-that-nobody-kept.md) | a builder can vote twice once every copy of its first vote is lost | open, in whole or part |

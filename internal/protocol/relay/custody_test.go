@@ -522,3 +522,53 @@ func TestPeersCannotConfirmAWrongClockThatTheOnlyBuilderDenies(t *testing.T) {
 	s.seconds(10)
 	offBy(t, s.Stage, 0)
 }
+
+// tellTime has some nodes tell relay 0 that they are sure of a time, which is so far from the true one.
+func tellTime(s *stage.Stage, off time.Duration, liar func(genesis.Node) bool) {
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		send, _ := e.(core.Send)
+		if b, ok := send.Message.(*wire.Beat); ok && send.Peer == 0 && liar(from) {
+			told := *b
+			told.Time, told.Lead, told.Sure = s.Time().Add(off), 0, true
+			return core.Send{Peer: 0, Message: &told}
+		}
+		return e
+	}
+}
+
+func TestNorDoAllOfARelaysBuildersWhereNoBatchStandsForThem(t *testing.T) {
+	for _, by := range []time.Duration{time.Minute, -time.Minute} {
+		s := stage.New(fixture.NewChain(8, 7, 0))
+		s.Ticks(4)
+		liars := slices.DeleteFunc(overlay.Peers(s.Genesis, 0), s.Genesis.IsRelay)
+		tellTime(s, 0, func(n genesis.Node) bool { return slices.Contains(liars, n) })
+		skewAll(s, by)
+		s.Ticks(40)
+		if off := s.Relay(0).Status().Time.Sub(s.Time()); (off - by).Abs() > set.DefaultTick {
+			t.Errorf("all clocks have jumped by %v, and the relay's time by %v", by, off)
+		}
+	}
+}
+
+func TestNoBatchIsDatedByTheOldTimeJustAfterASleep(t *testing.T) {
+	const slept = 30 * time.Second
+	s := newTimed(4, 4)
+	before := s.ledger.Tip()
+	skewAll(s.Stage, slept)
+	s.seconds(1)
+	tip := s.ledger.Tip()
+	knownbug.Expect(t, 14, tip != before && tip.Date() <= s.Time(), "batch %d is dated %v before it was sealed", tip.Height, s.Time().Add(slept).Sub(tip.Date()))
+}
+
+func TestAHostileBuilderCannotConfirmARelaysWrongClock(t *testing.T) {
+	const wrong = 30 * time.Second
+	s := newTimed(8, 4)
+	liar := slices.Min(slices.DeleteFunc(overlay.Peers(s.Genesis, 0), s.Genesis.IsRelay))
+	tellTime(s.Stage, wrong, func(n genesis.Node) bool { return n == liar || s.Genesis.IsRelay(n) })
+	s.Kill(0)
+	s.Nodes[0].Skew = wrong
+	s.Start(0)
+	s.seconds(10)
+	status := s.Relay(0).Status()
+	knownbug.Expect(t, 87, status.Ready && status.Time.Sub(s.Time()) > set.DefaultTick, "the relay is ready, and %v ahead", status.Time.Sub(s.Time()))
+}

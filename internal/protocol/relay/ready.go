@@ -137,7 +137,39 @@ func (r *Relay) followsWallClock(o mesh.Opinions) bool {
 	buildersToo := c.Seconding(now, o.EveryBuilder) == max(1, len(o.EveryBuilder))
 	r.mesh.TryJump(peersToo && buildersToo) // only so that it is in doubt while the builders try it
 	chainToo := r.nearTheChain(now.Wall) && !r.nearTheChain(r.mesh.Time()) && c.Lead(now) != 0
+	if r.outvotesItsBuilders(peersToo && c.Followed(now, o.EveryRelay)) {
+		return true
+	}
 	return chainToo && r.mesh.TooEarlyFor(r.mesh.Follower().Tip().Head.Date()) || peersToo && (buildersToo || chainToo) && c.Followed(now, o.EveryBuilder)
+}
+
+// holdout is about a relay whose peers have begun to follow a jump, while its builders keep it at the old time.
+type holdout struct {
+	ticks    set.Ticks
+	followed map[genesis.Node]bool // the builders that it has found at the new time
+}
+
+// outvotesItsBuilders is for when no batch can stand for them. Once honest ones would have
+// followed, it asks one builder after another, until an honest one must be among those that have.
+func (r *Relay) outvotesItsBuilders(peersFollow bool) bool {
+	if !peersFollow {
+		r.holdout = holdout{}
+		return false
+	}
+	if r.holdout.ticks++; r.holdout.ticks <= mesh.BuilderWait {
+		return false
+	}
+	if r.holdout.followed == nil {
+		r.holdout.followed = map[genesis.Node]bool{}
+	}
+	for _, p := range r.mesh.Peers().Linked() {
+		if !p.IsRelay() && p.Opinion != nil {
+			if p.Doubt(); r.mesh.Clock().Followed(r.mesh.Now(), []clock.Opinion{*p.Opinion}) {
+				r.holdout.followed[p.Node] = true
+			}
+		}
+	}
+	return 3*len(r.holdout.followed) >= r.mesh.Roster().Builders()
 }
 
 // nearTheChain reports whether a right clock could read t just as the last batch became final.

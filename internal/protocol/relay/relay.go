@@ -50,7 +50,8 @@ type Relay struct {
 	startedAt  time.Duration
 	recalledAt time.Duration                  // when it last asked its builders for its column
 	denials    map[genesis.Node]clock.Opinion // of its time, by builders
-	ownItems   int                            // in live segments of this relay's column
+	holdout    holdout
+	ownItems   int // in live segments of this relay's column
 
 	intake
 	lobby
