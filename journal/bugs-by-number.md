@@ -18,7 +18,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [11](bug-11-a-wrong-cutoff-is-kept.md) | a proof kept a wrong clock's cutoff | closed |
 | [12](bug-12-a-delay-teaches-a-wrong-time.md) | a delay taught nodes a wrong time | closed |
 | [13](bug-13-all-clocks-ahead.md) | every node restarted an hour ahead | open, in whole or part |
-| [14](bug-14-all-machines-sleep.md) | after all machines slept, nodes stayed behind for good | open, in whole or part |
+| [14](bug-14-all-machines-sleep.md) | after all machines slept, nodes stayed behind for good | closed |
 | [15](bug-15-a-backlog-is-no-flood.md) | after a long cut, builders took the backlog for a flood | open, in whole or part |
 | [16](bug-16-a-deferred-cell.md) | a deferred cell was never asked of another builder | closed |
 | [17](bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | closed |

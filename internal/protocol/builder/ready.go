@@ -67,6 +67,9 @@ func (b *Builder) mayNotDate() string {
 	if why == "" && b.mesh.OnTrial() {
 		return "every wall clock has just jumped, and may jump back"
 	}
+	if why == "" && b.mesh.JustWoken() {
+		return "its wall clock has just jumped ahead, and every machine may have slept"
+	}
 	return why
 }
 

@@ -23,6 +23,8 @@ const (
 	trialTicks = 6
 	// followTicks is how much longer a node expects to wait, if a builder must go first.
 	followTicks = 3
+	// hearTicks is how long a jump takes to be seconded: from feeds to builders, among those, and until their next review.
+	hearTicks = 3
 )
 
 // Opinions is what the peers say of the node's clock. Only those that the layout chose have a say.
@@ -130,6 +132,19 @@ func (m *Mesh) FollowWallClock() {
 
 // OnTrial reports whether such a jump may be about to be followed. Either time may be the right one, so nothing final is dated or denied by it.
 func (m *Mesh) OnTrial() bool { return m.jumpedAt != 0 && m.ticks-m.jumpedAt <= trialTicks+followTicks }
+
+func (m *Mesh) noteWaking() {
+	if m.clock.Lead(m.now).Sub(0) <= m.cadence.Of(chain.MaxAge) {
+		m.wokeAt = 0
+	} else if m.wokeAt == 0 {
+		m.wokeAt = m.now.Steady
+	}
+}
+
+// JustWoken reports whether the wall clock has jumped ahead so lately that the node can't have heard whether all have.
+func (m *Mesh) JustWoken() bool {
+	return m.wokeAt != 0 && m.now.Steady-m.wokeAt <= m.cadence.Of(hearTicks)
+}
 
 // InDoubt reports whether the time, though peers may confirm it, is too unsure to tell anybody that an item is dead.
 func (m *Mesh) InDoubt() bool { return m.Leapt() || m.OnTrial() }

@@ -555,9 +555,14 @@ func TestNoBatchIsDatedByTheOldTimeJustAfterASleep(t *testing.T) {
 	s := newTimed(4, 4)
 	before := s.ledger.Tip()
 	skewAll(s.Stage, slept)
-	s.seconds(1)
-	tip := s.ledger.Tip()
-	knownbug.Expect(t, 14, tip != before && tip.Date() <= s.Time(), "batch %d is dated %v before it was sealed", tip.Height, s.Time().Add(slept).Sub(tip.Date()))
+	for range 8 {
+		if s.seconds(1); s.ledger.Tip() != before {
+			break
+		}
+	}
+	if tip := s.ledger.Tip(); tip == before || tip.Date() <= s.Time() {
+		t.Errorf("batch %d is dated %v ago", tip.Height, s.Time().Add(slept).Sub(tip.Date()))
+	}
 }
 
 func TestAHostileBuilderCannotConfirmARelaysWrongClock(t *testing.T) {
