@@ -273,8 +273,15 @@ func (g *Genesis) Tick() set.Cadence {
 	return cmp.Or(set.Cadence(time.Duration(g.TickMs)*time.Millisecond), set.DefaultCadence)
 }
 
-// MinLifetime is the least time that an item must have left when it is submitted.
-func (g *Genesis) MinLifetime() time.Duration { return g.Tick().Of(Delivery) }
+// MinLifetime is the least time that an item must have left when it is submitted: that of
+// its delivery, and of a block interval too, if so short a life could fit between two blocks.
+func (g *Genesis) MinLifetime() time.Duration {
+	delivery := g.Tick().Of(Delivery)
+	if g.BlockInterval() > delivery {
+		return delivery + g.BlockInterval()
+	}
+	return delivery
+}
 
 // BlockInterval is the time between blocks, or 0 if there is no chain.
 func (g *Genesis) BlockInterval() time.Duration {

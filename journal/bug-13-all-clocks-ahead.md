@@ -2,47 +2,42 @@
 
 **How it showed.** Relays deleted accepted items, and batches were dated an hour ahead. Mending the clocks changed nothing, and after another restart the chain waited for that hour.
 
-**Cause.** To the nodes this is the same as an outage of an hour. They did two things by that time that can't be undone: deleting, and dating a batch.
+**Cause.** To the nodes this is the same as an outage of an hour. They did two things by that time that can't be undone: deleting, and making every expiry up to a batch's date final.
 
 **Fix.**
 
 - Items and stories stay on the disk ([bug 10](bug-10-two-relays-one-wrong-clock.md), [bug 27](bug-27-a-clock-deletes-stories.md)), and running nodes follow clocks that are mended ([bug 14](bug-14-all-machines-sleep.md)).
-- Clients have clocks too. A builder whose time began over 130 s after the last batch proposes only once it holds an item that is alive by that time. After a true outage
-  the first item starts the chain; under a false date none fits, and relays refuse them with a time to retry. The wait ends after 10 minutes, so that stories still get their endings.
-- A relay whose clock is behind the last batch accepts nothing, since no batch could include it.
+- **A false date is avoided if it can be.** A builder whose time began over 130 s after the last batch proposes and seals only once it holds an item that is alive by that time, or relays that stayed up vouch for it, or 10 minutes have passed.
+  Meanwhile it denies no item, and relays refuse with a time to retry what they would reject.
+- **If one is taken, the chain comes back by itself.** A head's time, up to which expiries are closed, is no longer its batch's date. After a leap of the dates it goes on by the builders' steady clocks
+  ([the rules](../docs/protocol.md#leaps); `chain/leap.go`). So the items that a false date passes are not finally expired, the ledger forgets none, and dates can fall back with no command.
+  What is closed stays closed, and the ledger has every included item that is not, so nothing is included twice or after it was denied.
+- A segment that a false batch settled is carried again, since the batch may have left out items that are alive.
 
-**Tests.** `TestTheChainTakesNoFarDateThatNoClientBearsOut`, `TestAnExpiredItemBearsNoDateOut` (the first version took any item in the pool for a live one), `TestTheFirstItemStartsTheChainAfterALongOutage`, `TestNoClockTakesAnItemOffTheDisk`.
-In the first reproduction, on real processes, all 486 accepted items are now included, and no batch has a false date. It still fails the audit, for what happens while the false time lasts: items are late, and a builder announces items that it then drops.
-`TestClocksThatAreAllAnHourAheadLoseNoItem` simulates it. That says nothing of dates, since the simulator's chain judges them by the true time.
+**Tests.** `TestTheChainGoesOnPastAFalseDate`: a minute and an hour ahead, with a client that shares the error, and every item is included once. `TestNoWayPastAFalseDateIncludesAnItemTwiceOrOneThatWasDenied` sets clocks at random,
+with hostile proposers and a builder that joins at each height. Also the rest of `chain/leap_test.go`, `TestTheChainTakesNoFarDateThatNoClientBearsOut`, `TestAnExpiredItemBearsNoDateOut`,
+`TestTheFirstItemStartsTheChainAfterALongOutage` and `TestRelaysThatStayUpVouchForTheTimeOfBuildersThatRestart`. The simulator's chain judges dates by the true time, and says nothing of this.
 
-**Cost.** After every builder has been down for over 130 s, an idle network makes no empty block, and so no change to its roster, for up to 10 minutes. Its rounds fail meanwhile and grow longer, so the first item may wait for the next.
+RUNS
 
-**Attacked.** Someone who did not write it found that the fix had caused a wrong answer. A restarted builder recalls what it has sealed by its last batch's date. After a false one it recalled nothing,
-and the items that relays now keep were sealed twice. A builder whose time is behind its own last batch now seals nothing for up to 120 s, by which time those items are dead.
-`TestAFalselyDatedBatchMakesARestartedBuilderSealNothingTwice`.
+**Cost.**
 
-They also simulated 12 relays and 4 builders whose wall clocks all jump while they run, by 2 s, 20 s and an hour ahead, and 20 s and an hour behind. Jumps of 1, 2.9 and 3.4 s passed the audit.
-Those of 3.9 and 8 s were followed, and failed it: builders were briefly not ready, items were late, and in the longer ones the simulator's chain, which takes no false date, stood for 12.5 s. The audit found nothing else.
+- After all builders and most relays were down together, `expired` comes later by the time that they were down, for two minutes. If that was over 130 s, it is two minutes late at first; an item that expired in the outage, over 130 s after its start,
+  waits for as long as the outage had then lasted; and an idle network makes no block, and answers no builder's lookup with 404, for up to 10 minutes. The ledger is up to twice as large for those two minutes.
+- A head with a leap is about 15 to 50 bytes longer, and 12 more for each span. A search for an item reads two horizons of the index, where it read one.
+- If clients shared an error of over 130 s, the expiries that the chain passed then stay closed: when their true time comes relays reject them, for as long as the error lasted and up to 130 s more. Such items may have been included, or denied.
+- Names that relays signed under a false time are passed over when it comes. All relays then refuse at once, for as long as it lasted and some seconds more.
 
-**Still open.** A false date is still taken if it is under 130 s ahead, or lasts 10 minutes, or one client shares it. Since the fix of [bug 14](bug-14-all-machines-sleep.md) that needs no restart, but only a jump that lasts over 3 s.
-The items that it passes are then finally expired, and the chain waits for it. `TestTheChainGoesOnPastAFalseDate` is expected to fail, in both ways.
+**Not taken.** Letting the one time fall back, on a request that operators sign. Checkpoints, witnesses and pruning all rest on its rising, it would have barred two minutes of items, and the items that the false date had passed would have stayed expired.
 
-While all clocks are behind, or less than 130 s ahead, relays also reject valid items for their expiry. And these follow from the code, but were not run:
+**Attacked.** Someone who did not write it found that keeping items had caused a wrong answer. A restarted builder recalls what it has sealed by its last batch's date. After a false one it recalled nothing,
+and sealed items twice. A builder whose time is behind its own last batch now seals nothing for up to 120 s. `TestAFalselyDatedBatchMakesARestartedBuilderSealNothingTwice`. That was before the way back was built.
 
-- Only proposers hold back, so one hostile builder can have a false date taken while all clocks share it.
-- A relay that has not seen the false batch, and finds it over 10 minutes ahead, doesn't believe it, and accepts items that the chain can't include.
-- A builder that lost its disk takes a falsely dated batch for one that was sealed after its start, and so may vote again at the next height.
-- A story with a far expiry keeps all later ones in memory and on the disk until then.
+**Still open.** No node can tell an error that all share from a sleep, or an outage. So while it lasts, batches can have false dates, and items are late, or rejected for their expiry. And stories must end some time, so the chain does in the end believe a date:
 
-## A way back, which is not built
+- one under 130 s ahead after two minutes, or at once if a hostile proposer says so. It then waits for that date when the clocks are mended. `TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial` is expected to fail.
+  Against a date that is further ahead, a hostile proposer can likewise close 130 s, but not the way back;
+- a further one once the true time has reached it, if clients shared it;
+- that of the very first block.
 
-A batch at time T makes "never included" final for every expiry up to T, and the ledger forgets the items that expired by then. Say that the last true batch is at A, and the false ones run from F to G. To go back safely:
-
-1. A leap must close only the 130 s after A, since no item that a right clock accepted expires later. Today it closes everything up to F, and a client that holds that head may conclude so by itself.
-2. The batch that goes back must bar every expiry up to A + 130 s, as a loss does. So any way back costs about two minutes, and an error that is shorter is best waited out, as now.
-3. When the true time reaches F, the expiries from F to G + 130 s must be barred too: such items may have been included, or called `expired`. So the chain takes no item for as long again as the false time lasted, and 130 s more.
-4. Builders must agree that the clocks were wrong then, and not now. That wants a request that a quorum of operators signs, like a change to the roster.
-
-Heads' times would then no longer rise. These rest on that, and each would need a second number in the head that does: the ledger's `measure` and `Apply`; `Head.Closes` and the search of
-censuses by expiry; checkpoints and the trusting period; witnesses' marks; how far back a builder fetches, and what it and relays prune; the proof that a batch was sealed after a builder's start; and the same in conformance.
-A mistake in any of them includes an item twice or hides a fork, where the bug as it stands only stops the chain. So it was left for a change of its own, with the fork tests and the outside check run on it.
+By reading: a change to the roster that a false batch grants is in force for relays only from that date, and a story with a far expiry keeps all later ones in memory and on the disk until then.

@@ -1,4 +1,4 @@
-# Bug 87: a relay with one builder believed a wrong clock that its peers confirmed
+# Bug 87: a relay with one builder believed a wrong clock that its peers confirmed (partly fixed)
 
 **How it showed.** The documents admitted it, but review could not show it, and it was first taken for refuted: a relay whose one link to a builder denies its clock dials others, and
 learns the time from a third of them. `scenarios/regressions/wrong-clock-one-builder.toml` holds that, with 256 relays and 4 builders.
@@ -14,3 +14,7 @@ learns the time from a third of them. `scenarios/regressions/wrong-clock-one-bui
 **Cost.** Such a relay takes the only builder's word, right or wrong. It is not ready while that builder denies its clock over a round trip too long to learn from.
 
 **Left.** The relay still believes its own wrong clock if a hostile builder confirms it too, or if it can reach too few builders for 14 ticks. It [deletes nothing by it](bug-10-two-relays-one-wrong-clock.md).
+`TestAHostileBuilderCannotConfirmARelaysWrongClock` is expected to fail.
+
+Both of a relay's builders may be hostile, and then nothing that it hears denies its clock. So the cure is that every starting relay hears a third of the builders: 14 dials where there are 2, at the target,
+when [the dials of many relays are a bug already](bug-95-a-storm-of-dials.md). A notice whose date is near the relay's time, and that is known to be the newest, might stand for them. Neither was built.

@@ -4,4 +4,8 @@
 
 **Cause.** The order of turns follows from the height and the seats alone, so anybody can work it out ahead: see [bug 22](bug-22-turns-in-a-row.md).
 
-**Fix.** None has been tried in this round, so there is no cost to record. **Left to try:** an order drawn from something that nobody knows ahead, and no builder can grind.
+**Fix.** None was built, so there is no cost to record. Nothing that heads have now can seed the order. A proposer can try as many dates, orders and sets as it likes for a hash that suits it, and
+so make rows at every height; and commits differ from builder to builder.
+
+**Left to try:** each builder commits to a hash chain in the roster, and opens one link in each block that it proposes. The order is drawn from those, so a proposer's only choice is to lose its turn. That changes genesis, the roster and the head.
+It would not help against somebody who can stop builders within a block, once the order is known.

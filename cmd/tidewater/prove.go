@@ -61,7 +61,7 @@ type itemFields struct {
 	Fee      wide          `json:"fee" placeholder:"N" help:"What the sender offers for inclusion."`
 	Nonce    wide          `json:"nonce" placeholder:"N" help:"The sender's counter."`
 	Payload  string        `json:"payload" placeholder:"HEX" help:"Up to 405 bytes, in hexadecimal."`
-	Lifetime time.Duration `json:"-" default:"60s" help:"How long from now the item expires. Relays take 3s to 120s."`
+	Lifetime time.Duration `json:"-" default:"60s" help:"How long from now the item expires. Relays take 3s to 120s; with blocks over 3s apart, 3s more than that at least."`
 	Expiry   item.Time     `json:"expiry_ms" kong:"-"`
 }
 

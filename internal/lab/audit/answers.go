@@ -64,7 +64,11 @@ func (a *audit) nearLifetimeLimit(s *send, e *entry) bool {
 	case core.CodeExpired:
 		return e.expiry-s.answered <= a.tick
 	case core.CodeExpiresSoon:
-		return e.expiry-s.answered <= a.coverWithin+a.tick
+		least := a.coverWithin
+		if interval := record.At(a.plan.Network.BlockInterval.Duration); interval > least {
+			least += interval
+		}
+		return e.expiry-s.answered <= least+a.tick
 	case core.CodeExpiresLate:
 		return e.expiry-s.sent >= record.At(item.MaxLifetime)-a.tick
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
@@ -114,7 +115,7 @@ func (w *world) numbersOf(s *set.Segment) []int32 {
 
 // spotCheck asks for the evidence behind a segment's longest-lived item, and verifies it.
 func (p *process) spotCheck(s *set.Segment) {
-	if s.Expiry() <= wallAt(p.now+p.genesis.MinLifetime()) {
+	if s.Expiry() <= wallAt(p.now+p.genesis.Tick().Of(genesis.Delivery)) {
 		return
 	}
 	for _, body := range s.Items() {
