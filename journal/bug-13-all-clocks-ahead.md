@@ -9,7 +9,7 @@
 - Items and stories stay on the disk ([bug 10](bug-10-two-relays-one-wrong-clock.md), [bug 27](bug-27-a-clock-deletes-stories.md)), and running nodes follow clocks that are mended ([bug 14](bug-14-all-machines-sleep.md)).
 - **A false date is avoided if it can be.** A builder whose time began over 130 s after the last batch proposes and seals only once it holds an item that is alive by that time, or relays that stayed up vouch for it, or 10 minutes have passed.
   Meanwhile it denies no item, and relays refuse with a time to retry what they would reject.
-- **If one is taken, the chain comes back by itself.** A head's time, up to which expiries are closed, is no longer its batch's date. After a leap of the dates it goes on by the builders' steady clocks
+- **If one is taken, the chain comes back by itself.** The cleared time, up to which a head closes expiries, is no longer always its batch's date. After a leap of the dates it goes on by the builders' steady clocks
   ([the rules](../docs/protocol.md#leaps); `chain/leap.go`). So the items that a false date passes are not finally expired, the ledger forgets none, and dates can fall back with no command.
   What is closed stays closed, and the ledger has every included item that is not, so nothing is included twice or after it was denied.
 - A segment that a false batch settled is carried again, since the batch may have left out items that are alive.
@@ -24,11 +24,13 @@ RUNS
 
 - After all builders and most relays were down together, `expired` comes later by the time that they were down, for two minutes. If that was over 130 s, it is two minutes late at first; an item that expired in the outage, over 130 s after its start,
   waits for as long as the outage had then lasted; and an idle network makes no block, and answers no builder's lookup with 404, for up to 10 minutes. The ledger is up to twice as large for those two minutes.
-- A head with a leap is about 15 to 50 bytes longer, and 12 more for each span. A search for an item reads two horizons of the index, where it read one.
+- A head with a leap is about 25 to 60 bytes longer, and 12 more for each span. A search for an item reads two horizons of the index, where it read one.
 - If clients shared an error of over 130 s, the expiries that the chain passed then stay closed: when their true time comes relays reject them, for as long as the error lasted and up to 130 s more. Such items may have been included, or denied.
 - Names that relays signed under a false time are passed over when it comes. All relays then refuse at once, for as long as it lasted and some seconds more.
 
 **Not taken.** Letting the one time fall back, on a request that operators sign. Checkpoints, witnesses and pruning all rest on its rising, it would have barred two minutes of items, and the items that the false date had passed would have stayed expired.
+
+At first the head's own time was the one that lagged. A branch that replaces another could then seem the earlier, and `TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed` failed.
 
 **Attacked.** Someone who did not write it found that keeping items had caused a wrong answer. A restarted builder recalls what it has sealed by its last batch's date. After a false one it recalled nothing,
 and sealed items twice. A builder whose time is behind its own last batch now seals nothing for up to 120 s. `TestAFalselyDatedBatchMakesARestartedBuilderSealNothingTwice`. That was before the way back was built.

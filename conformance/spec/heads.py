@@ -39,7 +39,7 @@ def read_head(final_batch, kinds=(b"TWF1",)):
     if items & EXTENDED:
         file.raw(32)
     if items & LEAPT:
-        time, *_ = (file.int() for _ in range(6))
+        time, *_ = (file.int() for _ in range(8))
         file.uint()
         for _ in range(2 * file.uint()):
             file.int()

@@ -16,16 +16,18 @@ import (
 // Invariant: an expiry that is closed stays so, and the ledger has every included item whose expiry is open. Dates may
 // then fall back without leave, since no item can be included twice, nor one that a census has denied.
 //
-// A head closes all up to its Time, which is nearly always its date. When the dates leap, the time goes on by the steady clock:
+// A head closes all up to its cleared time, which is nearly always its date. When the dates leap, that goes on by the steady clock:
 //
 //   - Within Horizon of the dates it catches up after a trial, as long as an item's life.
 //   - Further from them it stays behind until it reaches the first of those dates, so that there is always a way back. Once it has
 //     closed what was included before the leap, batches close the expiries from that first date to their own as well.
 //
 // A date that falls back from such a run closes what the run included. That span stays closed when its true time comes.
+//
+// A head's Time only puts heads in order, those of rival branches too. It is the date, but never falls back with it.
 
 const (
-	// minGap is the least from one head's time to the next. A settlement counts heights back in 16 bits, which this keeps within Horizon.
+	// minGap is the least by which a head's time and its cleared time rise. A settlement counts heights back in 16 bits, which this keeps within Horizon.
 	minGap = Horizon/math.MaxUint16 + time.Millisecond
 	// maxSpans bounds the spans that a head carries. Beyond that, the nearest two are taken for one.
 	maxSpans = 8
@@ -38,38 +40,45 @@ func (s Span) has(expiry item.Time) bool { return s.After < expiry && expiry <= 
 
 // Leap is what a head needs besides its time, once dates have leapt. It is zeros when nothing is left of that.
 type Leap struct {
-	Date item.Time // the batch's, which is no earlier than the head's time
+	Date item.Time // the batch's
+	// Cleared is the time up to which every expiry is closed, and Before is the last head's.
+	Cleared, Before item.Time
 
-	// From is the first date of the run that the batch is in, if that is far from the time, or else 0. No item
+	// From is the first date of the run that the batch is in, if that is far from the cleared time, or else 0. No item
 	// that was included before the run, and whose expiry is open, expires after Over.
 	From, Over item.Time
-	// Ended is the last batch of the last run that ended ahead of the time, and that run's Over.
+	// Ended is the last batch of the last run that ended ahead of the cleared time, and that run's Over.
 	Ended Loss
 
-	Closing Span           // by this batch, beyond its time
-	Closed  [maxSpans]Span // by earlier ones, beyond Previous; in order, and then zeros
+	Closing Span           // by this batch, beyond Cleared
+	Closed  [maxSpans]Span // by earlier ones, beyond Before; in order, and then zeros
 }
 
 // Date is the batch's time: when it was sealed, by the builders' clocks.
 func (h Head) Date() item.Time { return cmp.Or(h.Leap.Date, h.Time) }
 
+// Cleared is the time up to which every expiry is closed.
+func (h Head) Cleared() item.Time { return cmp.Or(h.Leap.Cleared, h.Time) }
+
+func (h Head) clearedBefore() item.Time { return cmp.Or(h.Leap.Before, h.Previous) }
+
 // Closed reports whether this batch or an earlier one has closed an expiry.
 func (h Head) Closed(expiry item.Time) bool {
-	return expiry <= h.Time || h.Leap.Date != 0 && (h.Leap.Closing.has(expiry) || h.Leap.closedBefore(expiry))
+	return expiry <= h.Cleared() || h.Leap.Date != 0 && (h.Leap.Closing.has(expiry) || h.Leap.closedBefore(expiry))
 }
 
 // Closes reports whether this is the batch that closes an expiry.
 func (h Head) Closes(expiry item.Time) bool {
-	return h.Previous < expiry && h.Closed(expiry) && !h.Leap.closedBefore(expiry)
+	return h.clearedBefore() < expiry && h.Closed(expiry) && !h.Leap.closedBefore(expiry)
 }
 
 func (l *Leap) closedBefore(expiry item.Time) bool {
 	return l.Closed[0] != Span{} && slices.ContainsFunc(l.Closed[:], func(s Span) bool { return s.has(expiry) })
 }
 
-// RulesOut reports whether an expiry beyond the head's time is closed, or will be by a batch of some date.
+// RulesOut reports whether an expiry beyond the cleared time is closed, or will be by a batch of some date.
 func (h Head) RulesOut(expiry, date item.Time) bool {
-	return expiry > h.Time && h.Leap.Date != 0 && h.next(h.Time, date).Closed(expiry)
+	return expiry > h.Cleared() && h.Leap.Date != 0 && h.next(h.Cleared(), date).Closed(expiry)
 }
 
 // Settled is a time up to which the expiry of every included item is closed.
@@ -77,7 +86,7 @@ func (h Head) Settled() item.Time {
 	if h.Leap.From != 0 && h.Leap.Closing.After == h.Leap.From {
 		return h.Leap.Closing.Until
 	}
-	return h.Time
+	return h.Cleared()
 }
 
 // bound takes out of a loss what the end of a run has closed.
@@ -93,18 +102,18 @@ func (h Head) needs(l Loss) bool { return h.bound(l).Until > h.Settled() }
 
 // Bygone reports whether an earlier batch, with all below it, has had no bearing on new ones for some time.
 func (h Head) Bygone(earlier Head, since time.Duration) bool {
-	return max(earlier.Time.Add(Horizon), h.bound(earlier.Loss()).Until).Add(since) <= h.Settled()
+	return max(earlier.Cleared().Add(Horizon), h.bound(earlier.Loss()).Until).Add(since) <= h.Settled()
 }
 
 // BygoneBelow reports whether the batches below an earlier one have no bearing on new ones, as far as its head tells.
 func (h Head) BygoneBelow(earlier Head) bool {
-	return earlier.Previous.Add(Horizon) <= h.Settled() && !h.needs(earlier.LossBelow())
+	return earlier.clearedBefore().Add(Horizon) <= h.Settled() && !h.needs(earlier.LossBelow())
 }
 
 // SealedAfter reports whether the batch was sealed after a clock read t. A date that has leapt shows
 // that only to a clock that has leapt with it, since it may be a false one.
 func (h Head) SealedAfter(t item.Time) bool {
-	return h.Time > t || h.Leap.From != 0 && h.Leap.From <= t && t < h.Date()
+	return h.Cleared() > t || h.Leap.From != 0 && h.Leap.From <= t && t < h.Date()
 }
 
 // runsOn reports whether a date is of the same run of far ones as the head's.
@@ -114,13 +123,14 @@ func (h Head) runsOn(date item.Time) bool {
 
 // next returns the height, the times and the leap of the head after this one, and its LastExpiry before it includes anything.
 func (h Head) next(at, date item.Time) Head {
-	n := Head{Height: h.Height + 1, Time: at, Previous: h.Time, LastExpiry: h.LastExpiry}
-	was, l := h.Leap, Leap{Date: date, Closed: joined(h.Time, append(h.Leap.Closed[:], h.Leap.Closing))}
+	n := Head{Height: h.Height + 1, Previous: h.Time, LastExpiry: h.LastExpiry}
+	n.Time = max(date, h.Time.Add(max(minGap, date.Sub(h.Date())/2))) // if it is ahead, the dates gain on it
+	was, l := h.Leap, Leap{Date: date, Cleared: at, Before: h.Cleared(), Closed: joined(h.Cleared(), append(h.Leap.Closed[:], h.Leap.Closing))}
 	if l.Closed[0] != (Span{}) {
 		l.Ended = was.Ended
 	}
 	switch borneOut := h.LastExpiry > was.From; {
-	case at >= was.From: // there is no run, or the time has reached it
+	case at >= was.From: // there is no run, or the cleared time has reached it
 	case h.runsOn(date):
 		if l.From, l.Over = was.From, was.Over; borneOut && at >= was.Over && date > was.From {
 			l.Closing = Span{was.From, date}
@@ -131,7 +141,7 @@ func (h Head) next(at, date item.Time) Head {
 	if l.From == 0 && date > at.Add(Horizon) {
 		l.From, l.Over = date, n.LastExpiry
 	}
-	if l != (Leap{Date: at}) || n.LastExpiry > h.Time.Add(Horizon) { // see LossBelow
+	if l != (Leap{Date: n.Time, Cleared: n.Time, Before: h.Time}) || n.LastExpiry > h.Time.Add(Horizon) { // see LossBelow
 		n.Leap = l
 	}
 	return n
@@ -161,16 +171,16 @@ func joined(after item.Time, spans []Span) (joined [maxSpans]Span) {
 // A Watch is what a builder's steady clock lets it vouch for. It takes a true outage for a leap too.
 type Watch struct {
 	Since    item.Time // from when its time has gone by the steady clock alone
-	Anchored bool      // since then it has seen a batch whose time was its date, and its own
+	Anchored bool      // since then it has seen a batch that cleared all up to its date, by that time
 }
 
-// steady is the tip's time, and what has certainly passed between the tip and a date.
+// steady is the tip's cleared time, and what has certainly passed between the tip and a date.
 func (w Watch) steady(tip Head, date item.Time) item.Time {
-	return min(date, tip.Time.Add(max(minGap, date.Sub(max(tip.Date(), w.Since)))))
+	return min(date, tip.Cleared().Add(max(minGap, date.Sub(max(tip.Date(), w.Since)))))
 }
 
-// Time is the one that a proposer gives the head after the tip.
-func (w Watch) Time(tip Head, date item.Time) item.Time {
+// Cleared is the one that a proposer gives the head after the tip.
+func (w Watch) Cleared(tip Head, date item.Time) item.Time {
 	steady := w.steady(tip, date)
 	switch {
 	case tip.runsOn(date):
@@ -185,17 +195,17 @@ func (w Watch) Time(tip Head, date item.Time) item.Time {
 
 func (w Watch) sure(tip Head) bool { return tip.Height == 0 || w.Anchored && tip.Leap.From == 0 }
 
-// Allows reports whether a voter lets a head have its time. Builders' watches differ, so it asks only that the way back is kept.
+// Allows reports whether a voter lets a head have its cleared time. Builders' watches differ, so it asks only that the way back is kept.
 func (w Watch) Allows(tip, head Head) bool {
 	if tip.runsOn(head.Date()) {
 		steady := Watch{}.steady(tip, head.Date())
-		return head.Time <= steady || steady >= tip.Leap.From
+		return head.Cleared() <= steady || steady >= tip.Leap.From
 	}
-	return w.sure(tip) || head.Time <= w.steady(tip, head.Date()).Add(Horizon)
+	return w.sure(tip) || head.Cleared() <= w.steady(tip, head.Date()).Add(Horizon)
 }
 
 func (l *Leap) write(w *codec.Writer) {
-	for _, t := range [...]item.Time{l.Date, l.From, l.Over, l.Ended.Until, l.Closing.After, l.Closing.Until} {
+	for _, t := range [...]item.Time{l.Date, l.Cleared, l.Before, l.From, l.Over, l.Ended.Until, l.Closing.After, l.Closing.Until} {
 		w.Int(int64(t))
 	}
 	w.Uint(l.Ended.Height)
@@ -211,7 +221,7 @@ func (l *Leap) write(w *codec.Writer) {
 }
 
 func readLeap(r *codec.Reader) (l Leap) {
-	for _, t := range [...]*item.Time{&l.Date, &l.From, &l.Over, &l.Ended.Until, &l.Closing.After, &l.Closing.Until} {
+	for _, t := range [...]*item.Time{&l.Date, &l.Cleared, &l.Before, &l.From, &l.Over, &l.Ended.Until, &l.Closing.After, &l.Closing.Until} {
 		*t = item.Time(r.Int())
 	}
 	l.Ended.Height = r.Uint()

@@ -56,7 +56,7 @@ func (c *dated) apply(d *chain.Draft) *chain.Census {
 // block lets time pass, and finalizes what an honest builder proposes.
 func (c *dated) block(after time.Duration, bodies ...item.Body) chain.Head {
 	c.now = c.now.Add(after)
-	d := fixture.Must(c.draft(&c.ledger, c.watch.Time(c.ledger.Tip(), c.now), bodies))
+	d := fixture.Must(c.draft(&c.ledger, c.watch.Cleared(c.ledger.Tip(), c.now), bodies))
 	c.apply(d)
 	return d.Head
 }
@@ -94,9 +94,9 @@ func TestNoWayPastAFalseDateIncludesAnItemTwiceOrOneThatWasDenied(t *testing.T) 
 			c.now = c.now.Add(rapid.SampledFrom([]time.Duration{1, 15, 70, 125}).Draw(t, "seconds") * time.Second)
 			bodies = append(bodies, expiring(c.now.Add(time.Duration(rapid.IntRange(-5, 125).Draw(t, "life"))*time.Second)))
 			tip := c.ledger.Tip()
-			at := c.watch.Time(tip, c.now)
-			if rapid.IntRange(0, 5).Draw(t, "honest") == 0 && c.now > tip.Time {
-				at = item.Time(rapid.Int64Range(int64(tip.Time), int64(c.now)).Draw(t, "time"))
+			at := c.watch.Cleared(tip, c.now)
+			if rapid.IntRange(0, 5).Draw(t, "honest") == 0 && c.now > tip.Cleared() {
+				at = item.Time(rapid.Int64Range(int64(tip.Cleared()), int64(c.now)).Draw(t, "time"))
 			}
 			sent := bodies[:len(bodies)-rapid.IntRange(0, 1).Draw(t, "held back")]
 			d, err := c.draft(&c.ledger, at, sent)
@@ -114,6 +114,9 @@ func TestNoWayPastAFalseDateIncludesAnItemTwiceOrOneThatWasDenied(t *testing.T) 
 				includedAt[id] = d.Head.Height
 			}
 			census, notice := c.apply(d), fixture.Must(chain.OpenNotice(commits.Sign(&d.Block).Bytes(), commits))
+			if d.Head.Time <= tip.Time || d.Head.Time < c.now {
+				t.Fatalf("head %d would pass for an earlier one", d.Head.Height)
+			}
 			if notice.Head != d.Head {
 				t.Fatalf("the head %+v is decoded as %+v", d.Head, notice.Head)
 			}
@@ -156,7 +159,7 @@ func TestTheChainComesBackFromAFarDateHoweverLongItStood(t *testing.T) {
 	if _, fetched := c.joiner(); fetched > 15 {
 		t.Errorf("a builder that joins fetches %d batches", fetched)
 	}
-	for end := c.now.Add(ahead + time.Minute); c.now < end; {
+	for end := c.now.Add(2 * (ahead + 11*time.Minute)); c.now < end; {
 		if head := c.block(50*time.Second, slices.Clone(theirs[:30])...); head.Items != 0 {
 			t.Fatalf("batch %d includes an item again", head.Height)
 		}
@@ -179,15 +182,15 @@ func TestALossUnderAFalseDateBarsNothingOnceTheClocksAreMended(t *testing.T) {
 	}
 }
 
-func TestTheTimeCatchesUpWithTrueDates(t *testing.T) {
+func TestTheClearedTimeCatchesUpWithTrueDates(t *testing.T) {
 	for outage, within := range map[time.Duration]time.Duration{time.Minute: item.MaxLifetime, 10 * time.Minute: 10*time.Minute + chain.Horizon} {
 		c := newDated()
 		c.leap(outage)
 		for end := c.now.Add(within); c.now < end; {
 			c.block(10*time.Second, expiring(c.now.Add(time.Minute)))
 		}
-		if tip := c.ledger.Tip(); tip.Time != c.now {
-			t.Errorf("%v after an outage of %v the time is %v behind", within, outage, c.now.Sub(tip.Time))
+		if tip := c.ledger.Tip(); tip.Cleared() != c.now {
+			t.Errorf("%v after an outage of %v the time is %v behind", within, outage, c.now.Sub(tip.Cleared()))
 		}
 	}
 }

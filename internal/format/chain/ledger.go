@@ -60,15 +60,15 @@ type Draft struct {
 }
 
 // Draft derives the next batch from an aggregate, whose cutoff becomes its
-// date and its time. It does not check the proof, and does not change what the ledger has.
+// date and its cleared time. It does not check the proof, and does not change what the ledger has.
 func (l *Ledger) Draft(network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
 	return l.DraftWith(Head{}, network, limits, builder, a)
 }
 
 // DraftWith is Draft with another head's idea of what is lost and barred, which it takes if it has had that idea itself.
-// It takes that head's time too, if it has one: see [Watch].
+// It takes that head's cleared time too, if it has one: see [Watch].
 func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, builder int, a proof.Aggregate) (*Draft, error) {
-	at := cmp.Or(claimed.Time, a.Cutoff)
+	at := cmp.Or(claimed.Cleared(), a.Cutoff)
 	items, err := l.measure(limits, at, a)
 	if err != nil {
 		return nil, err
@@ -134,8 +134,8 @@ func (l *Ledger) includedAt(id item.ID, expiry item.Time) uint64 {
 
 // measure counts an aggregate's items, and checks it against a batch's limits.
 func (l *Ledger) measure(limits Limits, at item.Time, a proof.Aggregate) (items int, err error) {
-	if at < l.tip.Time.Add(minGap) || at > a.Cutoff {
-		return 0, fmt.Errorf("%w: time %d is not after the last batch's, %d, or is after its date, %d", ErrUnfit, at, l.tip.Time, a.Cutoff)
+	if at < l.tip.Cleared().Add(minGap) || at > a.Cutoff {
+		return 0, fmt.Errorf("%w: time %d is not after the last batch's, %d, or is after its date, %d", ErrUnfit, at, l.tip.Cleared(), a.Cutoff)
 	}
 	segments := 0
 	for s := range a.Set.Segments() {
@@ -174,7 +174,7 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	}
 	l.live = slices.DeleteFunc(l.live, func(in inclusion) bool { return head.Closed(in.expiry) })
 	maps.DeleteFunc(l.heights, func(file item.Time, _ map[item.ID]uint64) bool {
-		return file < fileOf(head.Time) || fileOf(head.Leap.Closing.After) < file && file < fileOf(head.Leap.Closing.Until)
+		return file < fileOf(head.Cleared()) || fileOf(head.Leap.Closing.After) < file && file < fileOf(head.Leap.Closing.Until)
 	})
 	l.recalled = slices.DeleteFunc(l.recalled, func(r recalled) bool { return !head.needs(Loss{r.height, r.until}) })
 	l.tip, l.drafted = head, nil

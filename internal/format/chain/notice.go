@@ -20,7 +20,7 @@ var ErrMalformed = errors.New("chain data is malformed")
 // Head is the part of a block that a commit vouches for directly. It binds all the rest.
 type Head struct {
 	Height   uint64    // from 1
-	Time     item.Time // every expiry up to it is closed; it always rises, and is the batch's date unless Leap has one
+	Time     item.Time // always rises; with no Leap it is the batch's date, and every expiry up to it is closed
 	Previous item.Time // the Time of the batch before, or 0
 	Builder  uint32    // the index of the one that sealed it
 	Items    uint32    // how many the batch includes

@@ -148,7 +148,7 @@ func reachesBack(r Records, first, last uint64, since item.Time) bool {
 		return true
 	}
 	oldest, newest := r.Notice(first), r.Notice(last)
-	return oldest != nil && oldest.Head.Previous < since && oldest.Head.LossBelow().Until < since.Add(Horizon) || newest != nil && newest.Head.Lost.Height+1 >= first
+	return oldest != nil && oldest.Head.clearedBefore() < since && oldest.Head.LossBelow().Until < since.Add(Horizon) || newest != nil && newest.Head.Lost.Height+1 >= first
 }
 
 // writeFound adds to the items that were asked for some others that came through the same relays. One that

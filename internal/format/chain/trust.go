@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// MaxDrift is how far ahead of a clock a head's time may be. It keeps a head from prolonging
+// MaxDrift is how far ahead of a clock a head's cleared time may be. It keeps a head from prolonging
 // its own trust, and is wide because nobody need have confirmed that clock.
 const MaxDrift = 10 * time.Minute
 
@@ -92,7 +92,7 @@ func (t Trust) Check(head Head, now item.Time) error {
 		return t.Expired(now)
 	case !fits:
 		return fmt.Errorf("%w: batch %d (%v) is final, and can't be in one chain with batch %d (%v)", ErrForked, head.Height, head.Hash(), t.Height, t.Head)
-	case head.Time >= now.Add(MaxDrift):
+	case head.Cleared() >= now.Add(MaxDrift):
 		err = ErrEarly
 	case head.RosterBefore() > t.Amendments:
 		err = ErrOldRoster
@@ -124,11 +124,11 @@ func (t Trust) After(n *Notice) Trust {
 		return t
 	}
 	next := Trust{h.Checkpoint(), r, n}
-	next.AsOf = max(h.Time, t.AsOf)
+	next.AsOf = max(h.Cleared(), t.AsOf)
 	return next
 }
 
-// Dated returns the trust as of its head's date, if that has come. After a long outage it is far beyond the head's time.
+// Dated returns the trust as of its head's date, if that has come. After a long outage it is far beyond its cleared time.
 func (t Trust) Dated(now item.Time) Trust {
 	if t.certified != nil && t.certified.Head.Date() < now.Add(MaxDrift) {
 		t.AsOf = max(t.AsOf, t.certified.Head.Date())

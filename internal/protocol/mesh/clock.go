@@ -158,7 +158,7 @@ func (m *Mesh) anchored() bool { return m.anchoredAt > m.clock.SetAt() }
 
 // anchor notes a batch that has closed all up to its date, if that is one which the clock has read since it was set.
 func (m *Mesh) anchor(head chain.Head) {
-	if head.Time == head.Date() && m.Watch().Since <= head.Time && !m.TooEarlyFor(head.Time) {
+	if date := head.Date(); head.Cleared() == date && m.Watch().Since <= date && !m.TooEarlyFor(date) {
 		m.anchoredAt = m.now.Steady
 	}
 }

@@ -58,7 +58,7 @@ type settling struct {
 // settle passes over a batch whose date has leapt, and has not come by this node's clock. It may have
 // left out items that are alive, so its segments are carried again. The ledger knows which of their items are repeats.
 func (m *Mesh) settle(n *chain.Notice) {
-	if n.Head.Time < n.Head.Date() && m.TooEarlyFor(n.Head.Date()) {
+	if n.Head.Cleared() < n.Head.Date() && m.TooEarlyFor(n.Head.Date()) {
 		return
 	}
 	m.settling = append(m.settling, settling{n.Settlement, n.Settlement.Rows()})

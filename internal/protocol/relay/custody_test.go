@@ -45,7 +45,7 @@ func (s *timed) seconds(n int) {
 		s.Post(s.proposer, core.Propose{Request: 1})
 		s.Ticks(1)
 		for _, p := range stage.Effects[core.Proposed](s.Nodes[s.proposer]) {
-			if d, err := s.ledger.DraftWith(chain.Head{Time: s.Nodes[s.proposer].Machine.(*builder.Builder).Watch().Time(s.ledger.Tip(), p.Aggregate.Cutoff)}, s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate); p.Refusal == nil && err == nil {
+			if d, err := s.ledger.DraftWith(chain.Head{Time: s.Nodes[s.proposer].Machine.(*builder.Builder).Watch().Cleared(s.ledger.Tip(), p.Aggregate.Cutoff)}, s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate); p.Refusal == nil && err == nil {
 				s.last = core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block), Census: s.ledger.Apply(d.Head, d.Batch)}
 				for id := range d.Batch.Items() {
 					s.twice = s.twice || s.included[id]
@@ -432,8 +432,8 @@ func TestRelaysThatStayUpVouchForTheTimeOfBuildersThatRestart(t *testing.T) {
 		s.Start(b)
 	}
 	s.tellBuilders()
-	if s.seconds(12); s.Time().Sub(s.ledger.Tip().Time) > 2*time.Second {
-		t.Errorf("expiries are closed %v late", s.Time().Sub(s.ledger.Tip().Time))
+	if s.seconds(12); s.Time().Sub(s.ledger.Tip().Cleared()) > 2*time.Second {
+		t.Errorf("expiries are closed %v late", s.Time().Sub(s.ledger.Tip().Cleared()))
 	}
 }
 

@@ -45,11 +45,11 @@ func (r *Relay) spanned(t set.Tick) bool {
 		})
 }
 
-// behindTheChain reports whether the chain's time is ahead of the relay's clock. One of them is wrong.
+// behindTheChain reports whether the chain's cleared time is ahead of the relay's clock. One of them is wrong.
 // Names up to that time may have been used, and no item that expires by then can be included.
 func (r *Relay) behindTheChain() bool {
 	tip := r.mesh.Follower().Tip()
-	return tip != nil && r.mesh.TooEarlyFor(tip.Head.Time)
+	return tip != nil && r.mesh.TooEarlyFor(tip.Head.Cleared())
 }
 
 // namesRunOut reports whether an item that is accepted now might find no name for its segment.

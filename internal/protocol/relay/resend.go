@@ -63,7 +63,7 @@ func (r *Relay) seeksPeak() bool {
 }
 
 func (r *Relay) sealedSinceStart(n *chain.Notice) bool {
-	return n != nil && n.Head.Time > r.mesh.Clock().At(r.startedAt).Add(r.cfg.Genesis.Tick().Of(chain.MaxAge))
+	return n != nil && n.Head.SealedAfter(r.mesh.Clock().At(r.startedAt).Add(r.cfg.Genesis.Tick().Of(chain.MaxAge)))
 }
 
 // doubt has a search clear the story of an item that the relay took blind.

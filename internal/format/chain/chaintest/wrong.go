@@ -51,7 +51,9 @@ var Wrongs = []Wrong{
 			b.Head.Roster, b.Head.Grants = b.Head.Roster+1, "\x00"
 		}
 	}},
-	{"Head.Leap.Date", func(b *chain.Block) { b.Head.Leap.Date = b.Head.Date() + 1 }},
+	{"Head.Leap.Date", inLeap(func(l *chain.Leap) { l.Date++ })},
+	{"Head.Leap.Cleared", inLeap(func(l *chain.Leap) { l.Cleared = l.Date + 1 })},
+	{"Head.Leap.Before", inLeap(func(l *chain.Leap) { l.Before++ })},
 	{"Head.Leap.From", inLeap(func(l *chain.Leap) { l.From++ })},
 	{"Head.Leap.Over", inLeap(func(l *chain.Leap) { l.Over++ })},
 	{"Head.Leap.Ended.Height", inLeap(func(l *chain.Leap) { l.Ended.Height++ })},

@@ -236,7 +236,7 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 		return nil, err
 	}
 	v.narrowing.Lock()
-	draft, err := ledger.DraftWith(chain.Head{Time: v.watch().Time(ledger.Tip(), aggregate.Cutoff)}, v.Network, v.Limits, v.Backbone.Self(), aggregate)
+	draft, err := ledger.DraftWith(chain.Head{Time: v.watch().Cleared(ledger.Tip(), aggregate.Cutoff)}, v.Network, v.Limits, v.Backbone.Self(), aggregate)
 	v.narrowing.Unlock()
 	if err == nil {
 		err = v.grant(draft, aggregate.Set, requests)
@@ -263,7 +263,7 @@ func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 		return fmt.Errorf("%w: it arrived at age %v in round %d", ErrUntimely, p.Arrived.Sub(p.Head.Date()), p.Round)
 	}
 	if tip := v.Tip(); !p.Endorsed && tip != nil && !v.watch().Allows(tip.Head, p.Head) {
-		return fmt.Errorf("%w: it takes the chain's time on by %v, which this builder has not seen pass", ErrUntimely, p.Head.Time.Sub(tip.Head.Time))
+		return fmt.Errorf("%w: it closes the expiries of %v, which this builder has not seen pass", ErrUntimely, p.Head.Cleared().Sub(tip.Head.Cleared()))
 	}
 	if !p.Endorsed && int(p.Head.Builder) != p.Proposer {
 		return fmt.Errorf("%w: it names builder %d, in the turn of builder %d", ErrNotProposer, p.Head.Builder, p.Proposer)
