@@ -46,7 +46,8 @@ func amendedAt(r *roster.Roster, number uint32) Checkpoint {
 		return Checkpoint{AsOf: item.Time(r.Genesis().TimeMs)}
 	}
 	a := r.Amendments()[number-1]
-	return Checkpoint{Height: a.Height, Time: a.Time, AsOf: a.Time, Head: a.Head, Amendments: number, Amendment: a.Head}
+	asOf := min(a.Time, r.Genesis().Tick().Start(a.From)) // a head's time may be far ahead of its date
+	return Checkpoint{Height: a.Height, Time: a.Time, AsOf: asOf, Head: a.Head, Amendments: number, Amendment: a.Head}
 }
 
 // passes reports whether the chain that made a roster had a checkpoint's amendments, and no others, at its height.
