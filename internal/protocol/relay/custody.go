@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
+	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -178,6 +180,13 @@ func (r *Relay) tookRelogged(e core.Logged) bool {
 		r.late[i].seqs[0] = e.Seq
 	}
 	return ours
+}
+
+// tellsExpiry reports whether the relay's time may take a story past its expiry. Whether that has leapt, only a notice shows.
+func (r *Relay) tellsExpiry() bool {
+	awaitsNotice := r.mesh.Follower().Tip() == nil && r.mesh.Ticks() < mesh.DenialsWait &&
+		slices.ContainsFunc(r.mesh.Peers().Linked(), func(p *peers.Peer) bool { return p.Beat != nil && p.Beat.Height > 0 })
+	return r.mesh.Clock().Trusted() && !r.mesh.Leapt() && !awaitsNotice
 }
 
 // forgetsBy is the time by which old stories go: the node's, once that has been kept for as long as any story lasts. Until then it is 0.

@@ -324,6 +324,9 @@ func TestTheChainTakesNoFarDateThatNoClientBearsOut(t *testing.T) {
 	if code := answer(t)(s.Submit(1, lasting(s.Stage, time.Minute))); code != core.CodeNotReady {
 		t.Errorf("a valid item got %q", code)
 	}
+	if story, _ := s.Relay(0).Story(body.ID()); story.State == core.StateUndecided && story.Expiry > s.Time() {
+		t.Errorf("by that date the item is past its expiry: %+v", story)
+	}
 	s.Post(s.proposer, core.Seal{Request: 1})
 	s.Ticks(1)
 	if sealed := stage.Effects[core.Sealed](s.Nodes[s.proposer]); len(sealed) != 1 || sealed[0].Refusal == nil || !s.Builder().InDoubt() {

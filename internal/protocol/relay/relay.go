@@ -209,7 +209,7 @@ func (r role) Tick() {
 	r.window.tick(r.shortage())
 	r.shares.Tick(r.perTick())
 	r.tendCustody()
-	if r.mesh.Clock().Trusted() {
+	if r.tellsExpiry() {
 		r.stories.sweep(r.mesh.Time(), r.forgetsBy(), r.cfg.Genesis.BlockInterval() == 0)
 	}
 	r.followWitnesses()
