@@ -4,7 +4,7 @@ from bisect import bisect_right
 
 from record import NEVER
 
-from .facts import SIX, SLACK, TICK, Miss, group
+from .facts import SIX, TICK, Miss, group
 
 
 def one_chain(j):
@@ -74,7 +74,7 @@ def builders_answers(j):
             yield Miss(25 if a.said["final"] else 26, "a builder's story names a batch that doesn't have the item", f"{a.key[:12]}, {j.where(a)}: {a.said['height']}")
         elif state in (404, "covered", "expired") and j.final_since(a.key) + SIX < a.sent and not gone(key[0]):
             yield stale(a, f"{'404' if state == 404 else f'`{state}`'} for an included item", f"{a.key[:12]}, in batch {key[0]}, final at {j.t(j.final_since(a.key))}")
-        elif state == 404 and a.answered + SLACK < s.expiry and any(life.start < at < a.sent for at in j.covered.get((a.key, a.node), ())):
+        elif state == 404 and j.alive(s, a.answered) and any(life.start < at < a.sent for at in j.covered.get((a.key, a.node), ())):
             yield Miss(35, f"404 for an item that it announced, {j.state_of(a.node, a.sent)}", f"{a.key[:12]}, {j.where(a)}; it is in batch {key and key[0]}")
     by_target = group((sends[0] for sends in j.sent.values()), lambda s: s.target)
     for a in j.asks["account"]:
@@ -86,7 +86,7 @@ def builders_answers(j):
                 continue
             if j.final_since(s.id) + SIX < a.sent:
                 yield stale(a, "an account's lists lack an included item", f"{s.id[:12]}, in batch {key[0]}")
-            elif a.answered + SLACK < s.expiry and any(life.start < at < a.sent for at in j.covered.get((s.id, a.node), ())):
+            elif j.alive(s, a.answered) and any(life.start < at < a.sent for at in j.covered.get((s.id, a.node), ())):
                 yield Miss(35, f"pool and then items miss an item that it announced, {j.state_of(a.node, a.sent)}", f"{s.id[:12]}, {j.where(a)}; it is in batch {key and key[0]}")
 
 

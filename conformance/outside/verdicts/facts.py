@@ -11,6 +11,7 @@ from spec.heads import read_head
 from spec.seats import seat
 
 TICK, SIX, SLACK = 500, 3000, 300
+EVENT_LAG = 50  # an item leaves the pool when its batch is decided, which can be before the batch's own time
 Miss = namedtuple("Miss", "promise kind text starved", defaults=[False])
 
 
@@ -144,6 +145,10 @@ class Facts:
 
     def reported_damage(self, life):
         return any(s.node == life.node and life.start < s.sent < life.end and s.said["disk_damage"] for s in self.r.statuses)
+
+    def alive(self, s, time):
+        """Whether an item had yet to expire, by the clock and by the chain. Promise 3 bounds how far ahead a batch may be dated."""
+        return time + SLACK < s.expiry and not any(s.expiry <= key[1] <= at + 2 * TICK and at <= time + EVENT_LAG for key, at in self.heard.items() if key in self.stands)
 
     def final_since(self, item):
         return self.final.get(self.included.get(item), NEVER)

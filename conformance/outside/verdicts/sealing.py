@@ -6,9 +6,7 @@ from record import NEVER
 from spec.codec import Invalid
 from spec.files import verify_coverage
 
-from .facts import SLACK, TICK, Miss, group
-
-EVENT_LAG = 50  # an item leaves the pool when its batch is decided, which can be before the batch's own time
+from .facts import EVENT_LAG, SLACK, TICK, Miss, group
 
 
 def sealing(j):
