@@ -10,7 +10,7 @@ from spec.files import verify_batch
 from spec.heads import read_head
 from spec.seats import seat
 
-TICK, SIX, SLACK = 500, 3000, 300
+TICK, SIX, SLACK, HORIZON = 500, 3000, 300, 130_000
 EVENT_LAG = 50  # an item leaves the pool when its batch is decided, which can be before the batch's own time
 Miss = namedtuple("Miss", "promise kind text starved", defaults=[False])
 
@@ -149,6 +149,11 @@ class Facts:
     def alive(self, s, time):
         """Whether an item had yet to expire, by the clock and by the chain. Promise 3 bounds how far ahead a batch may be dated."""
         return time + SLACK < s.expiry and not any(s.expiry <= key[1] <= at + 2 * TICK and at <= time + EVENT_LAG for key, at in self.heard.items() if key in self.stands)
+
+    def took_undecided(self, relay, item, time):
+        """Whether a relay had just started, and took an item without knowing if a batch has it."""
+        return any(s.node == relay and s.status == 200 and s.said["state"] == "undecided" and s.sent <= time and s.sent < self.life(relay, s.answered).start + HORIZON
+                   for s in self.sent[item])
 
     def final_since(self, item):
         return self.final.get(self.included.get(item), NEVER)

@@ -68,7 +68,8 @@ def stories(j):
                 j.seen[39] += 1
             if state in ("404", "lost") and not old and ack.answered < a.sent:
                 yield Miss(39 if a.sent > ack.expiry + 120_000 else 8, f"{state} {j.state_of(relay, a.sent)}", what)
-            if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, ack.expiry) or state in ("expired", "undecided") and a.answered + SLACK < ack.expiry):
+            over = state == "expired" or state == "undecided" and not j.took_undecided(relay, item, a.answered)
+            if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, ack.expiry) or over and a.answered + SLACK < ack.expiry):
                 yield Miss(32, "another item, or expired early", what)
             if state == "included" and (key and key[0] != a.said["height"] or not key and (a.said["height"], j.chain.get(a.said["height"])) in j.batches):
                 yield Miss(25 if a.said["final"] else 26, "a story names a batch that doesn't have the item", f"{what}; the chain has it at {key and key[0]}")
