@@ -1,7 +1,10 @@
 package credit
 
 import (
+	"slices"
+
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -12,7 +15,7 @@ import (
 // Invariant: no old segment makes a young one wait. What an origin made while it was silent here is its arrears, and is
 // carried at once from its own savings and then from a store that all share. Nothing tells a cut from a flood that was kept
 // back, so that store is bounded, fills no faster than a network may accept, and goes in equal parts to those that wait for it.
-// Whatever is claimed, a builder holds no more than its room. The rest waits at its origin.
+// Whatever is claimed, a builder holds no more than its room, with what its chain must remember. The rest waits at its origin.
 
 const (
 	// ratedPool is a full pool at the rated load. It weighs about 500 MB at a builder, which has 2 GB however small its network is.
@@ -20,6 +23,9 @@ const (
 	// A builder's room, in such pools. It takes what is nobody's own credit up to sharedRoom. Old segments fill it to oldRoom,
 	// which is what all shards, or both sides of a cut, may hold. The rest keeps young ones coming from one block to the next.
 	sharedRoom, oldRoom, wholeRoom = 1.5, 2, 2.25
+	// The chain remembers an included item until it expires, in includedWeight of the memory that the item took. Beyond
+	// includedRoom that comes out of the room. It never takes more than sharedRoom, or hostile proposers could shut out all that is new.
+	includedWeight, includedRoom = 1.0 / 3, 0.25
 	// storedPools is the most that the store of arrears holds.
 	storedPools = 0.5
 	// cutOff is what relays that can't be heard may accept together, in ratings: promise 5 holds each side to its own 125%.
@@ -33,6 +39,9 @@ type warehouse struct {
 	held    float64  // the weight of all live segments
 	store   float64  // for arrears
 
+	batches  []inclusion // that may have a live item
+	included float64     // the room that those take
+
 	sharedAt  set.Tick
 	claimants int     // origins whose arrears wait, in all shards
 	portion   float64 // of the store, for each of them in this tick
@@ -43,8 +52,26 @@ func newWarehouse(g *genesis.Genesis) *warehouse {
 	return &warehouse{unit: unit, horizon: set.Tick(item.MaxLifetime/g.Tick().Length()) + maxLag, store: storedPools * unit}
 }
 
-// fits reports whether some more would leave the builder within a part of its room.
-func (w *warehouse) fits(weight, room float64) bool { return w.held+weight <= room*w.unit }
+// left is what a part of the builder's room has yet to take.
+func (w *warehouse) left(room float64) float64 { return room*w.unit - w.held - w.included }
+
+func (w *warehouse) fits(weight, room float64) bool { return weight <= w.left(room) }
+
+type inclusion struct {
+	items int
+	until item.Time
+}
+
+// Included counts a finalized batch against the builder's room, until a later one is dated after all its items.
+func (b *Budget) Included(head chain.Head) {
+	w, items := b.ledgers[0].warehouse, 0
+	w.batches = append(w.batches, inclusion{int(head.Items), head.LastExpiry})
+	w.batches = slices.DeleteFunc(w.batches, func(in inclusion) bool { return in.until <= head.Time })
+	for _, in := range w.batches {
+		items += in.items
+	}
+	w.included = min(max(0, includedWeight*float64(items)-includedRoom*w.unit), sharedRoom*w.unit)
+}
 
 // A backlog is what a builder lets one origin's old segments cost it.
 type backlog struct {
@@ -109,7 +136,7 @@ func (l *Ledger) restock() {
 	if w.sharedAt != l.now { // this is the first of the shards
 		w.sharedAt, w.store, w.portion = l.now, min(w.store+cutOff*l.rating, storedPools*w.unit), 0
 		if w.claimants > 0 {
-			w.portion = max(0, min(w.store, sharedRoom*w.unit-w.held)) / float64(w.claimants)
+			w.portion = max(0, min(w.store, w.left(sharedRoom))) / float64(w.claimants)
 		}
 	}
 	w.claimants, l.claimants = w.claimants-l.claimants, 0

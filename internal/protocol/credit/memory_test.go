@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -44,13 +43,55 @@ func TestABuilderWhoseRoomIsFullFitsInItsMemory(t *testing.T) {
 		}
 		return fixture.Must(set.Of(all...))
 	}
-	pool := heapOf(func() any { return sample() }) / (segments * each) * wholeRoom * ratedPool
+	pool := heapOf(func() any { return sample() }) / (segments * each)
 	ledger := heapOf(func() any {
 		l := new(chain.Ledger)
 		d := fixture.Must(l.Draft(n.ID, limits, 0, proof.Aggregate{Set: sample(), Cutoff: fixture.Now}))
 		l.Apply(d.Head, d.Batch)
 		return l
-	}) / (segments * each) * (1 + cutOff) * float64(n.Genesis.RatedItemsPerS) * 100
+	}) / (segments * each)
+	included := (1 + cutOff) * float64(n.Genesis.RatedItemsPerS) * 100
+	b := ratedBuilder()
+	b.include(100, int(included))
+	b.fill()
+	pool, ledger = pool*float64(b.held), ledger*included
 	file := float64(limits.Items * item.MaxSize)
-	knownbug.Expect(t, 15, pool+ledger+file+unproven > 2e9, "the pool takes %.0f MB, the chain's ledger %.0f, a batch's file %.0f, and unproven answers %.0f", pool/1e6, ledger/1e6, file/1e6, unproven/1e6)
+	if pool+ledger+file+unproven > 2e9 {
+		t.Errorf("the pool takes %.0f MB, the chain's ledger %.0f, a batch's file %.0f, and unproven answers %.0f", pool/1e6, ledger/1e6, file/1e6, unproven/1e6)
+	}
+}
+
+// include finalizes some items of the longest life, in a batch each second.
+func (n *bigBuilder) include(seconds, items int) {
+	for second := range seconds {
+		at := fixture.Now.Add(time.Duration(second) * time.Second)
+		NewBudget(n.Ledger).Included(chain.Head{Time: at, LastExpiry: at.Add(item.MaxLifetime), Items: uint32(items / seconds)})
+	}
+}
+
+// fill has every origin send its share, with no block, for long enough to fill any room.
+func (n *bigBuilder) fill() {
+	for range 300 {
+		for origin := range n.accounts {
+			n.hear(cell{n.row, origin, 3})
+		}
+		n.tick()
+	}
+}
+
+func TestWhatTheChainRemembersNeverShutsOutNewItems(t *testing.T) {
+	n := ratedBuilder()
+	n.include(100, 40_000_000) // a full block each second
+	if n.fill(); n.held < 2*400_000 {
+		t.Errorf("there was room for %d items, which is not two blocks", n.held)
+	}
+}
+
+func TestTheRoomComesBackWhenIncludedItemsHaveExpired(t *testing.T) {
+	n := ratedBuilder()
+	n.include(100, 4_000_000)
+	NewBudget(n.Ledger).Included(chain.Head{Time: fixture.Now.Add(100*time.Second + item.MaxLifetime)})
+	if n.fill(); n.held < oldRoom*ratedPool {
+		t.Errorf("there was room for only %d items", n.held)
+	}
 }
