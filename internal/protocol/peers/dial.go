@@ -36,7 +36,8 @@ type dialling struct {
 	unreachable bool // the last dial made no link at all
 	asking      bool // it was made by ask
 	at          time.Duration
-	refusals    int // links in a row that ended before a beat
+	failedAt    time.Duration // when it was last found unreachable
+	refusals    int           // links in a row that ended before a beat
 	refusedAt   time.Duration
 	restUntil   time.Duration // it lagged, and lost its place
 }
@@ -53,9 +54,10 @@ func (p *Peer) awaited() bool {
 // DialFailed notes that a peer could not be reached.
 func (t *Table) DialFailed(node genesis.Node) {
 	if p := t.known[node]; p != nil {
-		p.dial.active, p.dial.failed, p.dial.unreachable = false, true, true
+		p.dial.active, p.dial.failed, p.dial.unreachable, p.dial.failedAt = false, true, true, t.now
 		if !p.IsRelay() {
 			p.dial.refusals = 0 // when it is back, it will have room
+			t.forgiveACut()
 		}
 	}
 }
@@ -81,7 +83,10 @@ func (t *Table) Plan() {
 		if asking {
 			lane.Want = max(1, lane.Want) // even where the layout has no builder to spare
 		}
-		if t.walk(lane, heard >= calmLinks, eclipsed); asking {
+		if far := t.walk(lane, heard >= calmLinks, eclipsed); far != nil {
+			t.dialFar(far)
+		}
+		if asking {
 			t.ask(lane)
 		}
 	}
@@ -101,8 +106,8 @@ func (t *Table) elsewhere(lane overlay.Lane) overlay.Lane {
 
 // walk goes down a lane until it has as many links as it wants, or enough hopes
 // of them. The more candidates have let it down, the more hopes it keeps at once,
-// so a long run of dead nodes is crossed in a few rounds.
-func (t *Table) walk(lane overlay.Lane, calm, eclipsed bool) {
+// so a long run of dead nodes is crossed in a few rounds. It returns the candidates that are due, but rationed.
+func (t *Table) walk(lane overlay.Lane, calm, eclipsed bool) (far []*Peer) {
 	var held, hopes, letDown, dials, refusals int
 	var refusedAt time.Duration
 	for step := range min(lane.Length, lane.Want+reach) {
@@ -112,7 +117,7 @@ func (t *Table) walk(lane overlay.Lane, calm, eclipsed bool) {
 			spares = 0 // every link that it makes may push out another node's
 		}
 		if held == lane.Want || held+hopes >= lane.Want+spares {
-			return
+			break
 		}
 		d := &p.dial
 		d.wanted, t.wanted = true, append(t.wanted, p)
@@ -120,7 +125,10 @@ func (t *Table) walk(lane overlay.Lane, calm, eclipsed bool) {
 			refusals, refusedAt = refusals+d.refusals, max(refusedAt, d.refusedAt)
 		}
 		rested := refusals == 0 || t.now-refusedAt >= t.cadence.Length()/8<<min(refusals, maxDoublings+2)
-		if rested && dials < lane.Want+spareDials && p.due(step <= lane.Want || !patient) {
+		due := rested && dials < lane.Want+spareDials && p.due(step <= lane.Want || !patient)
+		if due && t.rationed(p) {
+			far = append(far, p)
+		} else if due {
 			t.dial(p)
 		}
 		awaited := p.awaited()
@@ -130,12 +138,13 @@ func (t *Table) walk(lane overlay.Lane, calm, eclipsed bool) {
 		switch {
 		case p.Link != nil && p.holdsPlace(patient, eclipsed):
 			held++
-		case !d.failed && (awaited || p.Link != nil && p.Health() == New):
+		case !d.failed && (due || awaited || p.Link != nil && p.Health() == New):
 			hopes++
 		default:
 			letDown++
 		}
 	}
+	return far
 }
 
 // holdsPlace reports whether a link makes a substitute needless. A relay that is merely slow does:

@@ -24,6 +24,8 @@ const (
 	poorFor set.Ticks = 12
 	// doubtFor is time to link to another builder, and to hear how that one does.
 	doubtFor set.Ticks = 16
+	// If a third of the builders are hostile, cutAfter that are picked in secret all are once in 81 times.
+	cutAfter = 4
 	// quickestAges with each beat, so that in a few minutes a longer route no longer passes for a queue.
 	quickestAges = 500 * time.Microsecond
 	// A peer may send so many beats and wants.
@@ -167,6 +169,25 @@ func (t *Table) Forgive(after time.Duration) {
 	}
 }
 
+// forgiveACut has a relay go back to a builder that it left as it was being cut off, which loses vouchers too. It has reached and heard no builder
+// since, though it has tried more than can be hostile, or cutAfter that no attacker chose. Or a heal would bring every builder strangers in place of its feeds.
+func (t *Table) forgiveACut() {
+	for _, p := range t.left {
+		leftAt, failed := p.doubtedUntil-banFor, 0
+		if !p.left() || leftAt <= t.builderAt {
+			continue
+		}
+		for node := len(t.g.Relays); node < t.g.Nodes(); node++ {
+			if q := t.known[node]; q != nil && q != p && q.dial.failedAt > leftAt {
+				failed++
+			}
+		}
+		if failed >= cutAfter || 3*failed >= len(t.g.Builders) {
+			p.doubtedUntil = 0
+		}
+	}
+}
+
 // Doubted reports whether a builder is not to be counted on.
 func (p *Peer) Doubted() bool { return p.table.now < p.doubtedUntil }
 
@@ -239,7 +260,9 @@ func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
 	late := p.table.cadence.Of(SilentAfter)
 	p.RoundTrip = at.Sub(b.Echo) - b.Held
 	p.lagging = b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late)
-	p.dial.failed, p.dial.refusals = false, 0
+	if p.dial.failed, p.dial.refusals = false, 0; !p.IsRelay() {
+		p.table.builderAt = p.table.now
+	}
 }
 
 // Bucket is a token bucket that starts full.

@@ -46,6 +46,9 @@ type Table struct {
 	wanted []*Peer                // as of the last Plan
 	left   []*Peer                // a relay's builders, in the order that it left them
 	asks   int                    // how many more refusals a relay with no builder will take before it rests
+	far    farDials
+
+	builderAt time.Duration // when one was last reached, or sent a beat
 }
 
 // NewTable returns the table of a node that has no links yet. It calls unlinked whenever one ends.
@@ -93,9 +96,15 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 		t.DialFailed(node)
 		return nil
 	}
+	if p.dial.active && !p.dial.asking && t.rationed(p) {
+		t.spendFar(1, 0)
+	}
 	p.Link, p.dial.active, p.dial.unreachable = &Link{Since: t.now, heardAt: t.now, dialled: p.dial.active}, false, false
 	if p.partedAt == 0 || t.now-p.partedAt > t.cadence.Of(DeadAfter) {
 		p.Met = t.now
+	}
+	if !p.IsRelay() {
+		t.builderAt = t.now
 	}
 	if lacking {
 		t.believeNeed(p)

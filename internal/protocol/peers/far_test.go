@@ -1,0 +1,114 @@
+package peers_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// seeker is one of 4,000 relays, and has none of the 40 builders.
+type seeker struct {
+	*node
+	flying map[genesis.Node]time.Duration // its dials to builders, and when each was made
+	most   int                            // of those at once
+	links  int
+}
+
+func newSeeker() *seeker {
+	g := &genesis.Genesis{Seed: 1, Shards: 16, Relays: make([]genesis.Member, 4000), Builders: make([]genesis.Member, 40)}
+	s := &seeker{node: &node{g: g}, flying: map[genesis.Node]time.Duration{}}
+	s.Table = peers.NewTable(g, overlay.NewLayout(g), self, func(e core.Effect) {
+		if d, ok := e.(core.Dial); ok && !g.IsRelay(d.Peer) {
+			s.flying[d.Peer] = s.now
+			s.most = max(s.most, len(s.flying))
+		}
+	}, func(*peers.Peer) {})
+	return s
+}
+
+// seek ends each dial after some time. A builder that answers says so much in its beats.
+func (s *seeker) seek(d, takes time.Duration, answer func(genesis.Node) *wire.Beat) {
+	for end := s.now + d; s.now < end; s.pass(set.DefaultTick / 4) {
+		for builder := len(s.g.Relays); builder < s.g.Nodes(); builder++ {
+			if at, ok := s.flying[builder]; !ok || s.now-at < takes {
+				continue
+			}
+			delete(s.flying, builder)
+			if beat := answer(builder); beat == nil {
+				s.DialFailed(builder)
+			} else if s.links++; s.Connected(builder, false) != nil {
+				s.beat(s.Find(builder), beat)
+			}
+		}
+	}
+}
+
+func nobody(genesis.Node) *wire.Beat { return nil }
+
+func TestARelayThatIsCutOffHasFewDialsToGetThroughAtTheHeal(t *testing.T) {
+	s := newSeeker()
+	if s.seek(30*time.Second, 1400*time.Millisecond, nobody); s.most > 5 {
+		t.Errorf("%d dials were in flight as it first tried the builders", s.most)
+	}
+	s.most = 0
+	if s.seek(30*time.Second, 1400*time.Millisecond, nobody); s.most > 3 {
+		t.Errorf("%d dials were in flight when it had tried them all", s.most)
+	}
+}
+
+func TestBuildersThatAreSlowToShakeHandsAreNotDialledTheMore(t *testing.T) {
+	s := newSeeker()
+	if s.seek(8*time.Second, 8*time.Second, nobody); s.most > 5 {
+		t.Errorf("%d dials were in flight", s.most)
+	}
+}
+
+func TestARelayThatNoBuilderServesMakesFewLinks(t *testing.T) {
+	const seconds, nearest = 20, 2 * 2 // its first two may each be dialled every tick
+	s := newSeeker()
+	if s.seek(seconds*time.Second, set.DefaultTick/4, func(genesis.Node) *wire.Beat { return new(wire.Beat) }); s.links > 4+seconds*(1+nearest) {
+		t.Errorf("%d links in %d s", s.links, seconds)
+	}
+}
+
+func TestARelayFindsWhicheverBuilderComesBack(t *testing.T) {
+	for back := 4000; back < 4040; back++ {
+		s := newSeeker()
+		s.seek(30*time.Second, 1400*time.Millisecond, nobody)
+		s.seek(40*2*time.Second, 1400*time.Millisecond, func(builder genesis.Node) *wire.Beat {
+			if builder == back {
+				return &wire.Beat{Subscribed: true}
+			}
+			return nil
+		})
+		if s.Find(back) == nil {
+			t.Errorf("it has no link with %d", back)
+		}
+	}
+}
+
+func TestARelayGoesBackToTheBuilderThatItLeftOnlyIfItWasCutOff(t *testing.T) {
+	for _, cut := range []bool{true, false} {
+		s, serving := newSeeker(), func(genesis.Node) *wire.Beat { return &wire.Beat{Subscribed: true} }
+		s.seek(time.Second, 0, serving)
+		home := s.Linked()[0]
+		s.Advance(s.now+time.Millisecond, 0)
+		home.Leave()
+		s.Disconnected(core.Disconnected{Peer: home.Node})
+		if !cut { // it reaches others, and only then loses them
+			s.seek(time.Second, 0, serving)
+			for _, p := range s.Linked() {
+				s.Disconnected(core.Disconnected{Peer: p.Node})
+			}
+		}
+		if s.seek(5*time.Second, 1400*time.Millisecond, nobody); home.Doubted() == cut {
+			t.Errorf("cut off: %v, and it stays away: %v", cut, home.Doubted())
+		}
+	}
+}
