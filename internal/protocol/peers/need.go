@@ -71,7 +71,7 @@ func (t *Table) ask(builders overlay.Lane) {
 		if p.dial.unreachable || p.dial.active && !p.awaited() || p.Link != nil && p.Health() == Silent {
 			continue
 		}
-		if p.due(true) {
+		if astray := slices.ContainsFunc(t.left, (*Peer).left) && t.rationed(p); p.due(true) && !astray { // no need is believed there
 			t.dial(p)
 			p.dial.asking = true
 		}
