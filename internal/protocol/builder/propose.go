@@ -121,6 +121,10 @@ type pending struct {
 	late bool
 }
 
+func (s pending) seat() genesis.Seat {
+	return genesis.Seat{Shard: s.Name().Shard, Origin: s.Name().Origin}
+}
+
 // caution keeps a block to what its voters can get. They fetch from the proposer whatever they lack, and a hostile
 // relay can give each builder a block's worth that no other has: in old rows, or as rivals, which nobody would ask for.
 //
@@ -162,7 +166,27 @@ func byArrival(live snapshot, arrivals []arrival) (segments []pending) {
 			}
 		}
 	}
+	sortBacklogs(segments)
 	return segments
+}
+
+// sortBacklogs has each origin's late segments take each other's places, oldest row first. They are fetched youngest
+// first, which would leave for the last block those that are nearest to expiring. One can be passed only by the few rows before it.
+func sortBacklogs(segments []pending) {
+	backlogs := map[genesis.Seat][]pending{}
+	for _, s := range segments {
+		if s.late {
+			backlogs[s.seat()] = append(backlogs[s.seat()], s)
+		}
+	}
+	for _, backlog := range backlogs {
+		slices.SortFunc(backlog, func(a, b pending) int { return cmp.Compare(a.Name().Tick, b.Name().Tick) })
+	}
+	for i, s := range segments {
+		if s.late {
+			segments[i], backlogs[s.seat()] = backlogs[s.seat()][0], backlogs[s.seat()][1:]
+		}
+	}
 }
 
 // share returns as many of some segments, given in the order of their claims, as fit in a block. A full one is
