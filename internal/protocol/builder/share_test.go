@@ -63,6 +63,26 @@ func TestAnOriginCannotPutOffWhatItHasAlreadySent(t *testing.T) {
 	}
 }
 
+func TestAFullBlockTakesTheOldestOfABacklog(t *testing.T) {
+	network := fixture.NewNetwork(1, "free")
+	b := New(core.Config{Genesis: network.Genesis, Self: 1})
+	b.mesh.Pool().Advance(fixture.Tick)
+	for _, age := range []set.Tick{20, 0, 30, 40} {
+		s := network.Segment(fixture.Tick-age, 0, 0)
+		b.mesh.Pool().Row(s.Name().Row()).Prove(s)
+		b.index.add([]*set.Segment{s})
+	}
+	b.index.flush(func(core.Effect) {})
+	waiting := byArrival(b.snapshot(func(r *pool.Row) set.Bitmap { return r.Live }), b.index.arrivals())
+	var ages []set.Tick
+	for _, s := range (caution{equivocators: make([]set.Bitmap, 1)}).choose(waiting, chain.Limits{Items: 2, Segments: 2}) {
+		ages = append(ages, fixture.Tick-s.Name().Tick)
+	}
+	if !slices.Equal(ages, []set.Tick{40, 0}) {
+		t.Errorf("the block has the rows that are %v ticks old, want the oldest and the one that came in time", ages)
+	}
+}
+
 func TestABlockHasLittleThatItsVotersMayLack(t *testing.T) {
 	const honest, late, rival, timely, rows, items = 0, 1, 2, 3, 64, 1024
 	network := fixture.NewNetwork(4, "free")
