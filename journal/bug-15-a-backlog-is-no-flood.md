@@ -12,21 +12,29 @@ bounded it before: no more than 930 MB of bodies. An origin's latest arrears als
 **Tests.** `credit/backlog_test.go`, with the ledger of a full-size mesh; `a-long-cut-looks-like-a-flood` and `a-backlog-meets-a-full-pool` in `scenarios/regressions`.
 In the first reproduction nothing is deferred now, and none of 265,305 items expires.
 
-**At full size,** once, in the simulator: 4,000 relays in 16 shards, 40 builders and 19,000 items/s. Half of the relays were cut off for 35 s, and from 8 s before the heal a tenth squatted
-(`full-blocks`), half of them behind the cut. The five builders that we sampled held at most 594 MB of bodies. The simulator has no true memory. In the siege `hoards-and-answers`, over 80 ticks, one real builder's heap reached 1,284 MB.
+**At full size that was not enough.** `scenarios/slow/sharded-long-cut.toml` cuts half of 4,000 relays off for 35 s, at 19,000 items/s with lives of 50 to 60 s, and a tenth squat.
+A simulated builder has two cores, and for over 10 s after the heal they were full. Three more causes showed:
 
-**Still open.** That run failed. For 8 s after the heal those builders gained almost nothing, old or new, as in [bug 95](bug-95-a-storm-of-dials.md), which has since been eased. And the backlog then took 12 s more. So **40,177 of 949,579 items expired** at honest relays, with lives of 50 to 60 s.
-With 500 relays and 5 builders the same run passes. `scenarios/open/a-long-backlog-is-late.toml` shows only the lateness.
+- A [storm of dials](bug-95-a-storm-of-dials.md) stopped the builders for 8 s.
+- A builder had only two pulls for old rows on a link, and eight in a network of one shard: [bug 77](bug-77-late-after-a-long-cut.md).
+- A backlog is fetched youngest first, and blocks took it in the order that it came. So the items that were nearest to expiring went last. Now each origin's goes oldest first (`TestAFullBlockTakesTheOldestOfABacklog`).
+
+| simulated, one run each | expired at honest relays, of 949,000 | pairs late, of 38 million | never covered |
+| --- | --- | --- | --- |
+| with only the fix above | 41,424 | 17,280,319 | 537,031 |
+| with dials rationed, and more pulls | 57 | 9,708,894 | 146,816 |
+
+**Memory.** Someone who did not write the fix found that the room left out the chain's ledger, which hostile arrears feed at 125% of the rating. A full room, four million included items
+and the vetting of a full block came to 2,212 MB, put together in one process. Now included items count against the room. `TestABuilderWhoseRoomIsFullFitsInItsMemory` fills a builder's credit ledger at full size,
+and prices what it takes by measurements at a small one: 2,184 MB before, and 1,697 MB now. The simulator has no true memory, and the real process was not measured again.
+The ledger itself has no bound but the blocks': by reading, hostile proposers could fill it with items that no honest builder carried. It takes no more than 1.5 pools of the room, so that new items still come.
+
+**Still open.** The backlog is late, and at full size new items are late beside it: builders that are short of time stop exporting, their relays miss their vouchers, and leave them.
+Not all lateness can be cured: what a network accepts in a minute at its rating is 400 MB, which a line of 1 Gbit/s does not carry in six ticks. `scenarios/open/a-backlog-on-few-long-links.toml` shows it far below that.
+Left to try: fetching less of a backlog while new items are late, and keeping relays at a builder that is only short of time.
 
 **Cost.** Nothing tells a cut from a flood that was kept back. So hostile relays that fall silent can make every builder carry 625,000 items at once, and then 125% of the rating.
-While they do, a busy honest relay's backlog beyond its own savings comes no faster than each of theirs. Relays defer as before, since they have no memory to spare.
+While they do, a busy honest relay's backlog beyond its own savings comes no faster than each of theirs. After 100 s of that, the shared room is 690,000 items, and not 1,875,000.
+Relays defer as before, since they have no memory to spare.
 
-**Attacked.** Someone who did not write it found two things.
-
-- **Arrears can fill every block with copies,** and a busy honest relay's items then expired. That is mended: see [bug 28](bug-28-a-backlog-after-a-halt.md).
-- **The room does not keep a builder within 2 GB. This is open.** In the siege, with the limits on arrears lifted so as to get there at once, one real builder held 2.75 million items of 330 bytes, and its other feeds answered heavily.
-  Its live heap was 1,415 MB. But the room leaves out the chain's ledger, which hostile arrears feed at 125% of the rating: four million included items took 499 MB. Vetting a full block took 298 MB more, so **2,212 MB** in all.
-  Those parts were put together in one process; no run of a network has got there. `TestABuilderWhoseRoomIsFullFitsInItsMemory` adds them up, and is expected to fail.
-  A smaller room would defer honest backlogs again. To count the ledger against the shared room is untried.
-
-The full-size run was begun again after bug 95's fix, and stopped before the heal for lack of time. So how many items expire in it now is not known.
+**Attacked.** Arrears can also fill every block with copies, and a busy honest relay's items then expired. That is mended: see [bug 28](bug-28-a-backlog-after-a-halt.md).

@@ -15,5 +15,5 @@ a larger block can't be derived within the two ticks that bound its timestamp, a
 
 **Attacked.** Someone who did not write it filled the blocks with copies of one item. Those take room, but only included items were counted, so full blocks stayed 10 s apart.
 In `scenarios/slow/copies-keep-a-busy-relay-out.toml`, with a hostile tenth and a load within the rating, **2,678 items expired** (4,347 in the code before this round). Now every item in the batch's segments counts. None expires in that run, which has 12 blocks for 6.
-It still fails: 2,744 of 1.9 million pairs are covered late, by 2 ticks at most, where none was before. We did not trace why.
+It still fails: 2,744 of 1.9 million pairs are covered late, by 2 ticks at most, where none was before. We did not trace why. Since the changes for bugs 15 and 77 it is 856 pairs, and the worst wait is 6.6 ticks.
 `TestFullBlocksFollowEachOtherAtOnce` runs CometBFT with full blocks of both kinds, and fails for copies without the change. Its rating is so small that 150 items fill one; CometBFT has still not been run with 400,000.

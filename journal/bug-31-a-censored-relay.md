@@ -11,4 +11,4 @@
 **Cost.** A round of links for each relay whose unvouched segment a block leaves out. With no chain, for each relay that restarts with items pending.
 
 **Attacked.** Someone who did not write it ran the scenario with a restart of 5 s, two restarts, three stalls, a cut, and a restart in a halt. All of the relay's items were included.
-In the halt they were still covered late, as they were with no chain. By reading, after a large heal every relay whose backlog misses the first block makes its round of links at once; that was not run.
+In the halt they were still covered late, as they were with no chain. By reading, after a large heal every relay whose backlog misses the first block makes its round of links at once; those are now [rationed](bug-95-a-storm-of-dials.md).

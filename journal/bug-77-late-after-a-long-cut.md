@@ -1,7 +1,15 @@
-# Bug 77: a long cut's backlog, and a long tick's return, are late (open)
+# Bug 77: a long cut's backlog, and a long tick's return, are late
 
-**How it shows.** After a cut of 100 s at a high load, the backlog reaches the other side up to 1.5 s late; and with a tick of 3 s, a relay can take over 10 s to return. `a-backlog-is-late-after-a-long-cut.toml` and `a-long-tick-returns-late.toml` in `scenarios/open` show them.
+**How it showed.** After a cut of 100 s at 1,900 items/s, the backlog reached the other side up to 1.5 s late. And with a tick of 3 s, a relay that restarted while no builder was up took 12 s to return.
 
-**Cause.** Not traced.
+**Causes.** A builder had eight pulls for old rows out at once, and two on a link. That is about 20 MB/s, and 60 MB had to cross in 3 s. And a starting node waited four ticks to hear the time from builders.
 
-**Fix.** None has been tried in this round, so there is no cost to record. **Left to try:** trace both.
+**Fix.** A builder has 8 MiB of those pulls out, and a fifth of that on a link whose last answer came within 300 ms. The wait for builders is 6 s at most.
+More pulls in all, with still two on a link, cured neither scenario. Five on every link, however slow, made new items late in one.
+
+**Tests.** `a-backlog-is-late-after-a-long-cut`, `a-long-backlog-is-late` and `a-long-tick-returns-late` in `scenarios/regressions`. Each failed before.
+
+**Cost.** A new segment's answer may wait behind 1.5 MB of old ones on its link, where it was 0.5. With a tick of over 1.5 s, a starting node gives builders fewer ticks, and at least 3 s.
+
+**Still open.** A node's other waits are in ticks too, and some must be, since a peer proves only once in each. Among hostile peers, a relay with a tick of 3 s took 27 s to return: `scenarios/open/mute-peers-at-a-long-tick.toml`.
+A backlog that is larger, or on fewer links, is still late: that is [bug 15](bug-15-a-backlog-is-no-flood.md).
