@@ -24,7 +24,7 @@ func (b role) ReviewClock(o mesh.Opinions) {
 		return
 	}
 	switch {
-	case !c.Confirmed() && others > 0 && 2*len(o.Builders) <= others && b.mesh.Ticks() < b.mesh.BuilderWait():
+	case !c.Confirmed() && others > 0 && 2*len(o.Builders) <= others && b.mesh.AwaitsBuilders():
 		return
 	case others == 0:
 		c.Learn(now.Steady, o.SureRelays)

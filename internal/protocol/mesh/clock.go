@@ -13,8 +13,12 @@ import (
 
 // BuilderWait is the ticks for which a starting node waits to hear the time from builders.
 // A clock that is confirmed stays so, and the relays that it hears first may all be hostile.
-// A link takes no longer to make where ticks are long, and the node has only 10 s to be ready.
-func (m *Mesh) BuilderWait() uint64 { return uint64(min(4, 6*time.Second/m.cadence.Length())) }
+const BuilderWait = 4
+
+// AwaitsBuilders is for BuilderWait, or 6 s at most. A link takes no longer to make where ticks are long, and the node has only 10 s to be ready.
+func (m *Mesh) AwaitsBuilders() bool {
+	return m.ticks < uint64(min(BuilderWait, 6*time.Second/m.cadence.Length()))
+}
 
 // DenialsWait is the ticks for which it goes on waiting, if a few builders deny its time. It must be ready in 20.
 const DenialsWait = 14

@@ -114,7 +114,7 @@ func (r role) ReviewClock(o mesh.Opinions) {
 		}
 	}
 	switch {
-	case len(o.SureBuilders) < 2 && r.mesh.Ticks() < r.mesh.BuilderWait():
+	case len(o.SureBuilders) < 2 && r.mesh.AwaitsBuilders():
 		return
 	case mayBeMisled && 3*clock.Agreeing(o.SureBuilders) < builders: // the honest ones among them may tell another time
 	case len(o.SureBuilders) > 1 || r.cfg.Genesis.ShardSize(r.seat.Shard) == 1:
