@@ -130,7 +130,7 @@ SCENARIOS = [
         Step(44, 1, "wipe", [L1, L2, L3]),
         # Every copy of every batch is lost, and only the relays know of the chain, from their disks.
         Step(58, 2, "wipe", LITTLE_BUILDERS),
-        Step(58, 2, "kill", list(range(LITTLE.relays))),
+        Step(58, 2, "shred", list(range(LITTLE.relays))),
     ], lifetime=(4, 12)),
     little("power", 70, [
         Step(15, 2, "kill", [1, L1]),

@@ -22,7 +22,7 @@ REFUSALS = {"over_rating": 429, "no_credit": 429, "relay_busy": 429, "prover_bus
 # The kinds of fault, by what they excuse.
 DAMAGE = {"flip", "truncate", "delete"}
 AMENDMENTS = {"join", "rekey", "replace", "leave", "remove"}
-DOWN = {"kill", "stop", "wipe", "rollback", "power-cut", "wake-ahead", "wake-behind", "join", "rekey", "replace", *DAMAGE}
+DOWN = {"kill", "stop", "wipe", "shred", "rollback", "power-cut", "wake-ahead", "wake-behind", "join", "rekey", "replace", *DAMAGE}
 FAILING_DISK = {"disk-full", "syncs-fail", "syncs-hang"}
 TRICKS = {"withhold", "squat", "rivals", "thief", "censor", "deny", "garble", "offend"}
 ATTACKS = {"flood", "jump-ahead", "jump-back", *TRICKS}  # these excuse nothing at an honest node

@@ -45,6 +45,15 @@ async def wipe(_run, nodes):
 
 
 @asynccontextmanager
+async def shred(run, nodes):
+    """Kills relays, and deletes the pieces of batches that builders have dealt them."""
+    async with kill(run, nodes):
+        for node in nodes:
+            await asyncio.to_thread(shutil.rmtree, node.disk / "pieces")
+        yield
+
+
+@asynccontextmanager
 async def rollback(_run, nodes):
     """Restarts the nodes on the backups that were taken when they were last paused."""
     await _destroy(nodes)
@@ -217,7 +226,7 @@ async def _destroy(nodes):
 
 
 KINDS = {
-    "kill": kill, "stop": stop, "wipe": wipe, "rollback": rollback, "pause": pause, "cut": cut, "sever": sever,
+    "kill": kill, "stop": stop, "wipe": wipe, "shred": shred, "rollback": rollback, "pause": pause, "cut": cut, "sever": sever,
     "disk-full": disk_full, "power-cut": power_cut, "syncs-fail": partial(no_syncs, b"fail"), "syncs-hang": partial(no_syncs, b"hang"),
     "flip": partial(damage, _flip), "truncate": partial(damage, _truncate), "delete": partial(damage, os.unlink),
     "jump-ahead": partial(jump, 60), "jump-back": partial(jump, -60), "wake-ahead": partial(wake, 30), "wake-behind": partial(wake, -30),

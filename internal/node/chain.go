@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/world/app"
+	"github.com/tidewater-chain/tidewater/internal/world/deposit"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
@@ -32,6 +33,7 @@ type chainSeat struct {
 	*builderRole
 	app     *validator.Validator
 	engine  Voter
+	dealer  *deposit.Dealer
 	notices *store.Batches
 	signed  *store.Cell
 	jury    *store.Cell
@@ -71,9 +73,14 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close())
 	}
 	c.recallJury()
-	builders := backbone.New(b.opts.Genesis, b.self, b.opts.Services(b.host))
+	services := b.opts.Services(b.host)
+	builders := backbone.New(b.opts.Genesis, b.self, services)
+	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, b.opts.Key, services, func(relay genesis.Node) bool {
+		holder := b.roster.Current().Latest(relay)
+		return !holder.Vacant()
+	})
 	cfg := validator.Config{
-		Tick: b.opts.Genesis.Tick(), Relays: c, Shards: b.opts.Genesis.ShardCount(),
+		Tick: b.opts.Genesis.Tick(), Relays: c, Deposits: c.dealer, Shards: b.opts.Genesis.ShardCount(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
 		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage, Now: c.time,
 		Watch: func() chain.Watch { return *c.watch.Load() },
@@ -152,6 +159,7 @@ func (c *chainSeat) leave() {
 }
 
 func (c *chainSeat) closeFiles() error {
+	c.dealer.Close()
 	return errors.Join(c.notices.Close(), c.signed.Close(), c.wal.Close(), c.jury.Close())
 }
 

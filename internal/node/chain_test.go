@@ -95,7 +95,7 @@ func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testi
 	stopRelay()
 
 	relay, _ = w.start(0, vfs.Default)
-	builder, _ = w.start(theBuilder, w.wipe(theBuilder))
+	builder, _ = w.start(theBuilder, w.wipe(theBuilder), undealt)
 	w.awaitHeight(relay, heard+2)
 	status := w.awaitStatus("the report", builder, func(s client.Status) bool { return s.Chain != nil && s.Chain.LostHeight > 0 })
 	if status.Chain.LostHeight < heard || status.Chain.Missing < int(heard) || status.Chain.Fork != "" {
@@ -129,7 +129,7 @@ func TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp(t *testing.T) 
 	relay, stopRelay = w.start(0, vfs.Default)
 	w.start(1, vfs.NewMem())
 
-	w.start(theBuilder, w.wipe(theBuilder))
+	w.start(theBuilder, w.wipe(theBuilder), undealt)
 	heard := w.awaitStatus("the bar", relay, func(s client.Status) bool { return s.Ready && s.Chain.LostUntil > 0 }).Height
 	_, err := relay.Submit(t.Context(), earlier, w.Part(earlier).Proof)
 	if problem := client.AsProblem(err); problem == nil || problem.Code != string(core.CodeNotReady) {

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -10,8 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/world/deposit"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -37,19 +43,60 @@ func (w *network) heightOf(relay *client.Node, body item.Body) (height uint64) {
 
 func TestAFinalBatchOutlivesTheBuildersDisksWithinTheHorizon(t *testing.T) {
 	w := newLoneChain(t)
-	relay, _ := w.start(0, vfs.NewMem())
-	w.start(1, vfs.NewMem())
+	disk := vfs.NewMem()
+	relay, stopRelay := w.start(0, disk)
+	_, stopPeer := w.start(1, vfs.NewMem())
 	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
 	body := w.liveBody(1)
 	w.place(relay, body)
 	w.awaitFinal(builder, body.ID())
 	height := w.heightOf(relay, body)
+	file := fixture.Must(builder.BatchFile(t.Context(), height))
+	w.eventually("its piece", func(context.Context) error { // see TestABatchIsNotFinalUntilRelaysCanRebuildIt
+		_, err := disk.Stat(filepath.Join(w.folder(0), "pieces", fmt.Sprintf("%020d.batch", height)))
+		return err
+	})
 	stopBuilder()
+	stopRelay()
+	stopPeer()
 
+	w.start(0, disk)
+	w.start(1, w.wipe(1))
 	builder, _ = w.start(theBuilder, w.wipe(theBuilder))
-	w.awaitHeight(builder, w.awaitHeight(relay, 0)+10)
-	_, err := builder.BatchFile(t.Context(), height)
-	knownbug.Expect(t, 26, err != nil, "no relay has failed, and batch %d is gone: %v", height, err)
+	w.eventually("the batch again", func(ctx context.Context) error {
+		again, err := builder.BatchFile(ctx, height)
+		if err == nil && !bytes.Equal(again, file) {
+			t.Fatalf("batch %d has come back as another file", height)
+		}
+		return err
+	})
+	if again := w.heightOf(builder, body); again != height {
+		t.Errorf("it says that the item of batch %d is in %d", height, again)
+	}
+}
+
+// undealt cuts a builder off from its relays' pieces, so that a batch is lost with its disk.
+func undealt(o *Options) {
+	o.Services = func(h backbone.Host) backbone.Host { return undealing{h} }
+}
+
+type undealing struct{ backbone.Host }
+
+func (h undealing) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
+	if service == deposit.Service {
+		return nil, errors.New("not in this test")
+	}
+	return h.Host.Open(ctx, peer, service)
+}
+
+func TestABatchIsNotFinalUntilRelaysCanRebuildIt(t *testing.T) {
+	w := newLoneChain(t)
+	relay, _ := w.start(0, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	builder, _ := w.start(theBuilder, vfs.NewMem(), undealt)
+	w.awaitHeight(relay, w.awaitHeight(builder, 20))
+	_, err := builder.BatchFile(t.Context(), 1)
+	knownbug.Expect(t, 26, err == nil, "batch 1 is served as final, and is on no disk but its builder's")
 }
 
 func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
@@ -79,7 +126,7 @@ func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 				peer, _ = w.start(1, vfs.Default)
 			}
 
-			w.start(theBuilder, w.wipe(theBuilder))
+			w.start(theBuilder, w.wipe(theBuilder), undealt)
 			lost := w.awaitStatus("the loss", relay, func(s client.Status) bool { return s.Chain.LostHeight > 0 }).Chain
 			if lost.LostUntil != 0 {
 				t.Fatalf("items are barred: %+v", lost)

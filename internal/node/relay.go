@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/app"
+	"github.com/tidewater-chain/tidewater/internal/world/deposit"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -38,9 +40,10 @@ const (
 type relayRole struct {
 	*node
 	disk    *store.Log
-	tip     *tipFile     // nil if there is no chain
-	notices *noticeFiles // likewise
-	checker *app.Checker // nil if there is no application
+	tip     *tipFile       // nil if there is no chain
+	notices *noticeFiles   // likewise
+	vault   *deposit.Vault // likewise
+	checker *app.Checker   // nil if there is no application
 
 	searchers atomic.Int32
 
@@ -74,6 +77,9 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		r.relay.Follower().Recall(tip)
 		if r.notices, err = openNotices(n, r.relay.Follower()); err != nil {
 			return nil, nil, errors.Join(err, file.close(), disk.Close())
+		}
+		if r.vault, err = deposit.OpenVault(cfg.Genesis, n.self, n.host, n.opts.FS, filepath.Join(n.opts.Dir, "pieces")); err != nil {
+			return nil, nil, errors.Join(err, r.notices.close(), file.close(), disk.Close())
 		}
 	}
 	return r, r.relay, nil
@@ -150,7 +156,7 @@ func (r *relayRole) drain() {
 
 func (r *relayRole) close() error {
 	if r.tip != nil {
-		return errors.Join(r.notices.close(), r.tip.close(), r.disk.Close())
+		return errors.Join(r.vault.Close(), r.notices.close(), r.tip.close(), r.disk.Close())
 	}
 	return r.disk.Close()
 }

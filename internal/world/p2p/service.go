@@ -19,7 +19,7 @@ const linkService = "link"
 // in use at a time; the rest would be left over from its earlier lives.
 const maxCalls = 64
 
-// Handle offers other builders a service: a byte stream beside the links, with
+// Handle offers builders a service: a byte stream beside the links, with
 // no events. The handler runs on a goroutine of its own, and owns the connection.
 func (h *Host) Handle(service string, handler func(peer genesis.Node, c net.Conn)) {
 	h.mu.Lock()
@@ -27,7 +27,7 @@ func (h *Host) Handle(service string, handler func(peer genesis.Node, c net.Conn
 	h.services[service] = handler
 }
 
-// Open makes a new connection to another builder's service.
+// Open makes a new connection to another node's service.
 func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
 	c, err := h.connect(ctx, peer, service, wire.Column{})
 	if err != nil {

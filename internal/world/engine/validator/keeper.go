@@ -28,6 +28,9 @@ func (v *Validator) Run(ctx context.Context) {
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	filling.Go(func() { v.repair(ctx) })
+	if v.Deposits != nil {
+		filling.Go(func() { v.deal(ctx) })
+	}
 
 	for failures := 0; ctx.Err() == nil; {
 		v.mu.Lock()
@@ -124,6 +127,7 @@ func (v *Validator) applyAll(ctx context.Context, tip *chain.Notice, notices []*
 			if errs[i] != nil {
 				return errs[i]
 			}
+			v.toDeal(group[i].Height())
 			v.announce(group[i], v.ledger.Apply(group[i].Head, batches[i]))
 		}
 	}
@@ -187,6 +191,13 @@ func (v *Validator) keep(ctx context.Context, head chain.Head) (*batch.Batch, er
 		}
 	}
 	b, err := v.retrieve(ctx, head)
+	if errors.Is(err, ErrLost) {
+		if _, file := v.withdraw(ctx, head.Height); file != nil {
+			if b, err := v.open(head, file); err == nil {
+				return b, v.put(b)
+			}
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("batch %d: %w", head.Height, err)
 	}

@@ -102,6 +102,9 @@ func (v *Validator) seekRest(ctx context.Context, height uint64, own *chain.Noti
 		}
 		return whole, nil
 	}
+	if n := v.withdrawNotice(ctx, height, open); n != nil {
+		return n, nil
+	}
 	if best == nil && len(found) > 0 {
 		if failure := v.putNotice(found[0]); failure != nil {
 			return nil, failure

@@ -131,7 +131,11 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 			guides = slices.Delete(guides, i, i+1)
 		}
 		offers, _ = inParallel(len(guides), func(i int) (uint64, error) { return v.askBelow(ctx, guides[i], height), nil })
-		height = slices.Max(append(slices.Clip(offers), highestBelow(v.Batches.Heights(), height))) + 1
+		own := highestBelow(v.Batches.Heights(), height)
+		if v.Deposits != nil {
+			own = max(own, v.Deposits.Below(ctx, height))
+		}
+		height = slices.Max(append(slices.Clip(offers), own)) + 1
 	}
 	return failure
 }

@@ -62,7 +62,8 @@ type Config struct {
 	Tick     set.Cadence
 	Limits   chain.Limits
 	Pool     Pool
-	Relays   Relays // may be nil
+	Relays   Relays   // may be nil
+	Deposits Deposits // likewise
 	Shards   int
 	Prover   proof.System
 	Roster   *store.Roster
@@ -92,7 +93,8 @@ type Validator struct {
 	told    uint64       // the highest batch that the pool has heard of
 	resumed uint64       // the tip that it found on its disk
 
-	gaps      chan struct{}          // wakes the backfill; sent to under mu
+	gaps      chan struct{} // wakes the backfill; sent to under mu
+	undealt   chan uint64
 	tellings  map[bool]*rate.Limiter // of requests to the other builders, by whether those are a quorum's
 	requests  roster.Queue           // in memory only: whoever wants a change asks until it is final
 	suppliers suppliers
@@ -138,6 +140,7 @@ type candidate struct {
 // answers other builders. It can vote only while Run runs.
 func New(cfg Config) *Validator {
 	v := &Validator{Config: cfg, tellings: newTellings(cfg.Tick), ledger: new(chain.Ledger), changed: make(chan struct{}), gaps: make(chan struct{}, 1)}
+	v.undealt = make(chan uint64, maxUndealt)
 	for _, height := range slices.Backward(cfg.Notices.Heights()) {
 		if v.tip, _ = v.storedNotice(height); v.tip != nil {
 			break

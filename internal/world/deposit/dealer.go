@@ -1,0 +1,195 @@
+package deposit
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/blake3"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+)
+
+// redialPause spares a relay that is down a dial for each block.
+const redialPause = time.Second
+
+// Dealer is a builder's side. It is safe for concurrent use.
+type Dealer struct {
+	host   Host
+	seated func(genesis.Node) bool
+	key    sealKey
+	group  []*holder
+	// withdrawing lets one batch's pieces be in memory at a time.
+	withdrawing chan struct{}
+
+	life      context.Context
+	end       context.CancelFunc
+	exchanges sync.WaitGroup
+}
+
+// A holder is a relay of the group. Whoever has its turn has the rest.
+type holder struct {
+	relay    genesis.Node
+	turn     chan struct{}
+	stream   net.Conn
+	failedAt time.Time
+}
+
+// NewDealer returns that of the builder that is node self. It deals only to relays that are seated.
+func NewDealer(g *genesis.Genesis, self genesis.Node, key genesis.Key, host Host, seated func(genesis.Node) bool) *Dealer {
+	d := &Dealer{host: host, seated: seated, withdrawing: make(chan struct{}, 1)}
+	network := g.Network()
+	blake3.DeriveKey("tidewater/key/deposit", slices.Concat(key[:], network[:]), d.key[:])
+	for relay := range g.Relays {
+		if dealerOf(g, relay) == self {
+			d.group = append(d.group, &holder{relay: relay, turn: make(chan struct{}, 1)})
+		}
+	}
+	d.life, d.end = context.WithCancel(context.Background())
+	return d
+}
+
+// Close ends every stream. Other calls must have returned.
+func (d *Dealer) Close() {
+	d.end()
+	d.exchanges.Wait()
+	for _, h := range d.group {
+		h.hangUp()
+	}
+}
+
+func (d *Dealer) holders() []*holder {
+	seated := slices.DeleteFunc(slices.Clone(d.group), func(h *holder) bool { return !d.seated(h.relay) })
+	return seated[:min(len(seated), maxGroup)]
+}
+
+// Deal returns once enough relays have synced their pieces to rebuild the batch. The others' are still on their way.
+// A builder with no relays has nothing to do.
+func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) error {
+	holders := d.holders()
+	if len(holders) == 0 {
+		return nil
+	}
+	pieces, err := d.key.cut(height, notice, file, len(holders))
+	if err != nil {
+		return err
+	}
+	kept := 0
+	for answer := range d.askAll(ctx, holders, func(i int) frame { return frame{height, pieces[i]} }) {
+		if answer.height != height {
+			continue
+		}
+		if kept++; kept == needed(len(holders)) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
+}
+
+// Withdraw returns what was dealt at a height, in this life or an earlier one, or nils.
+// That may have been replaced since, so the caller must check it against the chain.
+func (d *Dealer) Withdraw(ctx context.Context, height uint64) (notice, file []byte) {
+	select {
+	case d.withdrawing <- struct{}{}:
+		defer func() { <-d.withdrawing }()
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return nil, nil
+	}
+	holders, pieces := d.holders(), puzzle{}
+	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height} }) {
+		if notice, file = pieces.add(&d.key, height, answer.piece); notice != nil {
+			break
+		}
+	}
+	return notice, file
+}
+
+// Below returns a height under one, such that none in between can be withdrawn; or 0.
+func (d *Dealer) Below(ctx context.Context, height uint64) uint64 {
+	holders := d.holders()
+	if len(holders) == 0 || height <= 1 {
+		return 0
+	}
+	var heights []uint64
+	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height - 1} }) {
+		heights = append(heights, min(answer.height, height-1))
+	}
+	if slices.Sort(heights); len(heights) < needed(len(holders)) {
+		return 0
+	}
+	return heights[len(heights)-needed(len(holders))]
+}
+
+// askAll yields the relays' answers as they come, and the zero value for each that fails. It ends within exchangeTime.
+func (d *Dealer) askAll(ctx context.Context, holders []*holder, request func(i int) frame) iter.Seq[frame] {
+	answers := make(chan frame, len(holders))
+	for i, h := range holders {
+		f := request(i)
+		d.exchanges.Go(func() { answers <- d.exchange(h, f) })
+	}
+	return func(yield func(frame) bool) {
+		for range holders {
+			select {
+			case answer := <-answers:
+				if !yield(answer) {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (d *Dealer) exchange(h *holder, request frame) frame {
+	ctx, cancel := context.WithTimeout(d.life, exchangeTime)
+	defer cancel()
+	select {
+	case h.turn <- struct{}{}:
+		defer func() { <-h.turn }()
+	case <-ctx.Done():
+		return frame{}
+	}
+	if h.stream != nil { // it may be of the relay's last life
+		if answer, err := h.ask(ctx, request); err == nil {
+			return answer
+		}
+	}
+	if time.Since(h.failedAt) < redialPause {
+		return frame{}
+	}
+	var err error
+	if h.stream, err = d.host.Open(ctx, h.relay, Service); err == nil {
+		if answer, err := h.ask(ctx, request); err == nil {
+			return answer
+		}
+	}
+	h.stream, h.failedAt = nil, time.Now()
+	return frame{}
+}
+
+// ask hangs up if it fails.
+func (h *holder) ask(ctx context.Context, request frame) (answer frame, err error) {
+	stream := h.stream
+	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+	if err = request.write(stream); err == nil {
+		answer, err = readFrame(stream)
+	}
+	if err != nil {
+		h.hangUp()
+	}
+	return answer, err
+}
+
+func (h *holder) hangUp() {
+	if h.stream != nil {
+		_ = h.stream.Close()
+		h.stream = nil
+	}
+}

@@ -1,0 +1,75 @@
+// Package deposit keeps recent batches where they outlive every builder's disk.
+//
+// Each builder deals each finalized batch, with its whole notice, among its own group of relays. The pieces are
+// erasure-coded, and a relay keeps them on its disk, unread. This runs beside the links, and no item waits for it.
+//
+// Invariant: a builder that has its key gets back what it dealt from any half of its group, whatever the other half
+// send. Groups don't overlap, so one honest builder with half of its relays' disks is enough for the whole network.
+package deposit
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+)
+
+// Service names the stream that a builder opens to each relay of its group.
+const Service = "deposit"
+
+const (
+	// maxGroup is as many pieces as a code over bytes can have.
+	maxGroup = 256
+	// maxPiece bounds a relay's memory. A rated batch of 10 s makes pieces of 1.3 MB.
+	maxPiece = 8 << 20
+	// exchangeTime is for a piece to cross a home line, and be synced.
+	exchangeTime = 5 * time.Second
+)
+
+// Host makes authenticated connections. A p2p.Host is one.
+type Host interface {
+	Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error)
+	Handle(service string, handler func(peer genesis.Node, c net.Conn))
+}
+
+// dealerOf goes by seats alone, so that a builder with an empty disk knows whom to ask.
+func dealerOf(g *genesis.Genesis, relay genesis.Node) genesis.Node {
+	return len(g.Relays) + relay%len(g.Builders)
+}
+
+// A frame from a builder has a piece to keep, or none if it wants that height's back. The relay answers
+// each with the highest height that it has up to that one, and with the piece if that is the one that is wanted.
+type frame struct {
+	height uint64
+	piece  []byte
+}
+
+func (f frame) write(w io.Writer) error {
+	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, f.height), uint32(len(f.piece)))
+	if _, err := w.Write(header); err != nil || len(f.piece) == 0 {
+		return err
+	}
+	_, err := w.Write(f.piece)
+	return err
+}
+
+// readFrame takes memory only as the bytes come.
+func readFrame(r io.Reader) (f frame, err error) {
+	var header [12]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return f, err
+	}
+	size := int64(binary.BigEndian.Uint32(header[8:]))
+	if size > maxPiece {
+		return f, fmt.Errorf("a piece of %d bytes, at most %d", size, maxPiece)
+	}
+	f.height = binary.BigEndian.Uint64(header[:])
+	if f.piece, err = io.ReadAll(io.LimitReader(r, size)); err == nil && int64(len(f.piece)) < size {
+		err = io.ErrUnexpectedEOF
+	}
+	return f, err
+}

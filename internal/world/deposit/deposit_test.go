@@ -1,0 +1,228 @@
+package deposit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+)
+
+// Builder 0 of two has the even relays.
+const relays, dealerNode = 14, 14
+
+var network = fixture.NewChain(relays, 2, time.Second)
+
+type handler = func(genesis.Node, net.Conn)
+
+// A bank is every relay's vault, on disks that outlive them.
+type bank struct {
+	t        *testing.T
+	handlers [relays]handler
+	disks    [relays]vfs.FS
+	vaults   [relays]*Vault
+}
+
+type plug struct {
+	*bank
+	self genesis.Node
+}
+
+func (p plug) Handle(_ string, h handler) { p.handlers[p.self] = h }
+
+func (p plug) Open(_ context.Context, peer genesis.Node, _ string) (net.Conn, error) {
+	if p.handlers[peer] == nil {
+		return nil, errors.New("it is down")
+	}
+	near, far := net.Pipe()
+	go p.handlers[peer](p.self, far)
+	return near, nil
+}
+
+func inBank(t *testing.T, test func(*bank)) {
+	synctest.Test(t, func(t *testing.T) {
+		b := &bank{t: t}
+		for relay := range relays {
+			b.start(relay, vfs.NewMem())
+			t.Cleanup(func() { b.stop(relay) })
+		}
+		test(b)
+	})
+}
+
+func (b *bank) start(relay genesis.Node, disk vfs.FS) {
+	b.stop(relay)
+	b.disks[relay], b.vaults[relay] = disk, fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, disk, "/"))
+}
+
+func (b *bank) stop(relay genesis.Node) {
+	synctest.Wait()
+	if b.vaults[relay] != nil {
+		if err := b.vaults[relay].Close(); err != nil {
+			b.t.Fatal(err)
+		}
+	}
+	b.vaults[relay], b.handlers[relay] = nil, nil
+}
+
+// dealer begins a life of a builder, with nothing but its key.
+func (b *bank) dealer(self genesis.Node) *Dealer {
+	d := NewDealer(network.Genesis, self, fixture.Key(self), plug{b, self}, func(genesis.Node) bool { return true })
+	b.t.Cleanup(d.Close)
+	return d
+}
+
+func contents(height uint64, size int) (notice, file []byte) {
+	both := make([]byte, 100+size)
+	_, _ = rand.NewChaCha8([32]byte{byte(height)}).Read(both)
+	return both[:100], both[100:]
+}
+
+func (b *bank) deal(d *Dealer, height uint64, size int) {
+	b.t.Helper()
+	notice, file := contents(height, size)
+	if err := d.Deal(b.t.Context(), height, notice, file); err != nil {
+		b.t.Fatal(err)
+	}
+	synctest.Wait()
+}
+
+func (b *bank) returns(height uint64, size int) bool {
+	notice, file := b.dealer(dealerNode).Withdraw(b.t.Context(), height)
+	wantNotice, wantFile := contents(height, size)
+	if notice != nil && (!bytes.Equal(notice, wantNotice) || !bytes.Equal(file, wantFile)) {
+		b.t.Errorf("height %d has come back changed", height)
+	}
+	return notice != nil
+}
+
+// lie has a relay answer every request alike.
+func (b *bank) lie(relay genesis.Node, answer frame) {
+	b.stop(relay)
+	b.handlers[relay] = func(_ genesis.Node, c net.Conn) {
+		for _, err := readFrame(c); err == nil && answer.write(c) == nil; _, err = readFrame(c) {
+		}
+	}
+}
+
+func TestABatchComesBackFromAnyHalfOfAGroupWhateverTheRestDo(t *testing.T) {
+	const size = 10_001
+	pieceOf := func(b *bank, relay genesis.Node, height uint64) []byte {
+		return fixture.Must(b.vaults[relay].files.Get(height))
+	}
+	for name, fail := range map[string]func(*bank, genesis.Node){
+		"they are down":             (*bank).stop,
+		"they are wiped":            func(b *bank, r genesis.Node) { b.start(r, vfs.NewMem()) },
+		"they send another height":  func(b *bank, r genesis.Node) { b.lie(r, frame{1, pieceOf(b, r, 2)}) },
+		"they send another's piece": func(b *bank, r genesis.Node) { b.lie(r, frame{1, pieceOf(b, 12, 1)}) },
+		"they change a byte": func(b *bank, r genesis.Node) {
+			piece := pieceOf(b, r, 1)
+			piece[len(piece)/2]++
+			b.lie(r, frame{1, piece})
+		},
+		"they stall": func(b *bank, r genesis.Node) {
+			b.stop(r)
+			b.handlers[r] = func(_ genesis.Node, c net.Conn) { _, _ = io.Copy(io.Discard, c) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBank(t, func(b *bank) {
+				d := b.dealer(dealerNode)
+				b.deal(d, 1, size)
+				b.deal(d, 2, size)
+				for _, relay := range []genesis.Node{0, 2, 6} {
+					fail(b, relay)
+				}
+				b.start(4, b.disks[4])
+				if began := time.Now(); !b.returns(1, size) || time.Since(began) > 0 {
+					b.t.Errorf("four of seven have their pieces, and after %v it has no batch", time.Since(began))
+				}
+				fail(b, 8)
+				if began := time.Now(); b.returns(1, size) || time.Since(began) > exchangeTime {
+					b.t.Errorf("three of seven have their pieces, and it has a batch, or has waited for %v", time.Since(began))
+				}
+			})
+		})
+	}
+}
+
+func TestADealFailsUntilHalfOfTheGroupHaveSyncedIt(t *testing.T) {
+	inBank(t, func(b *bank) {
+		d := b.dealer(dealerNode)
+		b.deal(d, 1, 10)
+		for _, relay := range []genesis.Node{0, 2, 4, 6} {
+			b.stop(relay)
+		}
+		if d.Deal(b.t.Context(), 2, []byte{1}, []byte{2}) == nil {
+			b.t.Error("it is content with three of seven")
+		}
+		b.start(0, b.disks[0])
+		time.Sleep(redialPause)
+		if b.deal(d, 2, 10); !b.returns(2, 10) {
+			b.t.Error("the pieces of the deal that failed spoil the next")
+		}
+	})
+}
+
+func TestNoMinorityOfAGroupHidesOrInventsAHeight(t *testing.T) {
+	for _, claim := range []uint64{0, 99} {
+		inBank(t, func(b *bank) {
+			b.deal(b.dealer(dealerNode), 5, 10)
+			for _, relay := range []genesis.Node{0, 2, 4} {
+				b.lie(relay, frame{height: claim})
+			}
+			if below := b.dealer(dealerNode).Below(b.t.Context(), 100); below != 5 {
+				b.t.Errorf("with three of seven claiming %d, it finds %d", claim, below)
+			}
+		})
+	}
+}
+
+func TestARelayServesOnlyItsOwnDealer(t *testing.T) {
+	inBank(t, func(b *bank) {
+		c := fixture.Must(plug{b, dealerNode + 1}.Open(b.t.Context(), 0, Service))
+		if (frame{1, []byte{1}}).write(c) == nil || b.vaults[0].files.Has(1) {
+			b.t.Error("it takes another builder's piece")
+		}
+	})
+}
+
+func TestAHostileDealerCostsARelayABoundedDiskAndLine(t *testing.T) {
+	inBank(t, func(b *bank) {
+		const pieces = 2 * vaultBytes / maxPiece
+		began, piece := time.Now(), make([]byte, maxPiece)
+		for height := uint64(1); height <= pieces; height++ {
+			c := fixture.Must(plug{b, dealerNode}.Open(b.t.Context(), 0, Service))
+			if err := (frame{height, piece}).write(c); err != nil {
+				b.t.Fatal(err)
+			}
+			fixture.Must(readFrame(c))
+		}
+		if took, least := time.Since(began), (vaultBytes-maxPiece)/vaultBytesPerS*time.Second; took < least {
+			b.t.Errorf("it has taken two vaults' worth in %v, want at least %v", took, least)
+		}
+		b.start(0, b.disks[0])
+		if v := b.vaults[0]; v.bytes > vaultBytes || !v.files.Has(pieces) {
+			b.t.Errorf("it has %d bytes, of the heights %v", v.bytes, v.files.Heights())
+		}
+	})
+}
+
+// BenchmarkCutARatedBatch is a builder's work for a block of 10 s, with 100 relays in its group.
+func BenchmarkCutARatedBatch(b *testing.B) {
+	notice, file := make([]byte, 2<<20), make([]byte, 200_000*300+68_000*40)
+	var pieces [][]byte
+	for b.Loop() {
+		pieces = fixture.Must(new(sealKey).cut(1, notice, file, 100))
+	}
+	b.ReportMetric(float64(len(pieces[0])), "piece-B")
+}
