@@ -11,5 +11,9 @@ in a block that the relay has yet to hear of, or may lie. And a story that passe
 
 **Cost.** Such a story is a 503 until the relay has those notices.
 
-**Open.** Six stories of that run stayed `undecided`. One way to that is a relay that stops before it has saved the story as included, and whose item expires before it hears of the lost batch: it knows no height to look at.
-`TestAStoryEndsThoughOnlyTheLogHadItsItemAndItsBatchIsLost` shows it, and is expected to fail.
+**Stories that never ended.** Six of that run stayed `undecided`, and others did in `builders-old-and-empty`. A census leaves out every batch up to a lost one, and nothing else looked for an expired item. There were two ways to that:
+a relay stopped before it had saved the story as included, and knew no height to look at; or it had a copy of an item that was in a batch which survived, below the lost one.
+Now a relay goes through such stories every 20 ticks. It looks for each one's tag in the notices that it has, and has builders search for it.
+`TestAStoryEndsThoughOnlyTheLogHadItsItemAndItsBatchIsLost` and `TestAStoryEndsByABatchThatSurvivesBelowALostOne` fail without that. It costs one search for 64 such stories in 20 ticks, while they are kept.
+
+If the batch is gone for good and the relay can't have its tag, or the item was never included, the story stays `undecided`. That is [bug 26](bug-26-a-final-batch-is-gone.md).

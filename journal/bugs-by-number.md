@@ -100,7 +100,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [93](bug-93-junk-fills-the-consensus-log.md) | a hostile builder could fill another's consensus log | closed |
 | [94](bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open, in whole or part |
 | [95](bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | open, in whole or part |
-| [96](bug-96-lost-on-a-builders-word.md) | a relay that had kept its disk said `lost` of included items | open, in whole or part |
+| [96](bug-96-lost-on-a-builders-word.md) | a relay that had kept its disk said `lost` of included items | closed |
 | [97](bug-97-a-replaced-batch-ends-a-story.md) | a replaced batch can end a story wrongly | closed |
 | [98](bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | closed |
 | [99](bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | open, in whole or part |

@@ -35,7 +35,8 @@ type recall struct {
 	// Clients and the disk take turns, since strangers can ask about anything.
 	clientsNext bool
 	searched    []item.ID // in the last search
-	begun       int       // stories, by searches
+	tracing
+	begun int // stories, by searches
 }
 
 // Tell is Story for clients. It returns ErrCatchingUp until it can vouch for the answer, and sets about that.
@@ -72,6 +73,9 @@ func (r *Relay) search() {
 		return
 	}
 	ids := r.stories.unrecalled(chain.MaxInquiry)
+	if traced := r.trace(); len(traced) > 0 {
+		ids = traced
+	}
 	if len(r.sought) > 0 && (r.clientsNext || len(ids) == 0) {
 		ids, r.clientsNext = slices.Clone(r.sought[:min(len(r.sought), chain.MaxInquiry)]), true
 	} else {
@@ -90,6 +94,8 @@ func (r *Relay) search() {
 	}
 	if r.searched = ids; r.clientsNext { // a client that is still waiting asks again
 		r.sought = slices.Delete(r.sought, 0, len(ids))
+	} else {
+		r.traced = nil
 	}
 	r.clientsNext = !r.clientsNext
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -227,6 +226,29 @@ func TestAStoryEndsThoughOnlyTheLogHadItsItemAndItsBatchIsLost(t *testing.T) {
 	s.loseUnwitnessed(s.Body(2))
 	s.Nodes[0].Disk = crashed
 	s.Start(0)
-	_, last := s.hear(body, 25)
-	knownbug.Expect(t, 96, s.included[body.ID()] != 0 && last.State == core.StateUndecided, "it is in batch %d, and the relay says %+v", s.included[body.ID()], last)
+	if said, last := s.hear(body, 25); last.Height == 0 || last.Height != s.included[body.ID()] || !last.Final {
+		t.Errorf("the item is in batch %d. The relay said %q, and in the end %+v", s.included[body.ID()], said, last)
+	}
+}
+
+// The relay is given a copy that no block settles, of an item in a batch that builders have. The chain gives up a later one.
+func TestAStoryEndsByABatchThatSurvivesBelowALostOne(t *testing.T) {
+	s := newSaga(t)
+	body := lasting(s.Stage, 20*time.Second)
+	s.Intercept = func(from int, e core.Effect) core.Effect { // or the item's tag would tell, as it does within one shard
+		if send, ok := e.(core.Send); ok && from == 0 {
+			if pull, ok := send.Message.(*wire.NoticePull); ok && pull.Height == s.included[body.ID()] {
+				return core.Send{Peer: send.Peer, Message: &wire.NoticePull{Height: 1 << 30}}
+			}
+		}
+		return e
+	}
+	accept(t, s.Stage, 1, body)
+	s.blocks(14)
+	accept(t, s.Stage, 0, body)
+	s.ledger.Skip(s.ledger.Tip())
+	s.Ticks(20) // the chain stands still
+	if said, last := s.hear(body, 25); last.Height == 0 || last.Height != s.included[body.ID()] || !last.Final {
+		t.Errorf("the item is in batch %d. The relay said %q, and in the end %+v", s.included[body.ID()], said, last)
+	}
 }

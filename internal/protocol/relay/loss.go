@@ -1,0 +1,54 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// traceTicks is the pause between two passes over the stories that a loss has left open. Batches may come back at any time.
+const traceTicks = 20
+
+// tracing ends the stories that no census can, since it leaves out every batch up to one that the chain has given up.
+// Such a batch may be at a builder all the same, and if it isn't, its notice has its items' tags.
+type tracing struct {
+	untraced  []item.ID // what is left of this pass
+	traced    []item.ID // those that wait for their search to begin
+	traceRest int       // ticks until the next pass
+}
+
+// trace is for each tick. It goes by the tags, and returns the next few items that builders should search for.
+func (r *Relay) trace() []item.ID {
+	tip := r.mesh.Follower().Tip()
+	if tip == nil || tip.Head.Lost.Height == 0 || len(r.traced) > 0 {
+		return r.traced
+	}
+	open := func(s *story) bool {
+		return s != nil && !s.Final && s.decidedBy == nil && s.State == core.StateUndecided && s.Expiry <= tip.Head.Lost.Until
+	}
+	if len(r.untraced) == 0 {
+		if r.traceRest--; r.traceRest > 0 {
+			return nil
+		}
+		r.traceRest = traceTicks
+		for _, s := range r.stories.open {
+			if open(s) {
+				r.untraced = append(r.untraced, s.ID)
+			}
+		}
+	}
+	lost := slices.DeleteFunc(r.mesh.Follower().AllKept(), func(n *chain.Notice) bool { return n.Height() > tip.Head.Lost.Height })
+	for len(r.untraced) > 0 && len(r.traced) < chain.MaxInquiry {
+		s := r.stories.byID[r.untraced[0]]
+		if r.untraced = r.untraced[1:]; !open(s) {
+			continue
+		}
+		if i := slices.IndexFunc(lost, func(n *chain.Notice) bool { return n.Settlement.MayInclude(s.ID) }); i >= 0 {
+			r.stories.decide(s.ID, lost[i].Height(), lost[i])
+		}
+		r.traced = append(r.traced, s.ID)
+	}
+	return r.traced
+}
