@@ -1,16 +1,41 @@
-# Bug 26: a final batch is gone for good if a quorum's disks are lost (open)
+# Bug 26: a final batch was gone for good if a quorum's disks were lost (open in part)
 
-**How it shows.** Every builder that has a batch loses its disk. Stories still say `included`, and finally, but every builder answers 404 for the batch, and for its items.
-An item that expires as early as the lost batch's could, and that no later batch includes, stays `undecided`: a census can't deny it without the lost IDs.
+**How it showed.** Every builder that had a batch lost its disk. Stories still said `included`, and finally, but every builder answered 404 for the batch, and for its items.
 
-**Cause.** Only builders store batches. Relays drop a segment when its notice comes, and keep only [its items' tags](bug-18-a-lost-batch-bars-other-items.md).
+**Cause.** Only builders stored batches. Relays drop a segment when its notice comes, and kept only [its items' tags](bug-18-a-lost-batch-bars-other-items.md).
 
-**Tests,** expected to fail: `TestAFinalBatchOutlivesTheBuildersDisksWithinTheHorizon`, in `node`, and `TestAfterALossAVerdictEndsEachStory`, in `chain`.
+**Fix.** Relay r is in the group of builder r mod the number of builders. Each builder deals each finalized batch, with its whole notice, among its group, in Reed-Solomon pieces of which any half rebuild it.
+It seals each piece with a secret from its key, so with an empty disk it can still tell true pieces from false, and no head had to change. Relays keep the newest 64 MB on their disks, and none in memory.
+When a quorum lack a batch or a notice, each builder withdraws it from its own group, checks it against the head, and serves it to the rest. That may hold up the chain for 10 s. What is left then comes by the backfill.
 
-**No fix has been tried.** These could be, for batches within the horizon. Older ones need more copies than the builders'.
-
-| idea | what it needs |
+| other ideas | why not |
 | --- | --- |
-| each origin keeps its own settled segments | Little room. But the batch needs every segment, so one dead or hostile origin spoils it. |
-| every relay keeps its shard's settled segments | 49 MB a relay at the rating in 16 shards, and 780 MB in one mesh. The tags and prints already say which entries were included. The proof and the order must go into the notice, 128 KB a block. A segment that a hostile origin gave only to builders is still missing. |
-| builders deal the file out among their feeds, erasure-coded, and a batch is witnessed only once those are synced | It has no such hole, and at threefold redundancy is 4.5 KB/s and 0.6 MB a relay. It is new protocol: a root of the pieces in the head, and a message to carry them. This is the one to try. |
+| each origin keeps its own settled segments | The batch needs every segment, so one dead or hostile origin spoils it. |
+| every relay keeps its shard's settled segments | 780 MB a relay in one mesh. It lacks the proof, the order, and what a hostile origin gave only to builders. |
+| one code over all relays, under a root in the head | A twentieth of the bytes. But every batch then needs the pieces of many builders' relays, and every verifier a new head. |
+
+**Tests.** `TestAFinalBatchOutlivesTheBuildersDisksWithinTheHorizon`, in `node`, was an expected failure. It now also restarts one relay and wipes the other. Package `deposit` has those of hostile relays and dealers.
+
+On real processes, `conformance/outside/run all-builders-wiped` broke no promise, where it broke 28 and 35. Conformance's `builders-disks` now destroys the pieces too, so that it still sees a loss.
+
+**Cost.** By arithmetic, at the rating a relay takes 130 KB/s more, and syncs one more file a block. That is over the bound in one mesh, which the tags had passed already, and about 1.76 of 1.9 MB/s in shards.
+A builder sends 13 MB/s more on 100 more connections, and takes 0.25 s of a core and 130 MB to cut a block (`BenchmarkCutARatedBatch`). None of this was run at full size, and the simulator has no pieces, so its figures leave them out.
+
+## What is left
+
+A batch is gone if **every builder that has it loses its disk, and** one of these holds:
+
+- no honest builder that dealt it has both its key and half of its group's disks;
+- it is older than the 64 MB, which at the rating is eight minutes;
+- no builder had dealt it yet. They begin as it is decided, some ticks before it can be witnessed, but nothing waits for them: `TestABatchIsNotFinalUntilRelaysCanRebuildIt`;
+- its pieces would be over 8 MB, as a rated batch's are with under 16 relays to a builder. Builders log that.
+
+| who asks, of a batch that is gone | what it is told |
+| --- | --- |
+| a relay that kept its disk, about an item in it | `included`, finally, with the height. That is true. It stays `undecided` if the relay was away for over 130 s before it heard. |
+| the same, about an item that expired unincluded by the lost batch's last expiry | `undecided`, for good: `TestAfterALossAVerdictEndsEachStory`. So too if the batch comes back only after the chain has given it up. |
+| a builder, for the batch or an item in it | 404, with `lost_height` in its status. It may be 404 for a while if the batch does come back. |
+| a relay that lost its disk, about an item in it | 404: `TestAWipedRelayDoesNotDenyAnItemOfALostBatch` |
+
+**Left to try.** A builder could take a batch as witnessed only once it has dealt it, or over a third of the builders have. That closes the third case, and stops `final` while two thirds of the groups are half dead.
+The 404s should be "unknown": `reachesBack` takes a lost batch for an empty one, so that inherited stories aren't 503 for ten minutes. With that mended, the builders' word that an item is absent could end a story as `expired` once the batches are back.

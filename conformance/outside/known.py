@@ -16,7 +16,6 @@ KNOWN_BUGS = {
     "large-items": {86: {23}},
     "every-copy-of-a-vote-is-lost": {90: {44}},
     "all-wake-ahead": {13: {3, 5, 14, 15, 23, 32, 35}},
-    "all-builders-wiped": {26: {28, 35}},
     "all-builders-rolled-back": {26: {28, 35}},
     "builders-old-and-empty": {26: {28, 33}},
     "builders-forget-a-decision": {26: {33, 35}, 94: {26}},

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// vaultBytes bounds a relay's pieces on its disk. At the rating they are those of nine minutes.
+	// vaultBytes bounds a relay's pieces on its disk. At the rating they are those of eight minutes.
 	vaultBytes = 64 << 20
 	// leastBytes is what a file, or an answer, is taken to cost however small it is.
 	leastBytes = 16 << 10
@@ -33,7 +33,7 @@ type Vault struct {
 	mu     sync.Mutex
 	hangUp context.CancelFunc // the newest stream
 
-	serving sync.Mutex
+	serving chan struct{} // holds a token while a stream has the files
 	bytes   int
 }
 
@@ -43,7 +43,7 @@ func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, disk vfs.FS, pa
 	if err != nil {
 		return nil, err
 	}
-	v := &Vault{files: files, allowed: rate.NewLimiter(vaultBytesPerS, vaultBytes), hangUp: func() {}}
+	v := &Vault{files: files, allowed: rate.NewLimiter(vaultBytesPerS, vaultBytes), hangUp: func() {}, serving: make(chan struct{}, 1)}
 	v.life, v.end = context.WithCancel(context.Background())
 	for _, height := range files.Heights() {
 		v.bytes += v.size(height)
@@ -60,8 +60,7 @@ func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, disk vfs.FS, pa
 // Close waits for a write that is under way.
 func (v *Vault) Close() error {
 	v.end()
-	v.serving.Lock()
-	defer v.serving.Unlock()
+	v.serving <- struct{}{}
 	return v.files.Close()
 }
 
@@ -74,8 +73,12 @@ func (v *Vault) serve(stream net.Conn) {
 	v.hangUp = cancel
 	v.mu.Unlock()
 
-	v.serving.Lock()
-	defer v.serving.Unlock()
+	select {
+	case v.serving <- struct{}{}:
+		defer func() { <-v.serving }()
+	case <-ctx.Done():
+		return
+	}
 	for ctx.Err() == nil {
 		request, err := readFrame(stream)
 		var answer frame
