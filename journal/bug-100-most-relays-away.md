@@ -1,7 +1,13 @@
 # Bug 100: the chain waits while 45% of the relays are away (open)
 
-**How it shows.** While 45% of the relays or more are away, no new batch is served, and builders that start do not vote, though every builder is up: the fix of bug 1 waits for the relays that could know of a later batch. `conformance/outside/run stale-relay-first` shows it, with a halt of 24 s.
+**How it shows.** While 45% of the relays or more are away, no new batch is served, and builders that start do not vote, though every builder is up. `conformance/outside/run stale-relay-first` shows it, with a halt of 24 s.
 
-**Cause.** Witnesses and a starting builder's survey each need over 55% of all relays, so that they meet. It is the price of [bug 1](bug-01-witnesses.md)'s fix.
+**Cause.** It is the price of [bug 1](bug-01-witnesses.md)'s fix, and no design avoids it. Say that builders serve a batch once `w` of `n` relays have saved it, and that builders who have all restarted go on once they have heard from `s`.
+If `w + s ≤ n + n/10`, there are two such sets that share only hostile relays. Let the first save a batch, cut it off, and put the builders back on older disks. They and the second set now see just what they would if the batch had never been made, so they make another, and clients have been served both.
 
-**Fix.** None has been tried in this round, so there is no cost to record. **Left to try:** nothing that keeps that fix's argument is known.
+So `w + s` is over `1.1 n`, and one of them is over `0.55 n`. Whichever we lower, the other wait grows: to serve with half of the relays away, a restart would have to hear from over 60%, and the 57% that are left when a third are dead and a tenth silent would halt the chain.
+
+**Why a starting builder doesn't vote meanwhile,** though nothing would be served. Its votes could make a rival of a witnessed batch, and be second signatures, and the relays that took that rival could never witness the true chain's next.
+It does vote as soon as the chain goes on without it, so only a third of the builders starting together wait.
+
+Both waits end by themselves, and the status names the relays that are missing. Relays that are gone for good [can be removed](../docs/operations.md#most-relays-are-gone).

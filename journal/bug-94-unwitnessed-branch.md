@@ -1,18 +1,33 @@
 # Bug 94: a batch that was never witnessed can be replaced
 
-**How it showed.** Most relays were cut off while the chain went on. Builders then lost those batches, and made others with the relays that had been away. When the one relay that knew of the first branch came back,
-the nodes that it reached raised the alarm for a fork. In `one-witness-wiped` and `one-witness-rolled-back` no batch was final from then on.
+**How it showed.** Most relays were cut off while the chain went on. Builders then lost those batches, and made others with the relays that had been away. The relay that knew of the first branch had dropped its items,
+and stopped for good when it met the second. A builder that returned with the first halted the chain: the others said that they were bound to a block.
 
-**Cause.** No survey can find a batch that only absent nodes know of. And a node stopped for any two notices that contradicted each other, though one branch had been served to clients and the other never could be.
+**Cause.** No survey can find a batch that only absent nodes know of, so the replacement can't be prevented. But three things that can't be undone rested on such a batch.
 
-**Fix, in part.** A node ignores a peer's notice that contradicts what is witnessed, unless that peer names as witnessed a batch of another chain. The peer meets the witnessed chain too, and stops and raises the alarm for itself.
-In both scenarios, one run each on busy cores, only that relay stopped, and batches were served to the end.
+| what rested on it | the fix | its test, which fails without it |
+| --- | --- | --- |
+| A relay took an item off its disk at the notice. | It keeps the segment in its checkpoint until that notice leads by hashes to a witnessed one. | `TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed` |
+| Any two notices that contradicted each other stopped a node. | It keeps to its own until over a third of the builders name a witnessed batch against it. It then takes its disk back to its last witnessed batch, and starts again in the same process. Only two witnessed branches raise the alarm. | the same, `TestABuilderThatReturnsWithAReplacedBranchGoesOverToTheWitnessedOne`, `TestOnlyWhatIsWitnessedDecidesBetweenTwoBranches` |
+| A vote doesn't name its block's parent, so the old branch's commits were good on the new one, for blocks that could never come. | A vote is dated after the last batch, and an older one doesn't reach consensus. | `TestTheVotesOfAReplacedBranchHoldNobodyUp` |
 
-**Tests.** `TestOnlyTheSideThatWasNeverWitnessedStopsForASecondChain`, and the last assertion of `TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed`. Both fail without the fix.
+Starting again spares us an undo for the pool, the ledger, the roster and every cache. A builder only sets its batches aside, since the lowest may be the chain's, and it keeps the record of its votes.
+A relay's pledge falls, which is safe because a batch above the parting has its quorum without it.
 
-**Cost.** A fork raises fewer alarms. If more than a tenth of the relays had lost their disks, and the witnesses that are left have restarted, a served batch may be on the branch that is ignored, and only they say so.
+Its test also showed that a relay which always got a notice after the pledges for it took nothing as witnessed. An early pledge is now looked at again: `TestARelayThatIsAlwaysBehindThePledgesStillCountsThem`.
 
-**Open.** The relay needs its operator, and the items that only the replaced branch had are lost: about 30 in those runs that a later batch could have had. That is the expected failure of the second test.
-A *builder* that returns with the branch can still halt the chain. In `two-builders-rolled-back` the others raised no alarm, but stood still from its return, with a status that said that they were bound to a block.
+**Afterwards.** In `two-builders-rolled-back`, `one-witness-wiped` and `fourth-builder-back-soon`, one run each on busy cores, every node ended on one chain and ready, and no item that a block owed was left out.
+The check had counted a story's `included`, not final, in a replaced batch against its later `expired`, and now counts it once, as a wrong height.
 
-**Not tried.** To recover by itself a node would have to take back notices, settled cells, amendments and stored batches, and relays would have to keep items until they are witnessed. To prevent it, relays would have to save each block before the vote on it.
+**Cost.** Every node syncs one more small file for each witnessed batch. A relay holds the aggregate that had a settled segment until the batch is witnessed or its next checkpoint, and handing on takes until then. Neither was measured at full size.
+Going over took 2 to 3 s, in which the node is not ready, and a request that was waiting gets the story as it stands. Two branches of which neither is witnessed raise the alert only after 60 ticks.
+
+**Open.**
+
+- `decided` events, and stories that say that they are not final, have named the replaced batches. Only holding them back until the batch is witnessed would mend that, and then they would say nothing that `batch` and `final` don't.
+- If the old branch returns before the new one is witnessed, and 45% of the relays take it first, neither can be. A relay that changed its pledge could help to witness both, so operators must choose.
+  `TestABranchThatReturnsBeforeItsRivalIsWitnessedHoldsUpNeither` is expected to fail. If the old one is witnessed instead, the builders go back to it, and have signed its next heights already.
+- A builder signs nothing at a height where it has signed on the other branch. The chain waits if it needs that one, and its status says so.
+- Old votes are told by their dates, so those of builders whose wall clocks were ahead still get through.
+
+Amendments on a replaced branch are taken back, but no test has any.

@@ -47,9 +47,9 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [40](bug-40-a-blind-relay.md) | a relay whose peers proved the empty set could not see an overload | closed |
 | [41](bug-41-items-that-no-block-can-include.md) | relays accept items that no block can include | open, in whole or part |
 | [42](bug-42-backdated-batches.md) | a batch could be dated 5 s back | open, in whole or part |
-| [43](bug-43-stale-builder.md) | a builder that was behind denied what was final | open, in whole or part |
+| [43](bug-43-stale-builder.md) | a builder that was behind denied what was final | closed |
 | [44](bug-44-replaced-batch.md) | a builder called a replaced batch final, kept it, or went on indexing it | open, in whole or part |
-| [45](bug-45-final-before-witnessed.md) | final stories and checkpoints named a batch that nobody had witnessed | closed |
+| [45](bug-45-final-before-witnessed.md) | final stories and checkpoints named a batch that nobody had witnessed | open, in whole or part |
 | [46](bug-46-stream-gaps.md) | the stream skipped batches silently, and announced ones that could not be fetched | closed |
 | [47](bug-47-below-a-hole.md) | a builder answered 404 for good for a batch that another had | closed |
 | [48](bug-48-covered-after-it-was-dropped.md) | a relay said `covered`, and 200, for an item that it had dropped | closed |
@@ -103,7 +103,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [96](bug-96-lost-on-a-builders-word.md) | a relay that had kept its disk said `lost` of included items | closed |
 | [97](bug-97-a-replaced-batch-ends-a-story.md) | a replaced batch can end a story wrongly | closed |
 | [98](bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | closed |
-| [99](bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | open, in whole or part |
+| [99](bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | closed |
 | [100](bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open, in whole or part |
 | [101](bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refuse items while hostile ones flood | open, in whole or part |
 | [103](bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | open, in whole or part |

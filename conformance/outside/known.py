@@ -11,7 +11,7 @@ KNOWN_BUGS = {
     "former-builders-return": {53: {37}},
     "the-only-builder-is-replaced": {53: {37}},
     "removed-while-cut-off": {38: {11}},
-    "fourth-builder-back-soon": {94: {15, 26, 27}},
+    "fourth-builder-back-soon": {94: {26}},
     "rating-10": {84: {21}},
     "large-items": {86: {23}},
     "every-copy-of-a-vote-is-lost": {90: {44}},
@@ -22,10 +22,10 @@ KNOWN_BUGS = {
     "stale-relay-first": {26: {28, 33, 35}, 100: {41}},
     "wiped-builder-needed": {55: {41}},
     "most-builders-forget": {55: {41}},
-    "most-builders-forget-a-decision": {94: {15, 26, 27}},
-    "one-witness-rolled-back": {94: {11, 15, 23, 26, 33}},
-    "one-witness-wiped": {94: {11, 15, 23, 26, 33}, 26: {28}},
-    "two-builders-rolled-back": {43: {34}, 94: {15, 26, 27, 33, 41, 42}},
+    "most-builders-forget-a-decision": {94: {26}},
+    "one-witness-rolled-back": {94: {23, 26}},
+    "one-witness-wiped": {26: {28, 33}, 94: {23, 26}},
+    "two-builders-rolled-back": {94: {26}},
 }
 
 # These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
@@ -34,8 +34,8 @@ BY_CHANCE = {
     "churn-disks": {25: {9}},
     "damaged-files": {25: {9}},
     "churn-builders-disks": {26: {28, 33, 35}},
-    "one-witness-wiped": {26: {35}},
-    "most-builders-forget": {43: {34}},
+    "one-witness-wiped": {26: {35}, 94: {38}},
+    "one-witness-rolled-back": {94: {38}},
     "rating-40": {84: {21}},
     "overload-as-relays-return": {84: {21}},
 }

@@ -36,7 +36,6 @@ type chainSeat struct {
 	dealer  *deposit.Dealer
 	notices *store.Batches
 	signed  *store.Cell
-	jury    *store.Cell
 	wal     *store.WAL
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -69,10 +68,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	if c.wal, err = store.OpenWAL(b.opts.FS, filepath.Join(dir, "consensus")); err != nil {
 		return nil, errors.Join(err, c.notices.Close(), c.signed.Close())
 	}
-	if c.jury, err = store.OpenCell(b.opts.FS, filepath.Join(dir, "jury")); err != nil {
-		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close())
-	}
-	c.recallJury()
+	b.builder.Tally().Recall(b.firm.saved.Load().Height)
 	services := b.opts.Services(b.host)
 	builders := backbone.New(b.opts.Genesis, b.self, services)
 	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, b.opts.Key, services, func(relay genesis.Node) bool {
@@ -83,7 +79,8 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		Tick: b.opts.Genesis.Tick(), Relays: c, Deposits: c.dealer, Shards: b.opts.Genesis.ShardCount(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
 		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage, Now: c.time,
-		Watch: func() chain.Watch { return *c.watch.Load() },
+		Watch:     func() chain.Watch { return *c.watch.Load() },
+		Witnessed: func() uint64 { return b.firm.saved.Load().Height },
 	}
 	if b.opts.Order != nil {
 		cfg.Order = app.NewOrderer(b.opts.Order, b.watchApp()).Order
@@ -102,7 +99,6 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	var ctx context.Context
 	ctx, c.stop = context.WithCancel(context.Background())
 	c.running.Go(func() { c.app.Run(ctx) })
-	c.running.Go(func() { c.keepJury(ctx) })
 	c.running.Go(func() {
 		if c.call(ctx, func() { c.follow(b.builder.Follower()) }) == nil {
 			c.engine.Run(ctx)
@@ -160,7 +156,7 @@ func (c *chainSeat) leave() {
 
 func (c *chainSeat) closeFiles() error {
 	c.dealer.Close()
-	return errors.Join(c.notices.Close(), c.signed.Close(), c.wal.Close(), c.jury.Close())
+	return errors.Join(c.notices.Close(), c.signed.Close(), c.wal.Close())
 }
 
 // Aggregate implements validator.Pool.

@@ -183,21 +183,20 @@ func TestABatchThatNoRelayHasSavedIsNotServedAsFinal(t *testing.T) {
 	}
 }
 
-// Here the relay that knows is away while the chain begins again, since the operator has wrongly given up on it.
+// Here the relay that knows is away while the chain begins again, and the other witnesses have lost their disks.
 func TestARelayThatMeetsAChainBehindItsOwnIsNotReady(t *testing.T) {
-	w := newLoneChain(t)
-	relay, stopRelay := w.start(0, vfs.Default)
-	_, stopBuilder := w.start(theBuilder, vfs.NewMem(), givingUpOn(1))
-	w.awaitHeight(relay, 15)
-	stopBuilder()
-	stopRelay()
+	j := newJury(t)
+	j.awaitStatus("word of the witnesses", j.apis[0], func(s client.Status) bool { return s.Chain != nil && witnessedBy(s) >= 15 })
+	j.down(juryBuilder, 0, 1, 2)
 
-	w.start(1, vfs.NewMem())
-	builder, _ := w.start(theBuilder, w.wipe(theBuilder), givingUpOn(0))
-	w.awaitHeight(builder, 1)
-	relay, _ = w.start(0, vfs.Default)
-	w.awaitStatus("the alarm", relay, func(s client.Status) bool { return !s.Ready && strings.Contains(s.NotReady, "forked") })
-	w.wantMetric(relay, "tidewater_chain_forked 1")
+	for _, n := range []int{1, 2, juryBuilder} {
+		j.wipe(n)
+		j.up(n)
+	}
+	j.awaitHeight(j.apis[juryBuilder], 1)
+	j.up(0)
+	j.awaitStatus("the alarm", j.apis[0], func(s client.Status) bool { return !s.Ready && strings.Contains(s.NotReady, "forked") })
+	j.wantMetric(j.apis[0], "tidewater_chain_forked 1")
 }
 
 func TestABuilderRefusesAnotherNetworksFolder(t *testing.T) {

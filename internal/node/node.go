@@ -83,6 +83,7 @@ type node struct {
 	role    role
 
 	draining    atomic.Bool
+	handingOn   atomic.Bool
 	diskFailing atomic.Bool
 	unclaimed   atomic.Bool                  // see claimFolder
 	damage      atomic.Int64                 // see noteDamage
@@ -91,6 +92,8 @@ type node struct {
 	posted  chan core.Event
 	calls   chan func()
 	stopped chan struct{} // closed when the loop has ended
+	astray  chan struct{} // closed when the node must start again: see astray.go
+	next    *Options      // for that
 
 	// These belong to the loop.
 	protocol protocol
@@ -101,18 +104,35 @@ type node struct {
 	stepped  string // the kind of event of the present turn
 
 	forkLogged   bool
+	astrayLogged bool
 	behindLogged string
 }
 
 // Run runs a node until ctx ends. It then drains: a relay refuses new items and
 // passes on those it has accepted, and requests in progress are answered.
-func Run(ctx context.Context, opts Options) (err error) {
+func Run(ctx context.Context, opts Options) error {
 	if opts.AppSocket != "" {
 		socket := app.NewSocket(opts.AppSocket)
 		defer socket.Close()
 		opts.Check, opts.Order = socket.Check, socket.Order
 	}
-	n := newNode(opts)
+	for {
+		n := newNode(opts)
+		err := n.live(ctx)
+		if n.next == nil {
+			return err
+		}
+		if opts = *n.next; err != nil || ctx.Err() != nil {
+			if opts.APIListener != nil {
+				err = errors.Join(err, opts.APIListener.Close())
+			}
+			return err
+		}
+	}
+}
+
+// live runs the node until ctx ends, or it finds itself astray.
+func (n *node) live(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, n.leaveSeat()) }()
 	if err := n.prepare(ctx); ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		return nil // it was stopped while it waited for its seat
@@ -124,16 +144,19 @@ func Run(ctx context.Context, opts Options) (err error) {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	defer func() { err = errors.Join(err, n.host.Close()) }()
-	clients := opts.APIListener
+	clients := n.opts.APIListener
 	if clients == nil {
-		if clients, err = net.Listen("tcp", opts.API); err != nil {
+		if clients, err = net.Listen("tcp", n.opts.API); err != nil {
 			return fmt.Errorf("listen for clients: %w", err)
 		}
 	}
 	if err := n.openRole(); err != nil {
 		return errors.Join(err, clients.Close())
 	}
-	return errors.Join(n.serve(ctx, clients), n.role.close())
+	if err := errors.Join(n.serve(ctx, clients), n.role.close()); err != nil || n.next == nil {
+		return err
+	}
+	return n.takeBack()
 }
 
 func newNode(opts Options) *node {
@@ -147,6 +170,7 @@ func newNode(opts Options) *node {
 		posted:  make(chan core.Event, postedEvents),
 		calls:   make(chan func()),
 		stopped: make(chan struct{}),
+		astray:  make(chan struct{}),
 		links:   make(map[genesis.Node]*p2p.Link),
 	}
 }
@@ -223,6 +247,8 @@ func (n *node) openRole() (err error) {
 	}
 	n.claimFolder()
 	if n.commits != nil {
+		n.protocol.Follower().Rely(*n.firm.saved.Load())
+		n.protocol.Follower().Rely(n.opts.Checkpoint)
 		n.protocol.Follower().Adopt(n.roster.Trust())
 	}
 	n.machine = n.opts.Machine(n.protocol, cfg)
@@ -246,6 +272,12 @@ func (n *node) serve(ctx context.Context, clients net.Listener) error {
 	select {
 	case err = <-served:
 		n.role.drain()
+	case <-n.astray:
+		n.draining.Store(true)
+		n.role.drain()
+		n.next = n.nextLife(clients)
+		stopServing()
+		err = <-served
 	case <-ctx.Done():
 		n.log.Info("draining")
 		n.draining.Store(true)

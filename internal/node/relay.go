@@ -115,6 +115,7 @@ func (r *relayRole) tend() {
 	select {
 	case <-r.opts.HandOn:
 		r.log.Info("taking no more items until it is restarted")
+		r.handingOn.Store(true)
 		r.relay.Drain()
 	default:
 	}

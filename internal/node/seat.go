@@ -43,6 +43,7 @@ type seat struct {
 	self   genesis.Node
 	term   set.Term
 	roster *store.Roster // nil if there is no chain
+	firm   firmFile
 
 	stopWaiting func() // nil unless it has had to wait to be admitted
 
@@ -67,6 +68,9 @@ func (n *node) takeSeat(ctx context.Context) error {
 		}
 		damaged := func(err error) { n.noteDamage("an amendment to the roster", err) }
 		if n.roster, err = store.OpenRoster(n.opts.FS, filepath.Join(n.opts.Dir, "roster"), roster.New(g), commits, damaged); err != nil {
+			return fmt.Errorf("open %s: %w", n.opts.Dir, err)
+		}
+		if err := n.openFirm(); err != nil {
 			return fmt.Errorf("open %s: %w", n.opts.Dir, err)
 		}
 		n.commits = commits
@@ -232,7 +236,7 @@ func (n *node) leaveSeat() error {
 		return nil
 	}
 	n.saver.Wait()
-	return n.roster.Close()
+	return errors.Join(n.firm.close(), n.roster.Close())
 }
 
 // rosterAPI implements api.Roster.

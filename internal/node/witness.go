@@ -1,15 +1,13 @@
 package node
 
 import (
-	"context"
-	"encoding/binary"
+	"cmp"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -61,25 +59,6 @@ func (f *tipFile) close() error {
 	return f.cell.Close()
 }
 
-// keepJury saves a witnessed height under each new roster. Without it, builders
-// that restart together would serve nothing until they had heard from most of every roster that there has been.
-func (c *chainSeat) keepJury(ctx context.Context) {
-	for saved := uint32(0); wait.For(ctx, c.opts.Genesis.Tick().Length()); {
-		n := c.witnessed.Load()
-		if n != nil && n.Head.RosterBefore() > saved && c.noteWrite(c.jury.Save(binary.BigEndian.AppendUint64(nil, n.Height()))) == nil {
-			saved = n.Head.RosterBefore()
-		}
-	}
-}
-
-func (c *chainSeat) recallJury() {
-	if height, err := c.jury.Load(); err != nil {
-		c.noteDamage("the witnessed height", err)
-	} else if len(height) == 8 {
-		c.builder.Tally().Recall(binary.BigEndian.Uint64(height))
-	}
-}
-
 // watchChain passes on, several times a tick, what the follower has seen, and tells it what the rest of the node has.
 func (n *node) watchChain() {
 	if n.commits == nil {
@@ -92,6 +71,11 @@ func (n *node) watchChain() {
 		n.forkLogged = true
 		n.log.Error("two chains are final; this node stops until its operator has chosen one", "evidence", fork)
 	}
+	if why := follower.Astray(); why != "" && !n.astrayLogged {
+		n.astrayLogged = true
+		n.log.Warn("starting again", "reason", why)
+		close(n.astray)
+	}
 	if behind := follower.TooFarBehind(); behind != n.behindLogged {
 		if n.behindLogged = behind; behind != "" {
 			n.log.Error("this node is too far behind to tell which chain is true, and stops until its operator says", "reason", behind)
@@ -99,6 +83,9 @@ func (n *node) watchChain() {
 	}
 	n.witnessed.Store(n.protocol.Tally().Witnessed())
 	n.saveRoster()
+	if n.roster.Synced() {
+		n.saveFirm(follower.Firmest())
+	}
 	n.role.follow(follower)
 }
 
@@ -108,7 +95,7 @@ func (n *node) chainStatus() *core.ChainStatus {
 		return nil
 	}
 	f := n.protocol.Follower()
-	status := &core.ChainStatus{Fork: f.Fork(), TooFarBehind: f.TooFarBehind(), Unwitnessed: f.Trust().Checkpoint.String()}
+	status := &core.ChainStatus{Fork: cmp.Or(f.Fork(), f.Contest()), TooFarBehind: f.TooFarBehind(), Unwitnessed: f.Trust().Checkpoint.String()}
 	if witnessed := n.witnessed.Load(); witnessed != nil {
 		status.Checkpoint = witnessed.Head.Checkpoint().String()
 	}

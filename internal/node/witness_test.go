@@ -20,7 +20,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -218,10 +217,61 @@ func TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed(t *testing.
 	s := j.awaitStatus("an end", j.apis[0], func(s client.Status) bool {
 		return s.Chain != nil && s.Chain.Fork != "" || s.Lost > 0 || story(t.Context()).Final
 	})
-	knownbug.Expect(t, 94, s.Chain.Fork != "" || s.Lost > 0, "it has dropped the item, and says %+v, %q", story(t.Context()), s.Chain.Fork)
+	if story := story(t.Context()); s.Chain.Fork != "" || s.Lost > 0 || story.State != client.StateIncluded {
+		t.Fatalf("it has dropped the item, and says %+v, %q", story, s.Chain.Fork)
+	}
+	j.eventually("the builder's story", func(ctx context.Context) error {
+		told, err := j.apis[juryBuilder].Story(ctx, id)
+		if err == nil && (!told.Final || told.Height != story(ctx).Height) {
+			err = fmt.Errorf("it is %+v, and the relay's %+v", told, story(ctx))
+		}
+		return err
+	})
 	for _, n := range []int{1, 2, juryBuilder} {
 		if fork := j.awaitTicks(n, 4).Chain.Fork; fork != "" {
 			t.Errorf("node %d is on the witnessed chain, and has stopped: %s", n, fork)
 		}
+	}
+}
+
+func TestABuilderThatReturnsWithAReplacedBranchGoesOverToTheWitnessedOne(t *testing.T) {
+	const stale = 6
+	w := networkOf(t, fixture.NewChain(3, 4, time.Second))
+	var apis [7]*client.Node
+	var stops [7]func()
+	for n := range apis {
+		apis[n], stops[n] = w.start(n, vfs.Default)
+	}
+	down := func(nodes ...int) {
+		var stopping sync.WaitGroup
+		for _, n := range nodes {
+			stopping.Go(stops[n])
+		}
+		stopping.Wait()
+	}
+	w.awaitFile(apis[stale], 1)
+	down(1, 2)
+	replaced := w.awaitHeight(apis[stale], 0) + 2
+	w.awaitHeight(apis[stale], replaced+2)
+	down(0, 3, 4, 5, stale)
+
+	for n := 1; n < stale; n++ {
+		if n > 2 {
+			w.wipe(n)
+		}
+		apis[n], _ = w.start(n, vfs.Default, func(o *Options) { o.Absent = []int{3} })
+	}
+	w.awaitFile(apis[3], replaced)
+	want := fixture.Must(apis[3].BatchFile(t.Context(), replaced))
+	apis[stale], _ = w.start(stale, vfs.Default)
+	w.eventually("the chain's batch", func(ctx context.Context) error {
+		got, err := apis[stale].BatchFile(ctx, replaced)
+		if err == nil && !bytes.Equal(got, want) {
+			t.Fatalf("it serves the batch %d that was replaced", replaced)
+		}
+		return err
+	})
+	for n := 1; n <= stale; n++ {
+		w.awaitStatus("no alarm", apis[n], func(s client.Status) bool { return s.Ready && s.Chain.Fork == "" })
 	}
 }

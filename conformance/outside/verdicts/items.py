@@ -73,7 +73,8 @@ def stories(j):
                 yield Miss(32, "another item, or expired early", what)
             if state == "included" and (key and key[0] != a.said["height"] or not key and (a.said["height"], j.chain.get(a.said["height"])) in j.batches):
                 yield Miss(25 if a.said["final"] else 26, "a story names a batch that doesn't have the item", f"{what}; the chain has it at {key and key[0]}")
-            if state == "expired" and a.said["final"] and (key or item in j.told or item in j.sealed):
+            told_truly = item in j.told and (j.told[item], j.chain.get(j.told[item])) not in j.batches  # or else that story is a miss already
+            if state == "expired" and a.said["final"] and (key or told_truly or item in j.sealed):
                 yield Miss(25, "finally expired, and included", what)
             if j.interval and state not in ("included", "expired", "404") and a.said["final"]:
                 yield Miss(25, "final, with no ending", what)

@@ -65,6 +65,7 @@ type Follower struct {
 	inherited map[uint64]heirloom // from a relay's disk, until they are kept or too old
 
 	witness
+	rivalry
 	archive
 	inquiries
 	searches
@@ -202,6 +203,7 @@ func (h *Follower) Tick(now item.Time) {
 	} else {
 		h.noteWitnessed()
 	}
+	h.weigh()
 	h.runErrands()
 	h.pull()
 	h.pullAmendment()
@@ -401,7 +403,7 @@ func (h *Follower) Checked(c Checked) Outcome {
 		h.pullAmendment()
 		return Outcome{}
 	}
-	if h.outranked(c.notice.Head, c.from) {
+	if h.refuses(c.notice.Head) {
 		h.rest(c.from, c.from.askedAt)
 		return Outcome{}
 	}

@@ -17,12 +17,12 @@ func (h *Follower) Trust() chain.Trust { return h.trust }
 func (h *Follower) Adopt(t chain.Trust) {
 	merged, err := h.trust.Merge(t)
 	if h.trust = merged.After(h.tip).Dated(h.now); err != nil {
-		h.fork = cmp.Or(h.fork, err.Error())
+		h.tear(max(1, min(t.Height, h.trust.Height)), err.Error(), false)
 	}
 }
 
 // NotReady says why the node can't tell what is final, or returns "".
-func (h *Follower) NotReady() string { return cmp.Or(h.fork, h.TooFarBehind()) }
+func (h *Follower) NotReady() string { return cmp.Or(h.astray, h.fork, h.TooFarBehind()) }
 
 // TooFarBehind says why the node needs a checkpoint, or returns "".
 func (h *Follower) TooFarBehind() string {
@@ -37,23 +37,22 @@ func (h *Follower) checkable(height uint64) bool {
 	return h.TooFarBehind() == "" && (!h.trust.Former(height) || height == h.trust.Height || h.held(height+1) != nil)
 }
 
-// believe says why not, or returns nil. Only the present builders can raise the alarm of a fork.
+// believe says why not, or returns nil.
 func (h *Follower) believe(head chain.Head) error {
 	same, child := h.held(head.Height), h.held(head.Height+1)
 	if same != nil && same.Head == head || child != nil && child.Head.Parent == head.Hash() {
 		return nil
 	}
-	err := h.trust.Check(head, h.now)
-	if errors.Is(err, chain.ErrForked) {
-		h.fork = cmp.Or(h.fork, err.Error())
-	}
-	return err
+	return h.trust.Check(head, h.now)
 }
 
 // disbelieved blames a peer only for what is known to be false: it may be further behind, or on the other side of a fork.
 func (h *Follower) disbelieved(c Checked, askedAt uint64) Outcome {
 	if errors.Is(c.err, chain.ErrForged) {
 		return h.offence(c)
+	}
+	if errors.Is(c.err, chain.ErrForked) {
+		h.spurn()
 	}
 	h.rest(c.from, askedAt)
 	return Outcome{}

@@ -1,7 +1,6 @@
 package follower
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -27,8 +26,6 @@ const (
 type witness struct {
 	tipAt      uint64 // the tick at which the tip last rose
 	stallTicks uint64
-	fork       string // the first contradiction between two finalized batches
-	undisputed func(by genesis.Node) *chain.Notice
 
 	listened int // ticks for which a builder has had a relay
 	surveyed bool
@@ -37,9 +34,6 @@ type witness struct {
 func newWitness(h *Follower) witness {
 	return witness{stallTicks: lateTicks + stallBlocks*uint64(h.genesis.BlockInterval()/h.genesis.Tick().Length()+1)}
 }
-
-// Fork is the evidence of one, or "". It lasts until the node is restarted.
-func (h *Follower) Fork() string { return h.fork }
 
 // Surveyed reports whether a builder has heard out the relays that it has links with, so that Tip is
 // no lower than what they know. That finds a batch that is not witnessed yet, if anything does.
@@ -55,36 +49,14 @@ func (h *Follower) Recall(n *chain.Notice) {
 // admit raises the tip to a notice that is believed, and reports false if it is of another chain.
 func (h *Follower) admit(n *chain.Notice) bool {
 	if other := h.contradiction(n.Head); other != nil {
-		if h.fork == "" {
-			h.fork = fmt.Sprintf("the chain has forked: batch %d (%v) and batch %d (%v) are both final, and can't be in one chain",
-				other.Height(), other.Head.Hash(), n.Height(), n.Head.Hash())
-		}
+		h.tear(min(n.Height(), other.Height()), evidence(other.Head.Checkpoint(), n.Head.Checkpoint()), h.outranked(n.Head))
 		return false
 	}
 	if n.Height() > h.tip.Height() {
-		h.tip, h.tipAt = n, h.ticks
+		h.tip, h.tipAt, h.spurnedAt = n, h.ticks, 0
 	}
 	h.trust = h.trust.After(n).Dated(h.now)
 	return true
-}
-
-// Heed takes a function that returns the newest witnessed notice, or nil if a peer says that some other chain's is witnessed.
-func (h *Follower) Heed(undisputed func(by genesis.Node) *chain.Notice) { h.undisputed = undisputed }
-
-// outranked reports whether a peer's notice is of a branch that was replaced before it was witnessed. No client
-// was told that it is final, so it is no reason to stop the chain that they rely on. The peer raises the alarm for itself.
-func (h *Follower) outranked(head chain.Head, from *peer) bool {
-	if h.undisputed == nil || h.trust.Former(head.Height) {
-		return false
-	}
-	n := h.undisputed(from.node)
-	for n.Height() > head.Height && h.kept[n.Height()-1] != nil { // hash by hash, since what is kept below a gap may be the rival's
-		n = h.kept[n.Height()-1]
-	}
-	if n.Height() > head.Height {
-		return !leadsTo(head, n.Head)
-	}
-	return n != nil && !leadsTo(n.Head, head)
 }
 
 // contradiction returns a notice that can't be in one chain with a head, or nil.

@@ -70,6 +70,29 @@ func TestOnlyAMajorityOfItsRelaysCanKeepABuilderWaiting(t *testing.T) {
 	}
 }
 
+// A jury takes a node's notices as witnessed up to one, and has the builders' word for one of another node's.
+type jury struct {
+	builder   *node
+	witnessed *chain.Notice
+	named     uint64
+}
+
+func (j *jury) Witnessed() *chain.Notice { return j.witnessed }
+
+func (j *jury) Firm(n *chain.Notice) bool {
+	named := j.builder.Kept(j.named)
+	return n != nil && (n.Height() <= j.witnessed.Height() || named != nil && named.Head == n.Head)
+}
+
+func (j *jury) Attest(passes func(wire.Mark) bool) bool {
+	n := j.builder.Kept(j.named)
+	if n == nil {
+		return false
+	}
+	hash := n.Head.Hash()
+	return passes(wire.Mark{Height: n.Height(), Time: n.Head.Time, Hash: [wire.MarkBytes]byte(hash[:])})
+}
+
 func TestANodeThatMeetsASecondChainIsNotReady(t *testing.T) {
 	for name, c := range map[string]struct{ first, from, second int }{
 		"another batch at its height":     {first: 5, from: 4, second: 1},
@@ -88,10 +111,11 @@ func TestANodeThatMeetsASecondChainIsNotReady(t *testing.T) {
 			t.Fatalf("%s: on one chain: %s", name, relay.NotReady())
 		}
 		had := slices.Clone(relay.notices)
+		relay.Heed(&jury{witnessed: relay.Tip(), builder: town.nodes[builder], named: uint64(c.from + c.second)})
 		town.branch(heads[c.from], heads[c.first].Time.Sub(fixture.Now)+time.Second)
 		town.finalize(c.second - 1)
-		if town.tick(stallTicks); relay.NotReady() == "" {
-			t.Errorf("%s: the relay is ready", name)
+		if town.tick(stallTicks); relay.NotReady() == "" || relay.Fork() == "" {
+			t.Errorf("%s: the relay is ready, or raises no alarm", name)
 		}
 		if len(relay.blamed) > 0 || slices.ContainsFunc(relay.notices[len(had):], func(h uint64) bool { return h <= uint64(c.first)+1 }) {
 			t.Errorf("%s: it blamed %v, and took notices %v", name, relay.blamed, relay.notices[len(had):])
@@ -99,17 +123,17 @@ func TestANodeThatMeetsASecondChainIsNotReady(t *testing.T) {
 	}
 }
 
-func TestOnlyTheSideThatWasNeverWitnessedStopsForASecondChain(t *testing.T) {
+func TestOnlyWhatIsWitnessedDecidesBetweenTwoBranches(t *testing.T) {
 	for name, c := range map[string]struct {
-		second    int    // batches after the third, where the first chain has five
-		witnessed uint64 // or 0, if that is disputed
-		stops     bool
+		second                 int    // batches after the third, where the first chain has five
+		witnessed, first       uint64 // in the second chain, and in the first
+		astray, forks, contest bool
 	}{
-		"the first is longer":           {second: 2, witnessed: 4},
-		"both have one height":          {second: 5, witnessed: 8},
-		"the second has overtaken it":   {second: 6, witnessed: 9},
-		"only what both have is":        {second: 2, witnessed: 3, stops: true},
-		"both are said to be witnessed": {second: 2, stops: true},
+		"the first is longer":         {second: 2, witnessed: 4, first: 3, astray: true},
+		"both have one height":        {second: 5, witnessed: 8, first: 3, astray: true},
+		"the second has overtaken it": {second: 6, witnessed: 9, first: 3, astray: true},
+		"only what both have is":      {second: 2, witnessed: 3, first: 3, contest: true},
+		"both are witnessed":          {second: 2, witnessed: 4, first: 4, forks: true},
 	} {
 		town := newTown([2]int{builder, 0}, [2]int{builder, 1})
 		town.finalize(3)
@@ -124,12 +148,17 @@ func TestOnlyTheSideThatWasNeverWitnessedStopsForASecondChain(t *testing.T) {
 		town.tick(stallTicks)
 
 		stale, relay := town.nodes[0], town.nodes[1]
-		relay.Heed(func(int) *chain.Notice { return relay.Kept(c.witnessed) })
-		stale.Heed(func(int) *chain.Notice { return stale.Kept(3) })
+		relay.Heed(&jury{witnessed: relay.Kept(c.witnessed), builder: stale, named: c.first})
+		stale.Heed(&jury{witnessed: stale.Kept(c.first), builder: relay, named: c.witnessed})
 		town.links = [][2]int{{0, 1}}
-		town.tick(stallTicks)
-		if (relay.Fork() != "") != c.stops || stale.Fork() == "" || len(relay.blamed) > 0 {
-			t.Errorf("%s: the first chain's relay says %q; the second's says %q, and blames %v", name, stale.Fork(), relay.Fork(), relay.blamed)
+		town.tick(2 * stallTicks)
+		for _, n := range []*node{stale, relay} {
+			if (n.Fork() != "") != c.forks || (n.Astray() != "") != (c.astray && n == stale) || !c.astray && (n.Contest() != "") != c.contest || len(n.blamed) > 0 {
+				t.Errorf("%s: on the first chain (%v) a relay says %q, %q and %q, and blames %v", name, n == stale, n.Fork(), n.Astray(), n.Contest(), n.blamed)
+			}
+		}
+		if c.astray && (relay.NotReady() != "" || relay.Contest() != "" || stale.Firmest().Height != 3) {
+			t.Errorf("%s: the witnessed side says %q and %q, and the other goes back to %d", name, relay.NotReady(), relay.Contest(), stale.Firmest().Height)
 		}
 	}
 }

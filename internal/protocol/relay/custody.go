@@ -20,7 +20,7 @@ import (
 // out to be wrong, the item is carried on. A segment waits in the checkpoint, and an item that needs another in the log.
 type custody struct {
 	late     []run             // single items that had expired when they were taken from the log, with their own proofs
-	stranded []proof.Aggregate // from before the clock was set, until a checkpoint has their segments
+	stranded []proof.Aggregate // from before the clock was set or a notice came, until a checkpoint has their segments
 	clockSet bool              // since the last fold began
 	revived  bool              // it carries items again whose stories may have given up on them
 	relogged map[uint64]uint64 // by the Seq of a late item's new record, until that is synced: the Seq of its old one
@@ -36,6 +36,24 @@ func (r *Relay) strand() {
 	if r.clockSet {
 		r.clockSet, r.stranded = false, append(r.stranded, r.mesh.Aggregate())
 	}
+}
+
+// holdSettled keeps a proof of a segment that has just been dropped, since the next fold leaves it out, and its batch may yet be replaced.
+func (r *Relay) holdSettled(s *set.Segment) {
+	has := func(a proof.Aggregate) bool { return a.Set.Segment(s.Name()) != nil }
+	if a := r.mesh.Aggregate(); r.mesh.Follower().Settling(s) != nil && has(a) && !has(r.saved.Column) && !slices.ContainsFunc(r.stranded, has) {
+		r.stranded = append(r.stranded, a)
+	}
+}
+
+// needs reports whether the next checkpoint would take anything from an aggregate.
+func (r *Relay) needs(a proof.Aggregate) bool {
+	for s := range r.ownIn(a.Set) {
+		if r.saved.Column.Set.Segment(s.Name()) == nil && r.keeps(s) {
+			return true
+		}
+	}
+	return false
 }
 
 // ownIn yields the segments of a set that are of this relay's column.
@@ -61,12 +79,14 @@ func (r *Relay) keeps(s *set.Segment) bool {
 	for _, id := range s.EachID() {
 		ids = append(ids, id)
 	}
-	switch {
+	switch n := r.mesh.Follower().Settling(s); {
 	case r.stories.decided(ids) || r.loseIfVoid(s):
 		return false
-	case r.mesh.Follower().Settling(s) != nil:
-		r.endStories(s) // it was not live when its notice came
+	case r.mesh.Tally().Firm(n):
+		r.endStories(s) // it may not have been live when its notice came
 		return !r.outlived() && r.leftOpen(s)
+	case n != nil && r.mesh.Pool().Current(s.Name().Row()):
+		r.endStories(s)
 	case r.outlived() && !r.mesh.Pool().Current(s.Name().Row()):
 		r.stories.giveUp(ids, r.mesh.Time())
 		return false
@@ -105,6 +125,7 @@ func (r *Relay) adopt(a proof.Aggregate) {
 // tendCustody is for each tick.
 func (r *Relay) tendCustody() {
 	r.adopt(r.saved.Column)
+	r.stranded = slices.DeleteFunc(r.stranded, func(a proof.Aggregate) bool { return !r.needs(a) })
 	for _, a := range r.stranded {
 		r.adopt(a)
 	}
@@ -201,7 +222,7 @@ func (r *Relay) forgetsBy() item.Time {
 func (ss *stories) decided(ids []item.ID) bool {
 	return !slices.ContainsFunc(ids, func(id item.ID) bool {
 		s := ss.byID[id]
-		return s != nil && s.State != core.StateIncluded && s.State != core.StateExpired
+		return s != nil && (!s.Final || s.State == core.StateUndecided)
 	})
 }
 

@@ -120,8 +120,11 @@ func (r *Relay) recalled(f *chain.Findings) {
 			if !r.replaced(s, f.Through) {
 				continue
 			}
-			s.Height = 0
-			r.stories.move(s, core.StateLost)
+			if s.Height, s.decidedAt = 0, 0; r.mesh.Live(s.Segment) != nil {
+				r.stories.move(s, core.StateCovered)
+			} else {
+				r.stories.move(s, core.StateLost)
+			}
 		}
 		if known && s.State != core.StateLost {
 			s.inherited = false // from here on, a notice or a verdict tells

@@ -8,7 +8,7 @@
 // the rest (recall.go, resend.go). Package mesh takes in what peers have; the relay folds it and passes it on (spread.go), and watches
 // whether its builders do the same (builders.go).
 //
-// From the answer until it has certainly expired or is included, an item is on disk
+// From the answer until it has certainly expired or is in a witnessed batch, an item is on disk
 // with a proof: its own in the log, or a checkpoint's (custody.go).
 package relay
 
@@ -168,10 +168,12 @@ func (r *Relay) Delivered() bool {
 	return r.Drained() && r.recovering == nil && (r.ownItems == 0 || slices.ContainsFunc(r.reporting(), reached))
 }
 
-// HandedOn reports whether every one is included or past its expiry, so that none needs this relay's disk any more.
+// HandedOn reports whether every one is in a witnessed batch or past its expiry, so that none needs this relay's disk any more.
 // Nothing less will do: other nodes hold an item only in memory.
 func (r *Relay) HandedOn() bool {
-	mayBeAlive := func(s *story) bool { return s.pending() || s.State == core.StateUndecided && r.mesh.InDoubt() }
+	mayBeAlive := func(s *story) bool {
+		return s.pending() || s.State == core.StateIncluded && !s.Final || s.State == core.StateUndecided && r.mesh.InDoubt()
+	}
 	return r.Drained() && r.recovering == nil && !slices.ContainsFunc(r.stories.open, mayBeAlive)
 }
 
@@ -242,6 +244,7 @@ func (r role) Dropped(segments []*set.Segment) {
 		if s.Name().Origin == r.seat.Origin {
 			r.ownItems -= s.Len()
 			r.endStories(s)
+			r.holdSettled(s)
 			r.loseIfVoid(s)
 		}
 	}

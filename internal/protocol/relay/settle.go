@@ -80,7 +80,7 @@ func (ss *stories) letGo(id item.ID) {
 
 // decide says that an item is included, by a notice that is yet to be witnessed.
 func (ss *stories) decide(id item.ID, height uint64, by *chain.Notice) {
-	if s, ok := ss.byID[id]; ok && !s.Final {
+	if s, ok := ss.byID[id]; ok && !s.Final && s.decidedBy != by {
 		s.Height, s.decidedAt, s.decidedBy = height, height, by
 		ss.move(s, core.StateIncluded)
 	}

@@ -29,6 +29,8 @@ type counting struct {
 	life    uint64         // relays repeat it, which shows that they have answered since the builder started
 	givenUp []genesis.Node // relays that its operator says are gone for good
 
+	unwitnessed []sighting // oldest first
+
 	layout *overlay.Layout
 	latest jury
 	// oldest is of the first roster whose jury may not know that its term is over.

@@ -6,33 +6,54 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // reportsKept is more of a builder's Beats than are ever recent enough to matter.
 const reportsKept = 8
 
-// A report is how far another builder knew the chain to be witnessed, at some time by this one's clock or later.
+// sightingsKept is likewise more ticks than ever matter.
+const sightingsKept = 16
+
+// A report is how far another builder knew the chain to be witnessed and decided, at some time by this one's clock or later.
 type report struct {
-	height uint64
-	at     item.Time
+	height, tip uint64
+	at          item.Time
 }
+
+// A sighting is the tick at which a builder first knew of a height.
+type sighting struct{ height, tick uint64 }
 
 // noteReport dates a Beat by its echo, since one that has waited out a pause or a cut says nothing of the present.
 func (l *link) noteReport(b *wire.Beat) {
 	if b.Echo != 0 {
-		l.reports = append(l.reports[max(0, len(l.reports)+1-reportsKept):], report{b.Witnessed.Height, b.Echo.Add(b.Held)})
+		l.reports = append(l.reports[max(0, len(l.reports)+1-reportsKept):], report{b.Witnessed.Height, b.Height, b.Echo.Add(b.Held)})
 	}
 }
 
-// CurrentAsOf is the latest time at which a quorum of the builders knew of no more that is witnessed than this one does now, or 0.
-// Hostile builders can't put that back, and can't bring it forward without honest ones.
+// noteTip is for each tick. Once the list is full, its last stands for all that follow.
+func (t *Tally) noteTip() {
+	t.unwitnessed = slices.DeleteFunc(t.unwitnessed, func(s sighting) bool { return s.height <= t.witnessed.Height() })
+	switch n, tip := len(t.unwitnessed), t.chain.Tip().Height(); {
+	case tip <= t.witnessed.Height(), n > 0 && tip <= t.unwitnessed[n-1].height:
+	case n == sightingsKept:
+		t.unwitnessed[n-1].height = tip
+	default:
+		t.unwitnessed = append(t.unwitnessed, sighting{tip, t.ticks})
+	}
+}
+
+// CurrentAsOf is the latest time at which no builder can have served more than this one takes as witnessed now, or 0.
+//
+// That is so when all the others say so. A quorum will do while this one has no batch that awaits its witnesses,
+// which any other may have counted first. Hostile builders can't put that back, and can't bring it forward without honest ones.
 func (t *Tally) CurrentAsOf(now item.Time) item.Time {
 	times := []item.Time{now}
 	for _, builder := range t.builders() {
 		if l := t.links[builder]; l != nil {
 			var latest item.Time
 			for _, r := range l.reports {
-				if r.height <= t.witnessed.Height() && r.at <= now { // or else the clock has been set back
+				if t.level(r) && r.at <= now { // or else the clock has been set back
 					latest = max(latest, r.at)
 				}
 			}
@@ -40,8 +61,22 @@ func (t *Tally) CurrentAsOf(now item.Time) item.Time {
 		}
 	}
 	slices.Sort(times)
-	if spare := len(times) - chain.Quorum(t.chain.Roster().Builders()); spare >= 0 {
-		return times[spare]
+	builders := t.chain.Roster().Builders()
+	spare := len(times) - chain.Quorum(builders)
+	if spare < 0 {
+		return 0
 	}
-	return 0
+	asOf := times[spare]
+	if len(t.unwitnessed) > 0 {
+		asOf = min(asOf, now.Add(-t.g.Tick().Of(set.Ticks(t.ticks-t.unwitnessed[0].tick))))
+	}
+	if len(times) >= builders {
+		asOf = max(asOf, times[0])
+	}
+	return asOf
+}
+
+// level reports whether a builder knew of no more than this one does. One that has counted nothing yet may have forgotten more.
+func (t *Tally) level(r report) bool {
+	return r.height <= t.witnessed.Height() && r.tip <= t.chain.Tip().Height() && (r.height > 0 || t.witnessed == nil)
 }

@@ -13,6 +13,8 @@ const (
 	gapTicks = 20
 	// AheadTicks is how long a relay's peers may know more than its builders have told it: the round of a pledge, twice.
 	AheadTicks = 2 * (repeatTicks + 2)
+	// stuckTicks is how long the chain may go on with nothing witnessed before a relay tries other builders.
+	stuckTicks = 2 * AheadTicks
 )
 
 // saving is what a relay pledges, and how long it has waited for word.
@@ -23,6 +25,15 @@ type saving struct {
 	unfedFor       uint64 // ticks with no link to a builder
 	owed           uint64 // a height that its peers take as witnessed, and it doesn't
 	behindFor      uint64 // ticks for which that has been so
+	stuck
+}
+
+// stuck is how a relay tells that its own pledges may be held back. No peer knows more then, since nothing is witnessed anywhere.
+type stuck struct {
+	at, from uint64 // the witnessed height, and the relay's first pledge above that
+	since    uint64 // the tick of that pledge
+	last     uint64 // its latest pledge
+	lastAt   uint64
 }
 
 // NoteSaved takes the newest notice that a relay has synced.
@@ -72,6 +83,7 @@ func (t *Tally) countBuilders() {
 		t.raise(byPeers)
 	}
 	t.owed, t.behindFor = min(t.owed, byPeers), t.behindFor+1
+	t.noteStuck()
 	if t.owed <= t.witnessed.Height() { // progress alone won't do, since a builder can dole out old pledges
 		t.owed, t.behindFor = math.MaxUint64, 0
 	}
@@ -91,5 +103,19 @@ func (t *Tally) byPeers() uint64 {
 // Chosen says whether the layout gave this node a peer. Strangers could outnumber the rest.
 func (t *Tally) Chosen(peer genesis.Node, chosen bool) { t.link(peer).chosen = chosen }
 
-// Withheld reports whether a relay's builders seem to keep the others' pledges from it.
-func (t *Tally) Withheld() bool { return t.behindFor > AheadTicks }
+func (t *Tally) noteStuck() {
+	s, witnessed, pledged := &t.stuck, t.witnessed.Height(), t.pledged.Height()
+	if s.at != witnessed || s.from <= witnessed {
+		s.at, s.from, s.since = witnessed, pledged, t.ticks
+	}
+	if s.last != pledged {
+		s.last, s.lastAt = pledged, t.ticks
+	}
+}
+
+// Withheld reports whether a relay's builders seem to keep the others' pledges from it, or its own from the others.
+// It can't tell the second from most relays being away. But a halt is neither, so the chain must be going on.
+func (t *Tally) Withheld() bool {
+	s, blockTicks := t.stuck, uint64(t.g.BlockInterval()/t.g.Tick().Length())
+	return t.behindFor > AheadTicks || t.ticks-s.since > stuckTicks && s.last >= s.from+2 && t.ticks-s.lastAt <= blockTicks+AheadTicks
+}

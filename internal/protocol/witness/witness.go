@@ -51,6 +51,7 @@ type Tally struct {
 	words     map[genesis.Node]word // by their makers, which are of the other role
 	marks     map[*chain.Notice]wire.Mark
 	witnessed *chain.Notice
+	firm      map[*chain.Notice]bool
 
 	counting // a builder's
 	saving   // a relay's
@@ -60,7 +61,11 @@ type Tally struct {
 type word struct {
 	dialKey item.Hash
 	reached uint64 // the highest that it has named, of the notices that this node has
+	// early came before its notice did. It is looked at again until earlyUntil, or a node that lags could miss every one.
+	early      wire.Mark
+	earlyUntil uint64
 	// surveyed says that a relay has answered this life of a builder, and newest is the highest that it has named in doing so.
+	// Of a builder, newest is the highest that it has named at all.
 	surveyed bool
 	newest   wire.Mark
 }
@@ -81,7 +86,7 @@ type link struct {
 func New(cfg core.Config, c Chain, keys *vouch.Keys) *Tally {
 	t := &Tally{
 		g: cfg.Genesis, self: cfg.Self, chain: c, keys: keys,
-		links: map[genesis.Node]*link{}, words: map[genesis.Node]word{}, marks: map[*chain.Notice]wire.Mark{},
+		links: map[genesis.Node]*link{}, words: map[genesis.Node]word{}, marks: map[*chain.Notice]wire.Mark{}, firm: map[*chain.Notice]bool{},
 	}
 	life := sha256.Sum256(append(cfg.Random[:], "life"...))
 	t.life, t.givenUp = max(1, binary.BigEndian.Uint64(life[:])), cfg.AbsentRelays
@@ -91,12 +96,24 @@ func New(cfg core.Config, c Chain, keys *vouch.Keys) *Tally {
 // Witnessed returns the newest notice that is known to be, or nil. It never falls, and stands still after a fork.
 func (t *Tally) Witnessed() *chain.Notice { return t.witnessed }
 
-// Undisputed is Witnessed, or nil if a peer names as witnessed a batch that this node can't place in its own chain.
-func (t *Tally) Undisputed(by genesis.Node) *chain.Notice {
-	if l := t.links[by]; l != nil && t.place(l.named) != l.named.Height {
-		return nil
+// Firm reports whether a notice that is kept is, or has led by hashes to, a witnessed one. It is false of nil.
+func (t *Tally) Firm(n *chain.Notice) bool { return t.firm[n] }
+
+// Attest reports whether so many builders that one is honest take as witnessed a batch that passes a test. It need not be of this node's chain.
+func (t *Tally) Attest(passes func(wire.Mark) bool) bool {
+	count := 0
+	for _, builder := range t.builders() {
+		var named wire.Mark
+		if w := t.words[builder]; w.dialKey == t.chain.Roster().Latest(builder).DialKey {
+			named = w.newest
+		} else if l := t.links[builder]; l != nil && !t.g.IsRelay(t.self) {
+			named = l.named
+		}
+		if named.Height > 0 && passes(named) {
+			count++
+		}
 	}
-	return t.witnessed
+	return count >= t.oneIsHonest()
 }
 
 // Tick is called once a tick, before the Beats.
@@ -110,6 +127,11 @@ func (t *Tally) Tick() {
 		t.countBuilders()
 	default:
 		t.countRelays()
+		t.noteTip()
+	}
+	maps.DeleteFunc(t.firm, func(n *chain.Notice, _ bool) bool { return t.chain.Kept(n.Height()) != n })
+	for n := t.chain.Kept(t.witnessed.Height()); n != nil; n = t.chain.Kept(n.Height() - 1) {
+		t.firm[n] = true
 	}
 }
 
@@ -218,7 +240,13 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	if key := t.keys.DialKey(p.From); key != w.dialKey {
 		w = word{dialKey: key}
 	}
-	w.reached = max(w.reached, t.place(p.Mark))
+	w.reached = max(w.reached, t.place(p.Mark), t.place(w.early))
+	if p.Mark.Height > w.reached && (w.early.Height <= w.reached || t.ticks > w.earlyUntil) {
+		w.early, w.earlyUntil = p.Mark, t.ticks+gapTicks
+	}
+	if t.g.IsRelay(t.self) && p.Mark.Height >= w.newest.Height {
+		w.newest = p.Mark
+	}
 	switch {
 	case t.g.IsRelay(t.self) && by.lives[p.From] != p.Life: // an old one, replayed, spoils only the link that it came by
 		by.lives[p.From], by.dueAt = p.Life, 0

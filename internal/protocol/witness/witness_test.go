@@ -315,18 +315,31 @@ func TestPledgesForARivalWitnessNothing(t *testing.T) {
 	c.wantWitnessed(t, 0, 7)
 }
 
-func TestAPeerThatTakesARivalAsWitnessedDisputesTheChain(t *testing.T) {
-	c := newCourt(1, 1)
-	c.give(notice(1), c.all()...)
-	c.tick(roundTicks)
-	builder := c.nodes[1]
-	if builder.Undisputed(0) == nil {
-		t.Error("a relay of the same chain disputes it")
-	}
-	for _, height := range []uint64{1, 2} {
-		if builder.Heard(0, &wire.Beat{Witnessed: wire.Mark{Height: height}}); builder.Undisputed(0) != nil {
-			t.Errorf("a relay that names another batch %d does not dispute it", height)
+func TestItTakesAnHonestBuilderToAttestABatchOfAnotherBranch(t *testing.T) {
+	for attesters, want := range []bool{false, false, true} {
+		c := newCourt(6, 4)
+		c.give(rival(1), slices.Concat(c.relays[1:], c.builders[1:1+attesters])...)
+		c.give(notice(1), 0, c.builders[0])
+		c.tick(2 * roundTicks)
+		for _, n := range []genesis.Node{0, c.builders[0]} {
+			if got := c.nodes[n].Attest(func(m wire.Mark) bool { return m.Height == 1 }); got != want || c.nodes[n].Firm(c.nodes[n].tip) {
+				t.Errorf("on the word of %d builders of 4, %s takes the rival as witnessed: %v", attesters, c.g.Describe(n), got)
+			}
 		}
+	}
+}
+
+func TestARelayThatIsAlwaysBehindThePledgesStillCountsThem(t *testing.T) {
+	c := newCourt(3, 1)
+	for height := range uint64(30) {
+		c.give(notice(height+1), c.all()[1:]...)
+		if height > 6 {
+			c.give(notice(height-6), 0)
+		}
+		c.tick(1)
+	}
+	if c.nodes[0].Witnessed() == nil {
+		t.Error("it takes nothing as witnessed")
 	}
 }
 
@@ -474,8 +487,60 @@ func TestHostileBuildersAndDeadRelaysTogetherCannotHoldUpEveryBatch(t *testing.T
 		c.give(notice(height+1), c.all()...)
 		c.tick(roundTicks)
 	}
-	moves := slices.ContainsFunc(c.nodes, func(n *node) bool { return n.tamper == nil && n.Witnessed() != nil || n.Withheld() })
-	knownbug.Expect(t, 99, !moves, "300 relays of 400 have saved four batches; none is witnessed, and no relay seeks another builder")
+	c.wantWitnessed(t, 0, c.builders[1:]...)
+	for _, n := range c.relays {
+		if !c.nodes[n].down && c.nodes[n].Withheld() { // it takes one more builder, who may be the hostile one
+			c.link(n, c.builders[(c.links[n][0]-c.builders[0]+1)%len(c.builders)])
+		}
+	}
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 4, c.builders[1:]...)
+	if c.tick(roundTicks); c.nodes[free[100]].Withheld() {
+		t.Error("a relay goes on seeking builders")
+	}
+}
+
+func TestAHaltSendsNoRelayToAnotherBuilder(t *testing.T) {
+	c := newCourt(6, 4)
+	c.setDown(true, c.relays[1:]...)
+	for height := range uint64(4) {
+		c.give(notice(height+1), c.all()...)
+		c.tick(1)
+	}
+	for range 10 * roundTicks {
+		if c.tick(1); c.nodes[0].Withheld() {
+			t.Fatal("it suspects its builder")
+		}
+	}
+}
+
+func TestPeersCannotMakeARelayWithNoBuilderTakeABatchAsWitnessed(t *testing.T) {
+	c := newCourt(20, 4)
+	c.setDown(true, c.builders...)
+	hash := notice(1).Head.Hash()
+	for _, peer := range c.relays[1:6] {
+		c.link(0, peer)
+	}
+	for _, hostile := range c.relays[1:3] {
+		c.nodes[hostile].tamper = func(_ genesis.Node, b *wire.Beat) {
+			b.Witnessed = wire.Mark{Height: 1, Time: 1, Hash: [wire.MarkBytes]byte(hash[:])}
+		}
+	}
+	c.give(notice(1), 0)
+	c.tick(2 * roundTicks)
+	knownbug.Expect(t, 45, c.nodes[0].Witnessed() != nil, "it goes by two hostile relays, of 20")
+}
+
+func TestABranchThatReturnsBeforeItsRivalIsWitnessedHoldsUpNeither(t *testing.T) {
+	c := newCourt(6, 4)
+	c.give(rival(1), c.relays[:3]...)
+	c.give(notice(1), slices.Concat(c.relays[3:], c.builders)...)
+	c.tick(roundTicks)
+	for height := range uint64(4) {
+		c.give(notice(height+2), c.all()...)
+		c.tick(roundTicks)
+	}
+	knownbug.Expect(t, 94, c.nodes[c.builders[0]].Witnessed() == nil, "every node is up, and half of the relays are pledged to each branch")
 }
 
 func TestABuilderIsCurrentOnlyAsOfWhatAQuorumHasSaid(t *testing.T) {
@@ -515,5 +580,37 @@ func TestABuilderIsNotCurrentWhileAnotherHasCountedMoreWitnesses(t *testing.T) {
 	c.wantWitnessed(t, 1, lucky)
 	c.setDown(true, append(c.relays, lucky)...)
 	c.tick(2 * roundTicks)
-	knownbug.Expect(t, 43, other.Witnessed() == nil && other.CurrentAsOf(now) == now, "batch 1 has been served, and another builder would give a list without it")
+	if other.Witnessed() == nil && other.CurrentAsOf(now) > now-2500 {
+		t.Error("batch 1 has been served, and another builder would give a list without it")
+	}
+}
+
+func TestABatchThatNobodyHasCountedLeavesBuildersCurrent(t *testing.T) {
+	const now = 100_000
+	c := newCourt(6, 4)
+	for _, n := range c.nodes {
+		n.tamper = func(_ genesis.Node, b *wire.Beat) { b.Echo = now }
+	}
+	c.setDown(true, c.relays...)
+	c.give(notice(1), c.all()...)
+	if c.tick(2 * roundTicks); c.nodes[c.builders[0]].CurrentAsOf(now) != now {
+		t.Error("every builder has said that it has served nothing, and one is not current")
+	}
+}
+
+func TestBuildersThatHaveForgottenMakeNoOtherCurrent(t *testing.T) {
+	const now = 100_000
+	c := newCourt(6, 4)
+	c.give(notice(1), c.all()...)
+	c.tick(roundTicks)
+	paused := c.nodes[c.builders[0]]
+	for name, b := range map[string]wire.Beat{"nothing": {}, "the next batch, but not its witnesses": {Height: 2, Witnessed: wire.Mark{Height: 1}}} {
+		for _, restarted := range c.builders[1:] {
+			b.Echo = now
+			paused.Heard(restarted, &b)
+		}
+		if paused.CurrentAsOf(now) != 0 {
+			t.Errorf("it goes by builders that know %s", name)
+		}
+	}
 }

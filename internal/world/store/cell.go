@@ -37,5 +37,13 @@ func (c *Cell) Load() ([]byte, error) {
 	return value, err
 }
 
+// Clear makes it as if nothing was ever saved.
+func (c *Cell) Clear() error {
+	if err := c.dir.remove(cellName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return c.dir.sync()
+}
+
 // Close releases the folder.
 func (c *Cell) Close() error { return c.lock.Close() }

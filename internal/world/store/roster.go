@@ -151,5 +151,20 @@ func (s *Roster) Sync() error {
 	return err
 }
 
+// TakeBack leaves on the disk only what a checkpoint says, which may be nothing. Only Close may follow.
+func (s *Roster) TakeBack(to chain.Checkpoint) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.files.dir.replace(checkpointName, []byte(to.String())); err != nil {
+		return err
+	}
+	for _, number := range slices.Backward(s.files.Heights()) {
+		if number > uint64(to.Amendments) {
+			s.files.Discard(number)
+		}
+	}
+	return s.files.dir.sync()
+}
+
 // Close releases the folder.
 func (s *Roster) Close() error { return s.files.Close() }

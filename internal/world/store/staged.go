@@ -70,6 +70,20 @@ func (b *Batches) Publish(height uint64, tag item.Hash) error {
 	return nil
 }
 
+// SetAside undoes Publish, for a batch that may not be the chain's after all. It does nothing if there is none.
+func (b *Batches) SetAside(height uint64, tag item.Hash) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	s := staged{height, tag}
+	if err := b.dir.fs.Rename(b.dir.join(batchName(height)), b.dir.join(s.name())); err == nil {
+		b.staged = slices.Insert(b.staged, 0, s) // a batch that has had a vote must outlast it
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("set batch %d aside: %w", height, err)
+	}
+	b.retain(slices.DeleteFunc(b.Heights(), func(h uint64) bool { return h == height }), 0)
+	return b.dir.sync()
+}
+
 func (b *Batches) unstage(gone func(staged) bool) {
 	b.staged = slices.DeleteFunc(b.staged, func(s staged) bool { return gone(s) && b.dir.remove(s.name()) == nil })
 }

@@ -98,6 +98,7 @@ type seat struct {
 	stop      func() // nil while it is down
 	batches   *store.Batches
 	roster    *store.Roster
+	firm      uint64 // the height that it takes as witnessed
 	validator *validator.Validator
 	engine    *Engine
 
@@ -272,6 +273,7 @@ func (s *seat) start() {
 		Limits:  chain.LimitsOf(s.Genesis),
 		Network: s.ID, Pool: s, Relays: s.relays, Shards: s.Genesis.ShardCount(), Prover: s.Prover, Roster: s.roster, Verifier: verifier, Backbone: builders,
 		Batches: s.batches, Notices: notices, Keep: s.keep, Log: log, Damaged: s.damaged, Now: s.now,
+		Witnessed: func() uint64 { return s.firm },
 	})
 	s.validator = v
 	var app chain.App = v

@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -335,4 +338,28 @@ func TestBuildersThatKeptRunningAgreeThatABatchIsLost(t *testing.T) {
 		s.start()
 	}
 	c.wantResumed(lost, 0)
+}
+
+func TestABuilderSignsNoStepTwiceThoughEveryCopyOfItsVoteIsLost(t *testing.T) {
+	c := newCouncil(t, 2)
+	first := step{Height: 1, Kind: cmtproto.PrevoteType}
+	prevote := func() []byte {
+		cast := make(chan []byte, 1)
+		c.watch(func(builder int, p signState) {
+			if builder == 0 && p.Last == first {
+				c.isolate(0, 1) // so that nothing is decided
+				cast <- p.Votes[0].Signature
+			}
+		})
+		c.isolate()
+		for _, s := range c.seats {
+			s.wipe()
+			s.start()
+		}
+		c.await("its first prevote", func() bool { return len(cast) > 0 })
+		c.stopAll()
+		clear(c.signed) // or the council would fail the test itself
+		return <-cast
+	}
+	knownbug.Expect(t, 90, !bytes.Equal(prevote(), prevote()), "builder 0 has signed two prevotes at %+v", first)
 }

@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -41,5 +42,22 @@ func TestABuilderDropsAReplacedBatchThoughTheNextNoticeIsGone(t *testing.T) {
 	}
 	c.start()
 	c.advance(1, c.seats...)
-	knownbug.Expect(t, 44, away.holds(replaced), "it has caught up, and still takes the replaced batch %d for final", replaced.Height)
+	if away.holds(replaced) {
+		t.Errorf("it has caught up, and still takes the replaced batch %d for final", replaced.Height)
+	}
+}
+
+func TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch(t *testing.T) {
+	c := newCouncil(t, 4)
+	others, hostile := c.seats[:3], c.seats[3]
+	replaced := c.leaveWithReplaced(hostile)
+	hostile.firm = replaced.Height // so it keeps that
+	c.stopAll()
+	for _, s := range others {
+		s.lose("/notices", replaced.Height)
+		s.lose("/notices", replaced.Height+1)
+	}
+	c.start()
+	n, err := others[0].validator.Certificate(t.Context(), replaced.Height)
+	knownbug.Expect(t, 44, err == nil && bytes.HasPrefix(n, replaced.Append(nil)), "it takes the replaced batch %d for final, on one builder's word", replaced.Height)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -20,6 +21,11 @@ import (
 
 // screen says whether consensus may have a message, and makes it harmless if not. It notes where a part will go.
 func (r *recorder) screen(message consensus.Message, e *entry) bool {
+	if m, isVote := message.(*consensus.VoteMessage); isVote && m.Vote.Height == r.consensus.Height && m.Vote.Timestamp.Before(r.earliestVote()) {
+		m.Vote = m.Vote.Copy()
+		m.Vote.Height = 0
+		return false
+	}
 	m, isPart := message.(*consensus.BlockPartMessage)
 	if !isPart {
 		return true
@@ -40,6 +46,15 @@ func (r *recorder) screen(message consensus.Message, e *entry) bool {
 	}
 	m.Height = 0 // it is too late to take the message back, but consensus ignores other heights
 	return false
+}
+
+// earliestVote is just after the tip's time. A vote doesn't name its block's parent, and those of a replaced branch
+// stay valid for ever. With a quorum of them, consensus would wait for a block that can't follow the tip. But they are older than it.
+func (e *Engine) earliestVote() time.Time {
+	if tip := e.App.Tip(); tip != nil {
+		return time.UnixMilli(int64(tip.Head.Time) + 1).UTC()
+	}
+	return time.Time{}
 }
 
 // completes reports whether a part is the only one that is missing.

@@ -151,3 +151,24 @@ func TestABlockOfEmptyValuesIsRefusedBeforeItIsDecoded(t *testing.T) {
 		}
 	}
 }
+
+// One builder that has kept a replaced branch has a quorum's precommits for each of its heights.
+func TestTheVotesOfAReplacedBranchHoldNobodyUp(t *testing.T) {
+	c := newCouncil(t, 4)
+	before := time.UnixMilli(int64(c.now()))
+	c.start()
+	c.advance(1, c.seats...)
+	honest, h := c.seats[:3], c.seats[3].turn()
+	turn := h.awaitTurn(honest)
+	_, id := partsOf(h.validBlock(honest[0], turn), 0) // which never comes
+	for _, s := range c.seats[1:] {
+		index, _ := turn.Validators.GetByAddress(s.engine.self)
+		vote := &cmtproto.Vote{
+			Type: cmtproto.PrecommitType, Height: turn.Height, Round: turn.Round + 1, BlockID: id.ToProto(),
+			Timestamp: before, ValidatorAddress: s.engine.self, ValidatorIndex: index,
+		}
+		vote.Signature = fixture.Must(s.engine.key.Sign(types.VoteSignBytes(h.verifier.genesis.ChainID, vote)))
+		h.send(honest[0], consensus.VoteChannel, &cmtcons.Vote{Vote: vote})
+	}
+	c.advance(2, honest...)
+}

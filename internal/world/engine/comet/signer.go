@@ -114,6 +114,9 @@ func (s signer) SignVote(chainID string, vote *cmtproto.Vote) (err error) {
 	if hash := vote.BlockID.Hash; vote.Type == cmtproto.PrevoteType && len(hash) > 0 && s.lockedAgainst(hash) {
 		return errLocked
 	}
+	if earliest := s.earliestVote(); vote.Timestamp.Before(earliest) {
+		vote.Timestamp = earliest
+	}
 	if vote.Signature, err = s.key.Sign(types.VoteSignBytes(chainID, vote)); err != nil {
 		return err
 	}
@@ -135,6 +138,9 @@ func (s signer) SignProposal(chainID string, proposal *cmtproto.Proposal) (err e
 
 func (s signer) maySign(at step) error {
 	switch relays := s.Relays(); {
+	case at.Height < s.signed.Last.Height:
+		s.hindered(fmt.Errorf("it has signed at height %d, on a branch that is lost or replaced, and waits for the chain to pass that", s.signed.Last.Height))
+		return errSignedAlready
 	case !at.after(s.signed.Last):
 		return errSignedAlready
 	case relays.Fork != "":

@@ -161,7 +161,7 @@ func (h *traitor) ballot(turn *cstypes.RoundState, kind cmtproto.SignedMsgType, 
 	index, _ := turn.Validators.GetByAddress(h.address)
 	return &cmtproto.Vote{
 		Type: kind, Height: turn.Height, Round: turn.Round, BlockID: id.ToProto(),
-		Timestamp: time.Now(), ValidatorAddress: h.address, ValidatorIndex: index,
+		Timestamp: time.UnixMilli(int64(h.now())).Add(time.Minute), ValidatorAddress: h.address, ValidatorIndex: index,
 	}
 }
 

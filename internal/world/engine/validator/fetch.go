@@ -23,6 +23,7 @@ const (
 	segmentsService = "chain-segments" // some segments of a proposal
 	batchService    = "chain-batch"    // the file of a head, finalized or only staged
 	noticeService   = "chain-notice"   // the notice of a height
+	headService     = "chain-head"     // just its head
 	runService      = "chain-run"      // the notices and batches of some heights
 	partService     = "chain-part"     // one shard's part of that, from the builder's relays
 	belowService    = "chain-below"    // the highest batch that the builder has below a height
@@ -39,6 +40,7 @@ func (v *Validator) serve() {
 		}
 		return orNothing(v.read(v.Notices, height))
 	})
+	v.Backbone.Handle(headService, v.answerHead)
 	v.Backbone.Handle(belowService, v.answerBelow)
 	v.Backbone.Handle(runService, v.answerRun)
 	v.Backbone.Handle(partService, v.answerPart)

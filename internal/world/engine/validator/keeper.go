@@ -102,9 +102,7 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 
 // startAbove begins a new ledger, and leaves the batches up to a height to the backfill.
 func (v *Validator) startAbove(ctx context.Context, height uint64) {
-	if own := max(v.resumed, v.told); own <= height && own < v.Tip().Height() {
-		v.dropReplaced(ctx, own)
-	}
+	v.dropReplaced(ctx, height)
 	v.advance(func() {
 		v.ledger, v.base, v.recent = new(chain.Ledger), height, nil
 		v.fillFrom(height)

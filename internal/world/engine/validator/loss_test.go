@@ -79,7 +79,8 @@ func newRuin() *ruin {
 	limits.NoticeBytes = 8 << 20
 	files := func() *store.Batches { return fixture.Must(store.OpenBatches(vfs.NewMem(), "/")) }
 	r.v = New(Config{
-		Network: r.ID, Tick: set.DefaultCadence, Limits: limits, Pool: deafPool{}, Relays: r, Shards: 1, Prover: r.Prover, Verifier: r.commits,
+		Witnessed: func() uint64 { return 0 },
+		Network:   r.ID, Tick: set.DefaultCadence, Limits: limits, Pool: deafPool{}, Relays: r, Shards: 1, Prover: r.Prover, Verifier: r.commits,
 		Roster:   fixture.Must(store.OpenRoster(vfs.NewMem(), "/", roster.New(r.Genesis), r.commits, nil)),
 		Backbone: backbone.New(r.Genesis, 2, plug{r, 2}), Batches: files(), Notices: files(),
 		Log: slog.New(slog.DiscardHandler), Now: func() item.Time { return fixture.Now }, Damaged: func(string, error) {},

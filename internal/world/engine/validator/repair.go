@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -58,19 +61,61 @@ func (v *Validator) discard(files *store.Batches, height uint64, why error) {
 	}
 }
 
-// dropReplaced is for a builder that takes up the chain far above its own newest batch. That may be one
-// that nobody else heard of, and that has been replaced. Once the chain's are witnessed it would serve it.
-func (v *Validator) dropReplaced(ctx context.Context, newest uint64) {
-	for own := v.ownNotice(newest); own != nil; own = v.ownNotice(own.Height() - 1) {
-		height := own.Height()
-		child, err := v.notice(ctx, height+1)
-		if err != nil || child.Head.Parent == own.Head.Hash() {
+// dropReplaced is for a builder that takes up the chain above a height. Its own batches from there down to the last that it knows
+// to be witnessed may have been replaced, and it would serve them once the chain's are witnessed. So it keeps one only if the next notice
+// names it; or, if that is gone, if a quorum have the same. Otherwise it sets the batch aside, and the backfill restores it if it can.
+func (v *Validator) dropReplaced(ctx context.Context, top uint64) {
+	for _, height := range slices.Backward(v.Notices.Heights()) {
+		if height <= v.Witnessed() || ctx.Err() != nil {
 			return
 		}
-		why := fmt.Errorf("it is %v, and the chain has %v", own.Head.Hash(), child.Head.Parent)
-		v.discard(v.Batches, height, why)
-		v.discard(v.Notices, height, why)
+		if height > top || height >= v.Tip().Height() {
+			continue
+		}
+		own := v.ownNotice(height)
+		if own == nil {
+			continue
+		}
+		switch child, err := v.notice(ctx, height+1); {
+		case err == nil && child.Head.Parent != own.Head.Hash():
+			why := fmt.Errorf("it is %v, and the chain has %v", own.Head.Hash(), child.Head.Parent)
+			v.discard(v.Batches, height, why)
+			v.discard(v.Notices, height, why)
+		case err != nil && !v.heldByQuorum(ctx, own.Head) && ctx.Err() == nil:
+			v.Log.Warn("nothing shows that a batch is the chain's, so it is not served", "height", height)
+			if v.Batches.SetAside(height, own.Head.Hash()) != nil {
+				v.Batches.Discard(height)
+			}
+			v.Notices.Discard(height)
+		}
 	}
+}
+
+func (v *Validator) heldByQuorum(ctx context.Context, head chain.Head) bool {
+	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
+	defer cancel()
+	var height codec.Writer
+	height.Uint(head.Height)
+	others := v.Backbone.Others()
+	same, _ := inParallel(len(others), func(i int) (bool, error) {
+		reply, err := v.Backbone.Call(ctx, others[i], headService, height.Buffer(), 2*len(head.Append(nil)))
+		return bytes.Equal(reply, head.Append(nil)), err
+	})
+	return 1+len(slices.DeleteFunc(same, func(same bool) bool { return !same })) >= chain.Quorum(v.Roster.Current().Builders())
+}
+
+func (v *Validator) answerHead(_ int, request []byte) ([]byte, error) {
+	r := codec.NewReader(request)
+	height := r.Uint()
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	encoded, err := orNothing(v.read(v.Notices, height))
+	if len(encoded) == 0 {
+		return nil, err
+	}
+	r = codec.NewReader(encoded)
+	return chain.ReadHead(&r).Append(nil), nil
 }
 
 // fillFrom asks for a pass of the backfill. The caller holds v.mu.

@@ -74,6 +74,8 @@ type Config struct {
 	// Keep is how many batches to retain, or 0 for all. Those that a joining
 	// builder needs are retained whatever it says.
 	Keep int
+	// Witnessed returns the height up to which the batches on the disk are known to be the chain's.
+	Witnessed func() uint64
 	// Order, if set, may reorder a draft that this builder is about to propose. It must return when its context ends.
 	Order func(context.Context, *chain.Draft)
 	Log   *slog.Logger

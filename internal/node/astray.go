@@ -1,0 +1,151 @@
+package node
+
+import (
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+)
+
+// A node that has followed a replaced branch stops, takes its disk back to its last witnessed batch, and starts again.
+// So nothing in memory needs undoing. A crash on the way leaves some of the branch, which the next life finds out again.
+// A builder keeps the record of its votes, and so signs nothing until the chain has passed them.
+
+// firmFile keeps on the disk the highest batch that the node knows to be witnessed.
+type firmFile struct {
+	cell    *store.Cell
+	writer  sync.WaitGroup
+	writing atomic.Bool
+	saved   atomic.Pointer[chain.Checkpoint]
+}
+
+func (n *node) openFirm() (err error) {
+	if n.firm.cell, err = store.OpenCell(n.opts.FS, filepath.Join(n.opts.Dir, "roster", "witnessed")); err != nil {
+		return err
+	}
+	var c chain.Checkpoint
+	text, err := n.firm.cell.Load()
+	if text != nil {
+		err = c.UnmarshalText(text)
+	}
+	if err != nil {
+		n.noteDamage("the witnessed height", err)
+	}
+	n.firm.saved.Store(&c)
+	return nil
+}
+
+// saveFirm is called on the loop, again and again, and starts a write if one is due.
+func (n *node) saveFirm(c chain.Checkpoint) {
+	if f := &n.firm; c.Height > f.saved.Load().Height && !f.writing.Swap(true) {
+		f.writer.Go(func() {
+			defer f.writing.Store(false)
+			if n.noteWrite(f.cell.Save([]byte(c.String()))) == nil {
+				f.saved.Store(&c)
+			}
+		})
+	}
+}
+
+func (f *firmFile) close() error {
+	if f.writer.Wait(); f.cell == nil {
+		return nil
+	}
+	return f.cell.Close()
+}
+
+// takeBack is for a node whose role is closed. The roster goes last, since the rest may not verify without it.
+func (n *node) takeBack() error {
+	to, err := n.protocol.Follower().Firmest(), error(nil)
+	if n.opts.Genesis.IsRelay(n.self) {
+		err = n.takeBackTip(to.Height)
+	} else {
+		err = n.takeBackBatches(to.Height)
+	}
+	if err != nil {
+		return err
+	}
+	n.saver.Wait()
+	return n.roster.TakeBack(to)
+}
+
+// takeBackTip leaves a relay with a lower pledge than it has made. That is safe, since a batch above the parting has its quorum without it.
+func (n *node) takeBackTip(height uint64) error {
+	recent, err := store.OpenBatches(n.opts.FS, filepath.Join(n.opts.Dir, "tip", "recent"))
+	if err != nil {
+		return err
+	}
+	defer recent.Close()
+	for _, above := range slices.Backward(recent.Heights()) {
+		if above > height {
+			recent.Discard(above)
+		}
+	}
+	tip, err := store.OpenCell(n.opts.FS, filepath.Join(n.opts.Dir, "tip"))
+	if err != nil {
+		return err
+	}
+	if firm := n.protocol.Follower().Kept(height); firm != nil {
+		return errors.Join(tip.Save(firm.Bytes()), tip.Close())
+	}
+	return errors.Join(tip.Clear(), tip.Close())
+}
+
+// takeBackBatches only sets them aside, since the lowest may be the chain's. The log of their heights would decide them again.
+func (n *node) takeBackBatches(height uint64) error {
+	batches, err := store.OpenBatches(n.opts.FS, n.opts.Dir)
+	if err != nil {
+		return err
+	}
+	defer batches.Close()
+	notices, err := store.OpenBatches(n.opts.FS, filepath.Join(n.opts.Dir, "chain", "notices"))
+	if err != nil {
+		return err
+	}
+	defer notices.Close()
+	wal, err := store.OpenWAL(n.opts.FS, filepath.Join(n.opts.Dir, "chain", "consensus"))
+	if err != nil {
+		return err
+	}
+	defer wal.Close()
+	if err := wal.Prune(slices.Max(append(notices.Heights(), 0)) + 1); err != nil {
+		return err
+	}
+	for _, above := range slices.Backward(slices.Compact(slices.Sorted(slices.Values(append(batches.Heights(), notices.Heights()...))))) {
+		if above <= height {
+			break
+		}
+		encoded, _ := notices.Get(above) // with none, no head will ever name the batch
+		r := codec.NewReader(encoded)
+		if err := batches.SetAside(above, chain.ReadHead(&r).Hash()); err != nil {
+			return err
+		}
+		notices.Discard(above)
+	}
+	return nil
+}
+
+// nextLife returns the options for it. Clients wait at the same socket meanwhile, and a relay that was handing on goes on with that.
+func (n *node) nextLife(clients net.Listener) *Options {
+	next := n.opts
+	next.API, next.APIListener = clients.Addr().String(), nil
+	if socket, ok := clients.(*net.TCPListener); ok {
+		if file, err := socket.File(); err == nil { // or else it listens afresh
+			next.APIListener, _ = net.FileListener(file)
+			_ = file.Close()
+		}
+	}
+	if n.handingOn.Load() {
+		again := make(chan os.Signal, 1)
+		again <- os.Interrupt
+		next.HandOn = again
+	}
+	return &next
+}

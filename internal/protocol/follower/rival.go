@@ -1,0 +1,187 @@
+package follower
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// Builders that forget a batch before it is witnessed make another in its place, so a node can meet two branches.
+//
+// Invariant: only what is witnessed decides between them. Until one is, the node keeps to its own. If the other is, the
+// node is *astray*, and its owner takes it back to its last witnessed batch. Only if both are has the chain forked.
+
+const (
+	// rivalsKept are the latest. One is enough to go by, but builders don't name every batch.
+	rivalsKept = 8
+	// contestTicks is how long two branches may both be unwitnessed before operators are told.
+	contestTicks = 60
+)
+
+// Jury says what is witnessed. A witness.Tally is one.
+type Jury interface {
+	// Witnessed returns the newest notice that is, or nil.
+	Witnessed() *chain.Notice
+	// Firm reports whether a notice that is kept is.
+	Firm(*chain.Notice) bool
+	// Attest reports whether so many builders that one is honest take as witnessed a batch that passes a test.
+	Attest(func(wire.Mark) bool) bool
+}
+
+// rivalry is what a follower knows of another branch.
+type rivalry struct {
+	jury      Jury
+	relied    chain.Checkpoint // witnessed, by an earlier life or the operator
+	rivals    []chain.Head
+	metAt     uint64 // the tick since which it has had a rival that nothing witnessed rules out, or 0
+	spurnedAt uint64 // the tick at which it first refused a head that may be the chain's, since its tip last rose; or 0
+	tornAt    uint64 // the height at which two parts of this node took different branches, or 0
+	fork      string
+	astray    string
+	evidence  string // of the last two branches that it met
+}
+
+// Heed says who decides.
+func (h *Follower) Heed(j Jury) { h.jury = j }
+
+// Rely takes a batch that is known to be witnessed.
+func (h *Follower) Rely(c chain.Checkpoint) {
+	if c.Height > h.relied.Height {
+		h.relied = c
+	}
+}
+
+// Firmest is the highest batch that the node knows to be witnessed, in this life or an earlier.
+func (h *Follower) Firmest() chain.Checkpoint {
+	if h.jury != nil && h.jury.Witnessed().Height() > h.relied.Height {
+		return h.jury.Witnessed().Head.Checkpoint()
+	}
+	return h.relied
+}
+
+// Fork is the evidence of one, or "". It lasts until the node is restarted.
+func (h *Follower) Fork() string { return h.fork }
+
+// Astray says why the node must forget all that is above Firmest and start again, or returns "".
+func (h *Follower) Astray() string { return h.astray }
+
+// Contest is the evidence of two branches of which neither has been witnessed for a long time, or "".
+func (h *Follower) Contest() string {
+	if h.metAt == 0 || h.ticks-h.metAt < contestTicks {
+		return ""
+	}
+	return h.evidence + "; neither is witnessed"
+}
+
+func evidence(a, b chain.Checkpoint) string {
+	return fmt.Sprintf("%v: batch %d (%v) and batch %d (%v) are both decided, and can't be in one chain", chain.ErrForked, a.Height, a.Head, b.Height, b.Head)
+}
+
+// refuses reports whether a peer's head is of another branch than the node's, or than the witnessed one, and remembers the first kind.
+func (h *Follower) refuses(head chain.Head) bool {
+	if h.trust.Former(head.Height) { // see believe
+		return false
+	}
+	own, c := h.contradiction(head), head.Checkpoint()
+	ours := h.relied
+	if own != nil {
+		ours = own.Head.Checkpoint()
+	} else if !contradicts(head, h.relied) {
+		return h.jury != nil && h.jury.Attest(func(m wire.Mark) bool { return excludes(m, c) })
+	}
+	if h.evidence = evidence(ours, c); !h.outranked(head) {
+		h.spurn()
+	}
+	if !slices.Contains(h.rivals, head) {
+		h.rivals = append(h.rivals, head)
+		slices.SortFunc(h.rivals, func(a, b chain.Head) int { return cmp.Compare(b.Time, a.Time) })
+		h.rivals = h.rivals[:min(len(h.rivals), rivalsKept)]
+	}
+	return true
+}
+
+func (h *Follower) spurn() { h.spurnedAt = cmp.Or(h.spurnedAt, h.ticks) }
+
+// tear stops a node whose own parts have taken different branches, as a builder's engine may. It goes on once either is witnessed.
+func (h *Follower) tear(height uint64, why string, firm bool) {
+	if h.fork == "" {
+		if h.fork = why; !firm {
+			h.tornAt = height
+		}
+	}
+}
+
+// outranked reports whether a head contradicts what is witnessed.
+func (h *Follower) outranked(head chain.Head) bool {
+	if h.jury == nil {
+		return false
+	}
+	return h.jury.Firm(h.contradiction(head)) || contradicts(head, h.Firmest()) || contradicts(head, h.relied)
+}
+
+func contradicts(head chain.Head, c chain.Checkpoint) bool {
+	return excludes(markOf(head), c) || c.Height > 0 && head.Height == c.Height+1 && head.Parent != c.Head
+}
+
+// weigh is for each tick.
+func (h *Follower) weigh() {
+	if h.jury == nil || h.astray != "" || h.fork != "" && h.tornAt == 0 {
+		return
+	}
+	if !slices.ContainsFunc(h.rivals, func(r chain.Head) bool { return h.contradiction(r) != nil && !h.outranked(r) }) {
+		h.metAt = 0
+	} else if h.metAt == 0 {
+		h.metAt = h.ticks
+	}
+	firmest := h.Firmest()
+	upheld := slices.IndexFunc(h.rivals, func(r chain.Head) bool { // the node went past it to the witnessed branch
+		child := h.kept[r.Height+1]
+		return h.jury.Firm(child) && child.Head.Parent == r.Hash()
+	})
+	switch stalled := h.spurnedAt > 0 && h.ticks-h.spurnedAt >= h.stallTicks; {
+	case upheld >= 0 && h.outranked(h.rivals[upheld]), h.jury.Attest(func(m wire.Mark) bool { return h.forks(m, firmest) }):
+		h.fork, h.tornAt = fmt.Sprintf("%v: batch %d (%v) is witnessed, and so is one of another branch", chain.ErrForked, firmest.Height, firmest.Head), 0
+	case upheld >= 0, h.jury.Attest(h.disowns),
+		h.tornAt > 0 && h.jury.Attest(func(m wire.Mark) bool { return m.Height >= h.tornAt }),
+		stalled && h.jury.Attest(func(m wire.Mark) bool { return m.Height > h.tip.Height() }):
+		h.astray = fmt.Sprintf("it has followed a branch that was replaced before it was witnessed, and goes back to batch %d", firmest.Height)
+	}
+}
+
+// forks reports whether a witnessed batch contradicts one that this node takes as witnessed.
+func (h *Follower) forks(m wire.Mark, firmest chain.Checkpoint) bool {
+	own := h.kept[m.Height]
+	return h.jury.Firm(own) && own.Head.Time != m.Time || excludes(m, firmest) ||
+		slices.ContainsFunc(h.rivals, func(r chain.Head) bool { return names(m, r) && h.outranked(r) })
+}
+
+// disowns reports whether a witnessed batch contradicts any that this node has followed.
+func (h *Follower) disowns(m wire.Mark) bool {
+	own := h.held(m.Height)
+	return own != nil && own.Head.Time != m.Time || excludes(m, h.trust.Checkpoint) ||
+		h.tip != nil && m.Height != h.tip.Height() && (m.Height < h.tip.Height()) != (m.Time < h.tip.Head.Time) ||
+		slices.ContainsFunc(h.rivals, func(r chain.Head) bool { return names(m, r) })
+}
+
+// excludes reports whether two batches can't be in one chain, where times rise with heights.
+func excludes(m wire.Mark, c chain.Checkpoint) bool {
+	switch {
+	case m.Height == 0 || c.Height == 0:
+		return false
+	case m.Height == c.Height:
+		return m.Hash != prefix(c.Head)
+	}
+	return cmp.Compare(m.Height, c.Height) != cmp.Compare(m.Time, c.Time)
+}
+
+func names(m wire.Mark, head chain.Head) bool { return m.Time == head.Time && m == markOf(head) }
+
+func markOf(head chain.Head) wire.Mark {
+	return wire.Mark{Height: head.Height, Time: head.Time, Hash: prefix(head.Hash())}
+}
+
+func prefix(hash item.Hash) [wire.MarkBytes]byte { return [wire.MarkBytes]byte(hash[:]) }
