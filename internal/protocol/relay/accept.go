@@ -201,7 +201,7 @@ func (r *Relay) itemChecked(e itemChecked) {
 		r.answer(q, core.RefuseForProver(e.err))
 	case e.err != nil:
 		r.answer(q, core.Reject(core.CodeBadProof, "the proof does not verify for item %v; prove this exact body, for this network", q.id))
-	case (e.tagged || !r.remembers) && r.unsure(q.id):
+	case (e.tagged || !r.remembers || q.blind && r.stories.predates(q.id)) && r.unsure(q.id):
 		q.resent = true
 	case !r.joins(q):
 		r.admit(q)
@@ -288,7 +288,7 @@ func (r *Relay) answer(q *request, refusal *core.Refusal) {
 	r.requests = slices.DeleteFunc(r.requests, func(other *request) bool { return other == q })
 	a := core.Answer{Request: q.Request, Refusal: refusal}
 	if refusal == nil {
-		a.Story = r.receipt(q)
+		a.Story = r.stories.receipt(q.id)
 		a.Repeat = !q.took
 	}
 	r.mesh.Emit(a)

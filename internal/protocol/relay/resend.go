@@ -66,6 +66,12 @@ func (r *Relay) sealedSinceStart(n *chain.Notice) bool {
 	return n != nil && n.Head.SealedAfter(r.mesh.Clock().At(r.startedAt).Add(r.cfg.Genesis.Tick().Of(chain.MaxAge)))
 }
 
+// predates reports whether an earlier life began an item's story. It is then no new item, and can wait for a search.
+func (ss *stories) predates(id item.ID) bool {
+	s, ok := ss.byID[id]
+	return ok && s.inherited && !s.doubted
+}
+
 // doubt has a search clear the story of an item that the relay took blind.
 func (ss *stories) doubt(id item.ID) {
 	if s, ok := ss.byID[id]; ok && s.pending() {
@@ -74,12 +80,11 @@ func (ss *stories) doubt(id item.ID) {
 }
 
 // receipt is the story in the answer to a submission.
-func (r *Relay) receipt(q *request) core.Story {
-	story, known := r.stories.tell(q.id)
-	if s := r.stories.byID[q.id]; known && q.blind && s.inherited && s.pending() {
-		s.doubted = true
+func (ss *stories) receipt(id item.ID) core.Story {
+	if s := ss.byID[id]; s != nil && s.inherited && s.doubted && s.pending() {
 		return s.undecided()
 	}
+	story, _ := ss.tell(id)
 	return story
 }
 

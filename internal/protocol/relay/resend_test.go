@@ -152,6 +152,8 @@ func TestARelayOnAnOldDiskCallsNoIncludedItemPendingBeforeItIsReady(t *testing.T
 		s.forgetting(body, false)
 		s.starve(new(wire.Notice))
 		s.Ticks(ticks)
-		s.wantNotPending(body, "after its expiry")
+		if a := s.resend(body); a.Refusal == nil && a.Story.State != core.StateIncluded {
+			t.Errorf("after %d ticks the answer is %+v", ticks, a.Story)
+		}
 	}
 }

@@ -26,7 +26,7 @@ type story struct {
 	core.Story      // Final here means ended
 	carried    bool // this life of the relay has the item with a proof
 	inherited  bool // an earlier life began it, or may have, and no search has cleared it: see recall
-	doubted    bool // a client has been told that it is undecided for that
+	doubted    bool // it was this life that took it, blind
 	dirty      bool
 	onDisk     bool // the ending is
 
