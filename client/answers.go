@@ -15,7 +15,7 @@ const (
 	StateAccepted  State = "accepted"  // its proof was checked, and it is on the relay's disk
 	StateCovered   State = "covered"   // this node holds an aggregate proof that covers it
 	StateLost      State = "lost"      // the relay's disk has lost it: send the same bytes again
-	StateUndecided State = "undecided" // this node carries it no further, and doesn't know whether a batch has it
+	StateUndecided State = "undecided" // this node doesn't know whether a batch has it: it carries it no further, or has just started
 	StateIncluded  State = "included"  // it is in a finalized batch
 	StateExpired   State = "expired"   // it was never included, and never will be
 )

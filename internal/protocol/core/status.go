@@ -80,7 +80,7 @@ const (
 	StateAccepted State = "accepted" // checked, and durable here
 	StateCovered  State = "covered"  // under a proof that this node holds
 	StateLost     State = "lost"     // the disk has lost the item, which could still be sent again
-	// StateUndecided is for an item that the node carries no further, and whose fate it doesn't know.
+	// StateUndecided is for an item whose fate the node doesn't know: it carries it no further, or can't yet tell that it is new.
 	StateUndecided State = "undecided"
 	StateIncluded  State = "included"
 	StateExpired   State = "expired" // never included, and told only as final
