@@ -35,7 +35,7 @@ A batch is gone if **every builder that has it loses its disk, and** one of thes
 | a relay that kept its disk, about an item in it | `included`, finally, with the height. That is true. It stays `undecided` if the relay was away for over 130 s before it heard. |
 | the same, about an item that expired unincluded by the lost batch's last expiry | `undecided`, for good: `TestAfterALossAVerdictEndsEachStory`. So too if the batch comes back only after the chain has given it up. |
 | a builder, for the batch or an item in it | 404, with `lost_height` in its status. It may be 404 for a while if the batch does come back. |
-| a relay that lost its disk, about an item in it | 404: `TestAWipedRelayDoesNotDenyAnItemOfALostBatch` |
+| a relay that lost its disk, about an item in it | 503, where it said 404 (`TestAWipedRelayDoesNotDenyAnItemOfALostBatch`), from when it has the notice that names the loss. A relay that has restarted says that of any item that it doesn't know, for up to 12 minutes after a loss. |
 
 **Left to try.** A builder could take a batch as witnessed only once it has dealt it, or over a third of the builders have. That closes the third case, and stops `final` while two thirds of the groups are half dead.
-The 404s should be "unknown": `reachesBack` takes a lost batch for an empty one, so that inherited stories aren't 503 for ten minutes. With that mended, the builders' word that an item is absent could end a story as `expired` once the batches are back.
+A builder's 404s should be "unknown". And `reachesBack` takes a lost batch for an empty one, so that inherited stories aren't 503 for ten minutes; with that mended, the builders' word that an item is absent could end a story as `expired` once the batches are back.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -20,6 +21,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -107,6 +109,14 @@ func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testi
 			t.Errorf("asked for the lost batch %d, it gave a second one or no answer: %v", height, err)
 		}
 	}
+	w.eventually("an answer about a lost batch", func(ctx context.Context) error {
+		_, err := builder.BatchFile(ctx, 1)
+		if problem := client.AsProblem(err); problem != nil && problem.Code == string(core.CodeNotReady) {
+			return err
+		}
+		knownbug.Expect(t, 26, client.AsProblem(err) != nil && client.AsProblem(err).Status == http.StatusNotFound, "of a batch that was final it says %v", err)
+		return nil
+	})
 }
 
 // Here the batch's notice is out of reach as well, at every relay.

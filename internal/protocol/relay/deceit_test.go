@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -144,11 +143,9 @@ func TestAWipedRelayDoesNotDenyAnItemOfALostBatch(t *testing.T) {
 	s.forgetting(body, true)
 	s.ledger.Skip(s.ledger.Tip())
 	s.Records.Batches = nil
-	said, _ := s.hear(body, 10)
-	if slices.Contains(said, core.StateExpired) {
+	if said, _ := s.hear(body, 10); slices.Contains(said, core.StateExpired) || slices.Contains(said, "not found") {
 		t.Errorf("the relay said %q", said)
 	}
-	knownbug.Expect(t, 26, slices.Contains(said, "not found"), "the relay said %q", said)
 }
 
 // rival returns a batch for the next height that the builders sign, and then forget. One of them keeps it.

@@ -19,6 +19,12 @@ type tracing struct {
 	traceRest int       // ticks until the next pass
 }
 
+// lostLately reports whether an item whose story would still be kept could be in a lost batch. No builder's search can deny that.
+func (r *Relay) lostLately() bool {
+	tip := r.mesh.Follower().Tip()
+	return tip != nil && tip.Head.Lost.Height != 0 && tip.Head.Lost.Until.Add(core.StoryRetention) >= r.mesh.Time()
+}
+
 // trace is for each tick. It goes by the tags, and returns the next few items that builders should search for.
 func (r *Relay) trace() []item.ID {
 	tip := r.mesh.Follower().Tip()

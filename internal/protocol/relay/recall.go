@@ -52,7 +52,7 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	case !known && r.mesh.Steady()-r.startedAt > item.MaxLifetime+core.StoryRetention:
 	case known && s.State != core.StateLost:
 		return core.Story{}, false, ErrCatchingUp
-	case !r.lately(id): // the relay holds no copy, so no notice would tell it
+	case !r.lately(id) || r.lostLately(): // the relay holds no copy, so no notice would tell it
 		if len(r.sought) < maxSought && !slices.Contains(r.sought, id) {
 			r.sought = append(r.sought, id)
 		}
