@@ -208,12 +208,13 @@ func (b *Budget) spent() float64 {
 // balance returns the most by which any run of the window's rows, from one on and up to another, has been
 // over the target, and under it. It goes by rows, not by arrival, so that news that comes in a bunch is no burst.
 func (b *Budget) balance(from, to set.Tick) (debt, shortfall float64) {
-	for t := max(from, b.now-window+1); t <= to; t++ {
+	part := b.ledgers[0].judged() / window
+	for t := max(from, b.now-set.Tick(math.Ceil(part*window))+1); t <= to; t++ {
 		over := -target * b.rating
 		for _, l := range b.ledgers {
 			over += l.charged(t)
 		}
-		debt, shortfall = min(max(0, debt+over), mostDebt*b.rating), min(max(0, shortfall-over), leeway*b.rating)
+		debt, shortfall = min(max(0, debt+over), part*mostDebt*b.rating), min(max(0, shortfall-over), part*leeway*b.rating)
 	}
 	return debt, shortfall
 }

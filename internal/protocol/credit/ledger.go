@@ -26,7 +26,7 @@ const (
 	itemBytes = 330
 	// maxLag is promise 3's six ticks: how late news may be, and how long a lull must be to end an overload.
 	maxLag = 6
-	// window is the ticks over which promise 5 is judged.
+	// window is the ticks over which promise 5 is judged, at the most.
 	window = 20
 	// calmSpare, in ticks of the rating, fits in the bound on a relay's bytes over 10 s.
 	calmSpare = 6
@@ -143,6 +143,11 @@ func (l *Ledger) origins() float64 { return float64(len(l.accounts)) }
 func (l *Ledger) share() float64   { return l.equalPart / l.origins() }
 func (l *Ledger) noisy() bool      { return l.rating < noisyRating }
 func (l *Ledger) behind() bool     { return l.skipped || l.situation.CatchingUp && l.now != 0 }
+
+// judged is how many ticks make promise 5's window, which is 10 s however long they are.
+func (l *Ledger) judged() float64 {
+	return window * float64(set.DefaultTick) / float64(l.cadence.Length())
+}
 
 // limit is the most that a shard's relays may accept together.
 func (l *Ledger) limit() float64 {
