@@ -46,7 +46,7 @@ We have shown none of these to be impossible.
 - **A shard with no builder** keeps to the part that it had. If its load then rises, it refuses, though the network is within its rating (`members` 9006929). It can't tell that from a rise in every shard.
 - **Refusals outlast a shortage** by a second or two, while the window opens (`harsh` 9017770).
 - **An item that survives only in a flooder's segment** is deferred with it (`harsh` 9004390). Its client sent it to two relays, and the honest one lost its disk. No node can tell it from the flood.
-- **A builder on a line that can't carry all its feeds** sheds too late for its own pairs, and takes the feeds back too soon: [`builders-on-thin-lines`](../scenarios/open/builders-on-thin-lines.toml). It failed before these changes too. The search draws no shortage at builders, so we found it by hand.
+- **A builder on a line that can't carry all its feeds** sheds too late for its own pairs, and takes the feeds back too soon: [`builders-on-thin-lines`](../scenarios/regressions/builders-on-thin-lines.toml). It failed before these changes too. The search draws no shortage at builders, so we found it by hand.
 
 ## Wrong guesses
 

@@ -58,7 +58,7 @@ func (b *Builder) exports() bool {
 }
 
 // exporting reports whether this one does now.
-func (b *Builder) exporting() bool { return b.shed == 0 && b.exports() }
+func (b *Builder) exporting() bool { return b.shed == 0 && b.muted == 0 && b.exports() }
 
 // tickExchange reports whether the last export has run into this tick.
 func (b *Builder) tickExchange() (overran bool) {

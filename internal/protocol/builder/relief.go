@@ -18,6 +18,8 @@ const (
 	leastGrowth set.Ticks = 0.02
 	// It sheds after shortTicks in a row, since on a shared machine any one may be, and takes more on after calmTicks.
 	shortTicks, calmTicks = 2, 8
+	// A full uplink shows only after a round trip through its queue, so each try costs some ticks of delay. It stays muted for a shortage's 20, twice over.
+	mutedTicks = 40
 	// leastFeeds in each shard are kept whatever happens: one may be dead.
 	leastFeeds = 2
 )
@@ -28,6 +30,7 @@ const (
 type relief struct {
 	shed        int // steps taken
 	short, calm int // ticks in a row
+	muted       int // ticks for which it exports nothing, to spare its uplink
 
 	probing  bool
 	probedAt time.Duration
@@ -38,13 +41,17 @@ type probed struct{}
 
 // relieve is for each tick. The prover may have shown a shortage already.
 func (b *Builder) relieve(overran bool) {
-	if overran || b.slow || b.probing || b.backlogged() {
+	if b.muted = max(0, b.muted-1); b.uplinkFull() {
+		b.muted = mutedTicks
+	}
+	backlogged := b.backlogged()
+	if overran || b.slow || b.probing || backlogged {
 		b.short, b.calm = b.short+1, 0
 	} else {
 		b.short, b.calm = 0, b.calm+1
 	}
 	switch felt := b.felt(); {
-	case b.short >= shortTicks:
+	case b.short >= shortTicks || backlogged && b.shed > 0: // a queue that outlasts one step is no chance, and grows while it waits for the next
 		for ; b.felt() == felt && (b.shed == 0 || role{b}.Inputs() > leastFeeds); b.short = 0 {
 			b.shed++
 		}
@@ -82,7 +89,7 @@ func (b *Builder) backlogged() bool {
 		if p.IsRelay() {
 			lead = &feeds
 		}
-		if p.Heard() && b.queueing(p) {
+		if p.Heard() && b.queueing(p.In) {
 			*lead++
 		} else if p.Heard() {
 			*lead--
@@ -91,11 +98,25 @@ func (b *Builder) backlogged() bool {
 	return builders > 1 && feeds >= 0
 }
 
+// uplinkFull reports whether this builder's own beats are waiting on their way to most of the others. Exports are nearly
+// all that it sends, so to stop them is the only step that helps. A longer route, or a cut, adds to the wait only once.
+func (b *Builder) uplinkFull() bool {
+	tick, lead := b.cfg.Genesis.Tick(), 0
+	for _, p := range b.builders((*peers.Peer).Heard) {
+		if q := p.Out; q.Wait > tick.Of(longestWait) && min(q.Growth, q.Grew) > tick.Of(leastGrowth) {
+			lead++
+		} else {
+			lead--
+		}
+	}
+	return lead > 1
+}
+
 // queueing tells a queue, which grows while there is too much, from a route that has got longer, which shedding
 // would not shorten. One of a tick or more is as good as a cut, whichever it is.
-func (b *Builder) queueing(p *peers.Peer) bool {
+func (b *Builder) queueing(q peers.Queue) bool {
 	tick := b.cfg.Genesis.Tick()
-	return p.Queued >= tick.Length() || p.Queued > tick.Of(longestWait) && p.Growth > tick.Of(leastGrowth)
+	return q.Wait >= tick.Length() || q.Wait > tick.Of(longestWait) && q.Growth > tick.Of(leastGrowth)
 }
 
 func (b *Builder) probed() {
@@ -119,10 +140,12 @@ func (b role) Inputs() int {
 
 // shedding says what the builder has given up, for its status.
 func (b *Builder) shedding() string {
-	switch b.shed {
-	case 0:
+	switch {
+	case b.shed == 0 && b.muted > 0 && b.exports():
+		return "its line is full upwards, and it exports nothing"
+	case b.shed == 0:
 		return ""
-	case 1:
+	case b.shed == 1:
 		return "it is short of time, and exports nothing"
 	}
 	return fmt.Sprintf("it is short of time: it exports nothing, and takes proofs from only %d feeds in each shard", role{b}.Inputs())

@@ -74,8 +74,7 @@ type Link struct {
 	Since     time.Duration
 	Beat      *wire.Beat    // the latest, or nil
 	RoundTrip time.Duration // by that beat
-	Queued    time.Duration // how much longer that beat took to come than the quickest
-	Growth    time.Duration // of that, since the beat before
+	In, Out   Queue         // ahead of its beats, and of ours
 	BeatAt    time.Duration
 	Opinion   *clock.Opinion // of our clock, or nil
 
@@ -86,13 +85,29 @@ type Link struct {
 
 	ProofsIn, ProofsOut uint64
 
-	dialled   bool          // by this node
-	quickest  time.Duration // of its beats, by the two clocks
+	dialled   bool // by this node
 	heardAt   time.Duration
 	lagging   bool // by its latest beat, it does not hear us, or a round trip takes over SilentAfter
 	behind    bool // when it was last judged
 	poorUntil time.Duration
 	needy     bool // it came in need, and this builder is still its home
+}
+
+// Queue is what holds up beats on their way, in one direction.
+type Queue struct {
+	Wait   time.Duration // how much longer the last beat took than the quickest
+	Growth time.Duration // of that, since the beat before
+	Grew   time.Duration // and in the step before that
+
+	quickest time.Duration // by the two ends' clocks
+	timed    bool
+}
+
+func (q *Queue) note(took time.Duration, sure bool) {
+	if q.quickest += quickestAges; !q.timed || took < q.quickest || !sure {
+		q.quickest, q.timed = took, true
+	}
+	q.Wait, q.Growth, q.Grew = took-q.quickest, took-q.quickest-q.Wait, q.Growth
 }
 
 // Health says how a linked peer is doing.
@@ -102,11 +117,14 @@ func (p *Peer) Health() Health {
 		return Silent
 	case p.Beat == nil:
 		return New
-	case now-p.heardAt > p.table.cadence.Of(quietAfter) || now < p.poorUntil:
+	case p.Quiet() || now < p.poorUntil:
 		return Poor
 	}
 	return Healthy
 }
+
+// Quiet reports whether a linked peer's beat is overdue.
+func (p *Peer) Quiet() bool { return p.table.now-p.heardAt > p.table.cadence.Of(quietAfter) }
 
 // Heard reports whether the peer is linked, and its messages are coming, however late.
 func (p *Peer) Heard() bool {
@@ -251,14 +269,14 @@ func (p *Peer) mayChange() bool {
 
 // HearBeat keeps a beat that came at a time of our clock.
 func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
-	p.quickest += quickestAges
-	took := p.table.now - b.Time.Sub(0) // by our steady clock, which is never set
-	if p.Beat == nil || took < p.quickest || !b.Sure {
-		p.quickest = took
-	}
-	p.Beat, p.BeatAt, p.Queued, p.Growth = b, p.table.now, took-p.quickest, took-p.quickest-p.Queued
+	p.In.note(p.table.now-b.Time.Sub(0), b.Sure) // by our steady clock, which is never set
+	echoes := b.Echo != 0 && (p.Beat == nil || b.Echo != p.Beat.Echo)
+	p.Beat, p.BeatAt = b, p.table.now
 	late := p.table.cadence.Of(SilentAfter)
 	p.RoundTrip = at.Sub(b.Echo) - b.Held
+	if echoes {
+		p.Out.note(max(0, p.RoundTrip-p.In.Wait), b.Sure)
+	}
 	p.lagging = b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late)
 	if p.dial.failed, p.dial.refusals = false, 0; !p.IsRelay() {
 		p.table.builderAt = p.table.now

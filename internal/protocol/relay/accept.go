@@ -45,7 +45,8 @@ type request struct {
 	core.Submitted
 	id       item.ID
 	deadline time.Duration
-	repeat   bool // the relay had the item when it came
+	waitEnds time.Duration // for room
+	repeat   bool          // the relay had the item when it came
 	queued   *fair.Entry[*request]
 	checked  bool
 	resent   bool      // it may be included already, and waits for a search
@@ -144,6 +145,15 @@ func (r *Relay) stale(sent item.Time) bool {
 	return reading && sent < r.mesh.Clock().At(r.resumedAt).Add(-clientClockError)
 }
 
+// unreadFor is how much of its client's patience a submission has used before the relay read it, as when that is short of CPU.
+// A client that seems to have waited for more than all of it has a wrong clock, or is gone.
+func (r *Relay) unreadFor(sent item.Time) time.Duration {
+	if now := r.mesh.Time().Add(-clientClockError); sent < now && sent > now.Add(-clientPatience) {
+		return now.Sub(sent)
+	}
+	return 0
+}
+
 // mayBeIncluded ends each rejection that a copy which was sent earlier, to any relay, would get too.
 const mayBeIncluded = "If it was sent before, it may be included all the same: sign no other in its place until the relay that accepted it says expired"
 
@@ -159,6 +169,7 @@ func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
 
 func (r *Relay) submitted(e core.Submitted) {
 	q := &request{Submitted: e, id: e.Body.ID(), deadline: r.mesh.Steady() + AnswerWithin}
+	q.waitEnds = q.deadline - r.unreadFor(q.Sent)
 	if refusal := r.screen(q.Source, q.Sent, q.id, q.Body); refusal != nil {
 		r.answer(q, refusal)
 		return

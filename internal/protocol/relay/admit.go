@@ -76,14 +76,14 @@ func ofCredit(c core.Code) bool { return c == core.CodeNoCredit || c == core.Cod
 // now, or a lobby that empties would look like a surge.
 func (r *Relay) admit(q *request) {
 	obstacle := r.obstacle(q.Source)
-	if obstacle != "" && !r.mayWait(q.Source, obstacle) {
+	if obstacle != "" && (r.mesh.Steady() >= q.waitEnds || !r.mayWait(q.Source, obstacle)) {
 		r.answer(q, r.turnAway(q.Source, obstacle))
 		return
 	}
 	if r.gate.Offered(); obstacle == "" {
 		r.take(q)
 	} else {
-		q.obstacle, r.held = obstacle, append(r.held, q)
+		q.obstacle, q.deadline, r.held = obstacle, q.waitEnds, append(r.held, q)
 	}
 }
 
