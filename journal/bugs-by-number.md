@@ -79,7 +79,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [72](bug-72-too-many-rows.md) | an honest Have could have too many rows | closed |
 | [73](bug-73-builders-behind-under-attack.md) | at full size, builders fall behind under attack | open, in whole or part |
 | [74](bug-74-relays-start-at-once.md) | items are late when a third of the relays start at once | open, in whole or part |
-| [75](bug-75-late-on-their-own-side.md) | items are late on their own side of a partition | open, in whole or part |
+| [75](bug-75-late-on-their-own-side.md) | items were late on their own side of a partition | closed |
 | [76](bug-76-late-as-a-cut-heals.md) | items are late as a cut heals under a delay | open, in whole or part |
 | [77](bug-77-late-after-a-long-cut.md) | a long cut's backlog, and a long tick's return, are late | open, in whole or part |
 | [78](bug-78-replayed-rows.md) | replayed included segments made items late at a restarted builder | closed |
@@ -87,7 +87,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [80](bug-80-late-beside-hostile-builders.md) | items are a tick late beside hostile builders | open, in whole or part |
 | [81](bug-81-censored-all-round.md) | a relay that is censored all round takes up to 11 ticks | open, in whole or part |
 | [82](bug-82-shortages.md) | in a shortage, items are late and answers take over 2 s | open, in whole or part |
-| [83](bug-83-overload-with-a-long-tick.md) | with a long tick, an overload is accepted at about 70% of the rating | open, in whole or part |
+| [83](bug-83-overload-with-a-long-tick.md) | with a long tick, too little of an overload was accepted, and too much can be at first | open, in whole or part |
 | [84](bug-84-over-the-rating.md) | over 125% of a small rating is accepted | open, in whole or part |
 | [85](bug-85-under-the-rating.md) | under 90% is accepted, or refusals outlast an overload | open, in whole or part |
 | [86](bug-86-refused-within-the-rating.md) | valid items are refused within the rating | open, in whole or part |

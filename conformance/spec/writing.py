@@ -66,6 +66,7 @@ class Beat(NamedTuple):
     offers: int
     wanted: bool
     subscribed: bool
+    stranded: bool
     height: int
     witnessing: bytes  # the flag, and what it announces
     report: tuple  # (reached, level, spare), or empty
@@ -74,12 +75,12 @@ class Beat(NamedTuple):
     @classmethod
     def read(cls, message):
         r = Reader(message[1:])
-        fields = [field() for field in (r.int, r.int, r.int, r.uint, r.int, r.uint, r.flag, r.flag, r.uint)]
+        fields = [field() for field in (r.int, r.int, r.int, r.uint, r.int, r.uint, r.flag, r.flag, r.flag, r.uint)]
         start = r.at
         witnessing(r)
         return cls(*fields, r.data[start:r.at], (r.int(), r.uint(), r.uint()) if r.flag() else (), r.data[r.at:])
 
     def write(self):
         report = b"\1" + signed(self.report[0]) + uint(self.report[1]) + uint(self.report[2]) if self.report else b"\0"
-        forms = signed, signed, signed, uint, signed, uint, uint, uint, uint
+        forms = signed, signed, signed, uint, signed, uint, uint, uint, uint, uint
         return bytes([BEAT]) + b"".join(form(int(field)) for form, field in zip(forms, self)) + self.witnessing + report + self.rest

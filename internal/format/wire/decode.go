@@ -116,6 +116,7 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		Offers:     r.Uint(),
 		Wanted:     r.Bool(),
 		Subscribed: r.Bool(),
+		Stranded:   r.Bool(),
 		Height:     r.Uint(),
 	}
 	if r.Bool() {

@@ -131,6 +131,7 @@ func (m *Beat) encode(w *codec.Writer) {
 	w.Uint(m.Offers)
 	w.Bool(m.Wanted)
 	w.Bool(m.Subscribed)
+	w.Bool(m.Stranded)
 	w.Uint(m.Height)
 	witnessing := m.Witnessed.Height > 0 || len(m.Pledges) > 0
 	if w.Bool(witnessing); witnessing {

@@ -85,6 +85,8 @@ type Beat struct {
 	Wanted bool
 	// Subscribed says that the sender takes offers. Without that, the link is a standby.
 	Subscribed bool
+	// Stranded says that the sender is a relay whose proofs hardly anybody takes.
+	Stranded bool
 	// Height is that of the newest notice that the sender has.
 	Height uint64
 	// Witnessed is the newest batch that the sender knows to be.

@@ -164,6 +164,30 @@ func TestTheOnlyPeerThatHasRepliedCannotStretchThePatience(t *testing.T) {
 	}
 }
 
+func TestPeersThatHaveBeenCutOffKeepNobodyFromBeingAsked(t *testing.T) {
+	const gone = 3
+	w := newWorld()
+	for node := range gone + 1 {
+		w.link(node).offer(nil, true)
+	}
+	w.run(set.DefaultTick)
+	news := []*set.Segment{network.Segment(w.row(), 0, genuine)}
+	w.lazy = true
+	for node := range gone {
+		w.peers[node].offer(news, true)
+	}
+	w.run(set.DefaultTick)
+	for node := range gone {
+		w.peers[node].delay, w.peers[node].quiet = time.Hour, true
+	}
+	w.lazy = false
+	w.run(chaseEvery)
+	w.peers[gone].offer(news, true)
+	if w.run(chaseEvery + 2*roundTrip); w.pool.Live(news[0].Name()) == nil {
+		t.Error("the cell waits for the peers that are gone")
+	}
+}
+
 func TestARivalWithNoPrintCostsARoundTripAndConvictsNobody(t *testing.T) {
 	w := newWorld()
 	first, second := w.link(0), w.link(1)

@@ -104,6 +104,7 @@ type peer struct {
 	pushes    func(set.Set) []*set.Segment
 	answers   func([]*set.Segment) []*set.Segment
 	delay     time.Duration // of its answers
+	quiet     bool
 
 	sender  *publish.Sender // of this link; nil if there is none
 	holds   set.Set
@@ -161,6 +162,8 @@ func (p *peer) offer(segments []*set.Segment, proves bool) {
 		p.say(step, func() error { return p.w.Proof(p.node, &wire.Proof{Proof: st.Root[:]}) })
 	}
 }
+
+func (p *peer) Quiet() bool { return p.quiet }
 
 func (p *peer) Room() int { return wire.SetBudget(network.Genesis) }
 

@@ -108,7 +108,7 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 func (m *Mesh) beat(p *peers.Peer) {
 	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Anchored: m.anchored(), Lead: m.clock.Lead(m.now), Height: m.follower.Tip().Height()}
 	if p.IsRelay() {
-		b.Offers = m.fetcher.Offers(p.Node)
+		b.Offers, b.Stranded = m.fetcher.Offers(p.Node), m.peers.Stranded()
 	}
 	m.tally.Beat(p.Node, b)
 	if p.Beat != nil {

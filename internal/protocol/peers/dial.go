@@ -67,7 +67,10 @@ func (t *Table) Plan() {
 	heard, eclipsed := 0, true // none of its own eight keeps up
 	for _, p := range t.linked {
 		if p.IsRelay() && p.Heard() {
-			heard, eclipsed = heard+1, eclipsed && (p.behind || p.Rank.Detour > 0)
+			eclipsed = eclipsed && (p.behind || p.Rank.Detour > 0)
+			if p.Rank.Detour == 0 || t.now-p.Since > t.cadence.Of(DeadAfter) { // or it would be dropped for the silent link that it stands in for
+				heard++
+			}
 		}
 	}
 	for _, p := range t.wanted {

@@ -24,6 +24,7 @@ type node struct {
 	g       *genesis.Genesis
 	now     time.Duration
 	hangups []core.Hangup
+	dials   []genesis.Node
 }
 
 func newNode() *node {
@@ -31,8 +32,11 @@ func newNode() *node {
 		Seed: 1, Shards: 2, FanIn: genesis.Rings, Relays: make([]genesis.Member, relays), Builders: make([]genesis.Member, builders),
 	}}
 	n.Table = peers.NewTable(n.g, overlay.NewLayout(n.g), self, func(e core.Effect) {
-		if h, ok := e.(core.Hangup); ok {
-			n.hangups = append(n.hangups, h)
+		switch e := e.(type) {
+		case core.Hangup:
+			n.hangups = append(n.hangups, e)
+		case core.Dial:
+			n.dials = append(n.dials, e.Peer)
 		}
 	}, func(*peers.Peer) {})
 	for _, peer := range overlay.Peers(n.g, self) {
@@ -214,6 +218,57 @@ func TestInputsThatComeAndGoCannotHaveAStandbyBanTheNode(t *testing.T) {
 	}
 }
 
+func TestAStandbyIsTakenAsAnInputWhileItIsStranded(t *testing.T) {
+	n := newNode()
+	usual := n.inputs()
+	for _, stranded := range []bool{true, false} {
+		for _, p := range n.Linked() {
+			n.beat(p, &wire.Beat{Wanted: true, Stranded: stranded})
+		}
+		n.pass(set.DefaultTick)
+		if more := len(n.inputs()) - len(usual); stranded && more != 2 || !stranded && more != 0 {
+			t.Errorf("with all stranded (%v), the inputs are %v, and not %v", stranded, n.inputs(), usual)
+		}
+	}
+}
+
+func TestARelayIsStrandedWhenThoseThatTookItsProofsAreQuiet(t *testing.T) {
+	n := newNode()
+	var takers []genesis.Node
+	for i, p := range n.Linked() {
+		if i%2 == 0 || !p.IsRelay() {
+			n.beat(p, &wire.Beat{Wanted: true, Subscribed: true})
+			takers = append(takers, p.Node)
+		}
+	}
+	if n.Stranded() {
+		t.Fatal("it is stranded while all is well")
+	}
+	n.pass(set.DefaultTick, takers...)
+	if n.pass(set.DefaultTick, takers...); !n.Stranded() {
+		t.Error("it hears only standbys, and is not stranded")
+	}
+}
+
+func TestSubstitutesAreKeptWhileTheLinksThatTheyStandInForAreSilent(t *testing.T) {
+	n := newNode()
+	silent := overlay.Peers(n.g, self)
+	for range 3 {
+		n.pass(set.DefaultTick, silent...)
+	}
+	var substitutes []genesis.Node
+	for _, peer := range n.dials {
+		if n.g.IsRelay(peer) && !slices.Contains(silent, peer) && len(substitutes) < 4 {
+			n.beat(n.Connected(peer, false), new(wire.Beat))
+			substitutes = append(substitutes, peer)
+		}
+	}
+	n.pass(set.DefaultTick/4, silent...)
+	if len(substitutes) < 4 || slices.ContainsFunc(substitutes, func(peer genesis.Node) bool { return n.Find(peer) == nil }) {
+		t.Errorf("it linked to %v, and then hung up: %v", substitutes, n.hangups)
+	}
+}
+
 func TestALongerRouteIsNotTakenForAQueueForEver(t *testing.T) {
 	n := newNode()
 	p := n.Linked()[0]
@@ -221,16 +276,16 @@ func TestALongerRouteIsNotTakenForAQueueForEver(t *testing.T) {
 		n.now += set.DefaultTick
 		n.Advance(n.now, 0)
 		n.beat(p, &wire.Beat{Time: fixture.Now.Add(n.now - way), Sure: true})
-		return p.Queued
+		return p.In.Wait
 	}
 	if beatAfter(0); beatAfter(200*time.Millisecond) < 190*time.Millisecond {
-		t.Errorf("a beat that was 200 ms late seems to have waited %v", p.Queued)
+		t.Errorf("a beat that was 200 ms late seems to have waited %v", p.In.Wait)
 	}
 	for range 600 {
 		beatAfter(200 * time.Millisecond)
 	}
-	if p.Queued > 0 {
-		t.Errorf("five minutes later, beats seem to wait %v", p.Queued)
+	if p.In.Wait > 0 {
+		t.Errorf("five minutes later, beats seem to wait %v", p.In.Wait)
 	}
 }
 

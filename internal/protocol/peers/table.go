@@ -23,7 +23,10 @@ import (
 
 const (
 	// A node takes proofs from up to spareInputs ailing peers beyond its fan-in, so that it sees them recover.
+	// Those places go first to stranded peers.
 	spareInputs = 2
+	// leastTakers of a relay's proofs leave it one, if the other is lost.
+	leastTakers = 2
 )
 
 // Table is one node's peers. Times are of the steady clock.
@@ -218,9 +221,25 @@ func (t *Table) Tick() {
 	}
 }
 
+// Stranded reports whether this is a relay whose proofs no builder takes, and hardly a peer. A standby link carries
+// nothing, and the peer at its other end can't tell that it has become the only way out.
+func (t *Table) Stranded() bool {
+	takers := 0
+	for _, p := range t.linked {
+		if p.Health() == Healthy && p.Beat.Subscribed {
+			if !p.IsRelay() {
+				return false
+			}
+			takers++
+		}
+	}
+	return t.g.IsRelay(t.self) && takers < leastTakers
+}
+
 // Subscribe takes the best so many relays of each shard as inputs, and returns the peers for which that is a change.
 func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 	ailing := func(p *Peer) bool { return p.Health() > New }
+	stranded := func(p *Peer) bool { return p.Beat != nil && p.Beat.Stranded && t.g.IsRelay(t.self) }
 	byShard := make([][]*Peer, t.g.ShardCount())
 	for _, p := range t.linked {
 		if p.IsRelay() {
@@ -237,7 +256,7 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 		}
 		taken := 0
 		for _, p := range order {
-			take := taken < inputs || ailing(p) && p.Subscribed && taken < inputs+spareInputs
+			take := taken < inputs || taken < inputs+spareInputs && (ailing(p) && p.Subscribed || !ailing(p) && stranded(p))
 			if take {
 				taken++
 			}
