@@ -15,7 +15,7 @@ import (
 type searchCmd struct {
 	Seed   uint64          `default:"1" help:"The first seed."`
 	Count  uint64          `default:"100" help:"How many seeds to try, each in every family."`
-	Family []search.Family `default:"basic,harsh" enum:"basic,harsh,members,traitors" help:"The families of scenarios to draw from: ${enum}."`
+	Family []search.Family `default:"basic,harsh" enum:"basic,harsh,members,traitors,wide" help:"The families of scenarios to draw from: ${enum}."`
 	Print  bool            `help:"Only print the first seed's scenario file in the first family, for 'tidewater run'."`
 }
 

@@ -26,10 +26,11 @@ const (
 	Harsh    Family = "harsh"    // shards, shortages, large floods, and relays that collude
 	Members  Family = "members"  // relays that join, leave, move and change keys, among faults
 	Traitors Family = "traitors" // hostile builders, with all of the above
+	Wide     Family = "wide"     // hundreds of relays, long cuts and halts, longer ticks, and shortages at builders
 )
 
 // Families lists them all.
-var Families = []Family{Basic, Harsh, Members, Traitors}
+var Families = []Family{Basic, Harsh, Members, Traitors, Wide}
 
 // Scenario returns the scenario file that a seed stands for.
 func (f Family) Scenario(seed uint64) []byte {
@@ -40,6 +41,8 @@ func (f Family) Scenario(seed uint64) []byte {
 		return members(seed)
 	case Traitors:
 		return traitors(seed)
+	case Wide:
+		return wide(seed)
 	}
 	return basic(seed)
 }

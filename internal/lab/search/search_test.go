@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -211,6 +212,25 @@ func TestTheTraitorsDrawsReachEveryKindOfTrouble(t *testing.T) {
 		want = append(want, string(kind)+" false")
 	}
 	for _, what := range want {
+		if !drawn[what] {
+			t.Errorf("%q was never drawn", what)
+		}
+	}
+}
+
+func TestTheWideDrawsReachEveryKindOfTrouble(t *testing.T) {
+	drawn := map[string]bool{}
+	for seed := range uint64(300) {
+		plan, err := scenario.Parse(search.Wide.Scenario(seed))
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		drawn[fmt.Sprint(plan.Network.Relays/100, " hundred relays")], drawn[fmt.Sprint("a tick of ", plan.Network.Tick)] = true, true
+		for _, o := range plan.Outages {
+			drawn[fmt.Sprint(o.Kind, " for ", (o.Until-o.From).Truncate(time.Minute))] = true
+		}
+	}
+	for _, what := range []string{"4 hundred relays", "a tick of 3s", "partition for 1m0s", "kill for 1m0s", "line for 0s", "starve for 0s"} {
 		if !drawn[what] {
 			t.Errorf("%q was never drawn", what)
 		}
