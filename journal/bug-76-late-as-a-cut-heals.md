@@ -2,6 +2,13 @@
 
 **How it shows.** When a cut heals while every message takes 400 ms, items take up to 9 ticks, and short-lived ones can expire before they are covered. `scenarios/open/seed-5300571-late-after-a-cut.toml` shows it.
 
-**Cause.** A new link and its first bodies take four round trips.
+**Cause.** The cut outlasts the links. A new one and its first bodies take ten crossings: six for TCP, TLS and the hellos, and then a Beat, a Have, a Want and an Export. Dials that cross can add two more.
 
-**Fix.** None has been tried in this round, so there is no cost to record. **Left to try:** send bodies with the hello, or keep links through a cut.
+**No new link can be in time.** The six crossings take 2.4 s, and up to 0.7 s go by before a SYN leaves after the heal. That is over the 3 s even if the hello carried every body. A delay of up to a tick excuses nothing, and takes all 3 s for the six alone.
+
+**Tried: keeping links through the cut,** by hanging up only after 20 s of silence. In the simulator the scenario then passes, at 5.64 ticks, as do `basic` 9009200 and 9004385. `basic` 9600010 goes from 221 late pairs to 10.
+We did not keep it. The simulator delivers what a cut has held up at the moment of the heal, and TCP does so at its next retransmission, which has by then backed off by about as long as the cut.
+Newer kernels can cap that at 1 s, which is still more than the 0.18 s to spare. So the test would pass and the network would not, and an ordinary heal would be slower than it is with a new dial.
+
+**Left to try.** A transport whose sessions outlive a cut and that retransmits every tick. Or, for a gain short of the promise: keep a silent link with its backoff capped, dial beside it, and take whichever answers first.
+That needs a dial that can be called off, and nothing but Beats on a silent link, or the messages held up would empty the peer's buckets. The simulator should then model the backoff.

@@ -1,7 +1,20 @@
-# Bug 80: items are a tick late beside hostile builders (open)
+# Bug 80: items are late beside hostile builders (open in part)
 
-**How it shows.** Beside hostile builders, items can be about a tick late at honest ones, most of all when messages are slow. `scenarios/open/late-beside-censoring-builders.toml` shows it.
+**How it shows.** Beside hostile builders, items can be late at honest ones, most of all when messages are slow. `scenarios/open/late-beside-censoring-builders.toml` shows it.
 
-**Cause.** Backfill has no time for a second try.
+**One cause.** A censored feed's segment reaches a few honest builders through the mesh, and those that get it after one hop export it in its builder's place. But one hop was judged by a fixed age. Under a delay nobody stood in, and a Have and a Want cost two more crossings.
+Several seeds that were put down to this bug are [bug 81](bug-81-censored-all-round.md).
 
-**Fix.** None has been tried in this round, so there is no cost to record. **Left to try:** ask two builders at once.
+**Fix.** The age grows with the delay that the median builder's Beats show. On six seeds of that scenario, late pairs fell from 1,800 to 552. The worst did not improve: 7.7 to 9.0 ticks before, and 7.7 to 10.2 after.
+
+**Test.** `scenarios/regressions/no-stand-in-under-a-delay.toml`, whose worst pair went from 8.6 ticks to 3.7. Of seven layouts of it, one passed before, and four do.
+
+**Cost.** Under a delay more builders export the same segment, within the room that an export already has for others' segments.
+
+**Tried, and not kept.**
+
+- Asking every builder that has a cell at once. That mended one more seed of eight (`traitors` 9020974), and saved the scenario one late pair. It multiplies patches just when builders are under attack.
+- Leaving no builder under a delay, when vouchers are always overdue: 1,008 late pairs on the six seeds.
+- Doubting both of a relay's builders early, as bug 81 now does for an only one: 20 late pairs on the first seed, and not 127. But it hangs up on honest builders, and made `a-delay-teaches-a-wrong-time` and `seed-3000803-paused-relay-leaves` late.
+
+**What is left.** In the pair that we traced, the delay began while the segment was on its way, and the builder then needed a Have, a Want and an Export of half a second each. **Left to try:** push a stray's segment to the builders whose Haves lack it.

@@ -1,7 +1,26 @@
-# Bug 81: a relay that is censored all round takes up to 11 ticks (open)
+# Bug 81: a relay that is censored all round is late (open in part)
 
-**How it shows.** The first items of a relay whose peers and builder all censor it take up to 11 ticks. `a-lane-of-censors.toml`, `an-idle-relay-learns-too-late.toml` and `seed-3000350-idle-and-surrounded.toml` in `scenarios/open` show it. If it restarts or stalls before their vouchers are due, they wait until a block has passed them over, and can miss their two blocks: `a-censored-relay-restarts.toml` and `a-censored-relay-stalls.toml`.
+**How it shows.** The first items of a relay whose peers and builder all censor it take over 6 ticks, and up to 10 if the next builders censor too.
 
-**Cause.** Only a late voucher shows a censor, and a relay's two builders may both be hostile.
+**Cause.** Only a missing voucher shows a censor. Vouchers waited for two builders' ticks, the verdict for the relay's, and its dial for the next look at the timeouts. After a stall there was no verdict at all.
 
-**Fix.** None has been tried in this round, so there is no cost to record. **Left to try:** show a censored relay's column to a third of the builders.
+**Fix.** A builder passes vouchers on as soon as all are due. A relay with one builder doubts it when its row is 3.7 ticks old, or half a tick after a stall, and dials a second at once. It still leaves at 4.4.
+
+| worst pair, in ticks | before | after |
+| --- | --- | --- |
+| `traitors` 9022076, 9013737, 9010761 | 7.4, 6.8, 6.2 | 5.4, 5.8, 5.2 |
+| `traitors` 9017698, 9000582 | 7.2, 7.2 | 6.1, 7.2 |
+| `an-idle-relay-learns-too-late` | 6.7 | 6.2 |
+| `a-lane-of-censors` | 11.0 | 9.0 |
+| `a-censored-relay-stalls` | 4.9 past its deadline | in time |
+
+**Tests.** `a-censored-relay-stalls` and `seed-9022076-vouchers-wait-for-two-ticks`, in `scenarios/regressions`.
+
+**Cost.** Up to one more Beat a tick from a builder to each feed. A wrong doubt is one more link for 8 s.
+
+**Tried: a third of the builders at once,** for a relay that has left one. With an earlier form of the fix, `a-lane-of-censors` then has no late pair, and three relays have too many links. It does nothing where a third is two builders, as for the idle relay.
+We did not keep it. Relays also leave honest builders, in every long cut or halt, and 4,000 of them would then want 56,000 of the builders' 5,120 places.
+
+**What is left.** An item may wait a tick for its segment, the verdict takes 3.7, and a link and an export up to 2.5. So even one censor can cost over 7 ticks, however many builders are dialled then. One that makes its round trip look longer than a tick puts the verdict off to 4.4.
+A relay with two hostile builders gains nothing, and one that restarts gets no vouchers for its old segments, and waits for a block to pass them over. `a-lane-of-censors`, `an-idle-relay-learns-too-late`, `seed-3000350-idle-and-surrounded` and `a-censored-relay-restarts` are in `scenarios/open`.
+**Left to try:** vouch for a segment as it comes, and not when its row is due; show the column to a third of the builders two at a time, as soon as a second one is left.

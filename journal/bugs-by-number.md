@@ -85,7 +85,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [78](bug-78-replayed-rows.md) | replayed included segments made items late at a restarted builder | closed |
 | [79](bug-79-large-rivals.md) | large rivals kept builders from opening honest feeds' rows | closed |
 | [80](bug-80-late-beside-hostile-builders.md) | items are a tick late beside hostile builders | open, in whole or part |
-| [81](bug-81-censored-all-round.md) | a relay that is censored all round takes up to 11 ticks | open, in whole or part |
+| [81](bug-81-censored-all-round.md) | a relay that is censored all round takes up to 10 ticks | open, in whole or part |
 | [82](bug-82-shortages.md) | in a shortage, items are late and answers take over 2 s | open, in whole or part |
 | [83](bug-83-overload-with-a-long-tick.md) | with a long tick, too little of an overload was accepted, and too much can be at first | open, in whole or part |
 | [84](bug-84-over-the-rating.md) | over 125% of a small rating is accepted | open, in whole or part |

@@ -1,8 +1,11 @@
 package builder
 
 import (
+	"slices"
+
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/backfill"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -74,6 +77,25 @@ func (b *Builder) takeVouchers(p *peers.Peer) {
 		if feed := b.mesh.Peers().Find(v.Node); feed != nil && feed.IsRelay() && v.Node > last {
 			to := b.partner(feed)
 			last, to.vouchers = v.Node, append(to.vouchers, wire.Voucher{Node: p.Node, Row: v.Row, Tag: v.Tag})
+		}
+	}
+}
+
+// passVouchers sends the feeds what has come for them, once every builder has had a tick in which to vouch for a row.
+func (b *Builder) passVouchers() {
+	for index := range b.shards {
+		s, id := &b.shards[index], set.RowID{Tick: b.mesh.Row(), Shard: index}
+		for !b.backfill.Older(id, backfill.VouchedAge) {
+			id.Tick--
+		}
+		if id.Tick == s.passed {
+			continue
+		}
+		s.passed = id.Tick
+		for _, p := range s.feeds {
+			if p.Link != nil && slices.ContainsFunc(b.partner(p).vouchers, func(v wire.Voucher) bool { return v.Row == id.Tick }) {
+				b.mesh.Beat(p)
+			}
 		}
 	}
 }

@@ -32,6 +32,7 @@ type shard struct {
 	feeds    []*peers.Peer           // as of this tick
 	exported map[set.Tick]set.Bitmap // in rows that have not been judged
 	judged   set.Tick                // the newest row whose exports have had their time
+	passed   set.Tick                // the newest row whose vouchers have had theirs
 	// strays is the origins whose last segments came in no export from a builder that they feed. Theirs are taken from the mesh at once.
 	strays set.Bitmap
 }
@@ -144,9 +145,10 @@ func (b *Builder) firstHand(name set.Name, from genesis.Node) bool {
 }
 
 // standsIn reports whether a segment is a stray's, and has made just one hop. The few builders that get it so soon stand in for the stray's own.
+// That is two links, and when all are slow it matters most: to hear of the segment and ask for it would take two more.
 func (b *Builder) standsIn(name set.Name) bool {
 	tick := b.cfg.Genesis.Tick()
-	return b.shards[name.Shard].strays.Has(name.Origin) && b.mesh.Time().Sub(tick.Start(name.Tick)) < b.mesh.Phase(b.relayAt(name))+tick.Of(oneHop)
+	return b.shards[name.Shard].strays.Has(name.Origin) && b.mesh.Time().Sub(tick.Start(name.Tick)) < b.mesh.Phase(b.relayAt(name))+tick.Of(oneHop)+2*b.slowdown
 }
 
 // lacks reports whether the builder is overdue for any segment of a relay's column.

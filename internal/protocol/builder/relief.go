@@ -2,6 +2,7 @@ package builder
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -32,6 +33,8 @@ type relief struct {
 	short, calm int // ticks in a row
 	muted       int // ticks for which it exports nothing, to spare its uplink
 
+	slowdown time.Duration // how much longer than usual the median builder's beats take
+
 	probing  bool
 	probedAt time.Duration
 	slow     bool // the last probe was
@@ -44,6 +47,7 @@ func (b *Builder) relieve(overran bool) {
 	if b.muted = max(0, b.muted-1); b.uplinkFull() {
 		b.muted = mutedTicks
 	}
+	b.slowdown = b.medianWait()
 	backlogged := b.backlogged()
 	if overran || b.slow || b.probing || backlogged {
 		b.short, b.calm = b.short+1, 0
@@ -110,6 +114,17 @@ func (b *Builder) uplinkFull() bool {
 		}
 	}
 	return lead > 1
+}
+
+func (b *Builder) medianWait() time.Duration {
+	var waits []time.Duration
+	for _, p := range b.builders((*peers.Peer).Heard) {
+		waits = append(waits, p.In.Wait)
+	}
+	if slices.Sort(waits); len(waits) == 0 {
+		return 0
+	}
+	return min(waits[(len(waits)-1)/2], b.cfg.Genesis.Tick().Length())
 }
 
 // queueing tells a queue, which grows while there is too much, from a route that has got longer, which shedding

@@ -25,7 +25,7 @@ func (m *Mesh) Connected(peer genesis.Node, needy bool) {
 	}
 	m.replan()
 	if p.Link != nil && !p.Subscribed { // or else that has sent it a beat
-		m.beat(p)
+		m.Beat(p)
 	}
 }
 
@@ -39,7 +39,7 @@ func (m *Mesh) unlinked(p *peers.Peer) {
 // replan acts on the health of the links, and tells those whose subscriptions change.
 func (m *Mesh) replan() {
 	for _, p := range m.resubscribe() {
-		m.beat(p)
+		m.Beat(p)
 	}
 }
 
@@ -63,7 +63,7 @@ func (m *Mesh) tickLinks() {
 	}
 	m.resubscribe()
 	for _, p := range m.peers.Linked() {
-		m.beat(p)
+		m.Beat(p)
 	}
 }
 
@@ -105,7 +105,8 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 	return errors.New("it is not for this kind of link")
 }
 
-func (m *Mesh) beat(p *peers.Peer) {
+// Beat sends a peer a beat.
+func (m *Mesh) Beat(p *peers.Peer) {
 	b := &wire.Beat{Time: m.Time(), Wanted: p.Wanted(), Subscribed: p.Subscribed, Sure: m.clock.Trusted(), Anchored: m.anchored(), Lead: m.clock.Lead(m.now), Height: m.follower.Tip().Height()}
 	if p.IsRelay() {
 		b.Offers, b.Stranded = m.fetcher.Offers(p.Node), m.peers.Stranded()
@@ -129,7 +130,7 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 	m.tally.Chosen(p.Node, p.Chosen())
 	m.tally.Heard(p.Node, b)
 	if first {
-		m.beat(p) // at once, so that the peer can confirm its clock
+		m.Beat(p) // at once, so that the peer can confirm its clock
 	}
 	m.role.Heard(p)
 }

@@ -24,6 +24,8 @@ const (
 	receiptWithin set.Ticks = 2.5
 	// vouchedWithin is from when a row is closed: until it is due, a tick for its vouchers to leave, one for them to be passed on, and two links.
 	vouchedWithin = backfill.DueAge + 2.4
+	// expectedWithin is when they have usually come, since an honest builder passes them on as soon as it has them all.
+	expectedWithin = backfill.VouchedAge + 0.5
 	// haltedAfter, beyond two block intervals, is longer than a hostile third of the builders can keep a block waiting.
 	haltedAfter set.Ticks = 30
 	// sentKept is how many segments are remembered: more than can be late before the window has shut.
@@ -45,6 +47,8 @@ type sent struct {
 	at       time.Duration
 	vouchers set.Bitmap // by builder
 	prompt   bool       // its fold ended within its tick
+	expected bool       // its vouchers have been
+	doubted  bool       // and its builder, for want of them
 	judged   bool
 }
 
@@ -93,7 +97,7 @@ func (r *Relay) watchBuilders() {
 	}
 	r.undeliveredFor++
 	for i := range r.sent {
-		if s := &r.sent[i]; !s.judged && overlay.Closed(r.cfg.Genesis, s.name.Row()).Add(r.cfg.Genesis.Tick().Of(vouchedWithin)) <= r.mesh.Time() {
+		if s := &r.sent[i]; !s.judged && r.older(s, vouchedWithin) {
 			s.judged = true
 			if r.judge(s); !r.vouchedFor(s) {
 				r.noteUnvouched(s.name)
@@ -102,6 +106,55 @@ func (r *Relay) watchBuilders() {
 	}
 	r.pursue()
 	r.forgiveInAHalt()
+}
+
+func (r *Relay) older(s *sent, age set.Ticks) bool {
+	return overlay.Closed(r.cfg.Genesis, s.name.Row()).Add(r.cfg.Genesis.Tick().Of(age)) <= r.mesh.Time()
+}
+
+// expectVouchers seeks a second builder as soon as they are overdue, since a new link and an export need all the time that is left.
+// With a place to spare that costs little if it is wrong, so it is done after a stall too, once the relay has read what came meanwhile.
+// Under a delay vouchers are always overdue, and a new link would be too late.
+func (r *Relay) expectVouchers() {
+	tick := r.cfg.Genesis.Tick().Length()
+	if r.mesh.StalledSince(r.mesh.Steady() - tick/2) {
+		return
+	}
+	for i := range r.sent {
+		s := &r.sent[i]
+		if s.expected || !r.older(s, expectedWithin) {
+			continue
+		}
+		s.expected = true
+		if suspects := r.suspects(s); len(suspects) == 1 && suspects[0].RoundTrip < tick && r.builderLinks() == 1 {
+			s.doubted = true
+			suspects[0].Doubt()
+			r.mesh.Peers().Plan()
+		}
+	}
+}
+
+func (r *Relay) builderLinks() (n int) {
+	for _, p := range r.mesh.Peers().Linked() {
+		if !p.IsRelay() {
+			n++
+		}
+	}
+	return n
+}
+
+// suspects lists the builders that had a segment from the start, if too few others did. It is no evidence
+// if the segment left here late, and in a shortage new links would only add to it.
+func (r *Relay) suspects(s *sent) (builders []*peers.Peer) {
+	if !s.prompt || r.undelivered || r.vouchedFor(s) {
+		return nil
+	}
+	for _, p := range r.mesh.Peers().Linked() {
+		if !p.IsRelay() && p.Live() && p.Beat.Subscribed && p.Met <= s.at-r.cfg.Genesis.Tick().Length() {
+			builders = append(builders, p)
+		}
+	}
+	return builders
 }
 
 // sentInTime reports whether nothing at this end explains a builder's late receipts: not the prover, a stall or the line.
@@ -122,15 +175,14 @@ func (r *Relay) forgiveInAHalt() {
 	}
 }
 
-// judge leaves the builders that had a segment from the start, if too few others did. It is no evidence if
-// the segment left here late or the relay has stalled since, and in a shortage new links would only add to it.
+// judge leaves the suspects, unless the relay has stalled since. Its builders may have too.
 func (r *Relay) judge(s *sent) {
-	if !s.prompt || r.mesh.StalledSince(s.at) || r.undelivered || r.vouchedFor(s) {
+	if r.mesh.StalledSince(s.at) {
 		return
 	}
-	for _, p := range r.mesh.Peers().Linked() {
-		if !p.IsRelay() && p.Serves() && p.Met <= s.at-r.cfg.Genesis.Tick().Length() {
-			p.Leave()
+	for _, p := range r.suspects(s) {
+		if s.doubted || !p.Doubted() {
+			r.mesh.Peers().Leave(p.Node)
 		}
 	}
 }

@@ -30,6 +30,7 @@ type solitude struct {
 }
 
 func (r role) Wake() {
+	r.expectVouchers()
 	_, behind := r.mesh.Behind()
 	r.remembers = r.remembers || !behind
 	switch now := r.mesh.Steady(); {
