@@ -10,7 +10,7 @@ On real processes the lab now sees when each of the chain's batches is sealed, s
 **Tests.** `TestTimeliness`, `TestABlockThatIsDatedAheadIsHeldUntilATickBeforeItsTime`. The first case passes, also with its hostile seats picked for the new order of turns.
 
 **Cost.** Two small messages each way on each consensus stream, every 2 s.
-After k lost rounds whose proposers were not down, a proposer that is quick waits k half-seconds, less a tick. The first form of this fix halted a starved chain: see [bug 30](bug-30-starved-proposers.md).
+After k lost rounds whose proposers were not down, a proposer that is quick waits k half-seconds, less a tick. A batch can be dated up to a tick ahead, as a lone builder's often is, and then leaves out an item that had less than that to live. The first form of this fix halted a starved chain: see [bug 30](bug-30-starved-proposers.md).
 
 **Attacked.** `TestTimeliness` fails with the old rule. But the fix had made a halt: with all that four builders send delayed by 1.7 s, on real processes, every proposal came 1.2 s old, no block was made for the whole 65 s, and 1,286 of 3,521 items expired. The old code lost none.
 Builders now time an echo on each consensus stream. Where over a third of them are more than two ticks away, a block may be as old as that way is long, and never older than the old rule allowed. The same run then has a block every 27 s, and nothing expires (one run of each).

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/search"
 )
@@ -107,6 +108,7 @@ func TestClocksThatAreAllAnHourAheadLoseNoItem(t *testing.T) {
 			t.Error(v)
 		}
 	}
+	knownbug.Expect(t, 13, len(result.Violations) > 0, "while the false time lasts: %v", result.Violations)
 }
 
 func TestTheDrawsReachEveryKindOfTrouble(t *testing.T) {
