@@ -32,6 +32,7 @@ In the outside check's `all-wake-ahead` all were too, and no batch or seal had a
 **Not taken.** Letting the one time fall back, on a request that operators sign. Checkpoints, witnesses and pruning all rest on its rising, it would have barred two minutes of items, and the items that the false date had passed would have stayed expired.
 
 At first the head's own time was the one that lagged. A branch that replaces another could then seem the earlier, and `TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed` failed.
+And any date below a far run's first ended it, so one proposer that dated its block back after a true outage could close two minutes (`TestADateThatIsOnlyAMomentEarlierEndsNoRun`).
 
 **Attacked.** Someone who did not write it found that keeping items had caused a wrong answer. A restarted builder recalls what it has sealed by its last batch's date. After a false one it recalled nothing,
 and sealed items twice. A builder whose time is behind its own last batch now seals nothing for up to 120 s. `TestAFalselyDatedBatchMakesARestartedBuilderSealNothingTwice`. That was before the way back was built.

@@ -31,6 +31,8 @@ const (
 	minGap = Horizon/math.MaxUint16 + time.Millisecond
 	// maxSpans bounds the spans that a head carries. Beyond that, the nearest two are taken for one.
 	maxSpans = 8
+	// leastFall is more than two timely dates can differ by. So no proposer can end a run unless the clocks have gone back.
+	leastFall = 30 * time.Second
 )
 
 // A Span is the expiries after one time, up to another.
@@ -78,7 +80,15 @@ func (l *Leap) closedBefore(expiry item.Time) bool {
 
 // RulesOut reports whether an expiry beyond the cleared time is closed, or will be by a batch of some date.
 func (h Head) RulesOut(expiry, date item.Time) bool {
-	return expiry > h.Cleared() && h.Leap.Date != 0 && h.next(h.Cleared(), date).Closed(expiry)
+	return expiry > h.Cleared() && h.Leap.Date != 0 && h.next(h.Cleared(), h.fit(date)).Closed(expiry)
+}
+
+// fit returns the first date, from some on, that the next batch may have.
+func (h Head) fit(date item.Time) item.Time {
+	if from := h.Leap.From; from != 0 && from.Add(-leastFall) < date && date < from {
+		return from
+	}
+	return date
 }
 
 // Settled is a time up to which the expiry of every included item is closed.

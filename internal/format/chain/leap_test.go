@@ -209,3 +209,17 @@ func TestNoProposerClosesTheWayBackFromAFarDate(t *testing.T) {
 		}
 	}
 }
+
+// After a true outage, ending the run would close all that its first batch's items could live for.
+func TestADateThatIsOnlyAMomentEarlierEndsNoRun(t *testing.T) {
+	c := newDated()
+	c.leap(time.Hour)
+	first := c.block(time.Second, expiring(c.now.Add(2*time.Minute)))
+	c.now = c.now.Add(-time.Second)
+	if first.RulesOut(c.now.Add(time.Minute), c.now) {
+		t.Error("a relay whose clock has yet to reach the batch's date rejects a valid item")
+	}
+	if d, err := c.draft(&c.ledger, first.Cleared().Add(time.Second), nil); err == nil {
+		t.Errorf("a proposer that dates its block back closes %+v", d.Head.Leap.Closing)
+	}
+}

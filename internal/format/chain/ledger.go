@@ -137,6 +137,9 @@ func (l *Ledger) measure(limits Limits, at item.Time, a proof.Aggregate) (items 
 	if at < l.tip.Cleared().Add(minGap) || at > a.Cutoff {
 		return 0, fmt.Errorf("%w: time %d is not after the last batch's, %d, or is after its date, %d", ErrUnfit, at, l.tip.Cleared(), a.Cutoff)
 	}
+	if fit := l.tip.fit(a.Cutoff); fit != a.Cutoff {
+		return 0, fmt.Errorf("%w: date %d is just before the first of a far run, %d", ErrUnfit, a.Cutoff, fit)
+	}
 	segments := 0
 	for s := range a.Set.Segments() {
 		if !Fits(s, a.Cutoff) {
