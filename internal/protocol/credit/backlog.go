@@ -62,11 +62,11 @@ type inclusion struct {
 	until item.Time
 }
 
-// Included counts a finalized batch against the builder's room, until a later one is dated after all its items.
+// Included counts a finalized batch against the builder's room, until a later one has closed the expiries of all its items.
 func (b *Budget) Included(head chain.Head) {
 	w, items := b.ledgers[0].warehouse, 0
 	w.batches = append(w.batches, inclusion{int(head.Items), head.LastExpiry})
-	w.batches = slices.DeleteFunc(w.batches, func(in inclusion) bool { return in.until <= head.Time })
+	w.batches = slices.DeleteFunc(w.batches, func(in inclusion) bool { return head.Closed(in.until) })
 	for _, in := range w.batches {
 		items += in.items
 	}

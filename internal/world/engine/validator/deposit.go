@@ -47,7 +47,7 @@ func (v *Validator) deal(ctx context.Context) {
 // dealt reports false if it is worth another try.
 func (v *Validator) dealt(ctx context.Context, height uint64, first bool) bool {
 	n := v.ownNotice(height)
-	if n == nil || n.Head.Time.Add(chain.Horizon) <= v.Tip().Head.Time {
+	if n == nil || v.Tip().Head.Bygone(n.Head, 0) {
 		return true
 	}
 	file, err := v.File(height)
