@@ -17,7 +17,7 @@ A relay's pledge falls, which is safe because a batch above the parting has its 
 Its test also showed that a relay which always got a notice after the pledges for it took nothing as witnessed. An early pledge is now looked at again: `TestARelayThatIsAlwaysBehindThePledgesStillCountsThem`.
 
 **Afterwards.** In `two-builders-rolled-back`, `one-witness-wiped` and `fourth-builder-back-soon`, one run each on busy cores, every node ended on one chain and ready, and no item that a block owed was left out.
-The check had counted a story's `included`, not final, in a replaced batch against its later `expired`, and now counts it once, as a wrong height.
+On idle cores, `two-builders-rolled-back` and `one-witness-rolled-back` ended so too. The check had counted a story's `included`, not final, in a replaced batch against its later `expired`, and now counts it once, as a wrong height.
 
 **Cost.** Every node syncs one more small file for each witnessed batch. A relay holds the aggregate that had a settled segment until the batch is witnessed or its next checkpoint, and handing on takes until then. Neither was measured at full size.
 Going over took 2 to 3 s, in which the node is not ready, and a request that was waiting gets the story as it stands. Two branches of which neither is witnessed raise the alert only after 60 ticks.

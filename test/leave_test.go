@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
@@ -52,7 +53,13 @@ func TestARelaysKeySignsItsLeaveOnlyWhenItHasHandedOnAndThenAcceptsNoMore(t *tes
 	leaver.AwaitReady(ctx, client.NewNode(api(0), nil))
 	var id item.ID
 	check(t, id.UnmarshalText(regexp.MustCompile(`[0-9a-f]{64}`).Find(submitted)))
-	awaitState(ctx, t, client.NewNode(api(0), nil), id, client.StateIncluded)
+	relay := client.NewNode(api(0), nil)
+	awaitState(ctx, t, relay, id, client.StateIncluded)
+	for story, err := relay.Story(ctx, id); !story.Final; story, err = relay.Story(ctx, id) { // until then its batch may be replaced
+		if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
+			t.Fatalf("the story is %+v: %v", story, err)
+		}
+	}
 	leaver.Stop(patience)
 	if out, err := run(sign + " --dir relay0"); err != nil {
 		t.Fatalf("%v: %s", err, out)
