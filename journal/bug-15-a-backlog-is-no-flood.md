@@ -23,13 +23,17 @@ A simulated builder has two cores, and for over 10 s after the heal they were fu
 | --- | --- | --- | --- |
 | with only the fix above | 41,424 | 17,280,319 | 537,031 |
 | with dials rationed, and more pulls | 57 | 9,708,894 | 146,816 |
+| and with the oldest first, and a cut forgiven | **91** | 8,958,489 | 137,441 |
 
 **Memory.** Someone who did not write the fix found that the room left out the chain's ledger, which hostile arrears feed at 125% of the rating. A full room, four million included items
 and the vetting of a full block came to 2,212 MB, put together in one process. Now included items count against the room. `TestABuilderWhoseRoomIsFullFitsInItsMemory` fills a builder's credit ledger at full size,
 and prices what it takes by measurements at a small one: 2,184 MB before, and 1,697 MB now. The simulator has no true memory, and the real process was not measured again.
 The ledger itself has no bound but the blocks': by reading, hostile proposers could fill it with items that no honest builder carried. It takes no more than 1.5 pools of the room, so that new items still come.
 
-**Still open.** The backlog is late, and at full size new items are late beside it: builders that are short of time stop exporting, their relays miss their vouchers, and leave them.
+**Still open.** That run still loses items, 14 s or more after the heal, and taking the oldest first made no difference that one run can show. One item of the oldest row, which a builder had at 44 s, was left out of two blocks.
+We did not trace that. Its proposers may have lacked it, or their folds may not have reached it: an aggregate takes in 10,000 old cells a tick, the youngest first among equals. Left to try: fetching and folding old rows oldest first.
+
+The backlog is late, and at full size new items are late beside it: builders that are short of time stop exporting, their relays miss their vouchers, and leave them.
 Not all lateness can be cured: what a network accepts in a minute at its rating is 400 MB, which a line of 1 Gbit/s does not carry in six ticks. `scenarios/open/a-backlog-on-few-long-links.toml` shows it far below that.
 Left to try: fetching less of a backlog while new items are late, and keeping relays at a builder that is only short of time.
 
