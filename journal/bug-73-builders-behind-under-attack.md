@@ -8,8 +8,9 @@
 | --- | --- | --- | --- | --- |
 | before this round (2efa78f) | 371,335 | 22,362 | 7.35 | 11 |
 | with most of the corrections (24b9e9e) | 370,023 | 56,076 | 7.44 | 17 |
+| with dials rationed, and the other corrections up to 0ffa278 | 174,138 | 11,160 | 6.02 | 13 |
 
-No honest relay's item expired in either. More were never covered in the second, perhaps since blocks now come on time and take items that a slow builder has yet to get. We did not trace that.
+No honest relay's item expired in any. More were never covered in the second, perhaps since blocks now come on time and take items that a slow builder has yet to get. We did not trace that.
 
 **Cause.** On real machines a builder's loop waits for a core or the collector: see [real-machines.md](real-machines.md). In the simulator the builder that we watched also had 200 to 400 handshakes a second, as relays left the hostile builders.
 
