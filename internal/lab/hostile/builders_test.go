@@ -182,6 +182,9 @@ func (s *sentry) step(now time.Duration, node genesis.Node, event core.Event, ef
 	case core.Disconnected:
 		s.note("malformed", e.Malformed)
 	case core.Received:
+		if beat, ok := e.Message.(*wire.Beat); ok && e.Peer == turncoat { // from the first, since it may soon be convicted
+			s.note("false height", beat.Height > s.height)
+		}
 		if e.Peer == turncoat && now > 3*time.Second {
 			s.heard(now, node, e.Message)
 		}
@@ -227,7 +230,6 @@ func (s *sentry) heard(now time.Duration, node genesis.Node, message wire.Messag
 	case *wire.Beat:
 		s.note("false time", m.Time < at.Add(-set.DefaultTick) || m.Time > at.Add(set.DefaultTick))
 		s.note("a voucher", len(m.Vouchers) > 0)
-		s.note("false height", m.Height > s.height)
 		if !s.plan.IsBuilder(node) {
 			s.reported(t, m.Report, set.DefaultCadence.At(at))
 		}
