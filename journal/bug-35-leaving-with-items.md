@@ -10,4 +10,4 @@
 
 **Cost.** One more step to leave or change a key. It takes a block or two, and up to 120 s if the chain stands still. Systems without SIGUSR1 must stop the relay when it is idle.
 
-**Attacked.** Someone who did not write it read it, and ran only its tests. An item counts as handed on once a notice includes it, before that is witnessed, so a batch that is replaced takes it all the same, as it does from a relay that stays (bug 94).
+**Attacked.** Someone who did not write it read it, and ran only its tests. An item counted as handed on once a notice included it. Since [bug 94](bug-94-unwitnessed-branch.md) that batch must be witnessed.
