@@ -8,7 +8,7 @@
 
 - Items and stories stay on the disk ([bug 10](bug-10-two-relays-one-wrong-clock.md), [bug 27](bug-27-a-clock-deletes-stories.md)), and running nodes follow clocks that are mended ([bug 14](bug-14-all-machines-sleep.md)).
 - **A false date is avoided if it can be.** A builder whose time began over 130 s after the last batch proposes and seals only once it holds an item that is alive by that time, or relays that stayed up vouch for it, or 10 minutes have passed.
-  Meanwhile it denies no item, and relays refuse with a time to retry what they would reject.
+  Meanwhile, and for 13 ticks after its clock is set back, it denies no item, and relays refuse with a time to retry what they would reject.
 - **If one is taken, the chain comes back by itself.** The cleared time, up to which a head closes expiries, is no longer always its batch's date. After a leap of the dates it goes on by the builders' steady clocks
   ([the rules](../docs/protocol.md#leaps); `chain/leap.go`). So the items that a false date passes are not finally expired, the ledger forgets none, and dates can fall back with no command.
   What is closed stays closed, and the ledger has every included item that is not, so nothing is included twice or after it was denied.
@@ -19,7 +19,7 @@ with hostile proposers and a builder that joins at each height. Also the rest of
 `TestTheFirstItemStartsTheChainAfterALongOutage` and `TestRelaysThatStayUpVouchForTheTimeOfBuildersThatRestart`. The simulator's chain judges dates by the true time, and says nothing of this.
 
 **On real processes.** With every node restarted 40 s ahead for 10 s, twelve batches took false dates; the chain went on as the clocks were mended, and all 442 accepted items were included.
-In the outside check's `all-wake-ahead` all were too, and no batch or seal had a false date. Both still fail, for what happens while the false time lasts and just after. They ran on busy cores.
+In the outside check's `all-wake-ahead` all were too, and no batch or seal had a false date. Both still fail, for what happens while the false time lasts and just after. The first ran on busy cores.
 
 **Cost.**
 

@@ -15,7 +15,7 @@ KNOWN_BUGS = {
     "rating-10": {84: {21}},
     "large-items": {86: {23}},
     "every-copy-of-a-vote-is-lost": {90: {44}},
-    "all-wake-ahead": {13: {3, 5, 14, 15, 23, 32, 35}},
+    "all-wake-ahead": {13: {14, 15, 23}},
     "builders-forget-a-decision": {94: {26}},
     "stale-relay-first": {100: {41}},
     "wiped-builder-needed": {55: {41}},

@@ -362,7 +362,7 @@ func (n *node) unready() error {
 		return errUnready
 	}
 	if b, ok := n.role.(*builderRole); ok && b.builder.InDoubt() {
-		return core.Refuse(core.CodeNotReady, "this builder's clock is far beyond the last batch, so it may have dropped items that are alive; try again")
+		return core.Refuse(core.CodeNotReady, "this builder's clock is far beyond the last batch, or has just been set back, so it may have dropped items that are alive; try again")
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ const (
 	followTicks = 3
 	// hearTicks is how long a jump takes to be seconded: from feeds to builders, among those, and until their next review.
 	hearTicks = 3
+	// regainTicks is for relays to follow a builder's clock back, to link again, and to deliver what it had dropped.
+	regainTicks = followTicks + BuilderWait + 6
 )
 
 // Opinions is what the peers say of the node's clock. Only those that the layout chose have a say.
@@ -106,6 +108,7 @@ func (m *Mesh) turnBack(actedOn bool) {
 		return
 	}
 	m.pool.Reopen()
+	m.regainedBy = m.ticks + regainTicks
 	m.relink("this node's clock was set back")
 }
 
@@ -150,6 +153,9 @@ func (m *Mesh) noteWaking() {
 func (m *Mesh) JustWoken() bool {
 	return m.wokeAt != 0 && m.now.Steady-m.wokeAt <= m.cadence.Of(hearTicks)
 }
+
+// Regaining reports whether what the node dropped by a fast clock may yet come back, though its peers have shown it all that they have.
+func (m *Mesh) Regaining() bool { return m.ticks < m.regainedBy }
 
 // InDoubt reports whether the time, though peers may confirm it, is too unsure to tell anybody that an item is dead.
 func (m *Mesh) InDoubt() bool { return m.Leapt() || m.OnTrial() }

@@ -333,6 +333,12 @@ func TestTheChainTakesNoFarDateThatNoClientBearsOut(t *testing.T) {
 		t.Errorf("by that date a builder denies items, or seals for its owner: %+v", sealed)
 	}
 	skewAll(s.Stage, 0)
+	for range 8 {
+		s.Ticks(1)
+		if _, held := s.Builder().Story(body.ID()); !held && !s.Builder().InDoubt() {
+			t.Error("with its clock set back, a builder denies the item before it has come again")
+		}
+	}
 	s.seconds(8)
 	if story, _ := s.Relay(0).Story(body.ID()); !s.included[body.ID()] || story.State != core.StateIncluded {
 		t.Errorf("included: %v; the story is %+v", s.included[body.ID()], story)
