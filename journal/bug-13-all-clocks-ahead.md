@@ -19,7 +19,7 @@ with hostile proposers and a builder that joins at each height. Also the rest of
 `TestTheFirstItemStartsTheChainAfterALongOutage` and `TestRelaysThatStayUpVouchForTheTimeOfBuildersThatRestart`. The simulator's chain judges dates by the true time, and says nothing of this.
 
 **On real processes.** With every node restarted 40 s ahead for 10 s, twelve batches took false dates; the chain went on as the clocks were mended, and all 442 accepted items were included.
-In the outside check's `all-wake-ahead` all were too, and no batch or seal had a false date. Both still fail, for what happens while the false time lasts and just after. The first ran on busy cores.
+In the outside check's `all-wake-ahead` all were too, no batch or seal had a false date, and no answer was wrong. Both still fail, for what happens while the false time lasts and just after. The first ran on busy cores.
 
 **Cost.**
 
