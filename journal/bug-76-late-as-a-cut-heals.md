@@ -2,6 +2,8 @@
 
 **How it shows.** When a cut heals while every message takes 400 ms, items take up to 9 ticks, and short-lived ones can expire before they are covered. `scenarios/open/seed-5300571-late-after-a-cut.toml` shows it.
 
+Pauses and restarts under that delay do the same: `seed-3000803-paused-relay-leaves` passes with its own seed, and is late with seven of the seeds 1 to 8.
+
 **Cause.** The cut outlasts the links. A new one and its first bodies take ten crossings: six for TCP, TLS and the hellos, and then a Beat, a Have, a Want and an Export. Dials that cross can add two more.
 
 **No new link can be in time.** The six crossings take 2.4 s, and up to 0.7 s go by before a SYN leaves after the heal. That is over the 3 s even if the hello carried every body. A delay of up to a tick excuses nothing, and takes all 3 s for the six alone.

@@ -12,6 +12,7 @@
 | `traitors` 9017698, 9000582 | 7.2, 7.2 | 6.1, 7.2 |
 | `an-idle-relay-learns-too-late` | 6.7 | 6.2 |
 | `a-lane-of-censors` | 11.0 | 9.0 |
+| `scenarios/slow/a-longer-lane-of-censors.toml` | 11.9 | 9.8 |
 | `a-censored-relay-stalls` | 4.9 past its deadline | in time |
 
 **Tests.** `a-censored-relay-stalls` and `seed-9022076-vouchers-wait-for-two-ticks`, in `scenarios/regressions`.

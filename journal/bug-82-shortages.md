@@ -16,4 +16,5 @@ Muting for 8 ticks only: each return to exports fills the line again, and shows 
 **What is left,** each with a scenario in `scenarios/open`:
 
 - `a-builder-too-thin-for-the-exports`: the others' exports alone are more than its line carries, and it has no way to refuse them. **Left to try:** say that it is not ready, which the targets allow; or unsubscribe from builders, and take one patch a tick.
+  Of the first 40 seeds of the search's `wide` family, 28 and 35 fail, as they did before these changes. In each, one builder has a line of 25 and 12 Mbit/s. They have not been traced.
 - `seed-3045076-starved-relays-are-late`: relays that are starved as an overload begins accept more than they deliver in time. It has not been traced.
