@@ -22,7 +22,7 @@ KNOWN_BUGS = {
     "most-builders-forget": {55: {41}},
     "most-builders-forget-a-decision": {94: {26}},
     "one-witness-rolled-back": {94: {23, 26}},
-    "one-witness-wiped": {26: {28, 33}, 94: {23, 26}},
+    "one-witness-wiped": {94: {23, 26}},
     "two-builders-rolled-back": {94: {26}},
 }
 
