@@ -7,11 +7,14 @@ And a node that took a removed key's segment, while it had not heard of the remo
 
 **Fix.** Each seat has a turn of its own, once in 15 minutes times the number of seats. Only further requests share a bucket: 32 tokens, of which one comes back each 15 minutes.
 Some such bound must stay, since every amendment is on every disk for good.
-A node that drops a void segment, in a tick for which another key had the seat, waits until its own aggregate has lost that cell. It then wants the cell again, and begins new links, since peers offer a cell once on each.
+A node that drops a void segment, in a tick for which another key had the seat, waits until its own aggregate has lost that cell. It then wants the cell again, from the peers that offer it and from any builder. If another segment comes for it, the node announces that anew, and begins its subscriptions again.
 
 **Test.** `TestAMemberKeepsNoOtherWaitingAndStaysWithinThePace` and `TestAllMembersTogetherStayWithinTwiceThePace`; `TestASeatsNextHolderCanFillTheCellOfAVoidSegment`, which plays both keys on whole machines.
 
-**Cost.** If every member is hostile the roster grows by 192 amendments a day, and not 96. A node that had taken such a segment catches up as after a start, once.
+**Cost.** If every member is hostile the roster grows by 192 amendments a day, and not 96, and at first by one for each seat. A builder that had taken such a segment asks the others for the cell, mostly in vain.
 
 **Tried, and not enough.** The bucket alone: one member could still make all others wait for a block in each 15 minutes.
 Wanting the cell again at once: the builder took the new segment, but its aggregate kept the old one under that name, and so the item had no proof.
+
+**Attacked** by someone who did not write it. The first fix wanted the cell again by beginning new links. If a block that changes a relay's key is final only after the change was due, every node holds a void segment, and so every node hung up on every peer at once.
+No link ends now: `TestAnAmendmentThatEverybodyHearsOfLateEndsNoLink` failed before. The pace of requests was only read.

@@ -373,3 +373,27 @@ func TestNewsAndBacklogTogetherFitInAHave(t *testing.T) {
 	}
 	tick()
 }
+
+func TestAVacatedCellIsAskedForAndAnnouncedAgain(t *testing.T) {
+	b, void := newBuilder(0), network.Segment(fixture.Tick-20, 1, 0)
+	other, name := b.link(1), void.Name()
+	tick := func() {
+		for range set.DefaultTick / step {
+			b.wake()
+		}
+	}
+	b.prove(void)
+	b.prove(network.Segment(name.Tick, 2, 1)) // which keeps the row
+	b.hear(other, have(name))
+	tick()
+	b.pool.DropAll(func(s *set.Segment) bool { return s == void })
+	b.pool.Vacate(name)
+	b.Vacated(name)
+	if b.ask(); len(take[*wire.Want](b)) != 1 {
+		t.Error("it does not ask the builder that announced the cell meanwhile")
+	}
+	b.prove(network.Segment(name.Tick, 1, 2))
+	if tick(); len(take[*wire.Have](b)) != 1 {
+		t.Error("it does not announce the new segment")
+	}
+}

@@ -94,7 +94,7 @@ func (m *Mesh) reviewClock() {
 }
 
 // turnBack lets go of the future. If the node had acted on its time, it also wants back what it dropped as
-// expired.
+// expired. Peers offer a cell once on a link, so it begins new ones, and catches up as after a start.
 func (m *Mesh) turnBack(actedOn bool) {
 	m.drop(m.pool.DropFuture())
 	for _, shard := range m.carried {
@@ -109,13 +109,8 @@ func (m *Mesh) turnBack(actedOn bool) {
 	}
 	m.pool.Reopen()
 	m.regainedBy = m.ticks + regainTicks
-	m.relink("this node's clock was set back")
-}
-
-// relink is for when cells are wanted again. Peers offer each once on a link, so it begins new ones, and catches up as after a start.
-func (m *Mesh) relink(why string) {
 	for _, p := range slices.Clone(m.peers.Linked()) {
-		m.peers.HangUp(p, why)
+		m.peers.HangUp(p, "this node's clock was set back")
 	}
 	m.fallBehind()
 }

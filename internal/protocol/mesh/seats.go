@@ -68,6 +68,7 @@ func (m *Mesh) dropVoid(r *roster.Roster) {
 }
 
 // vacate asks for those cells again, once the node's own aggregate has lost them: a fold takes a cell that it has to be the live one.
+// It ends no link, since every node of a network may hear of one amendment late.
 func (m *Mesh) vacate() {
 	folded := func(name set.Name) bool { return m.folder.Aggregate().Set.Segment(name) != nil }
 	if len(m.contested) == 0 || m.folder.Folding() || slices.ContainsFunc(m.contested, folded) {
@@ -76,9 +77,12 @@ func (m *Mesh) vacate() {
 	for _, name := range m.contested {
 		m.pool.Vacate(name)
 	}
-	m.contested = nil
 	m.settleAgain()
-	m.relink("this node took a removed key's segment")
+	for _, name := range m.contested {
+		m.fetcher.Revisit(name)
+		m.role.Vacated(name)
+	}
+	m.contested = nil
 }
 
 // unseated says why the node has no seat in this tick, or returns "".

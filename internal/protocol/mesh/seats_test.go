@@ -160,3 +160,35 @@ func TestASeatsNextHolderCanFillTheCellOfAVoidSegment(t *testing.T) {
 		t.Errorf("the relay has a segment in that cell: %v; the builder covers the item: %v", s != nil, here.Covered(here.Body(1)))
 	}
 }
+
+// A block that changes a relay's key is final only after the change was due, so every node holds a segment that the old key has signed since.
+func TestAnAmendmentThatEverybodyHearsOfLateEndsNoLink(t *testing.T) {
+	const relays, seat, builder = 8, 0, 8
+	s := stage.New(fixture.NewChain(relays, 1, time.Second))
+	h := chaintest.NewHistory(s.Genesis, s.Time(), func(_ *roster.Roster, b *chain.Block) *chain.Notice { return chaintest.Commits{}.Sign(b) })
+	h.Add(roster.Change{Node: seat, Member: fixture.Key(100).Relay("new:1")})
+	s.Ticks(roster.LeadTicks + 4)
+	s.Submit(seat, s.Body(1))
+	if s.Ticks(6); !s.Covered(s.Body(1)) {
+		t.Fatal("the old key's segment did not spread")
+	}
+	s.Kill(seat)
+	s.Intercept = func(from genesis.Node, effect core.Effect) core.Effect {
+		if e, ok := effect.(core.Hangup); ok && e.Peer != seat && e.Reason != "neither end needs it" {
+			t.Errorf("node %d hung up: %+v", from, e)
+		}
+		return effect
+	}
+	s.Post(builder, core.Finalized{Notice: h.Notices[1]})
+	for tick := range 10 {
+		s.Ticks(1)
+		for relay := seat + 1; relay < relays; relay++ {
+			if a, _ := s.Submit(relay, s.Body(2+tick*relays+relay)); a.Refusal != nil {
+				t.Errorf("in tick %d relay %d refused an item: %v", tick, relay, a.Refusal)
+			}
+		}
+	}
+	if s.Covered(s.Body(1)) {
+		t.Error("the void segment is still covered")
+	}
+}

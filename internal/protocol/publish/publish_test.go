@@ -240,3 +240,25 @@ func TestAnAnswerWithNoRoomForStubsLeavesNothingOut(t *testing.T) {
 		t.Errorf("a segment of %d bytes was left out, and its row can't be opened", len(large.Bodies()))
 	}
 }
+
+func TestASubscriptionBeginsAgainOnlyWhenAVacatedCellComesBack(t *testing.T) {
+	l := newLink(relay, t.Fatalf)
+	l.pool.Advance(fixture.Tick + rows)
+	resets := func(next set.Set) bool {
+		const marker = -1 // a row that only a reset takes out of the view
+		l.view[set.RowID{Tick: marker}] = set.Head{}
+		l.beat(true, l.offers)
+		l.tick(next)
+		_, kept := l.view[set.RowID{Tick: marker}]
+		delete(l.view, set.RowID{Tick: marker})
+		l.fold()
+		return !kept
+	}
+	l.beat(true, 0)
+	l.tick(youngest(1, 1))
+	l.fold()
+	l.Vacated(grid[rows-1][1].ID().Cell(width - 1))
+	if gone, back, later := resets(youngest(1, 0)), resets(youngest(1, 1)), resets(youngest(2, 2)); gone || !back || later {
+		t.Errorf("it began again without the cell: %v; with it: %v; and once more: %v", gone, back, later)
+	}
+}

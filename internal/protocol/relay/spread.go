@@ -141,6 +141,8 @@ func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 
 func (role) Imported(genesis.Node, set.Set) {}
 
+func (r role) Vacated(name set.Name) { r.publisher.Vacated(name) }
+
 func (r role) Unlinked(p *peers.Peer) { r.publisher.Unlinked(p) }
 
 // showColumn has each dial of a builder name the relay's live segments, so that one which lacks any finds it a place.
