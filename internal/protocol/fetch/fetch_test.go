@@ -466,3 +466,27 @@ func TestAnExportEndsADeferral(t *testing.T) {
 		t.Error("a deferred segment whose only feed has gone was not taken from another builder")
 	}
 }
+
+// The oldest rows are nearest to expiring, and the youngest may have been only just late.
+func TestNeitherEndOfABacklogWaitsForAllOfIt(t *testing.T) {
+	const rows, origins = 100, relays - 1
+	w := newWorld()
+	p := w.link(0)
+	youngest := w.row() - 20
+	oldest := youngest - rows + 1
+	var backlog []*set.Segment
+	for tick := oldest; tick <= youngest; tick++ {
+		for origin := range origins {
+			backlog = append(backlog, network.Segment(tick, origin, make([]int, 20)...))
+		}
+	}
+	p.offer(backlog, true)
+	if w.run(40 * set.DefaultTick); len(w.proven) != len(backlog) {
+		t.Fatalf("%d of %d segments are live", len(w.proven), len(backlog))
+	}
+	for _, end := range []set.Tick{oldest, youngest} {
+		if place := slices.IndexFunc(w.proven, func(s *set.Segment) bool { return s.Name().Tick == end }); place > len(backlog)/4 {
+			t.Errorf("row %d of %d came after %d of %d segments", end-oldest+1, rows, place, len(backlog))
+		}
+	}
+}
