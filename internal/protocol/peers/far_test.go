@@ -1,6 +1,7 @@
 package peers_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -74,6 +75,25 @@ func TestARelayThatNoBuilderServesMakesFewLinks(t *testing.T) {
 	s := newSeeker()
 	if s.seek(seconds*time.Second, set.DefaultTick/4, func(genesis.Node) *wire.Beat { return new(wire.Beat) }); s.links > 4+seconds*(1+nearest) {
 		t.Errorf("%d links in %d s", s.links, seconds)
+	}
+}
+
+func TestARelayThatBuildersHangUpOnMakesOneFarLinkASecond(t *testing.T) {
+	const seconds = 20
+	s, links := newSeeker(), make([]int, 40)
+	for s.now < seconds*time.Second {
+		s.seek(set.DefaultTick/2, set.DefaultTick/4, func(builder genesis.Node) *wire.Beat {
+			links[builder-len(s.g.Relays)]++
+			return &wire.Beat{Subscribed: true}
+		})
+		for _, p := range slices.Clone(s.Linked()) {
+			s.Disconnected(core.Disconnected{Peer: p.Node})
+		}
+	}
+	slices.Sort(links)
+	far := s.links - links[38] - links[39] // all but the nearest two
+	if far == 0 || far > 4+seconds {
+		t.Errorf("%d links with far builders in %d s", far, seconds)
 	}
 }
 
