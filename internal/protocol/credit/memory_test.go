@@ -1,12 +1,14 @@
 package credit
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -25,9 +27,22 @@ func heapOf(build func() any) float64 {
 	return float64(after.HeapAlloc) - float64(before.HeapAlloc)
 }
 
-// Hostile relays have had arrears included for 100 s, beside the rated load. A halt then fills the builder's
-// room, its feeds prove nothing, and a full block comes. The pool and the ledger are measured at a small scale.
+// Hostile relays have had arrears included for 100 s, beside the rated load.
 func TestABuilderWhoseRoomIsFullFitsInItsMemory(t *testing.T) {
+	if bytes, parts := fullBuilder((1 + cutOff) * 20_000 * 100); bytes > 2e9 {
+		t.Error(parts)
+	}
+}
+
+// They have for the longest life, and hostile proposers have filled twenty blocks with items that no honest builder carried.
+func TestABuilderFitsInItsMemoryWhateverIsProposed(t *testing.T) {
+	bytes, parts := fullBuilder((1+cutOff)*20_000*item.MaxLifetime.Seconds() + 20*400_000)
+	knownbug.Expect(t, 15, bytes > 2e9, "%s", parts)
+}
+
+// fullBuilder returns the memory of a builder whose chain remembers so many items. A halt has filled its room, its
+// feeds prove nothing, and a full block comes. The pool and the ledger are measured at a small scale.
+func fullBuilder(included float64) (bytes float64, parts string) {
 	const segments, each, unproven = 625, 160, 300e6
 	n := fixture.NewChain(4000, 1, 10*time.Second)
 	limits := chain.LimitsOf(n.Genesis)
@@ -50,15 +65,12 @@ func TestABuilderWhoseRoomIsFullFitsInItsMemory(t *testing.T) {
 		l.Apply(d.Head, d.Batch)
 		return l
 	}) / (segments * each)
-	included := (1 + cutOff) * float64(n.Genesis.RatedItemsPerS) * 100
 	b := ratedBuilder()
 	b.include(100, int(included))
 	b.fill()
 	pool, ledger = pool*float64(b.held), ledger*included
 	file := float64(limits.Items * item.MaxSize)
-	if pool+ledger+file+unproven > 2e9 {
-		t.Errorf("the pool takes %.0f MB, the chain's ledger %.0f, a batch's file %.0f, and unproven answers %.0f", pool/1e6, ledger/1e6, file/1e6, unproven/1e6)
-	}
+	return pool + ledger + file + unproven, fmt.Sprintf("the pool takes %.0f MB, the chain's ledger %.0f, a batch's file %.0f, and unproven answers %.0f", pool/1e6, ledger/1e6, file/1e6, unproven/1e6)
 }
 
 // include finalizes some items of the longest life, in a batch each second.
