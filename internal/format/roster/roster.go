@@ -128,8 +128,13 @@ func (r *Roster) Epoch(tick set.Tick, final uint64) Epoch {
 	return Epoch{r.inForceAt(tick), r.InForceAfter(final)}
 }
 
+// inForceAt counts up to the last amendment whose tick has come. An earlier one's may not have, if its batch was falsely dated.
 func (r *Roster) inForceAt(tick set.Tick) uint32 {
-	return uint32(sort.Search(len(r.amendments), func(i int) bool { return r.amendments[i].From > tick }))
+	n := len(r.amendments)
+	for n > 0 && r.amendments[n-1].From > tick {
+		n--
+	}
+	return uint32(n)
 }
 
 // InForceAfter counts the amendments that decide which builders vote on the block after a height.

@@ -263,3 +263,27 @@ func FuzzRequests(f *testing.F) {
 		_, _ = first.Grant(network.ID, fixture.Now, requests)
 	})
 }
+
+// Wrong clocks can date a batch far ahead, and the batches after it rightly.
+func TestAFalselyDatedAmendmentHoldsUpNoLaterOneAndChangesNoPastTick(t *testing.T) {
+	const count, far = 9, 1 << 30
+	for wrong := range count {
+		r := roster.New(network.Genesis)
+		var inForce []uint32 // by tick
+		for i := range count {
+			a := &roster.Amendment{Number: uint32(i + 1), Height: uint64(i + 1), From: set.Tick(i)}
+			if i == wrong {
+				a.From = far
+			}
+			r = r.With(a)
+			if inForce = append(inForce, r.Epoch(set.Tick(i), 0).Relays); i != wrong && inForce[i] != a.Number {
+				t.Errorf("amendment %d is not in force at its tick, if number %d is dated ahead", a.Number, wrong+1)
+			}
+			for tick, was := range inForce {
+				if now := r.Epoch(set.Tick(tick), 0).Relays; now != was {
+					t.Errorf("amendment %d makes %d in force at tick %d, where %d were", a.Number, now, tick, was)
+				}
+			}
+		}
+	}
+}
