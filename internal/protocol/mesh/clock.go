@@ -40,7 +40,7 @@ type Opinions struct {
 	// These leave out nobody for being unsure, as all are for a moment when the whole network's clocks are set.
 	EveryRelay, EveryBuilder []clock.Opinion
 
-	anchoring int // relays that confirm the time, and have seen the chain agree with theirs
+	anchoringRelays, anchoringBuilders int // that confirm the time, and have seen the chain agree with theirs
 }
 
 func (m *Mesh) opinions() (o Opinions) {
@@ -48,12 +48,12 @@ func (m *Mesh) opinions() (o Opinions) {
 		if p.Opinion == nil || !p.Chosen() || !p.Heard() {
 			continue
 		}
+		every, anchoring := &o.EveryBuilder, &o.anchoringBuilders
 		if p.IsRelay() {
-			if o.EveryRelay = append(o.EveryRelay, *p.Opinion); p.Beat.Anchored && m.clock.ConfirmedBy(*p.Opinion) {
-				o.anchoring++
-			}
-		} else {
-			o.EveryBuilder = append(o.EveryBuilder, *p.Opinion)
+			every, anchoring = &o.EveryRelay, &o.anchoringRelays
+		}
+		if *every = append(*every, *p.Opinion); p.Beat.Anchored && m.clock.ConfirmedBy(*p.Opinion) {
+			*anchoring++
 		}
 		if m.clock.Confirmed() && !p.Beat.Sure && !m.clock.ConfirmedBy(*p.Opinion) {
 			continue // one that has just started with a wrong clock must learn ours, and not unsettle it
@@ -77,8 +77,8 @@ func (m *Mesh) opinions() (o Opinions) {
 func (m *Mesh) reviewClock() {
 	was, actedOn := m.Time(), m.clock.Confirmed()
 	o := m.opinions()
-	if m.relaysAnchored = 0; 2*o.anchoring > len(o.EveryRelay) {
-		m.relaysAnchored = m.now.Steady
+	if m.peersAnchored = 0; 2*o.anchoringRelays > len(o.EveryRelay) || 3*o.anchoringBuilders >= m.Roster().Builders() {
+		m.peersAnchored = m.now.Steady
 	}
 	m.role.ReviewClock(o)
 	m.Advance(m.now)
@@ -155,9 +155,9 @@ func (m *Mesh) Regaining() bool { return m.ticks < m.regainedBy }
 // InDoubt reports whether the time, though peers may confirm it, is too unsure to tell anybody that an item is dead.
 func (m *Mesh) InDoubt() bool { return m.Leapt() || m.OnTrial() }
 
-// Watch is what the node can vouch for of the chain's time. If it has restarted, most of its relays can speak for it.
+// Watch is what the node can vouch for of the chain's time. If it has restarted, most of its relays can speak for it, or a third of the builders.
 func (m *Mesh) Watch() chain.Watch {
-	return chain.Watch{Since: m.clock.At(m.clock.SetAt()), Anchored: m.anchored() || m.relaysAnchored > m.clock.SetAt()}
+	return chain.Watch{Since: m.clock.At(m.clock.SetAt()), Anchored: m.anchored() || m.peersAnchored > m.clock.SetAt()}
 }
 
 func (m *Mesh) anchored() bool { return m.anchoredAt > m.clock.SetAt() }
@@ -177,7 +177,7 @@ func (m *Mesh) Kept() time.Duration { return m.clock.Kept(m.now.Steady) }
 
 // Leapt reports whether the clock was started or set so far beyond the last batch that every item would have expired.
 // Either the chain has long stood still, or the clock is wrong, and the peers that confirm it may have the same source.
-// The doubt ends with the next batch, on the word of relays that stayed up, or when it has lasted as long as a story can wait for its ending.
+// The doubt ends with the next batch, on the word of peers that stayed up, or when it has lasted as long as a story can wait for its ending.
 func (m *Mesh) Leapt() bool {
 	tip := m.follower.Tip()
 	return tip != nil && m.clock.At(m.clock.SetAt()).Sub(tip.Head.Date()) > chain.Horizon && m.Kept() < core.StoryRetention && !m.Watch().Anchored

@@ -446,6 +446,25 @@ func TestRelaysThatStayUpVouchForTheTimeOfBuildersThatRestart(t *testing.T) {
 	}
 }
 
+// The chain may need that builder's vote, and would otherwise wait for its turn.
+func TestBuildersThatStayUpVouchForTheTimeOfOneThatRestartsWithItsRelays(t *testing.T) {
+	for stayed, want := range []bool{false, false, true, true} {
+		s := newTimed(8, 4)
+		for n := range s.Genesis.Nodes() - stayed {
+			s.Kill(n)
+		}
+		s.Ticks(20)
+		for n := range s.Genesis.Nodes() - stayed {
+			s.Start(n)
+		}
+		s.tellBuilders()
+		s.Ticks(20)
+		if watch := s.Nodes[len(s.Genesis.Relays)].Machine.(*builder.Builder).Watch(); watch.Anchored != want {
+			t.Errorf("with %d of 4 builders up throughout, its watch is %+v", stayed, watch)
+		}
+	}
+}
+
 // To the nodes this is the same as a sleep of a minute, after which stories must end some time.
 func TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial(t *testing.T) {
 	s := newTimed(1, 1)
