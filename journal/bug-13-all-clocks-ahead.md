@@ -37,11 +37,24 @@ And any date below a far run's first ended it, so one proposer that dated its bl
 **Attacked.** Someone who did not write it found that keeping items had caused a wrong answer. A restarted builder recalls what it has sealed by its last batch's date. After a false one it recalled nothing,
 and sealed items twice. A builder whose time is behind its own last batch now seals nothing for up to 120 s. `TestAFalselyDatedBatchMakesARestartedBuilderSealNothingTwice`. That was before the way back was built.
 
+Someone else attacked the way back, and found three faults. Each is mended, with a test that failed before.
+
+- **The ledger could grow for as long as an outage had lasted.** If the cleared time reached a run's first date while still far behind, by a hostile proposer's choice or in a second halt, a new run began that had to wait
+  for the old one's items. Nothing that was included since could be closed meanwhile. The run now goes on. `TestTheLedgerStaysShortHoweverTheClearedTimeReachesARun`.
+- **A builder that came back over two minutes after the others refused all their proposals.** If the chain needed its vote, it waited for that builder's own turn. One that is not anchored now proposes only what every voter allows,
+  at the price of a cleared time that is further behind after a long wait, and a third of the builders can vouch for the time as relays can. `TestBuildersThatStartedAtDifferentTimesAllowEachOthersProposals`,
+  `TestBuildersThatStayUpVouchForTheTimeOfOneThatRestartsWithItsRelays`. Turns are still lost if the proposer is anchored and a voter that it needs has nobody to vouch for it.
+- **The roster was searched as if dates only rose.** After a falsely dated amendment, later ones came into force late, went out of force again, and changed what had been in force in past ticks.
+  Each now brings in all before it. `TestAFalselyDatedAmendmentHoldsUpNoLaterOneAndChangesNoPastTick`.
+
 **Still open.** No node can tell an error that all share from a sleep, or an outage. So while it lasts, batches can have false dates, and items are late, or rejected for their expiry. And stories must end some time, so the chain does in the end believe a date:
 
 - one under 130 s ahead after two minutes, or at once if a hostile proposer says so. It then waits for that date when the clocks are mended. `TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial` is expected to fail.
-  Against a date that is further ahead, a hostile proposer can likewise close 130 s, but not the way back;
+  Against a date that is further ahead, a hostile proposer can likewise close 130 s, which expires every waiting item (`TestAHostileProposerClosesNothingAliveByAFarDate`), and in two turns all of an error under 260 s;
 - a further one once the true time has reached it, if clients shared it;
 - that of the very first block.
 
-By reading: a change to the roster that a false batch grants is in force for relays only from that date, and a story with a far expiry keeps all later ones in memory and on the disk until then.
+The later `expired` after a true outage breaks the promise that stories end within 25 s (`TestAnExpiryThatPassedInAnOutageIsClosedSoonAfterIt`). When a ninth span makes a head join two,
+the expiries between them are closed with no census (`TestEachExpiryIsInACensusAfterManyFarDates`).
+
+By reading: a change to the roster that a false batch grants is in force for relays only from that date or the next change, and a story with a far expiry keeps all later ones in memory and on the disk until then.

@@ -140,7 +140,8 @@ func (h Head) next(at, date item.Time) Head {
 		l.Ended = was.Ended
 	}
 	switch borneOut := h.LastExpiry > was.From; {
-	case at >= was.From: // there is no run, or the cleared time has reached it
+	case was.From == 0:
+	case at >= was.From && (!borneOut || date <= at.Add(Horizon)): // it has caught up; short of that, a new run would have to wait for this one's items
 	case h.runsOn(date):
 		if l.From, l.Over = was.From, was.Over; borneOut && at >= was.Over && date > was.From {
 			l.Closing = Span{was.From, date}
@@ -191,16 +192,19 @@ func (w Watch) steady(tip Head, date item.Time) item.Time {
 
 // Cleared is the one that a proposer gives the head after the tip.
 func (w Watch) Cleared(tip Head, date item.Time) item.Time {
-	steady := w.steady(tip, date)
+	at := w.steady(tip, date)
 	switch {
 	case tip.runsOn(date):
-		if steady >= tip.Leap.From && tip.LastExpiry > tip.Leap.From {
+		if at >= tip.Leap.From && tip.LastExpiry > tip.Leap.From {
 			return date
 		}
-	case w.sure(tip), date <= steady.Add(Horizon) && date.Sub(w.Since) >= item.MaxLifetime:
+		return at
+	case w.sure(tip):
 		return date
+	case date <= at.Add(Horizon) && date.Sub(w.Since) >= item.MaxLifetime:
+		at = date
 	}
-	return steady
+	return min(at, tip.Cleared().Add(Horizon)) // which even a voter that has only just started allows
 }
 
 func (w Watch) sure(tip Head) bool { return tip.Height == 0 || w.Anchored && tip.Leap.From == 0 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -222,4 +223,77 @@ func TestADateThatIsOnlyAMomentEarlierEndsNoRun(t *testing.T) {
 	if d, err := c.draft(&c.ledger, first.Cleared().Add(time.Second), nil); err == nil {
 		t.Errorf("a proposer that dates its block back closes %+v", d.Head.Leap.Closing)
 	}
+}
+
+// A run that began anew there would close nothing until the cleared time had made up the whole outage again.
+func TestTheLedgerStaysShortHoweverTheClearedTimeReachesARun(t *testing.T) {
+	const outage, step = time.Hour, 20 * time.Second
+	for name, reach := range map[string]func(c *dated){
+		"by a hostile proposer": func(c *dated) {
+			c.now = c.now.Add(step)
+			tip := c.ledger.Tip()
+			d := fixture.Must(c.draft(&c.ledger, tip.Leap.From, nil))
+			if !c.watch.Allows(tip, d.Head) {
+				t.Fatalf("voters refuse %+v", d.Head)
+			}
+			c.apply(d)
+		},
+		"in a second halt": func(c *dated) { c.block(3 * time.Minute) },
+	} {
+		c := newDated()
+		c.leap(outage)
+		c.block(step, expiring(c.now.Add(time.Minute)))
+		for tip := c.ledger.Tip(); tip.Cleared().Add(step) < tip.Leap.From; {
+			tip = c.block(step, expiring(c.now.Add(time.Minute)))
+		}
+		reach(c)
+		for range 30 {
+			c.block(step, expiring(c.now.Add(time.Minute)))
+		}
+		if _, fetched := c.joiner(); !c.ledger.Tip().Closed(c.now) || fetched > 10 {
+			t.Errorf("%s: ten minutes later the ledger has %d batches, and the tip's leap is %+v", name, fetched, c.ledger.Tip().Leap)
+		}
+	}
+}
+
+// The chain may need the vote of the last to start, and must not wait for that one's own turn.
+func TestBuildersThatStartedAtDifferentTimesAllowEachOthersProposals(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 100 * time.Second, time.Hour} {
+		for _, apart := range []time.Duration{time.Minute, 125 * time.Second, 10 * time.Minute} {
+			c := newDated()
+			c.leap(outage)
+			tip, last := c.ledger.Tip(), chain.Watch{Since: c.now.Add(apart)}
+			if head := c.block(apart + 5*time.Second); !last.Allows(tip, head) {
+				t.Errorf("after an outage of %v, one that started %v later refuses a block that clears %v", outage, apart, head.Cleared().Sub(tip.Cleared()))
+			}
+		}
+	}
+}
+
+func TestAHostileProposerClosesNothingAliveByAFarDate(t *testing.T) {
+	c := newDated()
+	tip, alive := c.ledger.Tip(), c.now.Add(item.MaxLifetime)
+	c.leap(time.Hour)
+	hasty := fixture.Must(c.draft(&c.ledger, alive, nil))
+	knownbug.Expect(t, 13, c.watch.Allows(tip, hasty.Head), "voters let it close the expiry of every item that is alive")
+}
+
+func TestAnExpiryThatPassedInAnOutageIsClosedSoonAfterIt(t *testing.T) {
+	c := newDated()
+	expiry := c.now.Add(time.Minute)
+	c.leap(time.Minute)
+	knownbug.Expect(t, 13, !c.block(25*time.Second).Closed(expiry), "its story is not final 25 s after the outage")
+}
+
+func TestEachExpiryIsInACensusAfterManyFarDates(t *testing.T) {
+	c := newDated()
+	between, counted := c.now.Add(90*time.Minute), false
+	for i := range 10 {
+		ahead := time.Duration((i+1)*(i+2)/2) * time.Hour
+		c.leap(ahead)
+		counted = c.block(time.Second, expiring(c.now.Add(time.Minute))).Closes(between) || counted
+		c.leap(-ahead)
+		counted = c.block(time.Second).Closes(between) || counted
+	}
+	knownbug.Expect(t, 13, c.ledger.Tip().Closed(between) && !counted, "the hours between two spans are closed, and no census speaks for them")
 }
