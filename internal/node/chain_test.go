@@ -274,7 +274,7 @@ func TestDamagedBatchesThatNobodyElseHasAreReportedAndLeftOut(t *testing.T) {
 			w := open(t)
 			relay, _ := w.start(0, vfs.NewMem())
 			w.start(1, vfs.NewMem())
-			builder, _ := w.start(theBuilder, vfs.Default)
+			builder, _ := w.start(theBuilder, vfs.Default, undealt)
 			for height := range uint64(4) {
 				w.submit(relay)
 				w.awaitFile(builder, height+1)
