@@ -201,9 +201,15 @@ func TestALogThatCannotBeReadAtAStartIsReadLater(t *testing.T) {
 		s.start()
 	}
 	c.isolate()
-	c.await("a later round", func() bool {
-		return !slices.ContainsFunc(c.seats, func(s *seat) bool { return s.engine.latest.Load() == nil || s.round().Round <= lock.Round+1 })
-	})
+	for _, s := range c.seats {
+		c.await("it to go on without its log", func() bool {
+			if s.engine.latest.Load() == nil {
+				return false
+			}
+			r := s.round() // all three may have precommitted before the cut, and then no other round comes
+			return r.Round > lock.Round+1 || r.Step == cstypes.RoundStepCommit || r.Height > lock.Height
+		})
+	}
 	mended.Store(true)
 	c.advance(2, c.seats...)
 }
