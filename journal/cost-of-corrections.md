@@ -15,3 +15,17 @@ the mends that followed the attacks on them. There were three runs of each, alte
 
 No difference is larger than the runs' own spread. **The bench has no chain,** so it leaves out the dearest changes: notices' tags
 ([bug 18](bug-18-a-lost-batch-bars-other-items.md)), witnesses' pledges ([bug 1](bug-01-witnesses.md)) and the consensus log. Nothing was run on many machines.
+
+## With a chain
+
+2efa78f against bbf6647, on real processes: 64 relays and 4 builders, 950 items/s, a block each 2 s, for 30 s. Again three runs of each, alternately.
+
+| | before | after |
+| --- | --- | --- |
+| the wait's p99, ticks | 1.76, 1.68, 1.68 | 2.75, 1.67, 1.68 |
+| MB/s into a relay | 2.45, 2.45, 2.45 | 2.56, 2.51, 2.50 |
+| a relay's cores, apart from the prover | 0.054, 0.047, 0.047 | 0.061, 0.047, 0.051 |
+| a builder's cores | 0.215, 0.205, 0.203 | 0.231, 0.207, 0.216 |
+| seconds for which the machine's cores waited for its host | 111, 34, 40 | 209, 4, 35 |
+
+A relay takes in about 2% more, which the pieces of batches ([bug 26](bug-26-a-final-batch-is-gone.md)) would explain. The slow run after is the one whose host was busiest. This load is a twentieth of the rating.
