@@ -15,3 +15,5 @@
 No builder recorded two signatures at one step, and each chain went on. Of 2,062 disks taken as if the power had failed before a write, 321 had a lock above their tip, and each of those had its block.
 That program is not in the tree. A long halt could still lose a lock's block: see bug 93, where that is mended.
 By reading, a log that couldn't be read for 2 s at a start was taken for damaged, and written over. A test confirmed that the chain then stands for good, if it happens at every builder that has a locked block. Such a file is now set aside, and is tried again whenever a block is overdue: `TestALogThatCannotBeReadAtAStartIsReadLater` halts without that.
+
+A second reviewer cut the power at each step of setting a file aside. The new file's name could reach the disk before the old one's, which lost the old records. The folder is now synced between the two: `TestALogThatIsSetAsideOutlivesAnErrorAndAPowerLossAtEveryStep`.

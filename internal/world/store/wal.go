@@ -90,10 +90,10 @@ func (w *WAL) setAside(height uint64) error {
 		last, _ = strconv.Atoi(strings.Split(names[len(names)-1], ".")[1])
 	}
 	name := fmt.Sprintf("%020d.%09d%s", height, last+1, walSuffix)
-	if err = w.dir.fs.Rename(w.dir.join(walName(height)), w.dir.join(name)); errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if err = w.dir.fs.Rename(w.dir.join(walName(height)), w.dir.join(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return err
+	return w.dir.sync() // before the old name goes to another file
 }
 
 // Replace durably makes these all of a height's records, but for any that the last Read failed on. The old ones stay until the new are whole.

@@ -73,6 +73,43 @@ func TestTheConsensusLogOutlivesAnErrorAndAPowerLossAtEveryStep(t *testing.T) {
 	}
 }
 
+func TestALogThatIsSetAsideOutlivesAnErrorAndAPowerLossAtEveryStep(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for failing, steps := 1, 1; failing <= steps; failing++ {
+		disk, l, unreadable := vfs.NewCrashableMem(), logged{}, false
+		steps = 0
+		faulty := beforeEachWrite(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if unreadable && op.Kind == errorfs.OpOpen {
+				return syscall.EMFILE
+			}
+			return nil
+		})), func(errorfs.Op) error {
+			if !unreadable {
+				return nil
+			}
+			for range 8 {
+				l.wantAfterPowerLoss(t, disk, rng)
+			}
+			if steps++; steps == failing {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		w := fixture.Must(OpenWAL(faulty, "/consensus"))
+		l.work(w)
+		unreadable = true
+		if _, err := w.Read(1); err == nil {
+			t.Fatal("the log could be read")
+		}
+		later := [][]byte{[]byte("later")}
+		if w.Replace(1, later) != nil && w.Replace(1, later) != nil {
+			t.Fatalf("an error at step %d failed two writes", failing)
+		}
+		l[1] = append(l[1], later...)
+		l.wantAfterPowerLoss(t, disk, rng)
+	}
+}
+
 func TestDamageCostsTheConsensusLogOneRecord(t *testing.T) {
 	disk, l := vfs.NewMem(), logged{}
 	w := fixture.Must(OpenWAL(disk, dir))
