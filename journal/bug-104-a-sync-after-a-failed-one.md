@@ -9,3 +9,5 @@
 **Test.** `TestAnItemThatARestartFindsIsDurableThoughItsFirstSyncFailed`, in `internal/world/store`, on a disk in memory that behaves so. No real failing disk was tried.
 
 **Cost.** After a kill, a start writes the last group of each open file once more. A full disk that copies on write refuses that write, and there the start still goes by the sync alone, since a relay must be able to start on a full disk.
+
+**Attacked** by someone who did not write it, by reading only. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `TestItemsThatWereDeletedBeforeTheirStoriesWereSavedCountAsDamage`, in `internal/world/store`.
 
 **Cost.** None.
+
+**Attacked** by someone who did not write it, by reading only. Nothing was found.

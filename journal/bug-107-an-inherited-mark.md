@@ -8,4 +8,6 @@
 
 **Test.** `TestASeatsNextHolderDoesNotAnswerForTheLastOnesRivals`, in `internal/protocol/pool`. It shows the rule; no run has shown an item that was late for this.
 
-**Cost.** A hostile successor, which the builders have admitted, can surprise them with rivals twice, and not once.
+**Cost.** Each new key lets a hostile seat surprise the builders with rivals twice more. A member can take one by itself, at the pace of [bug 88](bug-88-requests-wait.md), until the builders remove it.
+
+**Attacked** by someone who did not write it, by reading. The cost had left out a member's own change of key. That still clears the mark, since it is also how an owner shuts out a thief.

@@ -9,3 +9,5 @@
 **Test.** `TestABuilderStopsThoughItsProverHangsInTheMiddleOfAVote`, in `internal/node`.
 
 **Cost.** None. A prover that is embedded in the process can't be ended so.
+
+**Attacked** by someone who did not write it, who read it and ran its test under the race detector. Nothing was found.

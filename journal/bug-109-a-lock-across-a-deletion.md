@@ -9,3 +9,5 @@
 **Test.** `TestADiskThatHangsOverADamagedFileHoldsUpNoQuestion`, in `internal/world/engine/validator`.
 
 **Cost.** None.
+
+**Attacked** by someone who did not write it, who read it and ran its test under the race detector. Nothing was found.

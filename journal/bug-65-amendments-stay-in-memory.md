@@ -9,3 +9,5 @@
 **Test.** `TestAmendmentsThatAreOnTheDiskLeaveMemory`, which was expected to fail before, and `TestAmendmentsAreServedFromTheDiskAndAnUnreadableOneIsNoOffence`.
 
 **Cost.** One read of the disk for each amendment that is served. A node whose file is damaged serves that amendment again only after a restart, when it fetches it anew. The disk still grows by up to 9 MB a day under that attack, as before: a node that joins from genesis needs every certificate.
+
+**Attacked** by someone who did not write it, by reading only: when a certificate is released, who reads it afterwards, and what a failed read does. Nothing was found.

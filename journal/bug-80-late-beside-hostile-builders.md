@@ -18,3 +18,5 @@ Several seeds that were put down to this bug are [bug 81](bug-81-censored-all-ro
 - Doubting both of a relay's builders early, as bug 81 now does for an only one: 20 late pairs on the first seed, and not 127. But it hangs up on honest builders, and made `a-delay-teaches-a-wrong-time` and `seed-3000803-paused-relay-leaves` late.
 
 **What is left.** In the pair that we traced, the delay began while the segment was on its way, and the builder then needed a Have, a Want and an Export of half a second each. **Left to try:** push a stray's segment to the builders whose Haves lack it.
+
+**Attacked** by someone who did not write it, who ran the six seeds on the code before and after, and got the same figures. Every seed has under half as many late pairs. The worst pair is later on four seeds, by 0.1 to 1.6 ticks, and none is uncovered. The fix stays.

@@ -25,3 +25,5 @@ We did not keep it. Relays also leave honest builders, in every long cut or halt
 **What is left.** An item may wait a tick for its segment, the verdict takes 3.7, and a link and an export up to 2.5. So even one censor can cost over 7 ticks, however many builders are dialled then. One that makes its round trip look longer than a tick puts the verdict off to 4.4.
 A relay with two hostile builders gains nothing, and one that restarts gets no vouchers for its old segments, and waits for a block to pass them over. `a-lane-of-censors`, `an-idle-relay-learns-too-late`, `seed-3000350-idle-and-surrounded` and `a-censored-relay-restarts` are in `scenarios/open`.
 **Left to try:** vouch for a segment as it comes, and not when its row is due; show the column to a third of the builders two at a time, as soon as a second one is left.
+
+**Attacked** by someone who did not write it, with pauses of all 64 relays and 7 builders for 3 s, and of the builders for 1.3 s, on two seeds each. No item was late, and the busiest builder had at most one feed more than before the fix. A builder that lies about its round trip was not run.

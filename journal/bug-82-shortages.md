@@ -18,3 +18,6 @@ Muting for 8 ticks only: each return to exports fills the line again, and shows 
 - `a-builder-too-thin-for-the-exports`: the others' exports alone are more than its line carries, and it has no way to refuse them. **Left to try:** say that it is not ready, which the targets allow; or unsubscribe from builders, and take one patch a tick.
   Of the first 40 seeds of the search's `wide` family, 28 and 35 fail, as they did before these changes. In each, one builder has a line of 25 and 12 Mbit/s. They have not been traced.
 - `seed-3045076-starved-relays-are-late`: relays that are starved as an overload begins accept more than they deliver in time. It has not been traced.
+- `builders-short-upwards-for-longer`: an uplink that is short for over 20 s fills again at each return to exports. **Left to try:** return to one builder at a time.
+
+**Attacked** by someone who did not write it, who found that last case. With uplinks short for 68 s, three seeds of six fail, with 158 pairs late or uncovered. Before the fix four did, with 2,198.

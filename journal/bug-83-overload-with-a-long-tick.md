@@ -10,3 +10,5 @@
 
 **Cost, and what is left.** Two of those at 3 s now have 126 and 134% in their first window, which repaying too much had hidden. News of an overload takes two ticks, and its first 5 s are then over.
 A later window may not fall under 90% to make up for that. `scenarios/open/an-overload-outruns-a-long-tick.toml` shows it. **Left to try:** with a long tick, a calm's spare that builders lend, in place of one that each relay holds.
+
+**Attacked** by someone who did not write it, with 16 overloads at ticks of 1 to 3 s. Twelve were under 90% before the fix. Two of those twelve are now over 125% in one window, and the other 14 pass. So no overload fails that passed before, and the fix stays.

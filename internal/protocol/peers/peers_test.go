@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
@@ -230,6 +231,19 @@ func TestAStandbyIsTakenAsAnInputWhileItIsStranded(t *testing.T) {
 			t.Errorf("with all stranded (%v), the inputs are %v, and not %v", stranded, n.inputs(), usual)
 		}
 	}
+}
+
+func TestPeersThatAlwaysSayTheyAreStrandedLeaveRoomForOneThatIs(t *testing.T) {
+	n := newNode()
+	standbys := slices.DeleteFunc(slices.Clone(n.Linked()), func(p *peers.Peer) bool { return p.Subscribed || !p.IsRelay() })
+	slices.SortFunc(standbys, func(a, b *peers.Peer) int { return a.Rank.Compare(b.Rank) })
+	for _, p := range standbys[:3] { // two liars, and in the end an honest one
+		n.beat(p, &wire.Beat{Wanted: true, Stranded: true})
+		for range 10 {
+			n.pass(set.DefaultTick)
+		}
+	}
+	knownbug.Expect(t, 75, !standbys[2].Subscribed, "the inputs are %v, and relay %d is stranded", n.inputs(), standbys[2].Node)
 }
 
 func TestARelayIsStrandedWhenThoseThatTookItsProofsAreQuiet(t *testing.T) {
