@@ -13,6 +13,7 @@ var (
 		{name: "stale-censor", compose: censorLate, rewrite: reassure, prompt: true},
 		{name: "no-word", compose: censor, rewrite: discourage, prompt: true},
 		{name: "empty-set", compose: censorAll, rewrite: reassure, prompt: true},
+		{name: "a-fifth", compose: censorMost, rewrite: reassure, prompt: true},
 	}
 )
 
@@ -31,6 +32,11 @@ func censorLate(a *author) []proof.Aggregate {
 // censorAll proves the empty set, in time. A relay that hears only such inputs holds nothing by which to find them behind.
 func censorAll(a *author) []proof.Aggregate {
 	return []proof.Aggregate{a.cfg.fold(set.Set{}, a.honest.Cutoff, nil)}
+}
+
+// censorMost proves the columns of one origin in five, and no victim's. The network then seems busy, but within its rating.
+func censorMost(a *author) []proof.Aggregate {
+	return []proof.Aggregate{a.cfg.without(a.honest, func(n set.Name) bool { return n.Origin%5 != 1 || a.victims.has(n) })}
 }
 
 // reassure tells each peer that its segments have come, and are being passed on.

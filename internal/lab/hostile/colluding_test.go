@@ -76,6 +76,7 @@ var signs = map[string][]string{
 	"no-word":      {"others offered"},
 	"stale-censor": {"others offered"},
 	"empty-set":    {"no rows"},
+	"a-fifth":      {"others offered"},
 
 	"altered":     {"uninvited", "out of place"},
 	"misdirected": {"uninvited", "out of place"},
