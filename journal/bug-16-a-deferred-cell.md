@@ -9,3 +9,5 @@
 **Tests.** `TestADeferredCellIsAskedForOnceItsOriginNoLongerWaits`, `TestAnExportEndsADeferral`, and `scenarios/regressions/a-deferred-cell-is-never-asked-for.toml`.
 
 **Cost.** A segment that is still beyond its credit may be sent between builders more than once.
+
+**Attacked.** Someone who did not write it ran the scenario with two shards, and with a builder that restarts just after the disks are lost. Both passed.

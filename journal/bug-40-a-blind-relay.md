@@ -11,6 +11,9 @@ To believe two would be quicker, but two hostile builders could then throttle a 
 
 **Cost.** A round of links, in which the relay stays open. Hostile builders can make a relay in an idle network look for a second one.
 
-**Left.** By reading, peers that all show the relay just over a tenth of the rating still hide the rest, and so does one hostile builder among its own, beside such peers. No attack plays those.
+**Attacked, and still open.** Someone who did not write it got round the fix in two ways, each an expected failure in `scenarios/open`. No honest item was late or expired in either.
 
-**Attacked.** Someone who did not write it read the fix, and found no more than is left above. No new attack was run.
+- The peers show the relay a fifth of the origins, which is over a tenth of the rating. The network accepted 141% (`peers-show-a-fifth-of-an-overload`).
+- They prove the empty set, and one builder of four reports credit to spare: 142% (`a-builder-reassures-a-blind-relay`).
+
+No cure has been tried. Left to try: heeding builders whenever the relay sees no overload itself, and not letting one builder's denial end the warnings of a third.

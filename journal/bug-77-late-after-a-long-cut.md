@@ -13,3 +13,6 @@ More pulls in all, with still two on a link, cured neither scenario. Five on eve
 
 **Still open.** A node's other waits are in ticks too, and some must be, since a peer proves only once in each. Among hostile peers, a relay with a tick of 3 s took 27 s to return: `scenarios/open/mute-peers-at-a-long-tick.toml`.
 A backlog that is larger, or on fewer links, is still late: that is [bug 15](bug-15-a-backlog-is-no-flood.md).
+
+**Attacked.** Someone who did not write it added a cut of 16 s to `builders-on-thin-lines`. After the heal 132 of 84,602 pairs were late and 23 never covered, the worst at 7.95 ticks; at 24b9e9e it was 37, 24 and 7.33.
+Nothing expired. Other changes lie between the two, so the extra pulls may not be the cause.

@@ -24,3 +24,6 @@ A hostile builder is forgiven if the four that its relay tries next are all unre
 
 **Still open.** After a long cut, with hostile relays, the backlog itself makes builders late with their vouchers. Most relays then leave, and a builder has up to 280 handshakes a second for some seconds, and 100 after that.
 New items are late meanwhile: see [bug 15](bug-15-a-backlog-is-no-flood.md). `scenarios/slow/sharded-long-cut.toml` needs 4,000 relays, so CI has no test of that.
+
+**Attacked.** Someone who did not write it simulated 256 relays and 10 builders, where the ration applies: three builders cut off beside two censored relays; and all builders down, one back, and a tenth of the relays restarted.
+Both passed. The test of forgiveness fails without it. No test failed without the bound on the rate of links, so one was added: 54 far links in 20 s without it, and 22 with.

@@ -44,7 +44,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [37](bug-37-key-not-synced.md) | `keygen` handed out a public key before the secret was synced | closed |
 | [38](bug-38-removed-while-cut-off.md) | a relay that was removed while cut off | open, in whole or part |
 | [39](bug-39-two-processes-one-key.md) | two processes with one key both accepted | open, in whole or part |
-| [40](bug-40-a-blind-relay.md) | a relay whose peers proved the empty set could not see an overload | closed |
+| [40](bug-40-a-blind-relay.md) | a relay whose peers proved the empty set could not see an overload | open, in whole or part |
 | [41](bug-41-items-that-no-block-can-include.md) | relays accept items that no block can include | open, in whole or part |
 | [42](bug-42-backdated-batches.md) | a batch could be dated 5 s back | open, in whole or part |
 | [43](bug-43-stale-builder.md) | a builder that was behind denied what was final | closed |
