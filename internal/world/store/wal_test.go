@@ -102,8 +102,10 @@ func TestALogThatIsSetAsideOutlivesAnErrorAndAPowerLossAtEveryStep(t *testing.T)
 			t.Fatal("the log could be read")
 		}
 		later := [][]byte{[]byte("later")}
-		if w.Replace(1, later) != nil && w.Replace(1, later) != nil {
-			t.Fatalf("an error at step %d failed two writes", failing)
+		for failures := 0; w.Replace(1, later) != nil; failures++ {
+			if failures > 0 {
+				t.Fatalf("an error at step %d failed two writes", failing)
+			}
 		}
 		l[1] = append(l[1], later...)
 		l.wantAfterPowerLoss(t, disk, rng)
