@@ -10,4 +10,5 @@
 
 **Cost.** A page that fails twice and would have been read later is given up. Any other error, and a file that can't be opened, still stop the start.
 
-**Attacked.** Someone who did not write it made every read fail, as when a disk is away for a moment. The fix took that for damage to every file: a relay started with none of its items, and a builder was told that a sound batch was corrupt. Both delete what is damaged. Now a file of which nothing reads is damage only if another beside it does read, and otherwise the error is passed on, as before: `TestADiskThatReadsNothingIsNotTakenForDamage`. An outage that spared a cached file or page still passed for damage. So the disk must now also sync a byte, before and after the pages are read again, which no cache can do for it: `TestAnOutageThatSparesWhatIsCachedIsNotTakenForDamage`. A bad sector on a disk that takes no write therefore stops the start, and nothing is deleted.
+**Attacked.** Someone who did not write it made every read fail, as when a disk is away for a moment. The fix took that for damage to every file: a relay started with none of its items, and a builder was told that a sound batch was corrupt. Both delete what is damaged. Now a file of which nothing reads is damage only if another beside it does read, and otherwise the error is passed on, as before: `TestADiskThatReadsNothingIsNotTakenForDamage`. An outage that spared a cached file or page still passed for damage. So the disk must now also sync a byte, before and after the pages are read again, which no cache can do for it: `TestAnOutageThatSparesWhatIsCachedIsNotTakenForDamage`.
+Another found that this brought the bug back on a full disk, which has no room for the byte. There the empty file and its folder are synced instead: `TestAFullDiskTellsAnUnreadablePageFromAnOutage`, on a disk in memory. A disk on which not even that can be done is taken to be away, and nothing is deleted.

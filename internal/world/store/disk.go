@@ -74,10 +74,14 @@ func (d folder) writeAgain(name string, data []byte, at int64) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(slices.Clone(data), at); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
+	if _, err = file.WriteAt(slices.Clone(data), at); isFull(err) {
 		err = nil
 	}
 	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
 }
 
 func (d folder) syncFile(name string) error {
@@ -157,7 +161,11 @@ func salvage(file vfs.File, path string, data []byte) error {
 
 // syncs reports whether the disk is there. A read can't show that, since the cache may answer it.
 func (d folder) syncs() bool {
-	return errors.Join(d.write(probeFile, []byte{1}), d.remove(probeFile)) == nil
+	err := d.write(probeFile, []byte{1})
+	if isFull(err) { // it still has the new file's entry to write
+		err = errors.Join(d.syncFile(probeFile), d.sync())
+	}
+	return errors.Join(err, d.remove(probeFile)) == nil
 }
 
 // isOutage tells a disk that reads nothing just now from a damaged file, which is in time deleted.

@@ -107,3 +107,24 @@ func TestAnOutageThatSparesWhatIsCachedIsNotTakenForDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullDiskTellsAnUnreadablePageFromAnOutage(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		disk := vfs.NewMem()
+		l, _ := open(t, disk)
+		logItems(t, l, 1, 4)
+		l.Close()
+		full := beforeEachWrite(withBadPage(disk, files(disk, ".items")[0], 4<<10), func(op errorfs.Op) error {
+			switch {
+			case op.Kind == errorfs.OpFileWrite:
+				return syscall.ENOSPC
+			case away && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData):
+				return syscall.EIO
+			}
+			return nil
+		})
+		if got, reports, err := recoverFrom(full); away != errors.Is(err, syscall.EIO) || !away && (err != nil || reports == 0 || len(got.Items) != 3) {
+			t.Errorf("the disk is away: %v. The start has %d items and %d reports, %v", away, len(got.Items), reports, err)
+		}
+	}
+}
