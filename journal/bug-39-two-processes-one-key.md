@@ -9,12 +9,14 @@ One that can't reach that address, as behind a NAT, has three peers call it and 
 
 **Tests.** `TestOfTwoRelaysWithOneKeyOnlyTheOneAtItsAddressAccepts`, and `TestARelayThatCannotReachItsTwinAcceptsNothing`, which failed before the peers called.
 
-**Cost.** A relay that is started beside its old process at another address refuses for up to 10 s after that has stopped. One that can't call itself makes up to six more handshakes each time, and waits for the first of those as it starts. If nobody at all can reach it at its address, a hostile peer can make it refuse.
+**Cost.** A relay that is started beside its old process at another address refuses for up to 10 s after that has stopped. One that can't call itself makes up to six more handshakes each time, and waits for the first of those as it starts.
 
 **Still open.** The address must tell them apart. `TestOfTwinsThatTheirAddressDoesNotTellApartOnlyOneAccepts` is expected to fail.
 
-- If it leads each side of a cut to its own twin, each sees just what a lone relay sees in that cut, where it must accept. No fix is possible that keeps that promise.
+- If it leads each side of a cut to its own twin, each sees just what a lone relay sees in that cut, where it must accept. So neither can refuse. Left to try: one that finds its name taken puts its items in a new segment, for which it must have kept their proofs.
 - If it leads to neither, both accept. To refuse then would stop every relay that takes no calls.
 - If it moves to a new process, the old one accepts until its next call, which comes when it loses a link, and at most every 10 s. For the new one to wait out a lease would delay every start.
 
-**Attacked.** Someone who did not write it read the first fix and ran its tests, and found that one failed call ended the refusal.
+The fix has a fault of its own. If nobody at all can reach a relay at its address, one hostile peer's word makes it refuse: `TestNoPeerMakesARelayThatTakesNoCallsBelieveInATwin` is expected to fail. That loses no item, as the old bug did. Left to try: the peer shows something that the twin has signed.
+
+**Attacked.** Someone who did not write it read the first fix and ran its tests, and found that one failed call ended the refusal. Another read the second, and wrote the test of the peer that lies.

@@ -1,12 +1,17 @@
 package p2p
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 func TestARestartIsNoTwinButARunThatComesBackIs(t *testing.T) {
@@ -49,4 +54,36 @@ func TestANodeThatCallsItsOwnAddressFindsItsTwin(t *testing.T) {
 			t.Fatal("they did not both notice")
 		}
 	}
+}
+
+func TestNoPeerMakesARelayThatTakesNoCallsBelieveInATwin(t *testing.T) {
+	w := newNetwork(t)
+	h := w.start(0, func(c *Config) {
+		c.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if address == w.genesis.Member(0).Address {
+				return nil, errors.New("no route")
+			}
+			return DialTCP(ctx, address)
+		}
+	})
+	liar := w.start(1, func(c *Config) { c.Listener = listen(t) })
+	go func() {
+		for raw, err := w.listeners[1].Accept(); err == nil; raw, err = w.listeners[1].Accept() {
+			defer raw.Close()
+			go func() {
+				if c, err := liar.handshaker.inbound(t.Context(), raw, func(string) error { return nil }, liar.offers); err == nil && c.service == callBackService {
+					_, _ = c.stream.Write(bytes.Repeat([]byte{1}, len(run{})))
+				}
+			}()
+		}
+	}()
+	h.Dial(1)
+	w.expect(h, Up)
+	h.SeekTwin()
+	for deadline := time.Now().Add(patience); h.Place() == Unsure; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it came to no finding")
+		}
+	}
+	knownbug.Expect(t, 39, h.Place() == Displaced, "one peer's lie has it refuse every item")
 }
