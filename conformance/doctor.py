@@ -201,6 +201,14 @@ def an_early_expiry(record, facts):
 
 
 @caught_by(stories.stories_are_true)
+def an_item_given_up_after_the_relay_had_found_out(record, facts):
+    item = _calm_item(facts)
+    _change(record.submissions, item, answer=item.answer | {"state": "undecided"})
+    _tell(record, item, after=1, state="covered")
+    _tell(record, item, after=2, state="undecided")
+
+
+@caught_by(stories.stories_are_true)
 def a_false_height(record, facts):
     _tell(record, _calm_item(facts), after=1, state="included", height=1)
 

@@ -59,17 +59,17 @@ def stories_are_true(facts):
     """a story has the item's ID and expiry, never expires early, and agrees with the chain"""
     for stories in _told(facts).values():
         for story in stories:
-            if story.status == 200 and (lie := _lie(facts, story)):
+            if story.status == 200 and (lie := _lie(facts, story, stories)):
                 yield f"{_where(facts, story)}: {lie}: {story.answer}"
 
 
-def _lie(facts, story):
+def _lie(facts, story, stories):
     answer, batch, expiry = story.answer, facts.inclusion.get(story.id), facts.sent[story.id][0].expiry
     if (answer["id"], answer["expiry_ms"]) != (story.id, expiry):
         return "it is of another item"
     if answer["state"] == "included":
         return None if answer["height"] == (batch.height if batch else facts.unseen.get(story.id)) else "the chain disagrees"
-    if answer["state"] in ("expired", "undecided") and story.answered + CLOCK_SLACK < expiry and not _finding_out(facts, story):
+    if answer["state"] in ("expired", "undecided") and story.answered + CLOCK_SLACK < expiry and not _finding_out(facts, story, stories):
         return "it expired early"
     if answer["state"] == "expired" and (batch or story.id in facts.unseen or not answer["final"] or not facts.record.chained):
         return "it is expired without the chain's verdict"
@@ -78,11 +78,12 @@ def _lie(facts, story):
     return None
 
 
-def _finding_out(facts, story):
-    """Whether it is of an item that a relay took as undecided, as it may for a horizon after its start."""
+def _finding_out(facts, story, stories):
+    """Whether it is of an item that a relay took as undecided, as it may for a horizon after its start, and has told nothing else of since."""
     return facts.record.chained and story.answer["state"] == "undecided" and not story.answer["final"] and any(
         s.relay == story.relay and s.status == 200 and s.answer["state"] == "undecided" and s.sent <= story.answered
         and any(life.start <= s.answered and s.sent <= life.start + HORIZON for life in facts.lives[s.relay])
+        and not any(s.answered < t.sent and t.answered < story.sent and t.status == 200 and t.answer["state"] != "undecided" for t in stories)
         for s in facts.sent[story.id])
 
 

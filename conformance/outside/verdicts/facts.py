@@ -147,13 +147,16 @@ class Facts:
         return any(s.node == life.node and life.start < s.sent < life.end and s.said["disk_damage"] for s in self.r.statuses)
 
     def alive(self, s, time):
-        """Whether an item had yet to expire, by the clock and by the chain. Promise 3 bounds how far ahead a batch may be dated."""
-        return time + SLACK < s.expiry and not any(s.expiry <= key[1] <= at + 2 * TICK and at <= time + EVENT_LAG for key, at in self.heard.items() if key in self.stands)
+        """Whether an item had yet to expire, by the clock and, if no batch has it, by the chain. Promise 3 bounds how far ahead a batch may be dated."""
+        return time + SLACK < s.expiry and (s.id in self.included or not any(
+            s.expiry <= key[1] <= at + 2 * TICK and at <= time + EVENT_LAG for key, at in self.heard.items() if key in self.stands))
 
-    def took_undecided(self, relay, item, time):
-        """Whether a relay had just started, and took an item without knowing if a batch has it."""
-        return any(s.node == relay and s.status == 200 and s.said["state"] == "undecided" and s.sent <= time and s.sent < self.life(relay, s.answered).start + HORIZON
-                   for s in self.sent[item])
+    def finding_out(self, story, stories):
+        """Whether a relay had just started, took an item without knowing if a batch has it, and has told nothing else of it since."""
+        return bool(self.interval) and any(
+            s.node == story.node and s.status == 200 and s.said["state"] == "undecided" and s.sent <= story.answered and s.sent < self.life(s.node, s.answered).start + HORIZON
+            and not any(s.answered < t.sent and t.answered < story.sent and t.status == 200 and t.said["state"] != "undecided" for t in stories)
+            for s in self.sent[story.key])
 
     def final_since(self, item):
         return self.final.get(self.included.get(item), NEVER)

@@ -68,7 +68,7 @@ def stories(j):
                 j.seen[39] += 1
             if state in ("404", "lost") and not old and ack.answered < a.sent:
                 yield Miss(39 if a.sent > ack.expiry + 120_000 else 8, f"{state} {j.state_of(relay, a.sent)}", what)
-            over = state == "expired" or state == "undecided" and not j.took_undecided(relay, item, a.answered)
+            over = state == "expired" or state == "undecided" and not j.finding_out(a, answers)
             if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, ack.expiry) or over and a.answered + SLACK < ack.expiry):
                 yield Miss(32, "another item, or expired early", what)
             if state == "included" and (key and key[0] != a.said["height"] or not key and (a.said["height"], j.chain.get(a.said["height"])) in j.batches):
