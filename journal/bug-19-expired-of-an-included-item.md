@@ -1,4 +1,4 @@
-# Bug 19: `expired` was said of included items
+# Bug 19: `expired` was said of included items (partly fixed)
 
 **How it showed.** After a restart, a pause or a cut, a relay said `expired` of items that had been final for minutes. A resend near the expiry was told to sign again, which pays twice. On an old or empty disk a relay said `expired`, `lost` or 404 of items that it had told as included. After a long absence and a rolling restart of the builders, some stories never ended.
 
@@ -14,9 +14,12 @@
 - An old head in an answer comes with a trail of hashes: see [bug 97](bug-97-a-replaced-batch-ends-a-story.md).
 
 **Tests.** In `relay`: `TestAnItemIsExpiredOnlyByTheChainsVerdict`, `TestNoRelayTellsAClientToSignAnIncludedItemAgain`, `TestABuilderNeverSaysExpired`, `TestStoriesEndAfterALongAbsenceThoughTheBuilderHasRestarted` and `TestARelayOnAnOldOrEmptyDiskCatchesUpBeforeItAnswers`. Also `TestAWipedRelayAsksABuildersDiskBeforeItDeniesAnItem` in `node`, and `TestAVerdictOfFormerBuildersComesWithATrailOfHashes` in `follower`. Against liars: `TestNoBuilderMakesAWipedRelayDenyAnIncludedItem`, `TestNoPeerMakesAWipedRelayDenyAnIncludedItem`, `TestADenialThatIsHeldBackCountsOnlyIfNoBatchHasComeSince`, `TestAWipedRelayThatLacksTheNoticeDoesNotCallAnIncludedItemPending` and `TestAWipedRelayDoesNotCallPendingAnItemThatAnotherShardHadIncluded`. The audit and conformance have lost their excuses.
-`conformance/outside/run resends relay-long-away relays-forget` shows it no more. That check, and conformance, now allow `undecided` before the expiry, only of an item that a relay which had just started took as that.
+`conformance/outside/run resends relay-long-away relays-forget` shows it no more. That check, and conformance, now allow `undecided` before the expiry, only of an item that a relay which had just started took as that, and until it has said anything else of it.
 
 **Cost.** A new state, another code for late items, and new fields in Inquiry and Verdict. In a relay's first 13 minutes a 404 takes about a tick. A restarted relay says 503 of its open stories unless over a third of the builders have caught up and can be reached. A search that finds an item absent is made by every builder, where it was made by one, and its answer has up to 22 bytes for each of a quorum; many relays restarting at once were not timed. In its first 130 s a relay answers `undecided` to new items too, until the builders have answered; with shards it does so for each item that expires no later than one included before its start. A builder keeps 790 s of batches at least, where it kept 260: 5.5 GB at the rated load, below the default. Inquiries may take half of one of its cores. To make a census again reads 130 s of batches; that was not timed at the rated load.
+
+**Still open.** A wiped relay that lacks the tags answers `undecided` to a resend of an item that it had told as included. That is true, and tells nobody to sign again. But it answers before it has caught up, and the outside check counts it against promise 31: `TestAWipedRelayThatLacksTheNoticeCatchesUpBeforeItAnswersAResend` is expected to fail.
+It can't tell that item from a new one, which it must take even if it reaches no builder. Left to try: holding the answer for a search for as long as its deadline allows, which would leave only relays that no builder answers.
 
 **Attacked.** Someone who did not write it found these.
 
@@ -24,6 +27,8 @@
 - A peer that answered one doubt of each inquiry was never left, so stories ended one a tick. Another is now asked: `TestAPeerThatDolesOutVerdictsIsNotTheOnlyOneAsked`.
 - A hostile builder or peer could make a restarted relay deny an included item, and one that lacked a notice called it `accepted`. The denials and `undecided` above mend those.
 - [A replaced batch could end a story wrongly](bug-97-a-replaced-batch-ends-a-story.md), and [a crowded bucket could keep one from ending](bug-98-a-crowded-bucket.md).
+- Another found that a wiped relay which started cut off still answered `accepted` to a resend, if the item's batch was dated after its start. Its peers had let the segment go, and it read only earlier notices for tags. It now reads them up to the last that has a segment of its own which this life never had: `TestAWipedRelayThatStartsCutOffDoesNotCallPendingAnItemThatWasIncludedMeanwhile`. While it lacks that notice it says what a relay that had kept its disk would.
+- Both checks excused an early `undecided` for the rest of the item's life, even after the relay had said `covered`. They no longer do.
 
 What a relay says of the items of a batch that every builder has lost goes with [bug 26](bug-26-a-final-batch-is-gone.md).
 

@@ -23,7 +23,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [16](bug-16-a-deferred-cell.md) | a deferred cell was never asked of another builder | closed |
 | [17](bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | closed |
 | [18](bug-18-a-lost-batch-bars-other-items.md) | a lost batch barred up to 130 s of items that were never in it | open, in whole or part |
-| [19](bug-19-expired-of-an-included-item.md) | `expired` was said of included items | closed |
+| [19](bug-19-expired-of-an-included-item.md) | `expired` was said of included items | open, in whole or part |
 | [20](bug-20-verify-asks-one-question.md) | `verify` let the file choose the question | closed |
 | [21](bug-21-roster-request-decodes-to-gigabytes.md) | a stranger's request took gigabytes | closed |
 | [22](bug-22-turns-in-a-row.md) | builders whose turns were in a row held up the chain | closed |

@@ -83,7 +83,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r.gate = credit.NewGate(r.ledger, r.seat.Origin)
 	r.intake = newIntake(recovered)
 	r.recovering, r.absent = &recovered, make(map[item.ID]time.Duration)
-	r.earlier = recovered.Names
+	r.earlier, r.released = recovered.Names, make(map[set.Name]bool)
 	r.stories.restore(recovered.Stories)
 	return r
 }

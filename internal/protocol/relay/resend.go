@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // The answer to a submission is a story too, and the item may be one that an earlier life saw included. New items
@@ -18,6 +19,7 @@ import (
 type hindsight struct {
 	peak      uint64 // no higher batch was final then
 	peakKnown bool
+	released  map[set.Name]bool // its own segments that this life has had, and let go
 }
 
 func (h *hindsight) notePeak(height uint64) {
@@ -31,7 +33,7 @@ func (r *Relay) looksBack() bool {
 	return r.cfg.Genesis.BlockInterval() > 0 && r.mesh.Steady()-r.startedAt <= chain.Horizon
 }
 
-// earlierNotices lists those that the relay has of the batches from before its start that could include an item.
+// earlierNotices lists those that the relay has of the batches that could include an item, from before its start or up to the last that it missed.
 // It is blind if they are not all of those, or have only its own shard's tags, or it doesn't know the time.
 func (r *Relay) earlierNotices(body item.Body) (notices []*chain.Notice, blind bool) {
 	if !r.unsure(body.ID()) {
@@ -41,10 +43,16 @@ func (r *Relay) earlierNotices(body item.Body) (notices []*chain.Notice, blind b
 		return nil, blind
 	}
 	f, expiry, past := r.mesh.Follower(), body.Expiry(), r.hindsight
-	for _, n := range f.AllKept() {
-		if r.sealedSinceStart(n) {
-			past.notePeak(n.Height() - 1)
+	kept := f.AllKept()
+	if i := slices.IndexFunc(kept, r.sealedSinceStart); i >= 0 {
+		past.notePeak(kept[i].Height() - 1)
+	}
+	for _, n := range kept {
+		if past.peakKnown && n.Height() > past.peak && r.missed(n) {
+			past.peak = n.Height()
 		}
+	}
+	for _, n := range kept {
 		if (!past.peakKnown || n.Height() <= past.peak) && expiry <= n.Head.LastExpiry {
 			notices, blind = append(notices, n), blind || !n.Settlement.Whole()
 		}
@@ -55,6 +63,15 @@ func (r *Relay) earlierNotices(body item.Body) (notices []*chain.Notice, blind b
 	}
 	above := f.Kept(lacked + 1)
 	return notices, blind || !past.peakKnown || lacked > 0 && (above == nil || expiry <= above.Head.LossBelow().Until)
+}
+
+// missed reports whether a notice has a segment of the relay's that this life never had. One that starts
+// cut off gets back only what is still live when it links, and a batch may have settled the rest since the start.
+func (r *Relay) missed(n *chain.Notice) bool {
+	return slices.ContainsFunc(n.Settlement.Rows(), func(row chain.SettledRow) bool {
+		name := row.Cell(r.seat.Origin)
+		return row.Shard == r.seat.Shard && row.Origins.Has(r.seat.Origin) && !r.released[name] && r.mesh.Live(name) == nil
+	})
 }
 
 // seeksPeak reports whether only the builders can tell how high the chain was at the start.

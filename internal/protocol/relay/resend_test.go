@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -156,4 +157,39 @@ func TestARelayOnAnOldDiskCallsNoIncludedItemPendingBeforeItIsReady(t *testing.T
 			t.Errorf("after %d ticks the answer is %+v", ticks, a.Story)
 		}
 	}
+}
+
+func TestAWipedRelayThatStartsCutOffDoesNotCallPendingAnItemThatWasIncludedMeanwhile(t *testing.T) {
+	s := newSaga(t)
+	accept(t, s.Stage, 0, s.Body(1))
+	s.Ticks(4)
+	s.Kill(0)
+	s.Nodes[0].Disk = core.Recovered{}
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if dial, ok := e.(core.Dial); ok && (from == 0 || dial.Peer == 0) {
+			s.Post(from, core.DialFailed{Peer: dial.Peer})
+			return nil
+		}
+		return e
+	}
+	s.Start(0)
+	s.Ticks(6)
+	s.blocks(6)
+	s.Intercept = nil
+	s.blocks(12)
+	if a := s.resend(s.Body(1)); a.Story.State != core.StateIncluded || a.Story.Height != s.included[s.Body(1).ID()] {
+		t.Errorf("the item is in batch %d, and the answer is %+v, %v", s.included[s.Body(1).ID()], a.Story, a.Refusal)
+	}
+	if a := s.resend(s.Body(2)); a.Story.State != core.StateAccepted {
+		t.Errorf("to a new item the answer is %+v, %v", a.Story, a.Refusal)
+	}
+}
+
+func TestAWipedRelayThatLacksTheNoticeCatchesUpBeforeItAnswersAResend(t *testing.T) {
+	s := newSaga(t)
+	s.forgetting(s.Body(1), true)
+	s.starve(new(wire.Notice))
+	s.blocks(6)
+	a := s.resend(s.Body(1))
+	knownbug.Expect(t, 19, a.Refusal == nil && a.Story.State != core.StateIncluded, "the item is in batch %d, and the answer is %s", s.included[s.Body(1).ID()], a.Story.State)
 }

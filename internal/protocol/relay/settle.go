@@ -44,6 +44,9 @@ func (r *Relay) lostHeight() uint64 {
 
 // endStories looks for the notice that settled one of this relay's segments.
 func (r *Relay) endStories(s *set.Segment) {
+	if r.looksBack() {
+		r.released[s.Name()] = true
+	}
 	if n := r.mesh.Follower().Settling(s); n != nil {
 		for position, body := range s.Items() {
 			if height := n.Settlement.IncludedAt(s.Name(), position, body.Expiry()); height != 0 {
