@@ -13,3 +13,5 @@ That also serves for heads that former builders signed, and replaces the trail t
 **Cost.** A relay that has been away for over 130 s gets 232 bytes for each older block that it must pass, and the builder reads that block's notice. It keeps up to 8,192 hashes. A relay that had not seen a batch witnessed before a later notice was lost can't end a story by it.
 
 **Not chosen.** A head that commits to all before it would make the evidence shorter. But a builder that joins, or skips a lost batch, would need a snapshot to draft one.
+
+**Attacked.** Someone who did not write it read each way in which a story ends, and how hashes enter the lineage, and ran the tests. No way round it was found. It is as sound as the relay's word of what is witnessed, which [bug 45](bug-45-final-before-witnessed.md) limits.

@@ -9,3 +9,5 @@
 **Test.** `TestAVerdictSpeaksOfAnItemHoweverManyIDsAreNearIt`. Its first form failed before.
 
 **Cost.** A builder sorts each census as it drafts a block, which was not timed. The census root is another.
+
+**Attacked.** Someone who did not write it read it for gaps between the ranges, and for a leaf that could pass for an inner node, and ran the test. Nothing was found.
