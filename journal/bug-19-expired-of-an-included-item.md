@@ -28,6 +28,7 @@ It can't tell that item from a new one, which it must take even if it reaches no
 - A hostile builder or peer could make a restarted relay deny an included item, and one that lacked a notice called it `accepted`. The denials and `undecided` above mend those.
 - [A replaced batch could end a story wrongly](bug-97-a-replaced-batch-ends-a-story.md), and [a crowded bucket could keep one from ending](bug-98-a-crowded-bucket.md).
 - Another found that a wiped relay which started cut off still answered `accepted` to a resend, if the item's batch was dated after its start. Its peers had let the segment go, and it read only earlier notices for tags. It now reads them up to the last that has a segment of its own which this life never had: `TestAWipedRelayThatStartsCutOffDoesNotCallPendingAnItemThatWasIncludedMeanwhile`. While it lacks that notice it says what a relay that had kept its disk would.
+- Each case of `TestNoPeerMakes…` fails when the part of the tag or the check that stops it is taken out. `TestARelayOnAnOldDiskCallsNoIncludedItemPendingBeforeItIsReady` passes at 24b9e9e, which refuses those submissions for other reasons, and fails now if an inherited item does not wait for its search. Floods of searches were only read for, and not run.
 - Both checks excused an early `undecided` for the rest of the item's life, even after the relay had said `covered`. They no longer do.
 
 What a relay says of the items of a batch that every builder has lost goes with [bug 26](bug-26-a-final-batch-is-gone.md).
