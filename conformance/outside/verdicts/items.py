@@ -54,6 +54,8 @@ def stories(j):
     """Promises 8, 12, 25, 26, 29 to 33, 39 and 45."""
     told = j.asks["story"] + [as_story(s) for s in j.valid if s.status == 200]
     endings = defaultdict(set)
+    # A story that names a batch which was read, and lacks the item, is a miss already.
+    unrefuted = {a.key for a in j.ok("story") if a.said["state"] == "included" and (a.said["height"], j.chain.get(a.said["height"])) not in j.batches}
     for (relay, item), answers in group(sorted(told, key=lambda a: a.answered), lambda a: (a.node, a.key)).items():
         ack, final, key, since = j.acks[relay, item], None, j.included.get(item), j.final_since(item)
         for a in answers:
@@ -73,8 +75,7 @@ def stories(j):
                 yield Miss(32, "another item, or expired early", what)
             if state == "included" and (key and key[0] != a.said["height"] or not key and (a.said["height"], j.chain.get(a.said["height"])) in j.batches):
                 yield Miss(25 if a.said["final"] else 26, "a story names a batch that doesn't have the item", f"{what}; the chain has it at {key and key[0]}")
-            told_truly = item in j.told and (j.told[item], j.chain.get(j.told[item])) not in j.batches  # or else that story is a miss already
-            if state == "expired" and a.said["final"] and (key or told_truly or item in j.sealed):
+            if state == "expired" and a.said["final"] and (key or item in unrefuted or item in j.sealed):
                 yield Miss(25, "finally expired, and included", what)
             if j.interval and state not in ("included", "expired", "404") and a.said["final"]:
                 yield Miss(25, "final, with no ending", what)
