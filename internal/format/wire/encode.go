@@ -126,6 +126,9 @@ func (m *Beat) encode(w *codec.Writer) {
 	if m.Anchored {
 		clock |= clockAnchored
 	}
+	if m.Surveying {
+		clock |= surveying
+	}
 	w.Count(clock)
 	w.Int(int64(m.Lead))
 	w.Uint(m.Offers)

@@ -63,6 +63,7 @@ type Message interface{ Kind() Kind }
 const (
 	clockSure = 1 << iota
 	clockAnchored
+	surveying
 )
 
 // Beat says that the sender is alive, what it has heard, and what it wants.
@@ -76,6 +77,8 @@ type Beat struct {
 	Sure bool
 	// Anchored says that a batch has agreed with that clock, since it was started or set. It shares a byte with Sure.
 	Anchored bool
+	// Surveying, in the same byte, is a builder's for another: it takes nothing as witnessed, and has yet to hear from the relays whether anything is.
+	Surveying bool
 	// Lead is how many milliseconds the sender's wall clock is ahead of Time, if it has jumped. A builder
 	// says so only if most of its feeds' have jumped with it.
 	Lead item.Time

@@ -30,6 +30,7 @@ type counting struct {
 	givenUp []genesis.Node // relays that its operator says are gone for good
 
 	unwitnessed []sighting // oldest first
+	informed    bool       // it has something witnessed, or has surveyed the relays
 
 	layout *overlay.Layout
 	latest jury

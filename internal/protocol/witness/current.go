@@ -25,8 +25,9 @@ type report struct {
 type sighting struct{ height, tick uint64 }
 
 // noteReport dates a Beat by its echo, since one that has waited out a pause or a cut says nothing of the present.
+// Nor does that of a builder which may have forgotten the whole chain.
 func (l *link) noteReport(b *wire.Beat) {
-	if b.Echo != 0 {
+	if b.Echo != 0 && !b.Surveying {
 		l.reports = append(l.reports[max(0, len(l.reports)+1-reportsKept):], report{b.Witnessed.Height, b.Height, b.Echo.Add(b.Held)})
 	}
 }

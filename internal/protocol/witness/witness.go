@@ -128,6 +128,7 @@ func (t *Tally) Tick() {
 	default:
 		t.countRelays()
 		t.noteTip()
+		t.informed = t.witnessed != nil || t.Unsurveyed() == ""
 	}
 	maps.DeleteFunc(t.firm, func(n *chain.Notice, _ bool) bool { return t.chain.Kept(n.Height()) != n })
 	for n := t.chain.Kept(t.witnessed.Height()); n != nil; n = t.chain.Kept(n.Height() - 1) {
@@ -175,7 +176,7 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 		return
 	}
 	l := t.link(peer)
-	b.Witnessed = t.mark(t.witnessed)
+	b.Witnessed, b.Surveying = t.mark(t.witnessed), !t.informed && !t.g.IsRelay(t.self) && !t.g.IsRelay(peer)
 	for _, maker := range slices.Sorted(maps.Keys(l.passing)) {
 		b.Pledges = append(b.Pledges, l.passing[maker])
 	}

@@ -45,6 +45,7 @@ type court struct {
 	nodes    []*node
 	links    [][]genesis.Node
 	lives    byte
+	realKeys bool // simulated secrets don't depend on them
 	relays   []genesis.Node
 	builders []genesis.Node
 }
@@ -79,6 +80,9 @@ func (c *court) link(a, b genesis.Node) {
 func (c *court) start(self genesis.Node, givenUp ...genesis.Node) *node {
 	c.lives++
 	cfg := core.Config{Genesis: c.g, Self: self, Secret: vouch.SimulatedSecret(self), Random: [32]byte{c.lives, byte(self)}, AbsentRelays: givenUp}
+	if c.realKeys {
+		cfg.Secret = vouch.Secret(fixture.Key(self))
+	}
 	keys := vouch.NewKeys(cfg, 0, len(c.g.Relays))
 	if c.g.IsRelay(self) {
 		keys = vouch.NewKeys(cfg, len(c.g.Relays), c.g.Nodes())
@@ -591,6 +595,7 @@ func TestABatchThatNobodyHasCountedLeavesBuildersCurrent(t *testing.T) {
 	for _, n := range c.nodes {
 		n.tamper = func(_ genesis.Node, b *wire.Beat) { b.Echo = now }
 	}
+	c.tick(roundTicks) // the survey
 	c.setDown(true, c.relays...)
 	c.give(notice(1), c.all()...)
 	if c.tick(2 * roundTicks); c.nodes[c.builders[0]].CurrentAsOf(now) != now {
@@ -613,4 +618,44 @@ func TestBuildersThatHaveForgottenMakeNoOtherCurrent(t *testing.T) {
 			t.Errorf("it goes by builders that know %s", name)
 		}
 	}
+}
+
+func TestABuilderThatSleptThroughTheWholeChainGoesByNoneThatHasForgottenIt(t *testing.T) {
+	const now = 100_000
+	c := newCourt(6, 4)
+	paused, others := c.builders[0], c.builders[1:]
+	c.tick(roundTicks)
+	c.setDown(true, paused)
+	c.give(notice(1), slices.Concat(c.relays, others)...)
+	for _, relay := range c.relays {
+		c.link(relay, others[0])
+	}
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 1, others...)
+
+	c.setDown(true, c.relays...)
+	for _, wiped := range others {
+		c.start(wiped).tamper = func(_ genesis.Node, b *wire.Beat) { b.Echo = now }
+	}
+	c.setDown(false, paused)
+	if c.tick(roundTicks); c.nodes[paused].CurrentAsOf(now) != 0 {
+		t.Error("batch 1 has been served, and it would say that there is none")
+	}
+}
+
+func TestARelayHearsOfTheWitnessedBranchThoughTheReplacedOneChangedItsBuilders(t *testing.T) {
+	c := newCourt(3, 1)
+	agreed := c.roster
+	c.realKeys = true
+	c.amend(1, c.builders[0], fixture.Key(100).Builder("new:1"))
+	c.start(0)
+	c.give(rival(1), 0)
+	c.roster = agreed
+	for _, n := range c.all()[1:] {
+		c.start(n)
+	}
+	c.give(notice(1), c.all()[1:]...)
+	c.tick(2 * roundTicks)
+	c.wantWitnessed(t, 1, c.builders...)
+	knownbug.Expect(t, 94, !c.nodes[0].Attest(func(wire.Mark) bool { return true }), "it takes no pledge from the builder that the chain has")
 }
