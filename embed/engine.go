@@ -29,6 +29,7 @@ type Engine interface {
 	// for passing on what fails, so it must go by its arguments alone, and give the same answer everywhere.
 	Verify(id BlockID, commit []byte) error
 	// Run takes a builder's part until ctx ends. It is called once the builder has the newest block that its relays know of.
+	// If the builder has followed a branch that was replaced, ctx ends and Run is called again, perhaps at a height that it has signed.
 	Run(ctx context.Context, c *Chain) error
 }
 

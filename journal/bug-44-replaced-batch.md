@@ -11,3 +11,6 @@ To withhold all that no hash links to the tip would withhold every batch below a
 **Open.** Below a hole, a builder takes from any other whatever has a valid commit, so a hostile one can give it a replaced batch. `TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch` is expected to fail. To ask for more builders' word would give up a batch that one disk still has. A head that commits to all those before it would tell the two apart.
 
 The first two were **attacked** only by reading, by someone who did not write it, which found nothing more.
+
+The third was attacked by another. `--checkpoint` was saved as the height up to which the builder's own batches are witnessed, so by reading a builder that was long away, and needed one, kept a replaced batch below it unchecked.
+Only what the node has counted is saved now. `TestAnOperatorsCheckpointVouchesForNoBatchOnTheDisk` fails without that.

@@ -12,7 +12,7 @@ and stopped for good when it met the second. A builder that returned with the fi
 | A vote doesn't name its block's parent, so the old branch's commits were good on the new one, for blocks that could never come. | A vote is dated after the last batch, and an older one doesn't reach consensus. | `TestTheVotesOfAReplacedBranchHoldNobodyUp` |
 
 Starting again spares us an undo for the pool, the ledger, the roster and every cache. A builder only sets its batches aside, since the lowest may be the chain's, and it keeps the record of its votes.
-A relay's pledge falls, which is safe because a batch above the parting has its quorum without it.
+A relay's pledge falls only if it was for the replaced branch. That is safe because a batch above the parting has its quorum without it.
 
 Its test also showed that a relay which always got a notice after the pledges for it took nothing as witnessed. An early pledge is now looked at again: `TestARelayThatIsAlwaysBehindThePledgesStillCountsThem`.
 
@@ -29,5 +29,18 @@ Going over took 2 to 3 s, in which the node is not ready, and a request that was
   `TestABranchThatReturnsBeforeItsRivalIsWitnessedHoldsUpNeither` is expected to fail. If the old one is witnessed instead, the builders go back to it, and have signed its next heights already.
 - A builder signs nothing at a height where it has signed on the other branch. The chain waits if it needs that one, and its status says so.
 - Old votes are told by their dates, so those of builders whose wall clocks were ahead still get through.
+- A relay that has gone back below the parting takes the replaced notices again if a peer offers them first, until it has a later one of the chain's: `TestARelayThatHasGoneBackTakesTheReplacedBranchNoMore` is expected to fail.
+  Taking only heads that were sealed since its start, and their ancestors, would close that. It was not tried, since a relay would then have to pull from the top, and a peer serves each notice once.
+- A node checks pledges by its own roster. If the replaced branch changed over two thirds of the builders' keys, it never hears of the witnessed one: `TestARelayHearsOfTheWitnessedBranchThoughTheReplacedOneChangedItsBuilders` is expected to fail.
+  By reading, a relay that the replaced branch removed has called its last items `lost`, and won't start.
 
-Amendments on a replaced branch are taken back, but no test has any.
+**Attacked** by someone who did not write it. Each test fails without its mend.
+
+| how it showed | the mend | test |
+| --- | --- | --- |
+| A starting relay, on the true chain, took one old replaced notice from a peer, and went back to its last witnessed batch. That took back pledges on which builders may have served later ones. | It keeps its tip unless that leads by hashes from what was contradicted. | `TestARelayKeepsItsTipIfOnlyALowerNoticeWasReplaced` |
+| The peer could do that in each new life, for 130 s. | For that long the next life takes a notice below its tip only by its hash. It catches up one notice at a time, and takes none below one that is lost. | `TestAPeerWithAReplacedNoticeCannotSendARelayAstrayAgain` |
+| A relay with a replaced amendment could not check the chain's commits or amendments, blamed its honest peers, and never went over. | While its last amendment is unwitnessed it blames nobody for those, and goes back once it stalls. So a forger is only rested in those seconds. | `TestARelayWhoseAmendmentWasReplacedBlamesNobodyAndGoesOver` |
+
+A real relay with a replaced amendment that moved a relay went over, whether the chain had none or another (once each; the test took 34 s, and is not kept). `most-builders-forget-a-decision`, once, broke only the promise about `decided`.
+Crashes within the rollback, and a second signature after it, were attacked only by reading, which found nothing. An embedded engine is run again after one, which its documentation now says.

@@ -18,7 +18,8 @@ import (
 // So nothing in memory needs undoing. A crash on the way leaves some of the branch, which the next life finds out again.
 // A builder keeps the record of its votes, and so signs nothing until the chain has passed them.
 
-// firmFile keeps on the disk the highest batch that the node knows to be witnessed.
+// firmFile keeps on the disk the highest of its own batches that the node knows to be witnessed.
+// An operator's checkpoint is not one: what the disk has below that may be of a replaced branch.
 type firmFile struct {
 	cell    *store.Cell
 	writer  sync.WaitGroup
@@ -64,10 +65,13 @@ func (f *firmFile) close() error {
 // takeBack is for a node whose role is closed. The roster goes last, since the rest may not verify without it.
 func (n *node) takeBack() error {
 	to, err := n.protocol.Follower().Firmest(), error(nil)
-	if n.opts.Genesis.IsRelay(n.self) {
-		err = n.takeBackTip(to.Height)
-	} else {
-		err = n.takeBackBatches(to.Height)
+	switch {
+	case !n.opts.Genesis.IsRelay(n.self):
+		err = n.takeBackBatches(max(n.firm.saved.Load().Height, n.protocol.Tally().Witnessed().Height()))
+	case n.protocol.Follower().KeepsTip():
+		return n.takeBackNotices(to.Height)
+	default:
+		err = errors.Join(n.takeBackNotices(to.Height), n.takeBackTip(to.Height))
 	}
 	if err != nil {
 		return err
@@ -76,18 +80,21 @@ func (n *node) takeBack() error {
 	return n.roster.TakeBack(to)
 }
 
-// takeBackTip leaves a relay with a lower pledge than it has made. That is safe, since a batch above the parting has its quorum without it.
-func (n *node) takeBackTip(height uint64) error {
+func (n *node) takeBackNotices(height uint64) error {
 	recent, err := store.OpenBatches(n.opts.FS, filepath.Join(n.opts.Dir, "tip", "recent"))
 	if err != nil {
 		return err
 	}
-	defer recent.Close()
 	for _, above := range slices.Backward(recent.Heights()) {
 		if above > height {
 			recent.Discard(above)
 		}
 	}
+	return recent.Close()
+}
+
+// takeBackTip leaves a relay with a lower pledge than it has made. That is safe, since a batch above the parting has its quorum without it.
+func (n *node) takeBackTip(height uint64) error {
 	tip, err := store.OpenCell(n.opts.FS, filepath.Join(n.opts.Dir, "tip"))
 	if err != nil {
 		return err
@@ -135,7 +142,7 @@ func (n *node) takeBackBatches(height uint64) error {
 // nextLife returns the options for it. Clients wait at the same socket meanwhile, and a relay that was handing on goes on with that.
 func (n *node) nextLife(clients net.Listener) *Options {
 	next := n.opts
-	next.API, next.APIListener = clients.Addr().String(), nil
+	next.API, next.APIListener, next.wary = clients.Addr().String(), nil, true
 	if socket, ok := clients.(*net.TCPListener); ok {
 		if file, err := socket.File(); err == nil { // or else it listens afresh
 			next.APIListener, _ = net.FileListener(file)

@@ -250,6 +250,9 @@ func (n *node) openRole() (err error) {
 		n.protocol.Follower().Rely(*n.firm.saved.Load())
 		n.protocol.Follower().Rely(n.opts.Checkpoint)
 		n.protocol.Follower().Adopt(n.roster.Trust())
+		if n.opts.wary {
+			n.protocol.Follower().Beware()
+		}
 	}
 	n.machine = n.opts.Machine(n.protocol, cfg)
 	return nil

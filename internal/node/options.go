@@ -69,6 +69,7 @@ type Options struct {
 	Log   *slog.Logger
 
 	Seams
+	wary bool // its last life went astray
 }
 
 // Seams are where a node meets the world. Each one that is nil is the real

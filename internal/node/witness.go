@@ -83,8 +83,8 @@ func (n *node) watchChain() {
 	}
 	n.witnessed.Store(n.protocol.Tally().Witnessed())
 	n.saveRoster()
-	if n.roster.Synced() {
-		n.saveFirm(follower.Firmest())
+	if witnessed := n.witnessed.Load(); witnessed != nil && n.roster.Synced() {
+		n.saveFirm(witnessed.Head.Checkpoint())
 	}
 	n.role.follow(follower)
 }

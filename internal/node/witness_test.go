@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
@@ -273,5 +275,20 @@ func TestABuilderThatReturnsWithAReplacedBranchGoesOverToTheWitnessedOne(t *test
 	})
 	for n := 1; n <= stale; n++ {
 		w.awaitStatus("no alarm", apis[n], func(s client.Status) bool { return s.Ready && s.Chain.Fork == "" })
+	}
+}
+
+// A builder serves what it has up to that height unchecked, and a checkpoint doesn't say which branch its disk has.
+func TestAnOperatorsCheckpointVouchesForNoBatchOnTheDisk(t *testing.T) {
+	w, now := newLoneChain(t), item.TimeOf(time.Now())
+	builder, stop := w.start(theBuilder, vfs.Default, func(o *Options) {
+		o.Checkpoint = chain.Checkpoint{Height: 100, Time: now, AsOf: now, Head: item.Hash{1}}
+	})
+	w.awaitStatus("some ticks", builder, func(s client.Status) bool { return s.Ticks >= 3 })
+	stop()
+	cell := fixture.Must(store.OpenCell(vfs.Default, filepath.Join(w.folder(theBuilder), "roster", "witnessed")))
+	defer cell.Close()
+	if text := fixture.Must(cell.Load()); text != nil {
+		t.Errorf("it takes its own batches as witnessed up to %s", text)
 	}
 }

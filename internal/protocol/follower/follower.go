@@ -396,14 +396,14 @@ func (h *Follower) Checked(c Checked) Outcome {
 	}
 	c.from.asked, c.from.checking, c.from.unread = 0, false, c.unread
 	if c.err != nil {
-		return h.offence(c)
+		return h.convict(c, c.from.askedAt)
 	}
 	defer h.pull()
 	if c.unread != nil {
 		h.pullAmendment()
 		return Outcome{}
 	}
-	if h.refuses(c.notice.Head) {
+	if h.refuses(c.notice.Head) || h.shuns(c.notice.Height()) {
 		h.rest(c.from, c.from.askedAt)
 		return Outcome{}
 	}

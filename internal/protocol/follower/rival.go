@@ -42,6 +42,8 @@ type rivalry struct {
 	tornAt    uint64 // the height at which two parts of this node took different branches, or 0
 	fork      string
 	astray    string
+	keepsTip  bool
+	waryUntil uint64 // see Beware
 	evidence  string // of the last two branches that it met
 }
 
@@ -68,6 +70,30 @@ func (h *Follower) Fork() string { return h.fork }
 
 // Astray says why the node must forget all that is above Firmest and start again, or returns "".
 func (h *Follower) Astray() string { return h.astray }
+
+// KeepsTip reports whether a node that is astray has taken only lower notices of the replaced branch.
+// Its tip may then be the chain's, and builders may have served that on its pledge.
+func (h *Follower) KeepsTip() bool { return h.keepsTip }
+
+// Beware is for the life after one that went astray. For as long as the replaced notices could be of use, it takes
+// one below its tip only by its hash. Or else any peer that has kept one could send it astray again and again.
+func (h *Follower) Beware() {
+	h.waryUntil = h.ticks + uint64(chain.Horizon/h.genesis.Tick().Length())
+}
+
+func (h *Follower) shuns(height uint64) bool {
+	return h.ticks < h.waryUntil && height < h.tip.Height() && h.held(height+1) == nil
+}
+
+// convict is for what the roster shows to be false. Until its last amendment is witnessed, it may be the roster that is.
+func (h *Follower) convict(c Checked, askedAt uint64) Outcome {
+	if r := h.Roster(); h.jury == nil || r.InForceAfter(h.Firmest().Height+1) == r.Number() {
+		return h.offence(c)
+	}
+	h.spurn()
+	h.rest(c.from, askedAt)
+	return Outcome{}
+}
 
 // Contest is the evidence of two branches of which neither has been witnessed for a long time, or "".
 func (h *Follower) Contest() string {
@@ -142,13 +168,16 @@ func (h *Follower) weigh() {
 		child := h.kept[r.Height+1]
 		return h.jury.Firm(child) && child.Head.Parent == r.Hash()
 	})
+	disowned := func(from uint64) bool { return h.jury.Attest(func(m wire.Mark) bool { return h.disowns(m, from) }) }
 	switch stalled := h.spurnedAt > 0 && h.ticks-h.spurnedAt >= h.stallTicks; {
 	case upheld >= 0 && h.outranked(h.rivals[upheld]), h.jury.Attest(func(m wire.Mark) bool { return h.forks(m, firmest) }):
 		h.fork, h.tornAt = fmt.Sprintf("%v: batch %d (%v) is witnessed, and so is one of another branch", chain.ErrForked, firmest.Height, firmest.Head), 0
-	case upheld >= 0, h.jury.Attest(h.disowns),
+	case disowned(h.linkedFrom()),
 		h.tornAt > 0 && h.jury.Attest(func(m wire.Mark) bool { return m.Height >= h.tornAt }),
 		stalled && h.jury.Attest(func(m wire.Mark) bool { return m.Height > h.tip.Height() }):
 		h.astray = fmt.Sprintf("it has followed a branch that was replaced before it was witnessed, and goes back to batch %d", firmest.Height)
+	case upheld >= 0, disowned(0):
+		h.astray, h.keepsTip = "it has taken the notice of a batch that was replaced before it was witnessed", true
 	}
 }
 
@@ -159,12 +188,21 @@ func (h *Follower) forks(m wire.Mark, firmest chain.Checkpoint) bool {
 		slices.ContainsFunc(h.rivals, func(r chain.Head) bool { return names(m, r) && h.outranked(r) })
 }
 
-// disowns reports whether a witnessed batch contradicts any that this node has followed.
-func (h *Follower) disowns(m wire.Mark) bool {
+// linkedFrom is the lowest height from which the node's notices lead by hashes to its tip.
+func (h *Follower) linkedFrom() uint64 {
+	height := h.tip.Height()
+	for height > 0 && h.kept[height-1] != nil {
+		height--
+	}
+	return height
+}
+
+// disowns reports whether a witnessed batch contradicts any that this node has followed, from a height up.
+func (h *Follower) disowns(m wire.Mark, from uint64) bool {
 	own := h.held(m.Height)
-	return own != nil && own.Head.Time != m.Time || excludes(m, h.trust.Checkpoint) ||
+	return own != nil && m.Height >= from && own.Head.Time != m.Time || excludes(m, h.trust.Checkpoint) ||
 		h.tip != nil && m.Height != h.tip.Height() && (m.Height < h.tip.Height()) != (m.Time < h.tip.Head.Time) ||
-		slices.ContainsFunc(h.rivals, func(r chain.Head) bool { return names(m, r) })
+		slices.ContainsFunc(h.rivals, func(r chain.Head) bool { return names(m, r) && h.contradiction(r).Height() >= from })
 }
 
 // excludes reports whether two batches can't be in one chain, where times rise with heights.

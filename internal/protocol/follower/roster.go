@@ -120,7 +120,8 @@ func (h *Follower) receiveAmendment(from *peer, certificate []byte) error {
 func (h *Follower) amendmentChecked(c Checked) Outcome {
 	c.from.pulled, c.from.opening = 0, false
 	if c.err != nil {
-		return h.offence(c)
+		c.from.unread = nil
+		return h.convict(c, c.from.pulledAt)
 	}
 	var amended chain.Trust
 	if amended, c.err = h.trust.Amended(c.roster, h.now); c.err != nil {

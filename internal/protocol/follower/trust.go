@@ -34,7 +34,7 @@ func (h *Follower) TooFarBehind() string {
 
 // checkable reports whether the true notice of a height would be believed. Former builders' come one by one, from the top.
 func (h *Follower) checkable(height uint64) bool {
-	return h.TooFarBehind() == "" && (!h.trust.Former(height) || height == h.trust.Height || h.held(height+1) != nil)
+	return h.TooFarBehind() == "" && !h.shuns(height) && (!h.trust.Former(height) || height == h.trust.Height || h.held(height+1) != nil)
 }
 
 // believe says why not, or returns nil.
@@ -49,7 +49,7 @@ func (h *Follower) believe(head chain.Head) error {
 // disbelieved blames a peer only for what is known to be false: it may be further behind, or on the other side of a fork.
 func (h *Follower) disbelieved(c Checked, askedAt uint64) Outcome {
 	if errors.Is(c.err, chain.ErrForged) {
-		return h.offence(c)
+		return h.convict(c, askedAt)
 	}
 	if errors.Is(c.err, chain.ErrForked) {
 		h.spurn()
