@@ -11,3 +11,5 @@ So `w + s` is over `1.1 n`, and one of them is over `0.55 n`. Whichever we lower
 It does vote as soon as the chain goes on without it, so only a third of the builders starting together wait.
 
 Both waits end by themselves, and the status names the relays that are missing. Relays that are gone for good [can be removed](../docs/operations.md#most-relays-are-gone).
+
+**Attacked** on paper, by someone who did not write it, who could not refute it. It assumes that no builder can tell an old disk from its latest, so a counter that no snapshot takes back would get round it, on machines that have one. `stale-relay-first`, once, on busy cores, stood for 26 s and went on by itself.

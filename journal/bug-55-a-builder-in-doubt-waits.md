@@ -11,3 +11,5 @@ The wait ends by itself when the last has answered, or the chain goes on without
 | Go on once the relays' survey is done, since no witnessed batch can then be replaced, and nodes [go over by themselves](bug-94-unwitnessed-branch.md). | It is a second signature whenever the absent builder has the first. |
 | Skip the few seconds for which it lets the chain try without it, once all have answered. | In those a vote that was on its way reaches a witness. It would not shorten the wait for the absent. |
 | Save votes at relays. | See [bug 90](bug-90-a-vote-that-nobody-kept.md). |
+
+**Attacked** on paper, by someone who did not write it. The argument holds while only builders hold votes. It shows no more than that, so saving them at relays is left to try.

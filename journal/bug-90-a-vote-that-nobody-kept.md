@@ -11,3 +11,5 @@ It would have to cast the very same vote, and that depends on a proposal which i
 | A quorum of the relays syncs "this builder may sign up to this height and round" before it does. | It leaves only the case where those lose their disks too. But then no vote is cast while 45% of the relays are away, so the chain couldn't remove them; and builders that have all forgotten would have to agree on a later round to begin in, which CometBFT enters only by votes. |
 | Rounds are numbered by the clock, so that none comes twice. | A signature would rest on a wall clock, which an old snapshot brings back with it. |
 | A builder takes a new key after losing its disk. | It can't know that its disk is old, and the change needs the chain. |
+
+**Attacked** on paper, by someone who did not write it. The argument holds where every node has lost every trace. It doesn't cover the usual case, and the scenario's, in which the relays keep their disks: there the table's first row is a fix that is left to try.
