@@ -61,7 +61,7 @@ class Beat(NamedTuple):
     time: int
     echo: int
     held: int
-    sure: int  # 2 is added if it is anchored
+    sure: int  # 2 is added if it is anchored, and 4 if it is surveying
     lead: int
     offers: int
     wanted: bool
