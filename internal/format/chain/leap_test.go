@@ -297,3 +297,70 @@ func TestEachExpiryIsInACensusAfterManyFarDates(t *testing.T) {
 	}
 	knownbug.Expect(t, 13, c.ledger.Tip().Closed(between) && !counted, "the hours between two spans are closed, and no census speaks for them")
 }
+
+// Besides the clocks and the proposers, disks fail: any batch is lost, with or without its tags, and either may turn up again.
+func TestNorDoesAnyLossOfBatchesUnderFalseDates(t *testing.T) {
+	errors := []time.Duration{0, 0, time.Minute, 140 * time.Second, 4 * time.Minute, 7 * time.Minute, time.Hour}
+	rapid.Check(t, func(t *rapid.T) {
+		c, off := newDated(), time.Duration(0)
+		var bodies []item.Body
+		includedAt, denied := map[item.ID]uint64{}, map[item.ID]bool{}
+		for range rapid.IntRange(5, 20).Draw(t, "blocks") {
+			switch all := c.records.Batches; rapid.IntRange(0, 9).Draw(t, "event") {
+			case 0, 1:
+				was := off
+				off = rapid.SampledFrom(errors).Draw(t, "error")
+				c.leap(off - was)
+			case 2:
+				c.leap(rapid.SampledFrom(errors).Draw(t, "outage"))
+			case 3:
+				lost := rapid.IntRange(max(0, len(all)-4), len(all)-1).Draw(t, "lost")
+				var notices []*chain.Notice
+				for i := range rapid.IntRange(0, lost+1).Draw(t, "notices") {
+					notices = append(notices, all[lost-i].Notice)
+				}
+				c.ledger.Skip(all[lost].Notice.Head, notices...)
+				for _, r := range all[lost+1:] {
+					c.ledger.Apply(r.Notice.Head, r.Batch)
+				}
+			case 4:
+				if height := c.ledger.Gap().Height; height != 0 {
+					c.ledger.Narrow(all[height-1].Notice.Head, all[height-1].Batch)
+				} else if height = c.ledger.Blank().Height; height != 0 {
+					c.ledger.Recall(all[height-1].Notice)
+				}
+			}
+			c.now = c.now.Add(rapid.SampledFrom([]time.Duration{1, 15, 70, 125, 200}).Draw(t, "seconds") * time.Second)
+			bodies = append(bodies, expiring(c.now.Add(time.Duration(rapid.IntRange(1, 125).Draw(t, "life"))*time.Second)))
+			tip := c.ledger.Tip()
+			at := c.watch.Cleared(tip, c.now)
+			if rapid.IntRange(0, 3).Draw(t, "honest") == 0 && c.now > tip.Cleared() {
+				at = rapid.SampledFrom([]item.Time{tip.Cleared().Add(time.Second), tip.Leap.From, tip.Leap.Over, c.now.Add(-chain.Horizon), c.now}).Draw(t, "time")
+			}
+			d, err := c.draft(&c.ledger, at, bodies[:len(bodies)-rapid.IntRange(0, 1).Draw(t, "held back")])
+			if err != nil {
+				continue
+			}
+			for id := range d.Batch.Items() {
+				if includedAt[id] != 0 || denied[id] {
+					t.Fatalf("batch %d includes an item that was denied, or is in batch %d", d.Head.Height, includedAt[id])
+				}
+				includedAt[id] = d.Head.Height
+			}
+			census := c.apply(d)
+			for _, body := range bodies {
+				id, expiry := body.ID(), body.Expiry()
+				if tip.Closed(expiry) && !d.Head.Closed(expiry) {
+					t.Fatalf("batch %d opens an expiry again", d.Head.Height)
+				}
+				if !d.Head.Closes(expiry) {
+					continue
+				}
+				height, known := fixture.Must(chain.OpenVerdict(census.Verdict(commits.Sign(&d.Block), []item.ID{id}), commits)).Fate(id, expiry)
+				if denied[id] = known && height == 0; known && height != includedAt[id] {
+					t.Fatalf("census %d says height %d of an item in batch %d", d.Head.Height, height, includedAt[id])
+				}
+			}
+		}
+	})
+}
