@@ -165,6 +165,26 @@ func TestNoClockTakesAnItemOffTheDisk(t *testing.T) {
 	}
 }
 
+// The story is still `covered` on the disk, so only the row shows that the item's first segment can't carry it.
+func TestAnItemThatAFalseTimeClosedIsClosedAgainAfterARestart(t *testing.T) {
+	for before := range 12 { // so that a checkpoint comes just after the fold
+		s := newTimed(4, 4)
+		body := lasting(s.Stage, 100*time.Second)
+		accept(t, s.Stage, 0, body)
+		skewAll(s.Stage, -time.Hour) // which keeps it out of any segment until the clocks are set
+		s.restartAll()
+		s.Ticks(before)
+		skewAll(s.Stage, time.Hour)
+		s.seconds(8)
+		skewAll(s.Stage, 0)
+		s.restartAll()
+		if s.seconds(12); !s.included[body.ID()] {
+			story, _ := s.Relay(0).Story(body.ID())
+			t.Errorf("with a jump at tick %d the item is in no batch, and its story is %+v", before, story)
+		}
+	}
+}
+
 func TestItemsThatExpiredInTheLogDoNotKeepItFromShrinking(t *testing.T) {
 	const others = 160
 	s := newStage(3)

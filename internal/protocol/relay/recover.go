@@ -61,7 +61,9 @@ func (r *Relay) recovered(e recovered) {
 			continue
 		}
 		for _, body := range s.Items() {
-			r.stories.accept(body.ID(), body.Expiry())
+			if body.Expiry() >= r.cfg.Genesis.Tick().Start(s.Name().Tick+1) { // or else it is late for that row, and the log has it for another
+				r.stories.accept(body.ID(), body.Expiry())
+			}
 		}
 		r.endStories(s) // its notice may have come while the disk was being checked
 	}
