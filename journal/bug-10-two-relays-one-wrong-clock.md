@@ -21,3 +21,7 @@ lives already made it. A few relays that restart with items in their logs, cut o
 Ending the wait when the chain's time has passed the items: that is a clock too ([bug 13](bug-13-all-clocks-ahead.md)).
 
 **Attacked.** Someone who did not write it read `custody.go` and the store's pruning for a way to lose an item by a clock, found none, and ran its scenario and tests again. Failing disks were not tried. That items now outlive a false time let a builder seal some twice: see [bug 13](bug-13-all-clocks-ahead.md).
+
+Someone else set the clocks of six relays and four builders at random, singly and all together, with restarts. In 2 of 300 runs accepted items were lost. A false time had closed them into a row of the future, and a checkpoint had that segment
+while their stories still said `covered`. The next start took the segment for their carrier, and dropped their records from the log. It no longer does so for an item that is late for the row.
+`TestAnItemThatAFalseTimeClosedIsClosedAgainAfterARestart` failed before. After that, 700 runs with jumps of all clocks lost nothing.

@@ -14,3 +14,5 @@ is done, a builder answers 503 for the proof of an item that it holds.
 **Cost.** One fold and one offer, when a clock is set back.
 
 **Attacked.** Someone who did not write it ran its scenario again, and it held. No variant was tried.
+
+Someone else set clocks at random, with restarts, as [bug 10](bug-10-two-relays-one-wrong-clock.md) tells. No item was held back by a cutoff.

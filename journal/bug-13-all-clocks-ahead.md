@@ -47,6 +47,9 @@ Someone else attacked the way back, and found three faults. Each is mended, with
 - **The roster was searched as if dates only rose.** After a falsely dated amendment, later ones came into force late, went out of force again, and changed what had been in force in past ticks.
   Each now brings in all before it. `TestAFalselyDatedAmendmentHoldsUpNoLaterOneAndChangesNoPastTick`.
 
+No item was included twice, or after it was denied, in 4,000 random chains with false dates, outages, hostile proposers and lost batches (`TestNorDoesAnyLossOfBatchesUnderFalseDates`).
+Replaced branches under a false date were only read, and none of these mends was run with an outage of minutes on real processes.
+
 **Still open.** No node can tell an error that all share from a sleep, or an outage. So while it lasts, batches can have false dates, and items are late, or rejected for their expiry. And stories must end some time, so the chain does in the end believe a date:
 
 - one under 130 s ahead after two minutes, or at once if a hostile proposer says so. It then waits for that date when the clocks are mended. `TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial` is expected to fail.

@@ -25,3 +25,5 @@ Nor does a builder date anything in the 3 ticks after its own wall clock has jum
   Where no batch can, as with no chain, a relay whose peers have begun to follow dials other builders, and follows a third of them. `TestNorDoAllOfARelaysBuildersWhereNoBatchStandsForThem`.
 
 The outside check's `all-suspended` passed on real processes after the first of these.
+
+Someone else set clocks at random, with restarts, as [bug 10](bug-10-two-relays-one-wrong-clock.md) tells. Fifty seconds after they were mended every node was ready and had the right time, in each run. No node was hostile.

@@ -16,3 +16,5 @@ With lives of 13 to 18 s in that scenario, 1,799 were accepted and none expired;
 
 **Tried.** The same rule for every interval. Nothing then expires in that scenario, but 24% of items that live 4 to 8 s are rejected, though all would have been included. That is the load of a score of
 regression scenarios and of many of the search's seeds, so those would test less than they did. A limit of four ticks and an interval, or a proposer that takes a young segment which would not live to the next block, is left to try.
+
+**Attacked.** Someone who did not write it read the rule and the audit's allowance for it, and ran its test. With blocks just six ticks apart the old limit holds, so that is the worst case of what is left.

@@ -17,4 +17,9 @@ Builders now time an echo on each consensus stream. Where over a third of them a
 Another engine had the same halt, and now gives its own measure. The tests are `TestTheChainGoesOnWhileTheWayTakesLongerThanABlockMayBeOld`, `TestUnderAThirdOfTheBuildersAddNothingToTheDelayThatIsAllowedFor`,
 `TestABlockMayBeAsOldAsTheWayIsLongOnceRoundsHaveFailed` and `TestAnotherEngineGoesOnWhileItsBlocksAreLongOnTheirWay`.
 
-**What is left.** During such a delay, a hostile proposer can date a batch back by as much. No voter can tell that from an honest block, so the only other choice is the halt. `TestALongWayLetsNoProposerDateABlockBack` is its expected failure. The simulator's model has no echo, and halts there.
+**What is left.** During such a delay, a hostile proposer can date a batch back by as much. No voter can tell that from an honest block that is dated as they now are. `TestALongWayLetsNoProposerDateABlockBack` is its expected failure. The simulator's model has no echo, and halts there.
+
+**The halt is not the only other choice,** as this file used to say. A proposer can date its block ahead by its lead and send it at once, and a voter that gets it early can wait before it votes. No block need then be over two ticks old in any round, and the echo could go.
+Someone who did not write the fix tried that: `Timely` allowed two ticks more of earliness for each round and no more age, `Propose` held a block for its lead less, and `Vet` waited until two ticks before the date.
+The test with a way of 1.7 s passed, as did those of slow and of quick proposers (one run). It is not in: the simulator and the interface for other engines need it too, and nothing else was run.
+Its price is that on such a way an honest batch is dated ahead of its sealing, though never over two ticks ahead of its votes, and leaves out items that have less than that to live.

@@ -12,3 +12,6 @@ To join neither is to need a checkpoint at every wipe, which a short `--trusting
 
 **Left to try.** A node that hears both histories could stop, where it now keeps the first. For old evidence, a builder could serve the heads from it up to the next change of builders, which the roster knows by its hash.
 Relays already get such a `chain.Trail`. At 232 bytes a block that is 2 MB for a day at the target, so heads would want a tree of the earlier ones. Meanwhile `verify` says that it can't judge, and nothing false.
+
+**Attacked,** by reading. The argument holds only while founders still have their old keys. With keys that evolve, and that an honest builder erases as it goes, those who were honest while they had seats can't sign a false past afterwards.
+So a fix exists, at a high price: another scheme of signatures, and no backup of a builder's keys. Nobody has tried it.

@@ -18,3 +18,6 @@ learns the time from a third of them. `scenarios/regressions/wrong-clock-one-bui
 
 Both of a relay's builders may be hostile, and then nothing that it hears denies its clock. So the cure is that every starting relay hears a third of the builders: 14 dials where there are 2, at the target,
 when [the dials of many relays are a bug already](bug-95-a-storm-of-dials.md). A notice whose date is near the relay's time, and that is known to be the newest, might stand for them. Neither was built.
+
+For a clock that is ahead, which is the case of the test, the dials need not be everybody's: nobody can forge a notice that is new by that clock. So only a relay that has seen none would have to ask a third of the builders, though in a halt
+that is each one that starts. One that is behind can be shown old notices. That is by reading.

@@ -9,3 +9,5 @@ so make rows at every height; and commits differ from builder to builder.
 
 **Left to try:** each builder commits to a hash chain in the roster, and opens one link in each block that it proposes. The order is drawn from those, so a proposer's only choice is to lose its turn. That changes genesis, the roster and the head.
 It would not help against somebody who can stop builders within a block, once the order is known.
+
+**Attacked,** by reading. Someone who did not write this found no way round it: with any order that is known ahead, whoever picks the faulty seats can fail as many rounds as there are of them.

@@ -251,7 +251,7 @@ func TestABlockMayBeAsOldAsTheWayIsLongOnceRoundsHaveFailed(t *testing.T) {
 	}
 }
 
-// A voter can't tell this block from an honest one that took that long, and to refuse both would halt the chain.
+// A voter can't tell this block from an honest one that took that long, and to refuse both would halt the chain, unless proposers sent theirs earlier.
 func TestALongWayLetsNoProposerDateABlockBack(t *testing.T) {
 	p := chain.Proposal{Round: 2, Arrived: fixture.Now, Delay: 2 * time.Second}
 	p.Head.Time = fixture.Now.Add(-p.Delay)
