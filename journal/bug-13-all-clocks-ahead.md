@@ -37,7 +37,7 @@ And any date below a far run's first ended it, so one proposer that dated its bl
 **Attacked.** Someone who did not write it found that keeping items had caused a wrong answer. A restarted builder recalls what it has sealed by its last batch's date. After a false one it recalled nothing,
 and sealed items twice. A builder whose time is behind its own last batch now seals nothing for up to 120 s. `TestAFalselyDatedBatchMakesARestartedBuilderSealNothingTwice`. That was before the way back was built.
 
-Someone else attacked the way back, and found three faults. Each is mended, with a test that failed before.
+Someone else attacked the way back, and found four faults. Each is mended, with a test that failed before.
 
 - **The ledger could grow for as long as an outage had lasted.** If the cleared time reached a run's first date while still far behind, by a hostile proposer's choice or in a second halt, a new run began that had to wait
   for the old one's items. Nothing that was included since could be closed meanwhile. The run now goes on. `TestTheLedgerStaysShortHoweverTheClearedTimeReachesARun`.
@@ -46,6 +46,8 @@ Someone else attacked the way back, and found three faults. Each is mended, with
   `TestBuildersThatStayUpVouchForTheTimeOfOneThatRestartsWithItsRelays`. Turns are still lost if the proposer is anchored and a voter that it needs has nobody to vouch for it.
 - **The roster was searched as if dates only rose.** After a falsely dated amendment, later ones came into force late, went out of force again, and changed what had been in force in past ticks.
   Each now brings in all before it. `TestAFalselyDatedAmendmentHoldsUpNoLaterOneAndChangesNoPastTick`.
+- **The end of a second far run brought back a loss from the first.** Builders that had seen it barred items again, and refused the blocks of those that had joined since. The random test of false dates met that once in about 2,000 chains,
+  so it failed now and then. A ledger now keeps what each run's end has taken off its losses. `TestNorDoesItWhenALaterFalseDateIsMended`; 12,000 more random chains passed.
 
 No item was included twice, or after it was denied, in 4,000 random chains with false dates, outages, hostile proposers and lost batches (`TestNorDoesAnyLossOfBatchesUnderFalseDates`).
 Replaced branches under a false date were only read, and none of these mends was run with an outage of minutes on real processes.

@@ -55,6 +55,13 @@ func (l *lack) narrow(head Head, known bool) {
 	}
 }
 
+// bound is for each head, since the end of the next run takes the place of what this one says.
+func (l lack) bound(by Head) {
+	for i, had := range l {
+		l[i] = by.bound(had)
+	}
+}
+
 // choose returns what a draft says: the given loss if nothing is lacked, or else a proposer's if it may be conceded.
 func (l lack) choose(by Head, lacked, last, claimed Loss) Loss {
 	switch {

@@ -183,6 +183,21 @@ func TestALossUnderAFalseDateBarsNothingOnceTheClocksAreMended(t *testing.T) {
 	}
 }
 
+func TestNorDoesItWhenALaterFalseDateIsMended(t *testing.T) {
+	c := newDated()
+	c.leap(time.Hour)
+	c.ledger.Skip(c.block(time.Second, expiring(c.now.Add(time.Minute))))
+	c.leap(-time.Hour)
+	c.block(time.Second, expiring(c.now.Add(time.Minute)))
+	c.leap(2 * time.Hour)
+	c.block(time.Second, expiring(c.now.Add(time.Minute)))
+	c.leap(-2 * time.Hour)
+	c.block(time.Second)
+	if head := c.block(time.Second); head.Barred != (chain.Loss{}) {
+		t.Errorf("it bars %+v again, and a builder that has joined since would not", head.Barred)
+	}
+}
+
 func TestTheClearedTimeCatchesUpWithTrueDates(t *testing.T) {
 	for outage, within := range map[time.Duration]time.Duration{time.Minute: item.MaxLifetime, 10 * time.Minute: 10*time.Minute + chain.Horizon} {
 		c := newDated()

@@ -180,6 +180,8 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 		return file < fileOf(head.Cleared()) || fileOf(head.Leap.Closing.After) < file && file < fileOf(head.Leap.Closing.Until)
 	})
 	l.recalled = slices.DeleteFunc(l.recalled, func(r recalled) bool { return !head.needs(Loss{r.height, r.until}) })
+	l.gaps.bound(head)
+	l.blanks.bound(head)
 	l.tip, l.drafted = head, nil
 	l.live = l.include(l.live, head.Height, b)
 	if census.Root() != head.Census {
