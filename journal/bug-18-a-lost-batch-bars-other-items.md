@@ -52,6 +52,8 @@ Against liars that last is a matter of odds: each that is asked before an honest
 With the mends, `all-builders-wiped` and `all-builders-rolled-back` included all 2,634 accepted items, and broke only what [bug 26](bug-26-a-final-batch-is-gone.md) does. `conformance/run --only builders-disks` passed its one run.
 Before them, `builders-forget-a-decision` never included 4 of 1,139, left 3 included items' stories `undecided`, and announced two batches that were then replaced. Those were not traced.
 
+Deferred segments, bars that change between proposers, and pulls in order came later, and were attacked only by reading. Nothing broke.
+
 **Bytes,** in simulated heats of 32 s, with all of this round's changes up to then. The earlier figures are of older commits and longer runs.
 
 | | worst relay, MB/s in | earlier | bound |

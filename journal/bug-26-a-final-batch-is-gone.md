@@ -21,13 +21,28 @@ On real processes, `conformance/outside/run all-builders-wiped` broke no promise
 **Cost.** By arithmetic, at the rating a relay takes 130 KB/s more, and syncs one more file a block. That is over the bound in one mesh, which the tags had passed already, and about 1.76 of 1.9 MB/s in shards.
 A builder sends 13 MB/s more on 100 more connections, and takes 0.25 s of a core and 130 MB to cut a block (`BenchmarkCutARatedBatch`). None of this was run at full size, and the simulator has no pieces, so its figures leave them out.
 
+**Attacked.** Someone who did not write it broke it in five ways. Each is mended, and each test fails without that.
+
+| attack | what came of it | the mend, and its test |
+| --- | --- | --- |
+| Relays have the pieces of a batch that was replaced, and the next notice is not at the builder. | The backfill rebuilt it, and **served it as final.** With the next notice, the builder reported damage to a sound disk. | Only what the notice above names is taken, and the backfill gets the notices in between from relays. `TestThePiecesOfAReplacedBatchAreNotTakenForTheChains` |
+| A builder stops after it has stored a batch, and before it has dealt it. | No later life dealt it. | A start deals any of the last four that the group lacks. `TestABuilderDealsWhatItStoppedTooSoonToDeal` |
+| Under half of a group are away for a few blocks. | They never got those pieces, so one more lost disk could be too many. | After each block, one batch that a relay has missed is dealt again. `TestABuilderDealsAgainWhatARelayMissedAtOneBatchABlock` |
+| A hostile builder deals 64 MB at heights far ahead, and is replaced. | Its relays said that they kept each of its successor's pieces, and deleted it at once, for good. | They drop first what came first. `TestWhatAFormerDealerLeftCannotCrowdOutNewPieces` |
+| Hostile relays answer each deal with 8 MB. | The builder read it all into memory, at each block. Honest relays too sent a piece when asked only for a height. | A request says whether a piece is wanted. `TestARelayCanSendABuilderAPieceOnlyWhenItIsAskedFor` |
+
+Dealing again at most doubles the pieces' bytes and the cutting, and only after a relay has been away. What a relay missed is forgotten if its builder restarts, or once it is 130 s old.
+The first mend has a price: true pieces below a notice that is gone everywhere came back before, on a guess, and now do not.
+With the mends, `all-builders-wiped`, `all-builders-rolled-back` and `builders-old-and-empty` broke no promise, in one run each.
+
 ## What is left
 
 A batch is gone if **every builder that has it loses its disk, and** one of these holds:
 
-- no honest builder that dealt it has both its key and half of its group's disks;
+- no honest builder that dealt it has both its key and the disks of half of its group that took their pieces;
 - it is older than the 64 MB, which at the rating is eight minutes;
 - no builder had dealt it yet. They begin as it is decided, some ticks before it can be witnessed, but nothing waits for them: `TestABatchIsNotFinalUntilRelaysCanRebuildIt`;
+- no group has a later batch, and no builder or relay has its notice, so that nothing leads from the tip to these pieces: `TestBatchesComeBackFromBelowSomeThatWereNeverDealt`;
 - its pieces would be over 8 MB, as a rated batch's are with under 16 relays to a builder. Builders log that.
 
 | who asks, of a batch that is gone | what it is told |

@@ -14,8 +14,12 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 )
 
-// redialPause spares a relay that is down a dial for each block.
-const redialPause = time.Second
+const (
+	// redialPause spares a relay that is down a dial for each block.
+	redialPause = time.Second
+	// maxMissed heights are remembered for a relay that is away. It is a horizon of 128 ms blocks.
+	maxMissed = 1024
+)
 
 // Dealer is a builder's side. It is safe for concurrent use.
 type Dealer struct {
@@ -26,17 +30,21 @@ type Dealer struct {
 	// withdrawing lets one batch's pieces be in memory at a time.
 	withdrawing chan struct{}
 
+	mu     sync.Mutex
+	missed []uint64 // by relays that have taken a piece since
+
 	life      context.Context
 	end       context.CancelFunc
 	exchanges sync.WaitGroup
 }
 
-// A holder is a relay of the group. Whoever has its turn has the rest.
+// A holder is a relay of the group. Whoever has its turn has its stream.
 type holder struct {
 	relay    genesis.Node
 	turn     chan struct{}
 	stream   net.Conn
 	failedAt time.Time
+	missed   []uint64 // since it last took a piece; under the dealer's mu
 }
 
 // NewDealer returns that of the builder that is node self. It deals only to relays that are seated.
@@ -79,7 +87,7 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 		return err
 	}
 	kept := 0
-	for answer := range d.askAll(ctx, holders, func(i int) frame { return frame{height, pieces[i]} }) {
+	for answer := range d.askAll(ctx, holders, func(i int) frame { return frame{height: height, piece: pieces[i]} }) {
 		if answer.height != height {
 			continue
 		}
@@ -88,6 +96,30 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 		}
 	}
 	return fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
+}
+
+// Missed returns, once, the heights that relays failed to take which have taken another since. They are worth dealing again.
+func (d *Dealer) Missed() (heights []uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	heights, d.missed = d.missed, nil
+	return heights
+}
+
+func (d *Dealer) note(h *holder, height uint64, kept bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if h.missed = slices.DeleteFunc(h.missed, func(missed uint64) bool { return missed == height }); kept {
+		d.missed, h.missed = latest(append(d.missed, h.missed...)), nil
+	} else {
+		h.missed = latest(append(h.missed, height))
+	}
+}
+
+func latest(heights []uint64) []uint64 {
+	slices.Sort(heights)
+	heights = slices.Compact(heights)
+	return heights[max(0, len(heights)-maxMissed):]
 }
 
 // Withdraw returns what was dealt at a height, in this life or an earlier one, or nils.
@@ -102,7 +134,7 @@ func (d *Dealer) Withdraw(ctx context.Context, height uint64) (notice, file []by
 		return nil, nil
 	}
 	holders, pieces := d.holders(), puzzle{}
-	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height} }) {
+	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height, wanted: true} }) {
 		if notice, file = pieces.add(&d.key, height, answer.piece); notice != nil {
 			break
 		}
@@ -116,9 +148,15 @@ func (d *Dealer) Below(ctx context.Context, height uint64) uint64 {
 	if len(holders) == 0 || height <= 1 {
 		return 0
 	}
-	var heights []uint64
+	heights, highest := []uint64(nil), 0
 	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height - 1} }) {
 		heights = append(heights, min(answer.height, height-1))
+		if answer.height >= height-1 {
+			highest++
+		}
+		if highest == needed(len(holders)) { // the rest can change nothing
+			break
+		}
 	}
 	if slices.Sort(heights); len(heights) < needed(len(holders)) {
 		return 0
@@ -131,7 +169,13 @@ func (d *Dealer) askAll(ctx context.Context, holders []*holder, request func(i i
 	answers := make(chan frame, len(holders))
 	for i, h := range holders {
 		f := request(i)
-		d.exchanges.Go(func() { answers <- d.exchange(h, f) })
+		d.exchanges.Go(func() {
+			answer := d.exchange(h, f)
+			if len(f.piece) > 0 {
+				d.note(h, f.height, answer.height == f.height)
+			}
+			answers <- answer
+		})
 	}
 	return func(yield func(frame) bool) {
 		for range holders {
@@ -178,8 +222,12 @@ func (d *Dealer) exchange(h *holder, request frame) frame {
 func (h *holder) ask(ctx context.Context, request frame) (answer frame, err error) {
 	stream := h.stream
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+	var most int64
+	if request.wanted {
+		most = maxPiece
+	}
 	if err = request.write(stream); err == nil {
-		answer, err = readFrame(stream)
+		answer, err = readFrame(stream, most)
 	}
 	if err != nil {
 		h.hangUp()

@@ -3,7 +3,7 @@
 // Each builder deals each finalized batch, with its whole notice, among its own group of relays. The pieces are
 // erasure-coded, and a relay keeps them on its disk, unread. This runs beside the links, and no item waits for it.
 //
-// Invariant: a builder that has its key gets back what it dealt from any half of its group, whatever the other half
+// Invariant: a builder that has its key gets back what it dealt from any half of its group that has taken it, whatever the rest
 // send. Groups don't overlap, so one honest builder with half of its relays' disks is enough for the whole network.
 package deposit
 
@@ -41,16 +41,22 @@ func dealerOf(g *genesis.Genesis, relay genesis.Node) genesis.Node {
 	return len(g.Relays) + relay%len(g.Builders)
 }
 
-// A frame from a builder has a piece to keep, or none if it wants that height's back. The relay answers
-// each with the highest height that it has up to that one, and with the piece if that is the one that is wanted.
+// A frame from a builder has a piece to keep, or none. The relay answers each with the highest
+// height that it has up to that one, and with the piece if that is the one, and is wanted.
 type frame struct {
 	height uint64
+	wanted bool
 	piece  []byte
 }
 
+type header struct {
+	Height uint64
+	Wanted bool
+	Size   uint32
+}
+
 func (f frame) write(w io.Writer) error {
-	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, f.height), uint32(len(f.piece)))
-	if _, err := w.Write(header); err != nil || len(f.piece) == 0 {
+	if err := binary.Write(w, binary.BigEndian, header{f.height, f.wanted, uint32(len(f.piece))}); err != nil || len(f.piece) == 0 {
 		return err
 	}
 	_, err := w.Write(f.piece)
@@ -58,16 +64,16 @@ func (f frame) write(w io.Writer) error {
 }
 
 // readFrame takes memory only as the bytes come.
-func readFrame(r io.Reader) (f frame, err error) {
-	var header [12]byte
-	if _, err := io.ReadFull(r, header[:]); err != nil {
+func readFrame(r io.Reader, most int64) (f frame, err error) {
+	var h header
+	if err := binary.Read(r, binary.BigEndian, &h); err != nil {
 		return f, err
 	}
-	size := int64(binary.BigEndian.Uint32(header[8:]))
-	if size > maxPiece {
-		return f, fmt.Errorf("a piece of %d bytes, at most %d", size, maxPiece)
+	size := int64(h.Size)
+	if size > most {
+		return f, fmt.Errorf("a piece of %d bytes, at most %d", size, most)
 	}
-	f.height = binary.BigEndian.Uint64(header[:])
+	f.height, f.wanted = h.Height, h.Wanted
 	if f.piece, err = io.ReadAll(io.LimitReader(r, size)); err == nil && int64(len(f.piece)) < size {
 		err = io.ErrUnexpectedEOF
 	}

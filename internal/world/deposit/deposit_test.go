@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -109,7 +110,7 @@ func (b *bank) returns(height uint64, size int) bool {
 func (b *bank) lie(relay genesis.Node, answer frame) {
 	b.stop(relay)
 	b.handlers[relay] = func(_ genesis.Node, c net.Conn) {
-		for _, err := readFrame(c); err == nil && answer.write(c) == nil; _, err = readFrame(c) {
+		for _, err := readFrame(c, maxPiece); err == nil && answer.write(c) == nil; _, err = readFrame(c, maxPiece) {
 		}
 	}
 }
@@ -122,12 +123,12 @@ func TestABatchComesBackFromAnyHalfOfAGroupWhateverTheRestDo(t *testing.T) {
 	for name, fail := range map[string]func(*bank, genesis.Node){
 		"they are down":             (*bank).stop,
 		"they are wiped":            func(b *bank, r genesis.Node) { b.start(r, vfs.NewMem()) },
-		"they send another height":  func(b *bank, r genesis.Node) { b.lie(r, frame{1, pieceOf(b, r, 2)}) },
-		"they send another's piece": func(b *bank, r genesis.Node) { b.lie(r, frame{1, pieceOf(b, 12, 1)}) },
+		"they send another height":  func(b *bank, r genesis.Node) { b.lie(r, frame{height: 1, piece: pieceOf(b, r, 2)}) },
+		"they send another's piece": func(b *bank, r genesis.Node) { b.lie(r, frame{height: 1, piece: pieceOf(b, 12, 1)}) },
 		"they change a byte": func(b *bank, r genesis.Node) {
 			piece := pieceOf(b, r, 1)
 			piece[len(piece)/2]++
-			b.lie(r, frame{1, piece})
+			b.lie(r, frame{height: 1, piece: piece})
 		},
 		"they stall": func(b *bank, r genesis.Node) {
 			b.stop(r)
@@ -190,7 +191,7 @@ func TestNoMinorityOfAGroupHidesOrInventsAHeight(t *testing.T) {
 func TestARelayServesOnlyItsOwnDealer(t *testing.T) {
 	inBank(t, func(b *bank) {
 		c := fixture.Must(plug{b, dealerNode + 1}.Open(b.t.Context(), 0, Service))
-		if (frame{1, []byte{1}}).write(c) == nil || b.vaults[0].files.Has(1) {
+		if (frame{height: 1, piece: []byte{1}}).write(c) == nil || b.vaults[0].files.Has(1) {
 			b.t.Error("it takes another builder's piece")
 		}
 	})
@@ -202,10 +203,10 @@ func TestAHostileDealerCostsARelayABoundedDiskAndLine(t *testing.T) {
 		began, piece := time.Now(), make([]byte, maxPiece)
 		for height := uint64(1); height <= pieces; height++ {
 			c := fixture.Must(plug{b, dealerNode}.Open(b.t.Context(), 0, Service))
-			if err := (frame{height, piece}).write(c); err != nil {
+			if err := (frame{height: height, piece: piece}).write(c); err != nil {
 				b.t.Fatal(err)
 			}
-			fixture.Must(readFrame(c))
+			fixture.Must(readFrame(c, maxPiece))
 		}
 		if took, least := time.Since(began), (vaultBytes-maxPiece)/vaultBytesPerS*time.Second; took < least {
 			b.t.Errorf("it has taken two vaults' worth in %v, want at least %v", took, least)
@@ -213,6 +214,55 @@ func TestAHostileDealerCostsARelayABoundedDiskAndLine(t *testing.T) {
 		b.start(0, b.disks[0])
 		if v := b.vaults[0]; v.bytes > vaultBytes || !v.files.Has(pieces) {
 			b.t.Errorf("it has %d bytes, of the heights %v", v.bytes, v.files.Heights())
+		}
+	})
+}
+
+func TestARelayCanSendABuilderAPieceOnlyWhenItIsAskedFor(t *testing.T) {
+	inBank(t, func(b *bank) {
+		b.stop(0)
+		b.handlers[0] = func(_ genesis.Node, c net.Conn) {
+			if request, err := readFrame(c, maxPiece); err == nil && (frame{height: request.height, piece: make([]byte, maxPiece)}).write(c) == nil {
+				b.t.Errorf("the builder has read %d bytes that it did not ask for", maxPiece)
+			}
+		}
+		b.deal(b.dealer(dealerNode), 1, 10)
+		if below := b.dealer(dealerNode).Below(b.t.Context(), 2); below != 1 {
+			b.t.Errorf("it finds %d", below)
+		}
+	})
+}
+
+func TestWhatAFormerDealerLeftCannotCrowdOutNewPieces(t *testing.T) {
+	inBank(t, func(b *bank) {
+		piece := make([]byte, vaultBytes/16-100)
+		for i := range uint64(16) {
+			b.vaults[0].answer(frame{height: 1<<60 + i, piece: piece})
+		}
+		b.start(0, b.disks[0])
+		d := b.dealer(dealerNode)
+		b.deal(d, 1, 10)
+		b.deal(d, 2, 10)
+		if files := b.vaults[0].files; !files.Has(1) || !files.Has(2) {
+			b.t.Errorf("it has said that it kept the pieces of 1 and 2, and has those of %v", files.Heights())
+		}
+	})
+}
+
+func TestADealerSaysWhatARelayThatIsBackHasMissed(t *testing.T) {
+	inBank(t, func(b *bank) {
+		d := b.dealer(dealerNode)
+		b.stop(0)
+		b.deal(d, 1, 10)
+		b.deal(d, 2, 10)
+		if missed := d.Missed(); len(missed) > 0 {
+			b.t.Errorf("it would deal %v again, though the relay is still away", missed)
+		}
+		b.start(0, b.disks[0])
+		time.Sleep(redialPause)
+		b.deal(d, 3, 10)
+		if missed, later := d.Missed(), d.Missed(); !slices.Equal(missed, []uint64{1, 2}) || len(later) > 0 {
+			b.t.Errorf("it would deal %v again, and then %v", missed, later)
 		}
 	})
 }

@@ -22,7 +22,8 @@ const (
 	vaultBytesPerS = 2 << 20
 )
 
-// Vault is a relay's side. It serves only its own dealer, on that one's newest stream, and drops the lowest heights first.
+// Vault is a relay's side. It serves only its own dealer, on that one's newest stream, and drops first what came first.
+// So no heights that a former holder of the dealer's seat made up can keep out its successor's.
 type Vault struct {
 	files   *store.Batches
 	allowed *rate.Limiter
@@ -34,7 +35,13 @@ type Vault struct {
 	hangUp context.CancelFunc // the newest stream
 
 	serving chan struct{} // holds a token while a stream has the files
-	bytes   int
+	held    []stored      // oldest first; a start goes by their heights
+	bytes   int           // of those
+}
+
+type stored struct {
+	height uint64
+	bytes  int
 }
 
 // OpenVault serves a folder, for the relay that is node self, until it is closed.
@@ -46,7 +53,7 @@ func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, disk vfs.FS, pa
 	v := &Vault{files: files, allowed: rate.NewLimiter(vaultBytesPerS, vaultBytes), hangUp: func() {}, serving: make(chan struct{}, 1)}
 	v.life, v.end = context.WithCancel(context.Background())
 	for _, height := range files.Heights() {
-		v.bytes += v.size(height)
+		v.hold(height)
 	}
 	host.Handle(Service, func(peer genesis.Node, stream net.Conn) {
 		defer stream.Close()
@@ -80,7 +87,7 @@ func (v *Vault) serve(stream net.Conn) {
 		return
 	}
 	for ctx.Err() == nil {
-		request, err := readFrame(stream)
+		request, err := readFrame(stream, maxPiece)
 		var answer frame
 		if err == nil {
 			answer = v.answer(request)
@@ -102,9 +109,11 @@ func (v *Vault) answer(request frame) frame {
 	}
 	heights := v.files.Heights()
 	switch i, found := slices.BinarySearch(heights, request.height); {
+	case found && !request.wanted:
+		return frame{height: request.height}
 	case found:
 		piece, _ := v.files.Get(request.height) // one that is damaged is one fewer
-		return frame{request.height, piece}
+		return frame{height: request.height, piece: piece}
 	case i > 0:
 		return frame{height: heights[i-1]}
 	}
@@ -112,22 +121,21 @@ func (v *Vault) answer(request frame) frame {
 }
 
 func (v *Vault) put(f frame) error {
-	v.bytes -= v.size(f.height)
-	err := v.files.Put(f.height, f.piece)
-	v.bytes += v.size(f.height)
-	for _, height := range v.files.Heights() {
-		if v.bytes <= vaultBytes {
-			break
-		}
-		v.bytes -= v.size(height)
-		v.files.Discard(height)
+	if err := v.files.Put(f.height, f.piece); err != nil {
+		return err
 	}
-	return err
+	if i := slices.IndexFunc(v.held, func(s stored) bool { return s.height == f.height }); i >= 0 {
+		v.bytes -= v.held[i].bytes
+		v.held = slices.Delete(v.held, i, i+1)
+	}
+	for v.hold(f.height); v.bytes > vaultBytes; v.held = v.held[1:] {
+		v.bytes -= v.held[0].bytes
+		v.files.Discard(v.held[0].height)
+	}
+	return nil
 }
 
-func (v *Vault) size(height uint64) int {
-	if !v.files.Has(height) {
-		return 0
-	}
-	return max(leastBytes, v.files.Size(height))
+func (v *Vault) hold(height uint64) {
+	s := stored{height, max(leastBytes, v.files.Size(height))}
+	v.held, v.bytes = append(v.held, s), v.bytes+s.bytes
 }

@@ -272,10 +272,11 @@ func (v *Validator) notice(ctx context.Context, height uint64) (*chain.Notice, e
 	if _, err := v.verifierFor(height, own); err != nil {
 		return nil, fmt.Errorf("notice %d: %w", height, err)
 	}
-	open := v.opener(ctx, height, own, nil)
-	n, err := v.fromBuilders(ctx, height, own, open)
+	n, err := v.fromBuilders(ctx, height, own, v.opener(ctx, height, own, nil))
 	if errors.Is(err, ErrLost) {
-		n = cmp.Or(v.withdrawNotice(ctx, height, open), n)
+		if open := v.named(height, own); open != nil {
+			n = cmp.Or(v.withdrawNotice(ctx, height, open), n)
+		}
 	}
 	if n == nil {
 		return nil, err

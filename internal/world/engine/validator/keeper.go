@@ -125,7 +125,7 @@ func (v *Validator) applyAll(ctx context.Context, tip *chain.Notice, notices []*
 			if errs[i] != nil {
 				return errs[i]
 			}
-			v.toDeal(group[i].Height())
+			v.toDeal(group[i].Head)
 			v.announce(group[i], v.ledger.Apply(group[i].Head, batches[i]))
 		}
 	}

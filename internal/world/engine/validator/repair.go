@@ -176,10 +176,7 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 			guides = slices.Delete(guides, i, i+1)
 		}
 		offers, _ = inParallel(len(guides), func(i int) (uint64, error) { return v.askBelow(ctx, guides[i], height), nil })
-		own := highestBelow(v.Batches.Heights(), height)
-		if v.Deposits != nil {
-			own = max(own, v.Deposits.Below(ctx, height))
-		}
+		own := max(highestBelow(v.Batches.Heights(), height), v.dealtBelow(ctx, height))
 		height = slices.Max(append(slices.Clip(offers), own)) + 1
 	}
 	return failure

@@ -1,0 +1,165 @@
+package validator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+)
+
+// A group is builder 0's relays, with the blocks whose pieces they had before it started.
+type group struct {
+	*ruin
+	had map[uint64]*chain.Draft
+
+	mu            sync.Mutex
+	dealt, missed []uint64
+}
+
+func (r *ruin) group(had ...*chain.Draft) *group {
+	g := &group{ruin: r, had: make(map[uint64]*chain.Draft)}
+	for _, d := range had {
+		g.had[d.Head.Height] = d
+	}
+	r.v.Deposits = g
+	return g
+}
+
+func (g *group) Deal(_ context.Context, height uint64, _, _ []byte) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.dealt = append(g.dealt, height)
+	return nil
+}
+
+func (g *group) Missed() (heights []uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	heights, g.missed = g.missed, nil
+	return heights
+}
+
+func (g *group) Withdraw(_ context.Context, height uint64) (notice, file []byte) {
+	time.Sleep(100 * time.Millisecond)
+	if d := g.had[height]; d != nil {
+		return g.notice(d).Bytes(), fixture.Must(d.Batch.MarshalBinary())
+	}
+	return nil, nil
+}
+
+func (g *group) Below(_ context.Context, height uint64) (below uint64) {
+	for h := range g.had {
+		if h < height {
+			below = max(below, h)
+		}
+	}
+	return below
+}
+
+// store puts blocks on builder 0's disk.
+func (r *ruin) store(t *testing.T, drafts ...*chain.Draft) {
+	for _, d := range drafts {
+		if r.v.put(d.Batch) != nil || r.v.putNotice(r.notice(d)) != nil {
+			t.Fatal("the disk fails")
+		}
+	}
+}
+
+// restart has builder 0 take up what is on its disk.
+func (r *ruin) restart() { r.v = New(r.v.Config) }
+
+func (r *ruin) run(t *testing.T) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { r.v.Run(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+		time.Sleep(2 * holdOut) // for the others to notice
+	}
+}
+
+func TestABuilderDealsWhatItStoppedTooSoonToDeal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		g := r.group(r.chain[1:tipHeight]...)
+		r.store(t, r.chain[1:]...)
+		r.restart()
+		stop := r.run(t)
+		time.Sleep(time.Minute)
+		if stop(); !slices.Equal(g.dealt, []uint64{tipHeight}) {
+			t.Errorf("its relays lack only batch %d, and it deals %v", tipHeight, g.dealt)
+		}
+	})
+}
+
+func TestABuilderDealsAgainWhatARelayMissedAtOneBatchABlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		g := r.group()
+		r.has(1, r.chain[1:]...)
+		stop := r.run(t)
+		for height := 1; height <= 6; height++ {
+			if height == 4 {
+				g.mu.Lock()
+				g.missed = []uint64{2, 3}
+				g.mu.Unlock()
+			}
+			if err := r.v.Finalize(r.notice(r.chain[height])); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(time.Second)
+		}
+		if stop(); !slices.Equal(g.dealt, []uint64{1, 2, 3, 4, 2, 5, 3, 6}) {
+			t.Errorf("a relay has missed 2 and 3, and it deals %v", g.dealt)
+		}
+	})
+}
+
+// fillBelow has builder 0, with the chain from a height up, fill in what it can.
+func (r *ruin) fillBelow(t *testing.T, height int) {
+	r.store(t, r.chain[height:]...)
+	r.restart()
+	r.v.applied = tipHeight
+	_ = r.v.backfill(t.Context()) // some are lost
+	time.Sleep(2 * holdOut)
+}
+
+func TestThePiecesOfAReplacedBatchAreNotTakenForTheChains(t *testing.T) {
+	for name, from := range map[string]int{"the next notice is here": forkHeight + 1, "it is gone": forkHeight + 2} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRuin()
+				r.group(r.rival)
+				r.v.Relays, r.v.Damaged = nil, func(what string, err error) { t.Errorf("it reports damage to %s: %v", what, err) }
+				if r.fillBelow(t, from); r.v.Batches.Has(forkHeight) {
+					t.Error("it serves the batch that was replaced")
+				}
+			})
+		})
+	}
+}
+
+func TestBatchesComeBackFromBelowSomeThatWereNeverDealt(t *testing.T) {
+	const dealt = tipHeight - 3
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.group(r.chain[1 : dealt+1]...)
+		if r.fillBelow(t, tipHeight); !r.v.Batches.Has(dealt) || !r.v.Batches.Has(1) {
+			t.Errorf("relays have every notice, and the pieces up to %d, and it has %v", dealt, r.v.Batches.Heights())
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.group(r.chain[1 : dealt+1]...)
+		r.v.Relays = nil
+		r.fillBelow(t, tipHeight)
+		knownbug.Expect(t, 26, !r.v.Batches.Has(dealt), "with the next notice gone, nothing tells the pieces from those of a replaced batch")
+	})
+}
