@@ -23,3 +23,5 @@ Another engine had the same halt, and now gives its own measure. The tests are `
 Someone who did not write the fix tried that: `Timely` allowed two ticks more of earliness for each round and no more age, `Propose` held a block for its lead less, and `Vet` waited until two ticks before the date.
 The test with a way of 1.7 s passed, as did those of slow and of quick proposers (one run). It is not in: the simulator and the interface for other engines need it too, and nothing else was run.
 Its price is that on such a way an honest batch is dated ahead of its sealing, though never over two ticks ahead of its votes, and leaves out items that have less than that to live.
+
+The trial is [a patch](../experiments/unfinished/blocks-dated-ahead.patch).

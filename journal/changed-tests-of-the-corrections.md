@@ -118,3 +118,98 @@ These were checked by reading the differences.
 - CI runs the engine's tests under the race detector after the other packages, and not beside them. Beside them, two gave up waiting in one run and one in another. `TestABuilderJoinsAfterPruning` had then used 64 s before its last wait, and takes 17 s in all by itself.
   `TestAHostileProposersBatchIsNeverFinalized/expired` passed 36 runs of 36 by itself; that it too had starved is inferred. No test's limits, timing, workload or seed changed, and every package still runs.
 - With the machine to themselves, but 32 at a time, they still slowed each other: `TestTheChainGivesUpNothingThatAnHonestBuilderIsServing` took 100 s to reach its last wait, and failed. CI now runs six at a time. Nobody else has reviewed that.
+
+# After 24b9e9e
+
+Again each verdict is that of someone who did not write the change. Three excuses were too wide, and were tightened by that reader; nobody has reviewed those tightenings.
+
+## The engine, the roster, and CI
+
+- comet, TestNoBuilderVotesForWhatARemovedKeySignedAfterwards: it called Vet beside the running engine, which App's contract forbids, and now does so inside the engine's Propose. The same two segments and the same assertion. As strict.
+- comet, hostileBlocks `repeated` and `expired`: each attempt has a segment of its own, since an honest block settled the only one. Same items, same errors wanted. As strict.
+- comet, TestTheChainGivesUpNothingThatAnHonestBuilderIsServing: the waiting item lives 90 s from its offer, and not 118 s from the start. The test's own wait was 90 s and still is, and the faults and the assertion are unchanged. As strict.
+- .ci/run race: the engine's tests run apart, six at a time, with 30 minutes for the package. No test is left out and no test's own deadline changed; the unit step still runs them all at once. They meet less contention under the detector. Accepted.
+- store, TestAmendmentsThatAreOnTheDiskLeaveMemory: it lost its mark, and asks that no certificate is held, in three rosters, and that all read back. Stricter.
+- roster, TestAMemberKeepsNoOtherWaitingAndStaysWithinThePace: the same two bounds, and another seat never waits. Stricter. The new bound for all members together allows one amendment a seat at once, which docs/guarantees.md had left out and now says.
+- TestASeatsNextHolderCanFillTheCellOfAVoidSegment moved from pool to mesh, and asks that the item is covered, and not only that the cell is wanted. Stricter.
+- hostile, the sign `false height`: it is noted from the run's start, and not from 3 s. The window is longer for the attacks, and equally so for the honest control, which must never show it. As strict.
+
+## Replaced branches
+
+- `TestOnlyWhatIsWitnessedDecidesBetweenTwoBranches` replaces `TestOnlyTheSideThatWasNeverWitnessedStopsForASecondChain`: the same five cases. The losing side must now go over, and two unwitnessed branches are reported without a stop. It asserts more of each node. As strict, for the new behaviour.
+- `TestANodeThatMeetsASecondChainIsNotReady`: both chains are now said to be witnessed, and the alarm is required too. The unwitnessed cases are in the test above. As strict.
+- `TestItTakesAnHonestBuilderToAttestABatchOfAnotherBranch` replaces `TestAPeerThatTakesARivalAsWitnessedDisputesTheChain`, which required that one peer's word disputes the chain. That was a way to halt it. Rightly reversed.
+- `TestARelayThatMeetsAChainBehindItsOwnIsNotReady`: three relays, so that both chains are witnessed. The same assertions. As strict.
+- The marks of bugs 43, 44, 94 and 99 became assertions. Bug 99's makes the links itself, so it doesn't show that a real relay does, and its journal says so.
+- The hostile builder's ballots are dated a minute after the council's clock. With the old date they would be dropped unread, and those tests would show nothing. Needed; as strict.
+- Promise 25 of the second check no longer counts an `included` story whose batch was read and lacks the item, since that story is a miss already. Sound, but it went by the last story only, so one that named an unread batch could hide behind it. It now goes by every story.
+- `TestARelaysKeySignsItsLeaveOnlyWhenItHasHandedOnAndThenAcceptsNoMore` waits for a final story before the stop, since handing on now takes a witnessed batch. No assertion changed. As strict.
+
+## Clocks
+
+- `TestTheChainGoesOnPastAFalseDate` was an expected failure and is now a plain test, with two sizes of error, a client that shares it, and a check for double inclusion. Stricter. Its old tail is kept in `TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial`.
+- The helper `timed` drafts with the builder's watch, as the validator does, and two tests read a head's date where they read its time. As strict: the date is what they meant.
+- conformance reads a batch's date from the head's leap, and a checkpoint's from `as of`, since the format changed. The comparisons are the same. As strict.
+- The audit allows `expires_soon` up to six ticks and an interval, where blocks are over six ticks apart. That follows the new limit (bug 41), with the same tick of slack. As strict against the new rule.
+- `lives-shorter-than-a-block.toml` moved to the regressions with its workload unchanged. All its items are now rejected, so it shows only that none is accepted and then expires.
+- The simulator's observer keeps six ticks where it used the least lifetime, which has grown. Its behaviour is unchanged.
+- The marks of `all-wake-ahead` shrank, and `TestClocksThatAreAllAnHourAheadLoseNoItem` gained an expected failure. Both are stricter.
+
+## Backlogs
+
+- `TestABuilderWhoseRoomIsFullFitsInItsMemory` (bug 15): no longer expected to fail. It prices what a full-size credit ledger takes, where it priced a constant. The bound of 2 GB and the other terms are the same: as strict. It left out blocks of hostile proposers' own making, so an expected failure for those now stands beside it, and the two share their arithmetic.
+- `a-long-backlog-is-late`, `a-backlog-is-late-after-a-long-cut`, `a-long-tick-returns-late` (bugs 15 and 77): moved from `scenarios/open` to `scenarios/regressions`. Only the mark and the first comment changed: stricter.
+- `a-storm-of-dials` (bug 95): only its comment changed.
+- `TestARelayThatNoBuilderServesMakesFewLinks` (bug 95, new): it passes with the bound on the rate of links taken out, so it does not show that bound. It stays, and `TestARelayThatBuildersHangUpOnMakesOneFarLinkASecond` was added, which fails without it.
+
+## Lost batches
+
+- node `TestALostBatchCostsNoItemThatWasNotInIt`: its retry loop is gone, since relays now pull in order. Stricter.
+- node `TestARelayTakesNoItemThatALossHasRuledOut…` became `TestARelayCarriesBarredItems…`: a barred item must now be kept and later included, and a new one gets 503. Stricter on loss. It no longer sends the held item again under the bar, which the old one did to see it refused.
+- validator `TestRelaysThatAreAwayAsTheBuildersReturnCostNoItem`: the mark is gone. It allows a bar for a while, where the old one wanted none, but keeps relays away for 135 s and not 20, and wants the right item included in the end. As strict on loss. The delay is in bug 18's row.
+- follower `TestARelayWhoseBuilderStopsBetweenTwoPulls…`: the mark is gone, and it wants exactly notices 1 and 2. Stricter.
+- The mutant `gap-forgotten` follows the changed line. The same mutation.
+- Three node tests, and `TestDamagedBatchesThatNobodyElseHas…`, keep the builder from the pieces, so that a batch is still lost. Assertions unchanged. As strict.
+- conformance `builders-disks`: the relays' last kill also deletes their pieces, at the same times. A harsher fault. As strict.
+- node `TestAFinalBatchOutlives…`: the mark is gone. It waits for the piece, and adds a restarted and a wiped relay. The wait leaves a window out, which has its own expected failure. As strict together.
+- relay `TestAStoryEndsThoughOnlyTheLogHadItsItem…` and `TestAWipedRelayDoesNotDenyAnItemOfALostBatch`: marks became assertions. Stricter.
+- conformance/outside/known.py: marks of bug 26 are gone from four scenarios. Stricter.
+
+## Stories
+
+- `TestNoBuilderMakesAWipedRelayDenyAnIncludedItem` has four builders, each hostile in turn, where its only one was the liar. One of one is outside the threat model. It now wants `included`, and 404 of an unsent item. **Stricter.**
+- `TestAWipedRelayThatLacksTheNotice…`: six cases, and GET too. **Stricter,** but it passes by `undecided`, which the outside check counts against promise 31. That case now has its own expected failure, and bug 19 a row.
+- Bug 97's marks became errors, on wider conditions. **Stricter.**
+- `TestARelayDeniesAnItemOnly…/it is behind the relay`: the records really are behind, since an altered byte would now fail only the tag. **As strict.**
+- Census tests: renamed; 2,502 IDs and a wrong leaf. **Stricter.** Findings' test, the saga's builders and the follower's `RelyOn`: mechanical.
+- `TestARelayThatCannotReachItsTwinAcceptsNothing`: the mark became an error, with the same routes. **Stricter.**
+- `TestDamagedBatchesThatNobodyElseHas…` withholds the relays' pieces, which restores its premise. **As strict.**
+- Conformance `stories_are_true`, and outside promise 32, allow an early `undecided` of an item that was taken as that. Promise 32 names only `expired`, which is never excused. But the excuse lasted for the item's life, so a relay could give up an item that it had called `covered`. **Weaker than needed; tightened,** with a forgery.
+- lab/load doesn't record such a story before its expiry. The excuse is as long there. `expired`, `lost` and 404 are still recorded, as is everything after the expiry. **Accepted.**
+- The checks of promises 13, 31 and 33 were not loosened.
+
+## Late items
+
+- peers, TestALongerRouteIsNotTakenForAQueueForEver: a field was renamed. As strict.
+- seed-3000350-idle-and-surrounded: its mark went from "never covered" to "covered late". Seed, load and faults are unchanged, and it still fails. As strict.
+- Ten scenarios moved from open to regressions. In each only the mark and the comment differ: no seed, load, fault or expectation. In lives-shorter-than-a-block every item is now rejected, so it shows that refusal and nothing else.
+- no-stand-in-under-a-delay is new, and its seed was picked because the fix cures it. It replaces nothing, and the scenario of bug 80 keeps its seed and its mark. Accepted as a test of that one cause.
+- Conformance's reader and writer of Beats have the new flag, and no check changed. As strict.
+
+## The second outside check
+
+- Promise 35 allows a 404, or a missing item, once a batch that stands has been decided with a date at or past the item's expiry, and at most 2 ticks ahead. That is right for an item that no batch can include any more. As written it also excused denying an item that **is** in a batch. **Too wide; tightened** to items in no batch. The record that prompted it (`churn-tiny`, seed 7301) still passes.
+- `BY_CHANCE` in known.py changes only the exit code: each miss and the promise still print as BROKEN. No limit, timing, load or seed changed, and bugs 25, 26, 84 and 94 each have a certain test. **Accepted as marks of open bugs.** It costs this: nothing says when such a mark is stale, and it hides from the exit code any other cause that breaks the same promise there (most widely 28, 33 and 35 in `churn-builders-disks`). Read those misses by hand.
+- Promise 32's excuse for `undecided` from a relay that has just started lasted for the item's life. **Tightened:** it needs a chain, and ends when that relay tells any other state.
+- The stricter judges, and the first kill that is back in `one-shard-overloaded`, were not reviewed.
+
+## Not reviewed
+
+- `TestALogThatCannotBeReadAtAStartIsReadLater`, which is new, waited for a later round before it mended the disks. In some runs all three builders had precommitted before the cut, and then no round comes. It now goes on in that case too, and asks the same in the end.
+
+## What the checks still let pass
+
+- `conformance/checks` excuses `undecided` after a loss, and answers after a resend. The second outside check counts them.
+- `tidewater forks` passes a lost batch, and a halt that operators end.
+- The simulator drops a wiped relay's story if it is still 503 after 1.25 s.
+- Where the lab saw no seal, the audit has no lower bound on a batch's time.
