@@ -64,7 +64,7 @@ func (n *Node) WithToken(token string) *Node {
 func (n *Node) URL() string { return n.base }
 
 // Submit sends an encoded item and its proof to a relay. Success means that the
-// item is on that relay's disk or already included. Sending it again is safe.
+// item is on that relay's disk and on other nodes', or already included. Sending it again is safe.
 func (n *Node) Submit(ctx context.Context, encodedItem, proof []byte) (Story, error) {
 	return n.submit(ctx, url.Values{}, encodedItem, proof)
 }

@@ -147,7 +147,7 @@ func (w *Wallet) offer(ctx context.Context, s Submission) round {
 	first := int(w.first.Load())
 	for i := 0; i < len(w.relays) && !r.hopeless; i++ {
 		at := (first + i) % len(w.relays)
-		story, undecided, err := attempt(ctx, w.relays[at], s)
+		story, undecided, err := w.insist(ctx, w.relays[at], s)
 		if err == nil {
 			w.first.Store(int64(at))
 			return round{receipt: Receipt{Submission: s, Relay: w.relays[at], Story: story}}
@@ -164,8 +164,20 @@ func (w *Wallet) offer(ctx context.Context, s Submission) round {
 	return r
 }
 
+// insist is attempt, but gives a relay that has taken the item two ticks to have it confirmed. A long tick outlasts one request.
+func (w *Wallet) insist(ctx context.Context, relay *Node, s Submission) (story Story, undecided bool, err error) {
+	for until := time.Now().Add(w.minLife / 3); ; {
+		var again bool
+		story, again, err = attempt(ctx, relay, s)
+		undecided = undecided || again
+		if p := AsProblem(err); p == nil || p.Code != "unconfirmed" || !time.Now().Before(until) || !wait.For(ctx, minPause) {
+			return story, undecided, err
+		}
+	}
+}
+
 // inconclusive lists the errors after which an item may reach the relay's disk after all.
-var inconclusive = []string{"timeout", "disk_failing", "internal"}
+var inconclusive = []string{"timeout", "disk_failing", "unconfirmed", "internal"}
 
 // attempt submits once. It is undecided if it failed, but the relay may carry the item all the same.
 func attempt(ctx context.Context, relay *Node, s Submission) (story Story, undecided bool, err error) {

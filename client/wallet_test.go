@@ -30,6 +30,7 @@ var (
 	included = Story{State: StateIncluded, Height: 7, Final: true}
 	refused  = &Problem{Status: 429, Code: "over_rating", RetryAfterMs: 1000}
 	tooLate  = &Problem{Status: 503, Code: "timeout", RetryAfterMs: 1000}
+	unsure   = &Problem{Status: 503, Code: "unconfirmed", RetryAfterMs: 1000}
 	invalid  = &Problem{Status: 422, Code: "bad_proof"}
 	unknown  = &Problem{Status: 404, Code: "not_found"}
 )
@@ -115,17 +116,29 @@ func TestSubmitFailsOverWithTheSameBytesAndStays(t *testing.T) {
 	})
 }
 
+func TestSubmitGivesARelayTwoTicksToHaveAnItemConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for at, first := range []*script{says(unsure, accepted), says(unsure)} {
+			w, s := walletOf(t, first, says(accepted))
+			if receipt, err := w.Submit(t.Context(), s); err != nil || receipt.Relay != w.relays[at] {
+				t.Errorf("want relay %d to accept: %v", at, err)
+			}
+		}
+	})
+}
+
 func TestSubmitSaysWhetherTheItemMayHaveGotIn(t *testing.T) {
 	for name, c := range map[string]struct {
 		relay     *script
 		undecided bool
 		maxPosts  int
 	}{
-		"invalid":               {says(invalid), false, 1},
-		"refused to the end":    {says(refused), false, 17}, // one a second, until 3 s before expiry
-		"never reached":         {says(errDown), false, 0},
-		"silent, then refused":  {says(errSilent, refused), true, 17},
-		"timed out, then wrong": {says(tooLate, invalid), true, 2},
+		"invalid":                 {says(invalid), false, 1},
+		"refused to the end":      {says(refused), false, 17}, // one a second, until 3 s before expiry
+		"never reached":           {says(errDown), false, 0},
+		"silent, then refused":    {says(errSilent, refused), true, 17},
+		"unconfirmed, then wrong": {says(unsure, invalid), true, 2},
+		"timed out, then wrong":   {says(tooLate, invalid), true, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

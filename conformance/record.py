@@ -34,6 +34,17 @@ class Submission(NamedTuple):
     status: int
     answer: dict
     retry_after: str
+    waited: float = -1  # for receipts, by the Server-Timing header; -1 if the relay had not taken the item
+
+    @property
+    def taken(self):
+        """Whether the relay has the item on its disk, and so owes it all that it owes an accepted one."""
+        return self.status == 200 or self.answer.get("code") == "unconfirmed"
+
+    @property
+    def synced(self):
+        """When it had, from which the six ticks count."""
+        return max(self.sent, self.answered - max(0, self.waited))
 
 
 class Story(NamedTuple):

@@ -230,8 +230,8 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tidewater_ack_seconds_bucket{le="0.5",job="tidewater"}', values: 0+100x10 1090+90x19}
-      - {series: 'tidewater_ack_seconds_bucket{le="1.0",job="tidewater"}', values: 0+100x30}
+      - {series: 'tidewater_ack_seconds_bucket{le="1.0",job="tidewater"}', values: 0+100x10 1090+90x19}
+      - {series: 'tidewater_ack_seconds_bucket{le="2.0",job="tidewater"}', values: 0+100x30}
       - {series: 'tidewater_ack_seconds_bucket{le="+Inf",job="tidewater"}', values: 0+100x30}
     alert_rule_test:
       - {alertname: TidewaterSlowAcknowledgements, eval_time: 9m}
@@ -240,7 +240,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, job: tidewater}
             exp_annotations:
-              summary: Over 1% of acknowledgements take longer than a tick.
+              summary: Over 1% of acknowledgements take longer than two ticks.
 
   - interval: 1m
     input_series:

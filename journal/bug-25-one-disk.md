@@ -1,12 +1,32 @@
-# Bug 25: an acknowledged item is on one disk (open)
+# Bug 25: an acknowledged item was on one disk (fixed, but for two liars)
 
-**How it shows.** An acknowledged item is on one disk until the relay's next tick has passed it on, or for as long as the relay is cut off, and is lost if that disk is. `TestAnAcknowledgedItemOutlivesItsRelaysDisk` shows it.
+**How it showed.** A relay answered, and lost its disk before its next tick or while it was cut off. No builder ever had the item.
 
-**Cause.** A relay answers once its own log is synced, and no other node keeps an item on a disk until it is in a batch.
+**Cause.** A relay answered once its own log was synced, and no other node kept an item on a disk until it was in a batch.
 
-**Fix.** One is written and is not yet in: [the patch](../experiments/unfinished/second-copy.patch) is against 24ccb51, and has its own tests and documents. Four peers sync each new segment with its aggregate proof, and carry it after a restart.
-Success needs two receipts; otherwise the client gets 503 `unconfirmed` within 2 s, and the item is still carried. Someone who did not write it attacked it, and mended three faults.
+**Fix.** [Receipts](../docs/protocol.md#receipts). A relay asks four peers to keep each new segment. Each syncs it with the aggregate proof that it came under, so no item's
+proof travels and nobody proves more before the answer. A keeper makes its copies live again after a restart, and no wall clock alone deletes them. Success needs two
+receipts for that very digest. Without them after 1.75 s the answer is `503 unconfirmed`, and the item is carried all the same; the clients take that as "may be included", and send the same bytes again.
+One receipt is enough from one of under four builders, or from the other of two relays: the promises allow no liar there.
 
-**Why it is not in.** It touches every path, and has not been through `.ci/run`: the race detector, the runs on real processes and conformance are left, and so is a review of the attacker's changes to the audit.
+**Tests.** `TestAnAcknowledgedItemOutlivesItsRelaysDisk` cuts every node's power at the answer and wipes the relay; its first form showed the bug. The rest of `relay/confirm_test.go` has
+one liar, copies in memory, wrong clocks, restarts and a tick of 3 s.
 
-**What it will cost.** The p99 of acknowledgements goes from about 10 ms to 600 or 700. With a tick of 2 s, 19% of first answers are `unconfirmed`, and at 3 s 68%. Two colluding liars can still give false receipts. The number 102 is kept for that cost.
+**Cost.** [Bug 102](bug-102-acknowledgements-take-over-a-tick.md): waits and availability. A relay also writes about four more proofs a tick (1 MB/s), and folds once more in 16 ticks.
+
+**What it broke.** After all relays restarted in an overload, the copies told each what it had carried at the crest, and `comeback.toml` accepted 125.1% of its rating (up to 134% with other seeds).
+A relay that hears almost nobody now comes back at an equal share. Charging the copies to credit did not help, and nor did bringing them back before the node has caught up. Two scenarios that had almost no slack became late, `a-long-backlog-is-late` and then `seed-3000803`.
+Both waited for builders' patches, which [bug 77](bug-77-late-after-a-long-cut.md) and [bug 76](bug-76-late-as-a-cut-heals.md) describe.
+
+**Attacked.** Someone who did not write it broke the keeper's bound on proofs. A copy whose items expire before a merge is an input of its own, and a merge took five. So four peers with short-lived items
+left 363 proofs in memory after 48 s, and growing, and a keeper that restarted after its copies had expired piled up likewise. Asking again also kept a dead segment for ever. Now a merge that is cut short
+is followed by another as soon as the prover's share allows, and one that is full leaves out what has expired both by a trusted clock and by the steady one since its receipt. That is the one place where a clock has a say:
+an item goes only if the keepers' confirmed clocks were ahead all its life, and its relay's disk is lost too. The three tests, from `TestItemsThatExpireBetweenMergesLeaveNoPileOfProofsAndNoExtraFolds` on, failed before.
+The audit let unconfirmed items count towards the 90% and `min_accepted`, excused any number at a long tick in silence, and still excused an acknowledged item that went with one disk. It no longer does.
+By reading only: a stop answers those who wait for receipts, and a merge that fails or is cut by a crash loses nothing.
+
+**Still open.** Two peers that both lie are enough, as `TestTwoLiarsCannotHaveAnItemOnOneDiskAcknowledged` shows. The honest peers are asked at the same moment, so the item is lost only if they
+don't get it before the relay's disk goes. No count of a relay's links closes this, since a hostile tenth may be all of them. **Left to try:** receipts from over a third of the builders. Their vouchers take 4.4 ticks, which is over the 2 s, so it would have to be a second, later answer.
+
+**Not checked.** A builder that all its feeds ask holds about 20 proofs for each, or 340 MB by calculation. A keeper whose disk is lost is not replaced. The audit still excuses a lost item if any other node had a fault too, and conformance has its old excuse.
+The outside check's `relays-forget`, `churn-disks` and `damaged-files`, which showed the bug, have not been run with the fix.

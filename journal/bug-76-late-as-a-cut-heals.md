@@ -4,6 +4,9 @@
 
 Pauses and restarts under that delay do the same: `seed-3000803-paused-relay-leaves` passes with its own seed, and is late with seven of the seeds 1 to 8.
 
+There a builder that lacks a feed's segments asks for one at each tick, and each want waits for its link's next proof. So a shared patch now brings the next segment of each origin too, if it has room and its builder is not short of time or uplink
+(`TestASharedPatchBringsTheSegmentThatWouldBeWantedNext`), which may be sent in vain. With receipts that seed went from 6.20 ticks to 5.70. Of the other eight, three gained about half a tick and one lost as much, and all eight are now late: the slack is still too small.
+
 **Cause.** The cut outlasts the links. A new one and its first bodies take ten crossings: six for TCP, TLS and the hellos, and then a Beat, a Have, a Want and an Export. Dials that cross can add two more.
 
 **No new link over TCP and TLS can always be in time.** The dialler's hello is the fifth crossing, and its answer the sixth. A delay of up to a tick excuses nothing, and takes all 3 s for the six alone.

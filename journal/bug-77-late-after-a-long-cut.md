@@ -11,8 +11,12 @@ More pulls in all, with still two on a link, cured neither scenario. Five on eve
 
 **Cost.** A new segment's answer may wait behind 1.5 MB of old ones on its link, where it was 0.5. With a tick of over 1.5 s, a starting node gives builders fewer ticks, and at least 3 s.
 
+**A third cause** showed when [receipts](bug-25-one-disk.md) moved the timing of `a-long-backlog-is-late` from 5.96 ticks to 6.13. A builder's wants for the backlog stay listed after the mesh has met them,
+and a shared patch took the smallest segments first, old or fresh. So a new segment that only a patch could bring was left out of one after another. Fresh ones now go first, and the scenario takes 4.73 ticks.
+`TestASharedPatchTakesAFreshSegmentBeforeSmallerOldOnes` shows it.
+
 **Still open.** A node's other waits are in ticks too, and some must be, since a peer proves only once in each. Among hostile peers, a relay with a tick of 3 s took 27 s to return: `scenarios/open/mute-peers-at-a-long-tick.toml`.
-A backlog that is larger, or on fewer links, is still late: that is [bug 15](bug-15-a-backlog-is-no-flood.md).
+With seeds 4 and 5, `a-long-backlog-is-late` is late too; with 4 it is the backlog itself. A backlog that is larger, or on fewer links, is still late: that is [bug 15](bug-15-a-backlog-is-no-flood.md).
 
 **Attacked.** Someone who did not write it added a cut of 16 s to `builders-on-thin-lines`. After the heal 132 of 84,602 pairs were late and 23 never covered, the worst at 7.95 ticks; at 24b9e9e it was 37, 24 and 7.33.
 Nothing expired. Other changes lie between the two, so the extra pulls may not be the cause.

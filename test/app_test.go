@@ -96,9 +96,11 @@ func (s *appSite) item(n int, amount uint64) client.Submission {
 
 // send keeps relay 1, which asks no application, supplied with items.
 func (s *appSite) send(ctx context.Context) {
+	var sending sync.WaitGroup
+	defer sending.Wait()
 	for n := 1; wait.For(ctx, 50*time.Millisecond); n++ {
 		made := s.item(n, s.amount.Load())
-		_, _ = s.client(1).Submit(ctx, made.Body, made.Proof) // there will be others
+		sending.Go(func() { _, _ = s.client(1).Submit(ctx, made.Body, made.Proof) }) // there will be others
 	}
 }
 

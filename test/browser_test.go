@@ -102,7 +102,7 @@ func TestThePythonWalletSaysThatAnUnansweredItemMayBeIncluded(t *testing.T) {
 		t.Skip("python3 is not on the PATH")
 	}
 	ctx, relays := start(t), []string{silentRelay(t, nil)}
-	for code, status := range map[string]int{"timeout": 503, "disk_failing": 503, "internal": 500} {
+	for code, status := range map[string]int{"timeout": 503, "disk_failing": 503, "unconfirmed": 503, "internal": 500} {
 		unsure := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			w.WriteHeader(status)
 			fmt.Fprintf(w, `{"code": %q, "detail": "", "retry_after_ms": 1}`, code)

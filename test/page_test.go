@@ -101,7 +101,7 @@ func privateDevnet(t *testing.T) string {
 	log, err := os.Create(filepath.Join(t.TempDir(), "devnet.log"))
 	check(t, err)
 	defer log.Close()
-	cmd := exec.Command(devnet.program, "devnet", "--relays", "3", "--builders", "1", "--prover", "free", "--block-interval", "1s", "--traffic", "0")
+	cmd := exec.Command(devnet.program, "devnet", "--relays", "4", "--builders", "1", "--prover", "free", "--block-interval", "1s", "--traffic", "0")
 	cmd.Stdout, cmd.Stderr = log, log
 	process, err := launch.Start(cmd)
 	check(t, err)

@@ -53,7 +53,9 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	show := func(story client.Story) {
 		fmt.Fprintf(k.Stdout, "%6.2fs  %-8s  %s\n", time.Since(sent).Seconds(), story.State, explain(story, receipt.Relay))
 	}
-	show(receipt.Story)
+	if show(client.Story{State: client.StateAccepted}); receipt.Story.State != client.StateAccepted {
+		show(receipt.Story)
+	}
 	if !c.Wait {
 		return nil
 	}
@@ -66,7 +68,7 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 func explain(story client.Story, relay *client.Node) string {
 	switch story.State {
 	case client.StateAccepted:
-		return "checked and on disk at " + relay.URL()
+		return "checked, and on the disks of other nodes and of " + relay.URL()
 	case client.StateCovered:
 		return fmt.Sprintf("under the relay's proof, in segment %v", story.Segment)
 	case client.StateIncluded:

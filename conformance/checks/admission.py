@@ -83,15 +83,23 @@ def lapses(facts):
 
 
 def overload_shares(facts):
-    """(start, least, most) share of the rating accepted in each window: an item counts between send and answer."""
+    """(start, least, most) share of the rating accepted in each window: an item counts between send and answer.
+
+    An unconfirmed item counts against the ceiling, since it is carried, and not towards the floor, since its client was refused.
+    """
     rated = facts.record.genesis["rated_items_per_s"] * WINDOW / 1000
-    firsts = {s.id: s for s in reversed(facts.accepted)}.values()
-    sent, answered = sorted(s.sent for s in firsts), sorted(s.answered for s in firsts)
+    sent, answered = _first_times(facts.taken)
+    sent_well, answered_well = _first_times([s for s in facts.taken if s.status == 200])
     for span in _unbroken_overloads(facts):
         for start in range(int(span.start + OVERLOAD_GRACE), int(span.end - WINDOW), 100):
             end = start + WINDOW
             yield (start, (bisect_left(answered, end) - bisect_left(sent, start)) / rated,
-                   (bisect_left(sent, end) - bisect_left(answered, start)) / rated)
+                   (bisect_left(sent_well, end) - bisect_left(answered_well, start)) / rated)
+
+
+def _first_times(submissions):
+    firsts = {s.id: s for s in reversed(submissions)}.values()
+    return sorted(s.sent for s in firsts), sorted(s.answered for s in firsts)
 
 
 def _unbroken_overloads(facts):

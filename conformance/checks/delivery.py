@@ -27,7 +27,7 @@ def tally(facts):
 
 def pairs(facts):
     holds = {}
-    for s in facts.accepted:
+    for s in facts.taken:
         for builder in facts.builders:
             if (s.relay, builder) not in holds:
                 holds[s.relay, builder] = sorted(_holds(facts, s.relay, builder))
@@ -148,7 +148,7 @@ def healthy_waits(facts):
     """(submission, wait) for each pair that was due before the first fault, counted from the intended send."""
     start, end = facts.healthy
     return [(s, min(facts.covered.get((s.id, builder), [NEVER])) - s.meant)
-            for s in facts.accepted if start <= s.meant and s.answered + SIX_TICKS < end
+            for s in facts.taken if start <= s.meant and s.answered + SIX_TICKS < end
             for builder in facts.builders]
 
 

@@ -17,7 +17,7 @@ WINDOW = 10_000
 LEAST_LIFETIME = 3000
 CLOCK_SLACK = 300  # "honest clocks agree within 300 ms"
 REFUSALS = {"over_rating": 429, "no_credit": 429, "relay_busy": 429, "prover_busy": 429, "pool_full": 503, "disk_failing": 503,
-            "not_ready": 503, "upload_too_slow": 503, "timeout": 503}
+            "not_ready": 503, "upload_too_slow": 503, "timeout": 503, "unconfirmed": 503}
 
 # The kinds of fault, by what they excuse.
 DAMAGE = {"flip", "truncate", "delete"}
@@ -51,6 +51,8 @@ class Facts:
         self.record, self.domain = record, Domain.of(record.genesis)
         self.valid = [s for s in record.submissions if not s.flaw]
         self.accepted = [s for s in self.valid if s.status == 200]
+        # Each as if it had been answered at the relay's own sync, which is when its clocks start.
+        self.taken = [s._replace(answered=s.synced, waited=0) for s in self.valid if s.taken]
         self.sent = group(self.valid, lambda s: s.id)
         self.lives = group(record.lives, lambda life: life.node)
         self.seats = {relay: seat(record.genesis, relay) for relay in record.relays}

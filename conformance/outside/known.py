@@ -28,9 +28,6 @@ KNOWN_BUGS = {
 
 # These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
 BY_CHANCE = {
-    "relays-forget": {25: {9}},
-    "churn-disks": {25: {9}},
-    "damaged-files": {25: {9}},
     "churn-builders-disks": {26: {28, 33, 35}},
     "one-witness-wiped": {26: {35}, 94: {38}},
     "one-witness-rolled-back": {94: {38}},

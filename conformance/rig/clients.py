@@ -110,5 +110,6 @@ class Clients:
         reply = await relay.api.call("/v1/items", request)
         self.record.submissions.append(Submission(
             item.id.hex(), item.expiry, flaw, reader.raw(16).hex(), relay.number, meant, reply.sent, reply.answered,
-            reply.status, reply.json(), reply.headers.get("retry-after", "")))
+            reply.status, reply.json(), reply.headers.get("retry-after", ""),
+            float(reply.headers.get("server-timing", "=-1").partition("=")[2])))
         return reply.status

@@ -4,7 +4,7 @@ from .codec import PROOF_BYTES, Reader, require
 from .commitments import heads_of, read_label
 from .files import read_segment
 
-BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT, ASK, LOAN = range(1, 17)
+BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT, ASK, LOAN, KEEP, RECEIPT = range(1, 19)
 REMOVED, ALL_PRINTED, SOME_PRINTED = range(3)
 MAX_ROWS, DIGEST_BYTES, PRINT_BYTES = 256, 32, 4
 
@@ -35,7 +35,7 @@ class Speaker:
 
     def says(self, message):
         """Takes a message, or raises Invalid. Returns how many of its bytes are set encoding, and the cells that it adds."""
-        require(message and BEAT <= message[0] <= LOAN, "a message of no known kind")
+        require(message and BEAT <= message[0] <= RECEIPT, "a message of no known kind")
         reader = Reader(message)
         kind = reader.raw(1)[0]
         read = {BEAT: self._beat, OFFER: self._offer, PROOF: self._proof, PULL: self._pull, SEGMENTS: self._segments,

@@ -58,7 +58,7 @@ def submit(relays, item, proof):
             continue
         if status == 200:
             return relay
-        if answer["code"] in ("timeout", "disk_failing", "internal"):  # it may yet reach the relay's disk
+        if answer["code"] in ("timeout", "disk_failing", "unconfirmed", "internal"):  # the relay may carry it all the same
             doubt = MAY_BE_INCLUDED
         if status not in (429, 503):
             sys.exit(f"{answer['code']}: {answer['detail']}{doubt}")

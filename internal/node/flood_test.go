@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/crowd"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -33,9 +34,33 @@ func floodedNetwork(t *testing.T, profile string, ratedItemsPerS int) *network {
 	return serialNetwork(t, n)
 }
 
+// hasty answers as soon as the relay has taken an item. The clients here send one at a time, and would press it less if they waited for receipts.
+type hasty struct {
+	core.Machine
+	answered map[uint64]bool
+}
+
+func (h hasty) Step(now core.Now, event core.Event) (effects []core.Effect) {
+	for _, effect := range h.Machine.Step(now, event) {
+		switch e := effect.(type) {
+		case core.Taken:
+			effect, h.answered[e.Request] = core.Answer{Request: e.Request, Story: e.Story, Repeat: e.Repeat}, true
+		case core.Answer:
+			if h.answered[e.Request] {
+				delete(h.answered, e.Request)
+				continue
+			}
+		}
+		effects = append(effects, effect)
+	}
+	return effects
+}
+
 // readyRelay starts both relays, and returns one that has accepted item 0.
 func (w *network) readyRelay() (*client.Node, item.Body) {
-	relay, _ := w.start(0, vfs.NewMem())
+	relay, _ := w.start(0, vfs.NewMem(), func(o *Options) {
+		o.Machine = func(m core.Machine, _ core.Config) core.Machine { return hasty{m, map[uint64]bool{}} }
+	})
 	w.start(1, vfs.NewMem())
 	body := w.liveBody(0)
 	w.eventually("submit", func(ctx context.Context) error { return w.send(ctx, relay, body) })

@@ -127,6 +127,8 @@ func (n *node) apply(effect core.Effect) {
 		n.hangup(e)
 	case core.Reseated:
 		n.reseated(e)
+	case core.Copy:
+		n.copies.Append(e, func(err error) { n.post(core.Copied{Seq: e.Seq, Err: n.noteCopy(err)}) })
 	case core.Task:
 		n.workers.start(e)
 	default:
@@ -202,6 +204,16 @@ func (n *node) noteWrite(err error) error {
 	}
 	if err == nil && n.unclaimed.Swap(false) {
 		n.claimFolder()
+	}
+	return err
+}
+
+// noteCopy is noteWrite for a copy, whose success says nothing of the node's own files.
+func (n *node) noteCopy(err error) error {
+	if wasFailing := n.copiesFailing.Swap(err != nil); err != nil {
+		if n.metrics.diskErrors.Inc(); !wasFailing {
+			n.log.Error("cannot keep copies of other relays' items", "err", err)
+		}
 	}
 	return err
 }

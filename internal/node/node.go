@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"path/filepath"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -81,13 +82,15 @@ type node struct {
 	host    *p2p.Host
 	metrics *metrics
 	role    role
+	copies  *store.Copies
 
-	draining    atomic.Bool
-	handingOn   atomic.Bool
-	diskFailing atomic.Bool
-	unclaimed   atomic.Bool                  // see claimFolder
-	damage      atomic.Int64                 // see noteDamage
-	witnessed   atomic.Pointer[chain.Notice] // the newest that is
+	draining      atomic.Bool
+	handingOn     atomic.Bool
+	diskFailing   atomic.Bool
+	copiesFailing atomic.Bool
+	unclaimed     atomic.Bool                  // see claimFolder
+	damage        atomic.Int64                 // see noteDamage
+	witnessed     atomic.Pointer[chain.Notice] // the newest that is
 
 	posted  chan core.Event
 	calls   chan func()
@@ -153,7 +156,9 @@ func (n *node) live(ctx context.Context) (err error) {
 	if err := n.openRole(); err != nil {
 		return errors.Join(err, clients.Close())
 	}
-	if err := errors.Join(n.serve(ctx, clients), n.role.close()); err != nil || n.next == nil {
+	served := n.serve(ctx, clients)
+	n.copies.Close()
+	if err := errors.Join(served, n.role.close()); err != nil || n.next == nil {
 		return err
 	}
 	return n.takeBack()
@@ -238,6 +243,9 @@ func (n *node) openRole() (err error) {
 	}
 	rand.Read(cfg.Random[:])
 	cfg.Commits = n.commits
+	if n.copies, cfg.Copies, err = store.OpenCopies(n.opts.FS, filepath.Join(n.opts.Dir, "copies"), n.log); err != nil {
+		return n.inFolder(err)
+	}
 	open := openBuilder
 	if cfg.Genesis.IsRelay(n.self) {
 		open = openRelay

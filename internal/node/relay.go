@@ -50,6 +50,7 @@ type relayRole struct {
 	// These belong to the loop.
 	relay       *relay.Relay
 	submissions requests[core.Answer]
+	takenAt     map[uint64]time.Time // by request, until its answer
 	probedAt    time.Time
 }
 
@@ -64,7 +65,7 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, disk.Close())
 	}
-	r := &relayRole{node: n, disk: disk, relay: relay.New(cfg, recovered)}
+	r := &relayRole{node: n, disk: disk, relay: relay.New(cfg, recovered), takenAt: map[uint64]time.Time{}}
 	if n.opts.Check != nil {
 		r.checker = app.NewChecker(n.opts.Check, n.watchApp())
 	}
@@ -96,7 +97,13 @@ func (r *relayRole) follow(f *follower.Follower) {
 
 func (r *relayRole) apply(effect core.Effect) bool {
 	switch e := effect.(type) {
+	case core.Taken:
+		r.takenAt[e.Request] = time.Now()
 	case core.Answer:
+		if at, taken := r.takenAt[e.Request]; taken {
+			e.Waited = max(1, time.Since(at))
+			delete(r.takenAt, e.Request)
+		}
 		r.submissions.take(e.Request)(e)
 	case core.Log:
 		r.disk.Append(e, func(err error) { r.post(core.Logged{Seq: e.Seq, Err: r.noteWrite(err)}) })

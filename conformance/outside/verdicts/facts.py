@@ -185,7 +185,7 @@ class Facts:
         return spans
 
     def due(self, s, life):
-        start = max(s.answered if s.habit != "wait" else s.sent + 2000, life.ready)
+        start = max(s.answered - s.waited if s.habit != "wait" else s.sent + 2000, life.ready)
         for begin, end in self.apart(s.node, life.node):
             if begin <= start + SIX:
                 start = max(start, end)

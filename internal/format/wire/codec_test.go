@@ -139,6 +139,8 @@ var messages = rapid.OneOf(
 	rapid.Map(cells, func(rows []wire.Cells) wire.Message { return &wire.Want{Rows: rows} }),
 	rapid.Map(rapid.IntRange(0, wire.MaxAsked), func(n int) wire.Message { return &wire.Ask{Items: n} }),
 	rapid.Map(rapid.IntRange(0, wire.MaxAsked), func(n int) wire.Message { return &wire.Loan{Asked: n, Lent: n / 2} }),
+	rapid.Map(versions, func(v []wire.Version) wire.Message { return &wire.Keep{Segments: v} }),
+	rapid.Map(versions, func(v []wire.Version) wire.Message { return &wire.Receipt{Segments: v} }),
 	rapid.Map(rapid.Uint64(), func(height uint64) wire.Message { return &wire.NoticePull{Height: height} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Notice{Encoded: b} }),
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message {
@@ -353,3 +355,7 @@ func BenchmarkDecodeSegments(b *testing.B) {
 		fixture.Must(decoder.Decode(data))
 	}
 }
+
+var versions = rapid.SliceOfN(rapid.Map(rapid.IntRange(0, 1<<30), func(n int) wire.Version {
+	return wire.Version{Tick: set.Tick(n), Digest: item.Hash{byte(n)}}
+}), 1, wire.MaxKept)

@@ -98,6 +98,10 @@ func encode(w *codec.Writer, m Message) {
 	case *Loan:
 		w.Count(m.Asked)
 		w.Count(m.Lent)
+	case *Keep:
+		writeVersions(w, m.Segments)
+	case *Receipt:
+		writeVersions(w, m.Segments)
 	case *NoticePull:
 		w.Uint(m.Height)
 	case *Notice:

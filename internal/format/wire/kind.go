@@ -23,6 +23,8 @@ const (
 	KindExport
 	KindAsk
 	KindLoan
+	KindKeep
+	KindReceipt
 )
 
 var kindNames = map[Kind]string{
@@ -36,6 +38,8 @@ var kindNames = map[Kind]string{
 	KindExport:   "export",
 	KindAsk:      "ask",
 	KindLoan:     "loan",
+	KindKeep:     "keep",
+	KindReceipt:  "receipt",
 
 	KindNoticePull: "notice_pull",
 	KindNotice:     "notice",

@@ -11,7 +11,7 @@ import (
 
 // checkAnswers checks that each answer was the right kind and in time.
 func (a *audit) checkAnswers() {
-	var acks, lags histogram
+	var syncs, acks, lags histogram
 	firstAnswers := a.firstAnswers()
 	for seq := range a.ledger.sends {
 		s := &a.ledger.sends[seq]
@@ -22,18 +22,21 @@ func (a *audit) checkAnswers() {
 		}
 		lags.add(s.sent - e.intended)
 		if subject, what := a.judgeAnswer(s, e, firstAnswers); what != "" {
-			a.found.add(subject, what, "item %d (%v), sent to relay %d at %v: %v after %v", s.item, e.defect, s.relay, s.sent, s.outcome, s.answered-s.sent)
+			a.found.add(subject, what, "item %d (%v), sent to relay %d at %v: %v after %v", s.item, e.defect, s.relay, s.sent, s.toldAs, s.told-s.sent)
 		}
 		if s.outcome == record.Accepted && relay.serving(s.sent, s.answered) {
-			acks.add(s.answered - e.intended)
+			syncs.add(s.answered - e.intended)
+		}
+		if s.toldAs == record.Accepted && relay.serving(s.sent, s.told) {
+			acks.add(s.told - e.intended)
 		}
 	}
 	for _, answer := range a.seen.Answers {
-		if s := &a.ledger.sends[answer.Seq]; s.turnedDown() && a.ledger.items[s.item].defect == scenario.Valid {
+		if s := &a.ledger.sends[answer.Seq]; (s.turnedDown() || s.unconfirmed()) && a.ledger.items[s.item].defect == scenario.Valid {
 			a.result.Refusals[answer.Code]++
 		}
 	}
-	a.result.AckMs, a.result.GeneratorLagMs = acks.spread(1), lags.spread(1)
+	a.result.SyncMs, a.result.AckMs, a.result.GeneratorLagMs = syncs.spread(1), acks.spread(1), lags.spread(1)
 	a.result.RefusedShare = a.refusedShare(func(s *send) bool { return s.sent >= warmUp && a.world.answerable(s) })
 	if lag := a.result.GeneratorLagMs; lag.P99 > float64(a.tick/10) {
 		a.result.warn("the load generator fell behind, by %.0f ms at p99 and %.0f ms at worst; waits include that", lag.P99, lag.Max)
@@ -42,14 +45,14 @@ func (a *audit) checkAnswers() {
 
 func (a *audit) judgeAnswer(s *send, e *entry, firstAnswers map[[2]int]record.Time) (Subject, string) {
 	relay, due := &a.world.nodes[s.relay], s.sent+answerWithin
-	late := s.outcome == record.Unanswered || s.answered > due
+	late := s.toldAs == record.Unanswered || s.told > due
 	switch {
 	case relay.hostile <= s.answered:
 	case s.outcome == record.Accepted && e.defect != scenario.Valid:
 		return Durable, "an invalid submission was accepted"
-	case s.outcome == record.Failed:
+	case s.toldAs == record.Failed:
 		return NeverDrop, "an answer was neither success, a rejection nor a retryable refusal"
-	case s.outcome == record.Rejected && e.defect == scenario.Valid && !a.nearLifetimeLimit(s, e):
+	case s.toldAs == record.Rejected && e.defect == scenario.Valid && !a.nearLifetimeLimit(s, e):
 		return NeverDrop, "a valid item was rejected as bad input"
 	case late && a.running(s.relay, s.sent, due, firstAnswers) && !relay.under(s.sent, due, scenario.Delay):
 		return NeverDrop, "a running relay gave no answer within 2 s"

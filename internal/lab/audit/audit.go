@@ -109,6 +109,7 @@ func Check(records []*record.Record) (*Result, error) {
 	a.checkProofRates()
 	a.checkOverloads()
 	a.checkTimes()
+	a.checkUnconfirmed()
 	a.checkMeters()
 	a.checkSetEncoding()
 	a.checkLinkCounts()
@@ -185,8 +186,8 @@ func (a *audit) name(node int) string {
 
 func (a *audit) checkExpectations() {
 	e, r := a.plan.Expect, a.result
-	if e.MinAccepted != nil && r.Accepted < *e.MinAccepted {
-		a.found.add(Expectations, "min_accepted", "%d accepted, want at least %d", r.Accepted, *e.MinAccepted)
+	if accepted := r.Accepted - a.itemsLeftUnconfirmed(); e.MinAccepted != nil && accepted < *e.MinAccepted {
+		a.found.add(Expectations, "min_accepted", "%d accepted, want at least %d", accepted, *e.MinAccepted)
 	}
 	if e.MaxRefusedShare != nil && r.RefusedShare > *e.MaxRefusedShare {
 		a.found.add(Expectations, "max_refused_share", "%.4f refused, want at most %v", r.RefusedShare, *e.MaxRefusedShare)

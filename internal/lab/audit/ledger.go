@@ -12,18 +12,25 @@ type ledger struct {
 	items []entry // by item number
 }
 
-// send is a planned submission and its answer.
+// send is a planned submission and its answer. One whose item the relay took counts as accepted from
+// that sync, and is owed all that an accepted item is, even if the client was never told so.
 type send struct {
 	item, relay    int32
 	sent, answered record.Time
 	outcome        record.Outcome
 	recorded       bool
 	code           core.Code // of a refusal or a rejection
+
+	told   record.Time // when the client had its reply
+	toldAs record.Outcome
 }
 
 func (s *send) turnedDown() bool {
 	return s.outcome != record.Accepted && s.outcome != record.Unanswered
 }
+
+// unconfirmed reports whether the client was refused an item that the relay had taken.
+func (s *send) unconfirmed() bool { return s.outcome == record.Accepted && s.toldAs == record.Refused }
 
 // entry is an item and its fate.
 type entry struct {
@@ -53,7 +60,10 @@ func (l *ledger) enter(r *record.Record) {
 	for _, a := range r.Answers {
 		s := &l.sends[a.Seq]
 		s.sent, s.answered, s.outcome, s.recorded = a.Sent, a.Answered, a.Outcome, true
-		s.code = core.Code(a.Code)
+		s.code, s.told, s.toldAs = core.Code(a.Code), a.Answered, a.Outcome
+		if a.Taken {
+			s.answered, s.outcome = max(a.Sent, a.Answered-a.Waited), record.Accepted
+		}
 	}
 	firstSeen := firstSeenFinal(r.Batches)
 	for _, b := range r.Batches {

@@ -7,12 +7,12 @@ import (
 )
 
 // lostWithDisk reports whether promise 2 excuses an item that missed a deadline: its relay
-// lost it with a disk, and no surviving honest node held it. Nodes keep each other's items
-// in memory only, so one that restarted did not survive.
+// lost it with a disk, and no surviving honest node held it. The record doesn't say which nodes synced copies, so one
+// that restarted did not survive. But success says that some did, and they owe the item if all is well with every other node.
 func (b *builderAudit) lostWithDisk(item int32, e *entry, s *send, deadline record.Time) bool {
 	outage := b.world.nodes[s.relay].diskLoss(s, deadline)
 	switch {
-	case outage == nil:
+	case outage == nil, s.toldAs == record.Accepted && b.world.keepersAreWell(s, deadline):
 		return false
 	case b.seen.Run.Mode == record.Processes:
 		return !b.presumedHeld(item, s, record.At(outage.From), deadline)

@@ -42,7 +42,7 @@ func (a *audit) checkOverloads() {
 type group struct {
 	relays []int
 	// acknowledged counts each item once, if an honest relay accepted it; taken adds those
-	// that only hostile relays did; injected is what those made themselves.
+	// that only hostile relays did, and leaves out those that were left unconfirmed; injected is what hostile relays made themselves.
 	acknowledged, taken, injected tally
 	allowed                       tally
 	// cut is when the group was a side, and joined when it was not. The whole network always is.
@@ -61,7 +61,10 @@ func (a *audit) newGroup(relays []int) *group {
 			if s.outcome != record.Accepted || e.defect != scenario.Valid || !member[s.relay] {
 				continue
 			}
-			if anyhow = min(anyhow, s.answered); s.answered < a.world.nodes[s.relay].hostile {
+			if !a.world.leftUnconfirmed(&s) {
+				anyhow = min(anyhow, s.answered)
+			}
+			if s.answered < a.world.nodes[s.relay].hostile {
 				honestly = min(honestly, s.answered)
 			}
 		}

@@ -14,7 +14,7 @@ func (a *audit) refusedShare(counts func(*send) bool) float64 {
 		if !s.recorded || a.ledger.items[s.item].defect != scenario.Valid || !counts(s) {
 			continue
 		}
-		if sent++; s.turnedDown() {
+		if sent++; s.turnedDown() || a.world.leftUnconfirmed(s) {
 			refused++
 		}
 	}

@@ -33,6 +33,8 @@ type Result struct {
 	Violations []Violation `json:"violations"`
 	// KnownBug is the scenario's mark. It changes no verdict.
 	KnownBug *knownbug.Mark `json:"known_bug,omitempty"`
+	// ExpectedMisses are bounds that a known bug breaks, by no more than it explains. They fail no run.
+	ExpectedMisses []string `json:"expected_misses,omitempty"`
 	// Warnings do not fail a run, but qualify its figures.
 	Warnings []string `json:"warnings"`
 
@@ -65,6 +67,7 @@ type Result struct {
 
 	WaitTicks         Wait    `json:"wait_ticks"`
 	AckToCoveredTicks float64 `json:"ack_to_covered_ticks_max"`
+	SyncMs            Spread  `json:"sync_ms"` // from a send until its relay had it on its disk
 	AckMs             Spread  `json:"ack_ms"`
 	ReturnMsMax       int     `json:"return_ms_max"` // from a node's restart to ready
 

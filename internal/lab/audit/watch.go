@@ -38,8 +38,8 @@ func (w *Watch) Settled(r *record.Record, now record.Time) bool {
 	}
 	lastStart := max(end, lastFault(w.plan)+w.repairWithin)
 	for _, answer := range r.Answers {
-		if answer.Outcome == record.Accepted {
-			lastStart = max(lastStart, answer.Answered)
+		if answer.Outcome == record.Accepted || answer.Taken {
+			lastStart = max(lastStart, answer.Answered-answer.Waited)
 		}
 	}
 	for _, life := range r.Lives {

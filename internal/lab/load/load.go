@@ -7,6 +7,7 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptrace"
 	"runtime"
@@ -97,9 +98,9 @@ func (g *Generator) submit(ctx context.Context, relay *client.Node, send scenari
 		WroteRequest: func(httptrace.WroteRequestInfo) { written.Store(true) },
 	})
 	answer := record.Answer{Seq: send.Seq, Sent: g.Clock.Now()}
-	receipt, err := relay.Submit(ctx, body, itemProof)
+	receipt, err := relay.Submit(context.WithValue(ctx, answerKey{}, &answer), body, itemProof)
 	answer.Answered = g.Clock.Now()
-	if receipt.State == client.StateUndecided {
+	if receipt.State == client.StateUndecided || answer.Taken && err != nil { // an unconfirmed one has no story
 		g.unsure.Store(send.Seq, true)
 	}
 	answer.Outcome, answer.Code = classify(err)
@@ -108,11 +109,26 @@ func (g *Generator) submit(ctx context.Context, relay *client.Node, send scenari
 		spaces.Put(space)
 	}
 
-	if answer.Outcome == record.Accepted {
+	if answer.Outcome == record.Accepted || answer.Taken {
 		g.mu.Lock()
 		g.accepted = append(g.accepted, send)
 		g.mu.Unlock()
 	}
+}
+
+type answerKey struct{}
+
+// Transport lets a generator's record say when a relay had each item on its disk, which is before it answers.
+type Transport struct{ *http.Transport }
+
+// RoundTrip implements http.RoundTripper.
+func (t Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.RoundTrip(request)
+	if answer, ours := request.Context().Value(answerKey{}).(*record.Answer); ours && err == nil {
+		_, untimed := fmt.Sscanf(response.Header.Get("Server-Timing"), "receipts;dur=%d", &answer.Waited)
+		answer.Taken = untimed == nil
+	}
+	return response, err
 }
 
 func classify(err error) (outcome record.Outcome, code string) {

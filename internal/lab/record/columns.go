@@ -17,6 +17,7 @@ const (
 	colSeq
 	colSent
 	colAnswered
+	colWaited
 	colOutcome
 	colCode
 	colStorySeq
@@ -171,6 +172,13 @@ func (c *columns) answer(a, previous *Answer, l *layout) {
 	}
 	code(c, colSent, &a.Sent, l.planned[a.Seq])
 	code(c, colAnswered, &a.Answered, a.Sent)
+	waited := Time(-1)
+	if a.Taken {
+		waited = a.Waited
+	}
+	if code(c, colWaited, &waited, 0); waited >= 0 {
+		a.Taken, a.Waited = true, waited
+	}
 	code(c, colOutcome, &a.Outcome, 0)
 	c.check(a.Outcome <= Failed)
 	c.text(colCode, &a.Code)

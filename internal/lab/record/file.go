@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	magic = "tidewater record 4\n"
+	magic = "tidewater record 5\n"
 	// maxBlock bounds what one compressed block may expand to.
 	maxBlock = 1 << 30
 )

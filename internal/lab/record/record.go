@@ -132,6 +132,9 @@ type Answer struct {
 	Answered Time  // when it had the reply, or gave up
 	Outcome  Outcome
 	Code     string // the error's code, if there was one
+	// Taken says that the relay had the item on its disk, whatever it answered, and Waited for how long before the reply.
+	Taken  bool
+	Waited Time
 }
 
 // State is what a relay says of an item.

@@ -59,6 +59,9 @@ func WriteTable(w io.Writer, r *audit.Result) error {
 	for _, f := range figures(r) {
 		fmt.Fprintf(&b, "  %-10s %s\n", f.Name, f.Value)
 	}
+	for _, miss := range r.ExpectedMisses {
+		fmt.Fprintf(&b, "  %-10s %s\n", "MISSED", miss)
+	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(&b, "  %-10s %s\n", "warning", warning)
 	}

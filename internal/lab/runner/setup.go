@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fleet"
 	"github.com/tidewater-chain/tidewater/internal/lab/labnode"
+	"github.com/tidewater-chain/tidewater/internal/lab/load"
 	"github.com/tidewater-chain/tidewater/internal/lab/place"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/item"
@@ -52,7 +53,7 @@ func newMachine(c Config) (*machine, error) {
 	}
 	m := &machine{
 		Config: c, layout: layout, here: layout.Machines[c.Index],
-		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnsPerNode}},
+		http: &http.Client{Transport: load.Transport{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnsPerNode}}},
 	}
 	m.inside = c.Outside.Inside(c.Plan)
 	if m.rations, err = fleet.Ration(m.inside, m.here.Nodes); err != nil {

@@ -26,6 +26,7 @@ type request struct {
 	*scenario.Send
 	sent     time.Duration
 	answered bool
+	taken    time.Duration // when the relay had the item on its disk, if that was in time; or 0
 	// timedOut is when the API gave up on the machine and refused, or 0. That is recorded only
 	// once the machine has answered too, so that the timeout hides no request that it has lost.
 	timedOut time.Duration
@@ -89,6 +90,12 @@ func (p *process) submit(r *request) {
 	p.step(core.Submitted{Request: request, Sent: wallAt(r.sent), Body: body, Proof: itemProof})
 }
 
+func (p *process) taken(t core.Taken) {
+	if r := p.requests[t.Request]; r.timedOut == 0 {
+		r.taken, p.accepted = p.now, append(p.accepted, r.Send)
+	}
+}
+
 func (p *process) answer(a core.Answer) {
 	r, asked := p.requests[a.Request]
 	if !asked {
@@ -126,10 +133,14 @@ func (h *host) reply(r *request, outcome record.Outcome, code core.Code) {
 	if r.timedOut != 0 {
 		at, outcome, code = r.timedOut, record.Refused, codeTimeout
 	}
-	if r.answered = true; outcome == record.Accepted {
+	if r.answered = true; outcome == record.Accepted && r.taken == 0 {
 		h.accepted = append(h.accepted, r.Send)
 	}
-	h.recorder.Answer(record.Answer{Seq: r.Seq, Sent: record.At(r.sent), Answered: record.At(at), Outcome: outcome, Code: string(code)})
+	a := record.Answer{Seq: r.Seq, Sent: record.At(r.sent), Answered: record.At(at), Outcome: outcome, Code: string(code)}
+	if r.taken != 0 {
+		a.Taken, a.Waited = true, a.Answered-record.At(r.taken)
+	}
+	h.recorder.Answer(a)
 }
 
 var storyStates = map[core.State]record.State{

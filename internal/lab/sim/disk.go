@@ -14,7 +14,7 @@ const syncTime = 4 * time.Millisecond
 
 var errDiskFull = errors.New("no space left on device")
 
-// A disk is a relay's log, with group commit: one sync runs at a time, and
+// A disk is a relay's log and a node's copies, with group commit: one sync runs at a time, and
 // covers all that was written before it began.
 type disk struct {
 	clock   *actor
@@ -32,10 +32,13 @@ type write struct {
 
 // contents is what a disk holds. Its slices are only ever appended to or
 // replaced, so a snapshot need not copy them.
-type contents core.Recovered
+type contents struct {
+	core.Recovered
+	copies []core.Copy
+}
 
 func (c contents) snapshot() contents {
-	c.Items, c.Stories = slices.Clip(c.Items), slices.Clip(c.Stories)
+	c.Items, c.Stories, c.copies = slices.Clip(c.Items), slices.Clip(c.Stories), slices.Clip(c.copies)
 	return c
 }
 
@@ -45,7 +48,7 @@ func (c contents) recover() core.Recovered {
 	for i, story := range c.Stories {
 		newest[story.ID] = i
 	}
-	r := core.Recovered(c)
+	r := c.Recovered
 	r.Items, r.Stories = slices.Clone(c.Items), nil
 	for i, story := range c.Stories {
 		if newest[story.ID] == i {
@@ -64,6 +67,14 @@ func (d *disk) checkpoint(point core.Checkpoint, done func(error)) {
 		c.Column, c.Through, c.Names = point.Column, point.Through, point.Names
 		c.Stories = append(c.Stories, point.Stories...)
 		c.Items = slices.DeleteFunc(slices.Clone(c.Items), func(l core.Log) bool { return l.Seq <= point.Through })
+	}, done})
+}
+
+func (d *disk) copy(one core.Copy, done func(error)) {
+	d.write(write{func(c *contents) {
+		if c.copies = append(c.copies, one); one.Through > 0 {
+			c.copies = slices.DeleteFunc(slices.Clone(c.copies), func(old core.Copy) bool { return old.Seq <= one.Through })
+		}
 	}, done})
 }
 

@@ -181,6 +181,11 @@ func (p *process) perform(effect core.Effect) {
 		p.disk.log(e, func(err error) { p.report(core.Logged{Seq: e.Seq, Err: err}) })
 	case core.Checkpoint:
 		p.disk.checkpoint(e, func(err error) { p.report(core.Checkpointed{Err: err}) })
+	case core.Copy:
+		p.background.start(p.charge(cost.LoggedItem, 1), nothing) // either is a proof, and little else
+		p.disk.copy(e, func(err error) { p.report(core.Copied{Seq: e.Seq, Err: err}) })
+	case core.Taken:
+		p.taken(e)
 	case core.Answer:
 		p.answer(e)
 	case core.Covered:

@@ -79,6 +79,8 @@ func (h *host) carries(what any, item int32) (found bool) {
 	switch e := what.(type) {
 	case core.Submitted:
 		return isRequest(e.Request)
+	case core.Taken:
+		return isRequest(e.Request)
 	case core.Answer:
 		return isRequest(e.Request)
 	}

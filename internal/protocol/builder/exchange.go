@@ -3,6 +3,7 @@ package builder
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -149,7 +150,7 @@ func (b *Builder) asker(p *peers.Peer, export set.Set) asker {
 	return a
 }
 
-// union lists what a shared patch should have. The askers choose in turn, each its smallest segments first, so a flood crowds out nobody.
+// union lists what a shared patch should have. The askers choose in turn, each by rank, so neither a flood nor a backlog crowds out anybody.
 func (b *Builder) union(askers []asker) []wire.Cells {
 	choices := make([][]*set.Segment, len(askers))
 	for i, a := range askers {
@@ -158,7 +159,8 @@ func (b *Builder) union(askers []asker) []wire.Cells {
 				choices[i] = append(choices[i], b.mesh.Pool().Find(cells.RowID).Pick(cells.Origins)...)
 			}
 		}
-		slices.SortStableFunc(choices[i], func(s, t *set.Segment) int { return wire.Weight(s) - wire.Weight(t) })
+		slices.SortStableFunc(choices[i], func(s, t *set.Segment) int { return cmp.Compare(b.rank(s), b.rank(t)) })
+		choices[i] = append(choices[i], b.sequels(choices[i])...)
 	}
 	chosen, weight := map[set.RowID]set.Bitmap{}, 0
 	for turn := range smallWant {
@@ -178,6 +180,30 @@ func (b *Builder) union(askers []asker) []wire.Cells {
 		union = append(union, wire.Cells{RowID: id, Origins: chosen[id]})
 	}
 	return union
+}
+
+// sequels are the next segments of the origins of some fresh ones. A builder that lacks one is likely to want its sequel in a tick,
+// and one that is patched at every tick has used up its link's proofs: each of its wants then waits for the next.
+func (b *Builder) sequels(wanted []*set.Segment) (next []*set.Segment) {
+	if b.shed > 0 || b.muted > 0 { // it has nothing to spare for a guess
+		return nil
+	}
+	for _, s := range wanted[:min(len(wanted), smallWant)] {
+		name := s.Name()
+		name.Tick++
+		if sequel := b.mesh.Live(name); sequel != nil && b.mesh.Pool().Fresh(s.Name().Row()) && !slices.Contains(wanted, sequel) {
+			next = append(next, sequel)
+		}
+	}
+	return next
+}
+
+// rank puts fresh segments first, from the smallest. Old ones keep their order: their askers may long have had them from the mesh.
+func (b *Builder) rank(s *set.Segment) int {
+	if b.mesh.Pool().Fresh(s.Name().Row()) {
+		return wire.Weight(s)
+	}
+	return math.MaxInt
 }
 
 // patch starts to prove some cells with an export, for some builders, if the prover has time. It returns the inputs that it takes.

@@ -143,3 +143,52 @@ func TestABuilderThatIsShortOfTimeTakesOnLessAndComesBackByItself(t *testing.T) 
 		t.Errorf("afterwards it made %d exports in 4 ticks, and said %q", exports, s.Builder().Status().Shedding)
 	}
 }
+
+func TestASharedPatchBringsTheSegmentThatWouldBeWantedNext(t *testing.T) {
+	const relays, asked, asker = 2, 2, 3
+	s := stage.New(fixture.NewChain(relays, 2, 0))
+	for nonce := range 2 {
+		s.Submit(0, s.Body(nonce))
+		s.Ticks(1)
+	}
+	s.Ticks(2)
+	column := s.Relay(0).Mesh().Pool().Column(s.Genesis.Seat(0))
+	if patch := firstPatch(t, s, asked, asker, column[:1]); patch.Row(column[1].RowID) == nil {
+		t.Error("the patch has only what was asked for, so the next want must wait for the link's next proof")
+	}
+}
+
+// firstPatch returns what a builder first sends another for a want.
+func firstPatch(t *testing.T, s *stage.Stage, asked, asker int, want []wire.Cells) set.Set {
+	s.Nodes[asked].Effects = nil
+	s.Post(asked, core.Received{Peer: asker, Message: &wire.Want{Rows: want}})
+	s.Ticks(2)
+	for _, e := range stage.Effects[core.Send](s.Nodes[asked]) {
+		if patch, ok := e.Message.(*wire.Export); ok {
+			return patch.Set
+		}
+	}
+	t.Fatal("no patch was sent")
+	return set.Set{}
+}
+
+func TestASharedPatchTakesAFreshSegmentBeforeSmallerOldOnes(t *testing.T) {
+	const relays, asked, asker = 2, 2, 3
+	s, nonce := stage.New(fixture.NewChain(relays, 2, 0)), 0
+	submit := func(items, ticks int) {
+		for range items {
+			s.Submit(0, s.Body(nonce))
+			nonce++
+		}
+		s.Ticks(ticks)
+	}
+	for range 30 { // two patches' worth
+		submit(20, 1)
+	}
+	s.Ticks(10)
+	submit(30, 3)
+	column := s.Relay(0).Mesh().Pool().Column(s.Genesis.Seat(0))
+	if patch := firstPatch(t, s, asked, asker, column); patch.Row(column[len(column)-1].RowID) == nil {
+		t.Errorf("the first patch has %d old rows, and not the one that can still be on time", len(patch.Rows()))
+	}
+}

@@ -45,6 +45,9 @@ type Config struct {
 	Random  [32]byte                                             // secret and new at every start; the source of salts
 	Shape   overlay.Shape                                        // nil in a node; experiments/provers races other overlays
 
+	// Copies are those that its disk held when it started, by rising Seq.
+	Copies []Copy
+
 	// AbsentRelays are those that a builder's operator has given up on. It starts to vote without their word.
 	AbsentRelays []genesis.Node
 }
@@ -150,12 +153,19 @@ type (
 		Body    item.Body
 		Proof   proof.Proof
 	}
-	// Answer is an effect. Refusal is nil only if the item is durable here, or included.
+	// Taken is an effect: the item is durable here, and is carried whatever the Answer is. Its six ticks count from now.
+	Taken struct {
+		Request uint64
+		Story   Story
+		Repeat  bool // the relay had the item already
+	}
+	// Answer is an effect. Refusal is nil only if the item is durable here and at other nodes, or included.
 	Answer struct {
 		Request uint64
 		Story   Story
 		Refusal *Refusal
-		Repeat  bool // it succeeded, and the relay had the item already
+		Repeat  bool          // it succeeded, and the relay had the item already
+		Waited  time.Duration // since Taken, or 0 if there was none; the world fills it in
 	}
 )
 
@@ -200,6 +210,22 @@ type (
 	Span struct{ First, Last set.Tick }
 	// Checkpointed is an event.
 	Checkpointed struct{ Err error }
+)
+
+// Any node's disk.
+type (
+	// Copy is an effect: sync some of other relays' segments with a proof, and then forget
+	// the copies with Seq <= Through. Copied follows. One with no segments has no proof.
+	Copy struct {
+		Seq, Through uint64         // Seq rises, across restarts too
+		proof.Input                 // with the segments' rows open
+		Segments     []*set.Segment // whole, and in order
+	}
+	// Copied is an event.
+	Copied struct {
+		Seq uint64
+		Err error
+	}
 )
 
 // Recovered is what a relay's disk held when it started.

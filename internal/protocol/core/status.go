@@ -121,6 +121,8 @@ const (
 	CodeDisk       Code = "disk_failing"
 	CodeNotReady   Code = "not_ready"
 	CodeChecker    Code = "checker_failing"
+	// CodeUnconfirmed is for an item that the relay has synced and carries, but that is not known to be on other disks.
+	CodeUnconfirmed Code = "unconfirmed"
 )
 
 // Refusal turns a request down.

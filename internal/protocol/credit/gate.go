@@ -159,6 +159,9 @@ func (g *Gate) Away() {
 		if g.tokens = min(g.tokens, leastDepth+l.share()); l.terms.overloaded() {
 			resume, g.tokens = 0, min(g.tokens, 1)
 		}
+		if l.live <= l.origins()/10 { // all may be coming back, each with the memory of a crest
+			resume = 0
+		}
 		g.away, g.returning, l.alone.quiet, l.alone.calm = true, maxLag, 0, 0
 	}
 	for age := range g.asked {

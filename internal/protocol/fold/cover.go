@@ -217,6 +217,11 @@ type Whole struct {
 	heads     []set.Head // of all its rows, once it has been trimmed
 }
 
+// Opened returns the claim of an aggregate of which the node has only some rows.
+func Opened(in proof.Input, from genesis.Node) *Whole {
+	return &Whole{Aggregate: proof.Aggregate{Set: in.Open, Cutoff: in.Cutoff, Proof: in.Proof}, From: from, heads: in.Heads}
+}
+
 // Peer implements Claim.
 func (w *Whole) Peer() genesis.Node { return w.From }
 

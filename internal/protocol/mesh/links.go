@@ -33,6 +33,7 @@ func (m *Mesh) unlinked(p *peers.Peer) {
 	m.fetcher.Remove(p.Node)
 	m.follower.Forget(p.Node)
 	m.tally.Forget(p.Node)
+	m.keeper.Forget(p)
 	m.role.Unlinked(p)
 }
 
@@ -93,12 +94,17 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 	if m.receiveExport(p, message) {
 		return nil
 	}
-	switch message.(type) {
+	switch message := message.(type) {
+	case *wire.Keep:
+		if p.IsRelay() {
+			m.keeper.Ask(p, message)
+			return nil
+		}
 	case *wire.Offer, *wire.Proof, *wire.Segments:
 		if p.IsRelay() {
 			return m.fetcher.Receive(p.Node, message, p.Subscribed)
 		}
-	case *wire.Pull, *wire.Have, *wire.Want, *wire.Ask, *wire.Loan:
+	case *wire.Pull, *wire.Have, *wire.Want, *wire.Ask, *wire.Loan, *wire.Receipt:
 	default:
 		return m.follower.Receive(p.Node, message)
 	}

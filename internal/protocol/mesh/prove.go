@@ -66,4 +66,5 @@ func (m *Mesh) Proven(c fold.Claim, segments []*set.Segment) {
 		*newest = max(*newest, name.Tick)
 	}
 	m.role.Proven(c, segments)
+	m.keeper.Serve()
 }

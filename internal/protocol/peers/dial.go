@@ -82,6 +82,9 @@ func (t *Table) Plan() {
 		if ofBuilders && slices.ContainsFunc(t.left, (*Peer).left) {
 			lane = t.elsewhere(lane)
 		}
+		if ofBuilders && t.now < t.pairUntil {
+			lane.Want = overlay.MaxBuilderLinks
+		}
 		asking := ofBuilders && t.asks > 0
 		if asking {
 			lane.Want = max(1, lane.Want) // even where the layout has no builder to spare
@@ -99,6 +102,9 @@ func (t *Table) Plan() {
 		}
 	}
 }
+
+// WantPair has a relay link to two builders for a while, whatever the layout has to spare.
+func (t *Table) WantPair() { t.pairUntil = t.now + t.cadence.Of(doubtFor) }
 
 // elsewhere is the lane of a relay that has left a builder. It wants two, since there is no time to find out that
 // the next is hostile too, and from a place that is its own secret, so that nobody can have arranged for both to be.

@@ -52,6 +52,7 @@ type Table struct {
 	far    farDials
 
 	builderAt time.Duration // when one was last reached, or sent a beat
+	pairUntil time.Duration // until then a relay wants two builders
 }
 
 // NewTable returns the table of a node that has no links yet. It calls unlinked whenever one ends.

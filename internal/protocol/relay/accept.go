@@ -46,6 +46,7 @@ type request struct {
 	id       item.ID
 	deadline time.Duration
 	waitEnds time.Duration // for room
+	came     time.Duration // at the relay's socket
 	repeat   bool          // the relay had the item when it came
 	queued   *fair.Entry[*request]
 	checked  bool
@@ -53,7 +54,7 @@ type request struct {
 	blind    bool      // the relay lacks tags that would tell whether it is
 	obstacle core.Code // while it is in the lobby
 	took     bool      // room, and a place in the log
-	answered bool
+	answered bool      // or logged, and so out of the intake
 }
 
 type itemChecked struct {
@@ -170,6 +171,7 @@ func checkLifetime(expiry, now item.Time, least time.Duration) *core.Refusal {
 func (r *Relay) submitted(e core.Submitted) {
 	q := &request{Submitted: e, id: e.Body.ID(), deadline: r.mesh.Steady() + AnswerWithin}
 	q.waitEnds = q.deadline - r.unreadFor(q.Sent)
+	q.came = q.waitEnds - AnswerWithin
 	if refusal := r.screen(q.Source, q.Sent, q.id, q.Body); refusal != nil {
 		r.answer(q, refusal)
 		return
@@ -222,7 +224,7 @@ func (r *Relay) itemChecked(e itemChecked) {
 // joins reports whether an item needs no room, since the relay has it already or is logging it.
 func (r *Relay) joins(q *request) bool {
 	if r.stories.saved(q.id) {
-		r.answer(q, nil)
+		r.taken(q)
 	}
 	return q.answered || r.beingLogged(q.id)
 }
@@ -250,7 +252,7 @@ func (r *Relay) beingLogged(id item.ID) bool {
 	return false
 }
 
-// logged answers everyone who sent the item with a good proof.
+// logged goes on for everyone who sent the item with a good proof.
 func (r *Relay) logged(e core.Logged) {
 	first := r.logging[e.Seq]
 	delete(r.logging, e.Seq)
@@ -266,8 +268,12 @@ func (r *Relay) logged(e core.Logged) {
 		}
 	}
 	for _, q := range slices.Clone(r.requests) {
-		if q.id == first.id && q.checked {
+		switch {
+		case q.id != first.id || !q.checked:
+		case refusal != nil:
 			r.answer(q, refusal)
+		default:
+			r.taken(q)
 		}
 	}
 }
@@ -290,13 +296,18 @@ func (r *Relay) answerOverdue() {
 	}
 }
 
-func (r *Relay) answer(q *request, refusal *core.Refusal) {
+func (r *Relay) withdraw(q *request) {
 	q.answered = true
 	r.leaveLobby(q)
 	if q.queued != nil {
 		q.queued.Remove()
+		q.queued = nil
 	}
 	r.requests = slices.DeleteFunc(r.requests, func(other *request) bool { return other == q })
+}
+
+func (r *Relay) answer(q *request, refusal *core.Refusal) {
+	r.withdraw(q)
 	a := core.Answer{Request: q.Request, Refusal: refusal}
 	if refusal == nil {
 		a.Story = r.stories.receipt(q.id)

@@ -20,7 +20,7 @@ func TestAFloodPutsOneCheckAheadOfAnHonestClientBesideThoseUnderWay(t *testing.T
 		"replays from many a newcomer": {func(i int) fair.Source { return fair.Source{0, uint32(i)} }, true},
 	} {
 		s := newStage(3)
-		accept(t, s, 0, s.Body(0))
+		confirm(t, s, 0, s.Body(0))
 		s.Nodes[0].Effects = nil
 		junk := core.Submitted{Body: s.Body(1), Proof: s.Part(s.Body(0)).Proof}
 		if c.replay {
@@ -35,7 +35,7 @@ func TestAFloodPutsOneCheckAheadOfAnHonestClientBesideThoseUnderWay(t *testing.T
 		}
 		s.Ticks(1)
 		underWay, ahead, logged := checksBeforeTheLog(s.Nodes[0].Effects)
-		if answers := len(stage.Effects[core.Answer](s.Nodes[0])); !logged || ahead > underWay+1 || answers != 1001 {
+		if answers := len(stage.Outcomes(s.Nodes[0])); !logged || ahead > underWay+1 || answers != 1001 {
 			t.Errorf("%s: logged is %v after %d checks, of which %d were under way; %d answers", name, logged, ahead, underWay, answers)
 		}
 	}

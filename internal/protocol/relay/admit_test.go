@@ -42,10 +42,10 @@ func answerOrHeld(t *testing.T) func(core.Answer, bool) core.Code {
 	}
 }
 
-// answers counts all that relay 0 has given, by their codes.
+// answers counts what relay 0 has made of all submissions, by their codes.
 func answers(s *stage.Stage) map[core.Code]int {
 	codes := map[core.Code]int{}
-	for _, a := range stage.Effects[core.Answer](s.Nodes[0]) {
+	for _, a := range stage.Outcomes(s.Nodes[0]) {
 		if a.Refusal == nil {
 			codes[""]++
 		} else {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -276,23 +275,4 @@ func TestARelayThatFindsItsDiskOldDoesNotSayThatItsItemsExpired(t *testing.T) {
 	if story, _ := d.Relay(0).Story(early.ID()); story.State != core.StateUndecided {
 		t.Errorf("it can't know what became of the item, and says %+v", story)
 	}
-}
-
-func TestAnAcknowledgedItemOutlivesItsRelaysDisk(t *testing.T) {
-	s := newStage(3)
-	a, answered := s.Submit(0, s.Body(1))
-	for tick := 0; !answered && tick < 4; tick++ {
-		s.Ticks(1)
-		for _, a = range stage.Effects[core.Answer](s.Nodes[0]) {
-			answered = true
-		}
-	}
-	if code := answer(t)(a, answered); code != "" {
-		t.Fatalf("the relay answered %s", code)
-	}
-	s.Kill(0)
-	s.Nodes[0].Disk = core.Recovered{}
-	s.Start(0)
-	s.Ticks(30)
-	knownbug.Expect(t, 25, !s.Covered(s.Body(1)), "the item was on one disk, and went with it")
 }

@@ -1,14 +1,14 @@
 // Package relay is the protocol of a relay, as a state machine.
 //
-// An item goes: screened, checked, logged, answered (accept.go), and held
+// An item goes: screened, checked, logged (accept.go), and held
 // on the way if there is no room for it yet (admit.go); bundled if the
-// relay is busy, closed into a segment, folded (segment.go); and checkpointed,
+// relay is busy, closed into a segment, folded (segment.go); answered, once other nodes have synced it (confirm.go); and checkpointed,
 // after which its own proof is no longer needed (checkpoint.go). A start takes
 // back what the disk and the peers still have (recover.go), and asks builders about
 // the rest (recall.go, resend.go). Package mesh takes in what peers have; the relay folds it and passes it on (spread.go), and watches
 // whether its builders do the same (builders.go).
 //
-// From the answer until it has certainly expired or is in a witnessed batch, an item is on disk
+// From its logging until it has certainly expired or is in a witnessed batch, an item is on disk
 // with a proof: its own in the log, or a checkpoint's (custody.go).
 package relay
 
@@ -55,6 +55,7 @@ type Relay struct {
 
 	intake
 	lobby
+	confirmation
 	borrower
 	lineup
 	names
@@ -121,6 +122,7 @@ func (r *Relay) Step(now core.Now, event core.Event) []core.Effect {
 		r.pace()
 		r.release()
 		r.answerOverdue()
+		r.answerConfirming()
 	default:
 		r.mesh.Handle(e)
 	}
@@ -169,7 +171,7 @@ func (r *Relay) Delivered() bool {
 }
 
 // HandedOn reports whether every one is in a witnessed batch or past its expiry, so that none needs this relay's disk any more.
-// Nothing less will do: other nodes hold an item only in memory.
+// Nothing less will do: the copies that other nodes keep may be missing, or be the only ones left.
 func (r *Relay) HandedOn() bool {
 	mayBeAlive := func(s *story) bool {
 		return s.pending() || s.State == core.StateIncluded && !s.Final || s.State == core.StateUndecided && r.mesh.InDoubt()
@@ -222,6 +224,7 @@ func (r role) Tick() {
 	if r.mesh.MayFold() {
 		r.fold()
 	}
+	r.askKeepers()
 	r.bundle()
 	r.checkpoint()
 }

@@ -28,9 +28,10 @@ func (s *saga) forgetting(body item.Body, wiped bool) {
 // resend returns relay 0's answer, for which it may wait.
 func (s *saga) resend(body item.Body) core.Answer {
 	s.Nodes[0].Effects = nil
-	s.Submit(0, body)
+	sent, _ := s.Submit(0, body)
 	s.blocks(2)
-	return stage.Effects[core.Answer](s.Nodes[0])[0]
+	outcomes := stage.Outcomes(s.Nodes[0])
+	return outcomes[slices.IndexFunc(outcomes, func(a core.Answer) bool { return a.Request == sent.Request })]
 }
 
 // starve makes each message of one kind to relay 0 an empty one.

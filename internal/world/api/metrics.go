@@ -47,7 +47,7 @@ func newMetrics(registry *prometheus.Registry) metrics {
 		}, []string{"outcome", "code"}),
 		ackSeconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name:    "tidewater_ack_seconds",
-			Help:    "Time from the end of an upload until its item is durable.",
+			Help:    "Time from the end of an upload until its item is durable, here and at other nodes.",
 			Buckets: []float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 2},
 		}),
 		uploadBytes: with.NewCounter(prometheus.CounterOpts{

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -29,7 +30,7 @@ func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	upload := &io.LimitedReader{R: r.Body, N: maxDiscardBytes}
-	story, err := s.submit(r, upload)
+	story, err := s.submit(w.Header(), r, upload)
 
 	// Many clients read nothing until they have written everything, and closing
 	// a socket with unread bytes resets it. So the rest of a refused body is
@@ -65,7 +66,7 @@ func labelsOf(err error) (outcome, code string) {
 
 // submit does the cheapest thing first: the item, the relay's opinion of it,
 // and only then the proof.
-func (s *Server) submit(r *http.Request, upload io.Reader) (core.Story, error) {
+func (s *Server) submit(reply http.Header, r *http.Request, upload io.Reader) (core.Story, error) {
 	sent, err := sentOf(r)
 	if err != nil {
 		return core.Story{}, err
@@ -94,15 +95,18 @@ func (s *Server) submit(r *http.Request, upload io.Reader) (core.Story, error) {
 	}
 	ctx, cancel = context.WithTimeout(r.Context(), left)
 	defer cancel()
-	return s.check(ctx, callerOf(r), sent, body, p)
+	return s.check(ctx, reply, callerOf(r), sent, body, p)
 }
 
 // check hands a complete submission to the relay.
-func (s *Server) check(ctx context.Context, c *caller, sent item.Time, body item.Body, p proof.Proof) (core.Story, error) {
+func (s *Server) check(ctx context.Context, reply http.Header, c *caller, sent item.Time, body item.Body, p proof.Proof) (core.Story, error) {
 	start := time.Now()
 	answer, err := s.Relay.Submit(ctx, c.source(), sent, body, p)
 	if err != nil {
 		return core.Story{}, err
+	}
+	if answer.Waited > 0 {
+		reply.Set("Server-Timing", fmt.Sprintf("receipts;dur=%d", answer.Waited.Milliseconds()))
 	}
 	if c.note(answer); answer.Refusal != nil {
 		return core.Story{}, answer.Refusal

@@ -1,0 +1,78 @@
+package keep
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Checked is for Keeper.Checked.
+type Checked struct{ valid []core.Copy }
+
+// Tick checks what a start found on the disk, and later merges the copies.
+func (k *Keeper) Tick() {
+	switch found := k.unchecked; {
+	case found == nil:
+		k.merge()
+	case !k.checking:
+		k.checking = true
+		k.owner.Emit(core.Required(core.LaneSpare, func(system proof.System) (core.Event, error) { return check(found, system) }))
+	}
+}
+
+// check verifies the disk's proofs like anyone else's, so that no fold can fail on them.
+func check(found []core.Copy, system proof.System) (e Checked, _ error) {
+	for _, c := range found {
+		if len(c.Segments) > 0 {
+			if err := system.Verify(c.Statement(), c.Proof); proof.Failed(err) {
+				return e, err
+			} else if err != nil || !opens(c) {
+				continue
+			}
+		}
+		e.valid = append(e.valid, c)
+	}
+	return e, nil
+}
+
+// opens reports whether a copy's segments are under its statement.
+func opens(c core.Copy) bool {
+	return !slices.ContainsFunc(c.Open.Rows(), func(r *set.Row) bool { return !slices.Contains(c.Heads, r.Head()) }) &&
+		!slices.ContainsFunc(c.Segments, func(s *set.Segment) bool {
+			cell := c.Open.Segment(s.Name())
+			return cell == nil || s.IsStub() || cell.Digest() != s.Digest()
+		})
+}
+
+// Checked takes the copies that have verified.
+func (k *Keeper) Checked(e Checked) {
+	k.unchecked, k.mergedAt = nil, k.owner.Steady()
+	for _, c := range e.valid {
+		h := &held{Copy: c, synced: true, at: k.owner.Steady()}
+		k.copies = append(k.copies, h)
+		k.hold(h, func(*set.Segment) time.Duration { return item.MaxLifetime })
+	}
+	k.Serve()
+}
+
+// Revive makes live the kept segments whose cells are unknown. It is for a node that has caught up: by then its peers have brought nearly all.
+func (k *Keeper) Revive() {
+	for _, h := range k.copies {
+		var revived []*set.Segment
+		for _, s := range slices.Backward(h.Segments) {
+			id := s.Name().Row()
+			if k.pool.Current(id) && !k.pool.Find(id).Known.Has(s.Name().Origin) && k.owner.Admits(s) {
+				k.pool.Row(id).Prove(s)
+				revived = append(revived, s)
+			}
+		}
+		if revived != nil {
+			k.owner.Revived(fold.Opened(h.Input, k.cfg.Self), revived)
+		}
+	}
+}

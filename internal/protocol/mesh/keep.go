@@ -1,0 +1,40 @@
+package mesh
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// keeping is the mesh as its keeper sees it.
+type keeping struct{ *Mesh }
+
+func (m keeping) Ended(s *set.Segment) bool {
+	return m.Roster().Void(s) || m.follower.Settling(s) != nil
+}
+
+func (m keeping) Gone(s *set.Segment) bool {
+	n := m.follower.Settling(s)
+	return m.Roster().Void(s) || n != nil && m.tally.Firm(n)
+}
+
+func (m keeping) Life(s *set.Segment) time.Duration {
+	if !m.clock.Trusted() || m.InDoubt() {
+		return item.MaxLifetime
+	}
+	return s.Expiry().Sub(m.Time())
+}
+
+func (m keeping) Admits(s *set.Segment) bool {
+	return m.ledgers[s.Name().Shard] != nil && !owner(m).Expired(s) && !m.Ended(s)
+}
+
+func (m keeping) Revived(c fold.Claim, segments []*set.Segment) { m.Proven(c, segments) }
+
+func (m *Mesh) tendCopies() {
+	if m.keeper.Tick(); !m.behind && m.clock.Confirmed() {
+		m.keeper.Revive()
+	}
+}

@@ -1,0 +1,266 @@
+package relay_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// told returns the code of the answer that a client gets, which must come within 2 s: "" for success.
+func told(t *testing.T, s *stage.Stage, relay int, body item.Body) core.Code {
+	t.Helper()
+	sent, _ := s.Submit(relay, body)
+	return answer(t)(s.Await(relay, sent.Request))
+}
+
+func confirm(t *testing.T, s *stage.Stage, relay int, body item.Body) {
+	t.Helper()
+	if code := told(t, s, relay, body); code != "" {
+		t.Fatalf("relay %d answered %s", relay, code)
+	}
+}
+
+// loseRelay0 cuts every node's power, and starts all again but relay 0.
+func loseRelay0(s *stage.Stage) {
+	s.RestoresCopies = true
+	for n := range s.Nodes {
+		s.Kill(n)
+	}
+	for n := 1; n < len(s.Nodes); n++ {
+		s.Start(n)
+	}
+}
+
+func TestAnAcknowledgedItemOutlivesItsRelaysDisk(t *testing.T) {
+	for _, relays := range []int{1, 2, 3, 12} {
+		for _, ticks := range []int{0, 1, 17, 40} { // the last two are after merges
+			s := newStage(relays)
+			confirm(t, s, 0, s.Body(1))
+			s.Ticks(ticks)
+			loseRelay0(s)
+			s.Ticks(relays % 2 * 20)
+			s.Nodes[0].Disk, s.Nodes[0].Copies = core.Recovered{}, nil
+			s.Start(0)
+			if s.Ticks(20); !s.Covered(s.Body(1)) {
+				t.Errorf("of %d relays, the item went with its relay's disk %d ticks after the answer", relays, ticks)
+			}
+		}
+	}
+}
+
+func TestAKeeperCarriesAnItemThroughManyRestartsWhateverItsClockSaid(t *testing.T) {
+	s := newStage(4)
+	body := lasting(s, 100*time.Second)
+	confirm(t, s, 0, body)
+	for _, skew := range []time.Duration{0, time.Hour, 0} {
+		for _, n := range s.Nodes {
+			n.Skew = skew
+		}
+		loseRelay0(s)
+		s.Ticks(40)
+	}
+	if !s.Covered(body) {
+		t.Error("the item is gone")
+	}
+}
+
+// failDisks leaves working only the disks of relay 0 and some others.
+func failDisks(s *stage.Stage, but ...int) {
+	for n := 1; n < len(s.Nodes); n++ {
+		if s.Nodes[n].DiskError = nil; !slices.Contains(but, n) {
+			s.Nodes[n].DiskError = errors.New("full")
+		}
+	}
+}
+
+// lie has some nodes send receipts for whatever relay 0 asks, again and again.
+func lie(s *stage.Stage, liars ...int) {
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && from == 0 && slices.Contains(liars, send.Peer) {
+			if keep, ok := send.Message.(*wire.Keep); ok {
+				for range 3 {
+					s.Post(0, core.Received{Peer: send.Peer, Message: &wire.Receipt{Segments: keep.Segments}})
+				}
+			}
+		}
+		return e
+	}
+}
+
+func TestNoSuccessOnOneRelaysWordOrOnCopiesInMemory(t *testing.T) {
+	s := newStage(3)
+	failDisks(s)
+	lie(s, 1)
+	for range 2 { // sending it again changes nothing
+		if code := told(t, s, 0, s.Body(1)); code != core.CodeUnconfirmed {
+			t.Fatalf("with one receipt, the answer is %q", code)
+		}
+	}
+	if !s.Covered(s.Body(1)) {
+		t.Error("an unconfirmed item was not carried")
+	}
+	failDisks(s, 2)
+	confirm(t, s, 0, s.Body(1))
+	if logged := len(stage.Effects[core.Log](s.Nodes[0])); logged != 1 {
+		t.Errorf("the item was logged %d times", logged)
+	}
+}
+
+func TestTwoLiarsCannotHaveAnItemOnOneDiskAcknowledged(t *testing.T) {
+	s := newStage(3)
+	failDisks(s)
+	lie(s, 1, 2)
+	knownbug.Expect(t, 25, told(t, s, 0, s.Body(1)) == "", "no other node has synced the item, and it was acknowledged")
+}
+
+func TestAReceiptForAnotherVersionCountsForNothing(t *testing.T) {
+	s := newStage(4)
+	s.Intercept = func(_ int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && send.Message.Kind() == wire.KindReceipt {
+			other := send.Message.(*wire.Receipt).Segments[0]
+			other.Digest[0]++
+			return core.Send{Peer: send.Peer, Message: &wire.Receipt{Segments: []wire.Version{other}}}
+		}
+		return e
+	}
+	if code := told(t, s, 0, s.Body(1)); code != core.CodeUnconfirmed {
+		t.Errorf("the answer is %q", code)
+	}
+}
+
+func TestARestartedRelayAcknowledgesAnItemAgainOnlyWithReceipts(t *testing.T) {
+	s := newStage(3)
+	failDisks(s)
+	accept(t, s, 0, s.Body(1))
+	s.Ticks(14)
+	s.Kill(0)
+	s.Start(0)
+	s.Ticks(8)
+	if code := told(t, s, 0, s.Body(1)); code != core.CodeUnconfirmed {
+		t.Fatalf("with no copy anywhere, the answer is %q", code)
+	}
+	failDisks(s, 1, 2)
+	confirm(t, s, 0, s.Body(1))
+}
+
+func TestWithALongTickEachRequestIsAnsweredInTimeAndOneSucceeds(t *testing.T) {
+	n := fixture.NewNetwork(4, "rated")
+	n.Genesis.TickMs = 3000
+	s := stage.New(n)
+	s.Ticks(60)
+	for nonce := range 4 {
+		body := s.Body(nonce).Decode()
+		body.Expiry = s.Time().Add(time.Minute)
+		for sent := 1; told(t, s, 0, fixture.Must(body.Encode())) != ""; sent++ {
+			if sent == 4 {
+				t.Fatal("the item is unconfirmed after more than a tick")
+			}
+		}
+		s.Ticks(nonce)
+	}
+}
+
+// lateInALongTick sends an item that has just missed a tick of 3 s, and returns the answer and how long it took.
+func lateInALongTick(t *testing.T) (core.Code, time.Duration) {
+	n := fixture.NewNetwork(4, "rated")
+	n.Genesis.TickMs = 3000
+	s := stage.New(n)
+	s.Ticks(60)
+	if told(t, s, 0, lasting(s, time.Minute)) != "" {
+		confirm(t, s, 0, lasting(s, time.Minute)) // which ends at the tick
+	}
+	sent := s.Time()
+	return told(t, s, 0, lasting(s, time.Minute)), s.Time().Sub(sent)
+}
+
+func TestAtALongTickARelayWaitsForReceiptsAsLongAsItsClientCan(t *testing.T) {
+	if code, took := lateInALongTick(t); took > 1750*time.Millisecond || code != "" && took < 1600*time.Millisecond {
+		t.Errorf("it answered %q after %v", code, took)
+	}
+}
+
+func TestAtALongTickTheFirstAnswerIsSuccess(t *testing.T) {
+	code, _ := lateInALongTick(t)
+	knownbug.Expect(t, 102, code == core.CodeUnconfirmed, "a healthy network with no load answered %s", code)
+}
+
+// feed gives an item with some life to each relay but the last, at each tick. It returns the most copies that the last had.
+func feed(t *testing.T, s *stage.Stage, ticks int, life time.Duration) (most int) {
+	keeper := len(s.Genesis.Relays) - 1
+	for range ticks {
+		for relay := range keeper {
+			accept(t, s, relay, lasting(s, life+time.Duration(relay)*time.Millisecond))
+		}
+		s.Ticks(1)
+		most = max(most, len(s.Nodes[keeper].Copies))
+	}
+	return most
+}
+
+func TestItemsThatExpireBetweenMergesLeaveNoPileOfProofsAndNoExtraFolds(t *testing.T) {
+	const origins, ticks = 4, 96
+	s := newStage(origins + 1)
+	most, merges := feed(t, s, ticks, 3100*time.Millisecond), 0
+	for _, c := range stage.Effects[core.Copy](s.Nodes[origins]) {
+		if c.Through > 0 {
+			merges++
+		}
+	}
+	if most > 32*origins || merges > ticks/16+1 {
+		t.Errorf("the keeper had up to %d proofs, and merged %d times", most, merges)
+	}
+}
+
+func TestCopiesThatExpiredWhileTheirKeeperWasDownHoldUpNoMerge(t *testing.T) {
+	const origins = 4
+	s := newStage(origins + 1)
+	for tick := 0; len(s.Nodes[origins].Copies) < 12*origins; tick++ {
+		if feed(t, s, 1, 10*time.Second); tick == 40 {
+			t.Fatal("the keeper is asked for too few copies")
+		}
+	}
+	s.Kill(origins)
+	s.Ticks(24)
+	s.RestoresCopies = true
+	s.Start(origins)
+	s.Ticks(8)
+	feed(t, s, 64, time.Minute)
+	if copies := len(s.Nodes[origins].Copies); copies > 32*origins {
+		t.Errorf("the keeper has %d proofs", copies)
+	}
+}
+
+func TestAskingAgainDoesNotProlongACopyThatHasExpired(t *testing.T) {
+	s := newStage(3)
+	confirm(t, s, 0, lasting(s, 4*time.Second))
+	again := &wire.Keep{Segments: []wire.Version{wire.VersionOf(s.Nodes[1].Copies[0].Segments[0])}}
+	for range 28 {
+		s.Post(1, core.Received{Peer: 0, Message: again})
+		s.Ticks(10)
+	}
+	if copies := s.Nodes[1].Copies; len(copies) != 1 || len(copies[0].Segments) > 0 {
+		t.Error("it is still kept after the longest lifetime")
+	}
+}
+
+func TestCopiesAreMergedAndThenDeleted(t *testing.T) {
+	s := newStage(3)
+	for nonce := range 60 {
+		accept(t, s, 0, s.Body(nonce))
+		if s.Ticks(1); len(s.Nodes[1].Copies) > 20 {
+			t.Fatalf("after %d segments a keeper has %d proofs", nonce, len(s.Nodes[1].Copies))
+		}
+	}
+	s.Ticks(260)
+	if copies := s.Nodes[1].Copies; len(copies) != 1 || len(copies[0].Segments) > 0 {
+		t.Errorf("after the longest lifetime it has %d copies", len(copies))
+	}
+}
