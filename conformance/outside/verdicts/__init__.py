@@ -2,5 +2,5 @@
 
 from . import chain, items, nodes, sealing
 
-CHECKS = (sealing.sealing, sealing.proofs, items.submissions, items.stories, items.six_ticks, items.inclusion, chain.one_chain, chain.builders_answers,
-          chain.streams, chain.chain_goes_on, nodes.nodes, nodes.admission, nodes.traffic, nodes.bounds, nodes.votes, nodes.direct)
+CHECKS = (sealing.sealing, sealing.proofs, items.submissions, items.stories, items.six_ticks, items.outlives_its_disk, items.inclusion, chain.one_chain,
+          chain.builders_answers, chain.streams, chain.chain_goes_on, nodes.nodes, nodes.admission, nodes.traffic, nodes.bounds, nodes.votes, nodes.direct)

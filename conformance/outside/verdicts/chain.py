@@ -70,7 +70,9 @@ def builders_answers(j):
         s, key, life = j.sent[a.key][0], j.included.get(a.key), j.life(a.node, a.answered)
         state = a.said["state"] if a.status == 200 else a.status
         j.seen.update([34, 35])
-        if state == "included" and (key and key[0] != a.said["height"] or not key and (a.said["height"], j.chain.get(a.said["height"])) in j.batches):
+        if a.status == 200 and (a.said["id"], a.said["expiry_ms"]) != (s.id, s.expiry):
+            yield Miss(32, "a builder tells of another item", f"{a.key[:12]}, {j.where(a)}: {a.said}")
+        if state == "included" and j.misplaced(a.key, a.said["height"]):
             yield Miss(25 if a.said["final"] else 26, "a builder's story names a batch that doesn't have the item", f"{a.key[:12]}, {j.where(a)}: {a.said['height']}")
         elif state in (404, "covered", "expired") and j.final_since(a.key) + SIX < a.sent and not gone(key[0]):
             yield stale(a, f"{'404' if state == 404 else f'`{state}`'} for an included item", f"{a.key[:12]}, in batch {key[0]}, final at {j.t(j.final_since(a.key))}")
@@ -80,6 +82,9 @@ def builders_answers(j):
     for a in j.asks["account"]:
         j.seen[35] += 1
         life, (pool, past) = j.life(a.node, a.answered), a.said
+        for item, (height, final) in past.items():
+            if j.misplaced(item, height):
+                yield Miss(25 if final else 26, "an account's list names a batch that doesn't have the item", f"{item[:12]}, {j.where(a)}: {height}")
         for s in by_target[a.key]:
             key = j.included.get(s.id)
             if s.id in pool or s.id in past or key and gone(key[0]):

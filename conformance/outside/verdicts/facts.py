@@ -32,10 +32,7 @@ class Facts:
         self.lives, self.asks = group(r.lives, lambda life: life.node), group(r.asks, lambda a: a.what)
         self.valid = [s for s in r.sends if not s.flaw]
         self.sent = group(self.valid, lambda s: s.id)
-        self.acks = {}  # (relay, ID) -> the first 200
-        for s in self.valid:
-            if s.status == 200:
-                self.acks.setdefault((s.node, s.id), s)
+        self.taken = {(s.node, s.id): s for s in reversed(self.valid) if s.taken}  # (relay, ID) -> the first 200 or `unconfirmed`
         self.covered = defaultdict(list)
         for e in r.events:
             for item in e.data if e.kind == "covered" else ():
@@ -158,6 +155,10 @@ class Facts:
             and not any(s.answered < t.sent and t.answered < story.sent and t.status == 200 and t.said["state"] != "undecided" for t in stories)
             for s in self.sent[story.key])
 
+    def misplaced(self, item, height):
+        """Whether the batches that were read show that an item is not at a height."""
+        return self.included[item][0] != height if item in self.included else (height, self.chain.get(height)) in self.batches
+
     def final_since(self, item):
         return self.final.get(self.included.get(item), NEVER)
 
@@ -185,11 +186,21 @@ class Facts:
         return spans
 
     def due(self, s, life):
-        start = max(s.answered - s.waited if s.habit != "wait" else s.sent + 2000, life.ready)
+        start = max(s.synced, life.ready)
         for begin, end in self.apart(s.node, life.node):
             if begin <= start + SIX:
                 start = max(start, end)
         return start + SIX
+
+    def lost_with_its_disk(self, s, until):
+        """The life in which a relay first lacked an item that it had taken, or None."""
+        return self.forgot(s.node, s.synced if s.habit != "wait" else s.sent, until)
+
+    def others_had_time(self, s):
+        """Whether all nodes but an item's relay were well for long enough in its life to dial a builder and deliver it, whichever of them kept it."""
+        others, needed = {life.node for life in self.r.lives} - {s.node}, SIX + 4 * TICK
+        return any(all(self.running(node, at, at + needed) for node in others) and all(f.nodes == [s.node] for f in self.faults(at, at + needed))
+                   for at in range(int(s.answered), int(min(s.expiry, self.r.end) - needed), TICK))
 
     def ended(self, s):
         """When an item may have left the pools. A batch that nobody ever served may have had any item before it."""

@@ -27,13 +27,13 @@ def submissions(j):
                 j.seen["items sent while syncs failed"] += 1
                 if s.status == 200:
                     yield Miss(7, "success with no sync", what)
-        first = j.acks.get((s.node, s.id))
-        if first and not s.flaw and first.answered < s.sent and not j.forgot(s.node, first.answered, s.answered):
+        first = j.taken.get((s.node, s.id))
+        if first and not s.flaw and first.answered < s.sent and not j.forgot(s.node, first.synced, s.answered):
             j.seen[12] += 1
             if s.status in (422, 429) and s.answered + SLACK < s.expiry and not j.faults(s.sent - 10_000, s.answered, s.node, {"prover"}):
                 yield Miss(12, f"{code} from the relay that has it, {j.state_of(s.node, s.sent)}", what)
         if code == "expired" and not s.flaw and first and first.answered < s.sent and j.final_since(s.id) + SIX < s.sent:
-            lost = j.forgot(s.node, first.answered, s.answered)
+            lost = j.forgot(s.node, first.synced, s.answered)
             yield Miss(30 if lost else 29, "a resend is told `expired`, and to sign again", what)
         elif code == "expired" and not s.flaw and (s.id in j.included or s.id in j.sealed):
             yield Miss(12, "a copy of an included item is told `expired`", what)
@@ -57,13 +57,13 @@ def stories(j):
     # A story that names a batch which was read, and lacks the item, is a miss already.
     unrefuted = {a.key for a in j.ok("story") if a.said["state"] == "included" and (a.said["height"], j.chain.get(a.said["height"])) not in j.batches}
     for (relay, item), answers in group(sorted(told, key=lambda a: a.answered), lambda a: (a.node, a.key)).items():
-        ack, final, key, since = j.acks[relay, item], None, j.included.get(item), j.final_since(item)
+        ack, final, key, since = j.taken[relay, item], None, j.included.get(item), j.final_since(item)
         for a in answers:
             if a.status not in (200, 404):
                 continue
             state = a.said["state"] if a.status == 200 else "404"
             what = f"{item[:12]}, {j.where(a)}: {state}" + (f" {a.said.get('height', '')} final={a.said['final']}" if a.status == 200 else "")
-            lost, life = j.forgot(relay, ack.answered, a.answered), j.life(relay, a.answered)
+            life = j.life(relay, a.answered)
             old = next((l for l in j.lives[relay] if l.disk != "kept" and ack.answered < l.start <= a.answered), None)
             j.seen.update([8, 32, 25, 26, 29] if not old else [30, 31, 32])
             if a.sent > ack.answered + 600_000 - 30_000 and state != "404":
@@ -73,7 +73,7 @@ def stories(j):
             over = state == "expired" or state == "undecided" and not j.finding_out(a, answers)
             if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, ack.expiry) or over and a.answered + SLACK < ack.expiry):
                 yield Miss(32, "another item, or expired early", what)
-            if state == "included" and (key and key[0] != a.said["height"] or not key and (a.said["height"], j.chain.get(a.said["height"])) in j.batches):
+            if state == "included" and j.misplaced(item, a.said["height"]):
                 yield Miss(25 if a.said["final"] else 26, "a story names a batch that doesn't have the item", f"{what}; the chain has it at {key and key[0]}")
             if state == "expired" and a.said["final"] and (key or item in unrefuted or item in j.sealed):
                 yield Miss(25, "finally expired, and included", what)
@@ -113,19 +113,19 @@ def stories(j):
 def six_ticks(j):
     """Promises 14 and 17."""
     waits, worst = [], 0
-    for s in j.acks.values():
-        if s.said["state"] == "included" and s.habit != "wait":
+    for s in j.taken.values():
+        if s.said.get("state") == "included" and s.habit != "wait":
             continue
         ended = j.ended(s)
         for builder in j.builders:
             for life in j.lives[builder]:
-                if life.end < s.answered or life.start > ended or life.ready == NEVER:
+                if life.end < s.synced or life.start > ended or life.ready == NEVER:
                     continue
                 due, seen = j.due(s, life), min((at for at in j.covered.get((s.id, builder), ()) if life.start < at < life.end + 50), default=NEVER)
-                if seen < NEVER and due == s.answered + SIX and not j.faults(s.sent - 10_000, due) and s.sent > j.r.start + 3000 and not any(
+                if seen < NEVER and due == s.synced + SIX and not j.faults(s.sent - 10_000, due) and s.sent > j.r.start + 3000 and not any(
                         s.sent - 10_000 < l.end < due for l in j.r.lives if l.end < j.r.end) and not j.r.overloads:
                     waits.append((seen - s.sent, j.starved(s.sent, seen)))
-                if min(life.end, j.r.end) <= due or j.forgot(s.node, s.answered if s.habit != "wait" else s.sent, due + 20_000):
+                if min(life.end, j.r.end) <= due or j.lost_with_its_disk(s, due + 20_000):
                     continue
                 j.seen[14] += 1
                 late = min(seen, ended, life.end) - due - j.stalled(due - SIX, min(seen, ended, life.end))
@@ -144,33 +144,46 @@ def six_ticks(j):
             yield Miss(17, "p99", f"{p99[0] / TICK:.1f} ticks", p99[1])
 
 
+def outlives_its_disk(j):
+    """Promise 9, for items too that live for under two blocks, and with no chain."""
+    for s in j.valid:
+        if s.status == 200 and j.life(s.node, s.sent).end < s.expiry and j.lost_with_its_disk(s, NEVER) and j.others_had_time(s):
+            j.seen[9] += 1
+            if s.id not in j.settled and s.id not in j.told and not any((s.id, builder) in j.covered for builder in j.builders):
+                yield Miss(9, "no builder ever had it", f"{s.id[:12]} acknowledged by {j.where(s)}, to live until {j.t(s.expiry)}")
+
+
 def inclusion(j):
     """Promises 9 to 11."""
     if not j.interval:
         return
     fates = Counter()
     for item, sends in j.sent.items():
-        acks = [s for s in sends if j.acks.get((s.node, item)) is s]
+        acks = [s for s in sends if j.taken.get((s.node, item)) is s]
         if not acks:
             continue
         key = j.included.get(item)
         if not key and (j.told.get(item), j.chain.get(j.told.get(item))) in j.unseen:
             fates["in a batch that nobody could fetch"] += 1
             continue
-        fates["included" if key else "never included"] += 1
-        kept = [s for s in acks if not j.forgot(s.node, s.answered if s.habit != "wait" else s.sent, s.expiry)]
-        s = (kept or acks)[0]
-        gone = not kept and j.forgot(s.node, s.answered if s.habit != "wait" else s.sent, s.expiry)
-        held = gone and any(at < life.end and life.end > s.expiry for b in j.builders for life in j.lives[b] for at in j.covered.get((item, b), ()) if life.start < at)
+        kept = [s for s in acks if not j.lost_with_its_disk(s, s.expiry)]
+        acknowledged = [s for s in sends if s.status == 200]
+        s = (kept or acknowledged or acks)[0]
+        held = any(at < life.end and life.end > s.expiry for b in j.builders for life in j.lives[b] for at in j.covered.get((item, b), ()) if life.start < at)
+        if not (kept or held or acknowledged):
+            fates["included" if key else "unconfirmed, and gone with their relay's disk"] += 1
+            continue
         promise = 11 if kept else 10 if held else 9
         j.seen.update([11] if kept else [9, 10] if held else [9])
         missed = [height for (height, time), batch in j.batches.items() if (height, time) in j.stands and s.sent < time < s.expiry
                   and (not key or height < key[0]) and j.builders[batch.builder] not in j.hostile
                   and j.due(s, j.life(j.builders[batch.builder], time)) < time]
+        sealed = any(s.synced + SIX < time < s.expiry for _, time in j.stands)
+        fates["included" if key else f"expired after {min(len(missed), 2)} batches that owed them a place" if sealed else "expired with no batch from their sixth tick on"] += 1
         if len(missed) >= 2 and not (promise == 9 and key):
             kind = "ruled out by a lost batch" if s.expiry <= j.lost_until else "included late" if key else "never included"
             yield Miss(promise, kind, f"{item[:12]} accepted by {j.where(s)}, to live until {j.t(s.expiry)}: left out of {len(missed)} batches from {min(missed)}")
-    j.figures.append("accepted items: " + ", ".join(f"{n} {fate}" for fate, n in fates.items()))
+    j.figures.append("items taken: " + ", ".join(f"{n} {fate}" for fate, n in fates.items()))
 
 
 Told = namedtuple("Told", "what node key sent answered status said")

@@ -42,13 +42,15 @@ def nodes(j):
 def admission(j):
     """Promises 21 to 23."""
     r, rating = j.r, j.r.genesis["rated_items_per_s"]
-    firsts = {s.id: s for s in reversed(j.valid) if s.status == 200}.values()
-    sent, answered, spans = sorted(s.sent for s in firsts), sorted(s.answered for s in firsts), []
+    # An unconfirmed item is carried, so it counts against the ceiling; its client was refused, so not towards the floor.
+    sent, synced = first_times(s for s in j.valid if s.taken)
+    sent_well, synced_well = first_times(s for s in j.valid if s.status == 200)
+    spans = []
     heard = sorted(s.sent for s in j.valid if s.status)
     for start, end in r.overloads:
         spans.append((spans.pop()[0], end) if spans and start - spans[-1][1] < SIX else (start, end))
     for start, end in spans:
-        shares = [(t, (bisect_left(answered, t + 10_000) - bisect_left(sent, t)) / rating / 10, (bisect_left(sent, t + 10_000) - bisect_left(answered, t)) / rating / 10)
+        shares = [(t, (bisect_left(synced, t + 10_000) - bisect_left(sent, t)) / rating / 10, (bisect_left(sent_well, t + 10_000) - bisect_left(synced_well, t)) / rating / 10)
                   for t in range(int(start) + 5000, int(end) - 10_000, 50) if not j.faults(t - SIX, t + 10_000, kinds={"cut"})]
         if shares:
             j.seen.update({21: len(shares), 22: len(shares)})
@@ -68,6 +70,12 @@ def admission(j):
     refused = [s for s in calm if s.said.get("code") in REFUSALS]
     for s in refused if len(refused) > len(calm) / 1000 else [s for s in refused if s.said["code"] == "over_rating"]:
         yield Miss(23, f"`{s.said['code']}` within the rating", f"{j.where(s)} ({len(refused)} of {len(calm)}): {s.said['detail'][:70]}", j.starved(s.sent - SIX, s.answered))
+
+
+def first_times(sends):
+    """When each item was first sent, and when it was synced, each in order."""
+    firsts = {s.id: s for s in reversed(list(sends))}.values()
+    return sorted(s.sent for s in firsts), sorted(s.synced for s in firsts)
 
 
 def traffic(j):
@@ -90,7 +98,7 @@ def bounds(j):
         _, at, peak = max(samples, key=lambda sample: sample[2])
         if peak > (RELAY_MEMORY if node in j.relays else BUILDER_MEMORY):
             yield Miss(19, "memory", f"{j.name(node)} had taken {peak / 1e6:.0f} MB by {j.t(at)}")
-    uploads = group(j.acks.values(), lambda s: s.node)
+    uploads = group(j.taken.values(), lambda s: s.node)
     for node, samples in group(getattr(j.r, "disks", ()), lambda sample: sample[0]).items():
         _, at, peak = max(samples, key=lambda sample: sample[2])
         times = sorted(s.sent for s in uploads[node])
