@@ -18,8 +18,15 @@
 
 **Cost.** A new state, another code for late items, and new fields in Inquiry and Verdict. In a relay's first 13 minutes a 404 takes about a tick. A restarted relay says 503 of its open stories unless over a third of the builders have caught up and can be reached. A search that finds an item absent is made by every builder, where it was made by one, and its answer has up to 22 bytes for each of a quorum; many relays restarting at once were not timed. In its first 130 s a relay answers `undecided` to new items too, until the builders have answered; with shards it does so for each item that expires no later than one included before its start. A builder keeps 790 s of batches at least, where it kept 260: 5.5 GB at the rated load, below the default. Inquiries may take half of one of its cores. To make a census again reads 130 s of batches; that was not timed at the rated load.
 
-**Still open.** A wiped relay that lacks the tags answers `undecided` to a resend of an item that it had told as included. That is true, and tells nobody to sign again. But it answers before it has caught up, and the outside check counts it against promise 31: `TestAWipedRelayThatLacksTheNoticeCatchesUpBeforeItAnswersAResend` is expected to fail.
-It can't tell that item from a new one, which it must take even if it reaches no builder. Left to try: holding the answer for a search for as long as its deadline allows, which would leave only relays that no builder answers.
+Since [bug 25](bug-25-one-disk.md) every answer waits a tick for receipts, and a search has usually ended by then: `TestARelayWithOnlyItsShardsTagsSaysUndecidedOnlyIfNoSearchEndsInTime`.
+
+**Still open.** If it has not, a wiped relay that lacks the tags answers `undecided` to a resend of an item that it had told as included. That is true, and tells nobody to sign again. But it answers before it has caught up, and the outside check counts it against promise 31: `TestAWipedRelayThatLacksTheNoticeCatchesUpBeforeItAnswersAResend` is expected to fail.
+
+A relay with an empty disk, to which no word of the chain gets through, sees the same whether the item is new or included, so it must answer both alike. Success is owed to the new one within 2 s. `undecided` is the only success that is true of both.
+Two other answers were built, and run on CI's simulated scenarios.
+
+- *A refusal, until the relay has caught up.* The test above passes. But six scenarios then failed, with up to 14.6% of valid items refused within the rating (`seed-7773-late-refusals`): a search clears 64 items a tick, and none while the builders are away. That is a worse bug than the one that it mends.
+- *Holding the answer for a search, until its last moment.* The test above still fails, and in three scenarios the p99 of acknowledgements went from about 700 ms to 1,650 or more.
 
 **Attacked.** Someone who did not write it found these.
 
@@ -34,3 +41,5 @@ It can't tell that item from a new one, which it must take even if it reaches no
 What a relay says of the items of a batch that every builder has lost goes with [bug 26](bug-26-a-final-batch-is-gone.md).
 
 **Tried, and not kept.** An ending that a search brought back first waited for a checkpoint, like any other. A client that had been told `final` then heard it again as not final. The next life would search again, so it now needs no disk. And findings first had only the items that were asked for, each with a commit and a leaf. A peer's allowance then gave a wiped relay about four stories a second, and conformance's `chain` left over 1,000 untold. Now they have the relay's other items of that batch too.
+
+**Left to try.** Nothing that we know of.

@@ -30,8 +30,12 @@ func (s *saga) resend(body item.Body) core.Answer {
 	s.Nodes[0].Effects = nil
 	sent, _ := s.Submit(0, body)
 	s.blocks(2)
-	outcomes := stage.Outcomes(s.Nodes[0])
-	return outcomes[slices.IndexFunc(outcomes, func(a core.Answer) bool { return a.Request == sent.Request })]
+	answers := stage.Effects[core.Answer](s.Nodes[0])
+	return answers[slices.IndexFunc(answers, func(a core.Answer) bool { return a.Request == sent.Request })]
+}
+
+func takenAsNew(a core.Answer) bool {
+	return a.Refusal == nil && (a.Story.State == core.StateAccepted || a.Story.State == core.StateCovered)
 }
 
 // starve makes each message of one kind to relay 0 an empty one.
@@ -125,16 +129,35 @@ func TestAWipedRelayDoesNotCallPendingAnItemThatAnotherShardHadIncluded(t *testi
 	s.wantNotPending(s.Body(1), "in another shard")
 }
 
+func TestARelayWithOnlyItsShardsTagsSaysUndecidedOnlyIfNoSearchEndsInTime(t *testing.T) {
+	n := fixture.NewChain(3, 1, time.Second)
+	n.Genesis.Shards = 2
+	s := sagaOf(t, n)
+	accept(t, s.Stage, 1, s.Body(2))
+	s.blocks(1)
+	s.forgetting(s.Body(3), true)
+	s.blocks(8)
+	if a := s.resend(s.Body(2)); a.Story.State != core.StateIncluded || a.Story.Height != s.included[s.Body(2).ID()] {
+		t.Errorf("the item is in batch %d, and the answer is %+v, %v", s.included[s.Body(2).ID()], a.Story, a.Refusal)
+	}
+	s.starve(new(wire.Verdict))
+	if a := s.resend(s.Body(1)); a.Refusal != nil || a.Story.State != core.StateUndecided {
+		t.Errorf("while no builder answers, the answer is %+v, %v", a.Story, a.Refusal)
+	}
+}
+
 func TestARelayThatCannotTellANewItemFromAnIncludedOneTakesItAndFindsOut(t *testing.T) {
 	s := newSaga(t)
 	s.forgetting(s.Body(1), true)
 	s.starve(new(wire.Notice))
 	s.blocks(6)
-	if a := s.resend(s.Body(2)); a.Refusal != nil || a.Story.State != core.StateUndecided {
-		t.Errorf("the answer is %+v, %v", a.Story, a.Refusal)
+	if a := s.resend(s.Body(2)); !takenAsNew(a) {
+		t.Errorf("after a search, the answer is %+v, %v", a.Story, a.Refusal)
 	}
 	s.starve(new(wire.Verdict))
-	s.resend(s.Body(4))
+	if a := s.resend(s.Body(4)); a.Refusal != nil || a.Story.State != core.StateUndecided {
+		t.Errorf("while no builder answers, the answer is %+v, %v", a.Story, a.Refusal)
+	}
 	if said, _ := s.hear(s.Body(4), 3); !slices.Equal(said, []core.State{core.StateUndecided}) {
 		t.Errorf("while no builder answers, the relay says %q", said)
 	}
@@ -142,7 +165,7 @@ func TestARelayThatCannotTellANewItemFromAnIncludedOneTakesItAndFindsOut(t *test
 	if _, last := s.hear(s.Body(2), 20); last.Height != s.included[s.Body(2).ID()] || !last.Final {
 		t.Errorf("the item is in batch %d, and the story is %+v", s.included[s.Body(2).ID()], last)
 	}
-	if a := s.resend(s.Body(3)); a.Story.State != core.StateAccepted {
+	if a := s.resend(s.Body(3)); !takenAsNew(a) {
 		t.Errorf("with every notice, the answer is %+v, %v", a.Story, a.Refusal)
 	}
 }
@@ -181,7 +204,7 @@ func TestAWipedRelayThatStartsCutOffDoesNotCallPendingAnItemThatWasIncludedMeanw
 	if a := s.resend(s.Body(1)); a.Story.State != core.StateIncluded || a.Story.Height != s.included[s.Body(1).ID()] {
 		t.Errorf("the item is in batch %d, and the answer is %+v, %v", s.included[s.Body(1).ID()], a.Story, a.Refusal)
 	}
-	if a := s.resend(s.Body(2)); a.Story.State != core.StateAccepted {
+	if a := s.resend(s.Body(2)); !takenAsNew(a) {
 		t.Errorf("to a new item the answer is %+v, %v", a.Story, a.Refusal)
 	}
 }
