@@ -1,4 +1,4 @@
-"""What a run leaves behind, and all that the checks may look at.
+"""What a timetable leaves behind, and all that the checks may look at.
 
 Times are Unix milliseconds by the checker's clock, and IDs are hexadecimal. Nodes are numbered as in the
 genesis file: the relays, and then the builders. A status of 0 means that no answer came.

@@ -1,40 +1,44 @@
-"""Turns a record into results, and into the figures that say how much they rest on."""
+"""Turns a record of either kind into a Result: the promises that it breaks, and the figures that say how much that rests on."""
 
 from collections import Counter
-from typing import NamedTuple
 
 import doctor
+import verdicts
 from checks import admission, applicable, delivery, evidence, traffic
 from checks.facts import REFUSALS, Facts
+from record import Record
 from spec.codec import TICK
-
-EXAMPLES = 4
-
-
-class Result(NamedTuple):
-    name: str
-    violations: list
-
-    def __str__(self):
-        lines = [f"{'FAIL' if self.violations else 'ok  '}  {self.name}"]
-        lines += [f"        {line}" for line in self.violations[:EXAMPLES]]
-        if len(self.violations) > EXAMPLES:
-            lines.append(f"        and {len(self.violations) - EXAMPLES} more")
-        return "\n".join(lines)
+from summary import FAILED, PROMISE_OF, Result
+from verdicts.facts import Miss
 
 
 def judge(record):
-    """Returns the figures, as lines, and the results."""
+    return _judge_timetable(record) if isinstance(record, Record) else _judge_script(record)
+
+
+def _judge_script(record):
+    facts = verdicts.facts.Facts(record)
+    misses = [miss for check in verdicts.CHECKS for miss in check(facts)]
+    if abs(jump := getattr(record, "jump", 0)) > 1:
+        return Result(record.name, [f"{FAILED}: this machine's clock jumped by {jump:.1f} s, so the record proves nothing"])
+    busy = sorted(share for _, share in record.busy)
+    lines = [f"{len(record.sends)} submissions, {len(record.asks)} questions, {len(record.lives)} processes in {(record.end - record.start) / 1000:.0f} s; "
+             f"the cores were {sum(busy) / len(busy):.0%} busy, and {busy[-1]:.0%} at most; the checker stalled for {facts.stalled(record.start, record.end):.0f} ms"]
+    lines += facts.figures + record.notes + [f"{n} {what}" for what, n in facts.seen.items() if isinstance(what, str)]
+    return Result(record.name, lines, facts.seen, misses)
+
+
+def _judge_timetable(record):
+    """Busy cores excuse nothing here. Every check must also catch its forgeries."""
     facts = Facts(record)
-    checks = applicable(facts)
-    found = {check: list(check(facts)) for check in checks}
-    results = [Result(f"{check.__name__}: {check.__doc__}", found[check]) for check in checks]
-    forgeries = [(forgery, check) for forgery, check in doctor.FORGERIES if check in checks]
-    missed = [f"{check.__name__} has no forgery" for check in set(checks) - {check for _, check in forgeries}]
-    missed += [f"{check.__name__} missed {forgery.__name__}" for forgery, check in forgeries
-               if not doctor.is_caught(forgery, check, facts, found[check])]
-    results.append(Result(f"the checks catch {len(forgeries)} doctored records", missed))
-    return list(_figures(facts)), results
+    found = {check: list(check(facts)) for check in applicable(facts)}
+    forgeries = [(forgery, check) for forgery, check in doctor.FORGERIES if check in found]
+    blind = [f"{check.__name__} has no forgery" for check in set(found) - {check for _, check in forgeries}]
+    blind += [f"{check.__name__} missed {forgery.__name__}" for forgery, check in forgeries if not doctor.is_caught(forgery, check, facts, found[check])]
+    blind += found.pop(evidence.enough_was_seen)
+    lines = [*_figures(facts), f"{len(found)} checks, tried on {len(forgeries)} doctored records", *(f"{FAILED}: {why}" for why in blind)]
+    misses = [Miss(PROMISE_OF[check.__name__], f"{check.__name__}: {check.__doc__}", text) for check, texts in found.items() for text in texts]
+    return Result(record.scenario, lines, Counter(PROMISE_OF[check.__name__] for check in found), misses)
 
 
 def _figures(facts):

@@ -1,4 +1,4 @@
-"""The runs. Times are seconds from the moment when every node is ready."""
+"""The scenarios that are timetables. Times are seconds from the moment when every node is ready."""
 
 from typing import NamedTuple
 

@@ -1,4 +1,4 @@
-"""Judges a record. A check takes Facts, and yields a line for each violation; its docstring is its promise."""
+"""Judges a timetable's record. A check takes Facts, and yields a line for each violation; its docstring is its promise."""
 
 from . import admission, chain, delivery, evidence, nodes, roster, sealing, stories, traffic
 from .facts import AMENDMENTS, DAMAGE

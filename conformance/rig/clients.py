@@ -1,4 +1,4 @@
-"""The load: Poisson arrivals that never wait for an answer, with duplicates, replays and bad input among them."""
+"""The load of the timetables: Poisson arrivals that never wait for an answer, with duplicates, replays and bad input among them."""
 
 import asyncio
 import json

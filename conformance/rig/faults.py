@@ -1,4 +1,4 @@
-"""Each fault is a context: it holds from entering until leaving."""
+"""The faults of the timetables. Each is a context: it holds from entering until leaving."""
 
 import asyncio
 import json
@@ -14,6 +14,7 @@ from functools import partial
 from record import Outage, now
 
 from . import roster, strangers
+from .network import MARKS, Network, limit_files
 from .nodes import API_PORT, PEER_PORT
 from .tricks import TRICKS
 
@@ -21,27 +22,16 @@ STARVED_SHARE = {"relay": 0.15, "builder": 0.02}  # of one core
 RATION_S = 0.1
 RETURN_PATIENCE_S = 10
 FLOOD_S = 20
-MARKS = {"SEAT", "FORMAT"}  # a node refuses a folder in which these are wrong
 
 
 @asynccontextmanager
-async def kill(_run, nodes, how=signal.SIGKILL):
-    await asyncio.gather(*(node.end(how) for node in nodes))
+async def down(how, run, nodes):
+    await how(run.net, nodes)
     yield
-    for node in nodes:
-        node.start()
+    run.net.start(nodes)
 
 
-def stop(run, nodes):
-    return kill(run, nodes, signal.SIGTERM)
-
-
-@asynccontextmanager
-async def wipe(_run, nodes):
-    await _destroy(nodes)
-    yield
-    for node in nodes:
-        node.start(lost_from=0)
+kill = partial(down, Network.kill)
 
 
 @asynccontextmanager
@@ -54,87 +44,55 @@ async def shred(run, nodes):
 
 
 @asynccontextmanager
-async def rollback(_run, nodes):
-    """Restarts the nodes on the backups that were taken when they were last paused."""
-    await _destroy(nodes)
+async def pause(run, nodes):
+    """It also takes the backups to which the nodes are later rolled back."""
+    run.net.pause(nodes)
+    await run.net.back_up(nodes, 1)
     yield
-    for node in nodes:
-        node.backup.rename(node.disk)
-        node.start(lost_from=node.backed_up)
-
-
-@asynccontextmanager
-async def pause(_run, nodes):
-    for node in nodes:
-        node.backed_up = now()
-        node.process.send_signal(signal.SIGSTOP)
-    await asyncio.sleep(1)  # for system calls under way to end
-    for node in nodes:
-        await asyncio.to_thread(shutil.rmtree, node.backup, ignore_errors=True)
-        await asyncio.to_thread(shutil.copytree, node.disk, node.backup)
-    yield
-    for node in nodes:
-        node.process.send_signal(signal.SIGCONT)
+    run.net.resume(nodes)
 
 
 @asynccontextmanager
 async def cut(run, nodes):
-    run.tap.cut([node.number for node in nodes], [other.number for other in run.nodes if other not in nodes])
+    fault = run.net.cut(nodes)
     yield
-    run.tap.cut([], [])
+    run.net.heal(fault)
 
 
 @asynccontextmanager
 async def sever(run, nodes):
     """Parts the nodes from every relay, and leaves them the builders."""
-    run.tap.cut([node.number for node in nodes], [other.number for other in run.nodes if other.role == "relay"])
+    cuts = [run.net.cut([node], [other for other in run.nodes if other.role == "relay"]) for node in nodes]
     yield
-    run.tap.cut([], [])
+    run.net.heal(*cuts)
 
 
 @asynccontextmanager
 async def disk_full(_run, nodes):
-    """Makes every write to a file fail, by a file size limit of 0."""
     processes = [node.process for node in nodes]
-    _limit_files(processes, 0)
+    limit_files(processes, 0)
     yield
-    _limit_files(processes, resource.RLIM_INFINITY)
-
-
-def _limit_files(processes, size):
-    for process in processes:
-        if process.poll() is None:
-            resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
-
-
-@asynccontextmanager
-async def power_cut(_run, nodes):
-    await asyncio.gather(*(node.end() for node in nodes))
-    await asyncio.gather(*(node.order_disk(b"cut") for node in nodes))
-    yield
-    for node in nodes:
-        node.start()
+    limit_files(processes, resource.RLIM_INFINITY)
 
 
 @asynccontextmanager
 async def no_syncs(order, run, nodes):
-    await asyncio.gather(*(node.order_disk(order) for node in nodes))
+    await run.net.order_disks(nodes, order)
     start = now()
     yield
     run.record.outages += [Outage(node.number, start, now()) for node in nodes]
-    await asyncio.gather(*(node.order_disk(b"work") for node in nodes))
+    await run.net.order_disks(nodes, b"work")
 
 
 @asynccontextmanager
-async def damage(harm, _run, nodes):
+async def damage(harm, run, nodes):
     """Kills the nodes, and harms some of their files: every one of the first node's, every second of the next's, and so on."""
-    await asyncio.gather(*(node.end() for node in nodes))
-    for rank, node in enumerate(nodes):
-        files = [path for path in sorted(node.disk.rglob("*")) if path.is_file() and path.stat().st_size and path.name not in MARKS]
-        await asyncio.to_thread(list, map(harm, files[rank::rank + 1]))
-    yield
-    for node in nodes:
-        node.start(lost_from=0)
+    async with kill(run, nodes):
+        for rank, node in enumerate(nodes):
+            files = [path for path in sorted(node.disk.rglob("*")) if path.is_file() and path.stat().st_size and path.name not in MARKS]
+            await asyncio.to_thread(list, map(harm, files[rank::rank + 1]))
+            node.disk_state, node.good_until = "damaged", 0
+        yield
 
 
 def _flip(path):
@@ -170,22 +128,17 @@ async def starve(_run, nodes):
     """Leaves each node one core, and stops it for most of every 100 ms. It is over when they are ready, or should be."""
     cores = sorted(os.sched_getaffinity(0))
     for node in nodes:
-        _pin(node, [cores[node.number % len(cores)]])
+        node.pin([cores[node.number % len(cores)]])
     rations = [asyncio.create_task(_ration(node)) for node in nodes]
     yield
     for node, ration in zip(nodes, rations):
         ration.cancel()
         node.process.send_signal(signal.SIGCONT)
-        _pin(node, cores)
+        node.pin(cores)
     give_up = now() + 1000 * RETURN_PATIENCE_S
     for node in nodes:
         while (await node.api.call("/readyz")).status != 200 and now() < give_up:
             await asyncio.sleep(RATION_S)
-
-
-def _pin(node, cores):
-    for thread in os.listdir(f"/proc/{node.process.pid}/task"):
-        os.sched_setaffinity(int(thread), cores)
 
 
 async def _ration(node):
@@ -215,19 +168,14 @@ async def flood(run, nodes):
 async def turn(trick, run, nodes):
     """The trick goes on until the node's next."""
     for node in nodes:
-        run.tap.turn(node.number, trick)
+        run.net.tap.turn(node.number, trick)
     yield
 
 
-async def _destroy(nodes):
-    await asyncio.gather(*(node.end() for node in nodes))
-    for node in nodes:
-        await asyncio.to_thread(shutil.rmtree, node.disk)
-
-
 KINDS = {
-    "kill": kill, "stop": stop, "wipe": wipe, "shred": shred, "rollback": rollback, "pause": pause, "cut": cut, "sever": sever,
-    "disk-full": disk_full, "power-cut": power_cut, "syncs-fail": partial(no_syncs, b"fail"), "syncs-hang": partial(no_syncs, b"hang"),
+    "kill": kill, "stop": partial(down, Network.stop), "wipe": partial(down, Network.wipe), "rollback": partial(down, Network.rollback),
+    "power-cut": partial(down, Network.power_cut), "shred": shred, "pause": pause, "cut": cut, "sever": sever,
+    "disk-full": disk_full, "syncs-fail": partial(no_syncs, b"fail"), "syncs-hang": partial(no_syncs, b"hang"),
     "flip": partial(damage, _flip), "truncate": partial(damage, _truncate), "delete": partial(damage, os.unlink),
     "jump-ahead": partial(jump, 60), "jump-back": partial(jump, -60), "wake-ahead": partial(wake, 30), "wake-behind": partial(wake, -30),
     "starve": starve, "flood": flood, **roster.KINDS, **{trick: partial(turn, trick) for trick in TRICKS},

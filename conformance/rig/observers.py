@@ -31,7 +31,7 @@ class Observers:
 
     async def look_up_segments(self, node, count):
         """Asks a node for some of the segments that builders announced in the 20 s before it started."""
-        start = node.lives[-1].start
+        start = node.life.start
         names = sorted({a.name for a in self.record.announcements if start - 20000 < a.at < start
                         and (node.role == "builder" or a.shard == seat(self.record.genesis, node.number)[0])})
         for tick, shard, origin in self.draw.sample(names, min(count, len(names))):
@@ -111,7 +111,7 @@ class Observers:
         while True:
             await asyncio.sleep(2)
             recent = self.record.announcements[-self.draw.choice([100, 2000]):]
-            if own := [a for a in recent if a.builder == builder.number and a.at > builder.lives[-1].start]:
+            if own := [a for a in recent if a.builder == builder.number and a.at > builder.life.start]:
                 item = self.draw.choice(self.draw.choice(own).items)
                 await self._download("coverage", item, builder, f"/v1/items/{item}/proof")
 

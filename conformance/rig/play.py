@@ -1,17 +1,20 @@
-"""Plays one scenario, and returns its record."""
+"""Plays one timetable, and returns its record."""
 
 import asyncio
 import gc
+from types import SimpleNamespace
 
-from record import Certificate, Fault, Record, now
+from record import NEVER, Certificate, Fault, Life, Record, now
+from scenarios import BUILDERS
 
 from . import faults
 from .clients import Clients, Prover
-from .nodes import API_PORT, claim_subnet, make_network
+from .network import LAYOUT
+from .nodes import API_PORT
 from .observers import Observers
 from .stalls import watch_stalls
-from .tap import Tap
 from .tricks import TRICKS
+from .wire import Decoder
 
 PROVERS = 8
 EARLY_LOOKUPS, LOOKUPS = 2, 60  # of a restarted node: again and again until it is ready, and then once
@@ -21,42 +24,47 @@ FINAL_PATIENCE_S = 45  # longer than any item lives; the documents give finality
 HEAD_BYTES = 8192      # more than any head here has
 
 
-def play(scenario, binary, folder):
+def layout(scenario):
+    shape = scenario.shape
+    return SimpleNamespace(**LAYOUT | dict(
+        name=scenario.name, relays=shape.relays, builders=BUILDERS, prover="rated", rating=shape.rating, settings=shape.settings,
+        interval=scenario.block_interval, hostile=scenario.struck_by(*TRICKS), tap=True, decoder=Decoder, environment={}, piped_logs=False,
+        vacant=scenario.struck_by("join"), newcomers=scenario.struck_by("join", "rekey", "replace"),
+        power=scenario.struck_by("power-cut", "syncs-fail", "syncs-hang"),
+        clocks=bool(scenario.struck_by("jump-ahead", "jump-back", "wake-ahead", "wake-behind"))))
+
+
+def play(scenario, net):
     gc.disable()  # a collection would stall the clients
-    subnet, claim = claim_subnet()
-    with claim:
-        genesis, nodes = make_network(binary, folder, subnet, scenario)
-        record = Record(scenario.name, genesis, scenario.struck_by(*TRICKS))
-        run = _Run(record, nodes, Tap(record, nodes, binary.with_name("unwrap"), folder), binary, folder)
-        asyncio.run(run.play(scenario))
+    run = _Run(net)
+    asyncio.run(run.play(scenario))
     return run.record
 
 
 class _Run:
-    def __init__(self, record, nodes, tap, binary, folder):
-        self.record, self.nodes, self.tap, self.binary, self.folder = record, nodes, tap, binary, folder
-        self.helpdesk = f"{nodes[record.honest(record.builders)[0]].host}:{API_PORT}"  # where operators' commands ask
-        self.observers = Observers(record, nodes)
+    def __init__(self, net):
+        self.net, self.nodes, self.record = net, net.nodes, Record(net.play.name, net.record.genesis, net.play.hostile)
+        self.helpdesk = f"{net.builders[0].host}:{API_PORT}"  # where operators' commands ask
+        self.observers = Observers(self.record, self.nodes)
         self.background = self.clients = None
 
     async def ask(self, *command):
         """Runs an operator's command, which must succeed. Returns its output."""
-        code, said, complaint = await self._command(*command, "--api", self.helpdesk)
+        code, said, complaint = await self.net.command(*command, "--api", self.helpdesk)
         if code:
             raise RuntimeError(f"tidewater {' '.join(map(str, command))}: {complaint}")
         return said
 
     async def play(self, scenario):
-        provers = [await Prover.start(self.binary, self.folder / "genesis.json") for _ in range(PROVERS)]
-        self.clients = Clients(self.record, [self.nodes[relay] for relay in self.record.honest(self.record.relays)], provers)
-        founders = [node for node in self.nodes if node.number not in scenario.struck_by("join")]
-        for node in founders:
-            node.start()
+        provers = [await Prover.start(self.net.binary, self.net.folder / "genesis.json") for _ in range(PROVERS)]
+        self.clients = Clients(self.record, self.net.relays, provers)
+        founders = [node for node in self.nodes if node.number not in self.net.play.vacant]
+        self.net.start(founders)
         try:
             async with asyncio.TaskGroup() as self.background:
                 watchers = [self.background.create_task(job)
                             for job in (watch_stalls(self.record.stalls), *self.observers.for_ever())]
-                await asyncio.wait_for(asyncio.gather(*(node.await_ready() for node in founders)), START_PATIENCE_S)
+                await asyncio.wait_for(self.net.ready(founders, NEVER), START_PATIENCE_S)
                 self.record.start = now()
                 await asyncio.gather(self.clients.play(scenario), *map(self._apply, scenario.steps))
                 await self._settle()
@@ -64,28 +72,21 @@ class _Run:
                     watcher.cancel()
                 self.record.end = now()
                 trust = await self._trust() if self.record.chained else []
-                await asyncio.gather(*(node.end() for node in self.nodes))
+                await self.net.kill(self.nodes)
         finally:
-            for node in self.nodes:
-                if node.process:
-                    node.process.kill()
             await asyncio.gather(*(prover.close() for prover in provers))
-        self.record.lives = [life for node in self.nodes for life in node.lives]
-        self.record.flows, self.record.tap_stalls, self.record.strikes, self.record.stale = self.tap.finish()
+        if self.net.record.notes:
+            raise RuntimeError(self.net.record.notes)
+        self.record.lives = [Life(l.node, l.start, l.ready, l.end, l.crashed, l.good_until) for node in self.nodes for l in node.lives]
+        self.record.flows, self.record.tap_stalls, self.record.strikes, self.record.stale = self.net.tap.finish()
         for height, (builder, file) in sorted(self.observers.finals.items()):
-            code, said, complaint = await self._command("verify", *trust, "-", data=file)
+            code, said, complaint = await self.net.command("verify", *trust, "-", data=file)
             self.record.certificates.append(Certificate(builder, height, file[:HEAD_BYTES].hex(), code, said + complaint))
 
     async def _trust(self):
         """The flags with which a wallet would check batches now."""
-        (self.folder / "roster.json").write_text(await self.ask("roster", "history"))
+        (self.net.folder / "roster.json").write_text(await self.ask("roster", "history"))
         return ["--roster", "roster.json", "--checkpoint", (await self.ask("checkpoint")).strip()]
-
-    async def _command(self, *command, data=b""):
-        pipe = asyncio.subprocess.PIPE
-        process = await asyncio.create_subprocess_exec(self.binary, *command, cwd=self.folder, stdin=pipe, stdout=pipe, stderr=pipe)
-        said, complaint = await process.communicate(data)
-        return process.returncode, said.decode(), complaint.decode()
 
     async def _apply(self, step):
         await self._until(step.at)
@@ -99,11 +100,11 @@ class _Run:
                 self.background.create_task(self._welcome(node))
 
     async def _welcome(self, node):
-        ready = self.background.create_task(node.await_ready())
-        while not ready.done():
+        life, process = node.life, node.process
+        while life.ready == NEVER and process.poll() is None:
             await self.observers.look_up_segments(node, EARLY_LOOKUPS)
             await asyncio.sleep(0.05)
-        if ready.result():
+        if life.ready < NEVER:
             await self.observers.look_up_segments(node, LOOKUPS)
 
     async def _settle(self):

@@ -1,19 +1,17 @@
 """Changes the roster by the procedures of docs/operations.md. Each is a fault, as in faults.py."""
 
 import asyncio
-import shutil
 import signal
 from contextlib import asynccontextmanager
-
-from record import NEVER
 
 
 @asynccontextmanager
 async def join(run, nodes):
     node, = nodes
     node.take_next_key(run.helpdesk)
-    node.start(lost_from=0)
-    await _amend(run, node, ["join", node.next_entry], [[node.key_file], *_quorum(run)])
+    node.disk_state, node.good_until = "empty", 0
+    run.net.start(nodes)
+    await _amend(run, node, ["join", node.next_entry], [[node.key], *_quorum(run)])
     yield
 
 
@@ -21,19 +19,19 @@ async def join(run, nodes):
 async def rekey(run, nodes):
     """A relay's own request. It keeps its folder."""
     node, = nodes
-    await _hand_on(node)
-    await _amend(run, node, ["rekey", node.seat, node.next_entry], [[node.key_file, "--dir", node.disk], [node.next_key]])
+    await _hand_on(run, node)
+    await _amend(run, node, ["rekey", node.name, node.next_entry], [[node.key, "--dir", node.disk], [node.next_key]])
     yield
     node.take_next_key(run.helpdesk)
-    node.start(lost_from=NEVER)
+    run.net.start(nodes)
 
 
 @asynccontextmanager
 async def leave(run, nodes):
     node, = nodes
     node.gone = True
-    await _hand_on(node)
-    await _amend(run, node, ["leave", node.seat], [[node.key_file, "--dir", node.disk]])
+    await _hand_on(run, node)
+    await _amend(run, node, ["leave", node.name], [[node.key, "--dir", node.disk]])
     yield
 
 
@@ -41,7 +39,7 @@ async def leave(run, nodes):
 async def remove(run, nodes):
     """The builders' request. The relay goes on running."""
     node, = nodes
-    await _amend(run, node, ["remove", node.seat], _quorum(run))
+    await _amend(run, node, ["remove", node.name], _quorum(run))
     yield
 
 
@@ -49,23 +47,23 @@ async def remove(run, nodes):
 async def replace(run, nodes):
     """Gives a builder's seat to a new key, with an empty disk."""
     node, = nodes
-    await _amend(run, node, ["replace", node.seat, node.next_entry], [[node.next_key], *_quorum(run)])
-    await node.end(signal.SIGTERM)
-    await asyncio.to_thread(shutil.rmtree, node.disk)
+    await _amend(run, node, ["replace", node.name, node.next_entry], [[node.next_key], *_quorum(run)])
+    await run.net.stop(nodes)
+    await run.net.wipe(nodes)
     yield
     node.take_next_key(run.helpdesk)
-    node.start(lost_from=0)
+    run.net.start(nodes)
 
 
-async def _hand_on(node):
+async def _hand_on(run, node):
     node.process.send_signal(signal.SIGUSR1)
     while "handed on" not in (await node.api.call("/v1/status")).json().get("not_ready", ""):
         await asyncio.sleep(0.1)
-    await node.end(signal.SIGTERM)
+    await run.net.stop([node])
 
 
 def _quorum(run):
-    return [[run.nodes[builder].key_file] for builder in run.record.builders[:3]]
+    return [[run.nodes[builder].key] for builder in run.record.builders[:3]]
 
 
 async def _amend(run, node, draft, signers):

@@ -23,7 +23,7 @@ from spec.writing import frame
 from .nodes import PEER_PORT, TAP_PORT
 from .stalls import watch_stalls
 from .tricks import TRICKS, Gang
-from .wire import Decoder, Framer
+from .wire import Framer
 
 RECORD_HEADER = struct.Struct(">II")
 BUFFER = 1 << 20
@@ -34,16 +34,16 @@ BROKEN = (OSError, EOFError)
 class Tap:
     """The handle by which a run controls the tap's process."""
 
-    def __init__(self, record, nodes, unwrap, folder, decoder=Decoder):
+    def __init__(self, record, nodes, unwrap, folder, decoder):
         self._pipe, theirs = multiprocessing.Pipe()
         arguments = [node.host for node in nodes], [unwrap, *folder.glob("*.key")], record.hostile and Gang(record.genesis), decoder
         multiprocessing.Process(target=_main, args=(theirs, *arguments), daemon=True).start()
         theirs.close()
         self._pipe.recv()
 
-    def cut(self, side, others):
-        """Parts some nodes from some others, in place of the last cut. An empty side heals it."""
-        self._pipe.send(("cut", {pair for a in side for b in others for pair in ((a, b), (b, a))}))
+    def cut(self, pairs):
+        """Parts these pairs of nodes, and no others."""
+        self._pipe.send(("cut", pairs))
 
     def turn(self, node, trick):
         """Ends a node's connections. Its next ones have the trick."""

@@ -1,4 +1,4 @@
-"""Judges a record. Each check takes the Facts `j`, yields Miss(promise, kind, text), and counts in `j.seen` what it looked at, so that nothing unseen passes."""
+"""Judges a script's record. Each check takes the Facts `j`, yields Miss(promise, kind, text), and counts in `j.seen` what it looked at, so that nothing unseen passes."""
 
 from . import chain, items, nodes, sealing
 

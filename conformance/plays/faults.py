@@ -85,7 +85,7 @@ async def churn(n, seconds, kinds, pace=(1, 5)):
 
 
 @play(proofs=120, power=True, cores=2.5, lifetime=(5, 25))
-async def power(n):
+async def power_and_proofs(n):
     """Power cuts at some nodes and at all, and syncs that hang or fail. Each builder is asked for 120 proofs a second."""
     await n.at(6)
     await together(n.no_syncs([n.relays[0], n.builders[0]], b"hang", 3), n.no_syncs([n.relays[1]], b"fail", 3))

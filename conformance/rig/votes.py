@@ -1,7 +1,8 @@
 """Reads the builders' votes at the tap. They are CometBFT's protobuf messages, in the packets of its multiplexer."""
 
-from rig.wire import Decoder
 from spec.codec import Invalid, Reader
+
+from .wire import Decoder
 
 VOTE_CHANNEL = 0x22
 KINDS = {1: "prevote", 2: "precommit"}

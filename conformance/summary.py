@@ -8,17 +8,19 @@ from known import BY_CHANCE, KNOWN_BUGS
 from verdicts.facts import group
 
 FAILED = "THE CHECKER FAILED"
-PROMISES = {int(number): text.strip() for number, text in re.findall(r"^\| (\d+) \| ([^|]*)", Path(__file__).with_name("PROMISES.md").read_text(), re.M)}
+ROWS = re.findall(r"^\| (\d+) \| ([^|]*).*\|([^|]*)\|$", Path(__file__).with_name("PROMISES.md").read_text(), re.M)
+PROMISES = {int(number): text.strip() for number, text, _ in ROWS}
+PROMISE_OF = {check: int(number) for number, _, checks in ROWS for check in re.findall(r"\w+", checks)}
 SAFETY = {1, 2, 4, 7, 8, 11, 13, 16, 24, 25}
 ANSWERS = set(range(24, 40))
 ALL = set(range(1, 45))
 # A promise that some kind of fault breaks nothing holds if these others do, in the scenarios that have that fault.
 BY_SCENARIO = {
-    45: dict.fromkeys(["churn-disks", "damaged-files"], SAFETY | ANSWERS),
-    46: dict.fromkeys(["new-builder-needed", "roster-changes", "a-relay-leaves", "the-only-builder-is-replaced", "removed-while-cut-off"], ALL),
-    47: dict.fromkeys(["hostile-members", "hostile-members-in-shards"], ALL),
-    48: dict.fromkeys(["floods", "one-address-floods", "strangers-ask-for-changes"], ALL),
-    49: dict.fromkeys(["one-clock-wrong", "two-relays-wake-ahead", "a-quiet-relay-wakes-ahead", "a-lone-relay-wakes-ahead-and-restarts"], ALL),
+    45: dict.fromkeys(["churn-disks", "damaged-files", "damage"], SAFETY | ANSWERS),
+    46: dict.fromkeys(["roster", "new-builder-needed", "roster-changes", "a-relay-leaves", "the-only-builder-is-replaced", "removed-while-cut-off"], ALL),
+    47: dict.fromkeys(["hostile", "hostile-shards", "hostile-members", "hostile-members-in-shards"], ALL),
+    48: dict.fromkeys(["floods", "floods-as-peers-restart", "one-address-floods", "strangers-ask-for-changes"], ALL),
+    49: dict.fromkeys(["clocks", "one-clock-wrong", "two-relays-wake-ahead", "a-quiet-relay-wakes-ahead", "a-lone-relay-wakes-ahead-and-restarts"], ALL),
     50: {"sidecars": ALL},
     51: {"sidecars": SAFETY, "applications-fail": ALL},
     53: {"former-builders-return": ANSWERS - {37} | {15, 43}},
@@ -31,7 +33,7 @@ def show(result):
     print(f"== {result.name}", *result.lines, sep="\n   ")
     for (promise, kind, starved), same in sorted(group(result.misses, lambda miss: (miss.promise, miss.kind, miss.starved)).items()):
         print(f"   {'starved' if starved else 'BROKEN'} {promise}: {kind} ({len(same)} times)")
-        for miss in same[:1] + same[1:][-1:]:
+        for miss in same[:3] + same[3:][-1:]:
             print(f"        {miss.text}")
     print(flush=True)
     return result
@@ -49,7 +51,8 @@ def sum_up(results):
     unsure = [f"no verdict on {result.name}: the cores were too busy" for result in results if promises(result, True) - promises(result, False)]
     expected = [f"known bug {bug} in {result.name}: {sorted(marked)}" for result in results if not any(surprises(result))
                 for bug, marked in KNOWN_BUGS.get(result.name, {}).items()]
-    print(*expected, *unsure, *failures, sep="\n")
+    failed = sum(any(surprises(result)) for result in results)
+    print(*expected, *unsure, *failures, f"{len(results) - failed} as expected, {failed} failed", sep="\n")
     return 1 if failures else 2 if unsure else 0
 
 
@@ -74,7 +77,7 @@ def promises(result, starved):
 def surprises(result):
     """How a scenario differs from its marks. One with no mark must break nothing."""
     if any(line.startswith(FAILED) for line in result.lines):
-        yield "the checker itself failed"
+        yield "the checker itself failed, or saw too little"
         return
     marks, broken = KNOWN_BUGS.get(result.name, {}), promises(result, False)
     if others := broken.difference(*marks.values(), *BY_CHANCE.get(result.name, {}).values()):

@@ -3,15 +3,12 @@
 import asyncio
 import json
 import sys
-from pathlib import Path
 
-from rig import strangers
+from rig import repeat, strangers
 from rig.clients import DAMAGE
 from rig.nodes import API_PORT, PEER_PORT
 
 from .play import play, sleep, together
-
-REPEAT = Path(__file__).parents[1] / "repeat.py"
 
 
 @play(tap=True, relays=10, hostile=[9, 13], cores=3, asking=0.5, lifetime=(10, 20))
@@ -44,7 +41,7 @@ def request(node, path, body=b""):
 
 
 @play(cores=3, asking=0.3, lifetime=(10, 20))
-async def floods(n):
+async def floods_as_peers_restart(n):
     """Strangers from many addresses pass every limit of both ports, at a relay and a builder. Their peers restart meanwhile."""
     forgery = DAMAGE["forged"](await n.make_item(60), None)
     await n.at(10)
@@ -61,7 +58,7 @@ async def one_address_floods(n):
     relay = n.relays[0]
     relay.confine_to_one_core()
     await n.at(10)
-    await stranger(n, REPEAT, relay.host, API_PORT, 1900, 15, data=8 * request(relay, "/metrics"))
+    await stranger(n, repeat.__file__, relay.host, API_PORT, 1900, 15, data=8 * request(relay, "/metrics"))
     await sleep(8)
 
 
@@ -71,7 +68,7 @@ async def strangers_ask_for_changes(n):
     builder = n.builders[0]
     builder.confine_to_one_core()
     await n.at(8)
-    await stranger(n, REPEAT, builder.host, API_PORT, 32, 12, data=request(builder, "/v1/roster", b'{"changes":[' + b"0," * 1_500_000 + b"0]}"))
+    await stranger(n, repeat.__file__, builder.host, API_PORT, 32, 12, data=request(builder, "/v1/roster", b'{"changes":[' + b"0," * 1_500_000 + b"0]}"))
     await sleep(8)
 
 

@@ -1,4 +1,0 @@
-"""The scenarios. Times are seconds from when every node is first ready. The load goes on until the script ends, unless it has times of its own."""
-
-from . import attacks, clocks, disks, faults, progress, roster, sidecars
-from .play import PLAYS
