@@ -34,7 +34,7 @@ def denials(facts):
     """(story, when the disk that had the item was lost or damaged) for each that denies an accepted item."""
     for (relay, item), stories in _told(facts).items():
         acknowledged = max((s.answered for s in facts.sent.get(item, ()) if s.relay == relay and s.taken
-                            and s.answer["state"] != "included"), default=NEVER)
+                            and s.answer.get("state") != "included"), default=NEVER)
         for story in stories:
             denied = story.status not in (0, 200, 503) or story.answer.get("state") == "lost"
             if denied and acknowledged < story.sent:
