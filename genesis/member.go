@@ -21,6 +21,7 @@ type Context string
 const (
 	ContextDial    Context = "tidewater/link/dial"
 	ContextAnswer  Context = "tidewater/link/answer"
+	ContextRun     Context = "tidewater/link/run"
 	ContextSegment Context = "tidewater/segment"
 	ContextRoster  Context = "tidewater/roster"
 	ContextAccept  Context = "tidewater/roster/accept"

@@ -240,6 +240,11 @@ func (s *Settlement) Defers(name set.Name) bool {
 	return s.head.bars() && s.row(name.Row()).Deferred.Has(name.Origin)
 }
 
+// HasRival reports whether the batch has another segment of this one's name.
+func (s *Settlement) HasRival(segment *set.Segment) bool {
+	return s.row(segment.Name().Row()).Origins.Has(segment.Name().Origin) && !s.Has(segment)
+}
+
 // Has reports whether this very segment is in the batch, and not a rival of the same name.
 func (s *Settlement) Has(segment *set.Segment) bool {
 	row, origin := s.row(segment.Name().Row()), segment.Name().Origin

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -18,6 +19,20 @@ func (r *Relay) loseIfVoid(s *set.Segment) bool {
 		r.stories.lose(body.ID())
 	}
 	return true
+}
+
+// loseOutrivalled is for a segment whose name the chain has given to another, which a second process with this key has signed.
+// Nobody asks for a name that is settled, so its items need a new segment, and their proofs are gone.
+func (r *Relay) loseOutrivalled(n *chain.Notice) {
+	for _, row := range n.Settlement.Rows() {
+		if s := r.mesh.Live(row.Cell(r.seat.Origin)); s != nil && row.Shard == r.seat.Shard && n.Settlement.HasRival(s) {
+			for _, body := range s.Items() {
+				if story, _ := r.stories.tell(body.ID()); story.Segment == s.Name() {
+					r.stories.lose(body.ID())
+				}
+			}
+		}
+	}
 }
 
 func (ss *stories) lose(id item.ID) {

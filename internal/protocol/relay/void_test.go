@@ -71,3 +71,42 @@ func TestARelayThatWasRemovedUnawaresAcceptsNothing(t *testing.T) {
 	code := answer(t)(s.Submit(0, s.Body(1)))
 	knownbug.Expect(t, 38, code == "", "it accepted an item that it can't have included")
 }
+
+func TestAnItemWhoseSegmentsNameWentToATwinIsCalledLostAndTakenAgain(t *testing.T) {
+	s := newSaga(t)
+	s.Intercept = func(from int, e core.Effect) core.Effect { // nobody hears of relay 0's segments
+		if send, ok := e.(core.Send); ok && from == 0 {
+			switch send.Message.(type) {
+			case *wire.Offer, *wire.Proof:
+				return nil
+			}
+		}
+		return e
+	}
+	body := s.Body(1)
+	accept(t, s.Stage, 0, body)
+	s.Ticks(2)
+	story, _, _ := s.Relay(0).Tell(body.ID())
+	twins := s.Aggregate(s.Segment(story.Segment.Tick, 0, 2))
+	fold := proof.Fold{Inputs: []proof.Input{twins.Input()}, Output: twins.Set, Cutoff: s.Time()}
+	twins.Cutoff, twins.Proof = fold.Cutoff, fixture.Must(s.Prover.Fold(fold))
+	d := fixture.Must(s.ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, twins))
+	n := chaintest.Commits{}.Sign(&d.Block)
+	s.Records.Add(n, d.Batch)
+	s.Post(sagaBuilder, core.Finalized{Notice: n, Census: s.ledger.Apply(d.Head, d.Batch)})
+	s.Ticks(4)
+	s.Intercept = nil
+	if story, _, _ := s.Relay(0).Tell(body.ID()); story.State != core.StateLost {
+		t.Errorf("no builder will ask for the item, and its story is %+v", story)
+	}
+	for peer := 1; peer < len(s.Nodes); peer++ { // new links, since the old have missed offers
+		s.Post(0, core.Disconnected{Peer: peer})
+		s.Post(peer, core.Disconnected{Peer: 0})
+		s.Post(0, core.Connected{Peer: peer})
+		s.Post(peer, core.Connected{Peer: 0})
+	}
+	s.Submit(0, body)
+	if _, last := s.hear(body, 20); !last.Final || last.Height == 0 || last.Height != s.included[body.ID()] {
+		t.Errorf("it was sent again, and is in batch %d; its story is %+v", s.included[body.ID()], last)
+	}
+}

@@ -38,10 +38,10 @@ func (h *Host) greet(raw net.Conn) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		switch {
-		case c.peer == h.cfg.Self, c.service == pingService:
+		case c.peer == h.cfg.Self:
 			c.close()
-		case c.service == callBackService:
-			h.tasks.Go(func() { h.callBack(c) })
+		case c.service == callBackService, c.service == pingService:
+			h.tasks.Go(func() { h.answerChallenge(c) })
 		case c.service == linkService:
 			h.adopt(c)
 		default:

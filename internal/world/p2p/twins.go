@@ -2,6 +2,8 @@ package p2p
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"io"
 	"maps"
 	"slices"
@@ -24,11 +26,22 @@ const (
 	askAgain = 2 * time.Second
 
 	callBackService = "call-back"
-	pingService     = "ping" // ends with its handshake
+	pingService     = "ping"
 )
 
 // A run is one start of a node: a random number, which it signs in each hello.
 type run [16]byte
+
+// A challenge is a relay's random number. Only a run that is alive now can have signed it.
+type challenge [16]byte
+
+// A sighting is a run's answer to a challenge. It is zeros if no run answered.
+type sighting struct {
+	Run       run
+	Signature [genesis.SignatureSize]byte
+}
+
+func (c challenge) signedBy(r run) []byte { return slices.Concat(c[:], r[:]) }
 
 // twins notices keys that two processes use at once. A restart replaces one run
 // of a peer with another for good, so if the earlier one comes back, both are alive.
@@ -131,7 +144,7 @@ func (t *twins) wasCalled() bool {
 }
 
 // whoIsAtHome calls the node's own address. Not every relay can reach that, so it then has some peers call.
-// A hostile one may lie, but is not heeded if any call reaches this run.
+// A hostile one can keep quiet about a twin, but can't invent one.
 func (h *Host) whoIsAtHome() (found Place) {
 	t := h.handshaker.twins
 	if c, err := h.connect(h.ctx, t.self, linkService, wire.Column{}); err == nil {
@@ -169,37 +182,52 @@ func (h *Host) somePeers() []genesis.Node {
 }
 
 func (h *Host) haveCalled(peer genesis.Node) Place {
-	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
-	defer cancel()
-	c, err := h.connect(ctx, peer, callBackService, wire.Column{})
-	if err != nil {
+	var asked challenge
+	rand.Read(asked[:])
+	switch seen, err := h.challenge(peer, callBackService, asked); {
+	case err != nil:
 		return Unsure
+	case seen.Run != h.handshaker.twins.own && h.handshaker.signer.Public().Verify(genesis.ContextRun, asked.signedBy(seen.Run), seen.Signature[:]):
+		return Displaced
 	}
-	defer c.close()
-	defer context.AfterFunc(ctx, c.close)()
-	var answered run
-	if _, err := io.ReadFull(c.stream, answered[:]); err != nil {
-		return Unsure
-	}
-	if answered == (run{}) || answered == h.handshaker.twins.own {
-		return Unrivalled
-	}
-	return Displaced
+	return Unrivalled
 }
 
-// callBack tells a relay which run answers at its address, or zeros. It costs this node no more handshakes than the relay.
-func (h *Host) callBack(c *conn) {
+func (h *Host) challenge(peer genesis.Node, service string, asked challenge) (seen sighting, _ error) {
+	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
+	defer cancel()
+	c, err := h.connect(ctx, peer, service, wire.Column{})
+	if err != nil {
+		return seen, err
+	}
+	defer c.close()
+	defer context.AfterFunc(ctx, c.close)()
+	if _, err := c.stream.Write(asked[:]); err != nil {
+		return seen, err
+	}
+	err = binary.Read(c.stream, binary.BigEndian, &seen)
+	return seen, err
+}
+
+// answerChallenge signs a ping's challenge, and passes a call-back's on to the address of the relay
+// that asks. That costs this node no more handshakes than the relay.
+func (h *Host) answerChallenge(c *conn) {
 	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
 	defer cancel()
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
-	var answered run
-	if home, err := h.connect(ctx, c.peer, pingService, wire.Column{}); err == nil {
-		if home.close(); home.key == c.key { // a successor is no twin
-			answered = home.run
-		}
+	var asked challenge
+	if _, err := io.ReadFull(c.stream, asked[:]); err != nil {
+		return
 	}
-	if _, err := c.stream.Write(answered[:]); err == nil {
+	var seen sighting
+	if c.service == callBackService {
+		seen, _ = h.challenge(c.peer, pingService, asked)
+	} else {
+		seen.Run = h.handshaker.twins.own
+		copy(seen.Signature[:], h.handshaker.signer.Sign(genesis.ContextRun, asked.signedBy(seen.Run)))
+	}
+	if binary.Write(c.stream, binary.BigEndian, seen) == nil {
 		_, _ = c.stream.Read(make([]byte, 1)) // until it hangs up, since closing first could cut the answer short
 	}
 }

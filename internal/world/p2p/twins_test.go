@@ -1,8 +1,8 @@
 package p2p
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
 	"slices"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 func TestARestartIsNoTwinButARunThatComesBackIs(t *testing.T) {
@@ -66,13 +65,15 @@ func TestNoPeerMakesARelayThatTakesNoCallsBelieveInATwin(t *testing.T) {
 			return DialTCP(ctx, address)
 		}
 	})
+	replayed := sighting{Run: run{1}} // as an earlier run would have signed it, for another challenge
+	copy(replayed.Signature[:], h.handshaker.signer.Sign(genesis.ContextRun, challenge{}.signedBy(replayed.Run)))
 	liar := w.start(1, func(c *Config) { c.Listener = listen(t) })
 	go func() {
 		for raw, err := w.listeners[1].Accept(); err == nil; raw, err = w.listeners[1].Accept() {
 			defer raw.Close()
 			go func() {
 				if c, err := liar.handshaker.inbound(t.Context(), raw, func(string) error { return nil }, liar.offers); err == nil && c.service == callBackService {
-					_, _ = c.stream.Write(bytes.Repeat([]byte{1}, len(run{})))
+					_ = binary.Write(c.stream, binary.BigEndian, replayed)
 				}
 			}()
 		}
@@ -85,5 +86,7 @@ func TestNoPeerMakesARelayThatTakesNoCallsBelieveInATwin(t *testing.T) {
 			t.Fatal("it came to no finding")
 		}
 	}
-	knownbug.Expect(t, 39, h.Place() == Displaced, "one peer's lie has it refuse every item")
+	if h.Place() == Displaced {
+		t.Error("one peer's lie has it refuse every item")
+	}
 }
