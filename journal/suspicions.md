@@ -25,8 +25,8 @@ The review at 2efa78f ended with suspicions that it had not run. This is what ca
 | The rollup waits for ever for a batch that is lost. | true, and right: it can't know its balances without that batch | reading |
 | Whoever makes a genesis can find two with one ID, in about 2^32 hashes. | true; see bug 69 | arithmetic |
 | With no chain, or blocks over a minute apart, long lifetimes fill the pool within the rating. | not tested | |
-| `HEAD` on a batch reads the whole file. | not tested; it takes a turn like any read | |
-| The quota of a link does not count TLS records of one byte. | not tested | |
+| `HEAD` on a batch reads the whole file. | true: bug 113 | its test |
+| The quota of a link does not count TLS records of one byte. | true: bug 112 | its test |
 | A clock that was learnt drifts until it is disputed. | not tested since the clock was designed anew | |
 | A relay with a wrong clock can't learn the time while it reaches no builder. | not tested since then either | |
-| With 64 shards, rows that come when over 8 ticks old are never announced. | not tested | |
+| With 64 shards, rows that come when over 8 ticks old are never announced. | true: bug 111 | its test |

@@ -26,21 +26,23 @@ func (b *Backfill) Tick(builders []*peers.Peer) {
 	b.ticks++
 	b.latest, b.bytes, b.history = nil, wire.MessageBytes, nil
 	budget := wire.SetBudget(b.g)
+	room, most := budget/3, budget*2/3
 	for _, r := range slices.Backward(b.pool.Rows()) {
 		if r.Live.Empty() {
 			continue
 		}
-		news, room := r.Live.Minus(b.announced[r.ID]), budget/3
+		news := r.Live.Minus(b.announced[r.ID])
 		if news == nil || !b.Older(r.ID, announceAge) {
 			continue
 		}
-		if b.pool.Fresh(r.ID) {
-			room = budget * 2 / 3
+		after := b.bytes + wire.RowBytes(news)
+		if b.pool.Fresh(r.ID) { // however many those are in each tick, the older have some room
+			room = min(most, max(room, after+budget/12))
 		}
-		if b.bytes+wire.RowBytes(news) > room {
+		if after > room {
 			break
 		}
-		b.latest, b.bytes = append(b.latest, wire.Cells{RowID: r.ID, Origins: news}), b.bytes+wire.RowBytes(news)
+		b.latest, b.bytes = append(b.latest, wire.Cells{RowID: r.ID, Origins: news}), after
 		b.announced.add(r.ID, news)
 	}
 	maps.DeleteFunc(b.announced, func(id set.RowID, _ set.Bitmap) bool { return b.pool.Find(id).Live.Empty() })

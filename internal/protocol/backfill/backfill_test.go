@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/backfill"
@@ -395,5 +396,35 @@ func TestAVacatedCellIsAskedForAndAnnouncedAgain(t *testing.T) {
 	b.prove(network.Segment(name.Tick, 1, 2))
 	if tick(); len(take[*wire.Have](b)) != 1 {
 		t.Error("it does not announce the new segment")
+	}
+}
+
+func TestALateRowIsAnnouncedThoughEveryTickHasTheFreshRowsOfManyShards(t *testing.T) {
+	const shards, origins = 64, 250
+	n := fixture.NewChain(4, 4, time.Second)
+	g, body := n.Genesis, n.Body(0)
+	g.Shards, g.Relays = shards, make([]genesis.Member, shards*origins)
+	self, p := len(g.Relays), pool.New(g)
+	b, late, announced := backfill.New(g, self, p, nil), set.Name{Tick: fixture.Tick - 20}, false
+	table := peers.NewTable(g, overlay.NewLayout(g), self, func(e core.Effect) {
+		announced = announced || slices.ContainsFunc(e.(core.Send).Message.(*wire.Have).Rows, func(c wire.Cells) bool { return c.RowID == late.Row() })
+	}, b.Unlinked)
+	table.Connected(self+1, false).HearBeat(&wire.Beat{Sure: true}, 0)
+	prove := func(name set.Name) { p.Row(name.Row()).Prove(fixture.Must(set.NewSegment(name, 1, body))) }
+	for tick := range set.Tick(6) {
+		passed := time.Duration(tick) * set.DefaultTick
+		p.Advance(fixture.Tick + tick)
+		b.Advance(passed, fixture.Now.Add(passed))
+		for cell := 0; cell < shards*origins; cell += 3 {
+			prove(set.Name{Tick: fixture.Tick + tick - 2, Shard: cell / origins, Origin: cell % origins})
+		}
+		if tick == 2 {
+			prove(late)
+		}
+		table.Tick()
+		b.Tick(table.Linked())
+	}
+	if !announced {
+		t.Error("no other builder hears of it")
 	}
 }

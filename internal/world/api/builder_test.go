@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -183,5 +184,24 @@ func TestWideNumbersSurviveAReaderWhoseNumbersAreFloats(t *testing.T) {
 	}
 	if got := page.Items[0]; got["nonce"] != "18446744073709551615" || got["fee"] != "9007199254740993" {
 		t.Errorf("got %v", got)
+	}
+}
+
+// countedReads is a builder whose every batch is one file.
+type countedReads struct {
+	Builder
+	file *bytes.Reader
+}
+
+func (c countedReads) OpenBatch(uint64) (File, error) { return memoryFile{c.file}, nil }
+
+// Nothing is sent, so the client's line would not slow the reading.
+func TestAskingForABatchsHeadersReadsNoneOfIt(t *testing.T) {
+	file := bytes.NewReader(make([]byte, 1<<20))
+	r := newRig(t, func(s *Server) { s.Builder = countedReads{s.Builder, file} })
+	resp := must(r.http.Transport.(conforming).next.RoundTrip(must(http.NewRequest("HEAD", "http://"+r.addr+"/v1/batches/1?commit=false", nil))(t)))(t) // the document names only GET
+	defer resp.Body.Close()
+	if resp.StatusCode != 200 || resp.ContentLength != file.Size() || int64(file.Len()) != file.Size() {
+		t.Errorf("the answer is %d, with a length of %d, and %d bytes are unread", resp.StatusCode, resp.ContentLength, file.Len())
 	}
 }

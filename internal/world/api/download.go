@@ -50,18 +50,21 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request, contentType st
 	c := callerOf(r)
 	slot := s.downloads.Enter(c.address, pieceBytes+len(p.data), s.hangUp(c, "download"))
 	defer slot.Leave()
-	c.send(w, slot, contentType, p)
+	c.send(w, r, slot, contentType, p)
 }
 
 // send gives the client more time for as long as it keeps reading. If either
 // end fails, the answer is shorter than its header says, which the client sees.
-func (c *caller) send(w http.ResponseWriter, held *edge.Slot, contentType string, p payload) {
+func (c *caller) send(w http.ResponseWriter, r *http.Request, held *edge.Slot, contentType string, p payload) {
 	content, size := io.Reader(bytes.NewReader(p.data)), int64(len(p.data))
 	if p.file != nil {
 		content, size = io.MultiReader(content, p.file), size+p.file.Size()
 	}
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	if r.Method == http.MethodHead {
+		return
+	}
 	for piece := make([]byte, min(size, pieceBytes)); size > 0; size -= pieceBytes {
 		n, err := io.ReadFull(content, piece[:min(size, pieceBytes)])
 		if err != nil || c.write(w, held, piece[:n]) != nil {

@@ -61,7 +61,7 @@ func (s *Server) postBatch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	c := callerOf(r)
-	c.send(w, c.slot, "application/octet-stream", payload{data: file}) // the owner takes no share of strangers' memory
+	c.send(w, r, c.slot, "application/octet-stream", payload{data: file}) // the owner takes no share of strangers' memory
 	return nil
 }
 

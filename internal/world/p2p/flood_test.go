@@ -3,12 +3,14 @@ package p2p
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/crowd"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
@@ -89,4 +91,30 @@ func (l countingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	l.accepted.Add(1)
 	return conn, err
+}
+
+func TestRecordsOfOneByteAreReadNoFasterThanTheQuotaOfBytes(t *testing.T) {
+	w := newNetwork(t)
+	victim, raider := w.start(1), w.start(0)
+	began := time.Now()
+	c, err := raider.connect(t.Context(), 1, linkService, wire.Column{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.close()
+	w.expect(victim, Up)
+	size, quota := wire.NewDecoder(w.genesis).MaxSize(), NewReadQuota(w.genesis, 1, 0).bytes
+	_ = c.socket.SetWriteDeadline(time.Now().Add(2 * time.Second))
+	_, err = c.stream.Write(binary.BigEndian.AppendUint32(nil, uint32(size)))
+	for sent, run := 0, 1<<10; err == nil && sent+run < size; sent += run {
+		c.socket.cork(32 * run)
+		for range run {
+			_, _ = c.stream.(*corkedConn).Conn.Write([]byte{byte(wire.KindBeat)})
+		}
+		err = c.socket.uncork()
+	}
+	read := int(victim.Traffic().Links.In.Load())
+	if most := quota.Burst() + int(float64(quota.Limit())*time.Since(began).Seconds()) + 2*readAheadBytes; read > most {
+		t.Errorf("%d bytes were read in %v, want at most %d", read, time.Since(began), most)
+	}
 }

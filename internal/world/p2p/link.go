@@ -42,6 +42,7 @@ type Link struct {
 	traffic *Traffic
 	since   time.Time
 	quota   *ReadQuota // the peer's
+	counted int        // of the bytes read from the socket: those that were messages', or have been charged as framing
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -58,7 +59,7 @@ type Link struct {
 }
 
 func newLink(ctx context.Context, c *conn, decoder *wire.Decoder, traffic *Traffic) *Link {
-	l := &Link{conn: c, decoder: decoder, traffic: traffic, since: time.Now(), ended: make(chan struct{}), wake: make(chan struct{}, 1)}
+	l := &Link{conn: c, decoder: decoder, traffic: traffic, since: time.Now(), counted: c.socket.read, ended: make(chan struct{}), wake: make(chan struct{}, 1)}
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	return l
 }
@@ -111,7 +112,7 @@ func (l *Link) run(deliver func(Event)) {
 
 func (l *Link) read() (wire.Message, error) {
 	var prefix [prefixBytes]byte
-	if _, err := io.ReadFull(l.conn.stream, prefix[:]); err != nil {
+	if _, err := io.ReadFull(charged{l}, prefix[:]); err != nil {
 		return nil, err
 	}
 	size := binary.BigEndian.Uint32(prefix[:])
@@ -119,7 +120,7 @@ func (l *Link) read() (wire.Message, error) {
 		return nil, fmt.Errorf("%w: %d bytes, want 1 to %d", wire.ErrMalformed, size, limit)
 	}
 	kind := prefix[:1]
-	if _, err := io.ReadFull(l.conn.stream, kind); err != nil {
+	if _, err := io.ReadFull(charged{l}, kind); err != nil {
 		return nil, err
 	}
 	if early := l.quota.Take(time.Now(), wire.Kind(kind[0]), int(size)); early > 0 && !l.spacing.isLifted() && !wait.For(l.ctx, early) {
@@ -127,7 +128,7 @@ func (l *Link) read() (wire.Message, error) {
 	}
 	frame := pool.Get(int(size))
 	defer pool.Put(frame)
-	if _, err := io.ReadFull(l.conn.stream, frame[copy(frame, kind):]); err != nil {
+	if _, err := io.ReadFull(charged{l}, frame[copy(frame, kind):]); err != nil {
 		return nil, err
 	}
 	m, err := l.decoder.Decode(frame)
@@ -136,6 +137,22 @@ func (l *Link) read() (wire.Message, error) {
 	}
 	l.traffic.In.count(m)
 	return m, nil
+}
+
+// charged reads a link's stream, and has the peer's quota pay for what TLS adds to it. The peer
+// chooses that: records of one byte, or with padding, cost many times what they hold.
+type charged struct{ *Link }
+
+func (l charged) Read(p []byte) (int, error) {
+	n, err := l.conn.stream.Read(p)
+	l.counted += n
+	for l.conn.socket.read-l.counted >= 2*readAheadBytes { // TLS may have read up to half of that ahead
+		l.counted += readAheadBytes
+		if early := l.quota.TakeFraming(time.Now(), readAheadBytes); early > 0 && !wait.For(l.ctx, early) {
+			return n, context.Cause(l.ctx)
+		}
+	}
+	return n, err
 }
 
 func (l *Link) write() error {

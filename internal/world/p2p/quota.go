@@ -146,3 +146,9 @@ func (q *ReadQuota) Take(now time.Time, kind wire.Kind, size int) time.Duration 
 	}
 	return max(q.messages.ReserveN(now, 1).DelayFrom(now), q.bytes.ReserveN(now, size).DelayFrom(now))
 }
+
+// TakeFraming counts bytes that the peer has sent around its messages, and returns how long to wait before reading on.
+// An honest peer's are 22 for each message and each 16 KiB, which the headroom covers.
+func (q *ReadQuota) TakeFraming(now time.Time, bytes int) time.Duration {
+	return q.bytes.ReserveN(now, bytes).DelayFrom(now)
+}

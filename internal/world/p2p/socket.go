@@ -43,6 +43,7 @@ func KeepUnsentSmall(c net.Conn) {
 type socket struct {
 	net.Conn
 	source io.Reader
+	read   int // bytes, for the one reader
 	meter  atomic.Pointer[Meter]
 
 	// mu orders writes: TLS also writes, on its own account, while it reads.
@@ -64,6 +65,7 @@ func (s *socket) trust() { s.source = bufio.NewReaderSize(s.Conn, readAheadBytes
 
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.source.Read(p)
+	s.read += n
 	s.meter.Load().In.Add(uint64(n))
 	return n, err
 }

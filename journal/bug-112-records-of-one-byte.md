@@ -1,0 +1,11 @@
+# Bug 112: TLS records of one byte were read outside any quota
+
+**How it showed.** The review suspected it. In a test, one member that sent a message a byte to a record had 54 MB read and decrypted in 0.7 s, where its quota allowed 7.8.
+
+**Cause.** The quota counted a message's own bytes, and the sender chooses how many TLS adds to them.
+
+**Fix.** Whatever a link's socket yields beyond its messages is charged to the same quota, as it is read.
+
+**Test.** `TestRecordsOfOneByteAreReadNoFasterThanTheQuotaOfBytes` fails without it.
+
+**Cost.** An honest peer's framing, 22 bytes for each message and each 16 KiB, comes out of its quota's headroom of a quarter.
