@@ -25,8 +25,19 @@ an item goes only if the keepers' confirmed clocks were ahead all its life, and 
 The audit let unconfirmed items count towards the 90% and `min_accepted`, excused any number at a long tick in silence, and still excused an acknowledged item that went with one disk. It no longer does.
 By reading only: a stop answers those who wait for receipts, and a merge that fails or is cut by a crash loses nothing.
 
-**Still open.** Two peers that both lie are enough, as `TestTwoLiarsCannotHaveAnItemOnOneDiskAcknowledged` shows. The honest peers are asked at the same moment, so the item is lost only if they
-don't get it before the relay's disk goes. No count of a relay's links closes this, since a hostile tenth may be all of them. **Left to try:** receipts from over a third of the builders. Their vouchers take 4.4 ticks, which is over the 2 s, so it would have to be a second, later answer.
+**A builder's memory.** One that all its feeds asked held 16 or more proofs for each, and any number if its merges fell behind. It now merges early beyond 256 proofs, and writes no new copy at 1,024, which is 128 MB.
+With 40 feeds, `TestABuilderThatAllItsFeedsAskKeepsFewOfTheirProofs` saw 641 proofs before and 241 after; and with merges that hang, 1,120 and growing.
 
-**Not checked.** A builder that all its feeds ask holds about 20 proofs for each, or 340 MB by calculation. A keeper whose disk is lost is not replaced. The audit still excuses a lost item if any other node had a fault too, and conformance has its old excuse.
-The outside check's `relays-forget`, `churn-disks` and `damaged-files`, which showed the bug, have not been run with the fix.
+**The checks.** The audit and conformance excuse an acknowledged item that went with its disk only if as many other nodes failed as give receipts.
+
+**Still open.** Two peers that both lie are enough, as `TestTwoLiarsCannotHaveAnItemOnOneDiskAcknowledged` shows. The honest peers are asked at the same moment, so the item is lost only if none of them gets it before the relay's disk goes.
+
+**Why no count of receipts closes it.** Any tenth of the relays may be hostile, with under a third of the builders. Take a relay, and any such set of other nodes.
+
+1. A cut leaves the relay with just those, and they are honest. Promise 5 has each side of a cut accept, so the relay must answer success on their word.
+2. The same cut, but they are hostile. They send the same messages, and keep nothing. The relay can't tell, since no message shows what a node will keep. It answers success, and then loses its disk.
+
+So either promise 5 goes for every side of up to 400 relays and 13 builders, or liars that surround a relay can do this. The word of more than those also takes too long for a first answer: builders' vouchers need 4.4 ticks, and an answer is due in 4.
+A client that must be safe from liars has a later answer that is, the story `included` and final, and keeps the bytes until then.
+
+**Left to try.** Nothing that closes it. Waiting for every keeper that is live, and taking two receipts only at the deadline, would leave liars no chance while an honest keeper is in reach. It is not built. A keeper whose disk is lost is not replaced.

@@ -23,8 +23,13 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// maxWriting is a copy for each feed of a builder. What finds no room is asked for again.
-const maxWriting = 128
+// What finds no room is asked for again.
+const (
+	// maxWriting is a copy for each feed of a builder.
+	maxWriting = 128
+	// maxCopies is 128 MB of proofs. Only a builder whose merges can't keep up with all its feeds comes near it.
+	maxCopies = 4 * crowd
+)
 
 // Owner is the node that a keeper is part of.
 type Owner interface {
@@ -137,7 +142,7 @@ func (k *Keeper) serve(a *ask) {
 		a.peer.Send(&wire.Receipt{Segments: receipt})
 	}
 	for _, c := range k.copiesOf(fresh) {
-		if k.writing < maxWriting {
+		if k.writing < maxWriting && len(k.copies) < maxCopies {
 			k.hold(k.write(c), k.owner.Life)
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	mergeShare = 40
 	// maxStrays bounds the copies that are inputs of a merge, because the node's aggregate lacks something of theirs.
 	maxStrays = 4
+	// crowd is 32 MB of proofs. A builder that all its feeds ask has as many after two ticks, and merges without waiting for its period.
+	crowd = 256
 )
 
 type merger struct {
@@ -47,7 +49,7 @@ func (k *Keeper) lapsed(s *kept) bool {
 
 func (k *Keeper) due() bool {
 	wait := k.period()
-	if k.behind {
+	if k.behind || len(k.copies) > crowd {
 		wait = min(wait, mergeShare*k.folder.Time(maxStrays+2))
 	}
 	return !k.merging && len(k.copies) > 0 && k.owner.Steady()-k.mergedAt >= wait

@@ -219,6 +219,42 @@ func TestItemsThatExpireBetweenMergesLeaveNoPileOfProofsAndNoExtraFolds(t *testi
 	}
 }
 
+func TestABuilderThatAllItsFeedsAskKeepsFewOfTheirProofs(t *testing.T) {
+	const feeds = 40
+	for name, c := range map[string]struct {
+		merges bool
+		most   int
+	}{"it merges sooner": {true, 12 * feeds}, "its merges hang": {false, 1024}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := fixture.NewNetwork(feeds, "free")
+			n.Genesis.Shards, n.Genesis.MaxProofBytes = feeds/2, 4<<10
+			s := stage.New(n)
+			s.Intercept = func(from int, e core.Effect) core.Effect {
+				if written, ok := e.(core.Copy); ok && (from != feeds || written.Through > 0 && !c.merges) {
+					return nil // so no relay gives a receipt
+				}
+				return e
+			}
+			most := 0
+			for range 28 {
+				for relay := range feeds {
+					s.Nodes[relay].Effects = nil
+					accept(t, s, relay, lasting(s, time.Minute+time.Duration(relay)*time.Millisecond))
+				}
+				s.Ticks(1)
+				most = max(most, len(s.Nodes[feeds].Copies))
+			}
+			if most > c.most {
+				t.Errorf("the builder had up to %d proofs", most)
+			}
+			if c.merges {
+				confirm(t, s, 0, s.Body(1))
+			}
+		})
+	}
+}
+
 func TestCopiesThatExpiredWhileTheirKeeperWasDownHoldUpNoMerge(t *testing.T) {
 	const origins = 4
 	s := newStage(origins + 1)
