@@ -168,6 +168,17 @@ def an_item_that_outlived_its_disk_never_proposed(record, facts):
     item = _calm_item(facts)
     record.submissions.append(item._replace(id="00" * 32, expiry=record.end))
     record.announcements += [a._replace(items=["00" * 32]) for a in record.announcements if item.id in a.items]
+    _lose_its_disk(record, facts, item)
+
+
+@caught_by(delivery.six_ticks)
+def an_acknowledged_item_gone_with_one_disk(record, facts):
+    item = _calm_item(facts)
+    record.submissions.append(item._replace(id="00" * 32, expiry=record.end))
+    _lose_its_disk(record, facts, item)
+
+
+def _lose_its_disk(record, facts, item):
     life = facts.life(item.relay, item.answered)
     at = record.lives.index(life)
     loss = item.answered + 1

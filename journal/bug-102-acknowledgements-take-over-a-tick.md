@@ -12,9 +12,12 @@ A proof between ticks would break promise 4, and so would the item's own.
 2,098 first answers of 11,111 items in `an-overload-with-a-long-tick`, and two thirds with a tick of 3 s. Those items are carried, and the same bytes succeed when they are sent again, as the wallet does. The lab's clients don't.
 `TestAtALongTickTheFirstAnswerIsSuccess` shows it. It was 4,156 while a relay looked at its waiting clients only four times a tick, and so gave up early.
 
-**Why the item is not handed on at once.** Under steady load, promise 4 spaces the proofs on a link a tick apart, so an item that just misses one waits a tick, and the answer is due in 2 s. The one spare proof that it allows helps only a relay
-that is nearly idle. **Left to try:** give pairs of links different phases. That needs several segments of one origin in a row, and a fold for each phase, and a long tick is chosen because the prover has no time for more folds.
+**Why no fix is possible.** The brief has each node make one proof a tick for its peers, and send no item's own. A node that has an item without a proof can't carry it, so its receipt would be empty.
+So no receipt can come before the relay's next proof, which is up to a tick away, and then a fold, a round trip and a sync. Clients don't know a relay's phase. So a hundredth of them wait over 0.99 tick and those three, which is over a tick unless they take under 5 ms.
+Likewise, with a tick of T and an answer due in 2 s, at least 1 − (2 s − those three) / T of first submissions can't have success. Keeping either bound means answering before any other disk has the item, which is bug 25.
 
 **The audit** keeps the bound, and prints its miss as `MISSED`. A run still fails if the relay's own sync takes over a tick at p99, or the acknowledgement over two (three with faults or hostile members).
-It also prints the `unconfirmed` that it does not count as refusals, and with no faults fails if there are more than the tick explains.
-`tidewater search --family traitors --seed 17 --count 1` went beyond that, at 1,542 ms.
+It also prints the `unconfirmed` that it does not count as refusals. Where relays had keepers, it fails if there are more than the tick explains, with faults or without: five eighths at a tick of 2 s, and three quarters at 3 s, or more if genesis allows a longer fold.
+The scenarios have 18% and about 50% there, and 68% with the published prover, whose fold takes 0.9 s of 2.
+
+**Left to try.** Nothing within the brief. With several proofs a tick, each on other links, the wait would shrink in proportion; but a long tick is chosen because the prover has no time for more.

@@ -203,6 +203,24 @@ Again each verdict is that of someone who did not write the change. Three excuse
 - Promise 32's excuse for `undecided` from a relay that has just started lasted for the item's life. **Tightened:** it needs a chain, and ends when that relay tells any other state.
 - The stricter judges, and the first kill that is back in `one-shard-overloaded`, were not reviewed.
 
+## Receipts (bugs 25 and 102)
+
+- The audit's bound on acknowledgements: the relay's own sync within a tick, success within 2, or 3 with faults, and the miss printed. It is the narrow expected failure that was asked for. Accepted.
+- The audit owes everything to an item that its relay synced, whatever its client was told, and counts from that sync. Stricter. On processes that time is the relay's own word, and overstating the wait only makes its deadline earlier.
+- The audit and conformance counted unconfirmed items towards the 90% and `min_accepted`. **Weaker; mended.** They still count against the 125%.
+- The audit excuses `unconfirmed` where a relay had too few keepers in reach, or had just lost them. Needed, since success there would break promise 9. It was silent and untested, and is now printed and tested at its edges.
+- The audit excused every `unconfirmed` at a tick of 1 s or more, in silence. **Weaker; tightened** by that reader for runs with no faults. It still lets `published-prover.toml`'s `max_refused_share` pass.
+- The audit's excuse for a lost disk had been left as it was. **Tightened** by that reader: four cases of its tests now use unconfirmed items, and one more requires the failure.
+- Conformance counts `unconfirmed` as a refusal. The second outside check lost three marks for bug 25 with no new run, and did not follow unconfirmed items. **Weaker; mended** by its keeper, with which `relays-forget` and `damaged-files` lost nothing.
+- `stage.Submit` returns the relay's own sync as success, so the old tests judge the same moment as before, and `confirm_test.go` judges real answers. Its nodes forget their copies at a start, so those hide nothing. Accepted.
+- `TestAnAcknowledgedItemOutlivesItsRelaysDisk` lost its mark, and now kills every node.
+- The node's flood tests have one relay answer at its own sync, which keeps the pressure as it was. Accepted, but no flood test now sees real answers.
+- The test of damage also deletes the peer's copies, the application's test sends concurrently, and the tests of traces, accepting and resending follow the new order of events. Their premises are kept. Accepted.
+- The page's test has 4 relays for 3: **a changed workload,** for a real loss of availability that bug 102 records. Accepted as that cost.
+- lab/load lets an unconfirmed item be `undecided` before its expiry. Slightly looser, for items that had no answer to compare. Accepted.
+- The alert on slow acknowledgements fires at 1 s, not 0.5. It follows bug 102. Accepted.
+- That reader's own tightenings were read by a third, who found the long tick's excuse unbounded with faults or at 3 s, and the lost disk's open to any other node's fault, and narrowed both. Nobody has reviewed that.
+
 ## Not reviewed
 
 - `TestALogThatCannotBeReadAtAStartIsReadLater`, which is new, waited for a later round before it mended the disks. In some runs all three builders had precommitted before the cut, and then no round comes. It now goes on in that case too, and asks the same in the end.

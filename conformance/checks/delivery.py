@@ -11,6 +11,7 @@ READY_WITHIN = 10_000
 REPAIR = 4 * TICK
 P99_WAIT, P99_WAIT_ATTACKED = 4 * TICK, 5 * TICK
 IN_A_SHORTAGE = 20 * TICK
+RECEIPTS = 2
 
 
 def six_ticks(facts):
@@ -89,9 +90,15 @@ def _connected(facts, relay, builder, time):
 
 
 def lost_with_disk(facts, s, due):
-    """Whether the relay's disk was lost, and nothing shows that a relay that stayed up held the item."""
+    """Whether the relay's disk was lost, and nothing shows that a relay that stayed up held the item.
+
+    Success shows that two other nodes have it on their disks, so as many must have lost those too.
+    """
     loss = facts.disk_loss(s.relay, s.answered, due)
     if loss == NEVER:
+        return False
+    forgetful = {node for node in facts.lives if facts.disk_loss(node, s.answered, due) < NEVER}
+    if s.status == 200 and len(forgetful - {s.relay}) < RECEIPTS:
         return False
     if all(facts.faults(loss, due, relay, DOWN) for relay in facts.record.relays):
         return True

@@ -8,11 +8,11 @@ import (
 
 // lostWithDisk reports whether promise 2 excuses an item that missed a deadline: its relay
 // lost it with a disk, and no surviving honest node held it. The record doesn't say which nodes synced copies, so one
-// that restarted did not survive. But success says that some did, and they owe the item if all is well with every other node.
+// that restarted did not survive. But success says that some did, and any of those that is well owes the item.
 func (b *builderAudit) lostWithDisk(item int32, e *entry, s *send, deadline record.Time) bool {
 	outage := b.world.nodes[s.relay].diskLoss(s, deadline)
 	switch {
-	case outage == nil, s.toldAs == record.Accepted && b.world.keepersAreWell(s, deadline):
+	case outage == nil, s.toldAs == record.Accepted && b.world.aKeeperIsWell(s, b.builder, deadline):
 		return false
 	case b.seen.Run.Mode == record.Processes:
 		return !b.presumedHeld(item, s, record.At(outage.From), deadline)

@@ -32,11 +32,11 @@ func (a *audit) checkAcks() {
 
 func (a *audit) disturbed() bool { return len(a.world.faults) > 0 || len(a.plan.Hostile) > 0 }
 
-// checkUnconfirmed reports the refusals that mustConfirm excuses, since they miss the bound on refusals. With no faults
-// only a long tick explains any: those that come too soon after one for the next, a fold and a round trip to fit in a request.
+// checkUnconfirmed reports the refusals that mustConfirm excuses, since they miss the bound on refusals. Where a relay had keepers only a
+// long tick explains any, faults or none: those that come too soon after one for the next, a fold and a round trip to fit in a request.
 func (a *audit) checkUnconfirmed() {
-	const what, lastTick = "valid items unconfirmed, in percent", 1500 // ms, which leaves the last quarter second of a relay's wait to the links
-	taken, excused := 0, 0
+	const what = "valid items unconfirmed, in percent"
+	var taken, excused, hadKeepers, missed float64
 	for i := range a.ledger.sends {
 		s := &a.ledger.sends[i]
 		if s.outcome != record.Accepted || s.sent < warmUp || a.overloads.touch(s.sent-a.refusalsEndWithin, s.answered) || !a.world.mustAccept(s) {
@@ -45,16 +45,26 @@ func (a *audit) checkUnconfirmed() {
 		if taken++; s.unconfirmed() && !a.world.mustConfirm(s) {
 			excused++
 		}
+		if !a.disturbed() || a.world.outlastsARequest() && a.world.hadKeepers(s) {
+			if hadKeepers++; s.unconfirmed() {
+				missed++
+			}
+		}
 	}
-	fold := max(a.tick/2, record.Time(a.plan.Network.FoldMs))
-	share, explained := float64(excused)/float64(max(taken, 1)), max(0, 1-float64(lastTick-fold)/float64(a.tick))
-	switch {
-	case share <= ratedRefusals:
-	case share > explained && !a.disturbed():
+	switch share, explained := missed/max(hadKeepers, 1), a.missesItsTick(); {
+	case excused/max(taken, 1) <= ratedRefusals:
+	case share > max(ratedRefusals, explained):
 		a.found.add(Bounds, what, "%.3g, and may be %v; the tick explains up to %.3g", 100*share, 100*ratedRefusals, 100*explained)
 	default:
-		a.result.ExpectedMisses = append(a.result.ExpectedMisses, fmt.Sprintf("%s: %.3g, and may be %v (bug %d, expected)", what, 100*share, 100*ratedRefusals, receiptsBug))
+		a.result.ExpectedMisses = append(a.result.ExpectedMisses, fmt.Sprintf("%s: %.3g, and may be %v (bug %d, expected)", what, 100*excused/taken, 100*ratedRefusals, receiptsBug))
 	}
+}
+
+// missesItsTick is the share of a tick in which a submission comes too soon for the next.
+func (a *audit) missesItsTick() float64 {
+	const lastTick, usualFold = 1500, 750 // ms; the first leaves the last quarter second of a relay's wait to the links
+	fold := max(min(a.tick/2, usualFold), record.Time(a.plan.Network.FoldMs))
+	return max(0, 1-float64(lastTick-fold)/float64(a.tick))
 }
 
 // leftUnconfirmed reports whether a submission counts as refused, though its relay took the item.
@@ -71,23 +81,27 @@ func (a *audit) itemsLeftUnconfirmed() (items int) {
 	return items
 }
 
-// keepersAreWell reports whether no node but a submission's relay had any fault, or was hostile, from its sync until some time.
-func (w *world) keepersAreWell(s *send, until record.Time) bool {
+// aKeeperIsWell reports whether one that gave a submission its success must have had no fault from its sync until
+// some time, and nor had a builder: the other nodes that had one, or were hostile, are too few to have given all the receipts.
+func (w *world) aKeeperIsWell(s *send, builder int, until record.Time) bool {
 	during := func(o *scenario.Outage) bool { return record.At(o.From) <= until && record.At(o.Until) > s.answered }
-	for i := range w.nodes {
-		if n := &w.nodes[i]; i != int(s.relay) && (!n.serving(s.answered, until) || slices.ContainsFunc(n.outages, during)) {
-			return false
-		}
+	troubled := func(i int) bool {
+		n := &w.nodes[i]
+		return i != int(s.relay) && (!n.serving(s.answered, until) || slices.ContainsFunc(n.outages, during))
 	}
-	return true
+	return !troubled(builder) && !w.areEnough(troubled)
 }
 
-// mustConfirm reports whether an unconfirmed item counts as refused. It doesn't if its relay need not have accepted
-// up to the reply, or had no keepers within reach, or had just lost those that it was linked to; or if a tick is so long that the two for receipts outlast a request.
+// mustConfirm reports whether an unconfirmed item counts as refused. At a long tick none does, and checkUnconfirmed bounds them.
 func (w *world) mustConfirm(s *send) bool {
-	if 2*w.tick >= answerWithin && s.told < s.answered+2*w.tick {
-		return false
-	}
+	return !(w.outlastsARequest() && s.told < s.answered+2*w.tick) && w.hadKeepers(s)
+}
+
+// outlastsARequest reports whether the two ticks that receipts may take do.
+func (w *world) outlastsARequest() bool { return 2*w.tick >= answerWithin }
+
+// hadKeepers reports whether a submission's relay had to accept up to the reply, had keepers within reach, and had not just lost those that it was linked to.
+func (w *world) hadKeepers(s *send) bool {
 	whole := *s
 	whole.answered = s.told
 	relay, since := int(s.relay), s.sent-w.repairWithin

@@ -47,8 +47,8 @@ func (r *Result) has(t *testing.T, what string) {
 }
 
 func TestALongTickExplainsOnlySoManyUnconfirmedItemsAndTheyAreReported(t *testing.T) {
-	every := func(nth int, tick string) *run {
-		r := flawlessOn(t, strings.Replace(testNetwork, "[network]", "[network]\ntick = \""+tick+"\"", 1), "0s")
+	every := func(nth int, tick string, faults ...string) *run {
+		r := flawlessOn(t, strings.Replace(testNetwork, "[network]", "[network]\ntick = \""+tick+"\"", 1), "0s", faults...)
 		r.Links = nil // which have a proof in every half second
 		return r.await(nth, 1700, false)
 	}
@@ -57,6 +57,20 @@ func TestALongTickExplainsOnlySoManyUnconfirmedItemsAndTheyAreReported(t *testin
 	}
 	every(1, "1500ms").breaks(Bounds, "unconfirmed")
 	every(100, "1s").breaks(Bounds, "unconfirmed")
+	every(1, "3s").check().has(t, "unconfirmed")
+	every(1, "1500ms", fault("pause", "20s", "2s", `relays = "1"`)).check().has(t, "unconfirmed")
+}
+
+func TestAnAcknowledgedItemMayGoWithItsDiskOnlyIfAsManyOthersFailAsGaveReceipts(t *testing.T) {
+	lost := func(others string) *run {
+		r := flawless(t, "0s", fault("wipe", "20s", "2s", `relays = "1"`), fault("wipe", "20s", "2s", others))
+		s := r.accepted(1, 20*second-1)
+		r.cover(builder0, s, never)
+		r.cover(builder1, s, never)
+		return r
+	}
+	lost(`relays = "2"`).breaks(Durable, "gone after")
+	lost(`relays = "2-3"`).passes()
 }
 
 func TestOnlyAWantOfKeepersExcusesAnUnconfirmedItemAtTheUsualTick(t *testing.T) {
