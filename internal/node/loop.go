@@ -171,6 +171,9 @@ func (n *node) hear(news p2p.Event) {
 	case news.Kind == p2p.DialFailed:
 		n.log.Debug("dial failed", "peer", n.opts.Genesis.Describe(peer), "err", news.Err)
 		n.metrics.dialsFailed.Inc()
+		if _, refused := errors.AsType[p2p.Refusal](news.Err); refused {
+			n.askIfRemoved(peer)
+		}
 		n.step(core.DialFailed{Peer: peer})
 	}
 }

@@ -71,6 +71,7 @@ type protocol interface {
 type node struct {
 	opts Options
 	seat
+	farewell
 	bans
 	owner   store.Owner
 	log     *slog.Logger
@@ -168,15 +169,16 @@ func newNode(opts Options) *node {
 	opts.Seams = opts.withDefaults()
 	opts.Cores = cmp.Or(opts.Cores, runtime.GOMAXPROCS(0))
 	return &node{
-		opts:    opts,
-		bans:    bans{bannedBy: make(map[genesis.Node]heardBan)},
-		log:     cmp.Or(opts.Log, slog.Default()),
-		started: time.Now(),
-		posted:  make(chan core.Event, postedEvents),
-		calls:   make(chan func()),
-		stopped: make(chan struct{}),
-		astray:  make(chan struct{}),
-		links:   make(map[genesis.Node]*p2p.Link),
+		opts:     opts,
+		farewell: farewell{asked: make(map[genesis.Node]time.Time)},
+		bans:     bans{bannedBy: make(map[genesis.Node]heardBan)},
+		log:      cmp.Or(opts.Log, slog.Default()),
+		started:  time.Now(),
+		posted:   make(chan core.Event, postedEvents),
+		calls:    make(chan func()),
+		stopped:  make(chan struct{}),
+		astray:   make(chan struct{}),
+		links:    make(map[genesis.Node]*p2p.Link),
 	}
 }
 
@@ -215,7 +217,7 @@ func (n *node) openHost() error {
 		return err
 	}
 	n.host, err = p2p.Start(p2p.Config{
-		Genesis: n.opts.Genesis, Members: r.Members(n.epoch()), Self: n.self, Key: n.opts.Key, Listener: listeners[0], Former: listeners[1:], Dial: n.opts.Dial,
+		Genesis: n.opts.Genesis, Members: r.Members(n.epoch()), Roster: n.currentRoster, Self: n.self, Key: n.opts.Key, Listener: listeners[0], Former: listeners[1:], Dial: n.opts.Dial,
 		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Banned: n.banOf, Log: n.log,
 	})
 	if err != nil {

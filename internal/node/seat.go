@@ -235,6 +235,7 @@ func (n *node) leaveSeat() error {
 	if n.roster == nil {
 		return nil
 	}
+	n.askers.Wait()
 	n.saver.Wait()
 	return errors.Join(n.firm.close(), n.roster.Close())
 }

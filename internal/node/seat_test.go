@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/client/verify"
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
@@ -59,6 +60,22 @@ func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
 	if err := Run(t.Context(), old); !errors.Is(err, ErrNoSeat) {
 		t.Errorf("the old key's start: %v", err)
 	}
+}
+
+// Every node refuses its key by the time it is back, so it has no link on which to hear.
+func TestARelayThatWasRemovedWhileAwayIsToldSo(t *testing.T) {
+	w := newLoneChain(t)
+	other, _ := w.start(1, vfs.Default)
+	builder, _ := w.start(theBuilder, vfs.Default, givingUpOn(0))
+	w.awaitHeight(builder, 1)
+	q := w.Request(roster.New(w.Genesis), 0, genesis.Member{}, fixture.Key(theBuilder))
+	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+		t.Fatal(err)
+	}
+	heard := w.awaitStatus("the amendment", other, func(s client.Status) bool { return s.Roster == 1 })
+	w.awaitStatus("the end of its lead", other, func(s client.Status) bool { return s.Ticks > heard.Ticks+roster.LeadTicks+1 })
+	removed, _ := w.start(0, vfs.Default)
+	w.awaitStatus("the key's end", removed, func(s client.Status) bool { return strings.Contains(s.NotReady, "left the roster") })
 }
 
 // The relay hears of the amendment, and of no block after it, from a builder whose old key is gone.

@@ -68,8 +68,7 @@ func TestARelayThatHearsLateOfItsRemovalSaysThatItsItemsAreLost(t *testing.T) {
 
 func TestARelayThatWasRemovedUnawaresAcceptsNothing(t *testing.T) {
 	s, _ := removedUnawares(t)
-	code := answer(t)(s.Submit(0, s.Body(1)))
-	knownbug.Expect(t, 38, code == "", "it accepted an item that it can't have included")
+	knownbug.Expect(t, 38, told(t, s, 0, s.Body(1)) == "", "two peers that had not heard either gave receipts, and it acknowledged an item that it can't have included")
 }
 
 func TestAnItemWhoseSegmentsNameWentToATwinIsCalledLostAndTakenAgain(t *testing.T) {

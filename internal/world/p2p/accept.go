@@ -42,6 +42,8 @@ func (h *Host) greet(raw net.Conn) {
 			c.close()
 		case c.service == callBackService, c.service == pingService:
 			h.tasks.Go(func() { h.answerChallenge(c) })
+		case c.service == farewellService:
+			h.tasks.Go(func() { h.bidFarewell(c) })
 		case c.service == linkService:
 			h.adopt(c)
 		default:

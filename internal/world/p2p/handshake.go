@@ -67,6 +67,7 @@ type handshaker struct {
 	tls      *tls.Config
 	traffic  *Traffic
 	banned   func(genesis.Node) Ban // or nil
+	former   func(item.Hash) (genesis.Node, bool)
 }
 
 func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
@@ -83,6 +84,7 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 		twins:    &twins{self: cfg.Self, peers: make(map[genesis.Node]*runs)},
 		traffic:  traffic,
 		banned:   cfg.Banned,
+		former:   cfg.formerSeat,
 		tls: &tls.Config{
 			MinVersion:                  tls.VersionTLS13,
 			CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
@@ -138,7 +140,7 @@ func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func(knock
 			return err
 		}
 		c.service, err = theirs.note, s.identify(c, genesis.ContextDial, exported, theirs)
-		if err == nil && !slices.Contains(offers(c.peer), c.service) {
+		if err == nil && c.service != farewellService && !slices.Contains(offers(c.peer), c.service) {
 			err = Refusal(fmt.Sprintf("%s is not offered the service %.40q", s.genesis.Describe(c.peer), c.service))
 		}
 		if err != nil {
@@ -209,6 +211,11 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 	}
 	members := s.members.Load()
 	peer, listed := members.find(theirs.Key.Hash())
+	if !c.dialled && h.note == farewellService {
+		if peer, listed = s.former(theirs.Key.Hash()); !listed {
+			return Refusal(fmt.Sprintf("the key %v has not left the roster", theirs.Key.Hash()))
+		}
+	}
 	if !listed {
 		return Refusal(fmt.Sprintf("the key %v is not in the roster", theirs.Key.Hash()))
 	}

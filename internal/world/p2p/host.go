@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
@@ -46,8 +47,10 @@ type Config struct {
 	Genesis *genesis.Genesis
 	// Members has each seat's holder, by node, until Reseat; by default, those of genesis.
 	Members []genesis.Member
-	Self    genesis.Node
-	Key     genesis.Key
+	// Roster, if set, returns the newest that the node has. Any goroutine may call it.
+	Roster func() *roster.Roster
+	Self   genesis.Node
+	Key    genesis.Key
 	// Versions are those of the protocol that the node speaks; by default, this build's.
 	Versions Versions
 	// Listener takes peers' connections. The host closes it.

@@ -1,0 +1,70 @@
+package p2p
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// farewellService is all that a relay's key is offered once it has left the roster: one amendment, which is public.
+// A relay that was removed while cut off has no other way to hear of that. Its knock is a stranger's, so the door bounds these calls.
+const farewellService = "farewell"
+
+// formerSeat returns the seat of a relay's key whose term is over.
+func (cfg Config) formerSeat(key item.Hash) (genesis.Node, bool) {
+	if cfg.Roster == nil {
+		return 0, false
+	}
+	r := cfg.Roster()
+	seat, term, found := r.Find(key)
+	return seat, found && cfg.Genesis.IsRelay(seat) && r.Latest(seat).Follows(term)
+}
+
+// bidFarewell reads how many amendments the caller has, and writes the certificate of the next, or an empty one.
+func (h *Host) bidFarewell(c *conn) {
+	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
+	defer cancel()
+	defer c.close()
+	defer context.AfterFunc(ctx, c.close)()
+	var after uint32
+	if binary.Read(c.stream, binary.BigEndian, &after) != nil {
+		return
+	}
+	var certificate []byte
+	if r := h.cfg.Roster(); after < r.Number() {
+		certificate, _ = r.Amendments()[after].Certificate.Read() // the store reports damage, and the caller asks another
+	}
+	if _, err := c.stream.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(certificate))), certificate...)); err == nil {
+		_, _ = c.stream.Read(make([]byte, 1)) // until it hangs up, since closing first could cut the answer short
+	}
+}
+
+// Farewell asks a node that refuses this one's key for the amendment after so many. It waits, and what it returns is unchecked, or empty.
+func (h *Host) Farewell(peer genesis.Node, after uint32) (certificate []byte, _ error) {
+	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
+	defer cancel()
+	c, err := h.connect(ctx, peer, farewellService, wire.Column{})
+	if err != nil {
+		return nil, err
+	}
+	defer c.close()
+	defer context.AfterFunc(ctx, c.close)()
+	var size uint32
+	if err := binary.Write(c.stream, binary.BigEndian, after); err != nil {
+		return nil, err
+	}
+	if err := binary.Read(c.stream, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if most := h.decoder.MaxSize(); int64(size) > int64(most) {
+		return nil, fmt.Errorf("a certificate of %d bytes, at most %d", size, most)
+	}
+	certificate = make([]byte, size)
+	_, err = io.ReadFull(c.stream, certificate)
+	return certificate, err
+}
