@@ -5,9 +5,9 @@
 **Cause.** Genesis bounded no interval, and the least lifetime was six ticks whatever the interval.
 
 **Fix.** Genesis refuses an interval that an item can't outlive twice, after its delivery: 58.5 s with the usual tick. With blocks over six ticks apart, the least lifetime is six ticks and an interval.
-Wallets in Go take it from genesis, and the audit knows it.
+Wallets in Go take it from genesis.
 
-**Tests.** `TestCheckNamesTheSetting`, `TestAnItemMustLiveThroughItsDeliveryAndALongBlockInterval`, and `scenarios/regressions/lives-shorter-than-a-block.toml`, whose items are now all rejected.
+**Tests.** `TestCheckNamesTheSetting`, `TestAnItemMustLiveThroughItsDeliveryAndALongBlockInterval`, and `scenarios/open/lives-shorter-than-a-block.toml`, whose items are now all rejected, which the audit fails.
 With lives of 13 to 18 s in that scenario, 1,799 were accepted and none expired; the old code accepted 3,014, and 5 expired.
 
 **Cost.** No network can have blocks over 58.5 s apart. With blocks 10 s apart an item needs 13 s, where it needed 3, and many that would have met a block are rejected.

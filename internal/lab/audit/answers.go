@@ -67,11 +67,7 @@ func (a *audit) nearLifetimeLimit(s *send, e *entry) bool {
 	case core.CodeExpired:
 		return e.expiry-s.answered <= a.tick
 	case core.CodeExpiresSoon:
-		least := a.coverWithin
-		if interval := record.At(a.plan.Network.BlockInterval.Duration); interval > least {
-			least += interval
-		}
-		return e.expiry-s.answered <= least+a.tick
+		return e.expiry-s.answered <= a.coverWithin+a.tick
 	case core.CodeExpiresLate:
 		return e.expiry-s.sent >= record.At(item.MaxLifetime)-a.tick
 	}

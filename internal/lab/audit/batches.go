@@ -118,6 +118,12 @@ func (a *audit) checkStories() {
 			continue
 		}
 		a.result.StoriesChecked++
+		if story.State == record.Withheld {
+			if a.couldAsk(s, story.Asked, record.At(record.StoryPatience)) {
+				a.found.add(Inclusion, "a relay that could ask the builders told no story for 10 s", "item %d at relay %d, by %v", s.item, s.relay, story.Asked)
+			}
+			continue
+		}
 		subject, what := a.judgeStory(story, s, top)
 		earlier, wasFinal := final[story.Seq]
 		same := story.Final && story.State == earlier.State && story.Height == earlier.Height
@@ -133,6 +139,12 @@ func (a *audit) checkStories() {
 			final[story.Seq] = story
 		}
 	}
+}
+
+// couldAsk reports whether, for so long before a question, a relay had had the item and could have asked the builders if a batch has it.
+func (a *audit) couldAsk(s *send, asked, long record.Time) bool {
+	first := asked - long
+	return s.told <= first && a.world.nodes[s.relay].connected(first, asked) && a.world.canWitness(first, asked)
 }
 
 // mayRemain reports whether a relay that has lost an ending with its disk may tell a story that is not final.
@@ -168,7 +180,7 @@ func (a *audit) judgeStory(story record.Story, s *send, top uint64) (Subject, st
 		}
 	case record.Undecided:
 		switch {
-		case story.Asked < e.expiry-a.sealWithin:
+		case story.Asked < e.expiry-a.sealWithin && (!story.Unsure || a.couldAsk(s, story.Asked, a.coverWithin) || !a.plan.Network.HasChain()):
 			return Durable, "a relay gave an item up early"
 		case story.Final && a.plan.Network.HasChain():
 			return Inclusion, "a relay ended a story without the chain's verdict"

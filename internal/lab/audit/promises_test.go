@@ -376,3 +376,26 @@ func TestAnOldDiskMayLoseAnEndingButNotAnItem(t *testing.T) {
 		told(wipe, second, included(copied), record.Story{Asked: expired, State: state}).breaks(Inclusion, "final answer changed")
 	}
 }
+
+func TestAWipedRelayMayWithholdAStoryOnlyWhileItCannotAskTheBuilders(t *testing.T) {
+	withheld := func(at record.Time, faults ...string) *run {
+		r := flawless(t, "2s", append(faults, fault("wipe", "20s", "1s", `relays = "0"`))...)
+		r.Stories = []record.Story{{Seq: r.accepted(0, second).Seq, Asked: at, State: record.Withheld}}
+		return r
+	}
+	withheld(40*second).breaks(Inclusion, "told no story")
+	withheld(30 * second).passes()
+	withheld(40*second, fault("pause", "33s", "1s", `builders = "0"`)).passes()
+}
+
+func TestARelayThatTookAnItemAsUndecidedHasSixTicksToFindOut(t *testing.T) {
+	undecided := func(after record.Time, unsure bool) *run {
+		r := flawless(t, "2s")
+		s := r.accepted(0, second)
+		r.Stories = []record.Story{{Seq: s.Seq, Asked: r.Answers[s.Seq].Answered + after, State: record.Undecided, Unsure: unsure}}
+		return r
+	}
+	undecided(3*second-1, true).passes()
+	undecided(3*second, true).breaks(Durable, "gave an item up early")
+	undecided(1, false).breaks(Durable, "gave an item up early")
+}

@@ -19,7 +19,6 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -174,12 +173,10 @@ func (g *Generator) ask(ctx context.Context, send scenario.Send) bool {
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	told, err := g.Relays[genesis.Node(send.Relay)].Story(ctx, g.Items.Body(send, g.Clock.Start()).ID())
-	if _, unsure := g.unsure.Load(send.Seq); unsure && told.State == client.StateUndecided && item.TimeOf(time.Now()) < told.Expiry {
-		return true // it has not given the item up, but is still finding out, as with a 503
-	}
+	_, unsure := g.unsure.Load(send.Seq)
 	if problem := client.AsProblem(err); err == nil || problem != nil && problem.Status == http.StatusNotFound {
 		g.Recorder.Story(record.Story{
-			Seq: send.Seq, Asked: g.Clock.Now(), State: states[told.State], Final: told.Final, Height: told.Height,
+			Seq: send.Seq, Asked: g.Clock.Now(), State: states[told.State], Final: told.Final, Height: told.Height, Unsure: unsure,
 		})
 	}
 	return ctx.Err() == nil

@@ -148,7 +148,11 @@ const (
 	Expired
 	Lost      // it knows of the item, and says that its disk has lost it
 	Undecided // it doesn't know whether a batch has it
+	Withheld  // it was asked again and again for StoryPatience, and said each time that it was catching up
 )
+
+// StoryPatience is how long a simulated client goes on asking for a story: as long as a node may take to return.
+const StoryPatience = 10 * time.Second
 
 // Story is a relay's reply when asked about an item that it had accepted. A run may
 // ask about any of them, any number of times.
@@ -158,6 +162,7 @@ type Story struct {
 	State  State
 	Final  bool
 	Height uint64
+	Unsure bool // its answer to the send was undecided too, or had no story: it was unconfirmed, or is yet to come
 }
 
 // Life is one run of a node's process. A node's first has negative times.

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
-	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -102,6 +101,9 @@ func (p *process) answer(a core.Answer) {
 		panic("the relay answered a request twice, or one that was never made")
 	}
 	delete(p.requests, a.Request)
+	if a.Story.State == core.StateUndecided || a.Refusal != nil && r.taken != 0 {
+		p.unsure[r.Seq] = true
+	}
 	switch {
 	case a.Refusal == nil:
 		p.reply(r, record.Accepted, "")
@@ -120,12 +122,11 @@ func (p *process) dropRequests() {
 	clear(p.requests)
 }
 
-// abandonRequests is for the end of the run. What the machine has not answered by then is lost.
-func (p *process) abandonRequests() {
+// voidTimeouts is for the end of the run. What the machine has not answered by then is lost, whatever the API said.
+func (p *process) voidTimeouts() {
 	for _, r := range p.requests {
 		r.timedOut = 0
 	}
-	p.dropRequests()
 }
 
 func (h *host) reply(r *request, outcome record.Outcome, code core.Code) {
@@ -158,11 +159,11 @@ const storyPoll = 5 * time.Second
 // askStories asks the relay about every nth item that it ever accepted.
 func (h *host) askStories(nth int) {
 	for i := 0; i < len(h.accepted); i += nth {
-		h.askStory(h.accepted[i], h.now+relay.AnswerWithin)
+		h.askStory(h.accepted[i], h.now+record.StoryPatience)
 	}
 }
 
-// askStory waits, as a node's API does, while the relay finds out. One that has kept
+// askStory asks again, as a client would, while the relay finds out. One that has kept
 // its disk has no need to, though it can't know that: the audit gets what it has at once.
 func (h *host) askStory(s *scenario.Send, until time.Duration) {
 	if h.process == nil || !h.process.running() {
@@ -171,20 +172,27 @@ func (h *host) askStory(s *scenario.Send, until time.Duration) {
 	id := h.items.Body(*s, wallAt(0)).ID()
 	story, _ := h.process.relay.Story(id)
 	if h.amnesiac {
-		if _, _, unsure := h.process.relay.Tell(id); unsure != nil {
-			if h.now < until {
-				h.after(lookAgain, func() { h.askStory(s, until) })
+		var catchingUp *core.Refusal
+		if story, _, catchingUp = h.process.relay.Tell(id); catchingUp != nil {
+			if h.now >= until {
+				h.recorder.Story(record.Story{Seq: s.Seq, Asked: record.At(h.now), State: record.Withheld})
+				return
 			}
+			h.asking++
+			h.after(lookAgain, func() { h.asking--; h.askStory(s, until) })
 			return
 		}
 	}
 	h.recorder.Story(record.Story{
 		Seq: s.Seq, Asked: record.At(h.now), State: storyStates[story.State], Final: story.Final, Height: story.Height,
+		Unsure: h.unsure[s.Seq] || h.process.requests[uint64(s.Seq)] != nil,
 	})
 }
 
 // pollStories lets the audit see whether a final story ever changes.
 func (h *host) pollStories() {
-	h.askStories(50)
-	h.after(storyPoll, h.pollStories)
+	if !h.lastAsked {
+		h.askStories(50)
+		h.after(storyPoll, h.pollStories)
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -130,12 +131,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*record.Rec
 			options.Progress(e.now)
 		}
 	}
-	for _, h := range w.hosts {
-		h.askStories(1)
-		if h.process != nil {
-			h.process.abandonRequests()
-		}
-	}
+	w.askLast(e)
 	if w.consensus != nil {
 		w.consensus.reportErrands()
 	}
@@ -143,6 +139,24 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*record.Rec
 	rec.Machine.Simulated, rec.Machine.Metrics = w.describeMachines(), w.metrics()
 	putInOrder(rec)
 	return rec, nil
+}
+
+// askLast has the clients ask for every story, and runs on until relays that are catching up have had their time.
+func (w *world) askLast(e *engine) {
+	for _, h := range w.hosts {
+		h.askStories(1)
+		if h.lastAsked = true; h.process != nil {
+			h.process.voidTimeouts()
+		}
+	}
+	for slices.ContainsFunc(w.hosts, func(h *host) bool { return h.asking > 0 }) {
+		e.runUntil(e.now + lookAgain)
+	}
+	for _, h := range w.hosts {
+		if h.process != nil {
+			h.process.dropRequests()
+		}
+	}
 }
 
 func (w *world) settled(watch *audit.Watch, now time.Duration) (settled bool) {
