@@ -22,6 +22,7 @@ type forksCmd struct {
 	Parallel int    `default:"4" help:"How many to run at once. Each needs about a third of a core."`
 	Hostile  bool   `help:"Make as many builders hostile as the chain can bear: they propose wrong blocks, equivocate, or run twice with one key."`
 	Relays   bool   `help:"Also leave relays down, behind and cut off, while the builders lose their disks."`
+	KnownBug []int  `placeholder:"NUMBER" help:"Let a seed pass that meets only these of the README's known issues: a lost batch, a replaced one, or a halt that operators end."`
 	Program  string `type:"existingfile" placeholder:"FILE" help:"The tidewater binary that the nodes run; by default, this one."`
 }
 
@@ -45,7 +46,7 @@ func (c *forksCmd) Run(ctx context.Context, k *kong.Context) (err error) {
 	runs.SetLimit(c.Parallel)
 	for seed := c.Seed; seed < c.Seed+c.Count && ctx.Err() == nil; seed++ {
 		runs.Go(func() error {
-			r, err := forks.Run(ctx, c.Program, seed, forks.Options{Hostile: c.Hostile, Relays: c.Relays})
+			r, err := forks.Run(ctx, c.Program, seed, forks.Options{Hostile: c.Hostile, Relays: c.Relays, Known: c.KnownBug})
 			if err != nil {
 				return fmt.Errorf("seed %d: %w", seed, err)
 			}
@@ -58,7 +59,10 @@ func (c *forksCmd) Run(ctx context.Context, k *kong.Context) (err error) {
 				endings[forks.Ending("times operators "+procedure)]++
 				fmt.Fprintln(k.Stdout, "  operators", procedure)
 			}
-			if !r.Passed() {
+			if met := r.Bugs(); len(met) > 0 {
+				fmt.Fprintln(k.Stdout, "  it met the known bugs", met)
+			}
+			if !r.Passed(c.KnownBug) {
 				failed++
 				fmt.Fprintf(k.Stdout, "  %s\n  its logs and disks are in %s\n", strings.Join(r.Episodes, "\n  "), r.Dir)
 			}

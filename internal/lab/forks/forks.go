@@ -43,7 +43,7 @@ const (
 	maxProcedures = 3
 	// relayGrace lets a relay write down what it has just heard, which it does once a tick.
 	relayGrace = time.Second
-	// hearingTime is the longest that a batch is excused for not having reached a relay.
+	// hearingTime is the longest that a batch may take to reach a relay that is at work.
 	hearingTime = 3 * time.Second // six ticks
 	poll        = 250 * time.Millisecond
 )
@@ -51,14 +51,14 @@ const (
 // An Ending is how a seed's run ended.
 type Ending string
 
-// The endings. Only the first three are allowed.
+// The endings. Only the first keeps every promise.
 const (
-	// Recovered means that after each episode the chain went on, and every honest builder served all of it.
+	// Recovered means that after each episode the chain went on, and in the end every batch had a copy at an honest builder.
 	Recovered Ending = "recovered"
-	// Lost is the same, but for batches of which an episode left no honest builder a copy.
+	// Lost is the same, but for batches of which an episode left no honest builder a copy, and that relays did not bring back.
 	Lost Ending = "went on without a lost batch"
-	// Unheard means a second batch at a height that no client was served, no relay in reach had heard of,
-	// and no honest builder that came back on its own disk. No design can exclude it: see docs/guarantees.md.
+	// Unheard means a second batch at a height that no client was served, that no honest builder had which came back on its
+	// own disk, and that no relay in reach had heard of: either it was too new, or the relays that had were taken away.
 	Unheard Ending = "replaced a batch that nobody had heard of"
 
 	Forked  Ending = "FORKED"
@@ -73,17 +73,33 @@ type Result struct {
 	Ending     Ending
 	Detail     string
 	Cast       string
-	Episodes   []string // those that were played
-	Procedures []string // what operators had to do
-	Disks      int      // how many were tampered with
-	Height     uint64   // the highest that was final
-	Items      int      // that were included
-	Dir        string   // has the logs and disks of a run that failed
+	Episodes   []string    // those that were played
+	Procedures []Procedure // what operators had to do
+	Disks      int         // how many were tampered with
+	Height     uint64      // the highest that was final
+	Items      int         // that were included
+	Dir        string      // has the logs and disks of a run that failed
 }
 
-// Passed reports whether the ending is an allowed one.
-func (r Result) Passed() bool {
-	return r.Ending == Recovered || r.Ending == Lost || r.Ending == Unheard
+// bugs has the number, among the README's known issues, of each ending and each halt that is one.
+var bugs = map[any]int{Lost: 26, Unheard: 94, gaveUp: 55, released: 56, choseChain: 94}
+
+// Bugs lists the known issues that the run met.
+func (r Result) Bugs() (met []int) {
+	if bug, known := bugs[r.Ending]; known {
+		met = append(met, bug)
+	}
+	for _, p := range r.Procedures {
+		met = append(met, bugs[p])
+	}
+	slices.Sort(met)
+	return slices.Compact(met)
+}
+
+// Passed reports whether the run kept every promise, but for the bugs that were expected.
+func (r Result) Passed(expected []int) bool {
+	_, known := bugs[r.Ending]
+	return (known || r.Ending == Recovered) && !slices.ContainsFunc(r.Bugs(), func(bug int) bool { return !slices.Contains(expected, bug) })
 }
 
 type run struct {
@@ -107,8 +123,9 @@ type run struct {
 
 // Options add to what a seed draws, and change none of the rest.
 type Options struct {
-	Hostile bool // builders
-	Relays  bool // are left down, behind and cut off
+	Hostile bool  // builders
+	Relays  bool  // are left down, behind and cut off
+	Known   []int // bugs that fail no run
 }
 
 // Run plays one seed with the tidewater binary at program. An error means that it could not.
@@ -135,7 +152,7 @@ func Run(ctx context.Context, program string, seed uint64, o Options) (Result, e
 		err = errors.Join(r.play(ctx, draws), ctx.Err())
 		kill(r.nodes()...)
 	}
-	if err == nil && !r.Passed() {
+	if err == nil && !r.Passed(o.Known) {
 		r.Dir = dir
 		return r.Result, nil
 	}
@@ -212,7 +229,7 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 	kill(r.pick(e.killed)...)
 	served, heardOf := max(served, highestWitnessed(ctx, r.relays)), highest(ctx, away)
 	e.takeAway(away)
-	err = errors.Join(err, r.noteWhatWasHeard(ctx, e, served))
+	err = errors.Join(err, r.noteWhatWasHeard(ctx, e, served, heardOf))
 	known := max(r.Height, heardOf, highest(ctx, r.relays))
 	if e.relays {
 		wait.For(ctx, relayGrace)
@@ -235,7 +252,7 @@ func (r *run) strike(ctx context.Context, e episode) (err error) {
 
 // noteWhatWasHeard reads the disks of the builders that are down, and sets apart
 // the newest batches, if no client could have had them, and no relay that stays knows them, and no builder that will return unharmed.
-func (r *run) noteWhatWasHeard(ctx context.Context, e episode, served uint64) error {
+func (r *run) noteWhatWasHeard(ctx context.Context, e episode, served, heardByTheAway uint64) error {
 	struck, heard := item.TimeOf(time.Now()), max(served, highest(ctx, r.relays))
 	for i, n := range slices.Concat(r.builders, r.twins) {
 		if n.process != nil && !n.hostile {
@@ -254,7 +271,7 @@ func (r *run) noteWhatWasHeard(ctx context.Context, e episode, served uint64) er
 	}
 	clear(r.unheard)
 	for height := heard + 1; height <= r.Height; height++ {
-		r.unheard[height] = struck.Sub(r.final[height].Time) < hearingTime || len(e.away) > 0
+		r.unheard[height] = struck.Sub(r.final[height].Time) < hearingTime || height <= heardByTheAway
 	}
 	return nil
 }
@@ -437,8 +454,8 @@ func (r *run) judge(ctx context.Context, recovered bool) error {
 		r.end(Stuck, "the builders themselves lost heights %v, of which the episode had left a copy", slices.Sorted(maps.Keys(r.kept)))
 	case givenUp > r.beyondReach:
 		r.end(Stuck, "the chain gave up height %d, of which an honest builder that was up had a copy", givenUp)
-	case r.lost > 0:
-		r.end(Lost, "height %d", r.lost)
+	case lastGap(left, r.lost) > 0:
+		r.end(Lost, "height %d", lastGap(left, r.lost))
 	default:
 		r.Ending = Recovered
 	}

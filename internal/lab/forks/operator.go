@@ -13,9 +13,18 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
 )
 
+// A Procedure is what operators did to end a halt.
+type Procedure string
+
+const (
+	choseChain Procedure = "chose one of two chains"
+	gaveUp     Procedure = "gave up on the hostile builders"
+	released   Procedure = "released the locks"
+)
+
 // operate does what docs/operations.md says about a halt, going by what the honest nodes say of
 // it. It has no power over the hostile ones. It returns what it did, or "" if nothing applies.
-func (r *run) operate(ctx context.Context) (procedure string, err error) {
+func (r *run) operate(ctx context.Context) (procedure Procedure, err error) {
 	var giveUp []string
 	for i, n := range r.builders {
 		if n.hostile {
@@ -24,12 +33,12 @@ func (r *run) operate(ctx context.Context) (procedure string, err error) {
 	}
 	switch waiting := saying(ctx, r.honest(), "it waits for all, or for the chain"); {
 	case r.alarmed(ctx):
-		procedure, err = "chose one of two chains", r.chooseChain()
+		procedure, err = choseChain, r.chooseChain()
 	case len(waiting) > 0 && giveUp != nil:
-		procedure = "gave up on the hostile builders"
+		procedure = gaveUp
 		kill(waiting...)
 	case r.mayHalt() && len(saying(ctx, r.honest(), comet.Bound)) > 0:
-		procedure, err = "released the locks", stopAndDelete(r.honest(), "chain/signed", "chain/consensus")
+		procedure, err = released, stopAndDelete(r.honest(), "chain/signed", "chain/consensus")
 	}
 	for _, n := range r.honest() {
 		err = errors.Join(err, n.start(giveUp...))
