@@ -78,11 +78,16 @@ func (h hooked) Vet(ctx context.Context, p chain.Proposal) error {
 // cutAtFirstLock isolates everybody at the moment that one builder has signed a
 // precommit for a block, which it is then bound to and has not sent. It returns
 // that builder, and the step.
-func (c *council) cutAtFirstLock() (locked *seat, lock step) {
+func (c *council) cutAtFirstLock() (locked *seat, lock step) { return c.cutAtFirstLockFrom(0)() }
+
+// cutAtFirstLockFrom lets the heights below pass, and returns a function that waits for the cut.
+func (c *council) cutAtFirstLockFrom(height int64) func() (*seat, step) {
+	var locked *seat
+	var lock step
 	var once sync.Once
 	cut := make(chan struct{})
 	c.watch(func(builder int, p signState) {
-		if p.Last == p.Lock {
+		if p.Last == p.Lock && p.Lock.Height >= height {
 			once.Do(func() {
 				c.partition(func(int, int) bool { return true })
 				locked, lock = c.seats[builder], p.Lock
@@ -90,8 +95,10 @@ func (c *council) cutAtFirstLock() (locked *seat, lock step) {
 			})
 		}
 	})
-	<-cut
-	return locked, lock
+	return func() (*seat, step) {
+		<-cut
+		return locked, lock
+	}
 }
 
 func TestABlockLockedBeforeACutIsFinalizedLongAfter(t *testing.T) {

@@ -185,9 +185,9 @@ func TestNoPowerLossLeavesALockWithoutItsBlock(t *testing.T) {
 // Only the logs have the block, and all three builders are needed. They go on voting meanwhile, and so write new logs.
 func TestALogThatCannotBeReadAtAStartIsReadLater(t *testing.T) {
 	c := newCouncil(t, 3)
+	awaitCut := c.cutAtFirstLockFrom(2) // before any vote, or the others' precommits could be out already, and the block be decided
 	c.start()
-	c.advance(1, c.seats...)
-	_, lock := c.cutAtFirstLock()
+	_, lock := awaitCut()
 	c.stopAll()
 	c.watch(nil)
 	var mended atomic.Bool
@@ -207,8 +207,13 @@ func TestALogThatCannotBeReadAtAStartIsReadLater(t *testing.T) {
 				return false
 			}
 			r := s.round() // all three may have precommitted before the cut, and then no other round comes
-			return r.Round > lock.Round+1 || r.Step == cstypes.RoundStepCommit || r.Height > lock.Height
+			return r.Round > lock.Round+1 || r.Step == cstypes.RoundStepCommit
 		})
+	}
+	for _, s := range c.seats {
+		if s.height() >= uint64(lock.Height) {
+			t.Fatalf("builder %d has the locked height without its log", s.index)
+		}
 	}
 	mended.Store(true)
 	c.advance(2, c.seats...)
