@@ -11,26 +11,39 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func main() {
-	status := 0
+	var tries errgroup.Group
+	tries.SetLimit(max(1, runtime.NumCPU()/coresEach))
 	for _, m := range mutants {
 		if len(os.Args) > 1 && !slices.Contains(os.Args[1:], m.name) {
 			continue
 		}
-		test, err := m.try()
-		if err != nil {
-			fmt.Printf("%-22s %v\n", m.name, err)
-			status = 1
-			continue
-		}
-		fmt.Printf("%-22s caught by %s\n", m.name, test)
+		tries.Go(func() error {
+			began := time.Now()
+			test, err := m.try()
+			if err != nil {
+				fmt.Printf("%-22s %v\n", m.name, err)
+				return err
+			}
+			fmt.Printf("%-22s caught by %s, in %.0f s\n", m.name, test, time.Since(began).Seconds())
+			return nil
+		})
 	}
-	os.Exit(status)
+	if tries.Wait() != nil {
+		os.Exit(1)
+	}
 }
+
+// coresEach keeps a test from failing for want of time, which would pass for a catch.
+const coresEach = 4
 
 // A mutant is a bug: one text for another, in a file under internal/.
 type mutant struct {
@@ -41,12 +54,22 @@ type mutant struct {
 // failure finds a test that failed, or that was still running when time was up.
 var failure = regexp.MustCompile(`(?m)(?:^--- FAIL: |running tests:\s+)(\S+)`)
 
+func (m mutant) path() string { return filepath.Join("internal", m.file) }
+
+// plant returns the file's text with the bug in.
+func (m mutant) plant() (string, error) {
+	source, err := os.ReadFile(m.path())
+	if err != nil || !strings.Contains(string(source), m.right) {
+		return "", fmt.Errorf("is stale: %s no longer has %q. Make experiments/mutants/mutants.go follow it", m.path(), m.right)
+	}
+	return strings.ReplaceAll(string(source), m.right, m.wrong), nil
+}
+
 // try returns the first test that fails with the bug in.
 func (m mutant) try() (test string, _ error) {
-	file := filepath.Join("internal", m.file)
-	source, err := os.ReadFile(file)
-	if err != nil || !strings.Contains(string(source), m.right) {
-		return "", fmt.Errorf("is stale: %s no longer has %q", file, m.right)
+	source, err := m.plant()
+	if err != nil {
+		return "", err
 	}
 	dir, err := os.MkdirTemp("", "mutant")
 	if err != nil {
@@ -54,8 +77,8 @@ func (m mutant) try() (test string, _ error) {
 	}
 	defer os.RemoveAll(dir)
 	planted, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
-	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{file: planted}}) // it is all strings
-	for name, data := range map[string]string{planted: strings.ReplaceAll(string(source), m.right, m.wrong), overlay: string(replace)} {
+	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{m.path(): planted}}) // it is all strings
+	for name, data := range map[string]string{planted: source, overlay: string(replace)} {
 		if err := os.WriteFile(name, []byte(data), 0o644); err != nil {
 			return "", err
 		}

@@ -13,7 +13,7 @@ const (
 var mutants = []mutant{
 	{"quorum-1", "format/roster/request.go", "byBuilders = builders >= quorum", "byBuilders = builders >= quorum-1", roster},
 	{"signer-twice", "format/roster/request.go", "case !concerned || seen[hash]:", "case !concerned:", roster},
-	{"retired-signer", "format/roster/request.go", "if r.Latest(n).Holds(term) {", "if r.Latest(n).Holds(term) || !r.g.IsRelay(n) {", roster},
+	{"retired-signer", "format/roster/request.go", "if r.Latest(n).MemberKey == hash {", "if r.Latest(n).MemberKey == hash || !r.g.IsRelay(n) {", roster},
 	{"since-unsigned", "format/roster/request.go", "q.signed()", "append(q.Network[:], changesOf(q.Changes)...)", roster},
 	{"foreign-shard-notice", "format/chain/notice.go", "err == nil && n.Settlement.shard != shard", "false", roster},
 
@@ -38,11 +38,11 @@ var mutants = []mutant{
 	{"never-outwaited", "protocol/mesh/ready.go", "outwaitedAfter set.Ticks = 16", "outwaitedAfter set.Ticks = 1600", builder},
 	{"future-export", "protocol/mesh/imports.go", " && a.Cutoff <= m.Time().Add(m.cadence.Length())", "", builder},
 	{"rash-proposer", "protocol/builder/propose.go", "caution{unavailable: e.Unavailable}", "caution{}", builder},
-	{"one-witness", "protocol/follower/saved.go", "max(fed/3+1, min(hostile+1, fed-hostile))", "max(1, fed/3)", follower},
-	{"uninvited-witness", "protocol/follower/saved.go", ".uninvited = !chosen", ".uninvited = false", follower},
+	{"one-witness", "protocol/witness/witness.go", "(t.chain.Roster().Builders()-1)/3 + 1", "1", "./internal/protocol/witness"},
+	{"uninvited-witness", "protocol/follower/witness.go", ".uninvited = !chosen", ".uninvited = false", follower},
 
-	{"gap-forgotten", "format/chain/ledger.go", "l.blanks.choose(l.Blank(), Loss{}, claimed.Barred)", "Loss{}", ledger},
-	{"any-loss-conceded", "format/chain/gap.go", "slices.Contains(l, claimed)", "slices.Contains(l, claimed) || claimed != Loss{}", ledger},
+	{"gap-forgotten", "format/chain/ledger.go", "l.blanks.choose(head, l.Blank(), Loss{}, claimed.Barred)", "Loss{}", ledger},
+	{"any-loss-conceded", "format/chain/gap.go", "by.bound(had) == claimed", "by.bound(had) == claimed || claimed != Loss{}", ledger},
 	{"loss-denied", "format/chain/census.go", " && (height != 0 || expiry > v.head.Lost.Until)", "", ledger},
 	{"served-unwitnessed", "node/builder.go", "case err != nil || height <= witnessed:", "case err != nil || height <= max(witnessed, history.Tip):", "-run Witness|Saved ./internal/node"},
 
@@ -53,5 +53,6 @@ var mutants = []mutant{
 		"-run Sync ./internal/node",
 	},
 	{"no-dir-sync", "world/store/journal.go", "if err := j.dir.sync(); err != nil {", "if err := error(nil); err != nil {", "./internal/world/store"},
+	{"log-not-read-again", "world/engine/comet/wal.go", "return l.partial && ", "return false && ", "-run IsReadLater ./internal/world/engine/comet"},
 	{"vote-for-void", "world/engine/validator/roster.go", "if r.Void(s) {", "if false && r.Void(s) {", "-run Votes ./internal/world/engine/..."},
 }
