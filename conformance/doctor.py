@@ -4,7 +4,7 @@ import copy
 
 from checks import admission, chain, delivery, evidence, nodes, roster, sealing, stories, traffic
 from checks.facts import Facts
-from record import NEVER, Strike
+from record import NEVER, Decision, Strike
 from spec.codec import PROOF_BYTES, TICK, Reader, uint
 from spec.commitments import heads_of
 from spec.heads import FIXED
@@ -58,7 +58,7 @@ def _reseal(record, facts, download, batch):
 
 def _calm_item(facts):
     """An item that was accepted while the network was healthy, and sent only once."""
-    return next(s for s in facts.accepted if s.sent > facts.healthy[0] and len(facts.sent[s.id]) == 1)
+    return next(s for s in facts.accepted if s.sent > facts.healthy[0] and len(facts.sent[s.id]) == 1 and s.relay not in facts.gone)
 
 
 def _tell(record, submission, after, status=200, **changes):
@@ -117,6 +117,14 @@ def no_proof_for_a_pending_item(record, facts):
     record.downloads.append(download._replace(key=item.id, sent=item.answered, answered=item.answered, status=404))
 
 
+@caught_by(sealing.coverage_verifies)
+def no_proof_for_an_item_that_no_lost_batch_is_said_to_have(record, facts):
+    download, item = next(d for d in record.downloads if d.what == "coverage"), _calm_item(facts)._replace(id="00" * 32)
+    record.submissions.append(item)
+    record.decisions.append(Decision(download.builder, item.answered, 0, item.answered, 1))
+    record.downloads.append(download._replace(key=item.id, sent=item.answered, answered=item.answered, status=404))
+
+
 @caught_by(sealing.one_segment_per_name)
 def a_name_used_twice(record, facts):
     record.announcements.append(record.announcements[0]._replace(digest="00" * 32))
@@ -146,7 +154,13 @@ def a_lost_batch(record, facts):
     record.downloads.append(last._replace(status=404))
 
 
-@caught_by(sealing.batches_are_kept)
+@caught_by(sealing.no_batch_is_lost)
+def a_batch_that_never_comes_back(record, facts):
+    record.listings.append(record.listings[0]._replace(height=0))
+    record.downloads.append(_batch(facts)[0]._replace(key="0", status=404))
+
+
+@caught_by(sealing.batches_never_change)
 def a_fork(record, facts):
     last = next(d for d in reversed(record.downloads) if d.what == "batch")
     record.downloads.append(last._replace(file=_batch(facts)[0].file))
@@ -156,6 +170,13 @@ def a_fork(record, facts):
 def an_item_at_two_heights(record, facts):
     download, batch = _batch(facts)
     _reseal(record, facts, download, batch._replace(height=max(facts.chain) + 1))
+
+
+@caught_by(chain.lost_batches_are_accounted_for)
+def a_lost_batch_whose_items_no_story_names(record, facts):
+    height = _batch(facts)[1].height
+    record.downloads = [d for d in record.downloads if (d.what, d.key) != ("batch", str(height))]
+    record.stories = [story for story in record.stories if story.answer.get("height") != height]
 
 
 @caught_by(chain.included_in_two_blocks)
@@ -219,6 +240,15 @@ def an_item_given_up_after_the_relay_had_found_out(record, facts):
     _tell(record, item, after=2, state="undecided")
 
 
+@caught_by(stories.doubts_end)
+def an_item_undecided_for_over_six_ticks(record, facts):
+    item = _calm_item(facts)._replace(id="00" * 32, expiry=record.end)
+    item = item._replace(answer=item.answer | {"id": item.id, "expiry_ms": item.expiry, "state": "undecided"})
+    record.submissions.append(item)
+    record.faults, record.stalls, record.tap_stalls = [], [], []
+    _tell(record, item, after=6 * TICK + 1)
+
+
 @caught_by(stories.stories_are_true)
 def a_false_height(record, facts):
     _tell(record, _calm_item(facts), after=1, state="included", height=1)
@@ -232,8 +262,16 @@ def an_included_item_rejected_as_expired(record, facts):
 
 @caught_by(stories.inclusions_are_found_again)
 def an_inclusion_forgotten(record, facts):
-    _tell(record, _calm_item(facts), after=1, state="included", final=True, height=facts.loss[0] + 1)
+    _tell(record, _calm_item(facts), after=1, state="included", final=True, height=1)
     _tell(record, _calm_item(facts), after=2, status=404)
+
+
+@caught_by(stories.inclusions_are_found_again)
+def an_inclusion_forgotten_at_a_resend(record, facts):
+    item = _calm_item(facts)
+    _tell(record, item, after=1, state="included", final=True, height=1)
+    record.submissions.append(item._replace(sent=item.answered + 2, answered=item.answered + 2))
+    record.stories = [story for story in record.stories if story.id != item.id or story.answered <= item.answered + 1]
 
 
 @caught_by(stories.final_is_final)
@@ -245,6 +283,11 @@ def a_final_story_taken_back(record, facts):
 @caught_by(stories.stories_end)
 def a_story_left_open(record, facts):
     _tell(record, _calm_item(facts), after=record.end - record.start)
+
+
+@caught_by(stories.stories_end_after_a_loss)
+def a_story_left_undecided(record, facts):
+    _tell(record, _calm_item(facts), after=record.end - record.start, state="undecided")
 
 
 @caught_by(delivery.six_ticks)
@@ -265,6 +308,11 @@ def items_lost_in_a_crash(record, facts):
 def a_slow_return(record, facts):
     _change(record.lives, record.lives[0], ready=NEVER)
     record.stalls, record.tap_stalls = [], []
+
+
+@caught_by(delivery.never_crashes)
+def a_crash(record, facts):
+    _change(record.lives, record.lives[0], crashed=True)
 
 
 @caught_by(delivery.catches_up_first)
@@ -400,7 +448,7 @@ def an_overload_let_in(record, facts):
     record.submissions = [s._replace(status=200) for s in record.submissions]
 
 
-@caught_by(admission.overload_is_held)
+@caught_by(admission.overload_is_served)
 def an_overload_shut_out(record, facts):
     record.submissions = [s._replace(status=429) if int(s.id, 16) % 4 == 0 else s for s in record.submissions]
 

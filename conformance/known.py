@@ -1,11 +1,12 @@
 """The timetables and scripts that are expected to fail, until a bug in the README's known issues is mended.
 
 Each has the bug's number, and exactly the promises that it breaks there, as in  "rating-10": {84: {21}}.
-A marked scenario fails if one of those holds, or if any other breaks.
+A timetable's mark names checks in place of promises, which is narrower. A marked scenario fails if one of those holds, or if any other breaks.
 The marks are from few runs, so read the misses before you trust a surprise.
 """
 
 KNOWN_BUGS = {
+    "builders-disks": {26: {"no_batch_is_lost"}},
     "delay-as-a-cut-heals": {76: {14, 23}},
     "former-builders": {53: {37}},
     "former-builders-return": {53: {37}},
@@ -28,6 +29,7 @@ KNOWN_BUGS = {
 
 # These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
 BY_CHANCE = {
+    "builders-disks": {26: {"stories_end_after_a_loss"}, 19: {"doubts_end"}},
     "churn-builders-disks": {26: {28, 33, 35}},
     "one-witness-wiped": {26: {35}, 94: {38}},
     "one-witness-rolled-back": {94: {38}},

@@ -87,6 +87,7 @@ class Decision(NamedTuple):
     at: float
     height: int
     time: int
+    items: int
 
 
 class Catalogue(NamedTuple):

@@ -74,14 +74,19 @@ def promises(result, starved):
     return {miss.promise for miss in result.misses if miss.starved == starved}
 
 
+def markable(result, starved):
+    """What a mark names: a timetable's check, or a script's promise."""
+    return {check if (check := miss.kind.partition(":")[0]) in PROMISE_OF else miss.promise for miss in result.misses if miss.starved == starved}
+
+
 def surprises(result):
     """How a scenario differs from its marks. One with no mark must break nothing."""
     if any(line.startswith(FAILED) for line in result.lines):
         yield "the checker itself failed, or saw too little"
         return
-    marks, broken = KNOWN_BUGS.get(result.name, {}), promises(result, False)
+    marks, broken = KNOWN_BUGS.get(result.name, {}), markable(result, False)
     if others := broken.difference(*marks.values(), *BY_CHANCE.get(result.name, {}).values()):
         yield f"it breaks {sorted(others)}"
     for bug, marked in marks.items():
-        if held := marked - broken - promises(result, True):
+        if held := marked - broken - markable(result, True):
             yield f"known bug {bug} is marked as breaking {sorted(held)}, which held. If it is mended, take the mark out of known.py"

@@ -9,6 +9,7 @@ def applicable(facts):
     wanted = [
         (True, [check for module in (sealing, stories, delivery, traffic, admission, nodes, evidence) for check in module.CHECKS]),
         (record.chained, chain.CHAIN_CHECKS + stories.CHAIN_CHECKS),
+        (facts.loss[0], [sealing.no_batch_is_lost, chain.lost_batches_are_accounted_for, stories.stories_end_after_a_loss]),
         (record.overloads, admission.OVERLOAD_CHECKS),
         (record.outages, [stories.no_success_without_a_sync]),
         (facts.attacks, [admission.few_refusals_under_attack, delivery.p99_wait_under_attack]),

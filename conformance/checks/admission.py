@@ -71,10 +71,13 @@ def _aftermaths(facts):
 
 
 def overload_is_held(facts):
-    """in an overload the network accepts 90% to 125% of its rating, over any 10 s after the first 5"""
-    for start, surely, perhaps in overload_shares(facts):
-        if surely > 1.25 or perhaps < 0.9:
-            yield f"from {facts.clock(start)}: {surely:.0%} of the rating"
+    """in an overload the network accepts at most 125% of its rating, over any 10 s after the first 5"""
+    yield from (f"from {facts.clock(start)}: {surely:.0%} of the rating" for start, surely, _ in overload_shares(facts) if surely > 1.25)
+
+
+def overload_is_served(facts):
+    """and at least 90%"""
+    yield from (f"from {facts.clock(start)}: {perhaps:.0%} of the rating" for start, _, perhaps in overload_shares(facts) if perhaps < 0.9)
 
 
 def lapses(facts):
@@ -114,4 +117,4 @@ def _unbroken_overloads(facts):
 
 
 CHECKS = [answered_in_time, refusals_are_explicit, resending_succeeds, few_refusals]
-OVERLOAD_CHECKS = [overload_is_held, refusals_end]
+OVERLOAD_CHECKS = [overload_is_held, overload_is_served, refusals_end]

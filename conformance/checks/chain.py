@@ -1,6 +1,6 @@
 """What is promised only with a chain."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from record import NEVER
 from spec.codec import TICK
@@ -28,6 +28,15 @@ def included_once(facts):
         for item in set(batch.entries) - included - facts.unseen.keys():
             if item in facts.sent and facts.sent[item][0].expiry > batch.time:
                 yield f"batch {height} settles {item[:12]} and does not include it"
+
+
+def lost_batches_are_accounted_for(facts):
+    """relays name every item of a batch that was lost before anybody fetched it, so that included_once can judge those too"""
+    named = Counter(facts.unseen.values())
+    for height, decisions in group(facts.record.decisions, lambda decision: decision.height).items():
+        items = max(decisions, key=lambda decision: decision.time).items
+        if height <= facts.loss[0] and height not in facts.chain and named[height] != items:
+            yield f"batch {height} had {items} items, and stories name it for {named[height]}"
 
 
 def included_in_two_blocks(facts):

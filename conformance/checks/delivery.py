@@ -108,12 +108,17 @@ def lost_with_disk(facts, s, due):
 
 
 def ready_in_time(facts):
-    """a node is ready within 10 s of its start, and never ends by itself"""
+    """a node is ready within 10 s of its start"""
     for life in (life for life in facts.record.lives if life.node not in facts.record.hostile):
         due = max([life.start] + [f.end for f in facts.faults(life.start, life.start, life.node)]) + READY_WITHIN
         if facts.lateness(due, min(life.ready, life.end)) > 0:
             yield f"{facts.name(life.node)} started at {facts.clock(life.start)}, ready {facts.clock(life.ready)}"
-        if life.crashed:
+
+
+def never_crashes(facts):
+    """no node ends by itself, or ignores SIGTERM"""
+    for life in facts.record.lives:
+        if life.crashed and life.node not in facts.record.hostile:
             yield f"{facts.name(life.node)} crashed, or ignored SIGTERM, by {facts.clock(life.end)}"
 
 
@@ -181,4 +186,4 @@ def _undisturbed(facts, allowed):
     return [(s, seen) for verdict, s, _, due, seen in pairs(facts) if verdict in ("in time", "late") and due == s.answered + allowed]
 
 
-CHECKS = [six_ticks, ready_in_time, catches_up_first, p99_wait]
+CHECKS = [six_ticks, ready_in_time, never_crashes, catches_up_first, p99_wait]

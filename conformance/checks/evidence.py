@@ -59,7 +59,7 @@ def _felt(facts):
     hostile = {a.name for a in record.announcements if a.name[1:] in facts.hostile_seats}
     signs = [
         ({"syncs-fail", "syncs-hang"}, "items that could not be synced", len(stories.unsyncable(facts))),
-        (DAMAGE, "stories denied after damage", sum(1 for _ in stories.denials(facts))),
+        (DAMAGE, "reports of damage to a relay", sum(bool(s.answer["disk_damage"]) for s in record.statuses if s.node in record.relays)),
         ({"jump-ahead", "jump-back"}, "reports of a clock that jumped", sum(answer["clock"] == "jumped" for answer in said)),
         ({"starve"}, "reports of a builder that sheds", sum("shedding" in answer for answer in said)),
         ({"rivals", "thief"}, "hostile segments covered", len(hostile)),

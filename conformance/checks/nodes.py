@@ -50,13 +50,16 @@ def ready_clocks_are_right(facts):
 
 
 def damage_is_reported(facts):
-    """a relay that has lost an item with a damaged file says that its disk is damaged"""
+    """a node whose every file was flipped or truncated says that its disk is damaged, and so does a relay that has lost an item with any"""
     reported = {facts.life(status.node, status.answered) for status in facts.record.statuses if status.answer["disk_damage"]}
+    harmed = {(f.nodes[0], f.start) for f in facts.record.faults if f.kind in ("flip", "truncate")}
     for relay, loss in {(story.relay, loss) for story, loss in denials(facts) if loss < NEVER}:
         # It can't notice that everything is gone, which is the fate of a deletion's first node.
-        harmed = any(f.kind != "delete" or f.nodes[0] != relay for f in facts.faults(loss, loss, relay, DAMAGE))
-        if harmed and next(life for life in facts.lives[relay] if life.start > loss) not in reported:
-            yield f"{facts.name(relay)}, damaged at {facts.clock(loss)}"
+        if any(f.kind != "delete" or f.nodes[0] != relay for f in facts.faults(loss, loss, relay, DAMAGE)):
+            harmed.add((relay, loss))
+    for node, at in harmed:
+        if next(life for life in facts.lives[node] if life.start > at) not in reported:
+            yield f"{facts.name(node)}, damaged at {facts.clock(at)}"
 
 
 def offenders_are_shut_out(facts):

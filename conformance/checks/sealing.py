@@ -56,8 +56,7 @@ def coverage_verifies(facts):
             except Invalid as why:
                 yield f"{where}: {why}"
         elif (download.status == 404 and download.answered + CLOCK_SLACK < facts.ends_by(download.key)
-              and facts.running(download.builder, download.sent, download.answered)
-              and not _decided(facts, download) and not _in_a_lost_batch(facts, download)):
+              and facts.running(download.builder, download.sent, download.answered) and not _decided(facts, download)):
             yield f"{where}: not found"
 
 
@@ -67,18 +66,6 @@ def _decided(facts, download):
     if batch := facts.settlement.get(download.key):  # one that it replaced had the same height, and may have lacked the item
         return any((word.height, word.time) == (batch.height, batch.time) and word.at <= by for word in facts.record.decisions + facts.record.listings)
     return facts.finalized.get(facts.unseen.get(download.key), NEVER) <= by
-
-
-def _in_a_lost_batch(facts, download):
-    """Whether this process of the builder may have settled the item, by a batch that was lost before anybody could fetch it.
-
-    A story tells which batch that was, if one was asked for in time. Otherwise it can be any such batch that was sealed after the item was sent.
-    """
-    item, life = download.key, facts.life(download.builder, download.sent)
-    return item not in facts.inclusion and any(
-        d.height <= facts.loss[0] and d.height not in facts.chain and d.height == facts.unseen.get(item, d.height)
-        and life.start < d.at and facts.sent[item][0].sent - CLOCK_SLACK < d.time <= download.answered + CLOCK_SLACK
-        for d in facts.record.decisions)
 
 
 def one_segment_per_name(facts):
@@ -125,29 +112,43 @@ def _repeats(facts):
                 last[download.builder, item] = batch.time
 
 
-def batches_are_kept(facts):
-    """a listed batch is never lost or changed, and with a chain is the same at every builder"""
-    record = facts.record
-    served = group((pair for pair in facts.batches if pair[0].what == "batch"),
-                   lambda pair: (pair[0].builder, int(pair[0].key)))
-    last = {(d.builder, int(d.key)): d for d in record.downloads if d.what == "batch"}
-    for row in record.listings:
-        if not record.chained and facts.disk_loss(row.builder, row.at, record.end) < record.end:
-            continue
-        holders = facts.builders if record.chained else [row.builder]
-        copies = [pair for builder in holders for pair in served[builder, row.height]
-                  if record.chained or pair[0].sent > row.at]
-        where = f"batch {row.height} of {facts.name(row.builder)}"
+def batches_never_change(facts):
+    """a listed batch never changes, and with a chain is the same at every builder"""
+    served = group((pair for pair in facts.batches if pair[0].what == "batch"), lambda pair: (pair[0].builder, int(pair[0].key)))
+    for row, holders, where in _listed(facts):
+        copies = [pair for builder in holders for pair in served[builder, row.height] if facts.record.chained or pair[0].sent > row.at]
         if len({download.file for download, _ in copies}) > 1:
             yield f"{where} has several versions"
         if any((b.height, b.time, len(b.included)) != (row.height, row.time, row.items) for _, b in copies):
             yield f"{where} is not as it was listed"
+
+
+def batches_are_kept(facts):
+    """a listed batch that the chain has not given up is served in the end, and with a chain by every builder"""
+    yield from (text for height, text in _missing(facts) if height > facts.loss[0])
+
+
+def no_batch_is_lost(facts):
+    """nor is one missing that the chain has given up"""
+    yield from (text for height, text in _missing(facts) if height <= facts.loss[0])
+
+
+def _listed(facts):
+    """(listing, the builders that must have its batch, its name) for each."""
+    record = facts.record
+    return [(row, facts.builders if record.chained else [row.builder], f"batch {row.height} of {facts.name(row.builder)}")
+            for row in record.listings if record.chained or facts.disk_loss(row.builder, row.at, record.end) >= record.end]
+
+
+def _missing(facts):
+    last = {(d.builder, int(d.key)): d for d in facts.record.downloads if d.what == "batch"}
+    for row, holders, where in _listed(facts):
         for builder in holders:
             answer = last.get((builder, row.height))
             # With no chain, a wiped builder counts from 1 again, and may not have had this one yet when it was last asked.
-            if answer and answer.status != 200 and row.height > facts.loss[0] and (record.chained or answer.answered > row.at):
-                yield f"{where} is missing from {facts.name(builder)} in the end"
+            if answer and answer.status != 200 and (facts.record.chained or answer.answered > row.at):
+                yield row.height, f"{where} is missing from {facts.name(builder)} in the end"
 
 
 CHECKS = [batches_verify, only_valid_items, timestamps, coverage_verifies, one_segment_per_name,
-          segments_keep_their_seats, sealed_once, sealed_once_across_restarts, batches_are_kept]
+          segments_keep_their_seats, sealed_once, sealed_once_across_restarts, batches_never_change, batches_are_kept]

@@ -2,7 +2,8 @@
 
 from record import NEVER, Story
 
-from .facts import CLOCK_SLACK, REFUSALS, aged, group
+from .delivery import returned
+from .facts import ATTACKS, CLOCK_SLACK, DOWN, REFUSALS, SIX_TICKS, aged, group
 
 HORIZON = 130_000  # ms
 
@@ -69,7 +70,7 @@ def _lie(facts, story, stories):
         return "it is of another item"
     if answer["state"] == "included":
         return None if answer["height"] == (batch.height if batch else facts.unseen.get(story.id)) else "the chain disagrees"
-    if answer["state"] in ("expired", "undecided") and story.answered + CLOCK_SLACK < expiry and not _finding_out(facts, story, stories):
+    if answer["state"] in ("expired", "undecided") and story.answered + CLOCK_SLACK < expiry and not _in_doubt_since(facts, story, stories):
         return "it expired early"
     if answer["state"] == "expired" and (batch or story.id in facts.unseen or not answer["final"] or not facts.record.chained):
         return "it is expired without the chain's verdict"
@@ -78,13 +79,31 @@ def _lie(facts, story, stories):
     return None
 
 
-def _finding_out(facts, story, stories):
-    """Whether it is of an item that a relay took as undecided, as it may for a horizon after its start, and has told nothing else of since."""
-    return facts.record.chained and story.answer["state"] == "undecided" and not story.answer["final"] and any(
-        s.relay == story.relay and s.status == 200 and s.answer["state"] == "undecided" and s.sent <= story.answered
-        and any(life.start <= s.answered and s.sent <= life.start + HORIZON for life in facts.lives[s.relay])
-        and not any(s.answered < t.sent and t.answered < story.sent and t.status == 200 and t.answer["state"] != "undecided" for t in stories)
-        for s in facts.sent[story.id])
+def _in_doubt_since(facts, story, stories):
+    """When a relay that had just started took the item as undecided, if it says so still and has told nothing else of it since; or None."""
+    if facts.record.chained and story.answer.get("state") == "undecided" and not story.answer["final"]:
+        return next((s.answered for s in facts.sent[story.id] if s.relay == story.relay and s.sent <= story.answered and s.taken
+                     and s.answer.get("state", "undecided") == "undecided" and s.sent <= facts.life(s.relay, s.answered).start + HORIZON
+                     and not any(s.answered < t.sent and t.answered < story.sent and t.status == 200 and t.answer["state"] != "undecided" for t in stories)), None)
+    return None
+
+
+def doubts_end(facts):
+    """a relay that took a live item as undecided finds out within 6 ticks of being able to ask the builders"""
+    for stories in _told(facts).values():
+        for story in stories:
+            if (since := _in_doubt_since(facts, story, stories)) and story.answered + CLOCK_SLACK < story.answer["expiry_ms"]:
+                if facts.lateness(_able_to_ask(facts, story.relay, since) + SIX_TICKS, story.sent) > 0:
+                    yield f"{_where(facts, story)}: undecided since {facts.clock(since)}"
+
+
+def _able_to_ask(facts, relay, since):
+    """The first time from which, for six ticks, no fault is on a relay or on any builder, or parts them."""
+    for fault in sorted(facts.record.faults, key=lambda fault: fault.start):
+        struck = set(fault.nodes) & {relay, *facts.record.builders}
+        if fault.kind not in ATTACKS and (struck or fault.kind in ("cut", "sever")) and fault.start <= since + SIX_TICKS:
+            since = max(since, fault.end, *(returned(facts, node, fault.end) for node in struck if fault.kind in DOWN))
+    return since
 
 
 def expired_means_never_included(facts):
@@ -98,11 +117,9 @@ def inclusions_are_found_again(facts):
     """a relay that has lost its disk denies no item that it had told as finally included"""
     for stories in _told(facts).values():
         told = next((s for s in stories if s.status == 200 and s.answer["final"] and s.answer["state"] == "included"), None)
-        if told and told.answer["height"] > facts.loss[0]:
-            resent = min((s.sent for s in facts.sent[told.id] if s.relay == told.relay and told.answered < s.answered), default=NEVER)
-            for story in stories:
-                if told.answered < story.sent and story.answered < resent and story.status in (200, 404) and story.answer.get("state") != "included":
-                    yield f"{_where(facts, story)}: {story.status} {story.answer}"
+        for story in stories if told else ():
+            if told.answered < story.sent and story.status in (200, 404) and story.answer.get("state") != "included":
+                yield f"{_where(facts, story)}: {story.status} {story.answer}"
 
 
 def final_is_final(facts):
@@ -119,12 +136,20 @@ def final_is_final(facts):
 
 
 def stories_end(facts):
-    """once every node is back, the story of every accepted item becomes final, unless a lost batch may have had it"""
+    """once every node is back, the story of every item that was taken becomes final"""
+    yield from (text for doubtful, text in _left_open(facts) if not doubtful)
+
+
+def stories_end_after_a_loss(facts):
+    """and so it does if a lost batch may have had the item"""
+    yield from (text for doubtful, text in _left_open(facts) if doubtful)
+
+
+def _left_open(facts):
     for (relay, item), stories in _told(facts).items():
-        last = stories[-1]
-        in_doubt = last.answer.get("state") == "undecided" and facts.sent[item][0].expiry <= facts.loss[1]
-        if not (last.status == 404 or last.answer.get("final") or relay in facts.gone or in_doubt):
-            yield f"{_where(facts, last)}: {last.answer}"
+        last, taken = stories[-1], any(s.relay == relay and s.taken for s in facts.sent[item])
+        if taken and not (last.status == 404 or last.answer.get("final") or relay in facts.gone):
+            yield last.answer.get("state") == "undecided" and facts.sent[item][0].expiry <= facts.loss[1], f"{_where(facts, last)}: {last.answer}"
 
 
 def _told(facts):
@@ -143,4 +168,4 @@ def _where(facts, story):
 
 
 CHECKS = [bad_input_is_rejected, never_denied, stories_are_true, final_is_final]
-CHAIN_CHECKS = [stories_end, expired_means_never_included, inclusions_are_found_again]
+CHAIN_CHECKS = [stories_end, doubts_end, expired_means_never_included, inclusions_are_found_again]

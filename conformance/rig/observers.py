@@ -6,7 +6,6 @@ import random
 
 from record import Announcement, Catalogue, Decision, Download, Listing, Lookup, Status, Story, now
 from scenarios import SEED
-from spec.heads import read_head
 from spec.seats import seat
 
 RETRY_S = 0.05
@@ -39,9 +38,11 @@ class Observers:
             self.record.lookups.append(Lookup(node.number, tick, shard, origin, reply.answered, reply.status))
 
     async def sweep_stories(self, relay):
-        """Asks for the story of every item that a relay accepted. Returns whether all that it has are final."""
-        accepted = {s.id for s in self.record.submissions if s.relay == relay.number and s.status == 200}
-        loss_time = read_head(self.finals[max(self.finals)][1]).loss_time if self.finals else 0
+        """Asks for the story of every item that a relay took. Returns whether all that it has are final.
+
+        After a loss it also asks about those that got no answer, which a lost batch may have had.
+        """
+        accepted = {s.id for s in self.record.submissions if s.relay == relay.number and (s.taken or self.loss and not s.status and not s.flaw)}
         waiting = accepted - self.swept[relay.number]
 
         async def ask():
@@ -50,9 +51,7 @@ class Observers:
 
         async def sweep(item):
             reply = await self._story(relay, item)
-            story = reply.json()
-            no_census = story.get("state") == "undecided" and story["expiry_ms"] <= loss_time
-            if reply.status == 404 or story.get("final") or no_census:
+            if reply.status == 404 or reply.json().get("final"):
                 self.swept[relay.number].add(item)
 
         await asyncio.gather(*(ask() for _ in range(16)))  # a relay that has lost its disk asks a builder, once a tick
@@ -86,7 +85,7 @@ class Observers:
                 elif event.get("event") == "decided":  # it is listed a little later, and is judged by this time
                     batch = json.loads(event["data"])
                     self.decided.setdefault((builder.number, batch["height"], batch["time_ms"]), now())
-                    self.record.decisions.append(Decision(builder.number, now(), batch["height"], batch["time_ms"]))
+                    self.record.decisions.append(Decision(builder.number, now(), batch["height"], batch["time_ms"], batch["items"]))
                 elif event.get("event") == "batch":
                     self._list(builder, json.loads(event["data"]))
             await asyncio.sleep(RETRY_S)
