@@ -225,9 +225,29 @@ Again each verdict is that of someone who did not write the change. Three excuse
 
 - `TestALogThatCannotBeReadAtAStartIsReadLater`, which is new, waited for a later round before it mended the disks. In some runs all three builders had precommitted before the cut, and then no round comes. It now goes on in that case too, and asks the same in the end.
 
+## Found looser, and mended
+
+Two readers found each of these looser than at 2efa78f, or than the targets allow, though several are called "as strict" above. Someone who wrote none of them mended them.
+
+| what it let pass | now | shown by |
+| --- | --- | --- |
+| conformance and `lab/load`: an early `undecided`, for the item's life, after any start | The relay has six ticks from when it could ask the builders, in `doubts_end` and in the audit. That answer did not exist at 2efa78f, and stays [bug 19](bug-19-expired-of-an-included-item.md). | a forgery; `TestARelayThatTookAnItemAsUndecidedHasSixTicksToFindOut`. `builders-disks` fails it, and is marked |
+| the simulator dropped a wiped relay's story that was still 503 after 1.25 s, or at the run's end. It also recorded what the relay held, and not what it told | It asks for 10 s, after the end too, and records what is told. No story in that time fails a relay that could ask the builders. | a relay that never searches fails 6 of the first 40 `basic` seeds |
+| conformance excused a 404 for a proof by any lost batch | Only by a batch that a story names for that item, and that had been announced. | a forgery |
+| a lost batch's item that was included again was caught only if a story named that batch | Stories must name as many items as its `decided` event counted, so none escapes. | a forgery |
+| conformance passed a lost batch, stories that never end after one, and any answer after a resend | Each fails. Unconfirmed items' stories must end too. | forgeries. `builders-disks` fails the first two, and is marked as [bug 26](bug-26-a-final-batch-is-gone.md) |
+| the audit allowed `expires_too_soon` for one more interval, so `lives-shorter-than-a-block` passed with every item rejected | As at 2efa78f. | that scenario then failed, and was marked as [bug 41](bug-41-items-that-no-block-can-include.md) |
+| `forks --relays` excused a replaced batch of any age, if some relay was away | Only one that is under six ticks old, or that a relay which was taken away had heard of. | by reading |
+| `forks` passed a lost batch, a replaced one, and a halt that operators ended | Each fails, unless `--known-bug` gives its number, as CI does. A batch that relays bring back is no longer called lost. | `TestARunPassesOnlyIfEachBugThatItMetWasExpected` |
+| `TestALogThatCannotBeReadAtAStartIsReadLater` passed with no log read, if the others' precommits were out before the cut | The cut is armed before the first vote, and no builder may have the height until the disks are mended. | the planted bug `log-not-read-again` |
+
+Two more changed with them.
+
+- conformance's `damage` required that some story be denied after damage, and since [bug 25](bug-25-one-disk.md) none is. It now requires reports of damage, and one from each node whose every file was harmed, denial or not.
+- The two outside checks became one. No check, limit, time, load or seed changed in that. The timetables' nodes are now polled for readiness every 30 ms, and not 50, and nodes that a script stops together get their 10 s together.
+
 ## What the checks still let pass
 
-- `conformance/checks` excuses `undecided` after a loss, and answers after a resend. The second outside check counts them.
-- `tidewater forks` passes a lost batch, and a halt that operators end.
-- The simulator drops a wiped relay's story if it is still 503 after 1.25 s.
-- Where the lab saw no seal, the audit has no lower bound on a batch's time.
+- A mark by chance hides any other cause of the same miss in that scenario: `BY_CHANCE` in conformance/known.py, and `--known-bug` for `forks`.
+- On real processes the audit does not record a 503 for a story. The outside check fails one that lasts to the end.
+- Where the lab saw no seal, the audit's only lower bound on a batch's time is its youngest item.
