@@ -69,6 +69,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		return nil, errors.Join(err, c.notices.Close(), c.signed.Close())
 	}
 	b.builder.Tally().Recall(b.firm.saved.Load().Height)
+	b.builder.Tally().NoteDealt(0)
 	services := b.opts.Services(b.host)
 	builders := backbone.New(b.opts.Genesis, b.self, services)
 	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, b.opts.Key, services, func(relay genesis.Node) bool {
@@ -115,6 +116,7 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	c.lead.Store(int64(c.builder.Time(now)) - now.Steady.Milliseconds())
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
 	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady(), Unsurveyed: tally.Unsurveyed()})
+	tally.NoteDealt(c.app.Dealt())
 	c.curtain.raise(c.feed, tally.Witnessed().Height())
 	at := c.builder.Time(now)
 	age := at.Sub(max(tally.CurrentAsOf(at), at.Add(-time.Hour)))

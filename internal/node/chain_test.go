@@ -97,7 +97,7 @@ func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testi
 	stopRelay()
 
 	relay, _ = w.start(0, vfs.Default)
-	builder, _ = w.start(theBuilder, w.wipe(theBuilder), undealt)
+	builder, _ = w.start(theBuilder, w.wipe(theBuilder), piecesGone)
 	w.awaitHeight(relay, heard+2)
 	status := w.awaitStatus("the report", builder, func(s client.Status) bool { return s.Chain != nil && s.Chain.LostHeight > 0 })
 	if status.Chain.LostHeight < heard || status.Chain.Missing < int(heard) || status.Chain.Fork != "" {
@@ -139,7 +139,7 @@ func TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp(t *testing.T) 
 	relay, stopRelay = w.start(0, vfs.Default)
 	w.start(1, vfs.NewMem())
 
-	w.start(theBuilder, w.wipe(theBuilder), undealt)
+	w.start(theBuilder, w.wipe(theBuilder), piecesGone)
 	heard := w.awaitStatus("the bar", relay, func(s client.Status) bool { return s.Ready && s.Chain.LostUntil > 0 }).Height
 	_, err := relay.Submit(t.Context(), earlier, w.Part(earlier).Proof)
 	if problem := client.AsProblem(err); problem == nil || problem.Code != string(core.CodeNotReady) {
@@ -274,7 +274,7 @@ func TestDamagedBatchesThatNobodyElseHasAreReportedAndLeftOut(t *testing.T) {
 			w := open(t)
 			relay, _ := w.start(0, vfs.NewMem())
 			w.start(1, vfs.NewMem())
-			builder, _ := w.start(theBuilder, vfs.Default, undealt)
+			builder, _ := w.start(theBuilder, vfs.Default, piecesGone)
 			for height := range uint64(4) {
 				w.submit(relay)
 				w.awaitFile(builder, height+1)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +16,6 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/deposit"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/item"
@@ -52,10 +52,6 @@ func TestAFinalBatchOutlivesTheBuildersDisksWithinTheHorizon(t *testing.T) {
 	w.awaitFinal(builder, body.ID())
 	height := w.heightOf(relay, body)
 	file := fixture.Must(builder.BatchFile(t.Context(), height))
-	w.eventually("its piece", func(context.Context) error { // see TestABatchIsNotFinalUntilRelaysCanRebuildIt
-		_, err := disk.Stat(filepath.Join(w.folder(0), "pieces", fmt.Sprintf("%020d.batch", height)))
-		return err
-	})
 	stopBuilder()
 	stopRelay()
 	stopPeer()
@@ -75,28 +71,60 @@ func TestAFinalBatchOutlivesTheBuildersDisksWithinTheHorizon(t *testing.T) {
 	}
 }
 
-// undealt cuts a builder off from its relays' pieces, so that a batch is lost with its disk.
-func undealt(o *Options) {
-	o.Services = func(h backbone.Host) backbone.Host { return undealing{h} }
+// withPieces lets a builder make only those requests about pieces that pass a test.
+func withPieces(pass func(withdrawal bool) bool) func(*Options) {
+	return func(o *Options) {
+		o.Services = func(h backbone.Host) backbone.Host { return piecesHost{h, pass} }
+	}
 }
 
-type undealing struct{ backbone.Host }
+// piecesGone keeps a builder from getting any piece back, so that a batch is lost with its disk.
+var piecesGone = withPieces(func(withdrawal bool) bool { return !withdrawal })
 
-func (h undealing) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
-	if service == deposit.Service {
-		return nil, errors.New("not in this test")
+type piecesHost struct {
+	backbone.Host
+	pass func(withdrawal bool) bool
+}
+
+func (h piecesHost) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
+	c, err := h.Host.Open(ctx, peer, service)
+	if err == nil && service == deposit.Service {
+		c = piecesConn{c, h.pass}
 	}
-	return h.Host.Open(ctx, peer, service)
+	return c, err
+}
+
+type piecesConn struct {
+	net.Conn
+	pass func(withdrawal bool) bool
+}
+
+func (c piecesConn) Write(b []byte) (int, error) {
+	const headerBytes, wanted = 13, 8
+	if len(b) == headerBytes && !c.pass(b[wanted] != 0) {
+		return 0, errors.New("not in this test")
+	}
+	return c.Conn.Write(b)
 }
 
 func TestABatchIsNotFinalUntilRelaysCanRebuildIt(t *testing.T) {
+	t.Parallel()
 	w := newLoneChain(t)
 	relay, _ := w.start(0, vfs.NewMem())
 	w.start(1, vfs.NewMem())
-	builder, _ := w.start(theBuilder, vfs.NewMem(), undealt)
-	w.awaitHeight(relay, w.awaitHeight(builder, 20))
-	_, err := builder.BatchFile(t.Context(), 1)
-	knownbug.Expect(t, 26, err == nil, "batch 1 is served as final, and is on no disk but its builder's")
+	var dealing atomic.Bool
+	builder, _ := w.start(theBuilder, vfs.NewMem(), withPieces(func(bool) bool { return dealing.Load() }))
+	body := w.liveBody(1)
+	w.place(relay, body)
+	w.awaitHeight(relay, w.awaitHeight(builder, 0)+20)
+	if _, err := builder.BatchFile(t.Context(), 1); err == nil {
+		t.Error("batch 1 is served as final, and is on no disk but its builder's")
+	}
+	if story := fixture.Must(relay.Story(t.Context(), body.ID())); story.Final {
+		t.Errorf("the relay says %+v", story)
+	}
+	dealing.Store(true)
+	w.heightOf(relay, body)
 }
 
 func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
@@ -126,7 +154,7 @@ func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 				peer, _ = w.start(1, vfs.Default)
 			}
 
-			w.start(theBuilder, w.wipe(theBuilder), undealt)
+			w.start(theBuilder, w.wipe(theBuilder), piecesGone)
 			lost := w.awaitStatus("the loss", relay, func(s client.Status) bool { return s.Chain.LostHeight > 0 }).Chain
 			if lost.LostUntil != 0 {
 				t.Fatalf("items are barred: %+v", lost)

@@ -37,6 +37,7 @@ type counting struct {
 	// oldest is of the first roster whose jury may not know that its term is over.
 	oldest   jury
 	recalled uint64 // a height that an earlier life took as witnessed
+	dealt    uint64 // see NoteDealt
 }
 
 // Recall takes a witnessed height from a builder's disk. The juries from before it have done their part, and may have died since.
@@ -46,6 +47,8 @@ func (t *Tally) Recall(height uint64) { t.recalled = height }
 type jury struct {
 	number uint32
 	keys   map[genesis.Node]item.Hash // nil until it is drawn
+	// dealers is how many builders have relays for their pieces.
+	dealers int
 }
 
 func (t *Tally) ownLife(genesis.Node) uint64 { return t.life }
@@ -58,8 +61,9 @@ func (t *Tally) draw(j *jury, number uint32) {
 		t.layout = overlay.NewLayout(t.g)
 	}
 	members := t.chain.Roster().Members(roster.Epoch{Relays: number, Builders: number})
-	*j = jury{number, map[genesis.Node]item.Hash{}}
-	for _, relay := range t.layout.Placed(func(n genesis.Node) bool { return !members[n].Vacant() }) {
+	seated := func(n genesis.Node) bool { return !members[n].Vacant() }
+	*j = jury{number, map[genesis.Node]item.Hash{}, t.dealers(seated)}
+	for _, relay := range t.layout.Placed(seated) {
 		j.keys[relay] = members[relay].DialKey
 	}
 }
@@ -67,14 +71,14 @@ func (t *Tally) draw(j *jury, number uint32) {
 // countRelays takes the rosters in turn. A builder that has lost its disk surveys the jury of whichever
 // it has, so the next one's count for nothing until that jury could tell it of the amendment.
 func (t *Tally) countRelays() {
-	t.raise(t.byOtherBuilders())
+	t.raise(t.byOtherBuilders(t.oneIsHonest()))
 	r := t.chain.Roster()
 	t.draw(&t.latest, r.Number())
 	t.draw(&t.oldest, max(t.oldest.number, r.InForceAfter(max(t.recalled, t.witnessed.Height()))))
 	for range rostersInTick {
 		begins, ends := term(r, t.oldest.number)
 		if reached := t.reached(t.oldest, false); reached >= begins {
-			t.raise(min(reached, ends))
+			t.raise(min(reached, ends, t.rebuildable()))
 		}
 		if t.oldest.number == r.Number() || t.reached(t.oldest, true) < ends {
 			return
@@ -108,15 +112,15 @@ func (t *Tally) reached(j jury, excusing bool) uint64 {
 	return reachedBy(Quorum(len(j.keys)), heights)
 }
 
-// byOtherBuilders is the height that an honest one has counted.
-func (t *Tally) byOtherBuilders() uint64 {
+// byOtherBuilders is the height that so many of them take as witnessed.
+func (t *Tally) byOtherBuilders(count int) uint64 {
 	var heights []uint64
 	for _, builder := range t.builders() {
 		if l := t.links[builder]; l != nil {
 			heights = append(heights, t.place(l.named))
 		}
 	}
-	return reachedBy(t.oneIsHonest(), heights)
+	return reachedBy(count, heights)
 }
 
 // Unsurveyed says why a batch that was witnessed before this builder started may be above its tip, or returns "".

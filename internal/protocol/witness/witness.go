@@ -16,6 +16,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -90,6 +91,7 @@ func New(cfg core.Config, c Chain, keys *vouch.Keys) *Tally {
 	}
 	life := sha256.Sum256(append(cfg.Random[:], "life"...))
 	t.life, t.givenUp = max(1, binary.BigEndian.Uint64(life[:])), cfg.AbsentRelays
+	t.dealt = math.MaxUint64
 	return t
 }
 

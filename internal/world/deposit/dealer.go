@@ -2,6 +2,7 @@ package deposit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"github.com/zeebo/blake3"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 	// maxMissed heights are remembered for a relay that is away. It is a horizon of 128 ms blocks.
 	maxMissed = 1024
 )
+
+// ErrNoGroup means that no relay of the builder's group is seated.
+var ErrNoGroup = errors.New("it has no relays to deal to")
 
 // Dealer is a builder's side. It is safe for concurrent use.
 type Dealer struct {
@@ -53,7 +58,7 @@ func NewDealer(g *genesis.Genesis, self genesis.Node, key genesis.Key, host Host
 	network := g.Network()
 	blake3.DeriveKey("tidewater/key/deposit", slices.Concat(key[:], network[:]), d.key[:])
 	for relay := range g.Relays {
-		if dealerOf(g, relay) == self {
+		if overlay.Dealer(g, relay) == self {
 			d.group = append(d.group, &holder{relay: relay, turn: make(chan struct{}, 1)})
 		}
 	}
@@ -76,11 +81,10 @@ func (d *Dealer) holders() []*holder {
 }
 
 // Deal returns once enough relays have synced their pieces to rebuild the batch. The others' are still on their way.
-// A builder with no relays has nothing to do.
 func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) error {
 	holders := d.holders()
 	if len(holders) == 0 {
-		return nil
+		return ErrNoGroup
 	}
 	pieces, err := d.key.cut(height, notice, file, len(holders))
 	if err != nil {

@@ -1,7 +1,7 @@
 // Package deposit keeps recent batches where they outlive every builder's disk.
 //
 // Each builder deals each finalized batch, with its whole notice, among its own group of relays. The pieces are
-// erasure-coded, and a relay keeps them on its disk, unread. This runs beside the links, and no item waits for it.
+// erasure-coded, and a relay keeps them on its disk, unread. This runs beside the links, and only `final` waits for it.
 //
 // Invariant: a builder that has its key gets back what it dealt from any half of its group that has taken it, whatever the rest
 // send. Groups don't overlap, so one honest builder with half of its relays' disks is enough for the whole network.
@@ -34,11 +34,6 @@ const (
 type Host interface {
 	Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error)
 	Handle(service string, handler func(peer genesis.Node, c net.Conn))
-}
-
-// dealerOf goes by seats alone, so that a builder with an empty disk knows whom to ask.
-func dealerOf(g *genesis.Genesis, relay genesis.Node) genesis.Node {
-	return len(g.Relays) + relay%len(g.Builders)
 }
 
 // A frame from a builder has a piece to keep, or none. The relay answers each with the highest

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -57,7 +58,7 @@ func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, disk vfs.FS, pa
 	}
 	host.Handle(Service, func(peer genesis.Node, stream net.Conn) {
 		defer stream.Close()
-		if peer == dealerOf(g, self) {
+		if peer == overlay.Dealer(g, self) {
 			v.serve(stream)
 		}
 	})

@@ -21,28 +21,39 @@ type Deposits interface {
 // maxUndealt heights wait while relays are away. It is a horizon of 128 ms blocks.
 const maxUndealt = 1024
 
-// toDeal is for a batch that has just reached the disk. One that the builder is only catching up with was dealt by those that were there.
-func (v *Validator) toDeal(head chain.Head) {
-	if head.Height+spread <= v.Tip().Height() {
-		return
-	}
-	select {
-	case v.undealt <- head:
-	default:
-	}
+// undealt is a batch that waits for its turn. It is late if the builder was only catching up with it.
+type undealt struct {
+	head chain.Head
+	late bool
 }
 
-// deal goes through the batches in order. After each it deals again one that some relay
-// was away for. So however relays come and go, they cost the rest twice the bytes at most.
+// Dealt returns the height up to which this builder's relays can rebuild the batches that await their witnesses. None is final before.
+func (v *Validator) Dealt() uint64 { return v.dealtTo.Load() }
+
+// toDeal is the keeper's, for a batch that has just reached the disk.
+func (v *Validator) toDeal(head chain.Head) {
+	if len(v.undealt) == maxUndealt { // the oldest makes room
+		select {
+		case <-v.undealt:
+		default:
+		}
+	}
+	v.undealt <- undealt{head, head.Height+spread <= v.Tip().Height()}
+}
+
+// deal goes through the batches in order. After each it deals again one that some relay was
+// away for, unless the next is waiting. So however relays come and go, they cost the rest twice the bytes at most.
 func (v *Validator) deal(ctx context.Context) {
 	var recent []chain.Head
 	var again []uint64
 	for {
 		select {
-		case head := <-v.undealt:
-			v.insist(ctx, head.Height)
+		case next := <-v.undealt:
+			if v.insist(ctx, next) {
+				v.dealtTo.Store(max(v.Dealt(), next.head.Height))
+			}
 			tip := v.Tip().Head
-			recent = append(slices.DeleteFunc(recent, func(h chain.Head) bool { return tip.Bygone(h, 0) }), head)
+			recent = append(slices.DeleteFunc(recent, func(h chain.Head) bool { return tip.Bygone(h, 0) }), next.head)
 		case <-ctx.Done():
 			return
 		}
@@ -51,40 +62,53 @@ func (v *Validator) deal(ctx context.Context) {
 				again = append(again, height)
 			}
 		}
-		if again = slices.DeleteFunc(again, func(height uint64) bool { return height < recent[0].Height }); len(again) > 0 {
-			v.dealt(ctx, again[0], false) // those that fail have missed it again
+		again = slices.DeleteFunc(again, func(height uint64) bool { return height < recent[0].Height })
+		if len(again) > 0 && len(v.undealt) == 0 {
+			_ = v.dealOnce(ctx, again[0]) // those that fail have missed it again
 			again = again[1:]
 		}
 	}
 }
 
-// insist stays with a batch until relays have it. One that an earlier life stored, that life may have dealt.
-func (v *Validator) insist(ctx context.Context, height uint64) {
-	inherited := height <= v.resumed
-	for pause := retryPause; ; pause = min(2*pause, gapTime) {
-		if inherited && v.Deposits.Below(ctx, height+1) == height {
-			return
+// insist stays with a batch until relays have it, and reports false if it has to pass it over.
+// One that is witnessed has been dealt by some builder, and perhaps by an earlier life of this one.
+func (v *Validator) insist(ctx context.Context, u undealt) bool {
+	height, inherited := u.head.Height, u.head.Height <= v.resumed
+	for pause := retryPause; !v.Tip().Head.Bygone(u.head, 0); pause = min(2*pause, gapTime) {
+		witnessed := height <= v.Witnessed()
+		if witnessed && (u.late || !v.Batches.Has(height) || inherited && v.Deposits.Below(ctx, height+1) == height) {
+			return false
 		}
-		if v.dealt(ctx, height, pause == retryPause && !inherited) || !wait.For(ctx, pause) {
-			return
+		err := v.dealOnce(ctx, height)
+		if err == nil || errors.Is(err, deposit.ErrNoGroup) {
+			return err == nil
+		}
+		if pause == retryPause && !inherited && !u.late && ctx.Err() == nil {
+			v.Log.Warn("this builder's relays have no copy of a batch", "height", height, "err", err)
+		}
+		if errors.Is(err, deposit.ErrTooLarge) { // no wait would help
+			return true
+		}
+		if !witnessed || v.Witnessed()+spread < v.Tip().Height() { // clients may be waiting for this builder
+			pause = min(pause, 2*retryPause)
+		}
+		if !wait.For(ctx, pause) {
+			break
 		}
 	}
+	return false
 }
 
-// dealt reports false if it is worth another try.
-func (v *Validator) dealt(ctx context.Context, height uint64, warn bool) bool {
+func (v *Validator) dealOnce(ctx context.Context, height uint64) error {
 	n := v.ownNotice(height)
-	if n == nil || v.Tip().Head.Bygone(n.Head, 0) {
-		return true
+	if n == nil {
+		return errors.New("its notice is gone")
 	}
 	file, err := v.File(height)
 	if err != nil {
-		return true
+		return err
 	}
-	if err = v.Deposits.Deal(ctx, height, n.Bytes(), file); err != nil && warn && ctx.Err() == nil {
-		v.Log.Warn("this builder's relays have no copy of a batch", "height", height, "err", err)
-	}
-	return err == nil || errors.Is(err, deposit.ErrTooLarge)
+	return v.Deposits.Deal(ctx, height, n.Bytes(), file)
 }
 
 // withdraw is for what a quorum lack. It holds up the chain for gapTime at most: what is left then comes by the backfill.

@@ -96,7 +96,8 @@ type Validator struct {
 	resumed uint64       // the tip that it found on its disk
 
 	gaps      chan struct{} // wakes the backfill; sent to under mu
-	undealt   chan chain.Head
+	undealt   chan undealt
+	dealtTo   atomic.Uint64
 	tellings  map[bool]*rate.Limiter // of requests to the other builders, by whether those are a quorum's
 	requests  roster.Queue           // in memory only: whoever wants a change asks until it is final
 	suppliers suppliers
@@ -142,7 +143,7 @@ type candidate struct {
 // answers other builders. It can vote only while Run runs.
 func New(cfg Config) *Validator {
 	v := &Validator{Config: cfg, tellings: newTellings(cfg.Tick), ledger: new(chain.Ledger), changed: make(chan struct{}), gaps: make(chan struct{}, 1)}
-	v.undealt = make(chan chain.Head, maxUndealt)
+	v.undealt = make(chan undealt, maxUndealt)
 	for _, height := range slices.Backward(cfg.Notices.Heights()) {
 		if v.tip, _ = v.storedNotice(height); v.tip != nil {
 			break
