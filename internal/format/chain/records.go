@@ -16,6 +16,9 @@ import (
 // Findings have at most maxFound items of one batch. Those that were not asked for may take maxOtherLeaves, which is 64 KiB.
 const maxFound, maxOtherLeaves = 512, 8
 
+// maxTraced notices are read for one search. It is a horizon of 128 ms blocks.
+const maxTraced = 1024
+
 // Records is a builder's finalized batches, from which it answers what its memory can't.
 // Its methods may read the disk, and are called off the builder's loop.
 type Records interface {
@@ -74,9 +77,11 @@ type Findings struct {
 	Included []Found // with evidence
 	Absence          // by their word
 	Current  bool    // enough of them had caught up, so Through was the chain's height, or is above that
+	// Expired, unless it is nil, reports whether enough of them say of an absent item that no batch has it or ever will, though some are lost.
+	Expired func(id item.ID, expiry item.Time) bool
 }
 
-// An Absence is some items that are in no batch up to a height. It says nothing of later batches.
+// An Absence is some items that are in no batch up to a height. It says nothing of later batches, or of those that the chain has given up.
 type Absence struct {
 	Absent  []item.ID
 	Through uint64
@@ -92,6 +97,9 @@ type Found struct {
 type Lookup struct {
 	// Absence is nil unless the builder has caught up. It leaves out the items that it can't tell of.
 	Absence *Absence
+	// Untagged are those of the absent that are in no lost batch either, if they expire after a time.
+	Untagged []item.ID
+	After    item.Time
 
 	ids      []item.ID
 	heights  map[item.ID]uint64
@@ -124,6 +132,9 @@ func LookUp(r Records, ids []item.ID, earliest item.Time) (l Lookup) {
 	if current {
 		l.Absence = &Absence{absent, last}
 	}
+	if current && absent != nil {
+		l.Untagged, l.After = untagged(r, first, last, absent, earliest)
+	}
 	l.ids, l.heights, l.byHeight = ids, heights, byHeight
 	return l
 }
@@ -149,6 +160,46 @@ func reachesBack(r Records, first, last uint64, since item.Time) bool {
 	}
 	oldest, newest := r.Notice(first), r.Notice(last)
 	return oldest != nil && oldest.Head.clearedBefore() < since && oldest.Head.LossBelow().Until < since.Add(Horizon) || newest != nil && newest.Head.Lost.Height+1 >= first
+}
+
+// untagged stands in for the censuses that a loss has spoilt. It goes down the notices below a run of batches, as far as they
+// matter and can be had. It returns the items that have no tag there, and the latest expiry that a batch further down may have.
+func untagged(r Records, first, last uint64, ids []item.ID, earliest item.Time) (_ []item.ID, after item.Time) {
+	newest := r.Notice(last)
+	if newest == nil || newest.Head.Lost.Height == 0 || earliest > newest.Head.Lost.Until {
+		return nil, 0
+	}
+	n := r.Notice(first)
+	if n == nil {
+		return nil, 0
+	}
+	ids = slices.Clone(ids)
+	for range maxTraced {
+		if n.Head.expiriesBelow() < earliest {
+			break
+		}
+		below := r.Notice(n.Height() - 1)
+		if below == nil || !below.Settlement.Whole() || below.Head.Hash() != n.Head.Parent {
+			break
+		}
+		n, ids = below, slices.DeleteFunc(ids, below.Settlement.MayInclude)
+	}
+	return ids, max(n.Head.expiriesBelow(), earliest-1)
+}
+
+// expiriesBelow is a time after which no item of an earlier batch expires, whether or not its expiry is closed.
+func (h Head) expiriesBelow() item.Time {
+	switch {
+	case h.Height == 1:
+		return 0
+	case h.Leap.Date != 0:
+		latest := max(h.LossBelow().Until, h.Leap.Closing.Until, h.clearedBefore().Add(Horizon))
+		for _, closed := range h.Leap.Closed {
+			latest = max(latest, closed.Until)
+		}
+		return latest
+	}
+	return max(h.LossBelow().Until, h.Previous)
 }
 
 // writeFound adds to the items that were asked for some others that came through the same relays. One that

@@ -41,7 +41,10 @@ type Denial struct {
 	Builder genesis.Node
 	Through uint64 // its newest height
 	Absent  uint64 // a bit for each of the search's IDs, from the least
-	Tag     [8]byte
+	// Never is those of them that are in no lost batch either, and can be in no later one, if they expire after one time and by another.
+	Never        uint64
+	After, Until item.Time
+	Tag          [8]byte
 }
 
 // AmendmentPull asks for one of the roster's amendments, and gets exactly one Amendment.
@@ -102,15 +105,19 @@ func (m *Verdict) encode(w *codec.Writer) {
 		w.Count(d.Builder)
 		w.Uint(d.Through)
 		w.Uint(d.Absent)
+		w.Uint(d.Never)
+		w.Uint(uint64(d.After))
+		w.Uint(uint64(d.Until))
 		w.Bytes(d.Tag[:])
 	}
 }
 
 func (d *Decoder) verdict(r *codec.Reader) *Verdict {
-	const minDenialBytes = 3 + len(Denial{}.Tag)
+	const minDenialBytes = 6 + len(Denial{}.Tag)
 	m := &Verdict{Encoded: d.opaque(r), Trail: d.opaque(r)}
 	for range r.Count("denials", d.builders, minDenialBytes) {
 		denial := Denial{Builder: r.Index("node", d.nodes), Through: r.Uint(), Absent: r.Uint()}
+		denial.Never, denial.After, denial.Until = r.Uint(), item.Time(r.Uint()), item.Time(r.Uint())
 		r.Fill(denial.Tag[:])
 		m.Denials = append(m.Denials, denial)
 	}

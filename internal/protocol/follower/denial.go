@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // No head commits to what is in no batch yet, so that can only be somebody's word.
@@ -38,13 +39,14 @@ func (h *Follower) oneIsHonest() int { return (h.Roster().Builders()-1)/3 + 1 }
 
 // deny adds this builder's denial to a reply, if it has one. It reports whether the asker needs others too.
 func (h *Follower) deny(c *consultation) bool {
-	if c.absence == nil {
+	found := c.lookup
+	if found.Absence == nil {
 		return false
 	}
-	d := wire.Denial{Builder: h.self, Through: c.absence.Through}
-	for i, id := range c.asked.IDs {
-		if slices.Contains(c.absence.Absent, id) {
-			d.Absent |= 1 << i
+	d := wire.Denial{Builder: h.self, Through: found.Absence.Through, Absent: bitsOf(found.Absence.Absent, c.asked)}
+	if len(found.Untagged) > 0 && h.jury != nil {
+		if firm := h.jury.Witnessed(); firm != nil && firm.Height() <= d.Through {
+			d.Never, d.After, d.Until = bitsOf(found.Untagged, c.asked), found.After, firm.Head.Cleared()
 		}
 	}
 	tag, ok := h.keys.DenialTag(c.asked.Asker, c.asked, d)
@@ -52,6 +54,15 @@ func (h *Follower) deny(c *consultation) bool {
 		c.reply.Denials = []wire.Denial{d}
 	}
 	return h.genesis.IsRelay(c.from.node) && h.oneIsHonest() > 1 && (d.Absent != 0 || len(c.asked.IDs) == 0)
+}
+
+func bitsOf(some []item.ID, asked *wire.Inquiry) (bits uint64) {
+	for i, id := range asked.IDs {
+		if slices.Contains(some, id) {
+			bits |= 1 << i
+		}
+	}
+	return bits
 }
 
 // poll gives each idle builder the oldest search that it has not had, and answers those that need wait no more.
@@ -82,9 +93,8 @@ func (h *Follower) seconded(c *consultation, by genesis.Node, m *wire.Verdict) {
 	}
 }
 
-// absence returns what enough builders deny, of those that had searched through a height or further, or nil if too few had.
-func (h *Follower) absence(asked *wire.Inquiry, denials []wire.Denial, through uint64) *chain.Absence {
-	var valid []wire.Denial
+// valid returns the denials that present builders have made of a search, through a height or further: one of each at most.
+func (h *Follower) valid(asked *wire.Inquiry, denials []wire.Denial, through uint64) (valid []wire.Denial) {
 	for _, d := range denials {
 		tag, ok := h.keys.DenialTag(d.Builder, asked, d)
 		again := slices.ContainsFunc(valid, func(v wire.Denial) bool { return v.Builder == d.Builder })
@@ -92,6 +102,25 @@ func (h *Follower) absence(asked *wire.Inquiry, denials []wire.Denial, through u
 			valid = append(valid, d)
 		}
 	}
+	return valid
+}
+
+// expired returns the test of whether enough builders deny an item for good.
+func (h *Follower) expired(asked *wire.Inquiry, valid []wire.Denial) func(item.ID, item.Time) bool {
+	needed := h.oneIsHonest()
+	return func(id item.ID, expiry item.Time) bool {
+		bit, count := bitsOf([]item.ID{id}, asked), 0
+		for _, d := range valid {
+			if d.Never&bit != 0 && d.After < expiry && expiry <= d.Until {
+				count++
+			}
+		}
+		return count >= needed
+	}
+}
+
+// absence returns what enough builders deny, or nil if too few have answered.
+func (h *Follower) absence(asked *wire.Inquiry, valid []wire.Denial) *chain.Absence {
 	needed := h.oneIsHonest()
 	if len(valid) < needed {
 		return nil

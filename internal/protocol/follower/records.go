@@ -25,7 +25,7 @@ type consultation struct {
 
 	reply     wire.Verdict
 	recounted core.Finalized
-	absence   *chain.Absence
+	lookup    chain.Lookup
 	canvass
 }
 
@@ -61,9 +61,8 @@ func (c *consultation) read(records chain.Records, f core.Finalized, forRelay bo
 	const room = 32 << 10 // for the framing, and the denials of as many builders as a commit can have
 	var lowest uint64
 	if c.asked.Search {
-		found := chain.LookUp(records, c.asked.IDs, c.asked.Expiry)
-		if c.absence = found.Absence; forRelay {
-			c.reply.Encoded, lowest = found.Evidence(records)
+		if c.lookup = chain.LookUp(records, c.asked.IDs, c.asked.Expiry); forRelay {
+			c.reply.Encoded, lowest = c.lookup.Evidence(records)
 		}
 	} else if f.Census == nil {
 		f.Notice, f.Census = chain.Recount(records, c.asked.Expiry)

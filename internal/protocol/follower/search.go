@@ -43,8 +43,9 @@ func (h *Follower) searched(q *inquiry, f *chain.Findings, denials []wire.Denial
 	if h.ticks-q.askedAt > lateTicks { // it may have been held back until it was no longer true
 		q.tip = h.tip.Height()
 	}
-	if a := h.absence(q.search, denials, q.tip); a != nil {
-		f.Absence, f.Current = *a, true
+	denials = h.valid(q.search, denials, q.tip)
+	if a := h.absence(q.search, denials); a != nil {
+		f.Absence, f.Current, f.Expired = *a, true, h.expired(q.search, denials)
 	}
 	f.Included = slices.DeleteFunc(f.Included, func(found chain.Found) bool {
 		return !h.inLineage(found.Head) || !slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return slices.Contains(q.search.IDs, b.ID()) })

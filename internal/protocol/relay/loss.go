@@ -13,6 +13,7 @@ const traceTicks = 20
 
 // tracing ends the stories that no census can, since it leaves out every batch up to one that the chain has given up.
 // Such a batch may be at a builder all the same, and if it isn't, its notice has its items' tags.
+// By those, builders can also say that an item is in none.
 type tracing struct {
 	untraced  []item.ID // what is left of this pass
 	traced    []item.ID // those that wait for their search to begin
@@ -32,7 +33,8 @@ func (r *Relay) trace() []item.ID {
 		return r.traced
 	}
 	open := func(s *story) bool {
-		return s != nil && !s.Final && s.decidedBy == nil && s.State == core.StateUndecided && s.Expiry <= tip.Head.Lost.Until
+		return s != nil && !s.Final && s.decidedBy == nil && s.Expiry <= tip.Head.Lost.Until &&
+			(s.State == core.StateUndecided || tip.Head.Closed(s.Expiry))
 	}
 	if len(r.untraced) == 0 {
 		if r.traceRest--; r.traceRest > 0 {

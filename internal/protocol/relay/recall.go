@@ -116,6 +116,10 @@ func (r *Relay) recalled(f *chain.Findings) {
 	}
 	for _, id := range f.Absent {
 		s, known := r.stories.byID[id]
+		if known && f.Expired != nil && f.Expired(id, s.Expiry) {
+			r.stories.end(id, 0)
+			continue
+		}
 		if known && s.State == core.StateIncluded && !s.Final && s.decidedBy == nil && s.Height > r.lostHeight() {
 			if !r.replaced(s, f.Through) {
 				continue

@@ -101,7 +101,7 @@ func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (t
 		return tag, false
 	}
 	message := []byte{'D'}
-	for _, field := range [...]uint64{uint64(d.Builder), d.Through, d.Absent, uint64(search.Asker), search.Nonce, uint64(search.Expiry)} {
+	for _, field := range [...]uint64{uint64(d.Builder), d.Through, d.Absent, d.Never, uint64(d.After), uint64(d.Until), uint64(search.Asker), search.Nonce, uint64(search.Expiry)} {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
 	for _, id := range search.IDs {
