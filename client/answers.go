@@ -59,6 +59,8 @@ type ItemPage struct {
 	Items []Story `json:"items"`
 	// Next is the cursor of the following page, or empty on the last.
 	Next string `json:"next,omitempty"`
+	// Incomplete says that the builder lacks some batches that it should keep, so the list may leave items out.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // BatchContents is a batch, and a page of its items in order. It is the builder's word: only the file can be verified.

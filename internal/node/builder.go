@@ -298,8 +298,25 @@ func (b *builderRole) chainFile(height uint64) ([]byte, error) {
 		return file, err
 	case stored || before.Awaits(height) || b.chain.app.History().Awaits(height) || !b.chain.caughtUp(before.Applied):
 		return nil, errChainBehind
+	case b.chain.app.History().Wanted <= height && height <= before.Applied:
+		return nil, errGone(height)
 	}
 	return nil, api.ErrNotFound
+}
+
+func errGone(height uint64) error {
+	return core.Refuse(core.CodeNotReady, "batch %d is final, and this builder is set to keep it, but no node has been able to supply it; it may be lost for good, so try another builder, or the relay that accepted your item", height)
+}
+
+// Whole implements api.Builder.
+func (b *builderRole) Whole() error {
+	if b.chain == nil {
+		return nil
+	}
+	if hole := b.chain.app.History().Hole(); hole != 0 {
+		return errGone(hole)
+	}
+	return nil
 }
 
 // ownFile reads a batch that no other builder has. One that is damaged is gone,

@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -21,7 +20,6 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -91,7 +89,8 @@ func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testi
 	w := newChainOfTwo(t)
 	relay, stopRelay := w.start(0, vfs.Default)
 	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
-	w.awaitFinal(builder, w.submit(relay))
+	included := w.submit(relay)
+	w.awaitFinal(builder, included)
 	heard := w.awaitHeight(relay, w.awaitHeight(builder, 3))
 	stopBuilder()
 	stopRelay()
@@ -109,13 +108,22 @@ func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testi
 			t.Errorf("asked for the lost batch %d, it gave a second one or no answer: %v", height, err)
 		}
 	}
-	w.eventually("an answer about a lost batch", func(ctx context.Context) error {
-		_, err := builder.BatchFile(ctx, 1)
-		if problem := client.AsProblem(err); problem != nil && problem.Code == string(core.CodeNotReady) {
-			return err
+	w.eventually("word that a batch is lost", func(ctx context.Context) error {
+		_, ofBatch := builder.BatchFile(ctx, 1)
+		_, ofItem := builder.Story(ctx, included)
+		for _, err := range []error{ofBatch, ofItem} {
+			if wantNotReady(t, "a batch that was final, or its item", err); !strings.Contains(fmt.Sprint(err), "lost for good") && !t.Failed() {
+				return err
+			}
 		}
-		knownbug.Expect(t, 26, client.AsProblem(err) != nil && client.AsProblem(err).Status == http.StatusNotFound, "of a batch that was final it says %v", err)
 		return nil
+	})
+	w.eventually("an account's list", func(ctx context.Context) error {
+		page, err := builder.Included(ctx, client.From(item.Hash{1}), "", 0)
+		if err == nil && !page.Incomplete {
+			t.Errorf("it gives %+v for the whole list", page)
+		}
+		return err
 	})
 }
 

@@ -108,7 +108,6 @@ func (c piecesConn) Write(b []byte) (int, error) {
 }
 
 func TestABatchIsNotFinalUntilRelaysCanRebuildIt(t *testing.T) {
-	t.Parallel()
 	w := newLoneChain(t)
 	relay, _ := w.start(0, vfs.NewMem())
 	w.start(1, vfs.NewMem())

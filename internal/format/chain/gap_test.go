@@ -121,7 +121,7 @@ func TestTagsStandInForALostBatch(t *testing.T) {
 	})
 }
 
-func TestAfterALossAVerdictEndsEachStory(t *testing.T) {
+func TestAfterALossAVerdictTellsOnlyOfLaterBatches(t *testing.T) {
 	var whole, holed chain.Ledger
 	included, never, lost := network.Body(1), network.Body(2), network.Body(3)
 	first := fixture.Must(draft(&whole, fixture.Now, network.Segment(fixture.Tick, 0, 3)))
@@ -134,8 +134,9 @@ func TestAfterALossAVerdictEndsEachStory(t *testing.T) {
 	if height, known := verdict.Fate(included.ID(), included.Expiry()); !known || height != 2 {
 		t.Errorf("of the item of batch 2 it says %d, %v", height, known)
 	}
-	_, known := verdict.Fate(never.ID(), never.Expiry())
-	knownbug.Expect(t, 26, !known, "it can't say that an item was never included, since a lost batch may have had it")
+	if _, known := verdict.Fate(never.ID(), never.Expiry()); known {
+		t.Error("a census denies an item that a lost batch may have had; only a search by the tags can")
+	}
 }
 
 func TestABarLastsOnlyUntilTheTagsComeAndDropsNoSegment(t *testing.T) {

@@ -77,7 +77,7 @@ type Findings struct {
 	Included []Found // with evidence
 	Absence          // by their word
 	Current  bool    // enough of them had caught up, so Through was the chain's height, or is above that
-	// Expired, unless it is nil, reports whether enough of them say of an absent item that no batch has it or ever will, though some are lost.
+	// Expired, unless it is nil, reports whether enough of them say of an item that no batch has it or ever will, though some are lost.
 	Expired func(id item.ID, expiry item.Time) bool
 }
 
@@ -97,7 +97,7 @@ type Found struct {
 type Lookup struct {
 	// Absence is nil unless the builder has caught up. It leaves out the items that it can't tell of.
 	Absence *Absence
-	// Untagged are those of the absent that are in no lost batch either, if they expire after a time.
+	// Untagged are in no batch, lost ones included, if they expire after a time. It is nil if no loss bears on them.
 	Untagged []item.ID
 	After    item.Time
 
@@ -126,14 +126,16 @@ func LookUp(r Records, ids []item.ID, earliest item.Time) (l Lookup) {
 			byHeight[height] = append(byHeight[height], id)
 		}
 	}
+	if current && absent != nil {
+		l.Untagged, l.After = untagged(r, first, last, absent, earliest)
+	}
 	if absent != nil && !reachesBack(r, first, last, since) {
-		absent = nil
+		if absent = nil; l.After < earliest {
+			absent = l.Untagged
+		}
 	}
 	if current {
 		l.Absence = &Absence{absent, last}
-	}
-	if current && absent != nil {
-		l.Untagged, l.After = untagged(r, first, last, absent, earliest)
 	}
 	l.ids, l.heights, l.byHeight = ids, heights, byHeight
 	return l
@@ -166,11 +168,12 @@ func reachesBack(r Records, first, last uint64, since item.Time) bool {
 // matter and can be had. It returns the items that have no tag there, and the latest expiry that a batch further down may have.
 func untagged(r Records, first, last uint64, ids []item.ID, earliest item.Time) (_ []item.ID, after item.Time) {
 	newest := r.Notice(last)
-	if newest == nil || newest.Head.Lost.Height == 0 || earliest > newest.Head.Lost.Until {
+	givenUp := newest != nil && newest.Head.Lost.Height != 0 && earliest <= newest.Head.Lost.Until
+	if first == 1 && !givenUp {
 		return nil, 0
 	}
 	n := r.Notice(first)
-	if n == nil {
+	if n == nil || !givenUp && n.Head.expiriesBelow() < earliest {
 		return nil, 0
 	}
 	ids = slices.Clone(ids)

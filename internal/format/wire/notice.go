@@ -41,7 +41,7 @@ type Denial struct {
 	Builder genesis.Node
 	Through uint64 // its newest height
 	Absent  uint64 // a bit for each of the search's IDs, from the least
-	// Never is those of them that are in no lost batch either, and can be in no later one, if they expire after one time and by another.
+	// Never is likewise those that are in no batch, lost ones included, and can be in no later one, if they expire after one time and by another.
 	Never        uint64
 	After, Until item.Time
 	Tag          [8]byte

@@ -53,7 +53,7 @@ func (h *Follower) deny(c *consultation) bool {
 	if d.Tag = tag; ok {
 		c.reply.Denials = []wire.Denial{d}
 	}
-	return h.genesis.IsRelay(c.from.node) && h.oneIsHonest() > 1 && (d.Absent != 0 || len(c.asked.IDs) == 0)
+	return h.genesis.IsRelay(c.from.node) && h.oneIsHonest() > 1 && (d.Absent|d.Never != 0 || len(c.asked.IDs) == 0)
 }
 
 func bitsOf(some []item.ID, asked *wire.Inquiry) (bits uint64) {

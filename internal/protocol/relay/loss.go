@@ -29,12 +29,16 @@ func (r *Relay) lostLately() bool {
 // trace is for each tick. It goes by the tags, and returns the next few items that builders should search for.
 func (r *Relay) trace() []item.ID {
 	tip := r.mesh.Follower().Tip()
-	if tip == nil || tip.Head.Lost.Height == 0 || len(r.traced) > 0 {
+	if tip == nil || len(r.traced) > 0 {
 		return r.traced
 	}
 	open := func(s *story) bool {
-		return s != nil && !s.Final && s.decidedBy == nil && s.Expiry <= tip.Head.Lost.Until &&
-			(s.State == core.StateUndecided || tip.Head.Closed(s.Expiry))
+		if s == nil || s.Final || s.decidedBy != nil {
+			return false
+		}
+		// Its census may be overdue since the batch that had it is gone, though that included nothing as late.
+		overdue := s.Expiry.Add(r.cfg.Genesis.Tick().Of(traceTicks)) <= tip.Head.Cleared() && (!s.inherited || s.State == core.StateLost)
+		return overdue || s.State == core.StateUndecided && s.Expiry <= tip.Head.Lost.Until
 	}
 	if len(r.untraced) == 0 {
 		if r.traceRest--; r.traceRest > 0 {
@@ -59,4 +63,13 @@ func (r *Relay) trace() []item.ID {
 		r.traced = append(r.traced, s.ID)
 	}
 	return r.traced
+}
+
+// endUntagged ends the stories of the items that builders have denied for good.
+func (r *Relay) endUntagged(f *chain.Findings) {
+	for _, id := range r.searched {
+		if s := r.stories.byID[id]; s != nil && f.Expired != nil && f.Expired(id, s.Expiry) {
+			r.stories.end(id, 0)
+		}
+	}
 }

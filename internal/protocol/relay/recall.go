@@ -114,12 +114,9 @@ func (r *Relay) recalled(f *chain.Findings) {
 	if f.Current {
 		r.notePeak(f.Through)
 	}
+	r.endUntagged(f)
 	for _, id := range f.Absent {
 		s, known := r.stories.byID[id]
-		if known && f.Expired != nil && f.Expired(id, s.Expiry) {
-			r.stories.end(id, 0)
-			continue
-		}
 		if known && s.State == core.StateIncluded && !s.Final && s.decidedBy == nil && s.Height > r.lostHeight() {
 			if !r.replaced(s, f.Through) {
 				continue

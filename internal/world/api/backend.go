@@ -50,6 +50,8 @@ type Builder interface {
 	Witnessed() uint64
 	// Heights lists the retained batches from a height on, ascending and with none left out.
 	Heights(from uint64) ([]uint64, error)
+	// Whole fails if the builder lacks a batch that it is set to keep, which may have had any item.
+	Whole() error
 	BatchFile(height uint64) ([]byte, error)
 	// OpenBatch is BatchFile for a client that may be slow.
 	OpenBatch(height uint64) (File, error)

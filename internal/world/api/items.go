@@ -64,7 +64,7 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 	case miss == nil: // that it is pending says that no batch has it
 		return pending, cmp.Or(behind, s.vouch(math.MaxUint64))
 	}
-	return fullStory{}, cmp.Or(incomplete, miss)
+	return fullStory{}, cmp.Or(incomplete, s.Builder.Whole(), miss)
 }
 
 // findIncluded also says why the hits may not be all: a batch that had not come when the search began, or was found damaged during it.
@@ -122,8 +122,9 @@ func filterOf(r *http.Request) (*index.Query, error) {
 
 // itemPage is a client.ItemPage.
 type itemPage struct {
-	Items []fullStory `json:"items"`
-	Next  string      `json:"next,omitempty"`
+	Items      []fullStory `json:"items"`
+	Next       string      `json:"next,omitempty"`
+	Incomplete bool        `json:"incomplete,omitempty"`
 }
 
 func (s *Server) getItems(w http.ResponseWriter, r *http.Request) error {
@@ -148,7 +149,7 @@ func (s *Server) getItems(w http.ResponseWriter, r *http.Request) error {
 		if err := cmp.Or(incomplete, err); err != nil {
 			return nil, err
 		}
-		page := itemPage{Items: make([]fullStory, len(hits))}
+		page := itemPage{Items: make([]fullStory, len(hits)), Incomplete: s.Builder.Whole() != nil}
 		for i, hit := range hits {
 			page.Items[i] = s.includedStory(hit)
 		}

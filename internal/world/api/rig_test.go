@@ -130,6 +130,8 @@ func (f *fake) Seal(_ context.Context, choice core.Choice) (*batch.Batch, error)
 
 func (f *fake) Witnessed() uint64 { return math.MaxUint64 }
 
+func (f *fake) Whole() error { return nil }
+
 func (f *fake) Heights(from uint64) ([]uint64, error) {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.files)), func(height uint64) bool { return height < from }), nil
 }

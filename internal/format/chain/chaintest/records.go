@@ -12,6 +12,8 @@ import (
 type Records struct {
 	Batches []Record // oldest first
 	Stale   bool     // the builder has not caught up
+	// Tags are the notices that it has of batches that are gone.
+	Tags []*chain.Notice
 }
 
 // A Record is one finalized batch.
@@ -44,7 +46,12 @@ func (r *Records) at(height uint64) Record {
 }
 
 // Notice implements chain.Records.
-func (r *Records) Notice(height uint64) *chain.Notice { return r.at(height).Notice }
+func (r *Records) Notice(height uint64) *chain.Notice {
+	if i := slices.IndexFunc(r.Tags, func(n *chain.Notice) bool { return n.Height() == height }); i >= 0 {
+		return r.Tags[i]
+	}
+	return r.at(height).Notice
+}
 
 // Batch implements chain.Records.
 func (r *Records) Batch(height uint64) *batch.Batch { return r.at(height).Batch }

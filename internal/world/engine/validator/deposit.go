@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/deposit"
 )
@@ -138,18 +139,19 @@ func (v *Validator) named(height uint64, part *chain.Notice) opener {
 	return func(encoded []byte) (*chain.Notice, error) { return chain.OpenNotice(encoded, verifier) }
 }
 
-// dealtBelow returns the highest batch under a height that relays may rebuild, or 0. It seeks the notices that lead down to that.
+// dealtBelow returns the highest batch under a height that relays may rebuild, or 0. It seeks the notices that
+// lead down to that, and any others whose tags a relay's story may be waiting for.
 func (v *Validator) dealtBelow(ctx context.Context, height uint64) uint64 {
 	if v.Deposits == nil {
 		return 0
 	}
 	dealt := v.Deposits.Below(ctx, height)
-	for ; 0 < dealt && dealt < height; height-- {
+	for ; dealt < height && ctx.Err() == nil; height-- {
 		if v.Notices.Has(height) {
 			continue
 		}
-		open := v.named(height, nil)
-		if open == nil {
+		above, open := v.ownNotice(height+1), v.named(height, nil)
+		if above == nil || open == nil || dealt == 0 && v.Tip().Head.Bygone(above.Head, core.StoryRetention) {
 			break
 		}
 		_, _ = v.seekRest(ctx, height, nil, open) // any part has the head

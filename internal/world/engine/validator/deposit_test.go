@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -20,6 +21,7 @@ type group struct {
 
 	mu            sync.Mutex
 	dealt, missed []uint64
+	refused       uint64
 }
 
 func (r *ruin) group(had ...*chain.Draft) *group {
@@ -34,6 +36,9 @@ func (r *ruin) group(had ...*chain.Draft) *group {
 func (g *group) Deal(_ context.Context, height uint64, _, _ []byte) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if height == g.refused {
+		return errors.New("too few relays have it")
+	}
 	g.dealt = append(g.dealt, height)
 	return nil
 }
@@ -85,16 +90,41 @@ func (r *ruin) run(t *testing.T) (stop func()) {
 	}
 }
 
+// Pieces at a height that is not witnessed may be those of a batch that was replaced.
 func TestABuilderDealsWhatItStoppedTooSoonToDeal(t *testing.T) {
+	for witnessed, want := range map[uint64][]uint64{tipHeight: {tipHeight}, tipHeight - 2: {tipHeight - 1, tipHeight}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuin()
+			g := r.group(r.chain[1:tipHeight]...)
+			r.store(t, r.chain[1:]...)
+			r.v.Witnessed = func() uint64 { return witnessed }
+			r.restart()
+			stop := r.run(t)
+			time.Sleep(time.Minute)
+			if stop(); !slices.Equal(g.dealt, want) || r.v.Dealt() != tipHeight {
+				t.Errorf("its relays lack only batch %d, %d is witnessed, and it deals %v", tipHeight, witnessed, g.dealt)
+			}
+		})
+	}
+}
+
+func TestNoBatchCountsAsDealtWhileAnEarlierOneWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRuin()
-		g := r.group(r.chain[1:tipHeight]...)
+		g := r.group()
+		g.refused = 3
 		r.store(t, r.chain[1:]...)
 		r.restart()
 		stop := r.run(t)
-		time.Sleep(time.Minute)
-		if stop(); !slices.Equal(g.dealt, []uint64{tipHeight}) {
-			t.Errorf("its relays lack only batch %d, and it deals %v", tipHeight, g.dealt)
+		defer stop()
+		if time.Sleep(time.Minute); r.v.Dealt() != 2 {
+			t.Errorf("its relays refuse batch 3, and it has dealt up to %d", r.v.Dealt())
+		}
+		g.mu.Lock()
+		g.refused = 0
+		g.mu.Unlock()
+		if time.Sleep(2 * time.Second); r.v.Dealt() != tipHeight {
+			t.Errorf("they have been back for 2 s, and it has dealt up to %d", r.v.Dealt())
 		}
 	})
 }

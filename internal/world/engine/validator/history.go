@@ -11,6 +11,8 @@ type History struct {
 	Applied, Tip uint64
 	// Filling is the height from which older batches are still being fetched downwards, or 0.
 	Filling uint64
+	// Wanted is the lowest height that the builder is set to retain.
+	Wanted uint64
 }
 
 // skipped is a batch that the keeper has gone on without. It is still awaited until a later block says whether the chain has.
@@ -21,10 +23,23 @@ func (h History) Awaits(height uint64) bool {
 	return h.Applied < height && height <= h.Tip || 0 < height && height <= h.Filling
 }
 
+// Hole returns the highest batch that the builder is set to retain, has passed, and lacks; or 0.
+func (h History) Hole() uint64 {
+	hole := h.Applied
+	if len(h.Heights) > 0 {
+		hole = h.Heights[0] - 1
+	}
+	if hole < h.Wanted {
+		return 0
+	}
+	return hole
+}
+
 // History may be called from any goroutine.
 func (v *Validator) History() History {
 	v.mu.Lock()
 	h := History{Applied: v.applied, Tip: v.tip.Height(), Filling: max(v.filling, min(v.going.Load(), v.applied))}
+	h.Wanted = v.oldestWanted(h.Tip)
 	if v.applied <= v.skipped.atTip {
 		h.Filling = max(h.Filling, v.skipped.height)
 	}

@@ -1,0 +1,43 @@
+package witness_test
+
+import (
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+)
+
+// undealt returns a court in which every relay has saved batch 1, and no builder has dealt it.
+func undealt(relays, builders int) *court {
+	c := newCourt(relays, builders)
+	for _, b := range c.builders {
+		c.nodes[b].NoteDealt(0)
+	}
+	c.give(notice(1), c.all()...)
+	return c
+}
+
+func TestABatchIsWitnessedOnlyOnceAnHonestBuilderHasDealtIt(t *testing.T) {
+	c := undealt(8, 4)
+	liar, honest := c.builders[0], c.builders[1:]
+	c.nodes[liar].NoteDealt(1)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 0, honest...)
+	c.wantWitnessed(t, 0, c.relays...)
+
+	c.nodes[liar].tamper = func(_ genesis.Node, b *wire.Beat) { b.Witnessed = wire.Mark{} }
+	c.nodes[honest[0]].NoteDealt(1)
+	c.nodes[honest[1]].NoteDealt(1)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 1, c.all()...) // the third, whose relays take no piece, goes by the two
+}
+
+func TestBuildersWithNoRelaysOfTheirOwnGoByThoseThatAreLeft(t *testing.T) {
+	c := undealt(2, 4)
+	c.nodes[c.builders[0]].tamper = func(_ genesis.Node, b *wire.Beat) { b.Witnessed = wire.Mark{} }
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 0, c.all()...)
+	c.nodes[c.builders[1]].NoteDealt(1)
+	c.tick(2 * roundTicks)
+	c.wantWitnessed(t, 1, c.all()...)
+}
