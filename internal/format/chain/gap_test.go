@@ -186,5 +186,5 @@ func TestTheTagsOfARatedBlockFitInARelaysBoundOnBytes(t *testing.T) {
 	if taken > 9e6 {
 		t.Errorf("at %.1f bytes an item it takes %.0f a second, which is more than the cost that was recorded", perItem, taken)
 	}
-	knownbug.Expect(t, 18, taken > bound, "the worst relay of one mesh takes %.0f bytes a second, over the bound of %.0f", taken, bound)
+	knownbug.Expect(t, 110, taken > bound, "the worst relay of one mesh takes %.0f bytes a second, over the bound of %.0f", taken, bound)
 }

@@ -196,6 +196,7 @@ func (c *consensus) finalize(draft *chain.Draft, sealed time.Duration) {
 	c.recorder.Batch(entry)
 
 	c.tell(head.Height)
+	c.deal(f.Notice, draft.Batch)
 	c.after(max(0, sealed+chain.Interval(c.genesis, f.Notice, draft.Batch)-c.now), c.askForProposal)
 }
 

@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+)
+
+// deal counts the pieces of a batch, from each builder that has it to the relays of its group that are in reach.
+// They take no time on a line, and nothing waits for them.
+func (c *consensus) deal(n *chain.Notice, b *batch.Batch) {
+	var file int
+	b.Locate(func(e batch.Entry, offset int) { file = offset + len(e.Body) })
+	bytes := file + b.Proof.Size() + len(n.Bytes())
+	groups := make(map[genesis.Node][]*host)
+	for relay := range c.genesis.Relays {
+		if holder := c.roster.Latest(relay); !holder.Vacant() {
+			dealer := overlay.Dealer(c.genesis, relay)
+			groups[dealer] = append(groups[dealer], c.hosts[relay])
+		}
+	}
+	for i := range c.told {
+		builder := c.hosts[c.builder(i)]
+		if _, reached := c.quorum(builder.node); !reached {
+			continue
+		}
+		group := groups[builder.node]
+		for _, relay := range group {
+			if piece := bytes / ((len(group) + 1) / 2); !c.plan.Cut(builder.node, relay.node, c.now) {
+				c.post(builder.actor, 0, func() { builder.countOut(relay, piece) })
+				c.post(relay.actor, 0, func() { relay.countIn(builder, piece) })
+			}
+		}
+	}
+}
