@@ -59,6 +59,17 @@ def little(name, seconds, steps, shape=LITTLE, lifetime=(4, 15)):
     return Scenario(name, "2s", lifetime, [Load(seconds, 50)], steps, shape, cores=3)
 
 
+BUILDERS_DISKS = [
+    Step(15, 2, "pause", LITTLE_BUILDERS),
+    Step(20, 2, "kill", [0]),
+    # A quorum forgets, and could decide those heights again while the fourth is away.
+    Step(26, 1, "rollback", [L0, L1, L2]),
+    Step(26, 6, "kill", [L3]),
+    Step(44, 1, "wipe", [L1, L2, L3]),
+    # Only the relays know of the chain, from their disks.
+    Step(58, 2, "wipe", LITTLE_BUILDERS),
+]
+
 SCENARIOS = [
     Scenario("chain", "2s", (4, 25), [Load(140, 150)], [
         Step(16, 3, "kill", [0, 5, 9, B0]),
@@ -121,17 +132,8 @@ SCENARIOS = [
         Step(109, 3, "kill", [4, S0]),
         Step(116, 3, "pause", [7]),
     ], SHARDS),
-    little("builders-disks", 78, [
-        Step(15, 2, "pause", LITTLE_BUILDERS),
-        Step(20, 2, "kill", [0]),
-        # A quorum forgets, and could decide those heights again while the fourth is away.
-        Step(26, 1, "rollback", [L0, L1, L2]),
-        Step(26, 6, "kill", [L3]),
-        Step(44, 1, "wipe", [L1, L2, L3]),
-        # Every copy of every batch is lost, and only the relays know of the chain, from their disks.
-        Step(58, 2, "wipe", LITTLE_BUILDERS),
-        Step(58, 2, "shred", list(range(LITTLE.relays))),
-    ], lifetime=(4, 12)),
+    little("builders-rebuilt", 78, BUILDERS_DISKS, lifetime=(4, 12)),
+    little("builders-disks", 78, [*BUILDERS_DISKS, Step(58, 2, "shred", list(range(LITTLE.relays)))], lifetime=(4, 12)),
     little("power", 70, [
         Step(15, 2, "kill", [1, L1]),
         # What they accept behind the cut is on their disks, and nowhere else.
