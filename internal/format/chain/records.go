@@ -167,6 +167,9 @@ func reachesBack(r Records, first, last uint64, since item.Time) bool {
 // untagged stands in for the censuses that a loss has spoilt. It goes down the notices below a run of batches, as far as they
 // matter and can be had. It returns the items that have no tag there, and the latest expiry that a batch further down may have.
 func untagged(r Records, first, last uint64, ids []item.ID, earliest item.Time) (_ []item.ID, after item.Time) {
+	if first > last {
+		return nil, 0
+	}
 	newest := r.Notice(last)
 	givenUp := newest != nil && newest.Head.Lost.Height != 0 && earliest <= newest.Head.Lost.Until
 	if first == 1 && !givenUp {

@@ -252,7 +252,7 @@ func (v *Validator) storedNotice(height uint64) (*chain.Notice, error) {
 // ownNotice returns the notice of a height if this builder has it, or nil.
 func (v *Validator) ownNotice(height uint64) *chain.Notice {
 	tip := v.Tip()
-	if tip.Height() == height && tip.Settlement.Whole() {
+	if tip != nil && tip.Height() == height && tip.Settlement.Whole() {
 		return tip
 	}
 	n, err := v.storedNotice(height)
