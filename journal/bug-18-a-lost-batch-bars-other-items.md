@@ -35,10 +35,6 @@ A rated block grows by 1.6 MB, which the builders must gossip. A relay syncs one
 
 Deferred segments stay in every pool for up to 130 s. A relay that is a few blocks behind takes a round trip for each.
 
-**What is left.** If a batch is lost, and some shard's part of its notice is gone from every builder and relay, or stays out of reach until the items expire, the barred items are never included.
-No fix is possible there: two histories that differ only in whether the batch had an item leave the nodes in reach with the same knowledge, but for hashes, and to include it in one is to include it twice in the other.
-`TestAnItemIsIncludedThoughEveryCopyOfABatchAndOfItsTagsIsGone` is expected to fail.
-
 **Attacked.** Someone who did not write it broke it in three ways. Each is mended, and each test fails without that.
 
 | attack | what came of it | the mend, and its test |
@@ -54,11 +50,24 @@ Before them, `builders-forget-a-decision` never included 4 of 1,139, left 3 incl
 
 Deferred segments, bars that change between proposers, and pulls in order came later, and were attacked only by reading. Nothing broke.
 
-**Bytes,** in simulated heats of 32 s, with all of this round's changes up to then. The earlier figures are of older commits and longer runs.
+The bytes take a relay over a bound, which is [bug 110](bug-110-tags-and-pieces-cost-bytes.md).
 
-| | worst relay, MB/s in | earlier | bound |
-| --- | --- | --- | --- |
-| `quarter`: the full rate, 1,000 relays in one mesh | 8.67 | 8.42 | 8.9 |
-| two shards of `sharded`, with 5 builders | 1.58 | 1.63, for all 16 | 1.9 |
+## What is left, and why it can't be mended
 
-**`rated` itself was not run, and probably misses the bound now:** it took 8.68 in the simulator and 8.82 on machines, and 0.25 more is 8.93 and 9.07. The bound stays. `TestTheTagsOfARatedBlockFitInARelaysBoundOnBytes` is the expected failure: it measures a notice's bytes for each item, and adds them to the 8.82, which makes 8.98. It fails outright over 9.0. In `quarter` the worst builder took 43.8 MB/s of its 45, where it took 33.3; tags are too small to explain that.
+A batch is lost, and some shard's part of its notice is at no builder, no relay and in no pieces that are in reach, until the items that it bars expire. Relays carry those to the end, and say `undecided`, never `expired`.
+`TestAnItemIsIncludedThoughEveryCopyOfABatchAndOfItsTagsIsGone` is expected to fail. A batch is now [witnessed only once it is dealt](bug-26-a-final-batch-is-gone.md), with its whole notice.
+So for a final batch this takes every builder's disk, over half of the relays' disks in each group that had the pieces, and the disk of each relay of that shard that had the notice. For one that is not yet final, the last may be none.
+
+1. Take an item x at a relay that never fails, and two histories. In one, x's sender also gave it to another relay, the lost batch included it, and a client was shown that. In the other the batch has another item in its place.
+2. Once every copy is gone, the nodes in reach have the same bytes in both, but for hashes that they can't open. So they do the same in both.
+3. If they include x, it is included twice in the first. If they don't, it expires in the second. They can't wait, since its sender has signed its expiry.
+
+More copies change which disks must go, and not that. The other ways out:
+
+| | why not |
+| --- | --- |
+| A batch bars nothing unless it was witnessed. | The nodes that are left can't tell a batch that was never witnessed from one whose witnesses have lost their disks or are away. In the second case that includes items twice. |
+| Whoever has a head has all the tags, so that they go together. | Then the head goes too, and the batch is replaced without anybody's knowing. That is the first history, with x included twice. |
+| Builders vote only once relays have the tags. | That takes in the batches that are not yet final, but steps 1 to 3 still hold of those relays' disks. And the chain would stand still whenever `final` now waits, so that items would expire with no disk lost. |
+
+**Left to try.** Nothing that we know of.

@@ -16,10 +16,10 @@ When a quorum lack a batch or a notice, each builder withdraws it from its own g
 
 **Tests.** `TestAFinalBatchOutlivesTheBuildersDisksWithinTheHorizon`, in `node`, was an expected failure. It now also restarts one relay and wipes the other. Package `deposit` has those of hostile relays and dealers.
 
-On real processes, `conformance/outside/run all-builders-wiped` broke no promise, where it broke 28 and 35. Nor did `all-builders-rolled-back` or `builders-old-and-empty`, and `builders-forget-a-decision` and `stale-relay-first` broke only what other bugs do: one run each, on busy cores. Conformance's `builders-disks` now destroys the pieces too, so that it still sees a loss.
+On real processes, `conformance/outside/run all-builders-wiped` broke no promise, where it broke 28 and 35. Nor did `all-builders-rolled-back` or `builders-old-and-empty`, and `builders-forget-a-decision` and `stale-relay-first` broke only what other bugs do: one run each, on busy cores. Conformance's `builders-rebuilt` plays this, and `builders-disks` destroys the pieces too, so that it still sees a loss.
 
 **Cost.** By arithmetic, at the rating a relay takes 130 KB/s more, and syncs one more file a block. That is over the bound in one mesh, which the tags had passed already, and about 1.76 of 1.9 MB/s in shards.
-A builder sends 13 MB/s more on 100 more connections, and takes 0.25 s of a core and 130 MB to cut a block (`BenchmarkCutARatedBatch`). None of this was run at full size, and the simulator has no pieces, so its figures leave them out.
+A builder sends 13 MB/s more on 100 more connections, and takes 0.25 s of a core and 130 MB to cut a block (`BenchmarkCutARatedBatch`). None of this was run at full size. The simulator counts the pieces' bytes, though not their time; its published figures are from before that. See [bug 110](bug-110-tags-and-pieces-cost-bytes.md).
 
 **Attacked.** Someone who did not write it broke it in five ways. Each is mended, and each test fails without that.
 
@@ -35,22 +35,45 @@ Dealing again at most doubles the pieces' bytes and the cutting, and only after 
 The first mend has a price: true pieces below a notice that is gone everywhere came back before, on a guess, and now do not.
 With the mends, `all-builders-wiped`, `all-builders-rolled-back` and `builders-old-and-empty` broke no promise, in one run each.
 
+## What clients are told
+
+| how it showed | the fix | its test, which fails without it |
+| --- | --- | --- |
+| A batch was final, and on no relay's disk. | A builder's count of witnesses goes no higher than it has dealt, in order. One that can't deal goes by over a third of the others, of whom an honest one has. | `TestABatchIsNotFinalUntilRelaysCanRebuildIt`, `TestABatchIsWitnessedOnlyOnceAnHonestBuilderHasDealtIt` |
+| Builders said 404 of a batch that was gone, and of its items. | While it lacks a batch that it is set to keep, a builder says 503 of that and of any item that it can't find, and calls an account's list `incomplete`. | `TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain` |
+| An item that no batch had stayed `undecided`, since no census can speak for a lost batch. | Builders fetch the lost batches' notices, and look for its tag. On the word of over a third of them it has `expired`. | `TestAfterALossAnItemThatNoBatchHadEndsAsExpired` |
+| So did one that expired after all that was included, if the batch with its census was lost. No head names that loss. | The same search, once a census is 20 ticks overdue. | `TestAStoryEndsThoughTheBatchWithItsCensusIsGone` |
+
+`builders-disks` had left a story open in one run of three. That run's record was not kept, and three more runs did not show it. But its item was `undecided` with an expiry after the loss's, which is just what the last row leaves.
+Conformance no longer excuses any open story after a loss.
+
+**Cost.** `final` waits for a deal, which runs beside the pledges. It stops while no more than a third of the builders reach half of their groups. With 6 relays and 4 builders, two dead relays and a dead builder can do that; it takes far more where groups are large.
+It falls behind, by up to 130 s, if a group's lines can't take the pieces (2 MB/s a relay), or a round trip to them is longer than a block. A start deals all that is not witnessed again.
+After a loss a builder can't say 404 of an item until the lost batches are older than it keeps. A denial has three more numbers.
+
+| not done | why |
+| --- | --- |
+| A builder whose group is down deals to another's. | Every relay would need disk and memory for every builder, and a withdrawal would have to ask them all. |
+| A relay pledges only for what it has a piece of. | A dead builder would take its whole group out of the jury. |
+
 ## What is left
 
-A batch is gone if **every builder that has it loses its disk, and** one of these holds:
+A final batch is gone if **every builder that has it loses its disk, and** one of these holds:
 
-- no honest builder that dealt it has both its key and the disks of half of its group that took their pieces;
-- it is older than the 64 MB, which at the rating is eight minutes;
-- no builder had dealt it yet. They begin as it is decided, some ticks before it can be witnessed, but nothing waits for them: `TestABatchIsNotFinalUntilRelaysCanRebuildIt`;
-- no group has a later batch, and no builder or relay has its notice, so that nothing leads from the tip to these pieces: `TestBatchesComeBackFromBelowSomeThatWereNeverDealt`;
-- its pieces would be over 8 MB, as a rated batch's are with under 16 relays to a builder. Builders log that.
+- no honest builder that dealt it has both its key and the disks of half of its group that took their pieces, not counting hostile relays;
+- it is older than the 64 MB, which at the rating is eight minutes; or it was over 130 s old before relays could be reached;
+- its pieces would be over 8 MB, as a rated batch's are with under 16 relays to a builder. Builders log that: `TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt`;
+- no more than two thirds of the builders have a relay in their groups, and a hostile one said that it had dealt it (`TestNoLiarMakesABatchFinalThoughFewBuildersHaveRelays`); or none has;
+- a later batch was never dealt, and its notice is at no builder or relay though the one after it is. Then nothing tells these pieces from those of a replaced batch: `TestBatchesComeBackFromBelowSomeThatWereNeverDealt`.
+  Since `final` waits, that later batch was not final, so the disks must go just as relays return from an absence.
 
 | who asks, of a batch that is gone | what it is told |
 | --- | --- |
-| a relay that kept its disk, about an item in it | `included`, finally, with the height. That is true. It stays `undecided` if the relay was away for over 130 s before it heard. |
-| the same, about an item that expired unincluded by the lost batch's last expiry | `undecided`, for good: `TestAfterALossAVerdictEndsEachStory`. So too if the batch comes back only after the chain has given it up. |
-| a builder, for the batch or an item in it | 404, with `lost_height` in its status. It may be 404 for a while if the batch does come back. |
-| a relay that lost its disk, about an item in it | 503, where it said 404 (`TestAWipedRelayDoesNotDenyAnItemOfALostBatch`), from when it has the notice that names the loss. A relay that has restarted says that of any item that it doesn't know, for up to 12 minutes after a loss. |
+| a relay that kept its disk, about an item in it | `included`, finally, with the height. It stays `undecided` if the relay never has the notice with its tag. |
+| the same, about an item that no batch had | `expired`. It stays `undecided` if the tags of a batch that could have had it are gone too, and [nothing can then tell](bug-18-a-lost-batch-bars-other-items.md#what-is-left-and-why-it-cant-be-mended). |
+| a builder, for the batch or an item in it | 503, with the reason. |
+| a relay that lost its disk, about an item in it | 503 (`TestAWipedRelayDoesNotDenyAnItemOfALostBatch`), from when it has the notice that names the loss. A relay that has restarted says that of any item that it doesn't know, for up to 12 minutes after a loss. |
 
-**Left to try.** A builder could take a batch as witnessed only once it has dealt it, or over a third of the builders have. That closes the third case, and stops `final` while two thirds of the groups are half dead.
-A builder's 404s should be "unknown". And `reachesBack` takes a lost batch for an empty one, so that inherited stories aren't 503 for ten minutes; with that mended, the builders' word that an item is absent could end a story as `expired` once the batches are back.
+The first two cases are every copy gone, which no design survives.
+
+**Left to try.** Groups that overlap where relays are few would close the third and fourth. For the fifth, over a tenth of the jury could tell a builder which batch they took as witnessed. Builders could name the height of a tag that they find.

@@ -114,6 +114,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [107](bug-107-an-inherited-mark.md) | a seat's new holder was taken for an equivocator | closed |
 | [108](bug-108-a-hung-prover-delays-a-stop.md) | a builder whose prover hung took 10 s to stop | closed |
 | [109](bug-109-a-lock-across-a-deletion.md) | a disk that hung over a damaged file stopped a builder's loop | closed |
+| [110](bug-110-tags-and-pieces-cost-bytes.md) | tags and pieces take a relay over its bound on bytes | open, in whole or part |
 | [111](bug-111-late-rows-never-announced.md) | with many shards, late rows were never announced | closed |
 | [112](bug-112-records-of-one-byte.md) | TLS records of one byte were read outside any quota | closed |
 | [113](bug-113-headers-read-a-batch.md) | a HEAD request read a whole batch | closed |

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // undealt returns a court in which every relay has saved batch 1, and no builder has dealt it.
@@ -40,4 +41,11 @@ func TestBuildersWithNoRelaysOfTheirOwnGoByThoseThatAreLeft(t *testing.T) {
 	c.nodes[c.builders[1]].NoteDealt(1)
 	c.tick(2 * roundTicks)
 	c.wantWitnessed(t, 1, c.all()...)
+}
+
+func TestNoLiarMakesABatchFinalThoughFewBuildersHaveRelays(t *testing.T) {
+	c := undealt(2, 4)
+	c.nodes[c.builders[3]].NoteDealt(1) // it has no relay to deal to
+	c.tick(roundTicks)
+	knownbug.Expect(t, 26, c.nodes[c.builders[0]].Witnessed() != nil, "two builders of four have relays, so one's word has to do")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/world/deposit"
 )
 
 // A group is builder 0's relays, with the blocks whose pieces they had before it started.
@@ -22,6 +23,7 @@ type group struct {
 	mu            sync.Mutex
 	dealt, missed []uint64
 	refused       uint64
+	refusal       error
 }
 
 func (r *ruin) group(had ...*chain.Draft) *group {
@@ -37,7 +39,7 @@ func (g *group) Deal(_ context.Context, height uint64, _, _ []byte) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if height == g.refused {
-		return errors.New("too few relays have it")
+		return g.refusal
 	}
 	g.dealt = append(g.dealt, height)
 	return nil
@@ -112,7 +114,7 @@ func TestNoBatchCountsAsDealtWhileAnEarlierOneWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRuin()
 		g := r.group()
-		g.refused = 3
+		g.refused, g.refusal = 3, errors.New("too few relays have it")
 		r.store(t, r.chain[1:]...)
 		r.restart()
 		stop := r.run(t)
@@ -126,6 +128,20 @@ func TestNoBatchCountsAsDealtWhileAnEarlierOneWaits(t *testing.T) {
 		if time.Sleep(2 * time.Second); r.v.Dealt() != tipHeight {
 			t.Errorf("they have been back for 2 s, and it has dealt up to %d", r.v.Dealt())
 		}
+	})
+}
+
+func TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		g := r.group()
+		g.refused, g.refusal = 3, deposit.ErrTooLarge
+		r.store(t, r.chain[1:]...)
+		r.restart()
+		stop := r.run(t)
+		time.Sleep(time.Minute)
+		stop()
+		knownbug.Expect(t, 26, r.v.Dealt() >= 3, "it counts as dealt, or no later batch would ever be final")
 	})
 }
 
