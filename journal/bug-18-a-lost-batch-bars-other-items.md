@@ -50,6 +50,9 @@ Before them, `builders-forget-a-decision` never included 4 of 1,139, left 3 incl
 
 Deferred segments, bars that change between proposers, and pulls in order came later, and were attacked only by reading. Nothing broke.
 
+With `final` waiting for the pieces, the first reproductions were run again, once each. `all-builders-wiped` and `all-builders-rolled-back` included all 2,607 accepted items, and `builders-forget-a-decision` all of 1,030 but one, which no block owed.
+A lone builder, and four, that came back on empty disks included the item that was accepted meanwhile.
+
 The bytes take a relay over a bound, which is [bug 110](bug-110-tags-and-pieces-cost-bytes.md).
 
 ## What is left, and why it can't be mended

@@ -51,7 +51,7 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 	if miss == nil {
 		q.Since = pending.Expiry.Add(-chain.Horizon)
 	}
-	behind := s.vouch(math.MaxUint64)
+	behind, holed := s.vouch(math.MaxUint64), s.Builder.Whole() // a hole may be filled just after the search has passed it
 	hits, incomplete, err := s.findIncluded(ctx, q, 1)
 	switch {
 	case err != nil:
@@ -64,7 +64,7 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 	case miss == nil: // that it is pending says that no batch has it
 		return pending, cmp.Or(behind, s.vouch(math.MaxUint64))
 	}
-	return fullStory{}, cmp.Or(incomplete, s.Builder.Whole(), miss)
+	return fullStory{}, cmp.Or(incomplete, holed, s.Builder.Whole(), miss)
 }
 
 // findIncluded also says why the hits may not be all: a batch that had not come when the search began, or was found damaged during it.
@@ -145,11 +145,12 @@ func (s *Server) getItems(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.search(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
+		holed := s.Builder.Whole()
 		hits, incomplete, err := s.findIncluded(ctx, *q, limit)
 		if err := cmp.Or(incomplete, err); err != nil {
 			return nil, err
 		}
-		page := itemPage{Items: make([]fullStory, len(hits)), Incomplete: s.Builder.Whole() != nil}
+		page := itemPage{Items: make([]fullStory, len(hits)), Incomplete: cmp.Or(holed, s.Builder.Whole()) != nil}
 		for i, hit := range hits {
 			page.Items[i] = s.includedStory(hit)
 		}
