@@ -29,7 +29,7 @@ KNOWN_BUGS = {
 
 # These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
 BY_CHANCE = {
-    "builders-disks": {26: {"stories_end_after_a_loss"}, 19: {"doubts_end"}},
+    "builders-disks": {19: {"doubts_end"}},
     "churn-builders-disks": {26: {28, 33, 35}},
     "one-witness-wiped": {26: {35}, 94: {38}},
     "one-witness-rolled-back": {94: {38}},
