@@ -43,13 +43,14 @@ With the mends, `all-builders-wiped`, `all-builders-rolled-back` and `builders-o
 | Builders said 404 of a batch that was gone, and of its items. | While it lacks a batch that it is set to keep, a builder says 503 of that and of any item that it can't find, and calls an account's list `incomplete`. | `TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain` |
 | An item that no batch had stayed `undecided`, since no census can speak for a lost batch. | Builders fetch the lost batches' notices, and look for its tag. On the word of over a third of them it has `expired`. | `TestAfterALossAnItemThatNoBatchHadEndsAsExpired` |
 | So did one that expired after all that was included, if the batch with its census was lost. No head names that loss. | The same search, once a census is 20 ticks overdue. | `TestAStoryEndsThoughTheBatchWithItsCensusIsGone` |
+| So did an item of a lost batch, if its relay lacked that notice. | Builders name the height of the tag, and over a third of them end the story. | `TestAnItemOfALostBatchEndsAsIncludedThoughItsRelayNeverHadTheNotice` |
 
-`builders-disks` had left a story open in one run of three. That run's record was not kept, and three more runs did not show it. But its item was `undecided` with an expiry after the loss's, which is just what the last row leaves.
-Conformance no longer excuses any open story after a loss, and passes with the pieces and without.
+`builders-disks` had left a story open in one run of three. That run's record was not kept, and three more runs did not show it. But its item was `undecided` with an expiry after the loss's, which is just what the fourth row leaves.
+With no excuse left in conformance for an open story, another run showed the last row: a relay had taken a second copy of an item, and restarted before its story was final.
 
 **Cost.** `final` waits for a deal, which runs beside the pledges. It stops while no more than a third of the builders reach half of their groups. With 6 relays and 4 builders, two dead relays and a dead builder can do that; it takes far more where groups are large.
 It falls behind, by up to 130 s, if a group's lines can't take the pieces (2 MB/s a relay), or a round trip to them is longer than a block. A start deals all that is not witnessed again.
-After a loss a builder can't say 404 of an item until the lost batches are older than it keeps. A denial has three more numbers.
+After a loss a builder can't say 404 of an item until the lost batches are older than it keeps. A denial has four more fields.
 
 | not done | why |
 | --- | --- |
@@ -69,11 +70,11 @@ A final batch is gone if **every builder that has it loses its disk, and** one o
 
 | who asks, of a batch that is gone | what it is told |
 | --- | --- |
-| a relay that kept its disk, about an item in it | `included`, finally, with the height. It stays `undecided` if the relay never has the notice with its tag. |
+| a relay that kept its disk, about an item in it | `included`, finally, with the height. It stays `undecided` if it was not final yet, and its tag is gone too. |
 | the same, about an item that no batch had | `expired`. It stays `undecided` if the tags of a batch that could have had it are gone too, and [nothing can then tell](bug-18-a-lost-batch-bars-other-items.md#what-is-left-and-why-it-cant-be-mended). |
 | a builder, for the batch or an item in it | 503, with the reason. |
 | a relay that lost its disk, about an item in it | 503 (`TestAWipedRelayDoesNotDenyAnItemOfALostBatch`), from when it has the notice that names the loss. A relay that has restarted says that of any item that it doesn't know, for up to 12 minutes after a loss. |
 
 The first two cases are every copy gone, which no design survives.
 
-**Left to try.** Groups that overlap where relays are few would close the third and fourth. For the fifth, over a tenth of the jury could tell a builder which batch they took as witnessed. Builders could name the height of a tag that they find.
+**Left to try.** Groups that overlap where relays are few would close the third and fourth. For the fifth, over a tenth of the jury could tell a builder which batch they took as witnessed.

@@ -16,6 +16,6 @@ a relay stopped before it had saved the story as included, and knew no height to
 Now a relay goes through such stories every 20 ticks. It looks for each one's tag in the notices that it has, and has builders search for it.
 `TestAStoryEndsThoughOnlyTheLogHadItsItemAndItsBatchIsLost` and `TestAStoryEndsByABatchThatSurvivesBelowALostOne` fail without that. It costs one search for 64 such stories in 20 ticks, while they are kept.
 
-If the batch is gone for good and the relay can't have its tag, the story stays `undecided`. That is [bug 26](bug-26-a-final-batch-is-gone.md).
+If the batch is gone for good and so are its tags, the story stays `undecided`. That is [bug 26](bug-26-a-final-batch-is-gone.md).
 
 **Attacked** by reading, by someone who did not write it, and nothing broke. In one run of `builders-old-and-empty` every story ended, but batches now come back from their pieces there, so that shows little of this fix.

@@ -77,8 +77,8 @@ type Findings struct {
 	Included []Found // with evidence
 	Absence          // by their word
 	Current  bool    // enough of them had caught up, so Through was the chain's height, or is above that
-	// Expired, unless it is nil, reports whether enough of them say of an item that no batch has it or ever will, though some are lost.
-	Expired func(id item.ID, expiry item.Time) bool
+	// Fate, unless it is nil, is like a Verdict's. It is what enough of them say by the tags of lost batches.
+	Fate func(id item.ID, expiry item.Time) (height uint64, known bool)
 }
 
 // An Absence is some items that are in no batch up to a height. It says nothing of later batches, or of those that the chain has given up.
@@ -97,13 +97,19 @@ type Found struct {
 type Lookup struct {
 	// Absence is nil unless the builder has caught up. It leaves out the items that it can't tell of.
 	Absence *Absence
-	// Untagged are in no batch, lost ones included, if they expire after a time. It is nil if no loss bears on them.
-	Untagged []item.ID
-	After    item.Time
+	Traced
 
 	ids      []item.ID
 	heights  map[item.ID]uint64
 	byHeight map[uint64][]item.ID
+}
+
+// Traced is what the notices of lost batches tell of some items that no other batch has. It is empty if no loss bears on them.
+type Traced struct {
+	Tagged map[item.ID]uint64 // the heights
+	// Untagged are in no batch at all, if they expire after a time.
+	Untagged []item.ID
+	After    item.Time
 }
 
 // LookUp is for at most MaxInquiry items, of which none expires before a time.
@@ -127,7 +133,7 @@ func LookUp(r Records, ids []item.ID, earliest item.Time) (l Lookup) {
 		}
 	}
 	if current && absent != nil {
-		l.Untagged, l.After = untagged(r, first, last, absent, earliest)
+		l.Traced = trace(r, first, last, absent, earliest)
 	}
 	if absent != nil && !reachesBack(r, first, last, since) {
 		if absent = nil; l.After < earliest {
@@ -164,22 +170,22 @@ func reachesBack(r Records, first, last uint64, since item.Time) bool {
 	return oldest != nil && oldest.Head.clearedBefore() < since && oldest.Head.LossBelow().Until < since.Add(Horizon) || newest != nil && newest.Head.Lost.Height+1 >= first
 }
 
-// untagged stands in for the censuses that a loss has spoilt. It goes down the notices below a run of batches, as far as they
-// matter and can be had. It returns the items that have no tag there, and the latest expiry that a batch further down may have.
-func untagged(r Records, first, last uint64, ids []item.ID, earliest item.Time) (_ []item.ID, after item.Time) {
+// trace stands in for the censuses that a loss has spoilt. It goes down the notices below a run of batches, as far as they
+// matter and can be had.
+func trace(r Records, first, last uint64, ids []item.ID, earliest item.Time) Traced {
 	if first > last {
-		return nil, 0
+		return Traced{}
 	}
 	newest := r.Notice(last)
 	givenUp := newest != nil && newest.Head.Lost.Height != 0 && earliest <= newest.Head.Lost.Until
 	if first == 1 && !givenUp {
-		return nil, 0
+		return Traced{}
 	}
 	n := r.Notice(first)
 	if n == nil || !givenUp && n.Head.expiriesBelow() < earliest {
-		return nil, 0
+		return Traced{}
 	}
-	ids = slices.Clone(ids)
+	ids, tagged := slices.Clone(ids), make(map[item.ID]uint64)
 	for range maxTraced {
 		if n.Head.expiriesBelow() < earliest {
 			break
@@ -188,9 +194,14 @@ func untagged(r Records, first, last uint64, ids []item.ID, earliest item.Time) 
 		if below == nil || !below.Settlement.Whole() || below.Head.Hash() != n.Head.Parent {
 			break
 		}
-		n, ids = below, slices.DeleteFunc(ids, below.Settlement.MayInclude)
+		n, ids = below, slices.DeleteFunc(ids, func(id item.ID) bool {
+			if below.Settlement.MayInclude(id) {
+				tagged[id] = below.Height()
+			}
+			return tagged[id] != 0
+		})
 	}
-	return ids, max(n.Head.expiriesBelow(), earliest-1)
+	return Traced{tagged, ids, max(n.Head.expiriesBelow(), earliest-1)}
 }
 
 // expiriesBelow is a time after which no item of an earlier batch expires, whether or not its expiry is closed.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+
 	"github.com/tidewater-chain/tidewater/genesis"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -44,7 +45,9 @@ type Denial struct {
 	// Never is likewise those that are in no batch, lost ones included, and can be in no later one, if they expire after one time and by another.
 	Never        uint64
 	After, Until item.Time
-	Tag          [8]byte
+	// Heights, unless it is empty, has for each ID the witnessed batch that is lost and has its tag, or 0.
+	Heights []uint64
+	Tag     [8]byte
 }
 
 // AmendmentPull asks for one of the roster's amendments, and gets exactly one Amendment.
@@ -108,16 +111,23 @@ func (m *Verdict) encode(w *codec.Writer) {
 		w.Uint(d.Never)
 		w.Uint(uint64(d.After))
 		w.Uint(uint64(d.Until))
+		w.Count(len(d.Heights))
+		for _, height := range d.Heights {
+			w.Uint(height)
+		}
 		w.Bytes(d.Tag[:])
 	}
 }
 
 func (d *Decoder) verdict(r *codec.Reader) *Verdict {
-	const minDenialBytes = 6 + len(Denial{}.Tag)
+	const minDenialBytes = 7 + len(Denial{}.Tag)
 	m := &Verdict{Encoded: d.opaque(r), Trail: d.opaque(r)}
 	for range r.Count("denials", d.builders, minDenialBytes) {
 		denial := Denial{Builder: r.Index("node", d.nodes), Through: r.Uint(), Absent: r.Uint()}
 		denial.Never, denial.After, denial.Until = r.Uint(), item.Time(r.Uint()), item.Time(r.Uint())
+		for range r.Count("heights", chain.MaxInquiry, 1) {
+			denial.Heights = append(denial.Heights, r.Uint())
+		}
 		r.Fill(denial.Tag[:])
 		m.Denials = append(m.Denials, denial)
 	}

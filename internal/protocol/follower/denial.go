@@ -44,16 +44,32 @@ func (h *Follower) deny(c *consultation) bool {
 		return false
 	}
 	d := wire.Denial{Builder: h.self, Through: found.Absence.Through, Absent: bitsOf(found.Absence.Absent, c.asked)}
-	if len(found.Untagged) > 0 && h.jury != nil {
-		if firm := h.jury.Witnessed(); firm != nil && firm.Height() <= d.Through {
-			d.Never, d.After, d.Until = bitsOf(found.Untagged, c.asked), found.After, firm.Head.Cleared()
-		}
-	}
+	h.addTraced(&d, found.Traced, c.asked)
 	tag, ok := h.keys.DenialTag(c.asked.Asker, c.asked, d)
 	if d.Tag = tag; ok {
 		c.reply.Denials = []wire.Denial{d}
 	}
-	return h.genesis.IsRelay(c.from.node) && h.oneIsHonest() > 1 && (d.Absent|d.Never != 0 || len(c.asked.IDs) == 0)
+	return h.genesis.IsRelay(c.from.node) && h.oneIsHonest() > 1 && (d.Absent|d.Never != 0 || d.Heights != nil || len(c.asked.IDs) == 0)
+}
+
+// addTraced speaks only as far as the chain is witnessed, since that ends stories.
+func (h *Follower) addTraced(d *wire.Denial, t chain.Traced, asked *wire.Inquiry) {
+	if len(t.Untagged)+len(t.Tagged) == 0 || h.jury == nil {
+		return
+	}
+	firm := h.jury.Witnessed()
+	if firm == nil || firm.Height() > d.Through {
+		return
+	}
+	d.Never, d.After, d.Until = bitsOf(t.Untagged, asked), t.After, firm.Head.Cleared()
+	for i, id := range asked.IDs {
+		if height := t.Tagged[id]; 0 < height && height <= firm.Height() {
+			if d.Heights == nil {
+				d.Heights = make([]uint64, len(asked.IDs))
+			}
+			d.Heights[i] = height
+		}
+	}
 }
 
 func bitsOf(some []item.ID, asked *wire.Inquiry) (bits uint64) {
@@ -105,17 +121,28 @@ func (h *Follower) valid(asked *wire.Inquiry, denials []wire.Denial, through uin
 	return valid
 }
 
-// expired returns the test of whether enough builders deny an item for good.
-func (h *Follower) expired(asked *wire.Inquiry, valid []wire.Denial) func(item.ID, item.Time) bool {
+// fate returns what enough builders say for good of an item.
+func (h *Follower) fate(asked *wire.Inquiry, valid []wire.Denial) func(item.ID, item.Time) (uint64, bool) {
 	needed := h.oneIsHonest()
-	return func(id item.ID, expiry item.Time) bool {
-		bit, count := bitsOf([]item.ID{id}, asked), 0
+	return func(id item.ID, expiry item.Time) (height uint64, known bool) {
+		i, said := slices.Index(asked.IDs, id), map[uint64]int{}
+		if i < 0 {
+			return 0, false
+		}
 		for _, d := range valid {
-			if d.Never&bit != 0 && d.After < expiry && expiry <= d.Until {
-				count++
+			switch {
+			case i < len(d.Heights) && d.Heights[i] != 0:
+				height = d.Heights[i]
+			case d.Never>>i&1 != 0 && d.After < expiry && expiry <= d.Until:
+				height = 0
+			default:
+				continue
+			}
+			if said[height]++; said[height] == needed {
+				return height, true
 			}
 		}
-		return count >= needed
+		return 0, false
 	}
 }
 

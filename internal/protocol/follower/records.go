@@ -58,7 +58,7 @@ func (h *Follower) consultNext() {
 
 // read leaves the evidence out of a search for another builder, which has its own.
 func (c *consultation) read(records chain.Records, f core.Finalized, forRelay bool) {
-	const room = 32 << 10 // for the framing, and the denials of as many builders as a commit can have
+	const room = 320 << 10 // for the framing, and the denials of as many builders as a commit can have
 	var lowest uint64
 	if c.asked.Search {
 		if c.lookup = chain.LookUp(records, c.asked.IDs, c.asked.Expiry); forRelay {

@@ -45,7 +45,7 @@ func (h *Follower) searched(q *inquiry, f *chain.Findings, denials []wire.Denial
 	}
 	denials = h.valid(q.search, denials, q.tip)
 	if a := h.absence(q.search, denials); a != nil {
-		f.Absence, f.Current, f.Expired = *a, true, h.expired(q.search, denials)
+		f.Absence, f.Current, f.Fate = *a, true, h.fate(q.search, denials)
 	}
 	f.Included = slices.DeleteFunc(f.Included, func(found chain.Found) bool {
 		return !h.inLineage(found.Head) || !slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return slices.Contains(q.search.IDs, b.ID()) })

@@ -13,7 +13,7 @@ const traceTicks = 20
 
 // tracing ends the stories that no census can, since it leaves out every batch up to one that the chain has given up.
 // Such a batch may be at a builder all the same, and if it isn't, its notice has its items' tags.
-// By those, builders can also say that an item is in none.
+// Builders go by those too, for a relay that lacks the notice, and to say that an item is in none.
 type tracing struct {
 	untraced  []item.ID // what is left of this pass
 	traced    []item.ID // those that wait for their search to begin
@@ -65,11 +65,13 @@ func (r *Relay) trace() []item.ID {
 	return r.traced
 }
 
-// endUntagged ends the stories of the items that builders have denied for good.
-func (r *Relay) endUntagged(f *chain.Findings) {
+// endTraced ends the stories that builders have told for good.
+func (r *Relay) endTraced(f *chain.Findings) {
 	for _, id := range r.searched {
-		if s := r.stories.byID[id]; s != nil && f.Expired != nil && f.Expired(id, s.Expiry) {
-			r.stories.end(id, 0)
+		if s := r.stories.byID[id]; s != nil && f.Fate != nil {
+			if height, known := f.Fate(id, s.Expiry); known {
+				r.stories.end(id, height)
+			}
 		}
 	}
 }

@@ -74,26 +74,34 @@ func TestAStoryEndsThoughTheBatchWithItsCensusIsGone(t *testing.T) {
 	}
 }
 
-func TestAnItemOfALostBatchNeverEndsAsExpired(t *testing.T) {
+// Its sender gave it to two relays, and this one comes back when no node keeps that batch's notice for it.
+func TestAnItemOfALostBatchEndsAsIncludedThoughItsRelayNeverHadTheNotice(t *testing.T) {
 	for _, tagged := range []bool{true, false} {
 		s := withFourBuilders(t)
-		s.blocks(4)
 		body := lasting(s.Stage, 10*time.Second)
+		accept(t, s.Stage, 0, body)
 		accept(t, s.Stage, 1, body)
 		s.Kill(0)
-		if s.blocks(8); s.included[body.ID()] == 0 {
-			t.Fatal("the item was not included")
-		}
+		s.blocks(int(chain.Horizon/time.Second) + 20)
 		s.lose(tagged)
-		s.blocks(12)
-		found := chain.LookUp(&s.Records, []item.ID{body.ID()}, body.Expiry())
-		if len(found.Untagged) > 0 && found.After < body.Expiry() {
-			t.Errorf("with the tags: %v, a builder denies it for good", tagged)
+		s.Start(0)
+		story := s.ending(body)
+		if want := s.included[body.ID()]; want == 0 || story.Final != tagged || tagged && story.Height != want {
+			t.Errorf("it is in batch %d, builders have the tags: %v, and the story is %+v", want, tagged, story)
 		}
 	}
 }
 
 func TestNoPeerMakesADenialIntoOneForGood(t *testing.T) {
+	t.Run("expired", func(t *testing.T) {
+		wantNoEnding(t, func(d *wire.Denial, expiry item.Time) { d.Never, d.After, d.Until = 1, 0, expiry })
+	})
+	t.Run("included", func(t *testing.T) {
+		wantNoEnding(t, func(d *wire.Denial, _ item.Time) { d.Heights = []uint64{1} })
+	})
+}
+
+func wantNoEnding(t *testing.T, forge func(_ *wire.Denial, expiry item.Time)) {
 	s := withFourBuilders(t)
 	body := s.missed()
 	s.lose(false)
@@ -101,9 +109,8 @@ func TestNoPeerMakesADenialIntoOneForGood(t *testing.T) {
 		if send, ok := e.(core.Send); ok && send.Peer == 0 {
 			if m, ok := send.Message.(*wire.Verdict); ok {
 				forged := &wire.Verdict{Denials: slices.Clone(m.Denials)}
-				for i, d := range forged.Denials {
-					d.Never, d.After, d.Until = 1, 0, body.Expiry()
-					forged.Denials[i] = d
+				for i := range forged.Denials {
+					forge(&forged.Denials[i], body.Expiry())
 				}
 				return core.Send{Peer: 0, Message: forged}
 			}

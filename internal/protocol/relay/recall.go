@@ -114,7 +114,7 @@ func (r *Relay) recalled(f *chain.Findings) {
 	if f.Current {
 		r.notePeak(f.Through)
 	}
-	r.endUntagged(f)
+	r.endTraced(f)
 	for _, id := range f.Absent {
 		s, known := r.stories.byID[id]
 		if known && s.State == core.StateIncluded && !s.Final && s.decidedBy == nil && s.Height > r.lostHeight() {

@@ -11,6 +11,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
@@ -101,7 +102,8 @@ func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (t
 		return tag, false
 	}
 	message := []byte{'D'}
-	for _, field := range [...]uint64{uint64(d.Builder), d.Through, d.Absent, d.Never, uint64(d.After), uint64(d.Until), uint64(search.Asker), search.Nonce, uint64(search.Expiry)} {
+	denied := []uint64{uint64(d.Builder), d.Through, d.Absent, d.Never, uint64(d.After), uint64(d.Until), uint64(len(d.Heights))}
+	for _, field := range slices.Concat(denied, d.Heights, []uint64{uint64(search.Asker), search.Nonce, uint64(search.Expiry)}) {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
 	for _, id := range search.IDs {
