@@ -11,7 +11,9 @@ KNOWN_BUGS = {
     "former-builders": {53: {37}},
     "former-builders-return": {53: {37}},
     "the-only-builder-is-replaced": {53: {37}},
-    "removed-while-cut-off": {38: {11}},
+    "removed-with-two-peers": {38: {11}},
+    "only-its-own-disk-syncs": {102: {23}},
+    "every-copy-of-a-batch-is-lost": {26: {28, 35}},
     "fourth-builder-back-soon": {94: {26}},
     "rating-10": {84: {21}},
     "large-items": {86: {23}},
@@ -22,17 +24,25 @@ KNOWN_BUGS = {
     "wiped-builder-needed": {55: {41}},
     "most-builders-forget": {55: {41}},
     "most-builders-forget-a-decision": {94: {26}},
-    "one-witness-rolled-back": {94: {23, 26}},
-    "one-witness-wiped": {94: {23, 26}},
+    "one-witness-rolled-back": {94: {26}},
+    "one-witness-wiped": {94: {26}},
     "two-builders-rolled-back": {94: {26}},
 }
 
+GOING_OVER = {"20: a late answer", "23: `not_ready`", "38: wait=included"}  # a node restarts to leave a replaced branch
+
 # These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
+# A mark is a timetable's check, or how a script's miss begins as it is printed, so that it hides no other kind.
 BY_CHANCE = {
-    "builders-disks": {19: {"doubts_end"}},
-    "churn-builders-disks": {26: {28, 33, 35}},
-    "one-witness-wiped": {26: {35}, 94: {38}},
-    "one-witness-rolled-back": {94: {38}},
-    "rating-40": {84: {21}},
-    "overload-as-relays-return": {84: {21}},
+    "builders-disks": {26: {"stories_end_after_a_loss"}, 19: {"doubts_end"}},
+    "a-slow-survivor": {19: {"31: undecided"}},
+    "most-disks-lost": {19: {"31: undecided", "23: `not_ready`"}, 102: {"23: `unconfirmed`"}},
+    "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`"}},
+    "churn-tiny": {102: {"23: `unconfirmed`"}},
+    "all-wake-ahead": {13: {"40: the chain stands still"}},
+    "most-builders-forget-a-decision": {94: {"14: late, after a cut"}},
+    "one-witness-wiped": {94: GOING_OVER},
+    "one-witness-rolled-back": {94: GOING_OVER},
+    "rating-40": {84: {"21: over"}},
+    "overload-as-relays-return": {84: {"21: over"}, 85: {"22: under"}},
 }

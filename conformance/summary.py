@@ -17,11 +17,12 @@ ALL = set(range(1, 45))
 # A promise that some kind of fault breaks nothing holds if these others do, in the scenarios that have that fault.
 BY_SCENARIO = {
     45: dict.fromkeys(["churn-disks", "damaged-files", "damage"], SAFETY | ANSWERS),
-    46: dict.fromkeys(["roster", "new-builder-needed", "roster-changes", "a-relay-leaves", "the-only-builder-is-replaced", "removed-while-cut-off"], ALL),
-    47: dict.fromkeys(["hostile", "hostile-shards", "hostile-members", "hostile-members-in-shards"], ALL),
+    46: dict.fromkeys(["roster", "new-builder-needed", "roster-changes", "a-relay-leaves", "the-only-builder-is-replaced", "removed-while-cut-off", "removed-with-two-peers"], ALL),
+    47: dict.fromkeys(["hostile", "hostile-shards", "hostile-members", "hostile-members-in-shards", "two-builders-lie", "a-liar-confirms-a-wrong-clock"], ALL),
     48: dict.fromkeys(["floods", "floods-as-peers-restart", "one-address-floods", "strangers-ask-for-changes"], ALL),
-    49: dict.fromkeys(["clocks", "one-clock-wrong", "two-relays-wake-ahead", "a-quiet-relay-wakes-ahead", "a-lone-relay-wakes-ahead-and-restarts"], ALL),
-    50: {"sidecars": ALL},
+    49: dict.fromkeys(["clocks", "one-clock-wrong", "two-relays-wake-ahead", "a-quiet-relay-wakes-ahead", "a-lone-relay-wakes-ahead-and-restarts",
+                       "a-liar-confirms-a-wrong-clock"], ALL),
+    50: dict.fromkeys(["sidecars", "stopped-while-provers-hang"], ALL),
     51: {"sidecars": SAFETY, "applications-fail": ALL},
     53: {"former-builders-return": ANSWERS - {37} | {15, 43}},
 }
@@ -85,7 +86,9 @@ def surprises(result):
         yield "the checker itself failed, or saw too little"
         return
     marks, broken = KNOWN_BUGS.get(result.name, {}), markable(result, False)
-    if others := broken.difference(*marks.values(), *BY_CHANCE.get(result.name, {}).values()):
+    chances = tuple(start for starts in BY_CHANCE.get(result.name, {}).values() for start in starts)
+    certain = [miss for miss in result.misses if not (f"{miss.promise}: {miss.kind}".startswith(chances) or miss.kind.partition(":")[0] in chances)]
+    if others := markable(result._replace(misses=certain), False).difference(*marks.values()):
         yield f"it breaks {sorted(others)}"
     for bug, marked in marks.items():
         if held := marked - broken - markable(result, True):

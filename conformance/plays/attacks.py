@@ -8,6 +8,7 @@ from rig import repeat, strangers
 from rig.clients import DAMAGE
 from rig.nodes import API_PORT, PEER_PORT
 
+from .clocks import wake
 from .play import play, sleep, together
 
 
@@ -26,6 +27,32 @@ async def hostile_members(n):
 
 play(name="hostile-members-in-shards", tap=True, relays=10, hostile=[9, 13], cores=3, asking=0.5, lifetime=(10, 20),
      genesis=["--shards", "2", "--fan-in", "4"])(hostile_members)
+
+
+@play(tap=True, relays=10, builders=7, hostile=[9, 15, 16], cores=4, asking=0.3, rate=10, lifetime=(15, 25))
+async def two_builders_lie(n):
+    """Two builders of seven lie about the time and the chain, and pass on no pledge. A relay replays what was included. Honest nodes restart, and two relays die."""
+    await n.at(6)
+    for node, trick in zip(n.hostile, ("rivals", "deny", "deny")):
+        n.tap.turn(node.number, trick)
+    for nodes in (n.relays[:3], n.relays[3:6], n.builders[:1], n.relays[6:]):
+        await sleep(9)
+        await n.bounce(nodes, 1)
+    await sleep(6)
+    await n.bounce(n.relays[7:], 25)
+    await sleep(8)
+
+
+@play(tap=True, clocks=True, hostile=[9], cores=2.5, asking=0.3, rate=10, lifetime=(15, 25), habits="plain")
+async def a_liar_confirms_a_wrong_clock(n):
+    """A builder of four says that it is 30 s later than it is. One relay at a time restarts with a clock that says the same, for 8 s."""
+    await n.at(5)
+    n.tap.turn(n.hostile[0].number, "deny")
+    for relay in n.relays:
+        await wake(n, [relay], 30)
+        await sleep(8)
+        relay.set_clock(0)
+    await sleep(10)
 
 
 async def stranger(n, program, *arguments, data):

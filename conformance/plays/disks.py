@@ -1,6 +1,7 @@
 """Nodes that come back on old or empty disks."""
 
 import random
+import shutil
 
 from spec.turns import turns
 
@@ -36,6 +37,36 @@ async def builders_old_and_empty(n):
     await n.next("batch")
     await together(n.bounce(n.builders[:2], 1, n.rollback), n.bounce(n.builders[2:], 1, n.wipe))
     await n.at(50)
+
+
+@play(lifetime=(20, 40), asking=0.5)
+async def most_disks_lost(n):
+    """Every builder and four relays of six are wiped just after a batch is final. The other two had accepted most of the items."""
+    await n.at(12)
+    await n.next("batch")
+    await n.bounce(n.builders + n.relays[2:], 1, n.wipe)
+    await n.at(60)
+
+
+@play(lifetime=(20, 40), asking=0.5)
+async def every_copy_of_a_batch_is_lost(n):
+    """Every builder is wiped just after a batch is final, and every relay loses its pieces of batches and nothing else."""
+    await n.at(12)
+    await n.next("batch")
+    await together(n.kill(n.relays), n.wipe(n.builders))
+    for relay in n.relays:
+        shutil.rmtree(relay.disk / "pieces", ignore_errors=True)
+    n.start(n.nodes)
+    await n.at(60)
+
+
+@play(lifetime=(20, 40), asking=0.5)
+async def a_slow_survivor(n):
+    """Three builders of four, and four relays of six, are wiped. The fourth builder has every batch, and all that it sends takes half a second longer."""
+    await n.at(24)
+    await n.next("batch")
+    await together(n.slow_down(n.builders[3:], 500, 25), n.bounce(n.builders[:3] + n.relays[2:], 1, n.wipe))
+    await sleep(20)
 
 
 @play()

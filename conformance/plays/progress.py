@@ -1,9 +1,12 @@
 """The chain's progress, ratings and deadlines."""
 
+import random
+
 from record import now
 from spec.turns import turns as drawn_turns
 
-from .play import play, sleep
+from .play import play, sleep, together
+from .roster import expect_included
 
 
 @play(relays=10, builders=19, rate=10, lifetime=(8, 20), asking=0.1, cores=4, round_trip=(20, 60), interval="1s", settle=False)
@@ -52,6 +55,35 @@ async def new_builder_needed(n):
     await n.bounce(n.builders[1:2], 55)
     await n.next("batch", 90)
     await sleep(8)
+
+
+@play(rating=60, habits="plain", asking=0.1, settle=False, cores=2, lifetime=(70, 80), loads=[(85, 54, 0)])
+async def halt_near_the_rating(n):
+    """Half of the builders sleep for 55 s, at nine tenths of the rating. Every item outlives the halt."""
+    await n.at(8)
+    await n.nap(n.builders[:2], 55)
+    await n.at(95)
+
+
+def shortest_lives(interval_s, longest_s):
+    @play(name=f"shortest-lives-{interval_s}s", interval=f"{interval_s}s", rate=5, lifetime=(20, 30), asking=0.3, cores=1)
+    async def _(n):
+        """No fault. Items are offered with lives from 3 s up, at every phase of a block. A relay may reject them, but what it accepts is to be included."""
+        draw, offers = random.Random(n.play.seed), []
+
+        async def offer(lifetime_s):
+            reply = await draw.choice(n.relays).api.call("/v1/items", await n.make_item(lifetime_s))
+            return [reply.json()["id"]] if reply.status == 200 else []
+
+        await n.at(4)
+        while now() < n.record.start + 34_000:
+            offers.append(n.spawn(offer(round(draw.uniform(3, longest_s), 2))))
+            await sleep(0.2)
+        await expect_included(n, sum(await together(*offers), []), 2 * interval_s + 11)
+
+
+shortest_lives(2, 6)
+shortest_lives(8, 14)
 
 
 def small_rating(rating, relays):

@@ -136,22 +136,28 @@ async def offer(n, to, seconds):
     return accepted
 
 
-async def expect_included(n, items):
-    await sleep(15)
+async def expect_included(n, items, within_s=15):
+    await sleep(within_s)
     lacking = [item for item in items if (await n.builders[0].api.call(f"/v1/items/{item}")).json().get("state") != "included"]
-    n.expect(11, not lacking, f"{len(lacking)} of {len(items)} accepted items are in no batch 15 s later")
+    n.expect(11, not lacking, f"{len(lacking)} of {len(items)} accepted items are in no batch {within_s} s later")
 
 
 @play(hostile=[5], rate=10, lifetime=(10, 20), asking=0.3, cores=1)
-async def removed_while_cut_off(n):
+async def removed_while_cut_off(n, peers=1):
     """Two relays are cut off together. The builders remove one, whose clients go on sending until the cut has healed."""
     removed = n.hostile[0]
     await n.at(4)
-    n.cut([removed, n.relays[4]])
+    n.cut([removed, *n.relays[-peers:]])
     await ask(n, "roster", "submit", await draft(n, ["remove", removed.name], *keys(n.builders)), "--timeout", "60s")
     accepted = await offer(n, removed.api, 4)
     n.heal()
     await expect_included(n, accepted + await offer(n, removed.api, 4))
+
+
+@play(relays=9, hostile=[8], rate=10, lifetime=(10, 20), asking=0.3)
+async def removed_with_two_peers(n):
+    """The same with three relays, so that the one that is removed still gets its receipts."""
+    await removed_while_cut_off(n, peers=2)
 
 
 @play(hostile=[5], rate=10, lifetime=(10, 20), asking=0.3, cores=1)

@@ -70,6 +70,25 @@ async def sidecars(n):
     await n.at(58)
 
 
+@play(prepare=with_sidecars, rate=10, asking=0.3, cores=1, lifetime=(15, 25))
+async def stopped_while_provers_hang(n):
+    """A relay and a builder get SIGTERM while their provers hang."""
+    owners = [n.relays[0], n.builders[0]]
+    await n.at(6)
+    fault = n.begin("prover", owners)
+    for node in owners:
+        node.prover.send_signal(signal.SIGSTOP)
+    await sleep(3)
+    asked = now()
+    await n.stop(owners)
+    n.expect(16, now() - asked < 5000, f"they took {now() - asked:.0f} ms to stop")
+    for node in owners:
+        node.prover.send_signal(signal.SIGCONT)
+    n.start(owners)
+    fault.end = now()
+    await sleep(12)
+
+
 @play(relays=3, builders=1, rate=5, asking=0.3, cores=1, lifetime=(10, 20))
 async def another_networks_folder(n):
     """A relay and a builder are each started on their own folder, with their own key, and the genesis file of another network."""

@@ -46,12 +46,13 @@ class Node:
         return 0
 
     def disk_space(self):
-        size = 0
+        """The bytes of all but its pieces of batches, and of those."""
+        sizes = [0, 0]
         for folder, _, names in os.walk(self.disk):
             for name in names:
                 with contextlib.suppress(OSError):
-                    size += os.path.getsize(os.path.join(folder, name))
-        return size
+                    sizes[folder.startswith(str(self.disk / "pieces"))] += os.path.getsize(os.path.join(folder, name))
+        return sizes
 
     def pin(self, cores):
         for thread in os.listdir(f"/proc/{self.process.pid}/task"):

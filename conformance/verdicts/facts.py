@@ -151,13 +151,19 @@ class Facts:
     def finding_out(self, story, stories):
         """Whether a relay had just started, took an item without knowing if a batch has it, and has told nothing else of it since."""
         return bool(self.interval) and any(
-            s.node == story.node and s.status == 200 and s.said["state"] == "undecided" and s.sent <= story.answered and s.sent < self.life(s.node, s.answered).start + HORIZON
+            s.node == story.node and s.taken and s.said.get("state", "undecided") == "undecided" and s.sent <= story.answered and s.sent < self.life(s.node, s.answered).start + HORIZON
             and not any(s.answered < t.sent and t.answered < story.sent and t.status == 200 and t.said["state"] != "undecided" for t in stories)
             for s in self.sent[story.key])
 
     def misplaced(self, item, height):
         """Whether the batches that were read show that an item is not at a height."""
         return self.included[item][0] != height if item in self.included else (height, self.chain.get(height)) in self.batches
+
+    def may_have(self, key, item, life):
+        """Whether a batch that nobody served may have taken an item out of a builder's pool, in one of its lives."""
+        if key in self.stands:
+            return item not in self.included and self.told.get(item, key[0]) == key[0]
+        return life.start < self.heard[key]
 
     def final_since(self, item):
         return self.final.get(self.included.get(item), NEVER)
@@ -196,11 +202,10 @@ class Facts:
         """The life in which a relay first lacked an item that it had taken, or None."""
         return self.forgot(s.node, s.synced if s.habit != "wait" else s.sent, until)
 
-    def others_had_time(self, s):
-        """Whether all nodes but an item's relay were well for long enough in its life to dial a builder and deliver it, whichever of them kept it."""
-        others, needed = {life.node for life in self.r.lives} - {s.node}, SIX + 4 * TICK
-        return any(all(self.running(node, at, at + needed) for node in others) and all(f.nodes == [s.node] for f in self.faults(at, at + needed))
-                   for at in range(int(s.answered), int(min(s.expiry, self.r.end) - needed), TICK))
+    def keepers_well(self, s, start, end):
+        """Whether nothing befell any node but an item's relay. No client can see which of them keep its copies."""
+        return all(f.nodes == [s.node] for f in self.faults(start, end)) and all(
+            self.running(node, start, end) for node in (*self.relays, *self.builders) if node != s.node and node not in self.hostile)
 
     def ended(self, s):
         """When an item may have left the pools. A batch that nobody ever served may have had any item before it."""

@@ -11,10 +11,11 @@ from .facts import SIX, SLACK, TICK, Miss, group
 
 def submissions(j):
     """Promises 7, 12, 13, 20 and 38, and what a resend is told (29, 30)."""
+    least_life = SIX + j.interval * (j.interval > SIX)
     for s in j.r.sends:
         code, what = s.said.get("code"), f"{s.id[:12]} ({s.flaw or s.habit}) to {j.where(s)}: {s.status} {s.said.get('code', '')}"
         left = s.expiry - s.answered - SLACK
-        aged = s.status == 422 and (code == "expires_too_soon" and left < 3000 or code == "expired" and left <= 0)
+        aged = s.status == 422 and (code == "expires_too_soon" and left < least_life or code == "expired" and left <= 0)
         ruled_out = code == "expires_too_soon" and "lost a batch" in s.said.get("detail", "")
         j.seen[7 if s.flaw else 13] += 1
         if s.flaw and s.status and code not in REFUSALS and code != "checker_failing" and not aged and (s.status, code) != REJECTIONS[s.flaw]:
@@ -125,7 +126,8 @@ def six_ticks(j):
                 if seen < NEVER and due == s.synced + SIX and not j.faults(s.sent - 10_000, due) and s.sent > j.r.start + 3000 and not any(
                         s.sent - 10_000 < l.end < due for l in j.r.lives if l.end < j.r.end) and not j.r.overloads:
                     waits.append((seen - s.sent, j.starved(s.sent, seen)))
-                if min(life.end, j.r.end) <= due or j.lost_with_its_disk(s, due + 20_000):
+                if min(life.end, j.r.end) <= due or j.lost_with_its_disk(s, due + 20_000) and not (
+                        j.running(s.node, s.sent, due) or s.status == 200 and j.keepers_well(s, s.sent, due)):
                     continue
                 j.seen[14] += 1
                 late = min(seen, ended, life.end) - due - j.stalled(due - SIX, min(seen, ended, life.end))
@@ -146,8 +148,10 @@ def six_ticks(j):
 
 def outlives_its_disk(j):
     """Promise 9, for items too that live for under two blocks, and with no chain."""
+    needed = SIX + 4 * TICK  # to dial a builder, and deliver
     for s in j.valid:
-        if s.status == 200 and j.life(s.node, s.sent).end < s.expiry and j.lost_with_its_disk(s, NEVER) and j.others_had_time(s):
+        if s.status == 200 and j.life(s.node, s.sent).end < s.expiry and j.lost_with_its_disk(s, NEVER) and any(
+                j.keepers_well(s, at, at + needed) for at in range(int(s.answered), int(min(s.expiry, j.r.end) - needed), TICK)):
             j.seen[9] += 1
             if s.id not in j.settled and s.id not in j.told and not any((s.id, builder) in j.covered for builder in j.builders):
                 yield Miss(9, "no builder ever had it", f"{s.id[:12]} acknowledged by {j.where(s)}, to live until {j.t(s.expiry)}")
@@ -179,7 +183,7 @@ def inclusion(j):
                   and (not key or height < key[0]) and j.builders[batch.builder] not in j.hostile
                   and j.due(s, j.life(j.builders[batch.builder], time)) < time]
         sealed = any(s.synced + SIX < time < s.expiry for _, time in j.stands)
-        fates["included" if key else f"expired after {min(len(missed), 2)} batches that owed them a place" if sealed else "expired with no batch from their sixth tick on"] += 1
+        fates["included" if key else f"left out of {min(len(missed), 2)} batches that owed them a place" if sealed else "with no batch between their sixth tick and their expiry"] += 1
         if len(missed) >= 2 and not (promise == 9 and key):
             kind = "ruled out by a lost batch" if s.expiry <= j.lost_until else "included late" if key else "never included"
             yield Miss(promise, kind, f"{item[:12]} accepted by {j.where(s)}, to live until {j.t(s.expiry)}: left out of {len(missed)} batches from {min(missed)}")
