@@ -119,7 +119,8 @@ def no_proof_for_a_pending_item(record, facts):
 
 @caught_by(sealing.coverage_verifies)
 def no_proof_for_an_item_that_no_lost_batch_is_said_to_have(record, facts):
-    download, item = next(d for d in record.downloads if d.what == "coverage"), _calm_item(facts)._replace(id="00" * 32)
+    download = next(d for d in record.downloads if d.what == "coverage")
+    item = next(s for s in facts.accepted if facts.running(download.builder, s.answered, s.answered))._replace(id="00" * 32, expiry=record.end)
     record.submissions.append(item)
     record.decisions.append(Decision(download.builder, item.answered, 0, item.answered, 1))
     record.downloads.append(download._replace(key=item.id, sent=item.answered, answered=item.answered, status=404))
@@ -241,12 +242,12 @@ def an_item_given_up_after_the_relay_had_found_out(record, facts):
 
 
 @caught_by(stories.doubts_end)
-def an_item_undecided_for_over_six_ticks(record, facts):
+def an_item_undecided_for_over_twelve_ticks(record, facts):
     item = _calm_item(facts)._replace(id="00" * 32, expiry=record.end)
     item = item._replace(answer=item.answer | {"id": item.id, "expiry_ms": item.expiry, "state": "undecided"})
     record.submissions.append(item)
     record.faults, record.stalls, record.tap_stalls = [], [], []
-    _tell(record, item, after=6 * TICK + 1)
+    _tell(record, item, after=12 * TICK + 1)
 
 
 @caught_by(stories.stories_are_true)

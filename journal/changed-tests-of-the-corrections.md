@@ -231,7 +231,7 @@ Two readers found each of these looser than at 2efa78f, or than the targets allo
 
 | what it let pass | now | shown by |
 | --- | --- | --- |
-| conformance and `lab/load`: an early `undecided`, for the item's life, after any start | The relay has six ticks from when it could ask the builders, in `doubts_end` and in the audit. That answer did not exist at 2efa78f, and stays [bug 19](bug-19-expired-of-an-included-item.md). | a forgery; `TestARelayThatTookAnItemAsUndecidedHasSixTicksToFindOut`. `builders-disks` fails it, and is marked |
+| conformance and `lab/load`: an early `undecided`, for the item's life, after any start | The relay has 12 ticks from when it could ask the builders, in `doubts_end` and in the audit. It was six at first; healthy runs came to five, since a search is tried again only after four. That answer did not exist at 2efa78f, and stays [bug 19](bug-19-expired-of-an-included-item.md). | a forgery; `TestARelayThatTookAnItemAsUndecidedHasTwelveTicksToFindOut`. `builders-disks` fails it, and is marked |
 | the simulator dropped a wiped relay's story that was still 503 after 1.25 s, or at the run's end. It also recorded what the relay held, and not what it told | It asks for 10 s, after the end too, and records what is told. No story in that time fails a relay that could ask the builders. | a relay that never searches fails 6 of the first 40 `basic` seeds |
 | conformance excused a 404 for a proof by any lost batch | Only by a batch that a story names for that item, and that had been announced. | a forgery |
 | a lost batch's item that was included again was caught only if a story named that batch | Stories must name as many items as its `decided` event counted, so none escapes. | a forgery |

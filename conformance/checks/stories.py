@@ -6,6 +6,7 @@ from .delivery import returned
 from .facts import ATTACKS, CLOCK_SLACK, DOWN, REFUSALS, SIX_TICKS, aged, group
 
 HORIZON = 130_000  # ms
+FIND_OUT = 2 * SIX_TICKS  # three searches, each of which is given up after 4 ticks. The documents give no deadline
 
 REJECTIONS = {
     "forged": (422, "bad_proof"), "borrowed-proof": (422, "bad_proof"), "altered": (422, "bad_proof"),
@@ -89,19 +90,19 @@ def _in_doubt_since(facts, story, stories):
 
 
 def doubts_end(facts):
-    """a relay that took a live item as undecided finds out within 6 ticks of being able to ask the builders"""
+    """a relay that took a live item as undecided finds out within 12 ticks of being able to ask the builders"""
     for stories in _told(facts).values():
         for story in stories:
             if (since := _in_doubt_since(facts, story, stories)) and story.answered + CLOCK_SLACK < story.answer["expiry_ms"]:
-                if facts.lateness(_able_to_ask(facts, story.relay, since) + SIX_TICKS, story.sent) > 0:
+                if facts.lateness(_able_to_ask(facts, story.relay, since) + FIND_OUT, story.sent) > 0:
                     yield f"{_where(facts, story)}: undecided since {facts.clock(since)}"
 
 
 def _able_to_ask(facts, relay, since):
-    """The first time from which, for six ticks, no fault is on a relay or on any builder, or parts them."""
+    """The first time from which, for that long, no fault is on a relay or on any builder, or parts them."""
     for fault in sorted(facts.record.faults, key=lambda fault: fault.start):
         struck = set(fault.nodes) & {relay, *facts.record.builders}
-        if fault.kind not in ATTACKS and (struck or fault.kind in ("cut", "sever")) and fault.start <= since + SIX_TICKS:
+        if fault.kind not in ATTACKS and (struck or fault.kind in ("cut", "sever")) and fault.start <= since + FIND_OUT:
             since = max(since, fault.end, *(returned(facts, node, fault.end) for node in struck if fault.kind in DOWN))
     return since
 

@@ -141,6 +141,9 @@ func (a *audit) checkStories() {
 	}
 }
 
+// findOutTicks is for a relay that took an item as undecided: three searches, each of which is given up after 4 ticks.
+const findOutTicks = 12
+
 // couldAsk reports whether, for so long before a question, a relay had had the item and could have asked the builders if a batch has it.
 func (a *audit) couldAsk(s *send, asked, long record.Time) bool {
 	first := asked - long
@@ -180,7 +183,7 @@ func (a *audit) judgeStory(story record.Story, s *send, top uint64) (Subject, st
 		}
 	case record.Undecided:
 		switch {
-		case story.Asked < e.expiry-a.sealWithin && (!story.Unsure || a.couldAsk(s, story.Asked, a.coverWithin) || !a.plan.Network.HasChain()):
+		case story.Asked < e.expiry-a.sealWithin && (!story.Unsure || a.couldAsk(s, story.Asked, findOutTicks*a.tick) || !a.plan.Network.HasChain()):
 			return Durable, "a relay gave an item up early"
 		case story.Final && a.plan.Network.HasChain():
 			return Inclusion, "a relay ended a story without the chain's verdict"

@@ -388,14 +388,14 @@ func TestAWipedRelayMayWithholdAStoryOnlyWhileItCannotAskTheBuilders(t *testing.
 	withheld(40*second, fault("pause", "33s", "1s", `builders = "0"`)).passes()
 }
 
-func TestARelayThatTookAnItemAsUndecidedHasSixTicksToFindOut(t *testing.T) {
+func TestARelayThatTookAnItemAsUndecidedHasTwelveTicksToFindOut(t *testing.T) {
 	undecided := func(after record.Time, unsure bool) *run {
 		r := flawless(t, "2s")
 		s := r.accepted(0, second)
 		r.Stories = []record.Story{{Seq: s.Seq, Asked: r.Answers[s.Seq].Answered + after, State: record.Undecided, Unsure: unsure}}
 		return r
 	}
-	undecided(3*second-1, true).passes()
-	undecided(3*second, true).breaks(Durable, "gave an item up early")
+	undecided(6*second-1, true).passes()
+	undecided(6*second, true).breaks(Durable, "gave an item up early")
 	undecided(1, false).breaks(Durable, "gave an item up early")
 }
