@@ -241,8 +241,9 @@ Two readers found each of these looser than at 2efa78f, or than the targets allo
 | `forks` passed a lost batch, a replaced one, and a halt that operators ended | Each fails, unless `--known-bug` gives its number, as CI does. A batch that relays bring back is no longer called lost. | `TestARunPassesOnlyIfEachBugThatItMetWasExpected` |
 | `TestALogThatCannotBeReadAtAStartIsReadLater` passed with no log read, if the others' precommits were out before the cut | The cut is armed before the first vote, and no builder may have the height until the disks are mended. | the planted bug `log-not-read-again` |
 
-Two more changed with them.
+Three more changed with them.
 
+- Five of the planted bugs no longer applied, and follow the code again. `expired-charged` survived, since no honest cell was late for it any more: `TestExpiredSegmentsTakeNoCreditFromTheirOrigins` now also wants no expired segment carried. All 34 were then caught.
 - conformance's `damage` required that some story be denied after damage, and since [bug 25](bug-25-one-disk.md) none is. It now requires reports of damage, and one from each node whose every file was harmed, denial or not.
 - The two outside checks became one. No check, limit, time, load or seed changed in that. The timetables' nodes are now polled for readiness every 30 ms, and not 50, and nodes that a script stops together get their 10 s together.
 

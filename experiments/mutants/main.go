@@ -1,11 +1,12 @@
 // Mutants plants one bug at a time, and reports whether the tests catch it. It changes no
 // file: each bug is compiled in by an overlay. From the repository's root:
 //
-//	go run ./experiments/mutants [NAME...]
+//	go run ./experiments/mutants [-pure] [NAME...]
 package main
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -20,10 +21,12 @@ import (
 )
 
 func main() {
+	pure := flag.Bool("pure", false, "plant only the bugs in formats and state machines, whose tests need no real time")
+	flag.Parse()
 	var tries errgroup.Group
 	tries.SetLimit(max(1, runtime.NumCPU()/coresEach))
 	for _, m := range mutants {
-		if len(os.Args) > 1 && !slices.Contains(os.Args[1:], m.name) {
+		if flag.NArg() > 0 && !slices.Contains(flag.Args(), m.name) || *pure && !m.pure() {
 			continue
 		}
 		tries.Go(func() error {
@@ -53,6 +56,10 @@ type mutant struct {
 
 // failure finds a test that failed, or that was still running when time was up.
 var failure = regexp.MustCompile(`(?m)(?:^--- FAIL: |running tests:\s+)(\S+)`)
+
+func (m mutant) pure() bool {
+	return strings.HasPrefix(m.file, "format/") || strings.HasPrefix(m.file, "protocol/")
+}
 
 func (m mutant) path() string { return filepath.Join("internal", m.file) }
 

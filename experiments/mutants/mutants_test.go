@@ -2,7 +2,7 @@ package main
 
 import "testing"
 
-// Planting every bug takes too long for CI. This at least notices when the code has moved from under one.
+// CI plants only some of the bugs. This notices at once when the code has moved from under one.
 func TestEachBugCanStillBePlanted(t *testing.T) {
 	t.Chdir("../..")
 	for _, m := range mutants {

@@ -56,6 +56,7 @@ type siege struct {
 
 	spent, longest map[string]time.Duration // by kind of step
 	sent           int                      // bytes
+	stale          int                      // segments that it announced, though they had expired before it started
 }
 
 type appointment struct {
@@ -144,6 +145,12 @@ func (s *siege) apply(effect core.Effect) {
 	case core.Send:
 		s.sent += wire.Size(e.Message)
 		s.after(oneWay, func() { s.peers[e.Peer].hear(e.Message) })
+	case core.Covered:
+		for _, segment := range e.Segments {
+			if segment.Expiry() < fixture.Now {
+				s.stale++
+			}
+		}
 	case core.Proposed:
 		s.judge(e)
 	case core.Hangup:
@@ -243,7 +250,7 @@ func TestExpiredSegmentsTakeNoCreditFromTheirOrigins(t *testing.T) {
 		s.run(1)
 		s.audit()
 	}
-	if s.late > 0 {
-		t.Errorf("%d honest cells were late", s.late)
+	if s.late > 0 || s.stale > 0 {
+		t.Errorf("%d honest cells were late, and %d expired segments were carried", s.late, s.stale)
 	}
 }
