@@ -34,7 +34,7 @@ GOING_OVER = {"20: a late answer", "23: `not_ready`", "38: wait=included"}  # a 
 # These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
 # A mark is a timetable's check, or how a script's miss begins as it is printed, so that it hides no other kind.
 BY_CHANCE = {
-    "builders-disks": {26: {"stories_end_after_a_loss"}, 19: {"doubts_end"}},
+    "builders-disks": {19: {"doubts_end"}},
     "a-slow-survivor": {19: {"31: undecided"}},
     "most-disks-lost": {19: {"31: undecided", "23: `not_ready`"}, 102: {"23: `unconfirmed`"}},
     "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`"}},
