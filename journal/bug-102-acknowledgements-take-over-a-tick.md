@@ -17,7 +17,8 @@ So no receipt can come before the relay's next proof, which is up to a tick away
 Likewise, with a tick of T and an answer due in 2 s, at least 1 − (2 s − those three) / T of first submissions can't have success. Keeping either bound means answering before any other disk has the item, which is bug 25.
 
 **The audit** keeps the bound, and prints its miss as `MISSED`. A run still fails if the relay's own sync takes over a tick at p99, or the acknowledgement over two (three with faults or hostile members).
-It also prints the `unconfirmed` that it does not count as refusals. Where relays had keepers, it fails if there are more than the tick explains, with faults or without: five eighths at a tick of 2 s, and three quarters at 3 s, or more if genesis allows a longer fold.
+It also prints the `unconfirmed` that it does not count as refusals. Where relays had keepers, it fails if there are more than the tick explains, with faults or without: with the rated prover, about half at a tick of 2 s, and two thirds at 3 s. A slower prover explains more, up to nearly all.
 The scenarios have 18% and about 50% there, and 68% with the published prover, whose fold takes 0.9 s of 2.
+`tidewater search --family traitors --seed 17 --count 1` still fails, with acknowledgements at 1,575 ms. It delays every relay's messages by 2 s for a second of a short run, and no receipt can cross a link meanwhile. The audit has no excuse for that.
 
 **Left to try.** Nothing within the brief. With several proofs a tick, each on other links, the wait would shrink in proportion; but a long tick is chosen because the prover has no time for more.

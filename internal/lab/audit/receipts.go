@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 // What the wait for receipts may cost. Nothing here excuses an item that a relay has taken, only the client's not being told so.
@@ -62,8 +64,10 @@ func (a *audit) checkUnconfirmed() {
 
 // missesItsTick is the share of a tick in which a submission comes too soon for the next.
 func (a *audit) missesItsTick() float64 {
-	const lastTick, usualFold = 1500, 750 // ms; the first leaves the last quarter second of a relay's wait to the links
-	fold := max(min(a.tick/2, usualFold), record.Time(a.plan.Network.FoldMs))
+	const lastTick, slack = 1500, 500                          // ms; the first leaves the last quarter second of a relay's wait to the links
+	profile, _ := proof.ProfileNamed(a.plan.Network.Prover)    // it has been checked
+	price := record.At(profile.FoldCost(2*genesis.Rings+1, 0)) // every peer's proof, and its own last
+	fold := max(min(a.tick/2, price+slack), record.Time(a.plan.Network.FoldMs))
 	return max(0, 1-float64(lastTick-fold)/float64(a.tick))
 }
 
