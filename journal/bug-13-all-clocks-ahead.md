@@ -20,6 +20,7 @@ with hostile proposers and a builder that joins at each height. Also the rest of
 
 **On real processes.** With every node restarted 40 s ahead for 10 s, twelve batches took false dates; the chain went on as the clocks were mended, and all 442 accepted items were included.
 In the outside check's `all-wake-ahead` all were too, no batch or seal had a false date, and no answer was wrong. Both still fail, for what happens while the false time lasts and just after. The first ran on busy cores.
+The case that first showed the bug (`internal/lab/search/testdata/clocks/all-ahead.toml`) loses nothing and takes no false date. K4RESULT
 
 **Cost.**
 
@@ -43,7 +44,7 @@ Someone else attacked the way back, and found four faults. Each is mended, with 
   for the old one's items. Nothing that was included since could be closed meanwhile. The run now goes on. `TestTheLedgerStaysShortHoweverTheClearedTimeReachesARun`.
 - **A builder that came back over two minutes after the others refused all their proposals.** If the chain needed its vote, it waited for that builder's own turn. One that is not anchored now proposes only what every voter allows,
   at the price of a cleared time that is further behind after a long wait, and a third of the builders can vouch for the time as relays can. `TestBuildersThatStartedAtDifferentTimesAllowEachOthersProposals`,
-  `TestBuildersThatStayUpVouchForTheTimeOfOneThatRestartsWithItsRelays`. Turns are still lost if the proposer is anchored and a voter that it needs has nobody to vouch for it.
+  `TestBuildersThatStayUpVouchForTheTimeOfOneThatRestartsWithItsRelays`.
 - **The roster was searched as if dates only rose.** After a falsely dated amendment, later ones came into force late, went out of force again, and changed what had been in force in past ticks.
   Each now brings in all before it. `TestAFalselyDatedAmendmentHoldsUpNoLaterOneAndChangesNoPastTick`.
 - **The end of a second far run brought back a loss from the first.** Builders that had seen it barred items again, and refused the blocks of those that had joined since. The random test of false dates met that once in about 2,000 chains,
@@ -52,14 +53,23 @@ Someone else attacked the way back, and found four faults. Each is mended, with 
 No item was included twice, or after it was denied, in 4,000 random chains with false dates, outages, hostile proposers and lost batches (`TestNorDoesAnyLossOfBatchesUnderFalseDates`).
 Replaced branches under a false date were only read, and none of these mends was run with an outage of minutes on real processes.
 
-**Still open.** No node can tell an error that all share from a sleep, or an outage. So while it lasts, batches can have false dates, and items are late, or rejected for their expiry. And stories must end some time, so the chain does in the end believe a date:
+**One rule for what voters allow.** They had allowed 130 s more than they knew to have passed, so that builders that started at different times would agree. A hostile proposer could so close every waiting item by any false date, and an anchored one still lost its turns.
+Now the slack is a stride: a block interval and a round, which a proposer could make items wait by keeping silent. It can't be gained twice from one leap. Builders agree by telling each other instead: a third that vouch for a time make the others vouch, and a proposer goes by it only once a quorum do.
+The end of a trial spreads in the same way. `TestAHostileProposerClosesNothingAliveByAFalseDate`, `TestABuilderThatStayedUpProposesWhatThoseThatCameBackAllow` and `TestTheTrialOfATimeEndsForAllBuildersTogether` each fail without their part of that.
+Its cost is that after an outage of all nodes the cleared time is behind by the whole wait for the first block, less a stride, and falls further behind with each block that takes longer than one.
 
-- one under 130 s ahead after two minutes, or at once if a hostile proposer says so. It then waits for that date when the clocks are mended. `TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial` is expected to fail.
-  Against a date that is further ahead, a hostile proposer can likewise close 130 s, which expires every waiting item (`TestAHostileProposerClosesNothingAliveByAFarDate`), and in two turns all of an error under 260 s;
-- a further one once the true time has reached it, if clients shared it;
-- that of the very first block.
+A ninth span used to close the expiries between two others with no census. A head with eight now closes that gap itself (`TestEachExpiryIsInACensusAfterManyFarDates`, which failed before).
 
-The later `expired` after a true outage breaks the promise that stories end within 25 s (`TestAnExpiryThatPassedInAnOutageIsClosedSoonAfterIt`). When a ninth span makes a head join two,
-the expiries between them are closed with no census (`TestEachExpiryIsInACensusAfterManyFarDates`).
+**Still open, and why no node can do better.** Take two runs. In one, every machine is off for a time E, and comes back with a right clock. In the other, all restart at once with clocks that are E ahead, as are their clients'.
+Every node has the same disk, clock readings and messages in both, until the clocks are mended. So it acts alike in both.
 
-By reading: a change to the roster that a false batch grants is in force for relays only from that date or the next change, and a story with a far expiry keeps all later ones in memory and on the disk until then.
+- In the first it must go on, so in the second batches have false dates. An item that the false time has passed is in no batch meanwhile, since in the first it has expired. `TestClocksThatAreAllAnHourAheadLoseNoItem` bounds that lateness, and is expected to fail for it.
+- An expiry x that passed in the outage must be called `expired` 25 s after it, in the first. In the second that would deny an accepted item which is alive. We keep the item, so `expired` is late (`TestAnExpiryThatPassedInAnOutageIsClosedSoonAfterIt`).
+- However long that is put off, stories end some time in the first run, and from then on the closed expiries keep near the dates. If the clocks of the second are mended later than that, every item with a true expiry up to E ahead may have been denied, and no batch may include one.
+  So the chain waits, and relays refuse (`TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial`). By then all that was accepted before the leap has really expired, and what was accepted last is included after the wait.
+  That takes two minutes of an error under 130 s, and of a greater one as long as it is large. The very first block's date is believed at once.
+
+A change to the roster that a false batch grants is in force for relays only from that date, or from the next change (`TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended`). It can't go by the cleared time, which after a true outage would change past ticks.
+To grant nothing in a far run would keep a stolen key in its seat for as long as a true outage had lasted. By reading, a story with a far expiry keeps all later ones in memory and on the disk until then.
+
+**Left to try.** An empty amendment in the block that ends a run would bring such a change into force. And the last argument holds only while an item names nothing but its expiry: one that named a recent block could be told from those that were denied. Neither loses an accepted item.

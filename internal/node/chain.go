@@ -56,7 +56,7 @@ type chainSeat struct {
 func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	c = &chainSeat{builderRole: b}
 	c.hearsay.Store(new(comet.Hearsay))
-	c.watch.Store(&chain.Watch{Since: b.now().Wall})
+	c.watch.Store(&chain.Watch{Stride: chain.Stride(b.opts.Genesis), Since: b.now().Wall})
 	c.lead.Store(int64(b.now().Wall) - b.now().Steady.Milliseconds())
 	dir := filepath.Join(b.opts.Dir, "chain")
 	if c.notices, err = store.OpenBatches(b.opts.FS, filepath.Join(dir, "notices")); err != nil {

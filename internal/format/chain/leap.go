@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -29,7 +30,7 @@ import (
 const (
 	// minGap is the least by which a head's time and its cleared time rise. A settlement counts heights back in 16 bits, which this keeps within Horizon.
 	minGap = Horizon/math.MaxUint16 + time.Millisecond
-	// maxSpans bounds the spans that a head carries. Beyond that, the nearest two are taken for one.
+	// maxSpans bounds the spans that a head carries.
 	maxSpans = 8
 	// leastFall is more than two timely dates can differ by. So no proposer can end a run unless the clocks have gone back.
 	leastFall = 30 * time.Second
@@ -66,7 +67,7 @@ func (h Head) clearedBefore() item.Time { return cmp.Or(h.Leap.Before, h.Previou
 
 // Closed reports whether this batch or an earlier one has closed an expiry.
 func (h Head) Closed(expiry item.Time) bool {
-	return expiry <= h.Cleared() || h.Leap.Date != 0 && (h.Leap.Closing.has(expiry) || h.Leap.closedBefore(expiry))
+	return expiry <= h.Cleared() || h.Leap.Date != 0 && (h.Leap.Closing.has(expiry) || h.Leap.bridge().has(expiry) || h.Leap.closedBefore(expiry))
 }
 
 // Closes reports whether this is the batch that closes an expiry.
@@ -135,7 +136,7 @@ func (h Head) runsOn(date item.Time) bool {
 func (h Head) next(at, date item.Time) Head {
 	n := Head{Height: h.Height + 1, Previous: h.Time, LastExpiry: h.LastExpiry}
 	n.Time = max(date, h.Time.Add(max(minGap, date.Sub(h.Date())/2))) // if it is ahead, the dates gain on it
-	was, l := h.Leap, Leap{Date: date, Cleared: at, Before: h.Cleared(), Closed: joined(h.Cleared(), append(h.Leap.Closed[:], h.Leap.Closing))}
+	was, l := h.Leap, Leap{Date: date, Cleared: at, Before: h.Cleared(), Closed: joined(h.Cleared(), append(h.Leap.Closed[:], h.Leap.Closing, h.Leap.bridge()))}
 	if l.Closed[0] != (Span{}) {
 		l.Ended = was.Ended
 	}
@@ -158,31 +159,52 @@ func (h Head) next(at, date item.Time) Head {
 	return n
 }
 
-// joined returns at most maxSpans that have all that some spans have after a time.
+// joined returns what some spans have after a time, with those that touch as one.
 func joined(after item.Time, spans []Span) (joined [maxSpans]Span) {
-	spans = slices.DeleteFunc(spans, func(s Span) bool { return s.Until <= after })
 	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.After, b.After) })
-	for len(spans) > 1 {
-		gap, nearest := func(i int) item.Time { return spans[i+1].After - spans[i].Until }, 0
-		for i := range len(spans) - 1 {
-			if gap(i) < gap(nearest) {
-				nearest = i
-			}
+	kept := spans[:0]
+	for _, s := range spans {
+		switch last := len(kept) - 1; {
+		case s.Until <= after:
+		case last >= 0 && s.After <= kept[last].Until:
+			kept[last].Until = max(kept[last].Until, s.Until)
+		default:
+			kept = append(kept, s)
 		}
-		if gap(nearest) > 0 && len(spans) <= maxSpans {
-			break
-		}
-		spans[nearest].Until = max(spans[nearest].Until, spans[nearest+1].Until)
-		spans = slices.Delete(spans, nearest+1, nearest+2)
 	}
-	copy(joined[:], spans)
+	copy(joined[:], kept)
 	return joined
 }
 
+// bridge is what a head that carries maxSpans closes between the nearest two, so that the next has room for one more.
+func (l *Leap) bridge() (narrowest Span) {
+	if l.Closed[maxSpans-1] == (Span{}) {
+		return Span{}
+	}
+	for i := range maxSpans - 1 {
+		if gap := (Span{l.Closed[i].Until, l.Closed[i+1].After}); i == 0 || gap.Until-gap.After < narrowest.Until-narrowest.After {
+			narrowest = gap
+		}
+	}
+	return narrowest
+}
+
 // A Watch is what a builder's steady clock lets it vouch for. It takes a true outage for a leap too.
+//
+// Invariant: a builder proposes only what a quorum allows, and allows a stride at most beyond what it knows to have passed.
 type Watch struct {
+	Stride   time.Duration
 	Since    item.Time // from when its time has gone by the steady clock alone
-	Anchored bool      // since then it has seen a batch that cleared all up to its date, by that time
+	Anchored bool      // since then it has seen a batch that cleared all up to its date, by that time, or its peers vouch for it
+	Unbacked bool      // some builder doesn't vouch for that time, and no quorum does
+}
+
+// Stride is how far a head may move the cleared time on by the dates alone. A proposer that kept silent would make items wait as long.
+func Stride(g *genesis.Genesis) time.Duration { return g.BlockInterval() + ProposeTimeout(g, 0) }
+
+// Vouches reports whether the builder takes its time for the truth: it is anchored, or the time is near the cleared one and has had its trial.
+func (w Watch) Vouches(tip Head, now item.Time) bool {
+	return w.Anchored || now.Sub(w.Since) >= item.MaxLifetime && now <= w.steady(tip, now).Add(Horizon)
 }
 
 // steady is the tip's cleared time, and what has certainly passed between the tip and a date.
@@ -190,32 +212,32 @@ func (w Watch) steady(tip Head, date item.Time) item.Time {
 	return min(date, tip.Cleared().Add(max(minGap, date.Sub(max(tip.Date(), w.Since)))))
 }
 
-// Cleared is the one that a proposer gives the head after the tip.
-func (w Watch) Cleared(tip Head, date item.Time) item.Time {
-	at := w.steady(tip, date)
-	switch {
-	case tip.runsOn(date):
-		if at >= tip.Leap.From && tip.LastExpiry > tip.Leap.From {
-			return date
-		}
-		return at
-	case w.sure(tip):
-		return date
-	case date <= at.Add(Horizon) && date.Sub(w.Since) >= item.MaxLifetime:
-		at = date
-	}
-	return min(at, tip.Cleared().Add(Horizon)) // which even a voter that has only just started allows
+// paced is what even a voter that has only just started allows. It never gains on the dates.
+func (w Watch) paced(tip Head, date item.Time) item.Time {
+	return min(Watch{}.steady(tip, date), tip.Cleared().Add(max(minGap, w.Stride)))
 }
 
-func (w Watch) sure(tip Head) bool { return tip.Height == 0 || w.Anchored && tip.Leap.From == 0 }
-
-// Allows reports whether a voter lets a head have its cleared time. Builders' watches differ, so it asks only that the way back is kept.
-func (w Watch) Allows(tip, head Head) bool {
-	if tip.runsOn(head.Date()) {
-		steady := Watch{}.steady(tip, head.Date())
-		return head.Cleared() <= steady || steady >= tip.Leap.From
+// Cleared is the one that a proposer gives the head after the tip.
+func (w Watch) Cleared(tip Head, date item.Time) item.Time {
+	at := min(w.steady(tip, date), w.paced(tip, date))
+	if tip.Height == 0 || !w.Unbacked && w.sure(tip, date) || tip.catchesUp(at, date) {
+		return date
 	}
-	return w.sure(tip) || head.Cleared() <= w.steady(tip, head.Date()).Add(Horizon)
+	return at
+}
+
+// Allows reports whether a voter lets a head have its cleared time.
+func (w Watch) Allows(tip, head Head) bool {
+	date := head.Date()
+	at := max(w.steady(tip, date), w.paced(tip, date))
+	return head.Cleared() <= at || tip.Height == 0 || w.sure(tip, date) || tip.catchesUp(at, date)
+}
+
+func (w Watch) sure(tip Head, date item.Time) bool { return tip.Leap.From == 0 && w.Vouches(tip, date) }
+
+// catchesUp reports whether a cleared time has reached a run that goes on, and that has included an item.
+func (h Head) catchesUp(at, date item.Time) bool {
+	return h.runsOn(date) && at >= h.Leap.From && h.LastExpiry > h.Leap.From
 }
 
 func (l *Leap) write(w *codec.Writer) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
@@ -24,15 +25,18 @@ type dated struct {
 	now     item.Time
 }
 
+// stride is that of a chain with blocks 20 s apart.
+const stride = 25 * time.Second
+
 func newDated() *dated {
-	c := &dated{now: fixture.Now, watch: chain.Watch{Anchored: true}}
+	c := &dated{now: fixture.Now, watch: chain.Watch{Stride: stride, Anchored: true}}
 	c.block(time.Second)
 	return c
 }
 
 func (c *dated) leap(by time.Duration) {
 	c.now = c.now.Add(by)
-	c.watch = chain.Watch{Since: c.now}
+	c.watch = chain.Watch{Stride: stride, Since: c.now}
 }
 
 func expiring(at item.Time) item.Body {
@@ -277,7 +281,8 @@ func TestBuildersThatStartedAtDifferentTimesAllowEachOthersProposals(t *testing.
 		for _, apart := range []time.Duration{time.Minute, 125 * time.Second, 10 * time.Minute} {
 			c := newDated()
 			c.leap(outage)
-			tip, last := c.ledger.Tip(), chain.Watch{Since: c.now.Add(apart)}
+			c.watch.Unbacked = true
+			tip, last := c.ledger.Tip(), chain.Watch{Stride: stride, Since: c.now.Add(apart)}
 			if head := c.block(apart + 5*time.Second); !last.Allows(tip, head) {
 				t.Errorf("after an outage of %v, one that started %v later refuses a block that clears %v", outage, apart, head.Cleared().Sub(tip.Cleared()))
 			}
@@ -285,12 +290,27 @@ func TestBuildersThatStartedAtDifferentTimesAllowEachOthersProposals(t *testing.
 	}
 }
 
-func TestAHostileProposerClosesNothingAliveByAFarDate(t *testing.T) {
-	c := newDated()
-	tip, alive := c.ledger.Tip(), c.now.Add(item.MaxLifetime)
-	c.leap(time.Hour)
-	hasty := fixture.Must(c.draft(&c.ledger, alive, nil))
-	knownbug.Expect(t, 13, c.watch.Allows(tip, hasty.Head), "voters let it close the expiry of every item that is alive")
+// Every turn is hostile, and closes as much as voters allow. The clocks may be set further ahead in between.
+func TestAHostileProposerClosesNothingAliveByAFalseDate(t *testing.T) {
+	for _, leaps := range [][]time.Duration{{time.Minute}, {200 * time.Second}, {time.Hour}, {time.Hour, 100 * time.Second}, {140 * time.Second, 125 * time.Second}} {
+		c := newDated()
+		truth := c.now
+		for i, by := range leaps {
+			c.leap(by)
+			for range 10 {
+				c.now, truth = c.now.Add(time.Second), truth.Add(time.Second)
+				for at := min(c.now, truth.Add(5*time.Minute)); ; at = at.Add(-time.Second) {
+					if d := fixture.Must(c.draft(&c.ledger, at, []item.Body{expiring(c.now.Add(time.Minute))})); c.watch.Allows(c.ledger.Tip(), d.Head) {
+						c.apply(d)
+						break
+					}
+				}
+			}
+			if gained := c.ledger.Tip().Cleared().Sub(truth); gained > time.Duration(i+1)*stride {
+				t.Errorf("after leaps of %v, expiries are closed %v before their time", leaps[:i+1], gained)
+			}
+		}
+	}
 }
 
 func TestAnExpiryThatPassedInAnOutageIsClosedSoonAfterIt(t *testing.T) {
@@ -298,6 +318,41 @@ func TestAnExpiryThatPassedInAnOutageIsClosedSoonAfterIt(t *testing.T) {
 	expiry := c.now.Add(time.Minute)
 	c.leap(time.Minute)
 	knownbug.Expect(t, 13, !c.block(25*time.Second).Closed(expiry), "its story is not final 25 s after the outage")
+}
+
+func TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended(t *testing.T) {
+	c := newDated()
+	c.leap(time.Hour)
+	d := fixture.Must(c.draft(&c.ledger, c.watch.Cleared(c.ledger.Tip(), c.now), nil))
+	d.Head.Roster, d.Head.Grants = 1, roster.EncodeGrants([]roster.Grant{{Change: roster.Change{Node: 0}, ByBuilders: true}})
+	c.apply(d)
+	r := commits.Sign(&d.Block).Amend(roster.New(network.Genesis))
+	c.leap(-time.Hour)
+	tip := c.block(time.Minute)
+	epoch := r.Epoch(network.Genesis.Tick().At(c.now), tip.Height)
+	if epoch.Builders != 1 {
+		t.Fatalf("the change is not granted: %+v", epoch)
+	}
+	knownbug.Expect(t, 13, epoch.Relays == 0, "a relay that was removed keeps its seat for an hour")
+}
+
+// Each block ends a run and begins another, so each has a span of its own to add.
+func TestNoSpanIsForgottenHoweverManyThereAre(t *testing.T) {
+	c := newDated()
+	var included []item.Body
+	for range 20 {
+		c.leap(time.Hour)
+		included = append(included, expiring(c.now.Add(time.Minute)))
+		c.block(time.Second, included[len(included)-1])
+	}
+	c.leap(-20 * time.Hour)
+	c.block(time.Second)
+	tip := c.block(time.Second)
+	for i, body := range included {
+		if _, census := chain.Recount(&c.records, body.Expiry()); !tip.Closed(body.Expiry()) || census == nil {
+			t.Errorf("the expiry of item %d is open, or in no census", i)
+		}
+	}
 }
 
 func TestEachExpiryIsInACensusAfterManyFarDates(t *testing.T) {
@@ -310,7 +365,9 @@ func TestEachExpiryIsInACensusAfterManyFarDates(t *testing.T) {
 		c.leap(-ahead)
 		counted = c.block(time.Second).Closes(between) || counted
 	}
-	knownbug.Expect(t, 13, c.ledger.Tip().Closed(between) && !counted, "the hours between two spans are closed, and no census speaks for them")
+	if closed := c.ledger.Tip().Closed(between); !closed || !counted {
+		t.Errorf("the hours between the nearest two spans are closed: %v; a census speaks for them: %v", closed, counted)
+	}
 }
 
 // Besides the clocks and the proposers, disks fail: any batch is lost, with or without its tags, and either may turn up again.

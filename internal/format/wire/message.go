@@ -75,7 +75,7 @@ type Beat struct {
 	Held time.Duration
 	// Sure says that the sender's peers have confirmed its clock.
 	Sure bool
-	// Anchored says that a batch has agreed with that clock, since it was started or set. It shares a byte with Sure.
+	// Anchored says that a batch has agreed with that clock, since it was started or set; between builders, that the sender vouches for it. It shares a byte with Sure.
 	Anchored bool
 	// Surveying, in the same byte, is a builder's for another: it takes nothing as witnessed, and has yet to hear from the relays whether anything is.
 	Surveying bool

@@ -96,19 +96,32 @@ func TestScenariosThatOnceFailed(t *testing.T) {
 	}
 }
 
-// While every node has the false time, items are late, stories say that they don't know, and the chain waits. Nothing worse may come of it.
+// By the false time every waiting item has expired, so builders hold none until they have followed the clocks back and caught up.
 func TestClocksThatAreAllAnHourAheadLoseNoItem(t *testing.T) {
+	const ( // in ticks
+		mended    = 30
+		following = 13
+	)
 	result, err := search.Try(t.Context(), fixture.Must(os.ReadFile("testdata/clocks/all-ahead.toml")))
 	if err != nil {
 		t.Fatal(err)
 	}
+	const late = "an item was covered late"
+	count := map[string]int{}
+	most := map[string]int{
+		late: 6 * 10 * result.Builders, // what was sent before the nodes stopped
+		"a builder was not ready, with no excuse":              result.Builders,
+		"coverage was announced without a proof that verifies": result.Builders, // of an item that is dropped at the next tick
+	}
 	for _, v := range result.Violations {
-		meanwhile := []string{"a relay gave an item up early", "coverage was announced without a proof that verifies", "the chain stood still"}
-		if v.Subject != audit.SixTicks && !slices.Contains(meanwhile, v.What) {
+		if count[v.What] = v.Count; v.Count > most[v.What] {
 			t.Error(v)
 		}
 	}
-	knownbug.Expect(t, 13, len(result.Violations) > 0, "while the false time lasts: %v", result.Violations)
+	if longest := slices.Max(append(result.Timeline.ApartMax, result.WaitTicks.Max)); longest > mended+following || result.Included != result.Accepted {
+		t.Errorf("an item waited %.1f ticks, and %d of %d were included", longest, result.Included, result.Accepted)
+	}
+	knownbug.Expect(t, 13, count[late] > 0, "while the false time lasts: %v", result.Violations)
 }
 
 func TestTheDrawsReachEveryKindOfTrouble(t *testing.T) {

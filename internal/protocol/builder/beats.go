@@ -20,6 +20,9 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 	}
 	if !p.IsRelay() {
 		beat.Feeds = b.feeds
+		if tip := b.mesh.Follower().Tip(); tip != nil {
+			beat.Anchored = b.Watch().Vouches(tip.Head, beat.Time)
+		}
 		if p.Beat != nil {
 			beat.Vouchers = b.vouch(p.Beat.Feeds)
 		}

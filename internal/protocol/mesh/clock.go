@@ -40,7 +40,8 @@ type Opinions struct {
 	// These leave out nobody for being unsure, as all are for a moment when the whole network's clocks are set.
 	EveryRelay, EveryBuilder []clock.Opinion
 
-	anchoringRelays, anchoringBuilders int // that confirm the time, and have seen the chain agree with theirs
+	anchoringRelays, anchoringBuilders int // that confirm the time, and say that theirs is anchored
+	adriftBuilders                     int // that are sure of theirs, and don't
 }
 
 func (m *Mesh) opinions() (o Opinions) {
@@ -54,6 +55,8 @@ func (m *Mesh) opinions() (o Opinions) {
 		}
 		if *every = append(*every, *p.Opinion); p.Beat.Anchored && m.clock.ConfirmedBy(*p.Opinion) {
 			*anchoring++
+		} else if p.Beat.Sure && !p.IsRelay() {
+			o.adriftBuilders++
 		}
 		if m.clock.Confirmed() && !p.Beat.Sure && !m.clock.ConfirmedBy(*p.Opinion) {
 			continue // one that has just started with a wrong clock must learn ours, and not unsettle it
@@ -79,6 +82,9 @@ func (m *Mesh) reviewClock() {
 	o := m.opinions()
 	if m.peersAnchored = 0; 2*o.anchoringRelays > len(o.EveryRelay) || 3*o.anchoringBuilders >= m.Roster().Builders() {
 		m.peersAnchored = m.now.Steady
+	}
+	if o.adriftBuilders > 0 && 1+o.anchoringBuilders < chain.Quorum(m.Roster().Builders()) {
+		m.backedBy = m.ticks + 2 // the others hear of a quorum at their own next reviews
 	}
 	m.role.ReviewClock(o)
 	m.Advance(m.now)
@@ -156,8 +162,12 @@ func (m *Mesh) Regaining() bool { return m.ticks < m.regainedBy }
 func (m *Mesh) InDoubt() bool { return m.Leapt() || m.OnTrial() }
 
 // Watch is what the node can vouch for of the chain's time. If it has restarted, most of its relays can speak for it, or a third of the builders.
+// So if a quorum of them vouch for a time, every honest one with that time soon does.
 func (m *Mesh) Watch() chain.Watch {
-	return chain.Watch{Since: m.clock.At(m.clock.SetAt()), Anchored: m.anchored() || m.peersAnchored > m.clock.SetAt()}
+	return chain.Watch{
+		Stride: m.stride, Since: m.clock.At(m.clock.SetAt()),
+		Anchored: m.anchored() || m.peersAnchored > m.clock.SetAt(), Unbacked: m.ticks < m.backedBy,
+	}
 }
 
 func (m *Mesh) anchored() bool { return m.anchoredAt > m.clock.SetAt() }

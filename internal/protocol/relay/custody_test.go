@@ -29,6 +29,7 @@ type timed struct {
 	included map[item.ID]bool
 	twice    bool // some item was included
 	proposer genesis.Node
+	vet      func(tip, head chain.Head) // if set, it sees each block before the builders do
 }
 
 func newTimed(relays, builders int) *timed {
@@ -45,7 +46,10 @@ func (s *timed) seconds(n int) {
 		s.Post(s.proposer, core.Propose{Request: 1})
 		s.Ticks(1)
 		for _, p := range stage.Effects[core.Proposed](s.Nodes[s.proposer]) {
-			if d, err := s.ledger.DraftWith(chain.Head{Time: s.Nodes[s.proposer].Machine.(*builder.Builder).Watch().Cleared(s.ledger.Tip(), p.Aggregate.Cutoff)}, s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate); p.Refusal == nil && err == nil {
+			if d, err := s.ledger.DraftWith(chain.Head{Time: s.watch(s.proposer).Cleared(s.ledger.Tip(), p.Aggregate.Cutoff)}, s.ID, chain.LimitsOf(s.Genesis), 0, p.Aggregate); p.Refusal == nil && err == nil {
+				if s.vet != nil {
+					s.vet(s.ledger.Tip(), d.Head)
+				}
 				s.last = core.Finalized{Notice: chaintest.Commits{}.Sign(&d.Block), Census: s.ledger.Apply(d.Head, d.Batch)}
 				for id := range d.Batch.Items() {
 					s.twice = s.twice || s.included[id]
@@ -55,6 +59,19 @@ func (s *timed) seconds(n int) {
 			}
 		}
 		s.Ticks(1)
+	}
+}
+
+func (s *timed) watch(n genesis.Node) chain.Watch {
+	return s.Nodes[n].Machine.(*builder.Builder).Watch()
+}
+
+// needsVote fails a test at any block whose cleared time a builder does not allow.
+func (s *timed) needsVote(t *testing.T, n genesis.Node) {
+	s.vet = func(tip, head chain.Head) {
+		if watch := s.watch(n); !watch.Allows(tip, head) {
+			t.Errorf("batch %d clears %v, and a voter's watch is %+v", head.Height, head.Cleared().Sub(tip.Cleared()), watch)
+		}
 	}
 }
 
@@ -479,9 +496,47 @@ func TestBuildersThatStayUpVouchForTheTimeOfOneThatRestartsWithItsRelays(t *test
 		}
 		s.tellBuilders()
 		s.Ticks(20)
-		if watch := s.Nodes[len(s.Genesis.Relays)].Machine.(*builder.Builder).Watch(); watch.Anchored != want {
+		if watch := s.watch(len(s.Genesis.Relays)); watch.Anchored != want {
 			t.Errorf("with %d of 4 builders up throughout, its watch is %+v", stayed, watch)
 		}
+	}
+}
+
+// One builder stays up through an outage of the rest, and is too few to vouch for them.
+func TestABuilderThatStayedUpProposesWhatThoseThatCameBackAllow(t *testing.T) {
+	s := newTimed(8, 4)
+	s.seconds(2)
+	for n := range s.proposer {
+		s.Kill(n)
+	}
+	s.Ticks(300)
+	for n := range s.proposer {
+		s.Start(n)
+	}
+	s.tellBuilders()
+	s.Ticks(20)
+	accept(t, s.Stage, 0, lasting(s.Stage, time.Minute))
+	s.needsVote(t, len(s.Genesis.Relays))
+	tip := s.ledger.Tip()
+	if s.seconds(1); s.ledger.Tip() == tip {
+		t.Error("it proposed nothing")
+	}
+}
+
+// A builder that restarts late in the others' trial of their time takes their word, so that they need not wait for its own.
+func TestTheTrialOfATimeEndsForAllBuildersTogether(t *testing.T) {
+	s := newTimed(4, 4)
+	skewAll(s.Stage, time.Minute)
+	s.restartAll()
+	s.seconds(110)
+	late := len(s.Genesis.Relays)
+	s.Kill(late)
+	s.Start(late)
+	s.tellBuilders()
+	s.needsVote(t, late)
+	s.seconds(15)
+	if tip := s.ledger.Tip(); tip.Cleared() != tip.Date() {
+		t.Errorf("expiries are still closed %v late", tip.Date().Sub(tip.Cleared()))
 	}
 }
 
@@ -490,7 +545,8 @@ func TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial(t *testing.T) {
 	s := newTimed(1, 1)
 	skewAll(s.Stage, time.Minute)
 	s.seconds(130)
-	height := s.ledger.Tip().Height
+	height, last := s.ledger.Tip().Height, lasting(s.Stage, time.Minute+10*time.Second)
+	accept(t, s.Stage, 0, last)
 	skewAll(s.Stage, 0)
 	s.seconds(20)
 	knownbug.Expect(t, 13, s.ledger.Tip().Height <= height+6, "the chain waits for its last date, which is %v ahead", s.ledger.Tip().Date().Sub(s.Time()))
@@ -500,8 +556,8 @@ func TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial(t *testing.T) {
 	s.seconds(50)
 	body := lasting(s.Stage, 10*time.Second)
 	accept(t, s.Stage, 0, body)
-	if s.seconds(4); !s.included[body.ID()] {
-		t.Error("the chain has not gone on, though that date has passed")
+	if s.seconds(4); !s.included[body.ID()] || !s.included[last.ID()] {
+		t.Error("that date has passed, and the chain has not gone on, or has left out what was accepted last before the wait")
 	}
 }
 
