@@ -132,12 +132,12 @@ func (n *network) Run(ctx context.Context, c *embed.Chain) error {
 }
 
 func (n *network) decide(ctx context.Context, proposer *embed.Chain) error {
-	block, err := proposer.Propose(ctx)
+	turn := embed.Turn{Proposer: proposer.Self(), Round: int(n.way / (300 * time.Millisecond))}
+	block, err := proposer.Propose(ctx, turn.Round)
 	if err != nil {
 		return err
 	}
 	time.Sleep(n.way)
-	turn := embed.Turn{Proposer: proposer.Self(), Round: int(n.way / (100 * time.Millisecond)), Delay: 2 * n.way}
 	var id embed.BlockID
 	for _, voter := range n.chains {
 		if _, err := voter.Vet(ctx, block[:len(block)-1], turn); err == nil {

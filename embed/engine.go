@@ -45,9 +45,6 @@ type Turn struct {
 	Proposer int
 	// Round counts the attempts at this height that have failed.
 	Round int
-	// Delay is how long blocks take from Propose to Vet, by the engine's own measure, which hostile builders alone must not be able to raise.
-	// If that is over two ticks, a block may be as old, by a tick more for each failed round. Without it, such a chain would halt.
-	Delay time.Duration
 	// Endorsed says that a quorum has vetted this very block in an earlier round, so that it may be any age, and anybody's.
 	Endorsed bool
 }
@@ -69,14 +66,14 @@ func (c *Chain) Self() int { return c.cfg.Backbone.Self() }
 func (c *Chain) Height() uint64 { return c.cfg.App.Tip().Height() }
 
 // Propose makes a block for the next height, of all that waits and fits, in the Orderer's order. It must
-// be vetted within two ticks, but for Turn.Delay. It fails while the builder is not ready; try again later.
-func (c *Chain) Propose(ctx context.Context) (block []byte, _ error) {
+// reach Vet within two ticks, and half a second more for each round that has failed. It fails while the builder is not ready; try again later.
+func (c *Chain) Propose(ctx context.Context, round int) (block []byte, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	b, err := c.cfg.App.Propose(ctx, 0)
+	b, err := c.cfg.App.Propose(ctx, chain.Lead(c.cfg.Genesis, chain.ProposeTimeout(c.cfg.Genesis, round)))
 	if err != nil {
 		return nil, err
 	}
@@ -84,9 +81,9 @@ func (c *Chain) Propose(ctx context.Context) (block []byte, _ error) {
 }
 
 // Vet returns what to sign, if a block is valid for the next height. Its batch is then
-// on this builder's disk. A proposer vets its own block like any other.
+// on this builder's disk. A proposer vets its own block like any other. After failed rounds a block is dated ahead, and Vet waits for that.
 func (c *Chain) Vet(ctx context.Context, block []byte, turn Turn) (BlockID, error) {
-	p := chain.Proposal{Round: turn.Round, Delay: turn.Delay, Proposer: turn.Proposer, Endorsed: turn.Endorsed, Arrived: c.cfg.Now()}
+	p := chain.Proposal{Round: turn.Round, Proposer: turn.Proposer, Endorsed: turn.Endorsed, Arrived: c.cfg.Now()}
 	b, err := parseBlock(block)
 	if err != nil {
 		return BlockID{}, err

@@ -20,7 +20,7 @@ with hostile proposers and a builder that joins at each height. Also the rest of
 
 **On real processes.** With every node restarted 40 s ahead for 10 s, twelve batches took false dates; the chain went on as the clocks were mended, and all 442 accepted items were included.
 In the outside check's `all-wake-ahead` all were too, no batch or seal had a false date, and no answer was wrong. Both still fail, for what happens while the false time lasts and just after. The first ran on busy cores.
-The case that first showed the bug (`internal/lab/search/testdata/clocks/all-ahead.toml`) loses nothing and takes no false date. K4RESULT
+The case that first showed the bug (`internal/lab/search/testdata/clocks/all-ahead.toml`) loses nothing and takes no false date. On real processes all 479 accepted items were included; 27 of them were covered up to 5 s late, no block came from 8 s to 20.5 s, and builders were ready 1.6 s late once the clocks were mended at 15 s.
 
 **Cost.**
 

@@ -46,7 +46,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [39](bug-39-two-processes-one-key.md) | two processes with one key both accepted | open, in whole or part |
 | [40](bug-40-a-blind-relay.md) | a relay whose peers proved the empty set could not see an overload | open, in whole or part |
 | [41](bug-41-items-that-no-block-can-include.md) | relays accept items that no block can include | open, in whole or part |
-| [42](bug-42-backdated-batches.md) | a batch could be dated 5 s back | open, in whole or part |
+| [42](bug-42-backdated-batches.md) | a batch could be dated 5 s back | closed |
 | [43](bug-43-stale-builder.md) | a builder that was behind denied what was final | closed |
 | [44](bug-44-replaced-batch.md) | a builder called a replaced batch final, kept it, or went on indexing it | open, in whole or part |
 | [45](bug-45-final-before-witnessed.md) | final stories and checkpoints named a batch that nobody had witnessed | open, in whole or part |

@@ -44,7 +44,7 @@ func (s sequencer) Run(ctx context.Context, chain *embed.Chain) error {
 
 // sequence keeps no record of what it has signed. It needs none: nobody sees a signature until Finalize has it on the disk.
 func (s sequencer) sequence(ctx context.Context, chain *embed.Chain) error {
-	block, err := chain.Propose(ctx)
+	block, err := chain.Propose(ctx, 0)
 	if err != nil {
 		return err
 	}

@@ -30,10 +30,10 @@ type App interface {
 	// Tip returns the newest notice that Finalize has made durable, or nil.
 	Tip() *Notice
 	// Propose seals a batch for the height after the tip. It dates it later than it expects to be done by a
-	// lead, and holds it if it is early. See Lead.
+	// lead, and holds it if it is earlier than that. See Lead.
 	Propose(_ context.Context, lead time.Duration) (*Block, error)
 	// Vet returns nil if this builder may vote for a block at the height after
-	// the tip. The batch is then on its disk.
+	// the tip. The batch is then on its disk. It waits for one that is dated ahead: see Hold.
 	Vet(context.Context, Proposal) error
 	// Finalize makes a notice the tip. It is above the last, though not always
 	// by one: an engine that has fallen behind goes straight to the newest.
@@ -60,8 +60,6 @@ type Proposal struct {
 	Proposer int
 	// Arrived is when this builder first heard of the block, by its own clock.
 	Arrived item.Time
-	// Delay is half the round trip that this builder has measured to over a third of the builders, or 0.
-	Delay time.Duration
 	// Endorsed says that more than two thirds of the builders voted for this
 	// very block in an earlier round, and so found it timely then, and its proposer's own.
 	Endorsed bool
@@ -70,15 +68,17 @@ type Proposal struct {
 // MaxAge is how far a batch's time may be from the true time of sealing.
 const MaxAge set.Ticks = 2
 
+// roundGrowth is what a failed round adds to the next one's timeout.
+const roundGrowth = time.Second
+
 // Timely reports whether a proposal's time can be the true time of sealing.
 //
 // An endorsed block may be any age: builders can be bound to it, so refusing it
-// would halt the chain for good. Failed rounds alone excuse no other: a proposer that is slow
-// dates its block ahead instead. That is no help if the way itself takes longer than a block may be old. Then
-// it may be as old as the way is long, by a tick more for each failed round, or the chain would halt and its items expire.
+// would halt the chain for good. No other may be older for failed rounds: a proposer that is slow,
+// or far from the voters, dates its block ahead instead. So it may come early by the round's lead.
 func (p Proposal) Timely(tick set.Cadence) bool {
 	age, allowance := p.Arrived.Sub(p.Head.Date()), tick.Of(MaxAge)
-	return p.Endorsed || -allowance <= age && age <= max(allowance, min(p.Delay, allowance+tick.Of(set.Ticks(p.Round))))
+	return p.Endorsed || -allowance-time.Duration(p.Round)*roundGrowth/2 <= age && age <= allowance
 }
 
 // Lead is by how much a proposer dates its block ahead, in a round with some timeout. It is half of what
@@ -87,8 +87,8 @@ func Lead(g *genesis.Genesis, timeout time.Duration) time.Duration {
 	return (timeout - ProposeTimeout(g, 0)) / 2
 }
 
-// Hold is how long a proposer keeps a block that is done early, by its lead or because it was quicker than it expected. It lets it go a tick
-// before its time, which leaves three ticks for the way to the voters, and one for their clocks.
+// Hold is how long a builder keeps back its vote for a block that has come early: until a tick before its time, which leaves another
+// for its clock. A proposer sends its block sooner than that by its lead, so the time that is left for the way grows with each round.
 func Hold(tick set.Cadence, dated, now item.Time) time.Duration {
 	return max(0, dated.Sub(now)-tick.Length())
 }
@@ -99,7 +99,7 @@ func Hold(tick set.Cadence, dated, now item.Time) time.Duration {
 func ProposeTimeout(g *genesis.Genesis, round int) time.Duration {
 	const inputs = 3
 	profile, _ := proof.ProfileNamed(g.Prover) // no node starts with an unknown one
-	return time.Second + profile.FoldCost(inputs, 0) + g.BlockInterval()/5 + time.Duration(round)*time.Second
+	return time.Second + profile.FoldCost(inputs, 0) + g.BlockInterval()/5 + time.Duration(round)*roundGrowth
 }
 
 // Quorum is how many builders it takes to finalize a block: more than two thirds.

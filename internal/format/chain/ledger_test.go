@@ -15,7 +15,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -224,7 +223,7 @@ func TestTimeliness(t *testing.T) {
 		endorsed bool
 		want     bool
 	}{
-		{1000, 0, false, true}, {1001, 0, false, false}, {-1000, 0, false, true}, {-1001, 9, false, false},
+		{1000, 0, false, true}, {1001, 0, false, false}, {-1000, 0, false, true}, {-1001, 0, false, false}, {-5500, 9, false, true}, {-5501, 9, false, false},
 		{1000, 2, false, true}, {1001, 2, false, false}, {5000, 12, false, false}, {3_600_000, 1, true, true},
 	} {
 		p := chain.Proposal{Round: c.round, Arrived: fixture.Now + c.age, Endorsed: c.endorsed}
@@ -234,28 +233,21 @@ func TestTimeliness(t *testing.T) {
 	}
 }
 
-func TestABlockMayBeAsOldAsTheWayIsLongOnceRoundsHaveFailed(t *testing.T) {
-	for _, c := range []struct {
-		delay  time.Duration
-		round  int
-		oldest item.Time
-	}{
-		{time.Second, 12, 1000}, {2 * time.Second, 0, 1000}, {2 * time.Second, 1, 1500}, {2 * time.Second, 12, 2000},
-	} {
-		for age, want := range map[item.Time]bool{-1001: false, -1000: true, c.oldest: true, c.oldest + 1: false} {
-			p := chain.Proposal{Round: c.round, Arrived: fixture.Now + age, Delay: c.delay}
-			if p.Head.Time = fixture.Now; p.Timely(set.DefaultCadence) != want {
-				t.Errorf("%+v: at an age of %d ms, timely is %v", c, age, !want)
-			}
-		}
-	}
-}
-
-// A voter can't tell this block from an honest one that took that long, and to refuse both would halt the chain, unless proposers sent theirs earlier.
 func TestALongWayLetsNoProposerDateABlockBack(t *testing.T) {
-	p := chain.Proposal{Round: 2, Arrived: fixture.Now, Delay: 2 * time.Second}
-	p.Head.Time = fixture.Now.Add(-p.Delay)
-	knownbug.Expect(t, 42, p.Timely(set.DefaultCadence), "a block that came at once, dated %v back, is timely", p.Delay)
+	const way = 5 * time.Second
+	g, passes := network.Genesis, false
+	for round := range 12 {
+		hostile := chain.Proposal{Round: round, Arrived: fixture.Now + 1001}
+		if hostile.Head.Time = fixture.Now; hostile.Timely(g.Tick()) {
+			t.Errorf("in round %d a block may be over two ticks old", round)
+		}
+		honest := chain.Proposal{Round: round, Arrived: fixture.Now.Add(way)}
+		honest.Head.Time = fixture.Now.Add(chain.Lead(g, chain.ProposeTimeout(g, round)))
+		passes = passes || honest.Timely(g.Tick())
+	}
+	if !passes {
+		t.Error("no honest block is timely either, and the chain halts")
+	}
 }
 
 func TestABlockThatIsDatedAheadIsHeldUntilATickBeforeItsTime(t *testing.T) {

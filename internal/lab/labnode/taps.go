@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/usage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/quiet"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -147,7 +148,8 @@ type proposer struct {
 func (p proposer) Propose(ctx context.Context, lead time.Duration) (*chain.Block, error) {
 	block, err := p.App.Propose(ctx, lead)
 	if err == nil {
-		p.notes.add(time.Now(), Note{Kind: Sealed, Claimed: block.Head.Date()})
+		hold := chain.Hold(p.plan.Tick(), block.Head.Date(), item.TimeOf(p.wall())) // it is sealed when its proposer may vote for it
+		p.notes.add(time.Now().Add(hold), Note{Kind: Sealed, Claimed: block.Head.Date()})
 	}
 	return block, err
 }

@@ -116,7 +116,7 @@ func (c *consensus) askForProposal() {
 	if reached && c.told[c.turn] == c.ledger.Tip().Height {
 		c.post(proposer.actor, 0, func() {
 			if p := proposer.process; p != nil {
-				p.do(func() { p.step(core.Propose{Request: attempt, Lead: lead}) })
+				p.do(func() { p.lead = lead; p.step(core.Propose{Request: attempt, Lead: lead}) })
 			}
 		})
 	}
@@ -135,9 +135,9 @@ func (p *process) proposed(e core.Proposed) {
 	for s := range e.Aggregate.Set.Segments() {
 		drafting += time.Duration(s.Len()) * chain.DraftTime
 	}
-	drafting += chain.Hold(p.genesis.Tick(), e.Aggregate.Cutoff, wallAt(p.now+drafting))
-	c, sealed := p.consensus, p.now+drafting
-	p.post(c.actor, drafting, func() { c.vet(e, sealed) })
+	hold := chain.Hold(p.genesis.Tick(), e.Aggregate.Cutoff, wallAt(p.now+drafting))
+	c, sealed := p.consensus, p.now+drafting+hold
+	p.post(c.actor, drafting+max(0, hold-p.lead), func() { c.vet(e, sealed) })
 }
 
 // vet leaves a proposal that builders would not vote for to time out.
@@ -155,8 +155,10 @@ func (c *consensus) vet(e core.Proposed, sealed time.Duration) {
 	}
 	if (chain.Proposal{Block: draft.Block, Round: c.round, Arrived: wallAt(c.now + leg)}).Timely(c.genesis.Tick()) {
 		c.attempt++
-		c.agree(agreementLegs, func() {
-			c.after(time.Duration(draft.Head.Items)*vetPerItem, func() { c.finalize(draft, sealed) })
+		c.after(max(0, sealed-c.now), func() { // voters wait for its time
+			c.agree(agreementLegs, func() {
+				c.after(time.Duration(draft.Head.Items)*vetPerItem, func() { c.finalize(draft, sealed) })
+			})
 		})
 	}
 }

@@ -39,8 +39,9 @@ type process struct {
 	member  genesis.Member // who it is
 	seats   core.Reseated  // who it takes the others to be
 	tap     *tap.Tap
-	decodes bool   // what it sends goes through the codec
-	encoded []byte // the last message that did
+	decodes bool          // what it sends goes through the codec
+	encoded []byte        // the last message that did
+	lead    time.Duration // of the proposal that it was last asked for
 
 	started                 time.Duration
 	launched, paused, ended bool

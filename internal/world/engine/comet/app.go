@@ -78,7 +78,6 @@ func (a application) vet(request *abci.RequestProcessProposal) (err error) {
 	p := chain.Proposal{
 		Block: *block, Round: int(round), Proposer: a.seatOf(a.consensus.Validators.GetProposer().Address),
 		Arrived: a.arrivals.first(request.Hash, a.Now()), Endorsed: a.endorsedIn(request.Hash) >= 0,
-		Delay: a.board.delay(chain.Turns(a.Verifier.roster(), uint64(request.Height))),
 	}
 	if err = a.App.Vet(ctx, p); err != nil && p.Endorsed {
 		a.bound(fmt.Errorf("it can't check the one that a quorum prevoted for: %w", err))

@@ -6,7 +6,6 @@ import (
 	"net"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -36,7 +35,7 @@ func StreamConfig() conn.MConnConfig {
 
 // Channels lists those of a consensus stream.
 func Channels() []*conn.ChannelDescriptor {
-	return append(new(consensus.Reactor).GetChannels(), &conn.ChannelDescriptor{ID: echoChannel, Priority: 10, SendQueueCapacity: 4})
+	return new(consensus.Reactor).GetChannels()
 }
 
 // switchboard joins the consensus reactor to the backbone's streams.
@@ -88,7 +87,7 @@ func (s *switchboard) TryBroadcast(e p2p.Envelope) {
 // or ctx ends, and says which.
 func (s *switchboard) carry(ctx context.Context, builder int, stream net.Conn) error {
 	defer stream.Close()
-	p := &peer{builder: builder, sent: &s.sent[builder], began: time.Now(), CMap: cmap.NewCMap()}
+	p := &peer{builder: builder, sent: &s.sent[builder], CMap: cmap.NewCMap()}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	defer p.cancel(nil)
 	receive := func(channel byte, encoded []byte) { s.receive(p, channel, encoded) }
@@ -109,7 +108,6 @@ func (s *switchboard) carry(ctx context.Context, builder int, stream net.Conn) e
 	for _, routine := range []func(*consensus.Reactor, p2p.Peer, *consensus.PeerState){gossipData, gossipVotes, gossipMajorities} {
 		go s.gossip(p, routine)
 	}
-	go p.keepTiming()
 	sendStep(s.reactor, p)
 	<-p.ctx.Done()
 	s.leave(p)
@@ -143,10 +141,6 @@ func (s *switchboard) leave(p *peer) {
 }
 
 func (s *switchboard) receive(from *peer, channel byte, encoded []byte) {
-	if channel == echoChannel {
-		s.hearEcho(from, encoded)
-		return
-	}
 	var wrapped cmtcons.Message
 	if err := wrapped.Unmarshal(encoded); err != nil {
 		from.fail(err)
@@ -187,8 +181,6 @@ type peer struct {
 	builder    int
 	sent       *backbone.Budget
 	mux        *conn.MConnection
-	began      time.Time
-	roundTrip  atomic.Int64 // of the latest echo, as a Duration
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 }

@@ -236,8 +236,8 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 		return nil, errTurningUp
 	}
 	requests := v.nextRequests()
-	lead = max(lead, v.Tick.Of(chain.MaxAge*set.Ticks(v.lateDrafts.Load())))
-	aggregate, err := v.Pool.Aggregate(ctx, int(v.unavailable.Load()), lead)
+	overrun := v.Tick.Of(chain.MaxAge * set.Ticks(v.lateDrafts.Load()))
+	aggregate, err := v.Pool.Aggregate(ctx, int(v.unavailable.Load()), max(lead, overrun))
 	if err != nil {
 		return nil, err
 	}
@@ -255,8 +255,8 @@ func (v *Validator) Propose(ctx context.Context, lead time.Duration) (*chain.Blo
 		v.lateDrafts.Add(1)
 		return nil, fmt.Errorf("%w: it was drafted %v after its time", ErrUntimely, age)
 	}
-	if hold := chain.Hold(v.Tick, draft.Head.Date(), v.Now()); hold > 0 && !wait.For(ctx, hold) {
-		return nil, fmt.Errorf("%w: its time has not come", ErrUntimely)
+	if err := v.hold(ctx, draft.Head.Date().Add(-lead)); err != nil {
+		return nil, err
 	}
 	v.remember(candidate{draft, aggregate.Set})
 	return &draft.Block, nil
@@ -292,7 +292,17 @@ func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 	if _, err := p.Head.Open(file, v.Network, v.Prover, b); err != nil {
 		return err
 	}
-	return v.Batches.Stage(p.Head.Height, p.Head.Hash(), file)
+	if err := v.Batches.Stage(p.Head.Height, p.Head.Hash(), file); err != nil || p.Endorsed {
+		return err
+	}
+	return v.hold(ctx, p.Head.Date())
+}
+
+func (v *Validator) hold(ctx context.Context, dated item.Time) error {
+	if hold := chain.Hold(v.Tick, dated, v.Now()); hold > 0 && !wait.For(ctx, hold) {
+		return fmt.Errorf("%w: its time has not come", ErrUntimely)
+	}
+	return nil
 }
 
 func (v *Validator) watch() chain.Watch {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cometbft/cometbft/p2p"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
 
 // lagging returns an end for a connection's traffic, which takes some time longer each way.
@@ -41,28 +41,16 @@ func lagging(conn net.Conn, lag time.Duration) net.Conn {
 func TestTheChainGoesOnWhileTheWayTakesLongerThanABlockMayBeOld(t *testing.T) {
 	c := newCouncil(t, 4)
 	c.lag = 1700 * time.Millisecond
-	c.start()
-	c.advance(1, c.seats...)
-}
-
-func TestUnderAThirdOfTheBuildersAddNothingToTheDelayThatIsAllowedFor(t *testing.T) {
-	const builders, near, far = 40, 100 * time.Millisecond, time.Hour
-	for _, c := range []struct {
-		far, down int
-		want      time.Duration
-	}{{13, 0, near / 2}, {13, 13, near / 2}, {14, 0, far / 2}, {14, 13, far / 2}} {
-		board, voters := switchboard{peers: p2p.NewPeerSet()}, []int{0}
-		for builder := 1; builder < builders; builder++ {
-			p := &peer{builder: builder}
-			if p.roundTrip.Store(int64(near)); builder <= c.far {
-				p.roundTrip.Store(int64(far))
-			}
-			if voters = append(voters, builder); builder < builders-c.down {
-				_ = board.peers.Add(p) // it is new
-			}
-		}
-		if delay := board.delay(voters); delay != c.want {
-			t.Errorf("%+v: the delay is %v", c, delay)
+	for _, s := range c.seats {
+		s.wrap = func(app chain.App) chain.App {
+			return hooked{App: app, vetted: func(p chain.Proposal, err error) {
+				age, early := p.Arrived.Sub(p.Head.Date()), p.Head.Date().Sub(c.now())
+				if limit := c.Genesis.Tick().Of(chain.MaxAge); err == nil && !p.Endorsed && max(age, early) > limit {
+					t.Errorf("builder %d votes for a block that came %v after its time, and %v before that time", s.index, age, early)
+				}
+			}}
 		}
 	}
+	c.start()
+	c.advance(1, c.seats...)
 }
