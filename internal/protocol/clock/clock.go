@@ -4,7 +4,7 @@
 // at start. If that is wrong, it is learnt from relays and builders that are sure of
 // their own and agree. Once it has been confirmed, the wall clock can't move it, beyond a
 // slow slew, unless peers agree with the wall clock, or theirs have moved with it. And peers
-// can't move a time that the wall clock bears out: they can only dispute it, and so stop the node from acting on it.
+// can't move a time that the wall clock bears out, unless it is provisional: they can only dispute it, and so stop the node from acting on it.
 //
 // Once confirmed, the offset is always one that at least half of the peers have shown
 // to be within maxError of their own, or of their wall clocks. A slow peer shows nothing either way.
@@ -43,6 +43,10 @@ type Clock struct {
 	confirmed bool // peers have agreed with this offset at some time
 	disputed  bool // most peers have disagreed with it, and it has not been confirmed since
 	jumped    bool // the wall clock has left it
+	learnt    bool // it is from peers
+
+	// Provisional is for the owner to set while all who have confirmed the time may be hostile, or share its error.
+	Provisional bool
 
 	// By the steady clock: when it began, and when the offset last changed by more than a slew, or 0.
 	startedAt, setAt time.Duration
@@ -68,8 +72,11 @@ func (c *Clock) Lead(now core.Now) item.Time {
 	return 0
 }
 
-// Learnable reports whether peers may set the time: it was never confirmed, or neither they nor the wall clock bear it out any more.
-func (c *Clock) Learnable() bool { return !c.confirmed || c.disputed && c.jumped }
+// Learnable reports whether peers may set the time: it was never confirmed, or they dispute it and nothing else bears it out.
+func (c *Clock) Learnable() bool { return !c.confirmed || c.disputed && (c.jumped || c.Provisional) }
+
+// Overruled reports whether the time was learnt from peers, and the wall clock still says another.
+func (c *Clock) Overruled() bool { return c.learnt && c.jumped }
 
 // Confirmed reports whether the time is good enough to name segments by.
 func (c *Clock) Confirmed() bool { return c.confirmed }
@@ -157,7 +164,7 @@ func (c *Clock) Learn(steady time.Duration, groups ...[]Opinion) {
 		if !slices.ContainsFunc(groups, func(g []Opinion) bool {
 			return 2*count(g, Opinion.confirms, c.offset) >= len(g) || 3*count(g, Opinion.pins, offset) <= 2*len(g)
 		}) {
-			c.offset, c.setAt = offset, steady
+			c.offset, c.setAt, c.learnt = offset, steady, true
 			return
 		}
 	}
@@ -181,7 +188,7 @@ func (c *Clock) Followed(now core.Now, opinions []Opinion) bool {
 
 // Follow sets the time by the wall clock.
 func (c *Clock) Follow(now core.Now) {
-	c.offset, c.jumped, c.setAt = New(now).offset, false, now.Steady
+	c.offset, c.jumped, c.learnt, c.setAt = New(now).offset, false, false, now.Steady
 }
 
 // Review weighs the wall clock and the opinions of the live peers.

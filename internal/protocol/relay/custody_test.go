@@ -669,15 +669,64 @@ func TestNoBatchIsDatedByTheOldTimeJustAfterASleep(t *testing.T) {
 	}
 }
 
+// All of the relay's peers lie too, and the other of its two builders is honest.
 func TestAHostileBuilderCannotConfirmARelaysWrongClock(t *testing.T) {
-	const wrong = 30 * time.Second
-	s := newTimed(8, 4)
-	liar := slices.Min(slices.DeleteFunc(overlay.Peers(s.Genesis, 0), s.Genesis.IsRelay))
-	tellTime(s.Stage, wrong, func(n genesis.Node) bool { return n == liar || s.Genesis.IsRelay(n) })
+	for _, builders := range []int{4, 10} {
+		for _, wrong := range []time.Duration{30 * time.Second, -30 * time.Second} {
+			s := newTimed(8, builders)
+			liar := slices.Min(slices.DeleteFunc(overlay.Peers(s.Genesis, 0), s.Genesis.IsRelay))
+			tellTime(s.Stage, wrong, func(n genesis.Node) bool { return n == liar || s.Genesis.IsRelay(n) })
+			s.restartWrong(wrong)
+			s.seconds(10)
+			offBy(t, s.Stage, 0)
+		}
+	}
+}
+
+func (s *timed) restartWrong(by time.Duration) {
 	s.Kill(0)
-	s.Nodes[0].Skew = wrong
+	s.Nodes[0].Skew = by
 	s.Start(0)
-	s.seconds(10)
+}
+
+// Its peers and its own builders lie, so it hears no denial until it has left those builders.
+func TestARelayThatOnlyLiarsAnswerLearnsTheTimeOnceItsItemsAreLate(t *testing.T) {
+	const wrong = 30 * time.Second
+	s := newTimed(8, 7)
+	own := overlay.Peers(s.Genesis, 0)
+	tellTime(s.Stage, wrong, func(n genesis.Node) bool { return slices.Contains(own, n) || s.Genesis.IsRelay(n) })
+	s.restartWrong(wrong)
+	s.seconds(8)
 	status := s.Relay(0).Status()
 	knownbug.Expect(t, 87, status.Ready && status.Time.Sub(s.Time()) > set.DefaultTick, "the relay is ready, and %v ahead", status.Time.Sub(s.Time()))
+	body := lasting(s.Stage, wrong+10*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.seconds(5)
+	for range 33 {
+		if s.seconds(1); s.Relay(0).Status().Time.Sub(s.Time()).Abs() > set.DefaultTick {
+			t.Fatalf("the relay is %v ahead", s.Relay(0).Status().Time.Sub(s.Time()))
+		}
+	}
+	if !s.included[body.ID()] {
+		t.Error("its item is in no batch, though its tick has come")
+	}
+}
+
+func TestARelayWhosePeersConfirmedAWrongClockLearnsTheTimeWhenBuildersComeInReach(t *testing.T) {
+	const wrong = time.Hour
+	s := newTimed(8, 4)
+	tellTime(s.Stage, wrong, s.Genesis.IsRelay)
+	for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+		s.Kill(b)
+	}
+	s.restartWrong(wrong)
+	if s.Ticks(20); s.Relay(0).Status().Clock != "ok" {
+		t.Fatal("its peers have not confirmed its clock")
+	}
+	for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+		s.Start(b)
+	}
+	s.tellBuilders()
+	s.seconds(20)
+	offBy(t, s.Stage, 0)
 }

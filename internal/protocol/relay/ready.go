@@ -77,7 +77,7 @@ func (r *Relay) forgotten() bool {
 // ReviewClock is content with one builder that is sure of the time, and agrees. If none does, it goes by the builders
 // rather than its peers, since most of a shard may be hostile. But so may its two builders: where its peers confirm the time
 // and they deny it, it asks one builder after another, until one agrees or an honest one must be among those that don't.
-// So it does before it learns a time, whatever its peers say.
+// So it does before it learns a time, whatever its peers say. While its time is provisional and some builder denies it, it takes a third to agree.
 func (r role) ReviewClock(o mesh.Opinions) {
 	c, builders := r.mesh.Clock(), r.mesh.Roster().Builders()
 	if r.followsWallClock(o) {
@@ -88,7 +88,10 @@ func (r role) ReviewClock(o mesh.Opinions) {
 		o.All = slices.Concat(slices.DeleteFunc(o.Relays, c.ConfirmedBy), o.Builders)
 		o.Relays = nil
 	}
-	if slices.ContainsFunc(o.SureBuilders, c.ConfirmedBy) {
+	c.Provisional = !r.borneOut()
+	denied := slices.ContainsFunc(o.SureBuilders, c.DeniedBy)
+	contested := c.Provisional && builders > 3 && (denied || slices.ContainsFunc(slices.Collect(maps.Values(r.denials)), c.DeniedBy))
+	if slices.ContainsFunc(o.SureBuilders, c.ConfirmedBy) && !contested {
 		for _, builder := range slices.Sorted(maps.Keys(r.denials)) {
 			if c.DeniedBy(r.denials[builder]) {
 				r.mesh.Peers().Leave(builder)
@@ -98,16 +101,20 @@ func (r role) ReviewClock(o mesh.Opinions) {
 		c.Review(r.mesh.Now(), slices.DeleteFunc(o.SureBuilders, c.DeniedBy))
 		return
 	}
-	denied := slices.ContainsFunc(o.SureBuilders, c.DeniedBy)
-	mayBeMisled := denied && c.Learnable() && builders > 3 // of fewer, none is hostile
+	mayBeMisled := contested || r.taught() || denied && c.Learnable() && builders > 3 // of fewer, none is hostile
 	if mayBeMisled || denied && c.ConfirmedByHalf(o.Relays) {
 		switch denials := r.gatherDenials(); {
 		case 3*len(denials) >= builders && len(denials) > 1:
 			o.SureBuilders = denials
+		case r.taught():
+			return
 		case builders == 1 && !c.Confirmed(): // there is no other to ask, and it is not hostile
 			c.Learn(r.mesh.Steady(), o.SureBuilders)
 			return
 		case c.Confirmed() || r.mesh.Ticks() >= mesh.DenialsWait:
+			if confirming := slices.DeleteFunc(o.SureBuilders, c.DeniedBy); slices.ContainsFunc(confirming, c.ConfirmedBy) {
+				o.Relays = confirming
+			}
 			c.Review(r.mesh.Now(), o.Relays)
 			return
 		default:
@@ -129,13 +136,41 @@ func (r role) ReviewClock(o mesh.Opinions) {
 	c.Review(r.mesh.Now(), o.All)
 }
 
+// taught reports whether a third of the builders have overruled the relay's wall clock. No fewer may lead it back there.
+func (r *Relay) taught() bool { return r.mesh.Clock().Overruled() && r.mesh.Roster().Builders() > 3 }
+
+// backing is what has agreed with a relay's time since it started.
+type backing struct {
+	enough   bool
+	builders map[genesis.Node]clock.Opinion
+}
+
+// borneOut reports whether an honest builder must have agreed with the relay's time: a third of them have, or a batch's date.
+func (r *Relay) borneOut() bool {
+	b, c := &r.backing, r.mesh.Clock()
+	if b.enough {
+		return true
+	}
+	if b.builders == nil {
+		b.builders = map[genesis.Node]clock.Opinion{}
+	}
+	for _, p := range r.mesh.Peers().Linked() {
+		if !p.IsRelay() && p.Opinion != nil && p.Beat.Sure {
+			b.builders[p.Node] = *p.Opinion
+		}
+	}
+	maps.DeleteFunc(b.builders, func(_ genesis.Node, o clock.Opinion) bool { return !c.ConfirmedBy(o) })
+	b.enough = 3*len(b.builders) >= r.mesh.Roster().Builders() || r.nearTheChain(r.mesh.Time())
+	return b.enough
+}
+
 // followsWallClock reports whether the wall clocks of all its builders and most of its peers have jumped with its
 // own, and one of the builders has followed. They have heard from the whole network. A hostile one could so hold
 // the relay back, but the last batch's date is a quorum's word, and stands for theirs.
 func (r *Relay) followsWallClock(o mesh.Opinions) bool {
 	c, now := r.mesh.Clock(), r.mesh.Now()
 	peersToo := 2*c.Seconding(now, o.EveryRelay) >= len(o.EveryRelay)
-	buildersToo := c.Seconding(now, o.EveryBuilder) == max(1, len(o.EveryBuilder))
+	buildersToo := !r.taught() && c.Seconding(now, o.EveryBuilder) == max(1, len(o.EveryBuilder))
 	r.mesh.TryJump(peersToo && buildersToo) // only so that it is in doubt while the builders try it
 	chainToo := r.nearTheChain(now.Wall) && !r.nearTheChain(r.mesh.Time()) && c.Lead(now) != 0
 	if r.outvotesItsBuilders(peersToo && c.Followed(now, o.EveryRelay)) {
@@ -192,13 +227,20 @@ func (r *Relay) gatherDenials() (denials []clock.Opinion) {
 		r.denials = map[genesis.Node]clock.Opinion{}
 	}
 	for _, p := range r.mesh.Peers().Linked() {
-		if !p.IsRelay() && p.Opinion != nil && p.Beat.Sure && r.mesh.Clock().DeniedBy(*p.Opinion) {
+		if p.IsRelay() || p.Opinion == nil || !p.Beat.Sure {
+			continue
+		}
+		if r.mesh.Clock().DeniedBy(*p.Opinion) {
 			r.denials[p.Node] = *p.Opinion
+			p.Doubt()
+		} else if r.mesh.Clock().ConfirmedBy(*p.Opinion) { // and is too little: it must make room for another
 			p.Doubt()
 		}
 	}
 	for _, builder := range slices.Sorted(maps.Keys(r.denials)) {
-		denials = append(denials, r.denials[builder])
+		if r.mesh.Clock().DeniedBy(r.denials[builder]) { // its time may have been set since
+			denials = append(denials, r.denials[builder])
+		}
 	}
 	return denials
 }

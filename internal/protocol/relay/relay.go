@@ -50,6 +50,7 @@ type Relay struct {
 	startedAt  time.Duration
 	recalledAt time.Duration                  // when it last asked its builders for its column
 	denials    map[genesis.Node]clock.Opinion // of its time, by builders
+	backing    backing
 	holdout    holdout
 	ownItems   int // in live segments of this relay's column
 
