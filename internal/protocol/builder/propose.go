@@ -12,12 +12,14 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
 // ripeTicks is how old a row must be for a block. By then nearly all of it has
 // reached every builder, so few ask the proposer for bodies before they vote.
+// A younger segment is taken only if an item in it can't wait for the next block.
 const ripeTicks = 3
 
 // sureItems can be sent to every voter in a round: 8 MiB, or 2.6 s of a line of 1 Gbit/s for 39.
@@ -63,14 +65,21 @@ func (b *Builder) propose(e core.Propose) {
 	b.mesh.Settle(math.MaxInt)
 	limits := chain.LimitsOf(b.cfg.Genesis)
 	ripe := b.cfg.Genesis.Tick().At(b.mesh.Time()) - ripeTicks
+	next := b.mesh.Time().Add(e.Lead + chain.Stride(b.cfg.Genesis))
 	live := b.snapshot(func(r *pool.Row) set.Bitmap {
-		if r.ID.Tick > ripe {
-			return nil
+		if r.ID.Tick <= ripe {
+			return r.Live
 		}
-		return r.Live
+		var urgent set.Bitmap
+		for _, s := range r.Pick(r.Live) {
+			if e.Unavailable == 0 && expiresBy(s, next) {
+				urgent.Add(s.Name().Origin)
+			}
+		}
+		return urgent
 	})
 	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
-	c := caution{unavailable: e.Unavailable}
+	c := caution{ripe: ripe, unavailable: e.Unavailable}
 	for shard := range b.shards {
 		c.equivocators = append(c.equivocators, slices.Clone(b.mesh.Pool().Shard(shard).Equivocators))
 	}
@@ -87,6 +96,15 @@ func (b *Builder) propose(e core.Propose) {
 		result.Set, _ = set.Of(waiting...) // they come from the pool, so their origins are in range
 		return result
 	}})
+}
+
+func expiresBy(s *set.Segment, t item.Time) bool {
+	for _, body := range s.Items() {
+		if body.Expiry() <= t {
+			return true
+		}
+	}
+	return false
 }
 
 // mayNotLeap keeps a date that may be false from whoever would read it. An item that is alive
@@ -128,10 +146,11 @@ func (s pending) seat() genesis.Seat {
 // caution keeps a block to what its voters can get. They fetch from the proposer whatever they lack, and a hostile
 // relay can give each builder a block's worth that no other has: in old rows, or as rivals, which nobody would ask for.
 //
-// Invariant: a block has at most rivalItems of known equivocators. Once a proposal has been unavailable, it has at most
+// Invariant: a block has at most rivalItems of known equivocators and of rows that aren't ripe. Once a proposal has been unavailable, it has at most
 // sureItems of those and of all that came late. If more are, blocks shrink until one passes, and shows up the rivals.
 type caution struct {
 	equivocators []set.Bitmap // by shard
+	ripe         set.Tick
 	unavailable  int
 }
 
@@ -139,7 +158,7 @@ func (c caution) choose(waiting []pending, limits chain.Limits) []*set.Segment {
 	var usual, late, rivals []*set.Segment
 	for _, s := range waiting {
 		switch name := s.Name(); {
-		case c.equivocators[name.Shard].Has(name.Origin):
+		case c.equivocators[name.Shard].Has(name.Origin) || name.Tick > c.ripe:
 			rivals = append(rivals, s.Segment)
 		case s.late && c.unavailable > 0:
 			late = append(late, s.Segment)

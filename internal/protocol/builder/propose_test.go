@@ -99,3 +99,19 @@ func TestALeadDatesAProposalLater(t *testing.T) {
 		t.Errorf("it is dated %v too soon; refusal: %v", earliest.Sub(p.Aggregate.Cutoff), p.Refusal)
 	}
 }
+
+func TestABlockTakesAYoungSegmentOnlyIfItCannotWaitForTheNext(t *testing.T) {
+	s := stage.New(fixture.NewChain(relays, 1, 3*time.Second))
+	s.Ticks(6)
+	for relay, life := range []time.Duration{3500 * time.Millisecond, time.Minute} {
+		body := fixture.Must(item.Item{Kind: item.Transaction, Network: s.ID, Expiry: s.Time().Add(life)}.Encode())
+		s.Submit(relay, body)
+	}
+	s.Ticks(2)
+	s.Post(builder, core.Propose{Request: 1})
+	s.Ticks(1)
+	taken := slices.Collect(stage.Effects[core.Proposed](s.Nodes[builder])[0].Aggregate.Set.Segments())
+	if len(taken) != 1 || taken[0].Name().Origin != 0 {
+		t.Errorf("the block takes %d segments, want only that of the item that expires first", len(taken))
+	}
+}
