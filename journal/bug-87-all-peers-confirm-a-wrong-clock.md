@@ -1,23 +1,31 @@
-# Bug 87: a relay with one builder believed a wrong clock that its peers confirmed (partly fixed)
+# Bug 87: a relay believed a wrong clock that its peers or a hostile builder confirmed (partly fixed)
 
 **How it showed.** The documents admitted it, but review could not show it, and it was first taken for refuted: a relay whose one link to a builder denies its clock dials others, and
 learns the time from a third of them. `scenarios/regressions/wrong-clock-one-builder.toml` holds that, with 256 relays and 4 builders.
 
-**Attacked.** Someone else then ran that scenario with 64 relays and one, two and three builders. With one it failed in both seeds: the relay came up 2 s ahead, about 80 of its items were late, and a few were never included.
+Someone else then ran that scenario in a network of one builder. The relay came up 2 s ahead, about 80 of its items were late, and a few were never included.
+A hostile builder could confirm a wrong clock though an honest one denied it. And on real processes two relays that restarted an hour ahead behind a cut confirmed each other, and refused everything after it had healed.
 
-**Cause.** It took two builders' denials to outvote the peers. Where there is only one, the peers decided after 14 ticks.
+**Cause.** Whoever confirmed a clock first had the last word. A confirmed clock could be disputed, but not set.
 
-**Fix.** In a network of one builder, a starting relay learns the time from that builder, if it is sure and denies the relay's clock.
+**Fix.**
 
-**Tests.** `TestPeersCannotConfirmAWrongClockThatTheOnlyBuilderDenies`, and `scenarios/regressions/wrong-clock-sole-builder.toml`.
+- A relay's time is provisional until a third of the builders have confirmed it, or it has seen a batch of that date. Until then one builder's denial makes it ask one after another, whoever confirms, and a third that deny it and agree can set it.
+- A time that a third have taught it is left for its wall clock only on the word of a third, or of a batch. Without that, the liars led it back every three seconds.
+- A time that was learnt is learnt again as it drifts. It used to be disputed first, and the node was not ready meanwhile.
+- In a network of one builder, a starting relay learns the time from that builder, if it is sure and denies the relay's clock.
 
-**Cost.** Such a relay takes the only builder's word, right or wrong. It is not ready while that builder denies its clock over a round trip too long to learn from.
+**Tests.** `TestAHostileBuilderCannotConfirmARelaysWrongClock`, `TestARelayWhosePeersConfirmedAWrongClockLearnsTheTimeWhenBuildersComeInReach`, `TestARelayThatOnlyLiarsAnswerLearnsTheTimeOnceItsItemsAreLate` and `TestALearntTimeIsLearntAgainAsItDrifts`, each of which failed before.
+For the last rule, `TestPeersCannotConfirmAWrongClockThatTheOnlyBuilderDenies` and `scenarios/regressions/wrong-clock-sole-builder.toml`.
 
-**Left.** The relay still believes its own wrong clock if a hostile builder confirms it too, or if it can reach too few builders for 14 ticks. It [deletes nothing by it](bug-10-two-relays-one-wrong-clock.md).
-`TestAHostileBuilderCannotConfirmARelaysWrongClock` is expected to fail.
+**Cost.** A hostile builder that denies a right clock can make a starting relay dial a third of the builders, and wait up to 14 ticks. With one builder, a relay takes its word, right or wrong.
 
-Both of a relay's builders may be hostile, and then nothing that it hears denies its clock. So the cure is that every starting relay hears a third of the builders: 14 dials where there are 2, at the target,
-when [the dials of many relays are a bug already](bug-95-a-storm-of-dials.md). A notice whose date is near the relay's time, and that is known to be the newest, might stand for them. Neither was built.
+**Still open.** A relay that hears no honest builder believes its own wrong clock, if its peers or its hostile builders confirm it. Its first late item makes it seek others, and in the test it had the time 3 s later.
+What it has accepted by a fast clock waits until that tick comes, and is then included. It [deletes nothing by it](bug-10-two-relays-one-wrong-clock.md). The third test above is expected to fail for those seconds.
 
-For a clock that is ahead, which is the case of the test, the dials need not be everybody's: nobody can forge a notice that is new by that clock. So only a relay that has seen none would have to ask a third of the builders, though in a halt
-that is each one that starts. One that is behind can be shown old notices. That is by reading.
+Where no builder is in reach, no fix is possible. A relay with a right clock and live peers must be ready in 10 s, builders or none. One that shares a wrong clock with its peers hears just the same, so it is ready too.
+
+**Tried, and not kept.** Every starting relay asks until its time is no longer provisional, for up to 14 ticks. With 120 relays and 40 builders in the simulator, the slowest was then ready in 6.9 s where it had taken 1.4, which is the whole of that wait, after which its peers decide again.
+`a-long-tick-returns-late` failed, with 21 s. So dialling one builder after another is too slow to close the case where there are many.
+
+**Left to try.** A relay could ask a third of the builders for the time all at once, without becoming their feed. That is 14 handshakes at each start at the target, where [the dials of many relays are a bug already](bug-95-a-storm-of-dials.md).

@@ -27,6 +27,6 @@ The review at 2efa78f ended with suspicions that it had not run. This is what ca
 | With no chain, or blocks over a minute apart, long lifetimes fill the pool within the rating. | not tested | |
 | `HEAD` on a batch reads the whole file. | true: bug 113 | its test |
 | The quota of a link does not count TLS records of one byte. | true: bug 112 | its test |
-| A clock that was learnt drifts until it is disputed. | not tested since the clock was designed anew | |
-| A relay with a wrong clock can't learn the time while it reaches no builder. | not tested since then either | |
+| A clock that was learnt drifts until it is disputed. | true, and mended: bug 87 | `TestALearntTimeIsLearntAgainAsItDrifts` |
+| A relay with a wrong clock can't learn the time while it reaches no builder. | true, and meant: hostile peers would say the same of a right clock (bug 9). It accepts nothing meanwhile | `TestARelayWhoseClockItsPeersDenyAcceptsNothingUntilABuilderTellsTheTime` |
 | With 64 shards, rows that come when over 8 ticks old are never announced. | true: bug 111 | its test |

@@ -105,7 +105,7 @@ func TestABlockHasLittleThatItsVotersMayLack(t *testing.T) {
 	const all, sure, few = rows * items, sureItems, rivalItems
 	for unavailable, want := range map[int][4]int{0: {rows, all, few, all}, 1: {rows, sure - few, few, all}, 9: {rows, (sure - few) / 2, few, (sure-few)/2 - items}} {
 		var got [4]int
-		c := caution{equivocators: []set.Bitmap{b.mesh.Pool().Shard(0).Equivocators}, ripe: math.MaxUint32, unavailable: unavailable}
+		c := caution{equivocators: []set.Bitmap{b.mesh.Pool().Shard(0).Equivocators}, ripe: math.MaxInt64, unavailable: unavailable}
 		for _, s := range c.choose(waiting, chain.LimitsOf(network.Genesis)) {
 			got[s.Name().Origin] += s.Len()
 		}

@@ -730,3 +730,41 @@ func TestARelayWhosePeersConfirmedAWrongClockLearnsTheTimeWhenBuildersComeInReac
 	s.seconds(20)
 	offBy(t, s.Stage, 0)
 }
+
+// Its wall clock is wrong, so nothing keeps its steady one in step: here the others' gain a second on it.
+func TestALearntTimeIsLearntAgainAsItDrifts(t *testing.T) {
+	for _, node := range []genesis.Node{0, 4} {
+		s := stage.New(fixture.NewChain(4, 4, 0))
+		s.Ticks(8)
+		s.Kill(node)
+		s.Nodes[node].Skew = time.Hour
+		s.Start(node)
+		s.Ticks(20)
+		for gained := time.Duration(0); gained < time.Second; gained += 2 * time.Millisecond {
+			skewAll(s, gained)
+			s.Nodes[node].Skew = time.Hour
+			s.Ticks(1)
+			if status := s.Nodes[node].Status(); !status.Ready || (status.Time.Sub(s.Time())-gained).Abs() > set.DefaultTick {
+				t.Fatalf("when the others have gained %v, node %d has gained %v, and is not ready if: %q", gained, node, status.Time.Sub(s.Time()), status.NotReady)
+			}
+		}
+	}
+}
+
+// Its peers may all be hostile, and its own clock the right one.
+func TestARelayWhoseClockItsPeersDenyAcceptsNothingUntilABuilderTellsTheTime(t *testing.T) {
+	s := newTimed(8, 4)
+	for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+		s.Kill(b)
+	}
+	s.restartWrong(time.Minute)
+	if s.Ticks(40); s.Relay(0).Status().Ready {
+		t.Error("it is ready on its peers' word")
+	}
+	for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+		s.Start(b)
+	}
+	s.tellBuilders()
+	s.seconds(10)
+	offBy(t, s.Stage, 0)
+}
