@@ -104,8 +104,9 @@ func TestABlockTakesAYoungSegmentOnlyIfItCannotWaitForTheNext(t *testing.T) {
 	s := stage.New(fixture.NewChain(relays, 1, 3*time.Second))
 	s.Ticks(6)
 	for relay, life := range []time.Duration{3500 * time.Millisecond, time.Minute} {
-		body := fixture.Must(item.Item{Kind: item.Transaction, Network: s.ID, Expiry: s.Time().Add(life)}.Encode())
-		s.Submit(relay, body)
+		it := s.Body(relay).Decode()
+		it.Expiry = s.Time().Add(life)
+		s.Submit(relay, fixture.Must(it.Encode()))
 	}
 	s.Ticks(2)
 	s.Post(builder, core.Propose{Request: 1})
