@@ -177,6 +177,11 @@ func (n *Node) Inclusion(ctx context.Context, height uint64, id item.ID) ([]byte
 	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d/items/%v", height, id)))
 }
 
+// Heads fetches from a builder at most so many of the chain's heads, from a height downwards. Package verify checks them.
+func (n *Node) Heads(ctx context.Context, from uint64, most int) ([]byte, error) {
+	return readAll(n.get(ctx, fmt.Sprintf("/v1/batches/%d/heads?limit=%d", from, most)))
+}
+
 // Seal asks a builder to seal a batch now, and returns the batch's file.
 // Only the builder's owner may: see [Node.WithToken].
 func (n *Node) Seal(ctx context.Context, seal SealRequest) ([]byte, error) {

@@ -32,7 +32,10 @@ func (j *judge) Verify(head chain.Head, commit []byte) error {
 	}
 	trust := j.of.trust
 	err := trust.Check(head, now())
-	// A wallet lacks the heads in between, by whose hashes a node goes back to an old one.
+	if errors.Is(err, ErrFormerBuilders) && j.of.heads != nil {
+		err = trust.Trace(head, j.of.heads)
+	}
+	// A wallet may lack the heads in between, by whose hashes it would go back to an old one.
 	vouched := errors.Is(err, ErrFormerBuilders) && j.of.commits.Vouched(commit, trust)
 	if vouched {
 		err = trust.Expired(now())

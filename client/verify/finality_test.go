@@ -54,3 +54,52 @@ func TestWhatAWalletConcludesAsTheBuildersAreReplaced(t *testing.T) {
 	check("the same, by an older checkpoint and the history since", first, 1, false, verify.ErrUnknown)
 	check("the present builders'", first, h.Height+1, true, nil)
 }
+
+func TestAWalletJudgesOldEvidenceByTheHeadsSinceThen(t *testing.T) {
+	g, start := fixture.NewChain(1, 1, time.Second).Genesis, item.TimeOf(time.Now().Add(-time.Minute))
+	g.TimeMs, g.TrustingPeriodMs = int64(start), time.Hour.Milliseconds()
+	sign := comettest.Signer(fixture.Key(1), fixture.Key(100))
+	included := chain.IncludedIn(&batch.Batch{Parts: []batch.Part{{Entries: []batch.Entry{{Body: item.Body{0}}}}}})
+	including := func(r *roster.Roster, b *chain.Block) *chain.Notice {
+		b.Head.Items, b.Head.Included = 1, included.Root()
+		return sign(r, b)
+	}
+	truth, forgery := chaintest.NewHistory(g, start, including), chaintest.NewHistory(g, start+1, including)
+	for range 7 {
+		truth.Add()
+		forgery.Add()
+	}
+	truth.Add(roster.Change{Node: 1, Member: fixture.Key(100).Builder("new:1")})
+	forgery.Add()
+	truth.Add()
+	headsOf := func(h *chaintest.History) func(uint64, int) ([]byte, error) {
+		return func(from uint64, most int) (trail []byte, _ error) {
+			for i := range uint64(min(most, 3)) {
+				trail = h.Notices[from-i].Head.Append(trail)
+			}
+			return trail, nil
+		}
+	}
+	spliced := func(from uint64, _ int) ([]byte, error) {
+		return forgery.Notices[from-1].Head.Append(truth.Notices[8].Head.Append(nil)), nil
+	}
+	gone := func(uint64, int) ([]byte, error) { return nil, errors.New("pruned") }
+	v := fixture.Must(fixture.Must(verify.New(g)).Trusting(truth.Checkpoint, truth.Source))
+	for name, c := range map[string]struct {
+		of    *chaintest.History
+		heads func(uint64, int) ([]byte, error)
+		want  error
+	}{
+		"true evidence":                {truth, headsOf(truth), nil},
+		"false evidence":               {forgery, headsOf(truth), chain.ErrForged},
+		"with the forgers' heads":      {forgery, headsOf(forgery), verify.ErrUnknown},
+		"with theirs below a true one": {forgery, spliced, verify.ErrUnknown},
+		"true, with their heads":       {truth, headsOf(forgery), verify.ErrUnknown},
+		"true, with none":              {truth, gone, verify.ErrUnknown},
+	} {
+		file, _ := included.Evidence(c.of.Notices[1].Certificate(), item.ID{})
+		if got, err := v.Tracing(c.heads).Inclusion(file, item.ID{}); !errors.Is(err, c.want) || got.Final != (c.want == nil) {
+			t.Errorf("%s: got %+v, %v", name, got, err)
+		}
+	}
+}

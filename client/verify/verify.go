@@ -36,7 +36,7 @@ var (
 	ErrOldRoster = chain.ErrOldRoster
 	// ErrExpired means that the verifier needs a newer checkpoint.
 	ErrExpired = chain.ErrExpired
-	// ErrFormerBuilders means that too few of those who signed are builders any more.
+	// ErrFormerBuilders means that too few of those who signed are builders any more. See [Verifier.Tracing].
 	ErrFormerBuilders = chain.ErrFormerBuilders
 )
 
@@ -51,6 +51,7 @@ type Verifier struct {
 	trust   chain.Trust
 	// anchored says that the trust began at a checkpoint, and not at genesis.
 	anchored bool
+	heads    chain.TrailSource // or nil
 }
 
 // New returns a network's verifier, which knows only of genesis.
@@ -82,6 +83,14 @@ func (v *Verifier) Trusting(c Checkpoint, history func(after uint32) ([][]byte, 
 		return nil, markUnknown(err)
 	}
 	return &next, nil
+}
+
+// Tracing returns a verifier that can judge a file from before a change of builders, by the heads from it up to the next change
+// to the roster. They may be any builder's, as client.Node.Heads returns them.
+func (v *Verifier) Tracing(heads func(from uint64, most int) ([]byte, error)) *Verifier {
+	next := *v
+	next.heads = heads
+	return &next
 }
 
 // A Batch has been checked: one proof covers its items, none is repeated or expired at its time, and a quorum signed it.

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ type verifyCmd struct {
 	ProofOnly bool      `help:"Ask only whether a proof covers the items, of coverage or a batch that was sealed for its owner. That shows no inclusion."`
 	Genesis   string    `env:"TIDEWATER_GENESIS" default:"genesis.json" placeholder:"FILE" help:"The network's genesis file (${default})."`
 	Roster    string    `type:"existingfile" placeholder:"FILE" help:"What 'tidewater roster history' printed. It is needed once the roster has changed, and may come from anybody."`
+	HeadsFrom string    `placeholder:"URL" help:"A builder's API address, for a file from before a change of builders. It supplies the heads since then, and need not be trusted."`
 	List      bool      `help:"Print only a batch's IDs, one to a line, in its order. What it says of them goes to standard error."`
 	checkpointFlag
 }
@@ -76,7 +78,7 @@ type finding struct {
 	height uint64 // if a commit binds it
 }
 
-func (c *verifyCmd) Run(k *kong.Context) error {
+func (c *verifyCmd) Run(ctx context.Context, k *kong.Context) error {
 	defer c.File.Close()
 	g, err := genesis.Load(c.Genesis)
 	if err != nil {
@@ -88,6 +90,14 @@ func (c *verifyCmd) Run(k *kong.Context) error {
 	}
 	if err != nil {
 		return exitError{err, usageStatus}
+	}
+	if c.HeadsFrom != "" {
+		builder := client.NewNode(c.HeadsFrom, nil)
+		verifier = verifier.Tracing(func(from uint64, most int) ([]byte, error) {
+			ctx, cancel := context.WithTimeout(ctx, askPatience)
+			defer cancel()
+			return builder.Heads(ctx, from, most)
+		})
 	}
 	file, err := io.ReadAll(io.LimitReader(c.File, batch.MaxFileBytes))
 	if err != nil {

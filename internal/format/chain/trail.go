@@ -39,3 +39,30 @@ func ParseTrail(encoded []byte) (heads []Head, _ error) {
 	}
 	return heads, nil
 }
+
+// A TrailSource returns a trail that begins at a height, of at least one head and at most so many. It need not be honest.
+type TrailSource func(from uint64, most int) ([]byte, error)
+
+// Trace judges a head that Check has found to be former builders'. It follows hashes down to it from the next amendment, and
+// fails with ErrForged if they lead to another. If the source fails or lies, the error is still ErrFormerBuilders.
+func (t Trust) Trace(head Head, source TrailSource) error {
+	_, above := t.around(head.Height)
+	height, hash := above.Height, above.Head
+	for height > head.Height {
+		encoded, err := source(height, int(min(height-head.Height, maxTrail)))
+		heads, _ := ParseTrail(encoded)
+		if err == nil && (len(heads) == 0 || heads[0].Hash() != hash) {
+			err = ErrMalformed
+		}
+		if err != nil {
+			return fmt.Errorf("batch %d: %w, and the head of batch %d was not supplied: %v", head.Height, ErrFormerBuilders, height, err)
+		}
+		for ; len(heads) > 0 && height > head.Height && heads[0].Hash() == hash; heads = heads[1:] {
+			height, hash = height-1, heads[0].Parent
+		}
+	}
+	if hash != head.Hash() {
+		return fmt.Errorf("batch %d: %w", head.Height, ErrForged)
+	}
+	return nil
+}

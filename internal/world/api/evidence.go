@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
@@ -85,5 +87,42 @@ func (s *Server) getInclusion(w http.ResponseWriter, r *http.Request) error {
 			return nil, core.Reject(codeNotFound, "batch %d does not include item %v; the item's story has its height", height, id)
 		}
 		return evidence, nil
+	})
+}
+
+// pageHeads bounds the commits that one request has checked as they are read.
+const pageHeads = 64
+
+func (s *Server) getHeads(w http.ResponseWriter, r *http.Request) error {
+	height, err := s.heightOf(r)
+	if err != nil {
+		return err
+	}
+	limit, err := limitOf(r)
+	if err != nil {
+		return err
+	}
+	if !s.Final {
+		return errNoChain
+	}
+	return s.search(w, r, "application/octet-stream", func(ctx context.Context) (trail []byte, _ error) {
+		kept, err := s.Builder.Heights(height - min(height, uint64(min(limit, pageHeads)-1)))
+		if err != nil {
+			return nil, err
+		}
+		top, found := slices.BinarySearch(kept, height)
+		if !found {
+			_, err := s.Builder.BatchFile(height) // which knows whether it may yet come
+			return nil, noBatch(cmp.Or(err, ErrNotFound), height)
+		}
+		for ; top >= 0 && kept[top] == height; top, height = top-1, height-1 {
+			certificate, err := s.Builder.Certificate(ctx, height)
+			if err != nil {
+				return nil, err
+			}
+			reader := codec.NewReader(certificate)
+			trail = chain.ReadHead(&reader).Append(trail)
+		}
+		return trail, nil
 	})
 }

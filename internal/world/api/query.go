@@ -19,6 +19,7 @@ var parameters = map[string][]string{
 	"GET /v1/stream":                 {"cursor"},
 	"GET /v1/batches":                {"from", "limit"},
 	"GET /v1/batches/{height}":       {"commit"},
+	"GET /v1/batches/{height}/heads": {"limit"},
 	"GET /v1/batches/{height}/items": {"from", "limit"},
 }
 

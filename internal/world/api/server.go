@@ -157,6 +157,7 @@ func (s *Server) routes() map[string]handler {
 		"GET /v1/batches":                     builder(s.getBatches),
 		"GET /v1/batches/{height}":            builder(s.getBatch),
 		"GET /v1/batches/{height}/items/{id}": builder(s.getInclusion),
+		"GET /v1/batches/{height}/heads":      builder(s.getHeads),
 		"GET /v1/batches/{height}/items":      builder(s.getBatchItems),
 		"POST /v1/batches":                    builder(s.owner(s.postBatch)),
 		"GET /v1/genesis":                     s.getGenesis,
