@@ -24,7 +24,7 @@ BY_SCENARIO = {
                        "a-liar-confirms-a-wrong-clock"], ALL),
     50: dict.fromkeys(["sidecars", "stopped-while-provers-hang"], ALL),
     51: {"sidecars": SAFETY, "applications-fail": ALL},
-    53: {"former-builders-return": ANSWERS - {37} | {15, 43}},
+    53: {"former-builders-return": ANSWERS | {15, 43}},
 }
 
 Result = namedtuple("Result", "name lines seen misses", defaults=[Counter(), ()])

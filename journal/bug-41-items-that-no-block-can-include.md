@@ -7,14 +7,19 @@
 **Fix.** Genesis refuses an interval that an item can't outlive twice, after its delivery: 58.5 s with the usual tick. With blocks over six ticks apart, the least lifetime is six ticks and an interval.
 Wallets in Go take it from genesis.
 
+A proposer also left out all of the last three ticks. It now takes a young segment if an item in it can't wait for the next block: 2,048 items at most, since voters may have to fetch them.
+
 **Tests.** `TestCheckNamesTheSetting`, `TestAnItemMustLiveThroughItsDeliveryAndALongBlockInterval`, and `scenarios/open/lives-shorter-than-a-block.toml`, whose items are now all rejected, which the audit fails.
 With lives of 13 to 18 s in that scenario, 1,799 were accepted and none expired; the old code accepted 3,014, and 5 expired.
+`TestABlockTakesAYoungSegmentOnlyIfItCannotWaitForTheNext`, and `scenarios/regressions/lives-that-just-miss-a-block.toml`: with blocks 2 s apart, 42 of 3,014 items that lived 3.2 to 6 s expired, and now none does.
 
 **Cost.** No network can have blocks over 58.5 s apart. With blocks 10 s apart an item needs 13 s, where it needed 3, and many that would have met a block are rejected.
 
-**Left.** With blocks 2 s apart, 42 of 3,014 items that lived 3.2 to 6 s expired, and none of those that lived 4 to 8 s. `scenarios/open/lives-that-just-miss-a-block.toml` is expected to fail.
+**Still open.** With blocks 3 s apart, 28 of those items expire, where 274 did: `scenarios/open/lives-of-one-block-interval.toml`. With longer intervals none does, but valid items are rejected.
 
-**Tried.** The same rule for every interval. Nothing then expires in that scenario, but 24% of items that live 4 to 8 s are rejected, though all would have been included. That is the load of a score of
-regression scenarios and of many of the search's seeds, so those would test less than they did. A limit of four ticks and an interval, or a proposer that takes a young segment which would not live to the next block, is left to try.
+While blocks keep their interval, no rule can avoid both. Send an item that lives less than an interval and its way, so that it reaches the proposer just after a block. No block includes it, so it is either rejected or expires.
+Nor can a relay reject just those: it must answer before it knows how long the way and the next round will take.
 
-**Attacked.** Someone who did not write it read the rule and the audit's allowance for it, and ran its test. With blocks just six ticks apart the old limit holds, so that is the worst case of what is left.
+**Tried.** Six ticks and an interval as the least life, whatever the interval. Nothing then expired with blocks 2 s apart, but 24% of items that live 4 to 8 s were rejected, though all would have been included.
+
+**Left to try.** A block before its time, when its proposer holds an item that can't wait. The interval would then be only the longest: any client could have a block made every few ticks, and another engine keeps its own pace.

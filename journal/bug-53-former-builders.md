@@ -1,17 +1,24 @@
-# Bug 53: former builders can mislead a node that has no checkpoint (open)
+# Bug 53: former builders can mislead a node that has no checkpoint, and old evidence could not be judged (partly fixed)
 
-**How it shows.** A quorum of former builders can mislead a new or wiped node that has no checkpoint, while genesis is within the trusting period; and old evidence can't be judged once the builders have changed. `TestANodeWithOnlyGenesisTakesNoFalsePastFromAFormerQuorum` shows the first. `conformance/outside/run former-builders` shows the second.
+**How it showed.** A quorum of former builders can mislead a new or wiped node that has no checkpoint, while genesis is within the trusting period.
+And once most builders had been replaced, `tidewater verify` could not judge a true file from before that: `conformance/run former-builders`.
 
-**Cause.** A node with only genesis is a light client with nothing newer to go by, and a former quorum still has its keys.
+**Cause.** A former quorum still has its keys, so its signatures show nothing. Only a hash in something that is believed does, and a wallet had no way to get the heads in between.
 
-**Fix.** None was built, so there is no cost to record.
+**Fix.** Builders serve heads, at `GET /v1/batches/{height}/heads`. `verify --heads-from` follows their hashes down from the next amendment, which the roster knows, and calls the file final or false. The builder need not be trusted.
 
-**No rule can mend the first half for a node that has only genesis.** Take two networks with one genesis. In one the founders are still the builders. In the other they have left, and send the node just what they would have sent in the first.
-The node can't tell which it is in, so it either joins both or neither. "An empty folder needs a checkpoint once the builders have changed" is no way out, since that they have changed is what it isn't told.
-To join neither is to need a checkpoint at every wipe, which a short `--trusting-period` already gives, at the price of an operator for every node that was away for that long.
+**Tests.** `TestAWalletJudgesOldEvidenceByTheHeadsSinceThen`, with true and forged files and lying builders.
 
-**Left to try.** A node that hears both histories could stop, where it now keeps the first. For old evidence, a builder could serve the heads from it up to the next change of builders, which the roster knows by its hash.
-Relays already get such a `chain.Trail`. At 232 bytes a block that is 2 MB for a day at the target, so heads would want a tree of the earlier ones. Meanwhile `verify` says that it can't judge, and nothing false.
+**Cost.** About 232 bytes for each block between the file and the next amendment, 64 to a request: 2 MB for a day at the target.
 
-**Attacked,** by reading. The argument holds only while founders still have their old keys. With keys that evolve, and that an honest builder erases as it goes, those who were honest while they had seats can't sign a false past afterwards.
-So a fix exists, at a high price: another scheme of signatures, and no backup of a builder's keys. Nobody has tried it.
+**Still open.** A builder prunes a head with its batch. Where all have, `verify` says that it can't judge, and nothing false.
+
+**No fix is possible for a node that has only genesis,** within the promises. Take two networks with one genesis. In one the founders are still the builders. In the other they have left, and send the node just what they would have sent in the first.
+The node joins both or neither. `TestANodeWithOnlyGenesisTakesNoFalsePastFromAFormerQuorum` is expected to fail.
+
+- **To join neither** is to need a checkpoint at every wipe. But a node that comes back with an empty disk must be ready in 10 s, with no operator. Those who prefer safety have it from a short `--trusting-period`.
+  "A checkpoint once the builders have changed" is no way out, since that they have is what it isn't told.
+- **Keys that evolve and are erased** would stop founders from sending the same. But a builder must also vote again after it has come back with an empty or an old disk, from nothing but what its operator gave it at first.
+  Whoever has that can do the same in a false history. To erase it is to need a change of the roster at each wipe, and a halt for good if a third are wiped together.
+
+**Left to try.** Builders could keep every head for good, which is 730 MB a year at the target. A node that hears both histories could stop, where it now keeps the first; that is no help to one that hears only the false one.
