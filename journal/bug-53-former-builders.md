@@ -7,7 +7,7 @@ And once most builders had been replaced, `tidewater verify` could not judge a t
 
 **Fix.** Builders serve heads, at `GET /v1/batches/{height}/heads`. `verify --heads-from` follows their hashes down from the next amendment, which the roster knows, and calls the file final or false. The builder need not be trusted.
 
-**Tests.** `TestAWalletJudgesOldEvidenceByTheHeadsSinceThen`, with true and forged files and lying builders.
+**Tests.** `TestAWalletJudgesOldEvidenceByTheHeadsSinceThen`, with true and forged files and lying builders. On real processes `former-builders`, `former-builders-return` and `the-only-builder-is-replaced` now keep every promise (one run each).
 
 **Cost.** About 232 bytes for each block between the file and the next amendment, 64 to a request: 2 MB for a day at the target.
 

@@ -15,7 +15,7 @@ A hostile builder could confirm a wrong clock though an honest one denied it. An
 - A time that was learnt is learnt again as it drifts. It used to be disputed first, and the node was not ready meanwhile.
 - In a network of one builder, a starting relay learns the time from that builder, if it is sure and denies the relay's clock.
 
-**Tests.** `TestAHostileBuilderCannotConfirmARelaysWrongClock`, `TestARelayWhosePeersConfirmedAWrongClockLearnsTheTimeWhenBuildersComeInReach`, `TestARelayThatOnlyLiarsAnswerLearnsTheTimeOnceItsItemsAreLate` and `TestALearntTimeIsLearntAgainAsItDrifts`, each of which failed before.
+**Tests.** `TestAHostileBuilderCannotConfirmARelaysWrongClock`, `TestARelayWhosePeersConfirmedAWrongClockLearnsTheTimeWhenBuildersComeInReach`, `TestARelayThatOnlyLiarsAnswerLearnsTheTimeOnceItsItemsAreLate` and `TestALearntTimeIsLearntAgainAsItDrifts`, each of which failed before. `conformance/run two-relays-wake-ahead` held in one run, but it had failed only by chance.
 For the last rule, `TestPeersCannotConfirmAWrongClockThatTheOnlyBuilderDenies` and `scenarios/regressions/wrong-clock-sole-builder.toml`.
 
 **Cost.** A hostile builder that denies a right clock can make a starting relay dial a third of the builders, and wait up to 14 ticks. With one builder, a relay takes its word, right or wrong.

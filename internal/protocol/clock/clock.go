@@ -73,7 +73,9 @@ func (c *Clock) Lead(now core.Now) item.Time {
 }
 
 // Learnable reports whether peers may set the time: it was never confirmed, or is theirs already, or they dispute it and nothing else bears it out.
-func (c *Clock) Learnable() bool { return !c.confirmed || c.Overruled() || c.disputed && (c.jumped || c.Provisional) }
+func (c *Clock) Learnable() bool {
+	return !c.confirmed || c.Overruled() || c.disputed && (c.jumped || c.Provisional)
+}
 
 // Overruled reports whether the time was learnt from peers, and the wall clock still says another.
 func (c *Clock) Overruled() bool { return c.learnt && c.jumped }
