@@ -37,7 +37,7 @@ var mutants = []mutant{
 	{"expired-charged", "protocol/mesh/shards.go", "m.clock.Trusted() && s.Expiry() <= m.Time()", "false", "./internal/lab/siege"},
 	{"never-outwaited", "protocol/mesh/ready.go", "outwaitedAfter set.Ticks = 16", "outwaitedAfter set.Ticks = 1600", builder},
 	{"future-export", "protocol/mesh/imports.go", " && a.Cutoff <= m.Time().Add(m.cadence.Length())", "", builder},
-	{"rash-proposer", "protocol/builder/propose.go", "caution{unavailable: e.Unavailable}", "caution{}", builder},
+	{"rash-proposer", "protocol/builder/propose.go", ", unavailable: e.Unavailable}", "}", builder},
 	{"one-witness", "protocol/witness/witness.go", "(t.chain.Roster().Builders()-1)/3 + 1", "1", "./internal/protocol/witness"},
 	{"uninvited-witness", "protocol/follower/witness.go", ".uninvited = !chosen", ".uninvited = false", follower},
 
