@@ -47,6 +47,7 @@ With the mends, `all-builders-wiped`, `all-builders-rolled-back` and `builders-o
 
 `builders-disks` had left a story open in one run of three. That run's record was not kept, and three more runs did not show it. But its item was `undecided` with an expiry after the loss's, which is just what the fourth row leaves.
 With no excuse left in conformance for an open story, another run showed the last row: a relay had taken a second copy of an item, and restarted before its story was final.
+With these, every story ended in one run of each scenario.
 
 **Cost.** `final` waits for a deal, which runs beside the pledges. It stops while no more than a third of the builders reach half of their groups. With 6 relays and 4 builders, two dead relays and a dead builder can do that; it takes far more where groups are large.
 It falls behind, by up to 130 s, if a group's lines can't take the pieces (2 MB/s a relay), or a round trip to them is longer than a block. A start deals all that is not witnessed again.
