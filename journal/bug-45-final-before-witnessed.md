@@ -13,7 +13,10 @@ has every one from it to a witnessed one, and otherwise by a verdict or a search
 
 **Cost.** `final` comes up to six Beats later, and not at all while 45% of the relays are away. `tidewater checkpoint` waits as long.
 
-**What is left.** A relay that has had no builder for 12 ticks goes by a third of its peers, who may be hostile: `TestPeersCannotMakeARelayWithNoBuilderTakeABatchAsWitnessed` is expected to fail. Without that rule such a relay would end no story. Its peers could carry the builders' pledges to it, which was not tried. A hostile builder may show a verdict from a replaced batch that is too old for the relay to have the true notice.
+**A relay with no builder** went by a third of its peers, who may be hostile. Now what a peer says only makes it ask. It sends a search with no items, which peers pass on towards a builder, and each builder's denial names its witnessed batch
+under the tag that only those two can make. So no relay's word counts anywhere. `TestPeersCannotMakeARelayWithNoBuilderTakeABatchAsWitnessed` and `TestARelayWithNoBuilderEndsAStoryOnlyOnTheBuildersWord` fail on the old rule, and
+`TestARelayWhosePeersHaveNoBuilderEitherHearsWhatIsWitnessed` covers two hops. That costs such a relay a search for each block, in which its peer's builder asks all the others, and about 25 bytes in each denial; the load was not measured at full size.
+Where no peer will pass a search on, or too few builders are in reach, its stories stay not final.
 
 **Attacked** by someone who did not write it. A builder that passed on old pledges, slowly, kept its relay from ever suspecting it: at height 119 the relay took 15 as witnessed. It now has 12 ticks to bring what the relay's peers
 already had. `TestARelaySuspectsABuilderThatDolesOutOldPledges` fails without that. The fix also caused [bug 96](bug-96-lost-on-a-builders-word.md).

@@ -49,7 +49,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [42](bug-42-backdated-batches.md) | a batch could be dated 5 s back | closed |
 | [43](bug-43-stale-builder.md) | a builder that was behind denied what was final | closed |
 | [44](bug-44-replaced-batch.md) | a builder called a replaced batch final, kept it, or went on indexing it | open, in whole or part |
-| [45](bug-45-final-before-witnessed.md) | final stories and checkpoints named a batch that nobody had witnessed | open, in whole or part |
+| [45](bug-45-final-before-witnessed.md) | final stories and checkpoints named a batch that nobody had witnessed | closed |
 | [46](bug-46-stream-gaps.md) | the stream skipped batches silently, and announced ones that could not be fetched | closed |
 | [47](bug-47-below-a-hole.md) | a builder answered 404 for good for a batch that another had | closed |
 | [48](bug-48-covered-after-it-was-dropped.md) | a relay said `covered`, and 200, for an item that it had dropped | closed |

@@ -148,7 +148,7 @@ var messages = rapid.OneOf(
 		return &wire.Inquiry{Search: search == 1, Asker: search, Nonce: uint64(search) << 60, Anchor: 9, Expiry: 7, IDs: ids}
 	}),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message {
-		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Through: 5, Absent: 1 << 63, Never: 1 << 63, After: 7, Until: 9, Heights: []uint64{0, 4}, Tag: [8]byte{b[0]}}}}
+		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Through: 5, Absent: 1 << 63, Never: 1 << 63, After: 7, Until: 9, Heights: []uint64{0, 4}, Witnessed: wire.Mark{Height: 4, Time: 9, Hash: [wire.MarkBytes]byte{3}}, Tag: [8]byte{b[0]}}}}
 	}),
 	rapid.Map(rapid.Uint32Range(1, 1<<20), func(n uint32) wire.Message { return &wire.AmendmentPull{Number: n} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Amendment{Certificate: b} }),

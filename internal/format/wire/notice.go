@@ -47,7 +47,9 @@ type Denial struct {
 	After, Until item.Time
 	// Heights, unless it is empty, has for each ID the witnessed batch that is lost and has its tag, or 0.
 	Heights []uint64
-	Tag     [8]byte
+	// Witnessed stands for its pledge, at a relay that no builder brings those to.
+	Witnessed Mark
+	Tag       [8]byte
 }
 
 // AmendmentPull asks for one of the roster's amendments, and gets exactly one Amendment.
@@ -115,12 +117,13 @@ func (m *Verdict) encode(w *codec.Writer) {
 		for _, height := range d.Heights {
 			w.Uint(height)
 		}
+		d.Witnessed.encode(w)
 		w.Bytes(d.Tag[:])
 	}
 }
 
 func (d *Decoder) verdict(r *codec.Reader) *Verdict {
-	const minDenialBytes = 7 + len(Denial{}.Tag)
+	const minDenialBytes = 8 + len(Denial{}.Tag)
 	m := &Verdict{Encoded: d.opaque(r), Trail: d.opaque(r)}
 	for range r.Count("denials", d.builders, minDenialBytes) {
 		denial := Denial{Builder: r.Index("node", d.nodes), Through: r.Uint(), Absent: r.Uint()}
@@ -128,6 +131,7 @@ func (d *Decoder) verdict(r *codec.Reader) *Verdict {
 		for range r.Count("heights", chain.MaxInquiry, 1) {
 			denial.Heights = append(denial.Heights, r.Uint())
 		}
+		denial.Witnessed = readMark(r)
 		r.Fill(denial.Tag[:])
 		m.Denials = append(m.Denials, denial)
 	}

@@ -44,6 +44,9 @@ func (h *Follower) deny(c *consultation) bool {
 		return false
 	}
 	d := wire.Denial{Builder: h.self, Through: found.Absence.Through, Absent: bitsOf(found.Absence.Absent, c.asked)}
+	if n := h.witnessed(); n != nil {
+		d.Witnessed = markOf(n.Head)
+	}
 	h.addTraced(&d, found.Traced, c.asked)
 	tag, ok := h.keys.DenialTag(c.asked.Asker, c.asked, d)
 	if d.Tag = tag; ok {
@@ -109,12 +112,12 @@ func (h *Follower) seconded(c *consultation, by genesis.Node, m *wire.Verdict) {
 	}
 }
 
-// valid returns the denials that present builders have made of a search, through a height or further: one of each at most.
-func (h *Follower) valid(asked *wire.Inquiry, denials []wire.Denial, through uint64) (valid []wire.Denial) {
+// valid returns the denials that present builders have made of a search: one of each at most.
+func (h *Follower) valid(asked *wire.Inquiry, denials []wire.Denial) (valid []wire.Denial) {
 	for _, d := range denials {
 		tag, ok := h.keys.DenialTag(d.Builder, asked, d)
 		again := slices.ContainsFunc(valid, func(v wire.Denial) bool { return v.Builder == d.Builder })
-		if ok && tag == d.Tag && !again && d.Through >= through && h.keys.DialKey(d.Builder) == h.Roster().Latest(d.Builder).DialKey {
+		if ok && tag == d.Tag && !again && h.keys.DialKey(d.Builder) == h.Roster().Latest(d.Builder).DialKey {
 			valid = append(valid, d)
 		}
 	}

@@ -65,6 +65,7 @@ type inquiry struct {
 	doubts  []Doubt
 
 	search       *wire.Inquiry // in place of doubts
+	by           *peer         // who was asked for that
 	tip, askedAt uint64        // when that began
 }
 
@@ -106,15 +107,15 @@ func (h *Follower) idleWitness(turn *int) *peer {
 }
 
 // answer takes up one inquiry a tick from each peer. A relay has no census, and
-// passes the inquiry to a builder that it feeds: not every relay has one.
+// passes the inquiry towards a builder: not every relay has one.
 // A builder asks another for all of its relays, so only the queue at the disk paces those.
 func (h *Follower) answer(from *peer, m *wire.Inquiry) {
 	reply := new(wire.Verdict)
 	if from.answeredAt < h.ticks || m.Search && !h.relay && !h.genesis.IsRelay(from.node) {
 		from.answeredAt = h.ticks
-		if builder := h.peers[len(h.peers)-1]; h.relay && !h.genesis.IsRelay(builder.node) && builder != from && builder.inquiry == nil {
-			builder.inquiry = &inquiry{client: from}
-			h.send(builder, m)
+		if next := h.onward(); next != nil && next != from && next.inquiry == nil {
+			next.inquiry = &inquiry{client: from}
+			h.send(next, m)
 			return
 		}
 		f := h.archive.censusFor(m)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
@@ -30,6 +31,8 @@ type Jury interface {
 	Firm(*chain.Notice) bool
 	// Attest reports whether so many builders that one is honest take as witnessed a batch that passes a test.
 	Attest(func(wire.Mark) bool) bool
+	// Told takes what a builder has said is witnessed, other than by a pledge.
+	Told(builder genesis.Node, m wire.Mark)
 }
 
 // rivalry is what a follower knows of another branch.

@@ -15,10 +15,11 @@ type searches struct {
 	searchTurn int    // whom to ask next
 	searchAt   uint64 // in ticks: when the search that is under way is late
 	random     [32]byte
+	way        *peer // by which a search last reached builders, unless one has failed there since
 }
 
 // Search has a builder look for some items, of which none expires before a time, unless a search is under way.
-// A relay calls it at most once a tick, and asks again for what the findings leave out. With no items, it learns the chain's height.
+// A relay calls it at most once a tick, and asks again for what the findings leave out. With no items, it learns the chain's height, and what is witnessed.
 func (h *Follower) Search(ids []item.ID, earliest item.Time) bool {
 	if h.ticks < h.searchAt {
 		return false
@@ -29,7 +30,7 @@ func (h *Follower) Search(ids []item.ID, earliest item.Time) bool {
 	}
 	nonce := sha256.Sum256(binary.BigEndian.AppendUint64(append(h.random[:], "search"...), h.ticks))
 	m := &wire.Inquiry{Expiry: earliest, IDs: ids, Anchor: h.trace(), Search: true, Asker: h.self, Nonce: binary.BigEndian.Uint64(nonce[:])}
-	p.inquiry, h.searchAt = &inquiry{search: m, tip: h.tip.Height(), askedAt: h.ticks}, h.ticks+lateTicks
+	p.inquiry, h.searchAt = &inquiry{search: m, by: p, tip: h.tip.Height(), askedAt: h.ticks}, h.ticks+lateTicks
 	h.send(p, m)
 	return true
 }
@@ -43,7 +44,16 @@ func (h *Follower) searched(q *inquiry, f *chain.Findings, denials []wire.Denial
 	if h.ticks-q.askedAt > lateTicks { // it may have been held back until it was no longer true
 		q.tip = h.tip.Height()
 	}
-	denials = h.valid(q.search, denials, q.tip)
+	denials = h.valid(q.search, denials)
+	for _, d := range denials {
+		h.jury.Told(d.Builder, d.Witnessed)
+	}
+	if len(denials) >= h.oneIsHonest() {
+		h.way = q.by
+	} else if h.way == q.by {
+		h.way = nil
+	}
+	denials = slices.DeleteFunc(denials, func(d wire.Denial) bool { return d.Through < q.tip })
 	if a := h.absence(q.search, denials); a != nil {
 		f.Absence, f.Current, f.Fate = *a, true, h.fate(q.search, denials)
 	}
@@ -55,4 +65,17 @@ func (h *Follower) searched(q *inquiry, f *chain.Findings, denials []wire.Denial
 		h.searchTurn %= len(h.peers) - relays
 	}
 	return f
+}
+
+// onward is where a relay passes an inquiry, or nil: to a builder that it feeds, or else the way that its own searches go.
+// A link carries one at a time, so none can go round in a circle.
+func (h *Follower) onward() *peer {
+	switch last := h.peers[len(h.peers)-1]; {
+	case !h.relay:
+	case !h.genesis.IsRelay(last.node):
+		return last
+	case h.way != nil && h.linked(h.way):
+		return h.way
+	}
+	return nil
 }

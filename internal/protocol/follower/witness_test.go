@@ -79,6 +79,8 @@ type jury struct {
 
 func (j *jury) Witnessed() *chain.Notice { return j.witnessed }
 
+func (*jury) Told(int, wire.Mark) {}
+
 func (j *jury) Firm(n *chain.Notice) bool {
 	named := j.builder.Kept(j.named)
 	return n != nil && (n.Height() <= j.witnessed.Height() || named != nil && named.Head == n.Head)

@@ -228,3 +228,66 @@ func TestAStoryEndsByABatchThatIsSeveralTrailsAway(t *testing.T) {
 	s.Start(0)
 	s.wantIncluded(s.Body(1), 15)
 }
+
+// cut keeps some pairs of nodes from dialling each other.
+func (s *saga) cut(apart func(low, high int) bool) {
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if dial, ok := e.(core.Dial); ok && apart(min(from, dial.Peer), max(from, dial.Peer)) {
+			s.Post(from, core.DialFailed{Peer: dial.Peer})
+			return nil
+		}
+		return e
+	}
+}
+
+func TestARelayWithNoBuilderEndsAStoryOnlyOnTheBuildersWord(t *testing.T) {
+	s := withFourBuilders(t)
+	s.Kill(0)
+	s.cut(func(low, high int) bool { return low == 0 && high >= sagaBuilder })
+	s.Start(0)
+	s.blocks(12)
+	s.unsaved = true
+	cut, forging := s.Intercept, true
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && send.Peer == 0 && forging {
+			tip := s.ledger.Tip()
+			hash := tip.Hash()
+			claim := wire.Mark{Height: tip.Height, Time: tip.Time, Hash: [wire.MarkBytes]byte(hash[:])}
+			switch m := send.Message.(type) {
+			case *wire.Beat:
+				m.Witnessed = claim
+			case *wire.Verdict:
+				for i := range m.Denials {
+					m.Denials[i].Witnessed = claim
+				}
+			}
+		}
+		return cut(from, e)
+	}
+	accept(t, s.Stage, 0, s.Body(1))
+	s.blocks(6)
+	s.Ticks(10)
+	if story, _ := s.Relay(0).Story(s.Body(1).ID()); story.State != core.StateIncluded || story.Final {
+		t.Fatalf("only its peers say that the batch is witnessed, and the story is %+v", story)
+	}
+	s.unsaved, forging = false, false
+	s.blocks(8)
+	if story, _ := s.Relay(0).Story(s.Body(1).ID()); !story.Final {
+		t.Errorf("the batch is witnessed, and the story is %+v", story)
+	}
+}
+
+func TestARelayWhosePeersHaveNoBuilderEitherHearsWhatIsWitnessed(t *testing.T) {
+	s := withFourBuilders(t)
+	s.blocks(4)
+	s.Ticks(8)
+	s.Kill(0)
+	s.Kill(1)
+	s.cut(func(low, high int) bool { return low < 2 && high > low+1 }) // they are in a row
+	s.Start(0)
+	s.Start(1)
+	s.Ticks(40)
+	if got, want := s.Relay(0).Tally().Witnessed().Height(), s.Builder().Tally().Witnessed().Height(); got != want || want == 0 {
+		t.Errorf("it takes height %d as witnessed, and a builder %d", got, want)
+	}
+}

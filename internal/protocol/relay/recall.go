@@ -89,7 +89,7 @@ func (r *Relay) search() {
 			earliest = min(earliest, r.mesh.Time().Add(-core.StoryRetention))
 		}
 	}
-	if len(ids) == 0 && !r.seeksPeak() || !r.mesh.Follower().Search(ids, earliest) {
+	if len(ids) == 0 && !r.seeksPeak() && !r.mesh.Tally().Unfed() || !r.mesh.Follower().Search(ids, earliest) {
 		return
 	}
 	if r.searched = ids; r.clientsNext { // a client that is still waiting asks again

@@ -103,9 +103,10 @@ func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (t
 	}
 	message := []byte{'D'}
 	denied := []uint64{uint64(d.Builder), d.Through, d.Absent, d.Never, uint64(d.After), uint64(d.Until), uint64(len(d.Heights))}
-	for _, field := range slices.Concat(denied, d.Heights, []uint64{uint64(search.Asker), search.Nonce, uint64(search.Expiry)}) {
+	for _, field := range slices.Concat(denied, d.Heights, []uint64{d.Witnessed.Height, uint64(d.Witnessed.Time), uint64(search.Asker), search.Nonce, uint64(search.Expiry)}) {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
+	message = append(message, d.Witnessed.Hash[:]...)
 	for _, id := range search.IDs {
 		message = append(message, id[:]...)
 	}

@@ -65,7 +65,7 @@ func (t *Tally) Links(height uint64, later *chain.Notice) bool {
 	return height >= later.Height()
 }
 
-// countBuilders goes by the builders' pledges. Only a relay that has long had no builder to bring them goes by its peers.
+// countBuilders goes by the builders' pledges. What its peers say only shows a relay that it may be missing some.
 func (t *Tally) countBuilders() {
 	var heights []uint64
 	t.unfedFor++
@@ -78,15 +78,21 @@ func (t *Tally) countBuilders() {
 		}
 	}
 	t.raise(reachedBy(t.oneIsHonest(), heights))
-	byPeers := t.byPeers()
-	if t.unfedFor > AheadTicks {
-		t.raise(byPeers)
-	}
-	t.owed, t.behindFor = min(t.owed, byPeers), t.behindFor+1
+	t.owed, t.behindFor = min(t.owed, t.byPeers()), t.behindFor+1
 	t.noteStuck()
 	if t.owed <= t.witnessed.Height() { // progress alone won't do, since a builder can dole out old pledges
 		t.owed, t.behindFor = math.MaxUint64, 0
 	}
+}
+
+// Unfed reports whether a relay has no builder to bring it pledges, and a peer names a higher batch as witnessed. It must then ask the builders.
+func (t *Tally) Unfed() bool {
+	for _, l := range t.links {
+		if t.unfedFor > repeatTicks && l.named.Height > t.witnessed.Height() {
+			return true
+		}
+	}
+	return false
 }
 
 // byPeers is the height that over a third of a relay's peers, and two at least, take as witnessed.

@@ -8,7 +8,8 @@
 // alone, a relay that is away counts against, and every node counts for itself, by pledges that only
 // their makers can tag. So a builder that passes pledges on can hold them back, and can't make them up.
 //
-// Pledges go the other way too. A relay takes a batch as witnessed when so many builders do that one is honest.
+// Pledges go the other way too. A relay takes a batch as witnessed when so many builders do that one is honest,
+// and never on the word of relays. One that has no builder asks through its peers: see Unfed.
 package witness
 
 import (
@@ -239,17 +240,8 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	if tag, ok := t.keys.PledgeTag(p.From, p); !ok || tag != p.Tag {
 		return
 	}
+	t.Told(p.From, p.Mark)
 	w := t.words[p.From]
-	if key := t.keys.DialKey(p.From); key != w.dialKey {
-		w = word{dialKey: key}
-	}
-	w.reached = max(w.reached, t.place(p.Mark), t.place(w.early))
-	if p.Mark.Height > w.reached && (w.early.Height <= w.reached || t.ticks > w.earlyUntil) {
-		w.early, w.earlyUntil = p.Mark, t.ticks+gapTicks
-	}
-	if t.g.IsRelay(t.self) && p.Mark.Height >= w.newest.Height {
-		w.newest = p.Mark
-	}
 	switch {
 	case t.g.IsRelay(t.self) && by.lives[p.From] != p.Life: // an old one, replayed, spoils only the link that it came by
 		by.lives[p.From], by.dueAt = p.Life, 0
@@ -259,6 +251,22 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 		}
 	}
 	t.words[p.From] = w
+}
+
+// Told takes a mark from one of the other role, once its tag has been checked.
+func (t *Tally) Told(from genesis.Node, m wire.Mark) {
+	w := t.words[from]
+	if key := t.keys.DialKey(from); key != w.dialKey {
+		w = word{dialKey: key}
+	}
+	w.reached = max(w.reached, t.place(m), t.place(w.early))
+	if m.Height > w.reached && (w.early.Height <= w.reached || t.ticks > w.earlyUntil) {
+		w.early, w.earlyUntil = m, t.ticks+gapTicks
+	}
+	if t.g.IsRelay(t.self) && m.Height >= w.newest.Height {
+		w.newest = m
+	}
+	t.words[from] = w
 }
 
 // builders lists those that have seats.

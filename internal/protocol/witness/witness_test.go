@@ -109,6 +109,11 @@ func rival(height uint64) *chain.Notice {
 	return &chain.Notice{Head: chain.Head{Height: height, Time: item.Time(height), Builder: 1}}
 }
 
+func markOf(n *chain.Notice) wire.Mark {
+	hash := n.Head.Hash()
+	return wire.Mark{Height: n.Height(), Time: n.Head.Time, Hash: [wire.MarkBytes]byte(hash[:])}
+}
+
 // give has some nodes keep a notice, and save it.
 func (c *court) give(n *chain.Notice, to ...genesis.Node) {
 	for _, self := range to {
@@ -429,7 +434,7 @@ func TestARelayTakesNoOneBuildersWord(t *testing.T) {
 	c.wantWitnessed(t, 0, 0)
 }
 
-func TestARelayGoesByItsPeersOnlyIfItHasNoBuilder(t *testing.T) {
+func TestARelayWhosePeersKnowMoreSuspectsItsBuildersOrAsksForSome(t *testing.T) {
 	c := newCourt(12, 7)
 	own := c.links[0]
 	for _, n := range own {
@@ -444,7 +449,16 @@ func TestARelayGoesByItsPeersOnlyIfItHasNoBuilder(t *testing.T) {
 		t.Error("it doesn't suspect its builders")
 	}
 	c.setDown(true, own...)
-	c.tick(2 * roundTicks)
+	if c.tick(2 * roundTicks); !c.nodes[0].Unfed() {
+		t.Error("it doesn't ask")
+	}
+	for said, builder := range c.builders[:3] {
+		c.wantWitnessed(t, 0, 0)
+		c.nodes[0].Told(builder, markOf(notice(1)))
+		if c.tick(1); c.nodes[0].Unfed() != (said < 2) {
+			t.Errorf("with the word of %d builders of 7, it asks: %v", said+1, said >= 2)
+		}
+	}
 	c.wantWitnessed(t, 1, 0)
 }
 
@@ -532,7 +546,7 @@ func TestPeersCannotMakeARelayWithNoBuilderTakeABatchAsWitnessed(t *testing.T) {
 	}
 	c.give(notice(1), 0)
 	c.tick(2 * roundTicks)
-	knownbug.Expect(t, 45, c.nodes[0].Witnessed() != nil, "it goes by two hostile relays, of 20")
+	c.wantWitnessed(t, 0, 0)
 }
 
 func TestABranchThatReturnsBeforeItsRivalIsWitnessedHoldsUpNeither(t *testing.T) {
