@@ -162,6 +162,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	if err := errors.Join(served, n.role.close()); err != nil || n.next == nil {
 		return err
 	}
+	n.next.parted = n.protocol.Follower().Parted()
 	return n.takeBack()
 }
 
@@ -260,8 +261,8 @@ func (n *node) openRole() (err error) {
 		n.protocol.Follower().Rely(*n.firm.saved.Load())
 		n.protocol.Follower().Rely(n.opts.Checkpoint)
 		n.protocol.Follower().Adopt(n.roster.Trust())
-		if n.opts.wary {
-			n.protocol.Follower().Beware()
+		if n.opts.parted > 0 {
+			n.protocol.Follower().Beware(n.opts.parted)
 		}
 	}
 	n.machine = n.opts.Machine(n.protocol, cfg)

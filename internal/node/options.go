@@ -69,7 +69,7 @@ type Options struct {
 	Log   *slog.Logger
 
 	Seams
-	wary bool // its last life went astray
+	parted uint64 // not 0 if its last life went astray: see Follower.Beware
 }
 
 // Seams are where a node meets the world. Each one that is nil is the real

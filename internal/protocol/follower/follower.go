@@ -22,6 +22,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -202,6 +203,7 @@ func (h *Follower) Tick(now item.Time) {
 		h.poll()
 	} else {
 		h.noteWitnessed()
+		h.noteAnchors()
 	}
 	h.weigh()
 	h.runErrands()
@@ -350,10 +352,11 @@ func (h *Follower) check(from *peer, encoded []byte) {
 		n, err := h.open(encoded, commits)
 		switch {
 		case errors.Is(err, chain.ErrOldRoster), err == nil && n.Head.RosterBefore() > under:
+			r := codec.NewReader(encoded)
 			if len(encoded) > maxUnread {
 				encoded = nil
 			}
-			return Checked{from: from, unread: &unread{encoded, asked, under}}
+			return Checked{from: from, unread: &unread{encoded, chain.ReadHead(&r), asked, under}}
 		case err == nil && n.Height() != asked:
 			return Checked{from: from, err: fmt.Errorf("notice %d in answer to a pull of %d", n.Height(), asked)}
 		}
@@ -400,10 +403,11 @@ func (h *Follower) Checked(c Checked) Outcome {
 	}
 	defer h.pull()
 	if c.unread != nil {
+		h.noteUnread(c.unread.head)
 		h.pullAmendment()
 		return Outcome{}
 	}
-	if h.refuses(c.notice.Head) || h.shuns(c.notice.Height()) {
+	if h.refuses(c.notice.Head) || h.distrusts(c.notice.Head) {
 		h.rest(c.from, c.from.askedAt)
 		return Outcome{}
 	}

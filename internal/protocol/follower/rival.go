@@ -46,8 +46,8 @@ type rivalry struct {
 	fork      string
 	astray    string
 	keepsTip  bool
-	waryUntil uint64 // see Beware
-	evidence  string // of the last two branches that it met
+	wariness
+	evidence string // of the last two branches that it met
 }
 
 // Heed says who decides.
@@ -77,16 +77,6 @@ func (h *Follower) Astray() string { return h.astray }
 // KeepsTip reports whether a node that is astray has taken only lower notices of the replaced branch.
 // Its tip may then be the chain's, and builders may have served that on its pledge.
 func (h *Follower) KeepsTip() bool { return h.keepsTip }
-
-// Beware is for the life after one that went astray. For as long as the replaced notices could be of use, it takes
-// one below its tip only by its hash. Or else any peer that has kept one could send it astray again and again.
-func (h *Follower) Beware() {
-	h.waryUntil = h.ticks + uint64(chain.Horizon/h.genesis.Tick().Length())
-}
-
-func (h *Follower) shuns(height uint64) bool {
-	return h.ticks < h.waryUntil && height < h.tip.Height() && h.held(height+1) == nil
-}
 
 // convict is for what the roster shows to be false. Until its last amendment is witnessed, it may be the roster that is.
 func (h *Follower) convict(c Checked, askedAt uint64) Outcome {

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -34,7 +35,7 @@ func replaced(recalled uint64, wary bool) *town {
 	t.finalize(6)
 	n := t.nodes[victim]
 	if n.Recall(third); wary {
-		n.Beware()
+		n.Beware(max(recalled, third.Height()+1))
 	}
 	n.Recall(t.nodes[builder].Kept(recalled))
 	t.links = [][2]int{{liar, victim}}
@@ -61,8 +62,11 @@ func TestAPeerWithAReplacedNoticeCannotSendARelayAstrayAgain(t *testing.T) {
 }
 
 func TestARelayThatHasGoneBackTakesTheReplacedBranchNoMore(t *testing.T) {
-	n := replaced(0, true).nodes[victim]
-	knownbug.Expect(t, 94, n.Astray() != "", "one peer has it start again once more")
+	town := replaced(0, true)
+	n := town.nodes[victim]
+	if town.tick(stallTicks); n.Astray() != "" || n.Tip().Height() != 10 || n.Kept(4).Head != town.nodes[builder].Kept(4).Head {
+		t.Errorf("it says %q, and took notices %v", n.Astray(), n.notices)
+	}
 }
 
 // byRoster refuses a commit under other amendments than its head's, as if each changed the builders.
@@ -80,18 +84,19 @@ func (v byRoster) Verify(head chain.Head, commit []byte) error {
 	return commits.Verify(head, commit)
 }
 
-func TestARelayWhoseAmendmentWasReplacedBlamesNobodyAndGoesOver(t *testing.T) {
-	history := func(start time.Duration, height uint64, amendedAt ...uint64) *chaintest.History {
-		h := chaintest.NewHistory(network.Genesis, fixture.Now.Add(start), func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
-		for h.Height < height {
-			if slices.Contains(amendedAt, h.Height+1) {
-				h.Add(roster.Change{Node: 3, Member: fixture.Key(3).Relay(string(rune('a'+h.Height)) + ":1")})
-			} else {
-				h.Add()
-			}
+func history(start time.Duration, height uint64, amendedAt ...uint64) *chaintest.History {
+	h := chaintest.NewHistory(network.Genesis, fixture.Now.Add(start), func(_ *roster.Roster, b *chain.Block) *chain.Notice { return commits.Sign(b) })
+	for h.Height < height {
+		if slices.Contains(amendedAt, h.Height+1) {
+			h.Add(roster.Change{Node: 3, Member: fixture.Key(3).Relay(string(rune('a'+h.Height)) + ":1")})
+		} else {
+			h.Add()
 		}
-		return h
 	}
+	return h
+}
+
+func TestARelayWhoseAmendmentWasReplacedBlamesNobodyAndGoesOver(t *testing.T) {
 	for _, amendedAt := range [][]uint64{nil, {3}, {3, 5}} {
 		town, old, chain := newTown([2]int{builder, victim}), history(0, 2, 1), history(time.Minute, 3*window, amendedAt...)
 		for _, n := range chain.Notices[1:] {
@@ -107,6 +112,69 @@ func TestARelayWhoseAmendmentWasReplacedBlamesNobodyAndGoesOver(t *testing.T) {
 		town.now = chain.Time
 		if town.tick(2 * stallTicks); n.blamed != nil || n.Astray() == "" || n.KeepsTip() {
 			t.Errorf("where the chain has amendments at %v, it blamed %v and says %q", amendedAt, n.blamed, n.Astray())
+		}
+	}
+}
+
+// The replaced branch may be the longer and the later, if the one that it had replaced came back and was witnessed.
+func TestAWaryRelayTakesNothingOfAReplacedBranchWhateverItsLength(t *testing.T) {
+	for length := 1; length <= 9; length++ {
+		for _, delay := range []time.Duration{interval, -time.Second} {
+			town := newTown([2]int{builder, liar})
+			town.finalize(3)
+			from, third := town.ledger.Tip(), town.nodes[builder].Tip()
+			town.finalize(length)
+			town.tick(2)
+			town.branch(from, delay)
+			town.finalize(5)
+			n := town.nodes[victim]
+			n.Recall(third)
+			n.Beware(4)
+			n.Heed(&jury{builder: town.nodes[builder], named: 6})
+			town.links = [][2]int{{liar, victim}}
+			town.tick(stallTicks + 10)
+			if len(n.notices) > 0 && slices.Max(n.notices) > 3 {
+				t.Errorf("of %d replaced notices, it took %v", length, n.notices)
+			}
+			town.links = append(town.links, [2]int{builder, victim})
+			if town.tick(stallTicks + 10); n.Astray() != "" || n.Tip().Head != town.nodes[builder].Tip().Head || n.Kept(4) == nil {
+				t.Errorf("beside %d replaced notices, it took %v and says %q", length, n.notices, n.Astray())
+			}
+		}
+	}
+}
+
+func TestAWaryRelayTakesNoReplacedAmendment(t *testing.T) {
+	for _, amendedAt := range [][]uint64{nil, {3}, {3, 5}} {
+		town, old, chain := newTown([2]int{liar, victim}), history(0, 8, 1), history(time.Minute, 8, amendedAt...)
+		for self, h := range map[int]*chaintest.History{builder: chain, liar: old, victim: nil} {
+			n := town.nodes[self]
+			n.Follower = follower.New(core.Config{Genesis: network.Genesis, Self: self, Commits: byRoster{}}, func(e core.Effect) {
+				town.queue = append(town.queue, func() { town.perform(self, e) })
+			})
+			for height := 1; h != nil && height < len(h.Notices); height++ {
+				n.Finalized(core.Finalized{Notice: h.Notices[height]})
+			}
+		}
+		if amendedAt != nil { // it has the witnessed notice too, which shows that there is something to ask for
+			town.nodes[liar].tamper = func(m wire.Message) wire.Message {
+				if m.Kind() == wire.KindNotice {
+					return &wire.Notice{Encoded: chain.Notices[8].Part(0)}
+				}
+				return m
+			}
+		}
+		n := town.nodes[victim]
+		n.Beware(1)
+		n.Heed(&jury{builder: town.nodes[builder], named: 8})
+		town.now = chain.Time
+		town.tick(3)
+		town.links = append(town.links, [2]int{builder, victim})
+		town.tick(2 * stallTicks)
+		if astray := n.Astray() != "" || n.Tip().Height() != 8; len(amendedAt) > 1 {
+			knownbug.Expect(t, 94, astray, "it takes the first of two amendments from the replaced branch")
+		} else if astray {
+			t.Errorf("where the chain has amendments at %v, it took notices %v and says %q", amendedAt, n.notices, n.Astray())
 		}
 	}
 }

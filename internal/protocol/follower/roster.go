@@ -29,7 +29,8 @@ type amending struct {
 const maxUnread = 1 << 20
 
 type unread struct {
-	encoded []byte // nil if it was too large to keep, and must come from another peer
+	encoded []byte     // nil if it was too large to keep, and must come from another peer
+	head    chain.Head // as the peer gave it
 	height  uint64
 	under   uint32 // the number of the roster that it was tried with
 }
@@ -122,6 +123,11 @@ func (h *Follower) amendmentChecked(c Checked) Outcome {
 	if c.err != nil {
 		c.from.unread = nil
 		return h.convict(c, c.from.pulledAt)
+	}
+	if h.distrustsLast(c.roster) {
+		c.from.unread = nil
+		h.rest(c.from, c.from.pulledAt)
+		return Outcome{}
 	}
 	var amended chain.Trust
 	if amended, c.err = h.trust.Amended(c.roster, h.now); c.err != nil {

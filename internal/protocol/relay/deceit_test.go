@@ -267,7 +267,7 @@ func TestARelayWithNoBuilderEndsAStoryOnlyOnTheBuildersWord(t *testing.T) {
 	accept(t, s.Stage, 0, s.Body(1))
 	s.blocks(6)
 	s.Ticks(10)
-	if story, _ := s.Relay(0).Story(s.Body(1).ID()); story.State != core.StateIncluded || story.Final {
+	if story, _ := s.Relay(0).Story(s.Body(1).ID()); story.State != core.StateIncluded || s.Relay(0).Tally().Witnessed().Height() >= story.Height {
 		t.Fatalf("only its peers say that the batch is witnessed, and the story is %+v", story)
 	}
 	s.unsaved, forging = false, false

@@ -1,0 +1,77 @@
+package follower
+
+import (
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+)
+
+// A replaced notice has as good a commit as the chain's, so a peer that has kept one could send a relay astray in every life.
+//
+// Invariant: after one that went astray, and for as long as those notices could be of use, a relay takes only what
+// hashes link to a batch that builders name as witnessed, or to a tip that is beyond the parting.
+
+type wariness struct {
+	waryUntil uint64               // in ticks
+	parted    uint64               // a tip below this height may have a replaced child
+	anchors   map[uint64]wire.Mark // each was named by so many builders that one is honest
+	unchecked chain.Head           // the highest of those that has come before the amendments that it counts
+}
+
+// Parted is for Beware, in the next life of a node that is astray.
+func (h *Follower) Parted() uint64 {
+	if h.keepsTip {
+		return h.tip.Height()
+	}
+	return h.Firmest().Height + 1
+}
+
+// Beware is for the life after one that went astray.
+func (h *Follower) Beware(parted uint64) {
+	h.wariness = wariness{waryUntil: h.ticks + uint64(chain.Horizon/h.genesis.Tick().Length()), parted: parted, anchors: map[uint64]wire.Mark{}}
+}
+
+func (h *Follower) wary() bool { return h.relay && h.ticks < h.waryUntil }
+
+// noteAnchors is for each tick. They are kept, since the builders may name a later one before the notice is here.
+func (h *Follower) noteAnchors() {
+	if !h.wary() || h.jury == nil {
+		return
+	}
+	named := map[wire.Mark]int{}
+	h.jury.Attest(func(m wire.Mark) bool {
+		if named[m]++; named[m] == h.oneIsHonest() {
+			h.anchors[m.Height] = m
+		}
+		return false
+	})
+}
+
+// shuns reports whether nothing would show a notice of some height to be the chain's.
+func (h *Follower) shuns(height uint64) bool {
+	_, anchored := h.anchors[height]
+	extends := height == h.tip.Height()+1 && h.tip.Height() >= h.parted
+	return h.wary() && !anchored && !extends && h.held(height) == nil && h.held(height+1) == nil
+}
+
+// distrusts is shuns for a head that has come, and contradicts no notice that is here.
+func (h *Follower) distrusts(head chain.Head) bool {
+	anchor, anchored := h.anchors[head.Height]
+	return h.shuns(head.Height) || anchored && !names(anchor, head)
+}
+
+// noteUnread takes a head whose commit can't be checked yet. If it is an anchor, it needs none.
+func (h *Follower) noteUnread(head chain.Head) {
+	if anchor, anchored := h.anchors[head.Height]; anchored && names(anchor, head) && head.Height > h.unchecked.Height {
+		h.unchecked = head
+	}
+}
+
+// distrustsLast reports whether the chain may lack a roster's last amendment. A head counts them all, but names only the latest.
+func (h *Follower) distrustsLast(r *roster.Roster) bool {
+	c := h.unchecked.Checkpoint()
+	if h.tip.Height() > c.Height {
+		c = h.tip.Head.Checkpoint()
+	}
+	return h.wary() && (r.Number() > c.Amendments || r.Number() == c.Amendments && r.Amendments()[r.Number()-1].Head != c.Amendment)
+}
