@@ -5,12 +5,20 @@
 | After it had found a fork, a builder's stream called its own batch final. | The rival's successors were witnessed, and the curtain went by height. | Pledges name hashes, and nothing is counted after a fork. Batches that wait when the heights jump get a `gap`. | `TestPledgesForARivalWitnessNothing`, `TestTheStreamHasAGapForEachBatchThatItDoesNotAnnounce` |
 | The index missed the items of a batch that had taken another's place. | Tables went by height alone. | A search compares the table's time with the batch's. That opens one more file for each batch searched. | `TestABatchThatTakesAnothersPlaceIsIndexed` |
 | A builder that was long away kept a replaced batch, and served it. | No builder had the next notice, so nothing showed which batch the chain has. | A builder keeps on its disk how far its batches are witnessed. Above that it keeps one only if the next notice names it, or a quorum have the same. Otherwise it sets it aside. | `TestABuilderDropsAReplacedBatchThoughTheNextNoticeIsGone` |
+| A hostile builder filled a hole with a replaced batch, and the others served it. | A commit was enough below a hole. And elsewhere a notice and its batch were on the disk, and so served, before the next notice was compared. | Nothing of another's is stored until the next notice names it. If that is gone, so many builders that one is honest must have it as witnessed. | `TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch` |
 
 To withhold all that no hash links to the tip would withhold every batch below a lost one, against [bug 47](bug-47-below-a-hole.md). The cost is that a true batch which this builder never saw witnessed, whose next notice is gone, and which no other builder has, is not served.
-
-**Open.** Below a hole, a builder takes from any other whatever has a valid commit, so a hostile one can give it a replaced batch. `TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch` is expected to fail. To ask for more builders' word would give up a batch that one disk still has. A head that commits to all those before it would tell the two apart.
 
 The first two were **attacked** only by reading, by someone who did not write it, which found nothing more.
 
 The third was attacked by another. `--checkpoint` was saved as the height up to which the builder's own batches are witnessed, so by reading a builder that was long away, and needed one, kept a replaced batch below it unchecked.
 Only what the node has counted is saved now. `TestAnOperatorsCheckpointVouchesForNoBatchOnTheDisk` fails without that.
+
+**What is left** is no wrong answer, but the last fix's cost. Below a notice of which every copy is gone, a batch that only `f` builders have stays with them, as does all below it. The others answer 503, and no longer copy it.
+`TestBelowALostNoticeABuilderFetchesWhatAnHonestOneHasAsWitnessed` is expected to fail for that.
+
+No check can do better there. Take two histories in which builders forgot batch B and made B' at its height, and in which one was witnessed: B in the first, B' in the second. Then every disk loses that height and the next, but one builder's, which offers B.
+It is honest in the first, and hostile in the second. What the others hold differs only in a hash of the next head, which is gone, and can't be opened. A head that commits to all before it doesn't help: to compute that from B takes the heads after B.
+Only more copies of those heads would, and the case is that every copy is lost.
+
+**Left to try.** Relays could keep old heads, or each head name several ancestors, so that more must be lost before this happens. Neither would end it.

@@ -59,5 +59,34 @@ func TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch(t *testing.T) {
 	}
 	c.start()
 	n, err := others[0].validator.Certificate(t.Context(), replaced.Height)
-	knownbug.Expect(t, 44, err == nil && bytes.HasPrefix(n, replaced.Append(nil)), "it takes the replaced batch %d for final, on one builder's word", replaced.Height)
+	if err == nil && bytes.HasPrefix(n, replaced.Append(nil)) {
+		t.Errorf("it takes the replaced batch %d for final, on one builder's word", replaced.Height)
+	}
+}
+
+// One that is honest and has the chain's batch looks just like the last test's hostile one.
+func TestBelowALostNoticeABuilderFetchesWhatAnHonestOneHasAsWitnessed(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.start()
+	c.advance(6, c.seats...)
+	c.outliveHorizon(c.seats...)
+	c.stopAll()
+	for i, s := range c.seats {
+		s.firm = 5
+		s.lose("/notices", 3)
+		s.lose("/notices", 5)
+		for height, keepers := range map[uint64]int{2: 2, 4: 1} {
+			if i >= keepers {
+				s.lose("/notices", height)
+				s.lose("/batches", height)
+			}
+		}
+	}
+	c.start()
+	forgetful := c.seats[3].validator
+	c.await("the batch that two have", func() bool { return forgetful.Batches.Has(2) && forgetful.History().Filling == 0 })
+	if !forgetful.History().Awaits(4) {
+		t.Error("it would say that there is no batch 4, which another builder serves")
+	}
+	knownbug.Expect(t, 44, !forgetful.Batches.Has(4), "it doesn't serve a final batch that an honest builder has")
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -24,6 +25,7 @@ const (
 	batchService    = "chain-batch"    // the file of a head, finalized or only staged
 	noticeService   = "chain-notice"   // the notice of a height
 	headService     = "chain-head"     // just its head
+	firmService     = "chain-firm"     // that, if the builder knows it to be witnessed
 	runService      = "chain-run"      // the notices and batches of some heights
 	partService     = "chain-part"     // one shard's part of that, from the builder's relays
 	belowService    = "chain-below"    // the highest batch that the builder has below a height
@@ -40,7 +42,8 @@ func (v *Validator) serve() {
 		}
 		return orNothing(v.read(v.Notices, height))
 	})
-	v.Backbone.Handle(headService, v.answerHead)
+	v.Backbone.Handle(headService, func(_ int, request []byte) ([]byte, error) { return v.answerHead(request, math.MaxUint64) })
+	v.Backbone.Handle(firmService, func(_ int, request []byte) ([]byte, error) { return v.answerHead(request, v.Witnessed()) })
 	v.Backbone.Handle(belowService, v.answerBelow)
 	v.Backbone.Handle(runService, v.answerRun)
 	v.Backbone.Handle(partService, v.answerPart)

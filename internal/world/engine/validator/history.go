@@ -13,14 +13,16 @@ type History struct {
 	Filling uint64
 	// Wanted is the lowest height that the builder is set to retain.
 	Wanted uint64
+	// Another builder may have the batches from Wanted up to Unplaced, but nothing shows them to be the chain's.
+	Unplaced uint64
 }
 
 // skipped is a batch that the keeper has gone on without. It is still awaited until a later block says whether the chain has.
 type skipped struct{ height, atTip uint64 }
 
-// Awaits reports whether the batch of a height, if it is not stored, is on its way.
+// Awaits reports whether the batch of a height, if it is not stored, is on its way, or may be.
 func (h History) Awaits(height uint64) bool {
-	return h.Applied < height && height <= h.Tip || 0 < height && height <= h.Filling
+	return h.Applied < height && height <= h.Tip || 0 < height && height <= h.Filling || max(1, h.Wanted) <= height && height <= h.Unplaced
 }
 
 // Hole returns the highest batch that the builder is set to retain, has passed, and lacks; or 0.
@@ -43,7 +45,11 @@ func (v *Validator) History() History {
 	if v.applied <= v.skipped.atTip {
 		h.Filling = max(h.Filling, v.skipped.height)
 	}
+	h.Unplaced = v.unplaced
 	v.mu.Unlock()
+	if h.Unplaced > 0 && v.Notices.Has(h.Unplaced) {
+		h.Unplaced = 0
+	}
 	h.Heights = runAround(v.Batches.Heights(), max(h.Applied, 1)) // read last, so it has all that h speaks of
 	return h
 }

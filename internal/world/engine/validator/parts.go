@@ -186,7 +186,7 @@ func (v *Validator) answerPart(_ int, request []byte) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), (veryLate-1)*answerTime)
 	defer cancel()
-	if n := v.ownPart(ctx, name, v.opener(ctx, name.height, nil, nil)); n != nil {
+	if n := v.ownPart(ctx, name, v.signed(name.height, nil)); n != nil {
 		return n.Part(name.shard), nil
 	}
 	return nil, nil
@@ -195,17 +195,31 @@ func (v *Validator) answerPart(_ int, request []byte) ([]byte, error) {
 // An opener checks what somebody says is the notice of one height, or a part of it.
 type opener func(encoded []byte) (*chain.Notice, error)
 
-// opener is given any part that is here. Former builders' notices are checked by the one above. If that is still
+// opener is given any part that is here. A notice is checked by the one above. If that is still
 // on its way, above is closed when it has come: so many can be fetched at once, though they are checked one by one.
 func (v *Validator) opener(ctx context.Context, height uint64, own *chain.Notice, above <-chan struct{}) opener {
 	return func(encoded []byte) (*chain.Notice, error) {
-		if above != nil && own == nil && v.Roster.Trust().Former(height) {
+		if above != nil && own == nil {
 			select {
 			case <-above:
 			case <-ctx.Done():
 				return nil, errLacks // which is not held against the sender
 			}
 		}
+		n, err := v.signed(height, own)(encoded)
+		if err == nil && own == nil {
+			err = v.placed(ctx, n.Head)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return n, nil
+	}
+}
+
+// signed is enough for what this builder only passes on.
+func (v *Validator) signed(height uint64, own *chain.Notice) opener {
+	return func(encoded []byte) (*chain.Notice, error) {
 		verifier, err := v.verifierFor(height, own)
 		if err != nil {
 			return nil, err

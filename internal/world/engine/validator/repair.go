@@ -81,7 +81,7 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) {
 			why := fmt.Errorf("it is %v, and the chain has %v", own.Head.Hash(), child.Head.Parent)
 			v.discard(v.Batches, height, why)
 			v.discard(v.Notices, height, why)
-		case err != nil && !v.heldByQuorum(ctx, own.Head) && ctx.Err() == nil:
+		case err != nil && 1+v.holders(ctx, headService, own.Head) < chain.Quorum(v.Roster.Current().Builders()) && ctx.Err() == nil:
 			v.Log.Warn("nothing shows that a batch is the chain's, so it is not served", "height", height)
 			if v.Batches.SetAside(height, own.Head.Hash()) != nil {
 				v.Batches.Discard(height)
@@ -91,23 +91,25 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) {
 	}
 }
 
-func (v *Validator) heldByQuorum(ctx context.Context, head chain.Head) bool {
+// holders counts the other builders whose answer to a service is a head.
+func (v *Validator) holders(ctx context.Context, service string, head chain.Head) int {
 	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
 	defer cancel()
 	var height codec.Writer
 	height.Uint(head.Height)
 	others := v.Backbone.Others()
 	same, _ := inParallel(len(others), func(i int) (bool, error) {
-		reply, err := v.Backbone.Call(ctx, others[i], headService, height.Buffer(), 2*len(head.Append(nil)))
+		reply, err := v.Backbone.Call(ctx, others[i], service, height.Buffer(), 2*len(head.Append(nil)))
 		return bytes.Equal(reply, head.Append(nil)), err
 	})
-	return 1+len(slices.DeleteFunc(same, func(same bool) bool { return !same })) >= chain.Quorum(v.Roster.Current().Builders())
+	return len(slices.DeleteFunc(same, func(same bool) bool { return !same }))
 }
 
-func (v *Validator) answerHead(_ int, request []byte) ([]byte, error) {
+// answerHead has nothing for a height above some top.
+func (v *Validator) answerHead(request []byte, top uint64) ([]byte, error) {
 	r := codec.NewReader(request)
 	height := r.Uint()
-	if err := r.Finish(); err != nil {
+	if err := r.Finish(); err != nil || height > top {
 		return nil, err
 	}
 	encoded, err := orNothing(v.read(v.Notices, height))

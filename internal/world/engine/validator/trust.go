@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -20,6 +21,28 @@ func (v *Validator) verifierFor(height uint64, part *chain.Notice) (chain.Verifi
 		return byHash{v.Verifier, child.Head.Parent}, nil
 	}
 	return nil, fmt.Errorf("%w, and the notice above it is not here", chain.ErrFormerBuilders)
+}
+
+// placed says why another builder's head is not to be taken for the chain's, or returns nil. Its commit is not enough, since it may
+// have been replaced. The notice above must name it; or if that is gone, so many builders that one is honest must have it as witnessed.
+// Otherwise it is as if the sender lacked it, which may be an honest one that was away.
+func (v *Validator) placed(ctx context.Context, head chain.Head) error {
+	tip := v.Tip()
+	if own := v.ownNotice(head.Height); head.Height > tip.Height() || own != nil && own.Head == head {
+		return nil
+	}
+	if child := v.ownNotice(head.Height + 1); child != nil && child.Head.Parent == head.Hash() {
+		return nil
+	} else if child != nil || head.Height == tip.Height() {
+		return errLacks
+	}
+	if builders := v.Roster.Current().Builders(); v.holders(ctx, firmService, head) > (builders-1)/3 {
+		return nil
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.unplaced = max(v.unplaced, head.Height)
+	return errLacks
 }
 
 // byHash checks the commit too, since it will be served to others.

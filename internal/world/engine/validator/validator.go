@@ -128,6 +128,7 @@ type Validator struct {
 	filling    uint64        // see History
 	skipped    skipped
 	pruned     uint64      // what is below this height was deleted on purpose
+	unplaced   uint64      // the highest notice that another builder has shown, and that nothing placed in the chain
 	lost       uint64      // the lowest batch that it has discarded, or 0
 	stuck      error       // why the keeper can't reach the tip, or nil
 	candidates []candidate // newest last
