@@ -46,6 +46,36 @@ func latestIn(rs *cstypes.RoundState) (e endorsement, ok bool) {
 	return e, e.block != nil
 }
 
+// lockedOn is for the consensus goroutine, as it precommits a block. It encodes what the builder would need to have that decided with no log.
+func (s *session) lockedOn() []byte {
+	cs := s.consensus
+	encoded, _ := endorsement{prevotes: quorumIn(cs.Votes.Prevotes(cs.LockedRound)), parts: cs.LockedBlockParts}.encode() // it fails on no vote that consensus has taken
+	return encoded
+}
+
+// recallEndorsement takes that of the builder's own lock, as if another had told of it.
+func (s *session) recallEndorsement() {
+	if s.signed.Endorsement == nil || s.signed.Last.Height != s.consensus.Height {
+		return
+	}
+	if e, err := s.openEndorsement(s.signed.Endorsement, s.consensus.Height); err == nil && e.block != nil {
+		s.told.Store(&e)
+	}
+}
+
+// supply gives consensus a block that a quorum has precommitted, if it lacks that. Nobody will propose it again.
+func (s *session) supply(rs *cstypes.RoundState) {
+	told := s.told.Load()
+	if told == nil || rs.Step != cstypes.RoundStepCommit || rs.ProposalBlock != nil || !rs.ProposalBlockParts.HasHeader(told.parts.Header()) {
+		return
+	}
+	for i := range int(told.parts.Total()) {
+		if s.ctx.Err() == nil {
+			_ = s.consensus.AddProposalBlockPart(rs.Height, rs.Round, told.parts.GetPart(i), endorsementService) // it only queues the part
+		}
+	}
+}
+
 // passOnEndorsements tells each next proposer of the latest endorsement, once its own round is lost.
 func (s *session) passOnEndorsements() {
 	type telling struct {
@@ -54,6 +84,7 @@ func (s *session) passOnEndorsements() {
 	}
 	for last := (telling{}); wait.For(s.ctx, s.config.PeerGossipSleepDuration); {
 		rs := s.consensus.GetRoundState()
+		s.supply(rs)
 		e, ok := latestIn(rs)
 		now := telling{rs.Height, e.round, rs.Round + 1}
 		if !ok || now == last || e.round == rs.Round && mayDecide(rs.Votes.Precommits(e.round)) {

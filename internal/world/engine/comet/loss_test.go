@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"io"
 	"log/slog"
@@ -205,7 +206,19 @@ func TestOperatorsReleaseBuildersThatAreLockedOnALostBlock(t *testing.T) {
 	t.Run("three are, which decides it", func(t *testing.T) { lockAndRelease(t, 3) })
 }
 
-func lockAndRelease(t *testing.T, locks int32) {
+func TestBuildersThatAreLockedGoOnThoughEveryLogIsLost(t *testing.T) {
+	t.Parallel()
+	for name, locks := range map[string]int32{"two are": 2, "three are, which decides it": 3} {
+		t.Run(name, func(t *testing.T) {
+			c, height := lockedCouncil(t, locks)
+			c.restartWithNoLogs(func(*seat) {})
+			c.await("the height that they were locked at", func() bool { return c.hearsay().Tip.Height() >= uint64(height) })
+		})
+	}
+}
+
+// lockedCouncil cuts every link as soon as so many builders have precommitted a block.
+func lockedCouncil(t *testing.T, locks int32) (*council, int64) {
 	c := newCouncil(t, 4)
 	c.witnessed.Store(true)
 	c.includeDoomed()
@@ -222,23 +235,35 @@ func lockAndRelease(t *testing.T, locks int32) {
 		}
 	})
 	<-enough
-	restart := func(lose func(*seat)) {
-		c.stopAll()
-		c.watch(nil)
-		c.isolate()
-		for _, s := range c.seats {
-			s.dir = t.TempDir()
-			lose(s)
-		}
-		c.start()
+	return c, height
+}
+
+func (c *council) restartWithNoLogs(lose func(*seat)) {
+	c.stopAll()
+	c.watch(nil)
+	c.isolate()
+	for _, s := range c.seats {
+		s.dir = c.t.TempDir()
+		lose(s)
 	}
-	restart(func(*seat) {})
+	c.start()
+}
+
+func lockAndRelease(t *testing.T, locks int32) {
+	c, height := lockedCouncil(t, locks)
+	c.restartWithNoLogs(func(s *seat) { // as a record is that was made again from what a witness showed
+		state, cell := s.engine.signed, fixture.Must(store.OpenCell(s.disk, "/signed"))
+		state.Endorsement = nil
+		if err := errors.Join(cell.Save(fixture.Must(json.Marshal(state))), cell.Close()); err != nil {
+			t.Fatal(err)
+		}
+	})
 	c.await("a builder to say why it can't vote", func() bool {
 		return slices.ContainsFunc(c.seats, func(s *seat) bool { return strings.HasPrefix(s.engine.Silent(), Bound) })
 	})
 	c.outwait()
 	knownbug.Expect(t, 56, c.hearsay().Tip.Height() < uint64(height), "every builder is up, and the chain waits for operators at height %d", height)
-	restart(func(s *seat) {
+	c.restartWithNoLogs(func(s *seat) {
 		maps.DeleteFunc(c.signed, func(at signature, _ bool) bool { return at.Height >= height }) // on purpose
 		if err := s.disk.RemoveAll("/signed"); err != nil {
 			t.Fatal(err)

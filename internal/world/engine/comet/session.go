@@ -51,7 +51,7 @@ type session struct {
 	consensus *consensus.State
 	board     *switchboard
 	recorder  *recorder
-	told      atomic.Pointer[endorsement] // the latest that another builder has sent with its block
+	told      atomic.Pointer[endorsement] // the latest that another builder has sent with its block, or that the record of votes has
 
 	mu      sync.Mutex // orders new streams with the end of ctx
 	streams sync.WaitGroup
@@ -121,7 +121,7 @@ func (s *session) start() (err error) {
 	}
 	s.openLog(s.consensus.Height)
 	setLog(s.consensus, s.recorder)
-	if s.signing {
+	if s.recallEndorsement(); s.signing {
 		s.before = s.signed
 		s.consensus.SetPrivValidator(signer{s})
 	}

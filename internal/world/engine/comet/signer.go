@@ -56,11 +56,13 @@ type signState struct {
 	// Lock is the step and the block of its latest precommit for a block.
 	Lock   step
 	Locked []byte
+	// Endorsement is that of the latest block that it has locked on at that height, with the block. A lock without one may hold for ever.
+	Endorsement []byte `json:",omitempty"`
 }
 
 func (p *signState) reach(at step) {
 	if at.Height > p.Last.Height {
-		p.Votes = nil
+		p.Votes, p.Endorsement = nil, nil
 	}
 	if at.after(p.Last) {
 		p.Last = at
@@ -120,7 +122,9 @@ func (s signer) SignVote(chainID string, vote *cmtproto.Vote) (err error) {
 	if vote.Signature, err = s.key.Sign(types.VoteSignBytes(chainID, vote)); err != nil {
 		return err
 	}
-	s.signed.noteVote(vote)
+	if s.signed.noteVote(vote); s.signed.Lock == stepOf(vote) {
+		s.signed.Endorsement = s.lockedOn()
+	}
 	return s.record(s.signed)
 }
 
