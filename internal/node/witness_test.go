@@ -197,7 +197,10 @@ func TestTheStreamHasAGapForEachBatchThatItDoesNotAnnounce(t *testing.T) {
 }
 
 func TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed(t *testing.T) {
-	j := newJury(t)
+	j, disk := newJury(t), newRollback()
+	j.down(0)
+	j.apis[0], j.stops[0] = disk.start(j.network, 0)
+	j.awaitFile(j.apis[juryBuilder], j.awaitTicks(0, 1).Height)
 	j.down(1, 2)
 	id := j.submit(j.apis[0])
 	story := func(ctx context.Context) client.Story {
@@ -215,7 +218,7 @@ func TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed(t *testing.
 	for _, n := range []int{1, 2} {
 		j.awaitStatus("word of the witnesses", j.apis[n], func(s client.Status) bool { return s.Chain != nil && witnessedBy(s) >= replaced })
 	}
-	j.up(0)
+	j.apis[0], j.stops[0] = disk.start(j.network, 0)
 	s := j.awaitStatus("an end", j.apis[0], func(s client.Status) bool {
 		return s.Chain != nil && s.Chain.Fork != "" || s.Lost > 0 || story(t.Context()).Final
 	})
@@ -234,6 +237,15 @@ func TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed(t *testing.
 			t.Errorf("node %d is on the witnessed chain, and has stopped: %s", n, fork)
 		}
 	}
+	want := story(t.Context())
+	for _, crashed := range disk.someCrashes(t) {
+		j.down(0)
+		j.apis[0], j.stops[0] = j.start(0, crashed)
+		j.awaitStatus("an end after a crash", j.apis[0], func(s client.Status) bool { return s.Ready && s.Chain.Fork == "" && story(t.Context()).Final })
+		if got := story(t.Context()); got.State != want.State || got.Height != want.Height {
+			t.Errorf("after a crash as it went back it says %+v, want %+v", got, want)
+		}
+	}
 }
 
 func TestABuilderThatReturnsWithAReplacedBranchGoesOverToTheWitnessedOne(t *testing.T) {
@@ -241,9 +253,11 @@ func TestABuilderThatReturnsWithAReplacedBranchGoesOverToTheWitnessedOne(t *test
 	w := networkOf(t, fixture.NewChain(3, 4, time.Second))
 	var apis [7]*client.Node
 	var stops [7]func()
-	for n := range apis {
+	for n := range stale {
 		apis[n], stops[n] = w.start(n, vfs.Default)
 	}
+	disk := newRollback()
+	apis[stale], stops[stale] = disk.start(w, stale)
 	down := func(nodes ...int) {
 		var stopping sync.WaitGroup
 		for _, n := range nodes {
@@ -265,16 +279,24 @@ func TestABuilderThatReturnsWithAReplacedBranchGoesOverToTheWitnessedOne(t *test
 	}
 	w.awaitFile(apis[3], replaced)
 	want := fixture.Must(apis[3].BatchFile(t.Context(), replaced))
-	apis[stale], _ = w.start(stale, vfs.Default)
-	w.eventually("the chain's batch", func(ctx context.Context) error {
-		got, err := apis[stale].BatchFile(ctx, replaced)
-		if err == nil && !bytes.Equal(got, want) {
-			t.Fatalf("it serves the batch %d that was replaced", replaced)
+	goesOver := func() {
+		w.eventually("the chain's batch", func(ctx context.Context) error {
+			got, err := apis[stale].BatchFile(ctx, replaced)
+			if err == nil && !bytes.Equal(got, want) {
+				t.Fatalf("it serves the batch %d that was replaced", replaced)
+			}
+			return err
+		})
+		for n := 1; n <= stale; n++ {
+			w.awaitStatus("no alarm", apis[n], func(s client.Status) bool { return s.Ready && s.Chain.Fork == "" })
 		}
-		return err
-	})
-	for n := 1; n <= stale; n++ {
-		w.awaitStatus("no alarm", apis[n], func(s client.Status) bool { return s.Ready && s.Chain.Fork == "" })
+	}
+	apis[stale], stops[stale] = disk.start(w, stale)
+	goesOver()
+	for _, crashed := range disk.someCrashes(t) {
+		down(stale)
+		apis[stale], stops[stale] = w.start(stale, crashed)
+		goesOver()
 	}
 }
 

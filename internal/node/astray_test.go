@@ -1,0 +1,98 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+)
+
+// A rollback is a node's disk, and what a kill or a power cut would leave of that at each write, from when it first goes back until it has started again.
+type rollback struct {
+	*vfs.MemFS
+	mu      sync.Mutex
+	awaited []string // in its log: that it is astray, that it has stopped, and that it has started
+	crashes []*vfs.MemFS
+}
+
+func newRollback() *rollback {
+	return &rollback{MemFS: vfs.NewCrashableMem(), awaited: []string{`msg="starting again"`, "msg=stopped", "msg=started"}}
+}
+
+// Write takes the node's log.
+func (r *rollback) Write(line []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.awaited) > 0 && bytes.Contains(line, []byte(r.awaited[0])) {
+		r.awaited = r.awaited[1:]
+	}
+	return len(line), nil
+}
+
+func (r *rollback) start(w *network, n genesis.Node) (*client.Node, func()) {
+	disk := errorfs.Wrap(r.MemFS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if len(r.awaited) == 1 && (op.Kind == errorfs.OpRemove || op.Kind == errorfs.OpRename) {
+			killed := vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}
+			r.crashes = append(r.crashes, r.CrashClone(vfs.CrashCloneCfg{}), r.CrashClone(killed))
+		}
+		return nil
+	}))
+	return w.start(n, disk, func(o *Options) { o.Log = slog.New(slog.NewTextHandler(io.MultiWriter(r, w.t.Output()), nil)) })
+}
+
+// someCrashes is the one in the middle, since each takes seconds to recover from, or else all of them.
+func (r *rollback) someCrashes(t *testing.T) []*vfs.MemFS {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if t.Logf("it could have crashed in %d ways", len(r.crashes)); len(r.crashes) == 0 || os.Getenv("TIDEWATER_EVERY_CRASH") != "" {
+		return r.crashes
+	}
+	return r.crashes[len(r.crashes)/2:][:1]
+}
+
+func TestARelayThatOnlyAReplacedBranchRemovedStarts(t *testing.T) {
+	j := newJury(t)
+	j.down(1, 2)
+	q := j.Request(roster.New(j.Genesis), 0, genesis.Member{}, fixture.Key(juryBuilder))
+	if err := j.apis[juryBuilder].RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+		t.Fatal(err)
+	}
+	j.eventually("its removal, on its disk", func(context.Context) error {
+		_, err := os.Stat(filepath.Join(j.folder(0), "roster", fmt.Sprintf("%020d.batch", 1)))
+		return err
+	})
+	j.down(0, juryBuilder)
+	j.wipe(juryBuilder)
+	j.up(1, 2, juryBuilder)
+	j.awaitFile(j.apis[juryBuilder], j.awaitHeight(j.apis[juryBuilder], 1)+3)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	opts := Options{
+		Genesis: j.Genesis, Key: fixture.Key(0), Dir: j.folder(0), API: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler),
+		Seams: Seams{Dial: j.dial, Listen: func(name string) (net.Listener, error) { cancel(); return j.listen(name) }},
+	}
+	opts.Wall = func() time.Time { return time.Now().Add(time.Minute) } // when the removal is in force
+	knownbug.Expect(t, 94, errors.Is(Run(ctx, opts), ErrNoSeat), "it has a seat on the witnessed chain, and won't start")
+}
