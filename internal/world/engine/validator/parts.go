@@ -145,7 +145,7 @@ func (v *Validator) ownPart(ctx context.Context, name partName, open opener) *ch
 			return n
 		}
 	}
-	for liars := []genesis.Node(nil); v.Relays != nil && !v.outOfPatience(); {
+	for liars := []genesis.Node(nil); v.Relays != nil && ctx.Err() == nil && !v.outOfPatience(); {
 		from, encoded, err := v.Relays.Part(ctx, name.height, name.shard, liars)
 		if err != nil || encoded == nil {
 			break
