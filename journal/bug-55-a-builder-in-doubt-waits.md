@@ -10,6 +10,14 @@ The wait ends by itself when the last has answered, or the chain goes on without
 | --- | --- |
 | Go on once the relays' survey is done, since no witnessed batch can then be replaced, and nodes [go over by themselves](bug-94-unwitnessed-branch.md). | It is a second signature whenever the absent builder has the first. |
 | Skip the few seconds for which it lets the chain try without it, once all have answered. | In those a vote that was on its way reaches a witness. It would not shorten the wait for the absent. |
-| Save votes at relays. | See [bug 90](bug-90-a-vote-that-nobody-kept.md). |
+| Save votes at relays. | See below. |
 
-**Attacked** on paper, by someone who did not write it. The argument holds while only builders hold votes. It shows no more than that, so saving them at relays is left to try.
+**Why votes at relays would only move the halt.** This is an argument, and nothing was built. A builder in doubt may stop waiting only if the relays' silence shows that it did not vote.
+
+- If it may vote without them, their silence shows nothing: it may have been cut off from them, and have voted, and the absent builder has that vote. It must wait as it does now.
+- If it may not, the chain stands whenever 45% of the relays are out of reach, with every builder up and every disk whole. That breaks the same promise, with fewer faults. And the chain could no longer remove those relays.
+- If relays do show a precommit, its block may be only at the absent builder. The others are bound to it, and [wait for that builder](bug-56-locked-on-a-lost-block.md) all the same.
+
+**Attacked** on paper, by someone who did not write it. The first argument holds while only builders hold votes. Nobody has yet tried to refute the second.
+
+**Left to try.** Nothing that ends it. A builder could promise the relays to cast no unsaved vote for some seconds, which would shorten the wait after an outage that is shorter than that.

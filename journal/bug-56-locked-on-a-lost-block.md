@@ -4,7 +4,11 @@
 Now a builder that refuses such a block looks for the batch itself. If a quorum lack it, the keeper makes the ledger again from the disk, as a restart would.
 `TestBuildersThatKeptRunningAgreeThatABatchIsLost`, in `internal/world/engine/comet`, hangs without that. It costs the builder its votes for as long as a start's catching up takes.
 
-**The first is open, since we know no safe way to release a lock.** Bugs 7 and 8 were the ways to lose a locked block with no disk lost. What is left needs every copy of the log gone, while the locks survive in a record or at a witness.
+**The first is fixed where a builder's own record has the lock.** The block was only in the log, so with every log lost the chain halted, though the records and the batch were whole. The record now has the block and the quorum's prevotes,
+in the same write as the precommit. A starting builder proposes that block at its turn, or hands it to consensus if a quorum has precommitted it. `TestBuildersThatAreLockedGoOnThoughEveryLogIsLost` shows both. Records without the block halt, as the next test shows.
+It costs one more copy of each block and a quorum's prevotes in the sync before each precommit: by arithmetic about 1 MB at full size, which was not timed.
+
+**It stays open where every copy of the block, or of its batch, is gone,** and the locks are known: a witness shows the votes of builders that have lost their disks, and has no block, or withholds it. No release is safe there.
 
 The idea was to release them once every builder says that it lacks the block. Take four builders, of which two have precommitted it, and one is honest and has not. The fourth says that it has nothing.
 It may be honest. Or it may have the block, those two precommits and its own, which is a valid commit. The other three can't tell these apart, and in the second case a release makes a second batch at that height.
@@ -13,6 +17,6 @@ Only denials by 2f + 1 builders show that no commit exists. With 3f + 1 builders
 So the halt stays, the status names it, and [operators](../docs/operations.md#a-halt-with-every-builder-present) decide whether they trust each other.
 `TestOperatorsReleaseBuildersThatAreLockedOnALostBlock` has the expected failure.
 
-**Not tried.** A second copy of a locked block, beside the record, would outlive a damaged log, but not an old disk.
-
 **Attacked.** Someone who did not write it read the path by which a builder makes its ledger again. A hostile proposer can name any height, but nothing happens unless this builder and a quorum lack that batch. No attack was run.
+
+**Left to try.** Nothing that we know of, unless one assumes that no builder lies.

@@ -12,4 +12,16 @@ It would have to cast the very same vote, and that depends on a proposal which i
 | Rounds are numbered by the clock, so that none comes twice. | A signature would rest on a wall clock, which an old snapshot brings back with it. |
 | A builder takes a new key after losing its disk. | It can't know that its disk is old, and the change needs the chain. |
 
-**Attacked** on paper, by someone who did not write it. The argument holds where every node has lost every trace. It doesn't cover the usual case, and the scenario's, in which the relays keep their disks: there the table's first row is a fix that is left to try.
+**Why saving votes at relays doesn't end it either,** though they keep their disks. This is an argument, and nothing was built.
+
+1. The chain must go on while under a third of the builders are down, and so while relays are cut off from them. In such a cut builders cast votes that no relay has. Put their disks back to the start of the cut: every node is now as it would be had
+   they been down for that time, and they must vote again. So either this bug stays, or no vote is cast in a cut.
+2. Take the second. A quorum precommit a block, relays save those votes, and every builder loses its disk. The builders now know that a commit exists, for a block that nobody has. To honour it they must stand for ever, which is [bug 56](bug-56-locked-on-a-lost-block.md):
+   its test shows that halt, from just such records. To go on they must sign another block at that height. Today they go on by themselves.
+3. A mark of height and round alone would let them go on in a later round. No two votes would then share a step, but the second batch at that height would be there all the same. So that would satisfy the check, and mend nothing.
+
+To escape 2, a quorum of the relays must be able to rebuild each proposed batch before anybody precommits it. That makes them a second set of voters, and the same bug returns for their disks.
+
+**Attacked** on paper, by someone who did not write it. The first argument holds where every node has lost every trace. Nobody has yet tried to refute the second.
+
+**Left to try.** Nothing that ends it. Votes and batches at relays before each precommit would narrow it to the loss of their disks too, and stop the chain whenever 45% of them are away.

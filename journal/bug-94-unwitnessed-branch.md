@@ -25,14 +25,14 @@ Going over took 2 to 3 s, in which the node is not ready, and a request that was
 **Open.**
 
 - `decided` events, and stories that say that they are not final, have named the replaced batches. Only holding them back until the batch is witnessed would mend that, and then they would say nothing that `batch` and `final` don't.
-- If the old branch returns before the new one is witnessed, and 45% of the relays take it first, neither can be. A relay that changed its pledge could help to witness both, so operators must choose.
+- If the old branch returns before the new one is witnessed, and 45% of the relays take it first, neither can be. A relay that changed its pledge could help to witness both, so operators must choose: with 45% pledged to the old one, the hostile tenth may have completed its quorum for a builder that served it and has since forgotten.
   `TestABranchThatReturnsBeforeItsRivalIsWitnessedHoldsUpNeither` is expected to fail. If the old one is witnessed instead, the builders go back to it, and have signed its next heights already.
 - A builder signs nothing at a height where it has signed on the other branch. The chain waits if it needs that one, and its status says so.
 - Old votes are told by their dates, so those of builders whose wall clocks were ahead still get through.
-- A relay that has gone back below the parting takes the replaced notices again if a peer offers them first, until it has a later one of the chain's: `TestARelayThatHasGoneBackTakesTheReplacedBranchNoMore` is expected to fail.
-  Taking only heads that were sealed since its start, and their ancestors, would close that. It was not tried, since a relay would then have to pull from the top, and a peer serves each notice once.
+- A relay that starts in the usual way can be sent one replaced notice, and start again once. It must take notices before they are witnessed, or none would be.
+  After that it is safe, unless the peer has a replaced amendment and the relay has missed two or more of the chain's, since a head names only the last: `TestAWaryRelayTakesNoReplacedAmendment` is expected to fail for that.
 - A node checks pledges by its own roster. If the replaced branch changed over two thirds of the builders' keys, it never hears of the witnessed one: `TestARelayHearsOfTheWitnessedBranchThoughTheReplacedOneChangedItsBuilders` is expected to fail.
-  By reading, a relay that the replaced branch removed has called its last items `lost`, and won't start.
+  A relay that only the replaced branch removed won't start: `TestARelayThatOnlyAReplacedBranchRemovedStarts` is expected to fail.
 
 **Attacked** by someone who did not write it. Each test fails without its mend.
 
@@ -40,7 +40,14 @@ Going over took 2 to 3 s, in which the node is not ready, and a request that was
 | --- | --- | --- |
 | A starting relay, on the true chain, took one old replaced notice from a peer, and went back to its last witnessed batch. That took back pledges on which builders may have served later ones. | It keeps its tip unless that leads by hashes from what was contradicted. | `TestARelayKeepsItsTipIfOnlyALowerNoticeWasReplaced` |
 | The peer could do that in each new life, for 130 s. | For that long the next life takes a notice below its tip only by its hash. It catches up one notice at a time, and takes none below one that is lost. | `TestAPeerWithAReplacedNoticeCannotSendARelayAstrayAgain` |
+| It still could, if the relay had gone back below the parting: the replaced notices were then above its tip. | That life begins from a head that over a third of the builders name as witnessed, and goes up and down from there by hashes. It takes an amendment only if such a head counts it. With no such head it takes nothing for 130 s. | `TestARelayThatHasGoneBackTakesTheReplacedBranchNoMore`, `TestAWaryRelayTakesNothingOfAReplacedBranchWhateverItsLength` |
 | A relay with a replaced amendment could not check the chain's commits or amendments, blamed its honest peers, and never went over. | While its last amendment is unwitnessed it blames nobody for those, and goes back once it stalls. So a forger is only rested in those seconds. | `TestARelayWhoseAmendmentWasReplacedBlamesNobodyAndGoesOver` |
 
 A real relay with a replaced amendment that moved a relay went over, whether the chain had none or another (once each; the test took 34 s, and is not kept). `most-builders-forget-a-decision`, once, broke only the promise about `decided`.
-Crashes within the rollback, and a second signature after it, were attacked only by reading, which found nothing. An embedded engine is run again after one, which its documentation now says.
+A second signature after a rollback was attacked only by reading, which found nothing. An embedded engine is run again after one, which its documentation now says.
+
+**Crashes within the rollback.** The two tests on real nodes now copy the disk before each rename or removal in it, as a kill and as a power cut would leave it, and start the node from one of the copies, or with `TIDEWATER_EVERY_CRASH=1` from each.
+A builder went over from all 34. A relay told its item's true height from each of the first 50 or more of 116, and the run then reached its time limit. Neither branch had an amendment.
+
+**Left to try.** A node that acted on an amendment only once it is witnessed, or kept its last witnessed roster beside it, would end the three cases with amendments. An undo in memory would spare the restart.
+`decided` events and early stories say `"final": false`; to hold them back is to remove them.
