@@ -29,8 +29,7 @@ Going over took 2 to 3 s, in which the node is not ready, and a request that was
   `TestABranchThatReturnsBeforeItsRivalIsWitnessedHoldsUpNeither` is expected to fail. If the old one is witnessed instead, the builders go back to it, and have signed its next heights already.
 - A builder signs nothing at a height where it has signed on the other branch. The chain waits if it needs that one, and its status says so.
 - Old votes are told by their dates, so those of builders whose wall clocks were ahead still get through.
-- A relay that starts in the usual way can be sent one replaced notice, and start again once. It must take notices before they are witnessed, or none would be.
-  After that it is safe, unless the peer has a replaced amendment and the relay has missed two or more of the chain's, since a head names only the last: `TestAWaryRelayTakesNoReplacedAmendment` is expected to fail for that.
+- A relay that starts in the usual way can be sent one replaced notice, and start again once. It must take notices before they are witnessed, or none would be.  `TestNoPeerMakesAStartingRelayStartAgain` is expected to fail.
 - A node checks pledges by its own roster. If the replaced branch changed over two thirds of the builders' keys, it never hears of the witnessed one: `TestARelayHearsOfTheWitnessedBranchThoughTheReplacedOneChangedItsBuilders` is expected to fail.
   A relay that only the replaced branch removed won't start: `TestARelayThatOnlyAReplacedBranchRemovedStarts` is expected to fail.
 
@@ -40,7 +39,7 @@ Going over took 2 to 3 s, in which the node is not ready, and a request that was
 | --- | --- | --- |
 | A starting relay, on the true chain, took one old replaced notice from a peer, and went back to its last witnessed batch. That took back pledges on which builders may have served later ones. | It keeps its tip unless that leads by hashes from what was contradicted. | `TestARelayKeepsItsTipIfOnlyALowerNoticeWasReplaced` |
 | The peer could do that in each new life, for 130 s. | For that long the next life takes a notice below its tip only by its hash. It catches up one notice at a time, and takes none below one that is lost. | `TestAPeerWithAReplacedNoticeCannotSendARelayAstrayAgain` |
-| It still could, if the relay had gone back below the parting: the replaced notices were then above its tip. | That life begins from a head that over a third of the builders name as witnessed, and goes up and down from there by hashes. It takes an amendment only if such a head counts it. With no such head it takes nothing for 130 s. | `TestARelayThatHasGoneBackTakesTheReplacedBranchNoMore`, `TestAWaryRelayTakesNothingOfAReplacedBranchWhateverItsLength` |
+| It still could, if the relay had gone back below the parting: the replaced notices were then above its tip. | That life begins from a head that over a third of the builders name as witnessed, and goes up and down from there by hashes. It takes a peer's amendments only once they lead to the one that such a head names. With no such head it takes nothing for 130 s. | `TestARelayThatHasGoneBackTakesTheReplacedBranchNoMore`, `TestAWaryRelayTakesNothingOfAReplacedBranchWhateverItsLength`, `TestAWaryRelayTakesNoReplacedAmendment` |
 | A relay with a replaced amendment could not check the chain's commits or amendments, blamed its honest peers, and never went over. | While its last amendment is unwitnessed it blames nobody for those, and goes back once it stalls. So a forger is only rested in those seconds. | `TestARelayWhoseAmendmentWasReplacedBlamesNobodyAndGoesOver` |
 
 A real relay with a replaced amendment that moved a relay went over, whether the chain had none or another (once each; the test took 34 s, and is not kept). `most-builders-forget-a-decision`, once, broke only the promise about `decided`.
@@ -49,5 +48,5 @@ A second signature after a rollback was attacked only by reading, which found no
 **Crashes within the rollback.** The two tests on real nodes now copy the disk before each rename or removal in it, as a kill and as a power cut would leave it, and start the node from one of the copies, or with `TIDEWATER_EVERY_CRASH=1` from each.
 A builder went over from all 34. A relay told its item's true height from each of the first 50 or more of 116, and the run then reached its time limit. Neither branch had an amendment.
 
-**Left to try.** A node that acted on an amendment only once it is witnessed, or kept its last witnessed roster beside it, would end the three cases with amendments. An undo in memory would spare the restart.
+**Left to try.** A node that acted on an amendment only once it is witnessed, or kept its last witnessed roster beside it, would end the two cases with amendments. An undo in memory would spare the restart. Every start could be wary, but relays that took nothing until builders named a batch would be no help to builders that have forgotten.
 `decided` events and early stories say `"final": false`; to hold them back is to remove them.

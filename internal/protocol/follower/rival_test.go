@@ -61,6 +61,10 @@ func TestAPeerWithAReplacedNoticeCannotSendARelayAstrayAgain(t *testing.T) {
 	}
 }
 
+func TestNoPeerMakesAStartingRelayStartAgain(t *testing.T) {
+	knownbug.Expect(t, 94, replaced(0, false).nodes[victim].Astray() != "", "one peer with a replaced notice has it go back")
+}
+
 func TestARelayThatHasGoneBackTakesTheReplacedBranchNoMore(t *testing.T) {
 	town := replaced(0, true)
 	n := town.nodes[victim]
@@ -171,9 +175,7 @@ func TestAWaryRelayTakesNoReplacedAmendment(t *testing.T) {
 		town.tick(3)
 		town.links = append(town.links, [2]int{builder, victim})
 		town.tick(2 * stallTicks)
-		if astray := n.Astray() != "" || n.Tip().Height() != 8; len(amendedAt) > 1 {
-			knownbug.Expect(t, 94, astray, "it takes the first of two amendments from the replaced branch")
-		} else if astray {
+		if n.Astray() != "" || n.Tip().Height() != 8 {
 			t.Errorf("where the chain has amendments at %v, it took notices %v and says %q", amendedAt, n.notices, n.Astray())
 		}
 	}

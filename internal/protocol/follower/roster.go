@@ -19,7 +19,8 @@ type amending struct {
 	pulled   uint32 // the amendment that it has been asked for, or 0
 	pulledAt uint64
 	opening  bool
-	given    uint32 // the last that it was served: none goes twice on one link
+	given    uint32         // the last that it was served: none goes twice on one link
+	offered  *roster.Roster // what its amendments have come to, while a wary relay doesn't yet believe them
 
 	// unread is a notice of its that this node can't check until it knows of newer builders.
 	unread *unread
@@ -49,15 +50,15 @@ func (h *Follower) pullAmendment() {
 		}
 	}
 	next := h.Roster().Number() + 1
-	if slices.ContainsFunc(h.peers, func(p *peer) bool { return p.pulled == next && h.ticks-p.pulledAt < lateTicks }) {
+	if slices.ContainsFunc(h.peers, func(p *peer) bool { return p.pulled >= next && h.ticks-p.pulledAt < lateTicks }) {
 		return
 	}
 	behind := h.tip != nil && h.tip.Head.Roster >= next
 	for i := range h.peers {
 		p := h.peers[(i+int(h.ticks))%len(h.peers)]
 		if p.pulled == 0 && h.ticks >= p.restUntil && (p.unread != nil || behind && p.height > 0) {
-			p.pulled, p.pulledAt = next, h.ticks
-			h.send(p, &wire.AmendmentPull{Number: next})
+			p.pulled, p.pulledAt = h.basis(p).Number()+1, h.ticks
+			h.send(p, &wire.AmendmentPull{Number: p.pulled})
 			return
 		}
 	}
@@ -107,7 +108,7 @@ func (h *Follower) receiveAmendment(from *peer, certificate []byte) error {
 		h.rest(from, from.pulledAt)
 	default:
 		from.opening = true
-		r, commits := h.Roster(), h.commits
+		r, commits := h.basis(from), h.commits
 		h.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event {
 			next, err := chain.OpenAmendment(r, certificate, commits)
 			return Checked{from: from, amendment: true, roster: next, err: err}
@@ -124,9 +125,8 @@ func (h *Follower) amendmentChecked(c Checked) Outcome {
 		c.from.unread = nil
 		return h.convict(c, c.from.pulledAt)
 	}
-	if h.distrustsLast(c.roster) {
-		c.from.unread = nil
-		h.rest(c.from, c.from.pulledAt)
+	if h.wary() {
+		h.amendWarily(c.from, c.roster)
 		return Outcome{}
 	}
 	var amended chain.Trust

@@ -67,11 +67,28 @@ func (h *Follower) noteUnread(head chain.Head) {
 	}
 }
 
-// distrustsLast reports whether the chain may lack a roster's last amendment. A head counts them all, but names only the latest.
-func (h *Follower) distrustsLast(r *roster.Roster) bool {
+// basis is the roster that a peer's next amendment goes on from.
+func (h *Follower) basis(p *peer) *roster.Roster {
+	if h.wary() && p.offered != nil && p.offered.Number() > h.Roster().Number() {
+		return p.offered
+	}
+	return h.Roster()
+}
+
+// amendWarily takes a peer's amendments all at once, when they reach the last that a head of the chain's names. Each names the one before.
+func (h *Follower) amendWarily(p *peer, r *roster.Roster) {
 	c := h.unchecked.Checkpoint()
 	if h.tip.Height() > c.Height {
 		c = h.tip.Head.Checkpoint()
 	}
-	return h.wary() && (r.Number() > c.Amendments || r.Number() == c.Amendments && r.Amendments()[r.Number()-1].Head != c.Amendment)
+	switch p.offered = nil; {
+	case r.Number() < c.Amendments:
+		p.offered = r
+	case chain.TrustIn(r).Amendment == c.Amendment:
+		h.Adopt(chain.TrustIn(r))
+	default:
+		p.unread = nil
+		h.rest(p, p.pulledAt)
+	}
+	h.pullAmendment()
 }
