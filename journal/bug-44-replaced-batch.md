@@ -14,6 +14,9 @@ The first two were **attacked** only by reading, by someone who did not write it
 The third was attacked by another. `--checkpoint` was saved as the height up to which the builder's own batches are witnessed, so by reading a builder that was long away, and needed one, kept a replaced batch below it unchecked.
 Only what the node has counted is saved now. `TestAnOperatorsCheckpointVouchesForNoBatchOnTheDisk` fails without that.
 
+The last fix showed that builders which started a moment apart could each set a true batch aside, for want of the others' answers, and it kept them from copying that back. They now ask again for 3 s.
+Before that, `TestABuilderDropsAReplacedBatchThoughTheNextNoticeIsGone` failed in 2 runs of 8.
+
 **What is left** is no wrong answer, but the last fix's cost. Below a notice of which every copy is gone, a batch that only `f` builders have stays with them, as does all below it. The others answer 503, and no longer copy it.
 `TestBelowALostNoticeABuilderFetchesWhatAnHonestOneHasAsWitnessed` is expected to fail for that.
 

@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -81,7 +83,7 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) {
 			why := fmt.Errorf("it is %v, and the chain has %v", own.Head.Hash(), child.Head.Parent)
 			v.discard(v.Batches, height, why)
 			v.discard(v.Notices, height, why)
-		case err != nil && 1+v.holders(ctx, headService, own.Head) < chain.Quorum(v.Roster.Current().Builders()) && ctx.Err() == nil:
+		case err != nil && !v.heldBy(ctx, chain.Quorum(v.Roster.Current().Builders())-1, headService, own.Head) && ctx.Err() == nil:
 			v.Log.Warn("nothing shows that a batch is the chain's, so it is not served", "height", height)
 			if v.Batches.SetAside(height, own.Head.Hash()) != nil {
 				v.Batches.Discard(height)
@@ -91,18 +93,24 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) {
 	}
 }
 
-// holders counts the other builders whose answer to a service is a head.
-func (v *Validator) holders(ctx context.Context, service string, head chain.Head) int {
+// heldBy reports whether so many other builders answer a service with a head. It gives those that are just starting time to.
+func (v *Validator) heldBy(ctx context.Context, needed int, service string, head chain.Head) bool {
 	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
 	defer cancel()
 	var height codec.Writer
 	height.Uint(head.Height)
-	others := v.Backbone.Others()
-	same, _ := inParallel(len(others), func(i int) (bool, error) {
-		reply, err := v.Backbone.Call(ctx, others[i], service, height.Buffer(), 2*len(head.Append(nil)))
-		return bytes.Equal(reply, head.Append(nil)), err
+	var same atomic.Int64
+	others, want := v.Backbone.Others(), head.Append(nil)
+	inParallel(len(others), func(i int) (reply []byte, err error) {
+		for again := true; again; again = err != nil && wait.For(ctx, retryPause) {
+			reply, err = v.Backbone.Call(ctx, others[i], service, height.Buffer(), 2*len(want))
+		}
+		if bytes.Equal(reply, want) && same.Add(1) >= int64(needed) {
+			cancel()
+		}
+		return reply, err
 	})
-	return len(slices.DeleteFunc(same, func(same bool) bool { return !same }))
+	return same.Load() >= int64(needed)
 }
 
 // answerHead has nothing for a height above some top.

@@ -36,7 +36,7 @@ func (v *Validator) placed(ctx context.Context, head chain.Head) error {
 	} else if child != nil || head.Height == tip.Height() {
 		return errLacks
 	}
-	if builders := v.Roster.Current().Builders(); v.holders(ctx, firmService, head) > (builders-1)/3 {
+	if oneIsHonest := (v.Roster.Current().Builders()-1)/3 + 1; v.heldBy(ctx, oneIsHonest, firmService, head) {
 		return nil
 	}
 	v.mu.Lock()
