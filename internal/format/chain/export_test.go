@@ -7,3 +7,6 @@ func SettlementOf(part []byte) (*Settlement, error) {
 	encoded, root := s.finish()
 	return ParseSettlement(Head{Settlement: root}, encoded)
 }
+
+// KeyOf is what a ledger finds an item by.
+var KeyOf = keyOf

@@ -105,7 +105,7 @@ func (l *Ledger) Narrow(head Head, b *batch.Batch) {
 		return
 	}
 	if l.gaps.narrow(head, b != nil); b != nil {
-		l.live = append(l.include(nil, head.Height, b), l.live...)
+		l.live.add(head, b, l.tip)
 	}
 	if l.blanks.now().Height == head.Height {
 		l.blanks.narrow(head, b != nil)

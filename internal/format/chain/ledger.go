@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -33,21 +32,10 @@ var ErrUnfit = errors.New("not fit for the next batch")
 // item whose expiry is open and after its own blank, or that item's tag, and drafts no other.
 type Ledger struct {
 	tip          Head
-	gaps, blanks lack        // since it last skipped a batch
-	recalled     []recalled  // the batches between its blank and its gap
-	live         []inclusion // in the chain's order
-	// heights has the same, and some that have expired. They are filed by expiry, so as to be dropped a map at a time.
-	heights map[item.Time]map[item.ID]uint64
-	drafted *Census // the last draft's, which is most often the next batch's
-}
-
-// fileOf puts together the expiries of about four seconds.
-func fileOf(expiry item.Time) item.Time { return expiry >> 12 }
-
-type inclusion struct {
-	id     item.ID
-	expiry item.Time
-	height uint64 // as in heights, where looking it up would double the cost of a census
+	gaps, blanks lack       // since it last skipped a batch
+	recalled     []recalled // the batches between its blank and its gap
+	live         inclusions
+	drafted      *Census // the last draft's, which is most often the next batch's
 }
 
 // Tip returns the head of the last batch that was applied.
@@ -121,7 +109,7 @@ func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, bu
 
 // includedAt returns the height of the batch that included a live item, or 0.
 func (l *Ledger) includedAt(id item.ID, expiry item.Time) uint64 {
-	if height, included := l.heights[fileOf(expiry)][id]; included {
+	if height := l.live.height(id, expiry); height != 0 {
 		return height
 	}
 	for _, r := range l.recalled {
@@ -158,9 +146,9 @@ func Fits(s *set.Segment, at item.Time) bool { return !s.IsStub() && s.Expiry() 
 
 func (l *Ledger) census(head Head) *Census {
 	c := new(Census)
-	for _, in := range l.live {
-		if head.Lost.Height < in.height && head.Closed(in.expiry) {
-			c.add(in.id, in.height)
+	for in, height := range l.live.closing(head) {
+		if head.Lost.Height < height {
+			c.add(in.id, height)
 		}
 	}
 	c.close()
@@ -175,38 +163,16 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	if census == nil || census.Root() != head.Census {
 		census = l.census(head)
 	}
-	l.live = slices.DeleteFunc(l.live, func(in inclusion) bool { return head.Closed(in.expiry) })
-	maps.DeleteFunc(l.heights, func(file item.Time, _ map[item.ID]uint64) bool {
-		return file < fileOf(head.Cleared()) || fileOf(head.Leap.Closing.After) < file && file < fileOf(head.Leap.Closing.Until)
-	})
+	l.live.close(head)
 	l.recalled = slices.DeleteFunc(l.recalled, func(r recalled) bool { return !head.needs(Loss{r.height, r.until}) })
 	l.gaps.bound(head)
 	l.blanks.bound(head)
 	l.tip, l.drafted = head, nil
-	l.live = l.include(l.live, head.Height, b)
+	l.live.add(head, b, head)
 	if census.Root() != head.Census {
 		return nil
 	}
 	return census
-}
-
-// include files those of a batch's items whose expiries are open, and appends them to a list.
-func (l *Ledger) include(list []inclusion, height uint64, b *batch.Batch) []inclusion {
-	if l.heights == nil {
-		l.heights = make(map[item.Time]map[item.ID]uint64)
-	}
-	for id, body := range b.Items() {
-		expiry := body.Expiry()
-		if l.tip.Closed(expiry) {
-			continue
-		}
-		file := fileOf(expiry)
-		if l.heights[file] == nil {
-			l.heights[file] = make(map[item.ID]uint64)
-		}
-		list, l.heights[file][id] = append(list, inclusion{id, expiry, height}), height
-	}
-	return list
 }
 
 // Open decodes a file, and checks that it is a valid batch and the one that the head stands for. It is

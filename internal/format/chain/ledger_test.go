@@ -84,6 +84,26 @@ func TestEachItemIsIncludedOnceAndItsFateIsToldTruly(t *testing.T) {
 	})
 }
 
+func TestALedgerTellsApartItemsThatHaveOneKey(t *testing.T) {
+	var twins []item.Body
+	for nonce, seen := uint64(0), map[uint32]item.Body{}; twins == nil; nonce++ {
+		it := item.Item{Kind: item.Transaction, Network: network.ID, Expiry: dawn, Nonce: nonce}
+		body := fixture.Must(it.Encode())
+		if other := seen[chain.KeyOf(body.ID())]; other != nil {
+			twins = []item.Body{other, body}
+		}
+		seen[chain.KeyOf(body.ID())] = body
+	}
+	var ledger chain.Ledger
+	for i, want := range []uint32{1, 1, 0} { // the first, then both twice
+		s := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick, Origin: i}, 0, slices.Concat(twins[:min(i+1, 2)]...)))
+		d := fixture.Must(draft(&ledger, fixture.Now+item.Time(1000*i), s))
+		if ledger.Apply(d.Head, d.Batch); d.Head.Items != want {
+			t.Errorf("batch %d includes %d items, want %d", d.Head.Height, d.Head.Items, want)
+		}
+	}
+}
+
 func TestGroundIDsMakeNoVerdictLong(t *testing.T) {
 	const ground = 200
 	var bodies []byte

@@ -46,8 +46,7 @@ func Recount(r Records, expiry item.Time) (*Notice, *Census) {
 	if n == nil || !n.Head.Closes(expiry) {
 		return nil, nil
 	}
-	var earlier [][]inclusion // newest first
-	before := r.Notice(height - 1)
+	census, before := new(Census), r.Notice(height-1)
 	for height--; height >= first && before != nil; height-- {
 		if at := r.Notice(height); at != nil && before.Head.Bygone(at.Head, 0) {
 			break
@@ -56,17 +55,13 @@ func Recount(r Records, expiry item.Time) (*Notice, *Census) {
 		if b == nil {
 			break
 		}
-		var closed []inclusion
 		for id, body := range b.Items() {
-			if n.Head.Closes(body.Expiry()) {
-				closed = append(closed, inclusion{id, body.Expiry(), height})
+			if n.Head.Lost.Height < height && n.Head.Closes(body.Expiry()) {
+				census.add(id, height)
 			}
 		}
-		earlier = append(earlier, closed)
 	}
-	slices.Reverse(earlier)
-	census := (&Ledger{live: slices.Concat(earlier...)}).census(n.Head)
-	if census.Root() != n.Head.Census { // it lacks a batch that mattered
+	if census.close(); census.Root() != n.Head.Census { // it lacks a batch that mattered
 		return nil, nil
 	}
 	return n, census

@@ -23,7 +23,7 @@ const (
 	// A builder's room, in such pools. It takes what is nobody's own credit up to sharedRoom. Old segments fill it to oldRoom,
 	// which is what all shards, or both sides of a cut, may hold. The rest keeps young ones coming from one block to the next.
 	sharedRoom, oldRoom, wholeRoom = 1.5, 2, 2.25
-	// The chain remembers an included item until it expires, in includedWeight of the memory that the item took. Beyond
+	// The chain remembers an included item until it expires, and then makes a census of it, in includedWeight of the memory that the item took. Beyond
 	// includedRoom that comes out of the room. It never takes more than sharedRoom, or hostile proposers could shut out all that is new.
 	includedWeight, includedRoom = 1.0 / 3, 0.25
 	// storedPools is the most that the store of arrears holds.

@@ -29,21 +29,31 @@ func heapOf(build func() any) float64 {
 
 // Hostile relays have had arrears included for 100 s, beside the rated load.
 func TestABuilderWhoseRoomIsFullFitsInItsMemory(t *testing.T) {
-	if bytes, parts := fullBuilder((1 + cutOff) * 20_000 * 100); bytes > 2e9 {
+	if bytes, parts := fullBuilder((1+cutOff)*20_000*100, 0); bytes > 2e9 {
 		t.Error(parts)
 	}
 }
 
-// They have for the longest life, and hostile proposers have filled twenty blocks with items that no honest builder carried.
+// They have for the longest life, and a third of the builders have filled the blocks of two rotations
+// with items that no honest builder carried. The honest blocks of that time make less than one.
+const mostIncluded = (1+cutOff)*20_000*120 + 2*13*400_000
+
 func TestABuilderFitsInItsMemoryWhateverIsProposed(t *testing.T) {
-	bytes, parts := fullBuilder((1+cutOff)*20_000*item.MaxLifetime.Seconds() + 20*400_000)
+	if bytes, parts := fullBuilder(mostIncluded, 0); bytes > 2e9 {
+		t.Error(parts)
+	}
+}
+
+func TestABuilderFitsInItsMemoryWhenAllThatWasProposedExpiresAtOnce(t *testing.T) {
+	bytes, parts := fullBuilder(mostIncluded, 2*13*400_000)
 	knownbug.Expect(t, 15, bytes > 2e9, "%s", parts)
 }
 
 // fullBuilder returns the memory of a builder whose chain remembers so many items. A halt has filled its room, its
-// feeds prove nothing, and a full block comes. The pool and the ledger are measured at a small scale.
-func fullBuilder(included float64) (bytes float64, parts string) {
+// feeds prove nothing, and a full block comes, which closes the expiries of so many. The pool, the ledger and the census are measured at a small scale.
+func fullBuilder(included, closed float64) (bytes float64, parts string) {
 	const segments, each, unproven = 625, 160, 300e6
+	const sortedBytes = 40 // of each item, while a census is made
 	n := fixture.NewChain(4000, 1, 10*time.Second)
 	limits := chain.LimitsOf(n.Genesis)
 	sample := func() set.Set {
@@ -59,18 +69,21 @@ func fullBuilder(included float64) (bytes float64, parts string) {
 		return fixture.Must(set.Of(all...))
 	}
 	pool := heapOf(func() any { return sample() }) / (segments * each)
+	l := new(chain.Ledger)
 	ledger := heapOf(func() any {
-		l := new(chain.Ledger)
 		d := fixture.Must(l.Draft(n.ID, limits, 0, proof.Aggregate{Set: sample(), Cutoff: fixture.Now}))
-		l.Apply(d.Head, d.Batch)
-		return l
+		return l.Apply(d.Head, d.Batch)
 	}) / (segments * each)
+	census := heapOf(func() any {
+		return fixture.Must(l.Draft(n.ID, limits, 0, proof.Aggregate{Cutoff: fixture.Now + 60_000}))
+	}) / (segments * each)
+	runtime.KeepAlive(l)
 	b := ratedBuilder()
 	b.include(100, int(included))
 	b.fill()
-	pool, ledger = pool*float64(b.held), ledger*included
+	pool, ledger = pool*float64(b.held), ledger*included+(census+sortedBytes)*closed
 	file := float64(limits.Items * item.MaxSize)
-	return pool + ledger + file + unproven, fmt.Sprintf("the pool takes %.0f MB, the chain's ledger %.0f, a batch's file %.0f, and unproven answers %.0f", pool/1e6, ledger/1e6, file/1e6, unproven/1e6)
+	return pool + ledger + file + unproven, fmt.Sprintf("the pool takes %.0f MB, the chain's ledger and census %.0f, a batch's file %.0f, and unproven answers %.0f", pool/1e6, ledger/1e6, file/1e6, unproven/1e6)
 }
 
 // include finalizes some items of the longest life, in a batch each second.
