@@ -15,8 +15,14 @@ More pulls in all, with still two on a link, cured neither scenario. Five on eve
 and a shared patch took the smallest segments first, old or fresh. So a new segment that only a patch could bring was left out of one after another. Fresh ones now go first, and the scenario takes 4.73 ticks.
 `TestASharedPatchTakesAFreshSegmentBeforeSmallerOldOnes` shows it.
 
-**Still open.** A node's other waits are in ticks too, and some must be, since a peer proves only once in each. Among hostile peers, a relay with a tick of 3 s took 27 s to return: `scenarios/open/mute-peers-at-a-long-tick.toml`.
-With seeds 4 and 5, `a-long-backlog-is-late` is late too; with 4 it is the backlog itself. A backlog that is larger, or on fewer links, is still late: that is [bug 15](bug-15-a-backlog-is-no-flood.md).
+**Among hostile peers** a node's other waits were in ticks too. With a tick of 3 s, a relay among mute peers took 27 s to return, a builder among mute feeds 21, and a relay whose nearest builders lied about the time 18.
+Now each wait has a bound in seconds: 6 for any one input, which is two of the longest ticks; 3 and 3 for a forgotten column; 5 for old segments to stop coming; 8 before a node goes by builders; and 9 for those that deny its time.
+And a starting relay passes over a builder that denies its time at its next wake, and not at its next tick. `mute-peers-`, `mute-feeds-` and `lying-builders-at-a-long-tick` in `scenarios/regressions` each failed before.
+Sixteen simulated returns at 3 s, of a relay or a builder beside mute, amplifying, squatting or censoring relays, all took under 10 s; seven had not.
+
+That costs a long tick some patience. A node may be ready before a large set has been described to it, and a relay whose builders deny its time goes by its peers after three ticks, and not fourteen. It goes on asking builders, as before.
+
+With seeds 4 and 5, `a-long-backlog-is-late` was late too. A backlog that is larger, or on fewer links, is still late: that is [bug 15](bug-15-a-backlog-is-no-flood.md).
 
 **Attacked.** Someone who did not write it added a cut of 16 s to `builders-on-thin-lines`. After the heal 132 of 84,602 pairs were late and 23 never covered, the worst at 7.95 ticks; at 24b9e9e it was 37, 24 and 7.33.
 Nothing expired. Other changes lie between the two, so the extra pulls may not be the cause.

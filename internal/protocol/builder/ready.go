@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
-	"github.com/tidewater-chain/tidewater/set"
 )
 
 // ReviewClock lets builders that are sure of the time outvote any number of feeds, most of which may be hostile.
@@ -37,7 +36,7 @@ func (b role) ReviewClock(o mesh.Opinions) {
 		c.Learn(now.Steady, o.SureBuilders, o.SureRelays)
 	}
 	if slices.ContainsFunc(o.SureBuilders, c.DeniedBy) && !oneIsHonest(o.SureBuilders, c.DeniedBy) {
-		if !c.Confirmed() && !oneIsHonest(o.Builders, c.ConfirmedBy) && b.mesh.Ticks() < mesh.DenialsWait {
+		if !c.Confirmed() && !oneIsHonest(o.Builders, c.ConfirmedBy) && b.mesh.AwaitsDenials() {
 			return
 		}
 		o.All, o.SureBuilders = slices.Concat(o.Relays, without(o.Builders, c.DeniedBy)), without(o.SureBuilders, c.DeniedBy)
@@ -78,13 +77,13 @@ func without(opinions []clock.Opinion, says func(clock.Opinion) bool) []clock.Op
 }
 
 // backlogPatience bounds the wait for old segments to stop coming, since a hostile relay could keep them coming.
-const backlogPatience set.Ticks = 10
+const backlogPatience = 5 * time.Second
 
 // CaughtUp goes by the feeds in each shard, or where there are none by the other builders. After a halt they
 // are all catching up too, and show little. Then old segments keep coming, in each tick's exports.
 func (b role) CaughtUp() bool {
 	since, _ := b.mesh.Behind()
-	if tick, now := b.cfg.Genesis.Tick(), b.mesh.Steady(); b.oldAt > since && now-b.oldAt < tick.Length() && now-since < tick.Of(backlogPatience) {
+	if tick, now := b.cfg.Genesis.Tick(), b.mesh.Steady(); b.oldAt > since && now-b.oldAt < tick.Length() && now-since < backlogPatience {
 		return false
 	}
 	for shard := range b.shards {

@@ -23,6 +23,11 @@ func (m *Mesh) AwaitsBuilders() bool {
 // DenialsWait is the ticks for which it goes on waiting, if a few builders deny its time. It must be ready in 20.
 const DenialsWait = 14
 
+// AwaitsDenials is for DenialsWait, or 9 s at most.
+func (m *Mesh) AwaitsDenials() bool {
+	return m.ticks < uint64(min(DenialsWait, 9*time.Second/m.cadence.Length()))
+}
+
 const (
 	// trialTicks is how long a jump has to be taken back. It fails two rounds of the chain at most: they grow, and a block is due within 20 ticks.
 	trialTicks = 6

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -17,8 +18,9 @@ const (
 	catchUpPatience set.Ticks = 6
 	// describedWithin is how long the largest set takes to describe on a new link.
 	describedWithin set.Ticks = 10
-	// outwaitedAfter leaves a start its 20 ticks.
-	outwaitedAfter set.Ticks = 16
+	// A start is promised 10 s, however long the tick. So no input is waited for longer than mostPatience,
+	// which is two of the longest, and after outwaitedAfter a node goes by its builders.
+	mostPatience, outwaitedAfter = 2 * genesis.LongestTick, 8 * time.Second
 )
 
 func (m *Mesh) fallBehind() {
@@ -92,7 +94,7 @@ func (t *Tally) Add(level bool) {
 
 // Enough reports whether a tally shows the node to have caught up.
 func (m *Mesh) Enough(t Tally) bool {
-	if m.now.Steady-m.behindSince < m.cadence.Of(catchUpPatience) {
+	if m.now.Steady-m.behindSince < min(m.cadence.Of(catchUpPatience), mostPatience) {
 		return t.Level > 0 && 2*t.Level >= t.Peers
 	}
 	return t.Level > 0 || t.Peers == 0
@@ -100,7 +102,7 @@ func (m *Mesh) Enough(t Tally) bool {
 
 // Outwaited reports whether a node has waited for its inputs as long as it may. Hostile ones have many ways to
 // look as if they were about to bring something, so by then its role must have another way to tell.
-func (m *Mesh) Outwaited() bool { return m.now.Steady-m.behindSince >= m.cadence.Of(outwaitedAfter) }
+func (m *Mesh) Outwaited() bool { return m.now.Steady-m.behindSince >= outwaitedAfter }
 
 // HeardSinceBehind reports whether what a peer last said is from after the node fell behind.
 func (m *Mesh) HeardSinceBehind(p *peers.Peer) bool {
@@ -120,7 +122,7 @@ func (m *Mesh) TallyInputs(shard int, insist bool) (t Tally) {
 		if m.fetcher.Describing(p.Node) {
 			patience = describedWithin
 		}
-		if m.now.Steady-began < m.cadence.Of(patience) || m.fetcher.Trusted(p.Node) || insist {
+		if m.now.Steady-began < min(m.cadence.Of(patience), mostPatience) || m.fetcher.Trusted(p.Node) || insist {
 			t.Add(m.HeardSinceBehind(p) && m.fetcher.Level(p.Node))
 		}
 	}

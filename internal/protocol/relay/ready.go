@@ -20,7 +20,8 @@ const (
 	// soloAfter tells a relay whose shard has gone from one that loses all its peers at once, which it notices within a tick.
 	soloAfter set.Ticks = 2
 	// recallAfter is how long a relay waits for its peers to bring back its column, and then how long for its builders.
-	recallAfter set.Ticks = 6
+	// Both must fit in the 10 s of a start, however long the tick.
+	recallAfter = 3 * time.Second
 )
 
 // solitude is about a relay that was going on with builders alone. It knows no less when it has lost those too, and waits for no other relay.
@@ -31,6 +32,7 @@ type solitude struct {
 
 func (r role) Wake() {
 	r.expectVouchers()
+	r.passOverDeniers()
 	_, behind := r.mesh.Behind()
 	r.remembers = r.remembers || !behind
 	switch now := r.mesh.Steady(); {
@@ -50,14 +52,14 @@ func (r role) Wake() {
 // CaughtUp is not while the relay knows that it has forgotten something, until its builders too have had time to bring that back.
 func (r role) CaughtUp() bool {
 	since, _ := r.mesh.Behind()
-	tick, forgotten := r.cfg.Genesis.Tick(), r.forgotten()
-	if forgotten && r.recalledAt <= since && r.mesh.Steady()-since >= tick.Of(recallAfter) {
+	forgotten := r.forgotten()
+	if forgotten && r.recalledAt <= since && r.mesh.Steady()-since >= recallAfter {
 		r.recalledAt = r.mesh.Steady()
 		for _, p := range r.reporting() {
 			p.Send(new(wire.Want))
 		}
 	}
-	recalled := r.recalledAt > since && r.mesh.Steady()-r.recalledAt >= tick.Of(recallAfter)
+	recalled := r.recalledAt > since && r.mesh.Steady()-r.recalledAt >= recallAfter
 	insists := forgotten && !recalled
 	if r.mesh.Outwaited() && !insists && len(r.reporting()) > 0 { // it needs only its own column, and a builder would know of more
 		return true
@@ -111,7 +113,7 @@ func (r role) ReviewClock(o mesh.Opinions) {
 		case builders == 1 && !c.Confirmed(): // there is no other to ask, and it is not hostile
 			c.Learn(r.mesh.Steady(), o.SureBuilders)
 			return
-		case c.Confirmed() || r.mesh.Ticks() >= mesh.DenialsWait:
+		case c.Confirmed() || !r.mesh.AwaitsDenials():
 			if confirming := slices.DeleteFunc(o.SureBuilders, c.DeniedBy); slices.ContainsFunc(confirming, c.ConfirmedBy) {
 				o.Relays = confirming
 			}
@@ -243,4 +245,12 @@ func (r *Relay) gatherDenials() (denials []clock.Opinion) {
 		}
 	}
 	return denials
+}
+
+// passOverDeniers has a starting relay seek the next builder at once. To wait for a long tick each time would use up its 10 s.
+func (r *Relay) passOverDeniers() {
+	c, known := r.mesh.Clock(), len(r.denials)
+	if !c.Confirmed() && c.Learnable() && r.mesh.Roster().Builders() > 3 && len(r.gatherDenials()) > known {
+		r.mesh.Peers().Plan()
+	}
 }
