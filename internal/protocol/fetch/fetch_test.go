@@ -468,6 +468,31 @@ func TestAnExportEndsADeferral(t *testing.T) {
 }
 
 // The oldest rows are nearest to expiring, and the youngest may have been only just late.
+// A few origins have filled the rows before an honest backlog, and have large segments in its own.
+func TestHostileOldRowsDoNotPutOffTheOldestOfABacklog(t *testing.T) {
+	const rows, hostile = 100, 4
+	w := newWorld()
+	p := w.link(0)
+	oldest := w.row() - 20 - rows
+	var backlog []*set.Segment
+	for tick := oldest - rows; tick < oldest+rows; tick++ {
+		for origin := range relays - 1 {
+			if origin >= relays-1-hostile {
+				backlog = append(backlog, network.Segment(tick, origin, make([]int, 160)...))
+			} else if tick >= oldest {
+				backlog = append(backlog, network.Segment(tick, origin, make([]int, 20)...))
+			}
+		}
+	}
+	p.offer(backlog, true)
+	if w.run(80 * set.DefaultTick); len(w.proven) != len(backlog) {
+		t.Fatalf("%d of %d segments are live", len(w.proven), len(backlog))
+	}
+	if place := slices.IndexFunc(w.proven, func(s *set.Segment) bool { return s.Name().Tick == oldest }); place > len(backlog)/4 {
+		t.Errorf("the oldest honest row came after %d of %d segments", place, len(backlog))
+	}
+}
+
 func TestNeitherEndOfABacklogWaitsForAllOfIt(t *testing.T) {
 	const rows, origins = 100, relays - 1
 	w := newWorld()
