@@ -79,6 +79,9 @@ func (b *Builder) propose(e core.Propose) {
 		return urgent
 	})
 	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
+	// What is out of reach waits for the next block, so a longer fold is better than leaving out an item that can't.
+	dated := now.Add(e.Lead + b.mesh.FoldTime(len(gathering.Inputs)))
+	b.mesh.Folder().Rescue(gathering, b.mesh.Claims(), b.mesh.InputBudget(), dated, dated.Add(chain.Stride(b.cfg.Genesis)))
 	c := caution{ripe: ripe, unavailable: e.Unavailable}
 	for shard := range b.shards {
 		c.equivocators = append(c.equivocators, slices.Clone(b.mesh.Pool().Shard(shard).Equivocators))
