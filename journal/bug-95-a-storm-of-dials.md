@@ -22,8 +22,26 @@ After a cut of 35 s that builder now had 238 handshakes in the first second and 
 It used never to try half of them again. A builder that is really cut off from most others is their relays' home only once those links have ended.
 A hostile builder is forgiven if the four that its relay tries next are all unreachable.
 
-**Still open.** After a long cut, with hostile relays, the backlog itself makes builders late with their vouchers. Most relays then leave, and a builder has up to 280 handshakes a second for some seconds, and 100 after that.
-New items are late meanwhile: see [bug 15](bug-15-a-backlog-is-no-flood.md). `scenarios/slow/sharded-long-cut.toml` needs 4,000 relays, so CI has no test of that.
+**A second storm** needs no cut. A builder that is short of time keeps its feeds' links and declines their proofs, and each such relay looked for another, with several dials at once. When all are short, that never ends.
+Now a relay that a builder declines dials one at a time, and waits longer for each sign that the others are short too. `TestRelaysKeepTheirBuildersWhenAllAreShortOfTime` simulates 96 relays, and seven builders on one core for 9 s:
+
+| | new links | p99 wait, in ticks |
+| --- | --- | --- |
+| before | 1,349 | 12.5 |
+| a link that was declined doubles the lane's wait, as a refusal does | 1,135 | 10.1 |
+| the ration in every network, and ten times tighter | 825 | 7.4 |
+| one at a time, but only once two builders have declined | 921 | 7.5 |
+| from the first, always with a wait between dials | 449 | 2.9 |
+| **kept:** the same, with no wait while only one has declined and the last dial has ended | 617 | 3.1 |
+
+It costs a relay up to 2 ticks for each builder that has declined, before it tries the next. A builder that censors in secret must subscribe, so it gains nothing.
+`builders-on-thin-lines` is within half a tick of its bound, and any change moves it. Its worst waits with seeds 1 to 6 were 5.72, 5.94, 5.77, 5.66, 5.39 and 5.73 ticks, and are now 5.77, **6.12**, 5.59, 5.66, 5.40 and 5.73.
+With the fifth row's rule, seed 1 had 6.03 and seed 2 passed.
 
 **Attacked.** Someone who did not write it simulated 256 relays and 10 builders, where the ration applies: three builders cut off beside two censored relays; and all builders down, one back, and a tenth of the relays restarted.
 Both passed. The test of forgiveness fails without it. No test failed without the bound on the rate of links, so one was added: 54 far links in 20 s without it, and 22 with.
+
+**Still open.** Builders that are short of time are also late with their vouchers, and a relay can't tell that from censorship. So it leaves, and the same test is expected to fail for the links that remain.
+At full size, after a long cut with hostile relays, a builder that declined nobody still had 100 to 300 handshakes a second: see [bug 15](bug-15-a-backlog-is-no-flood.md). Any rule that keeps a relay with a builder whose vouchers are late also keeps it with a censor, and [bug 81](bug-81-censored-all-round.md) has no time to give.
+
+**Left to try.** Counting the builders that a relay has left as signs of a shortage too, from the third on.

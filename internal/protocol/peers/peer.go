@@ -285,6 +285,7 @@ func (p *Peer) HearBeat(b *wire.Beat, at item.Time) {
 	p.lagging = b.Held > late || b.Echo != 0 && b.Echo < at.Add(-b.Held).Add(-late)
 	if p.dial.failed, p.dial.refusals = false, 0; !p.IsRelay() {
 		p.table.builderAt = p.table.now
+		p.table.noteDeclined(p)
 	}
 }
 
