@@ -9,6 +9,7 @@ A voter that gets it early waits until a tick before that time. So slow proposer
 Another engine gives `Propose` its round. On real processes the lab now sees when each of the chain's batches is sealed, so the audit checks its time from below too.
 
 **Tests.** `TestTimeliness`, `TestALongWayLetsNoProposerDateABlockBack`, `TestTheChainGoesOnWhileTheWayTakesLongerThanABlockMayBeOld` and `TestAnotherEngineGoesOnWhileItsBlocksAreLongOnTheirWay`. The first case passes in the simulator.
+On real processes, with all that four builders send delayed by 1.7 s for 65 s, all 1,437 items were included and every date was true (one run).
 
 **Cost.** After k lost rounds whose proposers were not down, a block that is quick to make and to send waits k half-seconds, less a tick, for its votes. It leaves out items that have less than that to live.
 The first form of this fix halted a starved chain: see [bug 30](bug-30-starved-proposers.md).
