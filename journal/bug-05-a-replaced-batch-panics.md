@@ -7,7 +7,7 @@
 **Fix.** Such a block never gets into consensus, and no replay can crash a builder: see bug 2.
 
 **Test.** `TestACommitThatDoesNotFollowTheTipStopsNobody`, in `internal/world/engine/comet`, crashes the old code.
-In `conformance/outside/run fourth-builder-back-soon` the builder now stays up, and says that the chain has forked. It is then not ready, and a `decided` event has named the replaced batch. That is bug 94, and the run is marked as its expected failure.
+In `conformance/run fourth-builder-back-soon` the builder now stays up, and says that the chain has forked. It is then not ready, and a `decided` event has named the replaced batch. That is bug 94, and the run is marked as its expected failure.
 
 **Cost.** See bug 2.
 

@@ -8,7 +8,7 @@
 A signature waits until the log is durable. While a write fails, or has hung for as long as a block takes to be overdue, the builder's status and log say so.
 
 **Tests.** `TestTheConsensusLogOutlivesAnErrorAndAPowerLossAtEveryStep`, in `internal/world/store`. `TestAnErrorAtAnyStepOfTheLogCostsOnlyTime` and `TestABuilderWhoseLogCannotBeWrittenSaysSoAndThenResumes`, in `internal/world/engine/comet`.
-Those can't run on the old code, whose log used the real disk. `conformance/outside/run builders-disks-full one-disk-was-full` failed on it, and now passes: the longest wait for a block that was owed was 2.1 s and 5.0 s.
+Those can't run on the old code, whose log used the real disk. `conformance/run builders-disks-full one-disk-was-full` failed on it, and now passes: the longest wait for a block that was owed was 2.1 s and 5.0 s.
 The two in `comet` fail if the log keeps its first error, as CometBFT's did, if the file is not written afresh after one, or if a signature doesn't wait for the log.
 
 **Cost.** A new format in `chain/consensus`. It keeps 32 heights, of 165 KB each with four builders and small blocks, where it kept up to 10 MB. The present height is in memory once more. We now depend on a private field of CometBFT's (bug 2).

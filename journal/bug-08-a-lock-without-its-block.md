@@ -7,7 +7,7 @@
 **Fix.** The log of bug 7. All that led to a signature is durable before that is made, names included, and no file is replaced before its successor is whole.
 
 **Tests.** `TestNoPowerLossLeavesALockWithoutItsBlock`, in `internal/world/engine/comet`, cuts the power before every write of two heights, and starts a builder on what is left. It fails if the folder's sync is taken out, as does the test of `store.WAL`.
-`conformance/outside/run power-as-votes-fly` failed on the old code, and now passes, through 8 cuts.
+`conformance/run power-as-votes-fly` failed on the old code, and now passes, through 8 cuts.
 
 **Cost.** One sync of the folder for each height. The two syncs after a builder's own votes have gone, since the signer has those.
 

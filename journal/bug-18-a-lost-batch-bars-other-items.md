@@ -27,7 +27,7 @@ Conformance also showed that a doubt which no census can answer hid those of the
 **Tests.** `TestALostBatchCostsNoItemThatWasNotInIt`, in `node`; `TestBuildersPutLostNoticesTogetherFromEachOthersRelays`, in `comet`; `TestTagsStandInForALostBatch`, in `chain`.
 For the bar, `TestRelaysThatAreAwayAsTheBuildersReturnCostNoItem`, `TestABarLastsOnlyUntilTheTagsComeAndDropsNoSegment` and `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp`; for the hole, `TestARelayWhoseBuilderStopsBetweenTwoPullsHasNoHoleBelowItsTip`. The first and the last were expected failures.
 Conformance no longer excuses a 422 or an item left out after a loss, and fails on any bar.
-In `conformance/outside/run all-builders-wiped all-builders-rolled-back` all 2,626 accepted items were included. In `builders-forget-a-decision` 1 of 1,115 was never included, and the check found no block that owed it. None was included twice.
+In `conformance/run all-builders-wiped all-builders-rolled-back` all 2,626 accepted items were included. In `builders-forget-a-decision` 1 of 1,115 was never included, and the check found no block that owed it. None was included twice.
 
 **Cost.** 8 bytes for each included item, in the block and in one shard's notice, and 16 in each head. `BenchmarkRatedNotice`, with 42,500 items, goes from 373 to 713 KB in one mesh, and from 109 to 131 KB in 16 shards.
 The rest is arithmetic, and was not run at full size. At the rating a relay takes 160 KB/s more in one mesh and 10 KB/s in shards, and holds 21 MB or 1.3 MB more. In one mesh, 10 s that have two notices come to the very bound of 8.9 MB/s.

@@ -14,7 +14,7 @@
 - An old head in an answer comes with a trail of hashes: see [bug 97](bug-97-a-replaced-batch-ends-a-story.md).
 
 **Tests.** In `relay`: `TestAnItemIsExpiredOnlyByTheChainsVerdict`, `TestNoRelayTellsAClientToSignAnIncludedItemAgain`, `TestABuilderNeverSaysExpired`, `TestStoriesEndAfterALongAbsenceThoughTheBuilderHasRestarted` and `TestARelayOnAnOldOrEmptyDiskCatchesUpBeforeItAnswers`. Also `TestAWipedRelayAsksABuildersDiskBeforeItDeniesAnItem` in `node`, and `TestAVerdictOfFormerBuildersComesWithATrailOfHashes` in `follower`. Against liars: `TestNoBuilderMakesAWipedRelayDenyAnIncludedItem`, `TestNoPeerMakesAWipedRelayDenyAnIncludedItem`, `TestADenialThatIsHeldBackCountsOnlyIfNoBatchHasComeSince`, `TestAWipedRelayThatLacksTheNoticeDoesNotCallAnIncludedItemPending` and `TestAWipedRelayDoesNotCallPendingAnItemThatAnotherShardHadIncluded`. The audit and conformance have lost their excuses.
-`conformance/outside/run resends relay-long-away relays-forget` shows it no more. That check, and conformance, now allow `undecided` before the expiry, only of an item that a relay which had just started took as that, and until it has said anything else of it.
+`conformance/run resends relay-long-away relays-forget` shows it no more. That check, and conformance, now allow `undecided` before the expiry, only of an item that a relay which had just started took as that, and until it has said anything else of it.
 
 **Cost.** A new state, another code for late items, and new fields in Inquiry and Verdict. In a relay's first 13 minutes a 404 takes about a tick. A restarted relay says 503 of its open stories unless over a third of the builders have caught up and can be reached. A search that finds an item absent is made by every builder, where it was made by one, and its answer has up to 22 bytes for each of a quorum; many relays restarting at once were not timed. In its first 130 s a relay answers `undecided` to new items too, until the builders have answered; with shards it does so for each item that expires no later than one included before its start. A builder keeps 790 s of batches at least, where it kept 260: 5.5 GB at the rated load, below the default. Inquiries may take half of one of its cores. To make a census again reads 130 s of batches; that was not timed at the rated load.
 

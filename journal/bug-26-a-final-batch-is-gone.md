@@ -16,7 +16,7 @@ When a quorum lack a batch or a notice, each builder withdraws it from its own g
 
 **Tests.** `TestAFinalBatchOutlivesTheBuildersDisksWithinTheHorizon`, in `node`, was an expected failure. It now also restarts one relay and wipes the other. Package `deposit` has those of hostile relays and dealers.
 
-On real processes, `conformance/outside/run all-builders-wiped` broke no promise, where it broke 28 and 35. Nor did `all-builders-rolled-back` or `builders-old-and-empty`, and `builders-forget-a-decision` and `stale-relay-first` broke only what other bugs do: one run each, on busy cores. Conformance's `builders-rebuilt` plays this, and `builders-disks` destroys the pieces too, so that it still sees a loss.
+On real processes, `conformance/run all-builders-wiped` broke no promise, where it broke 28 and 35. Nor did `all-builders-rolled-back` or `builders-old-and-empty`, and `builders-forget-a-decision` and `stale-relay-first` broke only what other bugs do: one run each, on busy cores. Conformance's `builders-rebuilt` plays this, and `builders-disks` destroys the pieces too, so that it still sees a loss.
 
 **Cost.** By arithmetic, at the rating a relay takes 130 KB/s more, and syncs one more file a block. That is over the bound in one mesh, which the tags had passed already, and about 1.76 of 1.9 MB/s in shards.
 A builder sends 13 MB/s more on 100 more connections, and takes 0.25 s of a core and 130 MB to cut a block (`BenchmarkCutARatedBatch`). None of this was run at full size. The simulator counts the pieces' bytes, though not their time; its published figures are from before that. See [bug 110](bug-110-tags-and-pieces-cost-bytes.md).

@@ -6,7 +6,7 @@
 
 **Fix.** Checks keep the plain patience of 20 ticks, and a socket that is left unread for 6 ticks is closed, which frees the queue. The same relay then had 116, 102, 72, 72 and 90 MB, at 30 s apart. A rest lasts half a second at most.
 
-**Test.** `TestChecksGetNoMorePatienceWhenFoldsDo` and `TestAProverThatStopsReadingIsHungUpOn`, in `internal/world/prover`. `TestACheckThatHungDoesNotHoldUpTheNextForAsLongAgain`, in `internal/node`, waits 10 s without the bound on the rest. `conformance/outside/run sidecars` showed the refusals, in most runs.
+**Test.** `TestChecksGetNoMorePatienceWhenFoldsDo` and `TestAProverThatStopsReadingIsHungUpOn`, in `internal/world/prover`. `TestACheckThatHungDoesNotHoldUpTheNextForAsLongAgain`, in `internal/node`, waits 10 s without the bound on the rest. `conformance/run sidecars` showed the refusals, in most runs.
 
 **Cost.** A check that takes over 20 ticks fails, and is asked again. A pause of over 6 ticks loses the fold in progress.
 

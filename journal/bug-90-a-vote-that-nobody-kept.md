@@ -1,7 +1,7 @@
 # Bug 90: a builder can vote twice once every copy of its first vote is lost (open)
 
 **How it shows.** A builder that comes back on an old or empty disk can sign a second vote in one step, if every node that had its first has lost its disk too. No fork has been seen to follow, but whoever kept the first vote holds two that conflict.
-`TestABuilderSignsNoStepTwiceThoughEveryCopyOfItsVoteIsLost` is expected to fail, as is `conformance/outside/run every-copy-of-a-vote-is-lost`.
+`TestABuilderSignsNoStepTwiceThoughEveryCopyOfItsVoteIsLost` is expected to fail, as is `conformance/run every-copy-of-a-vote-is-lost`.
 
 **Why no fix is complete.** Once no node has any trace of the vote, every node is in a state that it could also be in had the vote never been cast. There the builder must vote, or a network could never start, and no power cut would ever end.
 It would have to cast the very same vote, and that depends on a proposal which is gone too. A second vote of this kind can't replace a witnessed batch: see [bug 1](bug-01-witnesses.md).
