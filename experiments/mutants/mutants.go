@@ -35,7 +35,7 @@ var mutants = []mutant{
 	{"loan-unasked", "protocol/relay/borrow.go", "min(loan.Lent, loan.Asked, r.asked)", "loan.Lent", "./internal/protocol/relay"},
 	{"inrush-unbounded", "protocol/credit/defer.go", " && l.rushIn(a, weight)", "", "./internal/protocol/credit"},
 	{"expired-charged", "protocol/mesh/shards.go", "m.clock.Trusted() && s.Expiry() <= m.Time()", "false", "./internal/lab/siege"},
-	{"never-outwaited", "protocol/mesh/ready.go", "outwaitedAfter set.Ticks = 16", "outwaitedAfter set.Ticks = 1600", builder},
+	{"never-outwaited", "protocol/mesh/ready.go", "m.behindSince >= outwaitedAfter", "m.behindSince >= 100*outwaitedAfter", builder},
 	{"future-export", "protocol/mesh/imports.go", " && a.Cutoff <= m.Time().Add(m.cadence.Length())", "", builder},
 	{"rash-proposer", "protocol/builder/propose.go", ", unavailable: e.Unavailable}", "}", builder},
 	{"one-witness", "protocol/witness/witness.go", "(t.chain.Roster().Builders()-1)/3 + 1", "1", "./internal/protocol/witness"},
