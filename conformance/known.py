@@ -13,7 +13,6 @@ KNOWN_BUGS = {
     "every-copy-of-a-batch-is-lost": {26: {28, 35}},
     "fourth-builder-back-soon": {94: {26}},
     "rating-10": {84: {21}},
-    "large-items": {86: {23}},
     "every-copy-of-a-vote-is-lost": {90: {44}},
     "all-wake-ahead": {13: {14, 15, 23}},
     "builders-forget-a-decision": {94: {26}},

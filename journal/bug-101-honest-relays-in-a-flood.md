@@ -1,13 +1,19 @@
-# Bug 101: honest relays below the fair level refuse items while hostile ones flood (open)
+# Bug 101: honest relays below the fair level refused items while hostile ones flooded
 
-**How it shows.** Four relays of 40 flood. Each honest one is offered half of an equal share of the rating, and the protocol promises every origin the max-min fair level, which is more than that share.
-At a rating of 200 items/s honest relays still refuse 5.8 to 6.7% as `over_rating` (three seeds, simulated). At 1,000 they refuse none. The search's `traitors` seed 9003200, with 256 relays and a rating of 20,
-refuses 68%, and 40% if its load is spread evenly.
+**How it showed.** Four relays of 40 flood. Each honest one is offered half of an equal share of the rating, and the protocol promises every origin the max-min fair level, which is more than that share.
+At a rating of 200 items/s honest relays still refused 5.8 to 6.7% as `over_rating` (three seeds, simulated). The search's `traitors` seed 9003200, with 256 relays and a rating of 20, refused 45% with its load spread evenly.
 
 **Why no check saw it.** What hostile relays inject counts towards an overload, and towards its 90%. So in an overload that they make, nothing bounded what honest relays refuse.
 
-**Tests.** `scenarios/open/honest-relays-are-refused-in-a-flood.toml` is expected to fail. `scenarios/regressions/a-flood-spares-honest-relays.toml` is the same at 1,000 items/s, and must refuse at most 0.1%.
+**Cause.** The flood uses up the spare, so a gate's depth is two items, and under a level nothing waited. Any third item in a bunch was refused, however far below the level the relay was.
+And whenever a level began, every relay within two items of it gave up what it had saved. At a small rating that is all of them.
 
-**Cause.** Not traced. The refusals are steady, and not only at the flood's start. A relay with one item in a tick or fewer may have no lease for a second, while the flooders leave no spare.
+**Fix.** At a relay that has lately been offered less than the level, an item waits if its credit will come within two ticks. Such a relay keeps its savings if the level is over two equal shares, since the overload is then a few others'.
+No lease grows, so the budget's sums stand.
 
-**Fix.** None has been tried. **Left to try:** let a relay that is below the level save up a few items of it.
+**Tests.** `scenarios/regressions/honest-relays-are-refused-in-a-flood.toml`, which failed before. It now refuses nothing on all three seeds, and nor does the even 9003200.
+As drawn, that seed still refuses 48%, where it was 68%: its busiest relays are offered many times the level.
+
+**Cost.** Those items are acknowledged up to two ticks later.
+
+**What failed.** With a wait of one tick, 0.2% were still refused on one seed. With no bound but the 1.25 s, the p99 of acknowledgements in shards went to 1.2 s.

@@ -1,11 +1,12 @@
-# Bug 103: an item that comes as a stall ends is refused, unless it says when it was sent (open)
+# Bug 103: an item that came as a stall ended was refused, unless it said when it was sent
 
-**How it shows.** A relay is paused for 2.5 s, which costs it no link. A client that doesn't give `sent=` submits just as it runs again, and is told `not_ready`. It may retry at once, but no concession excuses the refusal.
+**How it showed.** A relay was paused for 2.5 s, which cost it no link. A client that didn't give `sent=` submitted just as it ran again, and was told `not_ready`. No concession excuses that.
+No check saw it, since all our clients give `sent=`.
 
-**Cause.** The relay refuses what sat through the stall. Without the client's word it can't tell those from a new one, until it has read none for 5 ms, or a tick has passed.
+**Cause.** The relay refused what had sat through the stall, and without the client's word it guessed: whatever came in a bunch was old.
 
-**Why no check saw it.** The Go client, the simulator's clients and the second outside check's all give `sent=`.
+**Fix.** It no longer guesses. Only a submission that says that it is old is refused. Any other goes through the gate like a new one, so the rating holds.
 
-**Test.** `TestAResumedRelayTakesANewItemThatDoesNotSayWhenItWasSent` is expected to fail.
+**Test.** `TestAResumedRelayTakesANewItemThatDoesNotSayWhenItWasSent`, which failed before.
 
-**Fix.** None has been tried. **Left to try:** go by the kernel's time of arrival at the socket; or accept what sat through a stall, since a client that got no answer must already allow for that.
+**Cost.** A resumed relay may check, accept and carry an item whose client has given up, and a new one may wait behind those. A client that got no answer always had to allow for that.

@@ -11,9 +11,16 @@ To believe two would be quicker, but two hostile builders could then throttle a 
 
 **Cost.** A round of links, in which the relay stays open. Hostile builders can make a relay in an idle network look for a second one.
 
-**Attacked, and still open.** Someone who did not write it got round the fix in two ways, each an expected failure in `scenarios/open`. No honest item was late or expired in either.
+**Attacked.** Someone who did not write it got round that fix in two ways. No honest item was late or expired in either.
 
 - The peers show the relay a fifth of the origins, which is over a tenth of the rating. The network accepted 141% (`peers-show-a-fifth-of-an-overload`).
 - They prove the empty set, and one builder of four reports credit to spare: 142% (`a-builder-reassures-a-blind-relay`).
 
-No cure has been tried. Left to try: heeding builders whenever the relay sees no overload itself, and not letting one builder's denial end the warnings of a third.
+**Second fix.** Whatever it hears, a relay is warned by a level that is under half its own, if it is offered 5% of the rating more than that. So at most twenty relays ever go round the builders for it.
+It takes a third of the builders to dismiss a warning, as it does to confirm one. A relay that could spend the whole leeway alone keeps two builders. Both scenarios pass, and are in `scenarios/regressions`.
+A warning must now last for over two ticks, and one hostile builder can send a busy feed round a third of the others.
+
+**Still open.** If both of its builders reassure it, nobody warns it (`scenarios/open/both-builders-reassure-a-blind-relay.toml`). That takes seven builders or more, and all of the relay's ten links.
+A hostile builder that is counted among the warners can also name a level that is too high.
+
+**Left to try.** A busy relay could go round a third of the builders all the time, at the price of new links for ever in a healthy network.

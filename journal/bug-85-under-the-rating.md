@@ -1,7 +1,15 @@
-# Bug 85: under 90% is accepted, or refusals outlast an overload (open)
+# Bug 85: under 90% is accepted, or refusals outlast an overload (open in part)
 
-**How it shows.** With delays or crashes in an overload, as little as 84% of the rating is accepted, or refusals go on for more than 6 ticks after it. `scenarios/open/too-little-accepted-after-a-delay.toml` shows the first.
+**How it shows.** With delays or crashes in an overload, as little as 84% of the rating is accepted, or refusals go on for more than 6 ticks after it.
+`scenarios/open/too-little-accepted-after-a-delay.toml` and `scenarios/open/seed-9010151-refusals-outlast-an-overload.toml` show them.
 
-**Cause.** News of the load comes late when there are faults.
+**Causes,** in the seeds that we traced. Under a delay the debt includes rows that are only guessed at, and the gates stay at their floor of 65% for about 4 s, well into the first window that is judged.
+In seed 9010151 the late refusals are `prover_busy`, from relays with one core each, and not the gate's.
 
-**Fix.** None has been tried in this round, so there is no cost to record. **Left to try:** mend each cause; none has been shown to be impossible.
+**What helped.** With the changes for bugs 84 and 101, the 90 known seeds have 4 under 90% where they had 6, and 7 with late refusals where they had 13.
+
+**Tried, and failed.**
+- Repaying only so much debt that 90% is left once repeats are taken off. The delayed seed went from 84 to 86.5%, and three at 89.8% stayed there. It was not kept.
+- Making up a shortfall by at most half a rating in a tick. It mended none, and took one seed from over 125% to under 90%.
+
+**Left to try.** A floor that rises to 90% once an overload's first 5 s are over. The other seeds with late refusals have not been traced.

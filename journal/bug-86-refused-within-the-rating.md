@@ -1,7 +1,28 @@
-# Bug 86: valid items are refused within the rating (open)
+# Bug 86: valid items are refused within the rating (open in part)
 
-**How it shows.** Valid items can be refused within the rating: in a shard that reaches no builder, beside lying builders, as many relays return, and when items average over 330 bytes. `scenarios/open/a-shard-with-no-builder.toml` shows the first, with a third refused. `conformance/run large-items` shows the last: of items of 512 bytes at nine tenths of the rating, 14% are refused.
+**How it showed.** In a shard that reaches no builder, beside lying builders, as many relays return, and when items averaged over 330 bytes.
 
-**Cause.** A shard with no builder keeps its old part of the rating, terms are not vouched for, and large items count for more than one.
+## Large items: fixed
 
-**Fix.** None has been tried in this round, so there is no cost to record. **Left to try:** vouch for terms.
+Of items of 512 bytes at nine tenths of the rating, 14% were refused, since the gate counted each for more than one.
+
+**Fix.** The rating, demand and leases count items. Only what a node pays to carry an origin is still weighed, and an origin's credit there grows with the size of its items.
+
+**Tests.** `TestTheLargestItemsAtTheRatingAreNoOverloadAndAreNotDeferred`, and `conformance/run large-items`.
+
+**Cost.** The bounds on bytes are for the rated mean of 300. If all items have 512, the rating is 10.2 MB/s of bodies where the gate held it to 7.3, and a hostile origin's credit buys 55% more bytes.
+
+## A shard with no builder: tried, and failed
+
+It keeps its old part of the rating. In `scenarios/open/a-shard-with-no-builder.toml` a third is refused.
+
+We let such a shard take all that a shard may. That scenario then passes. But with all builders paused and every shard overloaded, 262% of the rating was accepted, where it is within 125% today. It was not kept.
+
+No rule inside the shard can pass both. Take 4 shards, and offer shard 0 two thirds of the rating. In one world it alone is cut off, and the rest are idle: it must accept all. In the other all builders are paused, and each shard is offered as much:
+together they may accept 125%, so some shard must refuse over half. A relay links only to its own shard and to builders, so in both worlds that shard's relays hear just the same.
+
+## Lying builders, and relays that return
+
+Not mended. Of the known seeds, `traitors` 9012788 still refuses beside a censoring builder, and `harsh` 3011190 and 3031782 just after load has moved between shards at a rating of 20.
+
+**Left to try.** Links between shards while no builder answers, which would tell the two worlds apart. Terms that builders sign, so that peers can't invent them.

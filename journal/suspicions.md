@@ -24,7 +24,7 @@ The review at 2efa78f ended with suspicions that it had not run. This is what ca
 | Unproven answers are bounded only for each member. | true: bug 64 | its tests |
 | The rollup waits for ever for a batch that is lost. | true, and right: it can't know its balances without that batch | reading |
 | Whoever makes a genesis can find two with one ID, in about 2^32 hashes. | true; see bug 69 | arithmetic |
-| With no chain, or blocks over a minute apart, long lifetimes fill the pool within the rating. | not tested | |
+| With no chain, or blocks over a minute apart, long lifetimes fill the pool within the rating. | true, and as documented: the pool holds 62 s of 20,000 items/s, the rated load has 10 s pending, and `pool_items` raises it | a simulated run at 100 items/s with a pool of 62 s, no chain and lives of 105 s: 28% `pool_full` |
 | `HEAD` on a batch reads the whole file. | true: bug 113 | its test |
 | The quota of a link does not count TLS records of one byte. | true: bug 112 | its test |
 | A clock that was learnt drifts until it is disputed. | true, and mended: bug 87 | `TestALearntTimeIsLearntAgainAsItDrifts` |

@@ -13,7 +13,7 @@ import (
 type gate interface {
 	Tick()
 	Open(time.Duration) bool
-	Take(bytes int)
+	Take()
 	Away(time.Duration)
 	Declare() uint16
 	Overloaded() bool
@@ -177,6 +177,7 @@ func shareParts(w *world) {
 type forecastGate struct{ *forecast.Gate }
 
 func (g forecastGate) Away(time.Duration) { g.Gate.Away() }
+func (g forecastGate) Take()              { g.Gate.Take(len(bodies[len(bodies)/2])) }
 
 // estimatorLedger is the first gate, which knows no shards. Its flood control is left out.
 type estimatorLedger struct{ *estimator.Gate }
@@ -193,5 +194,4 @@ func (l estimatorLedger) waits(int) bool            { return false }
 type estimatorGate struct{ *estimator.Gate }
 
 func (g estimatorGate) Tick()            {}
-func (g estimatorGate) Take(int)         { g.Gate.Take() }
 func (g estimatorGate) Overloaded() bool { return true }

@@ -97,7 +97,7 @@ type leaseGate struct {
 
 func (g *leaseGate) Tick()              { g.taken = max(g.taken, g.known[g.origin]) }
 func (g *leaseGate) Away(time.Duration) {}
-func (g *leaseGate) Take(int)           { g.taken++ }
+func (g *leaseGate) Take()              { g.taken++ }
 func (g *leaseGate) Overloaded() bool   { return g.overloaded }
 
 func (g *leaseGate) Open(time.Duration) bool {

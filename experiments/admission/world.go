@@ -345,7 +345,7 @@ func (w *world) release(index int, r *relay) {
 
 func (w *world) accept(r *relay, s submission) {
 	body := bodies[w.random.IntN(len(bodies))]
-	r.Take(len(body))
+	r.Take()
 	if r.bodies, r.items = append(r.bodies, body...), r.items+1; !s.repeat {
 		w.accepted[w.step]++
 	}

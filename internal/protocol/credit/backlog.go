@@ -122,9 +122,9 @@ func (l *Ledger) payBacklog(a *account, row set.Tick, weight float64) bool {
 func (l *Ledger) claimed() float64 { return cutOff * l.rating * min(1, float64(l.warehouse.claimants)) }
 
 // believe lets an origin go on at the pace of its latest arrears. Its credit here has lapsed, but its gate knew nothing of that.
-func (l *Ledger) believe(a *account, row set.Tick, weight float64) {
+func (l *Ledger) believe(a *account, row set.Tick, items float64) {
 	if row >= l.now-span && (l.inArrears(a, row) || l.warehouse != nil && l.situation.CatchingUp) {
-		a.rate = max(a.rate, min(weight, l.terms.Level))
+		a.rate = max(a.rate, min(items, l.terms.Level))
 	}
 }
 

@@ -31,7 +31,7 @@ func ratedBuilder() *bigBuilder {
 }
 
 func (n *bigBuilder) take(c cell) bool {
-	carried := n.carry(set.Name{Tick: c.row, Origin: c.origin}, float64(c.items), float32(c.items))
+	carried := n.carry(set.Name{Tick: c.row, Origin: c.origin}, float64(c.items), entry{used: float32(c.items), asked: float32(c.items)})
 	if carried {
 		n.held += c.items
 	}

@@ -129,7 +129,7 @@ func TestInvariantsHoldWhateverIsHeard(t *testing.T) {
 			most, taken := g.depth+g.rate, 0.0
 			for range 50 {
 				for steady += 10 * time.Millisecond; open(g, steady); taken++ {
-					g.Take(300)
+					g.Take()
 				}
 			}
 			if taken > most {
@@ -172,15 +172,39 @@ func TestAnOriginThatNamesItsSegmentsEarlyIsHeard(t *testing.T) {
 	}
 }
 
-func TestLargeItemsUseMoreCredit(t *testing.T) {
-	taken := func(size int) (items float64) {
-		for g := NewGate(newNode(network(4, 1, 500), false).Ledger, 0); open(g, time.Second); items++ {
-			g.Take(size)
-		}
-		return items
+func TestTheLargestItemsAtTheRatingAreNoOverloadAndAreNotDeferred(t *testing.T) {
+	const relays, each = 200, 50
+	one := newNode(network(1, 1, 2*each), false)
+	one.hear(fixture.Must(set.NewSegment(set.Name{Tick: one.row}, each, largest[:each*item.MaxSize])))
+	if counted := one.used.at(one.row).used; counted != each {
+		t.Errorf("%d items were counted as %v", each, counted)
 	}
-	if small, large := taken(300), taken(item.MaxSize); math.Abs(large*item.MaxSize-small*itemBytes) > 2*item.MaxSize {
-		t.Errorf("%v ordinary items were let in, and %v of the largest", small, large)
+	for _, builder := range []bool{false, true} {
+		n := newNode(network(relays, 1, 2*relays*each), builder)
+		for tick := range 200 {
+			for origin := range relays {
+				if !n.carry(set.Name{Tick: n.row, Origin: origin}, weigh(each, each*item.MaxSize), entry{used: each, asked: each}) {
+					t.Fatalf("origin %d was deferred in tick %d", origin, tick)
+				}
+			}
+			if n.tick(); n.terms.overloaded() {
+				t.Fatalf("%d items in a tick were taken for %v", relays*each, n.total)
+			}
+		}
+	}
+}
+
+func TestAnOriginWhoseNewsComesLateAndInBunchesIsNotTakenForDead(t *testing.T) {
+	n := newNode(network(2, 1, 200), false)
+	for bunch := range 6 {
+		for age := set.Tick(9); age >= 5; age-- {
+			n.hear(segment(n.row-age, 1, 55, 0))
+		}
+		for tick := range 5 {
+			if n.tick(); bunch > 1 && n.demands[1] == 0 {
+				t.Fatalf("%d ticks after bunch %d, no room was left for it", tick+1, bunch)
+			}
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ const (
 type allowance struct {
 	asked         float64 // by its own word, in its last few segments
 	rate, balance float64
+	bulk          float64 // by how much the items of its last segment weighed more than one each
 	largest       float64 // of its segments, since it last had none deferred
 	turns         int     // given, and not yet taken
 	turnsUntil    set.Tick
@@ -38,6 +39,9 @@ type allowance struct {
 	floods        bool    // its young segments are among those that wait; at a relay, all are
 	backlog
 }
+
+// weigh is what so many of the origin's items may weigh. Its credit is for items, however large.
+func (a *allowance) weigh(items float64) float64 { return items * (1 + a.bulk) }
 
 // A queue decides which segments are carried now.
 //
@@ -88,12 +92,13 @@ func (l *Ledger) savings(a *account) float64 {
 // whether the segment goes live. If not it is deferred, and kept as a stub.
 func (l *Ledger) Carry(s *set.Segment) bool {
 	weight := weigh(s.Len(), len(s.Bodies()))
-	return l.carry(s.Name(), weight, float32(weight)*float32(s.Demand())/float32(s.Len()))
+	return l.carry(s.Name(), weight, entry{used: float32(s.Len()), asked: float32(s.Demand())})
 }
 
-func (l *Ledger) carry(name set.Name, weight float64, asked float32) bool {
+func (l *Ledger) carry(name set.Name, weight float64, e entry) bool {
 	name.Tick += l.setBack
 	a := &l.accounts[name.Origin]
+	e.tick, a.bulk = name.Tick, weight/float64(e.used)-1
 	afforded := weight <= a.balance
 	l.hear(a, name.Tick)
 	carried := l.pay(a, name, weight)
@@ -103,8 +108,8 @@ func (l *Ledger) carry(name set.Name, weight float64, asked float32) bool {
 		l.held, l.warehouse.held = l.held+weight, l.warehouse.held+weight
 	}
 	if a.largest = max(a.largest, weight); carried && !l.flooding.Has(name.Origin) { // so a flood takes no credit from the others
-		l.believe(a, name.Tick, weight)
-		l.note(a, afforded, entry{name.Tick, float32(weight), asked})
+		l.believe(a, name.Tick, float64(e.used))
+		l.note(a, afforded, e)
 	}
 	return carried
 }
@@ -145,7 +150,7 @@ func (l *Ledger) uncrowded(part float64) bool {
 func (l *Ledger) pay(a *account, name set.Name, weight float64) bool {
 	// A young segment that leaps far over what its origin has asked for is deferred at the first honest node, and spreads no further.
 	old := l.old(name.Tick)
-	backlog := old || weight <= 2*a.asked+4*leastDepth && l.mayHurry(a)
+	backlog := old || weight <= 2*a.weigh(a.asked)+4*leastDepth && l.mayHurry(a)
 	switch {
 	case !l.fits(weight, wholeRoom) || old && !l.fits(weight, oldRoom):
 		return false
@@ -205,7 +210,7 @@ func (l *Ledger) refill() {
 		if l.now > a.turnsUntil {
 			a.turns = 0
 		}
-		a.hurried = max(0, a.hurried-l.slack*a.rate-l.earned)
+		a.hurried = max(0, a.hurried-l.slack*a.weigh(a.rate)-l.earned)
 		deferred := l.situation.Deferred.Has(origin)
 		switch a.floods = deferred && (a.floods || l.warehouse == nil); {
 		case a.floods && l.mayHurry(a):
@@ -238,9 +243,10 @@ func (l *Ledger) refill() {
 func (l *Ledger) earn(a *account, level float64) (unused float64) {
 	credit := min(level, max(l.share(), l.claim(a, l.heard(a)-fresh, fresh, mostAsked))+l.calmSpare()/2)
 	a.rate = max(credit, a.rate*(1-1.0/maxLag))
-	earned := a.balance + l.slack*a.rate
+	pay := l.slack * a.weigh(a.rate)
+	earned := a.balance + pay
 	a.balance = min(earned, l.savings(a))
-	return min(earned-a.balance, l.slack*a.rate)
+	return min(earned-a.balance, pay)
 }
 
 // serve gives an origin the turns that it can pay for. Those that must save up for theirs take them in different

@@ -53,7 +53,7 @@ type account struct {
 	rows
 	newest set.Tick
 	lag    set.Tick // how old the newest was when it came
-	usual  float64  // the weight of its last few segments
+	usual  float64  // the items in its last few segments
 
 	slowest   set.Tick // the greatest lag of any segment lately
 	slowUntil set.Tick
@@ -73,6 +73,7 @@ func (a *account) busy() bool {
 type survey struct {
 	demands  []float64     // by origin, over a few rows: who gets the room
 	total    float64       // over the latest rows only: whether there is too little
+	lately   float64       // the same over more rows, with all refusals believed; only if the ledger is patient
 	refusals []float64     // in that total, of each other origin; only at a small rating
 	rows     float64       // how many those are, at the mean origin
 	leased   [span]float64 // by age: what origins may have taken in rows that are still on their way
@@ -83,8 +84,8 @@ type survey struct {
 
 // note records a segment that was carried within its origin's allowance.
 func (l *Ledger) note(a *account, afforded bool, e entry) {
-	// Far more than was just asked for is a restarted relay's log, which was charged when it was accepted.
-	used := min(e.used, 2*e.asked)
+	// Far more than was just asked for is a restarted relay's log, which was charged when it was accepted. An item or two may only have waited.
+	used := min(e.used, 2*e.asked+leastDepth)
 	a.usual, a.asked = (a.usual+float64(used))/2, (a.asked+min(float64(max(e.used, e.asked)), l.ceiling))/2
 	if e.tick < l.now-window || e.tick > l.now+early || a.at(e.tick).used > 0 {
 		return
@@ -123,6 +124,8 @@ func (l *Ledger) heard(a *account) set.Tick {
 		jitter := max(0, a.slowest-a.lag)
 		if due -= max(1, jitter+jitter/2); l.situation.Unheard {
 			due -= maxLag
+		} else if a.slowest > current { // so slow a link is asked once in a round trip, and its news comes in bunches
+			due -= current
 		}
 	}
 	if l.noisy() { // nothing would show that delayed news was out of date: wait as long as a healthy mesh takes
@@ -134,7 +137,7 @@ func (l *Ledger) heard(a *account) set.Tick {
 // demand is what an origin was asked for, as far as it is believed, in the mean of n rows up to last.
 // In a calm network an honest gate is open, so what it carries says enough.
 func (l *Ledger) demand(a *account, last set.Tick, n int) float64 {
-	if l.terms.calm() || a.doubted > int(max(1, a.lag))+fresh { // an honest origin can't take up its room any sooner
+	if l.terms.calm() || a != l.own && a.doubted > int(max(1, a.lag))+fresh { // an honest origin can't take up its room any sooner
 		return l.claim(a, last, n, 1)
 	}
 	return l.claim(a, last, n, mostAsked)
@@ -159,6 +162,9 @@ func (l *Ledger) estimate() {
 		last := l.heard(a)
 		age := int(min(max(l.now-last, 0), span-1))
 		n := min(short, max(2, current-age))
+		if l.patient {
+			s.lately += l.claim(a, last, n+waited, mostAsked)
+		}
 		if latest := l.demand(a, last, n); latest > 0 {
 			if s.total += trend[age] * latest; l.noisy() && a != l.own {
 				s.refusals = append(s.refusals, trend[age]*(latest-l.claim(a, last, n, 1)))

@@ -32,13 +32,13 @@ type Gate struct {
 	wary                bool // from an overload until the next calm: it may only seem to be over, or others to be dead, since their news is late
 	returning           int  // ticks until the others have surely heard that it is back
 
-	asked        [span]float64 // in this tick, and then in those before
-	heard        float64       // the part of it that the others know of
-	unheard      float64       // and what even its neighbours don't, in all
-	items, bytes int           // taken in this tick
-	offered      int           // in this tick, taken or not
-	undeclared   float64       // in those before
-	stretch      float64       // the length of the last tick
+	asked      [span]float64 // in this tick, and then in those before
+	heard      float64       // the part of it that the others know of
+	unheard    float64       // and what even its neighbours don't, in all
+	items      int           // taken in this tick
+	offered    int           // in this tick, taken or not
+	undeclared float64       // in those before
+	stretch    float64       // the length of the last tick
 
 	loan
 }
@@ -60,7 +60,13 @@ func (g *Gate) Tick(steady time.Duration) {
 	}
 	// What clients sent to a relay that was paused comes in a bunch, before its late tick or after it.
 	stretch := math.Round(float64(steady-g.tickedAt) / float64(l.cadence.Length()))
-	g.undeclared = g.undeclared/2 + float64(g.offered)/max(1, stretch, g.stretch) // old demand would be news of an overload that has ended
+	kept := 0.5    // old demand would be news of an overload that has ended
+	if l.patient { // but a shut gate makes no segment to tell of it
+		if kept = 1 - 1.0/lingerRows; g.tokens >= 1 && g.offered == 0 {
+			kept = 0
+		}
+	}
+	g.undeclared = kept*g.undeclared + float64(g.offered)/max(1, stretch, g.stretch)
 	g.tickedAt, g.stretch = steady, stretch
 
 	if g.last = g.rate; !g.wary && !l.terms.overloaded() {
@@ -68,7 +74,7 @@ func (g *Gate) Tick(steady time.Duration) {
 	}
 	g.heard, g.unheard = g.known(), g.asked[0]+g.asked[1]
 	copy(g.asked[1:], g.asked[:])
-	g.asked[0], g.items, g.bytes, g.offered = 0, 0, 0, 0
+	g.asked[0], g.items, g.offered = 0, 0, 0
 	g.borrowed, g.unspent = 0, min(g.unspent, g.borrowed)
 	g.lease(true)
 }
@@ -117,7 +123,8 @@ func (g *Gate) narrow(first bool) {
 	if g.returning > 0 || g.ledger.situation.Unheard { // the level was set for the others, but it must carry something to be heard of
 		g.rate = min(g.rate, max(g.heard, g.ledger.share()/2))
 	}
-	if first && level < g.heard+leastDepth {
+	bystander := g.belowLevel() && level > 2*g.ledger.share() // the overload is a few others'
+	if first && level < g.heard+leastDepth && !bystander {
 		_, turn := math.Modf(float64(g.origin+int(g.ledger.now%1024)) * math.Phi)
 		g.tokens = min(g.tokens, turn+chance/2)
 	}
@@ -193,13 +200,9 @@ func (g *Gate) Offered() {
 }
 
 // Take counts an item that was offered as accepted. There must be Room.
-func (g *Gate) Take(bodyBytes int) {
-	weight := weigh(g.items+1, g.bytes+bodyBytes) - weigh(g.items, g.bytes)
-	g.items, g.bytes = g.items+1, g.bytes+bodyBytes
+func (g *Gate) Take() {
 	lent := min(g.unspent, 1)
-	g.unspent -= lent
-	g.tokens -= weight - float64(lent)
-	g.asked[0] += weight - 1
+	g.items, g.unspent, g.tokens = g.items+1, g.unspent-lent, g.tokens-float64(1-lent)
 }
 
 // Depth is the most that Room can come to.
@@ -224,6 +227,22 @@ func (g *Gate) Part() float64 {
 
 // Overloaded reports whether an overload is why the gate is shut. Other refusals last only until the relay's demand has been heard of.
 func (g *Gate) Overloaded() bool { return g.terms.overloaded() && !g.ledger.behind() }
+
+// Hopeless reports whether an item with so many ahead of it would wait in vain for an overload to let it in.
+// It would not if the overload may be over, or at a relay below the level, which has only met a bunch.
+func (g *Gate) Hopeless(ahead int) bool {
+	mayBeOver := g.ledger.alone.lingering && !g.ledger.heeded
+	return g.Overloaded() && !mayBeOver && !(g.belowLevel() && float64(ahead+1) <= g.tokens+waited*g.rate)
+}
+
+// belowLevel reports whether the relay has lately been asked for less than the level, one bunch apart.
+func (g *Gate) belowLevel() bool {
+	var asked float64
+	for _, a := range g.asked[:maxLag] {
+		asked += a
+	}
+	return asked-leastDepth < g.terms.Level*(maxLag-1)
+}
 
 // Wary reports whether an overload is recent, so that a rise in demand may be its next crest.
 func (g *Gate) Wary() bool { return g.wary }

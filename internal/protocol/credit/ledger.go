@@ -10,7 +10,7 @@
 // all shards, so with shards a relay takes its terms from them while it can. Ledger.Carry holds the other
 // origins to their leases. journal/credit.md has the races.
 //
-// Rates are in weights a tick. An item of ordinary size weighs one.
+// The rating, demand and leases are in items a tick, of any size. What a node pays to carry them is in weights: an item of ordinary size weighs one.
 package credit
 
 import (
@@ -66,6 +66,7 @@ type Ledger struct {
 	ceiling         float64 // the weight of the largest segment
 	mostItems       float64 // in a segment
 	sharded         bool
+	patient         bool // it is a relay's whose clients wait out a doubtful overload (linger.go)
 
 	now       set.Tick // never falls: rows are counted here as if the node's clock had not been set back
 	setBack   set.Tick // by which it has been, in all
@@ -103,6 +104,7 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 		part:      g.RatedPerTick() / shards,
 		capped:    math.Inf(1),
 	}
+	l.patient = !builder && !l.sharded && blurred(l.rating) && l.cadence.Length() <= set.DefaultTick
 	l.alone = NewBudget(l)
 	l.terms = l.alone.terms
 	l.openQueue(g, builder)

@@ -67,13 +67,27 @@ func (l *Ledger) Consult(r Reports) {
 	l.Heed(t)
 }
 
-// Overlooks reports whether a relay in one mesh hears under a tenth of the rating from others, and sees no need for a level so low.
+// Overlooks reports whether a relay in one mesh sees no need for a level so low, and that may matter:
+// it hears under a tenth of the rating from others, or it alone is asked for a third of the leeway more.
 func (l *Ledger) Overlooks(level float64) bool {
 	var others float64
 	for t := l.now - maxLag; t < l.now-fresh; t++ {
 		others += float64(l.used.at(t).used-l.own.at(t).used) / (maxLag - fresh)
 	}
-	return others < l.rating/10 && level < l.alone.terms.Level
+	if others < l.rating/10 {
+		return level < l.alone.terms.Level
+	}
+	return 2*level < l.alone.terms.Level && l.ownDemand()-level > leeway/window/3*l.rating // no two ledgers quite agree
+}
+
+// Weighty reports whether the relay alone could spend all the leeway, if it were kept from seeing an overload.
+func (l *Ledger) Weighty() bool { return l.ownDemand() > leeway/window*l.rating }
+
+func (l *Ledger) ownDemand() (mean float64) {
+	for t := l.now - maxLag; t < l.now; t++ {
+		mean += float64(l.own.at(t).asked) / maxLag
+	}
+	return mean
 }
 
 // Warn holds such a relay to its builders' level, until Unwarn.

@@ -13,8 +13,6 @@ import (
 const (
 	// clientPatience is promise 5's.
 	clientPatience = 2 * time.Second
-	// bunchGap is ten times what it takes to read a submission that is waiting at the socket.
-	bunchGap = 5 * time.Millisecond
 	// clientClockError is what a clock that is set over the internet may be behind.
 	clientClockError = 100 * time.Millisecond
 	// AnswerWithin leaves time for the upload and the reply inside the client's patience.
@@ -38,7 +36,7 @@ type intake struct {
 	nextSeq   uint64
 	unfolded  map[uint64]struct{} // the Seq of every item that is in the log, or on its way, and in no aggregate
 
-	resumedAt, staleUntil time.Duration
+	resumedAt time.Duration // from the last stall that outlasted its clients' patience
 }
 
 type request struct {
@@ -129,20 +127,15 @@ func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.B
 // advance notes a stall so long that the clients who waited through it have given up.
 func (r *Relay) advance(now core.Now) {
 	if r.started && now.Steady-r.mesh.Steady() > clientPatience {
-		r.resumedAt, r.staleUntil = now.Steady, now.Steady+bunchGap
+		r.resumedAt = now.Steady
 	}
 	r.mesh.Advance(now)
 }
 
-// stale reports whether a submission is one of theirs. A client may say when it sent one, and a lie harms nobody else.
-// The others' are known by coming in a bunch, which is read within a tick unless the relay is short of CPU.
+// stale reports whether a submission says that it is one of theirs. A lie harms nobody else.
+// One that doesn't say is taken for new: a client that got no answer must allow for that anyway.
 func (r *Relay) stale(sent item.Time) bool {
-	now := r.mesh.Steady()
-	bunched := now < r.staleUntil
-	if bunched {
-		r.staleUntil = min(now+bunchGap, r.resumedAt+r.cfg.Genesis.Tick().Length())
-	}
-	reading := bunched || sent != 0 && r.resumedAt != 0 && now < r.resumedAt+clientPatience
+	reading := sent != 0 && r.resumedAt != 0 && r.mesh.Steady() < r.resumedAt+clientPatience
 	return reading && sent < r.mesh.Clock().At(r.resumedAt).Add(-clientClockError)
 }
 
@@ -235,7 +228,7 @@ func (r *Relay) take(q *request) {
 		return
 	}
 	q.took, q.deadline = true, max(q.deadline, r.mesh.Steady()+syncWithin)
-	r.gate.Take(len(q.Body))
+	r.gate.Take()
 	r.window.taken++
 	r.shares.Note(q.Source, true)
 	r.logging[r.nextSeq], r.unfolded[r.nextSeq] = q, struct{}{}

@@ -20,7 +20,7 @@ const (
 // lobby is the checked items that the relay has no room for yet.
 //
 // Invariant: an item is refused for want of room only if it has waited for all of its time, or waiting is
-// known to be in vain: the network is overloaded, the lobby is full, or the shortage has
+// known to be in vain: an overload leaves it no hope, the lobby is full, or the shortage has
 // outlasted any stall. So a stall or a leap costs a wait, and a lasting shortage leaves no standing queue.
 type lobby struct {
 	held       []*request    // oldest first
@@ -61,8 +61,10 @@ func (r *Relay) hasRoom(from fair.Source, used, places int) bool {
 func (r *Relay) mayWait(from fair.Source, obstacle core.Code) bool {
 	places := maxHeld
 	switch lasting := r.mesh.Steady() < r.shortUntil || r.window.short > shortageOver; {
-	case obstacle == core.CodeOverRating, obstacle == core.CodeNotReady:
+	case obstacle == core.CodeNotReady:
 		return false
+	case obstacle == core.CodeOverRating:
+		return !r.gate.Hopeless(len(r.held)) && r.hasRoom(from, len(r.held), places)
 	case obstacle == core.CodeNoCredit:
 	case lasting && !(obstacle == r.window.cause && r.window.reopening()):
 		places = min(places, int(r.window.usual/2))
@@ -87,29 +89,36 @@ func (r *Relay) admit(q *request) {
 	}
 }
 
-// release takes the held items that there is room for now. Once an overload shows, what room there is goes to newcomers.
+// release takes the held items that there is room for now. Those that an overload leaves no hope are refused, so that its room goes to newcomers.
 func (r *Relay) release() {
-	var blocked []fair.Source // what has stopped one item stops the rest from its address
+	if len(r.held) == 0 {
+		return
+	}
+	blocked := map[fair.Source]core.Code{} // what has stopped one item stops the rest from its address
+	ahead := 0
 	for _, q := range r.inTurn() {
-		if q.answered || slices.Contains(blocked, q.Source) {
+		if q.answered {
 			continue
 		}
-		switch q.obstacle = r.obstacle(q.Source); q.obstacle {
-		case "":
+		if q.obstacle = blocked[q.Source]; q.obstacle == "" {
+			q.obstacle = r.obstacle(q.Source)
+		}
+		switch {
+		case q.obstacle == "":
 			r.take(q)
-		case core.CodeOverRating:
+		case q.obstacle == core.CodeOverRating && r.gate.Hopeless(ahead):
 			r.answer(q, r.refuse(q.Source, q.obstacle))
 		default:
-			blocked = append(blocked, q.Source)
+			blocked[q.Source], ahead = q.obstacle, ahead+1
 		}
 	}
 }
 
-// inTurn lists the held items, the oldest first. But if an overload is recent, and they are more than
+// inTurn lists the held items, the oldest first. But if an overload is on or recent, and they are more than
 // the credit can take before their time is up, they may be a crest, of which the oldest are better refused than accepted late.
 func (r *Relay) inTurn() []*request {
 	held := slices.Clone(r.held)
-	if r.gate.Wary() && float64(len(held)) > r.gate.Allowance()*AnswerWithin.Seconds() {
+	if (r.gate.Wary() || r.gate.Overloaded()) && float64(len(held)) > r.gate.Allowance()*AnswerWithin.Seconds() {
 		slices.Reverse(held)
 	}
 	return held

@@ -2,9 +2,7 @@ package relay
 
 import (
 	"slices"
-	"time"
 
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
@@ -37,43 +35,6 @@ func (r *Relay) heedBuilders() {
 		}
 	}
 	r.ledger.Consult(reports)
-}
-
-// A warning is of an overload that a relay in one mesh can't see, since its peers pass on next to nothing.
-//
-// Invariant: a relay heeds one only when a third of the builders have given it, one after another, so that an honest one has.
-type warning struct {
-	warners  []*peers.Peer // since any builder last saw no overload
-	warnedAt time.Duration
-}
-
-// heedWarnings is heedBuilders for one mesh, where a relay otherwise goes by what it hears itself.
-func (r *Relay) heedWarnings() {
-	reports, level := r.hearsay(), 0.0
-	for _, h := range reports {
-		level = max(level, termsOf(h).Level)
-	}
-	if !r.ledger.Overlooks(level) || len(reports) == 0 && r.mesh.Steady()-r.warnedAt > r.cfg.Genesis.Tick().Of(genesis.Delivery) {
-		r.warners = nil
-		r.ledger.Unwarn()
-		return
-	}
-	if len(reports) == 0 { // it is between two builders
-		return
-	}
-	r.warnedAt = r.mesh.Steady()
-	for _, h := range reports {
-		if p := r.mesh.Peers().Find(h.Builder); !slices.Contains(r.warners, p) {
-			r.warners = append(r.warners, p)
-		}
-	}
-	if 3*len(r.warners) >= r.builders {
-		r.ledger.Warn(level)
-		return
-	}
-	for _, p := range r.warners {
-		p.Doubt()
-	}
 }
 
 // wordOfAnother returns what a peer says of a builder that is not among some.
