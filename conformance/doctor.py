@@ -197,6 +197,7 @@ def an_item_that_outlived_its_disk_never_proposed(record, facts):
 def an_acknowledged_item_gone_with_one_disk(record, facts):
     item = _calm_item(facts)
     record.submissions.append(item._replace(id="00" * 32, expiry=record.end))
+    record.stalls, record.tap_stalls = [], []
     _lose_its_disk(record, facts, item)
 
 
