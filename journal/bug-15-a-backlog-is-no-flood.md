@@ -24,27 +24,36 @@ A simulated builder has two cores, and for over 10 s after the heal they were fu
 | with only the fix above | 41,424 | 17,280,319 | 537,031 |
 | with dials rationed, and more pulls | 57 | 9,708,894 | 146,816 |
 | and with the oldest first, and a cut forgiven | 91 | 8,958,489 | 137,441 |
-| and fetched from both ends, with other bugs' fixes up to 8c91f68 | **142** | 10,947,282 | 192,555 |
+| and fetched from both ends, with other bugs' fixes up to 8c91f68 | 142 | 10,947,282 | 192,555 |
+| and from each origin's oldest, with inputs for what is about to expire, and other bugs' fixes since | @EXP | @LATE | @NEVER |
 
 **Memory.** Someone who did not write the fix found that the room left out the chain's ledger, which hostile arrears feed at 125% of the rating. A full room, four million included items
 and the vetting of a full block came to 2,212 MB, put together in one process. Now included items count against the room. `TestABuilderWhoseRoomIsFullFitsInItsMemory` fills a builder's credit ledger at full size,
 and prices what it takes by measurements at a small one: 2,184 MB before, and 1,697 MB now. The simulator has no true memory, and the real process was not measured again.
-The ledger itself has no bound but the blocks': hostile proposers can fill it with items that no honest builder carried. By the same arithmetic, ten such blocks beside 120 s of arrears come to 1,925 MB, and twelve pass 2 GB (`TestABuilderFitsInItsMemoryWhateverIsProposed`, expected to fail). It takes no more than 1.5 pools of the room, so that new items still come.
+The ledger has no bound but the blocks': hostile proposers can fill it with items that no honest builder carried. Twelve such blocks beside 120 s of arrears passed 2 GB.
+Now it keeps an item in about 47 bytes, where it took about 130 (`chain/inclusions.go`). A hostile third's turns in two rotations, 26 full blocks, come to 1,652 MB with all the rest (`TestABuilderFitsInItsMemoryWhateverIsProposed`).
+**If they make all of those expire at once it still passes 2 GB,** since that block's census takes 80 bytes an item more (`TestABuilderFitsInItsMemoryWhenAllThatWasProposedExpiresAtOnce`, expected to fail). We did not time such a census.
+Shorter block intervals than the target's give them more turns.
 
-**Still open.** That run still loses items, 14 s or more after the heal, and taking the oldest first made no difference that one run can show. One item of the oldest row, which a builder had at 44 s, was left out of two blocks.
-Builders still lacked 7,000 to 13,000 cells as the first of those was proposed, and the oldest came last. So someone who did not write the fix had old rows fetched from both ends (`TestNeitherEndOfABacklogWaitsForAllOfIt`).
-**That did not cure it, and may have cost something.** In one run, fewer items missed two blocks (7,736 for 9,954) and the worst wait fell from 48 ticks to 36, but more expired and more were late, as the table shows. Other changes lie between the two runs.
+**Why items still expired.** We traced each segment of the oldest rows through the proposals after the heal. The oldest items have two blocks, proposed 11 and 14 s after it.
 
-That run counted each proposal's segments, hostile ones among them, and showed another cause: **a proposer leaves out segments that it holds, since its fold's 28 to 33 inputs don't reach them.**
-The first three proposals after the heal reached 93%, 88% and 68% of the ripe ones. Of those within 6 s of expiring they reached 167 of 192, 447 of 496 and 186 of 227. Inputs are chosen by how many cells they add, and by turns, never by expiry.
-Left to try: choosing a proposal's first inputs for the cells that are nearest to expiring; folding old rows oldest first; and the same run without the fetch from both ends, which should go if it is no help.
+- **A proposer left out segments that it held,** since its fold's 28 to 33 inputs did not reach them: 7%, 12% and 32% in the first three. It now adds inputs, for up to 350 ms of folding, for items that would not live until the next block (`TestAProposalReachesAnItemThatWouldNotLiveUntilTheNext`).
+  With that alone, in a run that we stopped at 82 s, 171 segments had an item about to expire, and only 6 had ever been out of reach. The proposer had lacked nearly all the others.
+- **Fetching from both ends** (`TestNeitherEndOfABacklogWaitsForAllOfIt`) began at rows that squatters had filled, so the oldest honest rows were in the middle, and came last. Now such a pull begins at the oldest row of an origin drawn by lot (`TestHostileOldRowsDoNotPutOffTheOldestOfABacklog`).
+  That replaces the pull from the oldest end. We did not run the full size with neither.
 
-The backlog is late, and at full size new items are late beside it: builders that are short of time stop exporting, their relays miss their vouchers, and leave them.
+**Still open.** @OPEN
+The oldest row reaches its own builder a second after the heal, and the median builder only after eight, with the lot as without it. So the order of pulls is not what holds it up.
+We suspect the order of offers: a feed describes its set youngest first, and for 10 s a fifth to a half of a builder's feeds were on new links, still describing. Relays also fold old rows, and builders ask each other for them, youngest first.
+
+The backlog is late, and at full size new items are late beside it: builders that are short of time stop exporting, their relays miss their vouchers, and [leave them](bug-95-a-storm-of-dials.md).
 Not all lateness can be cured: what a network accepts in a minute at its rating is 400 MB, which a line of 1 Gbit/s does not carry in six ticks. `scenarios/open/a-backlog-on-few-long-links.toml` shows it far below that.
-Left to try: fetching less of a backlog while new items are late, and keeping relays at a builder that is only short of time.
 
 **Cost.** Nothing tells a cut from a flood that was kept back. So hostile relays that fall silent can make every builder carry 625,000 items at once, and then 125% of the rating.
 While they do, a busy honest relay's backlog beyond its own savings comes no faster than each of theirs. After 100 s of that, the shared room is 690,000 items, and not 1,875,000.
 Relays defer as before, since they have no memory to spare.
+Hostile relays with short-lived items can add the 350 ms to every proposal: at full size those had up to 67 inputs, for 33.
 
 **Attacked.** Arrears can also fill every block with copies, and a busy honest relay's items then expired. That is mended: see [bug 28](bug-28-a-backlog-after-a-halt.md).
+
+**Left to try.** Offers, relays' folds and builders' Wants that take each origin's oldest row early, as pulls now do; a block sooner than the interval when a backlog comes; and, for memory, a census that shares the ledger's, or a bound on what a voter fetches on proposers' word.
