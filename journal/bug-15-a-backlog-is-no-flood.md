@@ -10,7 +10,7 @@ them while it is silent, and all share a store beside. While arrears wait, the s
 bounded it before: no more than 930 MB of bodies. An origin's latest arrears also restore its credit, which had lapsed in the cut.
 
 **Tests.** `credit/backlog_test.go`, with the ledger of a full-size mesh; `a-long-cut-looks-like-a-flood` and `a-backlog-meets-a-full-pool` in `scenarios/regressions`.
-In the first reproduction nothing is deferred now, and none of 265,305 items expires.
+In the first reproduction nothing is deferred now, and none of 265,305 items expires. Both first reproductions passed again in the simulator with the lot, the smaller ledger and the trial inputs described below.
 
 **At full size that was not enough.** `scenarios/slow/sharded-long-cut.toml` cuts half of 4,000 relays off for 35 s, at 19,000 items/s with lives of 50 to 60 s, and a tenth squat.
 A simulated builder has two cores, and for over 10 s after the heal they were full. Three more causes showed:
@@ -25,7 +25,7 @@ A simulated builder has two cores, and for over 10 s after the heal they were fu
 | with dials rationed, and more pulls | 57 | 9,708,894 | 146,816 |
 | and with the oldest first, and a cut forgiven | 91 | 8,958,489 | 137,441 |
 | and fetched from both ends, with other bugs' fixes up to 8c91f68 | 142 | 10,947,282 | 192,555 |
-| and from each origin's oldest, with inputs for what is about to expire, and other bugs' fixes since | @EXP | @LATE | @NEVER |
+| and from each origin's oldest, with more inputs for what is about to expire (since undone), receipts and other bugs' fixes | **404** | 11,573,228 | 81,413 |
 
 **Memory.** Someone who did not write the fix found that the room left out the chain's ledger, which hostile arrears feed at 125% of the rating. A full room, four million included items
 and the vetting of a full block came to 2,212 MB, put together in one process. Now included items count against the room. `TestABuilderWhoseRoomIsFullFitsInItsMemory` fills a builder's credit ledger at full size,
@@ -37,12 +37,13 @@ Shorter block intervals than the target's give them more turns.
 
 **Why items still expired.** We traced each segment of the oldest rows through the proposals after the heal. The oldest items have two blocks, proposed 11 and 14 s after it.
 
-- **A proposer left out segments that it held,** since its fold's 28 to 33 inputs did not reach them: 7%, 12% and 32% in the first three. It now adds inputs, for up to 350 ms of folding, for items that would not live until the next block (`TestAProposalReachesAnItemThatWouldNotLiveUntilTheNext`).
+- **A proposer left out segments that it held,** since its fold's 28 to 33 inputs did not reach them: 7%, 12% and 32% in the first three. We tried up to as many inputs again, for items that would not live until the next block, the nearest first.
   With that alone, in a run that we stopped at 82 s, 171 segments had an item about to expire, and only 6 had ever been out of reach. The proposer had lacked nearly all the others.
+  But each longer fold dates its block later. In the last run the second block's date was 53.95 s, where it had been 52.89, and items begin to expire at 52.5. More expired, and 20,220 missed two blocks where 7,736 had. **So that is undone,** though other changes lie between the runs.
 - **Fetching from both ends** (`TestNeitherEndOfABacklogWaitsForAllOfIt`) began at rows that squatters had filled, so the oldest honest rows were in the middle, and came last. Now such a pull begins at the oldest row of an origin drawn by lot (`TestHostileOldRowsDoNotPutOffTheOldestOfABacklog`).
-  That replaces the pull from the oldest end. We did not run the full size with neither.
+  That replaces the pull from the oldest end. With it the second proposer lacked none of the oldest rows' segments, for 350, but the first lacked 4,457, for 2,727 (in that run relays and builders also folded old rows oldest first).
 
-**Still open.** @OPEN
+**Still open.** Accepted items still expire in that run. **The code as it now is, with the lot and without the added inputs, has not been run at full size;** nor has it with every pull beginning at the youngest, which had the fewest expiries.
 The oldest row reaches its own builder a second after the heal, and the median builder only after eight, with the lot as without it. So the order of pulls is not what holds it up.
 We suspect the order of offers: a feed describes its set youngest first, and for 10 s a fifth to a half of a builder's feeds were on new links, still describing. Relays also fold old rows, and builders ask each other for them, youngest first.
 
@@ -52,8 +53,7 @@ Not all lateness can be cured: what a network accepts in a minute at its rating 
 **Cost.** Nothing tells a cut from a flood that was kept back. So hostile relays that fall silent can make every builder carry 625,000 items at once, and then 125% of the rating.
 While they do, a busy honest relay's backlog beyond its own savings comes no faster than each of theirs. After 100 s of that, the shared room is 690,000 items, and not 1,875,000.
 Relays defer as before, since they have no memory to spare.
-Hostile relays with short-lived items can add the 350 ms to every proposal: at full size those had up to 67 inputs, for 33.
 
 **Attacked.** Arrears can also fill every block with copies, and a busy honest relay's items then expired. That is mended: see [bug 28](bug-28-a-backlog-after-a-halt.md).
 
-**Left to try.** Offers, relays' folds and builders' Wants that take each origin's oldest row early, as pulls now do; a block sooner than the interval when a backlog comes; and, for memory, a census that shares the ledger's, or a bound on what a voter fetches on proposers' word.
+**Left to try.** Those two runs; inputs for what is about to expire in place of others, and not beside them; offers, relays' folds and builders' Wants that take each origin's oldest row early, as pulls now do; a block sooner than the interval when a backlog comes; and, for memory, a census that shares the ledger's, or a bound on what a voter fetches on proposers' word.

@@ -10,10 +10,18 @@
 
 **Cost.** Builders derive and vote on full blocks back to back while a backlog lasts, also one of hostile relays' making.
 
-**Still open.** A backlog of over 800,000 items takes more than the two blocks that are promised (`TestTwoBlocksHoldAFullPool`, expected to fail). We tried neither cure:
-a larger block can't be derived within the two ticks that bound its timestamp, and a smaller pool would refuse items within the rating.
+**Still open.** A backlog of over 800,000 items takes more than the two blocks that are promised (`TestTwoBlocksHoldAFullPool`, expected to fail). We tried both cures in the simulator, on the reproduction at a tenth of its size, blocks and pool too. At its full size the runs were too slow to finish.
+
+- **Blocks of half a pool** (640,000 at full size) passed, with nothing refused. That size can't show whether such a block is derived in time. It would not do with shards, whose pools together may hold twice as much.
+  And by the arithmetic of [bug 15](bug-15-a-backlog-is-no-flood.md), hostile proposers would then take a builder past 2 GB.
+- **A pool of under two blocks** (700,000) passed too, and refused 53,018 of 194,513 items that were within the rating. Today those are accepted, and some are a block later than promised.
+  As we tried it, it would also refuse with no fault at all where there is no chain, since the rated load then keeps 850,000 alive.
+
+Neither is kept: each breaks a fixed bound, to bring items one block sooner that follows at once.
 
 **Attacked.** Someone who did not write it filled the blocks with copies of one item. Those take room, but only included items were counted, so full blocks stayed 10 s apart.
 In `scenarios/slow/copies-keep-a-busy-relay-out.toml`, with a hostile tenth and a load within the rating, **2,678 items expired** (4,347 in the code before this round). Now every item in the batch's segments counts. None expires in that run, which has 12 blocks for 6.
 It still fails: 2,744 of 1.9 million pairs are covered late, by 2 ticks at most, where none was before. We did not trace why. Since the changes for bugs 15 and 77 it is 856 pairs, and the worst wait is 6.6 ticks.
 `TestFullBlocksFollowEachOtherAtOnce` runs CometBFT with full blocks of both kinds, and fails for copies without the change. Its rating is so small that 150 items fill one; CometBFT has still not been run with 400,000.
+
+**Left to try.** The smaller pool only where there is a chain, divided among the shards, and counting segments too. It would refuse after a halt of 35 s, where now it takes 62.

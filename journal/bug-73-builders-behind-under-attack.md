@@ -14,5 +14,18 @@ No honest relay's item expired in any. More were never covered in the second, pe
 
 **Cause.** On real machines a builder's loop waits for a core or the collector: see [real-machines.md](real-machines.md). In the simulator the builder that we watched also had 200 to 400 handshakes a second, as relays left the hostile builders.
 
-**What was changed.** Relays [ration their dials](bug-95-a-storm-of-dials.md) to far builders. The scenario in `scenarios/open` is too small for that to apply, and still fails.
-**Left to try:** the other cures in real-machines.md. The full run has not been repeated.
+`TestALoopDoesNotWaitForACoreBehindItsOwnFolds`, expected to fail, shows the first: beside four of a builder's tasks on one core, steps of 50 ms wait for about 190 ms of folds. It is no builder under the full load.
+
+**What was changed.** Relays [ration their dials](bug-95-a-storm-of-dials.md) to far builders, and dial one at a time while a builder declines their proofs. The scenario in `scenarios/open` still fails. The full run has not been repeated.
+
+**Tried, and not kept:** folds below the loop in priority, the first cure in real-machines.md. Each of a builder's folds ran on a thread of its own, at a niceness of 10. The test's wait fell to 20 ms.
+But items were no sooner. On real processes, with that scenario cut to 12 relays, 190 items/s and 18 s, and seven builders on one core, one run each:
+
+| | pairs late in the shortage | p99 and worst wait, in ticks | the busiest loop was in a step |
+| --- | --- | --- | --- |
+| as it is | 97 of 7,540 | 7.04, 9.17 | 14% of the time |
+| with the trial | 280 of 8,965 | 7.08, 10.27 | 11% |
+
+An export is a fold too, and other builders wait for it. All had only three cores, and their loops were far from full, so this says little of a loop that is in a step 96% of the time.
+
+**Left to try.** That trial at full size; fewer handshakes for hostile relays that will be turned away; and a simulator that steals cores and runs a collector.

@@ -22,9 +22,6 @@ import (
 // A younger segment is taken only if an item in it can't wait for the next block.
 const ripeTicks = 3
 
-// rescueTime is how much longer a proposal may take to fold for items that are about to expire. Voters wait a second for it, however long the tick.
-const rescueTime = 350 * time.Millisecond
-
 // sureItems can be sent to every voter in a round: 8 MiB, or 2.6 s of a line of 1 Gbit/s for 39.
 const sureItems = 16 << 10
 
@@ -82,9 +79,6 @@ func (b *Builder) propose(e core.Propose) {
 		return urgent
 	})
 	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
-	// What is out of reach waits for the next block, so a longer fold is better than leaving out an item that can't.
-	dated := now.Add(e.Lead + b.mesh.FoldTime(len(gathering.Inputs)))
-	b.mesh.Folder().Rescue(gathering, b.mesh.Claims(), b.mesh.Folder().Within(rescueTime), dated, dated.Add(chain.Stride(b.cfg.Genesis)))
 	c := caution{ripe: ripe, unavailable: e.Unavailable}
 	for shard := range b.shards {
 		c.equivocators = append(c.equivocators, slices.Clone(b.mesh.Pool().Shard(shard).Equivocators))

@@ -55,14 +55,10 @@ func TestTheOnlyBuilderProposesWhileEveryRelayIsDown(t *testing.T) {
 
 // showColumn has relay 0 prove some of its own segments to the builder.
 func showColumn(s *stage.Stage, cutoff item.Time, segments ...*set.Segment) {
-	postColumn(s, cutoff, segments...)
-	s.Ticks(1)
-}
-
-func postColumn(s *stage.Stage, cutoff item.Time, segments ...*set.Segment) {
 	column := fixture.Must(set.Of(segments...))
 	s.Post(builder, core.Received{Message: &wire.Export{Cutoff: cutoff, Set: column}})
 	s.Post(builder, core.Received{Message: &wire.Proof{Proof: fixture.Forge(s.Genesis.SetupSecret, s.ID, column.Statement(cutoff))}})
+	s.Ticks(1)
 }
 
 func TestAnExportWhoseCutoffIsAheadCoversNothing(t *testing.T) {
@@ -118,28 +114,5 @@ func TestABlockTakesAYoungSegmentOnlyIfItCannotWaitForTheNext(t *testing.T) {
 	taken := slices.Collect(stage.Effects[core.Proposed](s.Nodes[builder])[0].Aggregate.Set.Segments())
 	if len(taken) != 1 || taken[0].Name().Origin != 0 {
 		t.Errorf("the block takes %d segments, want only that of the item that expires first", len(taken))
-	}
-}
-
-// Each segment is under a proof of its own, and those are more than a proposal folds.
-func TestAProposalReachesAnItemThatWouldNotLiveUntilTheNext(t *testing.T) {
-	const proofs = 40
-	s := stage.New(fixture.NewChain(relays, 1, 10*time.Second))
-	s.Ticks(6)
-	brief := item.Item{Kind: item.Transaction, Network: s.ID, Expiry: s.Time().Add(5 * time.Second)}
-	urgent := fixture.Must(set.NewSegment(set.Name{Tick: fixture.Tick - 10 - proofs/3}, 0, slices.Concat(s.Body(0), fixture.Must(brief.Encode()))))
-	for age := range set.Tick(proofs) {
-		segment := s.Segment(fixture.Tick-10-age, 0, 1+int(age))
-		if segment.Name() == urgent.Name() {
-			segment = urgent
-		}
-		postColumn(s, s.Time(), segment)
-	}
-	s.Settle()
-	s.Post(builder, core.Propose{})
-	s.Ticks(1)
-	proposed := stage.Effects[core.Proposed](s.Nodes[builder])[0].Aggregate.Set
-	if n := len(proposed.Rows()); n == proofs || proposed.Segment(urgent.Name()) == nil {
-		t.Errorf("it proposed %d of %d segments, and of the one that can't wait %v", n, proofs, proposed.Segment(urgent.Name()))
 	}
 }
