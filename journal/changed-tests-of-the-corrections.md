@@ -239,7 +239,7 @@ Two readers found each of these looser than at 2efa78f, or than the targets allo
 | the audit allowed `expires_too_soon` for one more interval, so `lives-shorter-than-a-block` passed with every item rejected | As at 2efa78f. | that scenario then failed, and was marked as [bug 41](bug-41-items-that-no-block-can-include.md) |
 | `forks --relays` excused a replaced batch of any age, if some relay was away | Only one that is under six ticks old, or that a relay which was taken away had heard of. | by reading |
 | `forks` passed a lost batch, a replaced one, and a halt that operators ended | Each fails, unless `--known-bug` gives its number, as CI does. A batch that relays bring back is no longer called lost. | `TestARunPassesOnlyIfEachBugThatItMetWasExpected` |
-| `TestALogThatCannotBeReadAtAStartIsReadLater` passed with no log read, if the others' precommits were out before the cut | The cut is armed before the first vote, and no builder may have the height until the disks are mended. | the planted bug `log-not-read-again` |
+| `TestALogThatCannotBeReadAtAStartIsReadLater` passed with no log read, if the others' precommits were out before the cut | The cut is armed before the first vote, and no builder may have the height until the disks are mended. That failed once the record of a lock had its block, so the test takes the block out of the record. | the planted bug `log-not-read-again` |
 
 Three more changed with them.
 

@@ -249,15 +249,18 @@ func (c *council) restartWithNoLogs(lose func(*seat)) {
 	c.start()
 }
 
+// forgetLockedBlock leaves a stopped builder's record as one is that was made again from what a witness showed.
+func (s *seat) forgetLockedBlock() {
+	state, cell := s.engine.signed, fixture.Must(store.OpenCell(s.disk, "/signed"))
+	state.Endorsement = nil
+	if err := errors.Join(cell.Save(fixture.Must(json.Marshal(state))), cell.Close()); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
 func lockAndRelease(t *testing.T, locks int32) {
 	c, height := lockedCouncil(t, locks)
-	c.restartWithNoLogs(func(s *seat) { // as a record is that was made again from what a witness showed
-		state, cell := s.engine.signed, fixture.Must(store.OpenCell(s.disk, "/signed"))
-		state.Endorsement = nil
-		if err := errors.Join(cell.Save(fixture.Must(json.Marshal(state))), cell.Close()); err != nil {
-			t.Fatal(err)
-		}
-	})
+	c.restartWithNoLogs((*seat).forgetLockedBlock)
 	c.await("a builder to say why it can't vote", func() bool {
 		return slices.ContainsFunc(c.seats, func(s *seat) bool { return strings.HasPrefix(s.engine.Silent(), Bound) })
 	})

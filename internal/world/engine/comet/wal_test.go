@@ -192,6 +192,7 @@ func TestALogThatCannotBeReadAtAStartIsReadLater(t *testing.T) {
 	c.watch(nil)
 	var mended atomic.Bool
 	for _, s := range c.seats {
+		s.forgetLockedBlock()
 		s.faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if !mended.Load() && op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".wal") {
 				return syscall.EMFILE
