@@ -12,6 +12,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // during adds up a figure over some nodes' samples, and returns its mean for a second.
@@ -145,4 +147,24 @@ fault = [{kind = "starve", at = "1s", for = "9s", builders = "all", cores = 1}]`
 		t.Errorf("the p99 wait was %.1f ticks, with %d new links", result.WaitTicks.P99, links)
 	}
 	knownbug.Expect(t, 95, links > relays, "%d relays made %d new links with builders in 9 s", relays, links)
+}
+
+func TestARelayWhoseTimeNobodyDeniesDialsOnlyItsOwnBuilders(t *testing.T) {
+	const relays = 12
+	rec, _ := run(t, `name = "restart"
+seed = 1
+network = {relays = 12, builders = 7, prover = "free", rated_items_per_s = 100, block_interval = "0s", round_trip = ["20ms", "200ms"]}
+load = [{from = "0s", until = "5s", items_per_s = 10, lifetime = ["6s", "6s"]}]
+fault = [{kind = "kill", at = "1s", for = "1s", relays = "0-3"}]`, sim.Options{})
+	var builders [relays]set.Bitmap
+	for _, link := range rec.Links {
+		if link.Node < relays && link.Peer >= relays && link.Up > record.Second {
+			builders[link.Node].Add(link.Peer)
+		}
+	}
+	for relay, linked := range builders[:4] {
+		if linked.Len() != overlay.MaxBuilderLinks {
+			t.Errorf("after its restart, relay %d linked to %d builders", relay, linked.Len())
+		}
+	}
 }

@@ -248,9 +248,16 @@ func (r *Relay) gatherDenials() (denials []clock.Opinion) {
 }
 
 // passOverDeniers has a starting relay seek the next builder at once. To wait for a long tick each time would use up its 10 s.
+// Until one denies its time it gathers nothing, since that would have it doubt those that agree.
 func (r *Relay) passOverDeniers() {
 	c, known := r.mesh.Clock(), len(r.denials)
-	if !c.Confirmed() && c.Learnable() && r.mesh.Roster().Builders() > 3 && len(r.gatherDenials()) > known {
+	if c.Confirmed() || r.mesh.Roster().Builders() <= 3 {
+		return
+	}
+	denies := func(p *peers.Peer) bool {
+		return !p.IsRelay() && p.Opinion != nil && p.Beat.Sure && c.DeniedBy(*p.Opinion)
+	}
+	if (known > 0 || slices.ContainsFunc(r.mesh.Peers().Linked(), denies)) && len(r.gatherDenials()) > known {
 		r.mesh.Peers().Plan()
 	}
 }
