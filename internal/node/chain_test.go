@@ -295,6 +295,11 @@ func TestDamagedBatchesThatNobodyElseHasAreReportedAndLeftOut(t *testing.T) {
 				}
 				return err
 			})
+			for height := range uint64(3) { // the list reads nothing below a hole that the index has found first
+				if _, err := builder.BatchFile(t.Context(), height+1); err == nil {
+					t.Errorf("batch %d is served", height+1)
+				}
+			}
 			w.awaitStatus("the report", builder, func(s client.Status) bool {
 				return s.Damage >= 2 && (s.Chain == nil || s.Chain.Missing == 3)
 			})
