@@ -9,6 +9,7 @@ KNOWN_BUGS = {
     "builders-disks": {26: {"no_batch_is_lost"}},
     "delay-as-a-cut-heals": {76: {14, 23}},
     "removed-with-two-peers": {38: {11}},
+    "shortest-lives-8s": {41: {13}},
     "only-its-own-disk-syncs": {102: {23}},
     "every-copy-of-a-batch-is-lost": {26: {28, 35}},
     "fourth-builder-back-soon": {94: {26}},

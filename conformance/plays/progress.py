@@ -2,6 +2,7 @@
 
 import random
 
+from checks.facts import CLOCK_SLACK, LEAST_LIFETIME
 from record import now
 from spec.turns import turns as drawn_turns
 
@@ -68,11 +69,14 @@ async def halt_near_the_rating(n):
 def shortest_lives(interval_s, longest_s):
     @play(name=f"shortest-lives-{interval_s}s", interval=f"{interval_s}s", rate=5, lifetime=(20, 30), asking=0.3, cores=1)
     async def _(n):
-        """No fault. Items are offered with lives from 3 s up, at every phase of a block. A relay may reject them, but what it accepts is to be included."""
+        """No fault. Items are offered with lives from 3 s up, at every phase of a block. None that has six ticks left is to be rejected, and what is accepted is to be included."""
         draw, offers = random.Random(n.play.seed), []
 
         async def offer(lifetime_s):
+            expiry = now() + 1000 * lifetime_s  # at the earliest
             reply = await draw.choice(n.relays).api.call("/v1/items", await n.make_item(lifetime_s))
+            left = expiry - reply.answered
+            n.expect(13, reply.status != 422 or left - CLOCK_SLACK < LEAST_LIFETIME, f"422 for an item with {left:.0f} ms to live")
             return [reply.json()["id"]] if reply.status == 200 else []
 
         await n.at(4)

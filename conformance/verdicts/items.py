@@ -11,11 +11,10 @@ from .facts import SIX, SLACK, TICK, Miss, group
 
 def submissions(j):
     """Promises 7, 12, 13, 20 and 38, and what a resend is told (29, 30)."""
-    least_life = SIX + j.interval * (j.interval > SIX)
     for s in j.r.sends:
         code, what = s.said.get("code"), f"{s.id[:12]} ({s.flaw or s.habit}) to {j.where(s)}: {s.status} {s.said.get('code', '')}"
         left = s.expiry - s.answered - SLACK
-        aged = s.status == 422 and (code == "expires_too_soon" and left < least_life or code == "expired" and left <= 0)
+        aged = s.status == 422 and (code == "expires_too_soon" and left < SIX or code == "expired" and left <= 0)
         ruled_out = code == "expires_too_soon" and "lost a batch" in s.said.get("detail", "")
         j.seen[7 if s.flaw else 13] += 1
         if s.flaw and s.status and code not in REFUSALS and code != "checker_failing" and not aged and (s.status, code) != REJECTIONS[s.flaw]:
