@@ -148,12 +148,17 @@ class Facts:
         return time + SLACK < s.expiry and (s.id in self.included or not any(
             s.expiry <= key[1] <= at + 2 * TICK and at <= time + EVENT_LAG for key, at in self.heard.items() if key in self.stands))
 
-    def finding_out(self, story, stories):
-        """Whether a relay had just started, took an item without knowing if a batch has it, and has told nothing else of it since."""
-        return bool(self.interval) and any(
-            s.node == story.node and s.taken and s.said.get("state", "undecided") == "undecided" and s.sent <= story.answered and s.sent < self.life(s.node, s.answered).start + HORIZON
-            and not any(s.answered < t.sent and t.answered < story.sent and t.status == 200 and t.said["state"] != "undecided" for t in stories)
-            for s in self.sent[story.key])
+    def in_doubt_since(self, story, stories):
+        """When a relay that had just started last took an item without knowing if a batch has it, if it has told nothing else of it since; or 0."""
+        return max((
+            s.answered for s in self.sent[story.key] if self.interval and s.node == story.node and s.taken and s.said.get("state", "undecided") == "undecided"
+            and s.sent <= story.answered and s.sent < self.life(s.node, s.answered).start + HORIZON
+            and not any(s.answered < t.sent and t.answered < story.sent and t.status == 200 and t.said["state"] != "undecided" for t in stories)), default=0)
+
+    def could_ask(self, relay, start, end):
+        """Whether a relay ran all that time, with no fault on, and so did over two thirds of the relays and of the builders."""
+        return self.running(relay, start, end) and not self.faults(start, end) and all(
+            3 * sum(self.running(node, start, end) for node in nodes if node not in self.hostile) > 2 * len(nodes) for nodes in (self.relays, self.builders))
 
     def misplaced(self, item, height):
         """Whether the batches that were read show that an item is not at a height."""

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict, namedtuple
 
 from checks.facts import REFUSALS
-from checks.stories import REJECTIONS
+from checks.stories import FIND_OUT, REJECTIONS
 from record import NEVER
 
 from .facts import SIX, SLACK, TICK, Miss, group
@@ -70,7 +70,10 @@ def stories(j):
                 j.seen[39] += 1
             if state in ("404", "lost") and not old and ack.answered < a.sent:
                 yield Miss(39 if a.sent > ack.expiry + 120_000 else 8, f"{state} {j.state_of(relay, a.sent)}", what)
-            over = state == "expired" or state == "undecided" and not j.finding_out(a, answers)
+            doubt = state == "undecided" and j.in_doubt_since(a, answers)
+            over = state == "expired" or state == "undecided" and not doubt
+            if doubt and doubt < (first := a.sent - FIND_OUT) and a.answered + SLACK < ack.expiry and j.could_ask(relay, first, a.sent):
+                yield Miss(32, "undecided for over 12 ticks", f"{what}, since {j.t(doubt)}", j.starved(first, a.sent))
             if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, ack.expiry) or over and a.answered + SLACK < ack.expiry):
                 yield Miss(32, "another item, or expired early", what)
             if state == "included" and j.misplaced(item, a.said["height"]):
