@@ -185,7 +185,7 @@ func (h *host) askStory(s *scenario.Send, until time.Duration) {
 	}
 	h.recorder.Story(record.Story{
 		Seq: s.Seq, Asked: record.At(h.now), State: storyStates[story.State], Final: story.Final, Height: story.Height,
-		Unsure: h.unsure[s.Seq] || h.process.requests[uint64(s.Seq)] != nil,
+		Unsure: h.amnesiac && (h.unsure[s.Seq] || h.process.requests[uint64(s.Seq)] != nil),
 	})
 }
 
