@@ -70,8 +70,6 @@ type Budget struct {
 	onset       set.Tick // when the latest overload began to show
 	troughs     float64  // what its lulls have lately left unused, which its crests may keep
 	quiet, calm int      // ticks since the network was overloaded, and since it may have been
-	lingering   bool     // the level rests only on rows that may be from before the overload's end
-	crest       float64  // the most that those rows have shown, fading
 	run
 }
 
@@ -115,9 +113,7 @@ func (b *Budget) Tick() {
 	}
 
 	b.terms = unlimited
-	b.crest = max(b.ledgers[0].lately, b.crest*(1-1.0/window))
-	exceeds := b.exceeds(demand, rows)
-	if b.lingering = !exceeds && b.lingers(); exceeds || b.lingering {
+	if b.exceeds(demand, rows) {
 		if b.quiet > maxLag {
 			b.onset, b.troughs = b.now+1-set.Tick(max(1, b.ticks)), 0
 		}
@@ -171,7 +167,7 @@ func (b *Budget) hearsay(origins float64) (sum float64) {
 // exceeds reports whether the demand in the latest rows is an overload. Older rows can't say that it hasn't ended. But if
 // chance could explain the latest, it is enough that they are like a long run before them, and a tick of the leeway is spent.
 func (b *Budget) exceeds(demand, rows float64) bool {
-	deviations := deviations(demand, b.rating, rows)
+	deviations := 2 * (math.Sqrt(rows*demand) - math.Sqrt(rows*repeats*b.rating)) // the root of a Poisson count is nearly normal
 	over := demand - (repeats+0.1)*b.rating
 	if b.run = (run{b.excess + over, b.ticks + 1, b.lull + 1}); deviations > 1 {
 		b.lull = 0
@@ -185,12 +181,7 @@ func (b *Budget) exceeds(demand, rows float64) bool {
 		b.run = run{lull: b.lull}
 	}
 	conceded := demand > 2*repeats*b.ledgers[0].rating // in three rows, that is over 125% of six: of the whole rating, not of a shard's part
-	return conceded || demand > tolerated*b.rating && (deviations > sure || deviations > still && b.quiet == 0 && !b.lingering || deviations > likely && lasting)
-}
-
-// deviations is how far the mean demand of some rows is above rated load. The root of a Poisson count is nearly normal.
-func deviations(demand, rating, rows float64) float64 {
-	return 2 * (math.Sqrt(rows*demand) - math.Sqrt(rows*repeats*rating))
+	return conceded || demand > tolerated*b.rating && (deviations > sure || deviations > still && b.quiet == 0 || deviations > likely && lasting)
 }
 
 // level shares out, max-min, what the window's balance lets this tick have.
@@ -204,7 +195,7 @@ func (b *Budget) level() float64 {
 			demands = append(demands, min(d, l.capped))
 		}
 	}
-	return fairLevel(demands, max(b.least()*b.rating, target*b.rating+correction/fresh))
+	return fairLevel(demands, max(floor*b.rating, target*b.rating+correction/fresh))
 }
 
 // spent is the part of the leeway that is gone, in the rows that promise 5 judges. The row that is being closed is not trusted to repay any.

@@ -73,7 +73,6 @@ func (a *account) busy() bool {
 type survey struct {
 	demands  []float64     // by origin, over a few rows: who gets the room
 	total    float64       // over the latest rows only: whether there is too little
-	lately   float64       // the same over more rows, with all refusals believed; only if the ledger is patient
 	refusals []float64     // in that total, of each other origin; only at a small rating
 	rows     float64       // how many those are, at the mean origin
 	leased   [span]float64 // by age: what origins may have taken in rows that are still on their way
@@ -162,9 +161,6 @@ func (l *Ledger) estimate() {
 		last := l.heard(a)
 		age := int(min(max(l.now-last, 0), span-1))
 		n := min(short, max(2, current-age))
-		if l.patient {
-			s.lately += l.claim(a, last, n+waited, mostAsked)
-		}
 		if latest := l.demand(a, last, n); latest > 0 {
 			if s.total += trend[age] * latest; l.noisy() && a != l.own {
 				s.refusals = append(s.refusals, trend[age]*(latest-l.claim(a, last, n, 1)))

@@ -8,6 +8,8 @@ import (
 const (
 	// leastDepth lets two items in together.
 	leastDepth = 2
+	// waited is how many whole ticks fit in an item's wait for room.
+	waited = 2
 	// A relay that is busier than its share has margins for chance, in deviations of the
 	// excess. For the others the spare is enough. These two were chosen by a race.
 	rateMargin, depthMargin = 1.5, 3.5
@@ -60,13 +62,7 @@ func (g *Gate) Tick(steady time.Duration) {
 	}
 	// What clients sent to a relay that was paused comes in a bunch, before its late tick or after it.
 	stretch := math.Round(float64(steady-g.tickedAt) / float64(l.cadence.Length()))
-	kept := 0.5    // old demand would be news of an overload that has ended
-	if l.patient { // but a shut gate makes no segment to tell of it
-		if kept = 1 - 1.0/lingerRows; g.tokens >= 1 && g.offered == 0 {
-			kept = 0
-		}
-	}
-	g.undeclared = kept*g.undeclared + float64(g.offered)/max(1, stretch, g.stretch)
+	g.undeclared = g.undeclared/2 + float64(g.offered)/max(1, stretch, g.stretch) // old demand would be news of an overload that has ended
 	g.tickedAt, g.stretch = steady, stretch
 
 	if g.last = g.rate; !g.wary && !l.terms.overloaded() {
@@ -229,10 +225,9 @@ func (g *Gate) Part() float64 {
 func (g *Gate) Overloaded() bool { return g.terms.overloaded() && !g.ledger.behind() }
 
 // Hopeless reports whether an item with so many ahead of it would wait in vain for an overload to let it in.
-// It would not if the overload may be over, or at a relay below the level, which has only met a bunch.
+// It would not at a relay below the level, which has only met a bunch.
 func (g *Gate) Hopeless(ahead int) bool {
-	mayBeOver := g.ledger.alone.lingering && !g.ledger.heeded
-	return g.Overloaded() && !mayBeOver && !(g.belowLevel() && float64(ahead+1) <= g.tokens+waited*g.rate)
+	return g.Overloaded() && !(g.belowLevel() && float64(ahead+1) <= g.tokens+waited*g.rate)
 }
 
 // belowLevel reports whether the relay has lately been asked for less than the level, one bunch apart.

@@ -66,7 +66,6 @@ type Ledger struct {
 	ceiling         float64 // the weight of the largest segment
 	mostItems       float64 // in a segment
 	sharded         bool
-	patient         bool // it is a relay's whose clients wait out a doubtful overload (linger.go)
 
 	now       set.Tick // never falls: rows are counted here as if the node's clock had not been set back
 	setBack   set.Tick // by which it has been, in all
@@ -104,7 +103,6 @@ func NewLedger(g *genesis.Genesis, shard int, builder bool) *Ledger {
 		part:      g.RatedPerTick() / shards,
 		capped:    math.Inf(1),
 	}
-	l.patient = !builder && !l.sharded && blurred(l.rating) && l.cadence.Length() <= set.DefaultTick
 	l.alone = NewBudget(l)
 	l.terms = l.alone.terms
 	l.openQueue(g, builder)
