@@ -77,8 +77,11 @@ func (l *Ledger) Overlooks(level float64) bool {
 	if others < l.rating/10 {
 		return level < l.alone.terms.Level
 	}
-	return 2*level < l.alone.terms.Level && l.ownDemand()-level > leeway/window/3*l.rating // no two ledgers quite agree
+	return 2*level < l.alone.terms.Level && l.Notable(level) // no two ledgers quite agree
 }
+
+// Notable reports whether the relay alone is asked for a third of the leeway more than a level. Within the rating, at most twenty are.
+func (l *Ledger) Notable(level float64) bool { return l.ownDemand()-level > leeway/window/3*l.rating }
 
 // Weighty reports whether the relay alone could spend all the leeway, if it were kept from seeing an overload.
 func (l *Ledger) Weighty() bool { return l.ownDemand() > leeway/window*l.rating }
