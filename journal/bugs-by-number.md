@@ -118,3 +118,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [111](bug-111-late-rows-never-announced.md) | with many shards, late rows were never announced | closed |
 | [112](bug-112-records-of-one-byte.md) | TLS records of one byte were read outside any quota | closed |
 | [113](bug-113-headers-read-a-batch.md) | a HEAD request read a whole batch | closed |
+| [114](bug-114-large-items-cost-bytes.md) | the largest items take a relay over its bounds on bytes | open, in whole or part |

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -418,5 +419,38 @@ func TestABuilderDoesNotHurryItsOwnFeedsFloodForLong(t *testing.T) {
 	}
 	if full := total / (g.SegmentCeiling() * item.MaxSize); full < 1 || full > 15 {
 		t.Errorf("it carried %d full segments of 100", full)
+	}
+}
+
+// At full size, a relay carries items of the largest size: the rated load, or all that a hostile tenth have credit for in an idle network.
+func TestTheLargestItemsKeepARelaysBoundsOnBytes(t *testing.T) {
+	const relays, proofs = 4000, 8 * 2 * 131_072
+	for _, c := range []struct {
+		hostile     bool
+		bound, cost float64
+	}{{false, 8.9e6, 12.4e6}, {true, 13e6, 14e6}} {
+		n, carried := newNode(network(relays, 1, 20_000), false), 0.0
+		for tick := range 4 * window {
+			for origin := range relays {
+				items, asked := float32(2+(origin+tick)%2), float32(1)
+				if c.hostile {
+					affordable := math.Floor(n.accounts[origin].balance * itemBytes / item.MaxSize)
+					items, asked = float32(min(affordable, n.mostItems)), mostAsked
+				}
+				if c.hostile && origin%10 > 0 || items == 0 {
+					continue
+				}
+				weight := weigh(int(items), int(items)*item.MaxSize)
+				if n.carry(set.Name{Tick: n.row, Origin: origin}, weight, entry{used: items, asked: asked * items}) && tick >= 3*window {
+					carried += float64(items) * item.MaxSize
+				}
+			}
+			n.tick()
+		}
+		rate := carried/10 + proofs
+		if rate > c.cost {
+			t.Errorf("%+v: %.1f MB/s is more than the cost that was recorded", c, rate/1e6)
+		}
+		knownbug.Expect(t, 114, rate > c.bound, "%+v: it takes %.1f MB/s", c, rate/1e6)
 	}
 }
