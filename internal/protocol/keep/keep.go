@@ -27,7 +27,7 @@ import (
 const (
 	// maxWriting is a copy for each feed of a builder.
 	maxWriting = 128
-	// maxCopies is 128 MB of proofs. Only a builder whose merges can't keep up with all its feeds comes near it.
+	// maxCopies is 128 MB of proofs. A builder whose merges can't keep up with all its feeds comes near it, and so does one whose feeds ask for old segments one by one.
 	maxCopies = 4 * crowd
 )
 
@@ -142,7 +142,7 @@ func (k *Keeper) serve(a *ask) {
 		a.peer.Send(&wire.Receipt{Segments: receipt})
 	}
 	for _, c := range k.copiesOf(fresh) {
-		if k.writing < maxWriting && len(k.copies) < maxCopies {
+		if k.writing < maxWriting && !k.jammed() {
 			k.hold(k.write(c), k.owner.Life)
 		}
 	}

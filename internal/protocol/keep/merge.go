@@ -47,9 +47,14 @@ func (k *Keeper) lapsed(s *kept) bool {
 	return k.owner.Steady()-s.since >= s.life && k.owner.Life(s.Segment) <= 0
 }
 
+// jammed reports whether there is no room for a copy. Clients then wait for a merge, so that waits for nothing.
+func (k *Keeper) jammed() bool { return len(k.copies) >= maxCopies }
+
 func (k *Keeper) due() bool {
 	wait := k.period()
-	if k.behind || len(k.copies) > crowd {
+	if k.jammed() {
+		wait = 0
+	} else if k.behind || len(k.copies) > crowd {
 		wait = min(wait, mergeShare*k.folder.Time(maxStrays+2))
 	}
 	return !k.merging && len(k.copies) > 0 && k.owner.Steady()-k.mergedAt >= wait
@@ -79,7 +84,7 @@ func (k *Keeper) merge() {
 				segments, unfolded = append(segments, s), unfolded || folded == nil || folded.Digest() != s.Digest()
 			}
 		}
-		if !h.synced || !whole && unfolded && now-h.at < k.period()/2 {
+		if !h.synced || !whole && unfolded && now-h.at < k.period()/2 && !k.jammed() {
 			break
 		}
 		if k.behind = full && unfolded; k.behind {

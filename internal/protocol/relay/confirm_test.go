@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // told returns the code of the answer that a client gets, which must come within 2 s: "" for success.
@@ -253,6 +254,62 @@ func TestABuilderThatAllItsFeedsAskKeepsFewOfTheirProofs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each hoarder saves its segments up, and then asks for them one by one, so that each takes a copy. The first expires just after it is copied.
+func TestPeersThatFillAKeepersCopiesCostNobodyItsReceipt(t *testing.T) {
+	const relays, honest, builder, ticks = 30, 0, 30, 38 // a link may bring 40 Keeps at once
+	n := fixture.NewNetwork(relays, "rated")
+	n.Genesis.Shards, n.Genesis.MaxProofBytes = relays/2, 4<<10 // so each needs the builder's receipt
+	s := stage.New(n)
+	hoards, asking := make([][]wire.Version, relays), false
+	askForNext := func(hoarder int) {
+		if hoard := hoards[hoarder]; len(hoard) > 0 {
+			s.Post(builder, core.Received{Peer: hoarder, Message: &wire.Keep{Segments: hoard[:1]}})
+			hoards[hoarder] = hoard[1:]
+		}
+	}
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		send, _ := e.(core.Send)
+		switch m := send.Message.(type) {
+		case *wire.Keep:
+			if from != honest {
+				if !asking && !slices.Contains(hoards[from], m.Segments[0]) {
+					hoards[from] = append(hoards[from], m.Segments[0])
+				}
+				return nil
+			}
+		case *wire.Receipt:
+			if from == builder && asking {
+				askForNext(send.Peer)
+			}
+		}
+		return e
+	}
+	for tick, life := 0, (ticks-2)*set.DefaultTick; tick < ticks; tick, life = tick+1, time.Minute {
+		for hoarder := 1; hoarder < relays; hoarder++ {
+			s.Nodes[hoarder].Effects = nil
+			accept(t, s, hoarder, lasting(s, life+time.Duration(hoarder)*time.Millisecond))
+		}
+		switch s.Ticks(1); tick {
+		case ticks - 8:
+			s.Submit(honest, lasting(s, time.Minute)) // so the builder's period begins
+		case ticks - 4:
+			for hoarder := range relays {
+				askForNext(hoarder)
+			}
+		}
+	}
+	asking = true
+	for hoarder := range relays {
+		askForNext(hoarder)
+	}
+	body := lasting(s, time.Minute)
+	s.Submit(honest, body)
+	if copies := len(s.Nodes[builder].Copies); copies < 1024 {
+		t.Fatalf("the builder has only %d copies", copies)
+	}
+	confirm(t, s, honest, body)
 }
 
 func TestCopiesThatExpiredWhileTheirKeeperWasDownHoldUpNoMerge(t *testing.T) {
