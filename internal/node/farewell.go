@@ -2,38 +2,52 @@ package node
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-const (
-	// askPause spaces out the questions to one peer. It is several times the longest call, so a few that stall can't keep all the places.
-	askPause = 30 * time.Second
-	// maxAskers bounds the certificates that are on their way.
-	maxAskers = 4
-)
+// askPause is from the end of one question to a peer until the next.
+const askPause = 30 * time.Second
 
 // farewell is how a relay hears that its key left the roster while it was cut off. No link will tell it, and its clients must learn that their items are lost.
+//
+// Invariant: each peer is asked one question at a time, and none waits for another's. A hostile one can draw its own out, amendment by amendment.
 type farewell struct {
-	asked  map[genesis.Node]time.Time // belongs to the loop
-	asking atomic.Int32
-	askers sync.WaitGroup
+	askedMu sync.Mutex
+	asked   map[genesis.Node]time.Time // when the last question ended, or zero while it lasts
+	askers  sync.WaitGroup
 }
 
-// askIfRemoved is for when a peer has refused a link. It believes nothing but amendments that end the key's term. It runs on the loop.
-func (n *node) askIfRemoved(peer genesis.Node) {
-	if n.roster == nil || !n.opts.Genesis.IsRelay(n.self) || n.currentRoster().Latest(n.self).Follows(n.term) ||
-		time.Since(n.asked[peer]) < askPause || n.asking.Load() >= maxAskers {
+func (f *farewell) askIfDue(peer genesis.Node, question func()) {
+	f.askedMu.Lock()
+	defer f.askedMu.Unlock()
+	if ended, asked := f.asked[peer]; asked && (ended.IsZero() || time.Since(ended) < askPause) {
 		return
 	}
-	n.asked[peer] = time.Now()
-	n.asking.Add(1)
-	n.askers.Go(func() {
-		defer n.asking.Add(-1)
+	f.asked[peer] = time.Time{}
+	f.askers.Go(func() {
+		question()
+		f.askedMu.Lock()
+		defer f.askedMu.Unlock()
+		f.asked[peer] = time.Now()
+	})
+}
+
+func (n *node) removed() bool { return n.currentRoster().Latest(n.self).Follows(n.term) }
+
+// askIfRemoved is for when a peer has refused a link. It believes nothing but amendments that end the key's term,
+// and none while those could be of a branch that the relay has just left. It runs on the loop.
+func (n *node) askIfRemoved(peer genesis.Node) {
+	if n.roster == nil || !n.opts.Genesis.IsRelay(n.self) || n.removed() || n.protocol.Follower().Wary() {
+		return
+	}
+	n.askIfDue(peer, func() {
 		t, err := n.roster.Trust().CatchUp(n.opts.Checkpoint, n.commits, item.TimeOf(n.opts.Wall()), func(after uint32) ([][]byte, error) {
+			if n.removed() { // another peer was quicker
+				return nil, nil
+			}
 			certificate, err := n.host.Farewell(peer, after)
 			if err != nil || len(certificate) == 0 {
 				return nil, err

@@ -74,6 +74,14 @@ func TestARelayThatWasRemovedWhileAwayIsToldSo(t *testing.T) {
 	}
 	heard := w.awaitStatus("the amendment", other, func(s client.Status) bool { return s.Roster == 1 })
 	w.awaitStatus("the end of its lead", other, func(s client.Status) bool { return s.Ticks > heard.Ticks+roster.LeadTicks+1 })
+
+	// One that has just left a replaced branch can't tell this from an amendment of that branch.
+	wary, stop := w.start(0, vfs.Default, func(o *Options) { o.parted = 1 })
+	if s := w.awaitStatus("some refusals", wary, func(s client.Status) bool { return s.Ticks > 6 }); s.Roster > 0 {
+		t.Error("a wary relay believed in its removal on one peer's word")
+	}
+	stop()
+
 	removed, _ := w.start(0, vfs.Default)
 	w.awaitStatus("the key's end", removed, func(s client.Status) bool { return strings.Contains(s.NotReady, "left the roster") })
 }

@@ -31,6 +31,9 @@ func (h *Follower) Beware(parted uint64) {
 	h.wariness = wariness{waryUntil: h.ticks + uint64(chain.Horizon/h.genesis.Tick().Length()), parted: parted, anchors: map[uint64]wire.Mark{}}
 }
 
+// Wary reports whether a good commit is not enough for an amendment, however it comes.
+func (h *Follower) Wary() bool { return h.wary() }
+
 func (h *Follower) wary() bool { return h.relay && h.ticks < h.waryUntil }
 
 // noteAnchors is for each tick. They are kept, since the builders may name a later one before the notice is here.
