@@ -41,8 +41,11 @@ func (a *audit) checkUnconfirmed() {
 	var taken, excused, hadKeepers, missed float64
 	for i := range a.ledger.sends {
 		s := &a.ledger.sends[i]
-		if s.outcome != record.Accepted || s.sent < warmUp || a.overloads.touch(s.sent-a.refusalsEndWithin, s.answered) || !a.world.mustAccept(s) {
+		if s.outcome != record.Accepted || s.sent < warmUp || !a.world.mustAccept(s) {
 			continue
+		}
+		if a.overloads.touch(s.sent-a.refusalsEndWithin, s.answered) && !a.world.outlastsARequest() {
+			continue // the 90% bounds these, but not those that a long tick excuses
 		}
 		if taken++; s.unconfirmed() && !a.world.mustConfirm(s) {
 			excused++

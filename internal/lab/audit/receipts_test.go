@@ -61,6 +61,17 @@ func TestALongTickExplainsOnlySoManyUnconfirmedItemsAndTheyAreReported(t *testin
 	every(1, "1500ms", fault("pause", "20s", "2s", `relays = "1"`)).check().has(t, "unconfirmed")
 }
 
+func TestAnOverloadAtALongTickExplainsNoMoreUnconfirmedItems(t *testing.T) {
+	r := flawlessOn(t, strings.Replace(testNetwork, "[network]", "[network]\ntick = \"1s\"", 1), "0s", load("10s", "30s", 200, "")).admit(105, 10*second, 33*second)
+	r.Links = nil
+	for i := range r.Answers {
+		if a := &r.Answers[i]; a.Outcome == record.Accepted && a.Sent > 12*second && a.Sent < 28*second {
+			a.Taken, a.Outcome, a.Code = true, record.Refused, string(core.CodeUnconfirmed)
+		}
+	}
+	r.check().has(t, "unconfirmed")
+}
+
 func TestAnAcknowledgedItemMayGoWithItsDiskOnlyIfAsManyOthersFailAsGaveReceipts(t *testing.T) {
 	lost := func(others string) *run {
 		r := flawless(t, "0s", fault("wipe", "20s", "2s", `relays = "1"`), fault("wipe", "20s", "2s", others))
