@@ -28,16 +28,20 @@ By reading only: a stop answers those who wait for receipts, and a merge that fa
 **A builder's memory.** One that all its feeds asked held 16 or more proofs for each, and any number if its merges fell behind. It now merges early beyond 256 proofs, and writes no new copy at 1,024, which is 128 MB.
 With 40 feeds, `TestABuilderThatAllItsFeedsAskKeepsFewOfTheirProofs` saw 641 proofs before and 241 after; and with merges that hang, 1,120 and growing.
 
+**Attacked again,** by someone who wrote none of it. Some thirty hostile feeds can fill a builder's 1,024 places: each saves its segments up, and asks for them one by one. With some about to expire, the merge then waited 4 s for a fold to take those,
+and a relay that needed that keeper said `unconfirmed`. A full keeper now merges at its next tick, whatever that costs its prover. `TestPeersThatFillAKeepersCopiesCostNobodyItsReceipt` failed before.
+The rule that drops expired copies was only read, and held.
+
 **The checks.** The audit and conformance excuse an acknowledged item that went with its disk only if as many other nodes failed as give receipts.
 
 **Still open.** Two peers that both lie are enough, as `TestTwoLiarsCannotHaveAnItemOnOneDiskAcknowledged` shows. The honest peers are asked at the same moment, so the item is lost only if none of them gets it before the relay's disk goes.
 
-**Why no count of receipts closes it.** Any tenth of the relays may be hostile, with under a third of the builders. Take a relay, and any such set of other nodes.
+**What closing it would take.** Any tenth of the relays may be hostile, with under a third of the builders. A relay that a cut leaves with such a set can't tell honest nodes from liars, since no message shows what a node will keep.
+So no count of a relay's links is enough, and a fix must have every side with a third of the builders or fewer say `unconfirmed`.
 
-1. A cut leaves the relay with just those, and they are honest. Promise 5 has each side of a cut accept, so the relay must answer success on their word.
-2. The same cut, but they are hostile. They send the same messages, and keep nothing. The relay can't tell, since no message shows what a node will keep. It answers success, and then loses its disk.
+We took that to show that no fix is possible, since each side of a cut owes 90% of its rating. **Someone who did not write the argument refuted it.** The brief does not ask a cut-off side to accept. It says that a cut may cost time,
+and that confirmed data is never lost. A side of one or two nodes says `unconfirmed` already, and its items are carried all the same. So a fix exists, and its price is availability.
+Until it is built, a client that must be safe from liars keeps the bytes until the story is `included` and final.
 
-So either promise 5 goes for every side of up to 400 relays and 13 builders, or liars that surround a relay can do this. The word of more than those also takes too long for a first answer: builders' vouchers need 4.4 ticks, and an answer is due in 4.
-A client that must be safe from liars has a later answer that is, the story `included` and final, and keeps the bytes until then.
-
-**Left to try.** Nothing that closes it. Waiting for every keeper that is live, and taking two receipts only at the deadline, would leave liars no chance while an honest keeper is in reach. It is not built. A keeper whose disk is lost is not replaced.
+**Left to try.** Success on the receipts of over a third of the builders, which closes it. Each of those would sync every segment. Their vouchers take 4.4 ticks and an answer is due in 4, so many first answers would be `unconfirmed`, and succeed when sent again.
+Cheaper and partial: wait for every keeper that is live, and take two receipts only at the deadline. A keeper whose disk is lost could be replaced. None of these is built.

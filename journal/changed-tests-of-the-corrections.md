@@ -219,7 +219,9 @@ Again each verdict is that of someone who did not write the change. Three excuse
 - The page's test has 4 relays for 3: **a changed workload,** for a real loss of availability that bug 102 records. Accepted as that cost.
 - lab/load lets an unconfirmed item be `undecided` before its expiry. Slightly looser, for items that had no answer to compare. Accepted.
 - The alert on slow acknowledgements fires at 1 s, not 0.5. It follows bug 102. Accepted.
-- That reader's own tightenings were read by a third, who found the long tick's excuse unbounded with faults or at 3 s, and the lost disk's open to any other node's fault, and narrowed both. Nobody has reviewed that.
+- That reader's own tightenings were read by a third, who found the long tick's excuse unbounded with faults or at 3 s, and the lost disk's open to any other node's fault, and narrowed both.
+- A fourth read that, and all of the above again. The long tick's bound left out overloads, where those items also count towards the 90%. **Weaker; tightened.** The rest stands. The bound was widened once for slow provers, after it failed a test that had passed before it existed;
+  it is never wider than what it replaced, but explains 52% at 2 s where 18% are seen, and 93% with the published prover at 3 s. The narrower excuses for a lost disk only add failures. The checker's own forgery of a lost item now has no stalls, which changes no verdict on a run.
 
 ## Not reviewed
 

@@ -71,6 +71,45 @@ func TestARelayThatWasRemovedUnawaresAcceptsNothing(t *testing.T) {
 	knownbug.Expect(t, 38, told(t, s, 0, s.Body(1)) == "", "two peers that had not heard either gave receipts, and it acknowledged an item that it can't have included")
 }
 
+// The item is from before the removal, so its segment is good, and a keeper that had a seat would carry it.
+func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost(t *testing.T) {
+	const side, builder = 3, 7
+	s := stage.New(fixture.NewChain(builder, 1, time.Second))
+	for n := side; n <= builder; n++ {
+		s.Kill(n)
+	}
+	body := lasting(s, time.Minute)
+	confirm(t, s, 0, body)
+	r := roster.New(s.Genesis)
+	var requests []byte
+	for relay := range side {
+		requests = roster.AppendRequests(requests, s.Request(r, relay, genesis.Member{}, fixture.Key(builder)))
+	}
+	d := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
+	if err := d.Grant(r, s.ID, requests); err != nil {
+		t.Fatal(err)
+	}
+	amended := chaintest.Commits{}.Sign(&d.Block).Amend(r)
+	s.Ticks(roster.LeadTicks + 2)
+	s.Intercept = func(from int, e core.Effect) core.Effect { // the others refuse their keys
+		if dial, ok := e.(core.Dial); ok && from < side != (dial.Peer < side) {
+			s.Post(from, core.DialFailed{Peer: dial.Peer})
+			return nil
+		}
+		return e
+	}
+	for n := range s.Nodes {
+		if s.Nodes[n].Roster = amended; n < side {
+			s.Relay(n).Follower().Adopt(chain.TrustIn(amended))
+		} else {
+			s.Start(n)
+		}
+	}
+	s.Ticks(20)
+	story, _ := s.Relay(0).Story(body.ID())
+	knownbug.Expect(t, 38, !s.Covered(body) && story.State != core.StateLost, "no member has the item, and its relay says %q", story.State)
+}
+
 func TestAnItemWhoseSegmentsNameWentToATwinIsCalledLostAndTakenAgain(t *testing.T) {
 	s := newSaga(t)
 	s.Intercept = func(from int, e core.Effect) core.Effect { // nobody hears of relay 0's segments
