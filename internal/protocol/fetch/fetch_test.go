@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 	"pgregory.net/rapid"
 )
@@ -513,5 +514,24 @@ func TestNeitherEndOfABacklogWaitsForAllOfIt(t *testing.T) {
 		if place := slices.IndexFunc(w.proven, func(s *set.Segment) bool { return s.Name().Tick == end }); place > len(backlog)/4 {
 			t.Errorf("row %d of %d came after %d of %d segments", end-oldest+1, rows, place, len(backlog))
 		}
+	}
+}
+
+func TestAnAnswerThatIsFullDoesNotLeaveOutTheOldestRow(t *testing.T) {
+	const rows = 60
+	w := newWorld()
+	p := w.link(0)
+	oldest := w.row() - 20 - rows
+	items := 2 * wire.AnswerBytes(network.Genesis) / wire.AnswerCells(network.Genesis) / item.TypicalSize // half of a pull fills its answer
+	var backlog []*set.Segment
+	for tick := oldest; tick < oldest+rows; tick++ {
+		backlog = append(backlog, fixture.Must(set.NewSegment(set.Name{Tick: tick}, 0, slices.Repeat(network.Body(0), items))))
+	}
+	p.offer(backlog, true)
+	if w.run(40 * set.DefaultTick); len(w.proven) != rows {
+		t.Fatalf("%d of %d segments are live", len(w.proven), rows)
+	}
+	if place := slices.IndexFunc(w.proven, func(s *set.Segment) bool { return s.Name().Tick == oldest }); place > rows/4 {
+		t.Errorf("the oldest row came after %d of %d", place, rows)
 	}
 }
