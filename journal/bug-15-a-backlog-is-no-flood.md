@@ -43,9 +43,16 @@ Shorter block intervals than the target's give them more turns.
 - **Fetching from both ends** (`TestNeitherEndOfABacklogWaitsForAllOfIt`) began at rows that squatters had filled, so the oldest honest rows were in the middle, and came last. Now such a pull begins at the oldest row of an origin drawn by lot (`TestHostileOldRowsDoNotPutOffTheOldestOfABacklog`).
   That replaces the pull from the oldest end. With it the second proposer lacked none of the oldest rows' segments, for 350, but the first lacked 4,457, for 2,727 (in that run relays and builders also folded old rows oldest first).
 
-**Still open.** Accepted items still expire in that run. **The code as it now is, with the lot and without the added inputs, has not been run at full size;** nor has it with every pull beginning at the youngest, which had the fewest expiries.
-The oldest row reaches its own builder a second after the heal, and the median builder only after eight, with the lot as without it. So the order of pulls is not what holds it up.
-We suspect the order of offers: a feed describes its set youngest first, and for 10 s a fifth to a half of a builder's feeds were on new links, still describing. Relays also fold old rows, and builders ask each other for them, youngest first.
+**Why neither helped** was found by someone who did not write them. The oldest row reached the median builder 8 s after the heal, and the row three ticks younger after 4.5.
+A pull that began at the oldest row was sorted youngest first before it was sent. It asks for as many segments as usually fill an answer, and an answer that is full leaves out the last rows.
+So the oldest rows were asked for again and again, and left out of each answer until all the rest had come. The tests had missed it, since their pulls were of less than a row. Now a pull's rows stay in their order.
+In `TestAnAnswerThatIsFullDoesNotLeaveOutTheOldestRow` the oldest of 60 came last before. In `scenarios/open/the-oldest-of-a-late-backlog.toml` 2,030 items expired, and now none does; in two variants it was 207 and 3,664, and none.
+
+**Still open. That fix has not been run at full size,** and by arithmetic a few items may still expire there. The oldest expire from 14.5 s after the heal, and the second block is dated 15 s after it, so some have only the first.
+The promise of two blocks does not owe those, but the scenario wants none to expire. About 3% of the oldest row's 5,000 items are such, which is the size of the earlier counts. Two things can still keep them out of that block:
+
+- Its fold did not reach 7% of the old segments that the proposer held. Those that come early have longer to be folded, so this may be less now.
+- A full block gives the busiest origin two or three segments, and its fresh ones that came before its backlog go first.
 
 The backlog is late, and at full size new items are late beside it: builders that are short of time stop exporting, their relays miss their vouchers, and [leave them](bug-95-a-storm-of-dials.md).
 Not all lateness can be cured: what a network accepts in a minute at its rating is 400 MB, which a line of 1 Gbit/s does not carry in six ticks. `scenarios/open/a-backlog-on-few-long-links.toml` shows it far below that.
@@ -56,4 +63,4 @@ Relays defer as before, since they have no memory to spare.
 
 **Attacked.** Arrears can also fill every block with copies, and a busy honest relay's items then expired. That is mended: see [bug 28](bug-28-a-backlog-after-a-halt.md).
 
-**Left to try.** Those two runs; inputs for what is about to expire in place of others, and not beside them; offers, relays' folds and builders' Wants that take each origin's oldest row early, as pulls now do; a block sooner than the interval when a backlog comes; and, for memory, a census that shares the ledger's, or a bound on what a voter fetches on proposers' word.
+**Left to try.** `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. If items still expire: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes. For memory, a census that shares the ledger's, or a bound on what a voter fetches on proposers' word.
