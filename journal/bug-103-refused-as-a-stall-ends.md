@@ -1,12 +1,22 @@
-# Bug 103: an item that came as a stall ended was refused, unless it said when it was sent
+# Bug 103: an item that comes as a stall ends is refused, unless it says when it was sent (open)
 
-**How it showed.** A relay was paused for 2.5 s, which cost it no link. A client that didn't give `sent=` submitted just as it ran again, and was told `not_ready`. No concession excuses that.
-No check saw it, since all our clients give `sent=`.
+**How it shows.** A relay is paused for 2.5 s, which costs it no link. A client that doesn't give `sent=` submits just as it runs again, and is told `not_ready`. No concession excuses that.
+No check saw it, since all our clients give `sent=`. `TestAResumedRelayTakesANewItemThatDoesNotSayWhenItWasSent` shows it.
 
-**Cause.** The relay refused what had sat through the stall, and without the client's word it guessed: whatever came in a bunch was old.
+**Cause.** The relay refuses what has sat through the stall, and without the client's word it guesses: whatever comes in a bunch is old.
 
-**Fix.** It no longer guesses. Only a submission that says that it is old is refused. Any other goes through the gate like a new one, so the rating holds.
+**Tried, and undone.** We took every submission without `sent=` for new. That test then passed.
 
-**Test.** `TestAResumedRelayTakesANewItemThatDoesNotSayWhenItWasSent`, which failed before.
+**Attacked.** Someone who did not write that had the simulator's clients leave out `sent=`, and paused the busiest of 8 relays at 90% of the rating.
+The relay took the abandoned submissions in one burst, and the network took that for an overload. So clients that were still there were refused, some as `over_rating`.
 
-**Cost.** A resumed relay may check, accept and carry an item whose client has given up, and a new one may wait behind those. A client that got no answer always had to allow for that.
+| refused within the rating, where 0.1% may be | as it is | with that fix |
+| --- | --- | --- |
+| 100 items/s, paused for 2.5 s | 0 | 0 |
+| 100 items/s, 10 s | 0 | 0.19% |
+| 400 items/s, 2.5 s | 0.11% | 0.37% |
+| 400 items/s, 10 s | 0 | 0.41% |
+
+With `sent=` nothing was refused. The fix refused more than the bug, so it was undone.
+
+**Left to try.** The API could drop a submission whose client has closed its connection, and the relay could pace the rest of a bunch at its usual rate, the last to come first.

@@ -107,7 +107,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [100](bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open, in whole or part |
 | [101](bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refuse items while hostile ones flood | closed |
 | [102](bug-102-acknowledgements-take-over-a-tick.md) | acknowledgements take over a tick | open, in whole or part |
-| [103](bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | closed |
+| [103](bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | open, in whole or part |
 | [104](bug-104-a-sync-after-a-failed-one.md) | a restart trusted a sync that came after a failed one | closed |
 | [105](bug-105-forgotten-with-no-damage.md) | a full disk made a relay forget items, with no report of damage | closed |
 | [106](bug-106-embedded-nodes-could-not-join.md) | an embedded node could not join, or start once genesis was old | closed |

@@ -13,6 +13,8 @@ import (
 const (
 	// clientPatience is promise 5's.
 	clientPatience = 2 * time.Second
+	// bunchGap is ten times what it takes to read a submission that is waiting at the socket.
+	bunchGap = 5 * time.Millisecond
 	// clientClockError is what a clock that is set over the internet may be behind.
 	clientClockError = 100 * time.Millisecond
 	// AnswerWithin leaves time for the upload and the reply inside the client's patience.
@@ -36,7 +38,7 @@ type intake struct {
 	nextSeq   uint64
 	unfolded  map[uint64]struct{} // the Seq of every item that is in the log, or on its way, and in no aggregate
 
-	resumedAt time.Duration // from the last stall that outlasted its clients' patience
+	resumedAt, staleUntil time.Duration
 }
 
 type request struct {
@@ -127,15 +129,20 @@ func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.B
 // advance notes a stall so long that the clients who waited through it have given up.
 func (r *Relay) advance(now core.Now) {
 	if r.started && now.Steady-r.mesh.Steady() > clientPatience {
-		r.resumedAt = now.Steady
+		r.resumedAt, r.staleUntil = now.Steady, now.Steady+bunchGap
 	}
 	r.mesh.Advance(now)
 }
 
-// stale reports whether a submission says that it is one of theirs. A lie harms nobody else.
-// One that doesn't say is taken for new: a client that got no answer must allow for that anyway.
+// stale reports whether a submission is one of theirs. A client may say when it sent one, and a lie harms nobody else.
+// The others' are known by coming in a bunch, which is read within a tick unless the relay is short of CPU.
 func (r *Relay) stale(sent item.Time) bool {
-	reading := sent != 0 && r.resumedAt != 0 && r.mesh.Steady() < r.resumedAt+clientPatience
+	now := r.mesh.Steady()
+	bunched := now < r.staleUntil
+	if bunched {
+		r.staleUntil = min(now+bunchGap, r.resumedAt+r.cfg.Genesis.Tick().Length())
+	}
+	reading := bunched || sent != 0 && r.resumedAt != 0 && now < r.resumedAt+clientPatience
 	return reading && sent < r.mesh.Clock().At(r.resumedAt).Add(-clientClockError)
 }
 
