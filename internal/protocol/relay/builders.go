@@ -45,10 +45,10 @@ type delivery struct {
 type sent struct {
 	name     set.Name
 	at       time.Duration
-	vouchers set.Bitmap // by builder
-	prompt   bool       // its fold ended within its tick
-	expected bool       // its vouchers have been
-	doubted  bool       // and its builder, for want of them
+	vouchers set.Bitmap  // by builder
+	prompt   bool        // its fold ended within its tick
+	expected bool        // its vouchers have been
+	doubted  *peers.Peer // its builder, for want of them
 	judged   bool
 }
 
@@ -127,7 +127,7 @@ func (r *Relay) expectVouchers() {
 		}
 		s.expected = true
 		if suspects := r.suspects(s); len(suspects) == 1 && suspects[0].RoundTrip < tick && r.builderLinks() == 1 {
-			s.doubted = true
+			s.doubted = suspects[0]
 			suspects[0].Doubt()
 			r.mesh.Peers().Plan()
 		}
@@ -148,6 +148,9 @@ func (r *Relay) builderLinks() (n int) {
 func (r *Relay) suspects(s *sent) (builders []*peers.Peer) {
 	if !s.prompt || r.undelivered || r.vouchedFor(s) {
 		return nil
+	}
+	if s.doubted != nil && s.doubted.Link == nil { // it has lost its place to those that were dialled beside it
+		builders = append(builders, s.doubted)
 	}
 	for _, p := range r.mesh.Peers().Linked() {
 		if !p.IsRelay() && p.Live() && p.Beat.Subscribed && p.Met <= s.at-r.cfg.Genesis.Tick().Length() {
@@ -181,7 +184,7 @@ func (r *Relay) judge(s *sent) {
 		return
 	}
 	for _, p := range r.suspects(s) {
-		if s.doubted || !p.Doubted() {
+		if s.doubted != nil || !p.Doubted() {
 			r.mesh.Peers().Leave(p.Node)
 		}
 	}
