@@ -79,7 +79,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [72](bug-72-too-many-rows.md) | an honest Have could have too many rows | closed |
 | [73](bug-73-builders-behind-under-attack.md) | at full size, builders fall behind under attack | open, in whole or part |
 | [74](bug-74-relays-start-at-once.md) | items are late when a third of the relays start at once | open, in whole or part |
-| [75](bug-75-late-on-their-own-side.md) | items were late on their own side of a partition | open, in whole or part |
+| [75](bug-75-late-on-their-own-side.md) | items were late on their own side of a partition | closed |
 | [76](bug-76-late-as-a-cut-heals.md) | items are late as a cut heals under a delay | open, in whole or part |
 | [77](bug-77-late-after-a-long-cut.md) | a long cut's backlog, and a long tick's return, are late | closed |
 | [78](bug-78-replayed-rows.md) | replayed included segments made items late at a restarted builder | closed |

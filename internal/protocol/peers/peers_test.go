@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
@@ -227,7 +226,7 @@ func TestAStandbyIsTakenAsAnInputWhileItIsStranded(t *testing.T) {
 			n.beat(p, &wire.Beat{Wanted: true, Stranded: stranded})
 		}
 		n.pass(set.DefaultTick)
-		if more := len(n.inputs()) - len(usual); stranded && more != 2 || !stranded && more != 0 {
+		if more := len(n.inputs()) - len(usual); stranded && more != genesis.Rings || !stranded && more != 0 {
 			t.Errorf("with all stranded (%v), the inputs are %v, and not %v", stranded, n.inputs(), usual)
 		}
 	}
@@ -243,7 +242,9 @@ func TestPeersThatAlwaysSayTheyAreStrandedLeaveRoomForOneThatIs(t *testing.T) {
 			n.pass(set.DefaultTick)
 		}
 	}
-	knownbug.Expect(t, 75, !standbys[2].Subscribed, "the inputs are %v, and relay %d is stranded", n.inputs(), standbys[2].Node)
+	if !standbys[2].Subscribed {
+		t.Errorf("the inputs are %v, and relay %d is stranded", n.inputs(), standbys[2].Node)
+	}
 }
 
 func TestARelayIsStrandedWhenThoseThatTookItsProofsAreQuiet(t *testing.T) {

@@ -23,7 +23,7 @@ import (
 
 const (
 	// A node takes proofs from up to spareInputs ailing peers beyond its fan-in, so that it sees them recover.
-	// Those places go first to stranded peers.
+	// A stranded peer is taken whatever the others say, since some of them may be lying.
 	spareInputs = 2
 	// leastTakers of a relay's proofs leave it one, if the other is lost.
 	leastTakers = 2
@@ -257,7 +257,7 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 		}
 		taken := 0
 		for _, p := range order {
-			take := taken < inputs || taken < inputs+spareInputs && (ailing(p) && p.Subscribed || !ailing(p) && stranded(p))
+			take := taken < inputs || !ailing(p) && stranded(p) || taken < inputs+spareInputs && ailing(p) && p.Subscribed
 			if take {
 				taken++
 			}
