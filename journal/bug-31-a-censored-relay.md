@@ -6,7 +6,7 @@
 
 **Fix.** `relay/pursue.go`. A relay remembers its live segments that too few have vouched for. Once a block has passed one over, it shows its column to one builder after another, until a third have had it.
 
-**Tests.** `a-censored-relay-restarts` and `a-censored-relay-stalls`, in which nothing may expire. The first is in `scenarios/open`, since its items are still 6 ticks late, as in bug 81.
+**Tests.** `a-censored-relay-restarts` and `a-censored-relay-stalls`, in which nothing may expire. Their items were still late at first, which is bug 81.
 
 **Cost.** A round of links for each relay whose unvouched segment a block leaves out. With no chain, for each relay that restarts with items pending.
 

@@ -15,15 +15,25 @@
 | `scenarios/slow/a-longer-lane-of-censors.toml` | 11.9 | 9.8 |
 | `a-censored-relay-stalls` | 4.9 past its deadline | in time |
 
-**Tests.** `a-censored-relay-stalls` and `seed-9022076-vouchers-wait-for-two-ticks`, in `scenarios/regressions`.
+Two more cases were mended later.
 
-**Cost.** Up to one more Beat a tick from a builder to each feed. A wrong doubt is one more link for 8 s.
+- A doubted builder could lose its link to those that were dialled beside it. The verdict looked only at linked builders, so the relay went back to its censor after 8 s. `3-every-link-censors` took 6.5 ticks when other changes brought that about, and takes 3.6.
+- A relay that restarts gets no vouchers for its old segments, and waited for a block to pass them over. Now it links to two builders at once. `a-censored-relay-restarts` missed its two blocks, and takes 3.6 ticks.
+
+**Tests.** Those two, `a-censored-relay-stalls` and `seed-9022076-vouchers-wait-for-two-ticks`, in `scenarios/regressions`.
+`an-idle-relay-learns-too-late` is there too: it came to take 5.7 ticks through changes that were not meant for it.
+
+**Cost.** Up to one more Beat a tick from a builder to each feed. A wrong doubt is one more link for 8 s, and so is a restart with items pending. Those links take only places that are going spare, but cost handshakes when many relays start at once. That has not been run at full size.
 
 **Tried: a third of the builders at once,** for a relay that has left one. With an earlier form of the fix, `a-lane-of-censors` then has no late pair, and three relays have too many links. It does nothing where a third is two builders, as for the idle relay.
 We did not keep it. Relays also leave honest builders, in every long cut or halt, and 4,000 of them would then want 56,000 of the builders' 5,120 places.
 
 **What is left.** An item may wait a tick for its segment, the verdict takes 3.7, and a link and an export up to 2.5. So even one censor can cost over 7 ticks, however many builders are dialled then. One that makes its round trip look longer than a tick puts the verdict off to 4.4.
-A relay with two hostile builders gains nothing, and one that restarts gets no vouchers for its old segments, and waits for a block to pass them over. `a-lane-of-censors`, `an-idle-relay-learns-too-late`, `seed-3000350-idle-and-surrounded` and `a-censored-relay-restarts` are in `scenarios/open`.
-**Left to try:** vouch for a segment as it comes, and not when its row is due; show the column to a third of the builders two at a time, as soon as a second one is left.
+A relay with two hostile builders gains nothing, restarted or not. `a-lane-of-censors` and `seed-3000350-idle-and-surrounded` are in `scenarios/open`.
+
+**Two links at a time can't be enough** with 40 builders. Any 13 may censor, so the relay may have to reach 14, which is seven pairs in a row. A handshake takes three round trips, 600 ms on the longest rated ones.
+That is 4.2 s of the 3, even if it knew at once. A secret order makes that unlikely, and not impossible. Only the trial above, with its too many links, escapes this.
 
 **Attacked** by someone who did not write it, with pauses of all 64 relays and 7 builders for 3 s, and of the builders for 1.3 s, on two seeds each. No item was late, and the busiest builder had at most one feed more than before the fix. A builder that lies about its round trip was not run.
+
+**Left to try.** Vouch for a segment as it comes, and not when its row is due, which could mend the case of one censor.
