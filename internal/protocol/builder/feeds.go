@@ -145,10 +145,12 @@ func (b *Builder) firstHand(name set.Name, from genesis.Node) bool {
 }
 
 // standsIn reports whether a segment is a stray's, and has made just one hop. The few builders that get it so soon stand in for the stray's own.
-// That is two links, and when all are slow it matters most: to hear of the segment and ask for it would take two more.
+// When all links are slow, so does any that gets it while it is fresh: to hear of the segment and ask for it would take two more crossings.
 func (b *Builder) standsIn(name set.Name) bool {
 	tick := b.cfg.Genesis.Tick()
-	return b.shards[name.Shard].strays.Has(name.Origin) && b.mesh.Time().Sub(tick.Start(name.Tick)) < b.mesh.Phase(b.relayAt(name))+tick.Of(oneHop)+2*b.slowdown
+	soon := b.mesh.Time().Sub(tick.Start(name.Tick)) < b.mesh.Phase(b.relayAt(name))+tick.Of(oneHop)+2*b.slowdown
+	delayed := b.slowdown > tick.Of(longestWait) && b.mesh.Pool().Fresh(name.Row())
+	return b.shards[name.Shard].strays.Has(name.Origin) && (soon || delayed)
 }
 
 // lacks reports whether the builder is overdue for any segment of a relay's column.
