@@ -25,4 +25,4 @@ That costs a long tick some patience. A node may be ready before a large set has
 With seeds 4 and 5, `a-long-backlog-is-late` was late too. A backlog that is larger, or on fewer links, is still late: that is [bug 15](bug-15-a-backlog-is-no-flood.md).
 
 **Attacked.** Someone who did not write it added a cut of 16 s to `builders-on-thin-lines`. After the heal 132 of 84,602 pairs were late and 23 never covered, the worst at 7.95 ticks; at 24b9e9e it was 37, 24 and 7.33.
-Nothing expired. Other changes lie between the two, so the extra pulls may not be the cause.
+Nothing expired. The extra pulls are not the cause: see [bug 82](bug-82-shortages.md), where it is open.

@@ -21,6 +21,8 @@ const (
 	shortTicks, calmTicks = 2, 8
 	// A full uplink shows only after a round trip through its queue, so each try costs some ticks of delay. It stays muted for a shortage's 20, twice over.
 	mutedTicks = 40
+	// Builders that were muted together try again in so many turns. Or each one's queue would hold up the news of the others' too.
+	returnTurns = 4
 	// leastFeeds in each shard are kept whatever happens: one may be dead.
 	leastFeeds = 2
 )
@@ -45,7 +47,7 @@ type probed struct{}
 // relieve is for each tick. The prover may have shown a shortage already.
 func (b *Builder) relieve(overran bool) {
 	if b.muted = max(0, b.muted-1); b.uplinkFull() {
-		b.muted = mutedTicks
+		b.muted = mutedTicks + b.cfg.Self%returnTurns*calmTicks
 	}
 	b.slowdown = b.medianWait()
 	backlogged := b.backlogged()
@@ -104,10 +106,13 @@ func (b *Builder) backlogged() bool {
 
 // uplinkFull reports whether this builder's own beats are waiting on their way to most of the others. Exports are nearly
 // all that it sends, so to stop them is the only step that helps. A longer route, or a cut, adds to the wait only once.
+// But beats leave a long queue in bunches, and their waits go up and down, so one that stays over a tick counts too.
 func (b *Builder) uplinkFull() bool {
 	tick, lead := b.cfg.Genesis.Tick(), 0
 	for _, p := range b.builders((*peers.Peer).Heard) {
-		if q := p.Out; q.Wait > tick.Of(longestWait) && min(q.Growth, q.Grew) > tick.Of(leastGrowth) {
+		q := p.Out
+		standing := min(q.Wait, q.Wait-q.Growth) >= tick.Length()
+		if standing || q.Wait > tick.Of(longestWait) && min(q.Growth, q.Grew) > tick.Of(leastGrowth) {
 			lead++
 		} else {
 			lead--

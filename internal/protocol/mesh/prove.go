@@ -14,8 +14,11 @@ func (m *Mesh) FoldTime(inputs int) time.Duration { return m.folder.Time(inputs)
 // InputBudget is how many inputs one tick's fold may have.
 func (m *Mesh) InputBudget() int { return m.folder.Budget() }
 
-// ShortOfCPU reports, at a tick, whether the last fold missed its turn for want of a core.
+// ShortOfCPU reports whether the last fold has missed its turn for want of a core.
 func (m *Mesh) ShortOfCPU() bool { return m.folder.Overran(m.now.Steady) }
+
+// FoldOverdue reports whether that fold is still running, so that nobody can tell when the next will be done.
+func (m *Mesh) FoldOverdue() bool { return m.folder.Folding() && m.ShortOfCPU() }
 
 // Aggregate is the node's own latest. Its proof is nil before the first fold.
 func (m *Mesh) Aggregate() proof.Aggregate { return m.folder.Aggregate() }

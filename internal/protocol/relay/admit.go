@@ -36,7 +36,7 @@ func (r *Relay) obstacle(from fair.Source) core.Code {
 		return core.CodeNotReady
 	case r.mesh.Pending() >= g.ShardPoolLimit() && r.ownItems+len(r.unfolded) >= int(r.gate.Part()*float64(g.PoolLimit())):
 		return core.CodePoolFull // a relay keeps as much of the pool as it has of the rating, whoever has filled the rest
-	case !r.proverHasRoom(from):
+	case !r.proverHasRoom(from) || r.mesh.FoldOverdue():
 		return core.CodeProverBusy
 	case r.window.cause != "" && !r.hasRoom(from, r.window.taken, int(r.window.limit)):
 		return r.window.cause
