@@ -1,11 +1,13 @@
 # Bug 76: items are late as a cut heals under a delay (open)
 
-**How it shows.** When a cut heals while every message takes 400 ms, items take up to 9 ticks, and short-lived ones can expire before they are covered. `scenarios/open/seed-5300571-late-after-a-cut.toml` shows it.
+**How it shows.** When a cut heals while every message takes 400 ms, items take up to 11 ticks, and short-lived ones can expire before they are covered. `scenarios/open/seed-5300571-late-after-a-cut.toml` shows it.
 
-Pauses and restarts under that delay do the same: `seed-3000803-paused-relay-leaves` passes with its own seed, and is late with seven of the seeds 1 to 8.
+A pause that outlasts its links does the same: `late-after-a-pause-under-a-delay`, which is `seed-3000803-paused-relay-leaves` with another seed.
 
-There a builder that lacks a feed's segments asks for one at each tick, and each want waits for its link's next proof. So a shared patch now brings the next segment of each origin too, if it has room and its builder is not short of time or uplink
-(`TestASharedPatchBringsTheSegmentThatWouldBeWantedNext`), which may be sent in vain. With receipts that seed went from 6.20 ticks to 5.70. Of the other eight, three gained about half a tick and one lost as much, and all eight are now late: the slack is still too small.
+**Mended: items that needed no new link.** In that scenario a builder that has no link to a relay gets its segments by a Have, a Want and a patch, which take 1.4 s under the delay.
+
+- Each want waited for its link's next proof. So a shared patch brings the next segment of each origin too, if it has room and its builder is not short of time or uplink. It may be sent in vain. `TestASharedPatchBringsTheSegmentThatWouldBeWantedNext` shows it.
+- The Have waited until its row was 1.25 ticks old, to save bitmaps. With one shard it no longer does, which costs about one more bitmap in each. `TestWithOneShardARowIsAnnouncedAsSoonAsItIsClosed` shows it. RESULT
 
 **Cause.** The cut outlasts the links. A new one and its first bodies take ten crossings: six for TCP, TLS and the hellos, and then a Beat, a Have, a Want and an Export. Dials that cross can add two more.
 
@@ -16,7 +18,7 @@ Even if the dialler's hello carried every body, the five would leave under half 
 We did not keep it. The simulator delivers what a cut has held up at the moment of the heal, and TCP does so at its next retransmission, which has by then backed off by about as long as the cut.
 Newer kernels can cap that at 1 s, which is still more than the 0.18 s to spare. So the test would pass and the network would not, and an ordinary heal would be slower than it is with a new dial.
 
-**Left to try.** A transport whose sessions outlive a cut and that retransmits every tick. Or, for a gain short of the promise: keep a silent link with its backoff capped, dial beside it, and take whichever answers first.
-That needs a dial that can be called off, and nothing but Beats on a silent link, or the messages held up would empty the peer's buckets. The simulator should then model the backoff.
-
 **Attacked** by someone who did not write it, by reading. The argument had counted six crossings for a hello that takes five, and is corrected above. It rules out this transport, and not every fix.
+
+**Left to try.** For cuts, a transport whose sessions outlive one, and that retransmits every tick. For pauses, let the kernel end a link (`TCP_USER_TIMEOUT`) in place of the count of Beats: a paused process's kernel still acknowledges, so nothing backs off.
+The lab's cuts would first have to look different from pauses, and the simulator to model the backoff.

@@ -32,7 +32,7 @@ func (b *Backfill) Tick(builders []*peers.Peer) {
 			continue
 		}
 		news := r.Live.Minus(b.announced[r.ID])
-		if news == nil || !b.Older(r.ID, announceAge) {
+		if news == nil || !b.Older(r.ID, b.announcesAt()) {
 			continue
 		}
 		after := b.bytes + wire.RowBytes(news)
@@ -53,6 +53,15 @@ func (b *Backfill) Tick(builders []*peers.Peer) {
 	for _, peer := range b.sure(builders) {
 		b.announce(peer)
 	}
+}
+
+// announcesAt is the age from which a row is announced. One shard has room for more bitmaps, and no exports: a builder
+// that the mesh has passed by needs a Have, a Want and a patch, and on slow links has no time to spare.
+func (b *Backfill) announcesAt() set.Ticks {
+	if b.g.ShardCount() == 1 {
+		return 0
+	}
+	return announceAge
 }
 
 // prune forgets what a builder has announced that is no longer news. Asking does that too, but one that lags is never asked.

@@ -428,3 +428,14 @@ func TestALateRowIsAnnouncedThoughEveryTickHasTheFreshRowsOfManyShards(t *testin
 		t.Error("no other builder hears of it")
 	}
 }
+
+func TestWithOneShardARowIsAnnouncedAsSoonAsItIsClosed(t *testing.T) {
+	b, s := newBuilder(0), network.Segment(fixture.Tick, 1, 0)
+	b.link(1)
+	for b.prove(s); b.now < set.DefaultTick; {
+		b.wake()
+	}
+	if sent := take[*wire.Have](b); len(sent) != 1 || len(sent[0].Message.(*wire.Have).Rows) != 1 {
+		t.Error("the first tick after the row was closed did not announce it")
+	}
+}
