@@ -18,10 +18,9 @@
 Two more cases were mended later.
 
 - A doubted builder could lose its link to those that were dialled beside it. The verdict looked only at linked builders, so the relay went back to its censor after 8 s. `3-every-link-censors` took 6.5 ticks when other changes brought that about, and takes 3.6.
-- A relay that restarts gets no vouchers for its old segments, and waited for a block to pass them over. Now it links to two builders at once. `a-censored-relay-restarts` missed its two blocks, and takes 3.6 ticks.
+- A relay that restarts gets no vouchers for its old segments, and waited for a block to pass them over. Now it links to two builders at once. `a-censored-relay-restarts` missed its two blocks, and is now in time.
 
-**Tests.** Those two, `a-censored-relay-stalls` and `seed-9022076-vouchers-wait-for-two-ticks`, in `scenarios/regressions`.
-`an-idle-relay-learns-too-late` is there too: it came to take 5.7 ticks through changes that were not meant for it.
+**Tests.** Those two, `a-censored-relay-stalls` and `seed-9022076-vouchers-wait-for-two-ticks`, in `scenarios/regressions`. `3-every-link-censors` meets the first case only while relays start with a second link, as they did for some commits by mistake.
 
 **Cost.** Up to one more Beat a tick from a builder to each feed. A wrong doubt is one more link for 8 s, and so is a restart with items pending. Those links take only places that are going spare, but cost handshakes when many relays start at once. That has not been run at full size.
 
@@ -29,7 +28,7 @@ Two more cases were mended later.
 We did not keep it. Relays also leave honest builders, in every long cut or halt, and 4,000 of them would then want 56,000 of the builders' 5,120 places.
 
 **What is left.** An item may wait a tick for its segment, the verdict takes 3.7, and a link and an export up to 2.5. So even one censor can cost over 7 ticks, however many builders are dialled then. One that makes its round trip look longer than a tick puts the verdict off to 4.4.
-A relay with two hostile builders gains nothing, restarted or not. `a-lane-of-censors` and `seed-3000350-idle-and-surrounded` are in `scenarios/open`.
+A relay with two hostile builders gains nothing, restarted or not. `a-lane-of-censors`, `an-idle-relay-learns-too-late` and `seed-3000350-idle-and-surrounded` are in `scenarios/open`.
 
 **Two links at a time can't be enough** with 40 builders. Any 13 may censor, so the relay may have to reach 14, which is seven pairs in a row. A handshake takes three round trips, 600 ms on the longest rated ones.
 That is 4.2 s of the 3, even if it knew at once. A secret order makes that unlikely, and not impossible. Only the trial above, with its too many links, escapes this.

@@ -77,7 +77,9 @@ func (r *Relay) recovered(e recovered) {
 			r.enqueue(logged)
 		}
 	}
-	r.backlog = len(r.waiting) > 0
+	if r.backlog = len(r.waiting) > 0; r.backlog || r.ownItems > 0 {
+		r.mesh.Peers().WantPair() // no vouchers will say in time whether a new link's builder censors these
+	}
 	r.bundle()
 }
 

@@ -238,7 +238,6 @@ func (r role) Proven(_ fold.Claim, segments []*set.Segment) {
 			if s.Name() != r.closedName && s.Term() == r.cfg.Term { // or else the seat's last holder accepted it
 				r.returned(s)
 				r.noteUnvouched(s.Name())
-				r.mesh.Peers().WantPair() // no vouchers will come to say whether its one builder censors it
 			}
 		}
 	}
