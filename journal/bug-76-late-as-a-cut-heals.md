@@ -7,7 +7,7 @@ A pause that outlasts its links does the same: `late-after-a-pause-under-a-delay
 **Mended: items that needed no new link.** In that scenario a builder that has no link to a relay gets its segments by a Have, a Want and a patch, which take 1.4 s under the delay.
 
 - Each want waited for its link's next proof. So a shared patch brings the next segment of each origin too, if it has room and its builder is not short of time or uplink. It may be sent in vain. `TestASharedPatchBringsTheSegmentThatWouldBeWantedNext` shows it.
-- The Have waited until its row was 1.25 ticks old, to save bitmaps. With one shard it no longer does, which costs about one more bitmap in each. `TestWithOneShardARowIsAnnouncedAsSoonAsItIsClosed` shows it. RESULT
+- The Have waited until its row was 1.25 ticks old, to save bitmaps. With one shard it no longer does, which costs about one more bitmap in each. `TestWithOneShardARowIsAnnouncedAsSoonAsItIsClosed` shows it. Of the seeds 1 to 8, seven were late before that, and five are.
 
 **Cause.** The cut outlasts the links. A new one and its first bodies take ten crossings: six for TCP, TLS and the hellos, and then a Beat, a Have, a Want and an Export. Dials that cross can add two more.
 

@@ -6,7 +6,7 @@
 Several seeds that were put down to this bug are [bug 81](bug-81-censored-all-round.md).
 
 **Fix.** The age grows with the delay that the median builder's Beats show. On six seeds of that scenario, late pairs fell from 1,800 to 552. The worst did not improve: 7.7 to 9.0 ticks before, and 7.7 to 10.2 after.
-Later, under a delay of over 0.3 tick, any builder that gets a stray's fresh segment came to export it. Late pairs on those seeds fell from 576 to 135, and two seeds have none.
+Later, under a delay of over 0.3 tick, any builder that gets a stray's fresh segment came to export it. Late pairs on those seeds fell from 540 to 117, and one seed has none.
 
 **Test.** `scenarios/regressions/no-stand-in-under-a-delay.toml`, whose worst pair went from 8.6 ticks to 3.7. Of seven layouts of it, one passed before, and four do.
 
@@ -18,7 +18,7 @@ Later, under a delay of over 0.3 tick, any builder that gets a stray's fresh seg
 - Leaving no builder under a delay, when vouchers are always overdue: 1,008 late pairs on the six seeds.
 - Doubting both of a relay's builders early, as bug 81 now does for an only one: 20 late pairs on the first seed, and not 127. But it hangs up on honest builders, and made `a-delay-teaches-a-wrong-time` and `seed-3000803-paused-relay-leaves` late.
 
-**What is left.** The worst pairs of the first seed are of items that were accepted in the second before the delay, and take 7 ticks. In one such that we traced, the builder needed a Have, a Want and an Export of half a second each.
+**What is left.** The first seed's worst pair takes 6.5 ticks. In a pair that we traced earlier, the delay began while the segment was on its way, and the builder then needed a Have, a Want and an Export of half a second each.
 
 **Attacked** by someone who did not write it, who ran the six seeds on the code before and after, and got the same figures. Every seed has under half as many late pairs. The worst pair is later on four seeds, by 0.1 to 1.6 ticks, and none is uncovered. The fix stays.
 

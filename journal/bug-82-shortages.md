@@ -1,14 +1,13 @@
 # Bug 82: in a shortage, items are late and answers take over 2 s (open in part)
 
-Five causes are mended. Each has a scenario in `scenarios/regressions`.
+Four causes are mended. Each has a scenario in `scenarios/regressions`.
 
 | scenario | cause | fix | before and after |
 | --- | --- | --- | --- |
 | `builders-on-thin-lines` | The first step of shedding does nothing for a line that is full inwards, and the next waited two ticks more. | While Beats queue, each tick is a step. | 2 seeds of 6 failed; none |
 | `builders-short-upwards` | Only what came in was watched. | A builder times its own Beats by their echoes. If their wait has grown twice in a row on the way to most builders, it exports nothing for 40 ticks. | 6 seeds of 12 failed; none |
 | `seed-3046646-starved-relays-answer-late` | A starved relay read a submission 1.7 s after it was sent, and then let it wait 1.25 s for room. | That wait counts from when the client says that it sent the item. | 122 late answers; none |
-| `seed-3045076-starved-relays-are-late` | The window takes three ticks to shut, and a relay went on accepting while one fold took 1.8 s. | Items wait unaccepted while a running fold is overdue for want of CPU. | 486 late pairs of 1,034; under 1%, on 7 seeds of 8 |
-| `builders-short-upwards-for-longer` | Beats leave a long queue in bunches, so its growth seldom showed on most links at once, and it stood for 6 s. And all builders tried exports again together. | A wait that stays over a tick counts too, and builders return in four turns. | 6 late pairs; none, on 6 seeds of 8 |
+| `seed-3045076-starved-relays-are-late` | The window takes three ticks to shut, and a relay went on accepting while one fold took 1.8 s. | Items wait unaccepted while a running fold is overdue for want of CPU. | 8 seeds of 8 failed; one |
 
 **Cost.** A fold that takes over 0.8 tick and twice its price holds up new items until it ends. A builder may go 32 s without exports after its line has cleared, while the mesh carries its feeds' items. A client whose clock is 0.1 to 2.1 s behind waits less for room, or not at all. One that doesn't say when it sent an item gains nothing.
 
@@ -24,8 +23,9 @@ Muting for 8 ticks only: each return to exports fills the line again, and shows 
 - `a-heal-fills-thin-lines`: a heal brings a thin builder up to 19 feeds where it had 8, and it sheds them too late. **This has got worse.** Six seeds have 609 late or uncovered pairs at 24b9e9e, and 1,673 at ff4df61; all six fail on both.
   On the two seeds that we bisected, the step is 060d9ef, since which [relays try other builders](bug-99-pledges-held-back.md) while nothing is witnessed. In the trace the builder has half as many feeds again before the heal.
   Neither the larger pulls of bug 77 nor the shedding above is the cause. That fix stays, since it mends a worse bug.
-- `builders-return-to-a-short-uplink`: a try of exports still builds a queue of about a second before it shows.
-- `starved-relays-are-a-little-late`: 20 pairs of 988 are late.
+- `builders-short-upwards-for-longer`: each try of exports builds a queue before it shows. Beats leave a long queue in bunches, so its growth seldom showed on most links at once, and one stood for 6 s.
+  Now a wait that stays over a tick counts too, and builders return in four turns. On 14 seeds, late or uncovered pairs fell from 189 to 63. Five seeds still fail, where six did.
+- `starved-relays-are-a-little-late`: 18 pairs of 992 are late, and 1% may be. It is the one seed of eight above.
 
 **Attacked** by someone who did not write the first three fixes, and who found the long shortage of uplinks.
 
