@@ -17,10 +17,10 @@
 
 Two more cases were mended later.
 
-- A doubted builder could lose its link to those that were dialled beside it. The verdict looked only at linked builders, so the relay went back to its censor after 8 s. `3-every-link-censors` took 6.5 ticks when other changes brought that about, and takes 3.6.
+- A doubted builder could lose its link before the verdict, or drop it. The verdict looked only at linked builders, so the relay went back to its censor after 8 s. `a-doubted-censor-hangs-up` took 6.5 ticks, and takes 3.6.
 - A relay that restarts gets no vouchers for its old segments, and waited for a block to pass them over. Now it links to two builders at once. `a-censored-relay-restarts` missed its two blocks, and is now in time.
 
-**Tests.** Those two, `a-censored-relay-stalls` and `seed-9022076-vouchers-wait-for-two-ticks`, in `scenarios/regressions`. `3-every-link-censors` meets the first case only while relays start with a second link, as they did for some commits by mistake.
+**Tests.** Those two, `a-censored-relay-stalls` and `seed-9022076-vouchers-wait-for-two-ticks`, in `scenarios/regressions`.
 
 **Cost.** Up to one more Beat a tick from a builder to each feed. A wrong doubt is one more link for 8 s, and so is a restart with items pending. Those links take only places that are going spare, but cost handshakes when many relays start at once. That has not been run at full size.
 

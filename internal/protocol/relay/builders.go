@@ -149,7 +149,7 @@ func (r *Relay) suspects(s *sent) (builders []*peers.Peer) {
 	if !s.prompt || r.undelivered || r.vouchedFor(s) {
 		return nil
 	}
-	if s.doubted != nil && s.doubted.Link == nil { // it has lost its place to those that were dialled beside it
+	if s.doubted != nil && s.doubted.Link == nil { // or a censor could escape the verdict by hanging up
 		builders = append(builders, s.doubted)
 	}
 	for _, p := range r.mesh.Peers().Linked() {
