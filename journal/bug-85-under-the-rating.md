@@ -1,10 +1,10 @@
 # Bug 85: under 90% is accepted, or refusals outlast an overload (open in part)
 
 **How it shows.** With delays or crashes in an overload, as little as 84% of the rating is accepted, or refusals go on for more than 6 ticks after it.
-`scenarios/open/too-little-accepted-after-a-delay.toml` and `scenarios/open/seed-9010151-refusals-outlast-an-overload.toml` show them.
+`scenarios/open/too-little-accepted-after-a-delay.toml` and `scenarios/open/refusals-outlast-an-overload.toml` show them.
 
 **Causes,** in the seeds that we traced. Under a delay the debt includes rows that are only guessed at, and the gates stay at their floor of 65% for about 4 s, well into the first window that is judged.
-In seed 9010151 the late refusals are `prover_busy`, from relays with one core each, and not the gate's.
+In seed 9010151 the late refusals are `prover_busy`, from relays with one core each, and not the gate's. That seed has passed since a change for [bug 82](bug-82-shortages.md), but the same file still fails with seeds 1 to 3, and the marked one is the first of those.
 
 **What helped.** With the changes for bugs 84 and 101, the 90 known seeds have 4 under 90% where they had 6, and 7 with late refusals where they had 13.
 
