@@ -204,6 +204,7 @@ func (h *Follower) Tick(now item.Time) {
 	} else {
 		h.noteWitnessed()
 		h.noteAnchors()
+		h.giveUp()
 	}
 	h.weigh()
 	h.runErrands()

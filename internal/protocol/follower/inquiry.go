@@ -52,6 +52,9 @@ type Doubt struct {
 	Expiry item.Time
 }
 
+// passedOnTicks is how long a relay waits for the answer to another's inquiry. It leaves a builder the time for its canvass.
+const passedOnTicks = 2 * canvassTicks
+
 // inquiries is where a relay has got to in asking about its doubts.
 type inquiries struct {
 	turn      int       // whom to ask next
@@ -61,6 +64,7 @@ type inquiries struct {
 
 type inquiry struct {
 	client  *peer         // on whose behalf; nil for this node's own
+	givenUp bool          // the client has been told that there is no answer
 	seconds *consultation // or a builder's, that waits for others' denials
 	doubts  []Doubt
 
@@ -114,7 +118,7 @@ func (h *Follower) answer(from *peer, m *wire.Inquiry) {
 	if from.answeredAt < h.ticks || m.Search && !h.relay && !h.genesis.IsRelay(from.node) {
 		from.answeredAt = h.ticks
 		if next := h.onward(); next != nil && next != from && next.inquiry == nil {
-			next.inquiry = &inquiry{client: from}
+			next.inquiry = &inquiry{client: from, askedAt: h.ticks}
 			h.send(next, m)
 			return
 		}
@@ -138,9 +142,19 @@ func (h *Follower) sendVerdict(to *peer, m *wire.Verdict) {
 	h.send(to, m)
 }
 
+// giveUp is for each tick. A link carries one inquiry at a time, so a peer that never answers would block the client's link too.
+func (h *Follower) giveUp() {
+	for _, p := range h.peers {
+		if q := p.inquiry; q != nil && q.client != nil && !q.givenUp && h.ticks-q.askedAt > passedOnTicks && h.linked(q.client) {
+			q.givenUp = true
+			h.sendVerdict(q.client, new(wire.Verdict))
+		}
+	}
+}
+
 // passOn ends the inquiry at a peer, and sends the verdict to the relay that it was for, if any.
 func (h *Follower) passOn(witness *peer, m *wire.Verdict) {
-	if q := witness.inquiry; q != nil && q.client != nil && h.linked(q.client) {
+	if q := witness.inquiry; q != nil && q.client != nil && !q.givenUp && h.linked(q.client) {
 		h.sendVerdict(q.client, m)
 	} else if q != nil && q.seconds != nil {
 		h.seconded(q.seconds, witness.node, m)

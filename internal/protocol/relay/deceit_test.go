@@ -267,7 +267,7 @@ func TestARelayWithNoBuilderEndsAStoryOnlyOnTheBuildersWord(t *testing.T) {
 	accept(t, s.Stage, 0, s.Body(1))
 	s.blocks(6)
 	s.Ticks(10)
-	if story, _ := s.Relay(0).Story(s.Body(1).ID()); story.State != core.StateIncluded || s.Relay(0).Tally().Witnessed().Height() >= story.Height {
+	if story, _ := s.Relay(0).Story(s.Body(1).ID()); story.State != core.StateIncluded || story.Final || s.Relay(0).Tally().Witnessed().Height() >= story.Height {
 		t.Fatalf("only its peers say that the batch is witnessed, and the story is %+v", story)
 	}
 	s.unsaved, forging = false, false
@@ -289,5 +289,32 @@ func TestARelayWhosePeersHaveNoBuilderEitherHearsWhatIsWitnessed(t *testing.T) {
 	s.Ticks(40)
 	if got, want := s.Relay(0).Tally().Witnessed().Height(), s.Builder().Tally().Witnessed().Height(); got != want || want == 0 {
 		t.Errorf("it takes height %d as witnessed, and a builder %d", got, want)
+	}
+}
+
+func TestAPeerThatSitsOnASearchCutsNoRelayOffFromTheBuilders(t *testing.T) {
+	s := withFourBuilders(t)
+	s.blocks(4)
+	s.Kill(0)
+	s.Kill(1)
+	mute := -1 // the middle relay finds a builder only once its peer has sat on the search
+	s.cut(func(low, high int) bool { return low == 0 && high > 1 || low == 1 && high >= sagaBuilder && mute < 0 })
+	cut := s.Intercept
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && from == 1 && mute < 0 {
+			if m, ok := send.Message.(*wire.Inquiry); ok && m.Asker == 0 {
+				mute = send.Peer
+				return nil
+			}
+		}
+		return cut(from, e)
+	}
+	s.Start(0)
+	s.Start(1)
+	s.Ticks(40)
+	s.blocks(4)
+	s.Ticks(60)
+	if got, want := s.Relay(0).Tally().Witnessed().Height(), s.Builder().Tally().Witnessed().Height(); got != want || mute < 0 {
+		t.Errorf("relay %d never answered, and the asker takes height %d as witnessed, and a builder %d", mute, got, want)
 	}
 }
