@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -67,7 +66,7 @@ func (n *node) watchChain() {
 	follower := n.protocol.Follower()
 	follower.Adopt(n.roster.Trust())
 	n.roster.Believe(follower.Trust())
-	if fork := follower.Fork(); fork != "" && !n.forkLogged {
+	if fork := follower.Fork(); fork != "" && follower.Alarm() != "" && !n.forkLogged {
 		n.forkLogged = true
 		n.log.Error("two chains are final; this node stops until its operator has chosen one", "evidence", fork)
 	}
@@ -95,7 +94,7 @@ func (n *node) chainStatus() *core.ChainStatus {
 		return nil
 	}
 	f := n.protocol.Follower()
-	status := &core.ChainStatus{Fork: cmp.Or(f.Fork(), f.Contest()), TooFarBehind: f.TooFarBehind(), Unwitnessed: f.Trust().Checkpoint.String()}
+	status := &core.ChainStatus{Fork: f.Alarm(), TooFarBehind: f.TooFarBehind(), Unwitnessed: f.Trust().Checkpoint.String()}
 	if witnessed := n.witnessed.Load(); witnessed != nil {
 		status.Checkpoint = witnessed.Head.Checkpoint().String()
 	}

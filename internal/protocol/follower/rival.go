@@ -43,6 +43,7 @@ type rivalry struct {
 	metAt     uint64 // the tick since which it has had a rival that nothing witnessed rules out, or 0
 	spurnedAt uint64 // the tick at which it first refused a head that may be the chain's, since its tip last rose; or 0
 	tornAt    uint64 // the height at which two parts of this node took different branches, or 0
+	tornSince uint64 // in ticks
 	fork      string
 	astray    string
 	keepsTip  bool
@@ -68,8 +69,18 @@ func (h *Follower) Firmest() chain.Checkpoint {
 	return h.relied
 }
 
-// Fork is the evidence of one, or "". It lasts until the node is restarted.
+// Fork is the evidence of two branches that has stopped the node, or "". It lasts until the node starts again.
 func (h *Follower) Fork() string { return h.fork }
+
+// Alarm is the evidence of two branches that operators must choose between, or "". A node that is only torn has time to go over by itself.
+func (h *Follower) Alarm() string {
+	if h.torn() {
+		return ""
+	}
+	return cmp.Or(h.fork, h.Contest())
+}
+
+func (h *Follower) torn() bool { return h.tornAt > 0 && h.ticks-h.tornSince < contestTicks }
 
 // Astray says why the node must forget all that is above Firmest and start again, or returns "".
 func (h *Follower) Astray() string { return h.astray }
@@ -129,7 +140,7 @@ func (h *Follower) spurn() { h.spurnedAt = cmp.Or(h.spurnedAt, h.ticks) }
 func (h *Follower) tear(height uint64, why string, firm bool) {
 	if h.fork == "" {
 		if h.fork = why; !firm {
-			h.tornAt = height
+			h.tornAt, h.tornSince = height, h.ticks
 		}
 	}
 }

@@ -3,6 +3,7 @@ package follower_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -178,5 +179,61 @@ func TestAWaryRelayTakesNoReplacedAmendment(t *testing.T) {
 		if n.Astray() != "" || n.Tip().Height() != 8 {
 			t.Errorf("where the chain has amendments at %v, it took notices %v and says %q", amendedAt, n.notices, n.Astray())
 		}
+	}
+}
+
+// A builder is back with a fourth batch that was replaced, and its engine goes on with the chain's fifth.
+func TestATornBuilderRaisesNoAlarmUnlessNeitherBranchIsWitnessed(t *testing.T) {
+	for named, goesOver := range map[uint64]bool{3: false, 6: true} {
+		town := newTown([2]int{builder, 0})
+		town.finalize(3)
+		from := town.ledger.Tip()
+		town.finalize(1)
+		old := town.nodes[builder].Tip()
+		town.branch(from, time.Second)
+		town.finalize(2)
+		town.tick(3)
+		fifth := town.nodes[builder].Kept(5)
+		town.links = nil
+		town.restart(builder)
+		n := town.nodes[builder]
+		n.Heed(&jury{builder: town.nodes[0], named: named})
+		n.Finalized(core.Finalized{Notice: old})
+		n.Finalized(core.Finalized{Notice: fifth})
+		if why := n.NotReady(); n.Alarm() != "" || why == "" || strings.Contains(why, chain.ErrForked.Error()) {
+			t.Errorf("before it has heard from anybody, it says %q and %q", n.Alarm(), why)
+		}
+		if town.tick(1); (n.Astray() != "") != goesOver || n.Alarm() != "" {
+			t.Errorf("where batch %d is witnessed, it says %q and %q", named, n.Astray(), n.Alarm())
+		}
+		if town.tick(stallTicks); !goesOver && n.Alarm() == "" {
+			t.Error("neither is witnessed, and it never tells its operator")
+		}
+	}
+}
+
+// A hostile builder passes on old pledges, for a batch that both branches have.
+func TestAnOldPledgeLeadsNoWaryRelayBackToTheReplacedBranch(t *testing.T) {
+	town := newTown([2]int{builder, liar}, [2]int{liar, victim})
+	town.finalize(3)
+	third := town.nodes[builder].Tip()
+	town.finalize(2)
+	from := town.ledger.Tip()
+	town.finalize(1)
+	town.tick(stallTicks)
+	town.links = [][2]int{{liar, victim}}
+	town.branch(from, time.Second)
+	n := town.nodes[victim]
+	n.Heed(&jury{witnessed: third, builder: town.nodes[builder], named: 6})
+	if town.tick(1); n.Astray() == "" {
+		t.Fatal("it keeps the replaced batch")
+	}
+	parted := n.Parted()
+	town.restart(victim)
+	n.Recall(third)
+	n.Beware(parted)
+	n.Heed(&jury{builder: town.nodes[liar], named: 4})
+	if town.tick(stallTicks); n.Tip().Height() != 4 {
+		t.Errorf("builders have named batch 4, and it has gone on to %d", n.Tip().Height())
 	}
 }

@@ -22,7 +22,12 @@ func (h *Follower) Adopt(t chain.Trust) {
 }
 
 // NotReady says why the node can't tell what is final, or returns "".
-func (h *Follower) NotReady() string { return cmp.Or(h.astray, h.fork, h.TooFarBehind()) }
+func (h *Follower) NotReady() string {
+	if h.torn() {
+		return cmp.Or(h.astray, "it has batches of two branches, and waits to hear which is witnessed")
+	}
+	return cmp.Or(h.astray, h.fork, h.TooFarBehind())
+}
 
 // TooFarBehind says why the node needs a checkpoint, or returns "".
 func (h *Follower) TooFarBehind() string {

@@ -18,12 +18,12 @@ type wariness struct {
 	unchecked chain.Head           // the highest of those that has come before the amendments that it counts
 }
 
-// Parted is for Beware, in the next life of a node that is astray.
+// Parted is for Beware, in the next life of a node that is astray. The branches may have parted anywhere up to the last batch that it believed.
 func (h *Follower) Parted() uint64 {
 	if h.keepsTip {
 		return h.tip.Height()
 	}
-	return h.Firmest().Height + 1
+	return max(h.Firmest().Height+1, h.tip.Height(), h.trust.Height)
 }
 
 // Beware is for the life after one that went astray.
