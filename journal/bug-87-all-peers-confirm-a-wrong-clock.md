@@ -10,13 +10,20 @@ A hostile builder could confirm a wrong clock though an honest one denied it. An
 
 **Fix.**
 
-- A relay's time is provisional until a third of the builders have confirmed it, or it has seen a batch of that date. Until then one builder's denial makes it ask one after another, whoever confirms, and a third that deny it and agree can set it.
+- A relay's time is provisional until a third of the builders have confirmed it. Until then a third that deny it and agree can set it. One builder's denial makes it ask one after another, whoever confirms, unless it has seen a batch of that date.
 - A time that a third have taught it is left for its wall clock only on the word of a third, or of a batch. Without that, the liars led it back every three seconds.
 - A time that was learnt is learnt again as it drifts. It used to be disputed first, and the node was not ready meanwhile.
 - In a network of one builder, a starting relay learns the time from that builder, if it is sure and denies the relay's clock.
 
 **Tests.** `TestAHostileBuilderCannotConfirmARelaysWrongClock`, `TestARelayWhosePeersConfirmedAWrongClockLearnsTheTimeWhenBuildersComeInReach`, `TestARelayThatOnlyLiarsAnswerLearnsTheTimeOnceItsItemsAreLate` and `TestALearntTimeIsLearntAgainAsItDrifts`, each of which failed before. `conformance/run two-relays-wake-ahead` held in one run, but it had failed only by chance.
 For the last rule, `TestPeersCannotConfirmAWrongClockThatTheOnlyBuilderDenies` and `scenarios/regressions/wrong-clock-sole-builder.toml`.
+
+**Attacked.** Someone who did not write it found three faults on the stage. Only the last needs an attacker. Each is mended, with a test that failed before.
+
+- **At full size a relay with a wrong clock never learnt the time.** Its dials are [rationed](bug-95-a-storm-of-dials.md), and after 8 s it went back to the builders that it had asked, before it had heard 14.
+  With a genesis of 4,000 relays and 40 builders, of which its own peers and the builders ran, it was not ready in 30 s, and now is in 9 s. `TestARelayWithAWrongClockReachesAThirdOfTheBuildersHoweverLongThatTakes`.
+- **A slow clock passes the date of an old batch,** which ended its being provisional. If a peer shared the error, the relay stayed disputed for good. A batch now only spares the asking. `TestTheDateOfAnOldBatchDoesNotBearOutASlowClock`.
+- **Among 40 builders, of which 11 confirmed its error, it kept the wrong time** for the 25 s of the run, though 11 others had denied it. It dialled again those that it had asked, and dropped them unheard, which put off all its dials. `TestNorCanAQuarterOfManyBuilders`.
 
 **Cost.** A hostile builder that denies a right clock can make a starting relay dial a third of the builders, and wait up to 14 ticks. With one builder, a relay takes its word, right or wrong.
 

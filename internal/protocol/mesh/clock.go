@@ -85,7 +85,7 @@ func (m *Mesh) opinions() (o Opinions) {
 func (m *Mesh) reviewClock() {
 	was, actedOn := m.Time(), m.clock.Confirmed()
 	o := m.opinions()
-	if m.peersAnchored = 0; 2*o.anchoringRelays > len(o.EveryRelay) || 3*o.anchoringBuilders >= m.Roster().Builders() {
+	if m.peersAnchored = 0; m.relaysVouch(o) || 3*o.anchoringBuilders >= m.Roster().Builders() {
 		m.peersAnchored = m.now.Steady
 	}
 	if o.adriftBuilders > 0 && 1+o.anchoringBuilders < chain.Quorum(m.Roster().Builders()) {
@@ -102,6 +102,12 @@ func (m *Mesh) reviewClock() {
 	}
 	m.settleAgain() // the pool passed over their rows, or has just forgotten them
 	m.role.ClockSet()
+}
+
+// relaysVouch reports whether most of the node's relays say that they are anchored. A builder closes expiries by that,
+// so it counts its feeds that are not linked too: the first few that it hears after a start may all be hostile.
+func (m *Mesh) relaysVouch(o Opinions) bool {
+	return 2*o.anchoringRelays > len(o.EveryRelay) && (m.cfg.Genesis.IsRelay(m.cfg.Self) || 2*o.anchoringRelays >= m.peers.UsualFeeds())
 }
 
 // turnBack lets go of the future. If the node had acted on its time, it also wants back what it dropped as

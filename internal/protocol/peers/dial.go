@@ -40,6 +40,7 @@ type dialling struct {
 	refusals    int           // links in a row that ended before a beat
 	refusedAt   time.Duration
 	restUntil   time.Duration // it lagged, and lost its place
+	passedUntil time.Duration // see PassOver
 }
 
 func (t *Table) dial(p *Peer) {
@@ -149,7 +150,7 @@ func (t *Table) walk(lane overlay.Lane, calm, eclipsed bool) (far []*Peer) {
 			held++
 		case !d.failed && (due || awaited || p.Link != nil && p.Health() == New):
 			hopes++
-		default:
+		case t.now >= d.passedUntil:
 			letDown++
 		}
 	}
@@ -177,6 +178,8 @@ func (p *Peer) due(near bool) bool {
 	case p.Link != nil || d.active || now < max(p.bannedUntil, d.restUntil):
 		return false
 	case p.Doubted() && p.table.hasBuilder():
+		return false
+	case now < d.passedUntil && slices.ContainsFunc(p.table.linked, func(q *Peer) bool { return !q.IsRelay() && q.Health() == New }):
 		return false
 	case !d.failed:
 		return true

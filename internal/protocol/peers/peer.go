@@ -172,6 +172,14 @@ func (p *Peer) Leave() {
 	p.doubtedUntil = t.now + banFor
 }
 
+// PassOver doubts a builder that has told the time, so that the next is asked. That is no sign that the next will
+// fail, so no spares are dialled for it: they would push each other out before they had been heard.
+func (t *Table) PassOver(builder genesis.Node) {
+	p := t.peer(builder)
+	p.Doubt()
+	p.dial.passedUntil = t.now + t.cadence.Of(doubtFor)
+}
+
 // Leave is Peer.Leave, for a builder that need not be linked.
 func (t *Table) Leave(builder genesis.Node) {
 	if p := t.peer(builder); !p.left() {

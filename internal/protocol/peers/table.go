@@ -50,6 +50,7 @@ type Table struct {
 	left   []*Peer                // a relay's builders, in the order that it left them
 	asks   int                    // how many more refusals a relay with no builder will take before it rests
 	far    farDials
+	feeds  int // see UsualFeeds; 0 until they are counted
 
 	builderAt time.Duration // when one was last reached, or sent a beat
 	pairUntil time.Duration // until then a relay wants two builders

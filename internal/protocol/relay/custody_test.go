@@ -483,6 +483,48 @@ func TestRelaysThatStayUpVouchForTheTimeOfBuildersThatRestart(t *testing.T) {
 	}
 }
 
+// Every node restarts an hour ahead, and the builders hear the hostile relays first.
+func TestTheFirstRelaysThatBuildersHearCannotVouchForAFalseTime(t *testing.T) {
+	t.Parallel()
+	const relays, honest = 16, 15
+	lost := func(hostile int) bool {
+		s := newTimed(relays, 4)
+		body := lasting(s.Stage, 100*time.Second)
+		accept(t, s.Stage, honest, body)
+		s.Intercept = func(from int, e core.Effect) core.Effect {
+			send, _ := e.(core.Send)
+			if b, ok := send.Message.(*wire.Beat); ok && from < hostile {
+				told := *b
+				told.Sure, told.Anchored = true, true
+				return core.Send{Peer: send.Peer, Message: &told}
+			}
+			return e
+		}
+		for n := range s.Nodes {
+			s.Kill(n)
+		}
+		skewAll(s.Stage, time.Hour)
+		for n := range s.Nodes {
+			if n < hostile || n >= relays {
+				s.Start(n)
+			}
+		}
+		s.tellBuilders()
+		s.Ticks(8)
+		for n := hostile; n < relays; n++ {
+			s.Start(n)
+		}
+		s.seconds(10)
+		skewAll(s.Stage, 0)
+		s.seconds(20)
+		return !s.included[body.ID()]
+	}
+	if lost(2) {
+		t.Error("on the word of two relays, the chain has closed the expiry of an item that was alive")
+	}
+	knownbug.Expect(t, 13, lost(honest), "on the word of most relays, the chain has closed the expiry of an item that was alive")
+}
+
 // The chain may need that builder's vote, and would otherwise wait for its turn.
 func TestBuildersThatStayUpVouchForTheTimeOfOneThatRestartsWithItsRelays(t *testing.T) {
 	for stayed, want := range []bool{false, false, true, true} {
@@ -683,6 +725,18 @@ func TestAHostileBuilderCannotConfirmARelaysWrongClock(t *testing.T) {
 	}
 }
 
+// The builders that it has asked must not push out those that it has yet to hear.
+func TestNorCanAQuarterOfManyBuilders(t *testing.T) {
+	t.Parallel()
+	const wrong = 30 * time.Second
+	s := newTimed(48, 40)
+	liar := slices.Min(slices.DeleteFunc(overlay.Peers(s.Genesis, 0), s.Genesis.IsRelay))
+	tellTime(s.Stage, wrong, func(n genesis.Node) bool { return n == liar || n%4 == 1 || s.Genesis.IsRelay(n) })
+	s.restartWrong(wrong)
+	s.seconds(6)
+	offBy(t, s.Stage, 0)
+}
+
 func (s *timed) restartWrong(by time.Duration) {
 	s.Kill(0)
 	s.Nodes[0].Skew = by
@@ -728,6 +782,51 @@ func TestARelayWhosePeersConfirmedAWrongClockLearnsTheTimeWhenBuildersComeInReac
 	}
 	s.tellBuilders()
 	s.seconds(20)
+	offBy(t, s.Stage, 0)
+}
+
+// A machine with no battery starts at the time when it stopped, which is that of the last batch that it knows.
+func TestTheDateOfAnOldBatchDoesNotBearOutASlowClock(t *testing.T) {
+	for _, hostileBuilder := range []bool{false, true} {
+		s := newTimed(8, 4)
+		s.seconds(6)
+		for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+			s.Kill(b)
+		}
+		s.Ticks(60)
+		wrong := s.ledger.Tip().Date().Sub(s.Time())
+		liar := slices.Min(slices.DeleteFunc(overlay.Peers(s.Genesis, 0), s.Genesis.IsRelay))
+		tellTime(s.Stage, wrong, func(n genesis.Node) bool { return hostileBuilder && n == liar || s.Genesis.IsRelay(n) })
+		s.restartWrong(wrong)
+		s.Ticks(20)
+		for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+			s.Start(b)
+		}
+		s.tellBuilders()
+		s.seconds(20)
+		offBy(t, s.Stage, 0)
+	}
+}
+
+// In a large network its dials are rationed. Here each builder is slow to answer instead.
+func TestARelayWithAWrongClockReachesAThirdOfTheBuildersHoweverLongThatTakes(t *testing.T) {
+	t.Parallel()
+	s := newTimed(24, 19)
+	dialled := map[genesis.Node]item.Time{}
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if dial, ok := e.(core.Dial); ok && from == 0 {
+			dialled[dial.Peer] = s.Time()
+		}
+		send, _ := e.(core.Send)
+		if b, ok := send.Message.(*wire.Beat); ok && send.Peer == 0 && !s.Genesis.IsRelay(from) && s.Time().Sub(dialled[from]) < 5*time.Second {
+			told := *b
+			told.Sure = false
+			return core.Send{Peer: 0, Message: &told}
+		}
+		return e
+	}
+	s.restartWrong(time.Minute)
+	s.seconds(30)
 	offBy(t, s.Stage, 0)
 }
 

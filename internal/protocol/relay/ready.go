@@ -79,7 +79,7 @@ func (r *Relay) forgotten() bool {
 // ReviewClock is content with one builder that is sure of the time, and agrees. If none does, it goes by the builders
 // rather than its peers, since most of a shard may be hostile. But so may its two builders: where its peers confirm the time
 // and they deny it, it asks one builder after another, until one agrees or an honest one must be among those that don't.
-// So it does before it learns a time, whatever its peers say. While its time is provisional and some builder denies it, it takes a third to agree.
+// So it does before it learns a time, whatever its peers say. While its time is provisional, no batch bears it out, and some builder denies it, it takes a third to agree.
 func (r role) ReviewClock(o mesh.Opinions) {
 	c, builders := r.mesh.Clock(), r.mesh.Roster().Builders()
 	if r.followsWallClock(o) {
@@ -90,9 +90,9 @@ func (r role) ReviewClock(o mesh.Opinions) {
 		o.All = slices.Concat(slices.DeleteFunc(o.Relays, c.ConfirmedBy), o.Builders)
 		o.Relays = nil
 	}
-	c.Provisional = !r.borneOut()
+	c.Provisional = !r.backed()
 	denied := slices.ContainsFunc(o.SureBuilders, c.DeniedBy)
-	contested := c.Provisional && builders > 3 && (denied || slices.ContainsFunc(slices.Collect(maps.Values(r.denials)), c.DeniedBy))
+	contested := c.Provisional && !r.borneOut() && builders > 3 && (denied || slices.ContainsFunc(slices.Collect(maps.Values(r.denials)), c.DeniedBy))
 	if slices.ContainsFunc(o.SureBuilders, c.ConfirmedBy) && !contested {
 		for _, builder := range slices.Sorted(maps.Keys(r.denials)) {
 			if c.DeniedBy(r.denials[builder]) {
@@ -143,12 +143,20 @@ func (r *Relay) taught() bool { return r.mesh.Clock().Overruled() && r.mesh.Rost
 
 // backing is what has agreed with a relay's time since it started.
 type backing struct {
-	enough   bool
-	builders map[genesis.Node]clock.Opinion
+	enough, batch bool
+	builders      map[genesis.Node]clock.Opinion
 }
 
-// borneOut reports whether an honest builder must have agreed with the relay's time: a third of them have, or a batch's date.
+// borneOut reports whether a batch's date has been near the relay's time, and the chain has not left that behind since. That
+// spares it the asking of builders, but is no bar to their setting the time: a slow clock passes the date of an old batch too.
 func (r *Relay) borneOut() bool {
+	r.backing.batch = r.backing.batch || r.nearTheChain(r.mesh.Time())
+	tip := r.mesh.Follower().Tip()
+	return r.backing.batch && tip != nil && !r.mesh.TooEarlyFor(tip.Head.Cleared())
+}
+
+// backed reports whether an honest builder must have agreed with the relay's time, since a third of them have.
+func (r *Relay) backed() bool {
 	b, c := &r.backing, r.mesh.Clock()
 	if b.enough {
 		return true
@@ -162,7 +170,7 @@ func (r *Relay) borneOut() bool {
 		}
 	}
 	maps.DeleteFunc(b.builders, func(_ genesis.Node, o clock.Opinion) bool { return !c.ConfirmedBy(o) })
-	b.enough = 3*len(b.builders) >= r.mesh.Roster().Builders() || r.nearTheChain(r.mesh.Time())
+	b.enough = 3*len(b.builders) >= r.mesh.Roster().Builders()
 	return b.enough
 }
 
@@ -224,24 +232,33 @@ func (r *Relay) hearsTooFew(o mesh.Opinions) bool {
 }
 
 // gatherDenials notes the builders that deny the relay's time, has others dialled, and returns all that have denied it since one agreed.
+// While it finds new ones it goes back to none that it has asked, or among many builders it would ask the same few for ever.
 func (r *Relay) gatherDenials() (denials []clock.Opinion) {
 	if r.denials == nil {
 		r.denials = map[genesis.Node]clock.Opinion{}
 	}
+	c, known := r.mesh.Clock(), len(r.denials)
+	var agreeing []*peers.Peer
 	for _, p := range r.mesh.Peers().Linked() {
-		if p.IsRelay() || p.Opinion == nil || !p.Beat.Sure {
-			continue
-		}
-		if r.mesh.Clock().DeniedBy(*p.Opinion) {
+		switch {
+		case p.IsRelay() || p.Opinion == nil || !p.Beat.Sure:
+		case c.DeniedBy(*p.Opinion):
 			r.denials[p.Node] = *p.Opinion
-			p.Doubt()
-		} else if r.mesh.Clock().ConfirmedBy(*p.Opinion) { // and is too little: it must make room for another
-			p.Doubt()
+			r.mesh.Peers().PassOver(p.Node)
+		case c.ConfirmedBy(*p.Opinion):
+			agreeing = append(agreeing, p)
 		}
 	}
 	for _, builder := range slices.Sorted(maps.Keys(r.denials)) {
-		if r.mesh.Clock().DeniedBy(r.denials[builder]) { // its time may have been set since
-			denials = append(denials, r.denials[builder])
+		if c.DeniedBy(r.denials[builder]) { // its time may have been set since
+			if denials = append(denials, r.denials[builder]); len(r.denials) > known {
+				r.mesh.Peers().PassOver(builder)
+			}
+		}
+	}
+	if len(denials) > 0 { // their word is then too little, and they must make room for others
+		for _, p := range agreeing {
+			r.mesh.Peers().PassOver(p.Node)
 		}
 	}
 	return denials
