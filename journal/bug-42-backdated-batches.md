@@ -11,6 +11,10 @@ Another engine gives `Propose` its round. On real processes the lab now sees whe
 **Tests.** `TestTimeliness`, `TestALongWayLetsNoProposerDateABlockBack`, `TestTheChainGoesOnWhileTheWayTakesLongerThanABlockMayBeOld` and `TestAnotherEngineGoesOnWhileItsBlocksAreLongOnTheirWay`. The first case passes in the simulator.
 On real processes, with all that four builders send delayed by 1.7 s for 65 s, all 1,437 items were included and every date was true (one run).
 
+**Attacked.** Someone who did not write it looked for a block that is final before its time. `TestNoBuilderVotesForABlockLongBeforeItsTime` sends one early in a late round, and fails without the voter's wait.
+By reading, that wait ends with the time that vetting has anyway, so a hostile proposer can stall a round no longer than by a segment that nobody has. A block's content is fixed up to a round's lead before its date, as it was when the proposer held it.
+The lab had come to compute the time of sealing from the builder's own wall clock, which hid a vote that came too soon. It now goes by the true clock, and by the vote that it sees.
+
 **Cost.** After k lost rounds whose proposers were not down, a block that is quick to make and to send waits k half-seconds, less a tick, for its votes. It leaves out items that have less than that to live.
 The first form of this fix halted a starved chain: see [bug 30](bug-30-starved-proposers.md).
 

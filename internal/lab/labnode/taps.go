@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/usage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/quiet"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -145,13 +144,25 @@ type proposer struct {
 	*subject
 }
 
+// A batch that is done early counts as sealed a tick before its date, by the true clock, or when its proposer votes for it if that is sooner.
 func (p proposer) Propose(ctx context.Context, lead time.Duration) (*chain.Block, error) {
 	block, err := p.App.Propose(ctx, lead)
 	if err == nil {
-		hold := chain.Hold(p.plan.Tick(), block.Head.Date(), item.TimeOf(p.wall())) // it is sealed when its proposer may vote for it
-		p.notes.add(time.Now().Add(hold), Note{Kind: Sealed, Claimed: block.Head.Date()})
+		p.notes.add(time.Now().Add(p.early(block.Head)), Note{Kind: Sealed, Claimed: block.Head.Date()})
 	}
 	return block, err
+}
+
+func (p proposer) Vet(ctx context.Context, proposal chain.Proposal) error {
+	err := p.App.Vet(ctx, proposal)
+	if err == nil && p.early(proposal.Head) > 0 {
+		p.notes.add(time.Now(), Note{Kind: Sealed, Claimed: proposal.Head.Date()})
+	}
+	return err
+}
+
+func (p proposer) early(head chain.Head) time.Duration {
+	return max(0, time.Until(time.UnixMilli(int64(head.Date())))-p.plan.Tick().Length())
 }
 
 // watched notes the true time at which each batch is sealed, the size of the pool, and what the node owes its prover.

@@ -54,3 +54,18 @@ func TestTheChainGoesOnWhileTheWayTakesLongerThanABlockMayBeOld(t *testing.T) {
 	c.start()
 	c.advance(1, c.seats...)
 }
+
+// A late round lets a block come early, from a hostile proposer too.
+func TestNoBuilderVotesForABlockLongBeforeItsTime(t *testing.T) {
+	c := newCouncil(t, 4)
+	voter := c.seats[1]
+	voter.start()
+	p := chain.Proposal{Block: *c.draft(new(chain.Ledger), c.proveAt(c.now().Add(2*time.Second))), Round: 9}
+	p.Arrived = p.Head.Date().Add(-2 * time.Second)
+	if err := voter.validator.Vet(t.Context(), p); err != nil {
+		t.Fatal(err)
+	}
+	if early := p.Head.Date().Sub(c.now()); early > c.Genesis.Tick().Of(chain.MaxAge) {
+		t.Errorf("it votes %v before the block's time", early)
+	}
+}
