@@ -9,6 +9,10 @@ And once most builders had been replaced, `tidewater verify` could not judge a t
 
 **Tests.** `TestAWalletJudgesOldEvidenceByTheHeadsSinceThen`, with true and forged files and lying builders. On real processes `former-builders`, `former-builders-return` and `the-only-builder-is-replaced` now keep every promise (one run each).
 
+**Attacked.** Someone who did not write it read `verify` for a way in which whoever serves the heads can have a false file pass, and found none. They are followed by hashes from an amendment that the roster vouches for, an answer's size is bounded, and
+a source that lies or is silent gets only what leaving out the flag would. The endpoint had no test, and now has `TestHeadsAreServedDownwardsAsFarAsAGapOrTheLimit`. It stops at a batch that the builder lacks, so one that is lost has the effect of pruning.
+The argument below was not refuted. Erased keys are of even less use than it says, since founders who mean to lie need not erase theirs.
+
 **Cost.** About 232 bytes for each block between the file and the next amendment, 64 to a request: 2 MB for a day at the target.
 
 **Still open.** A builder prunes a head with its batch. Where all have, `verify` says that it can't judge, and nothing false.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -55,6 +57,33 @@ func TestBatchesArePagedAndServed(t *testing.T) {
 	}
 	_, err := r.client.BatchFile(t.Context(), 10)
 	wantProblem(t, err, 404, codeNotFound)
+}
+
+// certifying has a head for every height.
+type certifying struct{ Builder }
+
+func (certifying) Certificate(_ context.Context, height uint64) ([]byte, error) {
+	return (&chain.Notice{Head: chain.Head{Height: height}}).Certificate(), nil
+}
+
+func TestHeadsAreServedDownwardsAsFarAsAGapOrTheLimit(t *testing.T) {
+	r := newRig(t, func(s *Server) { s.Builder = certifying{s.Builder} })
+	for height := uint64(17); height <= 200; height++ {
+		r.files[height] = r.files[11]
+	}
+	for _, c := range []struct {
+		from        uint64
+		limit, want int
+	}{{15, 1, 1}, {15, 3, 3}, {15, 256, 5}, {18, 256, 2}, {200, 256, pageHeads}, {200, 0, pageHeads}} {
+		heads := must(chain.ParseTrail(must(r.client.Heads(t.Context(), c.from, c.limit))(t)))(t)
+		if len(heads) != c.want || heads[0].Height != c.from || heads[c.want-1].Height != c.from+1-uint64(c.want) {
+			t.Errorf("%+v: got %d heads", c, len(heads))
+		}
+	}
+	for _, height := range []uint64{0, 10, 16, 201} {
+		_, err := r.client.Heads(t.Context(), height, 5)
+		wantProblem(t, err, 404, codeNotFound)
+	}
 }
 
 func TestCoverageAndSegments(t *testing.T) {
