@@ -60,6 +60,14 @@ Its cost is that after an outage of all nodes the cleared time is behind by the 
 
 A ninth span used to close the expiries between two others with no census. A head with eight now closes that gap itself (`TestEachExpiryIsInACensusAfterManyFarDates`, which failed before).
 
+**Attacked again.** Someone who did not write that rule sent false claims to be anchored, on the stage. One hostile builder of four gained nothing. But one hostile relay of 16 did, if the builders heard it before their other feeds:
+it was then most of those that they heard, and two that vouch keep all vouching for good. The chain closed the false hour, and an accepted item was lost. A builder now needs half of the feeds that the layout gives it, heard or not.
+`TestTheFirstRelaysThatBuildersHearCannotVouchForAFalseTime` failed before. The cost is that `expired` is late after an outage of all builders and half the relays.
+That many hostile feeds can still do it, and the test is expected to fail for them. They say just what relays that stayed up would, and without those `expired` is late after every outage of the builders.
+
+The case that first showed the bug was run again on real processes: all 479 items were included and no date was false, 38 pairs were late, and builders were ready 0.4 s late.
+One run of `all-wake-ahead` had five items in a batch that the checker never fetched. Its record is gone, but in the next the last batch had five items and became final 0.1 s before the recording ended. The checker now fetches that batch before it stops.
+
 **Still open, and why no node can do better.** Take two runs. In one, every machine is off for a time E, and comes back with a right clock. In the other, all restart at once with clocks that are E ahead, as are their clients'.
 Every node has the same disk, clock readings and messages in both, until the clocks are mended. So it acts alike in both.
 
@@ -72,4 +80,6 @@ Every node has the same disk, clock readings and messages in both, until the clo
 A change to the roster that a false batch grants is in force for relays only from that date, or from the next change (`TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended`). It can't go by the cleared time, which after a true outage would change past ticks.
 To grant nothing in a far run would keep a stolen key in its seat for as long as a true outage had lasted. By reading, a story with a far expiry keeps all later ones in memory and on the disk until then.
 
-**Left to try.** An empty amendment in the block that ends a run would bring such a change into force. And the last argument holds only while an item names nothing but its expiry: one that named a recent block could be told from those that were denied. Neither loses an accepted item.
+Someone tried to refute the argument. It holds for machines that were switched off. But where only the processes restart, the two runs differ in the time since each machine started, which no node reads.
+
+**Left to try.** A node could save that time with its machine's boot ID, and so know how long it was down. Builders could take no relay's word, at the cost above. An empty amendment in the block that ends a run would bring such a change into force. And the last argument holds only while an item names nothing but its expiry: one that named a recent block could be told from those that were denied. Neither of those two loses an accepted item.
