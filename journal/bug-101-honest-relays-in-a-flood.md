@@ -1,4 +1,4 @@
-# Bug 101: honest relays below the fair level refused items while hostile ones flooded
+# Bug 101: honest relays below the fair level refused items while hostile ones flooded (open in part)
 
 **How it showed.** Four relays of 40 flood. Each honest one is offered half of an equal share of the rating, and the protocol promises every origin the max-min fair level, which is more than that share.
 At a rating of 200 items/s honest relays still refused 5.8 to 6.7% as `over_rating` (three seeds, simulated). The search's `traitors` seed 9003200, with 256 relays and a rating of 20, refused 45% with its load spread evenly.
@@ -17,3 +17,8 @@ As drawn, that seed still refuses 48%, where it was 68%: its busiest relays are 
 **Cost.** Those items are acknowledged up to two ticks later.
 
 **What failed.** With a wait of one tick, 0.2% were still refused on one seed. With no bound but the 1.25 s, the p99 of acknowledgements in shards went to 1.2 s.
+
+**Attacked.** Someone who did not write it ran that scenario on three new seeds, and at a rating of 60, and nothing that is judged was refused. Then they began the flood after 12 s, so that its onset is judged.
+At 200 items/s three seeds refused one item in all, which is within the bound. At 20 items/s they refused 0.7 to 2.9%: `scenarios/open/a-flood-at-a-small-rating.toml`. That has not been traced.
+
+**Left to try.** Trace it. A relay whose lease is under an item in two ticks may have no credit within any wait, and could borrow from its builders under a level.

@@ -24,4 +24,6 @@ A later window may not fall under 90% to make up for that. `scenarios/open/an-ov
 
 Until the rows come, a builder sees the same asks for load that has moved as for load that has risen. A spare that is small enough for the one refuses the other, within the rating, which is the worse bug. None of it was kept.
 
+Someone who did not write that argument read it, and found no way round it while news comes once a tick. They ran only the two scenarios, which are as they were.
+
 **Left to try.** News of demand that travels by the second and not by the tick, so that builders see where load has left.

@@ -1,32 +1,31 @@
 # Bug 84: over 125% of a small rating is accepted (open in part)
 
-**How it shows.** Up to 246% of a rating of 10 items/s is accepted, and 135% of one of 200. Two scenarios in `scenarios/open` show it, one with no fault.
+**How it shows.** Over twice a rating of 10 items/s is accepted, and 135% of one of 200. Three scenarios in `scenarios/open` show it, two with no fault.
 
 **Causes.**
-1. The three rows that may show an overload hold too few items, and a shut gate makes no segment to tell of its demand. So the level came and went, and each time it went the gates had a spare of 150 items.
+1. The three rows that may show an overload hold too few items, and a shut gate makes no segment to tell of its demand. So the level comes and goes, and each time it goes the gates have a spare of 150 items.
 2. Over a slow link an origin's news comes in bunches. Between them it was taken for dead, and the others took its credit. A relay also doubted its own refusals.
 3. The spare is at least 300 items, and each gate holds two. A burst that is judged, as when relays return or a hostile trickle has used up the first 5 s, can't be repaid above 90%. This is not mended.
 
-**Fix, in part.** For the first, in one mesh under 38 items/s a level also rests on two older rows, and items then wait for those two ticks before they are refused (`credit/linger.go`).
-A shut gate remembers its demand for longer, and repays a debt down to 90% and no further. For the second, the silence of a busy origin whose news has been over four ticks late is believed four ticks later.
+**Fix, in part.** For the second, the silence of a busy origin whose news has been over four ticks late is believed four ticks later.
+`TestAnOriginWhoseNewsComesLateAndInBunchesIsNotTakenForDead` failed before. Of 77 seeds of the search that were known to miss promise 5 or refuse within the rating, 71 failed before this and the changes for bug 101, and 59 do. Of those, 52 were over 125%, and 45 are.
 
-| simulated runs that fail | before | after |
+**Tried, and taken out: a level that lingers.** At small ratings a level also rested on two older rows, and items waited for those two ticks before they were refused. That took the 59 to 44.
+But nothing in it kept refusals from outlasting the overload. Each plain form had late refusals, or refused at rated load. Its conditions were added until our trials passed, and it was limited to ratings under 38 items/s because `seed-9375-late-refusals` failed at 40.
+That is fitting to seeds. On 60 new runs with no fault, at 10 to 40 items/s, it took those over 125% only from 16 to 12.
+
+**Tried, and failed: an exact count.** In one mesh under 100 items/s, a relay that had a builder borrowed for every item, and an item waited for up to 0.9 s.
+Each builder lent from a bucket with an equal part of 115% of the rating, and a depth that keeps any 10 s within 125%.
+
+| simulated runs | as it is | with the count |
 | --- | --- | --- |
-| 90 seeds of the search that were known to miss promise 5 or refuse within the rating | 84 | 56 |
-| of those, over 125% | 58 | 38 |
-| 98 fresh runs with no fault, at 10 to 40 items/s and up to ten times that, on 2 to 32 relays | 30 | 19 |
+| 41 known seeds with such a rating: those that fail | 34 | 14 |
+| the 60 new runs: over 125% | 16 | 0 |
+| the same: refusing within the rating | 0 | 16, by up to 7% |
 
-No known seed that passed now fails, and the fresh ones fail only on the 125%.
+It refuses a healthy network's rated load, which is the worse bug, so it was not kept. All but two of those 16 had a rating of 10.
 
-**Tests.** `scenarios/regressions/an-overload-hides-in-a-small-rating.toml` and `TestAnOriginWhoseNewsComesLateAndInBunchesIsNotTakenForDead`. Both failed before.
+**Attacked.** Someone who did not write them took out the lingering level, and built the count. They also had a tenth of the origins send late bunches on purpose, to one ledger whose other origins followed its level.
+That took what was accepted from 115% to 93%, and never under 90%. It also kept the level for about twice as long after each bunch. No network was run with that attack.
 
-**Cost.** At those ratings an answer in an overload can take 1.25 s, and an item that waited so long may be `unconfirmed`.
-
-**What failed.** Every bolder form of the first fix refuses after the overload instead. The counts are of 109 runs like the fresh ones, 38 of which failed before, and of 49 overloads of 7 s at 10 items/s, none of which did.
-
-- Without the condition that judged rows are in debt, 12 were over 125%. But 4 of the 49 had late refusals: items that had waited were `unconfirmed`.
-- Without the end at half the crest either, demand that shut gates had remembered kept the level for 7 s after a tenfold overload.
-- Starting a level on a small debt refused at rated load. At 40 items/s chance kept a level going (`seed-9375-late-refusals`), so it is used only where three rows can't show 150%.
-- At all ratings, and with a sixth of the spare for a relay that returns, it mended 3 more known seeds and took one from over 125% to under 90%.
-
-**Left to try.** An exact count at small ratings, which passed 31 such seeds in [a trial](credit.md). It was not built here: builders would have to share it, and no hostile builder or feed may be able to drain it.
+**Left to try.** The count, used only while the last 10 s are near 125%, with one bucket that the builders share and that no hostile builder or feed can drain.

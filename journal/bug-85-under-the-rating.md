@@ -6,10 +6,13 @@
 **Causes,** in the seeds that we traced. Under a delay the debt includes rows that are only guessed at, and the gates stay at their floor of 65% for about 4 s, well into the first window that is judged.
 In seed 9010151 the late refusals are `prover_busy`, from relays with one core each, and not the gate's. That seed has passed since a change for [bug 82](bug-82-shortages.md), but the same file still fails with seeds 1 to 3, and the marked one is the first of those.
 
-**What helped.** With the changes for bugs 84 and 101, the 90 known seeds have 4 under 90% where they had 6, and 7 with late refusals where they had 13.
+**What helped.** With the changes for bugs 84 and 101, 77 known seeds have 4 under 90% where they had 6, and 8 with late refusals where they had 11.
 
 **Tried, and failed.**
 - Repaying only so much debt that 90% is left once repeats are taken off. The delayed seed went from 84 to 86.5%, and three at 89.8% stayed there. It was not kept.
 - Making up a shortfall by at most half a rating in a tick. It mended none, and took one seed from over 125% to under 90%.
 
-**Left to try.** A floor that rises to 90% once an overload's first 5 s are over. The other seeds with late refusals have not been traced.
+**Attacked.** Someone who did not write that tried a floor that rises to 90%, and the repeats, once an overload's first 5 s are over. Of those 77 seeds it mended one that was under 90%, and not the delayed one.
+Two fewer had late refusals, and three more were over 125%. It was not kept.
+
+**Left to try.** The other seeds with late refusals have not been traced.

@@ -10,7 +10,7 @@ Of items of 512 bytes at nine tenths of the rating, 14% were refused, since the 
 
 **Tests.** `TestTheLargestItemsAtTheRatingAreNoOverloadAndAreNotDeferred`, and `conformance/run large-items`.
 
-**Cost.** The bounds on bytes are for the rated mean of 300. If all items have 512, the rating is 10.2 MB/s of bodies where the gate held it to 7.3, and a hostile origin's credit buys 55% more bytes.
+**Cost.** The bounds on bytes are for the rated mean of 300. If all items have 512, the rating is 10.2 MB/s of bodies where the gate held it to 7.3, and a hostile origin's credit buys 55% more bytes. That is [bug 114](bug-114-large-items-cost-bytes.md).
 
 ## A shard with no builder: tried, and failed
 
@@ -23,6 +23,16 @@ together they may accept 125%, so some shard must refuse over half. A relay link
 
 ## Lying builders, and relays that return
 
-Not mended. Of the known seeds, `traitors` 9012788 still refuses beside a censoring builder, and `harsh` 3011190 and 3031782 just after load has moved between shards at a rating of 20.
+Not mended. Each has a scenario in `scenarios/open`.
+
+| scenario | refused |
+| --- | --- |
+| `two-builders-shut-a-relay-in-a-busy-shard` | 6.6%, and nothing without the liars |
+| `refused-as-half-the-relays-return` | 1.2% |
+| `seed-3011190-load-moves-between-small-shards`, which also fails without its faults | 7.1% |
+
+Of the known seeds, `traitors` 9012788 also still refuses, beside a censoring builder.
+
+**Attacked.** Someone who did not write the fix measured what the largest items cost, and added those three scenarios. They could not refute the argument about a shard with no builder, by reading. It holds only while shards meet in the builders alone.
 
 **Left to try.** Links between shards while no builder answers, which would tell the two worlds apart. Terms that builders sign, so that peers can't invent them.

@@ -105,7 +105,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [98](bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | closed |
 | [99](bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | closed |
 | [100](bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open, in whole or part |
-| [101](bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refuse items while hostile ones flood | closed |
+| [101](bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refuse items while hostile ones flood | open, in whole or part |
 | [102](bug-102-acknowledgements-take-over-a-tick.md) | acknowledgements take over a tick | open, in whole or part |
 | [103](bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | open, in whole or part |
 | [104](bug-104-a-sync-after-a-failed-one.md) | a restart trusted a sync that came after a failed one | closed |
