@@ -27,7 +27,9 @@ func (r *Relay) loseOutrivalled(n *chain.Notice) {
 	for _, row := range n.Settlement.Rows() {
 		if s := r.mesh.Live(row.Cell(r.seat.Origin)); s != nil && row.Shard == r.seat.Shard && n.Settlement.HasRival(s) {
 			for _, body := range s.Items() {
-				if story, _ := r.stories.tell(body.ID()); story.Segment == s.Name() {
+				if n.Settlement.Tags(row.RowID, body.ID()) { // its client has tried both
+					r.stories.decide(body.ID(), n.Height(), n)
+				} else if story, _ := r.stories.tell(body.ID()); story.Segment == s.Name() {
 					r.stories.lose(body.ID())
 				}
 			}

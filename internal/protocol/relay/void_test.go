@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -110,8 +111,8 @@ func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost(t *testin
 	knownbug.Expect(t, 38, !s.Covered(body) && story.State != core.StateLost, "no member has the item, and its relay says %q", story.State)
 }
 
-func TestAnItemWhoseSegmentsNameWentToATwinIsCalledLostAndTakenAgain(t *testing.T) {
-	s := newSaga(t)
+// outrival has relay 0 accept an item, and a batch give that segment's name to one that has the item with a nonce.
+func (s *saga) outrival(body item.Body, nonce int) {
 	s.Intercept = func(from int, e core.Effect) core.Effect { // nobody hears of relay 0's segments
 		if send, ok := e.(core.Send); ok && from == 0 {
 			switch send.Message.(type) {
@@ -121,11 +122,10 @@ func TestAnItemWhoseSegmentsNameWentToATwinIsCalledLostAndTakenAgain(t *testing.
 		}
 		return e
 	}
-	body := s.Body(1)
-	accept(t, s.Stage, 0, body)
+	s.Submit(0, body)
 	s.Ticks(2)
 	story, _, _ := s.Relay(0).Tell(body.ID())
-	twins := s.Aggregate(s.Segment(story.Segment.Tick, 0, 2))
+	twins := s.Aggregate(s.Segment(story.Segment.Tick, 0, nonce, 3))
 	fold := proof.Fold{Inputs: []proof.Input{twins.Input()}, Output: twins.Set, Cutoff: s.Time()}
 	twins.Cutoff, twins.Proof = fold.Cutoff, fixture.Must(s.Prover.Fold(fold))
 	d := fixture.Must(s.ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, twins))
@@ -134,6 +134,20 @@ func TestAnItemWhoseSegmentsNameWentToATwinIsCalledLostAndTakenAgain(t *testing.
 	s.Post(sagaBuilder, core.Finalized{Notice: n, Census: s.ledger.Apply(d.Head, d.Batch)})
 	s.Ticks(4)
 	s.Intercept = nil
+}
+
+func TestAnItemThatATwinsSegmentHasIncludedIsNotCalledLost(t *testing.T) {
+	s := newSaga(t)
+	s.outrival(s.Body(1), 1)
+	if story, _, _ := s.Relay(0).Tell(s.Body(1).ID()); story.State != core.StateIncluded || story.Height != s.ledger.Tip().Height {
+		t.Errorf("it is in the last batch, and its story is %+v", story)
+	}
+}
+
+func TestAnItemWhoseSegmentsNameWentToATwinIsCalledLostAndTakenAgain(t *testing.T) {
+	s := newSaga(t)
+	body := s.Body(1)
+	s.outrival(body, 2)
 	if story, _, _ := s.Relay(0).Tell(body.ID()); story.State != core.StateLost {
 		t.Errorf("no builder will ask for the item, and its story is %+v", story)
 	}
