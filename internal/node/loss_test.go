@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -168,4 +169,16 @@ func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBatchesBecomeFinalInASmallNetworkWithABuilderAndAThirdOfTheRelaysDead(t *testing.T) {
+	w := networkOf(t, fixture.NewChain(3, 4, time.Second))
+	relay, _ := w.start(0, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	for builder := 4; builder < 7; builder++ {
+		w.start(builder, vfs.NewMem(), func(o *Options) { o.Absent = []int{0} })
+	}
+	body := w.liveBody(1)
+	w.place(relay, body)
+	w.heightOf(relay, body)
 }

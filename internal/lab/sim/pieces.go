@@ -16,8 +16,9 @@ func (c *consensus) deal(n *chain.Notice, b *batch.Batch) {
 	groups := make(map[genesis.Node][]*host)
 	for relay := range c.genesis.Relays {
 		if holder := c.roster.Latest(relay); !holder.Vacant() {
-			dealer := overlay.Dealer(c.genesis, relay)
-			groups[dealer] = append(groups[dealer], c.hosts[relay])
+			for _, dealer := range overlay.Dealers(c.genesis, relay) {
+				groups[dealer] = append(groups[dealer], c.hosts[relay])
+			}
 		}
 	}
 	for i := range c.told {

@@ -25,8 +25,10 @@ func (t *Tally) rebuildable() uint64 {
 func (t *Tally) dealers(seated func(genesis.Node) bool) int {
 	have := map[genesis.Node]bool{}
 	for relay := range t.g.Relays {
-		if dealer := overlay.Dealer(t.g, relay); seated(relay) && seated(dealer) {
-			have[dealer] = true
+		for _, dealer := range overlay.Dealers(t.g, relay) {
+			if seated(relay) && seated(dealer) {
+				have[dealer] = true
+			}
 		}
 	}
 	return len(have)

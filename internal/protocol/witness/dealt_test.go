@@ -2,15 +2,21 @@ package witness_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // undealt returns a court in which every relay has saved batch 1, and no builder has dealt it.
+// Its relays have so many seats that no two groups overlap.
 func undealt(relays, builders int) *court {
-	c := newCourt(relays, builders)
+	g := fixture.NewChain(16*builders, builders, time.Second).Genesis
+	clear(g.Relays[relays:])
+	c := courtOf(g)
+	c.relays = c.relays[:relays]
 	for _, b := range c.builders {
 		c.nodes[b].NoteDealt(0)
 	}

@@ -58,7 +58,7 @@ func NewDealer(g *genesis.Genesis, self genesis.Node, key genesis.Key, host Host
 	network := g.Network()
 	blake3.DeriveKey("tidewater/key/deposit", slices.Concat(key[:], network[:]), d.key[:])
 	for relay := range g.Relays {
-		if overlay.Dealer(g, relay) == self {
+		if slices.Contains(overlay.Dealers(g, relay), self) {
 			d.group = append(d.group, &holder{relay: relay, turn: make(chan struct{}, 1)})
 		}
 	}

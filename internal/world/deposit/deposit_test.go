@@ -18,10 +18,10 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
-// Builder 0 of two has the even relays.
-const relays, dealerNode = 14, 14
+// Builder 0 of two has the even relays. With so many seats, no two groups overlap.
+const relays, dealerNode = 14, 32
 
-var network = fixture.NewChain(relays, 2, time.Second)
+var network = fixture.NewChain(dealerNode, 2, time.Second)
 
 type handler = func(genesis.Node, net.Conn)
 
@@ -75,9 +75,11 @@ func (b *bank) stop(relay genesis.Node) {
 	b.vaults[relay], b.handlers[relay] = nil, nil
 }
 
+func (b *bank) shelf(relay genesis.Node) *shelf { return b.vaults[relay].shelves[dealerNode] }
+
 // dealer begins a life of a builder, with nothing but its key.
 func (b *bank) dealer(self genesis.Node) *Dealer {
-	d := NewDealer(network.Genesis, self, fixture.Key(self), plug{b, self}, func(genesis.Node) bool { return true })
+	d := NewDealer(network.Genesis, self, fixture.Key(self), plug{b, self}, func(r genesis.Node) bool { return r < relays })
 	b.t.Cleanup(d.Close)
 	return d
 }
@@ -118,7 +120,7 @@ func (b *bank) lie(relay genesis.Node, answer frame) {
 func TestABatchComesBackFromAnyHalfOfAGroupWhateverTheRestDo(t *testing.T) {
 	const size = 10_001
 	pieceOf := func(b *bank, relay genesis.Node, height uint64) []byte {
-		return fixture.Must(b.vaults[relay].files.Get(height))
+		return fixture.Must(b.shelf(relay).files.Get(height))
 	}
 	for name, fail := range map[string]func(*bank, genesis.Node){
 		"they are down":             (*bank).stop,
@@ -191,7 +193,7 @@ func TestNoMinorityOfAGroupHidesOrInventsAHeight(t *testing.T) {
 func TestARelayServesOnlyItsOwnDealer(t *testing.T) {
 	inBank(t, func(b *bank) {
 		c := fixture.Must(plug{b, dealerNode + 1}.Open(b.t.Context(), 0, Service))
-		if (frame{height: 1, piece: []byte{1}}).write(c) == nil || b.vaults[0].files.Has(1) {
+		if (frame{height: 1, piece: []byte{1}}).write(c) == nil || b.shelf(0).files.Has(1) {
 			b.t.Error("it takes another builder's piece")
 		}
 	})
@@ -212,7 +214,7 @@ func TestAHostileDealerCostsARelayABoundedDiskAndLine(t *testing.T) {
 			b.t.Errorf("it has taken two vaults' worth in %v, want at least %v", took, least)
 		}
 		b.start(0, b.disks[0])
-		if v := b.vaults[0]; v.bytes > vaultBytes || !v.files.Has(pieces) {
+		if v := b.shelf(0); v.bytes > vaultBytes || !v.files.Has(pieces) {
 			b.t.Errorf("it has %d bytes, of the heights %v", v.bytes, v.files.Heights())
 		}
 	})
@@ -237,13 +239,13 @@ func TestWhatAFormerDealerLeftCannotCrowdOutNewPieces(t *testing.T) {
 	inBank(t, func(b *bank) {
 		piece := make([]byte, vaultBytes/16-100)
 		for i := range uint64(16) {
-			b.vaults[0].answer(frame{height: 1<<60 + i, piece: piece})
+			b.shelf(0).answer(frame{height: 1<<60 + i, piece: piece})
 		}
 		b.start(0, b.disks[0])
 		d := b.dealer(dealerNode)
 		b.deal(d, 1, 10)
 		b.deal(d, 2, 10)
-		if files := b.vaults[0].files; !files.Has(1) || !files.Has(2) {
+		if files := b.shelf(0).files; !files.Has(1) || !files.Has(2) {
 			b.t.Errorf("it has said that it kept the pieces of 1 and 2, and has those of %v", files.Heights())
 		}
 	})

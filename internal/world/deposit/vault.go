@@ -2,8 +2,10 @@ package deposit
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,14 +25,19 @@ const (
 	vaultBytesPerS = 2 << 20
 )
 
-// Vault is a relay's side. It serves only its own dealer, on that one's newest stream, and drops first what came first.
-// So no heights that a former holder of the dealer's seat made up can keep out its successor's.
+// Vault is a relay's side. It has an equal shelf for each of its dealers, and serves nobody else.
 type Vault struct {
-	files   *store.Batches
-	allowed *rate.Limiter
+	shelves map[genesis.Node]*shelf
+	end     context.CancelFunc
+}
 
-	life context.Context
-	end  context.CancelFunc
+// A shelf serves its dealer's newest stream, and drops first what came first.
+// So no heights that a former holder of the dealer's seat made up can keep out its successor's.
+type shelf struct {
+	files   *store.Batches
+	room    int
+	allowed *rate.Limiter
+	life    context.Context
 
 	mu     sync.Mutex
 	hangUp context.CancelFunc // the newest stream
@@ -47,43 +54,51 @@ type stored struct {
 
 // OpenVault serves a folder, for the relay that is node self, until it is closed.
 func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, disk vfs.FS, path string) (*Vault, error) {
-	files, err := store.OpenBatches(disk, path)
-	if err != nil {
-		return nil, err
-	}
-	v := &Vault{files: files, allowed: rate.NewLimiter(vaultBytesPerS, vaultBytes), hangUp: func() {}, serving: make(chan struct{}, 1)}
-	v.life, v.end = context.WithCancel(context.Background())
-	for _, height := range files.Heights() {
-		v.hold(height)
+	life, end := context.WithCancel(context.Background())
+	v, dealers := &Vault{map[genesis.Node]*shelf{}, end}, overlay.Dealers(g, self)
+	for _, dealer := range dealers {
+		files, err := store.OpenBatches(disk, disk.PathJoin(path, strconv.Itoa(dealer-len(g.Relays))))
+		if err != nil {
+			return nil, errors.Join(err, v.Close())
+		}
+		s := &shelf{files: files, room: vaultBytes / len(dealers), life: life, hangUp: func() {}, serving: make(chan struct{}, 1)}
+		s.allowed = rate.NewLimiter(vaultBytesPerS, vaultBytes)
+		for _, height := range files.Heights() {
+			s.hold(height)
+		}
+		v.shelves[dealer] = s
 	}
 	host.Handle(Service, func(peer genesis.Node, stream net.Conn) {
 		defer stream.Close()
-		if peer == overlay.Dealer(g, self) {
-			v.serve(stream)
+		if s := v.shelves[peer]; s != nil {
+			s.serve(stream)
 		}
 	})
 	return v, nil
 }
 
-// Close waits for a write that is under way.
-func (v *Vault) Close() error {
+// Close waits for the writes that are under way.
+func (v *Vault) Close() (err error) {
 	v.end()
-	v.serving <- struct{}{}
-	return v.files.Close()
+	for _, s := range v.shelves {
+		s.serving <- struct{}{}
+		err = errors.Join(err, s.files.Close())
+	}
+	return err
 }
 
-func (v *Vault) serve(stream net.Conn) {
-	ctx, cancel := context.WithCancel(v.life)
+func (s *shelf) serve(stream net.Conn) {
+	ctx, cancel := context.WithCancel(s.life)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = stream.Close() })
-	v.mu.Lock()
-	v.hangUp()
-	v.hangUp = cancel
-	v.mu.Unlock()
+	s.mu.Lock()
+	s.hangUp()
+	s.hangUp = cancel
+	s.mu.Unlock()
 
 	select {
-	case v.serving <- struct{}{}:
-		defer func() { <-v.serving }()
+	case s.serving <- struct{}{}:
+		defer func() { <-s.serving }()
 	case <-ctx.Done():
 		return
 	}
@@ -91,29 +106,29 @@ func (v *Vault) serve(stream net.Conn) {
 		request, err := readFrame(stream, maxPiece)
 		var answer frame
 		if err == nil {
-			answer = v.answer(request)
+			answer = s.answer(request)
 			err = answer.write(stream)
 		}
 		// It is charged though it failed, and waits though it has been replaced, so that a new stream gains nothing.
-		if v.allowed.WaitN(v.life, leastBytes+len(request.piece)+len(answer.piece)) != nil || err != nil {
+		if s.allowed.WaitN(s.life, leastBytes+len(request.piece)+len(answer.piece)) != nil || err != nil {
 			return
 		}
 	}
 }
 
-func (v *Vault) answer(request frame) frame {
+func (s *shelf) answer(request frame) frame {
 	if len(request.piece) > 0 {
-		if v.put(request) != nil {
+		if s.put(request) != nil {
 			return frame{}
 		}
 		return frame{height: request.height}
 	}
-	heights := v.files.Heights()
+	heights := s.files.Heights()
 	switch i, found := slices.BinarySearch(heights, request.height); {
 	case found && !request.wanted:
 		return frame{height: request.height}
 	case found:
-		piece, _ := v.files.Get(request.height) // one that is damaged is one fewer
+		piece, _ := s.files.Get(request.height) // one that is damaged is one fewer
 		return frame{height: request.height, piece: piece}
 	case i > 0:
 		return frame{height: heights[i-1]}
@@ -121,22 +136,22 @@ func (v *Vault) answer(request frame) frame {
 	return frame{}
 }
 
-func (v *Vault) put(f frame) error {
-	if err := v.files.Put(f.height, f.piece); err != nil {
+func (s *shelf) put(f frame) error {
+	if err := s.files.Put(f.height, f.piece); err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(v.held, func(s stored) bool { return s.height == f.height }); i >= 0 {
-		v.bytes -= v.held[i].bytes
-		v.held = slices.Delete(v.held, i, i+1)
+	if i := slices.IndexFunc(s.held, func(h stored) bool { return h.height == f.height }); i >= 0 {
+		s.bytes -= s.held[i].bytes
+		s.held = slices.Delete(s.held, i, i+1)
 	}
-	for v.hold(f.height); v.bytes > vaultBytes; v.held = v.held[1:] {
-		v.bytes -= v.held[0].bytes
-		v.files.Discard(v.held[0].height)
+	for s.hold(f.height); s.bytes > s.room && len(s.held) > 1; s.held = s.held[1:] {
+		s.bytes -= s.held[0].bytes
+		s.files.Discard(s.held[0].height)
 	}
 	return nil
 }
 
-func (v *Vault) hold(height uint64) {
-	s := stored{height, max(leastBytes, v.files.Size(height))}
-	v.held, v.bytes = append(v.held, s), v.bytes+s.bytes
+func (s *shelf) hold(height uint64) {
+	h := stored{height, max(leastBytes, s.files.Size(height))}
+	s.held, s.bytes = append(s.held, h), s.bytes+h.bytes
 }
