@@ -108,10 +108,36 @@ type Traced struct {
 }
 
 // LookUp is for at most MaxInquiry items, of which none expires before a time.
-func LookUp(r Records, ids []item.ID, earliest item.Time) (l Lookup) {
+func LookUp(r Records, ids []item.ID, earliest item.Time) Lookup {
+	downTo := earliest.Add(-2 * Horizon) // dates may have fallen back
+	l := lookUp(r, ids, earliest, downTo)
+	if len(l.Untagged) == 0 {
+		return l
+	}
+	if deeper := datedAfter(r, earliest); deeper < downTo { // that is for good, so it must hold however far they fell
+		return lookUp(r, ids, earliest, deeper)
+	}
+	return l
+}
+
+// datedAfter is a time before the date of every batch of the run that could have an item with some expiry, or a later one.
+func datedAfter(r Records, expiry item.Time) item.Time {
+	first, last, _ := r.Span()
+	needless := sort.Search(int(last+1-first), func(i int) bool {
+		n := r.Notice(first + uint64(i))
+		return n == nil || n.Head.expiriesBelow() >= expiry
+	})
+	if n := r.Notice(first + uint64(max(0, needless-1))); n != nil {
+		return n.Head.clearedBefore()
+	}
+	return 0
+}
+
+// lookUp searches the batches down to the first that is dated before a time.
+func lookUp(r Records, ids []item.ID, earliest, downTo item.Time) (l Lookup) {
 	since := earliest.Add(-Horizon)
 	first, last, current := r.Span()
-	heights, err := r.Heights(ids, since.Add(-Horizon)) // a search ends at the first date before that, and dates may have fallen back
+	heights, err := r.Heights(ids, downTo)
 	if err != nil {
 		return l
 	}
