@@ -122,7 +122,7 @@ func (s *saga) outrival(body item.Body, nonce int) {
 		}
 		return e
 	}
-	s.Submit(0, body)
+	accept(s.t, s.Stage, 0, body)
 	s.Ticks(2)
 	story, _, _ := s.Relay(0).Tell(body.ID())
 	twins := s.Aggregate(s.Segment(story.Segment.Tick, 0, nonce, 3))

@@ -251,6 +251,20 @@ func TestWhatAFormerDealerLeftCannotCrowdOutNewPieces(t *testing.T) {
 	})
 }
 
+func TestOneDealerCannotSpoilOrCrowdOutAnothersPieces(t *testing.T) {
+	few := fixture.NewChain(2, 2, time.Second).Genesis
+	v := fixture.Must(OpenVault(few, 0, plug{new(bank), 0}, vfs.NewMem(), "/"))
+	defer v.Close()
+	honest, hostile := v.shelves[2], v.shelves[3]
+	honest.answer(frame{height: 1, piece: []byte{1}})
+	for height := range uint64(10) {
+		hostile.answer(frame{height: height + 1, piece: make([]byte, maxPiece)})
+	}
+	if kept := honest.answer(frame{height: 1, wanted: true}).piece; !bytes.Equal(kept, []byte{1}) || hostile.bytes > vaultBytes/2 {
+		t.Errorf("the one's piece has %d bytes, and the other's have %d", len(kept), hostile.bytes)
+	}
+}
+
 func TestADealerSaysWhatARelayThatIsBackHasMissed(t *testing.T) {
 	inBank(t, func(b *bank) {
 		d := b.dealer(dealerNode)
