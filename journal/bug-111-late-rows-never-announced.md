@@ -9,3 +9,5 @@
 **Test.** `TestALateRowIsAnnouncedThoughEveryTickHasTheFreshRowsOfManyShards` fails without it. No network of that size was run.
 
 **Cost.** Up to 333 more bytes in a Have with shards, and 2,666 in one mesh, in a tick whose fresh rows take over a quarter of the budget.
+
+**Attacked.** Someone who did not write it read it, and broke nothing. Older rows still wait in a tick whose fresh ones take the whole two thirds.

@@ -9,3 +9,5 @@
 **Test.** `TestRecordsOfOneByteAreReadNoFasterThanTheQuotaOfBytes` fails without it.
 
 **Cost.** An honest peer's framing, 22 bytes for each message and each 16 KiB, comes out of its quota's headroom of a quarter.
+
+**Attacked.** Someone who did not write it read it, and Go's TLS, for records that yield no byte and so would never be charged. Go ends a connection after 16 of those in a row, key updates too. Only links are charged: a service's stream is not.

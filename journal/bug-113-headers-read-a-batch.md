@@ -9,3 +9,5 @@
 **Test.** `TestAskingForABatchsHeadersReadsNoneOfIt` fails without it.
 
 **Cost.** None.
+
+**Attacked.** Someone who did not write it read it, and broke nothing. The builder still reads the file once to check its sum, as for GET, but within the request's turn.

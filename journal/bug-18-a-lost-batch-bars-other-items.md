@@ -73,4 +73,7 @@ More copies change which disks must go, and not that. The other ways out:
 | Whoever has a head has all the tags, so that they go together. | Then the head goes too, and the batch is replaced without anybody's knowing. That is the first history, with x included twice. |
 | Builders vote only once relays have the tags. | That takes in the batches that are not yet final, but steps 1 to 3 still hold of those relays' disks. And the chain would stand still whenever `final` now waits, so that items would expire with no disk lost. |
 
+**Attacked.** Someone who did not write that argument tried to refute it, by reading, and could not. A head has the number and the root of what its batch included, so nodes could open that of an empty batch, or of one whose every item they still have.
+But the other item of step 1 may be gone with the batch. And to drop the rule against including an item twice, where the first batch is lost, would be the worse bug.
+
 **Left to try.** Nothing that we know of.

@@ -28,6 +28,9 @@ Two other answers were built, and run on CI's simulated scenarios.
 - *A refusal, until the relay has caught up.* The test above passes. But six scenarios then failed, with up to 14.6% of valid items refused within the rating (`seed-7773-late-refusals`): a search clears 64 items a tick, and none while the builders are away. That is a worse bug than the one that it mends.
 - *Holding the answer for a search, until its last moment.* The test above still fails, and in three scenarios the p99 of acknowledgements went from about 700 ms to 1,650 or more.
 
+Someone who did not write that argument tried to refute it, by reading. The peers that give receipts could say that they know the item, but one that has the notice can send that, and a bare word would let a hostile peer have new items refused.
+So it holds, given that success is owed. That makes this a choice between two promises, which the first trial measured, and no proof that this one can't be kept.
+
 **Attacked.** Someone who did not write it found these.
 
 - A relay on an old or empty disk answered `accepted` when it was sent an included item again, and the outside check had been loosened to allow that. The check is as it was. Such a submission now waits for a search, and gets 503 if none comes in time. The tags in the notices pick it out, so new items don't wait: `TestARelayThatHasForgottenAnIncludedItemDoesNotCallItPendingWhenItComesAgain`. Under the restored check, `relays-forget` broke promise 31 in 16 answers before that, and in none after, in one run each. For 130 s after a start, an item's check may also read up to 20 MB of tags; that was not timed.

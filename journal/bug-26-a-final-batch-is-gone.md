@@ -4,7 +4,7 @@
 
 **Cause.** Only builders stored batches. Relays drop a segment when its notice comes, and kept only [its items' tags](bug-18-a-lost-batch-bars-other-items.md).
 
-**Fix.** Relay r is in the group of builder r mod the number of builders. Each builder deals each finalized batch, with its whole notice, among its group, in Reed-Solomon pieces of which any half rebuild it.
+**Fix.** Relay r is in the group of builder r mod the number of builders, and where that would leave a group under 16, in those of up to seven after it. Each builder deals each finalized batch, with its whole notice, among its group, in Reed-Solomon pieces of which any half rebuild it.
 It seals each piece with a secret from its key, so with an empty disk it can still tell true pieces from false, and no head had to change. Relays keep the newest 64 MB on their disks, and none in memory.
 When a quorum lack a batch or a notice, each builder withdraws it from its own group, checks it against the head, and serves it to the rest. That may hold up the chain for 10 s. What is left then comes by the backfill.
 
@@ -49,9 +49,20 @@ With the mends, `all-builders-wiped`, `all-builders-rolled-back` and `builders-o
 With no excuse left in conformance for an open story, another run showed the last row: a relay had taken a second copy of an item, and restarted before its story was final.
 With these, every story ended in one run of each scenario.
 
-**Cost.** `final` waits for a deal, which runs beside the pledges. It stops while no more than a third of the builders reach half of their groups. With 6 relays and 4 builders, two dead relays and a dead builder can do that; it takes far more where groups are large.
+**Cost.** `final` waits for a deal, which runs beside the pledges. It stops while no more than a third of the builders reach half of their groups. With up to 16 seats for relays and 8 for builders, the jury stops it first. Elsewhere a third of the relays can't do that alone unless seats are vacant, but can with a dead builder, if they are picked by their groups. So can relays that take no calls, since the builder dials.
 It falls behind, by up to 130 s, if a group's lines can't take the pieces (2 MB/s a relay), or a round trip to them is longer than a block. A start deals all that is not witnessed again.
 After a loss a builder can't say 404 of an item until the lost batches are older than it keeps. A denial has four more fields.
+
+**Attacked.** Someone who did not write these broke them in two ways. Each is mended, and each test fails without that.
+
+| attack | what came of it | the mend, and its test |
+| --- | --- | --- |
+| One builder of four is dead, and one relay of three. | Groups had one relay each, so one builder could deal, and **nothing became final** while they were away. | Groups overlap where relays are few. `TestBatchesBecomeFinalInASmallNetworkWithABuilderAndAThirdOfTheRelaysDead` |
+| An item is included while the clocks are minutes ahead. They are set back, and later another batch is lost. | A search stopped at the date that fell back, and the builder denied the item for good, which a relay takes as **`expired`.** | Before such a denial it searches as far down as the heads say. `TestASearchAfterALossFindsAnItemFromBeforeTheDatesFellBack` |
+
+The second came from random chains with leaps and losses, at the 256th; after the mend, 10,000 showed no false denial and no false height. Hostile builders' denials and the full size were only read for.
+With overlapping groups a relay syncs up to eight files a block, and a builder has more connections. The bytes are about the same, but up to eight times as many with fewer relays than builders, and the 64 MB then hold that much less.
+If over half of a small network's relays lose their disks with the builders, no group is spared by luck, as one could be before.
 
 | not done | why |
 | --- | --- |
@@ -64,8 +75,8 @@ A final batch is gone if **every builder that has it loses its disk, and** one o
 
 - no honest builder that dealt it has both its key and the disks of half of its group that took their pieces, not counting hostile relays;
 - it is older than the 64 MB, which at the rating is eight minutes; or it was over 130 s old before relays could be reached;
-- its pieces would be over 8 MB, as a rated batch's are with under 16 relays to a builder. Builders log that: `TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt`;
-- no more than two thirds of the builders have a relay in their groups, and a hostile one said that it had dealt it (`TestNoLiarMakesABatchFinalThoughFewBuildersHaveRelays`); or none has;
+- its pieces would be over 8 MB, as a rated batch's are with under 16 relays in a group. Builders log that: `TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt`;
+- no more than two thirds of the builders have a relay in their groups, which takes vacant seats or far more builders than relays, and a hostile one said that it had dealt it (`TestNoLiarMakesABatchFinalThoughFewBuildersHaveRelays`); or none has;
 - a later batch was never dealt, and its notice is at no builder or relay though the one after it is. Then nothing tells these pieces from those of a replaced batch: `TestBatchesComeBackFromBelowSomeThatWereNeverDealt`.
   Since `final` waits, that later batch was not final, so the disks must go just as relays return from an absence.
 
@@ -78,4 +89,4 @@ A final batch is gone if **every builder that has it loses its disk, and** one o
 
 The first two cases are every copy gone, which no design survives.
 
-**Left to try.** Groups that overlap where relays are few would close the third and fourth. For the fifth, over a tenth of the jury could tell a builder which batch they took as witnessed.
+**Left to try.** Groups drawn from the seats that are taken would close the fourth, but a builder with an empty disk must then find each roster's. Several pieces for each relay would close the third. For the fifth, over a tenth of the jury could tell a builder which batch they took as witnessed.

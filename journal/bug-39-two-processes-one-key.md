@@ -19,5 +19,6 @@ The run that answers signs the relay's challenge, so no peer can invent a twin. 
 - If it moves to a new process, the old one accepts until its next call, which comes when it loses a link, and at most every 10 s. For the new one to wait out a lease would delay every start.
 
 **Attacked.** Someone who did not write it read the first fix and ran its tests, and found that one failed call ended the refusal. Another read the second, and wrote the test of the peer that lies.
+A third broke `lost`: an item that its client had given to both twins was called that, though the batch that took the name included it. The batch's tags now tell: `TestAnItemThatATwinsSegmentHasIncludedIsNotCalledLost` fails without that. The signed call-back held, by reading.
 
 **Left to try.** A relay whose name is taken could put the items in a new segment by itself. Their own proofs are gone by then, and to keep them is 128 KiB for each item through any cut. So a fold would have to take items from an earlier segment of its origin, which changes the relation that every prover implements.
