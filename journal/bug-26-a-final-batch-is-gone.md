@@ -61,7 +61,7 @@ After a loss a builder can't say 404 of an item until the lost batches are older
 | An item is included while the clocks are minutes ahead. They are set back, and later another batch is lost. | A search stopped at the date that fell back, and the builder denied the item for good, which a relay takes as **`expired`.** | Before such a denial it searches as far down as the heads say. `TestASearchAfterALossFindsAnItemFromBeforeTheDatesFellBack` |
 
 The second came from random chains with leaps and losses, at the 256th; after the mend, 10,000 showed no false denial and no false height. Hostile builders' denials and the full size were only read for.
-With overlapping groups a relay syncs up to eight files a block, and a builder has more connections. The bytes are about the same, but up to eight times as many with fewer relays than builders, and the 64 MB then hold that much less.
+With overlapping groups, `builders-rebuilt`, `all-builders-wiped`, `power` and `damage` broke no promise, in one run each. A relay then syncs up to eight files a block, and a builder has more connections. The bytes are about the same, but up to eight times as many with fewer relays than builders, and the 64 MB then hold that much less.
 If over half of a small network's relays lose their disks with the builders, no group is spared by luck, as one could be before.
 
 | not done | why |
