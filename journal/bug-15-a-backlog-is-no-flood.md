@@ -62,5 +62,6 @@ While they do, a busy honest relay's backlog beyond its own savings comes no fas
 Relays defer as before, since they have no memory to spare.
 
 **Attacked.** Arrears can also fill every block with copies, and a busy honest relay's items then expired. That is mended: see [bug 28](bug-28-a-backlog-after-a-halt.md).
+Someone else ran the ledger's random tests of leaps, gaps and censuses with only four keys for all items, and with serials about to wrap around. No item was included twice, or denied wrongly.
 
 **Left to try.** `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. If items still expire: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes. For memory, a census that shares the ledger's, or a bound on what a voter fetches on proposers' word.

@@ -26,3 +26,11 @@ With seeds 4 and 5, `a-long-backlog-is-late` was late too. A backlog that is lar
 
 **Attacked.** Someone who did not write it added a cut of 16 s to `builders-on-thin-lines`. After the heal 132 of 84,602 pairs were late and 23 never covered, the worst at 7.95 ticks; at 24b9e9e it was 37, 24 and 7.33.
 Nothing expired. The extra pulls are not the cause: see [bug 82](bug-82-shortages.md), where it is open.
+
+Another found that **the last fix had a bug.** To pass over deniers, a starting relay doubted every builder that agreed with it too, though none denied. So each start cost more links, and four of CI's scenarios changed their verdicts.
+Now it doubts none until one denies. `TestARelayWhoseTimeNobodyDeniesDialsOnlyItsOwnBuilders` fails without that.
+
+**Still open.** They also gave ten of the relays in `lying-builders-at-a-long-tick` a wrong clock. With clocks 5 s behind, one to four took over 10 s to return with each of four seeds; before these fixes it was eight, with the first seed. With clocks an hour out, three runs of eight failed. We did not trace why.
+That is `scenarios/open/a-wrong-clock-among-liars-at-a-long-tick.toml`. With no liars, or with a tick of 500 ms, all returned in time from an hour ahead, in one run each.
+
+**Left to try.** Weighing the time as each builder is heard, and not once a tick, while a relay is starting.

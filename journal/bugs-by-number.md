@@ -81,7 +81,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [74](bug-74-relays-start-at-once.md) | items are late when a third of the relays start at once | open, in whole or part |
 | [75](bug-75-late-on-their-own-side.md) | items were late on their own side of a partition | closed |
 | [76](bug-76-late-as-a-cut-heals.md) | items are late as a cut heals under a delay | open, in whole or part |
-| [77](bug-77-late-after-a-long-cut.md) | a long cut's backlog, and a long tick's return, are late | closed |
+| [77](bug-77-late-after-a-long-cut.md) | a long cut's backlog, and a long tick's return, are late | open, in whole or part |
 | [78](bug-78-replayed-rows.md) | replayed included segments made items late at a restarted builder | closed |
 | [79](bug-79-large-rivals.md) | large rivals kept builders from opening honest feeds' rows | closed |
 | [80](bug-80-late-beside-hostile-builders.md) | items are a tick late beside hostile builders | open, in whole or part |
@@ -119,3 +119,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [112](bug-112-records-of-one-byte.md) | TLS records of one byte were read outside any quota | closed |
 | [113](bug-113-headers-read-a-batch.md) | a HEAD request read a whole batch | closed |
 | [114](bug-114-large-items-cost-bytes.md) | the largest items take a relay over its bounds on bytes | open, in whole or part |
+| [118](bug-118-builders-that-decline.md) | builders that decline a surrounded relay keep it from all others | open, in whole or part |

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
@@ -131,4 +132,49 @@ func TestARelayGoesBackToTheBuilderThatItLeftOnlyIfItWasCutOff(t *testing.T) {
 			t.Errorf("cut off: %v, and it stays away: %v", cut, home.Doubted())
 		}
 	}
+}
+
+func TestTwoBuildersThatDeclineARelayDoNotKeepItFromTheOthers(t *testing.T) {
+	s := newSeeker()
+	var declining []genesis.Node // the first two that it reaches
+	answer := func(builder genesis.Node) *wire.Beat {
+		if len(declining) < overlay.MaxBuilderLinks && !slices.Contains(declining, builder) {
+			declining = append(declining, builder)
+		}
+		return &wire.Beat{Wanted: true, Subscribed: !slices.Contains(declining, builder)}
+	}
+	served := false
+	for s.now < 30*time.Second {
+		s.seek(set.DefaultTick/4, set.DefaultTick/4, answer)
+		for _, p := range s.Linked() {
+			s.beat(p, answer(p.Node))
+			served = served || p.Serves()
+		}
+	}
+	knownbug.Expect(t, 118, !served, "no builder took its proofs, though it made %d links", s.links)
+}
+
+// The other builders are alive, and so are homes. But they may decline all their feeds, which then fill this one's places.
+func TestARelayWhoseHomeDeclinesItFindsAPlaceElsewhere(t *testing.T) {
+	g, _ := crowded()
+	builder, layout := len(g.Relays), overlay.NewLayout(g)
+	n := &node{g: g, Table: peers.NewTable(g, layout, builder, func(core.Effect) {}, func(*peers.Peer) {})}
+	for other := builder + 1; other < g.Nodes(); other++ {
+		n.connect(other)
+	}
+	for origin := range g.ShardSize(0) {
+		n.connect(g.RelayAt(genesis.Seat{Origin: origin}))
+	}
+	for origin := range g.ShardSize(0) {
+		relay := g.RelayAt(genesis.Seat{Origin: origin})
+		if layout.Lanes(relay)[genesis.Rings].Candidate(0) == builder || n.Find(relay) != nil {
+			continue
+		}
+		for n.now < 30*time.Second && n.Connected(relay, true) == nil {
+			n.pass(set.DefaultTick)
+		}
+		knownbug.Expect(t, 118, n.Find(relay) == nil, "%d was turned away for %v, though the builder lacked its segments", relay, n.now)
+		return
+	}
+	t.Fatal("every relay had a place, so this shows nothing")
 }
