@@ -17,11 +17,22 @@ Only what the node has counted is saved now. `TestAnOperatorsCheckpointVouchesFo
 The last fix showed that builders which started a moment apart could each set a true batch aside, for want of the others' answers, and it kept them from copying that back. They now ask again for 3 s.
 Before that, `TestABuilderDropsAReplacedBatchThoughTheNextNoticeIsGone` failed in 2 runs of 8.
 
-**What is left** is no wrong answer, but the last fix's cost. Below a notice of which every copy is gone, a batch that only `f` builders have stays with them, as does all below it. The others answer 503, and no longer copy it.
+**Attacked** again, by someone who did not write the last fix. Reading found no way to have a replaced notice placed. Tests broke the setting aside in three ways, and each fails without its mend.
+
+| how it showed | the mend | test |
+| --- | --- | --- |
+| With the others silent for 3 s, a builder set a true batch aside and deleted its notice. | It tries again until a quorum say that they lack the next notice. It does not catch up meanwhile. | `TestABuilderSetsNothingAsideWhileTheOthersAreSilent` |
+| When the next notice came after all, the only copy of the batch stayed aside, since its own notice was gone. | The notice is set aside too, and comes back when the next names it. | `TestABatchThatWasSetAsideComesBackOnceTheNextNoticeNamesIt` |
+| A replaced batch whose notice was damaged or gone was never checked. The chain's notice was stored beside it, and the backfill passed it by. | It is checked against the chain's notice. | `TestABuilderDropsAReplacedBatchWhoseNoticeItHasLost` |
+
+**What is left** is one wrong answer, and a cost. If nobody supplies a notice of that height either, the replaced file stays, and is served with no certificate: `TestABuilderDropsAReplacedBatchThoughNobodyHasANoticeOfItsHeight` is expected to fail.
+A batch is set aside under its head's hash, which is gone here.
+
+The cost is the last fix's. Below a notice of which every copy is gone, a batch that only `f` builders have stays with them, as does all below it. The others answer 503, and no longer copy it.
 `TestBelowALostNoticeABuilderFetchesWhatAnHonestOneHasAsWitnessed` is expected to fail for that.
 
 No check can do better there. Take two histories in which builders forgot batch B and made B' at its height, and in which one was witnessed: B in the first, B' in the second. Then every disk loses that height and the next, but one builder's, which offers B.
 It is honest in the first, and hostile in the second. What the others hold differs only in a hash of the next head, which is gone, and can't be opened. A head that commits to all before it doesn't help: to compute that from B takes the heads after B.
 Only more copies of those heads would, and the case is that every copy is lost.
 
-**Left to try.** Relays could keep old heads, or each head name several ancestors, so that more must be lost before this happens. Neither would end it.
+**Left to try.** Set aside a batch that has no notice, under a tag of its own, and open it against the chain's notice if that ever comes. Only about 15 batches stay aside once the builder votes again, so more than that should be kept elsewhere. For the cost, relays could keep old heads, or each head name several ancestors, so that more must be lost before this happens. Neither would end it.

@@ -2,10 +2,14 @@ package comet
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
 // outliveHorizon runs the chain until no batch that it had matters to the next.
@@ -89,4 +93,78 @@ func TestBelowALostNoticeABuilderFetchesWhatAnHonestOneHasAsWitnessed(t *testing
 		t.Error("it would say that there is no batch 4, which another builder serves")
 	}
 	knownbug.Expect(t, 44, !forgetful.Batches.Has(4), "it doesn't serve a final batch that an honest builder has")
+}
+
+// Its third batch is the last that it has, and the only copy. It doesn't know that to be witnessed.
+func (c *council) leaveOnlyCopy(away *seat) {
+	c.start()
+	c.advance(6, c.seats...)
+	c.outliveHorizon(c.seats...)
+	c.stopAll()
+	for _, s := range c.seats {
+		lost := []uint64{3}
+		if s.firm = 2; s == away {
+			lost = []uint64{4, 5}
+		}
+		for _, height := range lost {
+			s.lose("/notices", height)
+			s.lose("/batches", height)
+		}
+	}
+}
+
+func TestABatchThatWasSetAsideComesBackOnceTheNextNoticeNamesIt(t *testing.T) {
+	c := newCouncil(t, 4)
+	away := c.seats[3]
+	c.leaveOnlyCopy(away)
+	for _, s := range c.seats[1:] { // only the first has the next notice
+		s.lose("/notices", 4)
+		s.start()
+	}
+	c.await("its doubt", func() bool { return !away.validator.Notices.Has(3) })
+	c.seats[0].start()
+	c.await("the only copy", func() bool { return away.validator.Batches.Has(3) && away.validator.Notices.Has(3) })
+}
+
+func TestABuilderSetsNothingAsideWhileTheOthersAreSilent(t *testing.T) {
+	c := newCouncil(t, 4)
+	away := c.seats[3]
+	c.leaveOnlyCopy(away)
+	away.start()
+	v := away.validator
+	c.await("an attempt to catch up", func() bool {
+		return !v.Batches.Has(3) || v.Stuck() != nil && !errors.Is(v.Stuck(), validator.ErrBehind)
+	})
+	if !v.Batches.Has(3) || !v.Notices.Has(3) {
+		t.Error("it has dropped a true batch, and nobody has said anything")
+	}
+}
+
+// servesStray reports whether a builder still has a replaced batch once it has caught up, if so many builders have lost that height's notice, itself first.
+func servesStray(t *testing.T, losers int) bool {
+	c, stray := newCouncil(t, 4), []byte("a replaced batch")
+	away := c.seats[3]
+	height := c.leaveWithReplaced(away).Height
+	c.stopAll()
+	batches := fixture.Must(store.OpenBatches(away.disk, "/batches"))
+	if err := errors.Join(batches.Put(height, stray), batches.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range c.seats[4-losers:] {
+		s.lose("/notices", height)
+	}
+	c.start()
+	c.advance(1, c.seats...)
+	file, _ := away.validator.File(height)
+	return bytes.Equal(file, stray)
+}
+
+func TestABuilderDropsAReplacedBatchWhoseNoticeItHasLost(t *testing.T) {
+	if servesStray(t, 1) {
+		t.Error("it serves the replaced batch under the chain's notice")
+	}
+}
+
+func TestABuilderDropsAReplacedBatchThoughNobodyHasANoticeOfItsHeight(t *testing.T) {
+	knownbug.Expect(t, 44, servesStray(t, 4), "it serves the replaced batch, with no certificate")
 }

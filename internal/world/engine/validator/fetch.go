@@ -269,6 +269,9 @@ func (v *Validator) ownNotice(height uint64) *chain.Notice {
 // shard's part will do: the other shards' segments are then settled by a later batch, as repeats.
 func (v *Validator) notice(ctx context.Context, height uint64) (*chain.Notice, error) {
 	own := v.ownNotice(height)
+	if own == nil {
+		own = v.restored(height)
+	}
 	if own != nil && own.Settlement.Whole() {
 		return own, nil
 	}

@@ -92,7 +92,7 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 	case below == tip.Head.Lost.Height:
 		err = v.skip(ctx, tip, standIn(tip.Head.Lost), nil)
 	default:
-		v.startAbove(ctx, below)
+		err = v.startAbove(ctx, below)
 	}
 	if err != nil {
 		return err
@@ -101,12 +101,15 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 }
 
 // startAbove begins a new ledger, and leaves the batches up to a height to the backfill.
-func (v *Validator) startAbove(ctx context.Context, height uint64) {
-	v.dropReplaced(ctx, height)
+func (v *Validator) startAbove(ctx context.Context, height uint64) error {
+	if err := v.dropReplaced(ctx, height); err != nil {
+		return err
+	}
 	v.advance(func() {
 		v.ledger, v.base, v.recent = new(chain.Ledger), height, nil
 		v.fillFrom(height)
 	})
+	return nil
 }
 
 func (v *Validator) applyAll(ctx context.Context, tip *chain.Notice, notices []*chain.Notice) error {

@@ -85,7 +85,9 @@ func (v *Validator) skip(ctx context.Context, tip *chain.Notice, lost chain.Head
 	if lost.Height > tip.Head.Lost.Height {
 		v.advance(func() { v.skipped = skipped{lost.Height, tip.Height()} })
 	}
-	v.startAbove(ctx, lost.Height)
+	if err := v.startAbove(ctx, lost.Height); err != nil {
+		return err
+	}
 	v.narrowing.Lock()
 	v.ledger.Skip(lost, notices...)
 	v.firstTurnedUp, v.heldFor = time.Time{}, heldFor

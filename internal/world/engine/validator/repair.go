@@ -15,6 +15,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // maxRepairPause spaces out requests for batches that nobody may have any more.
@@ -66,16 +68,19 @@ func (v *Validator) discard(files *store.Batches, height uint64, why error) {
 // dropReplaced is for a builder that takes up the chain above a height. Its own batches from there down to the last that it knows
 // to be witnessed may have been replaced, and it would serve them once the chain's are witnessed. So it keeps one only if the next notice
 // names it; or, if that is gone, if a quorum have the same. Otherwise it sets the batch aside, and the backfill restores it if it can.
-func (v *Validator) dropReplaced(ctx context.Context, top uint64) {
-	for _, height := range slices.Backward(v.Notices.Heights()) {
+// It fails if too few builders answer to tell whether the next notice is gone.
+func (v *Validator) dropReplaced(ctx context.Context, top uint64) error {
+	strays := true
+	for _, height := range slices.Backward(slices.Compact(slices.Sorted(slices.Values(append(v.Batches.Heights(), v.Notices.Heights()...))))) {
 		if height <= v.Witnessed() || ctx.Err() != nil {
-			return
+			break
 		}
 		if height > top || height >= v.Tip().Height() {
 			continue
 		}
 		own := v.ownNotice(height)
 		if own == nil {
+			strays = strays && v.dropStray(ctx, height)
 			continue
 		}
 		switch child, err := v.notice(ctx, height+1); {
@@ -83,14 +88,49 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) {
 			why := fmt.Errorf("it is %v, and the chain has %v", own.Head.Hash(), child.Head.Parent)
 			v.discard(v.Batches, height, why)
 			v.discard(v.Notices, height, why)
-		case err != nil && !v.heldBy(ctx, chain.Quorum(v.Roster.Current().Builders())-1, headService, own.Head) && ctx.Err() == nil:
+		case err == nil, v.heldBy(ctx, chain.Quorum(v.Roster.Current().Builders())-1, headService, own.Head), ctx.Err() != nil:
+		case errors.Is(err, ErrLost), errors.Is(err, chain.ErrFormerBuilders):
 			v.Log.Warn("nothing shows that a batch is the chain's, so it is not served", "height", height)
-			if v.Batches.SetAside(height, own.Head.Hash()) != nil {
-				v.Batches.Discard(height)
+			for _, files := range []*store.Batches{v.Batches, v.Notices} {
+				if err := files.SetAside(height, own.Head.Hash()); err != nil {
+					return err
+				}
 			}
-			v.Notices.Discard(height)
+		default:
+			return err
 		}
 	}
+	return ctx.Err()
+}
+
+// dropStray is for a batch that has lost its notice: it discards one that the chain's does not stand for.
+// It reports whether those below need the same check. Below one of the chain's, all are.
+func (v *Validator) dropStray(ctx context.Context, height uint64) bool {
+	file, err := v.File(height)
+	if err != nil {
+		return true
+	}
+	n, err := v.notice(ctx, height)
+	if err != nil {
+		return false
+	}
+	if _, err = n.Head.Open(file, v.Network, anyProof{v.Prover}, nil); err != nil {
+		v.discard(v.Batches, height, err)
+	}
+	return err != nil
+}
+
+// anyProof is for asking only whether a file is a head's, so that a prover that is down can't have one discarded.
+type anyProof struct{ proof.System }
+
+func (anyProof) Verify(set.Statement, proof.Proof) error { return nil }
+
+// restored brings back a notice that was set aside, if the one above it has come and names it. Otherwise it returns nil.
+func (v *Validator) restored(height uint64) *chain.Notice {
+	if child := v.ownNotice(height + 1); child == nil || v.Notices.Publish(height, child.Head.Parent) != nil {
+		return nil
+	}
+	return v.ownNotice(height)
 }
 
 // heldBy reports whether so many other builders answer a service with a head. It gives those that are just starting time to.
