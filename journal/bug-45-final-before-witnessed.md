@@ -20,3 +20,6 @@ Where no peer will pass a search on, or too few builders are in reach, its stori
 
 **Attacked** by someone who did not write it. A builder that passed on old pledges, slowly, kept its relay from ever suspecting it: at height 119 the relay took 15 as witnessed. It now has 12 ticks to bring what the relay's peers
 already had. `TestARelaySuspectsABuilderThatDolesOutOldPledges` fails without that. The fix also caused [bug 96](bug-96-lost-on-a-builders-word.md).
+
+Another attacked the searches through peers. A link carries one inquiry at a time, so a hostile relay that sat on one blocked every link behind it for good: the asker never heard what was witnessed, though its peer had since found a builder.
+A relay now answers empty after 40 ticks. `TestAPeerThatSitsOnASearchCutsNoRelayOffFromTheBuilders` fails without that. By reading, no relay can change or make up a denial's mark, and an old one only names an older batch.

@@ -18,6 +18,8 @@ The wait ends by itself when the last has answered, or the chain goes on without
 - If it may not, the chain stands whenever 45% of the relays are out of reach, with every builder up and every disk whole. That breaks the same promise, with fewer faults. And the chain could no longer remove those relays.
 - If relays do show a precommit, its block may be only at the absent builder. The others are bound to it, and [wait for that builder](bug-56-locked-on-a-lost-block.md) all the same.
 
-**Attacked** on paper, by someone who did not write it. The first argument holds while only builders hold votes. Nobody has yet tried to refute the second.
+**Attacked** on paper, by someone who did not write it. The first argument holds while only builders hold votes. Another found a gap in the second: its first two cases are not all that there are. A builder could release a vote once either a quorum of the relays or every other builder has synced it.
+The chain would then stand only when 45% of the relays and a builder are away together, when [nothing is served anyway](bug-100-most-relays-away.md). But silence would then have to come from a builder too, and one with an old disk, or a hostile one, is as silent as one that never had the vote.
+The third case stands as well. So the conclusion holds: that narrows the wait, and doesn't end it.
 
-**Left to try.** Nothing that ends it. A builder could promise the relays to cast no unsaved vote for some seconds, which would shorten the wait after an outage that is shorter than that.
+**Left to try.** Nothing that ends it. Votes could be saved at relays or else at all builders, as above. A builder could promise the relays to cast no unsaved vote for some seconds, which would shorten the wait after an outage that is shorter than that.

@@ -18,5 +18,7 @@ So the halt stays, the status names it, and [operators](../docs/operations.md#a-
 `TestOperatorsReleaseBuildersThatAreLockedOnALostBlock` has the expected failure.
 
 **Attacked.** Someone who did not write it read the path by which a builder makes its ledger again. A hostile proposer can name any height, but nothing happens unless this builder and a quorum lack that batch. No attack was run.
+Another read the record with the block in it. It is one atomic write with the precommit, so a power cut leaves both or neither, and on a full disk the builder waits and signs nothing, as before. The block has one encoding, so its parts are whole when it is locked on.
+The tests of power cuts and failing disks were run again with the race detector. That reader found no flaw in the argument above.
 
 **Left to try.** Nothing that we know of, unless one assumes that no builder lies.

@@ -22,6 +22,8 @@ It would have to cast the very same vote, and that depends on a proposal which i
 
 To escape 2, a quorum of the relays must be able to rebuild each proposed batch before anybody precommits it. That makes them a second set of voters, and the same bug returns for their disks.
 
-**Attacked** on paper, by someone who did not write it. The first argument holds where every node has lost every trace. Nobody has yet tried to refute the second.
+**Attacked** on paper, by someone who did not write it. The first argument holds where every node has lost every trace. Another refuted step 1 of the second, as far as two votes in one step go: the relays need not be asked for each vote.
+A starting builder waits for a quorum of them anyway. They could sync a number for its life then, and it would sign only in rounds above all that its earlier lives could use, as with ballots in Paxos. Votes would go on in a cut, and no two would share a step while the relays keep their disks.
+But every builder must then move to those rounds, which CometBFT enters only by votes, and a hostile one could move them at will. Steps 2 and 3 stand: the second batch at that height would be there all the same. Nothing was built.
 
-**Left to try.** Nothing that ends it. Votes and batches at relays before each precommit would narrow it to the loss of their disks too, and stop the chain whenever 45% of them are away.
+**Left to try.** Nothing that ends it. Rounds numbered by lives, as above, would end the two votes in one step unless relays lose their disks too. Votes and batches at relays before each precommit would narrow it to the loss of their disks too, and stop the chain whenever 45% of them are away.

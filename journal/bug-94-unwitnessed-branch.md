@@ -40,10 +40,15 @@ Going over took 2 to 3 s, in which the node is not ready, and a request that was
 | A starting relay, on the true chain, took one old replaced notice from a peer, and went back to its last witnessed batch. That took back pledges on which builders may have served later ones. | It keeps its tip unless that leads by hashes from what was contradicted. | `TestARelayKeepsItsTipIfOnlyALowerNoticeWasReplaced` |
 | The peer could do that in each new life, for 130 s. | For that long the next life takes a notice below its tip only by its hash. It catches up one notice at a time, and takes none below one that is lost. | `TestAPeerWithAReplacedNoticeCannotSendARelayAstrayAgain` |
 | It still could, if the relay had gone back below the parting: the replaced notices were then above its tip. | That life begins from a head that over a third of the builders name as witnessed, and goes up and down from there by hashes. It takes a peer's amendments only once they lead to the one that such a head names. With no such head it takes nothing for 130 s. | `TestARelayThatHasGoneBackTakesTheReplacedBranchNoMore`, `TestAWaryRelayTakesNothingOfAReplacedBranchWhateverItsLength`, `TestAWaryRelayTakesNoReplacedAmendment` |
+| It took the branches to part just above its last witnessed batch. Old pledges for a later batch that both had, which a hostile builder can pass on, led it from there up the replaced one. | It goes on from a tip only once that is as high as its last life had got. Until then it follows at the pace of what is witnessed. | `TestAnOldPledgeLeadsNoWaryRelayBackToTheReplacedBranch` |
+| In `tidewater forks --seed 3`, operators chose a chain in some runs. A builder was back with a replaced batch, and its engine applied the chain's next on top. It stops for that, and goes over once it hears what is witnessed, but meanwhile it said that the chain had forked and that it waited for its operator. So they stopped every node, and emptied its folder. | It says that it has batches of two branches, and raises the alarm only after 60 ticks. In six more runs of that seed none needed operators, and in four the builder said so for under 0.4 s and went over. | `TestATornBuilderRaisesNoAlarmUnlessNeitherBranchIsWitnessed` |
 | A relay with a replaced amendment could not check the chain's commits or amendments, blamed its honest peers, and never went over. | While its last amendment is unwitnessed it blames nobody for those, and goes back once it stalls. So a forger is only rested in those seconds. | `TestARelayWhoseAmendmentWasReplacedBlamesNobodyAndGoesOver` |
 
 A real relay with a replaced amendment that moved a relay went over, whether the chain had none or another (once each; the test took 34 s, and is not kept). `most-builders-forget-a-decision`, once, broke only the promise about `decided`.
 A second signature after a rollback was attacked only by reading, which found nothing. An embedded engine is run again after one, which its documentation now says.
+
+Two small mends for the open cases were weighed, and not built. A removed relay can't simply go back at its start: without the builders' word, that takes back pledges on which they may have served batches, and without a seat it can't get that word.
+And a relay can't drop a replaced notice without a restart, since it has settled segments by it.
 
 **Crashes within the rollback.** The two tests on real nodes now copy the disk before each rename or removal in it, as a kill and as a power cut would leave it, and start the node from one of the copies, or with `TIDEWATER_EVERY_CRASH=1` from each.
 A builder went over from all 34. A relay told its item's true height from each of the first 50 or more of 116, and the run then reached its time limit. Neither branch had an amendment.
