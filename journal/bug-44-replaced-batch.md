@@ -23,7 +23,7 @@ Before that, `TestABuilderDropsAReplacedBatchThoughTheNextNoticeIsGone` failed i
 | --- | --- | --- |
 | With the others silent for 3 s, a builder set a true batch aside and deleted its notice. | It tries again until a quorum say that they lack the next notice. It does not catch up meanwhile. | `TestABuilderSetsNothingAsideWhileTheOthersAreSilent` |
 | When the next notice came after all, the only copy of the batch stayed aside, since its own notice was gone. | The notice is set aside too, and comes back when the next names it. | `TestABatchThatWasSetAsideComesBackOnceTheNextNoticeNamesIt` |
-| A replaced batch whose notice was damaged or gone was never checked. The chain's notice was stored beside it, and the backfill passed it by. | It is checked against the chain's notice. | `TestABuilderDropsAReplacedBatchWhoseNoticeItHasLost` |
+| A replaced batch whose notice was damaged or gone was never checked. The chain's notice was stored beside it, and the backfill passed it by. | The builder asks for the chain's notice, and checks the batch before it stores any that it has fetched. | `TestABuilderDropsAReplacedBatchWhoseNoticeItHasLost` |
 
 **What is left** is one wrong answer, and a cost. If nobody supplies a notice of that height either, the replaced file stays, and is served with no certificate: `TestABuilderDropsAReplacedBatchThoughNobodyHasANoticeOfItsHeight` is expected to fail.
 A batch is set aside under its head's hash, which is gone here.

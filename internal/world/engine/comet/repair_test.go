@@ -150,11 +150,15 @@ func servesStray(t *testing.T, losers int) bool {
 	if err := errors.Join(batches.Put(height, stray), batches.Close()); err != nil {
 		t.Fatal(err)
 	}
+	for _, s := range c.seats[:3] {
+		s.firm = height + 1
+	}
 	for _, s := range c.seats[4-losers:] {
 		s.lose("/notices", height)
 	}
 	c.start()
 	c.advance(1, c.seats...)
+	c.await("the backfill", func() bool { return away.validator.History().Filling == 0 })
 	file, _ := away.validator.File(height)
 	return bytes.Equal(file, stray)
 }

@@ -80,7 +80,7 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) error {
 		}
 		own := v.ownNotice(height)
 		if own == nil {
-			strays = strays && v.dropStray(ctx, height)
+			strays = strays && (!v.Batches.Has(height) || v.wasStray(ctx, height))
 			continue
 		}
 		switch child, err := v.notice(ctx, height+1); {
@@ -103,21 +103,23 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) error {
 	return ctx.Err()
 }
 
-// dropStray is for a batch that has lost its notice: it discards one that the chain's does not stand for.
-// It reports whether those below need the same check. Below one of the chain's, all are.
-func (v *Validator) dropStray(ctx context.Context, height uint64) bool {
-	file, err := v.File(height)
-	if err != nil {
-		return true
+// wasStray is for a height whose notice is gone. It fetches the chain's, and reports whether those below need the same:
+// below a batch of the chain's, all are.
+func (v *Validator) wasStray(ctx context.Context, height uint64) bool {
+	_, err := v.notice(ctx, height)
+	return err == nil && !v.Batches.Has(height)
+}
+
+// dropStray discards a batch that has lost its notice, if the chain's head does not stand for it.
+func (v *Validator) dropStray(head chain.Head) {
+	if v.Notices.Has(head.Height) || !v.Batches.Has(head.Height) {
+		return
 	}
-	n, err := v.notice(ctx, height)
-	if err != nil {
-		return false
+	if file, err := v.File(head.Height); err == nil {
+		if _, err := head.Open(file, v.Network, anyProof{v.Prover}, nil); err != nil {
+			v.discard(v.Batches, head.Height, err)
+		}
 	}
-	if _, err = n.Head.Open(file, v.Network, anyProof{v.Prover}, nil); err != nil {
-		v.discard(v.Batches, height, err)
-	}
-	return err != nil
 }
 
 // anyProof is for asking only whether a file is a head's, so that a prover that is down can't have one discarded.
