@@ -30,6 +30,9 @@ For the last rule, `TestPeersCannotConfirmAWrongClockThatTheOnlyBuilderDenies` a
 **Still open.** A relay that hears no honest builder believes its own wrong clock, if its peers or its hostile builders confirm it. Its first late item makes it seek others, and in the test it had the time 3 s later.
 What it has accepted by a fast clock waits until that tick comes, and is then included. It [deletes nothing by it](bug-10-two-relays-one-wrong-clock.md). The third test above is expected to fail for those seconds.
 
+So does one that hears honest builders deny it, but fewer than a third before its wait ends. With ticks of 3 s and 11 liars among 40, it was ready with the wrong time at 8 s, and had the right one by 14 s (`TestNorCanTheyWhereTicksAreLong`).
+To wait on would let one hostile builder keep a relay with a right clock unready, wherever a third can't be reached.
+
 Where no builder is in reach, no fix is possible. A relay with a right clock and live peers must be ready in 10 s, builders or none. One that shares a wrong clock with its peers hears just the same, so it is ready too.
 
 **Tried, and not kept.** Every starting relay asks until its time is no longer provisional, for up to 14 ticks. With 120 relays and 40 builders in the simulator, the slowest was then ready in 6.9 s where it had taken 1.4, which is the whole of that wait, after which its peers decide again.

@@ -737,6 +737,28 @@ func TestNorCanAQuarterOfManyBuilders(t *testing.T) {
 	offBy(t, s.Stage, 0)
 }
 
+// A relay must be ready in 10 s, so its peers decide if it has not heard a third of the builders by then.
+func TestNorCanTheyWhereTicksAreLong(t *testing.T) {
+	t.Parallel()
+	n := fixture.NewChain(48, 40, 0)
+	n.Genesis.TickMs = 3000
+	s := &timed{Stage: stage.New(n)}
+	s.Ticks(40)
+	liar := slices.Min(slices.DeleteFunc(overlay.Peers(s.Genesis, 0), s.Genesis.IsRelay))
+	tellTime(s.Stage, time.Minute, func(n genesis.Node) bool { return n == liar || n%4 == 1 || s.Genesis.IsRelay(n) })
+	s.restartWrong(time.Minute)
+	wrong := func() bool { return s.Relay(0).Status().Time.Sub(s.Time()) > 30*time.Second }
+	believed := false
+	for range 40 {
+		s.Ticks(1)
+		believed = believed || wrong() && s.Relay(0).Status().Ready
+	}
+	if wrong() {
+		t.Error("it has not learnt the time in 20 s")
+	}
+	knownbug.Expect(t, 87, believed, "it was ready with its wrong clock meanwhile")
+}
+
 func (s *timed) restartWrong(by time.Duration) {
 	s.Kill(0)
 	s.Nodes[0].Skew = by
