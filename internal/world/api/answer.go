@@ -17,6 +17,10 @@ type handler func(http.ResponseWriter, *http.Request) error
 // inTurns shares the rate of requests by source. Submissions have their own turns, at their check.
 func (s *Server) inTurns(h http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if len(r.Trailer) > maxHeaderLines { // one header can name thousands
+			_ = callerOf(r).conn.Close()
+			panic(http.ErrAbortHandler)
+		}
 		if !isSubmission(r) {
 			s.awaitTurn(r)
 		}

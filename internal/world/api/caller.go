@@ -25,7 +25,8 @@ const provenRatio = 10
 // A caller is the connection that a request came on. HTTP/1 serves one request
 // at a time on it, so it needs no lock.
 type caller struct {
-	conn    net.Conn
+	conn    net.Conn // the socket
+	stream  *clientConn
 	address fair.Source
 	slot    *edge.Slot
 	cancel  context.CancelFunc // of its requests
@@ -65,7 +66,8 @@ func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(
 
 func (s *Server) connected(ctx context.Context, conn net.Conn) context.Context {
 	ctx, cancel := context.WithCancel(ctx)
-	c := &caller{conn: socketOf(conn), address: edge.SourceOf(conn.RemoteAddr()), cancel: cancel}
+	stream := conn.(*clientConn)
+	c := &caller{conn: stream.socket, stream: stream, address: edge.SourceOf(conn.RemoteAddr()), cancel: cancel}
 	c.slot = s.connections.Enter(c.address.In(classSilent), 1, s.hangUp(c, "connection"))
 	s.callers.Store(conn, c)
 	return context.WithValue(ctx, callerKey{}, c)
@@ -75,8 +77,10 @@ func (s *Server) connectionChanged(conn net.Conn, state http.ConnState) {
 	known, _ := s.callers.Load(conn)
 	switch c := known.(*caller); state {
 	case http.StateActive:
+		c.stream.serving = true
 		c.slot.Move(c.source())
 	case http.StateIdle:
+		c.stream.serving, c.stream.lines = false, 0
 		c.slot.Move(c.address.In(classIdle))
 	case http.StateClosed:
 		c.cancel()

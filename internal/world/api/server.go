@@ -10,7 +10,6 @@ import (
 	"crypto/tls"
 	_ "embed"
 	"errors"
-	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -186,10 +185,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		IdleTimeout:       idleTimeout,
 		ConnContext:       s.connected,
 		ConnState:         s.connectionChanged,
-		ErrorLog:          log.New(withoutHandshakes{slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn).Writer()}, "", 0),
+		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(s.secure(listener)) }()
+	go func() { failed <- server.Serve(s.listenerOn(listener)) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())
