@@ -280,7 +280,7 @@ func (n *node) serve(ctx context.Context, clients net.Listener) error {
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	served := make(chan error, 1)
-	go func() { served <- server.Serve(serving, clients) }()
+	go func() { served <- server.Serve(serving, n.guard(clients)) }()
 
 	var err error
 	select {

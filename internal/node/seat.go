@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/wait"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -119,7 +121,7 @@ func (n *node) listen(r *roster.Roster) (listeners []net.Listener, failures erro
 	for _, address := range slices.Compact(addresses) {
 		listener, err := n.opts.Listen(address)
 		if failures = errors.Join(failures, err); err == nil {
-			listeners = append(listeners, listener)
+			listeners = append(listeners, n.guard(listener))
 		}
 	}
 	if len(listeners) == 0 {
@@ -129,6 +131,16 @@ func (n *node) listen(r *roster.Roster) (listeners []net.Listener, failures erro
 		n.log.Warn("its move is not yet in force, and it can listen at only one of its addresses", "err", failures)
 	}
 	return listeners, nil
+}
+
+// guard spares the members' addresses, whose dials no flood from beside them may stop.
+func (n *node) guard(listener net.Listener) net.Listener {
+	return edge.Guard(listener, func(host netip.Prefix) bool {
+		return slices.ContainsFunc(n.currentRoster().Members(n.epoch()), func(m genesis.Member) bool {
+			address, err := netip.ParseAddrPort(m.Address)
+			return err == nil && host.Contains(address.Addr().Unmap())
+		})
+	})
 }
 
 // address is the newest that the node's key has been given.

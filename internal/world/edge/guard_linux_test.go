@@ -1,0 +1,75 @@
+package edge
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+// guarded listens at an address, and has a function that reports whether a dial from another gets through.
+func guarded(t *testing.T, address string, spared netip.Addr) (*guard, func(from netip.Addr) bool) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Skipf("this machine can't listen there: %v", err)
+	}
+	g := Guard(listener, func(host netip.Prefix) bool { return host.Contains(spared) }).(*guard)
+	t.Cleanup(func() { g.Close() })
+	if err := ignoreDials(g.socket, []netip.Prefix{netip.MustParsePrefix("192.0.2.1/32")}); err != nil {
+		t.Skipf("this kernel takes no filter: %v", err)
+	}
+	return g, func(from netip.Addr) bool {
+		// Over loopback a dial that gets through is made by the call itself, however busy the machine is.
+		for range 3 {
+			dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}, Timeout: 300 * time.Millisecond}
+			if conn, err := dialer.Dial("tcp", listener.Addr().String()); err == nil {
+				return conn.Close() == nil
+			}
+		}
+		return false
+	}
+}
+
+func TestTheKernelIgnoresTheDialsOfAFloodAndOfNobodyElse(t *testing.T) {
+	t.Parallel()
+	flooder, neighbour := netip.MustParseAddr("127.9.0.1"), netip.MustParseAddr("127.9.0.2")
+	member, proxy := netip.MustParseAddr("127.8.0.1"), netip.MustParseAddr("127.0.0.1")
+	g, reaches := guarded(t, "127.0.0.1:0", member)
+	now := time.Now()
+	dial := func(from netip.Addr, times int) {
+		for range times {
+			g.count(now, from)
+		}
+	}
+	if dial(flooder, g.most); !reaches(flooder) {
+		t.Fatal("it shuns a host while it can afford all dials")
+	}
+	dial(netip.MustParseAddr("2001:db8::1"), 2*floodDials)
+	dial(member, 2*floodDials)
+	dial(proxy, 2*floodDials)
+	dial(neighbour, floodDials)
+	if dial(flooder, 1); reaches(flooder) {
+		t.Error("it takes up the dials of a flood")
+	}
+	for _, other := range []netip.Addr{neighbour, member, proxy} {
+		if !reaches(other) {
+			t.Errorf("it shuns %v", other)
+		}
+	}
+	if g.pardonAll(); !reaches(flooder) {
+		t.Error("it shuns a host for good")
+	}
+}
+
+func TestAHostOfIPv6IsShunnedByItsNetwork(t *testing.T) {
+	t.Parallel()
+	g, reaches := guarded(t, "[::1]:0", netip.Addr{})
+	g.shun(hostOf(netip.MustParseAddr("0:0:0:1::1")))
+	g.shun(hostOf(netip.MustParseAddr("0.0.0.0")))
+	if !reaches(netip.IPv6Loopback()) {
+		t.Error("it shuns another network")
+	}
+	if g.shun(hostOf(netip.MustParseAddr("::2"))); reaches(netip.IPv6Loopback()) {
+		t.Error("another address of the same host gets through")
+	}
+}
