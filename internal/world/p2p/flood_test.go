@@ -5,6 +5,9 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"net"
+	"net/netip"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/crowd"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 
 // farConn is a connection whose first round trip lasts as long as a function takes.
@@ -59,6 +63,42 @@ func TestReplayedClientHellosStopNoHandshakeFromTheRoster(t *testing.T) {
 	})
 }
 
+// Each name of one letter takes two bytes to send, and sixteen to hold for as long as the dial waits for its turn.
+func TestALongClientHelloIsNotParsed(t *testing.T) {
+	w := newNetwork(t)
+	config := w.start(3).handshaker.tls.Clone()
+	if spare := maxKnockBytes - len(firstFlight(config)); spare < 256 {
+		t.Errorf("a member's ClientHello leaves %d bytes for its knock", spare)
+	}
+	config.NextProtos = append(slices.Repeat([]string{"x"}, 3000), alpn)
+	if conn, err := tls.Dial("tcp", w.genesis.Member(3).Address, config); err == nil {
+		conn.Close()
+		t.Error("the node has answered it")
+	}
+}
+
+func TestMembersHoldFewPingsOpenInAll(t *testing.T) {
+	w := newNetwork(t)
+	w.start(3)
+	member := w.start(2) // between builders the quota has room for these. Many relays could make as many.
+	var calls []net.Conn
+	for range 2 * maxChallenges {
+		call, err := member.Open(t.Context(), 3, pingService)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer call.Close()
+		calls = append(calls, call)
+	}
+	answers := func(call net.Conn) bool {
+		_, _ = call.Write(make([]byte, len(challenge{})))
+		return binary.Read(call, binary.BigEndian, new(sighting)) == nil
+	}
+	if newest, oldest := answers(calls[len(calls)-1]), answers(calls[0]); !newest || oldest {
+		t.Errorf("the newest is answered: %v; the oldest: %v", newest, oldest)
+	}
+}
+
 func firstFlight(config *tls.Config) []byte {
 	near, far := net.Pipe()
 	defer far.Close()
@@ -68,18 +108,22 @@ func firstFlight(config *tls.Config) []byte {
 	return flight[:n]
 }
 
-// A dial costs the node about 0.15 ms to take up, whoever it is from.
+// A dial costs the node about 0.15 ms to take up, whoever it is from, and the guard shuns only an address that makes many.
 func TestANodeNeedNotTakeUpEveryDialOfAStranger(t *testing.T) {
 	const dials = 2 * maxHandshakes
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs many loopback addresses")
+	}
 	w := newNetwork(t)
 	var greeted atomic.Int32
-	victim := w.start(3, func(c *Config) { c.Listener = countingListener{c.Listener, &greeted} })
-	crowd.Crowd(crowd.Neighbours).Connect(t, w.genesis.Member(3).Address, dials, []byte{0})
+	nobody := func(netip.Prefix) bool { return false }
+	victim := w.start(3, func(c *Config) { c.Listener = countingListener{edge.Guard(c.Listener, nobody), &greeted} })
+	crowd.Crowd(crowd.Botnet).Connect(t, w.genesis.Member(3).Address, dials, []byte{0})
 	w.link(w.start(2), victim)
 	for deadline := time.Now().Add(patience); greeted.Load() <= dials && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
-	knownbug.Expect(t, 67, greeted.Load() > dials, "the node took up all %d dials of one address", dials)
+	knownbug.Expect(t, 67, greeted.Load() > dials, "the node took up all %d dials of a flood from many addresses", dials)
 }
 
 type countingListener struct {

@@ -133,7 +133,11 @@ func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node
 // It calls admit when the dialler has spoken, and before that has cost any work.
 func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func(knock string) error, offers func(genesis.Node) []string) (*conn, error) {
 	c := &conn{socket: newSocket(raw, &s.traffic.Links)}
-	gate := &tls.Config{GetConfigForClient: func(first *tls.ClientHelloInfo) (*tls.Config, error) { return s.tls, admit(first.ServerName) }, SessionTicketsDisabled: true}
+	c.socket.ration.N = maxKnockBytes
+	gate := &tls.Config{SessionTicketsDisabled: true, GetConfigForClient: func(first *tls.ClientHelloInfo) (*tls.Config, error) {
+		c.socket.ration.N += maxHandshakeBytes - maxKnockBytes
+		return s.tls, admit(first.ServerName)
+	}}
 	return c.shake(ctx, tls.Server(c.socket, gate), func(exported []byte) error {
 		theirs, err := readHello(c.stream)
 		if err != nil {

@@ -99,6 +99,7 @@ type Host struct {
 	cfg        Config
 	handshaker *handshaker
 	door       door
+	challenges *edge.Pool
 	decoder    *wire.Decoder
 	traffic    Traffic
 	// events is unbuffered: a link has one message in memory at most, and
@@ -135,6 +136,7 @@ func Start(cfg Config) (*Host, error) {
 		services: make(map[string]func(genesis.Node, net.Conn)),
 		callers:  make(map[genesis.Node]*edge.Pool),
 	}
+	h.challenges = edge.NewPool(maxChallenges)
 	h.decoder.Listed = !cfg.Genesis.IsRelay(cfg.Self)
 	h.door = newDoor(NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))
 	var err error

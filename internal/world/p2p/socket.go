@@ -19,6 +19,8 @@ const (
 
 	// maxHandshakeBytes is all that is read from a stranger: a hello, and as much again for TLS.
 	maxHandshakeBytes = 2 * maxHelloBytes
+	// maxKnockBytes of those may come before its turn. A member's ClientHello has 1.5 KB, and a stranger's can parse to ten times its size.
+	maxKnockBytes = 2 << 10
 
 	// unsentBytes is about how much may wait in the kernel, where nothing can overtake it: 20 ms of
 	// a line of 25 Mbit/s. Bytes that are in flight don't count, so it does not limit a link's rate.
@@ -43,7 +45,8 @@ func KeepUnsentSmall(c net.Conn) {
 type socket struct {
 	net.Conn
 	source io.Reader
-	read   int // bytes, for the one reader
+	ration io.LimitedReader // the source, until the handshake has ended
+	read   int              // bytes, for the one reader
 	meter  atomic.Pointer[Meter]
 
 	// mu orders writes: TLS also writes, on its own account, while it reads.
@@ -55,7 +58,8 @@ type socket struct {
 func newSocket(raw net.Conn, meter *Meter) *socket {
 	KeepUnsentSmall(raw)
 	raw = quiet.Conn(raw)
-	s := &socket{Conn: raw, source: io.LimitReader(raw, maxHandshakeBytes)}
+	s := &socket{Conn: raw, ration: io.LimitedReader{R: raw, N: maxHandshakeBytes}}
+	s.source = &s.ration
 	s.meter.Store(meter)
 	return s
 }

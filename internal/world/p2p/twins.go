@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -24,6 +25,8 @@ const (
 	linkPause  = 50 * time.Millisecond
 	// askAgain is for when none of them answers.
 	askAgain = 2 * time.Second
+	// maxChallenges are answered at once, at up to 200 KB each. An honest one takes a few round trips.
+	maxChallenges = 64
 
 	callBackService = "call-back"
 	pingService     = "ping"
@@ -184,7 +187,7 @@ func (h *Host) somePeers() []genesis.Node {
 func (h *Host) haveCalled(peer genesis.Node) Place {
 	var asked challenge
 	rand.Read(asked[:])
-	switch seen, err := h.challenge(peer, callBackService, asked); {
+	switch seen, err := h.challenge(h.ctx, peer, callBackService, asked); {
 	case err != nil:
 		return Unsure
 	case seen.Run != h.handshaker.twins.own && h.handshaker.signer.Public().Verify(genesis.ContextRun, asked.signedBy(seen.Run), seen.Signature[:]):
@@ -193,8 +196,8 @@ func (h *Host) haveCalled(peer genesis.Node) Place {
 	return Unrivalled
 }
 
-func (h *Host) challenge(peer genesis.Node, service string, asked challenge) (seen sighting, _ error) {
-	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
+func (h *Host) challenge(ctx context.Context, peer genesis.Node, service string, asked challenge) (seen sighting, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	c, err := h.connect(ctx, peer, service, wire.Column{})
 	if err != nil {
@@ -214,6 +217,7 @@ func (h *Host) challenge(peer genesis.Node, service string, asked challenge) (se
 func (h *Host) answerChallenge(c *conn) {
 	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
 	defer cancel()
+	defer h.challenges.Enter(sourceOf(0, c.peer), 1, cancel).Leave()
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
 	var asked challenge
@@ -222,7 +226,9 @@ func (h *Host) answerChallenge(c *conn) {
 	}
 	var seen sighting
 	if c.service == callBackService {
-		seen, _ = h.challenge(c.peer, pingService, asked)
+		if seen, _ = h.challenge(ctx, c.peer, pingService, asked); errors.Is(ctx.Err(), context.Canceled) {
+			return // it has lost its place, and zeros would say that nobody is there
+		}
 	} else {
 		seen.Run = h.handshaker.twins.own
 		copy(seen.Signature[:], h.handshaker.signer.Sign(genesis.ContextRun, asked.signedBy(seen.Run)))
