@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// maxRequestBytes holds the largest of the usual requests: the names of all of a batch's segments.
-	maxRequestBytes = 4 << 20
+	// A caller can have a service hold all but the last byte of a request. So most take only maxRequestBytes,
+	// which is ample. maxFileRequestBytes holds the names of all of a batch's segments.
+	maxRequestBytes, maxFileRequestBytes = 64 << 10, 4 << 20
 	// MaxCallsEach bounds one builder's calls to one service, of which all but one are waiting.
 	MaxCallsEach = 6
 	// stallTimeout ends a call on which no byte moves. A slow call is not a stalled one.
@@ -109,7 +110,7 @@ func (inMemory) Close() error { return nil }
 
 // HandleFiles is Handle for large replies, which it closes.
 func (b *Backbone) HandleFiles(service string, answer func(from int, request []byte) (File, error)) {
-	b.handle(service, maxRequestBytes, answer)
+	b.handle(service, maxFileRequestBytes, answer)
 }
 
 func (b *Backbone) handle(service string, limit int, answer func(from int, request []byte) (File, error)) {

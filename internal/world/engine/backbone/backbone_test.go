@@ -49,6 +49,13 @@ func TestACallReturnsItsReplyOrWhyNot(t *testing.T) {
 	}
 }
 
+func TestAServiceForSmallRequestsHoldsNoLargeOne(t *testing.T) {
+	b := serve(func(int, []byte) ([]byte, error) { return nil, nil })
+	if _, err := b.Call(t.Context(), 1, "test", make([]byte, 1<<20), 0); err == nil {
+		t.Error("it has read a request of 1 MiB")
+	}
+}
+
 func TestABuilderThatHangsCostsBoundedTimeAndCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		entered, release := make(chan struct{}, 2*MaxCallsEach), make(chan struct{})

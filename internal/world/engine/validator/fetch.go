@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -32,7 +33,7 @@ const (
 )
 
 func (v *Validator) serve() {
-	v.Backbone.Handle(requestService, v.answerRequest)
+	v.Backbone.HandleLarge(requestService, roster.MaxRequestBytes(v.Roster.Current().Genesis()), v.answerRequest)
 	v.Backbone.HandleFiles(segmentsService, v.answerSegments)
 	v.Backbone.Handle(noticeService, func(_ int, request []byte) ([]byte, error) {
 		r := codec.NewReader(request)
