@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
@@ -51,6 +52,9 @@ type node struct {
 	life    int
 	born    time.Duration
 	disk    core.Recovered
+	copies  []core.Copy
+	copied  time.Duration     // when its last copy is on the disk
+	records chaintest.Records // a builder's
 	links   map[genesis.Node]*link
 	wake    int
 	paused  time.Duration
@@ -85,6 +89,8 @@ type world struct {
 	commits     chaintest.Commits
 	ledger      chain.Ledger
 	final       []core.Finalized
+	batches     []*batch.Batch    // of those
+	ids         []item.ID         // of the latest items
 	known       []proof.Aggregate // to hostile nodes
 	said        []wire.Message
 	stats       map[string]int
@@ -142,8 +148,11 @@ func (w *world) start(n *node) {
 		Secret: vouch.SimulatedSecret(n.id), Cores: pick(w, 1, 2, 8), Random: [32]byte{byte(w.Uint32()), byte(w.Uint32()), byte(n.id)}, Uplink: pick(w, 0, 0, 3e6),
 	}
 	if w.g.BlockIntervalMs > 0 {
-		cfg.Commits = w.commits
+		if cfg.Commits = w.commits; !w.g.IsRelay(n.id) {
+			n.records, cfg.Records = chaintest.Records{}, &n.records
+		}
 	}
+	cfg.Copies = slices.Clone(n.copies)
 	n.life, n.born, n.links, n.waiting, n.paused, n.told = n.life+1, w.now, map[genesis.Node]*link{}, nil, 0, 0
 	if w.g.IsRelay(n.id) {
 		disk := n.disk
@@ -239,6 +248,9 @@ func (w *world) send(n *node, peer genesis.Node, m wire.Message) {
 func (w *world) step(n *node, e core.Event) {
 	w.stats["steps"]++
 	life := n.life
+	if r, ok := n.machine.(*relay.Relay); ok {
+		r.Tally().NoteSaved(r.Follower().Tip())
+	}
 	for _, effect := range slices.Clone(n.machine.Step(core.Now{Steady: w.now - n.born, Wall: w.time().Add(n.skew)}, e)) {
 		switch e := effect.(type) {
 		case core.WakeAt:
@@ -275,6 +287,8 @@ func (w *world) step(n *node, e core.Event) {
 			e.Stories = slices.Concat(n.disk.Stories, e.Stories)
 			n.disk = core.Recovered{Checkpoint: e, Items: slices.DeleteFunc(n.disk.Items, func(l core.Log) bool { return l.Seq <= e.Through })}
 			w.post(n, w.delay(10*time.Millisecond), just(core.Checkpointed{}))
+		case core.Copy:
+			w.copy(n, e)
 		case core.Covered:
 			w.stats["covered"] += len(e.Segments)
 			s := pick(w, e.Segments...)
@@ -292,6 +306,19 @@ func (w *world) step(n *node, e core.Event) {
 			}
 		}
 	}
+}
+
+// copy ends writes in their order, as the disk does.
+func (w *world) copy(n *node, c core.Copy) {
+	w.stats["copies"]++
+	n.copied = max(n.copied, w.now+w.delay(10*time.Millisecond))
+	w.post(n, n.copied-w.now, func() core.Event {
+		if w.chance(w.slowly / 2) {
+			return core.Copied{Seq: c.Seq, Err: fmt.Errorf("full")}
+		}
+		n.copies = append(slices.DeleteFunc(n.copies, func(old core.Copy) bool { return old.Seq <= c.Through }), c)
+		return core.Copied{Seq: c.Seq}
+	})
 }
 
 type flaky struct {
@@ -341,12 +368,15 @@ func (w *world) finalize(a proof.Aggregate) {
 		return
 	}
 	w.stats["blocks"]++
+	w.batches = append(w.batches, draft.Batch)
 	w.final = append(w.final, core.Finalized{Notice: w.commits.Sign(&draft.Block), Census: w.ledger.Apply(draft.Head, draft.Batch)})
 }
 
 func (w *world) body(expiry item.Time, payload int) item.Body {
 	w.nonce++
-	return fixture.Must(item.Item{Kind: item.Transaction, Network: w.id, Expiry: expiry, Nonce: w.nonce, Payload: make([]byte, payload)}.Encode())
+	b := fixture.Must(item.Item{Kind: item.Transaction, Network: w.id, Expiry: expiry, Nonce: w.nonce, Payload: make([]byte, payload)}.Encode())
+	w.ids = append(w.ids[max(0, len(w.ids)-4095):], b.ID())
+	return b
 }
 
 // disturb is called five times a tick.
@@ -361,11 +391,22 @@ func (w *world) disturb(load int, faults float64) {
 		if n.machine != nil && n.hostile {
 			w.do(n, n.life, func() { w.plot(n) })
 		}
+		if r, ok := n.machine.(*relay.Relay); ok && len(w.ids) > 0 && w.chance(0.05) {
+			w.do(n, n.life, func() { r.Tell(pick(w, w.ids...)) })
+		}
 		if n.machine == nil || w.g.IsRelay(n.id) {
 			continue
 		}
 		for ; n.told < len(w.final) && w.chance(0.7); n.told++ {
+			n.records.Add(w.final[n.told].Notice, w.batches[n.told])
 			w.post(n, 0, just(w.final[n.told]))
+		}
+		if n.told > 0 && w.chance(0.02) {
+			w.nonce++
+			w.post(n, 0, just(core.FetchPart{Request: w.nonce, Height: 1 + w.Uint64N(uint64(n.told)), Shard: w.IntN(w.g.ShardCount())}))
+		}
+		if lost := n.records.Batches; len(lost) > 1 && w.chance(0.01) {
+			n.records.Batches, n.records.Tags = lost[1:], append(n.records.Tags, lost[0].Notice)
 		}
 		if w.chance(0.01) {
 			w.nonce++
@@ -386,7 +427,7 @@ func (w *world) disturb(load int, faults float64) {
 	switch w.IntN(5) {
 	case 0:
 		if w.kill(n); w.chance(0.3) && w.g.IsRelay(n.id) {
-			n.disk = core.Recovered{}
+			n.disk, n.copies = core.Recovered{}, nil
 		}
 		w.after(w.within(8*tick), func() { w.start(n) })
 	case 1:
