@@ -10,6 +10,6 @@ A consensus message has at most 68 KiB, where it had 1 MiB, since a thousand can
 
 **Tests.** `TestAPartHasNoMoreRowsThanAPoolCouldHold`, in `internal/format/chain`; `TestABlockOfEmptyValuesIsRefusedBeforeItIsDecoded` and `TestAReplyWithMoreSegmentsThanAreMissingIsNotDecoded`, under `internal/world/engine`.
 
-**Cost.** A new rule for settlements. By the sums, a proposal that claims all 128 shards can still take 134 MB while it is vetted.
+**Cost.** A new rule for settlements. By the sums, a proposal that claims all 128 shards can still take 134 MB while it is vetted, and twice that if it also claims to bar items.
 
 **Attacked.** Someone who did not write it took out the count of a block's fields. The test then failed, with 90 to 419 MB for a block of 2 MB. No new attack was run.

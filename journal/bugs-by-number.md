@@ -119,4 +119,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [112](bug-112-records-of-one-byte.md) | TLS records of one byte were read outside any quota | closed |
 | [113](bug-113-headers-read-a-batch.md) | a HEAD request read a whole batch | closed |
 | [114](bug-114-large-items-cost-bytes.md) | the largest items take a relay over its bounds on bytes | open, in whole or part |
+| [115](bug-115-small-bytes-parse-large.md) | a stranger's headers or ClientHellos filled a relay | closed |
+| [116](bug-116-pings-held-open.md) | members filled a relay with calls that they held open | closed |
+| [117](bug-117-large-requests-to-small-services.md) | every service between builders took requests of 4 MiB | closed |
 | [118](bug-118-builders-that-decline.md) | builders that decline a surrounded relay keep it from all others | open, in whole or part |
