@@ -209,7 +209,7 @@ Again each verdict is that of someone who did not write the change. Three excuse
 - The audit owes everything to an item that its relay synced, whatever its client was told, and counts from that sync. Stricter. On processes that time is the relay's own word, and overstating the wait only makes its deadline earlier.
 - The audit and conformance counted unconfirmed items towards the 90% and `min_accepted`. **Weaker; mended.** They still count against the 125%.
 - The audit excuses `unconfirmed` where a relay had too few keepers in reach, or had just lost them. Needed, since success there would break promise 9. It was silent and untested, and is now printed and tested at its edges.
-- The audit excused every `unconfirmed` at a tick of 1 s or more, in silence. **Weaker; tightened** by that reader for runs with no faults. It still lets `published-prover.toml`'s `max_refused_share` pass.
+- The audit excused every `unconfirmed` at a tick of 1 s or more, in silence. **Weaker; tightened** by that reader for runs with no faults. It still lets `published-prover.toml`'s `max_refused_share` and `min_accepted` pass.
 - The audit's excuse for a lost disk had been left as it was. **Tightened** by that reader: four cases of its tests now use unconfirmed items, and one more requires the failure.
 - Conformance counts `unconfirmed` as a refusal. The second outside check lost three marks for bug 25 with no new run, and did not follow unconfirmed items. **Weaker; mended** by its keeper, with which `relays-forget` and `damaged-files` lost nothing.
 - `stage.Submit` returns the relay's own sync as success, so the old tests judge the same moment as before, and `confirm_test.go` judges real answers. Its nodes forget their copies at a start, so those hide nothing. Accepted.
