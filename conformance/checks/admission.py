@@ -32,12 +32,12 @@ def refusals_are_explicit(facts):
 
 
 def resending_succeeds(facts):
-    """a relay that has accepted an item accepts it again while it lives"""
+    """a relay that has taken an item, confirmed or not, never turns it away while it lives"""
     for s in facts.valid:
         if s.status in (422, 429) and s.answered + CLOCK_SLACK < s.expiry:
             for first in facts.sent[s.id]:
-                if (first.relay == s.relay and first.status == 200 and first.answered < s.sent
-                        and facts.disk_loss(s.relay, first.answered, s.answered) > s.answered):
+                if (first.relay == s.relay and first.taken and first.answered < s.sent
+                        and facts.disk_loss(s.relay, first.synced, s.answered) > s.answered):
                     yield f"{facts.describe(s)}: {s.answer.get('code')}"
 
 

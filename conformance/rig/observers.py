@@ -123,7 +123,7 @@ class Observers:
         while True:
             await asyncio.sleep(0.05)
             recent = self.record.submissions[-self.draw.choice([200, 2000]):]
-            if own := [s.id for s in recent if s.relay == relay.number and s.status == 200]:
+            if own := [s.id for s in recent if s.relay == relay.number and s.taken]:
                 await self._story(relay, self.draw.choice(own))
 
     def _list(self, builder, batch):
