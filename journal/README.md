@@ -5,7 +5,7 @@ Figures are as they were when the decision was made; [docs/performance.md](../do
 
 | | the question |
 | --- | --- |
-| [bugs-by-number](bugs-by-number.md), [suspicions](suspicions.md), [cost-of-corrections](cost-of-corrections.md), [the tests that changed](changed-tests-of-the-corrections.md) | How did each bug show, what caused it, and what did its fix cost? |
+| [bugs-by-number](bugs-by-number.md), [suspicions](suspicions.md), [cost-of-corrections](cost-of-corrections.md), [the tests that changed](changed-tests-of-the-corrections.md) and [later](changed-tests-of-the-later-corrections.md) | How did each bug show, what caused it, and what did its fix cost? |
 | [second-design](second-design.md) | How can the promises hold by construction, and a relay cost a fifth as much? |
 | [shards](shards.md), [thin-lines](thin-lines.md) | How many shards and inputs, and will a home line do? |
 | [real-machines](real-machines.md) | What happened on 1,024 real cores? |

@@ -249,6 +249,8 @@ Three more changed with them.
 - conformance's `damage` required that some story be denied after damage, and since [bug 25](bug-25-one-disk.md) none is. It now requires reports of damage, and one from each node whose every file was harmed, denial or not.
 - The two outside checks became one. No check, limit, time, load or seed changed in that. The timetables' nodes are now polled for readiness every 30 ms, and not 50, and nodes that a script stops together get their 10 s together.
 
+Later changes are in [the next list](changed-tests-of-the-later-corrections.md).
+
 ## What the checks still let pass
 
 - A mark by chance hides any other cause of the same miss in that scenario: `BY_CHANCE` in conformance/known.py, and `--known-bug` for `forks`.

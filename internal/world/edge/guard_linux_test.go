@@ -1,8 +1,10 @@
 package edge
 
 import (
+	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -15,8 +17,10 @@ func guarded(t *testing.T, address string, spared netip.Addr) (*guard, func(from
 	}
 	g := Guard(listener, func(host netip.Prefix) bool { return host.Contains(spared) }).(*guard)
 	t.Cleanup(func() { g.Close() })
-	if err := ignoreDials(g.socket, []netip.Prefix{netip.MustParsePrefix("192.0.2.1/32")}); err != nil {
+	if err := ignoreDials(g.socket, []netip.Prefix{netip.MustParsePrefix("192.0.2.1/32")}); errors.Is(err, syscall.ENOPROTOOPT) || errors.Is(err, syscall.EPERM) {
 		t.Skipf("this kernel takes no filter: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
 	}
 	return g, func(from netip.Addr) bool {
 		// Over loopback a dial that gets through is made by the call itself, however busy the machine is.
@@ -58,6 +62,22 @@ func TestTheKernelIgnoresTheDialsOfAFloodAndOfNobodyElse(t *testing.T) {
 	}
 	if g.pardonAll(); !reaches(flooder) {
 		t.Error("it shuns a host for good")
+	}
+}
+
+func TestEachDialThatIsAcceptedIsCounted(t *testing.T) {
+	t.Parallel()
+	g, reaches := guarded(t, "127.0.0.1:0", netip.Addr{})
+	from := netip.MustParseAddr("127.9.0.1")
+	if !reaches(from) {
+		t.Fatal("the dial did not get through")
+	}
+	conn, err := g.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if conn.Close(); g.by[hostOf(from)] != 1 {
+		t.Errorf("the counts are %v", g.by)
 	}
 }
 

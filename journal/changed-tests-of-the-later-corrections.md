@@ -1,0 +1,208 @@
+# Tests that changed after ff4df61
+
+This goes on from [the earlier list](changed-tests-of-the-corrections.md). Each verdict is by someone who did not write the change, from the differences themselves.
+
+## Clocks (bugs 13, 41, 42, 53, 87)
+
+- chain/leap_test.go: watches have a stride, and two expected failures became assertions. Stricter. A hostile proposer is allowed one stride for each leap, which is the new rule.
+- TestBuildersThatStartedAtDifferentTimes… now sets `Unbacked` itself. Alone that is narrower; two new tests on whole nodes check that the mesh sets it. As strict.
+- TestClocksThatAreAllAnHourAheadLoseNoItem: three named violations with bounds, where it excused a whole promise and three more. Same scenario and seed. Stricter.
+- relay/custody_test.go: bug 87's test lost its mark and has four cases; the test of a near false date asks for one more item. Stricter.
+- TestTimeliness lets a block arrive early by its round's lead. That is looser, and right only because voters now wait. The wait had no direct test; TestNoBuilderVotesForABlockLongBeforeItsTime is one, and fails without it. Together as strict.
+- The two tests of the echo went with it, and no block may now be older than two ticks at all. Stricter. TestALongWayLetsNoProposerDateABlockBack can't fail on the old code as it stands, since the delay that it would have to set is gone: its expected failure there is what showed the bug.
+- embed's test derives its round from the way by another divisor, since the round now gives the lead. Same delays. As strict.
+- The lab's time of sealing on real processes: WEAKER, and replaced. It was computed from the builder's own, possibly skewed, wall clock, so a vote that came too soon was hidden and a skewed builder could be misjudged. It is now by the true clock, and a vote before then is observed and counts instead.
+- The simulator's time of sealing is the same moment as before; its chain is a model, and always computed it. As strict.
+- conformance: `verify` is given --heads-from, and three marks are gone. Stricter.
+- lives-that-just-miss-a-block moved to the regressions with only its mark removed. Stricter. builder/share_test.go: mechanical.
+
+## Backlogs (bugs 15, 28, 73, 74, 77, 95)
+
+- `TestABuilderFitsInItsMemoryWhateverIsProposed` lost its mark, since the ledger is smaller. It has 26 hostile blocks where it had 20, and the same bound of 2 GB. Stricter.
+- Its helper `fullBuilder` now prices a census too. That is zero in the two older tests, which are as strict as before. The case that still fails has a new test, marked for bug 15.
+- `mute-peers-at-a-long-tick` moved from the open scenarios to the regressions. Only its mark and its comment changed. As strict.
+- A test in `builder/propose_test.go` came with a trial for bug 15, and went when that was undone. Nothing older was lost.
+- `sharded-long-cut`: only its comment changed.
+
+## Lost batches (bugs 18, 26)
+
+- node `undealt` is `piecesGone`: deals pass and withdrawals fail, since a builder that can't deal now serves nothing. The batch is still lost, and the four tests' assertions are the same. As strict.
+- node `TestABatchIsNotFinalUntilRelaysCanRebuildIt`: the mark is an assertion, with two more. Stricter.
+- node `TestAFinalBatchOutlivesTheBuildersDisksWithinTheHorizon`: no longer waits for the piece before the wipe. Stricter.
+- node `TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain`: the mark is gone; wants 503 with its reason for the batch and its item, and `incomplete`. Stricter.
+- validator `TestABuilderDealsWhatItStoppedTooSoonToDeal`: the old expectation holds with the tip witnessed, and a second case has two that are not, which must be dealt again. Both are exact. As strict.
+- chain `TestAfterALossAVerdictEndsEachStory` is `...TellsOnlyOfLaterBatches`: its mark asked for a denial that a census can't truly make. The relay's test now wants the story ended. As strict together.
+- chain `TestTheTagsOfARatedBlockFitInARelaysBoundOnBytes`: only the mark's number, by the author's note.
+- wire codec_test.go (not in the note): a denial's new fields are in the round trip. Stricter.
+- conformance: a by-chance mark is gone; `builders-disks` has the same steps, and `builders-rebuilt` is new. Stricter.
+
+## Resends, twins and damaged batches (bugs 19, 39)
+
+- relay/resend_test.go, `resend`: reads the answer that the client gets, where it read the relay's own taking of the item. Since answers wait for receipts those differ, and the promise is about the answer. As strict.
+- The same, two checks that a new item is `accepted`: now `accepted` or `covered`, and no refusal. The story moves on while the answer waits, and `undecided` still fails. As strict.
+- `TestARelayThatCannotTellANewItemFromAnIncludedOneTakesItAndFindsOut`: wants a new item cleared by the time of its answer, and now checks the `undecided` answer while no builder answers, which it ignored. Stricter.
+- p2p `TestNoPeerMakesARelayThatTakesNoCallsBelieveInATwin`: no longer an expected failure, and its liar replays a true signature for another challenge, which is a better lie than a bare run. Stricter.
+- node TestDamagedBatchesThatNobodyElseHasAreReportedAndLeftOut: also asks for each damaged batch, and wants it refused, before the same report. The old test relied on the list's reading all of them, which it does not if the index finds one first. Nothing promises that damage is found unread. As strict.
+
+## Receipts (bugs 25, 38, 102)
+
+- audit, acknowledgements: own sync within 1 tick, success within 2 (3 disturbed), the miss printed. Narrow: one row, capped, tested at both edges, and a Go test fails when the miss goes. Accepted.
+- audit, an item that its relay synced is owed everything whatever its client was told: stricter, and hides no lost item. Accepted.
+- audit, `unconfirmed` counts as a refusal at ticks under 1 s unless the relay lacked keepers. Accepted.
+- audit, long tick: the bound left out overloads, so any number passed there, unprinted, and counted towards the 90%. WEAKER; TIGHTENED, with a test. At a long tick they still count towards the 90% and `min_accepted`, with a MISSED line (bug 102); docs/guarantees.md now says so.
+- 6f5739f: widened the 18-minute-old bound for slow provers after it failed a test. Never wider than at 78d4fcf. Loose: 52% allowed where 18% are seen; 93% for flock at 3 s, where 86% are seen. Accepted as bug 102's mark; the README's row now gives those figures.
+- audit/lost.go and conformance `lost_with_disk`: each only removes an excuse. Stricter.
+- load generator: takes the sync's time from the relay's header. Overstating it brings the six ticks forward, and the whole wait is bounded by the client's clock. No load, seed or timing changed. Accepted.
+- conformance timetables and scripts: `unconfirmed` is a refusal, counts against 125% and not towards 90%, and is followed to the builders. Accepted.
+- 45bbfd3: clears stalls only in the checker's own forged record. No verdict on a run changes. Accepted.
+- `TestARelayThatWasRemovedUnawaresAcceptsNothing` reads the client's real answer. Right.
+- Flood tests, `stage.Submit`, damage, app, trace and resend tests, the page's fourth relay, the alert at 1 s: as the journal has them; the last two are real costs of bug 102. Accepted.
+
+## Witnesses and locks (bugs 44, 45, 56, 94)
+
+- `TestARelayGoesByItsPeersOnlyIfItHasNoBuilder` (witness) asserted bug 45's rule. Its successor keeps the first half, and requires that a relay with no builder takes nothing until f + 1 builders have spoken. Stricter.
+- `TestPeersCannotMakeARelayWithNoBuilderTakeABatchAsWitnessed` (45) and `TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch` (44): each mark became the opposite assertion, with the same set-up. Stricter.
+- `TestARelayThatHasGoneBackTakesTheReplacedBranchNoMore` (94): the mark became an assertion. It runs longer, which gives the attacker more time, and also requires the true tip and fourth notice. Stricter. It gave `Beware` the true parting, which the node did not know; a new test uses the node's own figure, and found a hole.
+- `TestOperatorsReleaseBuildersThatAreLockedOnALostBlock` (56) also takes the block out of each record, so that every copy is gone. Its assertions are unchanged, and its old fault is now a test that must pass. As strict.
+- `TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed` and `TestABuilderThatReturnsWithAReplacedBranchGoesOverToTheWitnessedOne` (node) put one node on a memory disk, and add a start from a crash. All earlier assertions remain. As strict; that one node no longer goes back on a real file system there, which the fault runs on real processes still do.
+- Not in the author's note: the new `TestARelayWithNoBuilderEndsAStoryOnlyOnTheBuildersWord` had traded "the story is not final" for "the batch is not taken as witnessed". It now asserts both.
+- Not in the note, and mechanical: the wire's round-trip test has the denial's new field, and the follower's test jury a new method.
+
+## Admission (bugs 40, 83 to 86, 101, 103)
+
+- `credit`, `TestLargeItemsUseMoreCredit`: it pinned bug 86, and was replaced by a test that the largest items at the rating are neither an overload nor deferred. Right, but the old one was all that kept large items within a relay's bounds on bytes. `TestTheLargestItemsKeepARelaysBoundsOnBytes` now has those bounds, as bug 114.
+- `credit`, `backlog_test.go`, `gate_test.go` and `TestInvariantsHoldWhateverIsHeard`: new signatures, the same values. As strict.
+- `conformance/known.py`: the mark of `large-items` is gone. Stricter.
+- Three scenarios of bugs 40 and 101 moved to `scenarios/regressions`, and one of bug 84 has a new comment. No seed, load, time or limit changed. Stricter.
+- `experiments/admission`: the losing `forecast` gate is charged a middling size for each item. The gate that is in use is judged as before.
+- `an-overload-hides-in-a-small-rating.toml` was new, and passed only by a mechanism that was fitted to trials. That was taken out, and the scenario is an expected failure of bug 84, with nothing else changed.
+- `relay/admit_test.go`: the fix of bug 103 had dropped the check that a submission without `sent=` which sat through a stall is refused. That was weaker, and hid a false overload. The fix is undone, and both tests are as they were.
+
+## The scripts' judges, against their first form
+
+Someone who wrote none of it compared every judge in `conformance/verdicts`, and the clients, rig and scripts, with those that first ran at 2efa78f. No limit, timing, load or seed of an original script had changed.
+
+| change | verdict |
+| --- | --- |
+| Bug 25: `unconfirmed` is one more refusal | **Weaker, and mended.** Items that are taken behind a cut used to get 200, and were followed. Now nobody asked for their stories, resent them, or judged 8, 11, 12 or 14 for them. `a-quiet-relay-wakes-ahead` judged no item at all. They are followed again, and owed everything while their relay keeps its disk |
+| Bug 25: six ticks count from the sync | **Right, but it blinded promise 17,** which still compared the deadline with the answer. A whole run printed `not checked`. Mended |
+| Bug 25: windows of 21 and 22 | **Weaker, and mended.** They counted an item anywhere between its sending and its answer, which had moved by the wait for receipts: about 3 points each way. They count to the sync again, and `unconfirmed` counts against the ceiling. One record then broke 22 (bug 85) |
+| 5: a 404 is right from 50 ms before the `decided` event | **Stands.** The item is no longer pending, and a batch can be dated after its decision |
+| 35: a 404 is right once a standing batch's date has passed the expiry of an item in no batch | **Stands,** as tightened before. The excuse for a lost batch's horizon is gone, which is stricter |
+| 25: `expired` after `included` is excused if the named batch was read and lacks the item | **Stands.** That story has broken 25 or 26 already |
+| 11: a hostile builder's batches owe no place. 43: bans and twins of hostile nodes. 23: a relay that is being drained | **Stand.** They apply only to scripts that came later, and nothing is promised there |
+| 32: an early `undecided` counts, but not while a relay that has just started finds out | **Right,** and stricter than the original, which ignored it. The excuse has no deadline of its own; 33 ends it |
+| Stricter: 7, 12, 25, 27, 33, 40, and 45 to 51 by every row; the new 19 and 44 | **Right.** In two whole runs only 19 gave a miss that was no bug: see below |
+
+Holes that the original had too, now closed: 9 was judged only for items that outlive two blocks, and never with no chain; 14 excused every item whose relay lost its disk within 20 s; 5 excused a 404 by any batch that nobody had fetched; the heights in an account's list, and the ID in a builder's story, were not judged.
+A mark by chance now names a kind of miss, and no longer a whole promise.
+
+**Items that are never included.** In `churn-builders-disks` about 600 of 2,000 expire, and no promise breaks. The judge is not blind. They live 4 to 15 s, and five times the chain stands for 10 to 15 s: while half or more of the builders are down, and for up to 11 s more, which promise 41 allows.
+In the record that was traced, none of 597 had a batch between its sixth tick and its expiry, and each ended as `expired`, finally. The check now prints that reason.
+
+## The judges, the rig and CI
+
+Someone who wrote none of it read the differences, up to 17284f4, and ran nothing. No seed, load, fault or time of an existing scenario changed, and no test is newly skipped. Four changes were wrongly looser. Their mends are reviewed in the last section.
+
+### Wrongly looser
+
+| change | verdict |
+| --- | --- |
+| verdicts/items.py, promise 13: `expires_too_soon` was right up to 3 s and a block interval | **Looser, and wrong.** That rejection is bug 41, and the audit had just lost the same excuse. A documented limit is still a broken promise. The bound is 3 s again; `shortest-lives-8s` judges its own offers by it, and is marked |
+| verdicts/facts.py, promise 32: an early `undecided` is excused after `unconfirmed` too | **Looser, and wrong without a deadline.** That answer hides the story, so some excuse is needed. But such items once got 200 and were judged, and now could be `undecided` for life. A doubt now ends within 12 ticks of being able to ask, as in the audit |
+| checks/admission.py and rig/observers.py were left asking for a 200 | **Looser by omission.** What a relay takes behind a cut is now `unconfirmed`, so timetables no longer sampled those stories during the run, nor judged those resends. They do both again |
+| sim/client.go: every unconfirmed or unanswered item is `Unsure` | **Looser, and wrong for a relay that kept its disk.** The simulator reads that relay's own record, where `undecided` means only that it has given the item up. In a partition that passed. The excuse is now for lost disks only |
+
+### The rig
+
+| change | verdict |
+| --- | --- |
+| rig/faults.py, nodes.py, network.py, play.py, roster.py, tap.py: one rig | **As strict.** Each fault does the same things in the same order, and a pause still waits 1 s before its backup. Timetables keep their prover, environment, log files and seed, and scripts theirs. Readiness is polled every 30 ms, not 50. Nodes that stop together share their 10 s, which is stricter. Cuts now add up, and no timetable has two at once |
+| run, report.py, summary.py: one command | **As strict.** Every check is still called and has a promise's number. The test vectors, the forgeries and "enough was seen" still fail a run, and busy cores excuse no timetable. Its 400 s count from its start. Promise 53 also needs 37 |
+| scenarios.py: `builders-disks` shares its steps with the new `builders-rebuilt` | **The same steps.** CI plays the same seven timetables |
+| plays/: two renamed, twelve added; `removed-while-cut-off` takes a number of peers | **As strict.** It cuts off the same two relays, and now passes because they acknowledge nothing. Bug 38's mark went to the new script with three |
+| rig/watchers.py: `verify` is given `--heads-from`, and three marks of bug 53 went | **Follows the fix.** It must still accept what stands and refuse what was replaced. No script now runs it without the flag |
+| rig/watchers.py, clients.py, record.py: `unconfirmed` items are followed, and clocks start at the sync | **Stricter** than counting from the answer. The wait is the relay's word, but it can't move the start past its answer |
+| rig/observers.py: the last sweep no longer stops at `undecided` after a loss | **Stricter** |
+| spec/messages.py knows `Keep` and `Receipt` | **As strict.** Neither has a proof, and their bytes count. Their fields are not read |
+
+### Timetables' checks
+
+| change | verdict |
+| --- | --- |
+| `overload_is_held`, `batches_are_kept`, `stories_end` and `ready_in_time` are split | **Nothing is lost;** each part has a forgery. Lost batches, and stories that never end after one, now fail: stricter |
+| `unconfirmed` is a refusal; it counts against the 125%, and not towards the 90% | **Right** |
+| `damage_is_reported` | **Stricter:** the old cases, and any node whose every file was flipped or truncated. The run no longer has to show a denial, only a report, which is right since copies now prevent denials. So the older half of the check may have nothing to judge |
+| `doubts_end` and `_able_to_ask` | **Stricter than no deadline, but weak.** A fault on any one builder, or any cut, starts the 12 ticks again. By its timetable, `chain` can fail it in only a few stretches, and most short-lived items expire first. The audit's rule is narrower: a third of the builders. The documents give no deadline |
+| `coverage_verifies`, `inclusions_are_found_again`, `lost_with_disk`; the new `lost_batches_are_accounted_for` | **Stricter:** excuses went |
+| doctor.py: the calm item is not of a relay that left; new forgeries | **As strict** |
+
+### Scripts' checks and marks
+
+| change | verdict |
+| --- | --- |
+| Promise 19: 12 MB more for copies, and pieces apart, up to 64 MiB | **Looser, and right.** The targets bound no disk, and these are recorded costs of bugs 25 and 26. The 64 MiB is the vault's own limit. The 12 MB is an estimate in the guide, so it shows only that copies don't pile up |
+| Promises 5, 9, 14, 17, 21, 22, 25, 26, 32 otherwise | **Stricter,** or the same from the sync. An unconfirmed item that went with its relay's disk is owed nothing, which is right |
+| A mark by chance names a kind of miss; those of bugs 25 and 26 went, as did the certain ones of 53 and 86 | **Narrower** |
+| New marks by chance on old scripts: 22 in `overload-as-relays-return`, 40 in `all-wake-ahead`, 14 in `most-builders-forget-a-decision`, 23 in `churn-tiny`, 20 in `one-witness-*`, whose 23 is no longer certain | **Looser, and accepted as marks** of bugs 85, 13, 94 and 102, which have rows and certain tests. Each miss still prints as broken. None has a size, so a worse miss of that kind would pass. Promise 22 had no mark there before, and its miss may be a cost of receipts |
+| Marks of new scripts, and of `builders-disks` | **Accepted.** "`not_ready`" under bug 19 covers new items too, where its row speaks of resends |
+
+### The audit, the simulator and forks
+
+| change | verdict |
+| --- | --- |
+| Acknowledgements may take 2 ticks at p99, or 3 with faults, and the sync 1 | **Looser than the target, and right only as bug 102's mark.** The miss is printed. It is the same in every scenario, so no run fails between 1 and 2 ticks |
+| `unconfirmed` with too few keepers, or at a long tick, is no refusal | **Likewise.** The allowance at a long tick now follows the prover's price: less for the rated one, and nearly all for the published one, where it bounds little |
+| Items count from the sync; a lost disk excuses no acknowledged item; `expires_too_soon` has its old bound; withheld stories are recorded; the run goes on for the last questions | **Stricter** |
+| lab/load records an early `undecided`, and the audit gives it 12 ticks | **Stricter** than dropping it. It has no deadline in a partition, or while a third of the builders or relays are away |
+| labnode and sim/chain.go: a block counts as sealed when its proposer may vote for it | **The same moment** as when the proposer held it back. It is now worked out from the block's date, so only the announcement bounds a date that is ahead; that check is unchanged |
+| sim: copies and pieces are counted | **Stricter.** Pieces take no time on a line, so thin lines are a little kinder than real ones |
+| `TestClocksThatAreAllAnHourAheadLoseNoItem`, the siege's test, the trace's pattern | **Stricter;** the last follows the new order of events |
+| fixture/stage: `Submit` returns the relay's own sync | **The same moment as before** |
+| `forks --known-bug` 26, 56 and 94 in CI, and 55 with hostile builders | **Stricter without the flag. CI passes what it passed before,** less an old replaced batch that no absent relay had heard of. A fork, a crash, a standstill, a copy that builders drop, and operators' help with no loss all still fail. But 26 excuses any batch that no builder kept, though `forks` harms no relay's pieces: in CI it would not notice if rebuilding stopped working. `builders-rebuilt` would, and CI doesn't play that |
+
+### Scenarios, planted bugs and CI
+
+| change | verdict |
+| --- | --- |
+| Five scenarios moved to the regressions | Only marks and comments changed. **Stricter** |
+| `lives-shorter-than-a-block` moved to the open ones | The same workload under a stricter audit. It must fail in just that way, so it still shows that nothing accepted expires. **Stricter** |
+| Four new open scenarios, three new regressions, two comments | No existing `known_bug` has more violations |
+| experiments/mutants: seven follow the code, one is new, and they run side by side | **The same bugs.** A test that fails for want of time counts as a catch, so CI plants only those with no real time |
+| .ci/run gains `least_slow`, `planted` and `rest` | **Stricter.** No step left the default list. `rest` had never been run |
+
+## Changed by those who attacked the fixes
+
+Someone who wrote none of these read each change since 17284f45, file by file, and ran nothing. No existing scenario's seed, load, fault or limit changed.
+
+| change | verdict |
+| --- | --- |
+| `.ci/run` plays the regressions and the open scenarios eight at a time | As strict: the same files, in virtual time, and any one that fails still fails the step. |
+| conformance: no block interval excuses `expires_too_soon` in the scripts, and `shortest-lives` fails a 422 for an item with six ticks left | Stricter. |
+| `shortest-lives-8s` is marked as bug 41, for promise 13 | It follows from that check, and not from a change to the system. The mark hides any other wrong rejection in that script. What it accepts must still be included, and `shortest-lives-2s` has no mark. |
+| conformance: in the scripts, an early `undecided` must end within 12 ticks | Stricter. The old excuse is otherwise the same. |
+| conformance fetches the newest final batch before the recording ends | As strict: it records more, and excuses nothing. |
+| the audit's bound on unconfirmed items at a long tick covers overloads | Stricter, since those had no bound. They join one pooled share, so a calm overload can thin it a little. |
+| the simulator excuses an early `undecided` only at a relay that has lost its disk | Stricter. |
+| the simulator deals pieces to overlapping groups | It follows the system. |
+| on real processes, a batch's time of sealing is by the true clock, or its proposer's vote if that is sooner | As strict: the vote is now seen, where it was computed. |
+| `stepfuzz` draws more kinds of message, and runs copies, pledges and searches | Wider, with the same seeds and checks. Each seed's run is a different one now. |
+| `a-censored-relay-restarts` and `seed-3045076-starved-relays-are-late` moved to the regressions | Stricter. Only the mark and the comment differ. |
+| `seed-9010151-refusals-outlast-an-overload` moved to the regressions | Only the mark and the comment differ. It passes by luck, as its comment says: bug 85 is not mended. |
+| `refusals-outlast-an-overload`, `starved-relays-are-a-little-late` and `late-after-a-pause-under-a-delay` are regressions with another seed, marked | The seeds were picked to fail, and not to pass. The originals are kept, and must pass. |
+| `an-overload-hides-in-a-small-rating` moved from the regressions to the open ones, as bug 84 | **A pass became an expected failure,** since the fix that made it pass was taken out. The file is otherwise the same, and is newer than ff4df61. Accepted. |
+| `lives-shorter-than-a-block`, the one regression of ff4df61 that is now marked | It moved earlier, when the audit lost the excuse that had let it pass. Not looser. |
+| the mark of `builders-short-upwards-for-longer` gains "an item was never covered" | **Looser.** After a fix for bug 82, its seed has 7 pairs late and 13 never covered, where it had 23 late. By its author's count those items were included first. One that misses its blocks still fails the run. |
+| the comment of `slow/sharded-long-cut` | No limit changed. |
+| relay: the two tests of a resumed relay | They are again as at ff4df61, with bug 103's mark, since its fix was undone. |
+| relay: a story that only peers call witnessed must not be final | Stricter. |
+| relay: the twin's set-up is shared, and its rival segment has a second item | The same assertions. |
+| peers: every stranded standby must be taken, and bug 75's mark is an assertion | Stricter. It follows the fix. |
+| node: the removed relay has a wary start first | Stricter. The old assertion follows it unchanged. |
+| node: the test of damaged batches asks for each before it waits for the report | A changed workload, and the test was wrong: damage is promised to be reported when it is read. The counts are the same, and none of the three may be served. Accepted. |
+| deposit: 32 seats, of which the same 14 are held | The same groups and assertions. Shared vaults have a new test. |
+| witness: `undealt` has 16 seats for each builder, mostly vacant | The same assertions. It keeps bug 26's mark by moving to the case that is left. **The old case, two seats and four builders, was left with no test of a liar.** |
+| p2p: bug 67's expected failure dials from many addresses, behind the guard, and skips off Linux | The same assertion, and CI is on Linux. **It shows little:** on two cores or more its 2,048 dials are too few for the guard to act, from one address or from many. |
+| edge: the guard's new tests skip if they can't listen, or the kernel refuses the filter | **Too loose:** a malformed filter is refused too, so they would skip and not fail. They also call `count` themselves, so nothing shows that `Accept` does. |
+
+After that review the guard's tests skip only where the kernel has no filters, and a new one shows that `Accept` counts.
