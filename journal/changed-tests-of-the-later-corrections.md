@@ -204,5 +204,8 @@ Someone who wrote none of these read each change since 17284f45, file by file, a
 | witness: `undealt` has 16 seats for each builder, mostly vacant | The same assertions. It keeps bug 26's mark by moving to the case that is left. **The old case, two seats and four builders, was left with no test of a liar.** |
 | p2p: bug 67's expected failure dials from many addresses, behind the guard, and skips off Linux | The same assertion, and CI is on Linux. **It shows little:** on two cores or more its 2,048 dials are too few for the guard to act, from one address or from many. |
 | edge: the guard's new tests skip if they can't listen, or the kernel refuses the filter | **Too loose:** a malformed filter is refused too, so they would skip and not fail. They also call `count` themselves, so nothing shows that `Accept` does. |
+| edge: the guard's new tests skipped on any refusal of the filter, a malformed one too, and nothing showed that `Accept` counts | **Too loose; mended.** They skip only if they can't listen or the kernel has no such filter, and a new test accepts a dial. |
+| conformance: the timetables follow an unconfirmed item during the run, and judge its resends | Stricter. A lost disk's excuse now counts from the relay's sync. |
+| `published-prover.toml` is marked as bug 89, for the wait's p99 | **A scenario that once passed is an expected failure:** 4.04 ticks, where 4 are allowed. The journal has the same figure at 2efa78f. No limit or seed changed, the README says that it fails, and CI never ran it. Accepted. |
 
 After that review the guard's tests skip only where the kernel has no filters, and a new one shows that `Accept` counts.

@@ -29,3 +29,18 @@ No difference is larger than the runs' own spread. **The bench has no chain,** s
 | seconds for which the machine's cores waited for its host | 111, 34, 40 | 209, 4, 35 |
 
 A relay takes in about 2% more, which the pieces of batches ([bug 26](bug-26-a-final-batch-is-gone.md)) would explain. The slow run after is the one whose host was busiest. This load is a twentieth of the rating.
+
+## With receipts
+
+2efa78f against 4400c9d7, which has the second copy of [bug 25](bug-25-one-disk.md), on a network of the same size and load. Three runs of each, alternately.
+
+| | before | after |
+| --- | --- | --- |
+| send to acknowledgement, p99, ms | 18, 16, 14 | 639, 639, 635 |
+| the wait's p99, ticks | 1.67, 1.67, 1.67 | 1.68, 1.68, 1.67 |
+| MB/s into a relay | 2.45, 2.45, 2.45 | 2.50, 2.51, 2.50 |
+| a relay's cores, apart from the prover | 0.049, 0.047, 0.044 | 0.056, 0.055, 0.054 |
+| a relay's memory, MB | 78, 78, 77 | 84, 84, 84 |
+| a builder's cores | 0.210, 0.204, 0.199 | 0.214, 0.213, 0.212 |
+
+A relay takes about 0.008 core more. A sharded one met its bound of 0.13 with 0.001 to spare, so it probably misses that now ([bug 89](bug-89-speed.md)).
