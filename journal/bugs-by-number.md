@@ -123,3 +123,5 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [116](bug-116-pings-held-open.md) | members filled a relay with calls that they held open | closed |
 | [117](bug-117-large-requests-to-small-services.md) | every service between builders took requests of 4 MiB | closed |
 | [118](bug-118-builders-that-decline.md) | builders that decline a surrounded relay keep it from all others | open, in whole or part |
+| [119](bug-119-lists-lack-the-first-batch.md) | wiped builders' lists lacked the first batch | open, in whole or part |
+| [120](bug-120-stories-stay-unanswered.md) | after most disks were lost, wiped relays never told some stories | open, in whole or part |
