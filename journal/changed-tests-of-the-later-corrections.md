@@ -209,3 +209,10 @@ Someone who wrote none of these read each change since 17284f45, file by file, a
 | `published-prover.toml` is marked as bug 89, for the wait's p99 | **A scenario that once passed is an expected failure:** 4.04 ticks, where 4 are allowed. The journal has the same figure at 2efa78f. No limit or seed changed, the README says that it fails, and CI never ran it. Accepted. |
 
 After that review the guard's tests skip only where the kernel has no filters, and a new one shows that `Accept` counts.
+
+## Found by a last reader
+
+Someone who wrote none of them read the audit's and the timetables' changes again, and the marks of bugs 119 and 120. Neither of these is mended.
+
+- `conformance/checks/stories.py` also excuses an early `undecided` after an `unconfirmed` answer. **Looser,** and bounded only by `doubts_end`.
+- The marks by chance of bugs 26, 119 and 120 cap neither the count nor the length of a miss, and 119's also excuses builders that kept their disks. They touch no scenario that CI plays.
