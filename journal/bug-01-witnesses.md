@@ -1,5 +1,7 @@
 # Bug 1: batches that were served as final were replaced
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** One relay had been down. Everything stopped, the builders came back on old or empty disks, and that relay was back first.
 They made new batches at heights that clients had been served, and `verify` called both versions final. Nobody was hostile, and no relay lost its disk.
 

@@ -1,5 +1,7 @@
 # Bug 2: one proposal's date crashed every builder, again at each start
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A hostile proposer dated CometBFT's header 9999-12-31. All three honest builders died, and died again at each restart.
 
 **Cause.** CometBFT holds on to a block that it finds invalid, and dates even its vote against it a millisecond later. Protobuf has no year 10000.

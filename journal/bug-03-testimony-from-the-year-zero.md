@@ -1,5 +1,7 @@
 # Bug 3: one testimony's date crashed every builder that asked
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A hostile builder testified to a vote of the year 0. Whoever asked it died, and each starting builder asks everybody.
 
 **Cause.** JSON holds times that protobuf doesn't, and CometBFT panics as it makes the bytes whose signature is to be checked.

@@ -1,5 +1,7 @@
 # Bug 4: one block in two encodings kept a builder down for good
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A hostile proposer gave one builder its block with a field that protobuf skips, and the others finalized it without. That builder panicked, at every start.
 
 **Cause.** CometBFT takes a block for any other with its hash, and then panics if their parts differ. The hash doesn't cover the encoding.

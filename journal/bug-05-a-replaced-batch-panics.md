@@ -1,5 +1,7 @@
 # Bug 5: a builder that held a replaced batch panicked at every start
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Three builders of four went back to just before a batch. The fourth had it, and died with `+2/3 committed an invalid block` as they went on.
 
 **Cause.** CometBFT panics at a commit for a block that doesn't follow its tip, and the log replayed that.

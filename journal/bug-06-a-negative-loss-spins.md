@@ -1,5 +1,7 @@
 # Bug 6: one proposal made every builder spin for ever
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A block whose head gave up a loss until the time -1 halted the chain. The builders used a core each, and said that they were ready.
 
 **Cause.** A voter fetches what the proposer claims to have for as long as its own gap exceeds that claim. No gap at all exceeds -1, and there was nothing to fetch.

@@ -1,5 +1,7 @@
 # Bug 7: a disk that was full for 3 s stopped the chain for good
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** After one failed write, builders signed nothing more, and said nothing of it.
 
 **Cause.** The buffer of CometBFT's log keeps its first error for ever, and CometBFT only logs that it can't sign. By reading, that log also panics, where nothing recovers, if the disk is full as it starts a new file.

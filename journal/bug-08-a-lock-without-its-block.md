@@ -1,5 +1,7 @@
 # Bug 8: a power cut during a vote stopped the chain
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** The builders lost power while precommits were on their way. They came back locked on a block that none of them had.
 
 **Cause.** The record of the lock was durable, and the log with the block was not: nobody synced its name, or its folder's. A log that needed mending was also deleted before the new one was written.

@@ -1,5 +1,7 @@
 # Bug 9: liars set a restarted relay's clock
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Two hostile builders of seven told a starting relay a false time. It deleted what it had accepted, or named segments that
 were settled already, or panicked on a tick that can't be encoded. After one item that suited a time a year ahead, it was never ready again.
 

@@ -1,5 +1,7 @@
 # Bug 10: two relays with one wrong clock deleted what they had accepted
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A machine with two relays came back an hour ahead, and its network 5 s late. Each confirmed the other's clock. Both closed their
 logs' items into a row of the future, dropped them as expired, and checkpointed.
 

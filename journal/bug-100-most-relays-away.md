@@ -1,5 +1,7 @@
 # Bug 100: the chain waits while 45% of the relays are away (open)
 
+**Found by** whoever fixed bug 1, as its cost.
+
 **How it shows.** While 45% of the relays or more are away, no new batch is served, and builders that start do not vote, though every builder is up. `conformance/run stale-relay-first` shows it, with a halt of 24 s.
 
 **Cause.** It is the price of [bug 1](bug-01-witnesses.md)'s fix, and no design avoids it. Say that builders serve a batch once `w` of `n` relays have saved it, and that builders who have all restarted go on once they have heard from `s`.

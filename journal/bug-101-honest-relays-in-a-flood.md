@@ -1,5 +1,7 @@
 # Bug 101: honest relays below the fair level refused items while hostile ones flooded (open in part)
 
+**Found by** developers, while they mended the first 89.
+
 **How it showed.** Four relays of 40 flood. Each honest one is offered half of an equal share of the rating, and the protocol promises every origin the max-min fair level, which is more than that share.
 At a rating of 200 items/s honest relays still refused 5.8 to 6.7% as `over_rating` (three seeds, simulated). The search's `traitors` seed 9003200, with 256 relays and a rating of 20, refused 45% with its load spread evenly.
 

@@ -1,5 +1,7 @@
 # Bug 102: acknowledgements take over a tick (open)
 
+**Found by** whoever fixed bug 25, as its cost.
+
 This is what the fix of [bug 25](bug-25-one-disk.md) costs.
 
 **How it shows.** The bound on send to acknowledgement is one tick at p99. In the simulator `shards-local` took 696 ms, of which 10 were the relay's own sync, and `overload` 592.

@@ -1,5 +1,7 @@
 # Bug 103: an item that comes as a stall ends is refused, unless it says when it was sent (open)
 
+**Found by** developers, while they mended the first 89.
+
 **How it shows.** A relay is paused for 2.5 s, which costs it no link. A client that doesn't give `sent=` submits just as it runs again, and is told `not_ready`. No concession excuses that.
 No check saw it, since all our clients give `sent=`. `TestAResumedRelayTakesANewItemThatDoesNotSayWhenItWasSent` shows it.
 

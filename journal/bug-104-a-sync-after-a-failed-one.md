@@ -1,5 +1,7 @@
 # Bug 104: a restart trusted a sync that came after a failed one
 
+**Found by** the review at 2efa78f, as a suspicion that a test then confirmed.
+
 **How it showed.** It was a suspicion from reading the code, which the test below confirmed. An item's sync fails, and the relay is restarted. It finds the item, and calls it accepted when it is sent again. After a power cut the item is gone.
 
 **Cause.** Linux marks pages clean when their sync fails. They can still be read, and the next sync succeeds without writing them.

@@ -1,5 +1,7 @@
 # Bug 105: a full disk made a relay forget items, with no report of damage
 
+**Found by** the review at 2efa78f, as a suspicion that a test then confirmed.
+
 **How it showed.** It was a suspicion from reading the code, which the test below confirmed. After three minutes of failed checkpoints a relay deletes its expired items, to get room. Their stories were not yet saved, so after a restart it had no trace of them, and reported nothing.
 
 **Cause.** The files were struck off the manifest, which is written in place and so works on a full disk.

@@ -1,5 +1,7 @@
 # Bug 107: a seat's new holder was taken for an equivocator
 
+**Found by** the review at 2efa78f, as a suspicion that a test then confirmed.
+
 **How it showed.** By reading: once a key had signed two segments of one name, every node held that against its seat until it restarted. Blocks take few items of all such seats together, so an honest successor's could wait behind hostile ones.
 
 **Cause.** The mark was by seat, and nothing cleared it.

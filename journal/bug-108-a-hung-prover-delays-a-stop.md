@@ -1,5 +1,7 @@
 # Bug 108: a builder whose prover hung took 10 s to stop
 
+**Found by** the review at 2efa78f, as a suspicion that a test then confirmed.
+
 **How it showed.** It was a suspicion from reading the code, which the test below confirmed. With a longer tick the wait was longer.
 
 **Cause.** A builder leaves the chain before it closes its prover, and the engine was waiting for a check of a proposal.

@@ -1,5 +1,7 @@
 # Bug 109: a disk that hung over a damaged file stopped a builder's loop
 
+**Found by** the review at 2efa78f, as a suspicion that a test then confirmed.
+
 **How it showed.** It was a suspicion from reading the code, which the test below confirmed.
 
 **Cause.** The validator deleted a damaged file under the lock that the loop takes to ask for its history.

@@ -1,5 +1,7 @@
 # Bug 11: a proof kept a wrong clock's cutoff
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A relay that restarted an hour ahead learnt the time and said that it was ready, but its 14 accepted items reached
 no builder. A builder that started ahead said `covered` of an item, and answered 404 for its proof.
 

@@ -1,5 +1,7 @@
 # Bug 110: tags and pieces take a relay over its bound on bytes (open)
 
+**Found by** whoever fixed bugs 18 and 26, as their cost.
+
 This is what the fixes of [bug 18](bug-18-a-lost-batch-bars-other-items.md) and [bug 26](bug-26-a-final-batch-is-gone.md) cost. It loses nothing.
 At the rating, in one mesh, tags add 160 KB/s at each relay and pieces 130 KB/s. The worst relay had 80 KB/s to spare. In shards they add 10 and 130, which is within the bound there.
 

@@ -1,5 +1,7 @@
 # Bug 111: with many shards, rows that came late were never announced
 
+**Found by** the review at 2efa78f, as a suspicion that a test then confirmed.
+
 **How it showed.** The review suspected it, and a test of one builder with 64 shards of 250 relays confirmed it: a row that came when over 8 ticks old was in no Have, so no other builder asked for it.
 
 **Cause.** Older rows had a third of the Have's budget, less what the fresh ones had taken. With that many shards the fresh ones took over a third in every tick.

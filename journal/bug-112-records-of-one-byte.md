@@ -1,5 +1,7 @@
 # Bug 112: TLS records of one byte were read outside any quota
 
+**Found by** the review at 2efa78f, as a suspicion that a test then confirmed.
+
 **How it showed.** The review suspected it. In a test, one member that sent a message a byte to a record had 54 MB read and decrypted in 0.7 s, where its quota allowed 7.8.
 
 **Cause.** The quota counted a message's own bytes, and the sender chooses how many TLS adds to them.

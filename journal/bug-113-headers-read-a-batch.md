@@ -1,5 +1,7 @@
 # Bug 113: a HEAD request read a whole batch
 
+**Found by** the review at 2efa78f, as a suspicion that a test then confirmed.
+
 **How it showed.** The review suspected it, and a test confirmed it. For a few bytes a stranger had a builder read up to a block's megabytes, after its turn had ended, and no line slowed that.
 
 **Cause.** The server drops what a handler writes to a HEAD request, and the handler wrote as it does for GET.

@@ -1,5 +1,7 @@
 # Bug 114: the largest items take a relay over its bounds on bytes (open)
 
+**Found by** whoever fixed bug 86, as its cost.
+
 This is what the fix of [bug 86](bug-86-refused-within-the-rating.md) costs. It loses nothing. An item of 512 bytes used to count for 1.55 at the gate, and so was refused within the rating. Now it counts for one.
 
 **How it shows.** `TestTheLargestItemsKeepARelaysBoundsOnBytes` adds eight proofs a tick to the bodies that one relay's ledger carries, in one mesh of 4,000. No network was run with such items at that size.

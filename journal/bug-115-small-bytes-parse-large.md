@@ -1,5 +1,7 @@
 # Bug 115: a stranger's headers or ClientHellos filled a relay
 
+**Found by** someone who wrote none of the code, and tried to crash or fill a node.
+
 **How it showed.** Someone who wrote none of the code sent an idle one-core relay 700 connections a second for 5 s, and left each unfinished. Its bound is 250 MB.
 
 | each connection sent | peak before | after |

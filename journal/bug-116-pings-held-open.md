@@ -1,5 +1,7 @@
 # Bug 116: members filled a relay with calls that they held open
 
+**Found by** someone who wrote none of the code, and tried to crash or fill a node.
+
 **How it showed.** 400 relays, a tenth of the full network, each made four `call-back` calls to one idle relay, and did not hang up. It peaked at 295 MB. Someone who wrote none of the code found it.
 
 **Cause.** Each member's dials have a quota, and each such call ended within 8 s. But nothing bounded them in all, and each has a connection's buffers.

@@ -1,5 +1,7 @@
 # Bug 118: builders that decline a surrounded relay keep it from all others (open)
 
+**Found by** someone who tried to break the fixes for censored relays.
+
 **How it shows.** We changed the three hostile builders of `scenarios/open/a-lane-of-censors.toml` so that their beats say that they do not subscribe, as one that is short of time does.
 **92 accepted items expired,** and reached no honest builder. It was the same without the slower dials of [bug 95](bug-95-a-storm-of-dials.md). With 128 relays and 13 builders, where places are plenty, nothing was late.
 The lab has no such attack yet: it is one line in `traitor.twist`, and adding it would change what each seed of the searches draws.

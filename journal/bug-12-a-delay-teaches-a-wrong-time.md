@@ -1,5 +1,7 @@
 # Bug 12: a delay taught nodes a wrong time
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Three builders of four restarted while their messages took 700 ms longer. They ended up 350 ms off and confirmed each other, and the nodes with right clocks were never ready again.
 
 **Cause.** Over a path that is slow one way, a Beat allows a range with the right time at one end. That did not confirm a right clock, but did confirm the middle, which was

@@ -1,5 +1,7 @@
 # Bug 13: every node restarted an hour ahead (partly fixed)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Relays deleted accepted items, and batches were dated an hour ahead. Mending the clocks changed nothing, and after another restart the chain waited for that hour.
 
 **Cause.** To the nodes this is the same as an outage of an hour. They did two things by that time that can't be undone: deleting, and making every expiry up to a batch's date final.

@@ -1,5 +1,7 @@
 # Bug 14: after all machines slept, nodes stayed behind for good
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Every wall clock stepped 30 s ahead, and no steady clock did. All nodes stayed ready and 30 s behind, and included items that had expired before they were sent.
 
 **Cause.** A node followed its wall clock only if its peers' times had already moved, so nobody went first.

@@ -1,5 +1,7 @@
 # Bug 15: after a long cut, builders took the backlog for a flood
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Sixteen busy relays were cut off for 98 s, within the rating. After the heal 31,137 of their items expired.
 
 **Cause.** A builder had only each origin's savings and a small reserve for old segments, and shut the reserve when its pool was three quarters full.

@@ -1,5 +1,7 @@
 # Bug 16: a deferred cell was never asked of another builder
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Builders deferred part of a backlog, and its relays then lost their disks. One builder had it all and said so, but 1,106 pairs were never covered.
 
 **Cause.** Only a feed's offer ended a deferral. Backfill didn't count a deferred cell as lacking, and an export's copy was passed over.

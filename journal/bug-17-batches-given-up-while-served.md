@@ -1,5 +1,7 @@
 # Bug 17: the chain gave up batches that an honest builder was serving
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Three builders of four lost their disks. The fourth had everything, and answered each call in 0.5 s. The others skipped batches all the same, and the chain finalized their loss.
 
 **Cause.** After 10 s of catching up, which is less than an ordinary one took, the last builder to be asked had no time at all to answer. Patience went by the clock, and not by whether anything was arriving.

@@ -1,5 +1,7 @@
 # Bug 18: a lost batch barred up to 130 s of items that were never in it
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** With every builder wiped or rolled back, 124 to 229 acknowledged items expired beside a running chain, and new ones got 422.
 
 **Cause.** Only a batch said which items it included. Without it, the ledger had to rule out all that it could have had.

@@ -1,5 +1,7 @@
 # Bug 19: `expired` was said of included items (partly fixed)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** After a restart, a pause or a cut, a relay said `expired` of items that had been final for minutes. A resend near the expiry was told to sign again, which pays twice. On an old or empty disk a relay said `expired`, `lost` or 404 of items that it had told as included. After a long absence and a rolling restart of the builders, some stories never ended.
 
 **Cause.** The clock alone made a story `expired`. Censuses were only in builders' memory. And a relay took its disk for its latest, which it can't know.

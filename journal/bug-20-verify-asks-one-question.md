@@ -1,5 +1,7 @@
 # Bug 20: `verify` let the file choose the question
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A final batch with its commit cut off, its height set to 0 and its items reordered passed `verify --checkpoint C --list`, which printed the false order and exited with 0. So did coverage in place of evidence, for an item that expired. While mending those we found two more: one item's evidence passed for its whole batch, and any batch for any other.
 
 **Cause.** The command looked at the file's first bytes to decide what to check, and whoever serves a file chooses those. In Go, `Verifier.Batch` returned no error for a batch with no commit.

@@ -1,5 +1,7 @@
 # Bug 21: a stranger's request took gigabytes
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** `POST /v1/roster` with `{"changes":[0,0,0,...]}`, and no key. One request of 3.7 MB took a builder from 56 MB to 770, and a stream of them to 4 GB in 20 s.
 
 **Cause.** The body's bytes were bounded, and not what they decode to: two bytes make a `Change` of 112. The decoding also came before the request's turn, so any number ran at once.

@@ -1,5 +1,7 @@
 # Bug 22: builders whose turns were in a row held up the chain
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** With 13 of 40 builders letting their turns pass, no block came for over 66 s and 1,262 of 2,632 items expired. Seven dead builders of 22 did much the same, with no attacker.
 Builders that proposed empty blocks needed no failed round at all. The audit allowed 140 s at the target, so it could not fail there.
 

@@ -1,5 +1,7 @@
 # Bug 23: one hostile turn made every honest turn fail
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Four hostile builders of thirteen showed a quorum's prevotes to one honest builder alone, the one whose turn was last, and then kept quiet. The next block came after 97 s and 12 rounds.
 
 **Cause.** That builder was locked, so every other block was a vote short. CometBFT proposes a block again only if it saw the quorum during that very round, and gossips no older round's votes.

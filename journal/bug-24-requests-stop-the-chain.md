@@ -1,5 +1,7 @@
 # Bug 24: valid requests to change the roster stopped the chain
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** 400 relays of 4,000 each asked for the same new key, and a hostile builder signed too, with 20 keys that it had held. No block came in 60 s, and the request to remove them timed out.
 
 **Cause.** Each proposer verified every waiting request again, and twice for each made a map of every key, after it had dated its block. The block was then too old to propose, so no request was ever granted or forgotten.

@@ -1,5 +1,7 @@
 # Bug 25: an acknowledged item was on one disk (fixed, but for two liars)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A relay answered, and lost its disk before its next tick or while it was cut off. No builder ever had the item.
 
 **Cause.** A relay answered once its own log was synced, and no other node kept an item on a disk until it was in a batch.

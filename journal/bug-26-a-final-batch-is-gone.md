@@ -1,5 +1,7 @@
 # Bug 26: a final batch was gone for good if a quorum's disks were lost (open in part)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Every builder that had a batch lost its disk. Stories still said `included`, and finally, but every builder answered 404 for the batch, and for its items.
 
 **Cause.** Only builders stored batches. Relays drop a segment when its notice comes, and kept only [its items' tags](bug-18-a-lost-batch-bars-other-items.md).

@@ -1,5 +1,7 @@
 # Bug 27: a wrong clock deleted the stories
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A relay started two hours ahead, heard nobody, and was restarted. An item that it had told as included half a minute before was a 404.
 
 **Cause.** The store pruned by the node's time, confirmed or not. A confirmed one can be wrong too.

@@ -1,5 +1,7 @@
 # Bug 28: after a halt, new items waited behind the backlog
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** The chain stood for 57 s at the rated load. 9,276 items that were accepted after it went on expired.
 
 **Cause.** A pool holds three blocks' worth. Each origin's oldest segments go first, and blocks stayed 10 s apart.

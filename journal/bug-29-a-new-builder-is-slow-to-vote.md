@@ -1,5 +1,7 @@
 # Bug 29: a new or wiped builder took up to 98 s to vote
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** In `conformance/run new-builder-needed` the chain stood still for 98 s or more, with one builder of four down and another new.
 
 **Cause.** A builder needs 130 s of notices and batches before it votes. It fetched four at a time, each on a new connection, and former builders' notices one at a time, since each is checked by the one above.

@@ -1,5 +1,7 @@
 # Bug 30: a proposer that was short of cores threw its drafts away
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Four builders on one core with eleven busy loops, and a backlog of 260,000 items: drafts were done 1 to 2 s after their time and dropped, and the first block came about 50 s after the halt had ended.
 
 **Cause.** A block was dated by an idle core's price, in every round. Longer rounds gave a slow proposer more time, but no later date, so it could be late for ever.

@@ -1,5 +1,7 @@
 # Bug 31: a censored relay that missed its vouchers never left its builder
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A relay's peers and builder censored it, and it restarted, or stalled for 700 ms, just after its last items. All ten expired.
 
 **Cause.** A segment was judged once. A stall excused it for good, and a restart forgot it.

@@ -1,5 +1,7 @@
 # Bug 33: one unreadable sector kept a relay from starting
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A read of an old file of stories failed with EIO, and the relay exited. Accepted items in sound files expired meanwhile.
 
 **Cause.** The store took a wrong checksum for damage, and a failed read for a disk that can't be used.

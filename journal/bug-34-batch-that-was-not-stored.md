@@ -1,5 +1,7 @@
 # Bug 34: a batch that could not be stored took its items with it
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A builder's disk was full for a moment. The items of its own batch were never sealed again, though the owner had been told to retry.
 
 **Cause.** The machine counted items as sealed, and was not told that the write had failed.

@@ -1,5 +1,7 @@
 # Bug 35: a relay that left could take accepted items with it
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A relay was stopped and signed its leave. The other nodes restarted before the next block, and the item's only copy was on a disk whose key would not start.
 
 **Cause.** "Handed on" meant that one builder had the last segment, in memory.

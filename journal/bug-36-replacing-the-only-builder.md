@@ -1,5 +1,7 @@
 # Bug 36: replacing the only builder could end the chain
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** `roster submit` said that the change was in force, the guide's next line deleted the old builder's folder and key, and in 3 runs of 6 the chain never moved again. In the other three every earlier batch was gone.
 
 **Cause.** `submit` took the word of the builder that was going, which may alone have had the block that ends its term. And the guide deleted a folder without asking whether anybody else had what was in it.

@@ -1,5 +1,7 @@
 # Bug 37: `keygen` handed out a public key before the secret was synced
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A trace of its system calls had a write, a close and the public half, with no sync.
 
 **Cause.** `Key.Save` synced neither the file nor its folder.

@@ -1,5 +1,7 @@
 # Bug 38: a relay that was removed while cut off (partly fixed)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** It went on accepting, and said `covered` of items in segments that nobody would take, also after it had heard, and after a restart. Often it never heard:
 as the cut healed, every node refused its key. Its clients then waited until their items had expired.
 

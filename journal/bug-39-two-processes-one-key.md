@@ -1,5 +1,7 @@
 # Bug 39: two processes with one key both accepted (partly fixed)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Both gave their segments the same names. Peers keep one of each name, so items expired.
 
 **Cause.** A relay already called its own address to find a twin, but only reported it.

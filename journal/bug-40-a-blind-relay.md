@@ -1,5 +1,7 @@
 # Bug 40: a relay whose peers proved the empty set could not see an overload
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** In one mesh the network accepted 144% of its rating. Builders deferred that relay's excess, and some never covered it.
 
 **Cause.** In one mesh a relay ignored its builders' reports, and took silence for spare credit.

@@ -1,5 +1,7 @@
 # Bug 41: relays accept items that no block can include (partly fixed)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** With blocks 12 s apart, 1,617 of 3,014 items that lived 4 to 10 s expired. With blocks further apart than any item lives, two thirds of all did.
 
 **Cause.** Genesis bounded no interval, and the least lifetime was six ticks whatever the interval.

@@ -1,5 +1,7 @@
 # Bug 42: a batch could be dated 5 s back
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Twelve hostile builders let their turns pass, and the thirteenth proposed a batch that said 75.7 s at 80.7 s. Promise 1 allows 1 s.
 
 **Cause.** Voters allowed a block to be a tick older for each round that had failed, so that a slow network would not halt the chain.

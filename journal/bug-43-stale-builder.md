@@ -1,5 +1,7 @@
 # Bug 43: a builder that was behind denied what was final
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** After a pause or a cut a builder answered 404 for final batches and included items, gave short lists and an old `latest`, and called included items `covered`.
 
 **Cause.** It found out once, at its start, whether it had caught up. A story from the pool didn't ask at all. A batch that it had skipped counted as applied before the chain had given it up.

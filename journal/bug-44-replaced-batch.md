@@ -1,5 +1,7 @@
 # Bug 44: a builder called a replaced batch final, kept it, or went on indexing it
 
+**Found by** the review at 2efa78f.
+
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | After it had found a fork, a builder's stream called its own batch final. | The rival's successors were witnessed, and the curtain went by height. | Pledges name hashes, and nothing is counted after a fork. Batches that wait when the heights jump get a `gap`. | `TestPledgesForARivalWitnessNothing`, `TestTheStreamHasAGapForEachBatchThatItDoesNotAnnounce` |

@@ -1,5 +1,7 @@
 # Bug 45: final stories and checkpoints named a batch that nobody had witnessed
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Two relays of three could not save notices. The third said `included`, final, of a batch that the builder would not serve. When such a batch was then replaced,
 the story stayed wrong, and `verify` refused the real chain under that node's checkpoint.
 

@@ -1,5 +1,7 @@
 # Bug 46: the stream skipped batches silently, and announced ones that could not be fetched
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** After a long absence a builder's stream had batch 4 and then 12. After a loss it had a `batch` event for a file that was a 404.
 
 **Cause.** The stream was told of whatever the keeper reached, and not of what it jumped or skipped.

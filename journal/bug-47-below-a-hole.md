@@ -1,5 +1,7 @@
 # Bug 47: a builder answered 404 for good for a batch that another had
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** After builders had come back on old and empty disks, one never fetched the old batches that the others still served.
 
 **Cause.** The backfill went down until nobody had the next batch, and then on only from its own next file.

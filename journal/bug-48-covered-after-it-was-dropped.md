@@ -1,5 +1,7 @@
 # Bug 48: a relay said `covered`, and 200, for an item that it had dropped
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** After a lost batch a relay held no items, and said `covered` of one until it expired. Sent again, the item got 200.
 
 **Cause.** A notice settled the segment without including the item. The relay dropped the segment, and left the story alone.

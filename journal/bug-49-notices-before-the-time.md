@@ -1,5 +1,7 @@
 # Bug 49: notices that came before the time was learnt were never applied
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A relay that had started with a wrong clock said `covered` of an included item, 30 blocks after its return.
 
 **Cause.** The pool passes over rows that are not current, and a notice that is kept is not pulled again.

@@ -1,5 +1,7 @@
 # Bug 50: with no chain, a sealed item ended as `expired`
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** An item was in a builder's batch, and its relay said `expired`, finally.
 
 **Cause.** With no chain a relay hears nothing of what is sealed, and took the expiry for the ending.

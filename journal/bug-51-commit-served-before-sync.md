@@ -1,5 +1,7 @@
 # Bug 51: an embedded engine's commit was served before it was synced
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** After 7 of 15 aimed kills, the rollup's sequencer signed a second block at a height whose first commit it had served at `GET /v1/roster`.
 
 **Cause.** `Finalize` gave the commit to the roster, which shows it to anybody, before it wrote the notice. A lone sequencer keeps no other record.

@@ -1,5 +1,7 @@
 # Bug 53: former builders can mislead a node that has no checkpoint, and old evidence could not be judged (partly fixed)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A quorum of former builders can mislead a new or wiped node that has no checkpoint, while genesis is within the trusting period.
 And once most builders had been replaced, `tidewater verify` could not judge a true file from before that: `conformance/run former-builders`.
 

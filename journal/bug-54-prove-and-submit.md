@@ -1,5 +1,7 @@
 # Bug 54: `prove --stdin` fell out of step, and `roster submit` waited in vain
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** On a network whose proofs are not 128 KiB, the answer to a bad line was shorter than a reader expected, and the reader waited for ever. `roster submit`, given to a builder that the request removes, could time out though the change was in force.
 
 **Cause.** The failure's padding was a constant. And the other builders hang up on one that has left, perhaps before it has the block that says so.

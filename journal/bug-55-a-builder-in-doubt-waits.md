@@ -1,5 +1,7 @@
 # Bug 55: a builder in doubt waits for every other (open)
 
+**Found by** the review at 2efa78f.
+
 **How it shows.** A builder whose disk is old or empty waits for every other before it votes, so the chain can stand still with under a third down. `scenarios/restored-builders.toml`, on real processes, shows it.
 
 **Cause.** Only builders hold votes, so one that has forgotten its own must hear from all who could have seen them. The absent one may hold its precommit, and nothing that it can reach says whether it does. [restored-builders.md](restored-builders.md#the-chain-must-stand-still) has the argument.

@@ -1,5 +1,7 @@
 # Bug 56: builders that were locked on a lost block, or differed on a lost batch, needed operators
 
+**Found by** the review at 2efa78f.
+
 **The second is fixed.** A builder that kept running still had a lost batch's items in its ledger, so it refused every block that gave the batch up. With two such of four, nothing passed until they were restarted.
 Now a builder that refuses such a block looks for the batch itself. If a quorum lack it, the keeper makes the ledger again from the disk, as a restart would.
 `TestBuildersThatKeptRunningAgreeThatABatchIsLost`, in `internal/world/engine/comet`, hangs without that. It costs the builder its votes for as long as a start's catching up takes.

@@ -1,5 +1,7 @@
 # Bug 57: one relay cost every block a round
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** In `scenarios/private-blocks.toml`, on real processes, a relay gives each builder its own version of large segments. Blocks came every 9.4 s, where the interval is 4.
 
 **Cause.** The builders knew the relay for an equivocator after one block, and still gave it 16,384 items in each. That is what voters can fetch in a whole round, so the first, which is the shortest, always failed.

@@ -1,5 +1,7 @@
 # Bug 58: one crash while a builder moved halted a small chain
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A builder of three was killed between the block that granted its move and the next. It came back at its new address, and there was no block in 40 s.
 
 **Cause.** The others dial the old address until that next block, which needed its vote.

@@ -1,5 +1,7 @@
 # Bug 59: the last relay could leave
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Both relays of a network left, the builders were restarted in turn, and they never voted again. So no block could admit a relay.
 
 **Cause.** Genesis needs relays, and an amendment needed none.

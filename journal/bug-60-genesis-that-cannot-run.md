@@ -1,5 +1,7 @@
 # Bug 60: `genesis` accepted settings with which no node starts
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** With `--rating 20000 --block-interval 10m`, or a rating of 10^8, every node exited. With the largest rating no block came, and `--block-interval 900us` made a network with no chain.
 
 **Cause.** Nothing bounded the rating or the interval, the engine was not asked, and durations were rounded down.

@@ -1,5 +1,7 @@
 # Bug 61: one notice took a relay to 700 MB
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A hostile relay answered a pull with a notice of 5 MB whose commit was all empty signatures. Thirteen took a builder past 4 GB.
 
 **Cause.** The commit was decoded whatever its size, and two bytes make a signature of 80.

@@ -1,5 +1,7 @@
 # Bug 62: one testimony took a starting builder to 4 GB
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A hostile builder answered with 10 MB of empty votes, twice a second.
 
 **Cause.** Three bytes make a vote of 200, and all were decoded before 66 were kept. Questions overlap, so answers piled up too.

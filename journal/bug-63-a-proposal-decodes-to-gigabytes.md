@@ -1,5 +1,7 @@
 # Bug 63: a proposal of 7 MB took 1.75 GB to parse
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A settlement in rows of nine bytes, each of which takes 2 KB.
 
 **Cause.** Only the bytes were bounded. We found the same in two more places. CometBFT decoded any number of empty transactions, signatures or pieces of evidence in a block: 2 MB took 130.

@@ -1,5 +1,7 @@
 # Bug 64: unproven answers were bounded for each feed, and not in all
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** With every feed answering heavily and proving nothing, a builder's heap was 1,235 MB, and a faster line would have made it 3 GB.
 
 **Cause.** Each of 128 feeds could have 16 MiB held on its word, and twice that with what it had been asked for.

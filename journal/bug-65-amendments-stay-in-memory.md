@@ -1,5 +1,7 @@
 # Bug 65: every amendment stayed in memory
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** By reading: every node kept every amendment's certificate in memory, at 90 KB each with 40 builders, and one hostile member can add 96 a day until the builders remove it. A sharded relay has 11 MB to spare.
 
 **Cause.** The roster held each certificate, though the disk had it too. So did the prover's client.

@@ -1,5 +1,7 @@
 # Bug 66: a paused prover made its node's memory grow, and refusals outlasted it
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** With its prover stopped, a relay went from 64 MB to 570 in 150 s. Apart from that, a relay said `prover_busy` for about 6 s after a prover that hung has resumed.
 
 **Cause.** Each lost fold doubles the patience, up to 64 times, and checks shared it. Peers bring more at every tick, and each holds its proof while it waits. Worse, gRPC keeps every request that is queued behind a write which is stuck, even after its call has been given up. The refusals had another cause. A core that has run a wasted check rests for as long again, which keeps a flood to half of the lane. A check that failed after a hang of 10 s thus kept its place for another 10 s, and new checks had none.

@@ -1,5 +1,7 @@
 # Bug 67: one address kept wallets from a relay, and blinded its metrics (dials from many addresses are open)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** With 1,900 connections asking a one-core relay for `/metrics`, over half of an honest wallet's submissions took more than 2 s. Eight connections that asked and read nothing made most scrapes fail.
 
 **Cause.** Connections were shared by source, and requests were not, so goroutines that were always ready kept the loop and the prover from the core. A scrape held one of eight places while its answer was written.

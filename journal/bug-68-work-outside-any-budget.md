@@ -1,5 +1,7 @@
 # Bug 68: pings, gossip and repeated requests were outside any budget
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** One hostile builder took a core with pings, and drew 400 MB of votes with 4 KB. One relay's repeated request spent a builder's handshakes, so that a restarted builder didn't vote.
 
 **Cause.** Only whole messages were charged, only as they came in, and each request made a builder dial all the others.

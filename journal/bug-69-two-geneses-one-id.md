@@ -1,5 +1,7 @@
 # Bug 69: two genesis files could have one network ID
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Anybody could make a file with the true ID and no trusting period. Two founders of seven could make one in which one of them was the only builder.
 
 **Cause.** The ID hashes keys with no lengths, and nothing fixed those, so bytes could move from one field to the next.

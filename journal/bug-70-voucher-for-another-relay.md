@@ -1,5 +1,7 @@
 # Bug 70: a voucher for one relay was good for another
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A relay that entered an honest relay's dial key as its own got the same tags from every builder, and so could hide from its victim that it was being censored.
 
 **Cause.** The tag hashed the shared secret and the row, but not whose they were.

@@ -1,5 +1,7 @@
 # Bug 73: at full size, builders fall behind under attack (open)
 
+**Found by** the review at 2efa78f.
+
 **How it shows.** At full size on real machines, builders run short of cores under attack and fall behind: 121,155 pairs were late, the worst at 26 ticks. One machine can't hold that run. `scenarios/open/builders-fall-behind-under-attack.toml` shows the same symptom by giving the builders too few cores, so it may not have the whole cause.
 
 **In the simulator,** `sharded-hostile-builders` fails too unless it is given `--machines`: a builder then has two cores, and the attack fills them. The corrections did not bring that.

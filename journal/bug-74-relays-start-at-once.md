@@ -1,5 +1,7 @@
 # Bug 74: items are late when a third of the relays start at once (open)
 
+**Found by** the review at 2efa78f.
+
 **How it shows.** When a third of 4,000 relays start at once on the others' machines, a few items are up to 0.6 tick late. It did not appear with 140 relays on one machine, nor in the simulator, where a start costs no CPU time.
 The full run has not been repeated.
 

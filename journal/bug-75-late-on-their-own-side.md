@@ -1,5 +1,7 @@
 # Bug 75: items were late on their own side of a partition
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Three tenths of 600 relays were cut off with one builder. Five items that were accepted just before took up to 7.6 ticks to reach it.
 
 **Causes.** The traces showed three.

@@ -1,5 +1,7 @@
 # Bug 76: items are late as a cut heals under a delay (open)
 
+**Found by** the review at 2efa78f.
+
 **How it shows.** When a cut heals while every message takes 400 ms, items take up to 11 ticks, and short-lived ones can expire before they are covered. `scenarios/open/seed-5300571-late-after-a-cut.toml` shows it.
 
 A pause that outlasts its links does the same: `late-after-a-pause-under-a-delay`, which is `seed-3000803-paused-relay-leaves` with another seed.

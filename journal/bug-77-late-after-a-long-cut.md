@@ -1,5 +1,7 @@
 # Bug 77: a long cut's backlog, and a long tick's return, are late
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** After a cut of 100 s at 1,900 items/s, the backlog reached the other side up to 1.5 s late. And with a tick of 3 s, a relay that restarted while no builder was up took 12 s to return.
 
 **Causes.** A builder had eight pulls for old rows out at once, and two on a link. That is about 20 MB/s, and 60 MB had to cross in 3 s. And a starting node waited four ticks to hear the time from builders.

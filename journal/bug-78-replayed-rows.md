@@ -1,5 +1,7 @@
 # Bug 78: replayed included segments made items late at a restarted builder
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** In the siege `included-rows`, 171 honest cells were late.
 
 **Cause.** Old and young segments were paid for from one balance, and anybody can replay an origin's old ones.

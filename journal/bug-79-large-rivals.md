@@ -1,5 +1,7 @@
 # Bug 79: large rivals kept builders from opening honest feeds' rows
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** A hostile tenth gave builders other versions of their segments than relays had. Honest items took 10 ticks.
 
 **Cause.** To open a row a builder needs the feed's stub of each rival. With no room for stubs, the feed sent small segments whole and left large ones out.

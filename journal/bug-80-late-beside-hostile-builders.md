@@ -1,5 +1,7 @@
 # Bug 80: items are late beside hostile builders (open in part)
 
+**Found by** the review at 2efa78f.
+
 **How it shows.** Beside hostile builders, items can be late at honest ones, most of all when messages are slow. `scenarios/open/late-beside-censoring-builders.toml` shows it.
 
 **One cause.** A censored feed's segment reaches a few honest builders through the mesh, and those that get it after one hop export it in its builder's place. But one hop was judged by a fixed age. Under a delay nobody stood in, and a Have and a Want cost two more crossings.

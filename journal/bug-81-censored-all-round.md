@@ -1,5 +1,7 @@
 # Bug 81: a relay that is censored all round is late (open in part)
 
+**Found by** the review at 2efa78f.
+
 **How it shows.** The first items of a relay whose peers and builder all censor it take over 6 ticks, and up to 10 if the next builders censor too.
 
 **Cause.** Only a missing voucher shows a censor. Vouchers waited for two builders' ticks, the verdict for the relay's, and its dial for the next look at the timeouts. After a stall there was no verdict at all.

@@ -1,5 +1,7 @@
 # Bug 82: in a shortage, items are late and answers take over 2 s (open in part)
 
+**Found by** the review at 2efa78f.
+
 Four causes are mended. Each has a scenario in `scenarios/regressions`.
 
 | scenario | cause | fix | before and after |

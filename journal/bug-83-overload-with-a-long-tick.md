@@ -1,5 +1,7 @@
 # Bug 83: an overload with a long tick (open in part)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** With a tick of 1.5 s or more, an overload was accepted at as little as 65% of the rating, where 90% is promised.
 
 **Cause.** The budget repays what an overload's onset took beyond the target. It remembered 20 ticks, and as much debt as 20 ticks can repay and stay over 90%. Promise 5's window is 10 s, which at a tick of 2 s is five.

@@ -1,5 +1,7 @@
 # Bug 84: over 125% of a small rating is accepted (open in part)
 
+**Found by** the review at 2efa78f.
+
 **How it shows.** Over twice a rating of 10 items/s is accepted, and 135% of one of 200. Three scenarios in `scenarios/open` show it, two with no fault.
 
 **Causes.**

@@ -1,5 +1,7 @@
 # Bug 85: under 90% is accepted, or refusals outlast an overload (open in part)
 
+**Found by** the review at 2efa78f.
+
 **How it shows.** With delays or crashes in an overload, as little as 84% of the rating is accepted, or refusals go on for more than 6 ticks after it.
 `scenarios/open/too-little-accepted-after-a-delay.toml` and `scenarios/open/refusals-outlast-an-overload.toml` show them.
 

@@ -1,5 +1,7 @@
 # Bug 86: valid items are refused within the rating (open in part)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** In a shard that reaches no builder, beside lying builders, as many relays return, and when items averaged over 330 bytes.
 
 ## Large items: fixed

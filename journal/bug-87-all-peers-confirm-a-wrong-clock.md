@@ -1,5 +1,7 @@
 # Bug 87: a relay believed a wrong clock that its peers or a hostile builder confirmed (partly fixed)
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** The documents admitted it, but review could not show it, and it was first taken for refuted: a relay whose one link to a builder denies its clock dials others, and
 learns the time from a third of them. `scenarios/regressions/wrong-clock-one-builder.toml` holds that, with 256 relays and 4 builders.
 

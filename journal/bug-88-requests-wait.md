@@ -1,5 +1,7 @@
 # Bug 88: hostile members could make others' requests wait 8 hours, and a removed key could take its successor's cell
 
+**Found by** the review at 2efa78f.
+
 **How it showed.** Both by reading. After 32 amendments within 8 hours, no member's own request was granted until the first of them was that old.
 And a node that took a removed key's segment, while it had not heard of the removal, never took the next holder's segment of that tick.
 

@@ -1,5 +1,7 @@
 # Bug 90: a builder can vote twice once every copy of its first vote is lost (open)
 
+**Found by** developers, while they mended the first 89.
+
 **How it shows.** A builder that comes back on an old or empty disk can sign a second vote in one step, if every node that had its first has lost its disk too. No fork has been seen to follow, but whoever kept the first vote holds two that conflict.
 `TestABuilderSignsNoStepTwiceThoughEveryCopyOfItsVoteIsLost` is expected to fail, as is `conformance/run every-copy-of-a-vote-is-lost`.
 

@@ -1,5 +1,7 @@
 # Bug 91: the example wallets took silence for failure
 
+**Found by** developers, while they mended the first 89.
+
 **How it showed.** After a submission that got no answer, the Python wallet said that no relay had accepted the item, and the browser's said that it had failed. The relay may have had it. The browser's next click signed a second payment.
 
 **Cause.** Unlike the Go client, neither kept track of an attempt whose outcome it didn't know.

@@ -1,5 +1,7 @@
 # Bug 93: a hostile builder could fill another's consensus log
 
+**Found by** the review at 2efa78f, as a suspicion that a test then confirmed.
+
 **How it showed.** It was suspected from reading. In a test, 2 MB of parts and forged votes made the log 2.2 MB longer. A builder's budget allows 32 MB/s, and a start loaded the whole height into memory.
 
 **Cause.** CometBFT logs each message before it checks it.

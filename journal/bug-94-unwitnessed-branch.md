@@ -1,5 +1,7 @@
 # Bug 94: a batch that was never witnessed can be replaced
 
+**Found by** people who tried to break the fixes of the first 89.
+
 **How it showed.** Most relays were cut off while the chain went on. Builders then lost those batches, and made others with the relays that had been away. The relay that knew of the first branch had dropped its items,
 and stopped for good when it met the second. A builder that returned with the first halted the chain: the others said that they were bound to a block.
 

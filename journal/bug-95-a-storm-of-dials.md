@@ -1,5 +1,7 @@
 # Bug 95: when a large cut heals, a storm of dials holds up every builder
 
+**Found by** developers, while they mended the first 89.
+
 **How it showed.** In the simulator at full size, half of the relays were cut off. For 5 to 8 s after the heal the builder that we watched gained almost no items,
 not even new ones from its own side. The code before this round did the same, so bug 31's fix did not bring it.
 

@@ -1,5 +1,7 @@
 # Bug 96: a relay that had kept its disk said `lost` of included items
 
+**Found by** people who tried to break the fixes of the first 89.
+
 **How it showed.** In `stale-relay-first`, after every builder had lost its disk, restarted relays said `lost` 28 times, and 14 stories of included items never ended.
 
 **Cause.** Since [bug 45](bug-45-final-before-witnessed.md) a story can be on the disk as included and not final. If a builder's search lacked the item, the relay took its batch for replaced. But the builder may have given the batch up

@@ -1,5 +1,7 @@
 # Bug 97: a replaced batch could end a story wrongly
 
+**Found by** people who tried to break the fixes of the first 89.
+
 **How it showed.** Builders lost their disks and replaced a batch that was not yet witnessed, and a hostile one kept the first. Minutes later it answered a restarted relay from that. The relay said `included`, finally, of an item that was in no batch of the chain.
 If the first batch was also dated later than the one that replaced it, the relay could say `expired` of an included item.
 

@@ -1,5 +1,7 @@
 # Bug 98: a crowded bucket kept a story from ending
 
+**Found by** people who tried to break the fixes of the first 89.
+
 **How it showed.** Anybody could have 1,229 items included whose IDs began with the same 12 bits as another's, and which expired with it. If that one's segment was not settled before its expiry, its story stayed `undecided` until it was forgotten.
 
 **Cause.** A verdict opened a whole bucket of the census, and left out any of over 48 KiB.

@@ -1,5 +1,7 @@
 # Bug 99: hostile builders and dead relays together keep every batch from being served
 
+**Found by** people who tried to break the fixes of the first 89.
+
 **How it showed.** Someone who did not write [bug 1's fix](bug-01-witnesses.md) added up its two margins. Where each relay feeds one builder, the feeds of one that holds their pledges back count as away.
 With one builder of four hostile and a quarter of 400 relays dead, nothing was witnessed. At the target, by arithmetic, 13 hostile builders and an eighth of the relays dead elsewhere do the same.
 
