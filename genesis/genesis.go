@@ -76,12 +76,21 @@ type Genesis struct {
 	// PoolItems is the number of pending items at which relays refuse; 0 derives it from the rating.
 	PoolItems int `json:"pool_items,omitempty"`
 	// Shards is how many meshes the relays are split into; 0 for one.
+	// At 4,000 relays, 16 shards with a fan-in of 4 cut what a relay takes in from 8.3 MB/s to 1.6 (simulated).
+	// They are off because one mesh is 0.3 tick quicker, and its builders take half the cores. Turn them on,
+	// at about 250 relays each, when relays can't carry every body. See journal/shards.md.
 	Shards int `json:"shards,omitempty"`
 	// FanIn is how many of its 8 peers a relay takes proofs from; 0 for all.
+	// Each input fewer saves a relay 0.27 MB/s and 0.012 core (simulated, in shards). All are taken by default,
+	// since one mesh with 4 is about 0.4 tick slower at p99. Set 4 along with shards. See journal/shards.md.
 	FanIn int `json:"fan_in,omitempty"`
 	// Lockstep has all relays tick together, which suits a prover whose folds take over half a tick.
+	// It keeps six ticks with 25 ms for each input, where the default keeps them up to 15 (simulated). It is off
+	// because a fast prover waits 1.5 ticks more at p99. Turn it on from 20 ms. See journal/slow-provers.md.
 	Lockstep bool `json:"lockstep,omitempty"`
 	// FoldMs is how long a relay plans its tick's fold to take at most; 0 for the default.
+	// At 170 it keeps six ticks with 20 ms for each input (simulated). It is off because about 1% of items are
+	// then refused. Set it for a prover that takes 15 to 20 ms. See journal/slow-provers.md.
 	FoldMs int64 `json:"fold_ms,omitempty"`
 	// TimeMs is when the file was made, in Unix time.
 	TimeMs int64 `json:"time_ms,omitempty"`

@@ -38,6 +38,8 @@ const (
 	unlucky = 13
 )
 
+// timed also catches an orderer that delays blocks; that gain was not measured. It is off since busy cores delay them too.
+// Give it on an idle machine, as CI does. See journal/ordering.md.
 var timed = flag.Bool("timed", false, "also fail on a block that is late, which only an idle machine can tell")
 
 // serveApp is the outside program, which this test binary becomes. It puts the lowest fee first.

@@ -27,17 +27,30 @@ type nodeFlags struct {
 	Listen  string     `env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where to listen for peers, if not at the address in the roster."`
 	Join    []string   `env:"TIDEWATER_JOIN" placeholder:"URL" help:"The API addresses of running nodes, from which to verify the roster's changes since genesis. A new member needs one, and waits until it is admitted."`
 	checkpointFlag
-	Token        string     `env:"TIDEWATER_TOKEN" help:"The owner's bearer token, for sealing and profiles. Without one, the owner is whoever connects over loopback, and may seal only if --api is on loopback."`
-	AllowOrigin  []string   `env:"TIDEWATER_ALLOW_ORIGIN" placeholder:"ORIGIN" help:"Let the pages of these origins call the API, such as https://wallet.example.org, or * for all."`
-	TLSCert      string     `name:"tls-cert" env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"Serve the API over TLS, with this PEM certificate chain. It is read at the start."`
-	TLSKey       string     `name:"tls-key" env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"The certificate's PEM key."`
-	ProverSocket string     `env:"TIDEWATER_PROVER_SOCKET" placeholder:"FILE" help:"The Unix socket of a prover in another process. Without one, the stand-in runs in this one."`
-	AppSocket    string     `env:"TIDEWATER_APP_SOCKET" placeholder:"FILE" help:"The Unix socket of your own software, which may refuse a relay's items, or order a builder's blocks. See docs/adopting.md."`
-	Cores        int        `env:"TIDEWATER_CORES" placeholder:"N" help:"Cores that the prover may use; all by default."`
-	UplinkMbit   float64    `env:"TIDEWATER_UPLINK_MBIT" placeholder:"N" help:"What the line can send, in Mbit/s. Set it on a home line, so that proofs take turns on it."`
-	Pprof        bool       `env:"TIDEWATER_PPROF" help:"Serve Go's profiles to the owner, under /debug/pprof/."`
-	LogLevel     slog.Level `env:"TIDEWATER_LOG_LEVEL" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
-	LogFormat    string     `env:"TIDEWATER_LOG_FORMAT" default:"text" enum:"text,json" placeholder:"FORMAT" help:"text or json (${default})."`
+	// Token lets the owner work from another machine, and is off since a secret can have no default. Set it behind a
+	// proxy, or if the API is not on loopback. There is no gain to measure. See journal/bug-71-web-page-takes-profiles.md.
+	Token string `env:"TIDEWATER_TOKEN" help:"The owner's bearer token, for sealing and profiles. Without one, the owner is whoever connects over loopback, and may seal only if --api is on loopback."`
+	// AllowOrigin and TLSCert let a browser's wallet call the node. They are off since only the operator knows which pages
+	// to trust, and has a certificate. Set them to serve such wallets. There is no gain to measure, and no journal entry
+	// on the choice; journal/embedding.md has the wallet, and journal/bug-115-small-bytes-parse-large.md TLS's memory.
+	AllowOrigin []string `env:"TIDEWATER_ALLOW_ORIGIN" placeholder:"ORIGIN" help:"Let the pages of these origins call the API, such as https://wallet.example.org, or * for all."`
+	TLSCert     string   `name:"tls-cert" env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"Serve the API over TLS, with this PEM certificate chain. It is read at the start."`
+	TLSKey      string   `name:"tls-key" env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"The certificate's PEM key."`
+	// ProverSocket brings a real prover; none has been measured. It is off since none ships, and it takes a node from
+	// 0.081 core to 0.101 with the stand-in. Set it wherever proofs must be secure. See journal/real-provers.md.
+	ProverSocket string `env:"TIDEWATER_PROVER_SOCKET" placeholder:"FILE" help:"The Unix socket of a prover in another process. Without one, the stand-in runs in this one."`
+	// AppSocket lets an application refuse items and order blocks; that gain was not measured. It is off since it needs
+	// such a program, for which a block of 200,000 items waits 70 ms or more. Set it if you have one. See journal/ordering.md.
+	AppSocket string `env:"TIDEWATER_APP_SOCKET" placeholder:"FILE" help:"The Unix socket of your own software, which may refuse a relay's items, or order a builder's blocks. See docs/adopting.md."`
+	Cores     int    `env:"TIDEWATER_CORES" placeholder:"N" help:"Cores that the prover may use; all by default."`
+	// UplinkMbit took the wait's p99 from 5.18 ticks to 4.32 at 25 Mbit/s (simulated). It is off since a node can't measure its
+	// line, and too low a figure delays proofs. Set it if a tick's proofs crowd the line. See journal/thin-lines.md.
+	UplinkMbit float64 `env:"TIDEWATER_UPLINK_MBIT" placeholder:"N" help:"What the line can send, in Mbit/s. Set it on a home line, so that proofs take turns on it."`
+	// Pprof shows where CPU and memory go; its own cost was not measured. It is off since profiles show a node's insides, and
+	// take its time. Turn it on while you look for a fault, as in journal/soak.md. See journal/bug-71-web-page-takes-profiles.md.
+	Pprof     bool       `env:"TIDEWATER_PPROF" help:"Serve Go's profiles to the owner, under /debug/pprof/."`
+	LogLevel  slog.Level `env:"TIDEWATER_LOG_LEVEL" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
+	LogFormat string     `env:"TIDEWATER_LOG_FORMAT" default:"text" enum:"text,json" placeholder:"FORMAT" help:"text or json (${default})."`
 }
 
 // options checks the settings and reads the files that they name. It also sets
@@ -133,8 +146,12 @@ func (c *relayCmd) Run(ctx context.Context) error {
 type builderCmd struct {
 	nodeFlags
 	KeepBatches uint32 `env:"TIDEWATER_KEEP_BATCHES" default:"1000" placeholder:"N" help:"How many of the newest batches to keep, or 0 for all (${default}). Those of the last 130 s, or 790 s with a chain, are kept whatever this says. They take 6 MB a second at 20,000 items a second."`
-	GiveUpOn    []int  `env:"TIDEWATER_GIVE_UP_ON" placeholder:"N" help:"Neither wait for nor take the testimony and votes of these builders, given by their numbers. Only for ending a halt: see docs/operations.md."`
+	// GiveUpOn ends a halt in which a builder waits for one that never answers; the time saved was not measured. It is off since
+	// a batch that only the absent one has could be replaced. Set it when that one is gone for good. See journal/lost-batches.md.
+	GiveUpOn []int `env:"TIDEWATER_GIVE_UP_ON" placeholder:"N" help:"Neither wait for nor take the testimony and votes of these builders, given by their numbers. Only for ending a halt: see docs/operations.md."`
 
+	// GiveUpOnRelays does the same for relays, with the same risk, and is as unmeasured. Set it only if the chain has halted, so
+	// that it can't remove them, and they are gone for good. See journal/bug-01-witnesses.md.
 	GiveUpOnRelays []int `env:"TIDEWATER_GIVE_UP_ON_RELAYS" placeholder:"N" help:"Start to vote without these relays' word on the chain's height. Only for ending a halt: see docs/operations.md."`
 }
 

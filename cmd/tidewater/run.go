@@ -33,12 +33,14 @@ type runCmd struct {
 	Simulate bool          `xor:"where" help:"Run the same protocol code in virtual time."`
 	simulateFlags
 
-	Dir        string `group:"Real processes" placeholder:"DIR" help:"Where the nodes' disks go during the run; by default, with temporary files."`
-	Logs       string `group:"Real processes" placeholder:"DIR" help:"Keep the nodes' logs in this folder."`
-	Profiles   string `group:"Real processes" placeholder:"DIR" help:"Keep CPU profiles in this folder: of each builder, and on the first machine of two relays and of the lab."`
-	Port       int    `group:"Real processes" xor:"port" placeholder:"N" help:"The first port, two for each node; by default, free ones are found."`
-	Overcommit bool   `group:"Real processes" help:"Run even if the scenario is estimated to need more cores than there are."`
-	DryRun     bool   `group:"Real processes" help:"Only show where the nodes would run, and whether they fit."`
+	Dir      string `group:"Real processes" placeholder:"DIR" help:"Where the nodes' disks go during the run; by default, with temporary files."`
+	Logs     string `group:"Real processes" placeholder:"DIR" help:"Keep the nodes' logs in this folder."`
+	Profiles string `group:"Real processes" placeholder:"DIR" help:"Keep CPU profiles in this folder: of each builder, and on the first machine of two relays and of the lab."`
+	Port     int    `group:"Real processes" xor:"port" placeholder:"N" help:"The first port, two for each node; by default, free ones are found."`
+	// Overcommit plays a scenario on too few cores; there is no gain to measure. It is off since lateness then says nothing
+	// of the system. Give it when only safety is in question. See journal/lab.md.
+	Overcommit bool `group:"Real processes" help:"Run even if the scenario is estimated to need more cores than there are."`
+	DryRun     bool `group:"Real processes" help:"Only show where the nodes would run, and whether they fit."`
 
 	Hosts   []string      `group:"Many machines" xor:"where,port" placeholder:"NAME[:PORT][/CORES]" help:"Every machine of the run, in the same order on each. Ports start at 9000."`
 	Cores   int           `group:"Many machines" placeholder:"N" help:"The cores of each host that doesn't state them, or of each of --machines."`

@@ -27,8 +27,10 @@ import (
 
 // simulateFlags are those of run that apply only with --simulate.
 type simulateFlags struct {
-	Machines int     `group:"The simulator" placeholder:"N" help:"Place the nodes and their clients on this many machines of --cores, which they share. By default each node has an ample one."`
-	Costs    string  `group:"The simulator" placeholder:"FILE" help:"Use this table from 'tidewater calibrate' in place of the built-in one."`
+	Machines int    `group:"The simulator" placeholder:"N" help:"Place the nodes and their clients on this many machines of --cores, which they share. By default each node has an ample one."`
+	Costs    string `group:"The simulator" placeholder:"FILE" help:"Use this table from 'tidewater calibrate' in place of the built-in one."`
+	// Measured shows attacks that fill a builder's loop: in one it found 268 items never covered, and the table none. It is off since
+	// the run can't be replayed. Set it to judge a change to a builder's work. See journal/measured-steps.md.
 	Measured float64 `group:"The simulator" placeholder:"F" help:"Charge a builder's work F times the CPU time that it really takes here, in place of the table's price. Such a run can't be replayed."`
 	Profile  string  `group:"The simulator" placeholder:"FILE" help:"Write a CPU profile. With --measured, 'go tool pprof -tagfocus builder=step' shows builders' steps alone."`
 

@@ -40,6 +40,8 @@ min_accepted = 3000
 p99_ticks = 5.0
 `
 
+// TIDEWATER_REGRESSIONS adds this test and the next. They are off since they are too slow for two cores; what they add
+// was not measured. Set it after a change to the protocol, as CI does. See journal/attacks.md.
 func TestEachKindAloneWithATenth(t *testing.T) {
 	if os.Getenv("TIDEWATER_REGRESSIONS") == "" {
 		t.Skip("slow: .ci/run regressions runs it")
