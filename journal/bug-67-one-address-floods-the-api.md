@@ -31,6 +31,7 @@ It lists 64 at most, and works only on Linux. It spares the roster's addresses, 
 Accepting at a fixed pace would turn honest dials away in the same proportion.
 
 **Test.** `TestRequestsAreHeldToARateAndWalletsAreNot` and `TestScrapersThatReadNothingKeepNoOtherWaiting`, in `internal/world/api`. `TestTheKernelIgnoresTheDialsOfAFloodAndOfNobodyElse`, in `internal/world/edge`. `TestANodeNeedNotTakeUpEveryDialOfAStranger`, in `internal/world/p2p`, is expected to fail.
+That one shows only that each dial is taken up. Its 2,048 are too few for the guard to act on two cores or more, so it is no test of the guard.
 
 **Cost.** Each core answers at most 2,000 other requests a second; more wait. Metrics are no longer compressed. A proxy on another machine that opens over 500 connections a second is shunned too, while the port is flooded.
 
