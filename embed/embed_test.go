@@ -256,6 +256,31 @@ func TestASequencerThatLosesItsDiskDoesNotBeginAgain(t *testing.T) {
 	n.finalBatch(sequencer, last+1)
 }
 
+// The one relay that it hears knows of no batch, as if it had been away.
+func TestASequencerThatLosesItsDiskWaitsForAQuorumOfRelays(t *testing.T) {
+	n := newNetwork(t, 1)
+	_, stopFirst := n.start(0)
+	_, stopSecond := n.start(1)
+	sequencer, stop := n.start(relays)
+	n.finalBatch(sequencer, 1)
+	stop()
+	stopFirst()
+	stopSecond()
+
+	n.start(1)
+	sequencer, _ = n.start(relays)
+	for wait.For(n.ctx, 50*time.Millisecond) {
+		switch status, err := sequencer.Status(n.ctx); {
+		case err != nil:
+		case status.Height > 0:
+			t.Fatal("it has made another batch 1")
+		case strings.HasPrefix(status.Chain.NotVoting, "1 of 2 relays have confirmed"):
+			return
+		}
+	}
+	t.Error("it doesn't say what it waits for")
+}
+
 type quitter struct{ embed.Engine }
 
 func (quitter) Run(context.Context, *embed.Chain) error { return errors.New("it quit") }

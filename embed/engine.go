@@ -1,6 +1,7 @@
 package embed
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -28,7 +29,7 @@ type Engine interface {
 	// Verify checks that a commit shows a block to be final. Every node calls it, concurrently. A peer is banned
 	// for passing on what fails, so it must go by its arguments alone, and give the same answer everywhere.
 	Verify(id BlockID, commit []byte) error
-	// Run takes a builder's part until ctx ends. It is called once the builder has the newest block that its relays know of.
+	// Run takes a builder's part until ctx ends. It is called once a quorum of all relays have confirmed that they know of no later block than the builder has.
 	// If the builder has followed a branch that was replaced, ctx ends and Run is called again, perhaps at a height that it has signed.
 	Run(ctx context.Context, c *Chain) error
 }
@@ -185,18 +186,18 @@ func (g guest) Seat(cfg comet.Config) node.Voter { return &voter{Chain: Chain{cf
 // voter runs an Engine at a builder.
 type voter struct {
 	Chain
-	shown atomic.Pointer[uint64] // the height that it had once it had heard out its relays
+	shown atomic.Pointer[uint64] // the height that it had once it had surveyed the relays
 }
 
 func (v *voter) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	for wait.For(ctx, pause) {
-		heard := v.cfg.Relays().Heard
+		surveyed := awaited(v.cfg.Relays()) == ""
 		v.mu.Lock()
 		err := v.catchUp(ctx)
 		v.mu.Unlock()
-		if heard && err == nil && v.shown.CompareAndSwap(nil, new(v.Height())) {
+		if surveyed && err == nil && v.shown.CompareAndSwap(nil, new(v.Height())) {
 			running.Go(func() {
 				if err := v.guest.engine.Run(ctx, &v.Chain); ctx.Err() == nil {
 					v.guest.failed(errors.Join(errors.New("the engine has stopped"), err))
@@ -207,10 +208,19 @@ func (v *voter) Run(ctx context.Context) {
 }
 
 func (v *voter) Silent() string {
-	if fork := v.cfg.Relays().Fork; fork != "" || v.shown.Load() != nil {
-		return fork
+	relays := v.cfg.Relays()
+	if relays.Fork != "" || v.shown.Load() != nil {
+		return relays.Fork
 	}
-	return "it has not heard out its relays"
+	return cmp.Or(awaited(relays), "it is taking up its relays' newest block")
+}
+
+// awaited says why a batch that was served as final may be above the relays' tip, or returns "". The relays that are linked may all have been away.
+func awaited(relays comet.Hearsay) string {
+	if !relays.Heard {
+		return "it has not heard out its relays"
+	}
+	return relays.Unsurveyed
 }
 
 func (v *voter) CaughtUp(height uint64) bool {
