@@ -125,3 +125,5 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [118](bug-118-builders-that-decline.md) | builders that decline a surrounded relay keep it from all others | open, in whole or part |
 | [119](bug-119-lists-lack-the-first-batch.md) | wiped builders' lists lacked the first batch | open, in whole or part |
 | [120](bug-120-stories-stay-unanswered.md) | after most disks were lost, wiped relays never told some stories | open, in whole or part |
+| [122](bug-122-another-engine-gets-no-survey.md) | with another engine, a batch that was served as final was replaced | closed |
+| [123](bug-123-a-slow-client-is-unconfirmed.md) | a healthy relay told slow clients `unconfirmed` | closed |

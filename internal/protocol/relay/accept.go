@@ -17,6 +17,8 @@ const (
 	bunchGap = 5 * time.Millisecond
 	// clientClockError is what a clock that is set over the internet may be behind.
 	clientClockError = 100 * time.Millisecond
+	// wakeSlack is how late a relay that has its cores may be woken.
+	wakeSlack = 50 * time.Millisecond
 	// AnswerWithin leaves time for the upload and the reply inside the client's patience.
 	AnswerWithin = 1250 * time.Millisecond
 	// syncWithin is the least that the disk is given, after an item has waited for room.
@@ -39,6 +41,7 @@ type intake struct {
 	unfolded  map[uint64]struct{} // the Seq of every item that is in the log, or on its way, and in no aggregate
 
 	resumedAt, staleUntil time.Duration
+	slowUntil             time.Duration // submissions may have waited for the relay, which has been late for a Wake
 }
 
 type request struct {
@@ -126,8 +129,11 @@ func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.B
 	return r.turnAway(from, obstacle)
 }
 
-// advance notes a stall so long that the clients who waited through it have given up.
+// advance notes that the relay is late, and a stall so long that the clients who waited through it have given up.
 func (r *Relay) advance(now core.Now) {
+	if r.started && now.Steady-r.mesh.AlarmAt() > wakeSlack {
+		r.slowUntil = now.Steady + clientPatience
+	}
 	if r.started && now.Steady-r.mesh.Steady() > clientPatience {
 		r.resumedAt, r.staleUntil = now.Steady, now.Steady+bunchGap
 	}
@@ -147,9 +153,9 @@ func (r *Relay) stale(sent item.Time) bool {
 }
 
 // unreadFor is how much of its client's patience a submission has used before the relay read it, as when that is short of CPU.
-// A client that seems to have waited for more than all of it has a wrong clock, or is gone.
+// A client that seems to have waited for more than all of it, or for a relay that has kept time, has a wrong clock or a slow line, or is gone.
 func (r *Relay) unreadFor(sent item.Time) time.Duration {
-	if now := r.mesh.Time().Add(-clientClockError); sent < now && sent > now.Add(-clientPatience) {
+	if now := r.mesh.Time().Add(-clientClockError); r.mesh.Steady() < r.slowUntil && sent < now && sent > now.Add(-clientPatience) {
 		return now.Sub(sent)
 	}
 	return 0

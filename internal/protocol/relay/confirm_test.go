@@ -57,6 +57,32 @@ func TestAnAcknowledgedItemOutlivesItsRelaysDisk(t *testing.T) {
 	}
 }
 
+// submitAged is for a client whose clock is behind, or whose upload was slow, by an age.
+func submitAged(t *testing.T, s *stage.Stage, request int, age time.Duration) core.Code {
+	t.Helper()
+	body := s.Body(request)
+	s.Post(0, core.Submitted{Request: uint64(1000 + request), Sent: s.Time().Add(-age), Body: body, Proof: s.Part(body).Proof})
+	return answer(t)(s.Await(0, uint64(1000+request)))
+}
+
+func TestARelayThatHasKeptTimeGivesEveryClientItsWholeWait(t *testing.T) {
+	s := newStage(3)
+	for request, age := range []time.Duration{1300 * time.Millisecond, 1600 * time.Millisecond, 1900 * time.Millisecond} {
+		if code := submitAged(t, s, request, age); code != "" {
+			t.Errorf("an item that seemed to be %v old was answered with %s", age, code)
+		}
+	}
+}
+
+func TestARelayThatWasLateAnswersWithinWhatIsLeftOfAClientsPatience(t *testing.T) {
+	s := newStage(3)
+	pause(s, 3)
+	resumed := s.Time()
+	if submitAged(t, s, 0, 1500*time.Millisecond); s.Time().Sub(resumed) > 500*time.Millisecond {
+		t.Errorf("an item that had waited 1.5 s was answered %v later", s.Time().Sub(resumed))
+	}
+}
+
 func TestAKeeperCarriesAnItemThroughManyRestartsWhateverItsClockSaid(t *testing.T) {
 	s := newStage(4)
 	body := lasting(s, 100*time.Second)
