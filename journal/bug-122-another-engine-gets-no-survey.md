@@ -11,4 +11,6 @@ It made another batch 17, and the payment was undone: four runs of four. Stock n
 
 **Test.** `TestASequencerThatLosesItsDiskWaitsForAQuorumOfRelays`, in `embed`. Without the fix it has two blocks at height 1.
 
+The first case now keeps its batch.
+
 **Cost.** Another engine doesn't start while 45% of the relays are away, as with the stock one ([bug 100](bug-100-most-relays-away.md)). Nothing that it made meanwhile would be served.
