@@ -127,3 +127,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [120](bug-120-stories-stay-unanswered.md) | after most disks were lost, wiped relays never told some stories | open, in whole or part |
 | [122](bug-122-another-engine-gets-no-survey.md) | with another engine, a batch that was served as final was replaced | closed |
 | [123](bug-123-a-slow-client-is-unconfirmed.md) | a healthy relay told slow clients `unconfirmed` | closed |
+| [125](bug-125-a-wiped-builder-fetches-too-little.md) | a wiped builder did not fetch all that it must keep | closed |

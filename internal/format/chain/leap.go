@@ -116,9 +116,9 @@ func (h Head) Bygone(earlier Head, since time.Duration) bool {
 	return max(earlier.Cleared().Add(Horizon), h.bound(earlier.Loss()).Until).Add(since) <= h.Settled()
 }
 
-// BygoneBelow reports whether the batches below an earlier one have no bearing on new ones, as far as its head tells.
-func (h Head) BygoneBelow(earlier Head) bool {
-	return earlier.clearedBefore().Add(Horizon) <= h.Settled() && !h.needs(earlier.LossBelow())
+// BygoneBelow reports whether the batches below an earlier one have had no bearing on new ones for some time, as far as its head tells.
+func (h Head) BygoneBelow(earlier Head, since time.Duration) bool {
+	return max(earlier.clearedBefore().Add(Horizon), h.bound(earlier.LossBelow()).Until).Add(since) <= h.Settled()
 }
 
 // SealedAfter reports whether the batch was sealed after a clock read t. A date that has leapt shows

@@ -70,7 +70,7 @@ func (c *dated) block(after time.Duration, bodies ...item.Body) chain.Head {
 func (c *dated) joiner() (l *chain.Ledger, fetched int) {
 	tip, all := c.ledger.Tip(), c.records.Batches
 	first := len(all) - 1
-	for first > 0 && !tip.BygoneBelow(all[first].Notice.Head) {
+	for first > 0 && !tip.BygoneBelow(all[first].Notice.Head, 0) {
 		first--
 	}
 	l = new(chain.Ledger)

@@ -412,6 +412,35 @@ func TestABuilderJoinsAfterPruning(t *testing.T) {
 	}
 }
 
+func TestAWipedBuilderFetchesAllThatStoriesMayDependOn(t *testing.T) {
+	c := newCouncil(t, 4)
+	for _, s := range c.seats {
+		s.keep = 1
+	}
+	c.start()
+	for _, skipped := range []int64{830_000, 200_000} { // past the stories' retention, and then past the horizon alone
+		c.advance(2, c.seats...)
+		c.skipped.Add(skipped)
+	}
+	c.advance(keptBlocks+2, c.seats...)
+	oldest, wiped := c.seats[0].batches.Heights()[0], c.seats[3]
+	if oldest == 1 {
+		t.Fatal("nothing was pruned")
+	}
+	wiped.stop()
+	wiped.wipe()
+	wiped.start()
+	c.advance(1, c.seats...)
+	var h validator.History
+	c.await("its backfill to end", func() bool {
+		h = wiped.validator.History()
+		return h.Filling == 0 && len(h.Heights) > 0
+	})
+	if h.Heights[0] != oldest || h.Wanted != oldest {
+		t.Errorf("it has the batches from %d and wants those from %d, where the others keep them from %d", h.Heights[0], h.Wanted, oldest)
+	}
+}
+
 func TestABuilderThatWasCutOffCatchesUp(t *testing.T) {
 	c := newCouncil(t, 4)
 	c.start()

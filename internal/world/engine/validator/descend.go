@@ -125,7 +125,7 @@ func (v *Validator) history(ctx context.Context, tip *chain.Notice, top, floor u
 			beside.Go(func() { v.fetchRuns(ctx, tip, top, floor) })
 		}
 		for n, err := range v.lineage(ctx, tip, top, floor, take) {
-			if !yield(n, err) || err != nil || tip.Head.BygoneBelow(n.Head) {
+			if !yield(n, err) || err != nil || tip.Head.BygoneBelow(n.Head, 0) {
 				return
 			}
 		}

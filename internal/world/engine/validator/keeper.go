@@ -222,17 +222,30 @@ func (v *Validator) prune(applied chain.Head) {
 		return // after a start, nothing is known of the times of older batches
 	}
 	v.recent = v.recent[expired:]
-	oldest := min(v.recent[0].Height, v.oldestWanted(applied.Height))
 	v.mu.Lock()
+	v.storied = max(v.storied, v.recent[0].Height)
+	oldest := v.oldestWanted(applied.Height)
 	v.pruned = max(v.pruned, oldest) // first, so that no reader takes a pruned file for a lost one
 	v.mu.Unlock()
 	v.Batches.Prune(oldest)
 	v.Notices.Prune(oldest)
 }
 
+// oldestWanted is the one bound of what is pruned, fetched and vouched for. The caller holds v.mu.
 func (v *Validator) oldestWanted(tip uint64) uint64 {
 	if v.Keep == 0 || tip < uint64(v.Keep) {
 		return 1
 	}
-	return tip - uint64(v.Keep) + 1
+	return min(tip-uint64(v.Keep)+1, max(1, v.storied))
+}
+
+// wants is for a batch that the builder lacks. The head above may show that no story depends on it.
+func (v *Validator) wants(height uint64) bool {
+	above := v.ownNotice(height + 1)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if above != nil && v.tip.Head.BygoneBelow(above.Head, core.StoryRetention) {
+		v.storied = max(v.storied, height+1)
+	}
+	return height >= v.oldestWanted(v.tip.Height())
 }

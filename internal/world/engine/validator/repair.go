@@ -217,6 +217,9 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 		if v.Batches.Has(height) && v.Notices.Has(height) {
 			continue
 		}
+		if !v.wants(height) {
+			break
+		}
 		err := v.fetch(ctx, height)
 		if err == nil {
 			continue

@@ -67,7 +67,7 @@ func (v *Validator) fetchRuns(ctx context.Context, tip *chain.Notice, top, floor
 				if err != nil {
 					return err
 				}
-				ended = height == floor+1 || tip.Head.BygoneBelow(head)
+				ended = height == floor+1 || tip.Head.BygoneBelow(head, 0)
 			}
 			return nil
 		}

@@ -72,7 +72,7 @@ type Config struct {
 	// Batches and Notices are the validator's to prune.
 	Batches, Notices *store.Batches
 	// Keep is how many batches to retain, or 0 for all. Those that a joining
-	// builder needs are retained whatever it says.
+	// builder or a story needs are retained whatever it says.
 	Keep int
 	// Witnessed returns the height up to which the batches on the disk are known to be the chain's.
 	Witnessed func() uint64
@@ -127,6 +127,7 @@ type Validator struct {
 	changed    chan struct{} // closed when either of them does
 	filling    uint64        // see History
 	skipped    skipped
+	storied    uint64      // no story depends on a batch below this; 0 until a head has shown that of some
 	pruned     uint64      // what is below this height was deleted on purpose
 	unplaced   uint64      // the highest notice that another builder has shown, and that nothing placed in the chain
 	lost       uint64      // the lowest batch that it has discarded, or 0
