@@ -11,4 +11,6 @@ After all four had been wiped, one at a time, no builder had them, and a wiped r
 
 **Test.** `TestAWipedBuilderFetchesAllThatStoriesMayDependOn`, in `internal/world/engine/comet`, fails without it.
 
+In the first case every builder now serves batch 1, and the wiped relay tells its stories.
+
 **Cost.** With a small setting, a new builder fetches up to 790 s of batches where it fetched 130. It votes meanwhile, but says 503 for an item that it can't find.
