@@ -10,7 +10,7 @@ from .nodes import HANG_UP_WITHIN
 def amended_as_asked(facts):
     """the chain grants each request once, and nothing else, and every member ends with the same roster"""
     asked = sorted(node for fault in facts.record.faults if fault.kind in AMENDMENTS for node in fault.nodes)
-    amendments = [head for head in facts.heads.values() if head.grants]
+    amendments = [head for head in facts.heads.values() if head.amends]
     if (granted := sorted(node for head in amendments for node in head.grants)) != asked:
         yield f"seats {asked} were to change, and {granted} did"
     for node, statuses in group(facts.record.statuses, lambda status: status.node).items():

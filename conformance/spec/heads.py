@@ -9,6 +9,7 @@ from .codec import Reader, require
 FIXED = struct.Struct(">QqqIIqQqQq32s32s32s32s32s")
 EXTENDED = 1 << 31  # added to the builder once the roster has changed, and to the items if the batch has an order
 LEAPT = 1 << 30  # added to the items if the head has a leap, which begins with the batch's date
+NO_GRANTS = b"\xff"  # of an amendment that changes no seat
 IN_FORCE_AFTER = 12  # ticks, for a relay's entry
 
 
@@ -22,6 +23,7 @@ class Head(NamedTuple):
     loss_time: int
     bar_time: int
     grants: dict  # node -> its new member key, or zeros if the seat is vacated
+    amends: bool = False
 
 
 def read_head(final_batch, kinds=(b"TWF1",)):
@@ -31,10 +33,11 @@ def read_head(final_batch, kinds=(b"TWF1",)):
     file.uint()
     start = file.at
     height, time, _, builder, items, _, loss_height, loss_time, _, bar_time, *_, parent = FIXED.unpack(file.raw(FIXED.size))
-    grants = {}
+    grants, encoded = {}, b""
     if builder & EXTENDED:
         file.uint()
-        grants = dict(_grants(Reader(file.raw(file.uint()))))
+        if (encoded := file.raw(file.uint())) != NO_GRANTS:
+            grants = dict(_grants(Reader(encoded)))
         file.raw(32)
     if items & EXTENDED:
         file.raw(32)
@@ -43,7 +46,7 @@ def read_head(final_batch, kinds=(b"TWF1",)):
         file.uint()
         for _ in range(2 * file.uint()):
             file.int()
-    return Head(blake3(final_batch[start:file.at]), parent, height, time, items & ~(LEAPT | EXTENDED), loss_height, loss_time, bar_time, grants)
+    return Head(blake3(final_batch[start:file.at]), parent, height, time, items & ~(LEAPT | EXTENDED), loss_height, loss_time, bar_time, grants, bool(encoded))
 
 
 def _grants(reader):

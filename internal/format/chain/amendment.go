@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Amends reports whether the block changes the roster.
@@ -27,6 +28,7 @@ func (h Head) lastAmendment() item.Hash {
 }
 
 // Grant makes a draft grant some requests, or fails if the roster would not.
+// With none it has an empty amendment, if its date has fallen back from the last one's. That brings in what a falsely dated block has granted.
 func (d *Draft) Grant(r *roster.Roster, network item.Network, requests []byte) error {
 	if r.Number() != d.Head.RosterBefore() {
 		return fmt.Errorf("%w: it has %d amendments, and the chain %d", ErrOldRoster, r.Number(), d.Head.RosterBefore())
@@ -35,14 +37,25 @@ func (d *Draft) Grant(r *roster.Roster, network item.Network, requests []byte) e
 		return fmt.Errorf("%w: %d bytes of requests, at most %d", ErrUnfit, len(requests), limit)
 	}
 	parsed, err := roster.ParseRequests(requests)
-	if err != nil || len(parsed) == 0 {
+	if err != nil {
 		return err
+	}
+	if len(parsed) == 0 {
+		if n := r.Number(); n > 0 && d.Head.inForceFrom(r) < r.Amendments()[n-1].From {
+			d.Head.Roster, d.Head.Grants = n+1, roster.NoGrants
+		}
+		return nil
 	}
 	grants, err := r.Grant(network, d.Head.Time, parsed)
 	if err == nil {
 		d.Head.Roster, d.Head.Grants, d.Requests = r.Number()+1, roster.EncodeGrants(grants), requests
 	}
 	return err
+}
+
+// inForceFrom is the tick from which relays act on the block's amendment.
+func (h Head) inForceFrom(r *roster.Roster) set.Tick {
+	return r.Genesis().Tick().At(h.Date()) + roster.LeadTicks
 }
 
 // Amend returns the roster after a notice's block, if that has its next amendment, and otherwise r.
@@ -70,14 +83,13 @@ func amend(r *roster.Roster, head Head, certificate []byte) (*roster.Roster, err
 	if !head.Amends() || head.Roster != r.Number()+1 || !TrustIn(r).leadsTo(head) {
 		return nil, fmt.Errorf("%w: block %d does not have amendment %d, after the one before", ErrMalformed, head.Height, r.Number()+1)
 	}
-	g := r.Genesis()
-	grants, err := roster.ParseGrants(head.Grants, g.Nodes())
+	grants, err := roster.ParseGrants(head.Grants, r.Genesis().Nodes())
 	if err != nil {
 		return nil, fmt.Errorf("%w: amendment %d: %w", ErrMalformed, head.Roster, err)
 	}
 	return r.With(&roster.Amendment{
 		Number: head.Roster, Height: head.Height, Time: head.Time, Head: head.Hash(),
-		From: g.Tick().At(head.Date()) + roster.LeadTicks, Grants: grants, Certificate: roster.Hold(certificate),
+		From: head.inForceFrom(r), Grants: grants, Certificate: roster.Hold(certificate),
 	}), nil
 }
 

@@ -327,13 +327,31 @@ func TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended(t *t
 	d.Head.Roster, d.Head.Grants = 1, roster.EncodeGrants([]roster.Grant{{Change: roster.Change{Node: 0}, ByBuilders: true}})
 	c.apply(d)
 	r := commits.Sign(&d.Block).Amend(roster.New(network.Genesis))
-	c.leap(-time.Hour)
-	tip := c.block(time.Minute)
-	epoch := r.Epoch(network.Genesis.Tick().At(c.now), tip.Height)
-	if epoch.Builders != 1 {
-		t.Fatalf("the change is not granted: %+v", epoch)
+	blocks := func(apart time.Duration) {
+		for range 3 {
+			c.now = c.now.Add(apart)
+			d := fixture.Must(c.draft(&c.ledger, c.watch.Cleared(c.ledger.Tip(), c.now), nil))
+			if err := d.Grant(r, network.ID, nil); err != nil {
+				t.Fatal(err)
+			}
+			c.apply(d)
+			block := fixture.Must(chain.ParseBlock(fixture.Must(chain.ParseHead(d.Head.Append(nil))), d.AppendRest(nil)))
+			r = commits.Sign(block).Amend(r)
+		}
 	}
-	knownbug.Expect(t, 13, epoch.Relays == 0, "a relay that was removed keeps its seat for an hour")
+	if blocks(time.Second); r.Number() != 1 {
+		t.Fatalf("while the dates rise, one change makes %d amendments", r.Number())
+	}
+	c.leap(-time.Hour)
+	tick := network.Genesis.Tick()
+	first := tick.At(c.now.Add(time.Minute))
+	blocks(time.Minute)
+	if !r.MaySign(0, 0, first+roster.LeadTicks-1) {
+		t.Error("the relay has had no time to hand on")
+	}
+	if r.MaySign(0, 0, first+roster.LeadTicks) || r.Number() != 2 {
+		t.Errorf("after %d amendments, the relay that was removed has its seat: %v", r.Number(), r.MaySign(0, 0, first+roster.LeadTicks))
+	}
 }
 
 // Each block ends a run and begins another, so each has a span of its own to add.

@@ -137,6 +137,9 @@ func ParseRequests(encoded []byte) (requests []*Request, _ error) {
 	return requests, nil
 }
 
+// NoGrants stands for them in a head whose amendment changes no seat. No grant is so short.
+const NoGrants = "\xff"
+
 // EncodeGrants returns grants as a head has them. None take no bytes.
 func EncodeGrants(grants []Grant) string {
 	var w codec.Writer
@@ -149,6 +152,9 @@ func EncodeGrants(grants []Grant) string {
 
 // ParseGrants is the inverse of EncodeGrants, for a network with so many seats.
 func ParseGrants(encoded string, seats int) (grants []Grant, _ error) {
+	if encoded == NoGrants {
+		return nil, nil
+	}
 	r := codec.NewReader([]byte(encoded))
 	for r.More() {
 		g := Grant{readChange(&r), r.Bool()}
