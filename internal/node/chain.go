@@ -114,6 +114,9 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	now, tally := c.now(), c.builder.Tally()
 	c.watch.Store(new(c.builder.Watch()))
 	c.lead.Store(int64(c.builder.Time(now)) - now.Steady.Milliseconds())
+	if c.watch.Load().Anchored {
+		c.saveAnchor(item.Time(c.lead.Load()))
+	}
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
 	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady(), Unsurveyed: tally.Unsurveyed()})
 	tally.NoteDealt(c.app.Dealt())

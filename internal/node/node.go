@@ -252,6 +252,10 @@ func (n *node) openRole() (err error) {
 	open := openBuilder
 	if cfg.Genesis.IsRelay(n.self) {
 		open = openRelay
+	} else if n.commits != nil {
+		if cfg.Anchor, err = n.openAnchor(); err != nil {
+			return n.inFolder(err)
+		}
 	}
 	if n.role, n.protocol, err = open(n, cfg); err != nil {
 		return n.inFolder(err)

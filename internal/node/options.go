@@ -82,7 +82,9 @@ type Seams struct {
 	APIListener net.Listener
 	// Wall reads the wall clock. The steady clock is always real.
 	Wall func() time.Time
-	FS   vfs.FS
+	// Uptime names the machine's present boot, and says how long that has lasted.
+	Uptime func() (boot string, up time.Duration, err error)
+	FS     vfs.FS
 	// Prover takes the place of the stand-in.
 	Prover proof.System
 	// Versions are those of the protocol that the node offers, in place of this build's.
@@ -109,6 +111,9 @@ func (s Seams) withDefaults() Seams {
 	}
 	if s.Wall == nil {
 		s.Wall = time.Now
+	}
+	if s.Uptime == nil {
+		s.Uptime = systemUptime
 	}
 	if s.FS == nil {
 		s.FS = vfs.Default

@@ -46,6 +46,7 @@ type seat struct {
 	term   set.Term
 	roster *store.Roster // nil if there is no chain
 	firm   firmFile
+	anchor anchorFile
 
 	stopWaiting func() // nil unless it has had to wait to be admitted
 

@@ -64,6 +64,9 @@ func (c *Clock) SetAt() time.Duration { return max(c.startedAt, c.setAt) }
 // Kept is for how long the time has gone by the steady clock alone. So much has really passed, whoever was wrong about the date.
 func (c *Clock) Kept(steady time.Duration) time.Duration { return steady - c.SetAt() }
 
+// Near reports whether the time agrees with one that read so much at the steady clock's zero.
+func (c *Clock) Near(offset item.Time) bool { return c.offset.Sub(offset).Abs() <= tolerance }
+
 // Lead is how far the wall clock is ahead of the time, if it has left it, or else 0.
 func (c *Clock) Lead(now core.Now) item.Time {
 	if lead := now.Wall - c.At(now.Steady); lead.Sub(0).Abs() > tolerance {

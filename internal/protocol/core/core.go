@@ -48,6 +48,9 @@ type Config struct {
 	// Copies are those that its disk held when it started, by rising Seq.
 	Copies []Copy
 
+	// Anchor is the time at the steady clock's zero, by an earlier life that was anchored and the machine's uptime since; or 0.
+	Anchor item.Time
+
 	// AbsentRelays are those that a builder's operator has given up on. It starts to vote without their word.
 	AbsentRelays []genesis.Node
 }

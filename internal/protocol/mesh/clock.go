@@ -85,8 +85,11 @@ func (m *Mesh) opinions() (o Opinions) {
 func (m *Mesh) reviewClock() {
 	was, actedOn := m.Time(), m.clock.Confirmed()
 	o := m.opinions()
-	if m.peersAnchored = 0; m.relaysVouch(o) || 3*o.anchoringBuilders >= m.Roster().Builders() {
-		m.peersAnchored = m.now.Steady
+	if m.relaysAnchored = 0; m.relaysVouch(o) {
+		m.relaysAnchored = m.now.Steady
+	}
+	if m.buildersAnchored = 0; 3*o.anchoringBuilders >= m.Roster().Builders() {
+		m.buildersAnchored = m.now.Steady
 	}
 	if o.adriftBuilders > 0 && 1+o.anchoringBuilders < chain.Quorum(m.Roster().Builders()) {
 		m.backedBy = m.ticks + 2 // the others hear of a quorum at their own next reviews
@@ -104,8 +107,8 @@ func (m *Mesh) reviewClock() {
 	m.role.ClockSet()
 }
 
-// relaysVouch reports whether most of the node's relays say that they are anchored. A builder closes expiries by that,
-// so it counts its feeds that are not linked too: the first few that it hears after a start may all be hostile.
+// relaysVouch reports whether most of the node's relays say that they are anchored. Any number of them may be hostile, so no expiry is closed by that.
+// A builder counts its feeds that are not linked too: the first few that it hears after a start may all be hostile.
 func (m *Mesh) relaysVouch(o Opinions) bool {
 	return 2*o.anchoringRelays > len(o.EveryRelay) && (m.cfg.Genesis.IsRelay(m.cfg.Self) || 2*o.anchoringRelays >= m.peers.UsualFeeds())
 }
@@ -172,16 +175,18 @@ func (m *Mesh) Regaining() bool { return m.ticks < m.regainedBy }
 // InDoubt reports whether the time, though peers may confirm it, is too unsure to tell anybody that an item is dead.
 func (m *Mesh) InDoubt() bool { return m.Leapt() || m.OnTrial() }
 
-// Watch is what the node can vouch for of the chain's time. If it has restarted, most of its relays can speak for it, or a third of the builders.
+// Watch is what the node can vouch for of the chain's time. If it has restarted, its machine's uptime can speak for it, or a third of the builders.
 // So if a quorum of them vouch for a time, every honest one with that time soon does.
 func (m *Mesh) Watch() chain.Watch {
 	return chain.Watch{
 		Stride: m.stride, Since: m.clock.At(m.clock.SetAt()),
-		Anchored: m.anchored() || m.peersAnchored > m.clock.SetAt(), Unbacked: m.ticks < m.backedBy,
+		Anchored: m.anchored() || m.buildersAnchored > m.clock.SetAt(), Unbacked: m.ticks < m.backedBy,
 	}
 }
 
-func (m *Mesh) anchored() bool { return m.anchoredAt > m.clock.SetAt() }
+func (m *Mesh) anchored() bool {
+	return m.anchoredAt > m.clock.SetAt() || m.cfg.Anchor != 0 && m.clock.Near(m.cfg.Anchor)
+}
 
 // anchor notes a batch that has closed all up to its date, if that is one which the clock has read since it was set.
 func (m *Mesh) anchor(head chain.Head) {
@@ -201,5 +206,6 @@ func (m *Mesh) Kept() time.Duration { return m.clock.Kept(m.now.Steady) }
 // The doubt ends with the next batch, on the word of peers that stayed up, or when it has lasted as long as a story can wait for its ending.
 func (m *Mesh) Leapt() bool {
 	tip := m.follower.Tip()
-	return tip != nil && m.clock.At(m.clock.SetAt()).Sub(tip.Head.Date()) > chain.Horizon && m.Kept() < core.StoryRetention && !m.Watch().Anchored
+	return tip != nil && m.clock.At(m.clock.SetAt()).Sub(tip.Head.Date()) > chain.Horizon && m.Kept() < core.StoryRetention &&
+		!m.Watch().Anchored && m.relaysAnchored <= m.clock.SetAt()
 }

@@ -468,18 +468,37 @@ func TestTheChainGoesOnPastAFalseDate(t *testing.T) {
 	}
 }
 
-func TestRelaysThatStayUpVouchForTheTimeOfBuildersThatRestart(t *testing.T) {
-	s := newTimed(8, 4)
-	for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
-		s.Kill(b)
+func TestBuildersThatRestartOnMachinesThatStayedUpCloseExpiriesOnTime(t *testing.T) {
+	late := func(keepsUptime bool) time.Duration {
+		s := newTimed(8, 4)
+		for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+			s.Kill(b)
+		}
+		s.Ticks(60)
+		s.KeepsUptime = keepsUptime
+		for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
+			s.Start(b)
+		}
+		s.tellBuilders()
+		s.seconds(12)
+		return s.Time().Sub(s.ledger.Tip().Cleared())
 	}
-	s.Ticks(60)
-	for b := len(s.Genesis.Relays); b < s.Genesis.Nodes(); b++ {
-		s.Start(b)
+	if by := late(true); by > 2*time.Second {
+		t.Errorf("expiries are closed %v late", by)
 	}
+	by := late(false)
+	knownbug.Expect(t, 13, by > 2*time.Second, "after their machines have restarted, expiries are closed %v late", by)
+}
+
+func TestRelaysThatStayUpLetAnIdleChainGoOnAfterALongOutageOfItsBuilder(t *testing.T) {
+	s := newTimed(4, 1)
+	s.Kill(s.proposer)
+	s.Ticks(280)
+	s.Start(s.proposer)
 	s.tellBuilders()
-	if s.seconds(12); s.Time().Sub(s.ledger.Tip().Cleared()) > 2*time.Second {
-		t.Errorf("expiries are closed %v late", s.Time().Sub(s.ledger.Tip().Cleared()))
+	tip := s.ledger.Tip()
+	if s.seconds(12); s.ledger.Tip() == tip {
+		t.Error("it has made no block")
 	}
 }
 
@@ -522,7 +541,36 @@ func TestTheFirstRelaysThatBuildersHearCannotVouchForAFalseTime(t *testing.T) {
 	if lost(2) {
 		t.Error("on the word of two relays, the chain has closed the expiry of an item that was alive")
 	}
-	knownbug.Expect(t, 13, lost(honest), "on the word of most relays, the chain has closed the expiry of an item that was alive")
+	if lost(honest) {
+		t.Error("on the word of most relays, the chain has closed the expiry of an item that was alive")
+	}
+}
+
+// Together they are a third of the builders.
+func TestAHostileBuilderAndTheFeedsOfOneOtherCannotVouchForAFalseTime(t *testing.T) {
+	t.Parallel()
+	const relays, hostile, misled = 8, 8, 9
+	s := newTimed(relays, 4)
+	body := lasting(s.Stage, 100*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		send, _ := e.(core.Send)
+		if b, ok := send.Message.(*wire.Beat); ok && (from == hostile || from < relays && send.Peer == misled) {
+			told := *b
+			told.Sure, told.Anchored = true, true
+			return core.Send{Peer: send.Peer, Message: &told}
+		}
+		return e
+	}
+	skewAll(s.Stage, time.Hour)
+	s.KeepsUptime = true // which bears out no false time
+	s.restartAll()
+	s.Ticks(8)
+	s.seconds(10)
+	skewAll(s.Stage, 0)
+	if s.seconds(20); !s.included[body.ID()] {
+		t.Error("the chain has closed the expiry of an item that was alive")
+	}
 }
 
 // The chain may need that builder's vote, and would otherwise wait for its turn.
