@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -23,7 +21,6 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // A rollback is a node's disk, and what a kill or a power cut would leave of that at each write, from when it first goes back until it has started again.
@@ -73,27 +70,28 @@ func (r *rollback) someCrashes(t *testing.T) []*vfs.MemFS {
 }
 
 func TestARelayThatOnlyAReplacedBranchRemovedStarts(t *testing.T) {
-	j := newJury(t)
-	j.down(1, 2)
-	q := j.Request(roster.New(j.Genesis), 0, genesis.Member{}, fixture.Key(juryBuilder))
-	if err := j.apis[juryBuilder].RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
-		t.Fatal(err)
-	}
-	j.eventually("its removal, on its disk", func(context.Context) error {
-		_, err := os.Stat(filepath.Join(j.folder(0), "roster", fmt.Sprintf("%020d.batch", 1)))
-		return err
-	})
-	j.down(0, juryBuilder)
-	j.wipe(juryBuilder)
-	j.up(1, 2, juryBuilder)
-	j.awaitFile(j.apis[juryBuilder], j.awaitHeight(j.apis[juryBuilder], 1)+3)
+	for name, next := range map[string]genesis.Member{"vacated": {}, "given away": fixture.Key(100).Relay("new:1")} {
+		t.Run(name, func(t *testing.T) {
+			j := newJury(t)
+			j.down(1, 2)
+			q := j.Request(roster.New(j.Genesis), 0, next, fixture.Key(juryBuilder))
+			if err := j.apis[juryBuilder].RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+				t.Fatal(err)
+			}
+			j.eventually("its removal, on its disk", func(context.Context) error {
+				_, err := os.Stat(filepath.Join(j.folder(0), "roster", fmt.Sprintf("%020d.batch", 1)))
+				return err
+			})
+			j.down(0, juryBuilder)
+			j.wipe(juryBuilder)
+			later := func(o *Options) { o.Wall = func() time.Time { return time.Now().Add(time.Minute) } } // when the removal is in force
+			for _, n := range []int{1, 2, juryBuilder} {
+				j.apis[n], _ = j.start(n, vfs.Default, later)
+			}
+			j.awaitFile(j.apis[juryBuilder], j.awaitHeight(j.apis[juryBuilder], 1)+3)
 
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	opts := Options{
-		Genesis: j.Genesis, Key: fixture.Key(0), Dir: j.folder(0), API: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler),
-		Seams: Seams{Dial: j.dial, Listen: func(name string) (net.Listener, error) { cancel(); return j.listen(name) }},
+			relay, _ := j.start(0, vfs.Default, later)
+			j.awaitStatus("its seat on the witnessed chain", relay, func(s client.Status) bool { return s.Ready && s.Roster == 0 })
+		})
 	}
-	opts.Wall = func() time.Time { return time.Now().Add(time.Minute) } // when the removal is in force
-	knownbug.Expect(t, 94, errors.Is(Run(ctx, opts), ErrNoSeat), "it has a seat on the witnessed chain, and won't start")
 }

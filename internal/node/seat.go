@@ -86,12 +86,21 @@ func (n *node) takeSeat(ctx context.Context) error {
 		return fmt.Errorf("no node of network %q has the member key %v, so %w; one that was admitted after genesis needs --join", g.Name, key, ErrNoSeat)
 	}
 	switch holder := r.Holder(n.self, n.epoch()); {
-	case holder.Follows(n.term):
+	case holder.Follows(n.term) && !n.mayReturn(r):
 		return fmt.Errorf("%w: it was %s's until amendment %d", ErrNoSeat, g.Describe(n.self), holder.Since)
 	case n.opts.Role != "" && g.IsRelay(n.self) != (n.opts.Role == "relay"):
 		return fmt.Errorf("%w as a %s: it belongs to %s", ErrNoSeat, n.opts.Role, g.Describe(n.self))
+	case holder.Follows(n.term):
+		n.log.Warn("its key has left the roster, by a batch that it does not know to be witnessed; it waits in case that was replaced", "amendment", holder.Since)
 	}
 	return n.awaitSeat(ctx, r)
+}
+
+// mayReturn reports whether a key whose term has ended may have the seat on another branch. Only its peers can show
+// that, so the node starts, and is not ready: see astray.go.
+func (n *node) mayReturn(r *roster.Roster) bool {
+	witnessed := max(n.firm.saved.Load().Amendments, n.opts.Checkpoint.Amendments)
+	return !r.Holder(n.self, roster.Epoch{Relays: witnessed, Builders: witnessed}).Follows(n.term)
 }
 
 // awaitSeat keeps a new relay from dialling until each peer has had a tick with its key in force. A wrong clock can't make that long.
@@ -146,10 +155,11 @@ func (n *node) guard(listener net.Listener) net.Listener {
 
 // address is the newest that the node's key has been given.
 func (n *node) address(r *roster.Roster) string {
-	if latest := r.Latest(n.self); latest.Holds(n.term) {
-		return latest.Address
+	for number := r.Number(); ; number-- {
+		if holder := r.Holder(n.self, roster.Epoch{Relays: number, Builders: number}); holder.Holds(n.term) || number == 0 {
+			return holder.Address
+		}
 	}
-	return r.Holder(n.self, n.epoch()).Address
 }
 
 // join verifies the amendments that other nodes serve, again and again until they have led to the operator's checkpoint and the key has been admitted.
@@ -250,7 +260,7 @@ func (n *node) leaveSeat() error {
 	}
 	n.askers.Wait()
 	n.saver.Wait()
-	return errors.Join(n.firm.close(), n.roster.Close())
+	return errors.Join(n.firm.close(), n.anchor.close(), n.roster.Close())
 }
 
 // rosterAPI implements api.Roster.

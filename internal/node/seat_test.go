@@ -55,6 +55,7 @@ func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
 		t.Error(err)
 	}
 
+	w.awaitStatus("a witnessed batch", relay, func(s client.Status) bool { return witnessedBy(s) >= story.Height })
 	stop()
 	old := Options{Genesis: w.Genesis, Key: fixture.Key(0), Dir: w.folder(0), Log: slog.New(slog.DiscardHandler)}
 	if err := Run(t.Context(), old); !errors.Is(err, ErrNoSeat) {
