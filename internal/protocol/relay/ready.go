@@ -152,7 +152,7 @@ type backing struct {
 func (r *Relay) borneOut() bool {
 	r.backing.batch = r.backing.batch || r.nearTheChain(r.mesh.Time())
 	tip := r.mesh.Follower().Tip()
-	return r.backing.batch && tip != nil && !r.mesh.TooEarlyFor(tip.Head.Cleared())
+	return r.backing.batch && tip != nil && !r.mesh.TooEarlyFor(tip.Head.Date())
 }
 
 // backed reports whether an honest builder must have agreed with the relay's time, since a third of them have.
