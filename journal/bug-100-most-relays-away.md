@@ -15,3 +15,6 @@ It does vote as soon as the chain goes on without it, so only a third of the bui
 Both waits end by themselves, and the status names the relays that are missing. Relays that are gone for good [can be removed](../docs/operations.md#most-relays-are-gone).
 
 **Attacked** on paper, by someone who did not write it, who could not refute it. It assumes that no builder can tell an old disk from its latest, so a counter that no snapshot takes back would get round it, on machines that have one. `stale-relay-first`, once, on busy cores, stood for 26 s and went on by itself.
+
+**Left to try.** Nothing, on machines whose disks can go back unnoticed: any smaller quorum lets two batches be served at one height. A counter in hardware would spare a builder the survey only while its disk is the latest,
+and one that is wiped must still ask the relays. So the wait would stay for serving, or grow for that builder.

@@ -18,7 +18,7 @@
 
 **Tests.** `TestTheChainGoesOnPastAFalseDate`: a minute and an hour ahead, with a client that shares the error, and every item is included once. `TestNoWayPastAFalseDateIncludesAnItemTwiceOrOneThatWasDenied` sets clocks at random,
 with hostile proposers and a builder that joins at each height. Also the rest of `chain/leap_test.go`, `TestTheChainTakesNoFarDateThatNoClientBearsOut`, `TestAnExpiredItemBearsNoDateOut`,
-`TestTheFirstItemStartsTheChainAfterALongOutage` and `TestRelaysThatStayUpVouchForTheTimeOfBuildersThatRestart`. The simulator's chain judges dates by the true time, and says nothing of this.
+`TestTheFirstItemStartsTheChainAfterALongOutage` and `TestRelaysThatStayUpLetAnIdleChainGoOnAfterALongOutageOfItsBuilder`. The simulator's chain judges dates by the true time, and says nothing of this.
 
 **On real processes.** With every node restarted 40 s ahead for 10 s, twelve batches took false dates; the chain went on as the clocks were mended, and all 442 accepted items were included.
 In the outside check's `all-wake-ahead` all were too, no batch or seal had a false date, and no answer was wrong. Both still fail, for what happens while the false time lasts and just after. The first ran on busy cores.
@@ -65,7 +65,19 @@ A ninth span used to close the expiries between two others with no census. A hea
 **Attacked again.** Someone who did not write that rule sent false claims to be anchored, on the stage. One hostile builder of four gained nothing. But one hostile relay of 16 did, if the builders heard it before their other feeds:
 it was then most of those that they heard, and two that vouch keep all vouching for good. The chain closed the false hour, and an accepted item was lost. A builder now needs half of the feeds that the layout gives it, heard or not.
 `TestTheFirstRelaysThatBuildersHearCannotVouchForAFalseTime` failed before. The cost is that `expired` is late after an outage of all builders and half the relays.
-That many hostile feeds can still do it, and the test is expected to fail for them. They say just what relays that stayed up would, and without those `expired` is late after every outage of the builders.
+
+**No relay's word.** That many hostile feeds could still do it. So could one hostile builder of four with the feeds of one other, since together those two are a third. Hostile relays say just what relays that stayed up would,
+and nothing may be dropped however many they are. So builders now close no expiry on their word. It only lets an idle chain go on, which can be undone.
+The test above was expected to fail for 15 hostile relays of 16, and passes. `TestAHostileBuilderAndTheFeedsOfOneOtherCannotVouchForAFalseTime` failed before.
+We first built a rule that took the relays' word once a quorum of the builders had it. That passed the second test, but not the first.
+
+**The machine's uptime** takes their place. An anchored builder saves when its machine started, by its own time, with the boot's ID (`node/anchor.go`). If its next life in that boot has a time that agrees, it is anchored at once, as if it had stayed up.
+So `expired` is on time after an outage of processes, even of all nodes, where it was late. `TestABuilderTellsAnOutageFromAStepOfTheClockByItsMachinesUptime`, on real nodes.
+**The cost** falls on outages in which over two thirds of the builders' machines restart or lose their disks, or are not Linux. `expired` is then late as after an outage of all nodes, though the relays stayed up: by 32 s after 30 s on the stage.
+That showed one more fault. A relay with a slow clock took a batch to bear it out while the cleared time was as far behind. It now goes by the batch's date (`TestTheDateOfAnOldBatchDoesNotBearOutASlowClock`, which failed).
+
+**A change to the roster** that a falsely dated block granted was in force for relays only from that date. A block with no requests now has an empty amendment if its date has fallen back from the last one's, and that brings in all before it, 12 ticks later.
+`TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended` failed before. It costs one more certificate at every node, and has not been run on real processes.
 
 The case that first showed the bug was run again on real processes: all 479 items were included and no date was false, 38 pairs were late, and builders were ready 0.4 s late.
 One run of `all-wake-ahead` had five items in a batch that the checker never fetched. Its record is gone, but in the next the last batch had five items and became final 0.1 s before the recording ended. The checker now fetches that batch before it stops.
@@ -79,9 +91,13 @@ Every node has the same disk, clock readings and messages in both, until the clo
   So the chain waits, and relays refuse (`TestTheChainGoesOnPastANearFalseDateThatOutlastsItsTrial`). By then all that was accepted before the leap has really expired, and what was accepted last is included after the wait.
   That takes two minutes of an error under 130 s, and of a greater one as long as it is large. The very first block's date is believed at once.
 
-A change to the roster that a false batch grants is in force for relays only from that date, or from the next change (`TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended`). It can't go by the cleared time, which after a true outage would change past ticks.
-To grant nothing in a far run would keep a stolen key in its seat for as long as a true outage had lasted. By reading, a story with a far expiry keeps all later ones in memory and on the disk until then.
+By reading, a story with a far expiry keeps all later ones in memory and on the disk until then.
 
-Someone tried to refute the argument. It holds for machines that were switched off. But where only the processes restart, the two runs differ in the time since each machine started, which no node reads.
+Someone tried to refute the argument. It holds for machines that were switched off. Where only the processes restart, the two runs differ in the machines' uptime, which builders now read.
+But that can only bear a time out. A virtual machine that was paused has counted too little, and a clock that was wrong may have been put right, so nodes must still [follow wall clocks that all move](bug-14-all-machines-sleep.md).
 
-**Left to try.** A node could save that time with its machine's boot ID, and so know how long it was down. Builders could take no relay's word, at the cost above. An empty amendment in the block that ends a run would bring such a change into force. And the last argument holds only while an item names nothing but its expiry: one that named a recent block could be told from those that were denied. Neither of those two loses an accepted item.
+**Tried, and not kept.** Every node starts by its uptime, and not by its wall clock. In `all-wake-ahead` they then followed their wall clocks after the usual trial of a jump, and the same promises broke: 59 of 475 submissions were refused, where 50 had been, and builders were ready late.
+Both runs were on busy cores. In both every accepted item was included. Not to follow would bring bug 14 back.
+
+**Left to try.** Nothing. What is left loses no accepted item, and follows from the two runs. Items that named a recent block, and not only an expiry, could be told from those that were denied, and so end the wait in the last case.
+But that is another format for every wallet, and an item would die with a [replaced block](bug-94-unwitnessed-branch.md).

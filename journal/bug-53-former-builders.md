@@ -27,4 +27,10 @@ The node joins both or neither. `TestANodeWithOnlyGenesisTakesNoFalsePastFromAFo
 - **Keys that evolve and are erased** would stop founders from sending the same. But a builder must also vote again after it has come back with an empty or an old disk, from nothing but what its operator gave it at first.
   Whoever has that can do the same in a false history. To erase it is to need a change of the roster at each wipe, and a halt for good if a third are wiped together.
 
-**Left to try.** Builders could keep every head for good, which is 730 MB a year at the target. A node that hears both histories could stop, where it now keeps the first; that is no help to one that hears only the false one.
+**Tried, and not kept.** A node that hears both histories stops, where it now keeps the first. The other history shows as an amendment that its own builders signed, and that is not in its chain. But so does a [replaced branch](bug-94-unwitnessed-branch.md).
+On the stage, one peer with a replaced amendment stopped a relay that was on the true chain, for good. And it is no help to a node that hears only the false history.
+
+**Nor can a builder with a bounded disk judge all old evidence.** A file says nothing of later blocks, so what links it to a believed head must be kept by somebody, and grows with the chain.
+A builder with `--keep-batches 0` keeps that today. To keep only the heads would be cheaper, at 730 MB a year, but as unbounded; and those who were builders at the time are the ones who have left.
+
+**Left to try.** Nothing.

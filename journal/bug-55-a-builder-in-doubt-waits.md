@@ -24,4 +24,5 @@ The wait ends by itself when the last has answered, or the chain goes on without
 The chain would then stand only when 45% of the relays and a builder are away together, when [nothing is served anyway](bug-100-most-relays-away.md). But silence would then have to come from a builder too, and one with an old disk, or a hostile one, is as silent as one that never had the vote.
 The third case stands as well. So the conclusion holds: that narrows the wait, and doesn't end it.
 
-**Left to try.** Nothing that ends it. Votes could be saved at relays or else at all builders, as above. A builder could promise the relays to cast no unsaved vote for some seconds, which would shorten the wait after an outage that is shorter than that.
+**Left to try.** Nothing that ends it. Whatever else is asked, the absent builder may hold a precommit and the only copy of its block. Votes at relays, always or under a promise of some seconds, would shorten the wait in other cases.
+But a builder would then sign on the silence of others, which an old disk or a liar can cause, and we don't buy progress with a chance of a second signature. Neither was built.

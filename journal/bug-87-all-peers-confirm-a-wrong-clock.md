@@ -40,4 +40,8 @@ Where no builder is in reach, no fix is possible. A relay with a right clock and
 **Tried, and not kept.** Every starting relay asks until its time is no longer provisional, for up to 14 ticks. With 120 relays and 40 builders in the simulator, the slowest was then ready in 6.9 s where it had taken 1.4, which is the whole of that wait, after which its peers decide again.
 `a-long-tick-returns-late` failed, with 21 s. So dialling one builder after another is too slow to close the case where there are many.
 
-**Left to try.** A relay could ask a third of the builders for the time all at once, without becoming their feed. That is 14 handshakes at each start at the target, where [the dials of many relays are a bug already](bug-95-a-storm-of-dials.md).
+**Tried too.** At the first denial a starting relay dials a third of the builders at once, with no ration. Within its two links to builders, that was worse: they pushed each other out, and with long ticks it had not learnt the time in 20 s.
+With room for them all for 2 s, it never believed the wrong time in `TestNorCanTheyWhereTicksAreLong`. But that is 14 links where 2 are promised, and any one hostile builder could make each of its starting feeds open them.
+
+**Left to try.** Nothing that ends it, since a relay that reaches no builder must go by its peers. Asking by calls that are no links would keep the bound, and narrow only the case of long ticks among liars.
+It would take the same 14 handshakes, where [the dials of many relays are a bug already](bug-95-a-storm-of-dials.md).

@@ -28,4 +28,5 @@ To escape 2, a quorum of the relays must be able to rebuild each proposed batch 
 A starting builder waits for a quorum of them anyway. They could sync a number for its life then, and it would sign only in rounds above all that its earlier lives could use, as with ballots in Paxos. Votes would go on in a cut, and no two would share a step while the relays keep their disks.
 But every builder must then move to those rounds, which CometBFT enters only by votes, and a hostile one could move them at will. Steps 2 and 3 stand: the second batch at that height would be there all the same. Nothing was built.
 
-**Left to try.** Nothing that ends it. Rounds numbered by lives, as above, would end the two votes in one step unless relays lose their disks too. Votes and batches at relays before each precommit would narrow it to the loss of their disks too, and stop the chain whenever 45% of them are away.
+**Left to try.** Nothing that ends it: the first argument holds for any design. Each way to narrow it stops the chain under faults that it must outlive, and neither was built.
+With rounds numbered by lives, one hostile builder could keep the others moving to new rounds, and the second batch would still be made. With votes and batches at relays, the chain stands whenever 45% of them are away.

@@ -33,7 +33,6 @@ Going over took 2 to 3 s, in which the node is not ready, and a request that was
 - Old votes are told by their dates, so those of builders whose wall clocks were ahead still get through.
 - A relay that starts in the usual way can be sent one replaced notice, and start again once. It must take notices before they are witnessed, or none would be.  `TestNoPeerMakesAStartingRelayStartAgain` is expected to fail.
 - A node checks pledges by its own roster. If the replaced branch changed over two thirds of the builders' keys, it never hears of the witnessed one: `TestARelayHearsOfTheWitnessedBranchThoughTheReplacedOneChangedItsBuilders` is expected to fail.
-  A relay that only the replaced branch removed won't start: `TestARelayThatOnlyAReplacedBranchRemovedStarts` is expected to fail.
 
 **Attacked** by someone who did not write it. Each test fails without its mend.
 
@@ -49,11 +48,24 @@ Going over took 2 to 3 s, in which the node is not ready, and a request that was
 A real relay with a replaced amendment that moved a relay went over, whether the chain had none or another (once each; the test took 34 s, and is not kept). `most-builders-forget-a-decision`, once, broke only the promise about `decided`.
 A second signature after a rollback was attacked only by reading, which found nothing. An embedded engine is run again after one, which its documentation now says.
 
-Two small mends for the open cases were weighed, and not built. A removed relay can't simply go back at its start: without the builders' word, that takes back pledges on which they may have served batches, and without a seat it can't get that word.
-And a relay can't drop a replaced notice without a restart, since it has settled segments by it.
+**A relay that only the replaced branch removed** would not start. It can't simply go back: without the builders' word, that takes back pledges on which they may have served batches. But it can get that word, since the nodes of the witnessed chain take its links.
+So a key whose end is not known to be witnessed now starts, is not ready, and goes over like any other. `TestARelayThatOnlyAReplacedBranchRemovedStarts` failed before, for a seat that was vacated and for one that was given away. A real builder went over too (once; the test took 33 s, and is not kept).
+The cost is that a key which really has left, and never heard that witnessed, runs and says so, where it would exit.
 
 **Crashes within the rollback.** The two tests on real nodes now copy the disk before each rename or removal in it, as a kill and as a power cut would leave it, and start the node from one of the copies, or with `TIDEWATER_EVERY_CRASH=1` from each.
 A builder went over from all 34. A relay told its item's true height from each of the first 50 or more of 116, and the run then reached its time limit. Neither branch had an amendment.
 
-**Left to try.** A node that acted on an amendment only once it is witnessed, or kept its last witnessed roster beside it, would end the two cases with amendments. An undo in memory would spare the restart. Every start could be wary, but relays that took nothing until builders named a batch would be no help to builders that have forgotten.
-`decided` events and early stories say `"final": false`; to hold them back is to remove them.
+**Tried, and not kept.** Every start from a saved tip is wary, so that no peer can send it astray. After builders had lost their disks, the restarted relays then took no notice, since no builder could name one as witnessed without them.
+`TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain` and `TestARelayThatWasAwayCannotVouchThatTheChainHasNothingMore` both hung for their minute.
+
+**Why the other cases stay.**
+
+- *The replaced branch changed the builders.* The node would have to take the word of builders that it has seen replaced. Take a second run, in which that change was witnessed just after the node stopped, and was made because the old keys were stolen.
+  The thieves and the node's peers can send it all that it hears in the first. If it goes back in one, it follows a false chain in the other. To act on an amendment only once it is witnessed is the same.
+  So that mend would turn a node that waits into [one that is misled](bug-53-former-builders.md).
+- *The old branch returns first.* Half of the relays are pledged to each. Take a second run, in which hostile relays completed the old one's quorum for a builder, which served it and lost its disk; and a third, in which they did so for the new one.
+  Every honest node that is left has the same state in all three. To choose either branch replaces a final batch in one of them.
+- *The restart.* A relay must take a notice before it is witnessed, or none would be, and that notice may then be replaced. So some relays must go back, whatever a start does.
+- `decided` events and early stories say `"final": false`. To hold them back is to remove them.
+
+**Left to try.** Nothing for lost data or a wrong answer. An undo in memory, for the pool, the ledger, the roster and every cache, would spare the 2 to 3 s of a restart.

@@ -216,3 +216,12 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 
 - `conformance/checks/stories.py` also excuses an early `undecided` after an `unconfirmed` answer. **Looser,** and bounded only by `doubts_end`.
 - The marks by chance of bugs 26, 119 and 120 cap neither the count nor the length of a miss, and 119's also excuses builders that kept their disks. They touch no scenario that CI plays.
+
+## With the last mends of bugs 13 and 94
+
+| change | why |
+| --- | --- |
+| `TestRelaysThatStayUpVouchForTheTimeOfBuildersThatRestart` is now `TestBuildersThatRestartOnMachinesThatStayedUpCloseExpiriesOnTime` | Builders no longer take the relays' word, which lost items. The same outage and bound hold where their machines stayed up. **Where those restarted, a case that passed is an expected failure** of bug 13. |
+| `TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended` and `TestARelayThatOnlyAReplacedBranchRemovedStarts` have lost their marks | The first now drafts its blocks by the roster, and checks the very tick. The second requires the relay to be ready on the witnessed chain, and not only to start. |
+| The test of a relay's new key waits for a witnessed batch before it starts the old one | Only then must that start be refused. |
+| conformance counts an empty amendment among the amendments | Nodes do. It still may change no seat. |
