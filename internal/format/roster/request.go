@@ -173,6 +173,7 @@ type draft struct {
 	seats            map[genesis.Node]bool
 	newKeys          map[string]bool
 	relays, builders int // that would be left
+	leavers          int // builders whose seats would be vacated
 	bytes            int // of the grants
 }
 
@@ -183,6 +184,7 @@ func (r *Roster) draft() *draft {
 // add takes all of some changes, or none. Addresses in genesis may differ between nodes, so its verdict never depends on one.
 func (d *draft) add(changes []Change) error {
 	seats, keys, relays, builders := make(map[genesis.Node]bool), make(map[string]bool), d.relays, d.builders
+	leavers := d.leavers
 	for _, c := range changes {
 		was := d.Latest(c.Node)
 		err := d.checkEntry(c, was, keys)
@@ -202,11 +204,17 @@ func (d *draft) add(changes []Change) error {
 		case was.Vacant():
 			*seated++
 		default:
-			*seated--
+			if *seated--; !d.g.IsRelay(c.Node) {
+				leavers++
+			}
 		}
 	}
 	if builders == 0 {
 		return fmt.Errorf("%w: no builder would be left", ErrInvalid)
+	}
+	// Only their voters are sure to have this block's batch and the next, and nobody can fetch from a builder that has left.
+	if n := d.Builders(); leavers > Quorum(n)-(n-1)/3-1 {
+		return fmt.Errorf("%w: %d of %d builders would leave at once, and could take the only copies of a batch with them; remove fewer at a time, or replace them", ErrInvalid, leavers, n)
 	}
 	// A relay feeds two builders. Unless over a third have a feed, the rest don't vote after a restart, and so could admit none.
 	if 3*2*relays <= builders {
@@ -218,7 +226,7 @@ func (d *draft) add(changes []Change) error {
 	}
 	maps.Copy(d.seats, seats)
 	maps.Copy(d.newKeys, keys)
-	d.relays, d.builders, d.bytes = relays, builders, size
+	d.relays, d.builders, d.leavers, d.bytes = relays, builders, leavers, size
 	return nil
 }
 

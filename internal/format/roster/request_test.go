@@ -125,3 +125,19 @@ func TestTheLastRelayCannotGo(t *testing.T) {
 	want(t, "the builders'", r, network.Request(r, 1, nobody, quorum...), roster.ErrInvalid)
 	want(t, "its replacement", r, network.Request(r, 1, newcomer, quorum...), nil)
 }
+
+func TestEveryQuorumThatDecidesARemovalHasAnHonestBuilderThatStays(t *testing.T) {
+	vacate := func(seats ...genesis.Node) (q *roster.Request) {
+		var changes []roster.Change
+		for _, seat := range seats {
+			changes = append(changes, roster.Change{Node: seat})
+		}
+		return draft(first, changes, quorum...)
+	}
+	want(t, "one of four", first, vacate(3), nil)
+	want(t, "two of four", first, vacate(3, 4), roster.ErrInvalid)
+	want(t, "a whole quorum", first, vacate(3, 4, 5), roster.ErrInvalid)
+	if _, err := first.Grant(network.ID, 0, []*roster.Request{vacate(3), vacate(4)}); !errors.Is(err, roster.ErrInvalid) {
+		t.Errorf("two requests in one block: %v", err)
+	}
+}

@@ -48,10 +48,20 @@ func (t *Tally) noteTip() {
 //
 // That is so when all the others say so. A quorum will do while this one has no batch that awaits its witnesses,
 // which any other may have counted first. Hostile builders can't put that back, and can't bring it forward without honest ones.
+// Only those count who vote on the next block, and this one need not be among them.
 func (t *Tally) CurrentAsOf(now item.Time) item.Time {
-	times := []item.Time{now}
-	for _, builder := range t.builders() {
-		if l := t.links[builder]; l != nil {
+	r := t.chain.Roster()
+	voters := r.Epoch(0, t.chain.Tip().Height())
+	var times []item.Time
+	builders := 0
+	for builder := len(t.g.Relays); builder < t.g.Nodes(); builder++ {
+		holder := r.Holder(builder, voters)
+		if holder.Vacant() {
+			continue
+		}
+		if builders++; builder == t.self && holder.Term == t.term {
+			times = append(times, now)
+		} else if l := t.links[builder]; l != nil {
 			var latest item.Time
 			for _, r := range l.reports {
 				if t.level(r) && r.at <= now { // or else the clock has been set back
@@ -62,7 +72,6 @@ func (t *Tally) CurrentAsOf(now item.Time) item.Time {
 		}
 	}
 	slices.Sort(times)
-	builders := t.chain.Roster().Builders()
 	spare := len(times) - chain.Quorum(builders)
 	if spare < 0 {
 		return 0

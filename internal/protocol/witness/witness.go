@@ -27,6 +27,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // repeatTicks is how soon a pledge that says nothing new is made again, for a node that missed it or could not yet place it.
@@ -45,6 +46,7 @@ type Chain interface {
 type Tally struct {
 	g     *genesis.Genesis
 	self  genesis.Node
+	term  set.Term // of its key
 	chain Chain
 	keys  *vouch.Keys
 
@@ -87,7 +89,7 @@ type link struct {
 // New returns a tally that has heard nothing.
 func New(cfg core.Config, c Chain, keys *vouch.Keys) *Tally {
 	t := &Tally{
-		g: cfg.Genesis, self: cfg.Self, chain: c, keys: keys,
+		g: cfg.Genesis, self: cfg.Self, term: cfg.Term, chain: c, keys: keys,
 		links: map[genesis.Node]*link{}, words: map[genesis.Node]word{}, marks: map[*chain.Notice]wire.Mark{}, firm: map[*chain.Notice]bool{},
 	}
 	life := sha256.Sum256(append(cfg.Random[:], "life"...))

@@ -584,6 +584,30 @@ func TestABuilderIsCurrentOnlyAsOfWhatAQuorumHasSaid(t *testing.T) {
 	}
 }
 
+func TestABuilderIsCurrentOnlyOnTheWordOfThoseWhoVoteOnTheNextBlock(t *testing.T) {
+	const now = 1000
+	for name, c := range map[string]struct {
+		builders, changed int
+		to                genesis.Member
+		tip               uint64
+		current           bool
+	}{
+		"the only one, still to vote":  {1, 0, fixture.Key(100).Builder("new:1"), 1, true},
+		"the only one, replaced":       {1, 0, fixture.Key(100).Builder("new:1"), 2, false},
+		"one of two, which has left":   {2, 0, genesis.Member{}, 2, false},
+		"the other has a vote to give": {2, 1, genesis.Member{}, 1, false},
+		"the other has left":           {2, 1, genesis.Member{}, 2, true},
+	} {
+		court := newCourt(1, c.builders)
+		self := court.builders[0]
+		court.amend(1, court.builders[c.changed], c.to)
+		court.give(notice(c.tip), self)
+		if got := court.nodes[self].CurrentAsOf(now); (got == now) != c.current {
+			t.Errorf("%s: with no word from another, it is current as of %d", name, got)
+		}
+	}
+}
+
 func TestABuilderIsNotCurrentWhileAnotherHasCountedMoreWitnesses(t *testing.T) {
 	const now = 1000
 	c := newCourt(6, 4)
