@@ -10,4 +10,6 @@
 
 **Test.** `TestEveryQuorumThatDecidesARemovalHasAnHonestBuilderThatStays`, in `internal/format/roster`, fails without it.
 
+The first case is now refused as it is drafted.
+
 **Cost.** A larger removal takes several requests, and the refusal says so.

@@ -10,4 +10,6 @@
 
 **Test.** `TestABuilderIsCurrentOnlyOnTheWordOfThoseWhoVoteOnTheNextBlock`, in `internal/protocol/witness`, fails without it.
 
+In both first cases the former builder now says 503.
+
 **Cost.** None.
