@@ -9,7 +9,7 @@ as the cut healed, every node refused its key. Its clients then waited until the
 
 **Fix.**
 
-- [Receipts](bug-25-one-disk.md) narrow it. A peer that has heard gives none for a void segment, and drops the copies that it has. So a relay that is cut off alone, or with one peer, says `unconfirmed`.
+- [Receipts](bug-25-one-disk.md) narrow it. A peer that has heard gives none for a void segment. So a relay that is cut off alone, or with one peer, says `unconfirmed`.
 - A relay that a peer refuses asks that peer for the amendments that it lacks, by the one service that a former key is offered. It checks them as it would on a link, and believes them only if they end its own term.
   `TestARelayThatWasRemovedWhileAwayIsToldSo` failed before.
 - Once it knows, it says `lost` of each item from beyond its term, and refuses a resend, so a wallet goes to another relay. Test: `TestARelayThatHearsLateOfItsRemovalSaysThatItsItemsAreLost`.

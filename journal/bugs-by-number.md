@@ -125,6 +125,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [118](bug-118-builders-that-decline.md) | builders that decline a surrounded relay keep it from all others | open, in whole or part |
 | [119](bug-119-lists-lack-the-first-batch.md) | wiped builders' lists lacked the first batch | open, in whole or part |
 | [120](bug-120-stories-stay-unanswered.md) | after most disks were lost, wiped relays never told some stories | open, in whole or part |
+| [121](bug-121-deleted-for-an-unwitnessed-removal.md) | items were deleted for a removal that was not witnessed | closed |
 | [122](bug-122-another-engine-gets-no-survey.md) | with another engine, a batch that was served as final was replaced | closed |
 | [123](bug-123-a-slow-client-is-unconfirmed.md) | a healthy relay told slow clients `unconfirmed` | closed |
 | [125](bug-125-a-wiped-builder-fetches-too-little.md) | a wiped builder did not fetch all that it must keep | closed |

@@ -37,7 +37,7 @@ type Owner interface {
 	Steady() time.Duration
 	// Ended reports whether the chain has settled a segment, or ended its key's term before it.
 	Ended(*set.Segment) bool
-	// Gone reports whether that is so for good: the notice is witnessed.
+	// Gone reports whether a witnessed notice has settled it.
 	Gone(*set.Segment) bool
 	// Life is how long a segment's items have left, or the longest lifetime while the clock is in any doubt.
 	Life(*set.Segment) time.Duration

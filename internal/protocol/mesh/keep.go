@@ -15,10 +15,8 @@ func (m keeping) Ended(s *set.Segment) bool {
 	return m.Roster().Void(s) || m.follower.Settling(s) != nil
 }
 
-func (m keeping) Gone(s *set.Segment) bool {
-	n := m.follower.Settling(s)
-	return m.Roster().Void(s) || n != nil && m.tally.Firm(n)
-}
+// Gone is never true of a void segment. The amendment may yet be replaced, or this node may lack the one that began the term.
+func (m keeping) Gone(s *set.Segment) bool { return m.tally.Firm(m.follower.Settling(s)) }
 
 func (m keeping) Life(s *set.Segment) time.Duration {
 	if !m.clock.Trusted() || m.InDoubt() {

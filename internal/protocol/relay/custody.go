@@ -38,10 +38,11 @@ func (r *Relay) strand() {
 	}
 }
 
-// holdSettled keeps a proof of a segment that has just been dropped, since the next fold leaves it out, and its batch may yet be replaced.
+// holdSettled keeps a proof of a segment that has just been dropped, since the next fold leaves it out, and the batch that settled or voided it may yet be replaced.
 func (r *Relay) holdSettled(s *set.Segment) {
 	has := func(a proof.Aggregate) bool { return a.Set.Segment(s.Name()) != nil }
-	if a := r.mesh.Aggregate(); r.mesh.Follower().Settling(s) != nil && has(a) && !has(r.saved.Column) && !slices.ContainsFunc(r.stranded, has) {
+	ended := r.mesh.Follower().Settling(s) != nil || r.mesh.Roster().Void(s)
+	if a := r.mesh.Aggregate(); ended && has(a) && !has(r.saved.Column) && !slices.ContainsFunc(r.stranded, has) {
 		r.stranded = append(r.stranded, a)
 	}
 }
@@ -79,8 +80,9 @@ func (r *Relay) keeps(s *set.Segment) bool {
 	for _, id := range s.EachID() {
 		ids = append(ids, id)
 	}
+	r.loseIfVoid(s) // it stays all the same, since the amendment may be replaced
 	switch n := r.mesh.Follower().Settling(s); {
-	case r.stories.decided(ids) || r.loseIfVoid(s):
+	case r.stories.decided(ids):
 		return false
 	case r.mesh.Tally().Firm(n):
 		r.endStories(s) // it may not have been live when its notice came

@@ -67,6 +67,34 @@ func TestARelayThatHearsLateOfItsRemovalSaysThatItsItemsAreLost(t *testing.T) {
 	}
 }
 
+// The batch that removed relay 0 is replaced before it is witnessed, so every node starts again with the old roster.
+func TestNobodyDeletesAnItemForARemovalThatIsNotWitnessed(t *testing.T) {
+	for name, survivor := range map[string]int{"its relay": 0, "a keeper": 1} {
+		t.Run(name, func(t *testing.T) {
+			s, amended := removedUnawares(t)
+			body := lasting(s, time.Minute)
+			confirm(t, s, 0, body)
+			s.Relay(survivor).Follower().Adopt(chain.TrustIn(amended))
+			s.Ticks(40) // for checkpoints and merges
+			s.RestoresCopies, s.Intercept = true, nil
+			for n, node := range s.Nodes {
+				if s.Kill(n); n != survivor {
+					node.Copies = nil
+				}
+				if n != 0 || survivor != 0 {
+					node.Disk = core.Recovered{}
+				}
+			}
+			for n := range s.Nodes {
+				s.Start(n)
+			}
+			if s.Ticks(20); !s.Covered(body) {
+				t.Error("the item is gone")
+			}
+		})
+	}
+}
+
 func TestARelayThatWasRemovedUnawaresAcceptsNothing(t *testing.T) {
 	s, _ := removedUnawares(t)
 	knownbug.Expect(t, 38, told(t, s, 0, s.Body(1)) == "", "two peers that had not heard either gave receipts, and it acknowledged an item that it can't have included")
