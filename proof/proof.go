@@ -71,10 +71,28 @@ type System interface {
 	Verify(set.Statement, Proof) error
 }
 
-// Part is a proven run of a future segment: one item with its proof, or a bundle of several.
+// Part is a proven run of a future segment: one item with its proof, a bundle of several, or some items of an earlier segment.
 type Part struct {
 	IDs   []item.ID
 	Proof Proof
+	From  *Source // if the proof is an aggregate's
+}
+
+// Source opens an aggregate down to the items of one segment. A part may have any of those, in their order.
+type Source struct {
+	Cutoff item.Time
+	Heads  []set.Head // of every row
+	Row    *set.Row   // the segment's; only its digests matter
+	Origin int
+	Title  set.Title
+	Demand uint16
+	IDs    []item.ID
+}
+
+// Excerpt returns the part that has all of a whole segment, whose row is open in the input.
+func (in Input) Excerpt(s *set.Segment) Part {
+	name, ids := s.Name(), s.IDs()
+	return Part{ids, in.Proof, &Source{in.Cutoff, in.Heads, in.Open.Row(name.Row()), name.Origin, s.Title(), s.Demand(), ids}}
 }
 
 // Aggregate is a set with its proof.

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -172,7 +173,13 @@ func (s *StandIn) Fold(f Fold) (p Proof, err error) {
 // that a circuit does to open each list and to commit to the whole.
 func (s *StandIn) checkParts(parts []Part) (ids []item.ID, hashes int, err error) {
 	for i, part := range parts {
-		if err := s.check(s.itemsKey(part.IDs...), part.Proof); err != nil {
+		if from := part.From; from != nil {
+			hashes += set.RootHashes(len(from.Heads)) + from.Row.Hashes() + listHashes(len(from.IDs))
+			err = s.checkExcerpt(part)
+		} else {
+			err = s.check(s.itemsKey(part.IDs...), part.Proof)
+		}
+		if err != nil {
 			return nil, hashes, fmt.Errorf("part %d: %w", i, err)
 		}
 		ids = append(ids, part.IDs...)
@@ -182,6 +189,24 @@ func (s *StandIn) checkParts(parts []Part) (ids []item.ID, hashes int, err error
 		return nil, 0, fmt.Errorf("%w: there is no item to prove", ErrInvalid)
 	}
 	return ids, hashes + listHashes(len(ids)), nil
+}
+
+// checkExcerpt verifies a part that is taken from an aggregate. Whoever signed its segment, each item was proven to get there.
+func (s *StandIn) checkExcerpt(part Part) error {
+	from := part.From
+	cell := from.Row.Segment(from.Origin)
+	if cell == nil || !slices.Contains(from.Heads, from.Row.Head()) || cell.Digest() != set.Digest(cell.Name(), from.Title, from.Demand, from.IDs) {
+		return fmt.Errorf("%w: its source is not in the statement", ErrUnproven)
+	}
+	left := from.IDs
+	for _, id := range part.IDs {
+		at := slices.Index(left, id)
+		if at < 0 {
+			return fmt.Errorf("%w: item %v is not next in its source", ErrUnproven, id)
+		}
+		left = left[at+1:]
+	}
+	return s.check(s.setKey(set.Statement{Root: set.Root(from.Heads), Cutoff: from.Cutoff}), part.Proof)
 }
 
 // listHashes is SHA-256's work on a short header and n IDs.

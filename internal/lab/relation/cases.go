@@ -28,6 +28,20 @@ var truths = []trial{
 	}},
 	{"a segment at the ceiling, from bundles of bundles", func(w *world) error { return errorOf(w.prove(w.ticked(w.full(0)))) }},
 	{"an item that expires at its row's horizon", func(w *world) error { return errorOf(w.prove(w.ticked(w.lasting(0)))) }},
+	{"an item of another origin's segment, taken into a new one", func(w *world) error { return errorOf(w.prove(w.ticked(w.salvaged(5)))) }},
+	{"a bundle of an earlier segment's items and a new one", func(w *world) error {
+		own := w.own(0, w.segment(0, tick, 4, 5, 6))
+		own.Parts = []proof.Part{w.bundle(w.theirs.Input().Excerpt(w.young), own.Parts[2])}
+		return errorOf(w.prove(w.ticked(own)))
+	}},
+}
+
+// salvaged is a segment of items that are said to be in the other relay's youngest.
+func (w *world) salvaged(nonces ...int) *proof.Own {
+	own := w.own(0, w.segment(0, tick, nonces...))
+	own.Parts = []proof.Part{w.theirs.Input().Excerpt(w.young)}
+	own.Parts[0].IDs = own.Segment.IDs()
+	return own
 }
 
 // full is a segment that is so many items over the ceiling. They are all one item.
@@ -134,6 +148,23 @@ var forgeries = []struct {
 	{"another new segment in the output", func(w *world, f *proof.Fold) { f.Output = of(w.segment(0, tick, 6, 99)) }},
 	{"a segment above the ceiling", func(w *world, f *proof.Fold) { *f = w.ticked(w.full(1)) }},
 	{"an item that outlives its row's horizon", func(w *world, f *proof.Fold) { *f = w.ticked(w.lasting(1)) }},
+
+	{"an item that its source lacks", func(w *world, f *proof.Fold) { *f = w.ticked(w.salvaged(99)) }},
+	{"an item that is taken twice from its source", func(w *world, f *proof.Fold) { *f = w.ticked(w.salvaged(5, 5)) }},
+	{"a source that is said to have other items", func(w *world, f *proof.Fold) {
+		*f = w.ticked(w.salvaged(99))
+		f.Own.Parts[0].From.IDs = f.Own.Segment.IDs()
+	}},
+	{"a source whose row is not in its statement", func(w *world, f *proof.Fold) {
+		*f = w.ticked(w.salvaged(99))
+		in, forged := w.theirs.Input(), w.segment(1, tick-1, 99)
+		in.Open = of(forged)
+		f.Own.Parts[0] = in.Excerpt(forged)
+	}},
+	{"a source under a bad proof", func(w *world, f *proof.Fold) {
+		*f = w.ticked(w.salvaged(5))
+		f.Own.Parts[0].Proof = w.ours.Proof
+	}},
 
 	{"no signature", func(_ *world, f *proof.Fold) { f.Own.Signature = proof.Signature{} }},
 	{"a signature with a bit changed", func(_ *world, f *proof.Fold) { f.Own.Signature.Bytes = flipped(f.Own.Signature.Bytes, 99) }},

@@ -114,12 +114,25 @@ func (d *decoder) set(rows []*set.Row) (s set.Set) {
 func (d *decoder) parts(encoded []*pb.Part) []proof.Part {
 	parts := make([]proof.Part, len(encoded))
 	for i, part := range encoded {
-		parts[i].Proof = part.Proof
-		for id := range slices.Chunk(part.Ids, hashBytes) {
-			parts[i].IDs = append(parts[i].IDs, d.hash(id))
-		}
+		parts[i] = proof.Part{IDs: d.ids(part.Ids), Proof: part.Proof, From: d.source(part.Source)}
 	}
 	return parts
+}
+
+func (d *decoder) ids(encoded []byte) (ids []item.ID) {
+	for id := range slices.Chunk(encoded, hashBytes) {
+		ids = append(ids, d.hash(id))
+	}
+	return ids
+}
+
+func (d *decoder) source(s *pb.Source) *proof.Source {
+	if s == nil || !d.require(s.Row != nil, "a source has no row") {
+		return nil
+	}
+	title := set.Title{Term: set.Term(s.Term)}
+	d.require(copy(title.Key[:], s.Key) == len(s.Key) && s.Origin < set.MaxOrigins && s.Demand <= math.MaxUint16, "a source's title, origin or demand is out of range")
+	return &proof.Source{Cutoff: item.Time(s.Cutoff), Heads: d.heads(s.Heads), Row: d.row(s.Row, nil), Origin: int(s.Origin), Title: title, Demand: uint16(s.Demand), IDs: d.ids(s.Ids)}
 }
 
 func (d *decoder) own(o *pb.Own) *proof.Own {

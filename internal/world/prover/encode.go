@@ -115,10 +115,20 @@ func encodeHeads(heads []set.Head) []*pb.Head {
 func encodeParts(parts []proof.Part) []*pb.Part {
 	encoded := make([]*pb.Part, len(parts))
 	for i, part := range parts {
-		encoded[i] = &pb.Part{Proof: part.Proof}
-		for _, id := range part.IDs {
-			encoded[i].Ids = append(encoded[i].Ids, id[:]...)
+		encoded[i] = &pb.Part{Ids: encodeIDs(part.IDs), Proof: part.Proof}
+		if from := part.From; from != nil {
+			encoded[i].Source = &pb.Source{
+				Cutoff: int64(from.Cutoff), Heads: encodeHeads(from.Heads), Row: encodeRow(from.Row, nil), Origin: uint32(from.Origin),
+				Term: uint32(from.Title.Term), Key: from.Title.Key[:], Demand: uint32(from.Demand), Ids: encodeIDs(from.IDs),
+			}
 		}
+	}
+	return encoded
+}
+
+func encodeIDs(ids []item.ID) (encoded []byte) {
+	for _, id := range ids {
+		encoded = append(encoded, id[:]...)
 	}
 	return encoded
 }

@@ -10,12 +10,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -391,12 +390,14 @@ func (x *BundleRequest) GetParts() []*Part {
 	return nil
 }
 
-// An item proof or a bundle.
+// An item proof, a bundle, or some items of an earlier segment.
 type Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 32 bytes each.
-	Ids           []byte `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
-	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	Ids   []byte `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
+	Proof []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Present if the proof is an aggregate's. The part's IDs are then some of the source's, in their order.
+	Source        *Source `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +446,117 @@ func (x *Part) GetProof() []byte {
 	return nil
 }
 
+func (x *Part) GetSource() *Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+// Opens an aggregate down to the items of one segment.
+type Source struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cutoff int64                  `protobuf:"varint,1,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Heads  []*Head                `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
+	// The segment's row, whole: it has no base.
+	Row    *Row   `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"`
+	Origin uint32 `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The segment's title: its term, and 16 bytes that are zeros if that is 0.
+	Term   uint32 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Key    []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	Demand uint32 `protobuf:"varint,7,opt,name=demand,proto3" json:"demand,omitempty"`
+	// All of the segment's, 32 bytes each.
+	Ids           []byte `protobuf:"bytes,8,opt,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Source) Reset() {
+	*x = Source{}
+	mi := &file_prover_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Source) ProtoMessage() {}
+
+func (x *Source) ProtoReflect() protoreflect.Message {
+	mi := &file_prover_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Source.ProtoReflect.Descriptor instead.
+func (*Source) Descriptor() ([]byte, []int) {
+	return file_prover_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Source) GetCutoff() int64 {
+	if x != nil {
+		return x.Cutoff
+	}
+	return 0
+}
+
+func (x *Source) GetHeads() []*Head {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
+func (x *Source) GetRow() *Row {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *Source) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Source) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Source) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Source) GetDemand() uint32 {
+	if x != nil {
+		return x.Demand
+	}
+	return 0
+}
+
+func (x *Source) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // The output's rows are those in `copied` and `built`. Each list is by rising tick, and then shard.
 type FoldRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -464,7 +576,7 @@ type FoldRequest struct {
 
 func (x *FoldRequest) Reset() {
 	*x = FoldRequest{}
-	mi := &file_prover_proto_msgTypes[6]
+	mi := &file_prover_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +588,7 @@ func (x *FoldRequest) String() string {
 func (*FoldRequest) ProtoMessage() {}
 
 func (x *FoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[6]
+	mi := &file_prover_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +601,7 @@ func (x *FoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldRequest.ProtoReflect.Descriptor instead.
 func (*FoldRequest) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{6}
+	return file_prover_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FoldRequest) GetNetwork() []byte {
@@ -547,7 +659,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_prover_proto_msgTypes[7]
+	mi := &file_prover_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +671,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[7]
+	mi := &file_prover_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +684,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{7}
+	return file_prover_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Input) GetProof() []byte {
@@ -614,7 +726,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_prover_proto_msgTypes[8]
+	mi := &file_prover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +738,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[8]
+	mi := &file_prover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +751,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{8}
+	return file_prover_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Head) GetTick() int64 {
@@ -684,7 +796,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_prover_proto_msgTypes[9]
+	mi := &file_prover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +808,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[9]
+	mi := &file_prover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +821,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{9}
+	return file_prover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Row) GetTick() int64 {
@@ -784,7 +896,7 @@ type Own struct {
 
 func (x *Own) Reset() {
 	*x = Own{}
-	mi := &file_prover_proto_msgTypes[10]
+	mi := &file_prover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +908,7 @@ func (x *Own) String() string {
 func (*Own) ProtoMessage() {}
 
 func (x *Own) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[10]
+	mi := &file_prover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +921,7 @@ func (x *Own) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Own.ProtoReflect.Descriptor instead.
 func (*Own) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{10}
+	return file_prover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Own) GetTick() int64 {
@@ -908,10 +1020,20 @@ const file_prover_proto_rawDesc = "" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\"Z\n" +
 	"\rBundleRequest\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12/\n" +
-	"\x05parts\x18\x02 \x03(\v2\x19.tidewater.prover.v1.PartR\x05parts\".\n" +
+	"\x05parts\x18\x02 \x03(\v2\x19.tidewater.prover.v1.PartR\x05parts\"c\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"\x82\x02\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\x123\n" +
+	"\x06source\x18\x03 \x01(\v2\x1b.tidewater.prover.v1.SourceR\x06source\"\xe5\x01\n" +
+	"\x06Source\x12\x16\n" +
+	"\x06cutoff\x18\x01 \x01(\x03R\x06cutoff\x12/\n" +
+	"\x05heads\x18\x02 \x03(\v2\x19.tidewater.prover.v1.HeadR\x05heads\x12*\n" +
+	"\x03row\x18\x03 \x01(\v2\x18.tidewater.prover.v1.RowR\x03row\x12\x16\n" +
+	"\x06origin\x18\x04 \x01(\rR\x06origin\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\rR\x04term\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\fR\x03key\x12\x16\n" +
+	"\x06demand\x18\a \x01(\rR\x06demand\x12\x10\n" +
+	"\x03ids\x18\b \x01(\fR\x03ids\"\x82\x02\n" +
 	"\vFoldRequest\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x122\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x1a.tidewater.prover.v1.InputR\x06inputs\x12*\n" +
@@ -977,7 +1099,7 @@ func file_prover_proto_rawDescGZIP() []byte {
 }
 
 var file_prover_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_prover_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_prover_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_prover_proto_goTypes = []any{
 	(Verdict)(0),              // 0: tidewater.prover.v1.Verdict
 	(*Answer)(nil),            // 1: tidewater.prover.v1.Answer
@@ -986,37 +1108,41 @@ var file_prover_proto_goTypes = []any{
 	(*ProveItemRequest)(nil),  // 4: tidewater.prover.v1.ProveItemRequest
 	(*BundleRequest)(nil),     // 5: tidewater.prover.v1.BundleRequest
 	(*Part)(nil),              // 6: tidewater.prover.v1.Part
-	(*FoldRequest)(nil),       // 7: tidewater.prover.v1.FoldRequest
-	(*Input)(nil),             // 8: tidewater.prover.v1.Input
-	(*Head)(nil),              // 9: tidewater.prover.v1.Head
-	(*Row)(nil),               // 10: tidewater.prover.v1.Row
-	(*Own)(nil),               // 11: tidewater.prover.v1.Own
+	(*Source)(nil),            // 7: tidewater.prover.v1.Source
+	(*FoldRequest)(nil),       // 8: tidewater.prover.v1.FoldRequest
+	(*Input)(nil),             // 9: tidewater.prover.v1.Input
+	(*Head)(nil),              // 10: tidewater.prover.v1.Head
+	(*Row)(nil),               // 11: tidewater.prover.v1.Row
+	(*Own)(nil),               // 12: tidewater.prover.v1.Own
 }
 var file_prover_proto_depIdxs = []int32{
 	0,  // 0: tidewater.prover.v1.Answer.verdict:type_name -> tidewater.prover.v1.Verdict
 	6,  // 1: tidewater.prover.v1.BundleRequest.parts:type_name -> tidewater.prover.v1.Part
-	8,  // 2: tidewater.prover.v1.FoldRequest.inputs:type_name -> tidewater.prover.v1.Input
-	11, // 3: tidewater.prover.v1.FoldRequest.own:type_name -> tidewater.prover.v1.Own
-	9,  // 4: tidewater.prover.v1.FoldRequest.copied:type_name -> tidewater.prover.v1.Head
-	10, // 5: tidewater.prover.v1.FoldRequest.built:type_name -> tidewater.prover.v1.Row
-	9,  // 6: tidewater.prover.v1.Input.heads:type_name -> tidewater.prover.v1.Head
-	10, // 7: tidewater.prover.v1.Input.opened:type_name -> tidewater.prover.v1.Row
-	6,  // 8: tidewater.prover.v1.Own.parts:type_name -> tidewater.prover.v1.Part
-	2,  // 9: tidewater.prover.v1.Prover.VerifyItem:input_type -> tidewater.prover.v1.VerifyItemRequest
-	3,  // 10: tidewater.prover.v1.Prover.Verify:input_type -> tidewater.prover.v1.VerifyRequest
-	4,  // 11: tidewater.prover.v1.Prover.ProveItem:input_type -> tidewater.prover.v1.ProveItemRequest
-	5,  // 12: tidewater.prover.v1.Prover.Bundle:input_type -> tidewater.prover.v1.BundleRequest
-	7,  // 13: tidewater.prover.v1.Prover.Fold:input_type -> tidewater.prover.v1.FoldRequest
-	1,  // 14: tidewater.prover.v1.Prover.VerifyItem:output_type -> tidewater.prover.v1.Answer
-	1,  // 15: tidewater.prover.v1.Prover.Verify:output_type -> tidewater.prover.v1.Answer
-	1,  // 16: tidewater.prover.v1.Prover.ProveItem:output_type -> tidewater.prover.v1.Answer
-	1,  // 17: tidewater.prover.v1.Prover.Bundle:output_type -> tidewater.prover.v1.Answer
-	1,  // 18: tidewater.prover.v1.Prover.Fold:output_type -> tidewater.prover.v1.Answer
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 2: tidewater.prover.v1.Part.source:type_name -> tidewater.prover.v1.Source
+	10, // 3: tidewater.prover.v1.Source.heads:type_name -> tidewater.prover.v1.Head
+	11, // 4: tidewater.prover.v1.Source.row:type_name -> tidewater.prover.v1.Row
+	9,  // 5: tidewater.prover.v1.FoldRequest.inputs:type_name -> tidewater.prover.v1.Input
+	12, // 6: tidewater.prover.v1.FoldRequest.own:type_name -> tidewater.prover.v1.Own
+	10, // 7: tidewater.prover.v1.FoldRequest.copied:type_name -> tidewater.prover.v1.Head
+	11, // 8: tidewater.prover.v1.FoldRequest.built:type_name -> tidewater.prover.v1.Row
+	10, // 9: tidewater.prover.v1.Input.heads:type_name -> tidewater.prover.v1.Head
+	11, // 10: tidewater.prover.v1.Input.opened:type_name -> tidewater.prover.v1.Row
+	6,  // 11: tidewater.prover.v1.Own.parts:type_name -> tidewater.prover.v1.Part
+	2,  // 12: tidewater.prover.v1.Prover.VerifyItem:input_type -> tidewater.prover.v1.VerifyItemRequest
+	3,  // 13: tidewater.prover.v1.Prover.Verify:input_type -> tidewater.prover.v1.VerifyRequest
+	4,  // 14: tidewater.prover.v1.Prover.ProveItem:input_type -> tidewater.prover.v1.ProveItemRequest
+	5,  // 15: tidewater.prover.v1.Prover.Bundle:input_type -> tidewater.prover.v1.BundleRequest
+	8,  // 16: tidewater.prover.v1.Prover.Fold:input_type -> tidewater.prover.v1.FoldRequest
+	1,  // 17: tidewater.prover.v1.Prover.VerifyItem:output_type -> tidewater.prover.v1.Answer
+	1,  // 18: tidewater.prover.v1.Prover.Verify:output_type -> tidewater.prover.v1.Answer
+	1,  // 19: tidewater.prover.v1.Prover.ProveItem:output_type -> tidewater.prover.v1.Answer
+	1,  // 20: tidewater.prover.v1.Prover.Bundle:output_type -> tidewater.prover.v1.Answer
+	1,  // 21: tidewater.prover.v1.Prover.Fold:output_type -> tidewater.prover.v1.Answer
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_prover_proto_init() }
@@ -1030,7 +1156,7 @@ func file_prover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_prover_proto_rawDesc), len(file_prover_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
