@@ -8,7 +8,6 @@ The marks are from few runs, so read the misses before you trust a surprise.
 KNOWN_BUGS = {
     "builders-disks": {26: {"no_batch_is_lost"}},
     "delay-as-a-cut-heals": {76: {14, 23}},
-    "removed-with-two-peers": {38: {11}},
     "shortest-lives-8s": {41: {13}},
     "only-its-own-disk-syncs": {102: {23}},
     "every-copy-of-a-batch-is-lost": {26: {28}},

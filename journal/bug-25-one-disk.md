@@ -36,7 +36,10 @@ The rule that drops expired copies was only read, and held.
 
 **The checks.** The audit and conformance excuse an acknowledged item that went with its disk only if as many other nodes failed as give receipts.
 
-**Still open.** Two peers that both lie are enough, as `TestTwoLiarsCannotHaveAnItemOnOneDiskAcknowledged` shows. The honest peers are asked at the same moment, so the item is lost only if none of them gets it before the relay's disk goes.
+**Liars answer first,** since they write nothing, so two of them had an item acknowledged in a healthy network before any honest keeper had it. A relay now waits for all four keepers until its next tick.
+`TestTwoLiarsAreNotBelievedBeforeTheOtherKeepersHaveHadTheirTick` failed before. In the simulator the p99 of acknowledgements rose by 2 to 60 ms in six scenarios, and by 153 in `crashes`.
+
+**Still open.** Two peers that both lie are enough if no honest keeper syncs the item in that tick, as in a cut: `TestTwoLiarsCannotHaveAnItemOnOneDiskAcknowledged`. It is lost if none gets it before the relay's disk goes.
 
 **What closing it would take.** Any tenth of the relays may be hostile, with under a third of the builders. A relay that a cut leaves with such a set can't tell honest nodes from liars, since no message shows what a node will keep.
 So no count of a relay's links is enough, and a fix must have every side with a third of the builders or fewer say `unconfirmed`.
@@ -45,5 +48,16 @@ We took that to show that no fix is possible, since each side of a cut owes 90% 
 and that confirmed data is never lost. A side of one or two nodes says `unconfirmed` already, and its items are carried all the same. So a fix exists, and its price is availability.
 Until it is built, a client that must be safe from liars keeps the bytes until the story is `included` and final.
 
-**Left to try.** Success on the receipts of over a third of the builders, which closes it. Each of those would sync every segment. Their vouchers take 4.4 ticks and an answer is due in 4, so many first answers would be `unconfirmed`, and succeed when sent again.
-Cheaper and partial: wait for every keeper that is live, and take two receipts only at the deadline. A keeper whose disk is lost could be replaced. None of these is built.
+**Receipts from over a third of the builders were tried,** in the simulator, in their cheapest form. Each builder sent one as soon as it had the segment, by way of the relay's own builder, with no sync and no tag.
+
+| scenario | p99 of acknowledgements, ms | `unconfirmed` | verdict |
+| --- | --- | --- | --- |
+| `overload`, `waves`, `hostile`, `membership` | within 40 of what it was | no more | pass |
+| `inclusion`, which cuts the builders in halves | 593, and 596 | none, and 102 | passes |
+| `crashes` | 593, and 625 | 116, and 1,590 | passes, with 3.1% refused |
+| `shards-local`, which cuts a shard off from the builders | 696, and 1,069 | none, and 1,598 | **fails:** 3.7% refused, and 0.3% may be |
+
+So they are quick enough in small networks, which we had doubted. But a side with a third of the builders or fewer confirms nothing, and by the argument above no form of the fix avoids that. Our promises have such a side accept, and `shards-local` holds them to it.
+It was not kept: it breaks that promise in every such cut, with no liar, and it was not yet safe. At full size each builder would also sync all 20,000 items a second, and the wait for builders is up to 4 ticks where an answer is due in 3.5. That was not run.
+
+**Left to try.** The same with syncs and tags, as a choice that a client makes for each request, which would cost the others nothing. A keeper whose disk is lost could be replaced. Neither is built.

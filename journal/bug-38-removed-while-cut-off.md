@@ -16,8 +16,15 @@ as the cut healed, every node refused its key. Its clients then waited until the
 
 **Cost.** A former key can have a node sign a hello and send a certificate, 90 KB with 40 builders, in each of the 8 turns a second that strangers share.
 
-**Still open.** With two peers that have not heard either, it acknowledges until the cut heals: `TestARelayThatWasRemovedUnawaresAcceptsNothing` is expected to fail. An item is lost if its client doesn't send it again, or if it expires first.
-An item from before the removal is not called `lost`, since a keeper may carry it. If its keepers are removed too, none does: `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost`.
+**With two peers that have not heard either,** it acknowledges until it hears. So a receipt now binds its giver to more: a keeper whose copy turns out void [salvages](../docs/protocol.md#salvage) the items, in a segment of its own.
+The void segment is still in no batch. Its items were proven to get into it, so the aggregate that the keeper has synced stands for their proofs. That is a new kind of part in the relation.
+`TestTheKeepersCarryWhatARelayAcknowledgedAfterItsRemoval` failed before, and `conformance/run removed-with-two-peers` no longer breaks a promise.
+A relay also forgets the receipts of keys that have lost their seats, and asks others. Once its own term is over it says `lost` of what no member keeps: `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost` failed before.
+
+**Cost of that.** Every prover must implement sources. Each of about four keepers carries each item, on its own credit. A removed relay says `lost` of items that its keepers have had included, since it hears no more of the chain.
+
+**Still open.** Nobody salvages if the keepers are removed too, or are builders, which have no segments. Nor does anybody while an overload lasts. If the keepers are removed too, items from before the removal are lost as well.
+The relay says `lost`, and an item is gone unless its client sends it again in time: `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried` is expected to fail.
 
 **Why those items can't be both acknowledged and promised.** Take a cut with no quorum of builders on the relay's side, and three runs.
 
@@ -38,5 +45,14 @@ What remains is to offer them as a stranger does, which the wallet does when it 
 By reading only: former builders can do no more by this service than on a link ([bug 53](bug-53-former-builders.md)), and a relay that has a block of the chain's branch takes no amendment of the other.
 That reader also **refuted the argument that no fix is possible,** which took it that a cut-off side must answer success. [The brief doesn't ask that](bug-25-one-disk.md).
 
-**Left to try.** A lease: answer success only within some time of a fresh batch, and have a removal wait longer than that. Beyond it a relay would carry its items and say `unconfirmed`, in every longer cut or halt. That ends the acknowledgements after a removal.
-For those before it, a removed relay could tell its clients to send every pending item again, or a former key could hand over its segments from within its term. None of these is built.
+**A lease was tried,** in the simulator: success only for a segment within some ticks of the date of the relay's last batch.
+
+| valid items refused, nearly all as `unconfirmed` | `inclusion` | `a-long-cut-looks-like-a-flood` |
+| --- | --- | --- |
+| no lease | none | none |
+| 12 ticks, which is a removal's lead | 6.9% | 94.6% |
+| 60 ticks, for which every removal would wait 30 s | none | 73.6% |
+
+That is the price in every long cut or halt, with nobody removed. And it does nothing for the items from before a removal, which is all that the open test needs. It was not kept.
+
+**Left to try.** A former key could hand an aggregate of its pending segments to a member, by `farewell`, to be salvaged within a stranger's share. A builder that keeps a void segment could hand it to a feed in the same way. Neither is built.

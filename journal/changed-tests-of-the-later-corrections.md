@@ -225,3 +225,12 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 | `TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended` and `TestARelayThatOnlyAReplacedBranchRemovedStarts` have lost their marks | The first now drafts its blocks by the roster, and checks the very tick. The second requires the relay to be ready on the witnessed chain, and not only to start. |
 | The test of a relay's new key waits for a witnessed batch before it starts the old one | Only then must that start be refused. |
 | conformance counts an empty amendment among the amendments | Nodes do. It still may change no seat. |
+## Salvage (bugs 38, 39 and 126)
+
+| test | change |
+| --- | --- |
+| `TestARelayThatWasRemovedUnawaresAcceptsNothing`, an expected failure | It asked for a refusal, since the item could not be included. The relay still acknowledges, and `TestTheKeepersCarryWhatARelayAcknowledgedAfterItsRemoval` asks that the builder gets every such item. |
+| `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost` | It passes, and is no longer marked. `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried` asks for more, and is. |
+| `TestAnItemWhoseSegmentsNameWentToATwinIsCalledLostAndTakenAgain` | It asked for `lost`, and inclusion after a resend. `TestARelayPutsTheItemsOfASegmentWhoseNameWentToATwinInAnother` asks for inclusion with none. |
+| `TestAnAmendmentThatEverybodyHearsOfLateEndsNoLink` | It told that a void segment was gone by its item's not being covered. Now the item must be covered, in another origin's segment, and no relay may have the void one. |
+| conformance: `removed-with-two-peers` | Its mark is gone. |

@@ -84,6 +84,8 @@ type kept struct {
 	in    *held
 	since time.Duration // when it was last promised while live, or found on the disk
 	life  time.Duration // that it had left then; the longest, for one from the disk
+
+	salvaged int // see Promise
 }
 
 // New returns a keeper that carries on from the copies in a config.
@@ -186,7 +188,7 @@ func (k *Keeper) write(c core.Copy) *held {
 func (k *Keeper) hold(h *held, life func(*set.Segment) time.Duration) {
 	for _, s := range h.Segments {
 		if k.byName[s.Name()] == nil {
-			k.byName[s.Name()] = &kept{s, h, h.at, life(s)}
+			k.byName[s.Name()] = &kept{Segment: s, in: h, since: h.at, life: life(s)}
 		}
 	}
 }

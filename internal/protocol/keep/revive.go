@@ -76,3 +76,39 @@ func (k *Keeper) Revive() {
 		}
 	}
 }
+
+// Promise is a kept segment, with the proof that it is under now.
+type Promise struct {
+	*set.Segment
+	Under proof.Input
+	// Salvaged counts the items that the owner has put in segments of its own, or passed over, in this life. The owner raises it.
+	Salvaged *int
+}
+
+// Promises yields the kept segments that have items left to salvage, from the oldest copy.
+func (k *Keeper) Promises(yield func(Promise) bool) {
+	for _, h := range k.copies {
+		for _, s := range h.Segments {
+			if have := k.byName[s.Name()]; have != nil && have.in == h && have.salvaged < have.Len() && !yield(Promise{have.Segment, h.Input, &have.salvaged}) {
+				return
+			}
+		}
+	}
+}
+
+// Items returns the IDs in all the copies, those that are yet to be checked too.
+func (k *Keeper) Items() map[item.ID]bool {
+	ids := map[item.ID]bool{}
+	copies := slices.Clone(k.unchecked)
+	for _, h := range k.copies {
+		copies = append(copies, h.Copy)
+	}
+	for _, c := range copies {
+		for _, s := range c.Segments {
+			for _, id := range s.EachID() {
+				ids[id] = true
+			}
+		}
+	}
+	return ids
+}

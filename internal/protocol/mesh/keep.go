@@ -4,9 +4,13 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
+	"github.com/tidewater-chain/tidewater/internal/protocol/keep"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
+
+// Keeper has the node's copies of its peers' segments.
+func (m *Mesh) Keeper() *keep.Keeper { return m.keeper }
 
 // keeping is the mesh as its keeper sees it.
 type keeping struct{ *Mesh }

@@ -13,6 +13,9 @@ import (
 // Roster is the newest that the node has verified. Its last amendments may not be in force yet.
 func (m *Mesh) Roster() *roster.Roster { return m.follower.Roster() }
 
+// Seats is what is in force. It may be zero before the first amendment.
+func (m *Mesh) Seats() core.Reseated { return m.seats }
+
 func (m *Mesh) seatedShape() overlay.Shape {
 	layout, ships := m.shape.(*overlay.Layout)
 	if !ships {

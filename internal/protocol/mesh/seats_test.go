@@ -172,6 +172,7 @@ func TestAnAmendmentThatEverybodyHearsOfLateEndsNoLink(t *testing.T) {
 	if s.Ticks(6); !s.Covered(s.Body(1)) {
 		t.Fatal("the old key's segment did not spread")
 	}
+	void, _ := s.Relay(seat).Story(s.Body(1).ID())
 	s.Kill(seat)
 	s.Intercept = func(from genesis.Node, effect core.Effect) core.Effect {
 		if e, ok := effect.(core.Hangup); ok && e.Peer != seat && e.Reason != "neither end needs it" {
@@ -188,7 +189,12 @@ func TestAnAmendmentThatEverybodyHearsOfLateEndsNoLink(t *testing.T) {
 			}
 		}
 	}
-	if s.Covered(s.Body(1)) {
-		t.Error("the void segment is still covered")
+	if c, ok := s.Builder().Coverage(s.Body(1).ID()); !ok || c.Segment.Name().Origin == seat {
+		t.Errorf("the item is covered: %v; it must be, and only in a keeper's segment", ok)
+	}
+	for relay := seat + 1; relay < relays; relay++ {
+		if s.Relay(relay).Segment(void.Segment) != nil {
+			t.Errorf("relay %d still has the void segment", relay)
+		}
 	}
 }

@@ -35,6 +35,7 @@ type confirmation struct {
 	confirming []*request
 	repeats    int                             // among those
 	receipts   map[wire.Version][]genesis.Node // for the relay's live segments
+	counted    core.Reseated                   // by which their givers have seats
 	lastKept   wire.Version                    // the newest segment in the last Keep
 	askedOf    []*peers.Peer                   // the usual keepers that were sent it
 	failed     []genesis.Node                  // have let the relay down, the latest last
@@ -45,7 +46,7 @@ func (r *Relay) taken(q *request) {
 	r.withdraw(q)
 	r.mesh.Emit(core.Taken{Request: q.Request, Story: r.stories.receipt(q.id), Repeat: !q.took})
 	switch {
-	case r.confirmed(q):
+	case r.confirmed(q) && !r.awaitsKeepers(q):
 		r.answer(q, nil)
 	case !q.took && r.repeats >= maxRepeats:
 		r.answer(q, errUnconfirmed)
@@ -69,6 +70,15 @@ func (r *Relay) confirmed(q *request) bool {
 	return s != nil && r.enough(r.receipts[wire.VersionOf(s)]) && slices.Contains(s.IDs(), q.id) // a twin's rival may have the name
 }
 
+// awaitsKeepers reports whether a usual keeper was asked for an item's segment in this tick, and has yet to answer.
+// Liars are the quickest, since they write nothing. So the others have until the next tick.
+func (r *Relay) awaitsKeepers(q *request) bool {
+	story, _ := r.stories.tell(q.id)
+	return story.Segment.Tick == r.lastKept.Tick && slices.ContainsFunc(r.askedOf, func(p *peers.Peer) bool {
+		return p.Link != nil && !slices.Contains(r.receipts[r.lastKept], p.Node)
+	})
+}
+
 // enough reports whether some nodes are more than one liar. No builder may be hostile
 // in a network of under four, and no relay in a network of two, where it would be half of them.
 func (r *Relay) enough(keepers []genesis.Node) bool {
@@ -85,10 +95,10 @@ func (r *Relay) enough(keepers []genesis.Node) bool {
 func (r *Relay) answerConfirming() {
 	nextWake := r.mesh.Steady() + lookEvery
 	r.confirming = slices.DeleteFunc(r.confirming, func(q *request) bool {
-		switch {
-		case r.confirmed(q):
+		switch last := nextWake > q.came+confirmWithin; {
+		case r.confirmed(q) && (last || !r.awaitsKeepers(q)):
 			r.answer(q, nil)
-		case nextWake > q.came+confirmWithin:
+		case last:
 			r.answer(q, errUnconfirmed)
 		default:
 			return false
@@ -115,6 +125,7 @@ func (r *Relay) takeReceipt(p *peers.Peer, m *wire.Receipt) {
 // askKeepers is for each tick, after its segment has been closed. If the usual
 // keepers have done too little for comfort since the last, it asks every peer.
 func (r *Relay) askKeepers() {
+	r.forgetFormerKeepers()
 	lately, unconfirmed := r.reviewKeepers(), r.unconfirmedSegments()
 	if r.leansOnBuilders() {
 		r.mesh.Peers().WantPair()
@@ -129,6 +140,20 @@ func (r *Relay) askKeepers() {
 		if widely || slices.Contains(r.askedOf, p) {
 			p.Send(keep)
 		}
+	}
+}
+
+// forgetFormerKeepers drops the receipts of keys that have lost their seats, so that others are asked.
+func (r *Relay) forgetFormerKeepers() {
+	was, is := r.counted, r.mesh.Seats()
+	if r.counted = is; was == is {
+		return
+	}
+	former := func(n genesis.Node) bool {
+		return cmp.Or(was.Roster, is.Roster).Holder(n, was.Epoch).MemberKey != is.Roster.Holder(n, is.Epoch).MemberKey
+	}
+	for v, keepers := range r.receipts {
+		r.receipts[v] = slices.DeleteFunc(keepers, former)
 	}
 }
 

@@ -141,6 +141,30 @@ func TestNoSuccessOnOneRelaysWordOrOnCopiesInMemory(t *testing.T) {
 	}
 }
 
+func TestTwoLiarsAreNotBelievedBeforeTheOtherKeepersHaveHadTheirTick(t *testing.T) {
+	s := newStage(5)
+	lie(s, 1, 2)
+	lies, copies := s.Intercept, 0
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if _, answers := e.(core.Answer); answers {
+			copies = len(s.Nodes[3].Copies) + len(s.Nodes[4].Copies)
+		}
+		return lies(from, e)
+	}
+	if confirm(t, s, 0, s.Body(1)); copies == 0 {
+		t.Error("the item was acknowledged before any honest node had synced it")
+	}
+}
+
+func TestASilentKeeperHoldsAnAnswerUpOnlyUntilTheNextTick(t *testing.T) {
+	s := newStage(5)
+	failDisks(s, 1, 2)
+	sent := s.Time()
+	if confirm(t, s, 0, s.Body(1)); s.Time().Sub(sent) > 2*set.DefaultTick {
+		t.Errorf("the answer took %v", s.Time().Sub(sent))
+	}
+}
+
 func TestTwoLiarsCannotHaveAnItemOnOneDiskAcknowledged(t *testing.T) {
 	s := newStage(3)
 	failDisks(s)

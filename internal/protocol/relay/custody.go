@@ -159,7 +159,7 @@ func (r *Relay) letsGo(w run) bool {
 
 // keepIfLate is for a run that is about to be proven with others. If it has expired by a wrong clock, its segment will be in a row that comes too late.
 func (r *Relay) keepIfLate(w run) {
-	if len(w.bodies) == 1 && w.bodies[0].Expiry() <= r.mesh.Time() {
+	if len(w.bodies) == 1 && len(w.seqs) == 1 && w.bodies[0].Expiry() <= r.mesh.Time() {
 		w.seqs = slices.Clone(w.seqs)
 		r.late = append(r.late, w)
 	}

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"sync"
+
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -66,8 +68,14 @@ func (r *Relay) recovered(e recovered) {
 			}
 		}
 		r.endStories(s) // its notice may have come while the disk was being checked
+		if r.mesh.Roster().Void(s) {
+			r.salvage(s, e.Column.Input(), func(_ int, id item.ID, _ item.Body) bool { return r.onlyIn(s, id) })
+		}
 	}
 	r.adopt(e.Column)
+	for _, n := range r.mesh.Follower().AllKept() {
+		r.salvageOwn(n)
+	}
 	clear(r.unfolded)
 	seen := make(map[item.ID]bool) // a late item may have been logged again
 	for _, logged := range e.Items {
@@ -132,10 +140,13 @@ func (r *Relay) reconcile(disk core.Recovered) {
 // returned takes up a segment of this relay's column that this life did not
 // make. It is covered, but not durable here until the next checkpoint.
 func (r *Relay) returned(s *set.Segment) {
+	kept := sync.OnceValue(r.mesh.Keeper().Items)
 	for _, body := range s.Items() {
 		id := body.ID()
 		if _, known := r.stories.tell(id); !known { // it was accepted under this key, and the disk has no trace of it
-			r.damage = max(r.damage, 1)
+			if r.damage == 0 && !kept()[id] { // or else it was salvaged, which needs no log
+				r.damage = 1
+			}
 			r.stories.begin(id, body.Expiry()).inherited = true
 		}
 		r.stories.cover(id, s.Name())

@@ -6,7 +6,7 @@
 // after which its own proof is no longer needed (checkpoint.go). A start takes
 // back what the disk and the peers still have (recover.go), and asks builders about
 // the rest (recall.go, resend.go). Package mesh takes in what peers have; the relay folds it and passes it on (spread.go), and watches
-// whether its builders do the same (builders.go).
+// whether its builders do the same (builders.go). What the chain will not take in one segment goes into another (salvage.go).
 //
 // From its logging until it has certainly expired or is in a witnessed batch, an item is on disk
 // with a proof: its own in the log, or a checkpoint's (custody.go).
@@ -222,10 +222,12 @@ func (r role) Tick() {
 	r.tendResent()
 	r.search()
 	r.loseUnsignable()
+	r.salvageKept()
 	if r.mesh.MayFold() {
 		r.fold()
 	}
 	r.askKeepers()
+	r.loseUnkept()
 	r.bundle()
 	r.checkpoint()
 }

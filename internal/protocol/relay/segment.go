@@ -31,6 +31,14 @@ type run struct {
 	since  uint64 // the relay's count of ticks when the oldest item was logged
 }
 
+// firstSeq is 0 for a run that was salvaged, whose items are older than any in the log.
+func (w run) firstSeq() uint64 {
+	if len(w.seqs) == 0 {
+		return 0
+	}
+	return slices.Min(w.seqs)
+}
+
 // lineup is the accepted items that are in no aggregate yet.
 type lineup struct {
 	waiting    []run
@@ -97,7 +105,7 @@ func (r *Relay) setAsideEarly(row set.Tick) {
 }
 
 func (r *Relay) sortOldestFirst() {
-	slices.SortFunc(r.waiting, func(a, b run) int { return cmp.Compare(slices.Min(a.seqs), slices.Min(b.seqs)) })
+	slices.SortFunc(r.waiting, func(a, b run) int { return cmp.Compare(a.firstSeq(), b.firstSeq()) })
 }
 
 // takeOverdue removes the runs that have missed a tick and that the next one will

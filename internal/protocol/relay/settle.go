@@ -21,7 +21,7 @@ func (r *Relay) followered(e follower.Checked) {
 		r.stories.judge(outcome.Verdict)
 	case outcome.Notice != nil:
 		r.noteDeferred(outcome.Notice)
-		r.loseOutrivalled(outcome.Notice)
+		r.salvageOwn(outcome.Notice)
 	case outcome.Findings != nil:
 		r.recalled(outcome.Findings)
 		r.tendResent()

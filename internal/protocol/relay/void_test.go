@@ -19,6 +19,11 @@ import (
 
 // removedUnawares has the chain remove relay 0 while no relay hears of any block. It returns the new roster once that is in force.
 func removedUnawares(t *testing.T) (*stage.Stage, *roster.Roster) {
+	return replacedUnawares(t, genesis.Member{})
+}
+
+// replacedUnawares gives its seat to another key.
+func replacedUnawares(t *testing.T, next genesis.Member) (*stage.Stage, *roster.Roster) {
 	const builder = 3
 	s := stage.New(fixture.NewChain(3, 1, time.Second))
 	s.Intercept = func(_ int, e core.Effect) core.Effect {
@@ -31,7 +36,7 @@ func removedUnawares(t *testing.T) (*stage.Stage, *roster.Roster) {
 	}
 	r := roster.New(s.Genesis)
 	d := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
-	if err := d.Grant(r, s.ID, roster.AppendRequests(nil, s.Request(r, 0, genesis.Member{}, fixture.Key(builder)))); err != nil {
+	if err := d.Grant(r, s.ID, roster.AppendRequests(nil, s.Request(r, 0, next, fixture.Key(builder)))); err != nil {
 		t.Fatal(err)
 	}
 	n := chaintest.Commits{}.Sign(&d.Block)
@@ -95,13 +100,61 @@ func TestNobodyDeletesAnItemForARemovalThatIsNotWitnessed(t *testing.T) {
 	}
 }
 
-func TestARelayThatWasRemovedUnawaresAcceptsNothing(t *testing.T) {
-	s, _ := removedUnawares(t)
-	knownbug.Expect(t, 38, told(t, s, 0, s.Body(1)) == "", "two peers that had not heard either gave receipts, and it acknowledged an item that it can't have included")
+func TestTheKeepersCarryWhatARelayAcknowledgedAfterItsRemoval(t *testing.T) {
+	for name, restart := range map[string]bool{"as they hear of it": false, "as they start": true} {
+		t.Run(name, func(t *testing.T) {
+			s, amended := removedUnawares(t)
+			var bodies []item.Body
+			for nonce := range 12 {
+				bodies = append(bodies, lasting(s, time.Minute+time.Duration(nonce)*time.Millisecond))
+				if accept(t, s, 0, bodies[nonce]); nonce%4 == 3 {
+					confirm(t, s, 0, bodies[nonce])
+				}
+			}
+			s.Kill(0)
+			for keeper := 1; keeper <= 2; keeper++ {
+				if s.RestoresCopies, s.Nodes[keeper].Roster = true, amended; restart {
+					s.Kill(keeper)
+					s.Start(keeper)
+				} else {
+					s.Relay(keeper).Follower().Adopt(chain.TrustIn(amended))
+				}
+			}
+			s.Ticks(14)
+			for nonce, body := range bodies {
+				if !s.Covered(body) {
+					t.Errorf("item %d was acknowledged, and the builder lacks it", nonce)
+				}
+			}
+		})
+	}
 }
 
+// A block that was locked through a halt keeps its date, so even a relay with all its links can hear late.
+func TestASeatsNextKeyCarriesWhatTheLastAcknowledgedTooLate(t *testing.T) {
+	key := fixture.Key(99)
+	s, amended := replacedUnawares(t, key.Relay("next:1"))
+	body := lasting(s, time.Minute)
+	confirm(t, s, 0, body)
+	s.Relay(0).Follower().Adopt(chain.TrustIn(amended))
+	s.Ticks(14) // for a checkpoint
+	s.Nodes[0].Key = key
+	for n, node := range s.Nodes { // with no copies
+		node.Roster = amended
+		s.Kill(n)
+	}
+	for n := range s.Nodes {
+		s.Start(n)
+	}
+	s.Ticks(30)
+	if story, _ := s.Relay(0).Story(body.ID()); !s.Covered(body) || story.State != core.StateCovered {
+		t.Errorf("the builder has it: %v; its story is %+v", s.Covered(body), story)
+	}
+}
+
+// removedWithItsKeepers has relay 0 acknowledge an item in a cut, and the builders then remove all of its side.
 // The item is from before the removal, so its segment is good, and a keeper that had a seat would carry it.
-func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost(t *testing.T) {
+func removedWithItsKeepers(t *testing.T) (*stage.Stage, item.Body) {
 	const side, builder = 3, 7
 	s := stage.New(fixture.NewChain(builder, 1, time.Second))
 	for n := side; n <= builder; n++ {
@@ -135,8 +188,19 @@ func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost(t *testin
 		}
 	}
 	s.Ticks(20)
-	story, _ := s.Relay(0).Story(body.ID())
-	knownbug.Expect(t, 38, !s.Covered(body) && story.State != core.StateLost, "no member has the item, and its relay says %q", story.State)
+	return s, body
+}
+
+func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost(t *testing.T) {
+	s, body := removedWithItsKeepers(t)
+	if story, _ := s.Relay(0).Story(body.ID()); !s.Covered(body) && story.State != core.StateLost {
+		t.Errorf("no member has the item, and its relay says %q", story.State)
+	}
+}
+
+func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried(t *testing.T) {
+	s, body := removedWithItsKeepers(t)
+	knownbug.Expect(t, 38, !s.Covered(body), "it was acknowledged, and no member has it")
 }
 
 // outrival has relay 0 accept an item, and a batch give that segment's name to one that has the item with a nonce.
@@ -152,6 +216,13 @@ func (s *saga) outrival(body item.Body, nonce int) {
 	}
 	accept(s.t, s.Stage, 0, body)
 	s.Ticks(2)
+	s.giveNameAway(body, nonce)
+	s.Ticks(4)
+	s.Intercept = nil
+}
+
+// giveNameAway finalizes a twin's segment, which has the item with a nonce, and the name of the one that relay 0 has an item in.
+func (s *saga) giveNameAway(body item.Body, nonce int) {
 	story, _, _ := s.Relay(0).Tell(body.ID())
 	twins := s.Aggregate(s.Segment(story.Segment.Tick, 0, nonce, 3))
 	fold := proof.Fold{Inputs: []proof.Input{twins.Input()}, Output: twins.Set, Cutoff: s.Time()}
@@ -160,8 +231,6 @@ func (s *saga) outrival(body item.Body, nonce int) {
 	n := chaintest.Commits{}.Sign(&d.Block)
 	s.Records.Add(n, d.Batch)
 	s.Post(sagaBuilder, core.Finalized{Notice: n, Census: s.ledger.Apply(d.Head, d.Batch)})
-	s.Ticks(4)
-	s.Intercept = nil
 }
 
 func TestAnItemThatATwinsSegmentHasIncludedIsNotCalledLost(t *testing.T) {
@@ -172,21 +241,74 @@ func TestAnItemThatATwinsSegmentHasIncludedIsNotCalledLost(t *testing.T) {
 	}
 }
 
-func TestAnItemWhoseSegmentsNameWentToATwinIsCalledLostAndTakenAgain(t *testing.T) {
+func TestARelayPutsTheItemsOfASegmentWhoseNameWentToATwinInAnother(t *testing.T) {
 	s := newSaga(t)
 	body := s.Body(1)
 	s.outrival(body, 2)
-	if story, _, _ := s.Relay(0).Tell(body.ID()); story.State != core.StateLost {
-		t.Errorf("no builder will ask for the item, and its story is %+v", story)
-	}
 	for peer := 1; peer < len(s.Nodes); peer++ { // new links, since the old have missed offers
 		s.Post(0, core.Disconnected{Peer: peer})
 		s.Post(peer, core.Disconnected{Peer: 0})
 		s.Post(0, core.Connected{Peer: peer})
 		s.Post(peer, core.Connected{Peer: 0})
 	}
-	s.Submit(0, body)
 	if _, last := s.hear(body, 20); !last.Final || last.Height == 0 || last.Height != s.included[body.ID()] {
-		t.Errorf("it was sent again, and is in batch %d; its story is %+v", s.included[body.ID()], last)
+		t.Errorf("it is in batch %d; its story is %+v", s.included[body.ID()], last)
+	}
+}
+
+// keptFromTheBuilder has relay 0 acknowledge an item that only relays have, and the builder get no more of any.
+func (s *saga) keptFromTheBuilder() item.Body {
+	s.Intercept = func(_ int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && send.Peer == sagaBuilder {
+			switch send.Message.(type) {
+			case *wire.Offer, *wire.Proof, *wire.Export:
+				return nil
+			}
+		}
+		return e
+	}
+	body := lasting(s.Stage, time.Minute)
+	confirm(s.t, s.Stage, 0, body)
+	return body
+}
+
+func TestATwinsItemIsIncludedFromAnyOneDisk(t *testing.T) {
+	for name, survivor := range map[string]int{"its own": 0, "a keeper's": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := newSaga(t)
+			body := s.keptFromTheBuilder()
+			s.Ticks(20) // for a checkpoint and a merge
+			s.giveNameAway(body, 2)
+			for relay := range sagaBuilder { // before the notice has come
+				if s.Kill(relay); relay != survivor {
+					s.Nodes[relay].Disk, s.Nodes[relay].Copies = core.Recovered{}, nil
+				}
+			}
+			s.RestoresCopies, s.Intercept = true, nil
+			s.Start(survivor)
+			s.Start(2)
+			s.Ticks(2)
+			if s.blocks(14); s.included[body.ID()] == 0 {
+				t.Error("it was acknowledged, and is in no batch")
+			}
+		})
+	}
+}
+
+func TestAKeeperThatRestartsAfterASalvageReportsNoDamage(t *testing.T) {
+	s, amended := removedUnawares(t)
+	body := lasting(s, time.Minute)
+	confirm(t, s, 0, body)
+	s.Kill(0)
+	s.RestoresCopies = true
+	holdBack[core.Checkpoint](s, 1)
+	s.Nodes[1].Roster = amended
+	s.Relay(1).Follower().Adopt(chain.TrustIn(amended))
+	s.Ticks(4)
+	s.Kill(1)
+	s.Start(1)
+	s.Ticks(8)
+	if _, back := s.Relay(1).Story(body.ID()); !back || s.Relay(1).Status().Damage > 0 {
+		t.Errorf("its segment has come back: %v; its damage is %d", back, s.Relay(1).Status().Damage)
 	}
 }
