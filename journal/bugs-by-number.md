@@ -132,3 +132,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [126](bug-126-a-removal-dated-in-the-past.md) | a removal took force in the past, and acknowledged items were lost | closed |
 | [127](bug-127-builders-leave-with-a-batch.md) | builders that left together took final batches with them | closed |
 | [128](bug-128-a-former-builder-denies-batches.md) | a former builder denied final batches | closed |
+| [129](bug-129-an-amendment-before-its-notice.md) | builders that were killed as they saved an amendment never voted again | closed |

@@ -146,15 +146,20 @@ type candidate struct {
 func New(cfg Config) *Validator {
 	v := &Validator{Config: cfg, tellings: newTellings(cfg.Tick), ledger: new(chain.Ledger), changed: make(chan struct{}), gaps: make(chan struct{}, 1)}
 	v.undealt = make(chan undealt, maxUndealt)
-	for _, height := range slices.Backward(cfg.Notices.Heights()) {
+	v.resume()
+	v.serve()
+	return v
+}
+
+// resume also gives the roster the newest notice's amendment, which a crash may have kept off the disk.
+func (v *Validator) resume() {
+	for _, height := range slices.Backward(v.Notices.Heights()) {
 		if v.tip, _ = v.storedNotice(height); v.tip != nil {
 			break
 		}
 	}
 	v.resumed = v.tip.Height()
 	v.Roster.Finalized(v.tip)
-	v.serve()
-	return v
 }
 
 // Tip implements chain.App.
@@ -180,11 +185,8 @@ func (v *Validator) advance(change func()) {
 // Finalize implements chain.App. The batch is left to the keeper: builders that
 // voted for it have it on their disks, even if this one does not.
 func (v *Validator) Finalize(n *chain.Notice) error {
-	// The roster's amendments go first, since the notice may be of builders that only they name. But the roster shows
-	// its newest commit to anybody, and a lone sequencer that forgot one would sign another, so that goes last.
-	if n.Head.Amends() {
-		v.Roster.Finalized(n)
-	}
+	// Earlier amendments go first, since the notice may be of builders that only they name. Its own goes last, with its commit: a builder
+	// that had that and no notice could not vote. And the roster shows its commit to anybody, and a lone sequencer that forgot one would sign another.
 	if err := v.Roster.Sync(); err != nil {
 		return err
 	}
