@@ -10,6 +10,6 @@ They decided the block that they were locked on, with its old date. All that the
 **Fix.** That bug's: the keepers [salvage](../docs/protocol.md#salvage) the items, in segments of their own. So does the seat's next key, if it starts on the same folder.
 A term still ends by its block's date. To count from the next block's would have mended only this way of hearing late, and no certificate of an amendment has that date.
 
-**Tests.** `TestTheKeepersCarryWhatARelayAcknowledgedAfterItsRemoval` and `TestASeatsNextKeyCarriesWhatTheLastAcknowledgedTooLate` failed before. The tester's run, repeated once with `replace` and once with `remove`, lost no item.
+**Tests.** `TestTheKeepersCarryWhatARelayAcknowledgedAfterItsRemoval` and `TestASeatsNextKeyCarriesWhatTheLastAcknowledgedTooLate` failed before. The tester's run, played again, lost no item with `replace`, nor with `remove` once [bug 129](bug-129-an-amendment-before-its-notice.md) was mended.
 
 **Cost,** and what is left where the keepers go too: see bug 38.
