@@ -101,6 +101,7 @@ var tells = map[string][]string{
 
 	"all-feeds":   {"a receipt", "a block", "!block with its feeds"},
 	"few-origins": {"a receipt", "a block", "!block with the victims"},
+	"declining":   {"declined", "a block"},
 
 	"altered":     {"guilty"},
 	"misdirected": {"guilty"},
@@ -231,6 +232,7 @@ func (s *sentry) heard(now time.Duration, node genesis.Node, message wire.Messag
 		s.note("false time", m.Time < at.Add(-set.DefaultTick) || m.Time > at.Add(set.DefaultTick))
 		s.note("a voucher", len(m.Vouchers) > 0)
 		if !s.plan.IsBuilder(node) {
+			s.note("declined", !m.Subscribed)
 			s.reported(t, m.Report, set.DefaultCadence.At(at))
 		}
 	case *wire.Have:

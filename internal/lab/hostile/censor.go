@@ -48,8 +48,23 @@ var discourage = beating(func(_ *traitor, _ *link, b *wire.Beat) { b.Passed = 0 
 // A builder that censors is faultless towards its feeds, so that they stay.
 var (
 	builderCensorAttacks  = []*attack{censoring("all-feeds", func(t *traitor) grid { return t.feeds })}
-	builderCensorVariants = []*attack{censoring("few-origins", func(t *traitor) grid { return t.victims })}
+	builderCensorVariants = []*attack{
+		censoring("few-origins", func(t *traitor) grid { return t.victims }),
+		declining(censoring("declining", func(t *traitor) grid { return t.feeds })),
+	}
 )
+
+// declining has a censor tell its feeds that it takes no proofs, as a builder does that is short of time. They then fill the others' spare places.
+func declining(censor *attack) *attack {
+	towardsBuilders, towardsFeeds := censor.rewrite, beating(func(_ *traitor, _ *link, b *wire.Beat) { b.Subscribed = false })
+	censor.towards, censor.rewrite = everyone, func(t *traitor, l *link, message wire.Message) wire.Message {
+		if t.cfg.Plan.IsBuilder(l.peer) {
+			return towardsBuilders(t, l, message)
+		}
+		return towardsFeeds(t, l, message)
+	}
+	return censor
+}
 
 // censoring keeps some columns out of all that a builder announces, proves and proposes.
 func censoring(name string, columns func(*traitor) grid) *attack {

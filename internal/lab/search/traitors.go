@@ -71,7 +71,7 @@ func (d *draft) turncoats(chained bool) int {
 		d.healed = max(d.healed, from+chaos/2)
 		d.tables += fmt.Sprintf("\n[[hostile]]\nkind = %q\nbuilders = \"%d\"\nfrom = %q\n", kind, builder, from)
 		if d.oneIn(2) {
-			d.tables += fmt.Sprintf("attack = %q\n", pick(d, scenario.BuilderAttacks[kind]...))
+			d.tables += fmt.Sprintf("attack = %q\n", pick(d, scenario.FirstBuilderAttacks(kind)...))
 		}
 	}
 	return n
