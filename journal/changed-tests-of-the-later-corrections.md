@@ -234,3 +234,10 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 | `TestAnItemWhoseSegmentsNameWentToATwinIsCalledLostAndTakenAgain` | It asked for `lost`, and inclusion after a resend. `TestARelayPutsTheItemsOfASegmentWhoseNameWentToATwinInAnother` asks for inclusion with none. |
 | `TestAnAmendmentThatEverybodyHearsOfLateEndsNoLink` | It told that a void segment was gone by its item's not being covered. Now the item must be covered, in another origin's segment, and no relay may have the void one. |
 | conformance: `removed-with-two-peers` | Its mark is gone. |
+
+## With the fix of bug 118
+
+| change | why |
+| --- | --- |
+| peers: in `TestNeedWinsAPlaceOnlyAtHomeAndOnlyNowAndThen` a guest may take a better-ranked stranger's place | It forbade what bug 118's test demands. A guest may do so only once in its period, and never to a feed that the layout chose. |
+| peers: the builders that `connect` and `TestWhatAPeerMayDoDependsOnlyOnWhoItIs` play now subscribe | They declined, by the zero value, and the test demanded that they keep their places. `TestABuilderThatNobodyDialledDoesNotPushOutOneThatDeclines` keeps what still holds of those. |

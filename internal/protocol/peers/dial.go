@@ -90,6 +90,9 @@ func (t *Table) Plan() {
 		if asking {
 			lane.Want = max(1, lane.Want) // even where the layout has no builder to spare
 		}
+		if ofBuilders {
+			t.tour(lane)
+		}
 		if far := t.walk(lane, heard >= calmLinks, eclipsed); far != nil {
 			t.dialFar(far)
 		}

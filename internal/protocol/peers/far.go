@@ -55,7 +55,7 @@ func (t *Table) noteDeclined(builder *Peer) {
 
 // shortage reports whether a builder declines now. One that censors in secret can't, so it slows nobody's leaving.
 func (t *Table) shortage() bool {
-	return slices.ContainsFunc(t.linked, func(p *Peer) bool { return !p.IsRelay() && p.Live() && !p.Beat.Subscribed })
+	return slices.ContainsFunc(t.linked, func(p *Peer) bool { return !p.IsRelay() && p.declines() })
 }
 
 // dialInShortage takes the builders in turn, or a dead one would have every try.

@@ -1,6 +1,7 @@
 package peers_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -151,7 +152,50 @@ func TestTwoBuildersThatDeclineARelayDoNotKeepItFromTheOthers(t *testing.T) {
 			served = served || p.Serves()
 		}
 	}
-	knownbug.Expect(t, 118, !served, "no builder took its proofs, though it made %d links", s.links)
+	if !served {
+		t.Errorf("no builder took its proofs, though it made %d links", s.links)
+	}
+}
+
+func TestABuilderThatNobodyDialledDoesNotPushOutOneThatDeclines(t *testing.T) {
+	n := newNode()
+	for builder := relays; builder < n.g.Nodes(); builder++ {
+		if p := n.Find(builder); p != nil {
+			n.beat(p, &wire.Beat{Wanted: true})
+		}
+	}
+	for builder := relays; builder < n.g.Nodes(); builder++ {
+		if n.Find(builder) == nil && n.Connected(builder, false) != nil {
+			t.Errorf("%d took a place", builder)
+		}
+	}
+}
+
+// Its home may be hostile, and so may any third. The lane's wait has grown to 16 s meanwhile.
+func TestARelayWhoseSegmentsAreNotVouchedForTriesEveryBuilderInTurn(t *testing.T) {
+	s, tried := newSeeker(), map[genesis.Node]bool{}
+	refuse := func(d time.Duration, seeking bool) (far int) {
+		lane := overlay.NewLayout(s.g).Lanes(self)[genesis.Rings]
+		for end := s.now + d; s.now < end; s.pass(set.DefaultTick / 4) {
+			if s.HasSegment(); seeking {
+				s.Seek()
+			}
+			for _, builder := range slices.Sorted(maps.Keys(s.flying)) {
+				delete(s.flying, builder)
+				s.Connected(builder, false)
+				s.Disconnected(core.Disconnected{Peer: builder})
+				if tried[builder] = true; builder != lane.Candidate(0) && builder != lane.Candidate(1) {
+					far++
+				}
+			}
+		}
+		return far
+	}
+	refuse(time.Minute, false)
+	clear(tried)
+	if far := refuse(41*time.Second, true); len(tried) < len(s.g.Builders) || far > 4+41 {
+		t.Errorf("in 41 s it tried %d builders, by %d dials beyond its nearest two", len(tried), far)
+	}
 }
 
 // The other builders are alive, and so are homes. But they may decline all their feeds, which then fill this one's places.
@@ -173,8 +217,40 @@ func TestARelayWhoseHomeDeclinesItFindsAPlaceElsewhere(t *testing.T) {
 		for n.now < 30*time.Second && n.Connected(relay, true) == nil {
 			n.pass(set.DefaultTick)
 		}
-		knownbug.Expect(t, 118, n.Find(relay) == nil, "%d was turned away for %v, though the builder lacked its segments", relay, n.now)
+		if n.Find(relay) == nil {
+			t.Errorf("%d was turned away for %v, though the builder lacked its segments", relay, n.now)
+		}
 		return
 	}
 	t.Fatal("every relay had a place, so this shows nothing")
+}
+
+// A builder has one or two places to spare in a shard. A tenth of its relays say that they are in need, and each comes as the last one's time ends.
+func TestLiarsCannotKeepASparePlaceFromARelayInNeed(t *testing.T) {
+	g := newSeeker().g
+	builder, layout := len(g.Relays), overlay.NewLayout(g)
+	n := &node{g: g, Table: peers.NewTable(g, layout, builder, func(core.Effect) {}, func(*peers.Peer) {})}
+	for other := builder + 1; other < g.Nodes(); other++ {
+		n.connect(other)
+	}
+	for origin := range g.ShardSize(0) {
+		n.connect(g.RelayAt(genesis.Seat{Origin: origin}))
+	}
+	var strangers []genesis.Node
+	for origin := range g.ShardSize(0) {
+		if relay := g.RelayAt(genesis.Seat{Origin: origin}); n.Find(relay) == nil {
+			strangers = append(strangers, relay)
+		}
+	}
+	honest, liars := strangers[0], strangers[1:][:g.ShardSize(0)/10]
+	for ; n.now < 40*time.Second; n.pass(set.DefaultTick) {
+		if n.Connected(liars[0], true) != nil {
+			n.beat(n.Find(liars[0]), &wire.Beat{Wanted: true})
+			liars = liars[1:]
+		}
+		if n.pass(time.Millisecond); n.Connected(honest, true) != nil {
+			break
+		}
+	}
+	knownbug.Expect(t, 118, n.Find(honest) == nil, "it was turned away for %v", n.now)
 }

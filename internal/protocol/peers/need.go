@@ -19,15 +19,47 @@ const (
 
 // believeNeed is for a relay that has dialled with a segment that this builder should have, and lacks.
 func (t *Table) believeNeed(p *Peer) {
-	if t.now >= p.nextNeed && t.isHome(p) {
-		p.needy, p.nextNeed = true, t.now+t.cadence.Of(needEvery)
+	switch home, until := t.isHome(p), t.now+t.cadence.Of(needEvery); {
+	case home && t.now >= p.nextNeed:
+		p.needy, p.nextNeed = true, until
+	case !home && t.now >= p.nextVisit && !t.delayed():
+		p.guestUntil = until
 	}
 }
 
+// guest reports whether a relay has lately come in need, though this builder is not its home. That may be hostile.
+func (p *Peer) guest() bool { return p.table.now < p.guestUntil }
+
+// noteVisit is for a relay that has got a place. It can be some builder's guest all the time, but on average no more than one's.
+func (t *Table) noteVisit(p *Peer) {
+	if p.guest() {
+		p.nextVisit = t.now + t.cadence.Of(needEvery*set.Ticks(len(t.g.Builders)))
+	}
+}
+
+// byVisit puts guests first, and of those the earliest, so that each has its time.
+func byVisit(a, b *Peer) int {
+	if a.guest() && b.guest() {
+		return cmp.Compare(a.guestUntil, b.guestUntil)
+	}
+	return falseFirst(b.guest(), a.guest())
+}
+
 // isHome reports whether this builder is the first in a relay's lane that is alive. Need
-// can't be checked, and if it counted at every builder, a few liars could take the places of all.
-// If most of the others seem late, the delay is this builder's own. To take them for dead would bring it every relay's dials.
+// can't be checked, and if it counted in full at every builder, a few liars could take the places of all.
 func (t *Table) isHome(relay *Peer) bool {
+	delayed := t.delayed()
+	return !slices.ContainsFunc(t.linked, func(other *Peer) bool {
+		if other.IsRelay() || !other.Live() && !delayed {
+			return false
+		}
+		rank, ok := t.shape.Rank(other.Node, relay.Node)
+		return ok && rank.Compare(relay.Rank) < 0
+	})
+}
+
+// delayed reports whether most of the other builders seem late. The delay is then this one's own. To take them for dead would bring it every relay's dials.
+func (t *Table) delayed() bool {
 	lead := 0 // of the late builders over the live ones
 	for _, other := range t.linked {
 		if !other.IsRelay() && other.Live() {
@@ -36,13 +68,7 @@ func (t *Table) isHome(relay *Peer) bool {
 			lead++
 		}
 	}
-	return !slices.ContainsFunc(t.linked, func(other *Peer) bool {
-		if other.IsRelay() || !other.Live() && lead < 2 {
-			return false
-		}
-		rank, ok := t.shape.Rank(other.Node, relay.Node)
-		return ok && rank.Compare(relay.Rank) < 0
-	})
+	return lead >= 2
 }
 
 // byNeed puts the newest need first, and the links with none last.
@@ -76,6 +102,37 @@ func (t *Table) ask(builders overlay.Lane) {
 			p.dial.asking = true
 		}
 		return
+	}
+}
+
+// Seek is for each tick in which this relay has a live segment that too few builders have vouched for.
+func (t *Table) Seek() { t.seekUntil = t.now + t.cadence.Of(farEvery) }
+
+// tour has a relay that seeks, and that no builder serves, dial each in turn, however long its lane is resting.
+// It starts from a place that is its own secret. One that reaches none is cut off, and would only add to the storm at the heal.
+func (t *Table) tour(builders overlay.Lane) {
+	if t.now >= t.seekUntil {
+		return
+	}
+	last := t.toured
+	if last != nil && last.Link != nil {
+		last.dial.wanted, t.wanted = true, append(t.wanted, last)
+	}
+	if last != nil && (last.awaited() || t.now-last.dial.at < t.cadence.Of(farEvery)) || t.now-t.builderAt > t.cadence.Of(needEvery) ||
+		slices.ContainsFunc(t.linked, func(p *Peer) bool { return !p.IsRelay() && (p.Serves() || p.dialled && p.Health() == New) }) {
+		return
+	}
+	var next *Peer
+	for step := range builders.Length {
+		if p := t.peer(builders.Candidate((step + t.Secret) % builders.Length)); p.due(false) && (next == nil || p.dial.at < next.dial.at) {
+			next = p
+		}
+	}
+	if next == nil {
+		return
+	}
+	if t.dialFar([]*Peer{next}); next.dial.active {
+		t.toured = next
 	}
 }
 

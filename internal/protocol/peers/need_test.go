@@ -21,6 +21,7 @@ func crowded() (*genesis.Genesis, *overlay.Layout) {
 }
 
 // One builder is dead, and a shard's relays dial another, in need or not, as often as they like.
+// Away from home, need wins only a place that the layout left spare.
 func TestNeedWinsAPlaceOnlyAtHomeAndOnlyNowAndThen(t *testing.T) {
 	const builder, other, needEvery = 336, 337, 4 * set.DefaultTick
 	g, layout := crowded()
@@ -30,7 +31,7 @@ func TestNeedWinsAPlaceOnlyAtHomeAndOnlyNowAndThen(t *testing.T) {
 		for origin := range g.ShardSize(0) {
 			n.connect(g.RelayAt(genesis.Seat{Origin: origin}))
 		}
-		believed := map[genesis.Node]time.Duration{}
+		believed, visited := map[genesis.Node]time.Duration{}, map[genesis.Node]time.Duration{}
 		for range 100 {
 			n.pass(time.Duration(rapid.Int64Range(1, int64(set.DefaultTick/4)).Draw(t, "time")))
 			relay := g.RelayAt(genesis.Seat{Origin: rapid.IntRange(0, g.ShardSize(0)-1).Draw(t, "origin")})
@@ -48,8 +49,13 @@ func TestNeedWinsAPlaceOnlyAtHomeAndOnlyNowAndThen(t *testing.T) {
 					t.Fatalf("%d is in need at its home, and has no place", relay)
 				}
 			}
+			last, again = visited[relay]
+			guest := p != nil && lacking && here.Compare(there) > 0 && (!again || n.now-last >= needEvery*time.Duration(len(g.Builders)))
+			if guest {
+				visited[relay] = n.now
+			}
 			for _, q := range before {
-				if q.Link == nil && !entitled && q.Rank.Compare(here) < 0 {
+				if q.Link == nil && !entitled && q.Rank.Compare(here) < 0 && (!guest || q.Rank.Detour == 0) {
 					t.Fatalf("%d took the place of %d, which has a better rank", relay, q.Node)
 				}
 			}

@@ -62,6 +62,7 @@ type Peer struct {
 	bannedUntil          time.Duration
 	offence              string        // for which it was
 	nextNeed             time.Duration // when its need may be believed again
+	nextVisit            time.Duration // and when it may be a guest again
 	beats, offers, pulls Bucket
 	exports, haves, asks Bucket
 	keeps, receipts      Bucket
@@ -92,6 +93,8 @@ type Link struct {
 	behind    bool // when it was last judged
 	poorUntil time.Duration
 	needy     bool // it came in need, and this builder is still its home
+
+	guestUntil time.Duration
 }
 
 // Queue is what holds up beats on their way, in one direction.
@@ -222,6 +225,9 @@ func (p *Peer) left() bool { return p.doubtedUntil > p.table.now+p.table.cadence
 
 // Serves reports whether a builder is live, takes a relay's proofs, and is not doubted.
 func (p *Peer) Serves() bool { return p.Live() && p.Beat.Subscribed && !p.Doubted() }
+
+// declines reports whether a builder says that it does not take a relay's proofs.
+func (p *Peer) declines() bool { return p.Live() && !p.Beat.Subscribed }
 
 // Send sends a message, and counts its set encoding against the peer's Room.
 func (p *Peer) Send(m wire.Message) {

@@ -50,7 +50,7 @@ func newNode() *node {
 func (n *node) connect(peer genesis.Node) {
 	n.Disconnected(core.Disconnected{Peer: peer})
 	if p := n.Connected(peer, false); p != nil {
-		n.beat(p, &wire.Beat{Wanted: true})
+		n.beat(p, &wire.Beat{Wanted: true, Subscribed: !p.IsRelay()})
 	}
 }
 
@@ -86,7 +86,7 @@ func (n *node) inputs() (inputs []genesis.Node) {
 }
 
 // Anybody in the roster connects as often as it likes, and says what it likes. The peers that
-// the layout chose never fall silent, but they too may connect again, lag, or be judged slow.
+// the layout chose never fall silent or decline, but they too may connect again, lag, or be judged slow.
 func TestWhatAPeerMayDoDependsOnlyOnWhoItIs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		n := newNode()
@@ -107,7 +107,8 @@ func TestWhatAPeerMayDoDependsOnlyOnWhoItIs(t *testing.T) {
 			"connect again": func(t *rapid.T) { n.connect(linked(t).Node) },
 			"say": func(t *rapid.T) {
 				p := linked(t)
-				n.beat(p, &wire.Beat{Wanted: slices.Contains(chosen, p.Node) || rapid.Bool().Draw(t, "wanted")})
+				needed := slices.Contains(chosen, p.Node)
+				n.beat(p, &wire.Beat{Wanted: needed || rapid.Bool().Draw(t, "wanted"), Subscribed: needed && !p.IsRelay()})
 			},
 			"be slow": func(t *rapid.T) { linked(t).Judge(rapid.Bool().Draw(t, "behind"), true) },
 			"offer": func(t *rapid.T) {

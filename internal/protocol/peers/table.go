@@ -4,7 +4,8 @@
 // whatever it says and however often it connects. A place at a full node goes to the
 // newest need, and then by the layout's rank. Only a relay whose segments are not arriving
 // is in need, only at its home (the first of its builders that is alive), and only once
-// in needEvery. So every relay can get to a builder, and a liar takes one place in all.
+// in needEvery. Since its home may be hostile, any other builder lends it for that long a place
+// that the layout leaves spare. So every relay can get to an honest builder, and a liar takes two places in all.
 //
 // A peer is hung up on for an offence, for silence, or when neither end needs the
 // link; never for being slow, since when everybody is slow it is the load.
@@ -54,6 +55,8 @@ type Table struct {
 
 	builderAt time.Duration // when one was last reached, or sent a beat
 	pairUntil time.Duration // until then a relay wants two builders
+	seekUntil time.Duration // see Seek
+	toured    *Peer         // the builder that its tour dialled last
 }
 
 // NewTable returns the table of a node that has no links yet. It calls unlinked whenever one ends.
@@ -118,8 +121,8 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 	t.linked = slices.Concat(t.linked[:i], []*Peer{p}, t.linked[i:])
 	if rivals, room := t.class(p); len(rivals) > room {
 		loser := slices.MaxFunc(rivals, byClaim)
-		if t.g.IsRelay(t.self) && !p.IsRelay() && !p.dialled && loser.Serves() {
-			loser = p // a builder that nobody asked for takes only a place that is going spare
+		if t.g.IsRelay(t.self) && !p.IsRelay() {
+			loser = t.builderToGo(p, loser, rivals)
 		}
 		if loser.lagging { // dialled again at once, it would push out its substitute, and no link would last
 			loser.dial.restUntil = t.now + t.cadence.Of(poorFor)
@@ -127,7 +130,31 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 		t.HangUp(loser, "no room for this link")
 		loser.partedAt = 0 // it is not to blame for what it misses
 	}
-	return t.Find(node)
+	if p.Link == nil {
+		return nil
+	}
+	t.noteVisit(p)
+	return p
+}
+
+// builderToGo is for a relay that has one builder too many, of which the last has the worst claim. A new one must be
+// heard before it can be judged, so two that are of no use can't keep it out by their rank.
+func (t *Table) builderToGo(newest, last *Peer, rivals []*Peer) *Peer {
+	if last.Health() == Silent || last.Doubted() {
+		return last
+	}
+	useless := func(p *Peer) bool { return p.declines() || p.Beat == nil && !p.dialled }
+	if !newest.dialled {
+		if useless(last) {
+			return last
+		}
+		return newest // a builder that nobody asked for takes only a place that is going spare
+	}
+	if rivals = slices.DeleteFunc(rivals, func(p *Peer) bool { return !useless(p) }); len(rivals) > 0 {
+		last = slices.MaxFunc(rivals, byClaim)
+		last.dial.restUntil = t.now + t.cadence.Of(poorFor) // or it would be dialled again at once
+	}
+	return last
 }
 
 // class returns the links that compete with a peer's for places, itself included, and the number of places.
@@ -151,7 +178,7 @@ func (t *Table) class(p *Peer) (rivals []*Peer, room int) {
 // byClaim puts last the link that should go first.
 func byClaim(a, b *Peer) int {
 	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), byNeed(a, b), falseFirst(a.left(), b.left()), falseFirst(a.Doubted(), b.Doubted()),
-		falseFirst(b.Chosen(), a.Chosen()), a.Rank.Compare(b.Rank))
+		falseFirst(b.Chosen(), a.Chosen()), byVisit(a, b), a.Rank.Compare(b.Rank))
 }
 
 func falseFirst(a, b bool) int {

@@ -35,6 +35,9 @@ func (r *Relay) noteUnvouched(name set.Name) {
 func (r *Relay) pursue() {
 	tick, now := r.cfg.Genesis.Tick(), r.mesh.Time()
 	r.unvouched = slices.DeleteFunc(r.unvouched, func(u unvouched) bool { return r.mesh.Live(u.name) == nil })
+	if len(r.unvouched) > 0 {
+		r.mesh.Peers().Seek()
+	}
 	if r.shown == nil && len(r.reporting()) == 0 {
 		for i := range r.unvouched {
 			r.unvouched[i].since = now
