@@ -17,11 +17,24 @@ With lives of 13 to 18 s in that scenario, 1,799 were accepted and none expired;
 
 **Cost.** No network can have blocks over 58.5 s apart. With blocks 10 s apart an item needs 13 s, where it needed 3, and many that would have met a block are rejected.
 
-**Still open.** With blocks 3 s apart, 28 of those items expire, where 274 did: `scenarios/open/lives-of-one-block-interval.toml`. With longer intervals none does, but valid items are rejected.
+**An early block.** With blocks 3 s apart, 28 of those items still expired. So where the interval is over 4 ticks and at most 6, a height's first round now begins 4 ticks after the last block.
+Its proposer waits until the block is due, unless it holds an item that can't wait (`chain.Leeway`). Voters need not agree on that, since they take a block whenever it comes.
+
+| simulated, of 3,014 items | expired before | now | blocks before | now |
+| --- | --- | --- | --- | --- |
+| 3 s apart, lives of 3.2 to 6 s: `scenarios/regressions/lives-of-one-block-interval.toml` | 28 | 0 | 24 | 31 |
+| 3 s apart, lives of 3.15 to 3.2 s | 354 | 0 | 24 | 31 |
+| 2.5 s apart, the same lives | 17 | 0 | 28 | 32 |
+
+With 1, 1.5 and 2 s none of those lives expired before either. `TestABlockComesEarlyOnlyForAnItemThatCannotWait` shows it in the real engine.
+The cost is that any client can have half as many blocks again at those intervals. An item of the least life still can't outlast a failed round, or a way of all six ticks; no promise says that it does.
+
+**Still open.** With longer intervals valid items are rejected. And an embedding chain's engine keeps its own pace.
 
 While blocks keep their interval, no rule can avoid both. Send an item that lives less than an interval and its way, so that it reaches the proposer just after a block. No block includes it, so it is either rejected or expires.
 Nor can a relay reject just those: it must answer before it knows how long the way and the next round will take.
 
 **Tried.** Six ticks and an interval as the least life, whatever the interval. Nothing then expired with blocks 2 s apart, but 24% of items that live 4 to 8 s were rejected, though all would have been included.
 
-**Left to try.** A block before its time, when its proposer holds an item that can't wait. The interval would then be only the longest: any client could have a block made every few ticks, and another engine keeps its own pace.
+**Left to try.** Early blocks at longer intervals too, with the least life back at six ticks. We did not, since any client could then have five times the target's blocks.
+A hostile third would have five times the turns, and [a builder's memory](bug-15-a-backlog-is-no-flood.md) holds only twice 13 of their full blocks. Early blocks would first need a smaller limit of their own.

@@ -92,7 +92,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		Genesis: b.opts.Genesis, Key: b.opts.Key, Trust: b.roster.Trust,
 		App: b.opts.App(c.app), Backbone: builders, Absent: b.opts.Absent,
 		WAL: c.wal, Signed: c.signed, Log: b.log,
-		Now: c.time, Relays: func() comet.Hearsay { return *c.hearsay.Load() }, Damaged: b.noteDamage,
+		Now: c.time, Relays: func() comet.Hearsay { return *c.hearsay.Load() }, Damaged: b.noteDamage, Pressed: c.pressed,
 	})
 	if err != nil {
 		return nil, errors.Join(err, c.closeFiles())
@@ -173,6 +173,11 @@ func (c *chainSeat) Aggregate(ctx context.Context, unavailable int, lead time.Du
 		err = proposed.Refusal
 	}
 	return proposed.Aggregate, err
+}
+
+func (c *chainSeat) pressed(ctx context.Context, dueIn time.Duration) bool {
+	var test func() bool
+	return c.call(ctx, func() { test = c.builder.Pressed(dueIn) }) == nil && test()
 }
 
 // Segments implements validator.Pool. It gives the loop back after each row.

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 const (
@@ -64,3 +65,18 @@ func Interval(g *genesis.Genesis, last *Notice, b *batch.Batch) time.Duration {
 	}
 	return g.BlockInterval()
 }
+
+// leastGap is the longest time between blocks that an item of the least life can wait out, after its usual way.
+const leastGap set.Ticks = 4
+
+// Leeway is how long before it is due a block is proposed, if its proposer holds an item that can't wait. Any client can cause
+// that, so it is at most a third of the interval. With a longer interval, the least lifetime allows for the wait instead.
+func Leeway(g *genesis.Genesis) time.Duration {
+	if g.MinLifetime() > g.Tick().Of(genesis.Delivery) {
+		return 0
+	}
+	return max(0, g.BlockInterval()-g.Tick().Of(leastGap))
+}
+
+// PressedPoll is how often a proposer looks for such an item meanwhile.
+const PressedPoll set.Ticks = 0.25

@@ -40,6 +40,8 @@ type consensus struct {
 	round   int
 	// slow counts the failed rounds whose proposers could be reached. Only those lengthen the next.
 	slow int
+	// due is when the next block is. Its first round begins sooner, by chain.Leeway.
+	due time.Duration
 
 	finalized []core.Finalized // within the horizon
 	told      []uint64         // by builder: the height that it has been given
@@ -113,20 +115,33 @@ func (c *consensus) askForProposal() {
 	c.attempt, c.turn = c.attempt+1, turns[c.round%len(turns)]
 	attempt, lead, proposer := c.attempt, chain.Lead(c.genesis, chain.ProposeTimeout(c.genesis, c.slow)), c.hosts[c.builder(c.turn)]
 	_, reached := c.quorum(proposer.node)
+	due := c.due
 	if reached && c.told[c.turn] == c.ledger.Tip().Height {
 		c.post(proposer.actor, 0, func() {
 			if p := proposer.process; p != nil {
-				p.do(func() { p.lead = lead; p.step(core.Propose{Request: attempt, Lead: lead}) })
+				p.proposeBy(due, core.Propose{Request: attempt, Lead: lead})
 			}
 		})
 	}
-	c.after(chain.ProposeTimeout(c.genesis, c.slow), func() {
+	c.after(max(0, due-c.now)+chain.ProposeTimeout(c.genesis, c.slow), func() {
 		if c.attempt == attempt {
 			if c.round++; reached || c.round > len(turns) {
 				c.slow++
 			}
 			c.askForProposal()
 		}
+	})
+}
+
+// proposeBy waits until the block is due, or the builder holds an item that can't wait.
+func (p *process) proposeBy(due time.Duration, e core.Propose) {
+	p.do(func() {
+		if left := due - p.now; left > 0 && !p.builder.Pressed(left)() {
+			p.host.after(min(left, p.genesis.Tick().Of(chain.PressedPoll)), func() { p.proposeBy(due, e) })
+			return
+		}
+		p.lead = e.Lead
+		p.step(e)
 	})
 }
 
@@ -199,7 +214,8 @@ func (c *consensus) finalize(draft *chain.Draft, sealed time.Duration) {
 
 	c.tell(head.Height)
 	c.deal(f.Notice, draft.Batch)
-	c.after(max(0, sealed+chain.Interval(c.genesis, f.Notice, draft.Batch)-c.now), c.askForProposal)
+	c.due = sealed + chain.Interval(c.genesis, f.Notice, draft.Batch)
+	c.after(max(0, c.due-chain.Leeway(c.genesis)-c.now), c.askForProposal)
 }
 
 func withinHorizon(list []core.Finalized, newest core.Finalized) []core.Finalized {

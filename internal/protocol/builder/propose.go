@@ -98,6 +98,24 @@ func (b *Builder) propose(e core.Propose) {
 	}})
 }
 
+// Pressed returns a test of whether the builder holds a live item that may not outlast a block which is due after some time. It may run off the loop.
+func (b *Builder) Pressed(dueIn time.Duration) func() bool {
+	live, now := b.snapshot(func(r *pool.Row) set.Bitmap { return r.Live }), b.mesh.Time()
+	dated := now.Add(dueIn + chain.ProposeTimeout(b.cfg.Genesis, 0))
+	return func() bool {
+		for _, r := range live {
+			for _, s := range r.segments {
+				for _, body := range s.Items() {
+					if now < body.Expiry() && body.Expiry() <= dated {
+						return true
+					}
+				}
+			}
+		}
+		return false
+	}
+}
+
 func expiresBy(s *set.Segment, t item.Time) bool {
 	for _, body := range s.Items() {
 		if body.Expiry() <= t {

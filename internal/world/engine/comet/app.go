@@ -34,7 +34,8 @@ type application struct {
 // PrepareProposal proposes an empty block if there is no batch to propose.
 // Everybody refuses that, which ends the round sooner than silence would.
 func (a application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	timeout := a.config.Propose(a.consensus.Round)
+	a.awaitDue()
+	timeout := a.config.Propose(a.consensus.Round) - a.patience
 	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
 	block, err := a.App.Propose(ctx, chain.Lead(a.Genesis, timeout))
@@ -120,7 +121,7 @@ func (a application) FinalizeBlock(_ context.Context, request *abci.RequestFinal
 // Commit paces the chain. CometBFT pauses for a fixed time after each block, to
 // which it adds the time that agreement takes; this makes the sum the interval.
 func (a application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	a.config.TimeoutCommit = a.untilNextBlock()
+	a.config.TimeoutCommit = a.untilFirstRound()
 	return &abci.ResponseCommit{RetainHeight: max(0, a.consensus.Height-keptBlocks)}, nil
 }
 

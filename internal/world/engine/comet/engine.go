@@ -82,6 +82,8 @@ type Config struct {
 	Trust   func() chain.Trust
 	Relays  func() Hearsay
 	Damaged func(what string, err error)
+	// Pressed, unless it is nil, reports whether the builder holds an item that can't wait for a block which is due after some time.
+	Pressed func(_ context.Context, dueIn time.Duration) bool
 }
 
 // Engine is one builder's part in consensus.
@@ -324,6 +326,11 @@ func (e *Engine) complain(complaint string, err error) {
 	if was := e.hindrance.Swap(&why); *was != why {
 		e.Log.Error(complaint+"; consensus waits for the disk", "err", err)
 	}
+}
+
+// untilFirstRound leaves its proposer the leeway to go early.
+func (e *Engine) untilFirstRound() time.Duration {
+	return max(0, e.untilNextBlock()-chain.Leeway(e.Genesis))
 }
 
 // untilNextBlock allows for a tip that is dated ahead, since no block can be dated before it.

@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -39,6 +40,34 @@ func TestFullBlocksFollowEachOtherAtOnce(t *testing.T) {
 			c.await("the last full block, which is two intervals away if each waits for one", func() bool { return first.height() >= blocks })
 			if got, want := len(first.inclusions()), blocks*segments*max(1, distinct*len(nonces)); got != want {
 				t.Errorf("%d items were included, want %d", got, want)
+			}
+		})
+	}
+}
+
+func TestABlockComesEarlyOnlyForAnItemThatCannotWait(t *testing.T) {
+	for name, pressed := range map[string]bool{"pressed": true, "not pressed": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCouncil(t, 1)
+			c.Genesis.BlockIntervalMs = 3000
+			c.ID, c.verifier = c.Genesis.Network(), fixture.Must(NewVerifier(c.Genesis))
+			c.Prover = fixture.Must(proof.NewStandIn(c.Genesis)).Unmetered()
+			s := c.seats[0]
+			s.tune = func(e *Engine) { e.Pressed = func(context.Context, time.Duration) bool { return pressed } }
+			s.start()
+			gap := func(height uint64) time.Duration {
+				c.await("a block", func() bool { return s.height() > height })
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				return c.heads[height+1].Date().Sub(c.heads[height].Date())
+			}
+			const rounding = 50 * time.Millisecond
+			interval, least := c.Genesis.BlockInterval()-rounding, gap(1)
+			for height := uint64(2); pressed && least >= interval && height < 10; height++ { // a slow machine may delay some
+				least = min(least, gap(height))
+			}
+			if least < interval != pressed || least < interval-chain.Leeway(c.Genesis) {
+				t.Errorf("blocks were %v apart", least)
 			}
 		})
 	}

@@ -53,6 +53,9 @@ type session struct {
 	recorder  *recorder
 	told      atomic.Pointer[endorsement] // the latest that another builder has sent with its block, or that the record of votes has
 
+	// patience is what the round's timeout has in addition, since it began before the block was due. It belongs to the consensus goroutine.
+	patience time.Duration
+
 	mu      sync.Mutex // orders new streams with the end of ctx
 	streams sync.WaitGroup
 }
@@ -63,7 +66,7 @@ func (e *Engine) consensusConfig() *config.ConsensusConfig {
 	c.TimeoutProposeDelta = chain.ProposeTimeout(e.Genesis, 1) - c.TimeoutPropose
 	// These wait for votes that could still make a majority, which take as long as vetting does.
 	c.TimeoutPrevote, c.TimeoutPrecommit = c.TimeoutPropose/2, c.TimeoutPropose/4
-	c.TimeoutCommit = e.untilNextBlock()
+	c.TimeoutCommit = e.untilFirstRound()
 	// Gossip polls: the default of 100 ms would be paid at each of a block's four steps. That is too much
 	// for short intervals. In long ones, two polls of each peer would be most of a builder's wakings.
 	c.PeerGossipSleepDuration = min(max(e.interval/100, 40*time.Millisecond), c.PeerGossipSleepDuration)

@@ -1,6 +1,9 @@
 package comet
 
 import (
+	"context"
+	"time"
+
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/tmhash"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
@@ -10,6 +13,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
 // Invariant: a builder that is hostile or down costs the chain its own turn, and no other. Nothing here bears on safety:
@@ -80,6 +84,20 @@ func (s *session) timeRound(failed []int) {
 	}
 	first := s.consensusConfig()
 	s.config.TimeoutPropose, s.config.TimeoutPrevote, s.config.TimeoutPrecommit = first.Propose(-down), first.Prevote(-down), first.Precommit(-down)
+	if s.patience = 0; len(failed) == 0 {
+		s.patience = min(s.untilNextBlock(), chain.Leeway(s.Genesis))
+	}
+	s.config.TimeoutPropose += s.patience
+}
+
+// awaitDue holds a proposer until its block is due, or it has an item that can't wait. The others need not agree: they take a block whenever it comes.
+func (s *session) awaitDue() {
+	ctx, cancel := context.WithTimeout(s.ctx, s.patience)
+	defer cancel()
+	due, _ := ctx.Deadline()
+	for ctx.Err() == nil && (s.Pressed == nil || !s.Pressed(ctx, time.Until(due))) {
+		wait.For(ctx, s.Genesis.Tick().Of(chain.PressedPoll))
+	}
 }
 
 // announce sends a proposal at once, unsigned. Voters judge a block's time by when they first hear its hash, and
