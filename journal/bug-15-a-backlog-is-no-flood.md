@@ -34,7 +34,9 @@ and the vetting of a full block came to 2,212 MB, put together in one process. N
 and prices what it takes by measurements at a small one: 2,184 MB before, and 1,697 MB now. The simulator has no true memory, and the real process was not measured again.
 The ledger has no bound but the blocks': hostile proposers can fill it with items that no honest builder carried. Twelve such blocks beside 120 s of arrears passed 2 GB.
 Now it keeps an item in about 47 bytes, where it took about 130 (`chain/inclusions.go`). A hostile third's turns in two rotations, 26 full blocks, come to 1,652 MB with all the rest (`TestABuilderFitsInItsMemoryWhateverIsProposed`).
-**If they make all of those expire at once it still passes 2 GB,** since that block's census takes 80 bytes an item more (`TestABuilderFitsInItsMemoryWhenAllThatWasProposedExpiresAtOnce`, expected to fail). We did not time such a census.
+If they made all of those expire at once it still passed 2 GB, since that block's census took 80 bytes an item more. Now a census shares a batch's IDs with the ledger if half of them close, and makes each leaf when it is needed.
+That comes to 1,799 MB, and to 1,914 if just under half close, which is the most that it copies (`TestABuilderFitsInItsMemoryWhenAllThatWasProposedExpiresAtOnce`). No census's root changes. We did not time such a census.
+**One that is made again from the disk has nothing to share.** If a relay asks for it when the ledger is as full again, that is 2,150 MB (`TestABuilderFitsInItsMemoryWhileItRecountsSuchABlock`, expected to fail).
 Shorter block intervals than the target's give them more turns.
 
 **Why items still expired.** We traced each segment of the oldest rows through the proposals after the heal. The oldest items have two blocks, proposed 11 and 14 s after it.
@@ -66,4 +68,4 @@ Relays defer as before, since they have no memory to spare.
 **Attacked.** Arrears can also fill every block with copies, and a busy honest relay's items then expired. That is mended: see [bug 28](bug-28-a-backlog-after-a-halt.md).
 Someone else ran the ledger's random tests of leaps, gaps and censuses with only four keys for all items, and with serials about to wrap around. No item was included twice, or denied wrongly.
 
-**Left to try.** `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. If items still expire: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes. For memory, a census that shares the ledger's, or a bound on what a voter fetches on proposers' word.
+**Left to try.** `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. If items still expire: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes. For memory, keeping a large census's tree on the disk, so that a recount needs only the leaves that were asked for; or a bound on what a voter fetches on proposers' word.

@@ -244,3 +244,4 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 | peers: in `TestNeedWinsAPlaceOnlyAtHomeAndOnlyNowAndThen` a guest may take a better-ranked stranger's place | It forbade what bug 118's test demands. A guest may do so only once in its period, and never to a feed that the layout chose. |
 | peers: the builders that `connect` and `TestWhatAPeerMayDoDependsOnlyOnWhoItIs` play now subscribe | They declined, by the zero value, and the test demanded that they keep their places. `TestABuilderThatNobodyDialledDoesNotPushOutOneThatDeclines` keeps what still holds of those. |
 | `lives-of-one-block-interval` has lost bug 41's mark, and is a regression | Stricter. Its load and seed are the same. |
+| credit: the memory tests price a census by all that its draft allocates | They added 40 bytes an item for a list that no longer exists. Garbage now counts too. The bound is the same, and bug 15's mark has moved to a recount. |

@@ -2,9 +2,12 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
+	"sort"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
@@ -35,34 +38,97 @@ const (
 // relay. Each expiry falls in exactly one census, so one opening answers it.
 // A census lacks the items of lost batches, so it can't deny one that such a batch may have included.
 type Census struct {
-	entries []entry // until it is closed
-	// A leaf has its count, the range of IDs that it speaks for, and each entry in that range. So it is never as long as an inner node.
-	leaves [][]byte
-	tree   tree
+	// batches have the items' IDs, numbered from 0. Hostile proposers can have a whole ledger expire at once, so some are the ledger's own, and not copies.
+	batches []included
+	entries []entry // by ID, once it is closed
+	tree    tree
 }
 
+// entry is an item of the census, with the start of its ID.
 type entry struct {
-	id     item.ID
-	height uint64
+	start uint32
+	item  serial
 }
 
-func (c *Census) add(id item.ID, height uint64) { c.entries = append(c.entries, entry{id, height}) }
+// add lists some of a batch's items, given by their positions. It keeps the whole batch if they are half of it, and reads only its IDs.
+func (c *Census) add(height uint64, items []inclusion, positions iter.Seq[int]) {
+	b, count := included{height: height, items: items}, 0
+	for range positions {
+		count++
+	}
+	if count == 0 {
+		return
+	}
+	if n := len(c.batches); n > 0 {
+		b.first = c.batches[n-1].first + serial(len(c.batches[n-1].items))
+	}
+	copied := 2*count < len(items)
+	if copied {
+		b.items = make([]inclusion, 0, count)
+	}
+	for i := range positions {
+		id := items[i].id
+		if copied {
+			i, b.items = len(b.items), append(b.items, inclusion{id: id})
+		}
+		c.entries = append(c.entries, entry{binary.BigEndian.Uint32(id[:]), b.first + serial(i)})
+	}
+	c.batches = append(c.batches, b)
+}
+
+// addAll lists a copy of some items of one batch.
+func (c *Census) addAll(height uint64, items []inclusion) {
+	c.add(height, slices.Clone(items), func(yield func(int) bool) {
+		for i := 0; i < len(items) && yield(i); i++ {
+		}
+	})
+}
+
+// at returns an entry's ID, and the height at which it was included.
+func (c *Census) at(e entry) (id []byte, height uint64) {
+	b := &c.batches[sort.Search(len(c.batches), func(i int) bool { return c.batches[i].first > e.item })-1]
+	return b.items[e.item-b.first].id[:], b.height
+}
 
 func (c *Census) close() {
-	slices.SortFunc(c.entries, func(a, b entry) int { return bytes.Compare(a.id[:], b.id[:]) })
-	from := make([]byte, hashBytes)
-	for rest := c.entries; len(rest) > 0 || c.leaves == nil; {
-		count, below := min(len(rest), leafEntries), bytes.Repeat([]byte{0xff}, hashBytes)
-		if count < len(rest) {
-			below = rest[count].id[:]
+	slices.SortFunc(c.entries, func(a, b entry) int {
+		if a.start != b.start {
+			return cmp.Compare(a.start, b.start)
 		}
-		leaf := append(append(append(make([]byte, 0, leafBytes(count)), byte(count)), from...), below...)
-		for _, e := range rest[:count] {
-			leaf = binary.BigEndian.AppendUint64(append(leaf, e.id[:]...), e.height)
-		}
-		c.leaves, rest, from = append(c.leaves, leaf), rest[count:], below
+		first, _ := c.at(a)
+		second, _ := c.at(b)
+		return bytes.Compare(first, second)
+	})
+	var leaf []byte
+	c.tree = newTreeOf(depthFor(c.leaves()), c.leaves(), func(index int) []byte {
+		leaf = c.appendLeaf(leaf[:0], index)
+		return leaf
+	})
+}
+
+func (c *Census) leaves() int { return max(1, (len(c.entries)+leafEntries-1)/leafEntries) }
+
+// bound is the least ID that a leaf speaks for, which is where the one before it ends.
+func (c *Census) bound(index int) []byte {
+	switch index {
+	case 0:
+		return make([]byte, hashBytes)
+	case c.leaves():
+		return bytes.Repeat([]byte{0xff}, hashBytes)
 	}
-	c.entries, c.tree = nil, newTree(depthFor(len(c.leaves)), c.leaves)
+	id, _ := c.at(c.entries[index*leafEntries])
+	return id
+}
+
+// A leaf has its count, the range of IDs that it speaks for, and each entry in that range. So it is never as long as an inner node.
+func (c *Census) appendLeaf(leaf []byte, index int) []byte {
+	entries := c.entries[index*leafEntries : min(len(c.entries), (index+1)*leafEntries)]
+	leaf = append(append(append(leaf, byte(len(entries))), c.bound(index)...), c.bound(index+1)...)
+	for _, e := range entries {
+		id, height := c.at(e)
+		leaf = binary.BigEndian.AppendUint64(append(leaf, id...), height)
+	}
+	return leaf
 }
 
 func leafBytes(entries int) int { return 1 + 2*hashBytes + entries*entryBytes }
@@ -81,20 +147,25 @@ func locate(leaf []byte, id item.ID) int {
 // Root commits to the census.
 func (c *Census) Root() item.Hash { return c.tree.root() }
 
-// Size is about how many bytes of memory the census holds.
-func (c *Census) Size() int { return 32*len(c.tree) + (24+leafBytes(leafEntries))*len(c.leaves) }
+// Size is about how many bytes of memory the census holds, with what it shares.
+func (c *Census) Size() int {
+	size := hashBytes*len(c.tree) + 8*cap(c.entries)
+	for _, b := range c.batches {
+		size += (hashBytes + 4) * cap(b.items)
+	}
+	return size
+}
 
 // Verdict returns evidence of the fate of at most MaxInquiry items. The notice is the one whose head binds the census.
 func (c *Census) Verdict(n *Notice, ids []item.ID) []byte {
 	w := writeCertified(n.Head, n.Commit)
-	w.Count(depthFor(len(c.leaves)))
+	w.Count(depthFor(c.leaves()))
 	w.Count(len(ids))
 	for _, id := range ids {
-		index, _ := slices.BinarySearchFunc(c.leaves, id, locate)
-		index = min(index, len(c.leaves)-1) // for the ID of all ones, which no item has
+		index := sort.Search(c.leaves()-1, func(i int) bool { return bytes.Compare(c.bound(i+1), id[:]) > 0 })
 		w.Bytes(id[:])
 		w.Count(index)
-		w.Bytes(c.leaves[index])
+		w.Bytes(c.appendLeaf(nil, index))
 		w.Bytes(c.tree.path(index))
 	}
 	return w.Buffer()

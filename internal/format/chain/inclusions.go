@@ -92,23 +92,23 @@ func (x *inclusions) height(id item.ID, expiry item.Time) uint64 {
 	}
 }
 
-// closing yields the items that are open here and closed by a head, each with its height.
-func (x *inclusions) closing(head Head) iter.Seq2[*inclusion, uint64] {
-	return func(yield func(*inclusion, uint64) bool) {
-		for _, b := range x.batches {
-			for i := range b.items {
-				if in := &b.items[i]; in.life != closed && head.Closed(b.expiry(in)) && !yield(in, b.height) {
-					return
-				}
+// closing yields the positions of the items that are open here and closed by a head.
+func (b *included) closing(head Head) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := range b.items {
+			if in := &b.items[i]; in.life != closed && head.Closed(b.expiry(in)) && !yield(i) {
+				return
 			}
 		}
 	}
 }
 
-// close forgets what a head closes.
+// close forgets what a head closes. It leaves the IDs as they are, since a census may share them.
 func (x *inclusions) close(head Head) {
-	for in := range x.closing(head) {
-		in.life = closed
+	for _, b := range x.batches {
+		for i := range b.closing(head) {
+			b.items[i].life = closed
+		}
 	}
 	x.batches = slices.DeleteFunc(x.batches, func(b *included) bool {
 		return !slices.ContainsFunc(b.items, func(in inclusion) bool { return in.life != closed })

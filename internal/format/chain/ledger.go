@@ -68,6 +68,7 @@ func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, bu
 	if l.tip.Height > 0 {
 		head.Parent, head.Amendment = l.tip.Hash(), l.tip.lastAmendment()
 	}
+	l.drafted = nil // two need not be held at once
 	l.drafted = l.census(head)
 	head.Census = l.drafted.Root()
 	b := &batch.Batch{Network: network, Height: head.Height, Builder: builder, Time: head.Date(), Proof: a.Proof}
@@ -145,10 +146,16 @@ func (l *Ledger) measure(limits Limits, at item.Time, a proof.Aggregate) (items 
 func Fits(s *set.Segment, at item.Time) bool { return !s.IsStub() && s.Expiry() <= at.Add(Horizon) }
 
 func (l *Ledger) census(head Head) *Census {
-	c := new(Census)
-	for in, height := range l.live.closing(head) {
-		if head.Lost.Height < height {
-			c.add(in.id, height)
+	count := 0
+	for _, b := range l.live.batches {
+		for range b.closing(head) {
+			count++
+		}
+	}
+	c := &Census{entries: make([]entry, 0, count)}
+	for _, b := range l.live.batches {
+		if head.Lost.Height < b.height {
+			c.add(b.height, b.items, b.closing(head))
 		}
 	}
 	c.close()

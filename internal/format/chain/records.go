@@ -55,11 +55,13 @@ func Recount(r Records, expiry item.Time) (*Notice, *Census) {
 		if b == nil {
 			break
 		}
+		var closing []inclusion
 		for id, body := range b.Items() {
 			if n.Head.Lost.Height < height && n.Head.Closes(body.Expiry()) {
-				census.add(id, height)
+				closing = append(closing, inclusion{id: id})
 			}
 		}
+		census.addAll(height, closing)
 	}
 	if census.close(); census.Root() != n.Head.Census { // it lacks a batch that mattered
 		return nil, nil

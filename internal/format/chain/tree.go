@@ -19,9 +19,14 @@ func depthFor(leaves int) int { return bits.Len(uint(max(leaves, 1) - 1)) }
 
 // newTree hashes the leaves. The places after them are zeros, which open to nothing.
 func newTree(depth int, leaves [][]byte) tree {
+	return newTreeOf(depth, len(leaves), func(i int) []byte { return leaves[i] })
+}
+
+// newTreeOf asks for each leaf in turn, and keeps none.
+func newTreeOf(depth, leaves int, leaf func(int) []byte) tree {
 	t := make(tree, 2<<depth)
-	for i, leaf := range leaves {
-		t[len(t)/2+i] = blake3.Sum256(leaf)
+	for i := range leaves {
+		t[len(t)/2+i] = blake3.Sum256(leaf(i))
 	}
 	for i := len(t)/2 - 1; i > 0; i-- {
 		t[i] = parent(t[2*i], t[2*i+1])

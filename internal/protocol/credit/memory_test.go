@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
@@ -27,9 +28,18 @@ func heapOf(build func() any) float64 {
 	return float64(after.HeapAlloc) - float64(before.HeapAlloc)
 }
 
+// allocatedBy counts also what is soon let go.
+func allocatedBy(f func()) float64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f()
+	runtime.ReadMemStats(&after)
+	return float64(after.TotalAlloc - before.TotalAlloc)
+}
+
 // Hostile relays have had arrears included for 100 s, beside the rated load.
 func TestABuilderWhoseRoomIsFullFitsInItsMemory(t *testing.T) {
-	if bytes, parts := fullBuilder((1+cutOff)*20_000*100, 0); bytes > 2e9 {
+	if bytes, parts := fullBuilder((1+cutOff)*20_000*100, 0, each); bytes > 2e9 {
 		t.Error(parts)
 	}
 }
@@ -39,49 +49,78 @@ func TestABuilderWhoseRoomIsFullFitsInItsMemory(t *testing.T) {
 const mostIncluded = (1+cutOff)*20_000*120 + 2*13*400_000
 
 func TestABuilderFitsInItsMemoryWhateverIsProposed(t *testing.T) {
-	if bytes, parts := fullBuilder(mostIncluded, 0); bytes > 2e9 {
+	if bytes, parts := fullBuilder(mostIncluded, 0, each); bytes > 2e9 {
 		t.Error(parts)
 	}
 }
 
 func TestABuilderFitsInItsMemoryWhenAllThatWasProposedExpiresAtOnce(t *testing.T) {
-	bytes, parts := fullBuilder(mostIncluded, 2*13*400_000)
-	knownbug.Expect(t, 15, bytes > 2e9, "%s", parts)
+	for _, closing := range []int{each, each/2 - 1} { // the last is the most that a census copies
+		if bytes, parts := fullBuilder(mostIncluded, 2*13*400_000, closing); bytes > 2e9 {
+			t.Errorf("with %d in %d closed, %s", closing, each, parts)
+		}
+	}
+}
+
+// A relay asks about that block when the ledger is as full again. A census that is made from the disk has nothing to share.
+func TestABuilderFitsInItsMemoryWhileItRecountsSuchABlock(t *testing.T) {
+	bytes, parts := fullBuilder(mostIncluded, 0, each)
+	n := fixture.NewChain(4000, 1, 10*time.Second)
+	var l chain.Ledger
+	var records chaintest.Records
+	for _, a := range []proof.Aggregate{{Set: sampleOf(n, each), Cutoff: fixture.Now}, {Cutoff: fixture.Now + 60_000}} {
+		d := fixture.Must(l.Draft(n.ID, chain.LimitsOf(n.Genesis), 0, a))
+		l.Apply(d.Head, d.Batch)
+		records.Add(chaintest.Commits{}.Sign(&d.Block), d.Batch)
+	}
+	recounted := heapOf(func() any {
+		_, census := chain.Recount(&records, fixture.Now+60_000)
+		return census
+	}) / (segments * each) * 2 * 13 * 400_000
+	runtime.KeepAlive(&records)
+	knownbug.Expect(t, 15, bytes+recounted > 2e9, "%s, and the recount %.0f", parts, recounted/1e6)
+}
+
+const segments, each = 625, 160
+
+// sampleOf has so many items of each segment expire after a minute, and the rest just after that.
+func sampleOf(n *fixture.Network, closing int) set.Set {
+	var all []*set.Segment
+	for origin := range segments {
+		var bodies []byte
+		for i := range each {
+			it := item.Item{Kind: item.Transaction, Network: n.ID, Expiry: fixture.Now + 60_000, Nonce: uint64(origin*each + i), Payload: make([]byte, itemBytes-item.HeaderSize)}
+			if i >= closing {
+				it.Expiry++
+			}
+			bodies = append(bodies, fixture.Must(it.Encode())...)
+		}
+		all = append(all, fixture.Must(set.NewListedSegment(set.Name{Tick: fixture.Tick, Origin: origin}, set.Title{}, 0, bodies)))
+	}
+	return fixture.Must(set.Of(all...))
 }
 
 // fullBuilder returns the memory of a builder whose chain remembers so many items. A halt has filled its room, its
-// feeds prove nothing, and a full block comes, which closes the expiries of so many. The pool, the ledger and the census are measured at a small scale.
-func fullBuilder(included, closed float64) (bytes float64, parts string) {
-	const segments, each, unproven = 625, 160, 300e6
-	const sortedBytes = 40 // of each item, while a census is made
+// feeds prove nothing, and a full block comes, which closes the expiries of a part of those that were proposed.
+// The pool, the ledger and the census are measured at a small scale.
+func fullBuilder(included, proposed float64, closing int) (bytes float64, parts string) {
+	const unproven = 300e6
 	n := fixture.NewChain(4000, 1, 10*time.Second)
 	limits := chain.LimitsOf(n.Genesis)
-	sample := func() set.Set {
-		var all []*set.Segment
-		for origin := range segments {
-			var bodies []byte
-			for i := range each {
-				it := item.Item{Kind: item.Transaction, Network: n.ID, Expiry: fixture.Now + 60_000, Nonce: uint64(origin*each + i), Payload: make([]byte, itemBytes-item.HeaderSize)}
-				bodies = append(bodies, fixture.Must(it.Encode())...)
-			}
-			all = append(all, fixture.Must(set.NewListedSegment(set.Name{Tick: fixture.Tick, Origin: origin}, set.Title{}, 0, bodies)))
-		}
-		return fixture.Must(set.Of(all...))
-	}
-	pool := heapOf(func() any { return sample() }) / (segments * each)
+	pool := heapOf(func() any { return sampleOf(n, closing) }) / (segments * each)
 	l := new(chain.Ledger)
 	ledger := heapOf(func() any {
-		d := fixture.Must(l.Draft(n.ID, limits, 0, proof.Aggregate{Set: sample(), Cutoff: fixture.Now}))
+		d := fixture.Must(l.Draft(n.ID, limits, 0, proof.Aggregate{Set: sampleOf(n, closing), Cutoff: fixture.Now}))
 		return l.Apply(d.Head, d.Batch)
 	}) / (segments * each)
-	census := heapOf(func() any {
-		return fixture.Must(l.Draft(n.ID, limits, 0, proof.Aggregate{Cutoff: fixture.Now + 60_000}))
+	census := allocatedBy(func() {
+		fixture.Must(l.Draft(n.ID, limits, 0, proof.Aggregate{Cutoff: fixture.Now + 60_000}))
 	}) / (segments * each)
 	runtime.KeepAlive(l)
 	b := ratedBuilder()
 	b.include(100, int(included))
 	b.fill()
-	pool, ledger = pool*float64(b.held), ledger*included+(census+sortedBytes)*closed
+	pool, ledger = pool*float64(b.held), ledger*included+census*proposed
 	file := float64(limits.Items * item.MaxSize)
 	return pool + ledger + file + unproven, fmt.Sprintf("the pool takes %.0f MB, the chain's ledger and census %.0f, a batch's file %.0f, and unproven answers %.0f", pool/1e6, ledger/1e6, file/1e6, unproven/1e6)
 }
