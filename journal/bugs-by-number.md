@@ -128,6 +128,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [121](bug-121-deleted-for-an-unwitnessed-removal.md) | items were deleted for a removal that was not witnessed | closed |
 | [122](bug-122-another-engine-gets-no-survey.md) | with another engine, a batch that was served as final was replaced | closed |
 | [123](bug-123-a-slow-client-is-unconfirmed.md) | a healthy relay told slow clients `unconfirmed` | closed |
+| [124](bug-124-recounts-hold-up-searches.md) | hostile relays' recounts held up honest searches | closed |
 | [125](bug-125-a-wiped-builder-fetches-too-little.md) | a wiped builder did not fetch all that it must keep | closed |
 | [126](bug-126-a-removal-dated-in-the-past.md) | a removal took force in the past, and acknowledged items were lost | closed |
 | [127](bug-127-builders-leave-with-a-batch.md) | builders that left together took final batches with them | closed |

@@ -31,9 +31,9 @@ The review at 2efa78f ended with suspicions that it had not run. This is what ca
 | A relay with a wrong clock can't learn the time while it reaches no builder. | true, and meant: hostile peers would say the same of a right clock (bug 9). It accepts nothing meanwhile | `TestARelayWhoseClockItsPeersDenyAcceptsNothingUntilABuilderTellsTheTime` |
 | Keepers drop void copies on an amendment that is not yet witnessed. | true: bug 121 | its test |
 | With 64 shards, rows that come when over 8 ticks old are never announced. | true: bug 111 | its test |
+| Hostile relays' recounts keep honest searches waiting for tens of seconds. | true: bug 124 | its test |
 
 Those who attacked the later fixes left these, which nobody has run.
 
-- Hostile relays' recounts may keep honest searches waiting for tens of seconds.
 - A group of relays that is wholly hostile could make a builder that rebuilds a batch hold 800 MB.
 - Connections within the limits of bug 115 take an idle relay to 165 MB, or 232 with TLS. At the rated load that is probably over 250.

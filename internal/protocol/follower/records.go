@@ -13,6 +13,7 @@ import (
 //
 // Invariant: a peer has one place in the queue at most, and one inquiry is worked on at a time, for
 // half of a core's time. So whatever peers ask costs the builder that, and each other one turn apiece.
+// A recount takes far longer than a search, so a search waits for only one.
 type desk struct {
 	records chain.Records // nil in a relay
 	queue   []*consultation
@@ -80,6 +81,9 @@ func (h *Follower) consulted(c *consultation) {
 	if c.recounted.Census != nil {
 		h.archive.addOld(c.recounted)
 	}
+	if !c.asked.Search {
+		h.putSearchesFirst()
+	}
 	if h.busy = false; h.deny(c) {
 		c.began, h.canvassing = h.ticks, append(h.canvassing, c)
 		h.poll()
@@ -93,6 +97,11 @@ func (h *Follower) reply(c *consultation) {
 	if c.from.consulting = false; h.linked(c.from) {
 		h.sendVerdict(c.from, new(c.reply)) // a copy, since a late denial may yet be added
 	}
+}
+
+func (d *desk) putSearchesFirst() {
+	recounts := slices.DeleteFunc(slices.Clone(d.queue), func(c *consultation) bool { return c.asked.Search })
+	d.queue = append(slices.DeleteFunc(d.queue, func(c *consultation) bool { return !c.asked.Search }), recounts...)
 }
 
 func (d *desk) forget(gone *peer) {

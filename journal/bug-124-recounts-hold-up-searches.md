@@ -1,0 +1,14 @@
+# Bug 124: hostile relays' recounts held up honest searches
+
+**Found by** someone who attacked the later fixes, by reading.
+
+**How it showed.** Thirty hostile feeds each asked a builder for a census that it no longer had in memory. An honest feed's search then waited for all thirty.
+A recount reads 130 s of batches. At the rated load that is 2.6 million items, or about 4 s by the price of a draft, so the search would have waited two minutes. We counted the turns, and did not time them.
+
+**Cause.** Each peer had one turn at the disk, whatever that cost.
+
+**Fix.** After each recount, all the searches that are waiting go before the next.
+
+**Tests.** `TestASearchWaitsForOneRecountAtMost`, and `TestARecountWaitsForOneSearchOfEachPeer` for the other side.
+
+**Cost.** A recount may wait for a round of searches after each recount that is ahead of it. An honest one still waits for each hostile feed's, as it did.
