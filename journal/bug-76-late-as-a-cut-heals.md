@@ -22,5 +22,8 @@ Newer kernels can cap that at 1 s, which is still more than the 0.18 s to spare.
 
 **Attacked** by someone who did not write it, by reading. The argument had counted six crossings for a hello that takes five, and is corrected above. It rules out this transport, and not every fix.
 
+**Expiries have no fix of their own.** An item expires here only if its life ends between six ticks after the heal and its coverage. Its relay had to answer before it could know when the cut would end,
+and whatever least life it demands, some cut ends just that long before the expiry. To refuse while cut off is no way out, since each side owes its share of the rating. So these expiries go only when the lateness does.
+
 **Left to try.** For cuts, a transport whose sessions outlive one, and that retransmits every tick. For pauses, let the kernel end a link (`TCP_USER_TIMEOUT`) in place of the count of Beats: a paused process's kernel still acknowledges, so nothing backs off.
 The lab's cuts would first have to look different from pauses, and the simulator to model the backoff.
