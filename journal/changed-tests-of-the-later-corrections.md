@@ -225,6 +225,7 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 | `TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended` and `TestARelayThatOnlyAReplacedBranchRemovedStarts` have lost their marks | The first now drafts its blocks by the roster, and checks the very tick. The second requires the relay to be ready on the witnessed chain, and not only to start. |
 | The test of a relay's new key waits for a witnessed batch before it starts the old one | Only then must that start be refused. |
 | conformance counts an empty amendment among the amendments | Nodes do. It still may change no seat. |
+
 ## Salvage (bugs 38, 39 and 126)
 
 | test | change |
