@@ -76,6 +76,12 @@ So `expired` is on time after an outage of processes, even of all nodes, where i
 **The cost** falls on outages in which over two thirds of the builders' machines restart or lose their disks, or are not Linux. `expired` is then late as after an outage of all nodes, though the relays stayed up: by 32 s after 30 s on the stage.
 That showed one more fault. A relay with a slow clock took a batch to bear it out while the cleared time was as far behind. It now goes by the batch's date (`TestTheDateOfAnOldBatchDoesNotBearOutASlowClock`, which failed).
 
+**A halt soon after an outage** put `expired` off by its own length too. The keeper of the list of promises found it: after 5 s with all nodes down, and then a cut of 45 s, stories were 51 s late.
+A proposer asked for a stride at most, in case a voter had only just started. Builders now say in their beats whether they have started since their newest batch, and if none has, it asks for all that it has seen pass.
+Voters allow what they did before, so a liar can only bring the old delay back, or fail a round. `TestAHaltSoonAfterAnOutagePutsNoExpiryOffFurther` failed before.
+On real processes and busy cores, that case then had no lag. With three builders wiped before the cut, it was 12 s after it.
+A halt in which some builder restarts still counts as an outage, until the two minutes are over.
+
 **A change to the roster** that a falsely dated block granted was in force for relays only from that date. A block with no requests now has an empty amendment if its date has fallen back from the last one's, and that brings in all before it, 12 ticks later.
 `TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended` failed before. It costs one more certificate at every node, and has not been run on real processes.
 

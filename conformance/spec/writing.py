@@ -61,7 +61,7 @@ class Beat(NamedTuple):
     time: int
     echo: int
     held: int
-    sure: int  # 2 is added if it is anchored, and 4 if it is surveying
+    sure: int  # 2 is added if it is anchored, 4 if it is surveying, and 8 if it is fresh
     lead: int
     offers: int
     wanted: bool

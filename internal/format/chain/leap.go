@@ -197,6 +197,7 @@ type Watch struct {
 	Since    item.Time // from when its time has gone by the steady clock alone
 	Anchored bool      // since then it has seen a batch that cleared all up to its date, by that time, or its peers vouch for it
 	Unbacked bool      // some builder doesn't vouch for that time, and no quorum does
+	Shared   bool      // the builders that it hears have all kept their times since their tips' dates, so they have seen as much pass
 }
 
 // Stride is how far a head may move the cleared time on by the dates alone. A proposer that kept silent would make items wait as long.
@@ -219,7 +220,10 @@ func (w Watch) paced(tip Head, date item.Time) item.Time {
 
 // Cleared is the one that a proposer gives the head after the tip.
 func (w Watch) Cleared(tip Head, date item.Time) item.Time {
-	at := min(w.steady(tip, date), w.paced(tip, date))
+	at := w.steady(tip, date)
+	if !w.Shared {
+		at = min(at, w.paced(tip, date))
+	}
 	if tip.Height == 0 || !w.Unbacked && w.sure(tip, date) || tip.catchesUp(at, date) {
 		return date
 	}

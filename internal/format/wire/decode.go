@@ -109,13 +109,14 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 }
 
 func (d *Decoder) beat(r *codec.Reader) *Beat {
-	at, echo, held, clock := r.Int(), r.Int(), r.Int(), r.Index("state of a clock", (clockSure|clockAnchored|surveying)+1)
+	at, echo, held, clock := r.Int(), r.Int(), r.Int(), r.Index("state of a clock", (clockSure|clockAnchored|surveying|clockFresh)+1)
 	m := &Beat{
 		Time:       item.Time(at),
 		Echo:       item.Time(echo),
 		Held:       time.Duration(held),
 		Sure:       clock&clockSure != 0,
 		Anchored:   clock&clockAnchored != 0,
+		Fresh:      clock&clockFresh != 0,
 		Surveying:  clock&surveying != 0,
 		Lead:       item.Time(r.Int()),
 		Offers:     r.Uint(),

@@ -130,6 +130,9 @@ func (m *Beat) encode(w *codec.Writer) {
 	if m.Anchored {
 		clock |= clockAnchored
 	}
+	if m.Fresh {
+		clock |= clockFresh
+	}
 	if m.Surveying {
 		clock |= surveying
 	}

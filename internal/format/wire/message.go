@@ -64,6 +64,7 @@ const (
 	clockSure = 1 << iota
 	clockAnchored
 	surveying
+	clockFresh
 )
 
 // Beat says that the sender is alive, what it has heard, and what it wants.
@@ -77,6 +78,8 @@ type Beat struct {
 	Sure bool
 	// Anchored says that a batch has agreed with that clock, since it was started or set; between builders, that the sender vouches for it. It shares a byte with Sure.
 	Anchored bool
+	// Fresh, in the same byte, is a builder's for another: its clock was started or set too lately to tell what has passed since its newest batch.
+	Fresh bool
 	// Surveying, in the same byte, is a builder's for another: it takes nothing as witnessed, and has yet to hear from the relays whether anything is.
 	Surveying bool
 	// Lead is how many milliseconds the sender's wall clock is ahead of Time, if it has jumped. A builder

@@ -19,9 +19,11 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 		beat.Lead = 0
 	}
 	if !p.IsRelay() {
-		beat.Feeds = b.feeds
+		beat.Feeds, beat.Fresh = b.feeds, true
 		if tip := b.mesh.Follower().Tip(); tip != nil {
-			beat.Anchored = b.Watch().Vouches(tip.Head, beat.Time)
+			watch := b.Watch()
+			beat.Anchored = watch.Vouches(tip.Head, beat.Time)
+			beat.Fresh = tip.Head.Date().Sub(watch.Since) < b.cfg.Genesis.Tick().Length() // Since moves as the clock slews
 		}
 		if p.Beat != nil {
 			beat.Vouchers = b.vouch(p.Beat.Feeds)

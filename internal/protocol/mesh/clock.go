@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -181,6 +182,7 @@ func (m *Mesh) Watch() chain.Watch {
 	return chain.Watch{
 		Stride: m.stride, Since: m.clock.At(m.clock.SetAt()),
 		Anchored: m.anchored() || m.buildersAnchored > m.clock.SetAt(), Unbacked: m.ticks < m.backedBy,
+		Shared: !slices.ContainsFunc(m.peers.Linked(), func(p *peers.Peer) bool { return !p.IsRelay() && p.Beat != nil && p.Beat.Fresh }),
 	}
 }
 

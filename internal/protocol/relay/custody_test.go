@@ -613,6 +613,27 @@ func TestABuilderThatStayedUpProposesWhatThoseThatCameBackAllow(t *testing.T) {
 	}
 }
 
+// Every builder's steady clock has seen the halt, so it is no outage. If one restarts in it, the others ask no more than that one allows.
+func TestAHaltSoonAfterAnOutagePutsNoExpiryOffFurther(t *testing.T) {
+	s := newTimed(4, 4)
+	voter, behind := len(s.Genesis.Relays), func() time.Duration { return s.ledger.Tip().Date().Sub(s.ledger.Tip().Cleared()) }
+	skewAll(s.Stage, 5*time.Second)
+	s.restartAll()
+	s.needsVote(t, voter)
+	s.seconds(10)
+	was := behind()
+	s.Ticks(90)
+	if s.seconds(2); was == 0 || behind() > was {
+		t.Errorf("expiries were closed %v late, and after a halt of 45 s, %v", was, behind())
+	}
+	s.Ticks(20)
+	s.Kill(voter)
+	s.Start(voter)
+	s.tellBuilders()
+	s.Ticks(4)
+	s.seconds(2)
+}
+
 // A builder that restarts late in the others' trial of their time takes their word, so that they need not wait for its own.
 func TestTheTrialOfATimeEndsForAllBuildersTogether(t *testing.T) {
 	s := newTimed(4, 4)
