@@ -134,3 +134,6 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [127](bug-127-builders-leave-with-a-batch.md) | builders that left together took final batches with them | closed |
 | [128](bug-128-a-former-builder-denies-batches.md) | a former builder denied final batches | closed |
 | [129](bug-129-an-amendment-before-its-notice.md) | builders that were killed as they saved an amendment never voted again | closed |
+| [130](bug-130-an-included-item-is-declined.md) | a relay that had lost its disk declined an included item | closed |
+| [131](bug-131-ready-beside-a-dead-prover.md) | a builder stayed ready beside a dead prover | closed |
+| [132](bug-132-a-dead-prover-loses-batches.md) | a builder whose prover was down took batches for lost | closed |

@@ -208,13 +208,15 @@ func (r *relayRole) Screen(ctx context.Context, from fair.Source, sent item.Time
 
 // Submit implements api.Relay.
 func (r *relayRole) Submit(ctx context.Context, from fair.Source, sent item.Time, body item.Body, p proof.Proof) (core.Answer, error) {
+	var objection *core.Refusal
 	if r.checker != nil {
-		if refusal, err := r.check(ctx, from, body); refusal != nil || err != nil {
-			return core.Answer{Refusal: refusal}, err
+		var err error
+		if objection, err = r.check(ctx, from, body); err != nil || objection != nil && objection.Code != core.CodeDeclined {
+			return core.Answer{Refusal: objection}, err
 		}
 	}
 	return r.submissions.ask(ctx, r.node, func(request uint64) core.Event {
-		return core.Submitted{Request: request, Source: from, Sent: sent, Body: body, Proof: p}
+		return core.Submitted{Request: request, Source: from, Sent: sent, Body: body, Proof: p, Objection: objection}
 	})
 }
 

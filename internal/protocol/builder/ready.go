@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // ReviewClock lets builders that are sure of the time outvote any number of feeds, most of which may be hostile.
@@ -60,9 +61,20 @@ func (b *Builder) followsWallClock(o mesh.Opinions) bool {
 
 func (role) ClockSet() {}
 
+// checkPatience leaves a new item two of its six ticks for its way here. After those, an empty pool would be a false answer.
+const checkPatience set.Ticks = 4
+
+func (b *Builder) notReady() string {
+	why := b.mesh.NotReady()
+	if why == "" && b.mesh.Fetcher().Unchecked() >= checkPatience {
+		return "its prover is failing: it checks none of the peers' proofs"
+	}
+	return why
+}
+
 // mayNotDate says why the builder should not date a batch now, or returns "".
 func (b *Builder) mayNotDate() string {
-	why := b.mesh.NotReady()
+	why := b.notReady()
 	if why == "" && b.mesh.OnTrial() {
 		return "every wall clock has just jumped, and may jump back"
 	}

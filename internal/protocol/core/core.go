@@ -155,6 +155,8 @@ type (
 		Sent    item.Time   // by the client's word, or 0
 		Body    item.Body
 		Proof   proof.Proof
+		// Objection is the application's, or nil. It is the answer unless the relay turns out to have the item, or the chain has.
+		Objection *Refusal
 	}
 	// Taken is an effect: the item is durable here, and is carried whatever the Answer is. Its six ticks count from now.
 	Taken struct {

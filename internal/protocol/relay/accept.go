@@ -182,6 +182,10 @@ func (r *Relay) submitted(e core.Submitted) {
 		r.answer(q, refusal)
 		return
 	}
+	if q.Objection != nil && !r.mayHave(q) {
+		r.answer(q, q.Objection)
+		return
+	}
 	// A repeat passes admission, since it takes no room. So here it must wait with its like.
 	if q.repeat = r.stories.saved(q.id); q.repeat {
 		q.Source = q.Source.In(core.Wasteful)
@@ -193,6 +197,13 @@ func (r *Relay) submitted(e core.Submitted) {
 		r.answer(loser, core.Refuse(core.CodeProverBusy, "this relay has %d proofs to check, and your address has its share of them; try again, or try another", maxUnchecked))
 	}
 	r.startChecks()
+}
+
+// mayHave reports whether the relay has an item, or may have had it in an earlier life.
+func (r *Relay) mayHave(q *request) bool {
+	_, known := r.stories.tell(q.id)
+	notices, blind := r.earlierNotices(q.Body)
+	return known || !r.remembers || blind || len(notices) > 0
 }
 
 // startChecks takes the waiting proofs in turn by source.
@@ -220,7 +231,7 @@ func (r *Relay) itemChecked(e itemChecked) {
 		r.answer(q, core.RefuseForProver(e.err))
 	case e.err != nil:
 		r.answer(q, core.Reject(core.CodeBadProof, "the proof does not verify for item %v; prove this exact body, for this network", q.id))
-	case (e.tagged || !r.remembers || q.blind && r.stories.predates(q.id)) && r.unsure(q.id):
+	case (e.tagged || !r.remembers || q.blind && (r.stories.predates(q.id) || q.Objection != nil)) && r.unsure(q.id):
 		q.resent = true
 	case !r.joins(q):
 		r.admit(q)

@@ -77,6 +77,10 @@ func ofCredit(c core.Code) bool { return c == core.CodeNoCredit || c == core.Cod
 // admit takes an item whose proof is good, holds it, or refuses it. Its demand counts
 // now, or a lobby that empties would look like a surge.
 func (r *Relay) admit(q *request) {
+	if q.Objection != nil {
+		r.answer(q, q.Objection)
+		return
+	}
 	obstacle := r.obstacle(q.Source)
 	if obstacle != "" && (r.mesh.Steady() >= q.waitEnds || !r.mayWait(q.Source, obstacle)) {
 		r.answer(q, r.turnAway(q.Source, obstacle))

@@ -39,6 +39,20 @@ func TestAProverThatFailsAtARestartDeletesNothing(t *testing.T) {
 	}
 }
 
+func TestABuilderThatCanCheckNoProofIsNotReadyThoughItHasNothingToFold(t *testing.T) {
+	s := newStage(3)
+	builder := s.Nodes[len(s.Nodes)-1]
+	builder.Outage = stage.Outage{Checks: true, Folds: true}
+	accept(t, s, 0, s.Body(1))
+	if s.Ticks(6); s.Builder().Status().Ready {
+		t.Error("it is ready, and lacks an item of six ticks ago")
+	}
+	builder.Outage = stage.Outage{}
+	if s.Ticks(3); !s.Builder().Status().Ready || !s.Covered(s.Body(1)) {
+		t.Errorf("its prover is back, and %s", s.Builder().Status().NotReady)
+	}
+}
+
 func restartAll(s *stage.Stage, meanwhile func()) {
 	for n := range s.Nodes {
 		s.Kill(n)

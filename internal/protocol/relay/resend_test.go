@@ -68,6 +68,30 @@ func TestARelayThatHasForgottenAnIncludedItemDoesNotCallItPendingWhenItComesAgai
 	}
 }
 
+// An application that checks balances objects to just those items that have been included.
+func TestAnApplicationsObjectionNeverDeniesAnIncludedItem(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		for _, blocks := range []int{2, 6} {
+			s := newSaga(t)
+			s.forgetting(s.Body(1), wiped)
+			s.blocks(blocks)
+			objected := func(request uint64, body item.Body) core.Answer {
+				s.Post(0, core.Submitted{Request: request, Body: body, Proof: s.Part(body).Proof, Objection: core.Reject(core.CodeDeclined, "spent")})
+				s.blocks(2)
+				a, _ := s.Await(0, request)
+				return a
+			}
+			if a := objected(1001, s.Body(1)); a.Story.State != core.StateIncluded && (blocks == 6 || a.Refusal.Code != core.CodeNotReady) {
+				t.Errorf("wiped: %v; after %d blocks the answer is %+v, %v", wiped, blocks, a.Story, a.Refusal)
+			}
+			s.blocks(4)
+			if a := objected(1002, s.Body(2)); a.Refusal == nil || a.Refusal.Code != core.CodeDeclined {
+				t.Errorf("wiped: %v; a new item's answer is %+v, %v", wiped, a.Story, a.Refusal)
+			}
+		}
+	}
+}
+
 func TestWhileNoBuilderSearchesOnlyAnItemThatMayBeIncludedIsRefused(t *testing.T) {
 	for _, wiped := range []bool{false, true} {
 		s := newSaga(t)

@@ -441,6 +441,23 @@ func TestAWipedBuilderFetchesAllThatStoriesMayDependOn(t *testing.T) {
 	}
 }
 
+func TestABuilderThatStartsBeforeItsProverGivesNoBatchUp(t *testing.T) {
+	c := newCouncil(t, 1)
+	s := c.seats[0]
+	c.offer(c.Segment(fixture.Tick, 0, 1))
+	c.start()
+	c.advance(2, s)
+	s.stop()
+	s.unproven.Store(true)
+	s.start()
+	c.outwait()
+	if h := s.validator.History(); h.Applied > 0 {
+		t.Errorf("it has checked no batch, and gone on to height %d", h.Applied)
+	}
+	s.unproven.Store(false)
+	c.advance(1, s)
+}
+
 func TestABuilderThatWasCutOffCatchesUp(t *testing.T) {
 	c := newCouncil(t, 4)
 	c.start()

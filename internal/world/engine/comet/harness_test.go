@@ -93,6 +93,7 @@ type seat struct {
 	wrap     func(chain.App) chain.App // or nil
 	tune     func(*Engine)             // before it runs, or nil
 	faults   errorfs.Injector          // for its disk, or nil
+	unproven atomic.Bool               // its prover is down
 	logTo    io.Writer                 // or nil
 
 	stop      func() // nil while it is down
@@ -246,6 +247,18 @@ func (s *seat) awaitIncluded(nonce int) {
 	s.await("an item to be included", func() bool { return len(s.inclusions()[s.Body(nonce).ID()]) > 0 })
 }
 
+type seatProver struct {
+	proof.System
+	seat *seat
+}
+
+func (p seatProver) Verify(s set.Statement, pr proof.Proof) error {
+	if p.seat.unproven.Load() {
+		return errors.New("the prover is down")
+	}
+	return p.System.Verify(s, pr)
+}
+
 func (s *seat) wipe() { s.disk, s.dir = vfs.NewCrashableMem(), s.t.TempDir() }
 
 func (s *seat) start() {
@@ -271,7 +284,7 @@ func (s *seat) start() {
 	v := validator.New(validator.Config{
 		Tick:    set.DefaultCadence,
 		Limits:  chain.LimitsOf(s.Genesis),
-		Network: s.ID, Pool: s, Relays: s.relays, Shards: s.Genesis.ShardCount(), Prover: s.Prover, Roster: s.roster, Verifier: verifier, Backbone: builders,
+		Network: s.ID, Pool: s, Relays: s.relays, Shards: s.Genesis.ShardCount(), Prover: seatProver{s.Prover, s}, Roster: s.roster, Verifier: verifier, Backbone: builders,
 		Batches: s.batches, Notices: notices, Keep: s.keep, Log: log, Damaged: s.damaged, Now: s.now,
 		Witnessed: func() uint64 { return s.firm },
 	})

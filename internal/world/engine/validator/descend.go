@@ -79,7 +79,7 @@ func (v *Validator) confirm(ctx context.Context, n, child *chain.Notice) error {
 	}
 	height, why := n.Height(), fmt.Errorf("it is %v, and the chain has %v", n.Head.Hash(), child.Head.Parent)
 	if file, err := v.File(height); err == nil {
-		if _, err := v.open(n.Head, file); err == nil {
+		if _, err := n.Head.Open(file, v.Network, anyProof{v.Prover}, nil); err == nil {
 			v.discard(v.Batches, height, why)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -222,13 +223,29 @@ func (v *Validator) storedFile(head chain.Head) ([]byte, error) {
 
 // open decodes a file that should be a head's batch.
 func (v *Validator) open(head chain.Head, file []byte) (*batch.Batch, error) {
-	return head.Open(file, v.Network, v.Prover, nil)
+	return head.Open(file, v.Network, blamedProver{v.Prover}, nil)
+}
+
+// errProver says nothing of a file, so no batch is lost for it.
+var errProver = errors.New("this builder's prover has failed")
+
+type blamedProver struct{ proof.System }
+
+func (p blamedProver) Verify(s set.Statement, pr proof.Proof) error {
+	err := p.System.Verify(s, pr)
+	if proof.Failed(err) {
+		return fmt.Errorf("%w: %w", errProver, err)
+	}
+	return err
 }
 
 // retrieve reads a head's batch from this builder's disk, or else another's.
 func (v *Validator) retrieve(ctx context.Context, head chain.Head) (b *batch.Batch, err error) {
+	var unchecked error
 	accept := func(file []byte) (err error) {
-		b, err = v.open(head, file)
+		if b, err = v.open(head, file); errors.Is(err, errProver) {
+			unchecked = err
+		}
 		return err
 	}
 	if file, err := v.storedFile(head); err == nil && accept(file) == nil {
@@ -236,7 +253,7 @@ func (v *Validator) retrieve(ctx context.Context, head chain.Head) (b *batch.Bat
 	}
 	request := func() []byte { return head.Append(nil) }
 	if err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), head.Height), query{batchService, request, int(head.Items) * item.TypicalSize, v.Limits.BatchBytes, accept, true}); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(unchecked, err))
 	}
 	return b, nil
 }

@@ -187,8 +187,8 @@ func (v *Validator) keep(ctx context.Context, head chain.Head) (*batch.Batch, er
 		return c.Batch, v.put(c.Batch)
 	}
 	if file, err := v.File(head.Height); err == nil {
-		if b, err := v.open(head, file); err == nil {
-			return b, nil
+		if b, err := v.open(head, file); err == nil || errors.Is(err, errProver) {
+			return b, err
 		}
 	}
 	b, err := v.retrieve(ctx, head)
@@ -196,6 +196,8 @@ func (v *Validator) keep(ctx context.Context, head chain.Head) (*batch.Batch, er
 		if _, file := v.withdraw(ctx, head.Height); file != nil {
 			if b, err := v.open(head, file); err == nil {
 				return b, v.put(b)
+			} else if errors.Is(err, errProver) {
+				return nil, err
 			}
 		}
 	}

@@ -1,0 +1,13 @@
+# Bug 132: a builder whose prover was down took batches for lost
+
+**Found by** a tester of the clients and connectors.
+
+**How it showed.** A lone builder started before its prover. It logged that a quorum lacked a final batch, and went on without batches that were on its own disk: three runs of three. Each time it took them back before it proposed.
+
+**Cause.** A file that could not be checked counted as a bad one.
+
+**Fix.** The prover's failure is told from a verdict. If any copy went unchecked, the batch is not lost, and the builder tries again.
+
+**Test.** `TestABuilderThatStartsBeforeItsProverGivesNoBatchUp`, in `internal/world/engine/comet`, fails without it.
+
+**Cost.** None.
