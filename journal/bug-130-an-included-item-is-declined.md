@@ -10,4 +10,6 @@
 
 **Test.** `TestAnApplicationsObjectionNeverDeniesAnIncludedItem`, in `internal/protocol/relay`. It fails if the objection is the answer at once.
 
+The first case no longer shows it.
+
 **Cost.** For up to 130 s after a start, a declined item may cost a proof's check and a search, and get 503 meanwhile. It still uses no credit.

@@ -10,4 +10,6 @@
 
 **Test.** `TestABuilderThatCanCheckNoProofIsNotReadyThoughItHasNothingToFold`, in `internal/protocol/relay`, fails without it.
 
+The first case no longer shows it.
+
 **Cost.** A builder that is so short of CPU that it checks nothing for four ticks says 503 too.

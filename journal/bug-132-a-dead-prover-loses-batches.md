@@ -10,4 +10,6 @@
 
 **Test.** `TestABuilderThatStartsBeforeItsProverGivesNoBatchUp`, in `internal/world/engine/comet`, fails without it.
 
+The first case no longer shows it.
+
 **Cost.** None.
