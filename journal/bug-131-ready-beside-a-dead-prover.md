@@ -6,7 +6,7 @@
 
 **Cause.** Only a failed fold made a node not ready. A failed check was just tried again, and with nothing verified there was nothing to fold.
 
-**Fix.** A builder is not ready once its peers' proofs have waited four ticks with no verdict on any. That covers a prover that hangs, too.
+**Fix.** A builder is not ready once its peers' proofs have waited four ticks with no verdict on any. That covers a prover that hangs, too. It stays so until a verdict comes. A first version forgot the wait whenever the peer hung up, and on real processes was ready over half of the time.
 
 **Test.** `TestABuilderThatCanCheckNoProofIsNotReadyThoughItHasNothingToFold`, in `internal/protocol/relay`, fails without it.
 

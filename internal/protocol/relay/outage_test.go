@@ -47,6 +47,15 @@ func TestABuilderThatCanCheckNoProofIsNotReadyThoughItHasNothingToFold(t *testin
 	if s.Ticks(6); s.Builder().Status().Ready {
 		t.Error("it is ready, and lacks an item of six ticks ago")
 	}
+	for n := range 3 { // what it could not check goes with these links
+		s.Kill(n)
+		s.Start(n)
+	}
+	for range 20 {
+		if s.Ticks(1); s.Builder().Status().Ready {
+			t.Fatal("it is ready again, and its prover is not")
+		}
+	}
 	builder.Outage = stage.Outage{}
 	if s.Ticks(3); !s.Builder().Status().Ready || !s.Covered(s.Body(1)) {
 		t.Errorf("its prover is back, and %s", s.Builder().Status().NotReady)
