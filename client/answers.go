@@ -120,6 +120,8 @@ type BatchPage struct {
 	Batches []Batch `json:"batches"`
 	// Next is the height to ask from for the following page, or 0 on the last.
 	Next uint64 `json:"next,omitempty"`
+	// Incomplete says that the page begins later than was asked, above a batch that the builder should keep and lacks.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // A PoolPage is part of the list of a builder's covered items.

@@ -27,13 +27,12 @@ KNOWN_BUGS = {
 
 GOING_OVER = {"20: a late answer", "23: `not_ready`", "38: wait=included"}  # a node restarts to leave a replaced branch
 
-# These may break or hold, as it happens which items are in flight. Each of these bugs but 119 and 120 has a certain test elsewhere.
+# These may break or hold, as it happens which items are in flight. Each of these bugs but 120 has a certain test elsewhere.
 # A mark is a timetable's check, or how a script's miss begins as it is printed, so that it hides no other kind.
 BY_CHANCE = {
     "builders-disks": {19: {"doubts_end"}},
     "a-slow-survivor": {19: {"31: undecided"}},
     "most-disks-lost": {19: {"31: undecided", "23: `not_ready`"}, 102: {"23: `unconfirmed`"}, 26: {"28: no builder has a final batch"}, 120: {"33: still 503"}},
-    "stale-relay-first": {119: {"34: an account's lists lack an included item", "35: the list lacks its start"}},
     "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`"}},
     "churn-tiny": {102: {"23: `unconfirmed`"}},
     "all-wake-ahead": {13: {"40: the chain stands still"}},

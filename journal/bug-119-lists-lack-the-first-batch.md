@@ -1,11 +1,13 @@
-# Bug 119: wiped builders' lists lacked the first batch (open)
+# Bug 119: wiped builders' lists lacked the first batch
 
-**Found by** the outside check.
+**Found by** the outside check. In one run of `conformance/run stale-relay-first` at 4400c9d7, for under a second as the chain resumed, builders listed batches from height 2, and accounts' lists lacked items of batch 1. They should have said 503.
 
-**How it showed.** In one run of `conformance/run stale-relay-first` at 4400c9d7, for under a second as the chain resumed, builders listed batches from height 2, and accounts' lists lacked items of batch 1. They should have said 503. It did not show at 78d4fcf.
+**Cause,** by reading. The builders first heard of batch 1 from the one relay that was back, and went on without it. Their backfill failed, since the relays with its pieces were away, and it then paused for longer each time.
+A hole counted as awaited only during the first pass, or until the next block. When the other relays returned, the later batches came first, and the hole passed for settled. If its items had expired, no head named it as lost either.
 
-**Cause.** Untraced. The fixes of bugs 26 and 44 have since changed when a builder takes a hole for settled.
+**Fix.** Whether a hole is awaited now follows from the state, and not from what the backfill is doing. It is, until the chain has given it up, or a quorum lack it and so many of the builder's relays have answered that the rest can't matter.
+Meanwhile every list that would reach it is a 503, and the backfill tries each second. Afterwards the list of batches says `incomplete`, as an account's did. And `latest` is a 503, where it was a 404, if all that is witnessed is gone.
 
-**Test.** That script is marked, by chance. There is no certain test yet.
+**Tests.** `TestAHoleIsAwaitedWhileTheRelaysThatCouldFillItAreAway` and `TestAListThatBeginsAboveAHoleSaysSo` fail without that. `TestRelaysThatAreAwayAreNotTakenToLackAPiece` is for the dealer's part. The script's mark is gone.
 
-**Left to try.** Everything: no fix has been tried.
+**Cost.** A builder with a hole, which can't reach enough of its relays to tell, refuses accounts' lists and the list of batches from below the hole until it can. It still lists from above it.

@@ -124,6 +124,8 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [117](bug-117-large-requests-to-small-services.md) | every service between builders took requests of 4 MiB | closed |
 | [118](bug-118-builders-that-decline.md) | builders that decline a surrounded relay kept it from all others | open, in whole or part |
 | [119](bug-119-lists-lack-the-first-batch.md) | wiped builders' lists lacked the first batch | open, in whole or part |
+| [118](bug-118-builders-that-decline.md) | builders that decline a surrounded relay keep it from all others | open, in whole or part |
+| [119](bug-119-lists-lack-the-first-batch.md) | wiped builders' lists lacked the first batch | closed |
 | [120](bug-120-stories-stay-unanswered.md) | after most disks were lost, wiped relays never told some stories | open, in whole or part |
 | [121](bug-121-deleted-for-an-unwitnessed-removal.md) | items were deleted for a removal that was not witnessed | closed |
 | [122](bug-122-another-engine-gets-no-survey.md) | with another engine, a batch that was served as final was replaced | closed |

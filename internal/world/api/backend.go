@@ -48,7 +48,7 @@ type Builder interface {
 	Seal(ctx context.Context, choice core.Choice) (*batch.Batch, error)
 	// Witnessed is the height above which a batch is not served yet, nor its items called final.
 	Witnessed() uint64
-	// Heights lists the retained batches from a height on, ascending and with none left out.
+	// Heights lists the retained batches from a height on, ascending and consecutive. It begins above a hole only if nobody could fill that.
 	Heights(from uint64) ([]uint64, error)
 	// Whole fails if the builder lacks a batch that it is set to keep, which may have had any item.
 	Whole() error

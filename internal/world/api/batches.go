@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -66,9 +67,13 @@ func (s *Server) getBatches(w http.ResponseWriter, r *http.Request) error {
 
 func (s *Server) batchPage(from uint64, limit int) (client.BatchPage, error) {
 	page := client.BatchPage{Batches: []client.Batch{}}
+	holed, witnessed := s.Builder.Whole(), s.Builder.Witnessed()
 	heights, err := s.Builder.Heights(from)
 	if err != nil {
 		return page, err
+	}
+	if first := max(from, 1); first <= witnessed && !slices.Contains(heights, first) {
+		page.Incomplete = cmp.Or(holed, s.Builder.Whole()) != nil // or else those before were pruned
 	}
 	budget := pageReadBytes
 	for _, height := range heights {
@@ -141,7 +146,7 @@ func (s *Server) heightOf(r *http.Request) (uint64, error) {
 	}
 	heights, err := s.Builder.Heights(min(status.Height, s.Builder.Witnessed())) // so that it needn't wait for old batches
 	if err != nil || len(heights) == 0 {
-		return 0, cmp.Or(err, error(core.Reject(codeNotFound, "there is no batch yet")))
+		return 0, cmp.Or(err, s.Builder.Whole(), error(core.Reject(codeNotFound, "there is no batch yet")))
 	}
 	return heights[len(heights)-1], nil
 }

@@ -153,3 +153,21 @@ func TestABuilderThatIsUnsureOfTheChainTellsOnlyWhatIsFinal(t *testing.T) {
 	_, err = r.client.Inclusion(t.Context(), 11, included)
 	wantProblem(t, err, 503, core.CodeNotReady)
 }
+
+// holed lacks a batch below its first, which nobody could supply.
+type holed struct{ Builder }
+
+func (holed) Whole() error { return core.Refuse(core.CodeNotReady, "gone") }
+
+func TestAListThatBeginsAboveAHoleSaysSo(t *testing.T) {
+	r := newIndexedRig(t, func(s *Server) { s.Builder = holed{s.Builder} })
+	if page := must(r.client.Batches(t.Context(), 0, 0))(t); !page.Incomplete {
+		t.Errorf("it lists %+v", page)
+	}
+	if page := must(r.client.Batches(t.Context(), 11, 0))(t); page.Incomplete {
+		t.Errorf("from a batch that it has, it lists %+v", page)
+	}
+	if page := must(r.client.Included(t.Context(), client.From(item.Hash{}), "", 0))(t); !page.Incomplete {
+		t.Errorf("of an account it lists %+v", page)
+	}
+}

@@ -168,6 +168,23 @@ func (d *Dealer) Below(ctx context.Context, height uint64) uint64 {
 	return heights[len(heights)-needed(len(holders))]
 }
 
+// Has reports whether enough relays say that they have a height's pieces. It is not sure if that depends on those that are away.
+func (d *Dealer) Has(ctx context.Context, height uint64) (has, sure bool) {
+	holders := d.holders()
+	have, may, enough := 0, len(holders), max(1, needed(len(holders)))
+	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height} }) {
+		if answer.height == height {
+			have++
+		} else if answer.came {
+			may--
+		}
+		if have >= enough || may < enough {
+			break
+		}
+	}
+	return have >= enough, have >= enough || may < enough
+}
+
 // askAll yields the relays' answers as they come, and the zero value for each that fails. It ends within exchangeTime.
 func (d *Dealer) askAll(ctx context.Context, holders []*holder, request func(i int) frame) iter.Seq[frame] {
 	answers := make(chan frame, len(holders))

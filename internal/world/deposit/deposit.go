@@ -42,6 +42,7 @@ type frame struct {
 	height uint64
 	wanted bool
 	piece  []byte
+	came   bool // it was read, and does not stand for a failure
 }
 
 type header struct {
@@ -68,7 +69,7 @@ func readFrame(r io.Reader, most int64) (f frame, err error) {
 	if size > most {
 		return f, fmt.Errorf("a piece of %d bytes, at most %d", size, most)
 	}
-	f.height, f.wanted = h.Height, h.Wanted
+	f.height, f.wanted, f.came = h.Height, h.Wanted, true
 	if f.piece, err = io.ReadAll(io.LimitReader(r, size)); err == nil && int64(len(f.piece)) < size {
 		err = io.ErrUnexpectedEOF
 	}

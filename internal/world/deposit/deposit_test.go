@@ -190,6 +190,26 @@ func TestNoMinorityOfAGroupHidesOrInventsAHeight(t *testing.T) {
 	}
 }
 
+func TestRelaysThatAreAwayAreNotTakenToLackAPiece(t *testing.T) {
+	inBank(t, func(b *bank) {
+		want := func(wantHas, wantSure bool) {
+			b.t.Helper()
+			if has, sure := b.dealer(dealerNode).Has(b.t.Context(), 1); has != wantHas || sure != wantSure {
+				b.t.Errorf("it says %v, and whether it is sure: %v", has, sure)
+			}
+		}
+		b.deal(b.dealer(dealerNode), 1, 10)
+		for _, relay := range []genesis.Node{0, 2, 4} {
+			b.start(relay, vfs.NewMem())
+		}
+		want(true, true)
+		b.stop(6)
+		want(false, false)
+		b.start(6, vfs.NewMem())
+		want(false, true)
+	})
+}
+
 func TestARelayServesOnlyItsOwnDealer(t *testing.T) {
 	inBank(t, func(b *bank) {
 		c := fixture.Must(plug{b, dealerNode + 1}.Open(b.t.Context(), 0, Service))

@@ -24,6 +24,7 @@ type group struct {
 	dealt, missed []uint64
 	refused       uint64
 	refusal       error
+	awayUntil     time.Time
 }
 
 func (r *ruin) group(had ...*chain.Draft) *group {
@@ -54,7 +55,7 @@ func (g *group) Missed() (heights []uint64) {
 
 func (g *group) Withdraw(_ context.Context, height uint64) (notice, file []byte) {
 	time.Sleep(100 * time.Millisecond)
-	if d := g.had[height]; d != nil {
+	if d := g.had[height]; d != nil && !time.Now().Before(g.awayUntil) {
 		return g.notice(d).Bytes(), fixture.Must(d.Batch.MarshalBinary())
 	}
 	return nil, nil
@@ -67,6 +68,11 @@ func (g *group) Below(_ context.Context, height uint64) (below uint64) {
 		}
 	}
 	return below
+}
+
+func (g *group) Has(_ context.Context, height uint64) (has, sure bool) {
+	sure = !time.Now().Before(g.awayUntil)
+	return sure && g.had[height] != nil, sure
 }
 
 // store puts blocks on builder 0's disk.
@@ -208,4 +214,35 @@ func TestBatchesComeBackFromBelowSomeThatWereNeverDealt(t *testing.T) {
 		r.fillBelow(t, tipHeight)
 		knownbug.Expect(t, 26, !r.v.Batches.Has(dealt), "with the next notice gone, nothing tells the pieces from those of a replaced batch")
 	})
+}
+
+func TestAHoleIsAwaitedWhileTheRelaysThatCouldFillItAreAway(t *testing.T) {
+	for name, dealt := range map[string]bool{"they have it": true, "they lack it": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRuin()
+				g := r.group(r.chain[1])
+				if g.awayUntil = time.Now().Add(2 * time.Minute); !dealt {
+					clear(g.had)
+				}
+				r.has(1, r.chain[2:]...)
+				defer r.run(t)()
+				for _, tip := range []int{1, tipHeight} { // it hears first from a relay that is behind
+					if err := r.v.Finalize(r.notice(r.chain[tip])); err != nil {
+						t.Fatal(err)
+					}
+					time.Sleep(25 * time.Second)
+				}
+				for ; time.Now().Before(g.awayUntil); time.Sleep(time.Second) {
+					if h := r.v.History(); h.Applied != tipHeight || h.Filling != 1 {
+						t.Fatalf("it has not heard from its relays, and would list %+v", h)
+					}
+				}
+				time.Sleep(linkTime)
+				if h := r.v.History(); h.Filling != 0 || (h.Hole() == 0) != dealt {
+					t.Errorf("they have been back for %v, and its history is %+v", linkTime, h)
+				}
+			})
+		})
+	}
 }

@@ -202,6 +202,9 @@ func (v *Validator) repair(ctx context.Context) {
 			v.filling = 0
 		}
 		v.mu.Unlock()
+		if v.History().Filling != 0 { // clients are waiting
+			pause = min(pause, retryPause)
+		}
 	}
 }
 
@@ -221,6 +224,9 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 			break
 		}
 		err := v.fetch(ctx, height)
+		if errors.Is(err, ErrLost) || errors.Is(err, chain.ErrFormerBuilders) {
+			err = v.concede(ctx, height, err)
+		}
 		if err == nil {
 			continue
 		}
@@ -235,6 +241,32 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 		height = slices.Max(append(slices.Clip(offers), own)) + 1
 	}
 	return failure
+}
+
+// concede is for a batch that the builders could not supply. If that is the history's hole, it is no longer
+// awaited once relays have failed too. Those that are away have not. It returns nil if they do supply it.
+func (v *Validator) concede(ctx context.Context, height uint64, err error) error {
+	v.mu.Lock()
+	conceded := v.unfilled == height
+	v.mu.Unlock()
+	if conceded || v.History().Hole() != height {
+		return err
+	}
+	if v.Deposits != nil {
+		has, sure := v.Deposits.Has(ctx, height)
+		if !sure {
+			return err
+		}
+		if has { // they may have come back just now
+			if err = v.fetch(ctx, height); err == nil {
+				return nil
+			}
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.unfilled = height
+	return err
 }
 
 // highestBelow returns the last of some rising heights that is below one, or 0.

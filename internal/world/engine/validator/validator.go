@@ -126,6 +126,7 @@ type Validator struct {
 	remaking   bool          // see reconsider; it is as if applied were below the tip
 	changed    chan struct{} // closed when either of them does
 	filling    uint64        // see History
+	unfilled   uint64        // a hole that neither a quorum of the builders nor this one's relays could fill
 	skipped    skipped
 	storied    uint64      // no story depends on a batch below this; 0 until a head has shown that of some
 	pruned     uint64      // what is below this height was deleted on purpose
