@@ -5,6 +5,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/internal/world/deposit"
 )
 
 // deal counts the pieces of a batch, from each builder that has it to the relays of its group that are in reach.
@@ -28,7 +29,7 @@ func (c *consensus) deal(n *chain.Notice, b *batch.Batch) {
 		}
 		group := groups[builder.node]
 		for _, relay := range group {
-			if piece := bytes / ((len(group) + 1) / 2); !c.plan.Cut(builder.node, relay.node, c.now) {
+			if piece := deposit.ShareBytes(bytes, len(group), overlay.GroupsOverlap(c.genesis)); !c.plan.Cut(builder.node, relay.node, c.now) {
 				c.post(builder.actor, 0, func() { builder.countOut(relay, piece) })
 				c.post(relay.actor, 0, func() { relay.countIn(builder, piece) })
 			}

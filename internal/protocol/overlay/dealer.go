@@ -19,3 +19,6 @@ func Dealers(g *genesis.Genesis, relay genesis.Node) []genesis.Node {
 	}
 	return dealers
 }
+
+// GroupsOverlap reports whether a relay has more than one dealer.
+func GroupsOverlap(g *genesis.Genesis) bool { return len(Dealers(g, 0)) > 1 }

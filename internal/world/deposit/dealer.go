@@ -32,6 +32,8 @@ type Dealer struct {
 	seated func(genesis.Node) bool
 	key    sealKey
 	group  []*holder
+	// overlap says that its relays are in other groups too.
+	overlap bool
 	// withdrawing lets one batch's pieces be in memory at a time.
 	withdrawing chan struct{}
 
@@ -54,7 +56,7 @@ type holder struct {
 
 // NewDealer returns that of the builder that is node self. It deals only to relays that are seated.
 func NewDealer(g *genesis.Genesis, self genesis.Node, key genesis.Key, host Host, seated func(genesis.Node) bool) *Dealer {
-	d := &Dealer{host: host, seated: seated, withdrawing: make(chan struct{}, 1)}
+	d := &Dealer{host: host, seated: seated, overlap: overlay.GroupsOverlap(g), withdrawing: make(chan struct{}, 1)}
 	network := g.Network()
 	blake3.DeriveKey("tidewater/key/deposit", slices.Concat(key[:], network[:]), d.key[:])
 	for relay := range g.Relays {
@@ -80,13 +82,13 @@ func (d *Dealer) holders() []*holder {
 	return seated[:min(len(seated), maxGroup)]
 }
 
-// Deal returns once enough relays have synced their pieces to rebuild the batch. The others' are still on their way.
+// Deal returns once half of the group have synced their pieces, which is enough to rebuild the batch. The others' are still on their way.
 func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) error {
 	holders := d.holders()
 	if len(holders) == 0 {
 		return ErrNoGroup
 	}
-	pieces, err := d.key.cut(height, notice, file, len(holders))
+	pieces, err := d.key.cut(height, notice, file, len(holders), d.overlap)
 	if err != nil {
 		return err
 	}
@@ -95,7 +97,7 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 		if answer.height != height {
 			continue
 		}
-		if kept++; kept == needed(len(holders)) {
+		if kept++; kept == half(len(holders)) {
 			return nil
 		}
 	}
@@ -152,26 +154,26 @@ func (d *Dealer) Below(ctx context.Context, height uint64) uint64 {
 	if len(holders) == 0 || height <= 1 {
 		return 0
 	}
-	heights, highest := []uint64(nil), 0
+	heights, highest, enough := []uint64(nil), 0, fewest(len(holders), d.overlap)
 	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height - 1} }) {
 		heights = append(heights, min(answer.height, height-1))
 		if answer.height >= height-1 {
 			highest++
 		}
-		if highest == needed(len(holders)) { // the rest can change nothing
+		if highest == enough { // the rest can change nothing
 			break
 		}
 	}
-	if slices.Sort(heights); len(heights) < needed(len(holders)) {
+	if slices.Sort(heights); len(heights) < enough {
 		return 0
 	}
-	return heights[len(heights)-needed(len(holders))]
+	return heights[len(heights)-enough]
 }
 
 // Has reports whether enough relays say that they have a height's pieces. It is not sure if that depends on those that are away.
 func (d *Dealer) Has(ctx context.Context, height uint64) (has, sure bool) {
 	holders := d.holders()
-	have, may, enough := 0, len(holders), max(1, needed(len(holders)))
+	have, may, enough := 0, len(holders), max(1, fewest(len(holders), d.overlap))
 	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height} }) {
 		if answer.height == height {
 			have++

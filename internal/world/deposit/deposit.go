@@ -26,6 +26,8 @@ const (
 	maxGroup = 256
 	// maxPiece bounds a relay's memory. A rated batch of 10 s makes pieces of 1.3 MB.
 	maxPiece = 8 << 20
+	// cheapPiece is as large as a piece is made so that fewer are needed. It is half a second of what a relay takes from a builder.
+	cheapPiece = vaultBytesPerS / 2
 	// exchangeTime is for a piece to cross a home line, and be synced.
 	exchangeTime = 5 * time.Second
 )

@@ -158,6 +158,32 @@ func TestABatchComesBackFromAnyHalfOfAGroupWhateverTheRestDo(t *testing.T) {
 	}
 }
 
+// Every builder's group is then the same relays, so none is spared by luck.
+func TestWhereGroupsOverlapAThirdOfOneRebuildABatch(t *testing.T) {
+	const few, size = 6, 130_000
+	g := fixture.NewChain(few, 4, time.Second).Genesis
+	inBank(t, func(b *bank) {
+		start := func(relay genesis.Node) {
+			b.stop(relay)
+			b.vaults[relay] = fixture.Must(OpenVault(g, relay, plug{b, relay}, vfs.NewMem(), "/"))
+		}
+		for relay := range few {
+			start(relay)
+		}
+		d := NewDealer(g, few, fixture.Key(few), plug{b, few}, func(genesis.Node) bool { return true })
+		defer d.Close()
+		b.deal(d, 1, size)
+		for relay := 2; relay < few; relay++ {
+			start(relay)
+		}
+		_, want := contents(1, size)
+		if _, file := d.Withdraw(b.t.Context(), 1); !bytes.Equal(file, want) || d.Below(b.t.Context(), 9) != 1 {
+			b.t.Error("two relays of six have their pieces, and the batch is lost")
+		}
+		b.deal(d, 2, 3*maxPiece-1000) // a third could not hold it
+	})
+}
+
 func TestADealFailsUntilHalfOfTheGroupHaveSyncedIt(t *testing.T) {
 	inBank(t, func(b *bank) {
 		d := b.dealer(dealerNode)
@@ -308,7 +334,7 @@ func BenchmarkCutARatedBatch(b *testing.B) {
 	notice, file := make([]byte, 2<<20), make([]byte, 200_000*300+68_000*40)
 	var pieces [][]byte
 	for b.Loop() {
-		pieces = fixture.Must(new(sealKey).cut(1, notice, file, 100))
+		pieces = fixture.Must(new(sealKey).cut(1, notice, file, 100, false))
 	}
 	b.ReportMetric(float64(len(pieces[0])), "piece-B")
 }

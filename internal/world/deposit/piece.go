@@ -25,12 +25,34 @@ type label struct {
 	Hash         [32]byte
 }
 
-// needed is how many of so many pieces rebuild the rest.
-func needed(pieces int) int { return (pieces + 1) / 2 }
+// A layout is a deal's label and the size of its shares, which say how many of them rebuild the rest.
+type layout struct {
+	label
+	size int
+}
 
-func (l label) code() (reedsolomon.Encoder, error) {
-	data := needed(int(l.Pieces))
-	return reedsolomon.New(data, int(l.Pieces)-data, reedsolomon.WithMaxGoroutines(1))
+func (l layout) needed() int { return ceilDiv(int(l.Notice+l.File), l.size) }
+
+func (l layout) code() (reedsolomon.Encoder, error) {
+	return reedsolomon.New(l.needed(), int(l.Pieces)-l.needed(), reedsolomon.WithMaxGoroutines(1))
+}
+
+func ceilDiv(a, b int) int { return (a + b - 1) / b }
+
+// half of a group always rebuild a batch.
+func half(pieces int) int { return ceilDiv(pieces, 2) }
+
+// fewest may be enough. Where groups overlap they share their losses, so that none is spared by luck, and a third make up for that.
+func fewest(pieces int, overlap bool) int {
+	if overlap {
+		return ceilDiv(pieces, 3)
+	}
+	return half(pieces)
+}
+
+// ShareBytes is what each relay of a group keeps of so many bytes.
+func ShareBytes(bytes, group int, overlap bool) int {
+	return max(ceilDiv(bytes, half(group)), min(ceilDiv(bytes, fewest(group, overlap)), cheapPiece))
 }
 
 // A sealKey is a builder's own secret. So it tells its pieces from forgeries with nothing from its disk.
@@ -44,8 +66,8 @@ func (k *sealKey) seal(height uint64, unsealed []byte) []byte {
 }
 
 // cut returns a height's pieces, each in memory of its own, so that a slow relay holds up no more than its own.
-func (k *sealKey) cut(height uint64, notice, file []byte, count int) ([][]byte, error) {
-	size := (len(notice) + len(file) + needed(count) - 1) / needed(count)
+func (k *sealKey) cut(height uint64, notice, file []byte, count int, overlap bool) ([][]byte, error) {
+	size := ShareBytes(len(notice)+len(file), count, overlap)
 	if labelBytes+1+size+sealBytes > maxPiece {
 		return nil, fmt.Errorf("%w: %d bytes for each of %d relays, at most %d", ErrTooLarge, size, count, maxPiece)
 	}
@@ -60,7 +82,7 @@ func (k *sealKey) cut(height uint64, notice, file []byte, count int) ([][]byte, 
 		pieces[i][labelBytes], shares[i] = byte(i), pieces[i][labelBytes+1:]
 		_, _ = io.ReadFull(data, shares[i]) // zeros follow its end
 	}
-	code, err := l.code()
+	code, err := layout{l, size}.code()
 	if err == nil {
 		err = code.Encode(shares)
 	}
@@ -71,7 +93,7 @@ func (k *sealKey) cut(height uint64, notice, file []byte, count int) ([][]byte, 
 }
 
 // A puzzle is the shares of one height that have come back, by their deals.
-type puzzle map[label][][]byte
+type puzzle map[layout][][]byte
 
 // add ignores a piece that is not genuine, and returns what was dealt once it has enough.
 func (p puzzle) add(k *sealKey, height uint64, piece []byte) (notice, file []byte) {
@@ -79,8 +101,8 @@ func (p puzzle) add(k *sealKey, height uint64, piece []byte) (notice, file []byt
 	if end <= labelBytes || subtle.ConstantTimeCompare(k.seal(height, piece[:end]), piece[end:]) == 0 {
 		return nil, nil
 	}
-	var l label
-	_, _ = binary.Decode(piece, binary.BigEndian, &l)
+	l := layout{size: end - labelBytes - 1}
+	_, _ = binary.Decode(piece, binary.BigEndian, &l.label)
 	if p[l] == nil {
 		p[l] = make([][]byte, l.Pieces)
 	}
@@ -90,12 +112,12 @@ func (p puzzle) add(k *sealKey, height uint64, piece []byte) (notice, file []byt
 	for _, share := range shares {
 		have += min(1, len(share))
 	}
-	if have < needed(len(shares)) {
+	if have < l.needed() {
 		return nil, nil
 	}
 	if code, err := l.code(); err != nil || code.ReconstructData(shares) != nil {
 		return nil, nil
 	}
-	whole := bytes.Join(shares[:needed(len(shares))], nil)
+	whole := bytes.Join(shares[:l.needed()], nil)
 	return bytes.Clone(whole[:l.Notice]), whole[l.Notice:][:l.File]
 }
