@@ -11,6 +11,7 @@ KNOWN_BUGS = {
     "shortest-lives-8s": {41: {13}},
     "only-its-own-disk-syncs": {102: {23}},
     "every-copy-of-a-batch-is-lost": {26: {28}},
+    "only-tags-are-left": {26: {28}},
     "fourth-builder-back-soon": {94: {26}},
     "rating-10": {84: {21}},
     "every-copy-of-a-vote-is-lost": {90: {44}},
@@ -27,12 +28,13 @@ KNOWN_BUGS = {
 
 GOING_OVER = {"20: a late answer", "23: `not_ready`", "38: wait=included"}  # a node restarts to leave a replaced branch
 
-# These may break or hold, as it happens which items are in flight. Each of these bugs but 120 has a certain test elsewhere.
+# These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
 # A mark is a timetable's check, or how a script's miss begins as it is printed, so that it hides no other kind.
 BY_CHANCE = {
     "builders-disks": {19: {"doubts_end"}},
     "a-slow-survivor": {19: {"31: undecided"}},
-    "most-disks-lost": {19: {"31: undecided", "23: `not_ready`"}, 102: {"23: `unconfirmed`"}, 26: {"28: no builder has a final batch"}, 120: {"33: still 503"}},
+    "most-disks-lost": {19: {"31: undecided", "23: `not_ready`"}, 102: {"23: `unconfirmed`"}},
+    "only-tags-are-left": {19: {"31: undecided", "23: `not_ready`"}},
     "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`"}},
     "churn-tiny": {102: {"23: `unconfirmed`"}},
     "all-wake-ahead": {13: {"40: the chain stands still"}},

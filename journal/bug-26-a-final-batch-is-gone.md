@@ -64,7 +64,7 @@ After a loss a builder can't say 404 of an item until the lost batches are older
 
 The second came from random chains with leaps and losses, at the 256th; after the mend, 10,000 showed no false denial and no false height. Hostile builders' denials and the full size were only read for.
 With overlapping groups, `builders-rebuilt`, `all-builders-wiped`, `power` and `damage` broke no promise, in one run each. A relay then syncs up to eight files a block, and a builder has more connections. The bytes are about the same, but up to eight times as many with fewer relays than builders, and the 64 MB then hold that much less.
-If over half of a small network's relays lose their disks with the builders, no group is spared by luck, as one could be before.
+If over half of a small network's relays lose their disks with the builders, no group is spared by luck, as one could be before. [Bug 120](bug-120-stories-stay-unanswered.md) makes up for some of that.
 
 | not done | why |
 | --- | --- |
@@ -87,7 +87,7 @@ A final batch is gone if **every builder that has it loses its disk, and** one o
 | a relay that kept its disk, about an item in it | `included`, finally, with the height. It stays `undecided` if it was not final yet, and its tag is gone too. |
 | the same, about an item that no batch had | `expired`. It stays `undecided` if the tags of a batch that could have had it are gone too, and [nothing can then tell](bug-18-a-lost-batch-bars-other-items.md#what-is-left-and-why-it-cant-be-mended). |
 | a builder, for the batch or an item in it | 503, with the reason. |
-| a relay that lost its disk, about an item in it | 503 (`TestAWipedRelayDoesNotDenyAnItemOfALostBatch`), from when it has the notice that names the loss. A relay that has restarted says that of any item that it doesn't know, for up to 12 minutes after a loss. |
+| a relay that lost its disk, about an item in it | `included`, by its tag, with no expiry. If the tags are gone too, 503 (`TestAWipedRelaySaysNothingIfTheTagsAreGoneToo`), which a relay that has restarted then says of any item that it doesn't know, for up to 12 minutes. |
 
 The first two cases are every copy gone, which no design survives.
 

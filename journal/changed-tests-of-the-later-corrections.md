@@ -246,3 +246,7 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 | peers: the builders that `connect` and `TestWhatAPeerMayDoDependsOnlyOnWhoItIs` play now subscribe | They declined, by the zero value, and the test demanded that they keep their places. `TestABuilderThatNobodyDialledDoesNotPushOutOneThatDeclines` keeps what still holds of those. |
 | `lives-of-one-block-interval` has lost bug 41's mark, and is a regression | Stricter. Its load and seed are the same. |
 | credit: the memory tests price a census by all that its draft allocates | They added 40 bytes an item for a list that no longer exists. Garbage now counts too. The bound is the same, and bug 15's mark has moved to a recount. |
+## With the fixes of bugs 119 and 120
+
+- `conformance/verdicts/items.py` and `checks/stories.py` take `expiry_ms` 0 in a final `included` story, but only from a relay that has lost its disk or never took the item, and only after a builder has lost its disk. That answer was a 503. Its height is judged as before. **Looser** by just that.
+- The marks of bugs 119 and 120 are gone, and so is that of bug 26 in `most-disks-lost`. `only-tags-are-left` is new, and must break promise 28.

@@ -67,7 +67,7 @@ def stories_are_true(facts):
 
 def _lie(facts, story, stories):
     answer, batch, expiry = story.answer, facts.inclusion.get(story.id), facts.sent[story.id][0].expiry
-    if (answer["id"], answer["expiry_ms"]) != (story.id, expiry):
+    if (answer["id"], answer["expiry_ms"]) != (story.id, expiry) and not (answer["id"] == story.id and _by_its_tag(facts, story)):
         return "it is of another item"
     if answer["state"] == "included":
         return None if answer["height"] == (batch.height if batch else facts.unseen.get(story.id)) else "the chain disagrees"
@@ -78,6 +78,13 @@ def _lie(facts, story, stories):
     if answer["final"] and answer["state"] != ("expired" if facts.record.chained else "undecided"):
         return "it is final and wrong"
     return None
+
+
+def _by_its_tag(facts, story):
+    """Whether it tells no expiry, of an included item whose bytes may have gone from the relay and from the builders."""
+    forgot = lambda node: facts.disk_loss(node, None, story.answered) < NEVER
+    return ((story.answer["expiry_ms"], story.answer["state"], story.answer["final"]) == (0, "included", True) and any(map(forgot, facts.builders))
+            and (forgot(story.relay) or not any(s.taken for s in facts.sent[story.id] if s.relay == story.relay)))
 
 
 def _in_doubt_since(facts, story, stories):

@@ -49,6 +49,18 @@ async def most_disks_lost(n):
 
 
 @play(lifetime=(20, 40), asking=0.5)
+async def only_tags_are_left(n):
+    """Every builder and one relay are wiped just after a batch is final, and the other relays lose their pieces of batches."""
+    await n.at(12)
+    await n.next("batch")
+    await together(n.kill(n.relays[1:]), n.wipe(n.builders + n.relays[:1]))
+    for relay in n.relays[1:]:
+        shutil.rmtree(relay.disk / "pieces", ignore_errors=True)
+    n.start(n.nodes)
+    await n.at(60)
+
+
+@play(lifetime=(20, 40), asking=0.5)
 async def every_copy_of_a_batch_is_lost(n):
     """Every builder is wiped just after a batch is final, and every relay loses its pieces of batches and nothing else."""
     await n.at(12)

@@ -20,7 +20,7 @@ type tracing struct {
 	traceRest int       // ticks until the next pass
 }
 
-// lostLately reports whether an item whose story would still be kept could be in a lost batch. No builder's search can deny that.
+// lostLately reports whether an item whose story would still be kept could be in a lost batch. Only its tags can deny that.
 func (r *Relay) lostLately() bool {
 	tip := r.mesh.Follower().Tip()
 	return tip != nil && tip.Head.Lost.Height != 0 && tip.Head.Lost.Until.Add(core.StoryRetention) >= r.mesh.Time()
@@ -72,6 +72,21 @@ func (r *Relay) endTraced(f *chain.Findings) {
 			if height, known := f.Fate(id, s.Expiry); known {
 				r.stories.end(id, height)
 			}
+		}
+	}
+}
+
+// noteTraced takes what the tags say of the items that have no story, or a lost one. What is denied for the search's least
+// expiry is denied for any later. A tag doesn't tell an item's expiry, so its story has none until the bytes come again.
+func (r *Relay) noteTraced(f *chain.Findings) {
+	for _, id := range r.searched {
+		if s := r.stories.byID[id]; f.Fate == nil || s != nil && s.State != core.StateLost {
+			continue
+		}
+		if height, known := f.Fate(id, r.earliest); known && height != 0 {
+			r.stories.found(id, 0, height)
+		} else if known && slices.Contains(f.Absent, id) {
+			r.absent[id] = absence{r.mesh.Steady(), true}
 		}
 	}
 }

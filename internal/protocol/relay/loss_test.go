@@ -121,3 +121,37 @@ func wantNoEnding(t *testing.T, forge func(_ *wire.Denial, expiry item.Time)) {
 		t.Errorf("the story is %+v", story)
 	}
 }
+
+// wipedInALoss has relay 0 accept an item that is included and one that is not, and then lose its disk with the builders.
+func wipedInALoss(t *testing.T, tagged bool) (_ *saga, included, missed item.Body) {
+	s := withFourBuilders(t)
+	included = lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, included)
+	missed = s.missed()
+	s.Kill(0)
+	s.Nodes[0].Disk = core.Recovered{}
+	s.lose(tagged)
+	s.Start(0)
+	s.blocks(10)
+	return s, included, missed
+}
+
+func TestAWipedRelayAnswersByTheTagsOfLostBatches(t *testing.T) {
+	s, included, missed := wipedInALoss(t, true)
+	s.wantIncluded(included, 10)
+	if a := s.resend(included); a.Story.State != core.StateIncluded || a.Story.Expiry != included.Expiry() {
+		t.Errorf("to the same bytes again it answers %+v", a)
+	}
+	if said, _ := s.hear(missed, 10); !slices.Equal(said, []core.State{"not found"}) {
+		t.Errorf("of an item that no batch had it said %q", said)
+	}
+}
+
+func TestAWipedRelaySaysNothingIfTheTagsAreGoneToo(t *testing.T) {
+	s, included, missed := wipedInALoss(t, false)
+	for _, body := range []item.Body{included, missed} {
+		if said, _ := s.hear(body, 10); len(said) > 0 {
+			t.Errorf("it said %q", said)
+		}
+	}
+}

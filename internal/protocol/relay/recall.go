@@ -30,13 +30,20 @@ var ErrCatchingUp = core.Refuse(core.CodeNotReady, "this relay has started latel
 // That goes for each story that it inherits with no ending, and for any item of which it has
 // no story, for as long as that life's stories would have been kept.
 type recall struct {
-	sought []item.ID                 // that clients have asked about, oldest first
-	absent map[item.ID]time.Duration // when builders last said so of one of those
+	sought []item.ID           // that clients have asked about, oldest first
+	absent map[item.ID]absence // what builders last said of one of those
 	// Clients and the disk take turns, since strangers can ask about anything.
 	clientsNext bool
 	searched    []item.ID // in the last search
+	earliest    item.Time // the least expiry that it was for
 	tracing
 	begun int // stories, by searches
+}
+
+// An absence is the builders' word that no batch which they have includes an item.
+type absence struct {
+	at     time.Duration
+	traced bool // nor has a lost one, by its tags
 }
 
 // Tell is Story for clients. It returns ErrCatchingUp until it can vouch for the answer, and sets about that.
@@ -52,7 +59,7 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	case !known && r.mesh.Steady()-r.startedAt > item.MaxLifetime+core.StoryRetention:
 	case known && s.State != core.StateLost:
 		return core.Story{}, false, ErrCatchingUp
-	case !r.lately(id) || r.lostLately(): // the relay holds no copy, so no notice would tell it
+	case !r.lately(id) || r.lostLately() && !r.absent[id].traced: // the relay holds no copy, so no notice would tell it
 		if len(r.sought) < maxSought && !slices.Contains(r.sought, id) {
 			r.sought = append(r.sought, id)
 		}
@@ -62,13 +69,13 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 }
 
 func (r *Relay) lately(id item.ID) bool {
-	at, said := r.absent[id]
-	return said && r.mesh.Steady()-at < r.cfg.Genesis.Tick().Of(absentFor)
+	word, said := r.absent[id]
+	return said && r.mesh.Steady()-word.at < r.cfg.Genesis.Tick().Of(absentFor)
 }
 
 // search is called once a tick. It waits for the relay to catch up, which ends most stories for nothing.
 func (r *Relay) search() {
-	maps.DeleteFunc(r.absent, func(id item.ID, _ time.Duration) bool { return !r.lately(id) })
+	maps.DeleteFunc(r.absent, func(id item.ID, _ absence) bool { return !r.lately(id) })
 	if r.cfg.Genesis.BlockInterval() == 0 || !r.remembers || r.recovering != nil {
 		return
 	}
@@ -92,7 +99,7 @@ func (r *Relay) search() {
 	if len(ids) == 0 && !r.seeksPeak() && !r.mesh.Tally().Unfed() || !r.mesh.Follower().Search(ids, earliest) {
 		return
 	}
-	if r.searched = ids; r.clientsNext { // a client that is still waiting asks again
+	if r.searched, r.earliest = ids, earliest; r.clientsNext { // a client that is still waiting asks again
 		r.sought = slices.Delete(r.sought, 0, len(ids))
 	} else {
 		r.traced = nil
@@ -130,9 +137,10 @@ func (r *Relay) recalled(f *chain.Findings) {
 		if known && s.State != core.StateLost {
 			s.inherited = false // from here on, a notice or a verdict tells
 		} else {
-			r.absent[id] = r.mesh.Steady()
+			r.absent[id] = absence{at: r.mesh.Steady()}
 		}
 	}
+	r.noteTraced(f)
 	for _, found := range f.Included {
 		for _, body := range found.Bodies {
 			id := body.ID()
@@ -142,9 +150,9 @@ func (r *Relay) recalled(f *chain.Findings) {
 				}
 			}
 			if body.Expiry().Add(core.StoryRetention) < r.mesh.Time() && r.stories.byID[id] == nil {
-				r.absent[id] = r.mesh.Steady() // its story would be forgotten by now
+				r.absent[id] = absence{at: r.mesh.Steady(), traced: true} // its story would be forgotten by now
 			} else {
-				r.stories.found(body, found.Head.Height)
+				r.stories.found(id, body.Expiry(), found.Head.Height)
 			}
 		}
 	}
@@ -158,9 +166,18 @@ func (r *Relay) replaced(s *story, through uint64) bool {
 }
 
 // found ends a story as a search has. If the disk has none to go back to, it needn't wait for a checkpoint: the next life would search again.
-func (ss *stories) found(body item.Body, height uint64) {
-	if id := body.ID(); ss.byID[id] == nil {
-		ss.begin(id, body.Expiry()).onDisk = true
+func (ss *stories) found(id item.ID, expiry item.Time, height uint64) {
+	if ss.byID[id] == nil {
+		ss.begin(id, expiry).onDisk = true
 	}
-	ss.end(body.ID(), height)
+	ss.date(id, expiry)
+	ss.end(id, height)
+}
+
+// date gives its expiry to a story that a tag began.
+func (ss *stories) date(id item.ID, expiry item.Time) {
+	if s := ss.byID[id]; s != nil && s.Expiry == 0 {
+		s.Expiry = expiry
+		ss.touch(s)
+	}
 }

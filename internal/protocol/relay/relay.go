@@ -84,7 +84,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r.publisher.SetUplink(cfg.Uplink)
 	r.gate = credit.NewGate(r.ledger, r.seat.Origin)
 	r.intake = newIntake(recovered)
-	r.recovering, r.absent = &recovered, make(map[item.ID]time.Duration)
+	r.recovering, r.absent = &recovered, make(map[item.ID]absence)
 	r.earlier, r.released = recovered.Names, make(map[set.Name]bool)
 	r.stories.restore(recovered.Stories)
 	return r

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -32,6 +33,7 @@ type story struct {
 
 	decidedBy *chain.Notice // says that it is included, and is not witnessed yet
 	decidedAt uint64        // the Height that it was last said to be included at, though it may be undecided again
+	expiresBy item.Time     // stands in for an Expiry that is not known: see noteTraced
 }
 
 func (s *story) pending() bool { return s.State == core.StateAccepted || s.State == core.StateCovered }
@@ -107,8 +109,11 @@ func (ss *stories) touch(s *story) {
 // sweep notes which items have passed their expiry, and forgets old stories. A batch may have
 // such an item. With no chain, nobody will ever tell the relay, so the story ends undecided.
 func (ss *stories) sweep(now, forgetBy item.Time, expiryEnds bool) {
-	forgotten := func(s *story) bool { return s.Expiry.Add(core.StoryRetention) < forgetBy }
+	forgotten := func(s *story) bool { return cmp.Or(s.Expiry, s.expiresBy).Add(core.StoryRetention) < forgetBy }
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
+		if s.Expiry == 0 {
+			s.expiresBy = now.Add(chain.Horizon)
+		}
 		if !s.Final && s.Expiry <= now && s.decidedBy == nil && (expiryEnds || s.State != core.StateUndecided) {
 			s.Final, s.Height = expiryEnds, 0
 			ss.move(s, core.StateUndecided)
