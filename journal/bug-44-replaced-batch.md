@@ -27,14 +27,16 @@ Before that, `TestABuilderDropsAReplacedBatchThoughTheNextNoticeIsGone` failed i
 | When the next notice came after all, the only copy of the batch stayed aside, since its own notice was gone. | The notice is set aside too, and comes back when the next names it. | `TestABatchThatWasSetAsideComesBackOnceTheNextNoticeNamesIt` |
 | A replaced batch whose notice was damaged or gone was never checked. The chain's notice was stored beside it, and the backfill passed it by. | The builder asks for the chain's notice, and checks the batch before it stores any that it has fetched. | `TestABuilderDropsAReplacedBatchWhoseNoticeItHasLost` |
 
-**What is left** is one wrong answer, and a cost. If nobody supplies a notice of that height either, the replaced file stays, and is served with no certificate: `TestABuilderDropsAReplacedBatchThoughNobodyHasANoticeOfItsHeight` is expected to fail.
-A batch is set aside under its head's hash, which is gone here.
+If nobody supplied a notice of that height either, the replaced file stayed, and was served with no certificate. A batch was set aside under its head's hash, which is gone there.
+It is now set aside under a tag of zeros, and opened against the chain's head if that ever comes. `TestABuilderDropsAReplacedBatchThoughNobodyHasANoticeOfItsHeight` was an expected failure, and `TestABatchWithNoNoticeIsSetAsideUntilTheChainsComes` fails without that too.
+Later votes also pushed out all but about 15 of the batches that were aside, though one might be the only copy. The bound on staged files is now for each height: `TestNoVotePushesOutABatchThatWasSetAside`.
+So a true batch whose notice is gone everywhere, and which this builder never saw witnessed, is no longer served; and it stays on the disk until its height is pruned.
 
-The cost is the last fix's. Below a notice of which every copy is gone, a batch that only `f` builders have stays with them, as does all below it. The others answer 503, and no longer copy it.
+**What is left** is the cost of the first table's last fix. Below a notice of which every copy is gone, a batch that only `f` builders have stays with them, as does all below it. The others answer 503, and no longer copy it.
 `TestBelowALostNoticeABuilderFetchesWhatAnHonestOneHasAsWitnessed` is expected to fail for that.
 
 No check can do better there. Take two histories in which builders forgot batch B and made B' at its height, and in which one was witnessed: B in the first, B' in the second. Then every disk loses that height and the next, but one builder's, which offers B.
 It is honest in the first, and hostile in the second. What the others hold differs only in a hash of the next head, which is gone, and can't be opened. A head that commits to all before it doesn't help: to compute that from B takes the heads after B.
 Only more copies of those heads would, and the case is that every copy is lost.
 
-**Left to try.** Set aside a batch that has no notice, under a tag of its own, and open it against the chain's notice if that ever comes. Only about 15 batches stay aside once the builder votes again, so more than that should be kept elsewhere. For the cost, relays could keep old heads, or each head name several ancestors, so that more must be lost before this happens. Neither would end it.
+**Left to try.** Relays could keep old heads, or each head name several ancestors, so that more must be lost before this happens. Neither would end it.

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// maxStaged bounds the batches that wait for a decision. There is one for each
+// maxStaged bounds the batches that wait for one height's decision. There is one for each
 // round that failed after a vote, and builders that are bound to one of them
 // stage no more, so the oldest of so many is long forgotten.
 const maxStaged = 16
@@ -44,9 +44,9 @@ func (b *Batches) Stage(height uint64, tag item.Hash, encoded []byte) error {
 	if err := b.dir.prepare(s.name(), batchName(height), encoded); err != nil {
 		return fmt.Errorf("stage batch %d: %w", height, err)
 	}
-	if b.staged = append(b.staged, s); len(b.staged) > maxStaged {
-		oldest := b.staged[0]
-		b.unstage(func(s staged) bool { return s == oldest })
+	b.staged = append(b.staged, s)
+	if rivals := slices.DeleteFunc(slices.Clone(b.staged), func(s staged) bool { return s.height != height }); len(rivals) > maxStaged {
+		b.unstage(func(s staged) bool { return s == rivals[0] })
 	}
 	return nil
 }
@@ -71,12 +71,13 @@ func (b *Batches) Publish(height uint64, tag item.Hash) error {
 }
 
 // SetAside undoes Publish, for a batch that may not be the chain's after all. It does nothing if there is none.
+// The batch stays until its height is stored or pruned.
 func (b *Batches) SetAside(height uint64, tag item.Hash) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	s := staged{height, tag}
 	if err := b.dir.fs.Rename(b.dir.join(batchName(height)), b.dir.join(s.name())); err == nil {
-		b.staged = slices.Insert(b.staged, 0, s) // a batch that has had a vote must outlast it
+		b.staged = append(b.staged, s)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("set batch %d aside: %w", height, err)
 	}

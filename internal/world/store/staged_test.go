@@ -58,3 +58,23 @@ func TestStagedBatchesAreBoundedAndPruned(t *testing.T) {
 		t.Errorf("after pruning there are %d files, and heights %v", files(), b.Heights())
 	}
 }
+
+func TestNoVotePushesOutABatchThatWasSetAside(t *testing.T) {
+	const aside = 2 * maxStaged
+	b := fixture.Must(OpenBatches(vfs.NewMem(), dir))
+	for height := uint64(1); height <= aside; height++ {
+		if err := errors.Join(b.Put(height, encodedBatch(1)), b.SetAside(height, item.Hash{})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for round := range 2 * maxStaged {
+		if err := b.Stage(aside+1, item.Hash{byte(round)}, encodedBatch(2)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for height := uint64(1); height <= aside; height++ {
+		if _, err := b.Staged(height, item.Hash{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

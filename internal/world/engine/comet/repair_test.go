@@ -170,5 +170,7 @@ func TestABuilderDropsAReplacedBatchWhoseNoticeItHasLost(t *testing.T) {
 }
 
 func TestABuilderDropsAReplacedBatchThoughNobodyHasANoticeOfItsHeight(t *testing.T) {
-	knownbug.Expect(t, 44, servesStray(t, 4), "it serves the replaced batch, with no certificate")
+	if servesStray(t, 4) {
+		t.Error("it serves the replaced batch, with no certificate")
+	}
 }

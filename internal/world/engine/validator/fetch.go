@@ -215,8 +215,10 @@ func (f *segmentsFile) Size() int64  { return int64(f.size) }
 func (f *segmentsFile) Close() error { return nil }
 
 func (v *Validator) storedFile(head chain.Head) ([]byte, error) {
-	if file, err := v.Batches.Staged(head.Height, head.Hash()); err == nil {
-		return file, nil
+	for _, tag := range []item.Hash{head.Hash(), unnamed} {
+		if file, err := v.Batches.Staged(head.Height, tag); err == nil {
+			return file, nil
+		}
 	}
 	return v.File(head.Height)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -80,7 +81,12 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) error {
 		}
 		own := v.ownNotice(height)
 		if own == nil {
-			strays = strays && (!v.Batches.Has(height) || v.wasStray(ctx, height))
+			if strays && v.Batches.Has(height) {
+				if err := v.checkStray(ctx, height); err != nil {
+					return err
+				}
+				strays = !v.Batches.Has(height) // below a batch of the chain's, all are
+			}
 			continue
 		}
 		switch child, err := v.notice(ctx, height+1); {
@@ -89,7 +95,7 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) error {
 			v.discard(v.Batches, height, why)
 			v.discard(v.Notices, height, why)
 		case err == nil, v.heldBy(ctx, chain.Quorum(v.Roster.Current().Builders())-1, headService, own.Head), ctx.Err() != nil:
-		case errors.Is(err, ErrLost), errors.Is(err, chain.ErrFormerBuilders):
+		case nobodyHas(err):
 			v.Log.Warn("nothing shows that a batch is the chain's, so it is not served", "height", height)
 			for _, files := range []*store.Batches{v.Batches, v.Notices} {
 				if err := files.SetAside(height, own.Head.Hash()); err != nil {
@@ -103,11 +109,23 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) error {
 	return ctx.Err()
 }
 
-// wasStray is for a height whose notice is gone. It fetches the chain's, and reports whether those below need the same:
-// below a batch of the chain's, all are.
-func (v *Validator) wasStray(ctx context.Context, height uint64) bool {
+// unnamed is the tag of a batch that is set aside with no head to name it.
+var unnamed item.Hash
+
+// checkStray is for a batch whose notice is gone. It fetches the chain's, by which dropStray judges the batch.
+// If nobody has that, it sets the batch aside. It fails if too few builders answer to tell.
+func (v *Validator) checkStray(ctx context.Context, height uint64) error {
 	_, err := v.notice(ctx, height)
-	return err == nil && !v.Batches.Has(height)
+	if !nobodyHas(err) {
+		return err
+	}
+	v.Log.Warn("nothing shows that a batch is the chain's, so it is not served", "height", height)
+	return v.Batches.SetAside(height, unnamed)
+}
+
+// nobodyHas reports whether a fetch has failed for another reason than the builders' silence.
+func nobodyHas(err error) bool {
+	return errors.Is(err, ErrLost) || errors.Is(err, chain.ErrFormerBuilders)
 }
 
 // dropStray discards a batch that has lost its notice, if the chain's head does not stand for it.
@@ -224,7 +242,7 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 			break
 		}
 		err := v.fetch(ctx, height)
-		if errors.Is(err, ErrLost) || errors.Is(err, chain.ErrFormerBuilders) {
+		if nobodyHas(err) {
 			err = v.concede(ctx, height, err)
 		}
 		if err == nil {

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
@@ -41,5 +43,28 @@ func TestADiskThatHangsOverADamagedFileHoldsUpNoQuestion(t *testing.T) {
 		}
 	case <-time.After(20 * time.Second):
 		t.Error("the question waits for the disk")
+	}
+}
+
+func TestABatchWithNoNoticeIsSetAsideUntilTheChainsComes(t *testing.T) {
+	for name, ofTheChain := range map[string]bool{"it is the chain's": true, "it was replaced": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRuin()
+				r.v.Relays = nil
+				own := map[bool]*chain.Draft{true: r.chain[forkHeight], false: r.rival}[ofTheChain]
+				r.store(t, r.chain[forkHeight+1:]...)
+				r.restart()
+				if err := errors.Join(r.v.put(own.Batch), r.v.dropReplaced(t.Context(), forkHeight)); err != nil || r.v.Batches.Has(forkHeight) {
+					t.Errorf("nothing says whose batch it has, and it serves that: %v", err)
+				}
+				if err := r.v.putNotice(r.notice(r.chain[forkHeight])); err != nil {
+					t.Fatal(err)
+				}
+				if r.fillBelow(t, forkHeight+1); r.v.Batches.Has(forkHeight) != ofTheChain {
+					t.Errorf("the notice has come, and it serves %v", r.v.Batches.Heights())
+				}
+			})
+		})
 	}
 }
