@@ -91,4 +91,13 @@ A final batch is gone if **every builder that has it loses its disk, and** one o
 
 The first two cases are every copy gone, which no design survives.
 
-**Left to try.** Groups drawn from the seats that are taken would close the fourth, but a builder with an empty disk must then find each roster's. Several pieces for each relay would close the third. For the fifth, over a tenth of the jury could tell a builder which batch they took as witnessed.
+**`final` can stall,** too. It takes over a third of the builders, each with half of its group. With one builder of four down, 18 relays of 64 are enough to leave one: `TestBatchesBecomeFinalThoughABuilderAndHalfOfTwoGroupsAreDown` is expected to fail. Nothing is lost, and it ends when a few return.
+Fewer builders won't do, since those may all be hostile and have dealt nothing. Nor will another share of each group: with `f` builders down, to spoil `f + 1` groups takes under a third of the relays, unless a deal is content with next to none.
+
+One fix was tried, and not kept. A deal that under half took was cut again for those that did, if they were a quarter. With four of seven relays silent it succeeded, and the batch came back. But:
+
+- each deal first waited 5 s for the silent ones, which is longer than a small block;
+- a builder with an empty disk no longer found the batch, since it goes by half of its group to tell which heights there are. To go by an eighth would let the hostile tenth invent them;
+- the next deal of that height, as after a restart, overwrote the larger pieces with ones that were too few. For those 5 s **a final batch could not be rebuilt,** which is worse than a stall.
+
+**Left to try.** For the stall, that again, with a relay that keeps both pieces and says how many each needs. Groups drawn from the seats that are taken would close the fourth, but a builder with an empty disk must then find each roster's. Several pieces for each relay would close the third, but only for a few blocks: a relay has room for eight such pieces, and for one if it has eight dealers. For the fifth, over a tenth of the jury could tell a builder which batch they took as witnessed.

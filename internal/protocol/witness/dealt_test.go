@@ -55,3 +55,20 @@ func TestNoLiarMakesABatchFinalThoughFewBuildersHaveRelays(t *testing.T) {
 	c.tick(roundTicks)
 	knownbug.Expect(t, 26, c.nodes[c.builders[0]].Witnessed() != nil, "two builders of four have relays, so one's word has to do")
 }
+
+func TestBatchesBecomeFinalThoughABuilderAndHalfOfTwoGroupsAreDown(t *testing.T) {
+	const group, down = 16, 9 // a deal needs 8
+	c := undealt(4*group, 4)
+	c.setDown(true, c.builders[0])
+	for i := range down {
+		c.setDown(true, 4*i+1, 4*i+2) // 18 relays of 64
+	}
+	c.nodes[c.builders[3]].NoteDealt(1)
+	c.tick(4 * roundTicks)
+	const relay = 3 // of that builder's group
+	knownbug.Expect(t, 26, c.nodes[relay].Witnessed() == nil, "one builder has dealt the batch, and it may be the hostile one")
+
+	c.nodes[c.builders[2]].NoteDealt(1)
+	c.tick(2 * roundTicks)
+	c.wantWitnessed(t, 1, relay) // so the jury was not what it waited for
+}
