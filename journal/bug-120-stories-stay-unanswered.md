@@ -12,6 +12,7 @@ A tag doesn't tell an item's expiry, and every copy of its bytes may be gone. So
 How many pieces are needed follows from their size, so their format is the same.
 
 **What failed.** The first fix only remembered the builders' word for two ticks. On real processes a client then sent the item again, the relay took it as new, and a final story became `covered`. The tag now begins a story.
+The next run showed a resend that had waited for that search, and was told no expiry. The relay now notes it as it answers.
 
 `most-disks-lost` now loses no batch, and its marks for this bug and for bug 26 are gone. `only-tags-are-left` is new, and destroys the pieces, so that a wiped relay still meets a loss.
 

@@ -44,6 +44,7 @@ type confirmation struct {
 // taken is for a submission whose item the relay has on its disk, or knows to be included.
 func (r *Relay) taken(q *request) {
 	r.withdraw(q)
+	r.stories.date(q.id, q.Body.Expiry())
 	r.mesh.Emit(core.Taken{Request: q.Request, Story: r.stories.receipt(q.id), Repeat: !q.took})
 	switch {
 	case r.confirmed(q) && !r.awaitsKeepers(q):

@@ -155,3 +155,11 @@ func TestAWipedRelaySaysNothingIfTheTagsAreGoneToo(t *testing.T) {
 		}
 	}
 }
+
+func TestAResendThatWaitsForATagIsToldItsExpiry(t *testing.T) {
+	s, included, _ := wipedInALoss(t, true)
+	s.resend(included) // which may time out
+	if _, last := s.hear(included, 5); last.State != core.StateIncluded || last.Expiry != included.Expiry() {
+		t.Errorf("the story is %+v", last)
+	}
+}
