@@ -8,6 +8,8 @@ A hole counted as awaited only during the first pass, or until the next block. W
 **Fix.** Whether a hole is awaited now follows from the state, and not from what the backfill is doing. It is, until the chain has given it up, or a quorum lack it and so many of the builder's relays have answered that the rest can't matter.
 Meanwhile every list that would reach it is a 503, and the backfill tries each second. Afterwards the list of batches says `incomplete`, as an account's did. And `latest` is a 503, where it was a 404, if all that is witnessed is gone.
 
+A second pass could also find nothing to do, if the keeper had yet to apply what was above the hole, and no more then followed. It now begins at the batch that was skipped: `TestTheBackfillKeepsTryingForWhatTheKeeperHasSkipped`.
+
 **Tests.** `TestAHoleIsAwaitedWhileTheRelaysThatCouldFillItAreAway` and `TestAListThatBeginsAboveAHoleSaysSo` fail without that. `TestRelaysThatAreAwayAreNotTakenToLackAPiece` is for the dealer's part. The script's mark is gone.
 
 **Cost.** A builder with a hole, which can't reach enough of its relays to tell, refuses accounts' lists and the list of batches from below the hole until it can. It still lists from above it.

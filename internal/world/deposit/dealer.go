@@ -170,8 +170,8 @@ func (d *Dealer) Below(ctx context.Context, height uint64) uint64 {
 	return heights[len(heights)-enough]
 }
 
-// Has reports whether enough relays say that they have a height's pieces. It is not sure if that depends on those that are away.
-func (d *Dealer) Has(ctx context.Context, height uint64) (has, sure bool) {
+// InReach reports whether so many relays have a height's pieces, or so many lack them, that those which are away can't matter.
+func (d *Dealer) InReach(ctx context.Context, height uint64) bool {
 	holders := d.holders()
 	have, may, enough := 0, len(holders), max(1, fewest(len(holders), d.overlap))
 	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height} }) {
@@ -184,7 +184,7 @@ func (d *Dealer) Has(ctx context.Context, height uint64) (has, sure bool) {
 			break
 		}
 	}
-	return have >= enough, have >= enough || may < enough
+	return have >= enough || may < enough
 }
 
 // askAll yields the relays' answers as they come, and the zero value for each that fails. It ends within exchangeTime.

@@ -218,21 +218,21 @@ func TestNoMinorityOfAGroupHidesOrInventsAHeight(t *testing.T) {
 
 func TestRelaysThatAreAwayAreNotTakenToLackAPiece(t *testing.T) {
 	inBank(t, func(b *bank) {
-		want := func(wantHas, wantSure bool) {
+		want := func(want bool) {
 			b.t.Helper()
-			if has, sure := b.dealer(dealerNode).Has(b.t.Context(), 1); has != wantHas || sure != wantSure {
-				b.t.Errorf("it says %v, and whether it is sure: %v", has, sure)
+			if got := b.dealer(dealerNode).InReach(b.t.Context(), 1); got != want {
+				b.t.Errorf("whether it has heard from enough: %v", got)
 			}
 		}
 		b.deal(b.dealer(dealerNode), 1, 10)
 		for _, relay := range []genesis.Node{0, 2, 4} {
 			b.start(relay, vfs.NewMem())
 		}
-		want(true, true)
+		want(true)
 		b.stop(6)
-		want(false, false)
+		want(false)
 		b.start(6, vfs.NewMem())
-		want(false, true)
+		want(true)
 	})
 }
 

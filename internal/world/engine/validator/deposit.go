@@ -17,7 +17,7 @@ type Deposits interface {
 	Missed() []uint64
 	Withdraw(_ context.Context, height uint64) (notice, file []byte)
 	Below(_ context.Context, height uint64) uint64
-	Has(_ context.Context, height uint64) (has, sure bool)
+	InReach(_ context.Context, height uint64) bool
 }
 
 // maxUndealt heights wait while relays are away. It is a horizon of 128 ms blocks.

@@ -70,10 +70,7 @@ func (g *group) Below(_ context.Context, height uint64) (below uint64) {
 	return below
 }
 
-func (g *group) Has(_ context.Context, height uint64) (has, sure bool) {
-	sure = !time.Now().Before(g.awayUntil)
-	return sure && g.had[height] != nil, sure
-}
+func (g *group) InReach(context.Context, uint64) bool { return !time.Now().Before(g.awayUntil) }
 
 // store puts blocks on builder 0's disk.
 func (r *ruin) store(t *testing.T, drafts ...*chain.Draft) {
@@ -245,4 +242,17 @@ func TestAHoleIsAwaitedWhileTheRelaysThatCouldFillItAreAway(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The keeper may take a while over the batches above, and a pass that finds nothing to do is the last.
+func TestTheBackfillKeepsTryingForWhatTheKeeperHasSkipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.store(t, r.chain[2:]...)
+		r.restart()
+		if r.v.base = 1; r.v.backfill(t.Context()) == nil {
+			t.Error("it lacks batch 1, and is content")
+		}
+		time.Sleep(2 * holdOut)
+	})
 }

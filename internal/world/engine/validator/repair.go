@@ -209,6 +209,9 @@ func (v *Validator) repair(ctx context.Context) {
 			return
 		}
 		err := v.backfill(ctx)
+		if v.History().Filling != 0 { // clients are waiting
+			pause = min(pause, 2*retryPause)
+		}
 		if retry = nil; err != nil {
 			retry = time.After(pause)
 		}
@@ -220,9 +223,6 @@ func (v *Validator) repair(ctx context.Context) {
 			v.filling = 0
 		}
 		v.mu.Unlock()
-		if v.History().Filling != 0 { // clients are waiting
-			pause = min(pause, retryPause)
-		}
 	}
 }
 
@@ -231,7 +231,7 @@ func (v *Validator) repair(ctx context.Context) {
 // gap until nobody has the next, goes on from the highest that anybody has, and returns the first failure.
 func (v *Validator) backfill(ctx context.Context) (failure error) {
 	v.mu.Lock()
-	top, wanted := max(v.filling, v.applied), v.oldestWanted(v.tip.Height())
+	top, wanted := max(v.filling, v.applied, v.base), v.oldestWanted(v.tip.Height())
 	v.mu.Unlock()
 	guides, offers := v.Backbone.Others(), []uint64(nil)
 	for height := top; height >= wanted && ctx.Err() == nil; height-- {
@@ -241,10 +241,7 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 		if !v.wants(height) {
 			break
 		}
-		err := v.fetch(ctx, height)
-		if nobodyHas(err) {
-			err = v.concede(ctx, height, err)
-		}
+		err := v.fill(ctx, height)
 		if err == nil {
 			continue
 		}
@@ -261,29 +258,19 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 	return failure
 }
 
-// concede is for a batch that the builders could not supply. If that is the history's hole, it is no longer
-// awaited once relays have failed too. Those that are away have not. It returns nil if they do supply it.
-func (v *Validator) concede(ctx context.Context, height uint64, err error) error {
-	v.mu.Lock()
-	conceded := v.unfilled == height
-	v.mu.Unlock()
-	if conceded || v.History().Hole() != height {
-		return err
-	}
-	if v.Deposits != nil {
-		has, sure := v.Deposits.Has(ctx, height)
-		if !sure {
-			return err
-		}
-		if has { // they may have come back just now
-			if err = v.fetch(ctx, height); err == nil {
-				return nil
-			}
+// fill is fetch for the backfill. If nobody supplies the history's hole, that is no longer awaited; but only
+// if the relays were in reach just before. It finds that out once a first try has failed.
+func (v *Validator) fill(ctx context.Context, height uint64) error {
+	informed := v.Deposits == nil || height == v.tried && v.Deposits.InReach(ctx, height)
+	err := v.fetch(ctx, height)
+	if nobodyHas(err) && v.History().Hole() == height {
+		if v.tried = height; informed {
+			v.tried = 0
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			v.unfilled = height
 		}
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.unfilled = height
 	return err
 }
 

@@ -96,6 +96,7 @@ type Validator struct {
 	resumed uint64       // the tip that it found on its disk
 
 	gaps      chan struct{} // wakes the backfill; sent to under mu
+	tried     uint64        // is the backfill's: see fill
 	undealt   chan undealt
 	dealtTo   atomic.Uint64
 	tellings  map[bool]*rate.Limiter // of requests to the other builders, by whether those are a quorum's
