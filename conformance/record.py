@@ -257,3 +257,11 @@ class Record:
             for row in get_args(column.type):
                 values[column.name] = [row(*cells) for cells in values[column.name]]
         return cls(**values)
+
+
+class Listed(list):
+    """The entries of a page, and whether it said that it may leave some out."""
+
+    def __init__(self, entries=(), incomplete=False):
+        super().__init__(entries)
+        self.incomplete = incomplete

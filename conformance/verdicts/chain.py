@@ -42,7 +42,7 @@ def builders_answers(j):
     for _, height in finals:
         tops.append(max([height] + tops[-1:]))
     top = lambda a: tops[i - 1] if (i := bisect_right(times, a.sent - SIX)) else 0  # of what was final six ticks before it was asked
-    gone = lambda height: height <= j.lost_height  # 27 and 28 judge those
+    gone = lambda height: height <= j.lost_height  # a list may leave those out, if it says so. 27 and 28 judge them
 
     def stale(a, kind, text):
         return Miss(34, f"{kind}, {j.state_of(a.node, a.sent)}", f"{j.where(a)}: {text}", j.starved(a.sent - SIX, a.sent))
@@ -52,13 +52,13 @@ def builders_answers(j):
         heights = [height for height, _ in a.said]
         if heights != list(range(heights[0], heights[-1] + 1)) if heights else False:
             yield Miss(35, "a hole in the list of batches", f"{j.where(a)}: {heights}")
-        if max(heights, default=0) < top(a) and not gone(top(a)):
+        if max(heights, default=0) < top(a) and not (a.said.incomplete and gone(top(a))):
             yield stale(a, "an old list or `latest`", f"the list ends at {max(heights, default=0)}; {top(a)} was final")
-        if heights and heights[0] > j.lost_height + 1 and j.r.end - j.r.start < 250_000:
+        if heights and heights[0] > 1 + j.lost_height * a.said.incomplete and j.r.end - j.r.start < 250_000:
             yield Miss(35, f"the list lacks its start, {j.state_of(a.node, a.sent)}", f"{j.where(a)}: from {heights[0]}")
     for a in j.asks["batch"]:
         j.seen[34] += 1
-        if a.status == 404 and (wanted := top(a) if a.key == "latest" else a.key) <= top(a) and not gone(wanted):
+        if a.status == 404 and (wanted := top(a) if a.key == "latest" else a.key) <= top(a) and wanted:
             yield stale(a, "404 for a final batch", f"height {a.key}; {top(a)} was final")
         if a.status == 200 and a.key == "latest" and a.said[0] < top(a):
             yield stale(a, "an old list or `latest`", f"latest is {a.said[0]}; {top(a)} was final")
@@ -74,20 +74,20 @@ def builders_answers(j):
             yield Miss(32, "a builder tells of another item", f"{a.key[:12]}, {j.where(a)}: {a.said}")
         if state == "included" and j.misplaced(a.key, a.said["height"]):
             yield Miss(25 if a.said["final"] else 26, "a builder's story names a batch that doesn't have the item", f"{a.key[:12]}, {j.where(a)}: {a.said['height']}")
-        elif state in (404, "covered", "expired") and j.final_since(a.key) + SIX < a.sent and not gone(key[0]):
+        elif state in (404, "covered", "expired") and j.final_since(a.key) + SIX < a.sent:
             yield stale(a, f"{'404' if state == 404 else f'`{state}`'} for an included item", f"{a.key[:12]}, in batch {key[0]}, final at {j.t(j.final_since(a.key))}")
         elif state == 404 and j.alive(s, a.answered) and any(life.start < at < a.sent for at in j.covered.get((a.key, a.node), ())):
             yield Miss(35, f"404 for an item that it announced, {j.state_of(a.node, a.sent)}", f"{a.key[:12]}, {j.where(a)}; it is in batch {key and key[0]}")
     by_target = group((sends[0] for sends in j.sent.values()), lambda s: s.target)
     for a in j.asks["account"]:
         j.seen[35] += 1
-        life, (pool, past) = j.life(a.node, a.answered), a.said
+        life, (pool, past, incomplete) = j.life(a.node, a.answered), a.said
         for item, (height, final) in past.items():
             if j.misplaced(item, height):
                 yield Miss(25 if final else 26, "an account's list names a batch that doesn't have the item", f"{item[:12]}, {j.where(a)}: {height}")
         for s in by_target[a.key]:
             key = j.included.get(s.id)
-            if s.id in pool or s.id in past or key and gone(key[0]):
+            if s.id in pool or s.id in past or incomplete and key and gone(key[0]):
                 continue
             if j.final_since(s.id) + SIX < a.sent:
                 yield stale(a, "an account's lists lack an included item", f"{s.id[:12]}, in batch {key[0]}")

@@ -10,7 +10,7 @@ type History struct {
 	// Applied is the height that the keeper has reached, and Tip the highest that it knows to be final.
 	Applied, Tip uint64
 	// Filling is the height from which older batches are still being fetched downwards, or 0. That goes
-	// for every hole, until the chain has given it up or all who could fill it have failed to.
+	// for every hole, until all who could fill it have failed to.
 	Filling uint64
 	// Wanted is the lowest height that the builder is set to retain.
 	Wanted uint64
@@ -47,16 +47,13 @@ func (v *Validator) History() History {
 		h.Filling = max(h.Filling, v.skipped.height)
 	}
 	h.Unplaced = v.unplaced
-	unfilled, givenUp := v.unfilled, uint64(0)
-	if v.tip != nil {
-		givenUp = v.tip.Head.Lost.Height
-	}
+	unfilled := v.unfilled
 	v.mu.Unlock()
 	if h.Unplaced > 0 && v.Notices.Has(h.Unplaced) {
 		h.Unplaced = 0
 	}
 	h.Heights = runAround(v.Batches.Heights(), max(h.Applied, 1)) // read last, so it has all that h speaks of
-	if hole := h.Hole(); hole > givenUp && hole != unfilled {
+	if hole := h.Hole(); hole != unfilled {
 		h.Filling = max(h.Filling, hole)
 	}
 	return h
