@@ -33,7 +33,7 @@ A builder sends 13 MB/s more on 100 more connections, and takes 0.25 s of a core
 | A hostile builder deals 64 MB at heights far ahead, and is replaced. | Its relays said that they kept each of its successor's pieces, and deleted it at once, for good. | They drop first what came first. `TestWhatAFormerDealerLeftCannotCrowdOutNewPieces` |
 | Hostile relays answer each deal with 8 MB. | The builder read it all into memory, at each block. Honest relays too sent a piece when asked only for a height. | A request says whether a piece is wanted. `TestARelayCanSendABuilderAPieceOnlyWhenItIsAskedFor` |
 
-Dealing again at most doubles the pieces' bytes and the cutting, and only after a relay has been away. What a relay missed is forgotten if its builder restarts, or once it is 130 s old.
+Dealing again at most doubles the pieces' bytes and the cutting, and only after a relay has been away. What a relay missed was forgotten if its builder restarted, or once it was 130 s old: see [bug 133](bug-133-pieces-never-dealt-again.md).
 The first mend has a price: true pieces below a notice that is gone everywhere came back before, on a guess, and now do not.
 With the mends, `all-builders-wiped`, `all-builders-rolled-back` and `builders-old-and-empty` broke no promise, in one run each.
 

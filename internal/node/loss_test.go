@@ -102,7 +102,7 @@ type piecesConn struct {
 
 func (c piecesConn) Write(b []byte) (int, error) {
 	const headerBytes, wanted = 13, 8
-	if len(b) == headerBytes && !c.pass(b[wanted] != 0) {
+	if len(b) == headerBytes && !c.pass(bytes.Equal(b[wanted:], []byte{1, 0, 0, 0, 0})) { // and no piece
 		return 0, errors.New("not in this test")
 	}
 	return c.Conn.Write(b)
@@ -181,4 +181,18 @@ func TestBatchesBecomeFinalInASmallNetworkWithABuilderAndAThirdOfTheRelaysDead(t
 	body := w.liveBody(1)
 	w.place(relay, body)
 	w.heightOf(relay, body)
+}
+
+func TestARelayGetsThePiecesThatItMissedThoughItsBuilderHasRestarted(t *testing.T) {
+	j := newJury(t)
+	j.down(2)
+	missed := j.awaitHeight(j.apis[juryBuilder], 0) + 2
+	j.awaitFile(j.apis[juryBuilder], missed+6)
+	j.awaitTicks(juryBuilder, 6) // in which it saves that those are witnessed
+	j.down(juryBuilder)
+	j.up(juryBuilder, 2)
+	j.eventually("the piece", func(context.Context) error {
+		_, err := vfs.Default.Stat(filepath.Join(j.folder(2), "pieces", "0", fmt.Sprintf("%020d.batch", missed)))
+		return err
+	})
 }

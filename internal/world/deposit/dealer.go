@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/blake3"
@@ -36,6 +37,8 @@ type Dealer struct {
 	overlap bool
 	// withdrawing lets one batch's pieces be in memory at a time.
 	withdrawing chan struct{}
+	// unchecked is set by each new stream, since its relay may have been away, or lost its disk.
+	unchecked atomic.Bool
 
 	mu     sync.Mutex
 	missed []uint64 // by relays that have taken a piece since
@@ -194,7 +197,7 @@ func (d *Dealer) askAll(ctx context.Context, holders []*holder, request func(i i
 		f := request(i)
 		d.exchanges.Go(func() {
 			answer := d.exchange(h, f)
-			if len(f.piece) > 0 {
+			if len(f.piece) > 0 && !f.wanted {
 				d.note(h, f.height, answer.height == f.height)
 			}
 			answers <- answer
@@ -234,6 +237,7 @@ func (d *Dealer) exchange(h *holder, request frame) frame {
 	var err error
 	if h.stream, err = d.host.Open(ctx, h.relay, Service); err == nil {
 		if answer, err := h.ask(ctx, request); err == nil {
+			d.unchecked.Store(true)
 			return answer
 		}
 	}
@@ -245,8 +249,8 @@ func (d *Dealer) exchange(h *holder, request frame) frame {
 func (h *holder) ask(ctx context.Context, request frame) (answer frame, err error) {
 	stream := h.stream
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-	var most int64
-	if request.wanted {
+	most := int64(sealBytes)
+	if request.wanted && len(request.piece) == 0 {
 		most = maxPiece
 	}
 	if err = request.write(stream); err == nil {

@@ -39,7 +39,8 @@ type Host interface {
 }
 
 // A frame from a builder has a piece to keep, or none. The relay answers each with the highest
-// height that it has up to that one, and with the piece if that is the one, and is wanted.
+// height that it has up to that one. If that is the one, it adds the piece if it is wanted, and otherwise its seal.
+// A piece that comes with wanted set is an old one, and must not push out those of later heights.
 type frame struct {
 	height uint64
 	wanted bool

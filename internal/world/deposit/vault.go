@@ -50,6 +50,7 @@ type shelf struct {
 type stored struct {
 	height uint64
 	bytes  int
+	seal   []byte // nil until it has been asked for
 }
 
 // OpenVault serves a folder, for the relay that is node self, until it is closed.
@@ -118,7 +119,7 @@ func (s *shelf) serve(stream net.Conn) {
 
 func (s *shelf) answer(request frame) frame {
 	if len(request.piece) > 0 {
-		if s.put(request) != nil {
+		if s.put(request) != nil || !s.files.Has(request.height) {
 			return frame{}
 		}
 		return frame{height: request.height}
@@ -126,7 +127,7 @@ func (s *shelf) answer(request frame) frame {
 	heights := s.files.Heights()
 	switch i, found := slices.BinarySearch(heights, request.height); {
 	case found && !request.wanted:
-		return frame{height: request.height}
+		return frame{height: request.height, piece: s.seal(request.height)}
 	case found:
 		piece, _ := s.files.Get(request.height) // one that is damaged is one fewer
 		return frame{height: request.height, piece: piece}
@@ -136,15 +137,33 @@ func (s *shelf) answer(request frame) frame {
 	return frame{}
 }
 
+// seal reads a piece once, so that asking costs the disk no more than dealing did. It is empty if the piece is damaged.
+func (s *shelf) seal(height uint64) []byte {
+	h := &s.held[s.place(height)]
+	if h.seal == nil {
+		piece, _ := s.files.Get(height)
+		h.seal = append([]byte{}, sealOf(piece)...)
+	}
+	return h.seal
+}
+
+func (s *shelf) place(height uint64) int {
+	return slices.IndexFunc(s.held, func(h stored) bool { return h.height == height })
+}
+
 func (s *shelf) put(f frame) error {
 	if err := s.files.Put(f.height, f.piece); err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(s.held, func(h stored) bool { return h.height == f.height }); i >= 0 {
+	if i := s.place(f.height); i >= 0 {
 		s.bytes -= s.held[i].bytes
 		s.held = slices.Delete(s.held, i, i+1)
 	}
-	for s.hold(f.height); s.bytes > s.room && len(s.held) > 1; s.held = s.held[1:] {
+	s.hold(f.height)
+	for i := len(s.held) - 1; f.wanted && i > 0 && s.held[i-1].height > f.height; i-- { // as if it had come in its turn
+		s.held[i-1], s.held[i] = s.held[i], s.held[i-1]
+	}
+	for ; s.bytes > s.room && len(s.held) > 1; s.held = s.held[1:] {
 		s.bytes -= s.held[0].bytes
 		s.files.Discard(s.held[0].height)
 	}
@@ -152,6 +171,6 @@ func (s *shelf) put(f frame) error {
 }
 
 func (s *shelf) hold(height uint64) {
-	h := stored{height, max(leastBytes, s.files.Size(height))}
+	h := stored{height: height, bytes: max(leastBytes, s.files.Size(height))}
 	s.held, s.bytes = append(s.held, h), s.bytes+h.bytes
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -15,6 +16,7 @@ import (
 type Deposits interface {
 	Deal(_ context.Context, height uint64, notice, file []byte) error
 	Missed() []uint64
+	Mending() func(_ context.Context, height uint64, notice, file []byte) (more bool)
 	Withdraw(_ context.Context, height uint64) (notice, file []byte)
 	Below(_ context.Context, height uint64) uint64
 	InReach(_ context.Context, height uint64) bool
@@ -68,6 +70,31 @@ func (v *Validator) deal(ctx context.Context) {
 		if len(again) > 0 && len(v.undealt) == 0 {
 			_ = v.dealOnce(ctx, again[0]) // those that fail have missed it again
 			again = again[1:]
+		}
+	}
+}
+
+// mend gives the pieces of older batches to relays that lack them. It runs beside deal, so that `final` doesn't wait
+// for it, and rests so as to take a fifth of a core at most.
+func (v *Validator) mend(ctx context.Context) {
+	for wait.For(ctx, 2*retryPause) {
+		top := v.Dealt()
+		if top == 0 || v.History().Filling != 0 {
+			continue
+		}
+		give := v.Deposits.Mending()
+		if give == nil {
+			continue
+		}
+		for _, height := range slices.Backward(v.Batches.Heights()) {
+			if height > top {
+				continue
+			}
+			began, n := time.Now(), v.ownNotice(height)
+			file, err := v.File(height)
+			if n != nil && err == nil && !give(ctx, height, n.Bytes(), file) || !wait.For(ctx, min(4*time.Since(began), 4*retryPause)) {
+				break
+			}
 		}
 	}
 }

@@ -72,6 +72,8 @@ func (g *group) Below(_ context.Context, height uint64) (below uint64) {
 
 func (g *group) InReach(context.Context, uint64) bool { return !time.Now().Before(g.awayUntil) }
 
+func (g *group) Mending() func(context.Context, uint64, []byte, []byte) bool { return nil }
+
 // store puts blocks on builder 0's disk.
 func (r *ruin) store(t *testing.T, drafts ...*chain.Draft) {
 	for _, d := range drafts {

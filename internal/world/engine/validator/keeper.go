@@ -30,6 +30,7 @@ func (v *Validator) Run(ctx context.Context) {
 	filling.Go(func() { v.repair(ctx) })
 	if v.Deposits != nil {
 		filling.Go(func() { v.deal(ctx) })
+		filling.Go(func() { v.mend(ctx) })
 	}
 
 	for failures := 0; ctx.Err() == nil; {

@@ -1,0 +1,71 @@
+package deposit
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+)
+
+// mend has a dealer deal a height, and then go down from there.
+func (b *bank) mend(d *Dealer, top uint64, size int) {
+	b.deal(d, top, size)
+	give := d.Mending()
+	for height, more := top, give != nil; height > 0 && more; height-- {
+		notice, file := contents(height, size)
+		more = give(b.t.Context(), height, notice, file)
+	}
+}
+
+func TestRelaysThatWereAwayOrWipedGetTheirPiecesFromALaterLife(t *testing.T) {
+	inBank(t, func(b *bank) {
+		b.stop(0)
+		b.stop(2)
+		b.deal(b.dealer(dealerNode), 1, 1000)
+		b.start(0, b.disks[0])
+		b.start(2, b.disks[2])
+		b.start(4, vfs.NewMem())
+		d := b.dealer(dealerNode)
+		b.mend(d, 2, 1000)
+		if d.Mending() != nil {
+			b.t.Error("it would go round again")
+		}
+		for _, relay := range []genesis.Node{6, 8, 10} {
+			b.start(relay, vfs.NewMem())
+		}
+		if !b.returns(1, 1000) {
+			b.t.Error("four relays of seven have had their disks since, and the batch is lost")
+		}
+	})
+}
+
+func TestABuildersNextKeyReplacesThePiecesOfItsLast(t *testing.T) {
+	inBank(t, func(b *bank) {
+		b.deal(b.dealer(dealerNode), 1, 1000)
+		d := NewDealer(network.Genesis, dealerNode, fixture.Key(99), plug{b, dealerNode}, func(r genesis.Node) bool { return r < relays })
+		defer d.Close()
+		b.mend(d, 2, 1000)
+		_, want := contents(1, 1000)
+		if _, file := d.Withdraw(b.t.Context(), 1); !bytes.Equal(file, want) {
+			b.t.Error("the new key can't rebuild a batch from before it")
+		}
+	})
+}
+
+func TestAnOldPiecePushesOutOnlyOlderOnes(t *testing.T) {
+	inBank(t, func(b *bank) {
+		s, piece := b.shelf(0), []byte{1}
+		s.room = 3 * leastBytes
+		for _, height := range []uint64{2, 5, 6} {
+			s.answer(frame{height: height, piece: piece})
+		}
+		kept, refused := s.answer(frame{height: 4, wanted: true, piece: piece}), s.answer(frame{height: 3, wanted: true, piece: piece})
+		if kept.height != 4 || refused.height != 0 || !slices.Equal(s.files.Heights(), []uint64{4, 5, 6}) {
+			b.t.Errorf("it says %d and %d, and has %v", kept.height, refused.height, s.files.Heights())
+		}
+	})
+}
