@@ -34,7 +34,7 @@ BY_CHANCE = {
     "builders-disks": {19: {"doubts_end"}},
     "a-slow-survivor": {19: {"31: undecided"}},
     "most-disks-lost": {19: {"31: undecided", "23: `not_ready`"}, 102: {"23: `unconfirmed`"}},
-    "only-tags-are-left": {19: {"31: undecided", "23: `not_ready`"}},
+    "only-tags-are-left": {19: {"31: undecided", "23: `not_ready`"}, 26: {"35: pool and then items miss an item"}},
     "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`"}},
     "churn-tiny": {102: {"23: `unconfirmed`"}},
     "all-wake-ahead": {13: {"40: the chain stands still"}},

@@ -8,6 +8,7 @@
 The relay files that as if it had come in its turn, so an old piece pushes out only older ones, and the round ends where it has no room. This runs beside the dealing, and `final` doesn't wait for it.
 
 **Tests.** `TestARelayGetsThePiecesThatItMissedThoughItsBuilderHasRestarted` fails without it. `TestRelaysThatWereAwayOrWipedGetTheirPiecesFromALaterLife` and `TestAnOldPiecePushesOutOnlyOlderOnes` are for its parts. The fixture `piecesGone` tells a withdrawal from the new kind of frame.
+In the tester's run on real processes, all 44 batches now come back.
 
 **Cost.** Each start of a builder, or return of one of its relays, has it read and cut all that the relays have room for, on a fifth of a core at most. By arithmetic that is about a minute at the rating, with one more batch in memory, and 64 MB for a relay that was wiped. It was not run at full size, and the simulator doesn't count it.
 A hostile relay can keep those rounds going, or slow each batch of one by 5 s. Until a round has reached a batch, that has only the pieces that it had.
