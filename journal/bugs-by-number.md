@@ -123,10 +123,8 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [116](bug-116-pings-held-open.md) | members filled a relay with calls that they held open | closed |
 | [117](bug-117-large-requests-to-small-services.md) | every service between builders took requests of 4 MiB | closed |
 | [118](bug-118-builders-that-decline.md) | builders that decline a surrounded relay kept it from all others | open, in whole or part |
-| [119](bug-119-lists-lack-the-first-batch.md) | wiped builders' lists lacked the first batch | open, in whole or part |
-| [118](bug-118-builders-that-decline.md) | builders that decline a surrounded relay keep it from all others | open, in whole or part |
 | [119](bug-119-lists-lack-the-first-batch.md) | wiped builders' lists lacked the first batch | closed |
-| [120](bug-120-stories-stay-unanswered.md) | after most disks were lost, wiped relays never told some stories | open, in whole or part |
+| [120](bug-120-stories-stay-unanswered.md) | after most disks were lost, wiped relays never told some stories | closed |
 | [121](bug-121-deleted-for-an-unwitnessed-removal.md) | items were deleted for a removal that was not witnessed | closed |
 | [122](bug-122-another-engine-gets-no-survey.md) | with another engine, a batch that was served as final was replaced | closed |
 | [123](bug-123-a-slow-client-is-unconfirmed.md) | a healthy relay told slow clients `unconfirmed` | closed |
@@ -139,3 +137,5 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [130](bug-130-an-included-item-is-declined.md) | a relay that had lost its disk declined an included item | closed |
 | [131](bug-131-ready-beside-a-dead-prover.md) | a builder stayed ready beside a dead prover | closed |
 | [132](bug-132-a-dead-prover-loses-batches.md) | a builder whose prover was down took batches for lost | closed |
+| [133](bug-133-pieces-never-dealt-again.md) | pieces that a relay lacked were never dealt again | closed |
+| [134](bug-134-a-new-key-voids-the-pieces.md) | a builder's change of key voided its pieces | closed |
