@@ -236,8 +236,6 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 | `TestAnAmendmentThatEverybodyHearsOfLateEndsNoLink` | It told that a void segment was gone by its item's not being covered. Now the item must be covered, in another origin's segment, and no relay may have the void one. |
 | conformance: `removed-with-two-peers` | Its mark is gone. |
 
-## With the fix of bug 118
-
 ## With the fixes of bugs 15, 41 and 118
 
 | change | why |
