@@ -27,7 +27,8 @@ A simulated builder has two cores, and for over 10 s after the heal they were fu
 | with dials rationed, and more pulls | 57 | 9,708,894 | 146,816 |
 | and with the oldest first, and a cut forgiven | 91 | 8,958,489 | 137,441 |
 | and fetched from both ends, with other bugs' fixes up to 8c91f68 | 142 | 10,947,282 | 192,555 |
-| and from each origin's oldest, with more inputs for what is about to expire (since undone), receipts and other bugs' fixes | **404** | 11,573,228 | 81,413 |
+| and from each origin's oldest, with more inputs for what is about to expire (since undone), receipts and other bugs' fixes | 404 | 11,573,228 | 81,413 |
+| and with a pull's rows in their order, at 79e6110b (its binary did not know its commit, so the report is not kept) | **3** | 11,458,913 | 138,643 |
 
 **Memory.** Someone who did not write the fix found that the room left out the chain's ledger, which hostile arrears feed at 125% of the rating. A full room, four million included items
 and the vetting of a full block came to 2,212 MB, put together in one process. Now included items count against the room. `TestABuilderWhoseRoomIsFullFitsInItsMemory` fills a builder's credit ledger at full size,
@@ -52,8 +53,8 @@ A pull that began at the oldest row was sorted youngest first before it was sent
 So the oldest rows were asked for again and again, and left out of each answer until all the rest had come. The tests had missed it, since their pulls were of less than a row. Now a pull's rows stay in their order.
 In `TestAnAnswerThatIsFullDoesNotLeaveOutTheOldestRow` the oldest of 60 came last before. In `scenarios/open/the-oldest-of-a-late-backlog.toml` 2,030 items expired, and now none does; in two variants it was 207 and 3,664, and none.
 
-**Still open. That fix has not been run at full size,** and by arithmetic a few items may still expire there. The oldest expire from 14.5 s after the heal, and the second block is dated 15 s after it, so some have only the first.
-The promise of two blocks does not owe those, but the scenario wants none to expire. About 3% of the oldest row's 5,000 items are such, which is the size of the earlier counts. Two things can still keep them out of that block:
+**Still open. At full size 3 items still expired,** and 11,781 missed their two blocks. We have not traced those 3, but arithmetic had predicted a few. The oldest expire from 14.5 s after the heal, and the second block is dated 15 s after it, so some have only the first.
+The promise of two blocks does not owe those, but the scenario wants none to expire. About 3% of the oldest row's 5,000 items are such, which is the size of the earlier counts. In the last run a block was dated 52.76 s, and items begin to expire at 52.5. Two things can still keep them out of that block:
 
 - Its fold did not reach 7% of the old segments that the proposer held. Those that come early have longer to be folded, so this may be less now.
 - A full block gives the busiest origin two or three segments, and its fresh ones that came before its backlog go first.
@@ -68,4 +69,4 @@ Relays defer as before, since they have no memory to spare.
 **Attacked.** Arrears can also fill every block with copies, and a busy honest relay's items then expired. That is mended: see [bug 28](bug-28-a-backlog-after-a-halt.md).
 Someone else ran the ledger's random tests of leaps, gaps and censuses with only four keys for all items, and with serials about to wrap around. No item was included twice, or denied wrongly.
 
-**Left to try.** `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. If items still expire: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes. For memory, keeping a large census's tree on the disk, so that a recount needs only the leaves that were asked for; or a bound on what a voter fetches on proposers' word.
+**Left to try.** Trace the 3, in `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. Then: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes. For memory, keeping a large census's tree on the disk, so that a recount needs only the leaves that were asked for; or a bound on what a voter fetches on proposers' word.
