@@ -2,10 +2,16 @@ package test
 
 import (
 	"bytes"
+	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"regexp"
+	"strconv"
+	"syscall"
 	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 )
 
 func TestAlertsDashboardAndGuideNameOnlyRealMetrics(t *testing.T) {
@@ -42,5 +48,32 @@ func TestAlertsFireWhenTheyShould(t *testing.T) {
 	}
 	if out, err := exec.CommandContext(start(t), "promtool", "test", "rules", "../deploy/alerts_test.yml").CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, out)
+	}
+}
+
+// The Go runtime ends a crashed program with 2, which is also the status for a wrong setting.
+func TestTheUnitRestartsANodeThatCrashes(t *testing.T) {
+	ctx, dir := start(t), t.TempDir()
+	unit, err := os.ReadFile("../deploy/tidewater@.service")
+	check(t, err)
+	ports, err := launch.ReservePorts(4)
+	check(t, err)
+	defer ports.Release()
+	tidewater(ctx, t, nil, "genesis", "--relays", "1", "--dir", dir, "--port", strconv.Itoa(ports.First))
+	node := exec.CommandContext(ctx, "sh", "-c", `ulimit -c 0; exec "$0" relay --config relay0.toml`, devnet.program)
+	node.Dir = dir
+	for _, setting := range regexp.MustCompile(`(?m)^Environment=(.*)`).FindAllSubmatch(unit, -1) {
+		node.Env = append(node.Environ(), string(setting[1]))
+	}
+	log, err := node.StderrPipe()
+	check(t, err)
+	check(t, node.Start())
+	_, err = log.Read(make([]byte, 1)) // so it is running
+	check(t, err)
+	check(t, node.Process.Signal(syscall.SIGSEGV))
+	_, _ = io.Copy(io.Discard, log)
+	_ = node.Wait()
+	if status := node.ProcessState.ExitCode(); bytes.Contains(unit, fmt.Appendf(nil, "RestartPreventExitStatus=%d\n", status)) {
+		t.Errorf("it crashed with status %d, and would stay down", status)
 	}
 }

@@ -87,6 +87,9 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	if c := s.Chain; c != nil && c.LostUntil > 0 {
 		state += fmt.Sprintf(", and until its notice turns up no item that expires by %s is included", time.UnixMilli(int64(c.LostUntil)).UTC().Format(time.RFC3339))
 	}
+	if c := s.Chain; c != nil && c.Missing > 0 {
+		state += fmt.Sprintf("; it lacks %d batches", c.Missing)
+	}
 	if s.Shedding != "" {
 		state += "; " + s.Shedding
 	}

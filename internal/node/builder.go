@@ -210,6 +210,9 @@ func (b *builderRole) Coverage(ctx context.Context, id item.ID) (*batch.Coverage
 
 // Pool implements api.Builder.
 func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segments []*set.Segment, err error) {
+	if b.chain != nil && !b.chain.caughtUp(min(b.chain.app.History().Applied, b.Witnessed())) { // its items may be final
+		return nil, errChainBehind
+	}
 	var unready error
 	err = b.call(ctx, func() {
 		if unready = b.unready(); unready == nil {

@@ -150,6 +150,8 @@ func TestABuilderThatIsCutOffDeniesNothingAndServesWhatItHas(t *testing.T) {
 	wantNotReady(t, "a batch that it lacks", err)
 	_, err = builder.Batches(t.Context(), 0, 0)
 	wantNotReady(t, "the list", err)
+	_, err = builder.Pool(t.Context(), "", 0)
+	wantNotReady(t, "the pool", err)
 	for what, id := range map[string]item.ID{"an unknown item": {1}, "a pending item": pending} {
 		_, err = builder.Story(t.Context(), id)
 		wantNotReady(t, what, err)

@@ -441,6 +441,20 @@ func TestAWipedBuilderFetchesAllThatStoriesMayDependOn(t *testing.T) {
 	}
 }
 
+// The chain has halted, as it does when disks are full.
+func TestABuilderPrunesAsItStarts(t *testing.T) {
+	c := newCouncil(t, 1)
+	s := c.seats[0]
+	c.start()
+	c.advance(2, s)
+	c.skipped.Add(830_000)
+	c.advance(3, s)
+	s.stop()
+	s.keep, s.unfed = 1, true
+	s.start()
+	c.await("it to prune", func() bool { return !s.batches.Has(1) })
+}
+
 func TestABuilderThatStartsBeforeItsProverGivesNoBatchUp(t *testing.T) {
 	c := newCouncil(t, 1)
 	s := c.seats[0]

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
@@ -25,6 +27,9 @@ const (
 //
 // It skips a batch that a quorum lack: see loss.go.
 func (v *Validator) Run(ctx context.Context) {
+	if tip := v.Tip(); tip != nil {
+		v.prune(tip.Head) // a disk that is full takes no batch until then
+	}
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	filling.Go(func() { v.repair(ctx) })
@@ -107,7 +112,7 @@ func (v *Validator) startAbove(ctx context.Context, height uint64) error {
 		return err
 	}
 	v.advance(func() {
-		v.ledger, v.base, v.recent = new(chain.Ledger), height, nil
+		v.ledger, v.base = new(chain.Ledger), height
 		v.fillFrom(height)
 	})
 	return nil
@@ -218,20 +223,38 @@ func (v *Validator) put(b *batch.Batch) error {
 
 // prune deletes what is beyond both the setting and the batches that a relay's story may depend on.
 // That is enough for a builder that joins, which needs one horizon, and may take another to fetch it.
-func (v *Validator) prune(applied chain.Head) {
-	v.recent = append(v.recent, applied)
-	expired := slices.IndexFunc(v.recent, func(h chain.Head) bool { return h == applied || !applied.Bygone(h, core.StoryRetention) })
-	if expired == 0 {
-		return // after a start, nothing is known of the times of older batches
+func (v *Validator) prune(last chain.Head) {
+	if v.Keep == 0 || last.Height <= uint64(v.Keep) {
+		return
 	}
-	v.recent = v.recent[expired:]
 	v.mu.Lock()
-	v.storied = max(v.storied, v.recent[0].Height)
-	oldest := v.oldestWanted(applied.Height)
+	storied := v.storied
+	v.mu.Unlock()
+	heights := v.Notices.Heights()
+	from, _ := slices.BinarySearch(heights, storied+1)
+	to, _ := slices.BinarySearch(heights, last.Height-uint64(v.Keep)+2)
+	heights = heights[min(from, to):to]
+	if bygone := sort.Search(len(heights), func(i int) bool {
+		head, known := v.storedHead(heights[i])
+		return !known || !last.BygoneBelow(head, core.StoryRetention)
+	}); bygone > 0 {
+		storied = heights[bygone-1]
+	}
+	v.mu.Lock()
+	v.storied = max(v.storied, storied)
+	oldest := v.oldestWanted(last.Height)
 	v.pruned = max(v.pruned, oldest) // first, so that no reader takes a pruned file for a lost one
 	v.mu.Unlock()
 	v.Batches.Prune(oldest)
 	v.Notices.Prune(oldest)
+}
+
+// storedHead spares the check of a commit, which the notice passed before it was stored.
+func (v *Validator) storedHead(height uint64) (chain.Head, bool) {
+	encoded, err := v.read(v.Notices, height)
+	r := codec.NewReader(encoded)
+	head := chain.ReadHead(&r)
+	return head, err == nil && r.OK()
 }
 
 // oldestWanted is the one bound of what is pruned, fetched and vouched for. The caller holds v.mu.

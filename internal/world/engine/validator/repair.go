@@ -302,11 +302,12 @@ func (v *Validator) askBelow(ctx context.Context, builder int, height uint64) ui
 }
 
 // Missing counts the batches that this builder should serve and can't: those that
-// are final, above the oldest that it has held, and not on its disk.
+// are final, not on its disk, and above the oldest that it has held or still being fetched.
 func (v *Validator) Missing() int {
+	filling := v.History().Filling > 0
 	v.mu.Lock()
 	from, to, oldest := v.oldestWanted(v.tip.Height()), v.applied, v.lost
-	if v.tip != nil && v.tip.Head.Lost.Height > 0 { // whatever went with that batch was not pruned either
+	if filling || v.tip != nil && v.tip.Head.Lost.Height > 0 { // whatever went with that batch was not pruned either
 		oldest = 1
 	}
 	if v.stuck != nil {

@@ -68,3 +68,16 @@ func TestABatchWithNoNoticeIsSetAsideUntilTheChainsComes(t *testing.T) {
 		})
 	}
 }
+
+// Its operator goes by that before the builder that has the older ones leaves.
+func TestANewBuilderCountsTheBatchesThatItHasYetToFetch(t *testing.T) {
+	v := &Validator{applied: 5, filling: 3, Config: Config{Batches: fixture.Must(store.OpenBatches(vfs.NewMem(), "batches"))}}
+	for _, height := range []uint64{4, 5} {
+		if err := v.Batches.Put(height, []byte("batch")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := v.Missing(); got != 3 {
+		t.Errorf("it lacks 3, and says %d", got)
+	}
+}

@@ -91,9 +91,8 @@ type Validator struct {
 	Config
 
 	// These are the keeper's.
-	recent  []chain.Head // what it has applied, and may not prune yet
-	told    uint64       // the highest batch that the pool has heard of
-	resumed uint64       // the tip that it found on its disk
+	told    uint64 // the highest batch that the pool has heard of
+	resumed uint64 // the tip that it found on its disk
 
 	gaps      chan struct{} // wakes the backfill; sent to under mu
 	tried     uint64        // is the backfill's: see fill
