@@ -143,3 +143,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [137](bug-137-a-pool-of-final-items.md) | a builder that was behind the chain listed final items as pending | closed |
 | [138](bug-138-history-leaves-with-a-builder.md) | a builder's successor lacked the older batches, and nothing said so | closed |
 | [139](bug-139-a-crash-stays-down.md) | the systemd unit would not restart a node that crashed | closed |
+| [140](bug-140-pruned-before-it-was-served.md) | batches were pruned before anybody could fetch them | closed |

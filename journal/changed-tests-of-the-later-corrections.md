@@ -250,3 +250,7 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 - The marks of bugs 119 and 120 are gone, and so is that of bug 26 in `most-disks-lost`. `only-tags-are-left` is new, and must break promise 28. It may break 35, for the items of a lost batch that the check never fetched.
 - `verdicts/chain.py` excuses a list that lacks a lost batch only if it says `incomplete`, and no longer excuses a 404 or a pending story for one. **Stricter.**
 - The fixture `piecesGone` blocks a frame with `wanted` only if it has no piece, since one with a piece is now a deal (bug 133). As strict.
+
+## With bug 140
+
+- `TestABuilderJoinsAfterPruning` tells its builders that every batch is witnessed, since they prune no other. Its assertions are the same.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -379,11 +380,14 @@ func TestAWipedBuilderStaysSilentWhileAnAbsentOneMayHoldItsVote(t *testing.T) {
 	c.await("it to vote again", signed.Load)
 }
 
+// keepOne has a builder prune all that it may, as if each batch had long been served.
+func (s *seat) keepOne() { s.keep, s.firm = 1, math.MaxUint64 }
+
 func TestABuilderJoinsAfterPruning(t *testing.T) {
 	c := newCouncil(t, 4)
 	old, joiner := c.seats[:3], c.seats[3]
 	for _, s := range old {
-		s.keep = 1
+		s.keepOne()
 		s.start()
 	}
 	c.advance(2, old...)
@@ -415,7 +419,7 @@ func TestABuilderJoinsAfterPruning(t *testing.T) {
 func TestAWipedBuilderFetchesAllThatStoriesMayDependOn(t *testing.T) {
 	c := newCouncil(t, 4)
 	for _, s := range c.seats {
-		s.keep = 1
+		s.keepOne()
 	}
 	c.start()
 	for _, skipped := range []int64{830_000, 200_000} { // past the stories' retention, and then past the horizon alone
@@ -450,9 +454,23 @@ func TestABuilderPrunesAsItStarts(t *testing.T) {
 	c.skipped.Add(830_000)
 	c.advance(3, s)
 	s.stop()
-	s.keep, s.unfed = 1, true
+	s.keepOne()
+	s.unfed = true
 	s.start()
 	c.await("it to prune", func() bool { return !s.batches.Has(1) })
+}
+
+// Most relays are away, so the chain goes on and nothing is witnessed.
+func TestABuilderPrunesNoBatchThatClientsCouldNotFetch(t *testing.T) {
+	c := newCouncil(t, 1)
+	s := c.seats[0]
+	s.keep = 1
+	c.start()
+	c.advance(2, s)
+	c.skipped.Add(830_000)
+	if c.advance(3, s); !s.batches.Has(1) {
+		t.Error("batch 1 is gone, and was never served")
+	}
 }
 
 func TestABuilderThatStartsBeforeItsProverGivesNoBatchUp(t *testing.T) {

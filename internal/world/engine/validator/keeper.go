@@ -221,9 +221,10 @@ func (v *Validator) put(b *batch.Batch) error {
 	return v.Batches.Put(b.Height, file)
 }
 
-// prune deletes what is beyond both the setting and the batches that a relay's story may depend on.
+// prune deletes what is beyond the setting, and the batches that a relay's story may depend on, and has been served for long.
 // That is enough for a builder that joins, which needs one horizon, and may take another to fetch it.
 func (v *Validator) prune(last chain.Head) {
+	served := v.served.note(v.Witnessed(), time.Now())
 	if v.Keep == 0 || last.Height <= uint64(v.Keep) {
 		return
 	}
@@ -242,11 +243,30 @@ func (v *Validator) prune(last chain.Head) {
 	}
 	v.mu.Lock()
 	v.storied = max(v.storied, storied)
-	oldest := v.oldestWanted(last.Height)
+	oldest := min(v.oldestWanted(last.Height)-1, served) + 1
 	v.pruned = max(v.pruned, oldest) // first, so that no reader takes a pruned file for a lost one
 	v.mu.Unlock()
 	v.Batches.Prune(oldest)
 	v.Notices.Prune(oldest)
+}
+
+// servings is when batches were witnessed, and so first served. That is long after their dates if most relays were away.
+type servings []serving
+
+type serving struct {
+	height uint64
+	at     time.Time
+}
+
+// note returns the height up to which clients have had the stories' retention to fetch. It takes that of the first, which an earlier life served.
+func (s *servings) note(witnessed uint64, now time.Time) uint64 {
+	if n := len(*s); n == 0 || (*s)[n-1].height < witnessed {
+		*s = append(*s, serving{witnessed, now})
+	}
+	for len(*s) > 1 && now.Sub((*s)[1].at) >= core.StoryRetention {
+		*s = (*s)[1:]
+	}
+	return (*s)[0].height
 }
 
 // storedHead spares the check of a commit, which the notice passed before it was stored.
@@ -257,7 +277,7 @@ func (v *Validator) storedHead(height uint64) (chain.Head, bool) {
 	return head, err == nil && r.OK()
 }
 
-// oldestWanted is the one bound of what is pruned, fetched and vouched for. The caller holds v.mu.
+// oldestWanted bounds what is pruned, fetched and vouched for. The caller holds v.mu.
 func (v *Validator) oldestWanted(tip uint64) uint64 {
 	if v.Keep == 0 || tip < uint64(v.Keep) {
 		return 1

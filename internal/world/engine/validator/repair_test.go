@@ -81,3 +81,13 @@ func TestANewBuilderCountsTheBatchesThatItHasYetToFetch(t *testing.T) {
 		t.Errorf("it lacks 3, and says %d", got)
 	}
 }
+
+func TestBatchesThatAreWitnessedLateAreKeptFromThen(t *testing.T) {
+	var s servings
+	began := time.Now()
+	for _, step := range []struct{ minute, witnessed, want uint64 }{{0, 3, 3}, {15, 3, 3}, {16, 480, 3}, {26, 780, 3}, {27, 810, 480}} {
+		if got := s.note(step.witnessed, began.Add(time.Duration(step.minute)*time.Minute)); got != step.want {
+			t.Errorf("at minute %d it may prune up to %d, want %d", step.minute, got, step.want)
+		}
+	}
+}

@@ -91,6 +91,7 @@ type Validator struct {
 	Config
 
 	// These are the keeper's.
+	served  servings
 	told    uint64 // the highest batch that the pool has heard of
 	resumed uint64 // the tip that it found on its disk
 
