@@ -254,3 +254,4 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 ## With bug 140
 
 - `TestABuilderJoinsAfterPruning` tells its builders that every batch is witnessed, since they prune no other. Its assertions are the same.
+- `spec/messages.py` takes the bit `fresh` in a Beat, which the protocol gained with a fix of bug 13. Without that, every timetable with a chain broke promise 18.

@@ -51,7 +51,7 @@ class Speaker:
         return (self.export[0], heads_of(self.export[1])) if self.export else (self.cutoff, self.heads)
 
     def _beat(self, reader):
-        for field in (reader.int, reader.int, reader.int, lambda: require(reader.uint() < 8, "a clock has no such state"), reader.int, reader.uint, reader.flag, reader.flag, reader.flag, reader.uint):
+        for field in (reader.int, reader.int, reader.int, lambda: require(reader.uint() < 16, "a clock has no such state"), reader.int, reader.uint, reader.flag, reader.flag, reader.flag, reader.uint):
             field()
         witnessing(reader)
         if reader.flag():
