@@ -18,6 +18,7 @@ KNOWN_BUGS = {
     "all-wake-ahead": {13: {14, 15, 23}},
     "builders-forget-a-decision": {94: {26}},
     "stale-relay-first": {100: {41}},
+    "wiped-witness-first": {100: {41}},
     "wiped-builder-needed": {55: {41}},
     "most-builders-forget": {55: {41}},
     "most-builders-forget-a-decision": {94: {26}},

@@ -19,7 +19,7 @@ named h or more, and counted only once the builder had verified a notice as high
 
 | | |
 | --- | --- |
-| hostile relays | A tenth may pledge what they have not saved, and deny what they have. One honest relay is left. Relays that lose their disks use up the same tenth. |
+| hostile relays | A tenth may pledge what they have not saved, and deny what they have. One honest relay is left. Relays on old disks use up the same tenth: see [bug 135](bug-135-a-witness-that-has-forgotten.md). |
 | hostile builders | They carry pledges, which are tagged with a secret that only the relay and the addressee have. A replay can't end a survey, since the answer has a number that the builder drew at its start. They can hold their feeds' pledges back: with 13 of 40, and a hostile tenth elsewhere, 2,300 of 4,000 are left, and 2,201 are needed. That leaves room for only 99 dead ones: see [bug 99](bug-99-pledges-held-back.md). |
 | dead builders, builders with no feed | Relays are counted, and not builders. A pledge counts by whichever builder it comes. |
 | shards | Every shard's part of a notice has the head and its commit, so the jury is of all shards. One that is cut off whole counts against. |

@@ -139,6 +139,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [132](bug-132-a-dead-prover-loses-batches.md) | a builder whose prover was down took batches for lost | closed |
 | [133](bug-133-pieces-never-dealt-again.md) | pieces that a relay lacked were never dealt again | closed |
 | [134](bug-134-a-new-key-voids-the-pieces.md) | a builder's change of key voided its pieces | closed |
+| [135](bug-135-a-witness-that-has-forgotten.md) | a relay that had lost its disk let builders replace final batches | open, in whole or part |
 | [136](bug-136-no-pruning-after-a-start.md) | a builder with a full disk could not be made to prune | closed |
 | [137](bug-137-a-pool-of-final-items.md) | a builder that was behind the chain listed final items as pending | closed |
 | [138](bug-138-history-leaves-with-a-builder.md) | a builder's successor lacked the older batches, and nothing said so | closed |

@@ -191,6 +191,21 @@ async def stale_relay_first(n):
     await sleep(15)
 
 
+@play(relays=5, rate=6, asking=0.2, lifetime=(40, 50))
+async def wiped_witness_first(n):
+    """Two relays of five are down for a while. Then all goes down, and the builders and a third relay lose their disks. The other two are back 20 s after the rest."""
+    kept, wiped, stale = n.relays[:2], n.relays[2:3], n.relays[3:]
+    await n.at(6)
+    await n.kill(stale)
+    await n.at(16)
+    await n.next("batch")
+    await together(n.kill(kept), n.wipe(n.builders + wiped))
+    n.start(n.builders + wiped + stale)
+    await sleep(20)
+    n.start(kept)
+    await sleep(15)
+
+
 @play(lifetime=(40, 50))
 async def two_builders_rolled_back(n):
     """One builder and five relays are cut off for a while. Then the sixth relay and a second builder go down, as the other two come back on old disks."""

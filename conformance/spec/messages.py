@@ -18,7 +18,7 @@ def witnessing(reader):
     if reader.flag():
         mark()
         for _ in range(reader.uint()):
-            reader.uint(), reader.uint(), mark(), reader.uint(), reader.raw(8)
+            reader.uint(), reader.uint(), mark(), reader.uint(), reader.flag(), reader.raw(8)
 
 
 class Speaker:

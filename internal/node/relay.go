@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
@@ -76,6 +77,7 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		}
 		r.tip = file
 		r.relay.Follower().Recall(tip)
+		file.tell(r.relay.Tally())
 		if r.notices, err = openNotices(n, r.relay.Follower()); err != nil {
 			return nil, nil, errors.Join(err, file.close(), disk.Close())
 		}
@@ -90,9 +92,10 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 func (r *relayRole) follow(f *follower.Follower) {
 	r.notices.save(f)
 	if r.roster.Synced() {
-		r.tip.save(f.Tip())
+		tip, clock := f.Tip(), r.relay.Mesh().Clock()
+		r.tip.save(tip, tip != nil && clock.Trusted() && tip.Head.SealedAfter(clock.At(0).Add(r.opts.Genesis.Tick().Of(chain.SealSlack))))
 	}
-	r.relay.Tally().NoteSaved(r.tip.saved.Load())
+	r.tip.tell(r.relay.Tally())
 }
 
 func (r *relayRole) apply(effect core.Effect) bool {

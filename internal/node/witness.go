@@ -1,12 +1,14 @@
 package node
 
 import (
+	"bytes"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/witness"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -17,7 +19,23 @@ type tipFile struct {
 	cell    *store.Cell
 	writer  sync.WaitGroup
 	writing atomic.Bool
-	saved   atomic.Pointer[chain.Notice] // the one on the disk
+	saved   atomic.Pointer[savedTip] // what is on the disk
+}
+
+// A savedTip is blank from a start that finds none, until one is saved that was sealed after a start. No lost pledge can be above that.
+type savedTip struct {
+	notice *chain.Notice
+	blank  bool
+}
+
+// blankPrefix comes before a notice that is blank, so that a restart does not clear that.
+const blankPrefix = "blank: it may have pledged more\n"
+
+func (t savedTip) bytes() []byte {
+	if t.blank {
+		return append([]byte(blankPrefix), t.notice.Bytes()...)
+	}
+	return t.notice.Bytes()
 }
 
 // openTip returns the file, and the notice that it holds, if any.
@@ -28,6 +46,7 @@ func openTip(n *node) (*tipFile, *chain.Notice, error) {
 	}
 	var tip *chain.Notice
 	encoded, err := cell.Load()
+	encoded, blank := bytes.CutPrefix(encoded, []byte(blankPrefix))
 	if encoded != nil {
 		tip, err = chain.OpenNotice(encoded, n.commits)
 	}
@@ -35,22 +54,34 @@ func openTip(n *node) (*tipFile, *chain.Notice, error) {
 		n.noteDamage("the newest notice", err)
 	}
 	f := &tipFile{node: n, cell: cell}
-	f.saved.Store(tip)
+	f.saved.Store(&savedTip{tip, blank || tip == nil})
 	return f, tip, nil
 }
 
-// save is called on the loop, again and again, and starts a write if one is due.
-func (f *tipFile) save(tip *chain.Notice) {
-	if f.writing.Load() || tip.Height() <= f.saved.Load().Height() {
+// save is called on the loop, again and again, and starts a write if one is due. A fresh notice was sealed after the relay started.
+func (f *tipFile) save(tip *chain.Notice, fresh bool) {
+	if f.writing.Load() {
+		return
+	}
+	was := f.saved.Load()
+	next := savedTip{tip, was.blank && !fresh}
+	if tip.Height() < was.notice.Height() || tip.Height() == was.notice.Height() && next.blank == was.blank {
 		return
 	}
 	f.writing.Store(true)
 	f.writer.Go(func() {
 		defer f.writing.Store(false)
-		if f.noteWrite(f.cell.Save(tip.Bytes())) == nil {
-			f.saved.Store(tip)
+		if f.noteWrite(f.cell.Save(next.bytes())) == nil {
+			f.saved.Store(&next)
 		}
 	})
+}
+
+// tell has the relay pledge what is saved.
+func (f *tipFile) tell(tally *witness.Tally) {
+	saved := f.saved.Load()
+	tally.NoteSaved(saved.notice)
+	tally.NoteBlank(saved.blank)
 }
 
 func (f *tipFile) close() error {

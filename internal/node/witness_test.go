@@ -87,6 +87,34 @@ func TestARelayThatWasAwayCannotVouchThatTheChainHasNothingMore(t *testing.T) {
 	}
 }
 
+func TestAWitnessThatLostItsDiskCannotVouchThatTheChainHasNothingMore(t *testing.T) {
+	j := newJury(t)
+	j.awaitHeight(j.apis[2], 1)
+	j.down(2)
+	final := j.awaitHeight(j.apis[juryBuilder], 0) + 3
+	j.awaitFile(j.apis[juryBuilder], final)
+	file := fixture.Must(j.apis[juryBuilder].BatchFile(t.Context(), final))
+	j.down(juryBuilder, 0, 1)
+
+	j.wipe(1)
+	j.wipe(juryBuilder)
+	j.up(1, 2)
+	j.awaitHeight(j.apis[1], 1) // from relay 2
+	j.down(1)                   // so that it starts again with a notice on its disk
+	j.up(1, juryBuilder)
+	s := j.awaitStatus("the survey", j.apis[juryBuilder], func(s client.Status) bool {
+		return s.Height >= final || s.Chain != nil && strings.Contains(s.Chain.NotVoting, "started on empty disks")
+	})
+	if s = j.awaitTicks(juryBuilder, 8); s.Height >= final || s.Chain.NotVoting == "" {
+		t.Fatalf("on the word of a stale relay and a wiped one it has gone on to height %d: %+v", s.Height, s.Chain)
+	}
+	j.up(0)
+	j.awaitFile(j.apis[juryBuilder], j.awaitHeight(j.apis[0], final)+2)
+	if again, err := j.apis[juryBuilder].BatchFile(t.Context(), final); err == nil && !bytes.Equal(file, again) {
+		t.Errorf("batch %d was served as final, and then replaced", final)
+	}
+}
+
 func TestOneRelayOfThreeWitnessesNothing(t *testing.T) {
 	j := newJury(t)
 	j.down(1, 2)

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // A batch's date is by the builders' wall clocks, which can all be wrong together. So nothing final rests on it. What is
@@ -120,6 +121,10 @@ func (h Head) Bygone(earlier Head, since time.Duration) bool {
 func (h Head) BygoneBelow(earlier Head, since time.Duration) bool {
 	return max(earlier.clearedBefore().Add(Horizon), h.bound(earlier.LossBelow()).Until).Add(since) <= h.Settled()
 }
+
+// SealSlack is how much later than the truth a batch's time can seem: two
+// ticks that voters allow a proposer, and as much again for their clocks and this one's.
+const SealSlack set.Ticks = 4
 
 // SealedAfter reports whether the batch was sealed after a clock read t. A date that has leapt shows
 // that only to a clock that has leapt with it, since it may be a false one.

@@ -188,6 +188,7 @@ func (p *Pledge) encode(w *codec.Writer) {
 	w.Count(p.To)
 	p.Mark.encode(w)
 	w.Uint(p.Life)
+	w.Bool(p.Blank)
 	w.Bytes(p.Tag[:])
 }
 

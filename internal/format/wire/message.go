@@ -129,7 +129,9 @@ type Pledge struct {
 	Mark     Mark
 	// Life is the builder's, and new at each of its starts. A relay gives the last that it has seen, or 0.
 	Life uint64
-	Tag  [8]byte
+	// Blank is a relay's. It has started with no notice on its disk, so it may have pledged a higher one before.
+	Blank bool
+	Tag   [8]byte
 }
 
 // Hearsay passes on the terms in a builder's Report. Nothing shows that the builder really said so.

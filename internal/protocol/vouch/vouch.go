@@ -87,12 +87,15 @@ func (k *Keys) PledgeTag(n genesis.Node, p wire.Pledge) (tag [8]byte, ok bool) {
 	if !k.shared(n) {
 		return tag, false
 	}
-	var buffer [len(item.Hash{}) + 1 + 5*8 + wire.MarkBytes]byte
+	var buffer [len(item.Hash{}) + 1 + 5*8 + wire.MarkBytes + 1]byte
 	message := append(append(buffer[:0], k.keys[n-k.first].secret[:]...), 'P')
 	for _, field := range [...]uint64{uint64(p.From), uint64(p.To), p.Life, p.Mark.Height, uint64(p.Mark.Time)} {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
-	sum := sha256.Sum256(append(message, p.Mark.Hash[:]...))
+	if message = append(message, p.Mark.Hash[:]...); p.Blank {
+		message = append(message, 1)
+	}
+	sum := sha256.Sum256(message)
 	return [8]byte(sum[:]), true
 }
 

@@ -131,18 +131,33 @@ func (t *Tally) Unsurveyed() string {
 	}
 	t.draw(&t.latest, r.Number())
 	var absent []genesis.Node
+	blank, naming := 0, 0
 	// A notice that is lower than the tip and later is of another chain: the tip may be one that was replaced.
 	ahead := func(m wire.Mark) bool { return m.Height > tip.Height() || m.Height > 0 && m.Time > tip.Head.Time }
 	for relay, key := range t.latest.keys {
-		if w := t.words[relay]; (w.dialKey != key || !w.surveyed || ahead(w.newest)) && !slices.Contains(t.givenUp, relay) {
+		switch w := t.words[relay]; {
+		case slices.Contains(t.givenUp, relay):
+		case w.dialKey != key || !w.surveyed:
 			absent = append(absent, relay)
+		case ahead(w.newest):
+			absent, naming = append(absent, relay), naming+1
+		case !w.recalls:
+			blank++
 		}
 	}
 	all := len(t.latest.keys)
-	if all-len(absent) >= Quorum(all) {
+	// At a launch every relay is blank. A tenth can't deny that it is one, since they may be hostile.
+	if launch := tip == nil && t.recalled == 0 && naming <= all/10; launch || len(absent) == 0 {
+		blank = 0
+	}
+	confirmed := all - len(absent) - blank
+	if confirmed >= Quorum(all) {
 		return ""
 	}
+	why := fmt.Sprintf("%d of %d relays have confirmed that the chain is no higher than it knows, and it waits for %d", confirmed, all, Quorum(all))
+	if blank > 0 {
+		why += fmt.Sprintf(", or for all, since %d more started on empty disks", blank)
+	}
 	slices.Sort(absent)
-	return fmt.Sprintf("%d of %d relays have confirmed that the chain is no higher than it knows, and it waits for %d; among those not heard from: %v",
-		all-len(absent), all, Quorum(all), absent[:min(len(absent), absentShown)])
+	return fmt.Sprintf("%s; among those not heard from: %v", why, absent[:min(len(absent), absentShown)])
 }

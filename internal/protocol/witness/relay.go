@@ -20,6 +20,8 @@ const (
 // saving is what a relay pledges, and how long it has waited for word.
 type saving struct {
 	saved, pledged *chain.Notice
+	blank          bool   // see NoteBlank
+	filledAt       uint64 // the height that it had saved when that ended
 	gapFor         uint64
 	rival          bool   // the chain that it now follows does not go on from the pledged notice
 	unfedFor       uint64 // ticks with no link to a builder
@@ -42,6 +44,17 @@ func (t *Tally) NoteSaved(n *chain.Notice) {
 		t.pledged = n
 	}
 }
+
+// NoteBlank says, after NoteSaved, whether that notice may be lower than one that the relay pledged before it lost its disk.
+func (t *Tally) NoteBlank(blank bool) {
+	if t.blank && !blank {
+		t.filledAt = t.saved.Height()
+	}
+	t.blank = blank
+}
+
+// isBlank is of the pledged notice, which may lag behind the saved one.
+func (t *Tally) isBlank() bool { return t.blank || t.pledged.Height() < t.filledAt }
 
 // advancePledge first looks for the hashes from one pledge to the next. A rival chain shows only at
 // the height where it parts, and the relay pledges for that only once it is witnessed without it.

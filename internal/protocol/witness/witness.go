@@ -7,6 +7,7 @@
 // Invariant: those two quorums share more than a tenth of the jury. The jury follows from the roster
 // alone, a relay that is away counts against, and every node counts for itself, by pledges that only
 // their makers can tag. So a builder that passes pledges on can hold them back, and can't make them up.
+// A relay that has lost its disk says so, and a survey counts it only if there is nobody left to wait for.
 //
 // Pledges go the other way too. A relay takes a batch as witnessed when so many builders do that one is honest,
 // and never on the word of relays. One that has no builder asks through its peers: see Unfed.
@@ -72,6 +73,7 @@ type word struct {
 	// Of a builder, newest is the highest that it has named at all.
 	surveyed bool
 	newest   wire.Mark
+	recalls  bool // one of those answers was not blank
 }
 
 type link struct {
@@ -203,7 +205,7 @@ func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, life func(genesi
 		return nil
 	}
 	for _, n := range to {
-		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Life: life(n)}, false
+		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Life: life(n), Blank: t.isBlank()}, false
 		if p.Tag, ok = t.keys.PledgeTag(n, p); ok {
 			pledges = append(pledges, p)
 		}
@@ -248,7 +250,7 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	case t.g.IsRelay(t.self) && by.lives[p.From] != p.Life: // an old one, replayed, spoils only the link that it came by
 		by.lives[p.From], by.dueAt = p.Life, 0
 	case !t.g.IsRelay(t.self) && p.Life == t.life:
-		if w.surveyed = true; p.Mark.Height >= w.newest.Height {
+		if w.surveyed, w.recalls = true, w.recalls || !p.Blank; p.Mark.Height >= w.newest.Height {
 			w.newest = p.Mark
 		}
 	}

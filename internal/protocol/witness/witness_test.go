@@ -256,6 +256,97 @@ func TestNoSurveyMissesAWitnessedBatch(t *testing.T) {
 	}
 }
 
+// wipe begins the next life of some nodes, on empty disks.
+func (c *court) wipe(nodes ...genesis.Node) {
+	for _, n := range nodes {
+		c.start(n).NoteBlank(c.g.IsRelay(n))
+	}
+}
+
+// forgetful is a court whose relays 0 and 1 have witnessed batch 2, while relay 2 had only batch 1. Relay 0 is now away.
+func forgetful(t *testing.T) *court {
+	c := newCourt(3, 1)
+	c.give(notice(1), c.all()...)
+	c.give(notice(2), 0, 1, 3)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 2, 3)
+	c.setDown(true, 0)
+	return c
+}
+
+func TestASurveyCountsAWipedRelayOnlyOnceNobodyIsLeftToWaitFor(t *testing.T) {
+	c := forgetful(t)
+	c.wipe(1, 3)
+	c.tick(roundTicks)
+	c.wantSurveyed(t, false, 3)
+	c.give(notice(1), 1, 3) // from relay 2
+	c.tick(roundTicks)
+	c.wantSurveyed(t, false, 3)
+
+	c.start(3, 0) // its operator gives up on relay 0
+	c.give(notice(1), 3)
+	c.tick(roundTicks)
+	c.wantSurveyed(t, true, 3)
+
+	c.wipe(0, 3)
+	c.give(notice(1), 3)
+	c.tick(roundTicks)
+	c.wantSurveyed(t, true, 3)
+}
+
+func TestNoBuilderCanPassABlankPledgeOffAsAnother(t *testing.T) {
+	c := forgetful(t)
+	c.wipe(1, 3)
+	c.nodes[1].tamper = func(_ genesis.Node, b *wire.Beat) {
+		for i := range b.Pledges {
+			b.Pledges[i].Blank = false
+		}
+	}
+	c.give(notice(1), 1, 3)
+	c.tick(roundTicks)
+	c.wantSurveyed(t, false, 3)
+}
+
+func TestAWipedRelayCountsAgainOnlyOnceItPledgesAFreshNotice(t *testing.T) {
+	c := forgetful(t)
+	c.wipe(1, 3)
+	c.give(notice(1), 1, 3)
+	c.give(notice(3), 1)
+	c.nodes[1].NoteBlank(false)
+	c.tick(roundTicks) // in which it seeks notice 2, and still pledges the first
+	c.wantSurveyed(t, false, 3)
+	c.give(notice(3), 3)
+	c.tick(4 * roundTicks)
+	c.wantSurveyed(t, true, 3)
+}
+
+func TestAChainIsLaunchedByAQuorumUnlessOverATenthKnowOfABatch(t *testing.T) {
+	for naming, want := range []bool{true, true, true, false} {
+		c := newCourt(20, 4)
+		c.wipe(c.all()...)
+		c.give(notice(9), c.relays[:naming]...)
+		c.setDown(true, c.relays[16:]...)
+		c.tick(roundTicks)
+		c.wantSurveyed(t, want, c.builders...)
+	}
+}
+
+func TestNoSurveyCountsARelayThatCannotTellThatItHasForgotten(t *testing.T) {
+	old := forgetful(t)
+	old.start(1)
+	old.wipe(3)
+	old.give(notice(1), 1, 3)
+	old.tick(roundTicks)
+	knownbug.Expect(t, 135, old.nodes[3].Unsurveyed() == "", "a witness on an old disk confirms that batch 1 is the last")
+}
+
+func TestNoSurveyTakesAQuorumOfEmptyDisksForALaunch(t *testing.T) {
+	c := forgetful(t)
+	c.wipe(1, 2, 3)
+	c.tick(roundTicks)
+	knownbug.Expect(t, 135, c.nodes[3].Unsurveyed() == "", "the builder begins the chain again, while the relay that has it is away")
+}
+
 func TestASurveyEndsOnlyOnceTheBuilderHasWhatTheRelaysName(t *testing.T) {
 	c := newCourt(6, 4)
 	c.give(notice(1), c.relays[:3]...)

@@ -21,9 +21,6 @@ import (
 const (
 	// askPause spaces out a recovering builder's questions to each of the others.
 	askPause = 500 * time.Millisecond
-	// sealSlack is how much later than the truth a batch's time can seem: two
-	// ticks that voters allow a proposer, and as much again for their clocks and this one's.
-	sealSlack set.Ticks = 4
 )
 
 // recovery is a starting builder's inquiry into its own past. An old disk looks
@@ -220,7 +217,7 @@ func (r *recovery) judge(relaysHeard bool, started item.Time, tick set.Cadence) 
 		v.silent = "its relays have not yet told it the chain's height, and confirmed its clock"
 	case unelected != "":
 		v.silent = unelected
-	case r.tip != nil && r.tip.Head.SealedAfter(started.Add(tick.Of(sealSlack))):
+	case r.tip != nil && r.tip.Head.SealedAfter(started.Add(tick.Of(chain.SealSlack))):
 	case r.unsurveyed != "":
 		v.silent = r.unsurveyed
 	case doubt == "" && (r.allTogether(0) || r.together(r.stall, r.sound()) >= quorum):
