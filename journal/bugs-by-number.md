@@ -145,3 +145,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [138](bug-138-history-leaves-with-a-builder.md) | a builder's successor lacked the older batches, and nothing said so | closed |
 | [139](bug-139-a-crash-stays-down.md) | the systemd unit would not restart a node that crashed | closed |
 | [140](bug-140-pruned-before-it-was-served.md) | batches were pruned before anybody could fetch them | closed |
+| [141](bug-141-a-relay-pledges-both-branches.md) | a relay helped to witness two branches, and forgot a fork | open, in whole or part |

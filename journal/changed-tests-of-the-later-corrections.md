@@ -255,3 +255,8 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 
 - `TestABuilderJoinsAfterPruning` tells its builders that every batch is witnessed, since they prune no other. Its assertions are the same.
 - `spec/messages.py` takes the bit `fresh` in a Beat, which the protocol gained with a fix of bug 13. Without that, every timetable with a chain broke promise 18.
+
+## With bugs 135 and 141
+
+- `spec/messages.py` reads past the flag `blank` in a pledge.
+- When the operator in `tidewater forks` chooses a chain, it also deletes the builders' `roster/fork`, as the guide now says. When it acts, and what is judged, are the same.

@@ -265,6 +265,9 @@ func (n *node) openRole() (err error) {
 		n.protocol.Follower().Rely(*n.firm.saved.Load())
 		n.protocol.Follower().Rely(n.opts.Checkpoint)
 		n.protocol.Follower().Adopt(n.roster.Trust())
+		if n.fork.found != "" {
+			n.protocol.Follower().Halt(n.fork.found)
+		}
 		if n.opts.parted > 0 {
 			n.protocol.Follower().Beware(n.opts.parted)
 		}

@@ -91,9 +91,9 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 // follow saves a notice only after the roster, without which it may not verify.
 func (r *relayRole) follow(f *follower.Follower) {
 	r.notices.save(f)
-	if r.roster.Synced() {
-		tip, clock := f.Tip(), r.relay.Mesh().Clock()
-		r.tip.save(tip, tip != nil && clock.Trusted() && tip.Head.SealedAfter(clock.At(0).Add(r.opts.Genesis.Tick().Of(chain.SealSlack))))
+	if tip := f.Tip(); tip != nil && r.roster.Synced() && r.relay.Tally().MayPledge(tip) {
+		clock := r.relay.Mesh().Clock()
+		r.tip.save(tip, clock.Trusted() && tip.Head.SealedAfter(clock.At(0).Add(r.opts.Genesis.Tick().Of(chain.SealSlack))))
 	}
 	r.tip.tell(r.relay.Tally())
 }

@@ -46,6 +46,7 @@ type seat struct {
 	term   set.Term
 	roster *store.Roster // nil if there is no chain
 	firm   firmFile
+	fork   forkFile
 	anchor anchorFile
 
 	stopWaiting func() // nil unless it has had to wait to be admitted
@@ -73,7 +74,7 @@ func (n *node) takeSeat(ctx context.Context) error {
 		if n.roster, err = store.OpenRoster(n.opts.FS, filepath.Join(n.opts.Dir, "roster"), roster.New(g), commits, damaged); err != nil {
 			return fmt.Errorf("open %s: %w", n.opts.Dir, err)
 		}
-		if err := n.openFirm(); err != nil {
+		if err := errors.Join(n.openFirm(), n.openFork()); err != nil {
 			return fmt.Errorf("open %s: %w", n.opts.Dir, err)
 		}
 		n.commits = commits
@@ -260,7 +261,7 @@ func (n *node) leaveSeat() error {
 	}
 	n.askers.Wait()
 	n.saver.Wait()
-	return errors.Join(n.firm.close(), n.anchor.close(), n.roster.Close())
+	return errors.Join(n.firm.close(), n.fork.close(), n.anchor.close(), n.roster.Close())
 }
 
 // rosterAPI implements api.Roster.

@@ -113,7 +113,10 @@ func (n *node) watchChain() {
 	}
 	n.witnessed.Store(n.protocol.Tally().Witnessed())
 	n.saveRoster()
-	if witnessed := n.witnessed.Load(); witnessed != nil && n.roster.Synced() {
+	n.saveFork(follower.Forked())
+	// A relay may have leapt to a rival. If it starts again before it has found that out, only the last batch of its own can show it.
+	passed := !n.opts.Genesis.IsRelay(n.self) || follower.Passed(*n.firm.saved.Load())
+	if witnessed := n.witnessed.Load(); witnessed != nil && n.roster.Synced() && passed {
 		n.saveFirm(witnessed.Head.Checkpoint())
 	}
 	n.role.follow(follower)

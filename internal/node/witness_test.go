@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -131,6 +132,48 @@ func TestOneRelayOfThreeWitnessesNothing(t *testing.T) {
 	}
 	j.up(1)
 	j.awaitFile(builder, unwitnessed)
+}
+
+func TestARelayThatMeetsASecondWitnessedBranchStopsUntilItsOperatorChooses(t *testing.T) {
+	j := newJury(t)
+	j.down(2)
+	id := j.submit(j.apis[0])
+	j.awaitStatus("a final story", j.apis[0], func(client.Status) bool {
+		story, _ := j.apis[0].Story(t.Context(), id)
+		return story.Final
+	})
+	j.down(1) // so that its tip is above what it knows to be witnessed
+	j.awaitHeight(j.apis[0], j.awaitTicks(0, 2).Height+1)
+	j.down(juryBuilder)
+	height := j.awaitTicks(0, 2).Height
+	j.down(0)
+	for _, n := range []int{1, 2, juryBuilder} {
+		j.wipe(n)
+		j.up(n)
+	}
+	j.awaitHeight(j.apis[juryBuilder], height+5)
+	forked := func(s client.Status) bool { return !s.Ready && strings.Contains(s.NotReady, "forked") }
+	j.up(0)
+	j.awaitStatus("the alarm", j.apis[0], forked)
+	j.down(0, juryBuilder)
+	j.up(0) // with no builder to name the other branch
+	j.awaitStatus("the alarm after a restart", j.apis[0], forked)
+
+	j.down(0)
+	for _, pattern := range []string{"tip", "roster", "*.stories"} {
+		for _, name := range fixture.Must(filepath.Glob(filepath.Join(j.folder(0), pattern))) {
+			if err := os.RemoveAll(name); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	j.up(0, juryBuilder)
+	j.awaitTicks(0, 1)
+	if story, err := j.apis[0].Story(t.Context(), id); err == nil && story.Final && story.State == client.StateIncluded {
+		if told, _ := j.apis[juryBuilder].Story(t.Context(), id); told.Height != story.Height {
+			t.Errorf("it still says %+v, by the abandoned chain", story)
+		}
+	}
 }
 
 func TestABuilderThatRestartsNeedsNoWordFromAnEarlierRoster(t *testing.T) {

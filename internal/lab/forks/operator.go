@@ -77,7 +77,7 @@ func stopAndDelete(nodes []*node, folders ...string) (err error) {
 // chooseChain keeps the later chain, which is the one that clients have seen, and empties the builders that have the other.
 func (r *run) chooseChain() error {
 	err := stopAndDelete(r.relays, "tip", "roster")
-	kill(r.honest()...)
+	err = errors.Join(err, stopAndDelete(r.honest(), "roster/fork"))
 	for _, n := range r.honest() {
 		if _, failure := r.read(n); failure != nil {
 			return failure

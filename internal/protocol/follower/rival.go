@@ -31,6 +31,8 @@ type Jury interface {
 	Firm(*chain.Notice) bool
 	// Attest reports whether so many builders that one is honest take as witnessed a batch that passes a test.
 	Attest(func(wire.Mark) bool) bool
+	// Disputed returns the notice that a relay has pledged, while that keeps it from pledging its tip; or nil.
+	Disputed() *chain.Notice
 	// Told takes what a builder has said is witnessed, other than by a pledge.
 	Told(builder genesis.Node, m wire.Mark)
 }
@@ -69,8 +71,30 @@ func (h *Follower) Firmest() chain.Checkpoint {
 	return h.relied
 }
 
-// Fork is the evidence of two branches that has stopped the node, or "". It lasts until the node starts again.
+// Fork is the evidence of two branches that has stopped the node, or "".
 func (h *Follower) Fork() string { return h.fork }
+
+// Forked is Fork if both branches are witnessed. Only an operator may end that, so its owner keeps it for the next life's Halt.
+func (h *Follower) Forked() string {
+	if h.tornAt > 0 {
+		return ""
+	}
+	return h.fork
+}
+
+// Halt takes the evidence of two witnessed branches that an earlier life has met.
+func (h *Follower) Halt(evidence string) { h.fork, h.tornAt = evidence, 0 }
+
+// Disputes reports whether a head of the next height has been refused, and has another parent.
+func (h *Follower) Disputes(head chain.Head) bool {
+	return slices.ContainsFunc(h.rivals, func(r chain.Head) bool { return r.Height == head.Height+1 && r.Parent != head.Hash() })
+}
+
+// Passed reports whether a witnessed batch has done its part in showing a fork: the node has its child, or will never pull that.
+func (h *Follower) Passed(c chain.Checkpoint) bool {
+	child := h.kept[c.Height+1]
+	return c.Height == 0 || child != nil && child.Head.Parent == c.Head || h.tooOld(c.Height+1)
+}
 
 // Alarm is the evidence of two branches that operators must choose between, or "". A node that is only torn has time to go over by itself.
 func (h *Follower) Alarm() string {
@@ -103,6 +127,9 @@ func (h *Follower) convict(c Checked, askedAt uint64) Outcome {
 func (h *Follower) Contest() string {
 	if h.metAt == 0 || h.ticks-h.metAt < contestTicks {
 		return ""
+	}
+	if h.jury.Disputed() != nil {
+		return h.evidence + "; this relay has pledged the first, and the second is not witnessed"
 	}
 	return h.evidence + "; neither is witnessed"
 }
@@ -162,7 +189,11 @@ func (h *Follower) weigh() {
 	if h.jury == nil || h.astray != "" || h.fork != "" && h.tornAt == 0 {
 		return
 	}
-	if !slices.ContainsFunc(h.rivals, func(r chain.Head) bool { return h.contradiction(r) != nil && !h.outranked(r) }) {
+	pledged := h.jury.Disputed()
+	if pledged != nil && h.tip != nil {
+		h.evidence = evidence(pledged.Head.Checkpoint(), h.tip.Head.Checkpoint())
+	}
+	if pledged == nil && !slices.ContainsFunc(h.rivals, func(r chain.Head) bool { return h.contradiction(r) != nil && !h.outranked(r) }) {
 		h.metAt = 0
 	} else if h.metAt == 0 {
 		h.metAt = h.ticks

@@ -79,6 +79,8 @@ type jury struct {
 
 func (j *jury) Witnessed() *chain.Notice { return j.witnessed }
 
+func (*jury) Disputed() *chain.Notice { return nil }
+
 func (*jury) Told(int, wire.Mark) {}
 
 func (j *jury) Firm(n *chain.Notice) bool {

@@ -24,6 +24,7 @@ type saving struct {
 	filledAt       uint64 // the height that it had saved when that ended
 	gapFor         uint64
 	rival          bool   // the chain that it now follows does not go on from the pledged notice
+	disputedAt     uint64 // a height on the way to its tip at which it has met only a notice of another parent, or 0
 	unfedFor       uint64 // ticks with no link to a builder
 	owed           uint64 // a height that its peers take as witnessed, and it doesn't
 	behindFor      uint64 // ticks for which that has been so
@@ -59,15 +60,50 @@ func (t *Tally) isBlank() bool { return t.blank || t.pledged.Height() < t.filled
 // advancePledge first looks for the hashes from one pledge to the next. A rival chain shows only at
 // the height where it parts, and the relay pledges for that only once it is witnessed without it.
 func (t *Tally) advancePledge() {
-	if t.saved == t.pledged {
+	tip := t.chain.Tip()
+	if t.pledged == nil || t.saved == t.pledged && tip.Height() <= t.pledged.Height() {
 		return
 	}
-	next := cmp.Or(t.chain.Kept(t.pledged.Height()+1), t.saved)
-	t.rival = t.rival || next.Height() == t.pledged.Height()+1 && next.Head.Parent != t.pledged.Head.Hash()
-	t.gapFor++
-	if t.witnessed.Height() > t.pledged.Height() || !t.rival && (t.gapFor > gapTicks || t.Links(t.pledged.Height(), t.saved)) {
-		t.pledged, t.gapFor, t.rival = t.saved, 0, false
+	t.gapFor, t.rival = t.gapFor+1, t.rival || t.parts(t.saved)
+	last := t.pledged
+	for t.chain.Kept(last.Height()+1) != nil {
+		last = t.chain.Kept(last.Height() + 1)
 	}
+	if t.chain.Kept(t.disputedAt) != nil {
+		t.disputedAt = 0
+	}
+	if last.Height() < tip.Height() && t.chain.Disputes(last.Head) {
+		t.disputedAt = last.Height() + 1
+	}
+	if t.saved != t.pledged && t.MayPledge(t.saved) {
+		t.pledged, t.gapFor, t.rival, t.disputedAt = t.saved, 0, false, 0
+	}
+}
+
+// parts reports whether the notice after the pledged one has another parent. That may be n, which need not be kept.
+func (t *Tally) parts(n *chain.Notice) bool {
+	next := cmp.Or(t.chain.Kept(t.pledged.Height()+1), n)
+	return next.Height() == t.pledged.Height()+1 && next.Head.Parent != t.pledged.Head.Hash()
+}
+
+// MayPledge reports whether a relay may go on to a notice. It saves no other, since its next life pledges what is on its disk.
+func (t *Tally) MayPledge(n *chain.Notice) bool {
+	switch witnessed := t.witnessed.Height(); {
+	case t.pledged == nil:
+		return true
+	case t.Disputed() != nil || t.parts(n):
+		return witnessed > t.pledged.Height() && t.Links(witnessed, n)
+	default:
+		return witnessed > t.pledged.Height() || t.gapFor > gapTicks || t.Links(t.pledged.Height(), n)
+	}
+}
+
+// Disputed returns a relay's pledged notice if the chain that it now follows may not go on from that, and otherwise nil.
+func (t *Tally) Disputed() *chain.Notice {
+	if t.rival || t.disputedAt > 0 {
+		return t.pledged
+	}
+	return nil
 }
 
 // Links reports whether the node has every notice between a height and a later one, which is then of the same chain.

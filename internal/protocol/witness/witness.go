@@ -41,6 +41,8 @@ type Chain interface {
 	// Kept returns a recent notice that the node has acted on, or nil. Those of neighbouring heights are linked by their hashes.
 	Kept(height uint64) *chain.Notice
 	Fork() string
+	// Disputes reports whether the node has refused a notice of the next height, for having another parent.
+	Disputes(chain.Head) bool
 }
 
 // Tally is one node's pledges, and its count of the others'. It is a part of a core.Machine, and as pure.

@@ -25,18 +25,23 @@ const roundTicks = 8
 // A node is a tally, and the chain as its follower would have it.
 type node struct {
 	*witness.Tally
-	roster *roster.Roster
-	kept   map[uint64]*chain.Notice
-	tip    *chain.Notice
-	fork   string
-	down   bool
-	tamper func(to genesis.Node, b *wire.Beat)
+	roster  *roster.Roster
+	kept    map[uint64]*chain.Notice
+	tip     *chain.Notice
+	fork    string
+	refused *chain.Notice
+	down    bool
+	tamper  func(to genesis.Node, b *wire.Beat)
 }
 
 func (n *node) Roster() *roster.Roster           { return n.roster }
 func (n *node) Tip() *chain.Notice               { return n.tip }
 func (n *node) Kept(height uint64) *chain.Notice { return n.kept[height] }
 func (n *node) Fork() string                     { return n.fork }
+
+func (n *node) Disputes(head chain.Head) bool {
+	return n.refused.Height() == head.Height+1 && n.refused.Head.Parent != head.Hash()
+}
 
 // A court is nodes whose Beats arrive at once. Each relay has links with the builders that it is dealt.
 type court struct {
@@ -470,6 +475,46 @@ func TestARelayHelpsToWitnessNoRivalOfWhatItHasPledged(t *testing.T) {
 	c.give(notice(3), 0, 1, 3)
 	c.tick(roundTicks)
 	c.wantWitnessed(t, 3, c.builders...)
+}
+
+// leapt is a court whose relay 0 has pledged another batch 1, and then taken batch 3 by its time alone. The chain needs its pledge.
+func leapt(refused *chain.Notice) *court {
+	c := newCourt(3, 1)
+	c.give(rival(1), 0)
+	c.tick(1)
+	c.nodes[0].refused = refused
+	c.give(notice(3), 0, 1, 3)
+	c.tick(roundTicks)
+	c.nodes[0].refused = nil // the follower remembers only a few
+	c.tick(4 * roundTicks)
+	return c
+}
+
+func TestARelayThatHasRefusedTheLinkToItsTipDoesNotTakeItForLost(t *testing.T) {
+	c := leapt(notice(2))
+	if c.wantWitnessed(t, 0, 3); c.nodes[0].MayPledge(notice(3)) || c.nodes[0].Disputed() == nil {
+		t.Error("it would save the rival for its next life, or raise no alarm")
+	}
+	c.give(notice(3), 2)
+	c.tick(roundTicks)
+	c.give(notice(4), 0, 1, 3)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 4, 3)
+}
+
+func TestAReplacedNoticeHoldsUpNoRelayThatGetsTheChains(t *testing.T) {
+	c := newCourt(1, 1)
+	c.give(notice(1), c.all()...)
+	c.nodes[0].refused = rival(2)
+	c.give(notice(3), c.all()...)
+	c.tick(roundTicks)
+	c.nodes[0].kept[2] = notice(2)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 3, c.builders...)
+}
+
+func TestARelayHelpsToWitnessNoRivalThoughNobodyHasTheLink(t *testing.T) {
+	knownbug.Expect(t, 141, leapt(nil).nodes[3].Witnessed() != nil, "it has pledged both branches")
 }
 
 func TestDeadRelaysCanBeRemoved(t *testing.T) {

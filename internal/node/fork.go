@@ -1,0 +1,46 @@
+package node
+
+import (
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+)
+
+// forkFile keeps the evidence that two branches are witnessed, so that a restart does not choose one. The operator deletes it.
+type forkFile struct {
+	cell    *store.Cell
+	found   string // at the start
+	writer  sync.WaitGroup
+	written atomic.Bool // or is being
+}
+
+func (n *node) openFork() (err error) {
+	f := &n.fork
+	if f.cell, err = store.OpenCell(n.opts.FS, filepath.Join(n.opts.Dir, "roster", "fork")); err != nil {
+		return err
+	}
+	text, err := f.cell.Load()
+	if f.found = string(text); err != nil {
+		n.noteDamage("the evidence of a fork", err)
+		f.found = chain.ErrForked.Error() + ", and the evidence on this node's disk is damaged"
+	}
+	f.written.Store(f.found != "")
+	return nil
+}
+
+// saveFork is called on the loop, again and again, and starts a write if one is due.
+func (n *node) saveFork(evidence string) {
+	if f := &n.fork; evidence != "" && !f.written.Swap(true) {
+		f.writer.Go(func() { f.written.Store(n.noteWrite(f.cell.Save([]byte(evidence))) == nil) })
+	}
+}
+
+func (f *forkFile) close() error {
+	if f.writer.Wait(); f.cell == nil {
+		return nil
+	}
+	return f.cell.Close()
+}
