@@ -209,17 +209,17 @@ func (b *builderRole) Coverage(ctx context.Context, id item.ID) (*batch.Coverage
 }
 
 // Pool implements api.Builder.
-func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segments []*set.Segment, err error) {
+func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segments []*set.Segment, now item.Time, err error) {
 	if b.chain != nil && !b.chain.caughtUp(min(b.chain.app.History().Applied, b.Witnessed())) { // its items may be final
-		return nil, errChainBehind
+		return nil, 0, errChainBehind
 	}
 	var unready error
 	err = b.call(ctx, func() {
 		if unready = b.unready(); unready == nil {
-			segments = b.builder.Pool(after, limit)
+			segments, now = b.builder.Pool(after, limit), b.builder.Time(b.now())
 		}
 	})
-	return segments, cmp.Or(err, unready)
+	return segments, now, cmp.Or(err, unready)
 }
 
 // Seal implements api.Builder.
@@ -359,7 +359,9 @@ func (b *builderRole) OpenBatch(height uint64) (api.File, error) {
 func (b *builderRole) Certificate(ctx context.Context, height uint64) ([]byte, error) {
 	certificate, err := b.chain.app.Certificate(ctx, height)
 	if err != nil {
-		b.log.Warn("a stored batch has no commit", "height", height, "err", err)
+		if b.batches.Has(height) {
+			b.log.Warn("a stored batch has no commit", "height", height, "err", err)
+		}
 		return nil, core.Refuse(core.CodeNotReady, "this builder has lost the commit of batch %d, and no other has supplied it; try again, or try another", height)
 	}
 	return certificate, nil

@@ -135,6 +135,28 @@ func TestSealingByChoice(t *testing.T) {
 	}
 }
 
+func TestAListIsSealedWholeOrNotAtAll(t *testing.T) {
+	s := stage.New(fixture.NewNetwork(relays, "free"))
+	var ids []item.ID
+	for i := range 4 {
+		s.Submit(0, s.Body(i))
+		ids = append(ids, s.Body(i).ID())
+	}
+	s.Ticks(2)
+	for _, c := range []struct {
+		limits core.Choice
+		fits   bool
+	}{{core.Choice{MaxItems: 2}, false}, {core.Choice{MaxBytes: 500}, false}, {core.Choice{MaxItems: 4}, true}} {
+		c.limits.IDs, s.Nodes[builder].Effects = ids, nil
+		s.Post(builder, core.Seal{Request: 1, Choice: c.limits})
+		s.Ticks(1)
+		answers := slices.DeleteFunc(stage.Effects[core.Sealed](s.Nodes[builder]), func(e core.Sealed) bool { return e.Request == 0 })
+		if got := answers[0]; (got.Refusal == nil) != c.fits || got.Refusal == nil && got.Batch.Len() != len(ids) {
+			t.Errorf("with %d items and %d bytes at most, the refusal is %v", c.limits.MaxItems, c.limits.MaxBytes, got.Refusal)
+		}
+	}
+}
+
 func TestASealThatEndsLateIsThrownAway(t *testing.T) {
 	s := stage.New(fixture.NewNetwork(relays, "free"))
 	s.Submit(0, s.Body(0))

@@ -36,9 +36,10 @@ func unsealed(live snapshot, sealedItems map[item.ID]sealing, reaches func(set.N
 	return candidates, sources
 }
 
-// listed returns exactly some items, oldest first.
-func listed(live snapshot, ids []item.ID, reaches func(set.Name) bool, now item.Time) (candidates []candidate, _ *core.Refusal) {
+// listed returns exactly the items of a list, oldest first, if a batch of some time can have them all.
+func listed(live snapshot, choice core.Choice, reaches func(set.Name) bool, at item.Time) (candidates []candidate, _ *core.Refusal) {
 	const absent, outOfReach, found = 0, 1, 2
+	ids := choice.IDs
 	states := make(map[item.ID]int, len(ids))
 	for _, id := range ids {
 		states[id] = absent
@@ -48,7 +49,7 @@ func listed(live snapshot, ids []item.ID, reaches func(set.Name) bool, now item.
 			from := &source{Segment: s, ids: s.IDs()}
 			for i, body := range s.Items() {
 				switch state, wanted := states[from.ids[i]]; {
-				case !wanted || state == found || body.Expiry() <= now:
+				case !wanted || state == found || body.Expiry() <= at:
 				case reaches(s.Name()):
 					states[from.ids[i]], candidates = found, append(candidates, candidate{from, i, body})
 				default:
@@ -64,6 +65,9 @@ func listed(live snapshot, ids []item.ID, reaches func(set.Name) bool, now item.
 		case outOfReach:
 			return nil, core.Refuse(core.CodeProverBusy, "item %v is under a proof that is not folded yet; try again", id)
 		}
+	}
+	if fit := len(choose(candidates, choice, at)); fit < len(candidates) {
+		return nil, core.Reject(core.CodeBadRequest, "only %d of the %d listed items are within max_items and max_bytes; list fewer, or leave the limits out", fit, len(candidates))
 	}
 	return candidates, nil
 }

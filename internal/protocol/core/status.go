@@ -106,6 +106,7 @@ const (
 	CodeExpired      Code = "expired" // as StateExpired; an item that is merely past its expiry gets CodeExpiresSoon
 	CodeExpiresSoon  Code = "expires_too_soon"
 	CodeExpiresLate  Code = "expires_too_late"
+	CodeBadRequest   Code = "bad_request"
 	CodeUnknownItem  Code = "unknown_item" // a chosen item is not there to be sealed
 	CodeDeclined     Code = "declined"     // by the relay's application, as things stand
 )

@@ -43,8 +43,8 @@ type File interface {
 // Builder is what the API needs of a builder.
 type Builder interface {
 	Coverage(ctx context.Context, id item.ID) (*batch.Coverage, error)
-	// Pool returns covered segments after a name, in order, until they hold limit items.
-	Pool(ctx context.Context, after set.Name, limit int) ([]*set.Segment, error)
+	// Pool returns covered segments after a name, in order, until they hold limit items. They may have some that have expired by now.
+	Pool(ctx context.Context, after set.Name, limit int) (_ []*set.Segment, now item.Time, _ error)
 	Seal(ctx context.Context, choice core.Choice) (*batch.Batch, error)
 	// Witnessed is the height above which a batch is not served yet, nor its items called final.
 	Witnessed() uint64

@@ -234,3 +234,33 @@ func TestAskingForABatchsHeadersReadsNoneOfIt(t *testing.T) {
 		t.Errorf("the answer is %d, with a length of %d, and %d bytes are unread", resp.StatusCode, resp.ContentLength, file.Len())
 	}
 }
+
+// A segment stays until its last item expires.
+func TestThePoolListsNoExpiredItem(t *testing.T) {
+	r := newRig(t)
+	brief, lasting := must(item.Item{Kind: item.Transaction, Expiry: builderTime}.Encode())(t), newBody()
+	r.segments = []*set.Segment{must(set.NewSegment(set.Name{Tick: 1}, 0, slices.Concat(brief, lasting)))(t)}
+	if page := must(r.client.Pool(t.Context(), "", 0))(t); len(page.Items) != 1 || page.Items[0].ID != lasting.ID() {
+		t.Errorf("it lists %d items, and one is alive", len(page.Items))
+	}
+}
+
+// pruning has the commits of the batches that it still has.
+type pruning struct{ Builder }
+
+func (p pruning) Certificate(ctx context.Context, height uint64) ([]byte, error) {
+	if _, err := p.BatchFile(height); err != nil {
+		return nil, core.Refuse(core.CodeNotReady, "it has lost the commit")
+	}
+	return certifying{}.Certificate(ctx, height)
+}
+
+func TestEvidenceFromAPrunedBatchIsNotFoundThoughItsTreeIsKept(t *testing.T) {
+	r := newRig(t, func(s *Server) { s.Builder = pruning{s.Builder} })
+	path := "/v1/batches/11/items/" + r.segments[0].IDs()[0].String()
+	resp, answer := r.send("GET", path, nil)
+	wantAnswer(t, resp, answer, 200, "")
+	delete(r.files, 11)
+	resp, answer = r.send("GET", path, nil)
+	wantAnswer(t, resp, answer, 404, codeNotFound)
+}

@@ -80,7 +80,8 @@ func (s *Server) getInclusion(w http.ResponseWriter, r *http.Request) error {
 		}
 		certificate, err := s.Builder.Certificate(ctx, height)
 		if err != nil {
-			return nil, err
+			_, gone := s.Builder.BatchFile(height) // its tree may have outlived it
+			return nil, noBatch(cmp.Or(gone, err), height)
 		}
 		evidence, ok := included.Evidence(certificate, id)
 		if !ok {

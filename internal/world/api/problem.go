@@ -15,7 +15,7 @@ const (
 	codeTruncated  core.Code = "truncated"
 	codeOversized  core.Code = "oversized"
 	codeMalformed  core.Code = "malformed"
-	codeBadRequest core.Code = "bad_request"
+	codeBadRequest           = core.CodeBadRequest
 	codeBadChange  core.Code = "bad_change"
 	codeNotOwner   core.Code = "not_owner"
 	codeNotFound   core.Code = "not_found"

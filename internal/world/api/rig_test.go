@@ -114,13 +114,16 @@ func (f *fake) Coverage(_ context.Context, id item.ID) (*batch.Coverage, error) 
 	return nil, ErrNotFound
 }
 
-func (f *fake) Pool(_ context.Context, after set.Name, limit int) (page []*set.Segment, _ error) {
+// builderTime is before the expiry of an item that was given none.
+const builderTime item.Time = -1
+
+func (f *fake) Pool(_ context.Context, after set.Name, limit int) (page []*set.Segment, _ item.Time, _ error) {
 	for _, s := range f.segments {
 		if s.Name().Compare(after) > 0 && limit > 0 {
 			page, limit = append(page, s), limit-s.Len()
 		}
 	}
-	return page, nil
+	return page, builderTime, nil
 }
 
 func (f *fake) Seal(_ context.Context, choice core.Choice) (*batch.Batch, error) {
