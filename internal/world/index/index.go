@@ -1,16 +1,19 @@
 // Package index finds items in a builder's finalized batches, by ID, sender or recipient.
 //
 // Each batch has a table on disk, made once from its file and deleted with it. So
-// the index holds nothing in memory, asks nothing of the builder's loop, and can
+// the index holds nothing in memory while the disk has room, asks nothing of the builder's loop, and can
 // be lost: a table that is missing or damaged is made again.
 package index
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -21,6 +24,9 @@ import (
 
 // pause is between the passes that look for new batches. A query doesn't wait for one.
 const pause = time.Second
+
+// maxUnwritten tables that the disk has refused are kept in memory. A full disk takes no more batches either, so there are few.
+const maxUnwritten = 4
 
 // Field is what items are found by.
 type Field int
@@ -82,12 +88,15 @@ type Index struct {
 	load            func(height uint64) ([]byte, error)
 	log             *slog.Logger
 	building        chan struct{} // one batch at a time is in memory
+
+	mu        sync.Mutex
+	unwritten map[uint64][]byte
 }
 
 // New returns the index of batches, which keeps its files in tables. It reads a whole
 // batch only with load, so that whoever repairs batches gets to hear of a damaged one.
 func New(batches, tables *store.Batches, load func(height uint64) ([]byte, error), log *slog.Logger) *Index {
-	return &Index{batches: batches, tables: tables, load: load, log: log, building: make(chan struct{}, 1)}
+	return &Index{batches: batches, tables: tables, load: load, log: log, building: make(chan struct{}, 1), unwritten: map[uint64][]byte{}}
 }
 
 // Run indexes batches as they come, and prunes as they go, until ctx ends.
@@ -98,12 +107,13 @@ func (x *Index) Run(ctx context.Context) {
 		if len(heights) > 0 {
 			x.tables.Prune(heights[0])
 		}
+		x.flush()
 		for _, height := range slices.Backward(heights) {
 			if _, done := slices.BinarySearch(indexed, height); done || failed[height] {
 				continue
 			}
 			began := time.Now()
-			if err := x.build(ctx, height, false); err != nil && ctx.Err() == nil {
+			if _, err := x.build(ctx, height, false); err != nil && ctx.Err() == nil {
 				x.log.Warn("cannot index a batch", "height", height, "err", err)
 				failed[height] = true
 			}
@@ -114,30 +124,54 @@ func (x *Index) Run(ctx context.Context) {
 	}
 }
 
-func (x *Index) build(ctx context.Context, height uint64, again bool) error {
+// build returns the table that it has made, if any, even if the disk has refused that.
+func (x *Index) build(ctx context.Context, height uint64, again bool) ([]byte, error) {
 	select {
 	case x.building <- struct{}{}:
 		defer func() { <-x.building }()
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 	if _, done := slices.BinarySearch(x.tables.Heights(), height); done && !again {
-		return nil
+		return nil, nil
 	}
 	if x.Recent != nil && !again { // the second time, it may be the batch's file that is damaged
 		if b := x.Recent(height); b != nil {
-			return x.tables.Put(height, tableOf(height, b))
+			return x.put(height, tableOf(height, b))
 		}
 	}
 	file, err := x.load(height)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	b, err := batch.Decode(file)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return x.tables.Put(height, tableOf(height, b))
+	return x.put(height, tableOf(height, b))
+}
+
+func (x *Index) put(height uint64, made []byte) ([]byte, error) {
+	err := x.tables.Put(height, made)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.unwritten[height] = made; err == nil {
+		delete(x.unwritten, height)
+	} else if len(x.unwritten) > maxUnwritten {
+		delete(x.unwritten, slices.Min(slices.Collect(maps.Keys(x.unwritten))))
+	}
+	return made, err
+}
+
+// flush tries the disk again. A table that is of a replaced batch by now is found out like any other.
+func (x *Index) flush() {
+	x.mu.Lock()
+	maps.DeleteFunc(x.unwritten, func(height uint64, _ []byte) bool { return !x.batches.Has(height) })
+	unwritten := maps.Clone(x.unwritten)
+	x.mu.Unlock()
+	for height, made := range unwritten {
+		_, _ = x.put(height, made)
+	}
 }
 
 // Find returns up to limit hits. It fails rather than pass over a stored batch.
@@ -161,26 +195,33 @@ func (x *Index) Find(ctx context.Context, q Query, limit int) (hits []Hit, err e
 }
 
 func (x *Index) searchOrMend(ctx context.Context, height uint64, q Query, limit int) (hits []Hit, tooOld bool, err error) {
-	if hits, tooOld, err = x.search(height, q, limit); err == nil {
+	x.mu.Lock()
+	made := x.unwritten[height]
+	x.mu.Unlock()
+	if hits, tooOld, err = x.search(height, made, q, limit); err == nil {
 		return hits, tooOld, ctx.Err()
 	}
 	_, indexed := slices.BinarySearch(x.tables.Heights(), height)
 	if errors.Is(err, errDamaged) {
 		x.log.Warn("indexing a batch again", "height", height, "err", err)
 	}
-	if err := x.build(ctx, height, indexed); err != nil {
+	if made, err = x.build(ctx, height, indexed || made != nil); made == nil && err != nil {
 		return nil, false, err
 	}
-	return x.search(height, q, limit)
+	return x.search(height, made, q, limit)
 }
 
-func (x *Index) search(height uint64, q Query, limit int) (hits []Hit, tooOld bool, err error) {
-	file, err := x.tables.Peek(height)
-	if err != nil {
-		return nil, false, err
+// search goes by the disk's table, unless it is given one.
+func (x *Index) search(height uint64, made []byte, q Query, limit int) (hits []Hit, tooOld bool, err error) {
+	t := table{bytes.NewReader(made), height}
+	if made == nil {
+		file, err := x.tables.Peek(height)
+		if err != nil {
+			return nil, false, err
+		}
+		defer file.Close()
+		t.file = file
 	}
-	defer file.Close()
-	t := table{file, height}
 	at, err := t.time()
 	if err == nil {
 		err = x.sealedAt(height, at)

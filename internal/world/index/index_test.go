@@ -6,9 +6,12 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -122,6 +125,33 @@ func TestABatchThatTakesAnothersPlaceIsIndexed(t *testing.T) {
 	}
 }
 
+func TestAFullDiskFailsNoQuery(t *testing.T) {
+	full := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, "tables") && op.Kind != errorfs.OpFileClose {
+			return syscall.ENOSPC
+		}
+		return nil
+	})}
+	x := open(errorfs.Wrap(vfs.NewMem(), full), "")
+	old := x.finalize(1, 3, 3)
+	fixture.Must(x.Find(t.Context(), Query{}, 1))
+	last := x.finalize(2, 3, 3)
+	full.On()
+	loads := 0
+	x.load = func(height uint64) ([]byte, error) {
+		loads++
+		return x.batches.Get(height)
+	}
+	for _, body := range slices.Concat(old, last) {
+		if hits, err := x.Find(t.Context(), Query{Field: ID, Value: body.ID()}, 1); len(hits) != 1 {
+			t.Fatalf("%d hits: %v", len(hits), err)
+		}
+	}
+	if loads != 1 {
+		t.Errorf("the batch with no table was read %d times", loads)
+	}
+}
+
 func BenchmarkRatedBatch(b *testing.B) {
 	x := open(vfs.Default, b.TempDir())
 	for height := range uint64(999) {
@@ -130,7 +160,7 @@ func BenchmarkRatedBatch(b *testing.B) {
 	wanted := x.finalize(1000, 200_000, 50_000)[7].ID()
 	b.Run("build", func(b *testing.B) {
 		for b.Loop() {
-			fixture.Must(0, x.build(b.Context(), 1000, true))
+			fixture.Must(x.build(b.Context(), 1000, true))
 		}
 	})
 	fixture.Must(x.Find(b.Context(), Query{}, 1))
