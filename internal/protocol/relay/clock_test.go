@@ -88,3 +88,25 @@ func TestAnItemWaitsForItsRowAfterTheClockIsSetBack(t *testing.T) {
 }
 
 func ticksIn(d time.Duration) int { return int(d / set.DefaultTick) }
+
+func TestRelaysThatRestartTogetherWaitForNoVacantSeat(t *testing.T) {
+	const relays, spare = 4, 16
+	n := fixture.NewChain(relays+spare, 1, time.Second)
+	clear(n.Genesis.Relays[relays:])
+	s := stage.New(n)
+	for relay := range relays {
+		accept(t, s, relay, s.Body(relay))
+	}
+	for node := range s.Nodes {
+		s.Kill(node)
+	}
+	for relay := range relays {
+		s.Start(relay)
+	}
+	s.Ticks(20)
+	for relay := range relays {
+		if why := s.Relay(relay).Status().NotReady; why != "" {
+			t.Errorf("relay %d is not ready: %s", relay, why)
+		}
+	}
+}

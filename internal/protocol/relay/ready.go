@@ -227,8 +227,17 @@ func (r *Relay) nearTheChain(t item.Time) bool {
 // hearsTooFew reports whether the relays that have started with this one are too few to risk its log on: an item
 // is closed into a row only once. Those that it reaches first may be on its own machine, with the same clock.
 func (r *Relay) hearsTooFew(o mesh.Opinions) bool {
-	usual := min(overlay.MaxRelayLinks, r.cfg.Genesis.ShardSize(r.seat.Shard)-1)
-	return len(r.unfolded)+len(r.late) > 0 && !r.outlived() && 2*len(o.Relays) < usual && !slices.ContainsFunc(o.SureRelays, r.mesh.Clock().ConfirmedBy)
+	return len(r.unfolded)+len(r.late) > 0 && !r.outlived() && 2*len(o.Relays) < r.usualPeers() && !slices.ContainsFunc(o.SureRelays, r.mesh.Clock().ConfirmedBy)
+}
+
+// usualPeers is how many relays this one has links with when all are up. A vacant seat is nobody.
+func (r *Relay) usualPeers() (others int) {
+	for n := range r.cfg.Genesis.Relays {
+		if holder := r.mesh.Roster().Latest(n); n != r.cfg.Self && r.cfg.Genesis.Seat(n).Shard == r.seat.Shard && !holder.Vacant() {
+			others++
+		}
+	}
+	return min(overlay.MaxRelayLinks, others)
 }
 
 // gatherDenials notes the builders that deny the relay's time, has others dialled, and returns all that have denied it since one agreed.
