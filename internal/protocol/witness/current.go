@@ -15,6 +15,9 @@ const reportsKept = 8
 // sightingsKept is likewise more ticks than ever matter.
 const sightingsKept = 16
 
+// passingTicks is how much later than the last a pledge may come, since it can miss another builder's Beat.
+const passingTicks = 1
+
 // A report is how far another builder knew the chain to be witnessed and decided, at some time by this one's clock or later.
 type report struct {
 	height, tip uint64
@@ -44,10 +47,24 @@ func (t *Tally) noteTip() {
 	}
 }
 
+// noteJury is for each tick. If more is witnessed, some builder has heard it.
+func (t *Tally) noteJury(risen bool) {
+	var answers []uint64
+	for relay, key := range t.latest.keys {
+		if w := t.words[relay]; risen || slices.Contains(t.givenUp, relay) {
+			answers = append(answers, t.ticks)
+		} else if w.dialKey == key {
+			answers = append(answers, w.answeredAt)
+		}
+	}
+	t.juryAt = max(t.juryAt, reachedBy(Quorum(len(t.latest.keys)), answers))
+}
+
 // CurrentAsOf is the latest time at which no builder can have served more than this one takes as witnessed now, or 0.
 //
 // That is so when all the others say so. A quorum will do while this one has no batch that awaits its witnesses,
 // which any other may have counted first. Hostile builders can't put that back, and can't bring it forward without honest ones.
+// But that quorum may all be on old disks, and can't tell. So it counts only while a quorum of the jury is heard too, which would show what they have forgotten.
 // Only those count who vote on the next block, and this one need not be among them.
 func (t *Tally) CurrentAsOf(now item.Time) item.Time {
 	r := t.chain.Roster()
@@ -79,6 +96,9 @@ func (t *Tally) CurrentAsOf(now item.Time) item.Time {
 	asOf := times[spare]
 	if len(t.unwitnessed) > 0 {
 		asOf = min(asOf, now.Add(-t.g.Tick().Of(set.Ticks(t.ticks-t.unwitnessed[0].tick))))
+	}
+	if due := t.juryAt + repeatTicks + passingTicks; due < t.ticks {
+		asOf = min(asOf, now.Add(-t.g.Tick().Of(set.Ticks(t.ticks-due))))
 	}
 	if len(times) >= builders {
 		asOf = max(asOf, times[0])

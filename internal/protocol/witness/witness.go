@@ -73,9 +73,10 @@ type word struct {
 	earlyUntil uint64
 	// surveyed says that a relay has answered this life of a builder, and newest is the highest that it has named in doing so.
 	// Of a builder, newest is the highest that it has named at all.
-	surveyed bool
-	newest   wire.Mark
-	recalls  bool // one of those answers was not blank
+	surveyed   bool
+	newest     wire.Mark
+	recalls    bool   // one of those answers was not blank
+	answeredAt uint64 // the tick of the last of those answers
 }
 
 type link struct {
@@ -135,7 +136,9 @@ func (t *Tally) Tick() {
 		t.advancePledge()
 		t.countBuilders()
 	default:
+		before := t.witnessed
 		t.countRelays()
+		t.noteJury(t.witnessed != before)
 		t.noteTip()
 		t.informed = t.witnessed != nil || t.Unsurveyed() == ""
 	}
@@ -252,6 +255,7 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	case t.g.IsRelay(t.self) && by.lives[p.From] != p.Life: // an old one, replayed, spoils only the link that it came by
 		by.lives[p.From], by.dueAt = p.Life, 0
 	case !t.g.IsRelay(t.self) && p.Life == t.life:
+		w.answeredAt = t.ticks
 		if w.surveyed, w.recalls = true, w.recalls || !p.Blank; p.Mark.Height >= w.newest.Height {
 			w.newest = p.Mark
 		}

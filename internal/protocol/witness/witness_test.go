@@ -817,6 +817,30 @@ func TestABuilderThatSleptThroughTheWholeChainGoesByNoneThatHasForgottenIt(t *te
 	}
 }
 
+func TestBuildersOnOldDisksAreNotCurrentOnceTheyHaveLostTheJury(t *testing.T) {
+	const now, tick = 100_000, 500
+	c := newCourt(3, 4)
+	ahead, restored := c.builders[3], c.builders[:3]
+	for _, builder := range restored {
+		for _, relay := range c.relays {
+			c.link(relay, builder)
+		}
+		c.nodes[builder].tamper = func(_ genesis.Node, b *wire.Beat) { b.Echo = now }
+	}
+	c.give(notice(1), c.all()...)
+	c.tick(roundTicks)
+	c.setDown(true, ahead, c.relays[0]) // those two have a batch that the rest have forgotten, or never had
+	for range 4 * roundTicks {
+		if c.tick(1); c.nodes[restored[0]].CurrentAsOf(now) < now-tick {
+			t.Fatal("it hears a quorum of builders and one of relays, and is not current")
+		}
+	}
+	c.setDown(true, c.relays[1]) // this one joins them, and is the batch's second witness
+	if c.tick(10); c.nodes[restored[0]].CurrentAsOf(now) > now-5*tick {
+		t.Error("batch 2 may have been served, and it would say that there is none")
+	}
+}
+
 func TestARelayHearsOfTheWitnessedBranchThoughTheReplacedOneChangedItsBuilders(t *testing.T) {
 	c := newCourt(3, 1)
 	agreed := c.roster
