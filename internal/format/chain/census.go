@@ -171,17 +171,17 @@ func (c *Census) Verdict(n *Notice, ids []item.ID) []byte {
 	return w.Buffer()
 }
 
-// Verdict is what a finalized census says about some items.
+// Verdict is what a finalized census says about some items, and about every other ID that their leaves speak for.
 type Verdict struct {
-	head    Head
-	heights map[item.ID]uint64
+	head   Head
+	leaves [][]byte // in order
 }
 
 // OpenVerdict decodes what Census.Verdict returned, and checks all of it.
 func OpenVerdict(encoded []byte, v Verifier) (*Verdict, error) {
 	r := codec.NewReader(encoded)
 	head, commit := readCertified(&r)
-	verdict := &Verdict{head: head, heights: make(map[item.ID]uint64)}
+	verdict := &Verdict{head: head}
 	depth := r.Index("depth", maxCensusDepth)
 	for range r.Count("items", MaxInquiry, hashBytes) {
 		id, index, count := r.Hash(), r.Index("leaf", 1<<depth), r.Byte()
@@ -190,7 +190,9 @@ func OpenVerdict(encoded []byte, v Verifier) (*Verdict, error) {
 			r.Failf("the opening for item %v is not in census %d", id, head.Height)
 			break
 		}
-		verdict.heights[id] = heightIn(leaf[leafBytes(0):], id[:])
+		if i, again := slices.BinarySearchFunc(verdict.leaves, id, locate); !again {
+			verdict.leaves = slices.Insert(verdict.leaves, i, leaf)
+		}
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: verdict: %w", ErrMalformed, err)
@@ -206,7 +208,7 @@ func (v *Verdict) Head() Head { return v.head }
 
 // Omits reports whether the verdict leaves out an item that its census is for.
 func (v *Verdict) Omits(id item.ID, expiry item.Time) bool {
-	_, opened := v.heights[id]
+	_, opened := slices.BinarySearchFunc(v.leaves, id, locate)
 	return !opened && v.head.Closes(expiry)
 }
 
@@ -222,6 +224,10 @@ func heightIn(entries, id []byte) uint64 {
 // Fate returns the height at which an item was included, or 0 if it never was
 // and never will be. It returns false if the verdict does not speak of the item.
 func (v *Verdict) Fate(id item.ID, expiry item.Time) (height uint64, known bool) {
-	height, known = v.heights[id]
-	return height, known && v.head.Closes(expiry) && (height != 0 || expiry > v.head.Lost.Until)
+	i, opened := slices.BinarySearchFunc(v.leaves, id, locate)
+	if !opened {
+		return 0, false
+	}
+	height = heightIn(v.leaves[i][leafBytes(0):], id[:])
+	return height, v.head.Closes(expiry) && (height != 0 || expiry > v.head.Lost.Until)
 }

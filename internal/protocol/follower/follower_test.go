@@ -1,6 +1,8 @@
 package follower_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/item"
@@ -374,11 +377,46 @@ func TestAPeerThatDolesOutVerdictsIsNotTheOnlyOneAsked(t *testing.T) {
 		return m
 	}
 	asker := town.nodes[1]
-	for i := range chain.MaxInquiry {
-		asker.doubts = append(asker.doubts, follower.Doubt{ID: item.ID{byte(i)}, Expiry: fixture.Now + 1})
-	}
-	town.finalize(2)
+	town.doubt(asker, chain.MaxInquiry, 64*chain.MaxInquiry) // about one in each leaf
 	if town.tick(12); len(asker.doubts) > 0 {
 		t.Errorf("%d of %d doubts are left", len(asker.doubts), chain.MaxInquiry)
 	}
+}
+
+// doubt gives a node doubts that all fall in one census, which has so many other items.
+func (t *town) doubt(asker *node, doubts, included int) {
+	it := network.Body(0).Decode()
+	var segments []*set.Segment
+	for first := 0; first < included; first += 512 {
+		var bodies []byte
+		for nonce := first; nonce < min(included, first+512); nonce++ {
+			it.Nonce = uint64(nonce)
+			bodies = append(bodies, fixture.Must(it.Encode())...)
+		}
+		name := set.Name{Tick: fixture.Tick - set.Tick(len(segments)/relays), Origin: len(segments) % relays}
+		segments = append(segments, fixture.Must(set.NewSegment(name, 0, bodies)))
+	}
+	t.finalize(1, segments...)
+	t.finalize(8)
+	for i := range doubts {
+		asker.doubts = append(asker.doubts, follower.Doubt{ID: sha256.Sum256(fmt.Append(nil, i)), Expiry: it.Expiry})
+	}
+}
+
+// A halt of a minute leaves so many at a relay that takes 150 items a second. They are to be final in 25 s.
+const haltDoubts, haltTicks = 10_000, 50
+
+func TestTheDoubtsThatAHaltLeavesEndTogether(t *testing.T) {
+	town := newTown([2]int{builder, 0})
+	town.doubt(town.nodes[0], haltDoubts, 1500)
+	if town.tick(haltTicks / 5); len(town.nodes[0].doubts) > 0 {
+		t.Errorf("%d doubts are left", len(town.nodes[0].doubts))
+	}
+}
+
+func TestTheDoubtsThatAHaltLeavesEndInTimeInABusyNetwork(t *testing.T) {
+	town := newTown([2]int{builder, 0})
+	town.doubt(town.nodes[0], haltDoubts, 60_000)
+	town.tick(haltTicks)
+	knownbug.Expect(t, 147, len(town.nodes[0].doubts) > 0, "the census has more leaves than a builder sends in 25 s")
 }

@@ -88,7 +88,9 @@ func (h *Follower) Inquire(doubts func(closedBy chain.Head) []Doubt) {
 	if witness == nil {
 		return
 	}
-	slices.SortFunc(open, func(a, b Doubt) int { return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), slices.Compare(a.ID[:], b.ID[:])) })
+	slices.SortFunc(open, func(a, b Doubt) int { // IDs that begin alike share a leaf, and one would do for all
+		return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), slices.Compare(a.ID[16:], b.ID[16:]), slices.Compare(a.ID[:], b.ID[:]))
+	})
 	open = open[:min(len(open), chain.MaxInquiry)]
 	m := &wire.Inquiry{Expiry: open[0].Expiry, Anchor: h.trace()}
 	for _, d := range open {

@@ -58,6 +58,7 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	case r.cfg.Genesis.BlockInterval() == 0:
 	case !known && r.mesh.Steady()-r.startedAt > item.MaxLifetime+core.StoryRetention:
 	case known && s.State != core.StateLost:
+		s.asked = true
 		return core.Story{}, false, ErrCatchingUp
 	case !r.lately(id) || r.lostLately() && !r.absent[id].traced: // the relay holds no copy, so no notice would tell it
 		if len(r.sought) < maxSought && !slices.Contains(r.sought, id) {
@@ -107,11 +108,19 @@ func (r *Relay) search() {
 	r.clientsNext = !r.clientsNext
 }
 
-// unrecalled lists the first few inherited stories that wait for a search, but for the lost, which clients ask about.
+// unrecalled lists a few inherited stories that wait for a search, but for the lost, which clients ask about.
+// Those that a client waits for take the places of the last that none does.
 func (ss *stories) unrecalled(most int) (ids []item.ID) {
+	var unasked []int // places in ids
 	for _, s := range ss.open {
-		if s.inherited && !s.Final && s.State != core.StateLost && len(ids) < most {
-			ids = append(ids, s.ID)
+		switch last := len(unasked) - 1; {
+		case !s.inherited || s.Final || s.State == core.StateLost:
+		case len(ids) < most:
+			if ids = append(ids, s.ID); !s.asked {
+				unasked = append(unasked, len(ids)-1)
+			}
+		case s.asked && last >= 0:
+			ids[unasked[last]], unasked = s.ID, unasked[:last]
 		}
 	}
 	return ids

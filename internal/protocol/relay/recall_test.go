@@ -78,6 +78,24 @@ func TestARelayOnAnOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	}
 }
 
+func TestAnInheritedStoryThatAClientAsksForIsSearchedForFirst(t *testing.T) {
+	s := newSaga(t)
+	s.Kill(0)
+	var last item.ID
+	for i := range 100 * chain.MaxInquiry {
+		last = item.ID{byte(i), byte(i >> 8)}
+		s.Nodes[0].Disk.Stories = append(s.Nodes[0].Disk.Stories, core.Story{ID: last, State: core.StateUndecided, Expiry: s.Time().Add(time.Second)})
+	}
+	s.Ticks(4) // the chain stands still
+	s.Start(0)
+	s.Ticks(20)
+	s.Relay(0).Tell(last)
+	s.Ticks(2)
+	if story, _, unsure := s.Relay(0).Tell(last); story.State != core.StateUndecided {
+		t.Errorf("the story is %+v: %v", story, unsure)
+	}
+}
+
 func TestAnEndingThatAWipedRelayFindsAgainIsFinalAtOnce(t *testing.T) {
 	s := newSaga(t)
 	accept(t, s.Stage, 0, s.Body(1))
