@@ -212,14 +212,6 @@ func (r *Relay) tellsExpiry() bool {
 	return r.mesh.Clock().Trusted() && !r.mesh.Leapt() && !awaitsNotice
 }
 
-// forgetsBy is the time by which old stories go: the node's, once that has been kept for as long as any story lasts. Until then it is 0.
-func (r *Relay) forgetsBy() item.Time {
-	if r.mesh.Kept() < item.MaxLifetime+core.StoryRetention {
-		return 0
-	}
-	return r.mesh.Time()
-}
-
 // decided reports whether the chain has ended the stories of all of some items.
 func (ss *stories) decided(ids []item.ID) bool {
 	return !slices.ContainsFunc(ids, func(id item.ID) bool {

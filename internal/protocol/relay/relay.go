@@ -64,6 +64,7 @@ type Relay struct {
 	checkpoints
 	recovery
 	recall
+	retention
 	hindsight
 	delivery
 	pursuit
@@ -198,6 +199,8 @@ func (r *Relay) notReady() string {
 		return "its clock is behind the time of the last batch"
 	case r.namesRunOut():
 		return "it may have used the names of the coming ticks"
+	case r.stories.overdue >= maxOverdue:
+		return "too many of its items' stories wait for the chain"
 	case r.unplaced:
 		return "it has yet to find out who is at its address in the roster"
 	}
@@ -214,6 +217,7 @@ func (r role) Tick() {
 	r.window.tick(r.shortage())
 	r.shares.Tick(r.perTick())
 	r.tendCustody()
+	r.noteClosing()
 	if r.tellsExpiry() {
 		r.stories.sweep(r.mesh.Time(), r.forgetsBy(), r.cfg.Genesis.BlockInterval() == 0)
 	}

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
@@ -18,7 +20,7 @@ import (
 func (r *Relay) followered(e follower.Checked) {
 	switch outcome := r.mesh.Followered(e); {
 	case outcome.Verdict != nil:
-		r.stories.judge(outcome.Verdict)
+		r.heedVerdict(outcome.Verdict)
 	case outcome.Notice != nil:
 		r.noteDeferred(outcome.Notice)
 		r.salvageOwn(outcome.Notice)
@@ -148,10 +150,15 @@ func (ss *stories) doubts(closed func(item.Time) bool) (doubts []follower.Doubt)
 	return doubts
 }
 
-func (ss *stories) judge(v *chain.Verdict) {
-	for _, s := range ss.open {
-		if height, known := v.Fate(s.ID, s.Expiry); known {
-			ss.end(s.ID, height)
+func (r *Relay) heedVerdict(v *chain.Verdict) {
+	var earliest item.Time
+	for _, s := range r.stories.open {
+		if height, known := v.Fate(s.ID, s.Expiry); known && !s.Final {
+			r.stories.end(s.ID, height)
+			earliest = min(cmp.Or(earliest, s.Expiry), s.Expiry)
 		}
+	}
+	if earliest != 0 {
+		r.beginAgainAt(earliest)
 	}
 }

@@ -16,11 +16,12 @@ import (
 // Invariant: expired means never included, since a client that hears it may sign
 // the item again. So only the chain's verdict says it, and never the clock.
 type stories struct {
-	lost  int // in StateLost
-	byID  map[item.ID]*story
-	open  []*story // not ended
-	ended []*story // in the order that they ended
-	dirty []*story // changed since the last checkpoint began
+	lost    int // in StateLost
+	overdue int // open for longer than StoryRetention after their expiries
+	byID    map[item.ID]*story
+	open    []*story // not ended
+	ended   []*story // in the order that they ended
+	dirty   []*story // changed since the last checkpoint began
 }
 
 type story struct {
@@ -28,6 +29,7 @@ type story struct {
 	carried    bool // this life of the relay has the item with a proof
 	inherited  bool // an earlier life began it, or may have, and no search has cleared it: see recall
 	doubted    bool // it was this life that took it, blind
+	asked      bool // for by a client, while it is inherited
 	dirty      bool
 	onDisk     bool // the ending is
 
@@ -110,6 +112,7 @@ func (ss *stories) touch(s *story) {
 // such an item. With no chain, nobody will ever tell the relay, so the story ends undecided.
 func (ss *stories) sweep(now, forgetBy item.Time, expiryEnds bool) {
 	forgotten := func(s *story) bool { return cmp.Or(s.Expiry, s.expiresBy).Add(core.StoryRetention) < forgetBy }
+	ss.overdue = 0
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
 		if s.Expiry == 0 {
 			s.expiresBy = now.Add(chain.Horizon)
@@ -121,6 +124,9 @@ func (ss *stories) sweep(now, forgetBy item.Time, expiryEnds bool) {
 		if s.Final || forgotten(s) {
 			ss.ended = append(ss.ended, s)
 			return true
+		}
+		if s.Expiry.Add(core.StoryRetention) < now {
+			ss.overdue++
 		}
 		return false
 	})

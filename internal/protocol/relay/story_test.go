@@ -142,6 +142,31 @@ func TestAStoryIsFinalOnlyOnceItsBatchIsWitnessed(t *testing.T) {
 	}
 }
 
+func TestAStoryIsKeptUntilClientsHaveHadTimeToHearItsEnding(t *testing.T) {
+	t.Parallel()
+	const retention = int(core.StoryRetention / time.Second) // in blocks
+	s := newSaga(t)
+	s.unsaved = true
+	body := lasting(s.Stage, 10*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.blocks(retention + 150)
+	if story, known := s.Relay(0).Story(body.ID()); !known || story.Final {
+		t.Fatalf("no batch has been witnessed, and the story is %+v", story)
+	}
+	if by := s.Nodes[0].Disk.Now; by > body.Expiry().Add(core.StoryRetention) {
+		t.Errorf("the disk was told to forget it")
+	}
+	s.unsaved = false
+	s.blocks(retention - 10)
+	if story, _ := s.Relay(0).Story(body.ID()); story.Height != s.included[body.ID()] || !story.Final {
+		t.Errorf("its batch has been witnessed, and the story is %+v", story)
+	}
+	s.blocks(60)
+	if story, known := s.Relay(0).Story(body.ID()); known {
+		t.Errorf("it still has %+v", story)
+	}
+}
+
 func TestAVerdictCountsOnlyOnceItsBatchIsWitnessed(t *testing.T) {
 	s := newSaga(t)
 	s.unsaved = true
