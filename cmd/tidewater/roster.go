@@ -143,7 +143,12 @@ type rosterSubmitCmd struct {
 	Request string `arg:"" type:"existingfile" help:"The request's file."`
 	rosterSource
 	Timeout time.Duration `default:"5m" help:"How long to wait."`
+
+	alone time.Duration // for which the builder has had no link, since its key was ended
 }
+
+// errShutOut is no success, since a cut looks the same, and the old keys may still be needed.
+var errShutOut = errors.New("the request is granted, but this builder has been shut out, and can't tell whether it is in force; submit it again with the --api of a relay or another builder")
 
 func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
@@ -169,6 +174,9 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 			_, err := fmt.Fprintf(k.Stdout, "Granted by amendment %d, in block %d, and now in force.\n", r.Granting(q).Number, r.Granting(q).Height)
 			return err
 		}
+		if errors.Is(err, errShutOut) {
+			return fmt.Errorf("--api %s: %w", c.API, err)
+		}
 		if !wait.For(ctx, askPause) {
 			return fmt.Errorf("the request is not in force after %v, and may yet be; submitting it again is safe (last error: %v)", c.Timeout, err)
 		}
@@ -189,6 +197,12 @@ func (c *rosterSubmitCmd) press(ctx context.Context, builder *client.Node, r *ro
 	status, err := builder.Status(ctx)
 	// A builder that goes may alone have the block that ends its term. Its peers hang up on it when they have that too.
 	handingOver := goes(r, q, status) && len(status.Links) > 0
+	// Or it may be the one that lacks that block, and then nobody will give it.
+	if c.alone += askPause; err != nil || !goes(r, q, status) || handingOver || status.Height > r.Granting(q).Height {
+		c.alone = 0
+	} else if c.alone > askPatience {
+		return false, errShutOut
+	}
 	return err == nil && r.InForce(q, status.Time, status.Height) && !handingOver, err
 }
 

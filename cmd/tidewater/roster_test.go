@@ -11,8 +11,11 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 )
 
@@ -101,6 +104,29 @@ func TestEveryFieldOfAnEntryIsShown(t *testing.T) {
 		changed := entry
 		if reflect.ValueOf(&changed).Elem().Field(i).Set(other.Field(i)); fieldsOf(changed) == fieldsOf(entry) {
 			t.Errorf("a change to %s is not shown", other.Type().Field(i).Name)
+		}
+	}
+}
+
+func TestSubmitWaitsForNoBuilderThatIsShutOut(t *testing.T) {
+	const seat, granted = 1, 5
+	n := fixture.NewChain(1, 4, time.Second)
+	r := roster.New(n.Genesis)
+	q := n.Request(r, seat, fixture.Key(100).Builder("new:1"))
+	r = r.With(&roster.Amendment{Number: 1, Height: granted, Grants: []roster.Grant{{Change: q.Changes[0]}}})
+	for links, shutOut := range []bool{true, false} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"role": "builder", "height": %d, "links": [%s]}`, granted, strings.Repeat("{}", links))
+		}))
+		defer node.Close()
+		var c rosterSubmitCmd
+		var done bool
+		var err error
+		for waited := time.Duration(0); waited < 2*askPatience && !done && err == nil; waited += askPause {
+			done, err = c.press(t.Context(), client.NewNode(node.URL, nil), r, q, nil)
+		}
+		if done || (err != nil) != shutOut {
+			t.Errorf("with %d links, and without the block that ends its term: done is %v, and the error %v", links, done, err)
 		}
 	}
 }
