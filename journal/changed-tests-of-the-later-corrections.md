@@ -260,3 +260,6 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 
 - `spec/messages.py` reads past the flag `blank` in a pledge.
 - When the operator in `tidewater forks` chooses a chain, it also deletes the builders' `roster/fork`, as the guide now says. When it acts, and what is judged, are the same.
+## With bug 147
+
+- `TestAPeerThatDolesOutVerdictsIsNotTheOnlyOneAsked` has a census of 128 leaves, where it had an empty one, whose one leaf would now end every doubt. Its limit and its assertion are the same.

@@ -1,0 +1,15 @@
+# Bug 143: builders on old disks said 404 of what another served as final
+
+**Found by** a tester of the core.
+
+**How it showed.** Three builders of four came back without batches 6 and 7, and surveyed two relays of three. One of those then moved to the fourth builder's side of a cut, and witnessed both. For 35 s the three gave 404 for them, and an old `latest`.
+
+**Cause.** A builder took itself as current on the word of a quorum of builders, and of a survey that might be long past.
+
+**Fix.** A quorum's word counts only as of when a quorum of the jury was last heard. Any witnessed batch is known to one of those. The word of all builders is enough as before.
+To leave out the builders that are in doubt would not do, since an old disk need not show.
+
+**Test.** `TestBuildersOnOldDisksAreNotCurrentOnceTheyHaveLostTheJury` fails without it.
+
+**Cost.** With a builder away and 45% of the relays too, lists are 503 even if the chain stands still. They were already if it went on.
+A pledge that says nothing new comes only every four ticks, so such builders notice in up to ten ticks, and not five.

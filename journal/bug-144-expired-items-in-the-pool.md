@@ -1,0 +1,11 @@
+# Bug 144: the pool listed expired items as pending
+
+**Found by** a tester of clients and connectors.
+
+**How it showed.** `/v1/pool` listed an item 29 s after its expiry, and a seal of what it listed was `unknown_item`.
+
+**Cause.** A segment stays until its last item expires, and a page had all of each.
+
+**Fix.** A page leaves out what has expired by the builder's time, at no cost.
+
+**Test.** `TestThePoolListsNoExpiredItem` fails without it.

@@ -1,0 +1,13 @@
+# Bug 150: `roster submit` waited for a builder that could hear no more
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** One request replaced every builder. The one that was asked missed the next block, and the rest then refused its key. The command waited out its five minutes, and the chain with it, since the new keys start when it returns.
+
+**Cause.** It asks one node, and went on though that could learn nothing.
+
+**Fix.** Once a builder that goes has had no link for 10 s, the command ends, and says to submit again to a relay or another builder, which knows. It doesn't report success: a cut looks the same, and the old keys may still be needed.
+
+**Test.** `TestSubmitWaitsForNoBuilderThatIsShutOut` fails without it.
+
+**Cost.** In that case the operator runs a second command, and the chain stands for 10 s longer.
