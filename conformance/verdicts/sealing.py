@@ -54,7 +54,7 @@ def proofs(j):
             except Invalid as why:
                 yield Miss(5, "a proof does not verify", f"{a.key[:12]}, {j.where(a)}: {why}")
         elif a.status == 404 and a.answered + SLACK < min(s.expiry, j.settled.get(a.key, (0, NEVER))[1]) and a.answered + EVENT_LAG < j.heard.get(j.settled.get(a.key), NEVER):
-            if any(s.sent < j.heard[key] and key[1] < a.answered and j.may_have(key, a.key, life) for key in j.unseen):
+            if any(s.sent < j.heard[key] and min(key[1], j.heard[key]) < a.answered and j.may_have(key, a.key, life) for key in j.unseen):
                 j.seen["404s for proofs of items in batches that were decided and never served"] += 1
             else:
                 yield Miss(5, f"404 {j.state_of(a.node, a.sent)}", f"{a.key[:12]}, {j.where(a)}, with {s.expiry - a.answered:.0f} ms to live")

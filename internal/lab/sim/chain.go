@@ -54,7 +54,7 @@ func (w *world) commits() chaintest.Commits {
 }
 
 func (w *world) startChain(a *actor) {
-	w.consensus = &consensus{world: w, actor: a, told: make([]uint64, w.plan.Network.Builders)}
+	w.consensus = &consensus{world: w, actor: a, due: a.now, told: make([]uint64, w.plan.Network.Builders)}
 	if slices.ContainsFunc(w.plan.Outages, losesDisk) {
 		w.consensus.batches = make(map[uint64]*batch.Batch)
 	}
