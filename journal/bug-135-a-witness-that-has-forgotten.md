@@ -16,7 +16,7 @@ The mark is in one file with the notice, so a restart doesn't clear it. A blank 
 A relay that has just joined is blank too, for a block or two. Neither it nor a builder can tell its first start from a later one on an empty disk.
 
 **Tests.** `TestAWitnessThatLostItsDiskCannotVouchThatTheChainHasNothingMore`, on real nodes, fails without the fix. `TestASurveyCountsAWipedRelayOnlyOnceNobodyIsLeftToWaitFor` and the three after it play the rules.
-In the tester's two scripts the builders now wait, and no batch is replaced. With one builder, the batches of which only one relay had pieces were then given up, which is [bug 26](bug-26-a-final-batch-is-gone.md). `conformance/run wiped-witness-first` plays the other.
+In the tester's two scripts the builders now wait, and no batch is replaced. So it is with one flipped bit in the notice's file. With one builder, the batches of which only one relay had pieces were then given up, which is [bug 26](bug-26-a-final-batch-is-gone.md). `conformance/run wiped-witness-first` plays the other.
 
 **Cost.** One byte in each pledge. If builders must survey while some relay is away, and the rest make a quorum only with blank ones, the chain waits for that relay or for `--give-up-on-relays`. The status says so. That widens [bug 100](bug-100-most-relays-away.md).
 

@@ -18,6 +18,7 @@ The guide's remedy now deletes a relay's stories too, since they are the abandon
 
 **Tests.** `TestARelayThatHasRefusedTheLinkToItsTipDoesNotTakeItForLost` and, on real nodes, `TestARelayThatMeetsASecondWitnessedBranchStopsUntilItsOperatorChooses` fail without the fix.
 In the tester's two scripts, once each, the rival was never served, and relays and the builder that had served the first raised the alarm.
+Nor was it served in two scripts with the rollup example, built without its survey so that a rival was made, even after a restart of every node.
 
 **Cost.** In that case nothing more is final until operators choose, as in [bug 94](bug-94-unwitnessed-branch.md), where a relay used to change sides after 10 s. A pledge across a gap comes up to a tick later.
 
