@@ -11,3 +11,7 @@
 **Test.** `TestSubmitWaitsForNoBuilderThatIsShutOut` fails without it.
 
 **Cost.** In that case the operator runs a second command, and the chain stands for 10 s longer.
+
+**Attacked** by a tester who did not write it, on real processes. The first case still showed if two builders missed the block: they kept their link with each other, and the command waited out its time.
+It also said "shut out" of a lone builder whose relays were down, though its old key was still needed. A builder now counts as shut out if it has no link with a relay, and too few with builders to decide the block.
+The test has a case for two, which failed before. On the same stuck networks the old command timed out, and the new one said so after 10 s. A second `submit`, to a relay, succeeded.

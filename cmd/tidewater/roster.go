@@ -144,7 +144,7 @@ type rosterSubmitCmd struct {
 	rosterSource
 	Timeout time.Duration `default:"5m" help:"How long to wait."`
 
-	alone time.Duration // for which the builder has had no link, since its key was ended
+	alone time.Duration // for which the builder could hear of no block, since its key was ended
 }
 
 // errShutOut is no success, since a cut looks the same, and the old keys may still be needed.
@@ -198,12 +198,18 @@ func (c *rosterSubmitCmd) press(ctx context.Context, builder *client.Node, r *ro
 	// A builder that goes may alone have the block that ends its term. Its peers hang up on it when they have that too.
 	handingOver := goes(r, q, status) && len(status.Links) > 0
 	// Or it may be the one that lacks that block, and then nobody will give it.
-	if c.alone += askPause; err != nil || !goes(r, q, status) || handingOver || status.Height > r.Granting(q).Height {
+	if c.alone += askPause; err != nil || !goes(r, q, status) || mayHear(r, status) || status.Height > r.Granting(q).Height {
 		c.alone = 0
 	} else if c.alone > askPatience {
 		return false, errShutOut
 	}
 	return err == nil && r.InForce(q, status.Time, status.Height) && !handingOver, err
+}
+
+// mayHear reports whether a builder can get the next block: from a relay, or by deciding it. Others that were shut out with it can't give it.
+func mayHear(r *roster.Roster, status client.Status) bool {
+	return len(status.Links)+1 >= roster.Quorum(r.Builders()) ||
+		slices.ContainsFunc(status.Links, func(l client.Link) bool { return r.Genesis().IsRelay(l.Peer) })
 }
 
 // checkWitness refuses to wait for the word of a builder that goes, if another stays: they hang up on it, and it may never hear that the change is in force.

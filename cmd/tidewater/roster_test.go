@@ -114,9 +114,9 @@ func TestSubmitWaitsForNoBuilderThatIsShutOut(t *testing.T) {
 	r := roster.New(n.Genesis)
 	q := n.Request(r, seat, fixture.Key(100).Builder("new:1"))
 	r = r.With(&roster.Amendment{Number: 1, Height: granted, Grants: []roster.Grant{{Change: q.Changes[0]}}})
-	for links, shutOut := range []bool{true, false} {
+	for links, shutOut := range map[string]bool{``: true, `{"peer": 0}`: false, `{"peer": 2}`: true, `{"peer": 2}, {"peer": 3}`: false} {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			fmt.Fprintf(w, `{"role": "builder", "height": %d, "links": [%s]}`, granted, strings.Repeat("{}", links))
+			fmt.Fprintf(w, `{"role": "builder", "height": %d, "links": [%s]}`, granted, links)
 		}))
 		defer node.Close()
 		var c rosterSubmitCmd
@@ -126,7 +126,7 @@ func TestSubmitWaitsForNoBuilderThatIsShutOut(t *testing.T) {
 			done, err = c.press(t.Context(), client.NewNode(node.URL, nil), r, q, nil)
 		}
 		if done || (err != nil) != shutOut {
-			t.Errorf("with %d links, and without the block that ends its term: done is %v, and the error %v", links, done, err)
+			t.Errorf("with the links [%s], and without the block that ends its term: done is %v, and the error %v", links, done, err)
 		}
 	}
 }
