@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
 )
 
@@ -104,6 +105,30 @@ func TestARelayFindsTheOnlyBuilderUnderItsNewKey(t *testing.T) {
 	builder, _ = w.start(theBuilder, vfs.Default, func(o *Options) { o.Key = fixture.Key(100) })
 	relay, _ := w.start(0, w.wipe(0), func(o *Options) { o.Join = []string{builder.URL()} })
 	w.awaitHeight(relay, last.Height+2)
+}
+
+// It hears of amendments on links, and takes none from a key that it has not heard of. No relay that has heard is up.
+func TestARelayThatMissedAChangeOfEveryBuildersKeyHearsOfIt(t *testing.T) {
+	w := newLoneChain(t)
+	_, stopOther := w.start(1, vfs.Default)
+	builder, stop := w.start(theBuilder, vfs.Default, givingUpOn(0))
+	w.awaitHeight(builder, 1)
+	q := w.Request(roster.New(w.Genesis), theBuilder, fixture.Key(100).Builder("new:1"), fixture.Key(theBuilder))
+	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+		t.Fatal(err)
+	}
+	w.awaitStatus("the old key's end", builder, func(s client.Status) bool { return strings.HasSuffix(s.NotReady, "left the roster") })
+	stop()
+	stopOther()
+
+	builder, _ = w.start(theBuilder, vfs.Default, func(o *Options) { o.Key = fixture.Key(100) })
+	relay, stopRelay := w.start(0, vfs.Default)
+	status := w.awaitStatus("some dials", relay, func(s client.Status) bool { return s.Roster > 0 || s.Ticks > 6 })
+	knownbug.Expect(t, 163, status.Roster == 0, "the relay refuses the new key, so the chain stands still")
+	stopRelay()
+
+	relay, _ = w.start(0, vfs.Default, func(o *Options) { o.Join = []string{builder.URL()} })
+	w.awaitStatus("the amendment", relay, func(s client.Status) bool { return s.Roster > 0 })
 }
 
 func TestARelayThatWaitsToBeAdmittedIsLiveAndNotReady(t *testing.T) {
