@@ -10,4 +10,6 @@
 
 **Test.** `TestABuilderThatIsCutOffDeniesNothingAndServesWhatItHas`, in `internal/node`, now asks for the pool too, and fails without it.
 
+In the first case it now says 503, both in the cut and with the full disk.
+
 **Cost.** A builder that hears too few others lists no pool. Its stream, its proofs and its own seals go on.

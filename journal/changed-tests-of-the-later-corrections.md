@@ -260,8 +260,12 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 
 - `spec/messages.py` reads past the flag `blank` in a pledge.
 - When the operator in `tidewater forks` chooses a chain, it also deletes the builders' `roster/fork`, as the guide now says. When it acts, and what is judged, are the same.
+
 ## With bug 147
 
 - `TestAPeerThatDolesOutVerdictsIsNotTheOnlyOneAsked` has a census of 128 leaves, where it had an empty one, whose one leaf would now end every doubt. Its limit and its assertion are the same.
+
+## Two checks that were wrong
+
 - `conformance/verdicts/sealing.py` excuses a 404 for a proof by an unserved batch from when that was announced, if its date is later. The judge was wrong: a date may be ahead of its decision, and served batches were already judged so. The tester who met the false alarm proposed this.
 - For a short time the simulator held its first block until the load began, which changed every run and failed three scenarios. The simulator was mended, and no scenario.
