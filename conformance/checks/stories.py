@@ -83,7 +83,8 @@ def _lie(facts, story, stories):
 def _by_its_tag(facts, story):
     """Whether it tells no expiry, of an included item whose bytes may have gone from the relay and from the builders."""
     forgot = lambda node: facts.disk_loss(node, None, story.answered) < NEVER
-    return ((story.answer["expiry_ms"], story.answer["state"], story.answer["final"]) == (0, "included", True) and any(map(forgot, facts.builders))
+    return ((story.answer["expiry_ms"], story.answer["state"], story.answer["final"]) == (0, "included", True)
+            and story.answer["height"] <= facts.loss[0] and any(map(forgot, facts.builders))
             and (forgot(story.relay) or not any(s.taken for s in facts.sent[story.id] if s.relay == story.relay)))
 
 

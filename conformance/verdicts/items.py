@@ -74,7 +74,7 @@ def stories(j):
             over = state == "expired" or state == "undecided" and not doubt
             if doubt and doubt < (first := a.sent - FIND_OUT) and a.answered + SLACK < ack.expiry and j.could_ask(relay, first, a.sent):
                 yield Miss(32, "undecided for over 12 ticks", f"{what}, since {j.t(doubt)}", j.starved(first, a.sent))
-            by_tag = old and state == "included" and a.said["final"] and a.said["expiry_ms"] == 0 and any(
+            by_tag = old and state == "included" and a.said["final"] and a.said["expiry_ms"] == 0 and a.said["height"] <= j.lost_height and any(
                 l.disk != "kept" and ack.answered < l.start <= a.answered for builder in j.builders for l in j.lives[builder])
             if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, 0 if by_tag else ack.expiry) or over and a.answered + SLACK < ack.expiry):
                 yield Miss(32, "another item, or expired early", what)
