@@ -2,7 +2,7 @@
 
 **Found by** whoever fixed bug 1, as its cost.
 
-**How it shows.** While 45% of the relays or more are away, no new batch is served, and builders that start do not vote, though every builder is up. `conformance/run stale-relay-first` shows it, with a halt of 24 s.
+**How it shows.** While 45% of the relays or more are away, no new batch is served, and builders that start do not vote, though every builder is up. `TestABatchIsWitnessedThoughMostRelaysAreAway` shows it, and so does `conformance/run stale-relay-first`, with a halt of 24 s.
 
 **Cause.** It is the price of [bug 1](bug-01-witnesses.md)'s fix, and no design avoids it. Say that builders serve a batch once `w` of `n` relays have saved it, and that builders who have all restarted go on once they have heard from `s`.
 If `w + s ≤ n + n/10`, there are two such sets that share only hostile relays. Let the first save a batch, cut it off, and put the builders back on older disks. They and the second set now see just what they would if the batch had never been made, so they make another, and clients have been served both.

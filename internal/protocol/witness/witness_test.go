@@ -517,6 +517,19 @@ func TestARelayHelpsToWitnessNoRivalThoughNobodyHasTheLink(t *testing.T) {
 	knownbug.Expect(t, 141, leapt(nil).nodes[3].Witnessed() != nil, "it has pledged both branches")
 }
 
+func TestABatchIsWitnessedThoughMostRelaysAreAway(t *testing.T) {
+	const builder = 3
+	c := newCourt(3, 1)
+	c.setDown(true, 1, 2)
+	c.give(notice(1), c.all()...)
+	c.tick(4 * roundTicks)
+	knownbug.Expect(t, 100, c.nodes[builder].Witnessed() == nil, "every builder is up, and none may serve the batch")
+
+	c.setDown(false, 1)
+	c.tick(4 * roundTicks)
+	c.wantWitnessed(t, 1, builder) // so the relays were what it waited for
+}
+
 func TestDeadRelaysCanBeRemoved(t *testing.T) {
 	c := newCourt(5, 4)
 	dead := c.relays[1:]
