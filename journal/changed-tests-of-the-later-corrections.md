@@ -244,6 +244,7 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 | peers: the builders that `connect` and `TestWhatAPeerMayDoDependsOnlyOnWhoItIs` play now subscribe | They declined, by the zero value, and the test demanded that they keep their places. `TestABuilderThatNobodyDialledDoesNotPushOutOneThatDeclines` keeps what still holds of those. |
 | `lives-of-one-block-interval` has lost bug 41's mark, and is a regression | Stricter. Its load and seed are the same. |
 | credit: the memory tests price a census by all that its draft allocates | They added 40 bytes an item for a list that no longer exists. Garbage now counts too. The bound is the same, and bug 15's mark has moved to a recount. |
+
 ## With the fixes of bugs 119 and 120
 
 - `conformance/verdicts/items.py` and `checks/stories.py` take `expiry_ms` 0 in a final `included` story, but only from a relay that has lost its disk or never took the item, and only after a builder has lost its disk. That answer was a 503. Its height is judged as before. **Looser** by just that.
@@ -269,3 +270,32 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 
 - `conformance/verdicts/sealing.py` excuses a 404 for a proof by an unserved batch from when that was announced, if its date is later. The judge was wrong: a date may be ahead of its decision, and served batches were already judged so. The tester who met the false alarm proposed this.
 - For a short time the simulator held its first block until the load began, which changed every run and failed three scenarios. The simulator was mended, and no scenario.
+
+## A review of the changes from 79e6110b to c813be9f
+
+The sections since "With the last mends of bugs 13 and 94" are by the changes' authors. Someone who wrote none of them then read each, file by file, and ran nothing.
+No existing scenario's seed, load, fault or limit changed, and no rule of the audit. What is not named here is as strict, or stricter.
+
+| change | verdict |
+| --- | --- |
+| Builders whose machines restarted close expiries late | **A pass became an expected failure** of bug 13. Accepted: the old rule lost acknowledged items, and this one only delays `expired`. No other pass became one. |
+| Both judges take `expiry_ms` 0 | **Looser, and it was too loose:** any builder's lost disk would do, with no batch lost. Now the chain must have given up that height. |
+| peers: a guest may take a better-ranked stranger's place | **Looser,** as bug 118's fix needs. The test would also let it push out a relay in need at its home, if that has a spare place, or an earlier guest. The code does neither. |
+| peers: the builders that the layout chose now subscribe | **A narrower workload,** since the old one demanded the bug. No random test now bounds the links while those decline. |
+| The test of a relay's new key waits for a witnessed batch | **Narrower, by its timing.** Before that the old key now starts, which bug 94 needs. That it accepts nothing is shown only on the stage, by `TestARelayThatHearsLateOfItsRemovalSaysThatItsItemsAreLost`. |
+| `amended_as_asked` counts empty amendments | **A little looser:** it takes any number, even with no false date. |
+| `sealing.py` excuses a 404 from an unserved batch's announcement | **A little looser, and right.** A builder that has announced a batch no longer holds its items. |
+| `only-tags-are-left` may break 35, and 31 and 23 | New, and accepted. The mark of 35 has no size, and also hides a miss in a batch that was not lost. The marks that went hid more. |
+| `wiped-witness-first` must break 41, as bug 100 | Not listed above. Accepted: that halt replaces the loss of final batches (bug 135). |
+| The memory tests' price of a census | As strict. It counts all that a draft allocates, the bound is the same, and the worst share that is copied is a new case. |
+| Salvage | Stricter, but for one thing: a removed relay's test still demands `lost`, which is now false of what its keepers get included. Bug 38's row says so, and **no expected failure shows it.** |
+| The miser's census has 128 leaves | As strict. One leaf a tick still can't end its doubts in 12. |
+| Bug 44's mark of a replaced batch, bug 13's of most relays' word, and two of bug 118 are assertions | Not all listed above. Stricter. |
+| The simulator proposes early, and sizes pieces as a dealer does | Not listed above. It follows the system. Early blocks touch only intervals of over 4 ticks and up to 6. |
+| The stand-in prover takes a part from an aggregate | Not listed above. It follows the relation, and five new forgeries must fail. |
+| The searches leave out the attack `declining` | Not listed above. Their seeds draw what they did, so no search tries it. |
+
+Bug 100 had no expected failure that CI runs. It now has one, as does each other open bug.
+
+At c813be9f, two broken promises in [outside-8.txt](../docs/results/outside-8.txt) had no number, row or mark: 19, for a relay's disk in `power-and-proofs`, and 2, for items that were announced long after their expiry.
+These bugs were called closed, though their files name a case that is left: 9, 10, 17, 23, 29, 57, 134, 138, 140, 142 and 143. Those of 10, 17, 134, 140 and 142 can lose data or give a wrong answer.
