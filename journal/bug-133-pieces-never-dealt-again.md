@@ -12,3 +12,5 @@ In the tester's run on real processes, all 44 batches now come back.
 
 **Cost.** Each start of a builder, or return of one of its relays, has it read and cut all that the relays have room for, on a fifth of a core at most. By arithmetic that is about a minute at the rating, with one more batch in memory, and 64 MB for a relay that was wiped. It was not run at full size, and the simulator doesn't count it.
 A hostile relay can keep those rounds going, or slow each batch of one by 5 s. Until a round has reached a batch, that has only the pieces that it had.
+
+**Attacked** by a tester who did not write it. On real processes, a relay that was down for 170 s had every piece 45 s after its return, and no batch was lost with the disks of the builder and another relay. One whose disk was full for as long did not: [bug 166](bug-166-pieces-that-a-full-disk-refused.md). The first case was not played again.

@@ -156,3 +156,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [149](bug-149-waiting-for-vacant-seats.md) | relays that restarted together waited for vacant seats | closed |
 | [150](bug-150-submit-waits-for-a-builder-that-is-shut-out.md) | `roster submit` waited for a builder that could hear no more | closed |
 | [163](bug-163-relays-miss-a-change-of-every-builder.md) | relays that miss a change of every builder's key never hear of it | open |
+| [166](bug-166-pieces-that-a-full-disk-refused.md) | pieces that a full disk had refused were never dealt again | closed |

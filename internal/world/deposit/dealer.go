@@ -37,7 +37,8 @@ type Dealer struct {
 	overlap bool
 	// withdrawing lets one batch's pieces be in memory at a time.
 	withdrawing chan struct{}
-	// unchecked is set by each new stream, since its relay may have been away, or lost its disk.
+	// unchecked is set by each new stream, since its relay may have been away, or lost its disk; and when
+	// one takes pieces again that had refused some, as it does on the same stream while its disk is full.
 	unchecked atomic.Bool
 
 	mu     sync.Mutex
@@ -119,6 +120,9 @@ func (d *Dealer) note(h *holder, height uint64, kept bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if h.missed = slices.DeleteFunc(h.missed, func(missed uint64) bool { return missed == height }); kept {
+		if len(h.missed) > 0 {
+			d.unchecked.Store(true)
+		}
 		d.missed, h.missed = latest(append(d.missed, h.missed...)), nil
 	} else {
 		h.missed = latest(append(h.missed, height))

@@ -10,7 +10,7 @@ import (
 // So it goes by what relays have: whenever it reaches one anew, each is given every piece that it lacks and has room for.
 // All are asked, since a batch is cut otherwise once the group has changed, and pieces of two cuts don't go together.
 
-// Mending begins a round if some relay has been reached anew since the last, and otherwise returns nil.
+// Mending begins a round if some relay has been reached anew since the last, or has stopped refusing pieces, and otherwise returns nil.
 // Call the result with one batch after another, newest first, until it reports that no relay takes older ones.
 func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file []byte) (more bool) {
 	if !d.unchecked.Swap(false) {

@@ -3,9 +3,12 @@ package deposit
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -39,6 +42,32 @@ func TestRelaysThatWereAwayOrWipedGetTheirPiecesFromALaterLife(t *testing.T) {
 		}
 		if !b.returns(1, 1000) {
 			b.t.Error("four relays of seven have had their disks since, and the batch is lost")
+		}
+	})
+}
+
+// Its stream stays open all the while.
+func TestARelayWhoseDiskWasFullGetsThePiecesThatItRefused(t *testing.T) {
+	inBank(t, func(b *bank) {
+		var full atomic.Bool
+		b.start(0, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && full.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		d := b.dealer(dealerNode)
+		b.mend(d, 1, 1000)
+		full.Store(true)
+		if b.mend(d, 2, 1000); b.shelf(0).files.Has(2) {
+			b.t.Fatal("a full disk took a piece")
+		}
+		full.Store(false)
+		if b.mend(d, 3, 1000); !b.shelf(0).files.Has(2) {
+			b.t.Errorf("it has room again, and only the pieces of %v", b.shelf(0).files.Heights())
+		}
+		if d.Mending() != nil {
+			b.t.Error("it would go round again")
 		}
 	})
 }
