@@ -100,7 +100,7 @@ func (n *node) takeBackTip(height uint64) error {
 		return err
 	}
 	if firm := n.protocol.Follower().Kept(height); firm != nil {
-		return errors.Join(tip.Save(savedTip{firm, n.role.(*relayRole).tip.saved.Load().blank}.bytes()), tip.Close())
+		return errors.Join(tip.Save(savedTip{notice: firm, blank: n.role.(*relayRole).tip.saved.Load().blank}.bytes()), tip.Close())
 	}
 	return errors.Join(tip.Clear(), tip.Close())
 }

@@ -78,6 +78,7 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		r.tip = file
 		r.relay.Follower().Recall(tip)
 		file.tell(r.relay.Tally())
+		r.relay.Tally().RecallDispute(file.saved.Load().disputedAt)
 		if r.notices, err = openNotices(n, r.relay.Follower()); err != nil {
 			return nil, nil, errors.Join(err, file.close(), disk.Close())
 		}
@@ -94,6 +95,8 @@ func (r *relayRole) follow(f *follower.Follower) {
 	if tip := f.Tip(); tip != nil && r.roster.Synced() && r.relay.Tally().MayPledge(tip) {
 		clock := r.relay.Mesh().Clock()
 		r.tip.save(tip, clock.Trusted() && tip.Head.SealedAfter(clock.At(0).Add(r.opts.Genesis.Tick().Of(chain.SealSlack))))
+	} else {
+		r.tip.dispute(r.relay.Tally().DisputedAt())
 	}
 	r.tip.tell(r.relay.Tally())
 }

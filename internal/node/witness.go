@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"encoding/binary"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -24,18 +25,25 @@ type tipFile struct {
 
 // A savedTip is blank from a start that finds none, until one is saved that was sealed after a start. No lost pledge can be above that.
 type savedTip struct {
-	notice *chain.Notice
-	blank  bool
+	notice     *chain.Notice
+	blank      bool
+	disputedAt uint64 // see witness.Tally.DisputedAt
 }
 
-// blankPrefix comes before a notice that is blank, so that a restart does not clear that.
-const blankPrefix = "blank: it may have pledged more\n"
+// These come before a notice that is blank or disputed, so that a restart does not clear that. The second is followed by the height.
+const (
+	blankPrefix    = "blank: it may have pledged more\n"
+	disputedPrefix = "disputed: it has met a rival\n"
+)
 
-func (t savedTip) bytes() []byte {
+func (t savedTip) bytes() (encoded []byte) {
 	if t.blank {
-		return append([]byte(blankPrefix), t.notice.Bytes()...)
+		encoded = append(encoded, blankPrefix...)
 	}
-	return t.notice.Bytes()
+	if t.disputedAt > 0 {
+		encoded = binary.BigEndian.AppendUint64(append(encoded, disputedPrefix...), t.disputedAt)
+	}
+	return append(encoded, t.notice.Bytes()...)
 }
 
 // openTip returns the file, and the notice that it holds, if any.
@@ -47,14 +55,19 @@ func openTip(n *node) (*tipFile, *chain.Notice, error) {
 	var tip *chain.Notice
 	encoded, err := cell.Load()
 	encoded, blank := bytes.CutPrefix(encoded, []byte(blankPrefix))
+	var disputedAt uint64
+	if rest, disputed := bytes.CutPrefix(encoded, []byte(disputedPrefix)); disputed && len(rest) > 8 {
+		disputedAt, encoded = binary.BigEndian.Uint64(rest), rest[8:]
+	}
 	if encoded != nil {
 		tip, err = chain.OpenNotice(encoded, n.commits)
 	}
 	if err != nil {
+		disputedAt = 0
 		n.noteDamage("the newest notice", err)
 	}
 	f := &tipFile{node: n, cell: cell}
-	f.saved.Store(&savedTip{tip, blank || tip == nil})
+	f.saved.Store(&savedTip{tip, blank || tip == nil, disputedAt})
 	return f, tip, nil
 }
 
@@ -64,10 +77,24 @@ func (f *tipFile) save(tip *chain.Notice, fresh bool) {
 		return
 	}
 	was := f.saved.Load()
-	next := savedTip{tip, was.blank && !fresh}
+	next := savedTip{notice: tip, blank: was.blank && !fresh}
 	if tip.Height() < was.notice.Height() || tip.Height() == was.notice.Height() && next.blank == was.blank {
 		return
 	}
+	f.write(next)
+}
+
+// dispute is called in place of save while the relay may not pledge its tip.
+func (f *tipFile) dispute(height uint64) {
+	if f.writing.Load() {
+		return
+	}
+	if was := f.saved.Load(); was.notice != nil && height > was.notice.Height() && height != was.disputedAt {
+		f.write(savedTip{was.notice, was.blank, height})
+	}
+}
+
+func (f *tipFile) write(next savedTip) {
 	f.writing.Store(true)
 	f.writer.Go(func() {
 		defer f.writing.Store(false)

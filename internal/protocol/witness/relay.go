@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// gapTicks is how long a relay seeks the notices between the last that it pledged and a newer one. They may be lost.
+	// gapTicks is how long a relay seeks the notices between the last that it pledged and a newer one, after the last that came. They may be lost.
 	gapTicks = 20
 	// AheadTicks is how long a relay's peers may know more than its builders have told it: the round of a pledge, twice.
 	AheadTicks = 2 * (repeatTicks + 2)
@@ -23,6 +23,7 @@ type saving struct {
 	blank          bool   // see NoteBlank
 	filledAt       uint64 // the height that it had saved when that ended
 	gapFor         uint64
+	foot           uint64 // the height down to which it has come by hashes from the far side of a gap, or 0
 	rival          bool   // the chain that it now follows does not go on from the pledged notice
 	disputedAt     uint64 // a height on the way to its tip at which it has met only a notice of another parent, or 0
 	unfedFor       uint64 // ticks with no link to a builder
@@ -65,6 +66,10 @@ func (t *Tally) advancePledge() {
 		return
 	}
 	t.gapFor, t.rival = t.gapFor+1, t.rival || t.parts(t.saved)
+	// Notices are pulled from the top down, so the one that can show a rival is asked for last.
+	for t.foot = cmp.Or(t.foot, tip.Height()); t.foot > t.pledged.Height()+1 && t.chain.Kept(t.foot-1) != nil; t.foot-- {
+		t.gapFor = 0
+	}
 	last := t.pledged
 	for t.chain.Kept(last.Height()+1) != nil {
 		last = t.chain.Kept(last.Height() + 1)
@@ -76,7 +81,7 @@ func (t *Tally) advancePledge() {
 		t.disputedAt = last.Height() + 1
 	}
 	if t.saved != t.pledged && t.MayPledge(t.saved) {
-		t.pledged, t.gapFor, t.rival, t.disputedAt = t.saved, 0, false, 0
+		t.pledged, t.gapFor, t.foot, t.rival, t.disputedAt = t.saved, 0, 0, false, 0
 	}
 }
 
@@ -100,11 +105,22 @@ func (t *Tally) MayPledge(n *chain.Notice) bool {
 
 // Disputed returns a relay's pledged notice if the chain that it now follows may not go on from that, and otherwise nil.
 func (t *Tally) Disputed() *chain.Notice {
-	if t.rival || t.disputedAt > 0 {
+	if t.DisputedAt() > 0 && t.chain.Tip().Height() > t.pledged.Height() {
 		return t.pledged
 	}
 	return nil
 }
+
+// DisputedAt is the height at which a relay has met only a notice of another parent, or 0. It saves that, since its next life may not get the notice.
+func (t *Tally) DisputedAt() uint64 {
+	if t.rival {
+		return t.pledged.Height() + 1
+	}
+	return t.disputedAt
+}
+
+// RecallDispute takes the DisputedAt of a relay's last life.
+func (t *Tally) RecallDispute(height uint64) { t.disputedAt = height }
 
 // Links reports whether the node has every notice between a height and a later one, which is then of the same chain.
 func (t *Tally) Links(height uint64, later *chain.Notice) bool {

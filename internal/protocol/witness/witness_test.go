@@ -352,6 +352,20 @@ func TestNoSurveyTakesAQuorumOfEmptyDisksForALaunch(t *testing.T) {
 	knownbug.Expect(t, 135, c.nodes[3].Unsurveyed() == "", "the builder begins the chain again, while the relay that has it is away")
 }
 
+func TestAWitnessThatLostItsDiskHelpsToWitnessNoOtherBranch(t *testing.T) {
+	c := newCourt(3, 4)
+	apart := c.builders[3]
+	c.give(notice(1), 0, apart)
+	c.give(rival(1), slices.Concat(c.relays[1:], c.builders[:3])...)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 1, c.builders[:3]...)
+	c.wantWitnessed(t, 0, apart)
+	c.wipe(1)
+	c.give(notice(1), 1)
+	c.tick(roundTicks)
+	knownbug.Expect(t, 162, c.nodes[apart].Witnessed() != nil, "two batches are witnessed at height 1")
+}
+
 func TestASurveyEndsOnlyOnceTheBuilderHasWhatTheRelaysName(t *testing.T) {
 	c := newCourt(6, 4)
 	c.give(notice(1), c.relays[:3]...)
@@ -500,6 +514,36 @@ func TestARelayThatHasRefusedTheLinkToItsTipDoesNotTakeItForLost(t *testing.T) {
 	c.give(notice(4), 0, 1, 3)
 	c.tick(roundTicks)
 	c.wantWitnessed(t, 4, 3)
+}
+
+func TestARelayThatStartsAgainStillRefusesARivalWhoseLinkIsTooOldToPull(t *testing.T) {
+	c := leapt(notice(2))
+	height := c.nodes[0].DisputedAt()
+	c.start(0).RecallDispute(height)
+	c.give(rival(1), 0)
+	c.give(notice(99), 0, 1, 3)
+	c.tick(4 * roundTicks)
+	if c.wantWitnessed(t, 0, 3); c.nodes[0].Disputed() == nil {
+		t.Error("it would raise no alarm")
+	}
+	c.give(notice(99), 2)
+	c.tick(roundTicks)
+	c.give(notice(100), 0, 1, 3)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 100, 3)
+}
+
+func TestARelayThatIsStillPullingItsWayDownDoesNotTakeTheLinkForLost(t *testing.T) {
+	c := newCourt(3, 1)
+	c.give(rival(1), 0)
+	c.give(notice(30), 0, 1, 3)
+	for height := uint64(29); height > 2; height-- {
+		c.tick(2)
+		c.nodes[0].kept[height] = notice(height)
+	}
+	c.nodes[0].refused = notice(2)
+	c.tick(4 * roundTicks)
+	c.wantWitnessed(t, 0, 3)
 }
 
 func TestAReplacedNoticeHoldsUpNoRelayThatGetsTheChains(t *testing.T) {
