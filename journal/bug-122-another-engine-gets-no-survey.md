@@ -14,3 +14,5 @@ It made another batch 17, and the payment was undone: four runs of four. Stock n
 The first case now keeps its batch.
 
 **Cost.** Another engine doesn't start while 45% of the relays are away, as with the stock one ([bug 100](bug-100-most-relays-away.md)). Nothing that it made meanwhile would be served.
+
+**Attacked** by a tester who did not write it, who read the change and found no hole. The smaller case, in which the sequencer and one relay are restored while the other two are paused, was played once on real processes, and kept its batch.

@@ -88,6 +88,12 @@ A halt in which some builder restarts still counts as an outage, until the two m
 The case that first showed the bug was run again on real processes: all 479 items were included and no date was false, 38 pairs were late, and builders were ready 0.4 s late.
 One run of `all-wake-ahead` had five items in a batch that the checker never fetched. Its record is gone, but in the next the last batch had five items and became final 0.1 s before the recording ended. The checker now fetches that batch before it stops.
 
+**Attacked** by a tester who did not write it, for the uptime, the `fresh` bit and the relays' word. Reading found no way to close an expiry that has not passed. Hostile relays and the amendment were only read.
+On real processes, all nodes were down for 140 s, and no client sent afterwards. Every story had ended 13 s after their start, where there had been no block for 10 minutes.
+In one run all clocks stepped ahead four times, by 40 or 100 s, with restarts and a halt. No `expired` came before its true time or for an included item, and the chain came back each time.
+But an item that is accepted under a false time, and is in no batch when that is mended, waits until its segment's tick really comes: 40 s, in two more runs, which lost none. In the first run three such items expired, since the clocks were wrong again by then, though six batches with true dates had come meanwhile.
+Relays could put such items in new segments when their clocks are set back. That has not been tried.
+
 **Still open, and why no node can do better.** Take two runs. In one, every machine is off for a time E, and comes back with a right clock. In the other, all restart at once with clocks that are E ahead, as are their clients'.
 Every node has the same disk, clock readings and messages in both, until the clocks are mended. So it acts alike in both.
 
@@ -105,5 +111,5 @@ But that can only bear a time out. A virtual machine that was paused has counted
 **Tried, and not kept.** Every node starts by its uptime, and not by its wall clock. In `all-wake-ahead` they then followed their wall clocks after the usual trial of a jump, and the same promises broke: 59 of 475 submissions were refused, where 50 had been, and builders were ready late.
 Both runs were on busy cores. In both every accepted item was included. Not to follow would bring bug 14 back.
 
-**Left to try.** Nothing. What is left loses no accepted item, and follows from the two runs. Items that named a recent block, and not only an expiry, could be told from those that were denied, and so end the wait in the last case.
+**Left to try.** Those new segments. The rest loses no accepted item, and follows from the two runs. Items that named a recent block, and not only an expiry, could be told from those that were denied, and so end the wait in the last case.
 But that is another format for every wallet, and an item would die with a [replaced block](bug-94-unwitnessed-branch.md).

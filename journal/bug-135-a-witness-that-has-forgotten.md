@@ -20,6 +20,9 @@ In the tester's two scripts the builders now wait, and no batch is replaced. So 
 
 **Cost.** One byte in each pledge. If builders must survey while some relay is away, and the rest make a quorum only with blank ones, the chain waits for that relay or for `--give-up-on-relays`. The status says so. That widens [bug 100](bug-100-most-relays-away.md).
 
+**Attacked** by a tester who did not write it. The first case, with one flipped bit in place of the relay's lost disk, was played once on real processes. The builder waited, and then served the same batch.
+Reading found no other way to end a survey too soon. But a blank relay can witness a second branch: [bug 162](bug-162-a-wiped-relay-witnesses-twice.md).
+
 ## What stays open
 
 Each has an expected failure. In both, builders have forgotten a final batch, and every relay that still has it is away.

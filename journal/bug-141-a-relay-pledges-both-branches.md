@@ -22,6 +22,9 @@ Nor was it served in two scripts with the rollup example, built without its surv
 
 **Cost.** In that case nothing more is final until operators choose, as in [bug 94](bug-94-unwitnessed-branch.md), where a relay used to change sides after 10 s. A pledge across a gap comes up to a tick later.
 
+**Attacked** by a tester who did not write it, on real processes. The first case no longer shows, whether the cut heals or the relay moves, nor if a relay restarts while the rival is young.
+Three variants each made two batches final at one height: a later restart ([bug 159](bug-159-a-restart-ends-a-refusal.md)), slow messages ([bug 160](bug-160-pledged-before-the-link-was-asked-for.md)), and a relay's lost disk ([bug 162](bug-162-a-wiped-relay-witnesses-twice.md)). The first two are mended.
+
 ## What stays open
 
 A relay that gets no notice of the height after its pledge still pledges across the gap after 20 ticks. So it is if its peers withhold that, or the rival has run for longer than notices are kept.
