@@ -12,3 +12,5 @@ The batch with that amendment [was replaced](bug-94-unwitnessed-branch.md), so t
 **Test.** `TestNobodyDeletesAnItemForARemovalThatIsNotWitnessed` failed before, for the relay and for a keeper. It restarts the nodes with the old roster, as going over does.
 
 **Cost.** A void copy stays for up to 120 s, where it stayed for 8. Meanwhile its keeper gives no receipt for the seat's next holder's segment of the same tick.
+
+**Attacked** by a tester who did not write it, by reading, which found nothing. On real processes a relay whose removal was replaced lost no item, but none of its segments was void there. So only the test has shown the first case.

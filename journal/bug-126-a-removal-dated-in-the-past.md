@@ -13,3 +13,7 @@ A term still ends by its block's date. To count from the next block's would have
 **Tests.** `TestTheKeepersCarryWhatARelayAcknowledgedAfterItsRemoval` and `TestASeatsNextKeyCarriesWhatTheLastAcknowledgedTooLate` failed before. The tester's run, played again, lost no item with `replace`, nor with `remove` once [bug 129](bug-129-an-amendment-before-its-notice.md) was mended.
 
 **Cost,** and what is left where the keepers go too: see bug 38.
+
+**Attacked** by a tester who did not write it, on real processes. The first case no longer shows. Nor was an item lost, included twice or included after its expiry with provers behind sockets, with keepers that were killed three times as they salvaged,
+with two shards and the next key on an empty folder, or with every relay replaced at once (one run each). The new kind of part was only read: it opens a verified statement down to a digest, so it yields no ID that was not proven.
+A keeper copies only what is live, so a removed key gets nothing in through one that has heard. Near the rating a salvage has clients refused, which is [bug 167](bug-167-a-salvage-looks-like-an-overload.md).

@@ -13,3 +13,5 @@
 The first case is now refused as it is drafted.
 
 **Cost.** A larger removal takes several requests, and the refusal says so.
+
+**Attacked** by a tester who did not write it, on real processes. The first case is refused. Three requests of one builder each were then posted at once, and the fourth builder was killed. Two were granted, the chain waited for it, and no batch was lost, in two runs.

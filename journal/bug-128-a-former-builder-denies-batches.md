@@ -13,3 +13,5 @@
 In both first cases the former builder now says 503.
 
 **Cost.** None.
+
+**Attacked** by a tester who did not write it, on real processes. Neither first case shows. A builder that had left also said 503 to every question after a restart, and on an empty folder with and without `--join`.

@@ -12,3 +12,5 @@ No node had that notice, and the other two were no quorum. The chain stood still
 **Test.** `TestAnAmendmentIsSavedOnlyAfterItsNotice` stops at each of the two writes, and failed before. On real processes the kill meets that moment only by chance.
 
 **Cost.** None. A builder whose newest notice is damaged or deleted can still start so, and waits for a peer that has it.
+
+**Attacked** by a tester who did not write it, on real processes. All four builders were killed just as one wrote to its roster's folder, ten times. The chain went on each time, and every item was included. No power was cut.

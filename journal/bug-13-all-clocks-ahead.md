@@ -83,7 +83,7 @@ On real processes and busy cores, that case then had no lag. With three builders
 A halt in which some builder restarts still counts as an outage, until the two minutes are over.
 
 **A change to the roster** that a falsely dated block granted was in force for relays only from that date. A block with no requests now has an empty amendment if its date has fallen back from the last one's, and that brings in all before it, 12 ticks later.
-`TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended` failed before. It costs one more certificate at every node, and has not been run on real processes.
+`TestAChangeThatAFalselyDatedBatchGrantsIsInForceOnceTheClocksAreMended` failed before. It costs one more certificate at every node.
 
 The case that first showed the bug was run again on real processes: all 479 items were included and no date was false, 38 pairs were late, and builders were ready 0.4 s late.
 One run of `all-wake-ahead` had five items in a batch that the checker never fetched. Its record is gone, but in the next the last batch had five items and became final 0.1 s before the recording ended. The checker now fetches that batch before it stops.
@@ -110,6 +110,9 @@ But that can only bear a time out. A virtual machine that was paused has counted
 
 **Tried, and not kept.** Every node starts by its uptime, and not by its wall clock. In `all-wake-ahead` they then followed their wall clocks after the usual trial of a jump, and the same promises broke: 59 of 475 submissions were refused, where 50 had been, and builders were ready late.
 Both runs were on busy cores. In both every accepted item was included. Not to follow would bring bug 14 back.
+
+**Attacked** by a tester who did not write it: the empty amendment, on real processes, with every clock 40 s or an hour ahead as a relay was replaced. It came in all four runs, and the change was in force 6 s later. Restarts, wiped nodes and `verify` took it.
+Items from the false time were late, as above; those of a client that shared the hour's error were still pending when the run ended. After one restart two relays refused for over 30 s, for the names that they had used.
 
 **Left to try.** Those new segments. The rest loses no accepted item, and follows from the two runs. Items that named a recent block, and not only an expiry, could be told from those that were denied, and so end the wait in the last case.
 But that is another format for every wallet, and an item would die with a [replaced block](bug-94-unwitnessed-branch.md).

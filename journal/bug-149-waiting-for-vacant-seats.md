@@ -9,3 +9,5 @@
 **Fix.** It counts the seats that are taken, at no cost.
 
 **Test.** `TestRelaysThatRestartTogetherWaitForNoVacantSeat` fails without it.
+
+**Attacked** by a tester who did not write it, on real processes. The first case no longer shows, in four restarts.

@@ -60,4 +60,6 @@ Until it is built, a client that must be safe from liars keeps the bytes until t
 So they are quick enough in small networks, which we had doubted. But a side with a third of the builders or fewer confirms nothing, and by the argument above no form of the fix avoids that. Our promises have such a side accept, and `shards-local` holds them to it.
 It was not kept: it breaks that promise in every such cut, with no liar, and it was not yet safe. At full size each builder would also sync all 20,000 items a second, and the wait for builders is up to 4 ticks where an answer is due in 3.5. That was not run.
 
+**Attacked** by a tester who did not write it: the wait for all keepers, on real processes. With one of four paused again and again, every answer was success. Their median rose from 0.26 s to 0.35, and the worst from 0.52 to 0.99. No liar was played.
+
 **Left to try.** The same with syncs and tags, as a choice that a client makes for each request, which would cost the others nothing. A keeper whose disk is lost could be replaced. Neither is built.

@@ -55,4 +55,6 @@ That reader also **refuted the argument that no fix is possible,** which took it
 
 That is the price in every long cut or halt, with nobody removed. And it does nothing for the items from before a removal, which is all that the open test needs. It was not kept.
 
+**Attacked** by a tester who did not write it: the salvage, on real processes, as [bug 126](bug-126-a-removal-dated-in-the-past.md) tells. No acknowledged item was lost. The removed relay said `lost` and `covered` of final items, as the README has it. No cut was played.
+
 **Left to try.** A former key could hand an aggregate of its pending segments to a member, by `farewell`, to be salvaged within a stranger's share. A builder that keeps a void segment could hand it to a feed in the same way. Neither is built.

@@ -26,4 +26,6 @@ An outrivalled item is then late by a block at least, and a short-lived one can 
 **Attacked.** Someone who did not write it read the first fix and ran its tests, and found that one failed call ended the refusal. Another read the second, and wrote the test of the peer that lies.
 A third broke `lost`: an item that its client had given to both twins was called that, though the batch that took the name included it. The batch's tags now tell: `TestAnItemThatATwinsSegmentHasIncludedIsNotCalledLost` fails without that. The signed call-back held, by reading.
 
+**Attacked** by a tester who did not write it: the salvage, once, on real processes. Twins whose address led to neither both accepted for 30 s, and then both lost their disks. Each acknowledged item was included once. Peers banned their key for sending too often, and both twins reported damage.
+
 **Left to try.** A relay could salvage as soon as it sees a proven rival, without waiting for a batch. A builder that keeps an outrivalled segment could hand it to a feed. Neither is built.

@@ -68,4 +68,6 @@ A builder went over from all 34. A relay told its item's true height from each o
 - *The restart.* A relay must take a notice before it is witnessed, or none would be, and that notice may then be replaced. So some relays must go back, whatever a start does.
 - `decided` events and early stories say `"final": false`. To hold them back is to remove them.
 
+**Attacked** by a tester who did not write it: the start of a removed key, on real processes. A relay that only a replaced batch had removed, or replaced, started and went over, and all its items were included. One that really had left exited on its own folder, and on an empty one said 503.
+
 **Left to try.** Nothing for lost data or a wrong answer. An undo in memory, for the pool, the ledger, the roster and every cache, would spare the 2 to 3 s of a restart.

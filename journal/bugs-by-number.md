@@ -160,3 +160,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [162](bug-162-a-wiped-relay-witnesses-twice.md) | a relay that has lost its disk helps to witness a second branch | open |
 | [163](bug-163-relays-miss-a-change-of-every-builder.md) | relays that miss a change of every builder's key never hear of it | open |
 | [166](bug-166-pieces-that-a-full-disk-refused.md) | pieces that a full disk had refused were never dealt again | closed |
+| [167](bug-167-a-salvage-looks-like-an-overload.md) | a salvage looks like an overload | open |

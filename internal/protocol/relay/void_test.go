@@ -24,8 +24,12 @@ func removedUnawares(t *testing.T) (*stage.Stage, *roster.Roster) {
 
 // replacedUnawares gives its seat to another key.
 func replacedUnawares(t *testing.T, next genesis.Member) (*stage.Stage, *roster.Roster) {
-	const builder = 3
-	s := stage.New(fixture.NewChain(3, 1, time.Second))
+	return unawaresIn(t, fixture.NewChain(3, 1, time.Second), next)
+}
+
+func unawaresIn(t *testing.T, network *fixture.Network, next genesis.Member) (*stage.Stage, *roster.Roster) {
+	builder := len(network.Genesis.Relays)
+	s := stage.New(network)
 	s.Intercept = func(_ int, e core.Effect) core.Effect {
 		if send, ok := e.(core.Send); ok && send.Message.Kind() == wire.KindNotice {
 			return core.Send{Peer: send.Peer, Message: new(wire.Notice)}
@@ -311,4 +315,45 @@ func TestAKeeperThatRestartsAfterASalvageReportsNoDamage(t *testing.T) {
 	if _, back := s.Relay(1).Story(body.ID()); !back || s.Relay(1).Status().Damage > 0 {
 		t.Errorf("its segment has come back: %v; its damage is %d", back, s.Relay(1).Status().Damage)
 	}
+}
+
+// Clients send 92% of the rating throughout. Each keeper carries all of the void items.
+func TestASalvageHasNoClientRefusedWithinTheRating(t *testing.T) {
+	const relays, perTick = 4, 46
+	refused := func(salvage bool) (refused int) {
+		network := fixture.NewChain(relays, 1, time.Second)
+		network.Genesis.RatedItemsPerS = 100
+		s, amended := unawaresIn(t, network, genesis.Member{})
+		nonce := 0
+		load := func(first, ticks int) {
+			for range ticks {
+				for range perTick {
+					nonce++
+					it := lasting(s, time.Minute).Decode()
+					it.Nonce = uint64(nonce)
+					s.Submit(first+nonce%(relays-first), fixture.Must(it.Encode()))
+				}
+				s.Ticks(1)
+			}
+		}
+		load(0, 30)
+		s.Kill(0)
+		for keeper := 1; keeper < relays && salvage; keeper++ {
+			s.Relay(keeper).Follower().Adopt(chain.TrustIn(amended))
+		}
+		load(1, 30)
+		for _, node := range s.Nodes {
+			for _, a := range stage.Outcomes(node) {
+				if a.Refusal != nil {
+					refused++
+				}
+			}
+		}
+		return refused
+	}
+	if n := refused(false); n > 0 {
+		t.Errorf("with no salvage, %d items were refused", n)
+	}
+	n := refused(true)
+	knownbug.Expect(t, 167, n > 0, "%d items were refused", n)
 }
