@@ -43,17 +43,23 @@ func (m *Mesh) receiveExport(p *peers.Peer, message wire.Message) bool {
 		}
 		c := &fold.Whole{Aggregate: proof.Aggregate{Set: p.Export.Set, Cutoff: p.Export.Cutoff, Proof: message.Proof}, From: p.Node}
 		p.Export = nil
-		m.Emit(core.Task{Lane: core.LanePeer, Run: func(system proof.System) core.Event {
-			return imported{c, system.Verify(c.Aggregate.Statement(), c.Aggregate.Proof)}
-		}})
+		m.checkExport(c)
 		return true
 	}
 	return false
 }
 
+func (m *Mesh) checkExport(c *fold.Whole) {
+	m.fetcher.Asked()
+	m.Emit(core.Task{Lane: core.LanePeer, Run: func(system proof.System) core.Event {
+		return imported{c, system.Verify(c.Aggregate.Statement(), c.Aggregate.Proof)}
+	}})
+}
+
 // imported takes what is new in an export. One that can't be used now is dropped, and its cells come by the other ways.
 // A cutoff in the future is true all the same, but covers none of the items that expire before then.
 func (m *Mesh) imported(e imported) {
+	m.fetcher.Answered(e.err, func() { m.checkExport(e.claim) })
 	switch a := e.claim.Aggregate; {
 	case proof.Invalid(e.err):
 		m.peers.Convict(e.claim.From, e.err)

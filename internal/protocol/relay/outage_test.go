@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
@@ -59,6 +60,29 @@ func TestABuilderThatCanCheckNoProofIsNotReadyThoughItHasNothingToFold(t *testin
 	builder.Outage = stage.Outage{}
 	if s.Ticks(3); !s.Builder().Status().Ready || !s.Covered(s.Body(1)) {
 		t.Errorf("its prover is back, and %s", s.Builder().Status().NotReady)
+	}
+}
+
+// Each of two relays feeds two builders. With one relay down, its builders get items only from the others.
+func TestABuilderWithNoFeedIsNotReadyWhileItCanCheckNoProof(t *testing.T) {
+	for builder := 2; builder < 6; builder++ {
+		s := stage.New(fixture.NewChain(2, 4, 0))
+		s.Kill(1)
+		s.Ticks(8)
+		n := s.Nodes[builder]
+		n.Outage = stage.Outage{Checks: true, Folds: true}
+		accept(t, s, 0, s.Body(1))
+		s.Ticks(8)
+		for range 20 {
+			if s.Ticks(1); n.Status().Ready {
+				t.Fatalf("node %d is ready, and its prover is not", builder)
+			}
+		}
+		n.Outage = stage.Outage{}
+		if s.Ticks(3); !n.Status().Ready {
+			t.Errorf("node %d's prover is back, and %s", builder, n.Status().NotReady)
+		}
+		nobodyIsConvicted(t, s)
 	}
 }
 
