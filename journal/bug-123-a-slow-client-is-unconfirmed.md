@@ -13,3 +13,5 @@
 In the first case all 660 submissions now succeed.
 
 **Cost.** A client whose upload is slow may wait for that and 1.8 s more, as one without `sent=` always did. While a relay is late it still can't tell such a client from one that it kept waiting.
+
+**Attacked** by a tester who did not write it, on real processes. The first case no longer shows: 660 of 660 succeed, on busy cores. A relay was also stopped for 0.4 or 0.9 s while a client sent, with ticks of 2 and 3 s. All 32 answers came within 2 s. By reading, a stall that ends before the next timer goes unseen, and is added to the wait.

@@ -12,3 +12,5 @@ A recount reads 130 s of batches. At the rated load that is 2.6 million items, o
 **Tests.** `TestASearchWaitsForOneRecountAtMost`, and `TestARecountWaitsForOneSearchOfEachPeer` for the other side.
 
 **Cost.** A recount may wait for a round of searches after each recount that is ahead of it. An honest one still waits for each hostile feed's, as it did.
+
+**Attacked** by a tester who did not write it, by reading only. A search waits for one recount at most. A hostile search is not always cheap: it reads a batch for each height that it names, until its answer has 256 KB. With few builders that can be over a dozen. It was not timed.

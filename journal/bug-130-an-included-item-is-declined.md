@@ -13,3 +13,5 @@
 The first case no longer shows it.
 
 **Cost.** For up to 130 s after a start, a declined item may cost a proof's check and a search, and get 503 meanwhile. It still uses no credit.
+
+**Attacked** by a tester who did not write it, on real processes. The first case no longer shows, on an empty or an old disk. A relay was also killed under load eight times, and came back with an application that declined everything. None of about 3,500 resends of its items was declined, and each new item was.

@@ -13,3 +13,5 @@
 The first case no longer shows it.
 
 **Cost.** A builder that is so short of CPU that it checks nothing for four ticks says 503 too.
+
+**Attacked** by a tester who did not write it, on real processes. The first case no longer shows. But a builder that got the new items only from other builders still stayed ready: that is [bug 161](bug-161-exports-beside-a-dead-prover.md).

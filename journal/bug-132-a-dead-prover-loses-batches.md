@@ -13,3 +13,5 @@
 The first case no longer shows it.
 
 **Cost.** None.
+
+**Attacked** by a tester who did not write it. The first case no longer shows, with the prover 2 and 5 s late. Provers were also killed and paused under load, among four builders of which one lost its disk twice. No final story or list was wrong. By reading, no other check of a stored batch takes a failure for a verdict.

@@ -11,3 +11,5 @@
 **Test.** `TestTheUnitRestartsANodeThatCrashes`, in `test`, crashes a relay in the unit's environment, and fails without it.
 
 **Cost.** A crash's log has the runtime's own goroutines too.
+
+**Attacked** by a tester who did not write it, on real processes. In the unit's environment, SIGSEGV, SIGABRT, SIGQUIT and a memory limit each end a node by a signal. Without it each gives status 2, as a wrong setting does in both. systemd itself was not run.

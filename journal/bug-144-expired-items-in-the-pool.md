@@ -9,3 +9,5 @@
 **Fix.** A page leaves out what has expired by the builder's time, at no cost.
 
 **Test.** `TestThePoolListsNoExpiredItem` fails without it.
+
+**Attacked** by a tester who did not write it. The first case no longer shows on real processes: six segments that each had an expired item listed only the live ones. In another run a seal of what the pool listed succeeded.

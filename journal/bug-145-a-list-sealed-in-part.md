@@ -11,3 +11,5 @@
 **Test.** `TestAListIsSealedWholeOrNotAtAll` fails without it.
 
 **Cost.** An owner can't have the best few of a list chosen for it.
+
+**Attacked** by a tester who did not write it. The first case no longer shows on real processes. Of 162 seals of two items, asked for as one expired, 48 had both and the rest were `unknown_item`.

@@ -69,4 +69,6 @@ Relays defer as before, since they have no memory to spare.
 **Attacked.** Arrears can also fill every block with copies, and a busy honest relay's items then expired. That is mended: see [bug 28](bug-28-a-backlog-after-a-halt.md).
 Someone else ran the ledger's random tests of leaps, gaps and censuses with only four keys for all items, and with serials about to wrap around. No item was included twice, or denied wrongly.
 
+**Attacked** by a tester who did not write it: the census that shares its IDs. 3,000 random ones, with many IDs that begin alike, had the same roots as by the old method, and a tenth were asked for every leaf. On real processes, with builders and relays that lost their disks, no final story contradicted the chain. Memory was not measured again, nor the long cut played.
+
 **Left to try.** Trace the 3, in `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. Then: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes. For memory, keeping a large census's tree on the disk, so that a recount needs only the leaves that were asked for; or a bound on what a voter fetches on proposers' word.

@@ -36,5 +36,9 @@ Nor can a relay reject just those: it must answer before it knows how long the w
 
 **Tried.** Six ticks and an interval as the least life, whatever the interval. Nothing then expired with blocks 2 s apart, but 24% of items that live 4 to 8 s were rejected, though all would have been included.
 
+**Attacked** by a tester who did not write it, on real processes, with four builders and blocks 3 s apart. Long lives left the interval as it was. Lives of 3.1 to 4 s brought blocks 1.95 to 2.01 s apart and no sooner, with no round lost, and all 821 were included.
+With a tick of 3 s, blocks came 12 s apart in place of 18. Builders were then killed, stopped or paused 11 times at 3 s, each time just as a first round began. The longest gap was 6.5 s, in which short-lived items expired, and each date was within 0.9 s of its decision.
+Signatures were not recorded. By reading, the wait comes before the signer, whose rules are the same.
+
 **Left to try.** Early blocks at longer intervals too, with the least life back at six ticks. We did not, since any client could then have five times the target's blocks.
 A hostile third would have five times the turns, and [a builder's memory](bug-15-a-backlog-is-no-flood.md) holds only twice 13 of their full blocks. Early blocks would first need a smaller limit of their own.
