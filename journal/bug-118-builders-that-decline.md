@@ -34,4 +34,6 @@ To count a builder as home only while its beat lists the relay is no use, since 
 If they come in turns they hold one place at every builder for 50 s in 80. `TestLiarsCannotKeepASparePlaceFromARelayInNeed` shows it at one builder, and is expected to fail. The lab has no such attack.
 A layout with under 8 places in a shard may leave a builder none to spare.
 
+**Attacked** by a tester who did not write it, by reading and in the simulator only, since it takes hostile builders and hundreds of relays. The scenario with 400 relays passes with seeds 1, 2 and 3. The first case, with 1,000, was not played again.
+
 **Left to try.** Count spare places across shards, so that liars must fill all 16 or more. Or take a needy relay's segments on a short call that needs no place, within a budget of checks.
