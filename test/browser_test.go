@@ -12,8 +12,10 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -94,6 +96,47 @@ func TestAPageOnAnAllowedOriginSignsNoSecondPaymentAfterASilence(t *testing.T) {
 		if !bytes.Equal(<-bodies, first) {
 			t.Fatal("the second click signed another payment")
 		}
+	}
+}
+
+func TestAPageOnAnAllowedOriginPaysOnceForADoubleClickAndNeedsNoBuilder(t *testing.T) {
+	if _, err := os.Stat(example + "/dist/wallet.js"); err != nil {
+		t.Skip("the example is not built; .ci/run browser builds it")
+	}
+	ctx := openBrowser(t)
+	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
+		chromedp.SendKeys("[name=relay]", devnet.Relays[2]), chromedp.SendKeys("[name=builder]", "http://127.0.0.1:9"),
+		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)),
+		chromedp.SendKeys("[name=amount]", "2"), chromedp.SendKeys("[name=fee]", "3")))
+	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
+	await(ctx, t, `(all("button")[0].click(), all("button")[0].click(), true)`)
+	await(ctx, t, `all("ol")[0].textContent.split(/Failed|It is paid/).length > 2`)
+	said, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("ol").innerText`))
+	check(t, err)
+	if items := slices.Compact(regexp.MustCompile(`has item \w+`).FindAllString(said, -1)); len(items) != 1 {
+		t.Errorf("a double click sent %d items", len(items))
+	}
+	if strings.Contains(said, "Failed") {
+		t.Errorf("of an included payment the page says:\n%s", said)
+	}
+}
+
+func TestThePythonWalletOutwaitsARelayThatRestarts(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("python3 is not on the PATH")
+	}
+	var back atomic.Bool
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if !back.Swap(true) {
+			panic(http.ErrAbortHandler)
+		}
+		fmt.Fprint(w, `{"state": "included", "final": true}`)
+	}))
+	defer relay.Close()
+	cmd := exec.CommandContext(start(t), "python3", "-Bc", `import sys, wallet; print(wallet.await_final(sys.argv[1], "5f")["state"])`, relay.URL)
+	cmd.Dir = "../examples/python"
+	if said, err := cmd.CombinedOutput(); string(said) != "included\n" {
+		t.Errorf("%v: %s", err, said)
 	}
 }
 

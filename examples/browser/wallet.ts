@@ -45,26 +45,32 @@ async function prove(prover: string, signed: Blob): Promise<Blob> {
   return response.blob();
 }
 
-/** What has been sent and has not ended, by payment. A relay that gave no answer may have it, so to sign it again could pay twice. */
-const unsettled = new Map<string, Blob>();
+/** What has been signed and has not ended, by payment. To sign it again could pay twice: it may be at the prover, or at a relay that gave no answer. */
+const unsettled = new Map<string, Promise<Blob>>();
 
 async function send(relay: string, builder: string, prover: string, payment: Payment): Promise<void> {
   // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
   const { network } = await call<Status>(new URL("/v1/status", relay));
   const which = `${network} ${payment.target} ${payment.amount}`;
-  const submission = unsettled.get(which) ?? (await prove(prover, sign(network, payment)));
-  unsettled.set(which, submission);
+  const proving = unsettled.get(which) ?? prove(prover, sign(network, payment));
+  unsettled.set(which, proving); // before any await, or a second click would sign another
+  const forget = () => unsettled.get(which) === proving && unsettled.delete(which);
+  proving.catch(forget);
   const headers = { "Content-Type": "application/octet-stream" };
-  const { id } = await call<Story>(new URL("/v1/items", relay), { method: "POST", headers, body: submission });
+  const { id } = await call<Story>(new URL("/v1/items", relay), { method: "POST", headers, body: await proving });
   say(`The relay has item ${id} on its disk.`);
 
   const ending = await follow(relay, id, (story) => say(`It is ${story.state}${story.final ? ", and that is final" : ""}.`));
-  unsettled.delete(which);
+  forget();
   if (ending.state !== "included") return;
 
-  // This builder may be a moment behind the relay.
-  const { item } = await call<Story>(new URL(`/v1/items/${id}`, builder), undefined, [404, 429, 503]);
-  if (item) say(`Batch ${ending.height} has it. It is from ${item.sender}. With its fee, it costs ${BigInt(item.amount) + BigInt(item.fee)}.`);
+  try {
+    // This builder may be a moment behind the relay.
+    const { item } = await call<Story>(new URL(`/v1/items/${id}`, builder), undefined, [404, 429, 503]);
+    if (item) say(`Batch ${ending.height} has it. It is from ${item.sender}. With its fee, it costs ${BigInt(item.amount) + BigInt(item.fee)}.`);
+  } catch {
+    say(`It is paid, in batch ${ending.height}, so don't send it again. The builder gave no details.`);
+  }
 }
 
 function say(text: string): void {

@@ -95,13 +95,16 @@ def await_covered(stream, item_ids):
 def await_final(relay, item_id):
     """Returns an item's story once it can no longer change."""
     for _ in range(600):
-        status, story = call(f"{relay}/v1/items/{item_id}")
+        try:
+            status, story = call(f"{relay}/v1/items/{item_id}")
+        except (OSError, http.client.HTTPException):  # it may be restarting, and keeps its stories
+            status, story = None, {}
         if status == 200 and story["final"]:
             return story
-        if status == 200 and story["state"] == "lost":
-            sys.exit(f"the relay has lost item {item_id}; a real wallet would submit it again")
+        if story.get("state") == "lost" or story.get("code") == "removed":
+            sys.exit(f"the relay no longer carries item {item_id}; a real wallet would submit the same bytes again")
         time.sleep(0.25)
-    sys.exit(f"item {item_id} has no final story")
+    sys.exit(f"item {item_id} has no final story{MAY_BE_INCLUDED}")
 
 
 def main(folder, count="3"):
