@@ -97,6 +97,12 @@ def a_forged_item_sealed(record, facts):
         _change(record.submissions, submission, flaw="forged")
 
 
+@caught_by(sealing.only_valid_items)
+def an_expired_item_announced(record, facts):
+    announcement, item = next((a, item) for a in record.announcements for item in a.items if item in facts.sent)
+    record.announcements.append(announcement._replace(dated=facts.sent[item][0].expiry))
+
+
 @caught_by(sealing.timestamps)
 def a_stale_timestamp(record, facts):
     download, batch = _seal(facts)

@@ -65,6 +65,7 @@ class Announcement(NamedTuple):
     origin: int
     digest: str
     items: list
+    dated: float = 0  # by the builder
 
     @property
     def name(self):

@@ -20,13 +20,17 @@ def batches_verify(facts):
 
 
 def only_valid_items(facts):
-    """no item is covered or sealed unless it was sent with a valid proof"""
+    """no item is covered or sealed unless it was sent with a valid proof, and none is announced after its expiry"""
     for download, batch in facts.batches:
         for item in set(batch.entries) - facts.sent.keys() - set(facts.record.stale):
             yield f"batch {batch.height} of {facts.name(download.builder)} has {item[:12]}"
     for item, builder in facts.covered:
         if item not in facts.sent and item not in facts.record.stale:
             yield f"{facts.name(builder)} announced {item[:12]}"
+    for a in facts.record.announcements:
+        for item in a.items:
+            if item in facts.sent and facts.sent[item][0].expiry <= a.dated:
+                yield f"{facts.name(a.builder)} announced {item[:12]} at {facts.clock(a.dated)}, after its expiry"
 
 
 def timestamps(facts):

@@ -79,9 +79,10 @@ class Observers:
             async for event in builder.api.events(f"/v1/stream?cursor={cursor}"):
                 cursor = event.get("id", cursor)
                 if event.get("event") == "covered":
+                    data = json.loads(event["data"])
                     self.record.announcements += [
-                        Announcement(builder.number, now(), s["tick"], s.get("shard", 0), s["origin"], s["digest"], s["items"])
-                        for s in json.loads(event["data"])["segments"]]
+                        Announcement(builder.number, now(), s["tick"], s.get("shard", 0), s["origin"], s["digest"], s["items"], data["at_ms"])
+                        for s in data["segments"]]
                 elif event.get("event") == "decided":  # it is listed a little later, and is judged by this time
                     batch = json.loads(event["data"])
                     self.decided.setdefault((builder.number, batch["height"], batch["time_ms"]), now())

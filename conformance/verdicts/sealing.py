@@ -17,6 +17,10 @@ def sealing(j):
     j.seen.update({1: len(batches), 2: len(j.covered), 3: len(batches), 4: len(j.included), 6: len(j.own)})
     for item in ({item for batch in batches for item in batch.entries} | {item for item, _ in j.covered}) - j.sent.keys() - getattr(j.r, "offered", set()):
         yield Miss(2, "an item that was never sent with a good proof", item[:12])
+    for e in j.r.events:
+        for item in e.data if e.kind == "covered" else ():
+            if item in j.sent and (expiry := j.sent[item][0].expiry) <= e.dated:
+                yield Miss(2, "an expired item is announced", f"{item[:12]} expired at {j.t(expiry)}, and {j.name(e.node)} announced it at {j.t(e.dated)}")
     for key, batch in j.batches.items():
         for item in batch.included:
             if item in j.sent and j.sent[item][0].expiry + 2 * TICK < (first := min(s.sent for s in j.sent[item])):

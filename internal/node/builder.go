@@ -161,7 +161,9 @@ func (b *builderRole) report(u unwritten, err error) {
 
 func (b *builderRole) follow(f *follower.Follower) { b.chain.follow(f) }
 
-func (b *builderRole) tend() {}
+func (b *builderRole) tend() {
+	b.feed.Revive(b.builder.Time(b.now()), func() []*set.Segment { return b.builder.Pool(set.Name{}, math.MaxInt) })
+}
 
 func (b *builderRole) amend(*core.Status) {}
 

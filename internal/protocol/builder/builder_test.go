@@ -237,6 +237,9 @@ func TestNoEvidenceIsServedThatTheCutoffHasPassed(t *testing.T) {
 	if _, served := s.Builder().Coverage(brief.ID()); served || !s.Covered(s.Body(1)) {
 		t.Errorf("evidence for the expired item: %v; for the live one beside it: %v", served, s.Covered(s.Body(1)))
 	}
+	if story, _ := s.Builder().Story(brief.ID()); story.State == core.StateCovered {
+		t.Errorf("the expired item's story is %+v", story)
+	}
 }
 
 func TestBuildersSettleOnTheirFeeds(t *testing.T) {

@@ -55,6 +55,8 @@ type Feed struct {
 	dropped uint64
 	bytes   int
 	grown   chan struct{} // closed and replaced by each publication
+
+	expired item.Time // items that expire up to this may have been left out. It belongs to the caller of Covered
 }
 
 type event struct {
@@ -69,9 +71,10 @@ func NewFeed() *Feed {
 	return &Feed{run: strings.ToLower(rand.Text()[:10]), limit: feedBytes, grown: make(chan struct{})}
 }
 
-// Covered announces segments that the builder covered at a time.
+// Covered announces segments that the builder covered at a time, without the items that had expired by then.
 func (f *Feed) Covered(at item.Time, segments []*set.Segment) {
-	for rest := slices.Clone(segments); len(rest) > 0; {
+	f.expired = max(f.expired, at)
+	for rest := slices.DeleteFunc(slices.Clone(segments), func(s *set.Segment) bool { return s.Expiry() <= at }); len(rest) > 0; {
 		n, encoded, bodies := 0, framingBytes, 0
 		for ; n < len(rest) && encoded+bodies < eventBytes; n++ {
 			encoded, bodies = encoded+segmentBytes+idBytes*rest[n].Len(), bodies+len(rest[n].Bodies())
@@ -82,10 +85,29 @@ func (f *Feed) Covered(at item.Time, segments []*set.Segment) {
 	}
 }
 
+// Revive announces again the segments of a pool with items that only a fast clock had expired, if that has been set back.
+func (f *Feed) Revive(now item.Time, pool func() []*set.Segment) {
+	if now >= f.expired {
+		return
+	}
+	var revived []*set.Segment
+	for _, s := range pool() {
+		for _, body := range s.Items() {
+			if now < body.Expiry() && body.Expiry() <= f.expired {
+				revived = append(revived, s)
+				break
+			}
+		}
+	}
+	f.expired = now
+	f.Covered(now, revived)
+}
+
 // appendCovered appends the JSON of a [client.Covered]. Every item passes through here, and package json takes four times as long.
 func appendCovered(b []byte, at item.Time, segments []*set.Segment) []byte {
 	quoted := func(h item.Hash) { b = append(hex.AppendEncode(append(b, '"'), h[:]), '"', ',') }
 	b = fmt.Appendf(b, `{"at_ms":%d,"segments":[`, at)
+	var alive []bool
 	for _, s := range segments {
 		name := s.Name()
 		if b = strconv.AppendInt(append(b, `{"tick":`...), int64(name.Tick), 10); name.Shard != 0 {
@@ -94,8 +116,14 @@ func appendCovered(b []byte, at item.Time, segments []*set.Segment) []byte {
 		b = append(strconv.AppendInt(append(b, `,"origin":`...), int64(name.Origin), 10), `,"digest":`...)
 		quoted(s.Digest())
 		b = append(b, `"items":[`...)
-		for _, id := range s.EachID() {
-			quoted(id)
+		alive = alive[:0]
+		for _, body := range s.Items() {
+			alive = append(alive, body.Expiry() > at)
+		}
+		for position, id := range s.EachID() {
+			if alive[position] {
+				quoted(id)
+			}
 		}
 		b = append(bytes.TrimSuffix(b, []byte{','}), "]},"...)
 	}

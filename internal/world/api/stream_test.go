@@ -44,6 +44,28 @@ func TestStreamResumesFromAnyEvent(t *testing.T) {
 	}
 }
 
+func TestNoItemIsAnnouncedWhileItIsExpired(t *testing.T) {
+	const expiry = 1000
+	r := newRig(t)
+	brief, lasting := must(item.Item{Kind: item.Transaction, Expiry: expiry}.Encode())(t), newBody()
+	pool := []*set.Segment{
+		must(set.NewSegment(set.Name{Tick: 1}, 0, brief))(t), must(set.NewSegment(set.Name{Tick: 2}, 0, slices.Concat(brief, lasting)))(t), newSegment(3, 0, 1),
+	}
+	s := r.stream(client.FromNow)
+	want := func(items ...[]item.ID) {
+		t.Helper()
+		if got := must(s.Next())(t).Covered.Segments; !slices.EqualFunc(got, items, func(s client.Segment, ids []item.ID) bool { return slices.Equal(s.Items, ids) }) {
+			t.Fatalf("it announces %+v, want %v", got, items)
+		}
+	}
+	r.server.Feed.Covered(expiry, pool)
+	want([]item.ID{lasting.ID()}, pool[2].IDs())
+	for _, now := range []item.Time{expiry, expiry - 1} { // its clock is set back
+		r.server.Feed.Revive(now, func() []*set.Segment { return pool })
+	}
+	want(pool[0].IDs(), pool[1].IDs())
+}
+
 func TestACursorFromBeforeARestartGetsAGap(t *testing.T) {
 	before, after := newRig(t), newRig(t)
 	before.server.Feed.Batch(client.Batch{Height: 1})
