@@ -49,15 +49,29 @@ func opens(c core.Copy) bool {
 		})
 }
 
-// Checked takes the copies that have verified.
+// Checked takes the copies that have verified. If earlier lives were too short for a merge, this one may be too, so it waits for no period.
 func (k *Keeper) Checked(e Checked) {
-	k.unchecked, k.mergedAt = nil, k.owner.Steady()
+	k.unchecked, k.mergedAt, k.behind = nil, k.owner.Steady(), k.overdue(e.valid)
 	for _, c := range e.valid {
 		h := &held{Copy: c, synced: true, at: k.owner.Steady()}
 		k.copies = append(k.copies, h)
 		k.hold(h, func(*set.Segment) time.Duration { return item.MaxLifetime })
+		if k.behind {
+			h.at -= k.period()
+		}
 	}
 	k.Serve()
+}
+
+// overdue reports whether the copies that were never merged are of more ticks than a period has.
+func (k *Keeper) overdue(copies []core.Copy) bool {
+	ticks := map[set.Tick]bool{}
+	for _, c := range copies {
+		if c.Through == 0 && len(c.Segments) > 0 {
+			ticks[c.Segments[0].Name().Tick] = true
+		}
+	}
+	return k.cfg.Genesis.Tick().Of(set.Ticks(len(ticks))) > k.period()
 }
 
 // Revive makes live the kept segments whose cells are unknown. It is for a node that has caught up: by then its peers have brought nearly all.

@@ -407,3 +407,18 @@ func TestCopiesAreMergedAndThenDeleted(t *testing.T) {
 		t.Errorf("after the longest lifetime it has %d copies", len(copies))
 	}
 }
+
+func TestAKeeperThatKeepsRestartingStillMergesItsCopies(t *testing.T) {
+	s := newStage(3)
+	s.RestoresCopies = true
+	for nonce := range 120 {
+		if nonce%12 == 0 { // sooner than a merge is due
+			s.Kill(1)
+			s.Start(1)
+		}
+		accept(t, s, 0, lasting(s, time.Minute))
+		if s.Ticks(1); len(s.Nodes[1].Copies) > 32 {
+			t.Fatalf("after %d segments a keeper has %d proofs", nonce, len(s.Nodes[1].Copies))
+		}
+	}
+}

@@ -120,6 +120,7 @@ func (c *Copies) prune(through uint64) {
 			}
 		})
 		_ = j.remove(spent)
+		_ = j.dir.sync() // or a power cut would bring them back
 	}
 }
 

@@ -44,7 +44,7 @@ func TestCopiesSurviveAPowerCutUntilTheyAreReplaced(t *testing.T) {
 		}
 	}
 	copies.Close()
-	if names := fixture.Must(disk.List("node/copies")); len(names) != 2 {
-		t.Errorf("the folder has %v, and needs only the manifest and the last file", names)
+	if names := fixture.Must(disk.CrashClone(vfs.CrashCloneCfg{}).List("node/copies")); len(names) != 2 {
+		t.Errorf("after a power cut the folder has %v, and needs only the manifest and the last file", names)
 	}
 }
