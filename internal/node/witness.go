@@ -156,7 +156,8 @@ func (n *node) chainStatus() *core.ChainStatus {
 	}
 	f := n.protocol.Follower()
 	status := &core.ChainStatus{Fork: f.Alarm(), TooFarBehind: f.TooFarBehind(), Unwitnessed: f.Trust().Checkpoint.String()}
-	if witnessed := n.witnessed.Load(); witnessed != nil {
+	// After a start the first word of witnesses may be of relays that were away, and so be lower than what an earlier life knew.
+	if witnessed := n.witnessed.Load(); witnessed != nil && witnessed.Height() >= n.firm.saved.Load().Height {
 		status.Checkpoint = witnessed.Head.Checkpoint().String()
 	}
 	if tip := f.Tip(); tip != nil {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-chain/tidewater/client"
@@ -86,6 +87,42 @@ func TestARelayThatWasAwayCannotVouchThatTheChainHasNothingMore(t *testing.T) {
 	if again, err := j.apis[juryBuilder].BatchFile(t.Context(), final); err == nil && !bytes.Equal(file, again) {
 		t.Errorf("batch %d was served as final, and then replaced", final)
 	}
+}
+
+func TestARestartedNodeGivesNoOlderCheckpoint(t *testing.T) {
+	j := newJury(t)
+	j.awaitStatus("a checkpoint", j.apis[2], func(s client.Status) bool { return witnessedBy(s) > 0 })
+	j.down(2)
+	away := j.awaitHeight(j.apis[juryBuilder], 0)
+	nodes, given := []int{juryBuilder, 0}, map[int]uint64{}
+	for _, n := range nodes {
+		j.awaitStatus("a later one", j.apis[n], func(s client.Status) bool { return witnessedBy(s) > away+2 })
+	}
+	j.down(juryBuilder, 0, 1)
+	for _, n := range nodes {
+		var saved chain.Checkpoint
+		cell := fixture.Must(store.OpenCell(vfs.Default, filepath.Join(j.folder(n), "roster", "witnessed")))
+		_, _ = saved.UnmarshalText(fixture.Must(cell.Load())), cell.Close()
+		given[n] = saved.Height
+	}
+
+	j.start(2, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error { // it pledges no more than it had
+		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, filepath.Join(j.folder(2), "tip")) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})))
+	j.up(0, juryBuilder)
+	for _, n := range nodes {
+		j.awaitStatus("some ticks", j.apis[n], func(s client.Status) bool {
+			if height := witnessedBy(s); height > 0 && height < given[n] {
+				t.Fatalf("node %d gives height %d, after %d", n, height, given[n])
+			}
+			return s.Ticks > 12
+		})
+	}
+	j.up(1)
+	j.awaitStatus("a checkpoint", j.apis[0], func(s client.Status) bool { return witnessedBy(s) >= given[0] })
 }
 
 func TestAWitnessThatLostItsDiskCannotVouchThatTheChainHasNothingMore(t *testing.T) {
