@@ -89,6 +89,7 @@ type seat struct {
 	unfed    bool                      // no relay links to it
 	blind    bool                      // the mesh brings it nothing
 	deaf     atomic.Bool               // it can call and be called, but has no consensus streams
+	astray   bool                      // its address leads nowhere, so it can only call
 	cautious atomic.Bool               // its last proposal came after one that was unavailable
 	wrap     func(chain.App) chain.App // or nil
 	tune     func(*Engine)             // before it runs, or nil
@@ -393,7 +394,7 @@ func (s *seat) Open(_ context.Context, peer genesis.Node, service string) (net.C
 	defer s.mu.Unlock()
 	handler := s.seats[peer-relays].services[service]
 	deaf := service == consensusService && (s.deaf.Load() || s.seats[peer-relays].deaf.Load())
-	if handler == nil || deaf || s.services == nil || s.cut(s.index, peer-relays) {
+	if handler == nil || deaf || s.seats[peer-relays].astray || s.services == nil || s.cut(s.index, peer-relays) {
 		return nil, errors.New("unreachable")
 	}
 	near, far := net.Pipe()

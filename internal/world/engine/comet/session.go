@@ -32,6 +32,8 @@ const (
 	consensusService = "chain-consensus"
 	// redialPause is short, because the chain may be halted for want of this stream.
 	redialPause = 250 * time.Millisecond
+	// fallbackPause gives the lower seat, which dials first, several tries. So dials seldom cross.
+	fallbackPause = 8 * redialPause
 )
 
 var errEntryDropped = errors.New("the entry is dropped")
@@ -91,6 +93,8 @@ func (e *Engine) startSession(ctx context.Context, signing bool) (*session, erro
 	for _, builder := range e.others() {
 		if builder > e.Backbone.Self() {
 			s.spawn(func() { s.keepDialling(builder) })
+		} else {
+			s.spawn(func() { s.dialIfUnreached(builder) })
 		}
 	}
 	return s, nil
@@ -215,16 +219,27 @@ func (s *session) spawn(run func()) bool {
 }
 
 func (s *session) keepDialling(builder int) {
-	for {
-		stream, err := s.Backbone.Open(s.ctx, builder, consensusService)
-		if err == nil {
-			err = s.board.carry(s.ctx, builder, stream)
-		}
-		s.Log.Debug("no consensus stream", "builder", builder, "err", err)
-		if !wait.For(s.ctx, redialPause) {
-			return
+	for s.dial(builder); wait.For(s.ctx, redialPause); {
+		s.dial(builder)
+	}
+}
+
+// dialIfUnreached is for a lower seat that can't reach this one. If its address in the roster is wrong, only a block can mend that.
+func (s *session) dialIfUnreached(builder int) {
+	for wait.For(s.ctx, fallbackPause) {
+		if !s.board.peers.Has(idOf(builder)) {
+			s.dial(builder)
 		}
 	}
+}
+
+// dial opens a stream, and returns when it ends.
+func (s *session) dial(builder int) {
+	stream, err := s.Backbone.Open(s.ctx, builder, consensusService)
+	if err == nil {
+		err = s.board.carry(s.ctx, builder, stream)
+	}
+	s.Log.Debug("no consensus stream", "builder", builder, "err", err)
 }
 
 // accept carries a stream that another builder has opened, and returns when it ends.

@@ -106,3 +106,16 @@ func TestGossipIsWithinABuildersShare(t *testing.T) {
 		t.Errorf("it was sent %d bytes in %v", h.received.Load()-before, took)
 	}
 }
+
+func TestTheChainGoesOnWithABuilderThatNobodyCanDial(t *testing.T) {
+	c := newCouncil(t, 2)
+	c.start()
+	c.advance(1, c.seats...)
+	last := c.seats[1]
+	last.stop()
+	c.mu.Lock()
+	last.astray = true
+	c.mu.Unlock()
+	last.start()
+	c.advance(3, c.seats...)
+}
