@@ -124,6 +124,8 @@ const (
 	CodeChecker    Code = "checker_failing"
 	// CodeUnconfirmed is for an item that the relay has synced and carries, but that is not known to be on other disks.
 	CodeUnconfirmed Code = "unconfirmed"
+	// CodeRemoved is for a story that a relay can never end, since its key has left the roster.
+	CodeRemoved Code = "removed"
 )
 
 // Refusal turns a request down.

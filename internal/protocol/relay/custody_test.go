@@ -418,6 +418,23 @@ func TestTheFirstItemStartsTheChainAfterALongOutage(t *testing.T) {
 	}
 }
 
+func TestAnIdleChainGoesOnAfterALongOutageOfAllNodes(t *testing.T) {
+	ends := func(keepsUptime bool) bool {
+		s := newTimed(4, 4)
+		body := lasting(s.Stage, 10*time.Second)
+		accept(t, s.Stage, 0, body)
+		s.KeepsUptime = keepsUptime
+		restartAll(s.Stage, func() { s.Ticks(280) })
+		s.tellBuilders()
+		s.seconds(25)
+		return s.ledger.Tip().Closed(body.Expiry())
+	}
+	if !ends(true) {
+		t.Error("25 s after its nodes have returned, the chain has not closed an expiry")
+	}
+	knownbug.Expect(t, 13, !ends(false), "nor has it 25 s after their machines have restarted")
+}
+
 func TestTheChainGoesOnPastAFalseDate(t *testing.T) {
 	for name, c := range map[string]struct{ before, afterward bool }{
 		"taken at a restart": {true, false}, "taken while running": {false, false}, "mended at a restart": {true, true},

@@ -48,9 +48,14 @@ type absence struct {
 
 // Tell is Story for clients. It returns ErrCatchingUp until it can vouch for the answer, and sets about that.
 func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
-	story, known := r.stories.tell(id)
+	story, known := r.stories.retell(id)
 	switch s := r.stories.byID[id]; {
-	case known && (!s.inherited || s.Final || s.decidedBy != nil):
+	case known && !s.Final && r.termIsOver():
+		return core.Story{}, false, errRemoved
+	case known && s.pending() && s.Expiry <= r.mesh.Time() && !r.tellsExpiry(): // it has expired, or the clock is wrong
+		s.asked = true
+		return core.Story{}, false, ErrCatchingUp
+	case known && (!s.inherited || s.Final):
 	case known && s.doubted && (s.pending() || s.State == core.StateUndecided):
 		return s.undecided(), true, nil
 	case !known && (!r.remembers || r.recovering != nil): // peers may yet bring it back
@@ -68,6 +73,15 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	}
 	return story, known, nil
 }
+
+// retell is tell for clients. An earlier life may have told an inclusion as final, so this one does not wait for a checkpoint: the next would search again.
+func (ss *stories) retell(id item.ID) (core.Story, bool) {
+	story, known := ss.tell(id)
+	story.Final = story.Final || known && ss.byID[id].foundAgain()
+	return story, known
+}
+
+func (s *story) foundAgain() bool { return s.inherited && s.Final && s.State == core.StateIncluded }
 
 func (r *Relay) lately(id item.ID) bool {
 	word, said := r.absent[id]
@@ -144,7 +158,7 @@ func (r *Relay) recalled(f *chain.Findings) {
 			}
 		}
 		if known && s.State != core.StateLost {
-			s.inherited = false // from here on, a notice or a verdict tells
+			s.inherited = s.foundAgain() // or else, from here on, a notice or a verdict tells
 		} else {
 			r.absent[id] = absence{at: r.mesh.Steady()}
 		}

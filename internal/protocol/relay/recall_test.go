@@ -109,6 +109,50 @@ func TestAnEndingThatAWipedRelayFindsAgainIsFinalAtOnce(t *testing.T) {
 	}
 }
 
+func TestARelayThatHasLostAnEndingNeverRetellsItAsNotFinal(t *testing.T) {
+	for _, resends := range []bool{false, true} {
+		s := newSaga(t)
+		body := lasting(s.Stage, time.Minute)
+		accept(t, s.Stage, 0, body)
+		old := core.Recovered{Items: slices.Clone(s.Nodes[0].Disk.Items)}
+		if _, last := s.hear(body, 12); !last.Final {
+			t.Fatalf("the story is %+v", last)
+		}
+		s.Kill(0)
+		s.Nodes[0].Disk, s.Nodes[0].Effects = old, nil
+		s.Start(0)
+		var told []core.Story
+		for range 20 {
+			if s.Ticks(1); resends {
+				s.Submit(0, body)
+			} else if story, known, _ := s.Relay(0).Tell(body.ID()); known {
+				told = append(told, story)
+			}
+		}
+		for _, a := range stage.Outcomes(s.Nodes[0]) {
+			if a.Refusal == nil {
+				told = append(told, a.Story)
+			}
+		}
+		if len(told) == 0 || slices.ContainsFunc(told, func(story core.Story) bool { return !story.Final }) {
+			t.Errorf("it had told the story as final, and then says %+v", slices.Compact(told))
+		}
+	}
+}
+
+func TestAfterALongOutageNoExpiredItemIsCalledCovered(t *testing.T) {
+	s := newSaga(t)
+	body := lasting(s.Stage, 10*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.Ticks(14) // for a checkpoint
+	tip := s.Relay(0).Follower().Tip()
+	restartAll(s.Stage, func() { s.Ticks(280) })
+	s.Post(sagaBuilder, core.Finalized{Notice: tip})
+	if said, _ := s.hear(body, 10); slices.Contains(said, core.StateCovered) || slices.Contains(said, core.StateAccepted) {
+		t.Errorf("%v after its expiry the relay says %q", s.Time().Sub(body.Expiry()), said)
+	}
+}
+
 func TestOneSearchBringsBackAllOfARelaysStoriesInABatch(t *testing.T) {
 	const items = 20
 	s := newSaga(t)

@@ -101,7 +101,7 @@ func (ss *stories) receipt(id item.ID) core.Story {
 	if s := ss.byID[id]; s != nil && s.inherited && s.doubted && s.pending() {
 		return s.undecided()
 	}
-	story, _ := ss.tell(id)
+	story, _ := ss.retell(id)
 	return story
 }
 
@@ -123,7 +123,7 @@ func (r *Relay) unsure(id item.ID) bool {
 	case !known || s.State == core.StateLost:
 		return !r.lately(id)
 	}
-	return s.inherited && s.State != core.StateIncluded
+	return s.inherited && (s.State != core.StateIncluded || !s.Final && !s.doubted)
 }
 
 // tendResent goes on with the submissions that need wait no more, and puts the others first for the next search.

@@ -8,8 +8,11 @@ import (
 )
 
 // A relay that is cut off may hear late that its key's term has ended. What it has accepted
-// since will never be included through it, so it says lost, and clients send those items elsewhere.
-// Its keepers carry them too, if they have seats (salvage.go), but it can no longer hear what comes of that.
+// since will never be included through it, so it holds those items as lost.
+// Its keepers carry them too, if they have seats (salvage.go), but it can no longer hear what comes of that,
+// or of any other item. So it tells no story that has not ended, and clients send their items elsewhere.
+
+var errRemoved = core.Refuse(core.CodeRemoved, "this relay's key has left the roster, so it can't tell whether the item is carried or included; send the same bytes to another relay, or ask a builder, and sign no other in its place")
 
 // loseIfVoid reports whether one of the relay's segments is from beyond its key's term. An earlier key's can be salvaged, while this one signs.
 func (r *Relay) loseIfVoid(s *set.Segment) bool {

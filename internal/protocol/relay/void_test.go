@@ -76,6 +76,21 @@ func TestARelayThatHearsLateOfItsRemovalSaysThatItsItemsAreLost(t *testing.T) {
 	}
 }
 
+func TestARemovedRelayTellsNoStoryThatItCannotEnd(t *testing.T) {
+	s, amended := removedUnawares(t)
+	body := lasting(s, time.Minute)
+	confirm(t, s, 0, body)
+	for relay := range 3 {
+		s.Relay(relay).Follower().Adopt(chain.TrustIn(amended))
+	}
+	if s.Ticks(14); !s.Covered(body) {
+		t.Fatal("its keepers did not carry the item")
+	}
+	if story, _, refusal := s.Relay(0).Tell(body.ID()); refusal == nil || refusal.Code != "removed" {
+		t.Errorf("the builder has the item, and its relay says %q: %v", story.State, refusal)
+	}
+}
+
 // The batch that removed relay 0 is replaced before it is witnessed, so every node starts again with the old roster.
 func TestNobodyDeletesAnItemForARemovalThatIsNotWitnessed(t *testing.T) {
 	for name, survivor := range map[string]int{"its relay": 0, "a keeper": 1} {

@@ -1,0 +1,13 @@
+# Bug 156: a relay that had lost its disk retold a final story as not final
+
+**Found by** a tester, as a lead. A test confirmed it.
+
+**How it showed.** On an old or empty disk, a relay said `included` with `"final": false` of an item that it had told as final, to a lookup and to a resend.
+
+**Cause.** It told of an inherited story's notice before it knew that to be witnessed, and then waited for its next checkpoint.
+
+**Fix.** It tells an inherited inclusion only once that is witnessed, or a search has found it, and then as final at once. The disk needn't have it first, since the next life would find out again before it spoke.
+
+**Test.** `TestARelayThatHasLostAnEndingNeverRetellsItAsNotFinal` failed before.
+
+**Cost.** After a start, such a lookup or resend waits for the search, as those of pending stories did. It is 503 while builders can't be asked.
