@@ -21,10 +21,10 @@ The void segment is still in no batch. Its items were proven to get into it, so 
 `TestTheKeepersCarryWhatARelayAcknowledgedAfterItsRemoval` failed before, and `conformance/run removed-with-two-peers` no longer breaks a promise.
 A relay also forgets the receipts of keys that have lost their seats, and asks others. Once its own term is over it says `lost` of what no member keeps: `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost` failed before.
 
-**Cost of that.** Every prover must implement sources. Each of about four keepers carries each item, on its own credit. A removed relay says `lost` of items that its keepers have had included, since it hears no more of the chain.
+**Cost of that.** Every prover must implement sources. Each of about four keepers carries each item, on its own credit. A removed relay said `lost` of items that its keepers had had included, which was [bug 154](bug-154-a-removed-relay-says-lost.md). It now answers `removed` wherever this file has `lost`.
 
 **Still open.** Nobody salvages if the keepers are removed too, or are builders, which have no segments. Nor does anybody while an overload lasts. If the keepers are removed too, items from before the removal are lost as well.
-The relay says `lost`, and an item is gone unless its client sends it again in time: `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried` is expected to fail.
+An item is then gone unless its client sends it again in time: `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried` is expected to fail.
 
 **Why those items can't be both acknowledged and promised.** Take a cut with no quorum of builders on the relay's side, and three runs.
 

@@ -155,6 +155,14 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [148](bug-148-a-search-that-had-to-write.md) | with a full disk, every lookup of an item could be 500 | closed |
 | [149](bug-149-waiting-for-vacant-seats.md) | relays that restarted together waited for vacant seats | closed |
 | [150](bug-150-submit-waits-for-a-builder-that-is-shut-out.md) | `roster submit` waited for a builder that could hear no more | closed |
+| [151](bug-151-the-example-page-pays-twice.md) | the example page paid twice, and the Python wallet died with its relay | closed |
+| [152](bug-152-expired-items-announced.md) | builders announced expired items as covered | closed |
+| [153](bug-153-copies-outgrow-the-disk.md) | a relay that kept restarting outgrew its bound on the disk | closed |
+| [154](bug-154-a-removed-relay-says-lost.md) | a removed relay said `lost` of items that were included | closed |
+| [155](bug-155-an-older-checkpoint.md) | a restarted node gave an older checkpoint than before | closed |
+| [156](bug-156-a-final-story-retold.md) | a relay that had lost its disk retold a final story as not final | closed |
+| [157](bug-157-covered-after-a-long-outage.md) | after a long outage, expired items were called covered | closed |
+| [158](bug-158-only-the-lower-seat-dials.md) | a mistyped address halted a small chain for good | closed |
 | [159](bug-159-a-restart-ends-a-refusal.md) | a relay's restart made a second batch final at one height | closed |
 | [160](bug-160-pledged-before-the-link-was-asked-for.md) | a relay pledged a rival before it had asked for the link | closed |
 | [161](bug-161-exports-beside-a-dead-prover.md) | a builder that got only exports stayed ready beside a dead prover | closed |

@@ -297,9 +297,15 @@ No existing scenario's seed, load, fault or limit changed, and no rule of the au
 
 Bug 100 had no expected failure that CI runs. It now has one, as does each other open bug.
 
-At c813be9f, two broken promises in [outside-8.txt](../docs/results/outside-8.txt) had no number, row or mark: 19, for a relay's disk in `power-and-proofs`, and 2, for items that were announced long after their expiry.
+At c813be9f, two broken promises in [outside-8.txt](../docs/results/outside-8.txt) had no number, row or mark: 19, for a relay's disk in `power-and-proofs`, and 2, for items that were announced long after their expiry. Those are now bugs 153 and 152.
 These bugs were called closed, though their files name a case that is left: 9, 10, 17, 23, 29, 57, 134, 138, 140, 142 and 143. Those of 10, 17, 134, 140 and 142 can lose data or give a wrong answer.
 
 ## After that review
 
 - `segments_keep_their_seats` failed `hostile-shards`, since honest keepers now [salvage](bug-39-two-processes-one-key.md) the items of a peer's rival segment. It allows another seat only for an item that the hostile relay is recorded to have put in such a segment, in the same shard and in a later tick.
+
+## With bugs 152 and 153
+
+- `only_valid_items` and `verdicts/sealing.py` also fail an item that is announced after its expiry, and the doctor forges one. They are only stricter.
+- `TestCopiesSurviveAPowerCutUntilTheyAreReplaced` lists its folder after a power cut, where it listed it before one.
+- `TestNoEvidenceIsServedThatTheCutoffHasPassed` has one more assertion. The older tests of a removed relay read its own record, which still has `lost`; clients get `removed` (bug 154).
