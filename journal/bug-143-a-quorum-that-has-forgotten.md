@@ -14,5 +14,5 @@ To leave out the builders that are in doubt would not do, since an old disk need
 **Cost.** With a builder away and 45% of the relays too, lists are 503 even if the chain stands still. They were already if it went on.
 A pledge that says nothing new comes only every four ticks, so such builders notice in up to ten ticks, and not five.
 
-**Attacked** by a tester who did not write it. In the first case, on real processes, the three builders still gave 404 for up to 3 s after the fourth had served the batch, and then 503: two runs.
+**Attacked** by a tester who did not write it. In the first case, on real processes, the three builders still gave 404 for up to 3 s after the fourth had served the batch, and then 503: three runs.
 With blocks 20 s apart and a builder and a relay dead, all 300 lists were given; with 400 ms more on every message, 10 of 300 were 503. Why was not traced.

@@ -10,6 +10,6 @@ It pledged the rival, its alarm was gone, and builders served another batch 5 as
 **Fix.** A relay saves the disputed height in one file with its pledged notice. Its next life goes on refusing until it gets that height's notice with the right parent, or the other branch is witnessed without it.
 
 **Test.** `TestARelayThatStartsAgainStillRefusesARivalWhoseLinkIsTooOldToPull` fails if the tally ignores what was saved. It doesn't reach the file, which only the runs on real processes have tested.
-In the first case the rival was then not served in the 140 s after the restart, and the relay raised its alarm again.
+In the first case the rival was then not served in the 140 s after the restart, and the relay raised its alarm again: two runs of two.
 
 **Cost.** One more write when a relay meets a rival, and 37 bytes in `tip/value`. A restart no longer ends such a standstill: operators must choose, as the guide says. The fix has not been attacked by anybody else.
