@@ -16,3 +16,5 @@ A second pass could also find nothing to do, if the keeper had yet to apply what
 Its judge excused any list below a loss that a head had named. It now does so only if the list says `incomplete`, and excuses no 404 and no pending story there.
 
 **Cost.** A builder with a hole, which can't reach enough of its relays to tell, refuses accounts' lists and the list of batches from below the hole until it can. It still lists from above it.
+
+**Attacked** by a tester who did not write it, by reading, and with the cut of 15 s during a backfill on real processes. The list was 503 until it was whole, so that case no longer shows. `stale-relay-first` was not played again.

@@ -18,3 +18,5 @@ The next run showed a resend that had waited for that search, and was told no ex
 
 **Cost.** Where groups overlap, which is with under 16 relays for each builder, pieces take up to half as many bytes again, and a relay's 64 MB hold as little as two thirds as many batches.
 Luck could do more than this: with disjoint groups of one, any one such relay was enough. If the tags are gone too the answer stays 503, which is [bug 26](bug-26-a-final-batch-is-gone.md).
+
+**Attacked** by a tester who did not write it, only by reading, which found nothing. The first case was not played again.

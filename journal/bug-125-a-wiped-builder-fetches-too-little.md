@@ -14,3 +14,5 @@ After all four had been wiped, one at a time, no builder had them, and a wiped r
 In the first case every builder now serves batch 1, and the wiped relay tells its stories.
 
 **Cost.** With a small setting, a new builder fetches up to 790 s of batches where it fetched 130. It votes meanwhile, but says 503 for an item that it can't find.
+
+**Attacked** by a tester who did not write it. On real processes with `--keep-batches 3`, a builder and a relay were wiped while the others pruned. Within 45 s the builder listed all that they did, and every story that was due was right. The first case was not played again.

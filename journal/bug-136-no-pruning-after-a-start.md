@@ -11,3 +11,5 @@
 **Test.** `TestABuilderPrunesAsItStarts`, in `internal/world/engine/comet`, fails without it.
 
 **Cost.** After each batch it reads a notice, or about ten if its setting is under 790 s of batches.
+
+**Attacked** by a tester who did not write it. In the first case, on real processes, both full builders pruned as they started, and new batches were final 7 s later. A builder that restarts every 400 s was not run.

@@ -13,3 +13,5 @@
 In the first case it now says 503, both in the cut and with the full disk.
 
 **Cost.** A builder that hears too few others lists no pool. Its stream, its proofs and its own seals go on.
+
+**Attacked** by a tester who did not write it. In the first case, on real processes, the pool is now 503 in the cut and with the full disk, and 200 afterwards. It stayed 200 through 14 minutes in which half of the relays were away.

@@ -9,3 +9,5 @@
 **Fix.** If there is no commit, the answer is the batch's own, at no cost.
 
 **Test.** `TestEvidenceFromAPrunedBatchIsNotFoundThoughItsTreeIsKept` fails without it.
+
+**Attacked** by a tester who did not write it. The first case, on real processes, no longer shows: about 170 requests for evidence from pruned batches got 404, or the evidence itself, and none 503.

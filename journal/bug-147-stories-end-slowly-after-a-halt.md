@@ -12,6 +12,8 @@
 
 **Cost.** None that we know of.
 
+**Attacked** by a tester who did not write it, by reading, which found no story that a leaf could end wrongly. The first case was not played again. What is still open showed on real processes: 37 s after 15 minutes with no witnesses, about half of a sample of stories were not final.
+
 **Still open.** A leaf has 32 items and takes about 1.7 KB, and a builder sends a relay 32 KB of answers in a tick. So if the network had included some 50,000 items that expired in the halt, thousands of stories still take over 25 s: `TestTheDoubtsThatAHaltLeavesEndInTimeInABusyNetwork`.
 A relay also opens only one census a tick, so after a long time with blocks and no witnesses it needs a tick for each block. And a relay that restarts in a halt still answers for only 128 inherited stories a second.
 

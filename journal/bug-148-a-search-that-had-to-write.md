@@ -11,3 +11,5 @@
 **Test.** `TestAFullDiskFailsNoQuery` fails without it.
 
 **Cost.** Up to four tables in memory, of 7 MB each at the rated load. Any more are made again for each search.
+
+**Attacked** by a tester who did not write it. With real full disks, by a seed that had shown it, none of 10,606 questions got 500. Nor did 116 lookups at builders that were full, in two other runs. Nothing showed that a table was refused in those runs.

@@ -2,7 +2,7 @@
 
 **Found by** a tester who attacked [bug 133](bug-133-pieces-never-dealt-again.md)'s fix.
 
-**How it showed.** One relay of three had a full disk for 170 s. 45 s after it had room, the only builder and one other relay lost their disks. 65 final batches of 110 were gone. With that relay down for as long instead, none was.
+**How it showed.** One relay of three had a full disk for 170 s. 45 s after it had room, the only builder and one other relay lost their disks. 65 final batches of 110 were gone, and 67 in a second run. With that relay down for as long instead, none was.
 
 **Cause.** A round of mending began only with a new stream, and a relay whose disk is full keeps its stream. What it had missed was dealt again only at one batch a block, and not once it was 130 s old.
 

@@ -32,6 +32,8 @@ It is now set aside under a tag of zeros, and opened against the chain's head if
 Later votes also pushed out all but about 15 of the batches that were aside, though one might be the only copy. The bound on staged files is now for each height: `TestNoVotePushesOutABatchThatWasSetAside`.
 So a true batch whose notice is gone everywhere, and which this builder never saw witnessed, is no longer served; and it stays on the disk until its height is pruned.
 
+**Attacked** by a tester who did not write it (the setting aside of a batch with no notice), only by reading and by running its tests. That found nothing. It has no case on real processes.
+
 **What is left** is the cost of the first table's last fix. Below a notice of which every copy is gone, a batch that only `f` builders have stays with them, as does all below it. The others answer 503, and no longer copy it.
 `TestBelowALostNoticeABuilderFetchesWhatAnHonestOneHasAsWitnessed` is expected to fail for that.
 
