@@ -19,6 +19,7 @@ were settled already, or panicked on a tick that can't be encoded. After one ite
 **Cost.** A relay whose clock really is wrong must dial a third of the builders before it is ready, and waits if it can't reach so many. A relay is not ready
 while the time passes through names that a fast clock used. A checkpoint is longer by at most 16 spans.
 
-**Left.** Names that were signed before a life's first checkpoint are known only to peers.
+**Left, and no bug.** Names that were signed before a life's first checkpoint are known only to peers. So a relay whose fast clock was confirmed, and that crashes in those seconds, may sign one again when that tick comes.
+That makes two rival segments, as a wiped relay can. No promise forbids a relay that: only builders must never sign twice. `TestANameThatNoCheckpointHadCostsNoItemWhenItIsSignedAgain` shows that every item is included once, and that nobody is banned or reports a twin.
 
 **Attacked.** Someone who did not write it read the rules for learning a time and for names, and ran its scenarios and tests again, also under the race detector. It held. The same reading found [bug 87](bug-87-all-peers-confirm-a-wrong-clock.md).

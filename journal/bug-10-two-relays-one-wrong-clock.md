@@ -17,7 +17,10 @@ And a relay with items in its log is not confirmed by a few relays that have onl
 **Cost.** With no chain, or in a halt, a checkpoint has 120 s of the relay's items, however short their lives: at 160 items/s of 300 bytes that is 5.8 MB, as long
 lives already made it. A few relays that restart with items in their logs, cut off from all others, are not ready for up to 120 s.
 
-**Left.** An item that expires by the clock that accepted it, before any checkpoint has it (6 s at most), is not kept. One that a confirmed fast clock closes waits for its row.
+**Mended later.** An item that expired by the clock that accepted it, before any checkpoint had it (6 s at most), was not kept. If that clock was fast, the item was lost while it lived.
+A relay now keeps a proof of each segment of its own that it drops, for whatever reason, until a checkpoint has it. `TestAnItemThatAFastClockEndsBeforeAnyCheckpointIsKept` fails without that. It costs the checkpoint's fold one more input for each tick in which such a segment expired.
+
+**Left to others.** An item that a confirmed fast clock closes waits for its row, and is late. That takes nearly all clocks ([bug 13](bug-13-all-clocks-ahead.md)), or all that its relay hears ([bug 87](bug-87-all-peers-confirm-a-wrong-clock.md)), whose rows and tests have it.
 
 **Not taken.** Leaving expired items out of segments. That changes what restarted relays are charged, and `comeback.toml` then accepted 125.2% of its rating, where 125% is allowed (5 of its seeds 1 to 12 fail on the code before this, which is bug 84).
 Ending the wait when the chain's time has passed the items: that is a clock too ([bug 13](bug-13-all-clocks-ahead.md)).

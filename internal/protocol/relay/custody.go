@@ -20,7 +20,7 @@ import (
 // out to be wrong, the item is carried on. A segment waits in the checkpoint, and an item that needs another in the log.
 type custody struct {
 	late     []run             // single items that had expired when they were taken from the log, with their own proofs
-	stranded []proof.Aggregate // from before the clock was set or a notice came, until a checkpoint has their segments
+	stranded []proof.Aggregate // from before the clock was set or a segment was dropped, until a checkpoint has their segments
 	clockSet bool              // since the last fold began
 	revived  bool              // it carries items again whose stories may have given up on them
 	relogged map[uint64]uint64 // by the Seq of a late item's new record, until that is synced: the Seq of its old one
@@ -38,11 +38,11 @@ func (r *Relay) strand() {
 	}
 }
 
-// holdSettled keeps a proof of a segment that has just been dropped, since the next fold leaves it out, and the batch that settled or voided it may yet be replaced.
-func (r *Relay) holdSettled(s *set.Segment) {
+// holdDropped keeps a proof of a segment that has just been dropped, since the next fold leaves it out. The batch that settled
+// or voided it may yet be replaced, and the clock by which it expired may be fast.
+func (r *Relay) holdDropped(s *set.Segment) {
 	has := func(a proof.Aggregate) bool { return a.Set.Segment(s.Name()) != nil }
-	ended := r.mesh.Follower().Settling(s) != nil || r.mesh.Roster().Void(s)
-	if a := r.mesh.Aggregate(); ended && has(a) && !has(r.saved.Column) && !slices.ContainsFunc(r.stranded, has) {
+	if a := r.mesh.Aggregate(); has(a) && !has(r.saved.Column) && !slices.ContainsFunc(r.stranded, has) {
 		r.stranded = append(r.stranded, a)
 	}
 }

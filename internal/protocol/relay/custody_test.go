@@ -182,6 +182,25 @@ func TestNoClockTakesAnItemOffTheDisk(t *testing.T) {
 	}
 }
 
+func TestAnItemThatAFastClockEndsBeforeAnyCheckpointIsKept(t *testing.T) {
+	const ahead = 40 * time.Second
+	s := newStage(3)
+	skewAll(s, ahead)
+	restartAll(s, func() {})
+	s.Ticks(12)
+	body := lasting(s, ahead+3500*time.Millisecond)
+	accept(t, s, 0, body)
+	s.Ticks(26)
+	skewAll(s, 0)
+	restartAll(s, func() {})
+	for s.Time() < body.Expiry() && !s.Covered(body) {
+		s.Ticks(1)
+	}
+	if !s.Covered(body) {
+		t.Error("the item is lost")
+	}
+}
+
 // The story is still `covered` on the disk, so only the row shows that the item's first segment can't carry it.
 func TestAnItemThatAFalseTimeClosedIsClosedAgainAfterARestart(t *testing.T) {
 	for before := range 12 { // so that a checkpoint comes just after the fold
@@ -346,6 +365,41 @@ func TestANameThatAFastClockSignedIsPassedOver(t *testing.T) {
 		name(lasting(s, time.Minute))
 	}
 	accept(t, s, 0, lasting(s, time.Minute))
+}
+
+func TestANameThatNoCheckpointHadCostsNoItemWhenItIsSignedAgain(t *testing.T) {
+	const ahead = 20 * time.Second
+	s := newTimed(4, 1)
+	skewAll(s.Stage, ahead)
+	s.restartAll()
+	s.Ticks(8)
+	bodies := []item.Body{lasting(s.Stage, ahead+time.Minute)}
+	accept(t, s.Stage, 0, bodies[0])
+	s.Ticks(2)
+	if story, _ := s.Relay(0).Story(bodies[0].ID()); story.State != core.StateCovered || len(s.Nodes[0].Disk.Names) > 0 {
+		t.Fatalf("the story is %+v, and the disk has the names %v", story, s.Nodes[0].Disk.Names)
+	}
+	s.Kill(0)
+	s.Ticks(14) // its keepers have the segment
+	skewAll(s.Stage, 0)
+	s.restartAll()
+	s.Ticks(8)
+	for range ticksIn(ahead) {
+		bodies = append(bodies, lasting(s.Stage, time.Minute))
+		accept(t, s.Stage, 0, bodies[len(bodies)-1])
+		s.Ticks(1)
+	}
+	s.seconds(12)
+	for i, body := range bodies {
+		if !s.included[body.ID()] || s.twice {
+			t.Errorf("item %d is included: %v; some item twice: %v", i, s.included[body.ID()], s.twice)
+		}
+	}
+	for i, n := range s.Nodes {
+		if status := n.Status(); len(status.Bans)+len(status.Twins) > 0 {
+			t.Errorf("node %d has the bans %v, and reports the twins %v", i, status.Bans, status.Twins)
+		}
+	}
 }
 
 func TestTheChainTakesNoFarDateThatNoClientBearsOut(t *testing.T) {

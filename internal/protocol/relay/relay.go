@@ -254,7 +254,7 @@ func (r role) Dropped(segments []*set.Segment) {
 		if s.Name().Origin == r.seat.Origin {
 			r.ownItems -= s.Len()
 			r.endStories(s)
-			r.holdSettled(s)
+			r.holdDropped(s)
 			r.loseIfVoid(s)
 		}
 	}
