@@ -6,8 +6,9 @@
 
 **Cause.** Pruning went by a batch's date alone.
 
-**Fix.** A batch is also kept until it has been witnessed for 11 minutes, by the steady clock. A builder that restarts doesn't know since when, and takes what was witnessed before as served.
+**Fix.** A batch is also kept until it has been witnessed for 11 minutes, by the steady clock. At first a builder that restarted took all that was witnessed as served, and could delete it at once.
+It now saves each minute how long it has served which heights, in `note` beside its notices, and counts only time for which it ran. It prunes then too, since no block may come to a full disk.
 
-**Test.** `TestABuilderPrunesNoBatchThatClientsCouldNotFetch`, in `internal/world/engine/comet`, fails without it. `TestBatchesThatAreWitnessedLateAreKeptFromThen`, in `internal/world/engine/validator`, has the wait.
+**Test.** `TestABuilderPrunesNoBatchThatClientsCouldNotFetch`, in `internal/world/engine/comet`, fails without it. `TestBatchesThatAreWitnessedLateAreKeptFromThen`, in `internal/world/engine/validator`, has the wait, and with restarts it failed before the second fix.
 
-**Cost.** While nothing is witnessed a builder's disk grows, whatever it is set to keep. If it fills, the builder stops voting until it has room.
+**Cost.** While nothing is witnessed a builder's disk grows, whatever it is set to keep. If it fills, the builder stops voting until it has room. The wait is up to 13 minutes, and a minute more for each restart. A wiped builder prunes nothing for that long.

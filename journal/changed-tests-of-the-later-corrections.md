@@ -255,6 +255,7 @@ Someone who wrote none of them read the audit's and the timetables' changes agai
 ## With bug 140
 
 - `TestABuilderJoinsAfterPruning` tells its builders that every batch is witnessed, since they prune no other. Its assertions are the same.
+- It and the other two tests with `keepOne` also put on the disk that every batch has long been served, since a start no longer assumes that. `TestBatchesThatAreWitnessedLateAreKeptFromThen` now runs a whole keeper, with restarts, where it called one function. It allows a minute more for the pruning, and no less for the keeping.
 - `spec/messages.py` takes the bit `fresh` in a Beat, which the protocol gained with a fix of bug 13. Without that, every timetable with a chain broke promise 18.
 
 ## With bugs 135 and 141

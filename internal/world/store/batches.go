@@ -14,7 +14,7 @@ import (
 // has been pruned.
 var ErrNoBatch = errors.New("no batch is stored at this height")
 
-const batchSuffix = ".batch"
+const batchSuffix, noteName = ".batch", "note"
 
 // Batches is a builder's batch files, one for each height. It is safe for
 // concurrent use, and readers never wait for a write's sync.
@@ -131,6 +131,16 @@ func (b *Batches) Heights() []uint64 {
 	defer b.mu.RUnlock()
 	return slices.Clone(b.heights)
 }
+
+// PutNote stores a few bytes of the owner's beside the batches, in place of the last.
+func (b *Batches) PutNote(note []byte) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	return b.dir.replace(noteName, note)
+}
+
+// Note returns what PutNote stored. It fails if there is none, or with a *CorruptError.
+func (b *Batches) Note() ([]byte, error) { return b.dir.load(noteName) }
 
 // Close releases the folder.
 func (b *Batches) Close() error { return b.lock.Close() }

@@ -381,7 +381,7 @@ func TestAWipedBuilderStaysSilentWhileAnAbsentOneMayHoldItsVote(t *testing.T) {
 }
 
 // keepOne has a builder prune all that it may, as if each batch had long been served.
-func (s *seat) keepOne() { s.keep, s.firm = 1, math.MaxUint64 }
+func (s *seat) keepOne() { s.keep, s.firm, s.served = 1, math.MaxUint64, true }
 
 func TestABuilderJoinsAfterPruning(t *testing.T) {
 	c := newCouncil(t, 4)

@@ -2,6 +2,7 @@ package comet
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -101,6 +102,7 @@ type seat struct {
 	batches   *store.Batches
 	roster    *store.Roster
 	firm      uint64 // the height that it takes as witnessed
+	served    bool   // its disk says that it has long served up to that
 	validator *validator.Validator
 	engine    *Engine
 
@@ -279,6 +281,9 @@ func (s *seat) start() {
 	}
 	s.batches = fixture.Must(store.OpenBatches(disk, "/batches"))
 	notices, cell := fixture.Must(store.OpenBatches(disk, "/notices")), fixture.Must(store.OpenCell(disk, "/signed"))
+	if s.served {
+		_ = notices.PutNote(binary.AppendUvarint(nil, s.firm))
+	}
 	builders := backbone.New(s.Genesis, relays+s.index, s)
 	s.roster = fixture.Must(store.OpenRoster(s.disk, "/roster", roster.New(s.Genesis), s.verifier, func(err error) { s.damaged("", err) }))
 	verifier := s.verifier.Following(s.roster.Current)

@@ -27,9 +27,10 @@ const (
 //
 // It skips a batch that a quorum lack: see loss.go.
 func (v *Validator) Run(ctx context.Context) {
-	if tip := v.Tip(); tip != nil {
-		v.prune(tip.Head) // a disk that is full takes no batch until then
-	}
+	v.loadServings()
+	v.tendServings() // a disk that is full takes no batch until it is pruned
+	tending := time.NewTicker(servingStep)
+	defer tending.Stop()
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	filling.Go(func() { v.repair(ctx) })
@@ -67,6 +68,9 @@ func (v *Validator) Run(ctx context.Context) {
 		select {
 		case <-changed:
 		case <-retry:
+		case <-tending.C:
+			v.tendServings()
+			v.saveServings()
 		case <-ctx.Done():
 		}
 	}
@@ -224,7 +228,6 @@ func (v *Validator) put(b *batch.Batch) error {
 // prune deletes what is beyond the setting, and the batches that a relay's story may depend on, and has been served for long.
 // That is enough for a builder that joins, which needs one horizon, and may take another to fetch it.
 func (v *Validator) prune(last chain.Head) {
-	served := v.served.note(v.Witnessed(), time.Now())
 	if v.Keep == 0 || last.Height <= uint64(v.Keep) {
 		return
 	}
@@ -243,30 +246,11 @@ func (v *Validator) prune(last chain.Head) {
 	}
 	v.mu.Lock()
 	v.storied = max(v.storied, storied)
-	oldest := min(v.oldestWanted(last.Height)-1, served) + 1
+	oldest := min(v.oldestWanted(last.Height)-1, v.served.long) + 1
 	v.pruned = max(v.pruned, oldest) // first, so that no reader takes a pruned file for a lost one
 	v.mu.Unlock()
 	v.Batches.Prune(oldest)
 	v.Notices.Prune(oldest)
-}
-
-// servings is when batches were witnessed, and so first served. That is long after their dates if most relays were away.
-type servings []serving
-
-type serving struct {
-	height uint64
-	at     time.Time
-}
-
-// note returns the height up to which clients have had the stories' retention to fetch. It takes that of the first, which an earlier life served.
-func (s *servings) note(witnessed uint64, now time.Time) uint64 {
-	if n := len(*s); n == 0 || (*s)[n-1].height < witnessed {
-		*s = append(*s, serving{witnessed, now})
-	}
-	for len(*s) > 1 && now.Sub((*s)[1].at) >= core.StoryRetention {
-		*s = (*s)[1:]
-	}
-	return (*s)[0].height
 }
 
 // storedHead spares the check of a commit, which the notice passed before it was stored.

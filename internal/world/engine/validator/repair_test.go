@@ -3,6 +3,7 @@ package validator
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -82,12 +83,37 @@ func TestANewBuilderCountsTheBatchesThatItHasYetToFetch(t *testing.T) {
 	}
 }
 
+// No block comes meanwhile, as when the disks are full.
 func TestBatchesThatAreWitnessedLateAreKeptFromThen(t *testing.T) {
-	var s servings
-	began := time.Now()
-	for _, step := range []struct{ minute, witnessed, want uint64 }{{0, 3, 3}, {15, 3, 3}, {16, 480, 3}, {26, 780, 3}, {27, 810, 480}} {
-		if got := s.note(step.witnessed, began.Add(time.Duration(step.minute)*time.Minute)); got != step.want {
-			t.Errorf("at minute %d it may prune up to %d, want %d", step.minute, got, step.want)
-		}
+	for name, lives := range map[string][]int{"in one life": {10, 2}, "across restarts": {0, 5, 5, 2}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRuin()
+				r.store(t, r.chain[1:]...)
+				var witnessed atomic.Uint64
+				r.v.Keep, r.v.Witnessed = 1, witnessed.Load
+				start := func() (stop func()) {
+					r.restart()
+					r.v.storied = tipHeight // as if they were old
+					return r.run(t)
+				}
+				stop := start()
+				time.Sleep(15*time.Minute + time.Second)
+				witnessed.Store(tipHeight)
+				for _, minutes := range lives {
+					if !r.v.Batches.Has(1) {
+						t.Error("batch 1 is gone, and has not been served for 11 minutes")
+					}
+					if len(lives) > 2 {
+						stop()
+						stop = start()
+					}
+					time.Sleep(time.Duration(minutes)*time.Minute + time.Second)
+				}
+				if stop(); r.v.Batches.Has(1) {
+					t.Error("batch 1 has been served for 12 minutes, and is still kept")
+				}
+			})
+		})
 	}
 }

@@ -1,0 +1,66 @@
+package validator
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
+)
+
+// servingStep is how often the servings are noted and saved. A restart loses that much of their ages.
+const servingStep = time.Minute
+
+// servings is for how long batches have been witnessed, and so served. That began long after their dates if most relays were away.
+//
+// Invariant: no age is more than the builder has run since. So a restart, or an old or empty disk, can only put pruning off.
+type servings struct {
+	long   uint64    // clients have had the stories' retention to fetch up to this height
+	lately []serving // oldest first
+}
+
+type serving struct {
+	height uint64
+	since  time.Time
+}
+
+// tendServings is the keeper's. It also prunes, since a full disk may keep any further batch from coming.
+func (v *Validator) tendServings() {
+	s := &v.served
+	if n, witnessed := len(s.lately), v.Witnessed(); s.long < witnessed && (n == 0 || s.lately[n-1].height < witnessed) {
+		s.lately = append(s.lately, serving{witnessed, time.Now()})
+	}
+	for len(s.lately) > 0 && time.Since(s.lately[0].since) >= core.StoryRetention {
+		s.long, s.lately = s.lately[0].height, s.lately[1:]
+	}
+	if tip := v.Tip(); tip != nil {
+		v.prune(tip.Head)
+	}
+}
+
+func (v *Validator) saveServings() {
+	var w codec.Writer
+	w.Uint(v.served.long)
+	for _, s := range v.served.lately {
+		w.Uint(s.height)
+		w.Uint(uint64(time.Since(s.since)))
+	}
+	_ = v.Notices.PutNote(w.Buffer()) // an older one only puts pruning off
+}
+
+func (v *Validator) loadServings() {
+	note, err := v.Notices.Note()
+	if _, corrupt := errors.AsType[*store.CorruptError](err); corrupt {
+		v.Damaged("the note of what has been served", err)
+	}
+	r := codec.NewReader(note)
+	v.served = servings{long: r.Uint()}
+	for {
+		height, age := r.Uint(), r.Uint()
+		if !r.OK() {
+			return
+		}
+		v.served.lately = append(v.served.lately, serving{height, time.Now().Add(-time.Duration(age))})
+	}
+}
