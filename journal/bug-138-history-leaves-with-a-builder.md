@@ -6,8 +6,10 @@
 
 **Cause.** That count began at the oldest batch on the disk, and the guide said to wait only for the vote.
 
-**Fix.** Batches that are still to be fetched count as missing, `tidewater status` shows that, and the guide says to wait for it. No command enforces the wait.
+**Fix.** Batches that are still to be fetched count as missing, `tidewater status` shows that, and the guide says to wait for it.
+`roster submit` enforces it. It holds back a request that vacates a builder's seat while the builder that it asks, which must be one that stays, lacks batches or is not voting. Signing is too early, since a request may be kept for later.
 
-**Test.** `TestANewBuilderCountsTheBatchesThatItHasYetToFetch`, in `internal/world/engine/validator`, fails without it.
+**Test.** `TestANewBuilderCountsTheBatchesThatItHasYetToFetch`, in `internal/world/engine/validator`, fails without it. So does `TestNoBuilderLeavesWhileTheOneThatIsAskedLacksBatches`, in `cmd/tidewater`.
 
-**Cost.** The alert BatchesMissing fires for a new builder that needs over 15 minutes to fetch.
+**Cost.** The alert BatchesMissing fires for a new builder that needs over 15 minutes to fetch. Where batches are gone for good, removing a builder takes `--batches-lost`.
+An operator who gives that flag, or posts the request by hand, can still send the only copies away. That is a choice, like deleting the folder, and no fault.

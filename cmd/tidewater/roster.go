@@ -143,6 +143,8 @@ type rosterSubmitCmd struct {
 	Request string `arg:"" type:"existingfile" help:"The request's file."`
 	rosterSource
 	Timeout time.Duration `default:"5m" help:"How long to wait."`
+	// BatchesLost lets a hostile or dead builder be removed while some batches are gone for good. It is off since the leaver may have the only copies.
+	BatchesLost bool `help:"Vacate a builder's seat though the builder at --api lacks batches. Any that only the leaver has go with it."`
 
 	alone time.Duration // for which the builder could hear of no block, since its key was ended
 }
@@ -192,6 +194,9 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 // press submits a request that has not been granted, and reports whether one that has is in force at the builder.
 func (c *rosterSubmitCmd) press(ctx context.Context, builder *client.Node, r *roster.Roster, q *roster.Request, file []byte) (bool, error) {
 	if r.Granting(q) == nil {
+		if err := c.checkHeir(ctx, builder, r, q); err != nil {
+			return false, err
+		}
 		return false, builder.RequestChange(ctx, file)
 	}
 	status, err := builder.Status(ctx)
@@ -222,6 +227,23 @@ func (c *rosterSubmitCmd) checkWitness(ctx context.Context, builder *client.Node
 		if h := r.Latest(n); !h.Vacant() && !losesKey(r, q, n) {
 			return fmt.Errorf("--api %s is a builder whose key this request ends, and it may never hear of that; submit to another, such as %s", c.API, seatName(r.Genesis(), n))
 		}
+	}
+	return nil
+}
+
+// checkHeir holds back a request that vacates a builder's seat, until the builder that is asked, which stays, has every batch that it keeps.
+func (c *rosterSubmitCmd) checkHeir(ctx context.Context, builder *client.Node, r *roster.Roster, q *roster.Request) error {
+	leaves := func(c roster.Change) bool { return !r.Genesis().IsRelay(c.Node) && c.Member.Vacant() }
+	if c.BatchesLost || !slices.ContainsFunc(q.Changes, leaves) {
+		return nil
+	}
+	switch status, err := builder.Status(ctx); {
+	case err != nil || status.Chain == nil:
+		return err
+	case status.Chain.Missing > 0:
+		return fmt.Errorf("not submitted, since this builder lacks %d batches, which could go with the one that leaves; wait, ask another, or give --batches-lost", status.Chain.Missing)
+	case status.Chain.NotVoting != "": // it may not have counted them yet
+		return fmt.Errorf("not submitted, since this builder is not voting, and may lack batches: %s", status.Chain.NotVoting)
 	}
 	return nil
 }

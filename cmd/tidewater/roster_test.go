@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -127,6 +128,27 @@ func TestSubmitWaitsForNoBuilderThatIsShutOut(t *testing.T) {
 		}
 		if done || (err != nil) != shutOut {
 			t.Errorf("with the links [%s], and without the block that ends its term: done is %v, and the error %v", links, done, err)
+		}
+	}
+}
+
+func TestNoBuilderLeavesWhileTheOneThatIsAskedLacksBatches(t *testing.T) {
+	n := fixture.NewChain(1, 4, time.Second)
+	r := roster.New(n.Genesis)
+	q := &roster.Request{Changes: []roster.Change{{Node: 2}}}
+	for _, c := range []struct {
+		chain           string
+		lost, submitted bool
+	}{{`"batches_missing": 600`, false, false}, {`"not_voting": "it is behind"`, false, false}, {`"batches_missing": 600`, true, true}, {``, false, true}} {
+		var submitted atomic.Bool
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			submitted.Store(submitted.Load() || request.Method == http.MethodPost)
+			fmt.Fprintf(w, `{"role": "builder", "chain": {%s}}`, c.chain)
+		}))
+		defer node.Close()
+		submit := rosterSubmitCmd{BatchesLost: c.lost}
+		if _, err := submit.press(t.Context(), client.NewNode(node.URL, nil), r, q, nil); submitted.Load() != c.submitted {
+			t.Errorf("%+v: submitted is %v, and the error %v", c, submitted.Load(), err)
 		}
 	}
 }
