@@ -203,6 +203,7 @@ func (h *Follower) Forget(node genesis.Node) {
 	if i, found := h.find(node); found {
 		gone := h.peers[i]
 		h.peers = slices.Delete(h.peers, i, i+1)
+		h.passOver(gone.inquiry)
 		h.passOn(gone, new(wire.Verdict))
 		h.desk.forget(gone)
 	}

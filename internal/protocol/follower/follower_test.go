@@ -383,6 +383,38 @@ func TestAPeerThatDolesOutVerdictsIsNotTheOnlyOneAsked(t *testing.T) {
 	}
 }
 
+func TestAPeerThatLinksAgainAndNeverAnswersIsNotTheOnlyOneAsked(t *testing.T) {
+	for _, search := range []bool{false, true} {
+		town := newTown([2]int{builder, 0}, [2]int{0, 1})
+		asker, toAnother := town.nodes[0], false
+		town.doubt(asker, 1, 1)
+		if search {
+			asker.doubts, town.records.Stale = nil, true // so that the builder denies nothing
+		}
+		town.nodes[builder].tamper = func(m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Verdict); ok {
+				return nil
+			}
+			return m
+		}
+		town.nodes[1].tamper = func(m wire.Message) wire.Message {
+			_, answer := m.(*wire.Verdict)
+			toAnother = toAnother || answer
+			return m
+		}
+		for range 20 {
+			if town.tick(1); search {
+				asker.Search(nil, 0)
+			}
+			town.tick(1)
+			asker.Forget(builder)
+		}
+		if !toAnother {
+			t.Errorf("it asks only the builder; of a search: %v", search)
+		}
+	}
+}
+
 // doubt gives a node doubts that all fall in one census, which has so many other items.
 func (t *town) doubt(asker *node, doubts, included int) {
 	it := network.Body(0).Decode()

@@ -112,6 +112,17 @@ func (h *Follower) idleWitness(turn *int) *peer {
 	return nil
 }
 
+// passOver is for an inquiry, or nil, whose link has ended. The peer's next link would be idle, and have the turn again.
+func (h *Follower) passOver(q *inquiry) {
+	switch {
+	case q == nil:
+	case q.search != nil:
+		h.searchTurn++
+	case q.doubts != nil:
+		h.turn++
+	}
+}
+
 // answer takes up one inquiry a tick from each peer. A relay has no census, and
 // passes the inquiry towards a builder: not every relay has one.
 // A builder asks another for all of its relays, so only the queue at the disk paces those.
