@@ -1,4 +1,4 @@
-# Bug 142: a relay forgot a story that had never become final
+# Bug 142: a relay forgot a story that had never become final (open in part)
 
 **Found by** a tester of the operator's tools.
 
@@ -11,4 +11,9 @@
 **Test.** `TestAStoryIsKeptUntilClientsHaveHadTimeToHearItsEnding` fails without it.
 
 **Cost.** Stories pile up while nothing is witnessed. With 262,144 that are past the old limit, the relay is not ready, and takes no more items until they end.
-A story that no builder can decide in those 11 minutes is forgotten as before, and a relay that has lost its disk still searches back only 11 minutes by the clock.
+
+**Still open.** A story that no builder decides in those 11 minutes is forgotten as before, and is then 404: `TestAStoryThatNoBuilderDecidesIsKeptUntilOneDoes`.
+And a relay that has lost its disk searches back only 11 minutes by the clock. So it says 404 of an older item whose batch has only just been witnessed: `TestAWipedRelayFindsAStoryWhoseBatchWasWitnessedLate`. Both are expected to fail.
+
+**Left to try.** For the first, keep such stories until there are too many, and then say 503 of any unknown item. Simply to keep them would in the end stop a relay for good, since builders prune what would decide them.
+For the second, builders know [since when they have served each batch](bug-140-pruned-before-it-was-served.md), and could search down to that. Those searches would read more, and were not built.

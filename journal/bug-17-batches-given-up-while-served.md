@@ -1,4 +1,4 @@
-# Bug 17: the chain gave up batches that an honest builder was serving
+# Bug 17: the chain gave up batches that an honest builder was serving (open in part)
 
 **Found by** the review at 2efa78f.
 
@@ -15,9 +15,12 @@ On real processes, the three wiped builders skipped nothing, and the one whose l
 
 **Cost.** A hostile builder that alone has the history can hold the chain up for 45 s, where it was about 20: it need only send 22 KB/s, true or not. A dead builder adds 3 s to each finding of a loss.
 
-**What is left.** A history that takes over 45 s to arrive is still given up in part, as a rated one from a single builder would be. Waiting for it would expire the items that wait.
+**Still open.** A history that takes over 45 s to arrive is still given up in part, as a rated one from a single builder would be. Waiting for it would expire the items that wait. `TestNothingIsGivenUpThatAnHonestBuilderTakesAMinuteToSend` is expected to fail.
 Since [bug 18](bug-18-a-lost-batch-bars-other-items.md) that bars no item, and the backfill goes on fetching the batches.
 
 **Attacked.** After a skip, turns were passed for up to 45 s while batches turned up, though their tags were known and so no item was at stake. That is now 10 s, as it was before the fix:
 `TestBatchesThatTurnUpSlowlyHaltTheChainOnlyBrieflyOnceTheirTagsAreKnown`. `TestABuilderThatDolesOutLostBatchesCannotKeepTheChainHalted` takes 18 s, before the fix and after. It failed once in CI, under `-race`, for another reason:
 on starved cores its setting up took 43 to 49 s of the 60 that its item lived, and 5 of 8 such runs did not finish. The item now lives 45 s from the fault, where it had about 50, and 7 of 7 passed. Forty wiped builders were not tried.
+
+**Left to try.** A longer wait would let one hostile builder halt the chain for as long, since a slow liar and a slow honest builder look alike. But once the tags are known the chain needs no batch to go on.
+Its heads could then leave the batch unnamed, and call it lost only when nothing has come for minutes. That changes the head and the census, and was not built.

@@ -1,4 +1,4 @@
-# Bug 23: one hostile turn made every honest turn fail
+# Bug 23: one hostile turn made every honest turn fail (open in part)
 
 **Found by** the review at 2efa78f.
 
@@ -13,6 +13,9 @@ The block goes too, since hostile builders choose who has seen it. Locks and vot
 
 **Cost.** Nothing while no round fails after a quorum's prevotes. Otherwise each builder that knows sends one other the block and about 90 KB, with 40 builders, in each round; and the proposer sends each builder the 90 KB.
 
-**What is left.** If the builder locks only after the others have begun the next round, that round is lost too: nobody could have known before its proposal.
+**Still open.** If the builder locks only after the others have begun the next round, that round is lost too: nobody could have known before its proposal.
+So each hostile turn can cost two, and it takes fewer in a row than in [bug 92](bug-92-seats-picked-for-one-height.md) to pass the bound between blocks. `TestALockThatComesLateFailsNoHonestTurn` is expected to fail. It shows the lost turn among four builders, who stay within that bound; no run has passed it.
 
 **Attacked.** By reading only, for an endorsement that is replayed, is of a later round, or names a block that nobody can supply. No halt was found. Its first test passed five runs under the race detector, two of them on two cores.
+
+**Left to try.** A builder that has the next round's proposal could precommit nothing in the last, and so not lock. That is safe, but is a change within CometBFT's own state machine.

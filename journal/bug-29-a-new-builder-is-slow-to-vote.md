@@ -1,4 +1,4 @@
-# Bug 29: a new or wiped builder took up to 98 s to vote
+# Bug 29: a new or wiped builder took up to 98 s to vote (open in part)
 
 **Found by** the review at 2efa78f.
 
@@ -17,6 +17,8 @@
 
 **Cost.** The first few heights may come twice, and some beyond the horizon come early. Up to 16 MB of runs are in memory.
 
-**What is left.** At the rating the horizon is 780 MB, which takes as long as the line does; that was not run. A wiped builder that can't hear from another waits for a different reason, which is bug 55.
+**Still open.** At the rating the horizon is 780 MB, which takes as long as the line does; that was not run. At 100 Mbit/s it is a minute, for which a chain that needs this builder stands still. `TestANewBuilderVotesInTimeThoughItsLineIsSlowToBringTheBatches` is expected to fail. A wiped builder that can't hear from another waits for a different reason, which is bug 55.
 
 **Attacked.** A builder that catches up took any notice with a valid commit, so another could give it a batch that had been replaced. That is [mended](bug-18-a-lost-batch-bars-other-items.md), after the fetch, so the heights still come at once. Runs were only read, and the scenario was not played again.
+
+**Left to try.** A new builder could vote by the notices' tags, as one does after [a loss](bug-18-a-lost-batch-bars-other-items.md), and fetch the batches later. It could not check a head's census until then, so heads would have to say which they lack.

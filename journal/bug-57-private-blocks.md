@@ -1,4 +1,4 @@
-# Bug 57: one relay cost every block a round
+# Bug 57: one relay cost every block a round (open in part)
 
 **Found by** the review at 2efa78f.
 
@@ -12,6 +12,9 @@
 
 **Cost.** Honest relays that have made rivals, as two processes with one key may, share those 2,048 items with the hostile ones.
 
-**What is left.** Each hostile relay can still cost rounds until a block shows it up, and again at a builder that has restarted. We did not build voters' fetching from each other, and have not run this at full size.
+**Still open.** Each hostile relay can still cost rounds until a block shows it up, and again at a builder that has restarted. We did not build voters' fetching from each other, and have not run this at full size.
+By calculation, relays that nobody has yet shown up, and that have a block's worth of rivals, cost more than the 20 ticks that are allowed: `TestRivalsThatNoBlockHasShownUpCostTheChainLittle` is expected to fail.
 
 **Attacked.** Its test fails with the old share. Many fresh equivocators were not tried.
+
+**Left to try.** A voter that holds another version of a proposal's segment has proof against its origin. It could pass that on at once, so that the next proposer need not wait for a block.

@@ -21,19 +21,19 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [14](bug-14-all-machines-sleep.md) | after all machines slept, nodes stayed behind for good | closed |
 | [15](bug-15-a-backlog-is-no-flood.md) | after a long cut, builders took the backlog for a flood | open, in whole or part |
 | [16](bug-16-a-deferred-cell.md) | a deferred cell was never asked of another builder | closed |
-| [17](bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | closed |
+| [17](bug-17-batches-given-up-while-served.md) | the chain gave up batches that an honest builder was serving | open, in whole or part |
 | [18](bug-18-a-lost-batch-bars-other-items.md) | a lost batch barred up to 130 s of items that were never in it | open, in whole or part |
 | [19](bug-19-expired-of-an-included-item.md) | `expired` was said of included items | open, in whole or part |
 | [20](bug-20-verify-asks-one-question.md) | `verify` let the file choose the question | closed |
 | [21](bug-21-roster-request-decodes-to-gigabytes.md) | a stranger's request took gigabytes | closed |
 | [22](bug-22-turns-in-a-row.md) | builders whose turns were in a row held up the chain | closed |
-| [23](bug-23-one-turn-fails-the-rest.md) | one hostile turn made every honest turn fail | closed |
+| [23](bug-23-one-turn-fails-the-rest.md) | one hostile turn made every honest turn fail | open, in whole or part |
 | [24](bug-24-requests-stop-the-chain.md) | valid requests to change the roster stopped the chain | closed |
 | [25](bug-25-one-disk.md) | an acknowledged item is on one disk | open, in whole or part |
 | [26](bug-26-a-final-batch-is-gone.md) | a final batch is gone for good if a quorum's disks are lost | open, in whole or part |
 | [27](bug-27-a-clock-deletes-stories.md) | a wrong clock deleted the stories | closed |
 | [28](bug-28-a-backlog-after-a-halt.md) | after a halt, new items waited behind the backlog | open, in whole or part |
-| [29](bug-29-a-new-builder-is-slow-to-vote.md) | a new or wiped builder took up to 98 s to vote | closed |
+| [29](bug-29-a-new-builder-is-slow-to-vote.md) | a new or wiped builder took up to 98 s to vote | open, in whole or part |
 | [30](bug-30-starved-proposers.md) | a proposer that was short of cores threw its drafts away | closed |
 | [31](bug-31-a-censored-relay.md) | a censored relay that missed its vouchers never left its builder | closed |
 | [32](bug-32-a-lagging-builder.md) | a builder that said that it lagged kept a cell reserved | closed |
@@ -61,7 +61,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [54](bug-54-prove-and-submit.md) | `prove --stdin` fell out of step, and `roster submit` waited in vain | closed |
 | [55](bug-55-a-builder-in-doubt-waits.md) | a builder in doubt waits for every other | open, in whole or part |
 | [56](bug-56-locked-on-a-lost-block.md) | builders that were locked on a lost block, or differed on a lost batch, needed operators | open, in whole or part |
-| [57](bug-57-private-blocks.md) | one relay cost every block a round | closed |
+| [57](bug-57-private-blocks.md) | one relay cost every block a round | open, in whole or part |
 | [58](bug-58-crash-while-moving.md) | one crash while a builder moved halted a small chain | closed |
 | [59](bug-59-last-relay-leaves.md) | the last relay could leave | closed |
 | [60](bug-60-genesis-that-cannot-run.md) | `genesis` accepted settings with which no node starts | closed |
@@ -128,7 +128,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [121](bug-121-deleted-for-an-unwitnessed-removal.md) | items were deleted for a removal that was not witnessed | closed |
 | [122](bug-122-another-engine-gets-no-survey.md) | with another engine, a batch that was served as final was replaced | closed |
 | [123](bug-123-a-slow-client-is-unconfirmed.md) | a healthy relay told slow clients `unconfirmed` | closed |
-| [124](bug-124-recounts-hold-up-searches.md) | hostile relays' recounts held up honest searches | closed |
+| [124](bug-124-recounts-hold-up-searches.md) | hostile relays' recounts held up honest searches | open, in whole or part |
 | [125](bug-125-a-wiped-builder-fetches-too-little.md) | a wiped builder did not fetch all that it must keep | closed |
 | [126](bug-126-a-removal-dated-in-the-past.md) | a removal took force in the past, and acknowledged items were lost | closed |
 | [127](bug-127-builders-leave-with-a-batch.md) | builders that left together took final batches with them | closed |
@@ -138,7 +138,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [131](bug-131-ready-beside-a-dead-prover.md) | a builder stayed ready beside a dead prover | closed |
 | [132](bug-132-a-dead-prover-loses-batches.md) | a builder whose prover was down took batches for lost | closed |
 | [133](bug-133-pieces-never-dealt-again.md) | pieces that a relay lacked were never dealt again | closed |
-| [134](bug-134-a-new-key-voids-the-pieces.md) | a builder's change of key voided its pieces | closed |
+| [134](bug-134-a-new-key-voids-the-pieces.md) | a builder's change of key voided its pieces | open, in whole or part |
 | [135](bug-135-a-witness-that-has-forgotten.md) | a relay that had lost its disk let builders replace final batches | open, in whole or part |
 | [136](bug-136-no-pruning-after-a-start.md) | a builder with a full disk could not be made to prune | closed |
 | [137](bug-137-a-pool-of-final-items.md) | a builder that was behind the chain listed final items as pending | closed |
@@ -146,8 +146,8 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [139](bug-139-a-crash-stays-down.md) | the systemd unit would not restart a node that crashed | closed |
 | [140](bug-140-pruned-before-it-was-served.md) | batches were pruned before anybody could fetch them | closed |
 | [141](bug-141-a-relay-pledges-both-branches.md) | a relay helped to witness two branches, and forgot a fork | open, in whole or part |
-| [142](bug-142-forgotten-before-it-ended.md) | a relay forgot a story that had never become final | closed |
-| [143](bug-143-a-quorum-that-has-forgotten.md) | builders on old disks said 404 of what another served as final | closed |
+| [142](bug-142-forgotten-before-it-ended.md) | a relay forgot a story that had never become final | open, in whole or part |
+| [143](bug-143-a-quorum-that-has-forgotten.md) | builders on old disks said 404 of what another served as final | open, in whole or part |
 | [144](bug-144-expired-items-in-the-pool.md) | the pool listed expired items as pending | closed |
 | [145](bug-145-a-list-sealed-in-part.md) | a seal of listed items could leave some out | closed |
 | [146](bug-146-evidence-from-a-pruned-batch.md) | evidence from a pruned batch was 503, and not 404 | closed |
@@ -168,5 +168,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [161](bug-161-exports-beside-a-dead-prover.md) | a builder that got only exports stayed ready beside a dead prover | closed |
 | [162](bug-162-a-wiped-relay-witnesses-twice.md) | a relay that has lost its disk helps to witness a second branch | open |
 | [163](bug-163-relays-miss-a-change-of-every-builder.md) | relays that miss a change of every builder's key never hear of it | open |
+| [164](bug-164-a-silent-peer-keeps-its-turn.md) | a relay asked one silent builder again and again | closed |
+| [165](bug-165-denials-come-one-a-round-trip.md) | when many relays start, their searches wait for each other | open |
 | [166](bug-166-pieces-that-a-full-disk-refused.md) | pieces that a full disk had refused were never dealt again | closed |
 | [167](bug-167-a-salvage-looks-like-an-overload.md) | a salvage looks like an overload | open |

@@ -5,9 +5,11 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/pool"
 	"github.com/tidewater-chain/tidewater/set"
@@ -113,4 +115,25 @@ func TestABlockHasLittleThatItsVotersMayLack(t *testing.T) {
 			t.Errorf("after %d unavailable proposals the origins have %v items, want about %v", unavailable, got, want)
 		}
 	}
+}
+
+// This is by calculation. Voters wait for twice a round's timeout, and fetch sureItems in 2.6 s.
+func TestRivalsThatNoBlockHasShownUpCostTheChainLittle(t *testing.T) {
+	const hostile, items, sureIn = 160, 1024, 2600 * time.Millisecond
+	network := fixture.NewChain(1, 4, 4*time.Second)
+	g, bodies := network.Genesis, bytes.Repeat(network.Body(0), items)
+	var waiting []pending
+	for origin := range hostile { // each gives every builder another version, in time
+		waiting = append(waiting, pending{Segment: fixture.Must(set.NewSegment(set.Name{Origin: origin, Tick: fixture.Tick}, 0, bodies))})
+	}
+	var lost time.Duration
+	for round := 0; ; round++ {
+		c := caution{equivocators: make([]set.Bitmap, 1), ripe: math.MaxInt64, unavailable: round}
+		lacked, patience := items*len(c.choose(waiting, chain.LimitsOf(g))), 2*chain.ProposeTimeout(g, round)
+		if time.Duration(lacked)*sureIn/sureItems <= patience {
+			break
+		}
+		lost += patience
+	}
+	knownbug.Expect(t, 57, lost > g.Tick().Of(20), "rounds are lost for %v, with no builder away", lost)
 }

@@ -1,14 +1,17 @@
 package relay_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -165,6 +168,44 @@ func TestAStoryIsKeptUntilClientsHaveHadTimeToHearItsEnding(t *testing.T) {
 	if story, known := s.Relay(0).Story(body.ID()); known {
 		t.Errorf("it still has %+v", story)
 	}
+}
+
+func TestAWipedRelayFindsAStoryWhoseBatchWasWitnessedLate(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t)
+	s.unsaved = true
+	body := lasting(s.Stage, 10*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.blocks(int(core.StoryRetention/time.Second) + 150)
+	s.unsaved = false
+	s.blocks(10)
+	s.Kill(0)
+	s.Nodes[0].Disk = core.Recovered{}
+	s.Start(0)
+	said, _ := s.hear(body, 15)
+	knownbug.Expect(t, 142, slices.Equal(said, []core.State{"not found"}), "its batch has been final for half a minute, and the relay says %q", said)
+}
+
+func TestAStoryThatNoBuilderDecidesIsKeptUntilOneDoes(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t)
+	s.Intercept = func(_ int, e core.Effect) core.Effect {
+		send, _ := e.(core.Send)
+		if _, ok := send.Message.(*wire.Verdict); ok {
+			return core.Send{Peer: send.Peer, Message: &wire.Verdict{}}
+		}
+		return e
+	}
+	body := lasting(s.Stage, 4*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.Ticks(40) // the chain stands still
+	s.blocks(int(core.StoryRetention/time.Second) - 30)
+	if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateUndecided || story.Final {
+		t.Fatalf("with no verdict, the story is %+v", story)
+	}
+	s.blocks(150)
+	_, known := s.Relay(0).Story(body.ID())
+	knownbug.Expect(t, 142, !known, "the story is forgotten, and never ended")
 }
 
 func TestAVerdictCountsOnlyOnceItsBatchIsWitnessed(t *testing.T) {

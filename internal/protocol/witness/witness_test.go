@@ -898,6 +898,30 @@ func TestBuildersOnOldDisksAreNotCurrentOnceTheyHaveLostTheJury(t *testing.T) {
 	}
 }
 
+// A builder answers for five ticks from when it was current, and may deny nothing that was final six ticks before.
+func TestBuildersOnOldDisksNoticeWithinSixTicksThatTheyHaveLostTheJury(t *testing.T) {
+	const now, tick = 100_000, 500
+	late := false
+	for phase := range 4 { // of the pledges
+		c := newCourt(3, 4)
+		ahead, restored := c.builders[3], c.builders[:3]
+		for _, builder := range restored {
+			for _, relay := range c.relays {
+				c.link(relay, builder)
+			}
+			c.nodes[builder].tamper = func(_ genesis.Node, b *wire.Beat) { b.Echo = now }
+		}
+		c.give(notice(1), c.all()...)
+		c.tick(roundTicks)
+		c.setDown(true, ahead, c.relays[0])
+		c.tick(roundTicks + phase)
+		c.setDown(true, c.relays[1])
+		c.tick(2 + 6) // two for that relay to witness the batch
+		late = late || c.nodes[restored[0]].CurrentAsOf(now) > now-5*tick
+	}
+	knownbug.Expect(t, 143, late, "batch 2 may have been served six ticks ago, and it would say that there is none")
+}
+
 func TestARelayHearsOfTheWitnessedBranchThoughTheReplacedOneChangedItsBuilders(t *testing.T) {
 	c := newCourt(3, 1)
 	agreed := c.roster

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // mend has a dealer deal a height, and then go down from there.
@@ -82,6 +83,17 @@ func TestABuildersNextKeyReplacesThePiecesOfItsLast(t *testing.T) {
 		if _, file := d.Withdraw(b.t.Context(), 1); !bytes.Equal(file, want) {
 			b.t.Error("the new key can't rebuild a batch from before it")
 		}
+	})
+}
+
+// The builder's disk goes before its next key has dealt anything again.
+func TestABuildersNextKeyRebuildsABatchFromThePiecesOfItsLast(t *testing.T) {
+	inBank(t, func(b *bank) {
+		b.deal(b.dealer(dealerNode), 1, 1000)
+		d := NewDealer(network.Genesis, dealerNode, fixture.Key(99), plug{b, dealerNode}, func(r genesis.Node) bool { return r < relays })
+		defer d.Close()
+		_, file := d.Withdraw(b.t.Context(), 1)
+		knownbug.Expect(b.t, 134, file == nil, "every relay has its piece, and the new key opens none")
 	})
 }
 

@@ -2,6 +2,7 @@ package comet
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // A hostile builder uses its turn to lock the honest one whose turn is last, and then keeps quiet. Any other block is
@@ -39,7 +41,7 @@ func TestALockThatOneBuilderWasShownFailsNoFurtherTurns(t *testing.T) {
 	c.await("a turn in which the trick works", func() bool {
 		turn := h.awaitTurn(honest)
 		height = uint64(turn.Height)
-		return h.lockTheLast(turn, honest, &slow)
+		return h.lockTheLast(turn, honest, &slow, nil)
 	})
 	c.await("the height to be decided", func() bool { return honest[0].height() >= height })
 	if takenUp.Load() != height {
@@ -47,9 +49,50 @@ func TestALockThatOneBuilderWasShownFailsNoFurtherTurns(t *testing.T) {
 	}
 }
 
+// The builder locks only when the next turn's block has been proposed, so the chain loses two turns for one hostile builder.
+func TestALockThatComesLateFailsNoHonestTurn(t *testing.T) {
+	c := newCouncil(t, 4)
+	var slow atomic.Pointer[seat]
+	var vetted sync.Map // the heights and rounds of the proposals that the builders vet
+	for _, s := range c.seats {
+		s.wrap = func(app chain.App) chain.App {
+			return hooked{App: app, vetted: func(p chain.Proposal, _ error) {
+				for p.Proposer == 3 && slow.Load() == s && t.Context().Err() == nil {
+					time.Sleep(10 * time.Millisecond)
+				}
+				vetted.Store([2]int{int(p.Head.Height), int(p.Round)}, true)
+			}}
+		}
+	}
+	c.start()
+	c.advance(1, c.seats...)
+	honest, h := c.seats[:3], c.seats[3].turn()
+	var turn *cstypes.RoundState
+	c.await("a turn in which the trick works", func() bool {
+		turn = h.awaitTurn(honest)
+		return h.lockTheLast(turn, honest, &slow, func(rest []*seat) bool {
+			h.await("the next turn's prevotes", func() bool {
+				return !slices.ContainsFunc(rest, func(s *seat) bool {
+					r := s.round()
+					return r.Height == turn.Height && r.Step < cstypes.RoundStepPrevote
+				})
+			})
+			return true
+		})
+	})
+	c.await("the height to be decided", func() bool { return honest[0].height() >= uint64(turn.Height) })
+	var rounds int
+	for key := range vetted.Range {
+		if at := key.([2]int); at[0] == int(turn.Height) {
+			rounds = max(rounds, at[1]-int(turn.Round))
+		}
+	}
+	knownbug.Expect(t, 23, rounds > 1, "the height is decided %d rounds after the hostile turn", rounds)
+}
+
 // lockTheLast shows a quorum's prevotes to one builder, which is slow to vet until the others have left the round.
-// It reports false if gossip or a timeout spoilt that.
-func (h *traitor) lockTheLast(turn *cstypes.RoundState, honest []*seat, slow *atomic.Pointer[seat]) bool {
+// It reports false if gossip or a timeout spoilt that. If until is set, the builder is slow until that returns too.
+func (h *traitor) lockTheLast(turn *cstypes.RoundState, honest []*seat, slow *atomic.Pointer[seat], until func(rest []*seat) bool) bool {
 	turns := chain.Turns(honest[0].roster.Current(), uint64(turn.Height))
 	last := h.seats[turns[(int(turn.Round)+len(turns)-1)%len(turns)]]
 	rest := slices.DeleteFunc(slices.Clone(honest), func(s *seat) bool { return s == last })
@@ -66,6 +109,7 @@ func (h *traitor) lockTheLast(turn *cstypes.RoundState, honest []*seat, slow *at
 		time.Sleep(10 * time.Millisecond)
 	}
 	unaware := !slices.ContainsFunc(rest, func(s *seat) bool { return inRound(s) || s.round().ValidBlock != nil })
+	unaware = unaware && (until == nil || until(rest))
 	slow.Store(nil)
 	h.await("the round to end", func() bool { return !inRound(last) })
 	r := last.round()

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -164,6 +165,30 @@ func (r *ruin) wantOnlyPending(t *testing.T, d *chain.Draft) {
 	if d.Head.Items == 0 || d.Head.Barred != (chain.Loss{}) {
 		t.Errorf("it would include %d items, and bar %+v", d.Head.Items, d.Head.Barred)
 	}
+}
+
+// A rated batch of 4 s takes 2 s at 100 Mbit/s. These ten are a third of a horizon.
+func TestANewBuilderVotesInTimeThoughItsLineIsSlowToBringTheBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRuin(), time.Now()
+		for builder := 1; builder < 4; builder++ {
+			r.has(builder, r.chain[1:]...)
+			r.other(builder).Handle(batchService, func(_ int, request []byte) ([]byte, error) {
+				height := fixture.Must(chain.ParseHead(request)).Height
+				time.Sleep(time.Until(began.Add(2 * time.Second * time.Duration(height))))
+				return r.chain[height].Batch.MarshalBinary()
+			})
+		}
+		if err := r.v.Finalize(r.notice(r.chain[tipHeight])); err != nil {
+			t.Fatal(err)
+		}
+		defer r.run(t)()
+		time.Sleep(set.DefaultCadence.Of(20) + 2*4*time.Second) // the longest wait for a block, with one builder away
+		knownbug.Expect(t, 29, r.v.History().Applied < tipHeight, "it can't vote, with %d batches", r.v.History().Applied)
+		if time.Sleep(2 * time.Minute); r.v.History().Applied < tipHeight {
+			t.Errorf("it never catches up: %v", r.v.Stuck())
+		}
+	})
 }
 
 func TestABuilderThatDripsNoticesCannotUseUpTheTimeForRelays(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
@@ -41,6 +42,8 @@ func (o others) Open(_ context.Context, peer genesis.Node, _ string) (net.Conn, 
 			_, _ = far.Write([]byte{0, 0, 0, 0, 1, 'y'})
 		case way == "thin":
 			trickle(far, 20, usefulBytes)
+		case way == "long":
+			trickle(far, 60, usefulBytes)
 		case way == "endless":
 			trickle(far, 200, usefulBytes)
 		case way == "drips":
@@ -106,6 +109,14 @@ func TestNothingIsLostWhileItArrivesAtAUsefulRateWithinABound(t *testing.T) {
 			time.Sleep(2 * time.Second) // for the sender to notice
 		})
 	}
+}
+
+func TestNothingIsGivenUpThatAnHonestBuilderTakesAMinuteToSend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		err := asker(t, [3]string{"lacks", "long", "lacks"})(0)
+		knownbug.Expect(t, 17, errors.Is(err, ErrLost), "three quarters of it had come")
+		time.Sleep(2 * time.Second) // for the sender to notice
+	})
 }
 
 func TestABuilderThatWithholdsIsWaitedForOnce(t *testing.T) {
