@@ -8,6 +8,8 @@
 
 **Cost.** All of its pieces are sent again. They are void until then, which by arithmetic is a minute or two at the rating. Other builders' pieces stand in meanwhile, if keys are changed one at a time. A lone builder has only its disk for that long.
 
+**Attacked** by a tester who did not write it, only by reading. The first case was not played again.
+
 **Still open.** If its disk goes in that time, and no other builder has the batches or can open its own pieces, they are gone, though every relay has kept its disk. `TestABuildersNextKeyRebuildsABatchFromThePiecesOfItsLast` is expected to fail.
 
 **Left to try.** A seal only tells true pieces from false, and a rebuilt batch is checked against its head anyway. So a new key could try the pieces that it can't open. That works unless one of those relays lies, and for liars it would need a code that corrects errors.

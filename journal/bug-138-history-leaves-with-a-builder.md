@@ -13,3 +13,6 @@
 
 **Cost.** The alert BatchesMissing fires for a new builder that needs over 15 minutes to fetch. Where batches are gone for good, removing a builder takes `--batches-lost`.
 An operator who gives that flag, or posts the request by hand, can still send the only copies away. That is a choice, like deleting the folder, and no fault.
+
+**Attacked** by a tester who did not write it. The first case no longer shows on real processes, if the operator waits for the status. That said `lacks` at each look until the last batch had come, also across a restart of the new builder and a pause of the old one.
+The guide's section on restoring still said to wait only for the vote. Four builders that were given empty disks in turn by it lost 129 final batches of 234. It now says to wait for the batches too, and a run that did so, on a shorter history, lost none. No command can enforce that wait.

@@ -12,3 +12,6 @@ It now saves each minute how long it has served which heights, in `note` beside 
 **Test.** `TestABuilderPrunesNoBatchThatClientsCouldNotFetch`, in `internal/world/engine/comet`, fails without it. `TestBatchesThatAreWitnessedLateAreKeptFromThen`, in `internal/world/engine/validator`, has the wait, and with restarts it failed before the second fix.
 
 **Cost.** While nothing is witnessed a builder's disk grows, whatever it is set to keep. If it fills, the builder stops voting until it has room. The wait is up to 13 minutes, and a minute more for each restart. A wiped builder prunes nothing for that long.
+
+**Attacked** by a tester who did not write it. The first case no longer shows on real processes: every batch was served, and no acknowledged item was missing. But builders that restarted just after the relays' return deleted batches that they had served for seconds, in two runs of two, and stories stayed `undecided`.
+With a build of the second fix, made before it was committed, they kept them all, and those stories ended. Full builders still pruned as they started.

@@ -12,6 +12,8 @@
 
 **Cost.** Stories pile up while nothing is witnessed. With 262,144 that are past the old limit, the relay is not ready, and takes no more items until they end.
 
+**Attacked** by a tester who did not write it. The first case no longer shows on real processes: 40 of 40 stories were `undecided` after 15 minutes, and `included` and final 15 s after batches were served again. A relay that restarted late in such an outage said 503, and then ended its stories rightly.
+
 **Still open.** A story that no builder decides in those 11 minutes is forgotten as before, and is then 404: `TestAStoryThatNoBuilderDecidesIsKeptUntilOneDoes`.
 And a relay that has lost its disk searches back only 11 minutes by the clock. So it says 404 of an older item whose batch has only just been witnessed: `TestAWipedRelayFindsAStoryWhoseBatchWasWitnessedLate`. Both are expected to fail.
 

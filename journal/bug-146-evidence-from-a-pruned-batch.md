@@ -10,4 +10,4 @@
 
 **Test.** `TestEvidenceFromAPrunedBatchIsNotFoundThoughItsTreeIsKept` fails without it.
 
-**Attacked** by a tester who did not write it. The first case, on real processes, no longer shows: about 170 requests for evidence from pruned batches got 404, or the evidence itself, and none 503.
+**Attacked** by a tester who did not write it. The first case, on real processes, no longer shows: nearly 200 requests for evidence from pruned batches got 404, or the evidence itself, and none 503.
