@@ -289,3 +289,17 @@ async def every_copy_of_a_vote_is_lost(n):
     await n.snapshot(n.builders)
     for how in (n.rollback, n.wipe):
         await forget_a_vote(n, 2, how)
+
+
+@play(relays=3, builders=1, rate=6, asking=0.2, habits="plain", lifetime=(10, 20), cores=0.6)
+async def pieces_missed_and_needed(n):
+    """One relay of three is down while the only builder restarts. 20 s after its return, the builder and another relay lose their disks."""
+    await n.at(6)
+    await n.kill(n.relays[2:])
+    await n.at(22)
+    await n.bounce(n.builders, 0.2, n.stop)
+    await sleep(5)
+    n.start(n.relays[2:])
+    await sleep(20)
+    await n.bounce(n.builders + n.relays[:1], 1, n.wipe)
+    await sleep(30)

@@ -1,6 +1,8 @@
 """Who is a member, and what the commands tell a wallet that checks for itself."""
 
+import contextlib
 import json
+import re
 import shutil
 import signal
 
@@ -276,3 +278,123 @@ async def former_builders_return(n):
     for node in n.nodes:
         history = json.loads(await ask(n, "roster", "history", node=node)).get("amendments") or []
         n.expect(53, len(history) == 3, f"{node.name} has {len(history)} of the 3 amendments")
+
+
+FEW = dict(relays=3, rate=6, asking=0.2, habits="plain", lifetime=(20, 30), cores=0.8)
+
+
+def newest_lock(builders):
+    """No client can see a vote, so this looks in their folders. It only times a fault."""
+    heights = [0]
+    for builder in builders:
+        for path in builder.disk.glob("chain/signed/*"):
+            with contextlib.suppress(OSError):
+                heights += map(int, re.findall(rb'"Lock":\{"Height":(\d+)', path.read_bytes()))
+    return max(heights)
+
+
+@play(**FEW | dict(relays=5, hostile=[4]))
+async def removal_decided_late(n):
+    """The builders are killed as they vote on a relay's removal, and decide it 15 s later. Its clients go on sending meanwhile."""
+    removed = n.hostile[0]
+    await n.at(4)
+    request = await draft(n, ["remove", removed.name], *keys(n.builders))
+    height = await n.next("decided")
+    await together(*(builder.api.call("/v1/roster", request.read_bytes()) for builder in n.builders))
+    give_up = now() + 10_000
+    while newest_lock(n.builders) <= height:
+        assert now() < give_up, "no lock was seen, so nothing would be tried"
+        await sleep(0.003)
+    await n.kill(n.builders)
+    accepted = await offer(n, removed.api, 15)
+    n.note(f"it accepted {len(accepted)} items while the builders were down")
+    n.start(n.builders)
+    await n.ready(n.builders)
+    await ask(n, "roster", "submit", request, "--timeout", "60s")
+    await expect_included(n, accepted)
+
+
+@play(**FEW)
+async def a_quorum_is_removed(n):
+    """The builders ask to remove three of the four at once, who could decide that alone, and take the last batches with them."""
+    await n.at(4)
+    try:
+        await ask(n, "roster", "submit", await draft(n, ["remove", *(builder.name for builder in n.builders[1:])], *keys(n.builders)), "--timeout", "20s")
+        n.expect(46, False, "a quorum of the builders was removed at once")
+    except RuntimeError as refusal:
+        n.note(str(refusal).strip()[-150:])
+    await sleep(6)
+    n.expect(46, not await members(n), "the roster after that request")
+
+
+@play(**FEW | dict(builders=2, hostile=[4], cores=0.6))
+async def a_former_builder_runs_on(n):
+    """One builder of two leaves, and nobody stops it. It is asked for batches that have since become final, before and after a restart."""
+    former = n.hostile[0]
+    await n.at(6)
+    await ask(n, "roster", "submit", await draft(n, ["leave", former.name], [former.key]), "--timeout", "60s")
+    for _ in range(2):
+        await sleep(5)
+        height = await n.next("batch")
+        await sleep(3)
+        batch, latest, listed = [await former.api.call(f"/v1/batches{path}") for path in (f"/{height}", "/latest/items?limit=1", f"?from={height}")]
+        n.expect(34, batch.status != 404, "404 for a final batch")
+        n.expect(34, latest.status != 200 or latest.json()["batch"]["height"] >= height, "an old `latest`")
+        n.expect(34, listed.status != 200 or bool(listed.json()["batches"]), "an empty list")
+        n.note(f"it says {batch.status}, {latest.status} and {listed.status}")
+        await n.bounce([former], 0.2, n.stop)
+
+
+@play(**FEW | dict(builders=1, cores=0.6))
+async def a_new_key_loses_its_disk(n):
+    """The only builder changes its key, by the guide, and loses its disk 20 s later."""
+    builder = n.builders[0]
+    n.keygen(builder, builder.next_key, builder.next_entry, TAP_PORT)
+    await n.at(14)
+    await ask(n, "roster", "submit", await draft(n, ["rekey", builder.name, builder.next_entry], [builder.next_key], [builder.key]), "--timeout", "60s")
+    await n.stop([builder])
+    builder.take_next_key(api(n.relays[0])[1])
+    n.start([builder])
+    await sleep(20)
+    await n.bounce([builder], 1, n.wipe)
+    await sleep(30)
+
+
+@play(**FEW)
+async def every_builder_is_replaced(n):
+    """One request gives every builder's seat to a new key. If the builder that is asked can't tell what came of it, the operator asks a relay."""
+    await n.at(6)
+    drafts = []
+    for builder in n.builders:
+        n.keygen(builder, builder.next_key, builder.next_entry, TAP_PORT)
+        drafts.append(json.loads(await ask(n, "roster", "replace", builder.name, builder.next_entry)))
+    request = n.folder / "request.json"
+    request.write_text(json.dumps(drafts[0] | {"changes": [change for each in drafts for change in each["changes"]]}))
+    for builder in n.builders:
+        for key in (builder.key, builder.next_key):
+            await ask(n, "roster", "sign", request, "--key", key)
+    asked = now()
+    code, _, complaint = await n.command("roster", "submit", request, "--timeout", "60s", *api(n.builders[0]))
+    if code:
+        n.note(complaint.strip()[-150:])
+        await ask(n, "roster", "submit", request, "--timeout", "20s", node=n.relays[0])
+    n.expect(46, now() - asked < 30_000, f"the operator waited {now() - asked:.0f} ms")
+    await n.stop(n.builders)
+    for builder in n.builders:
+        builder.take_next_key(api(n.relays[0])[1])
+    n.start(n.builders)
+    await sleep(20)
+
+
+@play(**FEW | dict(relays=6, vacant=[3, 4, 5], hostile=[3, 4, 5], builders=1, cores=0.6))  # the rig waits for those three in vain, and then begins
+async def restart_beside_vacant_seats(n):
+    """Half of the relays' seats are vacant. Every node is killed, and the relays are back 12 s before the builder."""
+    await n.at(6)
+    await n.kill(n.nodes)
+    n.start(n.relays)
+    await n.ready(n.relays, 10)
+    for relay in n.relays:
+        n.expect(15, relay.life.ready < NEVER, f"{relay.name} is not ready in 10 s")
+    await n.at(18)
+    n.start(n.builders)
+    await sleep(10)
