@@ -304,6 +304,7 @@ These bugs were called closed, though their files name a case that is left: 9, 1
 ## After that review
 
 - `segments_keep_their_seats` failed `hostile-shards`, since honest keepers now [salvage](bug-39-two-processes-one-key.md) the items of a peer's rival segment. It allows another seat only for an item that the hostile relay is recorded to have put in such a segment, in the same shard and in a later tick.
+- Somebody who did not write that change read it: it is **a little looser, as salvage needs,** since for those few items it takes any seat of that shard in any later tick, and not only a keeper's; for every other item and shard it is as strict.
 
 ## With bugs 152 and 153
 
