@@ -44,3 +44,17 @@ A relay takes in about 2% more, which the pieces of batches ([bug 26](bug-26-a-f
 | a builder's cores | 0.210, 0.204, 0.199 | 0.214, 0.213, 0.212 |
 
 A relay takes about 0.008 core more. A sharded one met its bound of 0.13 with 0.001 to spare, so it probably misses that now ([bug 89](bug-89-speed.md)).
+
+## With the testers' bugs
+
+79e6110 against 15b486a, which has most of the fixes from bug 121 on. The same network, for 20 s; three runs of each, alternately.
+
+| | before | after |
+| --- | --- | --- |
+| send to acknowledgement, p99, ms | 652, 636, 639 | 639, 646, 663 |
+| the wait's p99, ticks | 1.69, 1.67, 1.68 | 1.68, 1.68, 1.70 |
+| MB/s into a relay | 2.48, 2.49, 2.49 | 2.48, 2.48, 2.48 |
+| a relay's cores, apart from the prover | 0.064, 0.055, 0.057 | 0.055, 0.057, 0.064 |
+| a builder's cores | 0.224, 0.212, 0.217 | 0.216, 0.217, 0.227 |
+
+No difference is larger than the runs' own spread.
