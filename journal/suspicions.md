@@ -37,3 +37,12 @@ Those who attacked the later fixes left these, which nobody has run.
 
 - A group of relays that is wholly hostile could make a builder that rebuilds a batch hold 800 MB.
 - Connections within the limits of bug 115 take an idle relay to 165 MB, or 232 with TLS. At the rated load that is probably over 250.
+
+The testers of the fixes from bug 119 on left these. They are from reading, or from one run that nobody has traced.
+
+- A builder that is wiped or joins just after batches were witnessed late fetches by their dates. It would skip some that have just been served, and report none missing (bug 140).
+- A builder that restarts more often than once a minute never prunes (bugs 136 and 140).
+- No pieces are mended while the chain is halted (bug 133).
+- No command keeps an operator from wiping a builder while another still lacks batches. Only the guide and the status say to wait (bug 138).
+- A hostile search may have a builder read over a dozen batches (bug 124).
+- `TestAnEndorsementDoesNotCostTheLogTheBlockOfALock` failed once on overloaded cores, and its output was not kept. It then passed 29 times, 25 of them on overloaded cores. Its traitor's proposal may have missed the round's timeout.
