@@ -311,3 +311,23 @@ These bugs were called closed, though their files name a case that is left: 9, 1
 - `only_valid_items` and `verdicts/sealing.py` also fail an item that is announced after its expiry, and the doctor forges one. They are only stricter.
 - `TestCopiesSurviveAPowerCutUntilTheyAreReplaced` lists its folder after a power cut, where it listed it before one.
 - `TestNoEvidenceIsServedThatTheCutoffHasPassed` has one more assertion. The older tests of a removed relay read its own record, which still has `lost`; clients get `removed` (bug 154).
+
+## A review of the changes from c813be9f to f838368e
+
+Someone who wrote none of them read each, file by file, and ran nothing.
+No existing scenario's seed, load, fault, limit or mark changed, and no rule of the simulator or its audit. No test was deleted, and no pass became an expected failure. What is not named here is as strict, or stricter.
+
+| change | verdict |
+| --- | --- |
+| `segments_keep_their_seats` allows for salvage | **A little looser, and accepted.** The old rule forbade what bug 39's fix does. The excuse comes from the hostile relays' own record, and not from what nodes say. It takes any seat of the shard, and no forgery of the doctor's tries its edges. `roster`, which also failed the old rule, has no recorded run with the new. |
+| `TestBatchesThatAreWitnessedLateAreKeptFromThen` runs a whole keeper | **A changed limit:** pruning may take 12 minutes, where it had 11, since bug 140's fix looks once a minute. Accepted: a batch must still be there after 10, and now across restarts too. It has one witnessed height where it had four, so **nothing here now shows that an older height goes while a newer stays.** |
+| `keepOne` puts on the disk that every batch has long been served | As strict. It sets up what a start used to assume, and the three tests' assertions are the same. |
+| Both judges take `expiry_ms` 0 only at a height that was given up | Stricter. |
+| Both judges fail an item that is announced after its expiry | Stricter, but only for clients' items. The hostile relays' own expired ones are still excused. |
+| The test of copies lists its folder after a power cut | Stricter about deletions. It would miss a stray file made after the last sync. |
+| `TestSubmitWaitsForNoBuilderThatIsShutOut` | Not listed above. Stricter: its two cases stay, beside two more. |
+| `replacedUnawares`, `lockTheLast`, and the fixtures' `astray` and `long` | Not listed above. Their old callers get what they did. |
+
+Two new scripts, `builder-before-its-prover` and `pieces-missed-and-needed`, [failed](../docs/results/outside-9.txt), and have no mark. CI plays neither.
+
+Six new tests run in real time. All wait for a state, and none sleeps and then asserts. The likeliest to fail on starved cores is `TestALockThatComesLateFailsNoHonestTurn`, which must get its trick to work before its limit.
