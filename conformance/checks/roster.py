@@ -13,6 +13,10 @@ def amended_as_asked(facts):
     amendments = [head for head in facts.heads.values() if head.amends]
     if (granted := sorted(node for head in amendments for node in head.grants)) != asked:
         yield f"seats {asked} were to change, and {granted} did"
+    amendments.sort(key=lambda head: head.height)
+    for last, head in zip([None] + amendments, amendments):
+        if not head.grants and (last is None or head.time // TICK >= last.time // TICK):
+            yield f"batch {head.height} has an empty amendment, though its date has not fallen back from the last one's"
     for node, statuses in group(facts.record.statuses, lambda status: status.node).items():
         if node not in facts.gone and statuses[-1].answer["roster"] != len(amendments):
             yield f"{facts.name(node)} knows {statuses[-1].answer['roster']} of {len(amendments)} amendments"

@@ -117,3 +117,22 @@ func TestBatchesThatAreWitnessedLateAreKeptFromThen(t *testing.T) {
 		})
 	}
 }
+
+func TestEachBatchIsKeptFromWhenItselfWasWitnessed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.store(t, r.chain[1:]...)
+		var witnessed atomic.Uint64
+		r.v.Keep, r.v.Witnessed = 1, witnessed.Load
+		r.restart()
+		r.v.storied = tipHeight // as if they were old
+		defer r.run(t)()
+		for _, height := range []uint64{2, 5, tipHeight} { // five minutes apart
+			witnessed.Store(height)
+			time.Sleep(5 * time.Minute)
+		}
+		if heights := r.v.Batches.Heights(); heights[0] != 3 {
+			t.Errorf("only batches 1 and 2 have been served for 11 minutes, and it keeps %v", heights)
+		}
+	})
+}
