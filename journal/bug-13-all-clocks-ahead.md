@@ -92,7 +92,10 @@ One run of `all-wake-ahead` had five items in a batch that the checker never fet
 On real processes, all nodes were down for 140 s, and no client sent afterwards. Every story had ended 13 s after their start, where there had been no block for 10 minutes.
 In one run all clocks stepped ahead four times, by 40 or 100 s, with restarts and a halt. No `expired` came before its true time or for an included item, and the chain came back each time.
 But an item that is accepted under a false time, and is in no batch when that is mended, waits until its segment's tick really comes: 40 s, in two more runs, which lost none. In the first run three such items expired, since the clocks were wrong again by then, though six batches with true dates had come meanwhile.
-Relays could put such items in new segments when their clocks are set back. That has not been tried.
+
+**Fix for those.** A relay whose clock is set back [salvages](bug-39-two-processes-one-key.md) the pending items of its segments that are now ahead, each as soon as a row may have it. It no longer calls one `lost` that has such a second segment.
+`TestAnItemThatAFalseTimeLeftInNoBatchDoesNotWaitForThatTime` failed before, and so did `TestAnItemThatHasAnEarlierSegmentIsNotGivenUpWithItsFirst`, in which an error of 150 s lost the item.
+It costs a second copy of those items, without credit, and a look through them in each tick. An item that expires over 240 s after the mending can have no row while the relay keeps it, and is `lost` as before.
 
 **Still open, and why no node can do better.** Take two runs. In one, every machine is off for a time E, and comes back with a right clock. In the other, all restart at once with clocks that are E ahead, as are their clients'.
 Every node has the same disk, clock readings and messages in both, until the clocks are mended. So it acts alike in both.
@@ -114,5 +117,5 @@ Both runs were on busy cores. In both every accepted item was included. Not to f
 **Attacked** by a tester who did not write it: the empty amendment, on real processes, with every clock 40 s or an hour ahead as a relay was replaced. It came in all four runs, and the change was in force 6 s later. Restarts, wiped nodes and `verify` took it.
 Items from the false time were late, as above; those of a client that shared the hour's error were still pending when the run ended. After one restart two relays refused for over 30 s, for the names that they had used.
 
-**Left to try.** Those new segments. The rest loses no accepted item, and follows from the two runs. Items that named a recent block, and not only an expiry, could be told from those that were denied, and so end the wait in the last case.
+**Left to try.** Nothing within this format. What is left follows from the two runs. Items that named a recent block, and not only an expiry, could be told from those that were denied, and so end the wait in the last case.
 But that is another format for every wallet, and an item would die with a [replaced block](bug-94-unwitnessed-branch.md).

@@ -331,3 +331,8 @@ No existing scenario's seed, load, fault, limit or mark changed, and no rule of 
 Two new scripts, `builder-before-its-prover` and `pieces-missed-and-needed`, [failed](../docs/results/outside-9.txt), and have no mark. CI plays neither.
 
 Six new tests run in real time. All wait for a state, and none sleeps and then asserts. The likeliest to fail on starved cores is `TestALockThatComesLateFailsNoHonestTurn`, which must get its trick to work before its limit.
+
+## Two looser checks, mended
+
+- `amended_as_asked` takes an empty amendment only where its date has fallen back from the last one's.
+- `TestEachBatchIsKeptFromWhenItselfWasWitnessed` shows again that an older height is pruned while a newer stays.

@@ -23,6 +23,7 @@ type custody struct {
 	stranded []proof.Aggregate // from before the clock was set or a segment was dropped, until a checkpoint has their segments
 	clockSet bool              // since the last fold began
 	revived  bool              // it carries items again whose stories may have given up on them
+	movedUp  map[item.ID]bool  // items of segments that are ahead of the clock, while they wait for an earlier one
 	relogged map[uint64]uint64 // by the Seq of a late item's new record, until that is synced: the Seq of its old one
 }
 
@@ -90,10 +91,15 @@ func (r *Relay) keeps(s *set.Segment) bool {
 	case n != nil && r.mesh.Pool().Current(s.Name().Row()):
 		r.endStories(s)
 	case r.outlived() && !r.mesh.Pool().Current(s.Name().Row()):
-		r.stories.giveUp(ids, r.mesh.Time())
+		r.stories.giveUp(slices.DeleteFunc(ids, r.inLiveSegment), r.mesh.Time())
 		return false
 	}
 	return true
+}
+
+func (r *Relay) inLiveSegment(id item.ID) bool {
+	story, _ := r.stories.tell(id)
+	return story.State == core.StateCovered && r.mesh.Live(story.Segment) != nil
 }
 
 // leftOpen reports whether a settled segment has an item that only its batch's date kept out. That date may be false.

@@ -489,6 +489,58 @@ func TestAnIdleChainGoesOnAfterALongOutageOfAllNodes(t *testing.T) {
 	knownbug.Expect(t, 13, !ends(false), "nor has it 25 s after their machines have restarted")
 }
 
+func TestAnItemThatAFalseTimeLeftInNoBatchDoesNotWaitForThatTime(t *testing.T) {
+	const ahead = time.Minute
+	for _, restart := range []bool{false, true} {
+		s := newTimed(4, 4)
+		skewAll(s.Stage, ahead)
+		s.restartAll()
+		s.seconds(6)
+		near, far := lasting(s.Stage, ahead+30*time.Second), lasting(s.Stage, item.MaxLifetime+35*time.Second) // in one segment
+		accept(t, s.Stage, 0, near)
+		accept(t, s.Stage, 0, far)
+		s.Ticks(20) // until a checkpoint has it
+		if skewAll(s.Stage, 0); restart {
+			s.restartAll()
+		}
+		s.Ticks(12) // until the nodes have followed their clocks
+		if s.seconds(6); !s.included[near.ID()] || s.included[far.ID()] {
+			t.Errorf("with restart %v, 12 s after the clocks were mended the item is included: %v, and the one that no row may have yet: %v", restart, s.included[near.ID()], s.included[far.ID()])
+		}
+		if s.seconds(18); !s.included[far.ID()] {
+			t.Errorf("with restart %v, an item is in no batch 5 s after a row could have it", restart)
+		}
+		s.seconds(30) // past the first segment's tick
+		for _, body := range []item.Body{near, far} {
+			if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateIncluded || s.twice {
+				t.Errorf("with restart %v, the story is %+v; some item is in two batches: %v", restart, story, s.twice)
+			}
+		}
+	}
+}
+
+func TestAnItemThatHasAnEarlierSegmentIsNotGivenUpWithItsFirst(t *testing.T) {
+	const ahead = item.MaxLifetime + 30*time.Second
+	s := newTimed(4, 4)
+	skewAll(s.Stage, ahead)
+	s.restartAll()
+	s.seconds(6)
+	body := lasting(s.Stage, ahead+30*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.Ticks(20)
+	skewAll(s.Stage, 0)
+	s.restartAll()
+	for tick := range ticksIn(ahead - 5*time.Second) { // with no block
+		s.Ticks(1)
+		if story, _ := s.Relay(0).Story(body.ID()); story.State == core.StateLost {
+			t.Fatalf("after %d ticks its story is %+v", tick, story)
+		}
+	}
+	if s.seconds(4); !s.included[body.ID()] {
+		t.Error("it is in no batch")
+	}
+}
+
 func TestTheChainGoesOnPastAFalseDate(t *testing.T) {
 	for name, c := range map[string]struct{ before, afterward bool }{
 		"taken at a restart": {true, false}, "taken while running": {false, false}, "mended at a restart": {true, true},

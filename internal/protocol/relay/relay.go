@@ -226,6 +226,7 @@ func (r role) Tick() {
 	r.tendResent()
 	r.search()
 	r.loseUnsignable()
+	r.salvageAhead()
 	r.salvageKept()
 	if r.mesh.MayFold() {
 		r.fold()

@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// Good items can be in a segment that the chain will not take: its key had been removed, or a second process with
-// that key has had its name. The items' own proofs are gone, so the aggregate that the segment is under stands for them.
+// Good items can be in a segment that the chain will not take: its key had been removed, a second process with that key has
+// had its name, or its tick is yet to come. The items' own proofs are gone, so the aggregate that the segment is under stands for them.
 //
 // Invariant: a relay that has answered for such a segment, to a client or with a receipt, puts its items in a new one. They
 // stay on the disk in the old one meanwhile, so a restart only does it again. The ledger includes none twice.
@@ -65,6 +65,34 @@ func (r *Relay) ownSegment(name set.Name, passes func(*set.Segment) bool) (*set.
 		}
 	}
 	return nil, proof.Input{}
+}
+
+// salvageAhead is for each tick. A segment that was named before the clock was set back waits for its row, and its items
+// need not. Each gets another as soon as a row may have it. They have had their credit.
+func (r *Relay) salvageAhead() {
+	if r.notReady() != "" || !r.mesh.Clock().Trusted() || r.mesh.InDoubt() {
+		return
+	}
+	_, newest := r.mesh.Pool().Young()
+	horizon, moved := r.cfg.Genesis.Tick().Horizon(r.mesh.Row()), r.movedUp
+	r.movedUp = nil
+	for _, a := range append([]proof.Aggregate{r.saved.Column}, r.stranded...) {
+		for s := range r.ownIn(a.Set) {
+			if s.Name().Tick <= newest {
+				continue
+			}
+			r.salvage(s, a.Input(), func(_ int, id item.ID, body item.Body) bool {
+				if body.Expiry() > horizon || !r.onlyIn(s, id) || r.movedUp[id] {
+					return false
+				}
+				if r.movedUp == nil {
+					r.movedUp = map[item.ID]bool{}
+				}
+				r.movedUp[id] = true
+				return !moved[id]
+			})
+		}
+	}
 }
 
 // salvageKept is for each tick. A hostile peer can sign rivals at will, so its items get only the room that clients leave, and none in an overload.
