@@ -211,17 +211,21 @@ func (b *builderRole) Coverage(ctx context.Context, id item.ID) (*batch.Coverage
 }
 
 // Pool implements api.Builder.
-func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segments []*set.Segment, now item.Time, err error) {
+func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segments []*set.Segment, pending func(item.Body) bool, err error) {
 	if b.chain != nil && !b.chain.caughtUp(min(b.chain.app.History().Applied, b.Witnessed())) { // its items may be final
-		return nil, 0, errChainBehind
+		return nil, nil, errChainBehind
 	}
 	var unready error
+	var now item.Time
 	err = b.call(ctx, func() {
 		if unready = b.unready(); unready == nil {
 			segments, now = b.builder.Pool(after, limit), b.builder.Time(b.now())
 		}
 	})
-	return segments, now, cmp.Or(err, unready)
+	pending = func(body item.Body) bool {
+		return body.Expiry() > now && (b.chain == nil || !b.chain.app.Includes(body))
+	}
+	return segments, pending, cmp.Or(err, unready)
 }
 
 // Seal implements api.Builder.

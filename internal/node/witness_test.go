@@ -424,3 +424,25 @@ func TestAnOperatorsCheckpointVouchesForNoBatchOnTheDisk(t *testing.T) {
 		t.Errorf("it takes its own batches as witnessed up to %s", text)
 	}
 }
+
+func TestThePoolListsNoSecondCopyOfAnIncludedItem(t *testing.T) {
+	w := networkOf(t, fixture.NewChain(2, 1, time.Second))
+	first, _ := w.start(0, vfs.NewMem())
+	second, _ := w.start(1, vfs.NewMem())
+	builder, _ := w.start(theBuilder, vfs.NewMem())
+	body := w.liveBody(0)
+	for _, relay := range []*client.Node{first, second} {
+		w.eventually("submit", func(ctx context.Context) error {
+			_, err := relay.Submit(ctx, body, w.Part(body).Proof)
+			return err
+		})
+		w.awaitFinal(builder, body.ID())
+	}
+	since := w.awaitHeight(builder, 1)
+	w.awaitStatus("two more batches", builder, func(s client.Status) bool {
+		if page, err := builder.Pool(t.Context(), "", 0); err == nil && len(page.Items) > 0 {
+			t.Fatalf("its only item is final, and the pool has %+v", page.Items)
+		}
+		return s.Height >= since+2
+	})
+}

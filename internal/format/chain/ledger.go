@@ -108,6 +108,13 @@ func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, bu
 	return &Draft{Block{Head: head, Settlement: settlement, Proof: a.Proof}, b}, err
 }
 
+// Includes reports whether a batch that was applied has a live item. Unlike the other methods, it may be called at any time.
+func (l *Ledger) Includes(id item.ID, expiry item.Time) bool {
+	l.live.changing.RLock()
+	defer l.live.changing.RUnlock()
+	return l.live.height(id, expiry) != 0
+}
+
 // includedAt returns the height of the batch that included a live item, or 0.
 func (l *Ledger) includedAt(id item.ID, expiry item.Time) uint64 {
 	if height := l.live.height(id, expiry); height != 0 {

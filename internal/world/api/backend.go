@@ -43,8 +43,9 @@ type File interface {
 // Builder is what the API needs of a builder.
 type Builder interface {
 	Coverage(ctx context.Context, id item.ID) (*batch.Coverage, error)
-	// Pool returns covered segments after a name, in order, until they hold limit items. They may have some that have expired by now.
-	Pool(ctx context.Context, after set.Name, limit int) (_ []*set.Segment, now item.Time, _ error)
+	// Pool returns covered segments after a name, in order, until they hold limit items. Not all of those need be
+	// pending: some may have expired, and some be second copies of items that are included.
+	Pool(ctx context.Context, after set.Name, limit int) (_ []*set.Segment, pending func(item.Body) bool, _ error)
 	Seal(ctx context.Context, choice core.Choice) (*batch.Batch, error)
 	// Witnessed is the height above which a batch is not served yet, nor its items called final.
 	Witnessed() uint64

@@ -97,13 +97,13 @@ func (s *Server) poolPage(ctx context.Context, after set.Name, filter *index.Que
 		step = maxPage
 	}
 	for {
-		segments, now, err := s.Builder.Pool(ctx, after, step)
+		segments, pending, err := s.Builder.Pool(ctx, after, step)
 		if err != nil || len(segments) == 0 {
 			return page, err
 		}
 		for _, segment := range segments {
 			for _, body := range segment.Items() {
-				if body.Expiry() > now && (filter == nil || filter.Matches(body)) {
+				if (filter == nil || filter.Matches(body)) && pending(body) {
 					page.Items = append(page.Items, describePending(body, segment.Name()))
 				}
 			}

@@ -205,6 +205,14 @@ func (v *Validator) Finalize(n *chain.Notice) error {
 	return nil
 }
 
+// Includes reports whether a batch that the keeper has applied has a live item.
+func (v *Validator) Includes(body item.Body) bool {
+	v.mu.Lock()
+	ledger := v.ledger
+	v.mu.Unlock()
+	return ledger.Includes(body.ID(), body.Expiry())
+}
+
 // behind says how far the keeper is from the tip, and whether that is too far for a vote to wait for it.
 func behind(applied, tip uint64) (far bool, _ error) {
 	return tip > applied+2, fmt.Errorf("%w: it has %d of %d", ErrBehind, applied, tip)
