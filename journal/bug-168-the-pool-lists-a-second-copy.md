@@ -8,6 +8,6 @@
 
 **Fix.** It also leaves out what the chain's ledger has.
 
-**Test.** `TestThePoolListsNoSecondCopyOfAnIncludedItem`, in `internal/node`, fails without it.
+**Test.** `TestThePoolListsNoSecondCopyOfAnIncludedItem`, in `internal/node`, fails without it. The first case no longer shows on real processes.
 
 **Cost.** One look in the ledger for each item that is listed. A list waits while a batch is being applied.

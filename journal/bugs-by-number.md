@@ -173,3 +173,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [166](bug-166-pieces-that-a-full-disk-refused.md) | pieces that a full disk had refused were never dealt again | closed |
 | [167](bug-167-a-salvage-looks-like-an-overload.md) | a salvage looks like an overload | open |
 | [168](bug-168-the-pool-lists-a-second-copy.md) | the pool listed a final item as pending, if it had been sent again | closed |
+| [169](bug-169-a-removed-relay-acknowledges-a-resend.md) | a removed relay said `covered` to a resend | closed |

@@ -96,6 +96,9 @@ func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.B
 		return core.Reject(core.CodeWrongNetwork, "the item is for network %v; sign it for %v", body.Network(), r.cfg.Network)
 	}
 	if r.stories.saved(id) {
+		if r.cannotEnd(id) {
+			return errRemoved
+		}
 		return nil
 	}
 	if story, _ := r.stories.tell(id); story.State == core.StateExpired {

@@ -50,7 +50,7 @@ type absence struct {
 func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	story, known := r.stories.retell(id)
 	switch s := r.stories.byID[id]; {
-	case known && !s.Final && r.termIsOver():
+	case known && r.cannotEnd(id):
 		return core.Story{}, false, errRemoved
 	case known && s.pending() && s.Expiry <= r.mesh.Time() && !r.tellsExpiry(): // it has expired, or the clock is wrong
 		s.asked = true

@@ -36,6 +36,9 @@ func (r *Relay) termIsOver() bool {
 	return seats.Latest(r.cfg.Self).Follows(r.cfg.Term) && !seats.MaySign(r.cfg.Self, r.cfg.Term, r.mesh.Row())
 }
 
+// cannotEnd is for an item that has a story. A relay whose term is over hears no more of the chain.
+func (r *Relay) cannotEnd(id item.ID) bool { return !r.stories.byID[id].Final && r.termIsOver() }
+
 // loseUnsignable is for the items that are in no segment when the key can sign no more.
 func (r *Relay) loseUnsignable() {
 	if !r.termIsOver() {

@@ -27,7 +27,7 @@ func replacedUnawares(t *testing.T, next genesis.Member) (*stage.Stage, *roster.
 	return unawaresIn(t, fixture.NewChain(3, 1, time.Second), next)
 }
 
-func unawaresIn(t *testing.T, network *fixture.Network, next genesis.Member) (*stage.Stage, *roster.Roster) {
+func unawaresIn(t *testing.T, network *fixture.Network, next genesis.Member, before ...func(*stage.Stage)) (*stage.Stage, *roster.Roster) {
 	builder := len(network.Genesis.Relays)
 	s := stage.New(network)
 	s.Intercept = func(_ int, e core.Effect) core.Effect {
@@ -37,6 +37,9 @@ func unawaresIn(t *testing.T, network *fixture.Network, next genesis.Member) (*s
 			return core.Send{Peer: send.Peer, Message: new(wire.Amendment)}
 		}
 		return e
+	}
+	for _, step := range before {
+		step(s)
 	}
 	r := roster.New(s.Genesis)
 	d := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
@@ -88,6 +91,21 @@ func TestARemovedRelayTellsNoStoryThatItCannotEnd(t *testing.T) {
 	}
 	if story, _, refusal := s.Relay(0).Tell(body.ID()); refusal == nil || refusal.Code != "removed" {
 		t.Errorf("the builder has the item, and its relay says %q: %v", story.State, refusal)
+	}
+}
+
+func TestARemovedRelayAcknowledgesNoResendThatItCannotEnd(t *testing.T) {
+	var body item.Body
+	s, amended := unawaresIn(t, fixture.NewChain(3, 1, time.Second), genesis.Member{}, func(s *stage.Stage) {
+		body = lasting(s, time.Minute)
+		confirm(t, s, 0, body)
+	})
+	for relay := range 3 {
+		s.Relay(relay).Follower().Adopt(chain.TrustIn(amended))
+	}
+	s.Ticks(2)
+	if code := told(t, s, 0, body); code != core.CodeRemoved {
+		t.Errorf("sent again, an item from before the removal gets %q", code)
 	}
 }
 
