@@ -8,9 +8,14 @@ No block came for as long as we waited, 45 to 85 s, and those items expired. It 
 **Cause.** A relay hears of amendments on its links, or by `--join` as it starts. It refuses keys that it has not heard of, and its own dials name the old ones. New builders don't vote until their relays have answered.
 One builder that keeps its key, or one relay that has heard, would tell the rest. A lone builder decides no block after its amendment while it has no link, so `submit` waits.
 
-**The way out.** Restart one relay with `--join` and a builder's API. The chain then went on within 13 s. The guide says so, which is no fix.
+**Fix.** A builder that a relay refuses *introduces* its key: on a service that any key may call, it hands over the amendments that the relay lacks. They prove themselves.
+The relay believes them only if they give the caller a builder's seat, so a stranger can tell it nothing. One that has just left a replaced branch believes none. It then takes that builder's link, and tells its peers.
+A builder dials relays only until one in each shard takes its link, and that one may be hostile or cut off. So until a quorum have answered it, it also calls one at random each second.
+For a relay to ask at the old address would not do if the builders have moved too.
 
-**Test.** `TestARelayThatMissedAChangeOfEveryBuildersKeyHearsOfIt` is expected to fail.
+**Tests.** `TestARelayThatMissedAChangeOfEveryBuildersKeyHearsOfIt` was the expected failure. `TestANewBuildersFirstRelayCannotKeepTheOthersFromHearingOfIt` fails without the calls at random. `TestAStrangersIntroductionGetsNoSignatureAndCannotBeLarge` is for the new service.
+The first case was played again. The old program stood for 45 s and lost 82 acknowledged items. Now the relays had heard within a second, and none was lost, nor with two builders and paused relays.
 
-**Left to try.** A builder that a relay refuses could hand it the next amendment's certificate, which proves itself. That is a new service for strangers, so it needs a budget, and a wary relay must take nothing from it.
-For a relay to ask at the old address would not do if the builders have moved too. Neither is built: the bug was traced too late to have a change of the handshake attacked.
+**Cost.** In each of the 8 turns a second that strangers share, one can have a relay read and check a certificate, or all the true ones that it lacks. At most 64 such calls are open, with 70 KB and a commit each.
+
+**Not changed.** A lone builder that is stopped before `roster submit` has succeeded needs its old key for one more block, as before.

@@ -167,7 +167,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [160](bug-160-pledged-before-the-link-was-asked-for.md) | a relay pledged a rival before it had asked for the link | closed |
 | [161](bug-161-exports-beside-a-dead-prover.md) | a builder that got only exports stayed ready beside a dead prover | closed |
 | [162](bug-162-a-wiped-relay-witnesses-twice.md) | a relay that has lost its disk helps to witness a second branch | open |
-| [163](bug-163-relays-miss-a-change-of-every-builder.md) | relays that miss a change of every builder's key never hear of it | open |
+| [163](bug-163-relays-miss-a-change-of-every-builder.md) | relays that miss a change of every builder's key never hear of it | closed |
 | [164](bug-164-a-silent-peer-keeps-its-turn.md) | a relay asked one silent builder again and again | closed |
 | [165](bug-165-denials-come-one-a-round-trip.md) | when many relays start, their searches wait for each other | open |
 | [166](bug-166-pieces-that-a-full-disk-refused.md) | pieces that a full disk had refused were never dealt again | closed |

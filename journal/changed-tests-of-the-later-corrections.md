@@ -336,3 +336,7 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 
 - `amended_as_asked` takes an empty amendment only where its date has fallen back from the last one's.
 - `TestEachBatchIsKeptFromWhenItselfWasWitnessed` shows again that an older height is pruned while a newer stays.
+
+## With bugs 163 and 134
+
+- `TestARelayThatMissedAChangeOfEveryBuildersKeyHearsOfIt` lost its mark, and its restart with `--join`, which `TestARelayFindsTheOnlyBuilderUnderItsNewKey` has. It now asks for the chain's height too, and has a wary relay.

@@ -159,7 +159,10 @@ func (b *builderRole) report(u unwritten, err error) {
 	u.answer(core.Sealed{Batch: u.batch})
 }
 
-func (b *builderRole) follow(f *follower.Follower) { b.chain.follow(f) }
+func (b *builderRole) follow(f *follower.Follower) {
+	b.chain.follow(f)
+	b.introduceAround()
+}
 
 func (b *builderRole) tend() {
 	b.feed.Revive(b.builder.Time(b.now()), func() []*set.Segment { return b.builder.Pool(set.Name{}, math.MaxInt) })

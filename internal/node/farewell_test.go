@@ -16,9 +16,9 @@ func TestPeersThatDrawOutAFarewellKeepNoOtherFromBeingAsked(t *testing.T) {
 		var stalled, answered atomic.Int32
 		for range 3 * askPause / time.Second {
 			for peer := range stallers {
-				f.askIfDue(peer, func() { stalled.Add(1); <-t.Context().Done() })
+				f.askIfDue(peer, func() bool { stalled.Add(1); <-t.Context().Done(); return true })
 			}
-			f.askIfDue(honest, func() { answered.Add(1) })
+			f.askIfDue(honest, func() bool { answered.Add(1); return true })
 			time.Sleep(time.Second)
 		}
 		if stalled.Load() != stallers || answered.Load() != 3 {

@@ -173,6 +173,7 @@ func (n *node) hear(news p2p.Event) {
 		n.metrics.dialsFailed.Inc()
 		if _, refused := errors.AsType[p2p.Refusal](news.Err); refused {
 			n.askIfRemoved(peer)
+			n.introduce(peer)
 		}
 		n.step(core.DialFailed{Peer: peer})
 	}

@@ -217,11 +217,14 @@ func (n *node) openHost() error {
 	if err != nil {
 		return err
 	}
-	n.host, err = p2p.Start(p2p.Config{
+	cfg := p2p.Config{
 		Genesis: n.opts.Genesis, Members: r.Members(n.epoch()), Roster: n.currentRoster, Self: n.self, Key: n.opts.Key, Listener: listeners[0], Former: listeners[1:], Dial: n.opts.Dial,
 		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Banned: n.banOf, Log: n.log,
-	})
-	if err != nil {
+	}
+	if n.roster != nil && n.opts.Genesis.IsRelay(n.self) {
+		cfg.Introduced = n.introduced
+	}
+	if n.host, err = p2p.Start(cfg); err != nil {
 		return err
 	}
 	n.metrics.watchTraffic(n.host.Traffic())

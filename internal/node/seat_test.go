@@ -18,7 +18,6 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
 )
 
@@ -107,27 +106,54 @@ func TestARelayFindsTheOnlyBuilderUnderItsNewKey(t *testing.T) {
 	w.awaitHeight(relay, last.Height+2)
 }
 
-// It hears of amendments on links, and takes none from a key that it has not heard of. No relay that has heard is up.
-func TestARelayThatMissedAChangeOfEveryBuildersKeyHearsOfIt(t *testing.T) {
+// rekeyedWithout gives the only builder a new key while one relay is away, and stops every node. It returns the chain's height.
+func rekeyedWithout(t *testing.T, away genesis.Node) (*network, uint64) {
 	w := newLoneChain(t)
-	_, stopOther := w.start(1, vfs.Default)
-	builder, stop := w.start(theBuilder, vfs.Default, givingUpOn(0))
+	_, stopOther := w.start(1-away, vfs.Default)
+	builder, stop := w.start(theBuilder, vfs.Default, givingUpOn(away))
 	w.awaitHeight(builder, 1)
 	q := w.Request(roster.New(w.Genesis), theBuilder, fixture.Key(100).Builder("new:1"), fixture.Key(theBuilder))
 	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
 		t.Fatal(err)
 	}
-	w.awaitStatus("the old key's end", builder, func(s client.Status) bool { return strings.HasSuffix(s.NotReady, "left the roster") })
+	last := w.awaitStatus("the old key's end", builder, func(s client.Status) bool { return strings.HasSuffix(s.NotReady, "left the roster") })
 	stop()
 	stopOther()
+	return w, last.Height
+}
 
-	builder, _ = w.start(theBuilder, vfs.Default, func(o *Options) { o.Key = fixture.Key(100) })
-	relay, stopRelay := w.start(0, vfs.Default)
-	status := w.awaitStatus("some dials", relay, func(s client.Status) bool { return s.Roster > 0 || s.Ticks > 6 })
-	knownbug.Expect(t, 163, status.Roster == 0, "the relay refuses the new key, so the chain stands still")
-	stopRelay()
+func rekeyed(o *Options) { o.Key = fixture.Key(100) }
 
-	relay, _ = w.start(0, vfs.Default, func(o *Options) { o.Join = []string{builder.URL()} })
+// It takes no link from a key that it has not heard of, and no relay that has heard is up.
+func TestARelayThatMissedAChangeOfEveryBuildersKeyHearsOfIt(t *testing.T) {
+	w, height := rekeyedWithout(t, 0)
+
+	// One that has just left a replaced branch can't tell this from an amendment of that branch.
+	wary, stopWary := w.start(0, vfs.Default, func(o *Options) { o.parted = 1 })
+	builder, stop := w.start(theBuilder, vfs.Default, rekeyed)
+	if w.awaitStatus("some dials", builder, func(s client.Status) bool { return s.Ticks > 4 }); fixture.Must(wary.Status(t.Context())).Roster > 0 {
+		t.Error("a wary relay believed in a new key on its own word")
+	}
+	stop()
+	stopWary()
+
+	relay, _ := w.start(0, vfs.Default)
+	w.start(theBuilder, vfs.Default, rekeyed)
+	w.awaitStatus("the amendment", relay, func(s client.Status) bool { return s.Roster > 0 })
+	w.awaitHeight(relay, height)
+}
+
+// The builder dials relay 0 first, and wants no other link.
+func TestANewBuildersFirstRelayCannotKeepTheOthersFromHearingOfIt(t *testing.T) {
+	w, _ := rekeyedWithout(t, 1)
+	mute := func(o *Options) {
+		o.Dial = func(context.Context, string) (net.Conn, error) { return nil, errors.New("it is cut off") }
+	}
+	first, _ := w.start(0, vfs.Default, mute)
+	builder, _ := w.start(theBuilder, vfs.Default, rekeyed)
+	w.awaitStatus("a link", first, func(s client.Status) bool { return len(s.Links) > 0 })
+	w.awaitStatus("some ticks", builder, func(s client.Status) bool { return s.Ticks > 2 })
+	relay, _ := w.start(1, vfs.Default, mute)
 	w.awaitStatus("the amendment", relay, func(s client.Status) bool { return s.Roster > 0 })
 }
 

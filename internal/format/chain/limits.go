@@ -43,10 +43,13 @@ func LimitsOf(g *genesis.Genesis) (l Limits) {
 	l.Items = max(ratedIn(2*g.BlockInterval()), min(alive, quickItems))
 	l.Segments = min(l.Items, max(cells, quickSegments))
 	l.CommitBytes = signatureBytes*len(g.Builders) + 4<<10
-	l.NoticeBytes = settledBytes*l.Segments + max(tagBytes, repeatBytes)*l.Items + l.CommitBytes + roster.MaxGrantBytes + 4<<10
+	l.NoticeBytes = settledBytes*l.Segments + max(tagBytes, repeatBytes)*l.Items + l.CertificateBytes()
 	l.BatchBytes = (item.MaxSize+1)*l.Items + 48*l.Segments + 1<<20
 	return l
 }
+
+// CertificateBytes holds a head, with an amendment, and its commit.
+func (l Limits) CertificateBytes() int { return l.CommitBytes + roster.MaxGrantBytes + 4<<10 }
 
 // Interval is how long after a block the next is due. One that holds more than admission lets in between two may
 // have left a backlog, behind which new items would expire. So the next follows it at once.

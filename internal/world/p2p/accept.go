@@ -38,6 +38,8 @@ func (h *Host) greet(raw net.Conn) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		switch {
+		case c.service == introductionService: // its key has no seat here
+			h.tasks.Go(func() { h.hearIntroduction(c) })
 		case c.peer == h.cfg.Self:
 			c.close()
 		case c.service == callBackService, c.service == pingService:

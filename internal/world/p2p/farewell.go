@@ -3,10 +3,12 @@ package p2p
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -31,17 +33,25 @@ func (h *Host) bidFarewell(c *conn) {
 	defer cancel()
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
-	var after uint32
-	if binary.Read(c.stream, binary.BigEndian, &after) != nil {
-		return
+	if _, err := h.giveAmendment(c, 0); err == nil {
+		_, _ = c.stream.Read(make([]byte, 1)) // until it hangs up, since closing first could cut the answer short
+	}
+}
+
+// giveAmendment answers one question, unless that is for an amendment after fewer than some.
+func (h *Host) giveAmendment(c *conn, least uint32) (after uint32, _ error) {
+	if err := binary.Read(c.stream, binary.BigEndian, &after); err != nil {
+		return 0, err
+	}
+	if after < least {
+		return 0, errors.New("it asks for an amendment again")
 	}
 	var certificate []byte
 	if r := h.cfg.Roster(); after < r.Number() {
 		certificate, _ = r.Amendments()[after].Certificate.Read() // the store reports damage, and the caller asks another
 	}
-	if _, err := c.stream.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(certificate))), certificate...)); err == nil {
-		_, _ = c.stream.Read(make([]byte, 1)) // until it hangs up, since closing first could cut the answer short
-	}
+	_, err := c.stream.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(certificate))), certificate...))
+	return after, err
 }
 
 // Farewell asks a node that refuses this one's key for the amendment after so many. It waits, and what it returns is unchecked, or empty.
@@ -54,6 +64,10 @@ func (h *Host) Farewell(peer genesis.Node, after uint32) (certificate []byte, _ 
 	}
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
+	return h.askAmendment(c, after)
+}
+
+func (h *Host) askAmendment(c *conn, after uint32) (certificate []byte, err error) {
 	var size uint32
 	if err := binary.Write(c.stream, binary.BigEndian, after); err != nil {
 		return nil, err
@@ -61,7 +75,7 @@ func (h *Host) Farewell(peer genesis.Node, after uint32) (certificate []byte, _ 
 	if err := binary.Read(c.stream, binary.BigEndian, &size); err != nil {
 		return nil, err
 	}
-	if most := h.decoder.MaxSize(); int64(size) > int64(most) {
+	if most := chain.LimitsOf(h.cfg.Genesis).CertificateBytes(); int64(size) > int64(most) {
 		return nil, fmt.Errorf("a certificate of %d bytes, at most %d", size, most)
 	}
 	certificate = make([]byte, size)

@@ -68,6 +68,7 @@ type handshaker struct {
 	traffic  *Traffic
 	banned   func(genesis.Node) Ban // or nil
 	former   func(item.Hash) (genesis.Node, bool)
+	curious  bool // it hears introductions
 }
 
 func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
@@ -85,6 +86,7 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 		traffic:  traffic,
 		banned:   cfg.Banned,
 		former:   cfg.formerSeat,
+		curious:  cfg.Introduced != nil,
 		tls: &tls.Config{
 			MinVersion:                  tls.VersionTLS13,
 			CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
@@ -108,7 +110,7 @@ func (s *handshaker) outbound(ctx context.Context, raw net.Conn, to genesis.Node
 	knocking := s.tls.Clone()
 	knocking.ServerName = s.knocks.make(to, s.members.Load())
 	return c.shake(ctx, tls.Client(c.socket, knocking), func(exported []byte) error {
-		if err := writeHello(c.stream, s.sign(genesis.ContextDial, exported, s.members.Load().seats[to].MemberKey, service, column)); err != nil {
+		if err := writeHello(c.stream, s.sign(genesis.ContextDial, exported, s.members.Load().seats[to].MemberKey, service, column)); err != nil || service == introductionService {
 			return err
 		}
 		answer, err := readHello(c.stream)
@@ -144,6 +146,9 @@ func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func(knock
 			return err
 		}
 		c.service, err = theirs.note, s.identify(c, genesis.ContextDial, exported, theirs)
+		if err == nil && c.service == introductionService && s.curious {
+			return nil
+		}
 		if err == nil && c.service != farewellService && !slices.Contains(offers(c.peer), c.service) {
 			err = Refusal(fmt.Sprintf("%s is not offered the service %.40q", s.genesis.Describe(c.peer), c.service))
 		}
@@ -220,13 +225,13 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 			return Refusal(fmt.Sprintf("the key %v has not left the roster", theirs.Key.Hash()))
 		}
 	}
-	if !listed {
+	if stranger := !c.dialled && h.note == introductionService && s.curious; !listed && !stranger {
 		return Refusal(fmt.Sprintf("the key %v is not in the roster", theirs.Key.Hash()))
 	}
 	if !theirs.Key.Verify(context, h.signed(exported, theirs), theirs.Signature[:]) {
 		return errors.New("the signature is not of this session")
 	}
-	if members.seats[peer].MemberKey == theirs.Key.Hash() { // a successor is no twin
+	if listed && members.seats[peer].MemberKey == theirs.Key.Hash() { // a successor is no twin
 		s.twins.note(peer, theirs.Run, c.began, c.dialled)
 	}
 	c.peer, c.key, c.run, c.version, c.column = peer, theirs.Key.Hash(), theirs.Run, agreed, theirs.Column

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 const (
@@ -49,8 +50,10 @@ type Config struct {
 	Members []genesis.Member
 	// Roster, if set, returns the newest that the node has. Any goroutine may call it.
 	Roster func() *roster.Roster
-	Self   genesis.Node
-	Key    genesis.Key
+	// Introduced, if set, is called for a key that says it has a seat, with a way to ask it for the amendment after so many. It may wait.
+	Introduced func(_ context.Context, key item.Hash, ask func(after uint32) (certificate []byte, _ error))
+	Self       genesis.Node
+	Key        genesis.Key
 	// Versions are those of the protocol that the node speaks; by default, this build's.
 	Versions Versions
 	// Listener takes peers' connections. The host closes it.
@@ -96,12 +99,13 @@ type Event struct {
 
 // Host is one node's end of all its links. Its methods never wait for a peer.
 type Host struct {
-	cfg        Config
-	handshaker *handshaker
-	door       door
-	challenges *edge.Pool
-	decoder    *wire.Decoder
-	traffic    Traffic
+	cfg           Config
+	handshaker    *handshaker
+	door          door
+	challenges    *edge.Pool
+	introductions *edge.Pool
+	decoder       *wire.Decoder
+	traffic       Traffic
 	// events is unbuffered: a link has one message in memory at most, and
 	// links take turns, however fast one of them sends.
 	events chan Event
@@ -136,7 +140,7 @@ func Start(cfg Config) (*Host, error) {
 		services: make(map[string]func(genesis.Node, net.Conn)),
 		callers:  make(map[genesis.Node]*edge.Pool),
 	}
-	h.challenges = edge.NewPool(maxChallenges)
+	h.challenges, h.introductions = edge.NewPool(maxChallenges), edge.NewPool(maxIntroductions)
 	h.decoder.Listed = !cfg.Genesis.IsRelay(cfg.Self)
 	h.door = newDoor(NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))
 	var err error
