@@ -71,16 +71,26 @@ If over half of a small network's relays lose their disks with the builders, no 
 | A builder whose group is down deals to another's. | Every relay would need disk and memory for every builder, and a withdrawal would have to ask them all. |
 | A relay pledges only for what it has a piece of. | A dead builder would take its whole group out of the jury. |
 
+## Three more ways to lose one
+
+| how it showed | the fix | its test, which fails without it |
+| --- | --- | --- |
+| A batch whose pieces would be over 8 MB, as a rated one's are with under 16 relays in a group, **counted as dealt.** | Such a piece goes in parts. A relay's room and rate for those follow from the chain's limits and the size of the group, and at full size the room is nothing. | `TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt` |
+| Where few builders had a seated relay, `final` went by so few that all might be hostile. | A builder with none is a guest of up to 16 others. So all can deal, and it always takes over a third. | `TestNoLiarMakesABatchFinalThoughFewBuildersHaveRelays`, `TestABuilderWithNoRelayOfItsOwnDealsAsAGuest` |
+| Pieces below a notice that was gone everywhere could not be told from those of a replaced batch. | A builder seals the hash of each batch that is witnessed, and leaves that mark with its group. One relay's copy is enough to place the batch, and those below it. | `TestBatchesComeBackFromBelowSomeThatWereNeverDealt` |
+
+**Cost.** A frame has one more field. A relay syncs one more small file a block for each of its dealers.
+`final` now waits for large pieces too, so it falls behind where a few relays' lines can't take them. Each dealer's parts may take twice the largest piece on a relay's disk, beside the 64 MB: at the default rating about 220 MB with four relays, once batches are that large.
+Guests may take 64 MB more between them, or one piece each if that is more. A guest that gets a relay of its own deals to that one alone, and its older pieces are out of reach until it has dealt them again, which it begins at once.
+
 ## What is left
 
 A final batch is gone if **every builder that has it loses its disk, and** one of these holds:
 
 - no honest builder that dealt it has both its key and the disks of half of its group that took their pieces, not counting hostile relays;
-- it is older than the 64 MB, which at the rating is eight minutes; or it was over 130 s old before relays could be reached;
-- its pieces would be over 8 MB, as a rated batch's are with under 16 relays in a group. Builders log that: `TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt`;
-- no more than two thirds of the builders have a relay in their groups, which takes vacant seats or far more builders than relays, and a hostile one said that it had dealt it (`TestNoLiarMakesABatchFinalThoughFewBuildersHaveRelays`); or none has;
-- a later batch was never dealt, and its notice is at no builder or relay though the one after it is. Then nothing tells these pieces from those of a replaced batch: `TestBatchesComeBackFromBelowSomeThatWereNeverDealt`.
-  Since `final` waits, that later batch was not final, so the disks must go just as relays return from an absence.
+- it is older than the 64 MB, which at the rating is eight minutes, or than the room for parts, which is at least two batches; or it was over 130 s old before relays could be reached;
+- its relays left before they had its mark, so that the next batch was never dealt, and that one's notice is at no builder or relay though the one after it is. Then nothing tells these pieces from those of a replaced batch: `TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal`.
+  A mark follows `final` by up to half a second, and the disks must go just as relays return from that absence. A new key can't read the marks of the last.
 
 | who asks, of a batch that is gone | what it is told |
 | --- | --- |
@@ -100,4 +110,4 @@ One fix was tried, and not kept. A deal that under half took was cut again for t
 - a builder with an empty disk no longer found the batch, since it goes by half of its group to tell which heights there are. To go by an eighth would let the hostile tenth invent them;
 - the next deal of that height, as after a restart, overwrote the larger pieces with ones that were too few. For those 5 s **a final batch could not be rebuilt,** which is worse than a stall.
 
-**Left to try.** For the stall, that again, with a relay that keeps both pieces and says how many each needs. Groups drawn from the seats that are taken would close the fourth, but a builder with an empty disk must then find each roster's. Several pieces for each relay would close the third, but only for a few blocks: a relay has room for eight such pieces, and for one if it has eight dealers. For the fifth, over a tenth of the jury could tell a builder which batch they took as witnessed.
+**Left to try.** For the stall, that again, with a relay that keeps both pieces and says how many each needs. For the third case, `final` could wait for the mark too. That would add a round trip and a sync to every batch, and was not built.

@@ -340,3 +340,12 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 ## With bugs 163 and 134
 
 - `TestARelayThatMissedAChangeOfEveryBuildersKeyHearsOfIt` lost its mark, and its restart with `--join`, which `TestARelayFindsTheOnlyBuilderUnderItsNewKey` has. It now asks for the chain's height too, and has a wary relay.
+
+## With the last fixes of bugs 15, 17 and 26
+
+| change | why |
+| --- | --- |
+| `TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt` has moved from `validator` to `deposit`, with no mark | The error that it planted is gone. It now deals such a batch, and gets it back. `TestNoBatchCountsAsDealtWhileAnEarlierOneWaits` still covers any deal that fails. |
+| `TestBuildersWithNoRelaysOfTheirOwnGoByThoseThatAreLeft` is now `TestBatchesBecomeFinalThoughOneOfTheFewBuildersWithRelaysIsSilent` | It wanted one builder's word to do, which was the bug. The same builder is silent, and a guest deals too. |
+| `TestBatchesComeBackFromBelowSomeThatWereNeverDealt` has an earlier life of the builder | That life deals and marks. Its old second case, with no mark, is still expected to fail, as `TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal`. |
+| `piecesConn`, in `node`, reads the longer header | It bars the same requests. |

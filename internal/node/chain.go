@@ -72,10 +72,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	b.builder.Tally().NoteDealt(0)
 	services := b.opts.Services(b.host)
 	builders := backbone.New(b.opts.Genesis, b.self, services)
-	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, b.opts.Key, services, func(relay genesis.Node) bool {
-		holder := b.roster.Current().Latest(relay)
-		return !holder.Vacant()
-	})
+	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, b.opts.Key, services, b.seated)
 	cfg := validator.Config{
 		Tick: b.opts.Genesis.Tick(), Relays: c, Deposits: c.dealer, Shards: b.opts.Genesis.ShardCount(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
@@ -210,4 +207,10 @@ func (c *chainSeat) Finalized(n *chain.Notice, census *chain.Census) {
 	c.log.Info("finalized", "height", n.Height(), "items", n.Head.Items, "builder", n.Head.Builder, "age", c.time().Sub(n.Head.Date()))
 	c.curtain.decided(c.feed, client.Batch{Height: n.Height(), Time: n.Head.Date(), Items: int(n.Head.Items)}, c.batches.Has(n.Height()))
 	c.post(core.Finalized{Notice: n, Census: census})
+}
+
+// seated reports whether a relay's seat is taken, in the newest roster.
+func (n *node) seated(relay genesis.Node) bool {
+	holder := n.roster.Current().Latest(relay)
+	return !holder.Vacant()
 }

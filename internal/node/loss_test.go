@@ -101,7 +101,7 @@ type piecesConn struct {
 }
 
 func (c piecesConn) Write(b []byte) (int, error) {
-	const headerBytes, wanted = 13, 8
+	const headerBytes, wanted = 15, 10
 	if len(b) == headerBytes && !c.pass(bytes.Equal(b[wanted:], []byte{1, 0, 0, 0, 0})) { // and no piece
 		return 0, errors.New("not in this test")
 	}

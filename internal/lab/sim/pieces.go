@@ -14,21 +14,18 @@ func (c *consensus) deal(n *chain.Notice, b *batch.Batch) {
 	var file int
 	b.Locate(func(e batch.Entry, offset int) { file = offset + len(e.Body) })
 	bytes := file + b.Proof.Size() + len(n.Bytes())
-	groups := make(map[genesis.Node][]*host)
-	for relay := range c.genesis.Relays {
-		if holder := c.roster.Latest(relay); !holder.Vacant() {
-			for _, dealer := range overlay.Dealers(c.genesis, relay) {
-				groups[dealer] = append(groups[dealer], c.hosts[relay])
-			}
-		}
+	seated := func(relay genesis.Node) bool {
+		holder := c.roster.Latest(relay)
+		return !holder.Vacant()
 	}
 	for i := range c.told {
 		builder := c.hosts[c.builder(i)]
 		if _, reached := c.quorum(builder.node); !reached {
 			continue
 		}
-		group := groups[builder.node]
-		for _, relay := range group {
+		group := overlay.Group(c.genesis, builder.node, seated)
+		for _, seat := range group {
+			relay := c.hosts[seat]
 			if piece := deposit.ShareBytes(bytes, len(group), overlay.GroupsOverlap(c.genesis)); !c.plan.Cut(builder.node, relay.node, c.now) {
 				c.post(builder.actor, 0, func() { builder.countOut(relay, piece) })
 				c.post(relay.actor, 0, func() { relay.countIn(builder, piece) })

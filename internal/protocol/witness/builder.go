@@ -48,8 +48,6 @@ func (t *Tally) Recall(height uint64) { t.recalled = height }
 type jury struct {
 	number uint32
 	keys   map[genesis.Node]item.Hash // nil until it is drawn
-	// dealers is how many builders have relays for their pieces.
-	dealers int
 }
 
 func (t *Tally) ownLife(genesis.Node) uint64 { return t.life }
@@ -63,7 +61,7 @@ func (t *Tally) draw(j *jury, number uint32) {
 	}
 	members := t.chain.Roster().Members(roster.Epoch{Relays: number, Builders: number})
 	seated := func(n genesis.Node) bool { return !members[n].Vacant() }
-	*j = jury{number, map[genesis.Node]item.Hash{}, t.dealers(seated)}
+	*j = jury{number, map[genesis.Node]item.Hash{}}
 	for _, relay := range t.layout.Placed(seated) {
 		j.keys[relay] = members[relay].DialKey
 	}

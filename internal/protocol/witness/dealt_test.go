@@ -39,21 +39,24 @@ func TestABatchIsWitnessedOnlyOnceAnHonestBuilderHasDealtIt(t *testing.T) {
 	c.wantWitnessed(t, 1, c.all()...) // the third, whose relays take no piece, goes by the two
 }
 
-func TestBuildersWithNoRelaysOfTheirOwnGoByThoseThatAreLeft(t *testing.T) {
+// Those that have none of their own deal as guests.
+func TestNoLiarMakesABatchFinalThoughFewBuildersHaveRelays(t *testing.T) {
+	c := undealt(2, 4)
+	c.nodes[c.builders[3]].NoteDealt(1)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 0, c.builders[:3]...)
+	c.wantWitnessed(t, 0, c.relays...)
+}
+
+func TestBatchesBecomeFinalThoughOneOfTheFewBuildersWithRelaysIsSilent(t *testing.T) {
 	c := undealt(2, 4)
 	c.nodes[c.builders[0]].tamper = func(_ genesis.Node, b *wire.Beat) { b.Witnessed = wire.Mark{} }
 	c.tick(roundTicks)
 	c.wantWitnessed(t, 0, c.all()...)
 	c.nodes[c.builders[1]].NoteDealt(1)
+	c.nodes[c.builders[2]].NoteDealt(1) // as a guest
 	c.tick(2 * roundTicks)
 	c.wantWitnessed(t, 1, c.all()...)
-}
-
-func TestNoLiarMakesABatchFinalThoughFewBuildersHaveRelays(t *testing.T) {
-	c := undealt(2, 4)
-	c.nodes[c.builders[3]].NoteDealt(1) // it has no relay to deal to
-	c.tick(roundTicks)
-	knownbug.Expect(t, 26, c.nodes[c.builders[0]].Witnessed() != nil, "two builders of four have relays, so one's word has to do")
 }
 
 func TestBatchesBecomeFinalThoughABuilderAndHalfOfTwoGroupsAreDown(t *testing.T) {

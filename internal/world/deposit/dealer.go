@@ -24,15 +24,16 @@ const (
 	maxMissed = 1024
 )
 
-// ErrNoGroup means that no relay of the builder's group is seated.
+// ErrNoGroup means that no relay is seated.
 var ErrNoGroup = errors.New("it has no relays to deal to")
 
 // Dealer is a builder's side. It is safe for concurrent use.
 type Dealer struct {
+	grouping
+	self   genesis.Node
 	host   Host
-	seated func(genesis.Node) bool
 	key    sealKey
-	group  []*holder
+	relays []*holder // by seat, since any may come to be in its group
 	// overlap says that its relays are in other groups too.
 	overlap bool
 	// withdrawing lets one batch's pieces be in memory at a time.
@@ -60,13 +61,11 @@ type holder struct {
 
 // NewDealer returns that of the builder that is node self. It deals only to relays that are seated.
 func NewDealer(g *genesis.Genesis, self genesis.Node, key genesis.Key, host Host, seated func(genesis.Node) bool) *Dealer {
-	d := &Dealer{host: host, seated: seated, overlap: overlay.GroupsOverlap(g), withdrawing: make(chan struct{}, 1)}
+	d := &Dealer{grouping: grouping{g, seated}, self: self, host: host, overlap: overlay.GroupsOverlap(g), withdrawing: make(chan struct{}, 1)}
 	network := g.Network()
 	blake3.DeriveKey("tidewater/key/deposit", slices.Concat(key[:], network[:]), d.key[:])
 	for relay := range g.Relays {
-		if slices.Contains(overlay.Dealers(g, relay), self) {
-			d.group = append(d.group, &holder{relay: relay, turn: make(chan struct{}, 1)})
-		}
+		d.relays = append(d.relays, &holder{relay: relay, turn: make(chan struct{}, 1)})
 	}
 	d.life, d.end = context.WithCancel(context.Background())
 	return d
@@ -76,14 +75,16 @@ func NewDealer(g *genesis.Genesis, self genesis.Node, key genesis.Key, host Host
 func (d *Dealer) Close() {
 	d.end()
 	d.exchanges.Wait()
-	for _, h := range d.group {
+	for _, h := range d.relays {
 		h.hangUp()
 	}
 }
 
-func (d *Dealer) holders() []*holder {
-	seated := slices.DeleteFunc(slices.Clone(d.group), func(h *holder) bool { return !d.seated(h.relay) })
-	return seated[:min(len(seated), maxGroup)]
+func (d *Dealer) holders() (holders []*holder) {
+	for _, relay := range d.group(d.self) {
+		holders = append(holders, d.relays[relay])
+	}
+	return holders
 }
 
 // Deal returns once half of the group have synced their pieces, which is enough to rebuild the batch. The others' are still on their way.
@@ -200,8 +201,8 @@ func (d *Dealer) askAll(ctx context.Context, holders []*holder, request func(i i
 	for i, h := range holders {
 		f := request(i)
 		d.exchanges.Go(func() {
-			answer := d.exchange(h, f)
-			if len(f.piece) > 0 && !f.wanted {
+			answer := d.convey(h, f)
+			if len(f.piece) > 0 && !f.wanted && f.part == 0 {
 				d.note(h, f.height, answer.height == f.height)
 			}
 			answers <- answer

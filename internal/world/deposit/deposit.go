@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
 
 // Service names the stream that a builder opens to each relay of its group.
@@ -24,7 +25,7 @@ const Service = "deposit"
 const (
 	// maxGroup is as many pieces as a code over bytes can have.
 	maxGroup = 256
-	// maxPiece bounds a relay's memory. A rated batch of 10 s makes pieces of 1.3 MB.
+	// maxPiece bounds a relay's memory: a larger piece goes in parts. A rated batch of 10 s makes pieces of 1.3 MB.
 	maxPiece = 8 << 20
 	// cheapPiece is as large as a piece is made so that fewer are needed. It is half a second of what a relay takes from a builder.
 	cheapPiece = vaultBytesPerS / 2
@@ -38,11 +39,23 @@ type Host interface {
 	Handle(service string, handler func(peer genesis.Node, c net.Conn))
 }
 
+// A grouping says which relays keep whose pieces, as seats are taken and left.
+type grouping struct {
+	g      *genesis.Genesis
+	seated func(genesis.Node) bool
+}
+
+func (g grouping) group(builder genesis.Node) []genesis.Node {
+	group := overlay.Group(g.g, builder, g.seated)
+	return group[:min(len(group), maxGroup)]
+}
+
 // A frame from a builder has a piece to keep, or none. The relay answers each with the highest
 // height that it has up to that one. If that is the one, it adds the piece if it is wanted, and otherwise its seal.
 // A piece that comes with wanted set is an old one, and must not push out those of later heights.
 type frame struct {
 	height uint64
+	part   uint16 // 0 for a piece, a number for a part of a large one, or markPart
 	wanted bool
 	piece  []byte
 	came   bool // it was read, and does not stand for a failure
@@ -50,12 +63,13 @@ type frame struct {
 
 type header struct {
 	Height uint64
+	Part   uint16
 	Wanted bool
 	Size   uint32
 }
 
 func (f frame) write(w io.Writer) error {
-	if err := binary.Write(w, binary.BigEndian, header{f.height, f.wanted, uint32(len(f.piece))}); err != nil || len(f.piece) == 0 {
+	if err := binary.Write(w, binary.BigEndian, header{f.height, f.part, f.wanted, uint32(len(f.piece))}); err != nil || len(f.piece) == 0 {
 		return err
 	}
 	_, err := w.Write(f.piece)
@@ -72,7 +86,7 @@ func readFrame(r io.Reader, most int64) (f frame, err error) {
 	if size > most {
 		return f, fmt.Errorf("a piece of %d bytes, at most %d", size, most)
 	}
-	f.height, f.wanted, f.came = h.Height, h.Wanted, true
+	f.height, f.part, f.wanted, f.came = h.Height, h.Part, h.Wanted, true
 	if f.piece, err = io.ReadAll(io.LimitReader(r, size)); err == nil && int64(len(f.piece)) < size {
 		err = io.ErrUnexpectedEOF
 	}

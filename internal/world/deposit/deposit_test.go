@@ -16,12 +16,15 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Builder 0 of two has the even relays. With so many seats, no two groups overlap.
 const relays, dealerNode = 14, 32
 
 var network = fixture.NewChain(dealerNode, 2, time.Second)
+
+func seated(r genesis.Node) bool { return r < relays }
 
 type handler = func(genesis.Node, net.Conn)
 
@@ -62,7 +65,7 @@ func inBank(t *testing.T, test func(*bank)) {
 
 func (b *bank) start(relay genesis.Node, disk vfs.FS) {
 	b.stop(relay)
-	b.disks[relay], b.vaults[relay] = disk, fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, disk, "/"))
+	b.disks[relay], b.vaults[relay] = disk, fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, seated, disk, "/"))
 }
 
 func (b *bank) stop(relay genesis.Node) {
@@ -79,7 +82,7 @@ func (b *bank) shelf(relay genesis.Node) *shelf { return b.vaults[relay].shelves
 
 // dealer begins a life of a builder, with nothing but its key.
 func (b *bank) dealer(self genesis.Node) *Dealer {
-	d := NewDealer(network.Genesis, self, fixture.Key(self), plug{b, self}, func(r genesis.Node) bool { return r < relays })
+	d := NewDealer(network.Genesis, self, fixture.Key(self), plug{b, self}, seated)
 	b.t.Cleanup(d.Close)
 	return d
 }
@@ -165,7 +168,7 @@ func TestWhereGroupsOverlapAThirdOfOneRebuildABatch(t *testing.T) {
 	inBank(t, func(b *bank) {
 		start := func(relay genesis.Node) {
 			b.stop(relay)
-			b.vaults[relay] = fixture.Must(OpenVault(g, relay, plug{b, relay}, vfs.NewMem(), "/"))
+			b.vaults[relay] = fixture.Must(OpenVault(g, relay, plug{b, relay}, seated, vfs.NewMem(), "/"))
 		}
 		for relay := range few {
 			start(relay)
@@ -245,6 +248,49 @@ func TestARelayServesOnlyItsOwnDealer(t *testing.T) {
 	})
 }
 
+func TestABuilderWithNoRelayOfItsOwnDealsAsAGuest(t *testing.T) {
+	inBank(t, func(b *bank) {
+		even := func(r genesis.Node) bool { return r < relays && r%2 == 0 }
+		start := func() {
+			for relay := 0; relay < relays; relay += 2 {
+				b.stop(relay)
+				b.vaults[relay] = fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, even, b.disks[relay], "/"))
+			}
+		}
+		d := NewDealer(network.Genesis, dealerNode+1, fixture.Key(dealerNode+1), plug{b, dealerNode + 1}, even)
+		defer d.Close()
+		start()
+		b.deal(d, 1, 1000)
+		start()
+		_, want := contents(1, 1000)
+		if _, file := d.Withdraw(b.t.Context(), 1); !bytes.Equal(file, want) {
+			b.t.Error("its hosts have restarted, and the batch is lost")
+		}
+	})
+}
+
+func TestOneRelayIsEnoughToBringBackAMarkAndNoneCanMakeOneUp(t *testing.T) {
+	inBank(t, func(b *bank) {
+		d := b.dealer(dealerNode)
+		for _, height := range []uint64{3, 5, 9} {
+			if err := d.Mark(b.t.Context(), height, item.Hash{byte(height)}); err != nil {
+				b.t.Fatal(err)
+			}
+		}
+		synctest.Wait()
+		true9 := fixture.Must(b.shelf(0).marks.files.Get(9))
+		b.lie(0, frame{height: 7, piece: true9})
+		b.lie(2, frame{height: 9, piece: true9})
+		for _, relay := range []genesis.Node{4, 6, 8, 10} {
+			b.start(relay, vfs.NewMem())
+		}
+		b.start(12, b.disks[12])
+		if height, head := b.dealer(dealerNode).Marked(b.t.Context(), 8); height != 5 || head != (item.Hash{5}) {
+			b.t.Errorf("it finds %v at height %d", head, height)
+		}
+	})
+}
+
 func TestAHostileDealerCostsARelayABoundedDiskAndLine(t *testing.T) {
 	inBank(t, func(b *bank) {
 		const pieces = 2 * vaultBytes / maxPiece
@@ -299,7 +345,7 @@ func TestWhatAFormerDealerLeftCannotCrowdOutNewPieces(t *testing.T) {
 
 func TestOneDealerCannotSpoilOrCrowdOutAnothersPieces(t *testing.T) {
 	few := fixture.NewChain(2, 2, time.Second).Genesis
-	v := fixture.Must(OpenVault(few, 0, plug{new(bank), 0}, vfs.NewMem(), "/"))
+	v := fixture.Must(OpenVault(few, 0, plug{new(bank), 0}, seated, vfs.NewMem(), "/"))
 	defer v.Close()
 	honest, hostile := v.shelves[2], v.shelves[3]
 	honest.answer(frame{height: 1, piece: []byte{1}})

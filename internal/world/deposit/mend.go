@@ -23,8 +23,8 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 			return false
 		}
 		pieces, err := d.key.cut(height, notice, file, len(holders), d.overlap)
-		if err != nil { // a smaller batch may do
-			return true
+		if err != nil {
+			return false
 		}
 		have := make(chan *holder, len(round))
 		for _, h := range round {
@@ -56,7 +56,7 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 func (d *Dealer) mend(h *holder, height uint64, piece []byte) bool {
 	answer := d.exchange(h, frame{height: height})
 	if answer.came && !bytes.Equal(answer.piece, sealOf(piece)) {
-		answer = d.exchange(h, frame{height: height, wanted: true, piece: piece})
+		answer = d.convey(h, frame{height: height, wanted: true, piece: piece})
 	}
 	return answer.height == height
 }

@@ -4,16 +4,11 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"io"
 
 	"github.com/klauspost/reedsolomon"
 	"github.com/zeebo/blake3"
 )
-
-// ErrTooLarge means that a batch is too much for the few relays in the builder's group.
-var ErrTooLarge = errors.New("its pieces would be too large")
 
 // A piece is a label, its index as a byte, its share of the code, and a seal over all that and the height.
 const labelBytes, sealBytes = 2 + 4 + 4 + 32, 32
@@ -68,9 +63,6 @@ func (k *sealKey) seal(height uint64, unsealed []byte) []byte {
 // cut returns a height's pieces, each in memory of its own, so that a slow relay holds up no more than its own.
 func (k *sealKey) cut(height uint64, notice, file []byte, count int, overlap bool) ([][]byte, error) {
 	size := ShareBytes(len(notice)+len(file), count, overlap)
-	if labelBytes+1+size+sealBytes > maxPiece {
-		return nil, fmt.Errorf("%w: %d bytes for each of %d relays, at most %d", ErrTooLarge, size, count, maxPiece)
-	}
 	l, hash := label{Pieces: uint16(count), Notice: uint32(len(notice)), File: uint32(len(file))}, blake3.New()
 	_, _ = hash.Write(notice)
 	_, _ = hash.Write(file)

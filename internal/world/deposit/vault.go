@@ -25,26 +25,40 @@ const (
 	vaultBytesPerS = 2 << 20
 )
 
-// Vault is a relay's side. It has an equal shelf for each of its dealers, and serves nobody else.
+// Vault is a relay's side. It has an equal shelf for each of its dealers, and a smaller one for each guest. It serves nobody else.
 type Vault struct {
+	grouping
+	self genesis.Node
+	disk vfs.FS
+	path string
+	life context.Context
+	end  context.CancelFunc
+
+	mu      sync.Mutex
 	shelves map[genesis.Node]*shelf
-	end     context.CancelFunc
 }
 
-// A shelf serves its dealer's newest stream, and drops first what came first.
-// So no heights that a former holder of the dealer's seat made up can keep out its successor's.
+// A shelf serves its dealer's newest stream.
 type shelf struct {
-	files   *store.Batches
-	room    int
-	allowed *rate.Limiter
-	life    context.Context
+	grouping
+	dealer                genesis.Node
+	allowed, partsAllowed *rate.Limiter
+	life                  context.Context
 
 	mu     sync.Mutex
 	hangUp context.CancelFunc // the newest stream
 
-	serving chan struct{} // holds a token while a stream has the files
-	held    []stored      // oldest first; a start goes by their heights
-	bytes   int           // of those
+	serving      chan struct{} // holds a token while a stream has the racks
+	rack                       // of pieces
+	parts, marks rack
+}
+
+// A rack drops first what came first. So no heights that a former holder of the dealer's seat made up can keep out its successor's.
+type rack struct {
+	files *store.Batches
+	room  int
+	held  []stored // oldest first; a start goes by their heights
+	bytes int      // of those
 }
 
 type stored struct {
@@ -54,36 +68,73 @@ type stored struct {
 }
 
 // OpenVault serves a folder, for the relay that is node self, until it is closed.
-func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, disk vfs.FS, path string) (*Vault, error) {
-	life, end := context.WithCancel(context.Background())
-	v, dealers := &Vault{map[genesis.Node]*shelf{}, end}, overlay.Dealers(g, self)
+func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(genesis.Node) bool, disk vfs.FS, path string) (*Vault, error) {
+	v := &Vault{grouping: grouping{g, seated}, self: self, disk: disk, path: path, shelves: map[genesis.Node]*shelf{}}
+	v.life, v.end = context.WithCancel(context.Background())
+	dealers := overlay.Dealers(g, self)
 	for _, dealer := range dealers {
-		files, err := store.OpenBatches(disk, disk.PathJoin(path, strconv.Itoa(dealer-len(g.Relays))))
-		if err != nil {
+		if err := v.open(dealer, vaultBytes/len(dealers)); err != nil {
 			return nil, errors.Join(err, v.Close())
 		}
-		s := &shelf{files: files, room: vaultBytes / len(dealers), life: life, hangUp: func() {}, serving: make(chan struct{}, 1)}
-		s.allowed = rate.NewLimiter(vaultBytesPerS, vaultBytes)
-		for _, height := range files.Heights() {
-			s.hold(height)
-		}
-		v.shelves[dealer] = s
 	}
 	host.Handle(Service, func(peer genesis.Node, stream net.Conn) {
 		defer stream.Close()
-		if s := v.shelves[peer]; s != nil {
+		if s := v.shelfOf(peer); s != nil {
 			s.serve(stream)
 		}
 	})
 	return v, nil
 }
 
+// shelfOf returns nil for a stranger, and for a guest whose shelf can't be opened yet.
+func (v *Vault) shelfOf(peer genesis.Node) *shelf {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.shelves[peer] == nil && v.life.Err() == nil && !v.g.IsRelay(peer) && slices.Contains(v.group(peer), v.self) {
+		_ = v.open(peer, vaultBytes/len(v.g.Builders)) // the guest's deal fails, and it says so
+	}
+	return v.shelves[peer]
+}
+
+func (v *Vault) open(dealer genesis.Node, room int) error {
+	s := &shelf{grouping: v.grouping, dealer: dealer, life: v.life, hangUp: func() {}, serving: make(chan struct{}, 1)}
+	s.allowed, s.partsAllowed = rate.NewLimiter(vaultBytesPerS, vaultBytes), rate.NewLimiter(v.partsRate(dealer), vaultBytes)
+	s.room, s.marks.room = room-keptMarks*2*markBytes, keptMarks*leastBytes
+	path := v.disk.PathJoin(v.path, strconv.Itoa(dealer-len(v.g.Relays)))
+	if err := errors.Join(s.open(v.disk, path), s.parts.open(v.disk, path+"-parts"), s.marks.open(v.disk, path+"-marks")); err != nil {
+		return errors.Join(err, s.close())
+	}
+	v.shelves[dealer] = s
+	return nil
+}
+
+func (r *rack) open(disk vfs.FS, path string) (err error) {
+	if r.files, err = store.OpenBatches(disk, path); err != nil {
+		return err
+	}
+	for _, height := range r.files.Heights() {
+		r.hold(height)
+	}
+	return nil
+}
+
 // Close waits for the writes that are under way.
 func (v *Vault) Close() (err error) {
 	v.end()
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	for _, s := range v.shelves {
 		s.serving <- struct{}{}
-		err = errors.Join(err, s.files.Close())
+		err = errors.Join(err, s.close())
+	}
+	return err
+}
+
+func (s *shelf) close() (err error) {
+	for _, files := range []*store.Batches{s.files, s.parts.files, s.marks.files} {
+		if files != nil {
+			err = errors.Join(err, files.Close())
+		}
 	}
 	return err
 }
@@ -105,31 +156,39 @@ func (s *shelf) serve(stream net.Conn) {
 	}
 	for ctx.Err() == nil {
 		request, err := readFrame(stream, maxPiece)
-		var answer frame
-		if err == nil {
+		answer, allowed := frame{}, s.allowed
+		switch {
+		case err != nil:
+		case request.part == 0:
 			answer = s.answer(request)
+		case request.part == markPart:
+			answer = s.answerMark(request)
+		default:
+			answer, allowed = s.answerPart(request), s.partsAllowed
+		}
+		if err == nil {
 			err = answer.write(stream)
 		}
 		// It is charged though it failed, and waits though it has been replaced, so that a new stream gains nothing.
-		if s.allowed.WaitN(s.life, leastBytes+len(request.piece)+len(answer.piece)) != nil || err != nil {
+		if allowed.WaitN(s.life, leastBytes+len(request.piece)+len(answer.piece)) != nil || err != nil {
 			return
 		}
 	}
 }
 
-func (s *shelf) answer(request frame) frame {
+func (r *rack) answer(request frame) frame {
 	if len(request.piece) > 0 {
-		if s.put(request) != nil || !s.files.Has(request.height) {
+		if r.put(request) != nil || !r.files.Has(request.height) {
 			return frame{}
 		}
 		return frame{height: request.height}
 	}
-	heights := s.files.Heights()
+	heights := r.files.Heights()
 	switch i, found := slices.BinarySearch(heights, request.height); {
 	case found && !request.wanted:
-		return frame{height: request.height, piece: s.seal(request.height)}
+		return frame{height: request.height, piece: r.seal(request.height)}
 	case found:
-		piece, _ := s.files.Get(request.height) // one that is damaged is one fewer
+		piece, _ := r.files.Get(request.height) // one that is damaged is one fewer
 		return frame{height: request.height, piece: piece}
 	case i > 0:
 		return frame{height: heights[i-1]}
@@ -138,39 +197,39 @@ func (s *shelf) answer(request frame) frame {
 }
 
 // seal reads a piece once, so that asking costs the disk no more than dealing did. It is empty if the piece is damaged.
-func (s *shelf) seal(height uint64) []byte {
-	h := &s.held[s.place(height)]
+func (r *rack) seal(height uint64) []byte {
+	h := &r.held[r.place(height)]
 	if h.seal == nil {
-		piece, _ := s.files.Get(height)
+		piece, _ := r.files.Get(height)
 		h.seal = append([]byte{}, sealOf(piece)...)
 	}
 	return h.seal
 }
 
-func (s *shelf) place(height uint64) int {
-	return slices.IndexFunc(s.held, func(h stored) bool { return h.height == height })
+func (r *rack) place(height uint64) int {
+	return slices.IndexFunc(r.held, func(h stored) bool { return h.height == height })
 }
 
-func (s *shelf) put(f frame) error {
-	if err := s.files.Put(f.height, f.piece); err != nil {
+func (r *rack) put(f frame) error {
+	if err := r.files.Put(f.height, f.piece); err != nil {
 		return err
 	}
-	if i := s.place(f.height); i >= 0 {
-		s.bytes -= s.held[i].bytes
-		s.held = slices.Delete(s.held, i, i+1)
+	if i := r.place(f.height); i >= 0 {
+		r.bytes -= r.held[i].bytes
+		r.held = slices.Delete(r.held, i, i+1)
 	}
-	s.hold(f.height)
-	for i := len(s.held) - 1; f.wanted && i > 0 && s.held[i-1].height > f.height; i-- { // as if it had come in its turn
-		s.held[i-1], s.held[i] = s.held[i], s.held[i-1]
+	r.hold(f.height)
+	for i := len(r.held) - 1; f.wanted && i > 0 && r.held[i-1].height > f.height; i-- { // as if it had come in its turn
+		r.held[i-1], r.held[i] = r.held[i], r.held[i-1]
 	}
-	for ; s.bytes > s.room && len(s.held) > 1; s.held = s.held[1:] {
-		s.bytes -= s.held[0].bytes
-		s.files.Discard(s.held[0].height)
+	for ; r.bytes > r.room && len(r.held) > 1; r.held = r.held[1:] {
+		r.bytes -= r.held[0].bytes
+		r.files.Discard(r.held[0].height)
 	}
 	return nil
 }
 
-func (s *shelf) hold(height uint64) {
-	h := stored{height: height, bytes: max(leastBytes, s.files.Size(height))}
-	s.held, s.bytes = append(s.held, h), s.bytes+h.bytes
+func (r *rack) hold(height uint64) {
+	h := stored{height: height, bytes: max(leastBytes, r.files.Size(height))}
+	r.held, r.bytes = append(r.held, h), r.bytes+h.bytes
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/deposit"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Deposits keep this builder's recent batches at relays. A deposit.Dealer does.
@@ -20,6 +21,8 @@ type Deposits interface {
 	Withdraw(_ context.Context, height uint64) (notice, file []byte)
 	Below(_ context.Context, height uint64) uint64
 	InReach(_ context.Context, height uint64) bool
+	Mark(_ context.Context, height uint64, head item.Hash) error
+	Marked(_ context.Context, top uint64) (height uint64, head item.Hash)
 }
 
 // maxUndealt heights wait while relays are away. It is a horizon of 128 ms blocks.
@@ -99,6 +102,17 @@ func (v *Validator) mend(ctx context.Context) {
 	}
 }
 
+// mark tells relays of the newest batch that is both dealt and witnessed, so that a later life can place it with no notice above.
+func (v *Validator) mark(ctx context.Context) {
+	for marked := uint64(0); wait.For(ctx, retryPause); {
+		if height := min(v.Dealt(), v.Witnessed()); height > marked {
+			if head, known := v.storedHead(height); known && v.Deposits.Mark(ctx, height, head.Hash()) == nil {
+				marked = height
+			}
+		}
+	}
+}
+
 // insist stays with a batch until relays have it, and reports false if it has to pass it over.
 // One that is witnessed has been dealt by some builder, and perhaps by an earlier life of this one.
 func (v *Validator) insist(ctx context.Context, u undealt) bool {
@@ -114,9 +128,6 @@ func (v *Validator) insist(ctx context.Context, u undealt) bool {
 		}
 		if pause == retryPause && !inherited && !u.late && ctx.Err() == nil {
 			v.Log.Warn("this builder's relays have no copy of a batch", "height", height, "err", err)
-		}
-		if errors.Is(err, deposit.ErrTooLarge) { // no wait would help
-			return true
 		}
 		if !witnessed || v.Witnessed()+spread < v.Tip().Height() { // clients may be waiting for this builder
 			pause = min(pause, 2*retryPause)
@@ -168,7 +179,7 @@ func (v *Validator) named(height uint64, part *chain.Notice) opener {
 }
 
 // dealtBelow returns the highest batch under a height that relays may rebuild, or 0. It seeks the notices that
-// lead down to that, and any others whose tags a relay's story may be waiting for.
+// lead down to that, and any others whose tags a relay's story may be waiting for. If none leads there, it goes by its own marks.
 func (v *Validator) dealtBelow(ctx context.Context, height uint64) uint64 {
 	if v.Deposits == nil {
 		return 0
@@ -183,6 +194,13 @@ func (v *Validator) dealtBelow(ctx context.Context, height uint64) uint64 {
 			break
 		}
 		_, _ = v.seekRest(ctx, height, nil, open) // any part has the head
+	}
+	if dealt > 0 && v.named(dealt, v.ownNotice(dealt)) == nil {
+		if marked, hash := v.Deposits.Marked(ctx, dealt); marked > 0 && !v.Notices.Has(marked) && !v.Notices.Has(marked+1) {
+			v.withdrawNotice(ctx, marked, func(encoded []byte) (*chain.Notice, error) {
+				return chain.OpenNotice(encoded, byHash{v.Verifier, hash})
+			})
+		}
 	}
 	return dealt
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
-	"github.com/tidewater-chain/tidewater/internal/world/deposit"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // A group is builder 0's relays, with the blocks whose pieces they had before it started.
@@ -25,10 +25,11 @@ type group struct {
 	refused       uint64
 	refusal       error
 	awayUntil     time.Time
+	marks         map[uint64]item.Hash
 }
 
 func (r *ruin) group(had ...*chain.Draft) *group {
-	g := &group{ruin: r, had: make(map[uint64]*chain.Draft)}
+	g := &group{ruin: r, had: make(map[uint64]*chain.Draft), marks: make(map[uint64]item.Hash)}
 	for _, d := range had {
 		g.had[d.Head.Height] = d
 	}
@@ -68,6 +69,22 @@ func (g *group) Below(_ context.Context, height uint64) (below uint64) {
 		}
 	}
 	return below
+}
+
+func (g *group) Mark(_ context.Context, height uint64, head item.Hash) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.marks[height] = head
+	return nil
+}
+
+func (g *group) Marked(_ context.Context, top uint64) (uint64, item.Hash) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for top > 0 && g.marks[top] == (item.Hash{}) {
+		top--
+	}
+	return top, g.marks[top]
 }
 
 func (g *group) InReach(context.Context, uint64) bool { return !time.Now().Before(g.awayUntil) }
@@ -136,20 +153,6 @@ func TestNoBatchCountsAsDealtWhileAnEarlierOneWaits(t *testing.T) {
 	})
 }
 
-func TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRuin()
-		g := r.group()
-		g.refused, g.refusal = 3, deposit.ErrTooLarge
-		r.store(t, r.chain[1:]...)
-		r.restart()
-		stop := r.run(t)
-		time.Sleep(time.Minute)
-		stop()
-		knownbug.Expect(t, 26, r.v.Dealt() >= 3, "it counts as dealt, or no later batch would ever be final")
-	})
-}
-
 func TestABuilderDealsAgainWhatARelayMissedAtOneBatchABlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRuin()
@@ -206,12 +209,38 @@ func TestBatchesComeBackFromBelowSomeThatWereNeverDealt(t *testing.T) {
 			t.Errorf("relays have every notice, and the pieces up to %d, and it has %v", dealt, r.v.Batches.Heights())
 		}
 	})
+	for _, witnessed := range []uint64{dealt, dealt - 2} {
+		synctest.Test(t, func(t *testing.T) {
+			r := afterALife(t, dealt, witnessed, time.Second)
+			if has := r.v.Batches.Heights(); len(has) != int(witnessed)+1 || !r.v.Batches.Has(witnessed) {
+				t.Errorf("the next notice is gone, %d was witnessed, and it has %v", witnessed, has)
+			}
+		})
+	}
+}
+
+// afterALife is builder 0 with the tip alone. An earlier life had dealt some batches, and lived for a while after. No relay has a notice.
+func afterALife(t *testing.T, dealt, witnessed uint64, lived time.Duration) *ruin {
+	earlier := newRuin()
+	g := earlier.group()
+	earlier.store(t, earlier.chain[1:dealt+1]...)
+	earlier.v.Witnessed = func() uint64 { return witnessed }
+	earlier.restart()
+	stop := earlier.run(t)
+	time.Sleep(lived)
+	stop()
+
+	r := newRuin()
+	r.group(r.chain[1:dealt+1]...).marks, r.v.Relays = g.marks, nil
+	r.fillBelow(t, tipHeight)
+	return r
+}
+
+func TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRuin()
-		r.group(r.chain[1 : dealt+1]...)
-		r.v.Relays = nil
-		r.fillBelow(t, tipHeight)
-		knownbug.Expect(t, 26, !r.v.Batches.Has(dealt), "with the next notice gone, nothing tells the pieces from those of a replaced batch")
+		const dealt = tipHeight - 3
+		r := afterALife(t, dealt, dealt, retryPause/2)
+		knownbug.Expect(t, 26, !r.v.Batches.Has(dealt), "with no mark, and the next notice gone, nothing tells the pieces from those of a replaced batch")
 	})
 }
 

@@ -37,6 +37,7 @@ func (v *Validator) Run(ctx context.Context) {
 	if v.Deposits != nil {
 		filling.Go(func() { v.deal(ctx) })
 		filling.Go(func() { v.mend(ctx) })
+		filling.Go(func() { v.mark(ctx) })
 	}
 
 	for failures := 0; ctx.Err() == nil; {

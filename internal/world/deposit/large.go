@@ -1,0 +1,81 @@
+package deposit
+
+import (
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// Where relays are few, a piece may be too large for a relay's memory. It then goes in numbered parts,
+// and after them its seal alone takes the piece's place. So whoever has the seal has had all.
+//
+// Invariant: a relay has room for the parts of two of the largest batches that the chain allows, and takes them faster than the chain can fill blocks.
+
+const partBytes = maxPiece / 2
+
+// mostParts is how many a builder's largest piece has, or 0 if it needs none.
+func (g grouping) mostParts(builder genesis.Node) int {
+	limits := chain.LimitsOf(g.g)
+	share := ShareBytes(limits.NoticeBytes+limits.BatchBytes, max(1, len(g.group(builder))), overlay.GroupsOverlap(g.g))
+	if size := labelBytes + 1 + share + sealBytes; size > maxPiece {
+		return min(size/partBytes+1, markPart-1)
+	}
+	return 0
+}
+
+// partsRate is a relay's share of twice the rating, in the largest items.
+func (g grouping) partsRate(builder genesis.Node) rate.Limit {
+	return rate.Limit(max(vaultBytesPerS, 2*g.g.RatedItemsPerS*item.MaxSize/half(max(1, len(g.group(builder))))))
+}
+
+// convey is exchange for a piece of any size.
+func (d *Dealer) convey(h *holder, request frame) frame {
+	if piece := request.piece; len(piece) > maxPiece {
+		for i, part := range slices.Collect(slices.Chunk(piece, partBytes)) {
+			if d.exchange(h, frame{height: request.height, part: uint16(i + 1), wanted: request.wanted, piece: part}).height != request.height {
+				return frame{}
+			}
+		}
+		request.piece = sealOf(piece)
+	}
+	answer := d.exchange(h, request)
+	if request.part == 0 && request.wanted && len(request.piece) == 0 && len(answer.piece) == sealBytes {
+		answer.piece = d.gather(h, request.height, answer.piece)
+	}
+	return answer
+}
+
+// gather returns a large piece, or nil.
+func (d *Dealer) gather(h *holder, height uint64, seal []byte) (piece []byte) {
+	for i := range d.mostParts(d.self) {
+		next := d.exchange(h, frame{height: height, part: uint16(i + 1), wanted: true}).piece
+		if piece = append(piece, next...); slices.Equal(sealOf(piece), seal) {
+			return piece
+		} else if len(next) != partBytes {
+			break
+		}
+	}
+	return nil
+}
+
+// answerPart has nothing for a part that no batch could need.
+func (s *shelf) answerPart(request frame) frame {
+	if len(request.piece) > 0 {
+		most := s.mostParts(s.dealer)
+		if int(request.part) > most || len(request.piece) > partBytes {
+			return frame{}
+		}
+		s.parts.room = 2 * most * (partBytes + leastBytes)
+		s.partsAllowed.SetLimit(s.partsRate(s.dealer))
+	}
+	name := request.height<<16 | uint64(request.part)
+	if answer := s.parts.answer(frame{height: name, wanted: request.wanted, piece: request.piece}); answer.height == name {
+		return frame{height: request.height, piece: answer.piece}
+	}
+	return frame{}
+}
