@@ -22,5 +22,9 @@ Since [bug 18](bug-18-a-lost-batch-bars-other-items.md) that bars no item, and t
 `TestBatchesThatTurnUpSlowlyHaltTheChainOnlyBrieflyOnceTheirTagsAreKnown`. `TestABuilderThatDolesOutLostBatchesCannotKeepTheChainHalted` takes 18 s, before the fix and after. It failed once in CI, under `-race`, for another reason:
 on starved cores its setting up took 43 to 49 s of the 60 that its item lived, and 5 of 8 such runs did not finish. The item now lives 45 s from the fault, where it had about 50, and 7 of 7 passed. Forty wiped builders were not tried.
 
+**One slow batch never came back.** The backfill gave each call the same 45 s, and began again from the first byte. So a batch that took longer, as a rated one does below 11 Mbit/s, was never fetched, and was gone when its last holder pruned it.
+Now a builder whose answer was cut off is asked again beside the backfill (`validator/linger.go`), for as long as it sends 22 KB/s. Each has a call of its own, so a liar holds up nothing else.
+`TestABatchThatTakesAMinuteToSendComesInTheEnd` fails without that. It was not run on real processes. The first 45 s of bytes are sent twice, and a liar can keep one answer in a builder's memory for hours, where it had to begin again.
+
 **Left to try.** A longer wait would let one hostile builder halt the chain for as long, since a slow liar and a slow honest builder look alike. But once the tags are known the chain needs no batch to go on.
 Its heads could then leave the batch unnamed, and call it lost only when nothing has come for minutes. That changes the head and the census, and was not built.

@@ -199,6 +199,7 @@ func (v *Validator) fillFrom(height uint64) {
 
 // repair backfills whenever there is a new gap, and again with backoff while any is left.
 func (v *Validator) repair(ctx context.Context) {
+	defer v.lingering.Wait()
 	var retry <-chan time.Time
 	for pause := retryPause; ; pause = min(2*pause, maxRepairPause) {
 		select {
@@ -245,7 +246,7 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 		if err == nil {
 			continue
 		}
-		if failure == nil {
+		if v.linger(ctx, height); failure == nil {
 			failure = err
 		}
 		if i := slices.Index(offers, height); i >= 0 { // so a liar costs a pass one fetch

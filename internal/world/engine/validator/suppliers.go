@@ -53,6 +53,8 @@ type supplier struct {
 	lacked   bool      // its last answer since the keeper began to catch up
 	usefulAt time.Time // see veryLate
 	calls    map[string]chan struct{}
+	// unfinished says that the last batch which it began to send has not come whole. See linger.go.
+	unfinished, lingering bool
 }
 
 // of is called with s.mu held.
@@ -224,20 +226,35 @@ func (v *Validator) ask(ctx context.Context, builder int, q query, request []byt
 	case <-ctx.Done():
 		return
 	}
-	// A call can drip for ever, so it has a time to end by. That is put off, within holdOut, while it is useful.
-	ctx, cancel := context.WithTimeout(ctx, max(holdOut, q.patience()))
+	reply, err := v.call(ctx, builder, q, request, holdOut, func() {})
+	answers <- answer{builder, reply, err}
+}
+
+// call has a time to end by, since a reply can drip for ever. That is put off while it is useful, up to the longest.
+func (v *Validator) call(ctx context.Context, builder int, q query, request []byte, longest time.Duration, useful func()) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(longest, q.patience()))
 	defer cancel()
 	end, arrived := time.Now().Add(q.patience()), 0
 	overdue := time.AfterFunc(q.patience(), cancel)
 	defer overdue.Stop()
+	unfinished := func(is bool) {
+		if q.service == batchService {
+			v.suppliers.each(func(b *supplier) { b.unfinished = is }, builder)
+		}
+	}
 	reply, err := v.Backbone.CallWatched(ctx, builder, q.service, request, q.limit, func(bytes int) {
 		if arrived += bytes; arrived >= usefulBytes {
 			arrived = 0
 			v.suppliers.wasUseful(builder)
 			overdue.Reset(max(time.Until(end), veryLate*answerTime))
+			unfinished(true)
+			useful()
 		}
 	})
-	answers <- answer{builder, reply, err}
+	if err == nil {
+		unfinished(false)
+	}
+	return reply, err
 }
 
 func (q query) patience() time.Duration { return backbone.Patience + 4*veryLate*(q.due()-answerTime) }

@@ -1,0 +1,62 @@
+package validator
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// slowFile takes a minute to read.
+type slowFile struct{ backbone.File }
+
+func (f slowFile) Read(p []byte) (int, error) {
+	time.Sleep(time.Second / 2)
+	return f.File.Read(p[:min(len(p), int(f.Size()/120))])
+}
+
+type zeros struct{ backbone.File }
+
+func (zeros) Size() int64 { return 100 << 20 }
+
+func (zeros) Read(p []byte) (int, error) {
+	time.Sleep(time.Second)
+	return min(len(p), usefulBytes/2), nil
+}
+
+// A liar that is asked beside it sends for an hour.
+func TestABatchThatTakesAMinuteToSendComesInTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, ledger := newRuin(), new(chain.Ledger)
+		var segments []*set.Segment
+		for row := range 6 {
+			nonces := make([]int, 1000)
+			for i := range nonces {
+				nonces[i] = 30_000 + 1000*row + i
+			}
+			segments = append(segments, r.Segment(fixture.Tick-set.Tick(row), 0, nonces...))
+		}
+		r.chain = r.chain[:1]
+		for _, segments := range [][]*set.Segment{segments, nil} {
+			d := r.draft(ledger, segments...)
+			ledger.Apply(d.Head, d.Batch)
+			r.chain = append(r.chain, d)
+		}
+		r.has(1, r.chain[1:]...)
+		file := fixture.Must(r.chain[1].Batch.MarshalBinary())
+		r.other(1).HandleFiles(batchService, func(int, []byte) (backbone.File, error) { return slowFile{backbone.InMemory(file)}, nil })
+		r.other(2).HandleFiles(batchService, func(int, []byte) (backbone.File, error) { return zeros{backbone.InMemory(nil)}, nil })
+		r.store(t, r.chain[2])
+		r.restart()
+		r.v.ledger, r.v.applied = ledger, 2
+		r.v.fillFrom(1)
+		defer r.run(t)()
+		if time.Sleep(3 * time.Minute); !r.v.Batches.Has(1) || r.v.Missing() > 0 {
+			t.Errorf("an honest builder has been sending its %d bytes for three minutes, and it has %v", len(file), r.v.Batches.Heights())
+		}
+	})
+}
