@@ -37,7 +37,9 @@ The ledger has no bound but the blocks': hostile proposers can fill it with item
 Now it keeps an item in about 47 bytes, where it took about 130 (`chain/inclusions.go`). A hostile third's turns in two rotations, 26 full blocks, come to 1,652 MB with all the rest (`TestABuilderFitsInItsMemoryWhateverIsProposed`).
 If they made all of those expire at once it still passed 2 GB, since that block's census took 80 bytes an item more. Now a census shares a batch's IDs with the ledger if half of them close, and makes each leaf when it is needed.
 That comes to 1,799 MB, and to 1,914 if just under half close, which is the most that it copies (`TestABuilderFitsInItsMemoryWhenAllThatWasProposedExpiresAtOnce`). No census's root changes. We did not time such a census.
-**One that is made again from the disk has nothing to share.** If a relay asks for it when the ledger is as full again, that is 2,150 MB (`TestABuilderFitsInItsMemoryWhileItRecountsSuchABlock`, expected to fail).
+**One that is made again from the disk has nothing to share.** If a relay asked for it when the ledger was as full again, that was 2,150 MB. Now a recount holds four million items at most (`chain/recount.go`).
+A larger census is hashed a range of IDs at a time, and only its tree and the leaves that were asked for are kept. `TestABuilderFitsInItsMemoryWhileItRecountsSuchABlock` failed before, and `TestARecountGivesTheSameVerdictInAnyRoom` shows that no answer changes.
+For the largest that reads the batches three or four times, where it was once, and searches wait meanwhile. It was measured at a hundredth of that size, and not timed.
 Shorter block intervals than the target's give them more turns.
 
 **Why items still expired.** We traced each segment of the oldest rows through the proposals after the heal. The oldest items have two blocks, proposed 11 and 14 s after it.
@@ -71,4 +73,4 @@ Someone else ran the ledger's random tests of leaps, gaps and censuses with only
 
 **Attacked** by a tester who did not write it: the census that shares its IDs. 3,000 random ones, with many IDs that begin alike, had the same roots as by the old method, and a tenth were asked for every leaf. On real processes, with builders and relays that lost their disks, no final story contradicted the chain. Memory was not measured again, nor the long cut played.
 
-**Left to try.** Trace the 3, in `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. Then: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes. For memory, keeping a large census's tree on the disk, so that a recount needs only the leaves that were asked for; or a bound on what a voter fetches on proposers' word.
+**Left to try.** Trace the 3, in `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. Then: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes.

@@ -349,3 +349,4 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 | `TestBuildersWithNoRelaysOfTheirOwnGoByThoseThatAreLeft` is now `TestBatchesBecomeFinalThoughOneOfTheFewBuildersWithRelaysIsSilent` | It wanted one builder's word to do, which was the bug. The same builder is silent, and a guest deals too. |
 | `TestBatchesComeBackFromBelowSomeThatWereNeverDealt` has an earlier life of the builder | That life deals and marks. Its old second case, with no mark, is still expected to fail, as `TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal`. |
 | `piecesConn`, in `node`, reads the longer header | It bars the same requests. |
+| `TestABuilderFitsInItsMemoryWhileItRecountsSuchABlock` has no mark, and scales the recount's room with its sample | It priced what a small census keeps, times 104, which can't show a bound. It now takes the greater of a whole census that fills the room, and the most that is alive during one that doesn't fit. The 2 GB and the other terms are the same. |

@@ -42,6 +42,13 @@ type Census struct {
 	batches []included
 	entries []entry // by ID, once it is closed
 	tree    tree
+	// asked is nil but in one that was too large to make again whole. It then has these leaves in place of its entries.
+	asked map[item.ID]placedLeaf
+}
+
+type placedLeaf struct {
+	index int
+	leaf  []byte
 }
 
 // entry is an item of the census, with the start of its ID.
@@ -159,16 +166,27 @@ func (c *Census) Size() int {
 // Verdict returns evidence of the fate of at most MaxInquiry items. The notice is the one whose head binds the census.
 func (c *Census) Verdict(n *Notice, ids []item.ID) []byte {
 	w := writeCertified(n.Head, n.Commit)
-	w.Count(depthFor(c.leaves()))
+	w.Count(depthFor(len(c.tree) / 2))
 	w.Count(len(ids))
 	for _, id := range ids {
-		index := sort.Search(c.leaves()-1, func(i int) bool { return bytes.Compare(c.bound(i+1), id[:]) > 0 })
+		at := c.leafOf(id)
 		w.Bytes(id[:])
-		w.Count(index)
-		w.Bytes(c.appendLeaf(nil, index))
-		w.Bytes(c.tree.path(index))
+		w.Count(at.index)
+		w.Bytes(at.leaf)
+		w.Bytes(c.tree.path(at.index))
 	}
 	return w.Buffer()
+}
+
+// Whole reports whether the census speaks of any item, and not only of those that it was made again for.
+func (c *Census) Whole() bool { return c.asked == nil }
+
+func (c *Census) leafOf(id item.ID) placedLeaf {
+	if !c.Whole() {
+		return c.asked[id]
+	}
+	index := sort.Search(c.leaves()-1, func(i int) bool { return bytes.Compare(c.bound(i+1), id[:]) > 0 })
+	return placedLeaf{index, c.appendLeaf(nil, index)}
 }
 
 // Verdict is what a finalized census says about some items, and about every other ID that their leaves speak for.

@@ -32,43 +32,6 @@ type Records interface {
 	Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error)
 }
 
-// Recount makes again the census in which an expiry falls, and returns it with its notice, or nils.
-func Recount(r Records, expiry item.Time) (*Notice, *Census) {
-	first, last, _ := r.Span()
-	height := first + uint64(sort.Search(int(last+1-first), func(i int) bool {
-		n := r.Notice(first + uint64(i))
-		return n != nil && n.Head.Closed(expiry)
-	}))
-	if height > last {
-		return nil, nil
-	}
-	n := r.Notice(height)
-	if n == nil || !n.Head.Closes(expiry) {
-		return nil, nil
-	}
-	census, before := new(Census), r.Notice(height-1)
-	for height--; height >= first && before != nil; height-- {
-		if at := r.Notice(height); at != nil && before.Head.Bygone(at.Head, 0) {
-			break
-		}
-		b := r.Batch(height)
-		if b == nil {
-			break
-		}
-		var closing []inclusion
-		for id, body := range b.Items() {
-			if n.Head.Lost.Height < height && n.Head.Closes(body.Expiry()) {
-				closing = append(closing, inclusion{id: id})
-			}
-		}
-		census.addAll(height, closing)
-	}
-	if census.close(); census.Root() != n.Head.Census { // it lacks a batch that mattered
-		return nil, nil
-	}
-	return n, census
-}
-
 // Findings is what builders found when they searched their batches for some items.
 type Findings struct {
 	Included []Found // with evidence

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -73,12 +73,41 @@ func TestABuilderFitsInItsMemoryWhileItRecountsSuchABlock(t *testing.T) {
 		l.Apply(d.Head, d.Batch)
 		records.Add(chaintest.Commits{}.Sign(&d.Block), d.Batch)
 	}
-	recounted := heapOf(func() any {
+	const proposed, sample = 2 * 13 * 400_000, segments * each
+	whole := heapOf(func() any {
 		_, census := chain.Recount(&records, fixture.Now+60_000)
 		return census
-	}) / (segments * each) * 2 * 13 * 400_000
-	runtime.KeepAlive(&records)
-	knownbug.Expect(t, 15, bytes+recounted > 2e9, "%s, and the recount %.0f", parts, recounted/1e6)
+	}) / sample * chain.MaxRecounted
+	watched := &watchedRecords{Records: &records}
+	before := watched.note()
+	_, census := chain.RecountWithin(chain.MaxRecounted*sample/proposed, watched, fixture.Now+60_000)
+	if watched.note(); census == nil {
+		t.Fatal("it can't make the census")
+	}
+	runtime.KeepAlive(census)
+	if recounted := max(whole, (watched.most-before)/sample*proposed); bytes+recounted > 2e9 {
+		t.Errorf("%s, and the recount %.0f", parts, recounted/1e6)
+	}
+}
+
+// watchedRecords note the most that is alive whenever a batch is read.
+type watchedRecords struct {
+	chain.Records
+	most float64
+}
+
+func (r *watchedRecords) note() float64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC() // for what pools held
+	runtime.ReadMemStats(&m)
+	r.most = max(r.most, float64(m.HeapAlloc))
+	return r.most
+}
+
+func (r *watchedRecords) Batch(height uint64) *batch.Batch {
+	r.note()
+	return r.Records.Batch(height)
 }
 
 const segments, each = 625, 160

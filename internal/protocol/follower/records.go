@@ -66,7 +66,7 @@ func (c *consultation) read(records chain.Records, f core.Finalized, forRelay bo
 			c.reply.Encoded, lowest = c.lookup.Evidence(records)
 		}
 	} else if f.Census == nil {
-		f.Notice, f.Census = chain.Recount(records, c.asked.Expiry)
+		f.Notice, f.Census = chain.Recount(records, c.asked.Expiry, c.asked.IDs...)
 		c.recounted = f
 	}
 	if f.Census != nil {
@@ -78,7 +78,7 @@ func (c *consultation) read(records chain.Records, f core.Finalized, forRelay bo
 }
 
 func (h *Follower) consulted(c *consultation) {
-	if c.recounted.Census != nil {
+	if c.recounted.Census != nil && c.recounted.Census.Whole() {
 		h.archive.addOld(c.recounted)
 	}
 	if !c.asked.Search {
