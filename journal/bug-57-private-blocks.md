@@ -12,9 +12,14 @@
 
 **Cost.** Honest relays that have made rivals, as two processes with one key may, share those 2,048 items with the hostile ones.
 
-**Still open.** Each hostile relay can still cost rounds until a block shows it up, and again at a builder that has restarted. We did not build voters' fetching from each other, and have not run this at full size.
-By calculation, relays that nobody has yet shown up, and that have a block's worth of rivals, cost more than the 20 ticks that are allowed: `TestRivalsThatNoBlockHasShownUpCostTheChainLittle` is expected to fail.
+**Until a block showed them up** they cost round after round, since only a finalized block did. Now a voter that holds another version of a proposal's segment asks for the proposal's digests, beside its bodies (`validator/rivals.go`).
+They are small, and under the proposal's proof they are evidence. So the next proposer already knows, and no proposer can have an honest relay blamed. That costs one more call, only where there are rivals.
+`TestAProposalThatCannotBeFetchedShowsUpTheRelaysThatMadeRivalsAndNoOthers` has both. In `TestRivalsThatNoBlockHasShownUpCostTheChainLittle`, which failed before, 160 such relays now cost one round by calculation.
+On real processes the scenario passed with three hostile relays, before and after, on busy cores. So that run is too small to show the gain.
+
+**Still open.** Each hostile relay can still cost a round, once, and again at a builder that has restarted. By calculation, 40 fresh ones in each round cost more than the 20 ticks that are allowed: `TestRivalsFromFreshRelaysInEachRoundCostTheChainLittle` is expected to fail.
+We have not run this at full size.
 
 **Attacked.** Its test fails with the old share. Many fresh equivocators were not tried.
 
-**Left to try.** A voter that holds another version of a proposal's segment has proof against its origin. It could pass that on at once, so that the next proposer need not wait for a block.
+**Left to try.** After a round that was lost to proven rivals, a proposer could take only `sureItems` of what has come since that proposal. But then a hostile proposer and one hostile relay could shrink the next honest block.

@@ -78,6 +78,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
 		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage, Now: c.time,
 		Watch:     func() chain.Watch { return *c.watch.Load() },
+		ShowUp:    func(ctx context.Context, rivals []*set.Segment) { _ = c.call(ctx, func() { b.builder.ShowUp(rivals) }) },
 		Witnessed: func() uint64 { return b.firm.saved.Load().Height },
 	}
 	if b.opts.Order != nil {

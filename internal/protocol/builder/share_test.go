@@ -117,23 +117,38 @@ func TestABlockHasLittleThatItsVotersMayLack(t *testing.T) {
 	}
 }
 
-// This is by calculation. Voters wait for twice a round's timeout, and fetch sureItems in 2.6 s.
 func TestRivalsThatNoBlockHasShownUpCostTheChainLittle(t *testing.T) {
-	const hostile, items, sureIn = 160, 1024, 2600 * time.Millisecond
-	network := fixture.NewChain(1, 4, 4*time.Second)
-	g, bodies := network.Genesis, bytes.Repeat(network.Body(0), items)
-	var waiting []pending
-	for origin := range hostile { // each gives every builder another version, in time
-		waiting = append(waiting, pending{Segment: fixture.Must(set.NewSegment(set.Name{Origin: origin, Tick: fixture.Tick}, 0, bodies))})
+	if lost := lostToRivals(160); lost > set.DefaultCadence.Of(20) {
+		t.Errorf("rounds are lost for %v, with no builder away", lost)
 	}
-	var lost time.Duration
+}
+
+func TestRivalsFromFreshRelaysInEachRoundCostTheChainLittle(t *testing.T) {
+	lost := lostToRivals(40)
+	knownbug.Expect(t, 57, lost > set.DefaultCadence.Of(20), "rounds are lost for %v, with no builder away", lost)
+}
+
+// lostToRivals is by calculation, for 160 relays of which so many begin in each round. Voters wait for twice a round's timeout, and fetch sureItems in 2.6 s.
+func lostToRivals(each int) (lost time.Duration) {
+	const hostile, items, sureIn = 160, 1024, 2600 * time.Millisecond
+	network := fixture.NewChain(hostile, 4, 4*time.Second)
+	g, bodies := network.Genesis, bytes.Repeat(network.Body(0), items)
+	b := New(core.Config{Genesis: g, Self: hostile})
+	b.mesh.Pool().Advance(fixture.Tick)
+	var waiting []pending
 	for round := 0; ; round++ {
-		c := caution{equivocators: make([]set.Bitmap, 1), ripe: math.MaxInt64, unavailable: round}
-		lacked, patience := items*len(c.choose(waiting, chain.LimitsOf(g))), 2*chain.ProposeTimeout(g, round)
+		for origin := len(waiting); origin < min(hostile, (round+1)*each); origin++ { // each gives every builder another version, in time
+			s := fixture.Must(set.NewSegment(set.Name{Origin: origin, Tick: fixture.Tick}, 0, bodies))
+			b.mesh.Pool().Row(s.Name().Row()).Prove(s)
+			waiting = append(waiting, pending{Segment: s})
+		}
+		c := caution{equivocators: []set.Bitmap{b.mesh.Pool().Shard(0).Equivocators}, ripe: math.MaxInt64, unavailable: round}
+		proposed := c.choose(waiting, chain.LimitsOf(g))
+		lacked, patience := items*len(proposed), 2*chain.ProposeTimeout(g, round)
 		if time.Duration(lacked)*sureIn/sureItems <= patience {
-			break
+			return lost
 		}
 		lost += patience
+		b.ShowUp(proposed) // as each voter does, by the proposal's digests
 	}
-	knownbug.Expect(t, 57, lost > g.Tick().Of(20), "rounds are lost for %v, with no builder away", lost)
 }

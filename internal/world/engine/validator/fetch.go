@@ -24,6 +24,7 @@ import (
 // An empty one says that the builder lacks the thing.
 const (
 	segmentsService = "chain-segments" // some segments of a proposal
+	stubsService    = "chain-stubs"    // just their digests
 	batchService    = "chain-batch"    // the file of a head, finalized or only staged
 	noticeService   = "chain-notice"   // the notice of a height
 	headService     = "chain-head"     // just its head
@@ -36,6 +37,7 @@ const (
 func (v *Validator) serve() {
 	v.Backbone.HandleLarge(requestService, roster.MaxRequestBytes(v.Roster.Current().Genesis()), v.answerRequest)
 	v.Backbone.HandleFiles(segmentsService, v.answerSegments)
+	v.Backbone.HandleFiles(stubsService, v.answerStubs)
 	v.Backbone.Handle(noticeService, func(_ int, request []byte) ([]byte, error) {
 		r := codec.NewReader(request)
 		height := r.Uint()
@@ -90,8 +92,9 @@ func (v *Validator) gather(ctx context.Context, p chain.Proposal) (set.Set, erro
 	if err != nil {
 		return set.Set{}, err
 	}
-	g := gathering{block: block, limits: v.Limits}
+	g, rivals := gathering{block: block, limits: v.Limits}, rivalsIn(block.Settlement, held)
 	if err := g.add(held); err != nil {
+		defer v.expose(ctx, g, rivals)()
 		builders := v.suppliers.order(v.Backbone.Others(), 0)
 		if i := slices.Index(builders, int(block.Head.Builder)); i > 0 {
 			builders[0], builders[i] = builders[i], builders[0]
@@ -167,6 +170,10 @@ func (g *gathering) accept(reply []byte) error {
 // answerSegments serves from a candidate and not from the pool, which drops a
 // segment the moment that it expires.
 func (v *Validator) answerSegments(_ int, request []byte) (backbone.File, error) {
+	return v.answerWith(request, func(s *set.Segment) *set.Segment { return s })
+}
+
+func (v *Validator) answerWith(request []byte, form func(*set.Segment) *set.Segment) (backbone.File, error) {
 	r := codec.NewReader(request)
 	c, known := v.candidate(r.Hash())
 	if !known {
@@ -179,7 +186,7 @@ func (v *Validator) answerSegments(_ int, request []byte) (backbone.File, error)
 		if s == nil || len(segments) > 0 && segments[len(segments)-1].Name().Compare(s.Name()) >= 0 {
 			return nil, errors.New("a name is out of order, or not in that proposal")
 		}
-		segments = append(segments, s)
+		segments = append(segments, form(s))
 	}
 	return newSegmentsFile(segments), r.Finish()
 }

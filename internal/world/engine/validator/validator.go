@@ -78,8 +78,10 @@ type Config struct {
 	Witnessed func() uint64
 	// Order, if set, may reorder a draft that this builder is about to propose. It must return when its context ends.
 	Order func(context.Context, *chain.Draft)
-	Log   *slog.Logger
-	Now   func() item.Time
+	// ShowUp, if set, is told of segments in the pool whose origins have proven others of the same names.
+	ShowUp func(context.Context, []*set.Segment)
+	Log    *slog.Logger
+	Now    func() item.Time
 	// Watch, if set, says how far that time may be taken for the chain's. Otherwise it always may.
 	Watch func() chain.Watch
 	// Damaged is told of each file that is found damaged or gone. It may be called from any goroutine.
