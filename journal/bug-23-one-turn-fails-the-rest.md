@@ -13,9 +13,12 @@ The block goes too, since hostile builders choose who has seen it. Locks and vot
 
 **Cost.** Nothing while no round fails after a quorum's prevotes. Otherwise each builder that knows sends one other the block and about 90 KB, with 40 builders, in each round; and the proposer sends each builder the 90 KB.
 
-**Still open.** If the builder locks only after the others have begun the next round, that round is lost too: nobody could have known before its proposal.
-So each hostile turn can cost two, and it takes fewer in a row than in [bug 92](bug-92-seats-picked-for-one-height.md) to pass the bound between blocks. `TestALockThatComesLateFailsNoHonestTurn` is expected to fail. It shows the lost turn among four builders, who stay within that bound; no run has passed it.
+**A lock that came late** lost the next round too, since nobody could have known before its proposal. Now a builder with no lock at that height precommits no block if over a third have announced a later round (`comet/late.go`).
+One of those is honest, so hostile builders can't bring it about alone. `TestALockThatComesLateFailsNoHonestTurn` took two rounds, and takes one. The cost is that such a builder's precommit can no longer decide the old round.
+
+**Still open.** If the builder locks before that word has reached it, or has an older lock, the next round is lost as before.
+So each hostile turn can still cost two, and it takes fewer in a row than in [bug 92](bug-92-seats-picked-for-one-height.md) to pass the bound between blocks. `TestALockThatComesBeforeWordOfTheNextRoundFailsNoHonestTurn` is expected to fail. It shows the lost turn among four builders, who stay within that bound; no run has passed it.
 
 **Attacked.** By reading only, for an endorsement that is replayed, is of a later round, or names a block that nobody can supply. No halt was found. Its first test passed five runs under the race detector, two of them on two cores.
 
-**Left to try.** A builder that has the next round's proposal could precommit nothing in the last, and so not lock. That is safe, but is a change within CometBFT's own state machine.
+**Left to try.** After a lost round a proposer could wait for a round trip, so that any lock reaches it first. That would slow every lost round, and was not built.

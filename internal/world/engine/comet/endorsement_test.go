@@ -23,6 +23,7 @@ func TestALockThatOneBuilderWasShownFailsNoFurtherTurns(t *testing.T) {
 	var slow atomic.Pointer[seat]
 	var takenUp atomic.Uint64 // a height. One that is locked would not vet the block again.
 	for _, s := range c.seats {
+		s.tune = func(e *Engine) { e.unwarned = true }
 		s.wrap = func(app chain.App) chain.App {
 			return hooked{App: app, vetted: func(p chain.Proposal, err error) {
 				if err == nil && p.Endorsed && p.Head.Builder == 3 && p.Proposer == s.index {
@@ -49,12 +50,25 @@ func TestALockThatOneBuilderWasShownFailsNoFurtherTurns(t *testing.T) {
 	}
 }
 
-// The builder locks only when the next turn's block has been proposed, so the chain loses two turns for one hostile builder.
 func TestALockThatComesLateFailsNoHonestTurn(t *testing.T) {
+	if rounds := roundsAfterALateLock(t, false); rounds > 1 {
+		t.Errorf("the height is decided %d rounds after the hostile turn", rounds)
+	}
+}
+
+// The chain then loses two turns for one hostile builder.
+func TestALockThatComesBeforeWordOfTheNextRoundFailsNoHonestTurn(t *testing.T) {
+	rounds := roundsAfterALateLock(t, true)
+	knownbug.Expect(t, 23, rounds > 1, "the height is decided %d rounds after the hostile turn", rounds)
+}
+
+// roundsAfterALateLock has a builder see a quorum's prevotes only when the next turn's block has been proposed.
+func roundsAfterALateLock(t *testing.T, unwarned bool) (rounds int) {
 	c := newCouncil(t, 4)
 	var slow atomic.Pointer[seat]
 	var vetted sync.Map // the heights and rounds of the proposals that the builders vet
 	for _, s := range c.seats {
+		s.tune = func(e *Engine) { e.unwarned = unwarned }
 		s.wrap = func(app chain.App) chain.App {
 			return hooked{App: app, vetted: func(p chain.Proposal, _ error) {
 				for p.Proposer == 3 && slow.Load() == s && t.Context().Err() == nil {
@@ -81,13 +95,12 @@ func TestALockThatComesLateFailsNoHonestTurn(t *testing.T) {
 		})
 	})
 	c.await("the height to be decided", func() bool { return honest[0].height() >= uint64(turn.Height) })
-	var rounds int
 	for key := range vetted.Range {
 		if at := key.([2]int); at[0] == int(turn.Height) {
 			rounds = max(rounds, at[1]-int(turn.Round))
 		}
 	}
-	knownbug.Expect(t, 23, rounds > 1, "the height is decided %d rounds after the hostile turn", rounds)
+	return rounds
 }
 
 // lockTheLast shows a quorum's prevotes to one builder, which is slow to vet until the others have left the round.
@@ -113,7 +126,11 @@ func (h *traitor) lockTheLast(turn *cstypes.RoundState, honest []*seat, slow *at
 	slow.Store(nil)
 	h.await("the round to end", func() bool { return !inRound(last) })
 	r := last.round()
-	return unaware && r.Height == turn.Height && r.LockedRound == turn.Round
+	shownIn := r.LockedRound
+	if !last.engine.unwarned { // it may have abstained
+		shownIn = r.ValidRound
+	}
+	return unaware && r.Height == turn.Height && shownIn == turn.Round
 }
 
 func TestAnEndorsementNeedsAQuorumForThatVeryBlock(t *testing.T) {

@@ -99,6 +99,8 @@ type Engine struct {
 	budgets  []backbone.Budget // for the consensus streams
 	sent     []backbone.Budget // for their other direction: a builder chooses what it seems to lack
 
+	unwarned bool // in tests, the others' word of a new round never comes in time: see lockComesLate
+
 	// See ask.
 	answered []backbone.Budget // by witness
 	awaiting []sync.Mutex      // by witness; held by the question that may have a large answer
