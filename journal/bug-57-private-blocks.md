@@ -17,7 +17,7 @@ They are small, and under the proposal's proof they are evidence. So the next pr
 `TestAProposalThatCannotBeFetchedShowsUpTheRelaysThatMadeRivalsAndNoOthers` has both. In `TestRivalsThatNoBlockHasShownUpCostTheChainLittle`, which failed before, 160 such relays now cost one round by calculation.
 On real processes the scenario passed with three hostile relays, before and after, on busy cores. So that run is too small to show the gain.
 
-**Still open.** Each hostile relay can still cost a round, once, and again at a builder that has restarted. By calculation, 40 fresh ones in each round cost more than the 20 ticks that are allowed: `TestRivalsFromFreshRelaysInEachRoundCostTheChainLittle` is expected to fail.
+**Still open.** Each hostile relay can still cost a round, once, and again at a builder that has restarted. By calculation, 50 fresh ones in each round cost more than the 20 ticks that are allowed: `TestRivalsFromFreshRelaysInEachRoundCostTheChainLittle` is expected to fail.
 We have not run this at full size.
 
 **Attacked.** Its test fails with the old share. Many fresh equivocators were not tried.

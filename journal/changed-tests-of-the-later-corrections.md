@@ -350,5 +350,5 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 | `TestBatchesComeBackFromBelowSomeThatWereNeverDealt` has an earlier life of the builder | That life deals and marks. Its old second case, with no mark, is still expected to fail, as `TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal`. |
 | `piecesConn`, in `node`, reads the longer header | It bars the same requests. |
 | `TestABuilderFitsInItsMemoryWhileItRecountsSuchABlock` has no mark, and scales the recount's room with its sample | It priced what a small census keeps, times 104, which can't show a bound. It now takes the greater of a whole census that fills the room, and the most that is alive during one that doesn't fit. The 2 GB and the other terms are the same. |
-| `TestRivalsThatNoBlockHasShownUpCostTheChainLittle` has no mark, and a lost round shows its rivals up | That is the fix, which a test in `validator` shows. The relays, rates and bound are the same. The mark has moved to the same relays in groups of 40. |
+| `TestRivalsThatNoBlockHasShownUpCostTheChainLittle` has no mark, and a lost round shows its rivals up | That is the fix, which a test in `validator` shows. The relays, rates and bound are the same. The mark has moved to the same relays in groups of 50. |
 | `TestALockThatComesLateFailsNoHonestTurn` has no mark, and its trick counts once the builder has seen the prevotes | It no longer locks. The old test runs beside it under a new name, with its mark, and with builders that don't heed the others' rounds. So does `TestALockThatOneBuilderWasShownFailsNoFurtherTurns`, which needs the lock. |

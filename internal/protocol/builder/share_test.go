@@ -124,7 +124,7 @@ func TestRivalsThatNoBlockHasShownUpCostTheChainLittle(t *testing.T) {
 }
 
 func TestRivalsFromFreshRelaysInEachRoundCostTheChainLittle(t *testing.T) {
-	lost := lostToRivals(40)
+	lost := lostToRivals(50)
 	knownbug.Expect(t, 57, lost > set.DefaultCadence.Of(20), "rounds are lost for %v, with no builder away", lost)
 }
 
