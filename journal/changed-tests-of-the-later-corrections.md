@@ -340,6 +340,7 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 ## With bugs 163 and 134
 
 - `TestARelayThatMissedAChangeOfEveryBuildersKeyHearsOfIt` lost its mark, and its restart with `--join`, which `TestARelayFindsTheOnlyBuilderUnderItsNewKey` has. It now asks for the chain's height too, and has a wary relay.
+- `TestABuildersNextKeyRebuildsABatchFromThePiecesOfItsLast` lost its mark, and has liars. `Withdraw` takes a check, for which the older tests pass one that takes anything. The validator's stand-in for a group first offers a batch that is made up.
 
 ## With the last fixes of bugs 15, 17, 23, 26 and 57
 

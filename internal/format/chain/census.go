@@ -204,7 +204,7 @@ func OpenVerdict(encoded []byte, v Verifier) (*Verdict, error) {
 	for range r.Count("items", MaxInquiry, hashBytes) {
 		id, index, count := r.Hash(), r.Index("leaf", 1<<depth), r.Byte()
 		leaf := append([]byte{count}, r.Bytes(leafBytes(int(count))-1)...)
-		if path := r.Bytes(hashBytes * depth); !r.OK() || locate(leaf, id) != 0 || climb(index, leaf, path) != head.Census {
+		if path := r.Bytes(hashBytes * depth); !r.OK() || locate(leaf, id) != 0 || Climb(index, leaf, path) != head.Census {
 			r.Failf("the opening for item %v is not in census %d", id, head.Height)
 			break
 		}

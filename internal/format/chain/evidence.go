@@ -106,7 +106,7 @@ func readOpening(r *codec.Reader, head Head, id item.ID, o opened) opened {
 	if index, leaves := position/leafIDs, (items+leafIDs-1)/leafIDs; o.leaf == nil || o.index != index {
 		o = opened{index, r.Bytes(hashBytes * min(leafIDs, items-index*leafIDs))}
 		path := r.Bytes(hashBytes * depthFor(leaves))
-		under = r.OK() && climb(index, o.leaf, path) == head.Included
+		under = r.OK() && Climb(index, o.leaf, path) == head.Included
 	}
 	if r.OK() && (!under || item.ID(o.leaf[position%leafIDs*hashBytes:]) != id) {
 		r.Failf("item %v is not under the head of batch %d", id, head.Height)

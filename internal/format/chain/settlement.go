@@ -148,7 +148,7 @@ func parseSettlement(head Head, encoded []byte) (*Settlement, error) {
 	}
 	s := &Settlement{head: head, printer: printerFor(head.Root), encoded: encoded, shard: shard}
 	s.whole = newTree(partsDepth, parts).root() == head.Settlement
-	if shard == allShards && !s.whole || shard != allShards && climb(shard, parts[shard], path) != head.Settlement {
+	if shard == allShards && !s.whole || shard != allShards && Climb(shard, parts[shard], path) != head.Settlement {
 		return nil, fmt.Errorf("%w: the settlement is not that of batch %d", ErrMalformed, head.Height)
 	}
 	for shard, part := range parts {

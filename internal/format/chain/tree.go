@@ -46,8 +46,8 @@ func (t tree) path(index int) (path []byte) {
 	return path
 }
 
-// climb returns the root that a leaf and its path lead to.
-func climb(index int, leaf, path []byte) item.Hash {
+// Climb returns the root that a leaf and its path lead to.
+func Climb(index int, leaf, path []byte) item.Hash {
 	hash := item.Hash(blake3.Sum256(leaf))
 	for sibling := range slices.Chunk(path, hashBytes) {
 		if index%2 == 0 {
@@ -59,3 +59,15 @@ func climb(index int, leaf, path []byte) item.Hash {
 	}
 	return hash
 }
+
+// Paths returns the root of the least tree over some leaves, and each one's path.
+func Paths(leaves int, leaf func(int) []byte) (root item.Hash, paths [][]byte) {
+	t := newTreeOf(depthFor(leaves), leaves, leaf)
+	for i := range leaves {
+		paths = append(paths, t.path(i))
+	}
+	return t.root(), paths
+}
+
+// PathBytes is the size of each of those.
+func PathBytes(leaves int) int { return depthFor(leaves) * hashBytes }

@@ -93,7 +93,7 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 	if len(holders) == 0 {
 		return ErrNoGroup
 	}
-	pieces, err := d.key.cut(height, notice, file, len(holders), d.overlap)
+	pieces, err := cut(height, notice, file, len(holders), d.overlap)
 	if err != nil {
 		return err
 	}
@@ -136,9 +136,9 @@ func latest(heights []uint64) []uint64 {
 	return heights[max(0, len(heights)-maxMissed):]
 }
 
-// Withdraw returns what was dealt at a height, in this life or an earlier one, or nils.
-// That may have been replaced since, so the caller must check it against the chain.
-func (d *Dealer) Withdraw(ctx context.Context, height uint64) (notice, file []byte) {
+// Withdraw returns what was dealt at a height, by any life or key of this builder's seat, or nils. It may have been replaced
+// since, and a relay can make one up. So fits must check each against the chain, and only one that it takes is returned.
+func (d *Dealer) Withdraw(ctx context.Context, height uint64, fits func(notice, file []byte) bool) (notice, file []byte) {
 	select {
 	case d.withdrawing <- struct{}{}:
 		defer func() { <-d.withdrawing }()
@@ -149,11 +149,11 @@ func (d *Dealer) Withdraw(ctx context.Context, height uint64) (notice, file []by
 	}
 	holders, pieces := d.holders(), puzzle{}
 	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height, wanted: true} }) {
-		if notice, file = pieces.add(&d.key, height, answer.piece); notice != nil {
-			break
+		if notice, file = pieces.add(height, answer.piece); notice != nil && fits(notice, file) {
+			return notice, file
 		}
 	}
-	return notice, file
+	return nil, nil
 }
 
 // Below returns a height under one, such that none in between can be withdrawn; or 0.

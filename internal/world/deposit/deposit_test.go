@@ -102,8 +102,10 @@ func (b *bank) deal(d *Dealer, height uint64, size int) {
 	synctest.Wait()
 }
 
+func anything(_, _ []byte) bool { return true }
+
 func (b *bank) returns(height uint64, size int) bool {
-	notice, file := b.dealer(dealerNode).Withdraw(b.t.Context(), height)
+	notice, file := b.dealer(dealerNode).Withdraw(b.t.Context(), height, anything)
 	wantNotice, wantFile := contents(height, size)
 	if notice != nil && (!bytes.Equal(notice, wantNotice) || !bytes.Equal(file, wantFile)) {
 		b.t.Errorf("height %d has come back changed", height)
@@ -180,7 +182,7 @@ func TestWhereGroupsOverlapAThirdOfOneRebuildABatch(t *testing.T) {
 			start(relay)
 		}
 		_, want := contents(1, size)
-		if _, file := d.Withdraw(b.t.Context(), 1); !bytes.Equal(file, want) || d.Below(b.t.Context(), 9) != 1 {
+		if _, file := d.Withdraw(b.t.Context(), 1, anything); !bytes.Equal(file, want) || d.Below(b.t.Context(), 9) != 1 {
 			b.t.Error("two relays of six have their pieces, and the batch is lost")
 		}
 		b.deal(d, 2, 3*maxPiece-1000) // a third could not hold it
@@ -263,7 +265,7 @@ func TestABuilderWithNoRelayOfItsOwnDealsAsAGuest(t *testing.T) {
 		b.deal(d, 1, 1000)
 		start()
 		_, want := contents(1, 1000)
-		if _, file := d.Withdraw(b.t.Context(), 1); !bytes.Equal(file, want) {
+		if _, file := d.Withdraw(b.t.Context(), 1, anything); !bytes.Equal(file, want) {
 			b.t.Error("its hosts have restarted, and the batch is lost")
 		}
 	})
@@ -380,7 +382,7 @@ func BenchmarkCutARatedBatch(b *testing.B) {
 	notice, file := make([]byte, 2<<20), make([]byte, 200_000*300+68_000*40)
 	var pieces [][]byte
 	for b.Loop() {
-		pieces = fixture.Must(new(sealKey).cut(1, notice, file, 100, false))
+		pieces = fixture.Must(cut(1, notice, file, 100, false))
 	}
 	b.ReportMetric(float64(len(pieces[0])), "piece-B")
 }

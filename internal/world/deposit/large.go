@@ -21,8 +21,8 @@ const partBytes = maxPiece / 2
 // mostParts is how many a builder's largest piece has, or 0 if it needs none.
 func (g grouping) mostParts(builder genesis.Node) int {
 	limits := chain.LimitsOf(g.g)
-	share := ShareBytes(limits.NoticeBytes+limits.BatchBytes, max(1, len(g.group(builder))), overlay.GroupsOverlap(g.g))
-	if size := labelBytes + 1 + share + sealBytes; size > maxPiece {
+	count := max(1, len(g.group(builder)))
+	if size := pieceBytes(ShareBytes(limits.NoticeBytes+limits.BatchBytes, count, overlay.GroupsOverlap(g.g)), count); size > maxPiece {
 		return min(size/partBytes+1, markPart-1)
 	}
 	return 0

@@ -33,7 +33,7 @@ func TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt(t *testing.T) {
 		d.Mending()(b.t.Context(), 1, notice, want)
 		start(0, vfs.NewMem())
 		start(2, b.disks[2])
-		if _, file := d.Withdraw(b.t.Context(), 1); !bytes.Equal(file, want) || d.Below(b.t.Context(), 2) != 1 {
+		if _, file := d.Withdraw(b.t.Context(), 1, anything); !bytes.Equal(file, want) || d.Below(b.t.Context(), 2) != 1 {
 			b.t.Error("two relays of three have their pieces, and the batch is lost")
 		}
 	})

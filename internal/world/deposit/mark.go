@@ -3,8 +3,11 @@ package deposit
 import (
 	"context"
 	"crypto/subtle"
+	"encoding/binary"
 	"fmt"
 	"math"
+
+	"github.com/zeebo/blake3"
 
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -18,6 +21,16 @@ const (
 	// keptMarks is as many as a relay keeps of each builder. They come twice a second at most.
 	keptMarks = 256
 )
+
+// A sealKey is a builder's own secret. So it tells its marks from forgeries with nothing from its disk.
+type sealKey [32]byte
+
+func (k *sealKey) seal(height uint64, unsealed []byte) []byte {
+	h, _ := blake3.NewKeyed(k[:]) // it has the right length
+	_, _ = h.Write(binary.BigEndian.AppendUint64(nil, height))
+	_, _ = h.Write(unsealed)
+	return h.Sum(nil)
+}
 
 // Mark returns once half of the group have synced that a head is witnessed.
 func (d *Dealer) Mark(ctx context.Context, height uint64, head item.Hash) error {

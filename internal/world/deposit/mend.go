@@ -22,7 +22,7 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 		if len(holders) == 0 {
 			return false
 		}
-		pieces, err := d.key.cut(height, notice, file, len(holders), d.overlap)
+		pieces, err := cut(height, notice, file, len(holders), d.overlap)
 		if err != nil {
 			return false
 		}
@@ -52,7 +52,7 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 	}
 }
 
-// mend reports whether a relay has a piece in the end. One under an earlier key has another seal, and is replaced.
+// mend reports whether a relay has a piece in the end. One of another deal has another seal, and is replaced.
 func (d *Dealer) mend(h *holder, height uint64, piece []byte) bool {
 	answer := d.exchange(h, frame{height: height})
 	if answer.came && !bytes.Equal(answer.piece, sealOf(piece)) {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -80,7 +81,7 @@ func TestABuildersNextKeyReplacesThePiecesOfItsLast(t *testing.T) {
 		defer d.Close()
 		b.mend(d, 2, 1000)
 		_, want := contents(1, 1000)
-		if _, file := d.Withdraw(b.t.Context(), 1); !bytes.Equal(file, want) {
+		if _, file := d.Withdraw(b.t.Context(), 1, anything); !bytes.Equal(file, want) {
 			b.t.Error("the new key can't rebuild a batch from before it")
 		}
 	})
@@ -92,9 +93,46 @@ func TestABuildersNextKeyRebuildsABatchFromThePiecesOfItsLast(t *testing.T) {
 		b.deal(b.dealer(dealerNode), 1, 1000)
 		d := NewDealer(network.Genesis, dealerNode, fixture.Key(99), plug{b, dealerNode}, func(r genesis.Node) bool { return r < relays })
 		defer d.Close()
-		_, file := d.Withdraw(b.t.Context(), 1)
-		knownbug.Expect(b.t, 134, file == nil, "every relay has its piece, and the new key opens none")
+		wantNotice, want := contents(1, 1000)
+		if _, file := d.Withdraw(b.t.Context(), 1, anything); !bytes.Equal(file, want) {
+			b.t.Error("every relay has its piece, and the new key opens none")
+		}
+
+		// Three of seven lie, and answer first: with a deal of their own, under the true label, and with rubbish.
+		spoiled := fixture.Must(b.shelf(2).files.Get(1))
+		spoiled[labelBytes+1]++
+		for relay, piece := range map[genesis.Node][]byte{0: fixture.Must(cut(1, wantNotice, []byte("made up"), 1, false))[0], 2: spoiled, 4: make([]byte, 500)} {
+			b.lie(relay, frame{height: 1, piece: piece})
+		}
+		d = b.dealer(dealerNode)
+		for _, h := range d.holders()[3:] {
+			h.turn <- struct{}{}
+			time.AfterFunc(time.Second, func() { <-h.turn })
+		}
+		offered := 0
+		if _, file := d.Withdraw(b.t.Context(), 1, func(_, file []byte) bool { offered++; return bytes.Equal(file, want) }); !bytes.Equal(file, want) || offered != 2 {
+			b.t.Errorf("it has checked %d batches, and found %d bytes", offered, len(file))
+		}
 	})
+}
+
+func TestABuildersNextKeyReadsTheMarksOfItsLast(t *testing.T) {
+	inBank(t, func(b *bank) {
+		if err := b.dealer(dealerNode).Mark(b.t.Context(), 1, [32]byte{1}); err != nil {
+			b.t.Fatal(err)
+		}
+		d := NewDealer(network.Genesis, dealerNode, fixture.Key(99), plug{b, dealerNode}, func(r genesis.Node) bool { return r < relays })
+		defer d.Close()
+		height, _ := d.Marked(b.t.Context(), 1)
+		knownbug.Expect(b.t, 134, height == 0, "every relay has the mark, and the new key believes none")
+	})
+}
+
+func FuzzPiece(f *testing.F) {
+	for _, piece := range fixture.Must(cut(1, []byte("notice"), []byte("file"), 2, false)) {
+		f.Add(piece)
+	}
+	f.Fuzz(func(_ *testing.T, piece []byte) { puzzle{}.add(1, piece) })
 }
 
 func TestAnOldPiecePushesOutOnlyOlderOnes(t *testing.T) {

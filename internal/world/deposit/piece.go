@@ -2,22 +2,32 @@ package deposit
 
 import (
 	"bytes"
-	"crypto/subtle"
 	"encoding/binary"
 	"io"
 
 	"github.com/klauspost/reedsolomon"
 	"github.com/zeebo/blake3"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
-// A piece is a label, its index as a byte, its share of the code, and a seal over all that and the height.
-const labelBytes, sealBytes = 2 + 4 + 4 + 32, 32
+// A piece is a label, its index as a byte, its share of the code, the path from that to the label's root, and a seal, which
+// is a hash of the label and the index. No secret goes into it, so any holder of the builder's seat can check it.
+const labelBytes, sealBytes = 2 + 4 + 4 + hashBytes, hashBytes
+
+const hashBytes = 32
 
 // A label is what the pieces of one deal have in common. A height may be dealt again, to other relays or with another commit.
 type label struct {
 	Pieces       uint16
 	Notice, File uint32 // their sizes
-	Hash         [32]byte
+	Root         item.Hash
+}
+
+// pieceBytes is the size of one with a share, in a deal of so many.
+func pieceBytes(share, count int) int {
+	return labelBytes + 1 + share + chain.PathBytes(count) + sealBytes
 }
 
 // A layout is a deal's label and the size of its shares, which say how many of them rebuild the rest.
@@ -26,7 +36,7 @@ type layout struct {
 	size int
 }
 
-func (l layout) needed() int { return ceilDiv(int(l.Notice+l.File), l.size) }
+func (l layout) needed() int { return ceilDiv(int(l.Notice)+int(l.File), l.size) }
 
 func (l layout) code() (reedsolomon.Encoder, error) {
 	return reedsolomon.New(l.needed(), int(l.Pieces)-l.needed(), reedsolomon.WithMaxGoroutines(1))
@@ -50,27 +60,19 @@ func ShareBytes(bytes, group int, overlap bool) int {
 	return max(ceilDiv(bytes, half(group)), min(ceilDiv(bytes, fewest(group, overlap)), cheapPiece))
 }
 
-// A sealKey is a builder's own secret. So it tells its pieces from forgeries with nothing from its disk.
-type sealKey [32]byte
-
-func (k *sealKey) seal(height uint64, unsealed []byte) []byte {
-	h, _ := blake3.NewKeyed(k[:]) // it has the right length
-	_, _ = h.Write(binary.BigEndian.AppendUint64(nil, height))
-	_, _ = h.Write(unsealed)
-	return h.Sum(nil)
+// leaf binds a share to its height. It is no inner node of the tree, which has 64 bytes.
+func leaf(height uint64, share []byte) []byte {
+	hash := blake3.Sum256(share)
+	return binary.BigEndian.AppendUint64(hash[:], height)
 }
 
 // cut returns a height's pieces, each in memory of its own, so that a slow relay holds up no more than its own.
-func (k *sealKey) cut(height uint64, notice, file []byte, count int, overlap bool) ([][]byte, error) {
+func cut(height uint64, notice, file []byte, count int, overlap bool) ([][]byte, error) {
 	size := ShareBytes(len(notice)+len(file), count, overlap)
-	l, hash := label{Pieces: uint16(count), Notice: uint32(len(notice)), File: uint32(len(file))}, blake3.New()
-	_, _ = hash.Write(notice)
-	_, _ = hash.Write(file)
-	hash.Sum(l.Hash[:0])
+	l := label{Pieces: uint16(count), Notice: uint32(len(notice)), File: uint32(len(file))}
 	pieces, shares, data := make([][]byte, count), make([][]byte, count), io.MultiReader(bytes.NewReader(notice), bytes.NewReader(file))
 	for i := range pieces {
-		pieces[i] = make([]byte, labelBytes+1+size, labelBytes+1+size+sealBytes)
-		_, _ = binary.Encode(pieces[i], binary.BigEndian, l)
+		pieces[i] = make([]byte, labelBytes+1+size, pieceBytes(size, count))
 		pieces[i][labelBytes], shares[i] = byte(i), pieces[i][labelBytes+1:]
 		_, _ = io.ReadFull(data, shares[i]) // zeros follow its end
 	}
@@ -78,28 +80,39 @@ func (k *sealKey) cut(height uint64, notice, file []byte, count int, overlap boo
 	if err == nil {
 		err = code.Encode(shares)
 	}
+	var paths [][]byte
+	l.Root, paths = chain.Paths(count, func(i int) []byte { return leaf(height, shares[i]) })
 	for i, piece := range pieces {
-		pieces[i] = append(piece, k.seal(height, piece)...)
+		_, _ = binary.Encode(piece, binary.BigEndian, l)
+		seal := blake3.Sum256(piece[:labelBytes+1])
+		pieces[i] = append(append(piece, paths[i]...), seal[:]...)
 	}
 	return pieces, err
 }
 
-// A puzzle is the shares of one height that have come back, by their deals.
+// A puzzle is the shares of one height that have come back, by their deals. Those of a deal that has been rebuilt are nil.
 type puzzle map[layout][][]byte
 
-// add ignores a piece that is not genuine, and returns what was dealt once it has enough.
-func (p puzzle) add(k *sealKey, height uint64, piece []byte) (notice, file []byte) {
-	end := len(piece) - sealBytes
-	if end <= labelBytes || subtle.ConstantTimeCompare(k.seal(height, piece[:end]), piece[end:]) == 0 {
+// add ignores a piece that is not of the deal that its label names, and returns each deal once, when it has enough. A liar can make one up, but spoils no other.
+func (p puzzle) add(height uint64, piece []byte) (notice, file []byte) {
+	var l layout
+	if _, err := binary.Decode(piece, binary.BigEndian, &l.label); err != nil || l.Pieces > maxGroup {
 		return nil, nil
 	}
-	l := layout{size: end - labelBytes - 1}
-	_, _ = binary.Decode(piece, binary.BigEndian, &l.label)
-	if p[l] == nil {
-		p[l] = make([][]byte, l.Pieces)
+	if l.size = len(piece) - pieceBytes(0, int(l.Pieces)); l.size <= 0 {
+		return nil, nil
 	}
-	shares := p[l]
-	shares[piece[labelBytes]] = piece[labelBytes+1 : end]
+	index, share, path := int(piece[labelBytes]), piece[labelBytes+1:][:l.size], piece[labelBytes+1+l.size:len(piece)-sealBytes]
+	if index >= int(l.Pieces) || chain.Climb(index, leaf(height, share), path) != l.Root {
+		return nil, nil
+	}
+	shares, met := p[l]
+	if !met {
+		shares = make([][]byte, l.Pieces)
+	} else if shares == nil {
+		return nil, nil
+	}
+	p[l], shares[index] = shares, share
 	have := 0
 	for _, share := range shares {
 		have += min(1, len(share))
@@ -107,6 +120,7 @@ func (p puzzle) add(k *sealKey, height uint64, piece []byte) (notice, file []byt
 	if have < l.needed() {
 		return nil, nil
 	}
+	p[l] = nil
 	if code, err := l.code(); err != nil || code.ReconstructData(shares) != nil {
 		return nil, nil
 	}

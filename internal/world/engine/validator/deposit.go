@@ -18,7 +18,7 @@ type Deposits interface {
 	Deal(_ context.Context, height uint64, notice, file []byte) error
 	Missed() []uint64
 	Mending() func(_ context.Context, height uint64, notice, file []byte) (more bool)
-	Withdraw(_ context.Context, height uint64) (notice, file []byte)
+	Withdraw(_ context.Context, height uint64, fits func(notice, file []byte) bool) (notice, file []byte)
 	Below(_ context.Context, height uint64) uint64
 	InReach(_ context.Context, height uint64) bool
 	Mark(_ context.Context, height uint64, head item.Hash) error
@@ -152,16 +152,17 @@ func (v *Validator) dealOnce(ctx context.Context, height uint64) error {
 }
 
 // withdraw is for what a quorum lack. It holds up the chain for gapTime at most: what is left then comes by the backfill.
-func (v *Validator) withdraw(ctx context.Context, height uint64) (notice, file []byte) {
+func (v *Validator) withdraw(ctx context.Context, height uint64, fits func(notice, file []byte) bool) (found bool) {
 	if v.Deposits == nil {
-		return nil, nil
+		return false
 	}
 	if since := v.behindSince.Load(); since != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, since.Add(gapTime))
 		defer cancel()
 	}
-	return v.Deposits.Withdraw(ctx, height)
+	notice, _ := v.Deposits.Withdraw(ctx, height, fits)
+	return notice != nil
 }
 
 // named takes only the notice that the one above names, or else the part that is here. It is nil if there is neither.
@@ -207,12 +208,13 @@ func (v *Validator) dealtBelow(ctx context.Context, height uint64) uint64 {
 
 // withdrawNotice returns a whole notice, which is then on the disk, or nil.
 func (v *Validator) withdrawNotice(ctx context.Context, height uint64, open opener) *chain.Notice {
-	encoded, _ := v.withdraw(ctx, height)
-	if encoded == nil {
-		return nil
+	var n *chain.Notice
+	whole := func(encoded, _ []byte) bool {
+		var err error
+		n, err = open(encoded)
+		return err == nil && n.Settlement.Whole()
 	}
-	n, err := open(encoded)
-	if err != nil || !n.Settlement.Whole() || v.putNotice(n) != nil {
+	if !v.withdraw(ctx, height, whole) || v.putNotice(n) != nil {
 		return nil
 	}
 	return n

@@ -54,10 +54,12 @@ func (g *group) Missed() (heights []uint64) {
 	return heights
 }
 
-func (g *group) Withdraw(_ context.Context, height uint64) (notice, file []byte) {
+func (g *group) Withdraw(_ context.Context, height uint64, fits func(notice, file []byte) bool) (notice, file []byte) {
 	time.Sleep(100 * time.Millisecond)
 	if d := g.had[height]; d != nil && !time.Now().Before(g.awayUntil) {
-		return g.notice(d).Bytes(), fixture.Must(d.Batch.MarshalBinary())
+		if notice, file = g.notice(d).Bytes(), fixture.Must(d.Batch.MarshalBinary()); !fits([]byte("made up"), []byte("made up")) && fits(notice, file) {
+			return notice, file
+		}
 	}
 	return nil, nil
 }

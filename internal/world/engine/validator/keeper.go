@@ -204,12 +204,16 @@ func (v *Validator) keep(ctx context.Context, head chain.Head) (*batch.Batch, er
 	}
 	b, err := v.retrieve(ctx, head)
 	if errors.Is(err, ErrLost) {
-		if _, file := v.withdraw(ctx, head.Height); file != nil {
-			if b, err := v.open(head, file); err == nil {
-				return b, v.put(b)
-			} else if errors.Is(err, errProver) {
-				return nil, err
+		var failure error
+		opens := func(_, file []byte) bool {
+			b, failure = v.open(head, file)
+			return failure == nil || errors.Is(failure, errProver)
+		}
+		if v.withdraw(ctx, head.Height, opens) {
+			if failure != nil {
+				return nil, failure
 			}
+			err = nil
 		}
 	}
 	if err != nil {
