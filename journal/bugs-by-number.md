@@ -174,3 +174,5 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [167](bug-167-a-salvage-looks-like-an-overload.md) | a salvage looks like an overload | open |
 | [168](bug-168-the-pool-lists-a-second-copy.md) | the pool listed a final item as pending, if it had been sent again | closed |
 | [169](bug-169-a-removed-relay-acknowledges-a-resend.md) | a removed relay said `covered` to a resend | closed |
+| [170](bug-170-witnessed-batches-deleted-for-a-rival.md) | a builder deleted its witnessed batches for a rival | closed |
+| [171](bug-171-mending-ends-at-a-refused-write.md) | one refused write ended a relay's mending for good | closed |

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -78,6 +79,48 @@ func (n *node) takeBack() error {
 	}
 	n.saver.Wait()
 	return n.roster.TakeBack(to)
+}
+
+// dropRival is for a start, before the roster is open. A builder that was stopped while it had two branches has the one that
+// it took up last on top. It would start from that, and teach it to others, so it goes back to where its own ends.
+func (n *node) dropRival(commits chain.Verifier) error {
+	last, found, err := n.endOfOwnBranch()
+	if !found || err != nil {
+		return err
+	}
+	n.log.Warn("it has batches of another branch above its own, and sets them aside", "above", last.Height)
+	seats, err := store.OpenRoster(n.opts.FS, filepath.Join(n.opts.Dir, "roster"), roster.New(n.opts.Genesis), commits, func(error) {})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(seats.TakeBack(last), seats.Close()); err != nil { // first, since only the notices show that it is due
+		return err
+	}
+	return n.takeBackBatches(last.Height)
+}
+
+// endOfOwnBranch finds the lowest batch, from the witnessed one up, that the next notice on the disk does not name.
+func (n *node) endOfOwnBranch() (last chain.Checkpoint, found bool, _ error) {
+	path := filepath.Join(n.opts.Dir, "chain", "notices")
+	if _, err := n.opts.FS.Stat(path); err != nil {
+		return last, false, nil // it is a relay, or new
+	}
+	notices, err := store.OpenBatches(n.opts.FS, path)
+	if err != nil {
+		return last, false, err
+	}
+	defer notices.Close()
+	for last = *n.firm.saved.Load(); ; {
+		encoded, err := notices.Get(last.Height + 1)
+		r := codec.NewReader(encoded)
+		head := chain.ReadHead(&r)
+		if err != nil || !r.OK() {
+			return last, false, nil
+		} else if last.Height > 0 && head.Parent != last.Head {
+			return last, true, nil
+		}
+		last = head.Checkpoint()
+	}
 }
 
 func (n *node) takeBackNotices(height uint64) error {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
 // A rollback is a node's disk, and what a kill or a power cut would leave of that at each write, from when it first goes back until it has started again.
@@ -93,5 +95,46 @@ func TestARelayThatOnlyAReplacedBranchRemovedStarts(t *testing.T) {
 			relay, _ := j.start(0, vfs.Default, later)
 			j.awaitStatus("its seat on the witnessed chain", relay, func(s client.Status) bool { return s.Ready && s.Roster == 0 })
 		})
+	}
+}
+
+// The builder took up a rival's tip, and stored what led to that above its own batches. Then operators chose its branch.
+func TestABuilderStartsFromItsWitnessedBatchesAndNotFromARivalAboveThem(t *testing.T) {
+	w := newLoneChain(t)
+	rival := serialNetwork(t, w.Network)
+	run := func(w *network, height uint64) (batches, notices *store.Batches) {
+		var stops [3]func()
+		var builder *client.Node
+		for n := range stops {
+			builder, stops[n] = w.start(n, vfs.Default)
+		}
+		w.awaitFile(builder, height)
+		for _, stop := range slices.Backward(stops[:]) {
+			stop()
+		}
+		folder := w.folder(theBuilder)
+		return fixture.Must(store.OpenBatches(vfs.Default, folder)), fixture.Must(store.OpenBatches(vfs.Default, filepath.Join(folder, "chain", "notices")))
+	}
+	batches, notices := run(w, 3)
+	tip := slices.Max(notices.Heights())
+	own := fixture.Must(notices.Get(tip))
+	theirBatches, theirNotices := run(rival, tip+3)
+	theirs := fixture.Must(theirNotices.Get(tip + 1))
+	for to, from := range map[*store.Batches]*store.Batches{batches: theirBatches, notices: theirNotices} {
+		for height := tip + 1; height <= tip+3; height++ {
+			if err := to.Put(height, fixture.Must(from.Get(height))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		_, _ = to.Close(), from.Close()
+	}
+
+	batches, notices = run(w, 3)
+	defer batches.Close()
+	defer notices.Close()
+	last, _ := notices.Get(tip)
+	next, _ := notices.Get(tip + 1)
+	if !bytes.Equal(last, own) || bytes.Equal(next, theirs) {
+		t.Errorf("it has its own batch %d: %v, and the rival's next: %v", tip, bytes.Equal(last, own), bytes.Equal(next, theirs))
 	}
 }

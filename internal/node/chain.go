@@ -80,6 +80,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		Watch:     func() chain.Watch { return *c.watch.Load() },
 		ShowUp:    func(ctx context.Context, rivals []*set.Segment) { _ = c.call(ctx, func() { b.builder.ShowUp(rivals) }) },
 		Witnessed: func() uint64 { return b.firm.saved.Load().Height },
+		Firm:      func() item.Hash { return b.firm.saved.Load().Head },
 	}
 	if b.opts.Order != nil {
 		cfg.Order = app.NewOrderer(b.opts.Order, b.watchApp()).Order

@@ -70,11 +70,14 @@ func (n *node) takeSeat(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		damaged := func(err error) { n.noteDamage("an amendment to the roster", err) }
-		if n.roster, err = store.OpenRoster(n.opts.FS, filepath.Join(n.opts.Dir, "roster"), roster.New(g), commits, damaged); err != nil {
+		if err = errors.Join(n.openFirm(), n.openFork()); err == nil {
+			err = n.dropRival(commits)
+		}
+		if err != nil {
 			return fmt.Errorf("open %s: %w", n.opts.Dir, err)
 		}
-		if err := errors.Join(n.openFirm(), n.openFork()); err != nil {
+		damaged := func(err error) { n.noteDamage("an amendment to the roster", err) }
+		if n.roster, err = store.OpenRoster(n.opts.FS, filepath.Join(n.opts.Dir, "roster"), roster.New(g), commits, damaged); err != nil {
 			return fmt.Errorf("open %s: %w", n.opts.Dir, err)
 		}
 		n.commits = commits

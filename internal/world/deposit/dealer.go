@@ -39,11 +39,13 @@ type Dealer struct {
 	// withdrawing lets one batch's pieces be in memory at a time.
 	withdrawing chan struct{}
 	// unchecked is set by each new stream, since its relay may have been away, or lost its disk; and when
-	// one takes pieces again that had refused some, as it does on the same stream while its disk is full.
+	// one takes pieces again that had refused some, as it does on the same stream while its disk is full; and when a height is passed over.
 	unchecked atomic.Bool
+	lookedAt  time.Time // when the last round of mending began
 
 	mu     sync.Mutex
 	missed []uint64 // by relays that have taken a piece since
+	newest uint64   // that it has dealt
 
 	life      context.Context
 	end       context.CancelFunc
@@ -56,7 +58,8 @@ type holder struct {
 	turn     chan struct{}
 	stream   net.Conn
 	failedAt time.Time
-	missed   []uint64 // since it last took a piece; under the dealer's mu
+	missed   []uint64    // since it last took a piece; under the dealer's mu
+	owed     atomic.Bool // it has failed to take one since its last round of mending began
 }
 
 // NewDealer returns that of the builder that is node self. It deals only to relays that are seated.
@@ -97,6 +100,12 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 	if err != nil {
 		return err
 	}
+	d.mu.Lock()
+	if height > d.newest+1 {
+		defer d.unchecked.Store(true)
+	}
+	d.newest = max(d.newest, height)
+	d.mu.Unlock()
 	kept := 0
 	for answer := range d.askAll(ctx, holders, func(i int) frame { return frame{height: height, piece: pieces[i]} }) {
 		if answer.height != height {
@@ -127,6 +136,7 @@ func (d *Dealer) note(h *holder, height uint64, kept bool) {
 		d.missed, h.missed = latest(append(d.missed, h.missed...)), nil
 	} else {
 		h.missed = latest(append(h.missed, height))
+		h.owed.Store(true)
 	}
 }
 

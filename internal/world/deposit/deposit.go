@@ -52,7 +52,7 @@ func (g grouping) group(builder genesis.Node) []genesis.Node {
 
 // A frame from a builder has a piece to keep, or none. The relay answers each with the highest
 // height that it has up to that one. If that is the one, it adds the piece if it is wanted, and otherwise its seal.
-// A piece that comes with wanted set is an old one, and must not push out those of later heights.
+// A piece that comes with wanted set is an old one, and must not push out those of later heights. An answer has that set if there is no room for it.
 type frame struct {
 	height uint64
 	part   uint16 // 0 for a piece, a number for a part of a large one, or markPart

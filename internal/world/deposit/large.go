@@ -37,8 +37,8 @@ func (g grouping) partsRate(builder genesis.Node) rate.Limit {
 func (d *Dealer) convey(h *holder, request frame) frame {
 	if piece := request.piece; len(piece) > maxPiece {
 		for i, part := range slices.Collect(slices.Chunk(piece, partBytes)) {
-			if d.exchange(h, frame{height: request.height, part: uint16(i + 1), wanted: request.wanted, piece: part}).height != request.height {
-				return frame{}
+			if answer := d.exchange(h, frame{height: request.height, part: uint16(i + 1), wanted: request.wanted, piece: part}); answer.height != request.height {
+				return frame{wanted: answer.wanted}
 			}
 		}
 		request.piece = sealOf(piece)
@@ -74,8 +74,9 @@ func (s *shelf) answerPart(request frame) frame {
 		s.partsAllowed.SetLimit(s.partsRate(s.dealer))
 	}
 	name := request.height<<16 | uint64(request.part)
-	if answer := s.parts.answer(frame{height: name, wanted: request.wanted, piece: request.piece}); answer.height == name {
+	answer := s.parts.answer(frame{height: name, wanted: request.wanted, piece: request.piece})
+	if answer.height == name {
 		return frame{height: request.height, piece: answer.piece}
 	}
-	return frame{}
+	return frame{wanted: answer.wanted}
 }

@@ -4,19 +4,27 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 )
 
 // A deal is content with half of a group, and what a builder remembers of the rest goes with its life.
 // So it goes by what relays have: whenever it reaches one anew, each is given every piece that it lacks and has room for.
 // All are asked, since a batch is cut otherwise once the group has changed, and pieces of two cuts don't go together.
 
-// Mending begins a round if some relay has been reached anew since the last, or has stopped refusing pieces, and otherwise returns nil.
-// Call the result with one batch after another, newest first, until it reports that no relay takes older ones.
+// lookEvery is how long relays go unasked, as they would in a halt, and how long one waits whose last round failed.
+const lookEvery = 30 * time.Second
+
+// Mending begins a round if one is due, and otherwise returns nil. It is for one goroutine. Call the result with one
+// batch after another, newest first, until it reports that no relay takes older ones.
+// A round that is only a look asks all for the newest, and goes on with those that have failed since their last.
 func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file []byte) (more bool) {
-	if !d.unchecked.Swap(false) {
+	look := !d.unchecked.Swap(false)
+	if look && time.Since(d.lookedAt) < lookEvery {
 		return nil
 	}
+	d.lookedAt = time.Now()
 	round := d.holders()
+	settled := slices.DeleteFunc(slices.Clone(round), func(h *holder) bool { return h.owed.Swap(false) || !look })
 	return func(ctx context.Context, height uint64, notice, file []byte) bool {
 		holders := d.holders()
 		if len(holders) == 0 {
@@ -40,7 +48,7 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 		for range round {
 			select {
 			case h := <-have:
-				if h != nil {
+				if h != nil && !slices.Contains(settled, h) {
 					left = append(left, h)
 				}
 			case <-ctx.Done():
@@ -57,6 +65,9 @@ func (d *Dealer) mend(h *holder, height uint64, piece []byte) bool {
 	answer := d.exchange(h, frame{height: height})
 	if answer.came && !bytes.Equal(answer.piece, sealOf(piece)) {
 		answer = d.convey(h, frame{height: height, wanted: true, piece: piece})
+	}
+	if answer.height != height && !answer.wanted {
+		h.owed.Store(true)
 	}
 	return answer.height == height
 }

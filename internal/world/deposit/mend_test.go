@@ -74,6 +74,67 @@ func TestARelayWhoseDiskWasFullGetsThePiecesThatItRefused(t *testing.T) {
 	})
 }
 
+// round goes down from a height if one is due, and calls a function before each batch.
+func (b *bank) round(d *Dealer, top uint64, before func(height uint64)) {
+	give := d.Mending()
+	for height, more := top, give != nil; height > 0 && more; height-- {
+		before(height)
+		notice, file := contents(height, 1000)
+		more = give(b.t.Context(), height, notice, file)
+	}
+}
+
+func TestOneRefusedWriteDoesNotEndARelaysMending(t *testing.T) {
+	inBank(t, func(b *bank) {
+		var full atomic.Bool
+		b.stop(0)
+		d := b.dealer(dealerNode)
+		for height := range uint64(3) {
+			b.deal(d, height+1, 1000)
+		}
+		b.start(0, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && full.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		time.Sleep(redialPause)
+		b.deal(d, 4, 1000)
+		b.round(d, 4, func(height uint64) { full.Store(height == 2) })
+		time.Sleep(time.Minute)
+		if b.round(d, 4, func(uint64) { full.Store(false) }); len(b.shelf(0).files.Heights()) != 4 {
+			b.t.Errorf("a minute later it has only the pieces of %v", b.shelf(0).files.Heights())
+		}
+	})
+}
+
+func TestARelayThatIsWipedInAHaltGetsItsPieces(t *testing.T) {
+	inBank(t, func(b *bank) {
+		d := b.dealer(dealerNode)
+		b.deal(d, 1, 1000)
+		b.mend(d, 2, 1000)
+		b.start(0, vfs.NewMem())
+		for range 60 {
+			time.Sleep(time.Second)
+			b.round(d, 2, func(uint64) {})
+		}
+		if len(b.shelf(0).files.Heights()) != 2 {
+			b.t.Errorf("a minute later it has only the pieces of %v", b.shelf(0).files.Heights())
+		}
+	})
+}
+
+// The builder was catching up with it.
+func TestABatchThatWasPassedOverIsDealtByMending(t *testing.T) {
+	inBank(t, func(b *bank) {
+		d := b.dealer(dealerNode)
+		b.mend(d, 1, 1000)
+		if b.mend(d, 3, 1000); !b.returns(2, 1000) {
+			b.t.Error("no relay has a piece of it")
+		}
+	})
+}
+
 func TestABuildersNextKeyReplacesThePiecesOfItsLast(t *testing.T) {
 	inBank(t, func(b *bank) {
 		b.deal(b.dealer(dealerNode), 1, 1000)

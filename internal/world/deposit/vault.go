@@ -178,8 +178,8 @@ func (s *shelf) serve(stream net.Conn) {
 
 func (r *rack) answer(request frame) frame {
 	if len(request.piece) > 0 {
-		if r.put(request) != nil || !r.files.Has(request.height) {
-			return frame{}
+		if err := r.put(request); err != nil || !r.files.Has(request.height) {
+			return frame{wanted: err == nil}
 		}
 		return frame{height: request.height}
 	}

@@ -80,8 +80,11 @@ func (v *Validator) deal(ctx context.Context) {
 // mend gives the pieces of older batches to relays that lack them. It runs beside deal, so that `final` doesn't wait
 // for it, and rests so as to take a fifth of a core at most.
 func (v *Validator) mend(ctx context.Context) {
-	for wait.For(ctx, 2*retryPause) {
+	for started := time.Now(); wait.For(ctx, 2*retryPause); {
 		top := v.Dealt()
+		if top == 0 && time.Since(started) > maxRepairPause { // it has started in a halt
+			top = v.Witnessed()
+		}
 		if top == 0 || v.History().Filling != 0 {
 			continue
 		}

@@ -73,11 +73,15 @@ var errReplaced = errors.New("it had the notice of a batch that was replaced, an
 
 // confirm checks a notice by the one above, if there are both. A commit is not enough: a batch that nobody heard of may
 // have been replaced, and it tells nothing of the chain's items. Then this fails, having sought the right notice for the next try.
+// If it is the witnessed one that the child does not name, it is the child that is wrong, and nothing is deleted.
 func (v *Validator) confirm(ctx context.Context, n, child *chain.Notice) error {
 	if n == nil || child == nil || n.Head.Hash() == child.Head.Parent {
 		return nil
 	}
 	height, why := n.Height(), fmt.Errorf("it is %v, and the chain has %v", n.Head.Hash(), child.Head.Parent)
+	if v.Firm != nil && v.Firm() == n.Head.Hash() {
+		return fmt.Errorf("its tip does not come after batch %d, which is witnessed: %w", height, why)
+	}
 	if file, err := v.File(height); err == nil {
 		if _, err := n.Head.Open(file, v.Network, anyProof{v.Prover}, nil); err == nil {
 			v.discard(v.Batches, height, why)

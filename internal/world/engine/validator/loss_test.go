@@ -261,3 +261,21 @@ func TestBatchesThatTurnUpSlowlyHaltTheChainOnlyBrieflyOnceTheirTagsAreKnown(t *
 		}
 	})
 }
+
+func TestNoHeadMakesABuilderDeleteABatchThatItKnowsToBeWitnessed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.store(t, r.chain[1], r.chain[2], r.rival)
+		r.store(t, r.chain[forkHeight+1:]...)
+		r.has(1, r.chain[1:]...)
+		r.v.Witnessed = func() uint64 { return forkHeight }
+		r.v.Firm = r.rival.Head.Hash
+		r.restart()
+		stop := r.run(t)
+		time.Sleep(time.Minute)
+		stop()
+		if head, _ := r.v.storedHead(forkHeight); head.Hash() != r.rival.Head.Hash() || !r.v.Batches.Has(forkHeight) || r.v.Stuck() == nil {
+			t.Errorf("it has batch %v, for the witnessed %v, and is stuck for: %v", head.Hash(), r.rival.Head.Hash(), r.v.Stuck())
+		}
+	})
+}

@@ -76,6 +76,8 @@ type Config struct {
 	Keep int
 	// Witnessed returns the height up to which the batches on the disk are known to be the chain's.
 	Witnessed func() uint64
+	// Firm, if set, returns the head of the batch at that height.
+	Firm func() item.Hash
 	// Order, if set, may reorder a draft that this builder is about to propose. It must return when its context ends.
 	Order func(context.Context, *chain.Draft)
 	// ShowUp, if set, is told of segments in the pool whose origins have proven others of the same names.
