@@ -23,8 +23,15 @@ A relay also forgets the receipts of keys that have lost their seats, and asks o
 
 **Cost of that.** Every prover must implement sources. Each of about four keepers carries each item, on its own credit. A removed relay said `lost` of items that its keepers had had included, which was [bug 154](bug-154-a-removed-relay-says-lost.md). It now answers `removed` wherever this file has `lost`.
 
-**Still open.** Nobody salvages if the keepers are removed too, or are builders, which have no segments. Nor does anybody while an overload lasts. If the keepers are removed too, items from before the removal are lost as well.
-An item is then gone unless its client sends it again in time: `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried` is expected to fail.
+**With keepers that are removed too, or are builders,** nobody salvaged. So a relay whose term is over now [bequeaths](../docs/protocol.md#bequests) to two members what no member is known to keep, under its checkpoint's proof. They salvage the items.
+A former key gains no more by that than a stranger has: the heir's application is asked, and the items take only spare room.
+`TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried` was the expected failure, and `TestARemovedRelayHandsItsItemsToAMember` has whole nodes. `TestAFormerKeyGetsNothingCarriedThatIsUnprovenOrDeclined` is for thieves.
+On real processes, builders were killed for 20 s as they voted to remove 8 relays of 10. Before, 21 and 30 acknowledged items were in no batch, in two runs. Now none was missing, in one.
+
+**Cost of that.** A former key can have a relay read about 2 MB and verify a proof, in each of the turns that strangers share. Up to two more relays carry each item, which adds to [bug 167](bug-167-a-salvage-looks-like-an-overload.md).
+
+**Still open.** The relay must run for some seconds after it has heard, and one that knows its removal to be witnessed won't start again. Removed keepers hand on nothing: `TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayHasStopped` is expected to fail.
+Nobody salvages while an overload lasts. An heir has a bequest only in memory until it has salvaged it. An item is then gone unless its client sends it again in time.
 
 **Why those items can't be both acknowledged and promised.** Take a cut with no quorum of builders on the relay's side, and three runs.
 
@@ -33,7 +40,7 @@ An item is then gone unless its client sends it again in time: `TestAnItemWhoseK
 3. There is no cut. Thieves have those keys, and the builders remove them. The thieves stay silent for as long, and then send just what the side sends in the second run.
 
 The rest of the network can't tell the third run from the second. In the third, removed keys must have no more right to be carried than strangers, whom an overload refuses. So they have none in the second, where the items were acknowledged.
-What remains is to offer them as a stranger does, which the wallet does when it hears `lost`, or not to acknowledge them in the first run.
+What remains is to offer them as a stranger does, which the wallet and a bequest do, or not to acknowledge them in the first run.
 
 **Attacked** by someone who did not write it.
 
@@ -57,4 +64,4 @@ That is the price in every long cut or halt, with nobody removed. And it does no
 
 **Attacked** by a tester who did not write it: the salvage, on real processes, as [bug 126](bug-126-a-removal-dated-in-the-past.md) tells. No acknowledged item was lost. The removed relay said `lost` and `covered` of final items, as the README has it. No cut was played.
 
-**Left to try.** A former key could hand an aggregate of its pending segments to a member, by `farewell`, to be salvaged within a stranger's share. A builder that keeps a void segment could hand it to a feed in the same way. Neither is built.
+**Left to try.** A removed keeper could bequeath its copies, and so could a builder that keeps a void segment. A removed relay could start just to hand on. None of those is built.

@@ -337,8 +337,9 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 - `amended_as_asked` takes an empty amendment only where its date has fallen back from the last one's.
 - `TestEachBatchIsKeptFromWhenItselfWasWitnessed` shows again that an older height is pruned while a newer stays.
 
-## With bugs 163 and 134
+## With bugs 38, 134 and 163
 
+- `TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried` lost its mark. The stage has no services, so the test now makes the node's calls to the heirs. A test of whole nodes has the real ones.
 - `TestARelayThatMissedAChangeOfEveryBuildersKeyHearsOfIt` lost its mark, and its restart with `--join`, which `TestARelayFindsTheOnlyBuilderUnderItsNewKey` has. It now asks for the chain's height too, and has a wary relay.
 - `TestABuildersNextKeyRebuildsABatchFromThePiecesOfItsLast` lost its mark, and has liars. `Withdraw` takes a check, for which the older tests pass one that takes anything. The validator's stand-in for a group first offers a batch that is made up.
 

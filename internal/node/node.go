@@ -25,6 +25,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
+	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/internal/protocol/witness"
 	"github.com/tidewater-chain/tidewater/internal/version"
@@ -222,7 +223,7 @@ func (n *node) openHost() error {
 		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Banned: n.banOf, Log: n.log,
 	}
 	if n.roster != nil && n.opts.Genesis.IsRelay(n.self) {
-		cfg.Introduced = n.introduced
+		cfg.Introduced, cfg.Heir = n.introduced, &p2p.Heir{MaxBytes: relay.MaxBequestBytes(n.opts.Genesis), Take: n.inherit}
 	}
 	if n.host, err = p2p.Start(cfg); err != nil {
 		return err

@@ -53,6 +53,7 @@ type relayRole struct {
 	submissions requests[core.Answer]
 	takenAt     map[uint64]time.Time // by request, until its answer
 	probedAt    time.Time
+	bequeathing
 }
 
 func openRelay(n *node, cfg core.Config) (role, protocol, error) {
@@ -91,6 +92,7 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 
 // follow saves a notice only after the roster, without which it may not verify.
 func (r *relayRole) follow(f *follower.Follower) {
+	r.bequeath()
 	r.notices.save(f)
 	if tip := f.Tip(); tip != nil && r.roster.Synced() && r.relay.Tally().MayPledge(tip) {
 		clock := r.relay.Mesh().Clock()

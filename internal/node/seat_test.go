@@ -87,6 +87,30 @@ func TestARelayThatWasRemovedWhileAwayIsToldSo(t *testing.T) {
 	w.awaitStatus("the key's end", removed, func(s client.Status) bool { return strings.Contains(s.NotReady, "left the roster") })
 }
 
+// Its only keeper loses its disk, and the builder starts only then.
+func TestARemovedRelayHandsItsItemsToAMember(t *testing.T) {
+	w := newLoneChain(t)
+	_, stopOther := w.start(1, vfs.NewMem())
+	removed, stop := w.start(0, vfs.Default)
+	id := w.submit(removed)
+	then := w.awaitStatus("its ticks", removed, func(client.Status) bool { return true })
+	w.awaitStatus("a checkpoint", removed, func(s client.Status) bool { return s.Ticks > then.Ticks+16 })
+	stop()
+	stopOther()
+
+	w.start(1, vfs.NewMem())
+	builder, _ := w.start(theBuilder, vfs.Default, givingUpOn(0))
+	w.awaitHeight(builder, 1)
+	q := w.Request(roster.New(w.Genesis), 0, genesis.Member{}, fixture.Key(theBuilder))
+	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+		t.Fatal(err)
+	}
+	heard := w.awaitStatus("the amendment", builder, func(s client.Status) bool { return s.Roster == 1 })
+	w.awaitStatus("the end of its lead", builder, func(s client.Status) bool { return s.Ticks > heard.Ticks+roster.LeadTicks+1 })
+	w.start(0, vfs.Default)
+	w.awaitFinal(builder, id)
+}
+
 // The relay hears of the amendment, and of no block after it, from a builder whose old key is gone.
 func TestARelayFindsTheOnlyBuilderUnderItsNewKey(t *testing.T) {
 	w := newChainOfTwo(t)

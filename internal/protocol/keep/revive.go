@@ -110,6 +110,12 @@ func (k *Keeper) Promises(yield func(Promise) bool) {
 	}
 }
 
+// Keeps reports whether a copy has that version of a segment.
+func (k *Keeper) Keeps(s *set.Segment) bool {
+	have := k.byName[s.Name()]
+	return have != nil && have.Digest() == s.Digest()
+}
+
 // Items returns the IDs in all the copies, those that are yet to be checked too.
 func (k *Keeper) Items() map[item.ID]bool {
 	ids := map[item.ID]bool{}

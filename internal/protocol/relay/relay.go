@@ -61,6 +61,7 @@ type Relay struct {
 	lineup
 	names
 	custody
+	estate
 	checkpoints
 	recovery
 	recall

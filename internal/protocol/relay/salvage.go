@@ -106,21 +106,33 @@ func (r *Relay) salvageKept() {
 		if rival == nil && !r.mesh.Roster().Void(kept.Segment) {
 			continue
 		}
-		hasRoom := func() bool { return places > 0 && r.gate.Room(r.mesh.Steady()) > r.gate.Depth()/2 }
-		if !hasRoom() || 2*len(r.waiting) >= r.mostParts() {
+		included := func(id item.ID, _ item.Body) bool {
+			return rival != nil && rival.Settlement.Tags(kept.Name().Row(), id)
+		}
+		if !r.salvageSpare(kept.Segment, kept.Under, kept.Salvaged, &places, included) {
 			return
 		}
-		r.salvage(kept.Segment, kept.Under, func(position int, id item.ID, body item.Body) bool {
-			if position != *kept.Salvaged || !hasRoom() {
-				return false
-			}
-			if *kept.Salvaged++; body.Expiry() <= r.mesh.Time() || rival != nil && rival.Settlement.Tags(kept.Name().Row(), id) {
-				return false
-			}
-			r.gate.Offered()
-			r.gate.Take()
-			places--
-			return true
-		})
 	}
+	r.salvageInherited(&places)
+}
+
+// salvageSpare goes on from a position in a segment while there is room to spare, and reports whether it came to the end. It leaves out the items that a test passes over.
+func (r *Relay) salvageSpare(s *set.Segment, under proof.Input, next, places *int, passes func(item.ID, item.Body) bool) bool {
+	hasRoom := func() bool { return *places > 0 && r.gate.Room(r.mesh.Steady()) > r.gate.Depth()/2 }
+	if !hasRoom() || 2*len(r.waiting) >= r.mostParts() {
+		return false
+	}
+	r.salvage(s, under, func(position int, id item.ID, body item.Body) bool {
+		if position != *next || !hasRoom() {
+			return false
+		}
+		if *next++; body.Expiry() <= r.mesh.Time() || passes(id, body) {
+			return false
+		}
+		r.gate.Offered()
+		r.gate.Take()
+		*places--
+		return true
+	})
+	return *next == s.Len()
 }

@@ -9,7 +9,7 @@ import (
 
 // A relay that is cut off may hear late that its key's term has ended. What it has accepted
 // since will never be included through it, so it holds those items as lost.
-// Its keepers carry them too, if they have seats (salvage.go), but it can no longer hear what comes of that,
+// Its keepers carry them too, if they have seats (salvage.go), or else its heirs (bequest.go), but it can no longer hear what comes of that,
 // or of any other item. So it tells no story that has not ended, and clients send their items elsewhere.
 
 var errRemoved = core.Refuse(core.CodeRemoved, "this relay's key has left the roster, so it can't tell whether the item is carried or included; send the same bytes to another relay, or ask a builder, and sign no other in its place")

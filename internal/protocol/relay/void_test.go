@@ -13,8 +13,10 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // removedUnawares has the chain remove relay 0 while no relay hears of any block. It returns the new roster once that is in force.
@@ -235,9 +237,59 @@ func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost(t *testin
 	}
 }
 
+// bequeath does a node's part: each removed relay that runs offers the members its items. It returns how many took some.
+func bequeath(t *testing.T, s *stage.Stage, givers []int, declined map[item.ID]bool) (takers int) {
+	for _, giver := range givers {
+		for heir := 3; heir < len(s.Genesis.Relays); heir++ {
+			b, ok := s.Relay(giver).Bequest(heir)
+			if !ok {
+				continue
+			}
+			opened, err := relay.OpenBequest(b.Bytes(), s.Genesis.Seat(giver), s.Prover)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if s.Relay(heir).Inherit(giver, opened, declined) {
+				s.Relay(giver).Bequeathed(heir, b)
+				takers++
+			}
+		}
+	}
+	s.Ticks(8)
+	return takers
+}
+
 func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried(t *testing.T) {
 	s, body := removedWithItsKeepers(t)
+	if takers := bequeath(t, s, []int{0, 1, 2}, nil); takers != 2 || !s.Covered(body) {
+		t.Errorf("%d members took it, and the builder has it: %v", takers, s.Covered(body))
+	}
+}
+
+// The keepers run, and have it on their disks.
+func TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayHasStopped(t *testing.T) {
+	s, body := removedWithItsKeepers(t)
+	bequeath(t, s, []int{1, 2}, nil)
 	knownbug.Expect(t, 38, !s.Covered(body), "it was acknowledged, and no member has it")
+}
+
+func TestAFormerKeyGetsNothingCarriedThatIsUnprovenOrDeclined(t *testing.T) {
+	s, body := removedWithItsKeepers(t)
+	b, _ := s.Relay(0).Bequest(3)
+	if _, err := relay.OpenBequest(b.Bytes(), s.Genesis.Seat(1), s.Prover); err == nil {
+		t.Error("it may hand on another seat's segment")
+	}
+	forged := b
+	forged.Open = fixture.Must(set.Of(s.Segment(b.Open.Rows()[0].Head().Tick, 0, 7)))
+	for _, heads := range [][]set.Head{b.Heads, forged.Open.Heads()} {
+		forged.Heads = heads
+		if _, err := relay.OpenBequest(forged.Bytes(), s.Genesis.Seat(0), s.Prover); err == nil {
+			t.Error("it may hand on a segment that is not under its proof")
+		}
+	}
+	if bequeath(t, s, []int{0}, map[item.ID]bool{body.ID(): true}); s.Covered(body) {
+		t.Error("an item that the heirs' application declines is carried")
+	}
 }
 
 // outrival has relay 0 accept an item, and a batch give that segment's name to one that has the item with a nonce.

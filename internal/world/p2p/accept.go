@@ -40,6 +40,8 @@ func (h *Host) greet(raw net.Conn) {
 		switch {
 		case c.service == introductionService: // its key has no seat here
 			h.tasks.Go(func() { h.hearIntroduction(c) })
+		case c.service == bequestService:
+			h.tasks.Go(func() { h.inherit(c) })
 		case c.peer == h.cfg.Self:
 			c.close()
 		case c.service == callBackService, c.service == pingService:

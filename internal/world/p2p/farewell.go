@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// farewellService is all that a relay's key is offered once it has left the roster: one amendment, which is public.
+// farewellService is what any node offers a relay's key once it has left the roster: one amendment, which is public.
 // A relay that was removed while cut off has no other way to hear of that. Its knock is a stranger's, so the door bounds these calls.
 const farewellService = "farewell"
 

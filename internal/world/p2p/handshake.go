@@ -69,6 +69,7 @@ type handshaker struct {
 	banned   func(genesis.Node) Ban // or nil
 	former   func(item.Hash) (genesis.Node, bool)
 	curious  bool // it hears introductions
+	heir     bool // it takes bequests
 }
 
 func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
@@ -87,6 +88,7 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 		banned:   cfg.Banned,
 		former:   cfg.formerSeat,
 		curious:  cfg.Introduced != nil,
+		heir:     cfg.Heir != nil,
 		tls: &tls.Config{
 			MinVersion:                  tls.VersionTLS13,
 			CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
@@ -149,7 +151,7 @@ func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func(knock
 		if err == nil && c.service == introductionService && s.curious {
 			return nil
 		}
-		if err == nil && c.service != farewellService && !slices.Contains(offers(c.peer), c.service) {
+		if err == nil && !s.forFormer(c.service) && !slices.Contains(offers(c.peer), c.service) {
 			err = Refusal(fmt.Sprintf("%s is not offered the service %.40q", s.genesis.Describe(c.peer), c.service))
 		}
 		if err != nil {
@@ -161,6 +163,11 @@ func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func(knock
 		}
 		return writeHello(c.stream, s.sign(genesis.ContextAnswer, exported, c.key, ban.note(), wire.Column{}))
 	})
+}
+
+// forFormer reports whether a service is offered to keys that have left the roster, and so to no member.
+func (s *handshaker) forFormer(service string) bool {
+	return service == farewellService || service == bequestService && s.heir
 }
 
 // shake runs TLS's handshake and then the hellos, and closes the connection if either fails or ctx ends.
@@ -220,7 +227,7 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 	}
 	members := s.members.Load()
 	peer, listed := members.find(theirs.Key.Hash())
-	if !c.dialled && h.note == farewellService {
+	if !c.dialled && s.forFormer(h.note) {
 		if peer, listed = s.former(theirs.Key.Hash()); !listed {
 			return Refusal(fmt.Sprintf("the key %v has not left the roster", theirs.Key.Hash()))
 		}

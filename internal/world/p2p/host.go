@@ -50,6 +50,8 @@ type Config struct {
 	Members []genesis.Member
 	// Roster, if set, returns the newest that the node has. Any goroutine may call it.
 	Roster func() *roster.Roster
+	// Heir, if set, takes bequests.
+	Heir *Heir
 	// Introduced, if set, is called for a key that says it has a seat, with a way to ask it for the amendment after so many. It may wait.
 	Introduced func(_ context.Context, key item.Hash, ask func(after uint32) (certificate []byte, _ error))
 	Self       genesis.Node
@@ -104,6 +106,7 @@ type Host struct {
 	door          door
 	challenges    *edge.Pool
 	introductions *edge.Pool
+	bequests      *edge.Pool
 	decoder       *wire.Decoder
 	traffic       Traffic
 	// events is unbuffered: a link has one message in memory at most, and
@@ -140,7 +143,7 @@ func Start(cfg Config) (*Host, error) {
 		services: make(map[string]func(genesis.Node, net.Conn)),
 		callers:  make(map[genesis.Node]*edge.Pool),
 	}
-	h.challenges, h.introductions = edge.NewPool(maxChallenges), edge.NewPool(maxIntroductions)
+	h.challenges, h.introductions, h.bequests = edge.NewPool(maxChallenges), edge.NewPool(maxIntroductions), edge.NewPool(maxBequests)
 	h.decoder.Listed = !cfg.Genesis.IsRelay(cfg.Self)
 	h.door = newDoor(NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))
 	var err error
