@@ -36,4 +36,7 @@ A layout with under 8 places in a shard may leave a builder none to spare.
 
 **Attacked** by a tester who did not write it, by reading and in the simulator only, since it takes hostile builders and hundreds of relays. The scenario with 400 relays passes with seeds 1, 2 and 3. The first case, with 1,000, was not played again.
 
-**Left to try.** Count spare places across shards, so that liars must fill all 16 or more. Or take a needy relay's segments on a short call that needs no place, within a budget of checks.
+**Spare places across shards were tried,** in one builder's table at full size: a guest could push out a stranger of any shard, of which there were 28. One shard's liars then kept nobody out.
+But every shard has liars, and all 400 kept the relay out for 28 s, where 25 do for 50 s now. That still lets items expire, and lets guests take all of another shard's spare places. It was not kept.
+
+**Left to try.** Take a needy relay's segments on a short call that needs no place, within a budget of checks.

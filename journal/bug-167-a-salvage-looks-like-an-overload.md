@@ -12,4 +12,16 @@ That took 30 s, in which 112 and 144 valid items were refused as `over_rating`, 
 **Tried, and not kept.** Salvaged items take tokens, but count as no demand. The test then passed, and on real processes nobody was refused for the rating and the salvage took 15 s.
 But the relays carried about 250% of the rating meanwhile, since a gate refills its spare while it sees no demand. By reading, peers that sign rivals could so take an honest keeper past its allowance, and have its clients' acknowledged items deferred. A refusal is the lesser harm.
 
-**Left to try.** The keepers of a segment could take turns, and leave out what a notice shows to be included. Or a salvage could take only what the network's demand leaves of the rating, and be slower still.
+**Also tried,** in that test with the load kept up: 345 void items that live a minute, at 92% of the rating.
+
+| | refused | salvaged |
+| --- | --- | --- |
+| as it is | 148 | all, in 15 s |
+| each relay takes a third of what demand leaves of 112% of the rating | none | 4 a second, so about 160 expired |
+| the three share the items out by ID | 74 | 243 in 5 s, and the other 102 never |
+| both | none | 243 in 30 s, and the other 102 never |
+
+The 102 are about one relay's share, and nobody stood in for it. Turns that were mended for that would still have half as many refused, or be slower than a short life allows: near the rating there is no room for both.
+A client can send a refused item again, and has been promised an acknowledged one. So none was kept.
+
+**Left to try.** Turns in which a keeper stands in for a silent one would halve the refusals. Nothing that we know of ends them without letting acknowledged items expire, or passing the rating.

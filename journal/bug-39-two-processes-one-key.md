@@ -28,4 +28,14 @@ A third broke `lost`: an item that its client had given to both twins was called
 
 **Attacked** by a tester who did not write it: the salvage, once, on real processes. Twins whose address led to neither both accepted for 30 s, and then both lost their disks. Each acknowledged item was included once. Peers banned their key for sending too often, and both twins reported damage.
 
-**Left to try.** A relay could salvage as soon as it sees a proven rival, without waiting for a batch. A builder that keeps an outrivalled segment could hand it to a feed. Neither is built.
+**Two more were tried,** on real processes, with twins whose address led to neither, for 30 s. Each had one run, on a busy machine. No acknowledged item was lost in any.
+
+| | the twins acknowledged | final after, at the median | at worst |
+| --- | --- | --- | --- |
+| as it is | 79 and 28 | 3.7 s | 7.1 s |
+| keepers salvage once they have seen a proven rival | 79 and 42 | 3.7 s | 5.0 s |
+| a twin refuses for 20 s when a batch outrivals it | 33 and 4 | 3.6 s | 4.8 s |
+
+The first gains about a block, and has keepers carry every item of any relay that has ever signed a rival. With the second both twins lost names, so both refused most of the time. Neither stops both from accepting at first, or does anything across a cut. Neither was kept.
+
+**Left to try.** A builder that keeps an outrivalled segment could hand it to a feed, as a [bequest](bug-38-removed-while-cut-off.md) does. That is not built.
