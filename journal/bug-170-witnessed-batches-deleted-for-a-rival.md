@@ -10,5 +10,6 @@ At its next start it deleted both final batches as damaged. So operators who kep
 **Fix.** Going down stops at the batch that it knows to be witnessed, and deletes nothing there. And a builder that starts with two branches on its disk first sets aside all above the end of its own.
 
 **Tests.** `TestNoHeadMakesABuilderDeleteABatchThatItKnowsToBeWitnessed`, in `internal/world/engine/validator`, and `TestABuilderStartsFromItsWitnessedBatchesAndNotFromARivalAboveThem`, in `internal/node`. Both failed before.
+In the first case, on real processes, the guide's remedy now has every builder serve the first batch again, and a plain restart deletes nothing.
 
 **Cost.** A start reads the notices above the witnessed one. A builder that had been going over to the true chain when it stopped begins that again.

@@ -176,3 +176,6 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [169](bug-169-a-removed-relay-acknowledges-a-resend.md) | a removed relay said `covered` to a resend | closed |
 | [170](bug-170-witnessed-batches-deleted-for-a-rival.md) | a builder deleted its witnessed batches for a rival | closed |
 | [171](bug-171-mending-ends-at-a-refused-write.md) | one refused write ended a relay's mending for good | closed |
+| [172](bug-172-a-new-builder-skips-late-batches.md) | a new or wiped builder skipped batches that were witnessed late | closed |
+| [173](bug-173-pending-though-in-a-lost-batch.md) | a builder called an item of a lost batch pending | closed |
+| [174](bug-174-a-short-history-called-malformed.md) | `verify` called a true history of the roster malformed | closed |

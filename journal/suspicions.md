@@ -32,6 +32,7 @@ The review at 2efa78f ended with suspicions that it had not run. This is what ca
 | Keepers drop void copies on an amendment that is not yet witnessed. | true: bug 121 | its test |
 | With 64 shards, rows that come when over 8 ticks old are never announced. | true: bug 111 | its test |
 | No pieces are mended while the chain is halted. | true: bug 171 | its test |
+| A new or wiped builder skips batches that were witnessed late. | true: bug 172 | its test |
 | Hostile relays' recounts keep honest searches waiting for tens of seconds. | true: bug 124 | its test |
 
 Those who attacked the later fixes left these, which nobody has run.
@@ -41,7 +42,6 @@ Those who attacked the later fixes left these, which nobody has run.
 
 The testers of the fixes from bug 119 on left these. They are from reading, or from one run that nobody has traced.
 
-- A builder that is wiped or joins just after batches were witnessed late fetches by their dates. It would skip some that have just been served, and report none missing (bug 140).
 - A builder that restarts more often than once a minute never prunes (bugs 136 and 140).
 - No command keeps an operator from wiping a builder while another still lacks batches. Only the guide and the status say to wait (bug 138).
 - A hostile search may have a builder read over a dozen batches (bug 124).

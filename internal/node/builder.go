@@ -226,7 +226,11 @@ func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segm
 		}
 	})
 	pending = func(body item.Body) bool {
-		return body.Expiry() > now && (b.chain == nil || !b.chain.app.Includes(body))
+		included := false
+		if b.chain != nil {
+			included, _ = b.chain.app.Includes(body.ID(), body.Expiry())
+		}
+		return body.Expiry() > now && !included
 	}
 	return segments, pending, cmp.Or(err, unready)
 }
@@ -329,6 +333,17 @@ func (b *builderRole) Whole() error {
 		return errGone(hole)
 	}
 	return nil
+}
+
+// WholeFor implements api.Builder.
+func (b *builderRole) WholeFor(id item.ID, expiry item.Time) error {
+	holed := b.Whole()
+	if holed != nil {
+		if does, may := b.chain.app.Includes(id, expiry); !does && !may {
+			return nil
+		}
+	}
+	return holed
 }
 
 // ownFile reads a batch that no other builder has. One that is damaged is gone,

@@ -127,6 +127,35 @@ func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testi
 	})
 }
 
+func TestABuilderCallsNoSecondCopyOfALostBatchsItemPending(t *testing.T) {
+	w := networkOf(t, fixture.NewChain(2, 1, time.Second))
+	first, _ := w.start(0, vfs.NewMem())
+	second, _ := w.start(1, vfs.NewMem())
+	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
+	body := w.liveBody(0)
+	submit := func(relay *client.Node) {
+		w.eventually("submit", func(ctx context.Context) error {
+			_, err := relay.Submit(ctx, body, w.Part(body).Proof)
+			return err
+		})
+	}
+	submit(first)
+	w.awaitFinal(builder, body.ID())
+	stopBuilder()
+	builder, _ = w.start(theBuilder, w.wipe(theBuilder), piecesGone)
+	w.awaitStatus("the report", builder, func(s client.Status) bool { return s.Ready && s.Chain != nil && s.Chain.LostHeight > 0 })
+	w.awaitFile(builder, w.awaitHeight(builder, 0)+1)
+
+	submit(second)
+	since := w.awaitHeight(builder, 0)
+	w.awaitStatus("two more batches", builder, func(s client.Status) bool {
+		if story, err := builder.Story(t.Context(), body.ID()); err == nil && story.State != client.StateIncluded {
+			t.Fatalf("the item was final, and it says %+v", story)
+		}
+		return s.Height >= since+2
+	})
+}
+
 // Here the batch's notice is out of reach as well, at every relay.
 func TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp(t *testing.T) {
 	w := newLoneChain(t)

@@ -95,15 +95,19 @@ func amend(r *roster.Roster, head Head, certificate []byte) (*roster.Roster, err
 
 // Replay opens a source's amendments until the roster has so many. It returns as far as it came, even with an error.
 func Replay(r *roster.Roster, number uint32, v Verifier, source Source) (*roster.Roster, error) {
+	tooFew := func() error { return fmt.Errorf("%w: it has %d amendments of %d", ErrOldRoster, r.Number(), number) }
 	for r.Number() < number {
 		certificates, err := source(r.Number())
 		if err == nil && len(certificates) == 0 {
-			err = fmt.Errorf("%w: it has %d amendments of %d", ErrOldRoster, r.Number(), number)
+			err = tooFew()
 		}
 		if err != nil {
 			return r, err
 		}
 		for _, certificate := range certificates[:min(len(certificates), int(number-r.Number()))] {
+			if n, err := parseCertificate(certificate); err == nil && n.Head.Roster == r.Number() { // it is the source's newest head
+				return r, tooFew()
+			}
 			next, err := OpenAmendment(r, certificate, v)
 			if err != nil {
 				return r, err

@@ -76,9 +76,12 @@ func (l lack) choose(by Head, lacked, last, claimed Loss) Loss {
 // Skip passes over a finalized batch that is not to be had. The notices are those that could be, from
 // its height downwards. They are taken at once, so that no proposer can have their items barred.
 func (l *Ledger) Skip(head Head, notices ...*Notice) {
-	*l = Ledger{tip: head, gaps: lack{head.Loss()}, blanks: lack{head.Loss()}}
+	l.changing.Lock()
+	defer l.changing.Unlock()
+	l.tip, l.gaps, l.blanks = head, lack{head.Loss()}, lack{head.Loss()}
+	l.recalled, l.live, l.drafted = nil, inclusions{}, nil
 	for _, n := range notices {
-		l.Recall(n)
+		l.recall(n)
 	}
 	l.blanks = lack{l.blanks.now()}
 }
@@ -101,6 +104,8 @@ func (l *Ledger) Blank() Loss {
 
 // Narrow takes the head at the top of the gap, and its batch unless that is nil. It ignores any other.
 func (l *Ledger) Narrow(head Head, b *batch.Batch) {
+	l.changing.Lock()
+	defer l.changing.Unlock()
 	if l.Gap().Height != head.Height {
 		return
 	}
@@ -114,6 +119,12 @@ func (l *Ledger) Narrow(head Head, b *batch.Batch) {
 
 // Recall takes the notice at the top of the blank. It ignores any other, and all but the head of one that is not whole.
 func (l *Ledger) Recall(n *Notice) {
+	l.changing.Lock()
+	defer l.changing.Unlock()
+	l.recall(n)
+}
+
+func (l *Ledger) recall(n *Notice) {
 	if l.blanks.now().Height != n.Height() {
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/item"
@@ -15,9 +14,8 @@ import (
 // inclusions is the included items whose expiries are open. Hostile proposers can add a full block
 // at each of their turns, and every builder must remember it. So an item takes little more than its ID.
 type inclusions struct {
-	changing sync.RWMutex // for Includes; nothing else runs beside a change
-	batches  []*included  // in the order that they were added
-	next     serial
+	batches []*included // in the order that they were added
+	next    serial
 	// serials finds an item by its key, or by the first that was free after that. It also has
 	// some that are closed. They are filed by expiry, so as to be dropped a map at a time.
 	serials map[item.Time]map[uint32]serial
@@ -53,8 +51,6 @@ func keyOf(id item.ID) uint32 { return uint32(maphash.Comparable(keySeed, id)) }
 
 // add takes those of a batch's items whose expiries the tip has not closed.
 func (x *inclusions) add(head Head, b *batch.Batch, tip Head) {
-	x.changing.Lock()
-	defer x.changing.Unlock()
 	if x.serials == nil {
 		x.serials = make(map[item.Time]map[uint32]serial)
 	}
@@ -109,8 +105,6 @@ func (b *included) closing(head Head) iter.Seq[int] {
 
 // close forgets what a head closes. It leaves the IDs as they are, since a census may share them.
 func (x *inclusions) close(head Head) {
-	x.changing.Lock()
-	defer x.changing.Unlock()
 	for _, b := range x.batches {
 		for i := range b.closing(head) {
 			b.items[i].life = closed

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -31,6 +32,7 @@ var ErrUnfit = errors.New("not fit for the next batch")
 // It may have had to skip a batch. The invariant is that it has every included
 // item whose expiry is open and after its own blank, or that item's tag, and drafts no other.
 type Ledger struct {
+	changing     sync.RWMutex // for Includes; nothing else runs beside a change
 	tip          Head
 	gaps, blanks lack       // since it last skipped a batch
 	recalled     []recalled // the batches between its blank and its gap
@@ -108,11 +110,12 @@ func (l *Ledger) DraftWith(claimed Head, network item.Network, limits Limits, bu
 	return &Draft{Block{Head: head, Settlement: settlement, Proof: a.Proof}, b}, err
 }
 
-// Includes reports whether a batch that was applied has a live item. Unlike the other methods, it may be called at any time.
-func (l *Ledger) Includes(id item.ID, expiry item.Time) bool {
-	l.live.changing.RLock()
-	defer l.live.changing.RUnlock()
-	return l.live.height(id, expiry) != 0
+// Includes reports whether a batch has a live item; and if not, whether one may whose tags are lacking.
+// Unlike the other methods, it may be called at any time.
+func (l *Ledger) Includes(id item.ID, expiry item.Time) (does, may bool) {
+	l.changing.RLock()
+	defer l.changing.RUnlock()
+	return l.includedAt(id, expiry) != 0, expiry <= l.Blank().Until
 }
 
 // includedAt returns the height of the batch that included a live item, or 0.
@@ -177,6 +180,8 @@ func (l *Ledger) Apply(head Head, b *batch.Batch) *Census {
 	if census == nil || census.Root() != head.Census {
 		census = l.census(head)
 	}
+	l.changing.Lock()
+	defer l.changing.Unlock()
 	l.live.close(head)
 	l.recalled = slices.DeleteFunc(l.recalled, func(r recalled) bool { return !head.needs(Loss{r.height, r.until}) })
 	l.gaps.bound(head)

@@ -143,3 +143,13 @@ func TestACheckpointSurvivesCopyingOrFails(t *testing.T) {
 		text[i] ^= 1
 	}
 }
+
+func TestAHistoryThatEndsBeforeTheCheckpointIsOnlyTooShort(t *testing.T) {
+	h := handOver(rekey)
+	short := func(after uint32) ([][]byte, error) {
+		return [][]byte{h.Notices[3].Certificate(), h.Notices[6].Certificate()}[min(after, 1):], nil
+	}
+	if _, err := chain.Replay(h.At(0).Roster, 2, commits, short); !errors.Is(err, chain.ErrOldRoster) || errors.Is(err, chain.ErrMalformed) {
+		t.Errorf("got %v", err)
+	}
+}

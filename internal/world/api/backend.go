@@ -53,6 +53,8 @@ type Builder interface {
 	Heights(from uint64) ([]uint64, error)
 	// Whole fails if the builder lacks a batch that it is set to keep, which may have had any item.
 	Whole() error
+	// WholeFor is Whole for a live item. It passes if no batch that is lacking can have that.
+	WholeFor(id item.ID, expiry item.Time) error
 	BatchFile(height uint64) ([]byte, error)
 	// OpenBatch is BatchFile for a client that may be slow.
 	OpenBatch(height uint64) (File, error)

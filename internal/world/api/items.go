@@ -62,7 +62,7 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 		}
 		return s.includedStory(hits[0]), s.vouch(math.MaxUint64)
 	case miss == nil: // that it is pending says that no batch has it
-		return pending, cmp.Or(behind, s.vouch(math.MaxUint64))
+		return pending, cmp.Or(behind, s.vouch(math.MaxUint64), s.Builder.WholeFor(id, pending.Expiry))
 	}
 	return fullStory{}, cmp.Or(incomplete, holed, s.Builder.Whole(), miss)
 }

@@ -32,6 +32,7 @@ const (
 	runService      = "chain-run"      // the notices and batches of some heights
 	partService     = "chain-part"     // one shard's part of that, from the builder's relays
 	belowService    = "chain-below"    // the highest batch that the builder has below a height
+	owedService     = "chain-owed"     // the lowest that it has not yet served for long
 )
 
 func (v *Validator) serve() {
@@ -49,6 +50,7 @@ func (v *Validator) serve() {
 	v.Backbone.Handle(headService, func(_ int, request []byte) ([]byte, error) { return v.answerHead(request, math.MaxUint64) })
 	v.Backbone.Handle(firmService, func(_ int, request []byte) ([]byte, error) { return v.answerHead(request, v.Witnessed()) })
 	v.Backbone.Handle(belowService, v.answerBelow)
+	v.Backbone.Handle(owedService, v.answerOwed)
 	v.Backbone.Handle(runService, v.answerRun)
 	v.Backbone.Handle(partService, v.answerPart)
 	v.Backbone.HandleFiles(batchService, v.answerBatch)

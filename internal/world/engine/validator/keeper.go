@@ -251,7 +251,7 @@ func (v *Validator) prune(last chain.Head) {
 	}
 	v.mu.Lock()
 	v.storied = max(v.storied, storied)
-	oldest := min(v.oldestWanted(last.Height)-1, v.served.long) + 1
+	oldest := min(v.oldestByDate(last.Height)-1, v.served.long) + 1
 	v.pruned = max(v.pruned, oldest) // first, so that no reader takes a pruned file for a lost one
 	v.mu.Unlock()
 	v.Batches.Prune(oldest)
@@ -266,8 +266,16 @@ func (v *Validator) storedHead(height uint64) (chain.Head, bool) {
 	return head, err == nil && r.OK()
 }
 
-// oldestWanted bounds what is pruned, fetched and vouched for. The caller holds v.mu.
+// oldestWanted bounds what is fetched and vouched for. The caller holds v.mu.
 func (v *Validator) oldestWanted(tip uint64) uint64 {
+	if v.owed > 0 {
+		return min(v.oldestByDate(tip), max(v.owed, v.pruned))
+	}
+	return v.oldestByDate(tip)
+}
+
+// oldestByDate is what the setting and the stories need, had every batch been served on time. The caller holds v.mu.
+func (v *Validator) oldestByDate(tip uint64) uint64 {
 	if v.Keep == 0 || tip < uint64(v.Keep) {
 		return 1
 	}

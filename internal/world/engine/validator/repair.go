@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -232,12 +233,17 @@ func (v *Validator) repair(ctx context.Context) {
 // gap until nobody has the next, goes on from the highest that anybody has, and returns the first failure.
 func (v *Validator) backfill(ctx context.Context) (failure error) {
 	v.mu.Lock()
-	top, wanted := max(v.filling, v.applied, v.base), v.oldestWanted(v.tip.Height())
+	top, served := max(v.filling, v.applied, v.base), v.servedLong
+	wanted := min(v.oldestWanted(v.tip.Height()), served+1)
 	v.mu.Unlock()
+	learnOwed := sync.OnceValue(func() error { return v.learnOwed(ctx) })
 	guides, offers := v.Backbone.Others(), []uint64(nil)
 	for height := top; height >= wanted && ctx.Err() == nil; height-- {
 		if v.Batches.Has(height) && v.Notices.Has(height) {
 			continue
+		}
+		if height > served && (failure != nil || !v.wants(height)) { // the others may keep it all the same, or no longer
+			failure = cmp.Or(failure, learnOwed())
 		}
 		if !v.wants(height) {
 			break

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"encoding/binary"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -135,4 +136,31 @@ func TestEachBatchIsKeptFromWhenItselfWasWitnessed(t *testing.T) {
 			t.Errorf("only batches 1 and 2 have been served for 11 minutes, and it keeps %v", heights)
 		}
 	})
+}
+
+func TestANewBuilderFetchesWhatTheOthersHaveOnlyLatelyServed(t *testing.T) {
+	for name, c := range map[string]struct {
+		claims []uint64
+		oldest uint64
+	}{"two say so": {[]uint64{5, 5, tipHeight}, 5}, "one lies": {[]uint64{1, 5, 5}, 5}, "only the liar says so": {[]uint64{1, tipHeight, tipHeight}, tipHeight}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRuin()
+				for i, claim := range c.claims {
+					r.has(i+1, r.chain[1:]...)
+					r.other(i+1).Handle(owedService, func(int, []byte) ([]byte, error) { return binary.BigEndian.AppendUint64(nil, claim), nil })
+				}
+				r.store(t, r.chain[tipHeight])
+				r.v.Keep = 1
+				r.restart()
+				r.v.applied, r.v.base, r.v.storied = tipHeight, tipHeight-1, tipHeight // as if the rest were old
+				r.v.fillFrom(tipHeight - 1)
+				defer r.run(t)()
+				time.Sleep(time.Minute)
+				if h := r.v.History(); h.Heights[0] != c.oldest || h.Wanted != c.oldest || r.v.Missing() != 0 {
+					t.Errorf("it has %+v, and lacks %d; want all from %d", h, r.v.Missing(), c.oldest)
+				}
+			})
+		})
+	}
 }

@@ -1,7 +1,10 @@
 package validator
 
 import (
+	"context"
+	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
@@ -34,9 +37,46 @@ func (v *Validator) tendServings() {
 	for len(s.lately) > 0 && time.Since(s.lately[0].since) >= core.StoryRetention {
 		s.long, s.lately = s.lately[0].height, s.lately[1:]
 	}
+	v.mu.Lock()
+	v.servedLong = s.long
+	v.mu.Unlock()
 	if tip := v.Tip(); tip != nil {
 		v.prune(tip.Head)
 	}
+}
+
+// answerOwed is for a builder that has lost its servings, or never had any. One that has none yet itself
+// names all that it has, unless it keeps everything.
+func (v *Validator) answerOwed(int, []byte) ([]byte, error) {
+	v.mu.Lock()
+	owed := v.servedLong + 1
+	v.mu.Unlock()
+	if stored := v.Batches.Heights(); len(stored) > 0 && (owed > 1 || v.Keep > 0) {
+		return binary.BigEndian.AppendUint64(nil, max(owed, stored[0])), nil
+	}
+	return nil, nil
+}
+
+// learnOwed takes the lowest height that some honest builder keeps for clients. It fails if too few answer to tell.
+func (v *Validator) learnOwed(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
+	defer cancel()
+	others := v.Backbone.Others()
+	replies, errs := inParallel(len(others), func(i int) ([]byte, error) { return v.Backbone.Call(ctx, others[i], owedService, nil, 8) })
+	var claims []uint64
+	for _, reply := range replies {
+		if len(reply) == 8 {
+			claims = append(claims, binary.BigEndian.Uint64(reply))
+		}
+	}
+	liars := (v.Roster.Current().Builders() - 1) / 3
+	if slices.Sort(claims); len(claims) <= liars {
+		return errors.Join(errs...)
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.owed = claims[liars]
+	return nil
 }
 
 func (v *Validator) saveServings() {

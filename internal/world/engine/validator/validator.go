@@ -135,6 +135,8 @@ type Validator struct {
 	unfilled   uint64        // a hole that neither a quorum of the builders nor this one's relays could fill
 	skipped    skipped
 	storied    uint64      // no story depends on a batch below this; 0 until a head has shown that of some
+	servedLong uint64      // is served.long, for other goroutines
+	owed       uint64      // the other builders keep batches from here for clients, whatever their dates; or 0
 	pruned     uint64      // what is below this height was deleted on purpose
 	unplaced   uint64      // the highest notice that another builder has shown, and that nothing placed in the chain
 	lost       uint64      // the lowest batch that it has discarded, or 0
@@ -210,12 +212,12 @@ func (v *Validator) Finalize(n *chain.Notice) error {
 	return nil
 }
 
-// Includes reports whether a batch that the keeper has applied has a live item.
-func (v *Validator) Includes(body item.Body) bool {
+// Includes is the ledger's, as far as the keeper has brought that.
+func (v *Validator) Includes(id item.ID, expiry item.Time) (does, may bool) {
 	v.mu.Lock()
 	ledger := v.ledger
 	v.mu.Unlock()
-	return ledger.Includes(body.ID(), body.Expiry())
+	return ledger.Includes(id, expiry)
 }
 
 // behind says how far the keeper is from the tip, and whether that is too far for a vote to wait for it.
