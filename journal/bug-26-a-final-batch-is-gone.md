@@ -79,6 +79,9 @@ If over half of a small network's relays lose their disks with the builders, no 
 | Where few builders had a seated relay, `final` went by so few that all might be hostile. | A builder with none is a guest of up to 16 others. So all can deal, and it always takes over a third. | `TestNoLiarMakesABatchFinalThoughFewBuildersHaveRelays`, `TestABuilderWithNoRelayOfItsOwnDealsAsAGuest` |
 | Pieces below a notice that was gone everywhere could not be told from those of a replaced batch. | A builder seals the hash of each batch that is witnessed, and leaves that mark with its group. One relay's copy is enough to place the batch, and those below it. | `TestBatchesComeBackFromBelowSomeThatWereNeverDealt` |
 
+On real processes, two relays each took a batch of 11 MB in three parts, and `builders-rebuilt`, `all-builders-wiped` and `roster` broke no promise, in one run each.
+With two of 32 seats taken, the builder that had no relay dealt every batch to both. Only tests have got a batch back from parts, from hosts, or by a mark.
+
 **Cost.** A frame has one more field. A relay syncs one more small file a block for each of its dealers.
 `final` now waits for large pieces too, so it falls behind where a few relays' lines can't take them. Each dealer's parts may take twice the largest piece on a relay's disk, beside the 64 MB: at the default rating about 220 MB with four relays, once batches are that large.
 Guests may take 64 MB more between them, or one piece each if that is more. A guest that gets a relay of its own deals to that one alone, and its older pieces are out of reach until it has dealt them again, which it begins at once.

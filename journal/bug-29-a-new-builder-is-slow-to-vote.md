@@ -21,4 +21,8 @@
 
 **Attacked.** A builder that catches up took any notice with a valid commit, so another could give it a batch that had been replaced. That is [mended](bug-18-a-lost-batch-bars-other-items.md), after the fetch, so the heights still come at once. Runs were only read, and the scenario was not played again.
 
-**Left to try.** A new builder could vote by the notices' tags, as one does after [a loss](bug-18-a-lost-batch-bars-other-items.md), and fetch the batches later. It could not check a head's census until then, so heads would have to say which they lack.
+**Tried, and not kept.** A builder that had been fetching for 10 s skipped the rest, and went on by the notices' tags, as one does after [a loss](bug-18-a-lost-batch-bars-other-items.md). In that test it then reached the tip in time.
+But its next head gave up batch 6, and that of a builder with every batch gave up none. Neither can derive the other's, so it still had no vote to give, and it had logged a loss that was none.
+To vote without checking the census is no way out: such a builder and a hostile third could then certify a false `expired`.
+
+**Left to try.** A ledger needs only each item's ID and expiry, which are an eighth of a batch. A new builder could fetch those first, and take them if over a third of the builders give the same. That was not built.
