@@ -8,6 +8,6 @@
 
 **Fix.** A builder with a hole in its history calls an item pending only if its ledger rules out the lost batches, by their tags or their expiries. The pool's list goes by the tags too.
 
-**Test.** `TestABuilderCallsNoSecondCopyOfALostBatchsItemPending`, in `internal/node`, fails without it.
+**Test.** `TestABuilderCallsNoSecondCopyOfALostBatchsItemPending`, in `internal/node`, fails without it. The first case no longer shows on real processes.
 
 **Cost.** Where the tags are lost too, the items that the chain bars are 503 at builders. Their relays still tell of them.

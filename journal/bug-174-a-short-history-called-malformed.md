@@ -8,4 +8,4 @@
 
 **Fix.** A head that counts no further amendment ends the history. It costs nothing.
 
-**Test.** `TestAHistoryThatEndsBeforeTheCheckpointIsOnlyTooShort`, in `internal/format/chain`, fails without it.
+**Test.** `TestAHistoryThatEndsBeforeTheCheckpointIsOnlyTooShort`, in `internal/format/chain`, fails without it. The first case no longer shows on real processes.

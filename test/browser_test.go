@@ -22,6 +22,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
 )
 
 const example = "../examples/browser"
@@ -118,6 +119,60 @@ func TestAPageOnAnAllowedOriginPaysOnceForADoubleClickAndNeedsNoBuilder(t *testi
 	}
 	if strings.Contains(said, "Failed") {
 		t.Errorf("of an included payment the page says:\n%s", said)
+	}
+}
+
+func TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave(t *testing.T) {
+	if _, err := os.Stat(example + "/dist/wallet.js"); err != nil {
+		t.Skip("the example is not built; .ci/run browser builds it")
+	}
+	sent, codes := make(chan item.Body, 100), make(chan string, 100)
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Allow-Headers", "*")
+		if r.Method == http.MethodPost {
+			submission := fixture.Must(io.ReadAll(r.Body))
+			sent <- submission[:len(submission)-proof.Size]
+			w.WriteHeader(http.StatusUnprocessableEntity) // so that the page does not try again by itself
+			fmt.Fprintf(w, `{"status": 422, "code": %q}`, <-codes)
+		} else {
+			fmt.Fprintf(w, `{"network": "%v"}`, devnet.genesis.Network())
+		}
+	}))
+	defer relay.Close()
+	ctx := openBrowser(t)
+	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
+		chromedp.SendKeys("[name=relay]", relay.URL), chromedp.SendKeys("[name=builder]", relay.URL),
+		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)), chromedp.SendKeys("[name=amount]", "2")))
+	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
+	for _, code := range []string{"declined", "unconfirmed", "declined", "declined"} {
+		codes <- code
+	}
+	for i, fee := range []int{900, 1, 2, 1} {
+		await(ctx, t, fmt.Sprintf(`(all("[name=fee]")[0].value = %d, all("button")[0].click(), true)`, fee))
+		await(ctx, t, fmt.Sprintf(`all("ol")[0].textContent.split("Failed").length > %d`, i+1))
+	}
+	var fees []uint64
+	var ids []item.ID
+	for len(sent) > 0 {
+		body := <-sent
+		fees, ids = append(fees, body.Decode().Fee), append(ids, body.ID())
+	}
+	if !slices.Equal(fees, []uint64{900, 1, 1}) || ids[1] != ids[2] {
+		t.Errorf("it sent %v, with the fees %v; want a new item after the first, and then that one, only at its own fee", ids, fees)
+	}
+}
+
+func TestThePythonWalletSaysThatItemsWhichNoBuilderAnnouncedMayBeIncluded(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("python3 is not on the PATH")
+	}
+	ctx := start(t)
+	for _, stream := range []string{"[]", "map(open, ['/'])"} { // one ends, and one fails
+		cmd := exec.CommandContext(ctx, "python3", "-Bc", "import wallet; wallet.await_covered("+stream+", ['5f'])")
+		cmd.Dir = "../examples/python"
+		said, _ := cmd.CombinedOutput()
+		wantSaid(t, said, "may yet be included")
 	}
 }
 

@@ -8,13 +8,20 @@ type Status = components["schemas"]["Status"];
 type Problem = components["schemas"]["Problem"];
 
 const attempts = 10;
+/** After these problems a relay may carry the item all the same. */
+const unsure = ["timeout", "disk_failing", "unconfirmed", "removed", "internal"];
+
+/** An item, with how many clicks are still sending it, and how many of its submissions a relay may have taken. */
+type Signed = { fee: bigint; proven: Promise<Blob>; senders: number; taken: number };
 
 /** Returns a node's answer. It asks again, when the node says to, for as long as a problem may pass. */
-async function call<Answer>(url: URL, request?: RequestInit, passing = [429, 503]): Promise<Answer> {
+async function call<Answer>(url: URL, request?: RequestInit, passing = [429, 503], signed = { taken: 0 }): Promise<Answer> {
   for (let attempt = 1; ; attempt++) {
+    signed.taken++;
     const response = await fetch(url, request);
     if (response.ok) return response.json();
     const problem: Problem = await response.json();
+    if (!unsure.includes(problem.code)) signed.taken--;
     if (!passing.includes(problem.status) || attempt === attempts) throw new Error(`${problem.code}: ${problem.detail}`);
     await new Promise((resolve) => setTimeout(resolve, problem.retry_after_ms ?? 500));
   }
@@ -46,18 +53,21 @@ async function prove(prover: string, signed: Blob): Promise<Blob> {
 }
 
 /** What has been signed and has not ended, by payment. To sign it again could pay twice: it may be at the prover, or at a relay that gave no answer. */
-const unsettled = new Map<string, Promise<Blob>>();
+const unsettled = new Map<string, Signed>();
 
 async function send(relay: string, builder: string, prover: string, payment: Payment): Promise<void> {
   // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
   const { network } = await call<Status>(new URL("/v1/status", relay));
   const which = `${network} ${payment.target} ${payment.amount}`;
-  const proving = unsettled.get(which) ?? prove(prover, sign(network, payment));
-  unsettled.set(which, proving); // before any await, or a second click would sign another
-  const forget = () => unsettled.get(which) === proving && unsettled.delete(which);
-  proving.catch(forget);
+  const signed = unsettled.get(which) ?? { fee: payment.fee, proven: prove(prover, sign(network, payment)), senders: 0, taken: 0 };
+  unsettled.set(which, signed); // before any await, or a second click would sign another
+  if (signed.fee !== payment.fee) throw new Error(`this payment has been sent with a fee of ${signed.fee}; send it with that fee again, to learn how it ends`);
+  const forget = () => unsettled.get(which) === signed && unsettled.delete(which);
   const headers = { "Content-Type": "application/octet-stream" };
-  const { id } = await call<Story>(new URL("/v1/items", relay), { method: "POST", headers, body: await proving });
+  signed.senders++;
+  const { id } = await signed.proven
+    .then((body) => call<Story>(new URL("/v1/items", relay), { method: "POST", headers, body }, undefined, signed))
+    .finally(() => --signed.senders === 0 && signed.taken === 0 && forget());
   say(`The relay has item ${id} on its disk.`);
 
   const ending = await follow(relay, id, (story) => say(`It is ${story.state}${story.final ? ", and that is final" : ""}.`));
@@ -84,6 +94,6 @@ form.addEventListener("submit", (event) => {
   const { relay, builder, prover, target, amount, fee } = Object.fromEntries(new FormData(form)) as Record<string, string>;
   send(relay, builder, prover, { target, amount: BigInt(amount), fee: BigInt(fee) }).catch((error) => {
     say(`Failed: ${error}`);
-    if (unsettled.size) say("It may be included all the same. Sending it again from this page is safe: that sends the same item.");
+    if (unsettled.size) say("It may be included all the same. Until this page says how it ended, sending it again is safe: that sends the same item.");
   });
 });

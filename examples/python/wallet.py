@@ -8,6 +8,7 @@ them. Signing and proving need a prover, so `tidewater prove` does those; set
 TIDEWATER if the binary is not on the PATH.
 """
 
+import contextlib
 import hashlib
 import http.client
 import json
@@ -80,16 +81,17 @@ def events(stream):
 
 
 def await_covered(stream, item_ids):
-    """Reads a builder's stream until it has announced all these items."""
+    """Reads a builder's stream until it has announced all these items, and reports whether it did."""
     waiting, deadline = set(item_ids), time.monotonic() + 30
-    for name, data in events(stream):
-        if name == "covered":
-            waiting.difference_update(i for segment in data["segments"] for i in segment["items"])
-        if not waiting:
-            return
-        if name == "gap" or time.monotonic() > deadline:
-            break
-    sys.exit(f"the builder did not announce {len(waiting)} of the items")
+    with contextlib.suppress(OSError, http.client.HTTPException):  # it may be restarting
+        for name, data in events(stream):
+            if name == "covered":
+                waiting.difference_update(i for segment in data["segments"] for i in segment["items"])
+            if not waiting or name == "gap" or time.monotonic() > deadline:
+                break
+    for item_id in waiting:
+        print(f"the builder did not announce item {item_id}{MAY_BE_INCLUDED}", file=sys.stderr)
+    return not waiting
 
 
 def await_final(relay, item_id):
@@ -123,11 +125,11 @@ def main(folder, count="3"):
                 item_id = hashlib.sha256(item).hexdigest()
                 accepted_by[item_id] = submit(endpoints["relays"], item, proof)
                 print(item_id, "accepted by", accepted_by[item_id])
-        await_covered(stream, accepted_by)
-    print("all covered at", endpoints["builders"][0])
+        if covered := await_covered(stream, accepted_by):
+            print("all covered at", endpoints["builders"][0])
 
     if not has_chain:
-        return
+        sys.exit(not covered)
     for item_id, relay in accepted_by.items():
         story = await_final(relay, item_id)
         if story["state"] != "included":
