@@ -237,7 +237,8 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 	wanted := min(v.oldestWanted(v.tip.Height()), served+1)
 	v.mu.Unlock()
 	learnOwed := sync.OnceValue(func() error { return v.learnOwed(ctx) })
-	guides, offers := v.Backbone.Others(), []uint64(nil)
+	guides, offers, unheard := v.Backbone.Others(), []uint64(nil), false
+	defer func() { v.unheard.Store(unheard || ctx.Err() != nil && v.unheard.Load()) }()
 	for height := top; height >= wanted && ctx.Err() == nil; height-- {
 		if v.Batches.Has(height) && v.Notices.Has(height) {
 			continue
@@ -258,7 +259,11 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 		if i := slices.Index(offers, height); i >= 0 { // so a liar costs a pass one fetch
 			guides = slices.Delete(guides, i, i+1)
 		}
-		offers, _ = inParallel(len(guides), func(i int) (uint64, error) { return v.askBelow(ctx, guides[i], height), nil })
+		var silences []error
+		offers, silences = inParallel(len(guides), func(i int) (uint64, error) { return v.askBelow(ctx, guides[i], height) })
+		if errors.Join(silences...) != nil {
+			unheard = true
+		}
 		own := max(highestBelow(v.Batches.Heights(), height), v.dealtBelow(ctx, height))
 		height = slices.Max(append(slices.Clip(offers), own)) + 1
 	}
@@ -298,20 +303,20 @@ func (v *Validator) answerBelow(_ int, request []byte) ([]byte, error) {
 }
 
 // askBelow returns 0 if the builder has nothing there, or doesn't say. The next pass asks again.
-func (v *Validator) askBelow(ctx context.Context, builder int, height uint64) uint64 {
+func (v *Validator) askBelow(ctx context.Context, builder int, height uint64) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
 	defer cancel()
 	reply, err := v.Backbone.Call(ctx, builder, belowService, binary.BigEndian.AppendUint64(nil, height), 8)
 	if err != nil || len(reply) != 8 || binary.BigEndian.Uint64(reply) >= height {
-		return 0
+		return 0, err
 	}
-	return binary.BigEndian.Uint64(reply)
+	return binary.BigEndian.Uint64(reply), nil
 }
 
 // Missing counts the batches that this builder should serve and can't: those that
-// are final, not on its disk, and above the oldest that it has held or still being fetched.
+// are final, not on its disk, and above the oldest that it has held; or still being fetched, or perhaps at a builder that is away.
 func (v *Validator) Missing() int {
-	filling := v.History().Filling > 0
+	filling := v.History().Filling > 0 || v.unheard.Load()
 	v.mu.Lock()
 	from, to, oldest := v.oldestWanted(v.tip.Height()), v.applied, v.lost
 	if filling || v.tip != nil && v.tip.Head.Lost.Height > 0 { // whatever went with that batch was not pruned either

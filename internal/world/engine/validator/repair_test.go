@@ -3,6 +3,8 @@ package validator
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -163,4 +166,32 @@ func TestANewBuilderFetchesWhatTheOthersHaveOnlyLatelyServed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.v.Relays = nil
+		holder := r.services[5]
+		present := maps.Clone(holder)
+		for service := range holder {
+			holder[service] = func(_ genesis.Node, c net.Conn) { _ = c.Close() }
+		}
+		r.store(t, r.chain[tipHeight])
+		r.restart()
+		r.v.applied, r.v.base = tipHeight, tipHeight-1
+		r.v.fillFrom(tipHeight - 1)
+		stop := r.run(t)
+		time.Sleep(5 * time.Minute)
+		if stop(); r.v.Missing() != tipHeight-1 {
+			t.Errorf("a builder that is down may have %d batches, and it says that it lacks %d", tipHeight-1, r.v.Missing())
+		}
+		maps.Copy(holder, present)
+		r.v.fillFrom(tipHeight - 1)
+		stop = r.run(t)
+		time.Sleep(5 * time.Minute)
+		if stop(); r.v.Missing() != 0 {
+			t.Errorf("all have pruned them, and it says that it lacks %d", r.v.Missing())
+		}
+	})
 }

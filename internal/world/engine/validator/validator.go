@@ -100,6 +100,7 @@ type Validator struct {
 	resumed uint64 // the tip that it found on its disk
 
 	gaps      chan struct{} // wakes the backfill; sent to under mu
+	unheard   atomic.Bool   // the backfill's last pass lacked something, and some builder did not say what it has
 	tried     uint64        // is the backfill's: see fill
 	undealt   chan undealt
 	dealtTo   atomic.Uint64

@@ -1,0 +1,13 @@
+# Bug 176: batches did not count as missing while their only holder was down
+
+**Found by** a tester of the operator's tools, who attacked the fix of [bug 138](bug-138-history-leaves-with-a-builder.md).
+
+**How it showed.** One builder admitted three more, and was killed while they were fetching its history. They then said plain `ready`, so `roster submit` let it leave. 130 final batches were at no member.
+
+**Cause.** Once a quorum lacked a batch, it was taken for pruned.
+
+**Fix.** It counts as missing until every builder has said that it has nothing there.
+
+**Test.** `TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem`, in `internal/world/engine/validator`, fails without it.
+
+**Cost.** If a builder is set to keep more than any has, it reports the rest as missing while another is down or mute. Removing that other then takes `--batches-lost`.
