@@ -180,4 +180,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [173](bug-173-pending-though-in-a-lost-batch.md) | a builder called an item of a lost batch pending | closed |
 | [174](bug-174-a-short-history-called-malformed.md) | `verify` called a true history of the roster malformed | closed |
 | [175](bug-175-the-page-keeps-a-dead-item.md) | the example page kept sending a dead item | closed |
-| [176](bug-176-batches-of-a-builder-that-is-down.md) | batches did not count as missing while their only holder was down | closed |
+| [177](bug-177-batches-of-a-builder-that-is-down.md) | batches did not count as missing while their only holder was down | closed |

@@ -1,4 +1,4 @@
-# Bug 176: batches did not count as missing while their only holder was down
+# Bug 177: batches did not count as missing while their only holder was down
 
 **Found by** a tester of the operator's tools, who attacked the fix of [bug 138](bug-138-history-leaves-with-a-builder.md).
 
