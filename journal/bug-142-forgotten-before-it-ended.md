@@ -1,4 +1,4 @@
-# Bug 142: a relay forgot a story that had never become final (open in part)
+# Bug 142: a relay forgot a story that had never become final
 
 **Found by** a tester of the operator's tools.
 
@@ -14,8 +14,20 @@
 
 **Attacked** by a tester who did not write it. The first case no longer shows on real processes: 40 of 40 stories were `undecided` after 15 minutes, and `included` and final 15 s after batches were served again. A relay that restarted late in such an outage said 503, and then ended its stories rightly.
 
-**Still open.** A story that no builder decides in those 11 minutes is forgotten as before, and is then 404: `TestAStoryThatNoBuilderDecidesIsKeptUntilOneDoes`.
-And a relay that has lost its disk searches back only 11 minutes by the clock. So it says 404 of an older item whose batch has only just been witnessed: `TestAWipedRelayFindsAStoryWhoseBatchWasWitnessedLate`. Both are expected to fail.
+## Three more ways to a false 404
 
-**Left to try.** For the first, keep such stories until there are too many, and then say 503 of any unknown item. Simply to keep them would in the end stop a relay for good, since builders prune what would decide them.
-For the second, builders know [since when they have served each batch](bug-140-pruned-before-it-was-served.md), and could search down to that. Those searches would read more, and were not built.
+| how it showed | fix | test |
+| --- | --- | --- |
+| A story that no builder decided in those 11 minutes was forgotten. | It goes on a shelf, and is written again before the disk would delete it. See `relay/shelf.go`. | `TestAStoryThatNoBuilderDecidesIsKeptUntilOneDoes`, `TestARenewedStoryIsKeptForAnotherRetention` |
+| A wiped relay searched back only 11 minutes by the clock, and missed a batch that had only just been witnessed. | A search for an item with no story says so, under the denials' tags. Builders then go down to [what they have served for 11 minutes](bug-140-pruned-before-it-was-served.md). The relay tells whatever they find, however old. | `TestAWipedRelayFindsAStoryWhoseBatchWasWitnessedLate`, `TestNoPeerCutsASearchForAnUnknownItemShort` |
+| A wiped relay stopped searching 13 minutes after its start, though nothing had been witnessed since. | That time counts as a story's does. | `TestAWipedRelayDeniesNoItemUnaskedWhileNothingIsWitnessed` |
+
+The first test of each row fails without its fix. The last two rows were also played on real processes, with two relays of four away for 14 minutes. Before, all 12 items were 404. Now they were 503, and then `included` and final.
+
+Builders prune, so a shelved story may never end. It must then stop nothing else. It does not count towards the 262,144, and builders are asked about it only when a client asks, and in a search of its own: `TestStoriesThatNobodyCanDecideHoldUpNoOthers`.
+
+**Cost.** A field in an Inquiry, and one in each story on the disk. The shelf has 65,536 places, at 12 MB, and 3 MB of writes in 11 minutes.
+A relay that has filled it drops the oldest, and says 503 of every unknown item until it starts with fewer: `TestARelayWithTooManyUndecidedStoriesDeniesNoneAndTakesNewItems`.
+A search for an unknown item reads up to two minutes more of the index. At a builder that has not yet run for 11 minutes on its disk, it reads all of it. That was not timed.
+
+**Not tested.** A builder searches only the batches that it has. By reading, if over a third of the builders lose their disks too, they could deny the items of such an outage until they have fetched its batches again.

@@ -22,6 +22,8 @@ func (r records) Span() (first, last uint64, current bool) {
 	return history.Heights[0], history.Heights[len(history.Heights)-1], behind == nil
 }
 
+func (r records) Served() uint64 { return r.b.chain.app.Served() }
+
 func (r records) Notice(height uint64) *chain.Notice { return r.b.chain.app.Notice(height) }
 
 func (r records) Batch(height uint64) *batch.Batch {

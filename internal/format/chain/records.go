@@ -25,6 +25,8 @@ type Records interface {
 	// Span is the unbroken run of heights that ends with its newest; none if first is above last.
 	// It is current if the builder has caught up, and so knows that the chain has no more.
 	Span() (first, last uint64, current bool)
+	// Served is a height up to which clients have had the stories' retention to hear of the batches. It may be too low.
+	Served() uint64
 	// Notice and Batch return nil for what can't be read.
 	Notice(height uint64) *Notice
 	Batch(height uint64) *batch.Batch
@@ -74,7 +76,21 @@ type Traced struct {
 
 // LookUp is for at most MaxInquiry items, of which none expires before a time.
 func LookUp(r Records, ids []item.ID, earliest item.Time) Lookup {
-	downTo := earliest.Add(-2 * Horizon) // dates may have fallen back
+	return lookUpFrom(r, ids, earliest, earliest)
+}
+
+// LookUpUndated is for items whose expiries the asker doesn't know. A story counts from when its batch was
+// witnessed, which may be long after its date. So this also searches each batch that has not been served for long.
+func LookUpUndated(r Records, ids []item.ID, earliest item.Time) Lookup {
+	var servedUntil item.Time
+	if n := r.Notice(r.Served()); n != nil {
+		servedUntil = n.Head.Cleared()
+	}
+	return lookUpFrom(r, ids, earliest, min(earliest, servedUntil))
+}
+
+func lookUpFrom(r Records, ids []item.ID, earliest, from item.Time) Lookup {
+	downTo := from.Add(-2 * Horizon) // dates may have fallen back
 	l := lookUp(r, ids, earliest, downTo)
 	if len(l.Untagged) == 0 {
 		return l

@@ -74,3 +74,19 @@ func TestNoChangeToFindingsShowsAFalseInclusion(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUndatedSearchGoesDownToWhatHasLongBeenServed(t *testing.T) {
+	var ledger chain.Ledger
+	records, ids := new(chaintest.Records), []item.ID{network.Body(1).ID()}
+	for i, segments := range [][]*set.Segment{{network.Segment(fixture.Tick, 0, 1)}, nil, nil, nil, nil, nil} {
+		d := fixture.Must(draft(&ledger, dawn-50_000+item.Time(i)*100_000, segments...))
+		ledger.Apply(d.Head, d.Batch)
+		records.Add(commits.Sign(&d.Block), d.Batch)
+	}
+	for served, denied := range map[uint64]int{0: 0, 1: 0, 6: 1} {
+		records.LongServed = served
+		if got := chain.LookUpUndated(records, ids, ledger.Tip().Time).Absence.Absent; len(got) != denied {
+			t.Errorf("with %d batches served for long, it denies %d items", served, len(got))
+		}
+	}
+}

@@ -24,6 +24,8 @@ type Inquiry struct {
 	IDs    []item.ID // at most chain.MaxInquiry
 	Anchor uint64    // the lowest height from which the asker knows the chain's hashes
 	Search bool
+	// Undated is for a search with an item whose expiry the asker doesn't know: see chain.LookUpUndated.
+	Undated bool
 
 	// A search's Denials are tagged for these.
 	Asker genesis.Node
@@ -79,6 +81,7 @@ func (*Verdict) Kind() Kind { return KindVerdict }
 func (m *Inquiry) encode(w *codec.Writer) {
 	w.Bool(m.Search)
 	if m.Search {
+		w.Bool(m.Undated)
 		w.Count(m.Asker)
 		w.Uint(m.Nonce)
 	}
@@ -93,7 +96,7 @@ func (m *Inquiry) encode(w *codec.Writer) {
 func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
 	m := &Inquiry{Search: r.Bool()}
 	if m.Search {
-		m.Asker, m.Nonce = r.Index("node", d.nodes), r.Uint()
+		m.Undated, m.Asker, m.Nonce = r.Bool(), r.Index("node", d.nodes), r.Uint()
 	}
 	m.Anchor, m.Expiry = r.Uint(), item.Time(r.Int())
 	for range r.Count("items", chain.MaxInquiry, len(item.ID{})) {

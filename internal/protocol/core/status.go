@@ -94,6 +94,8 @@ type Story struct {
 	Height  uint64    `json:"height,omitempty"`
 	Expiry  item.Time `json:"expiry_ms"`
 	Segment set.Name  `json:"segment,omitzero"`
+	// Renewed is for a relay's disk. A story that has outlasted its retention with no ending is kept as if it expired then.
+	Renewed item.Time `json:"-"`
 }
 
 // Code is a stable name for why a request was turned down.

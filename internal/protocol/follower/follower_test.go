@@ -404,7 +404,7 @@ func TestAPeerThatLinksAgainAndNeverAnswersIsNotTheOnlyOneAsked(t *testing.T) {
 		}
 		for range 20 {
 			if town.tick(1); search {
-				asker.Search(nil, 0)
+				asker.Search(nil, 0, false)
 			}
 			town.tick(1)
 			asker.Forget(builder)

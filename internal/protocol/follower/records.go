@@ -62,7 +62,11 @@ func (c *consultation) read(records chain.Records, f core.Finalized, forRelay bo
 	const room = 320 << 10 // for the framing, and the denials of as many builders as a commit can have
 	var lowest uint64
 	if c.asked.Search {
-		if c.lookup = chain.LookUp(records, c.asked.IDs, c.asked.Expiry); forRelay {
+		lookUp := chain.LookUp
+		if c.asked.Undated {
+			lookUp = chain.LookUpUndated
+		}
+		if c.lookup = lookUp(records, c.asked.IDs, c.asked.Expiry); forRelay {
 			c.reply.Encoded, lowest = c.lookup.Evidence(records)
 		}
 	} else if f.Census == nil {

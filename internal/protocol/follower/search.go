@@ -19,8 +19,9 @@ type searches struct {
 }
 
 // Search has a builder look for some items, of which none expires before a time, unless a search is under way.
+// If they are undated, that time is only how far back the clock says that stories go.
 // A relay calls it at most once a tick, and asks again for what the findings leave out. With no items, it learns the chain's height, and what is witnessed.
-func (h *Follower) Search(ids []item.ID, earliest item.Time) bool {
+func (h *Follower) Search(ids []item.ID, earliest item.Time, undated bool) bool {
 	if h.ticks < h.searchAt {
 		return false
 	}
@@ -29,7 +30,7 @@ func (h *Follower) Search(ids []item.ID, earliest item.Time) bool {
 		return false
 	}
 	nonce := sha256.Sum256(binary.BigEndian.AppendUint64(append(h.random[:], "search"...), h.ticks))
-	m := &wire.Inquiry{Expiry: earliest, IDs: ids, Anchor: h.trace(), Search: true, Asker: h.self, Nonce: binary.BigEndian.Uint64(nonce[:])}
+	m := &wire.Inquiry{Expiry: earliest, IDs: ids, Anchor: h.trace(), Search: true, Undated: undated, Asker: h.self, Nonce: binary.BigEndian.Uint64(nonce[:])}
 	p.inquiry, h.searchAt = &inquiry{search: m, by: p, tip: h.tip.Height(), askedAt: h.ticks}, h.ticks+lateTicks
 	h.send(p, m)
 	return true

@@ -49,7 +49,7 @@ func (r *Relay) checkpoint() {
 	if !grown && !emptied && next.Through == r.saved.Through && !r.stories.changed() {
 		return
 	}
-	next.Stories, next.Names, next.Now = r.stories.beginSave(), r.usedNames(), r.forgetsBy()
+	next.Stories, next.Names, next.Now = r.stories.beginSave(), r.usedNames(), min(r.forgetsBy(), r.stories.sweptBy)
 	r.saving, r.savedAt = &next, r.mesh.Ticks()
 	if !grown {
 		r.mesh.Emit(next)

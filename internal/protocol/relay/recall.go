@@ -49,6 +49,7 @@ type absence struct {
 // Tell is Story for clients. It returns ErrCatchingUp until it can vouch for the answer, and sets about that.
 func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	story, known := r.stories.retell(id)
+	r.stories.want(id)
 	switch s := r.stories.byID[id]; {
 	case known && r.cannotEnd(id):
 		return core.Story{}, false, errRemoved
@@ -61,7 +62,9 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	case !known && (!r.remembers || r.recovering != nil): // peers may yet bring it back
 		return core.Story{}, false, ErrCatchingUp
 	case r.cfg.Genesis.BlockInterval() == 0:
-	case !known && r.mesh.Steady()-r.startedAt > item.MaxLifetime+core.StoryRetention:
+	case !known && r.stories.overflow:
+		return core.Story{}, false, errOverflow
+	case !known && r.outlivedEarlierStories():
 	case known && s.State != core.StateLost:
 		s.asked = true
 		return core.Story{}, false, ErrCatchingUp
@@ -72,6 +75,11 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 		return core.Story{}, false, ErrCatchingUp
 	}
 	return story, known, nil
+}
+
+// outlivedEarlierStories reports whether an earlier life's retention of every story would be over.
+func (r *Relay) outlivedEarlierStories() bool {
+	return r.mesh.Steady()-r.startedAt > item.MaxLifetime+core.StoryRetention && r.outworn >= r.mesh.Clock().At(r.startedAt).Add(item.MaxLifetime)
 }
 
 // retell is tell for clients. An earlier life may have told an inclusion as final, so this one does not wait for a checkpoint: the next would search again.
@@ -103,15 +111,18 @@ func (r *Relay) search() {
 	} else {
 		r.clientsNext = false
 	}
-	earliest := r.mesh.Time()
+	if len(ids) == 0 && r.mesh.Ticks()%traceTicks == 0 {
+		ids, r.stories.wanted = r.stories.wanted, nil
+	}
+	earliest, undated := r.mesh.Time(), false
 	for _, id := range ids {
 		if s, known := r.stories.byID[id]; known {
 			earliest = min(earliest, s.Expiry)
 		} else {
-			earliest = min(earliest, r.mesh.Time().Add(-core.StoryRetention))
+			earliest, undated = min(earliest, r.mesh.Time().Add(-core.StoryRetention)), true
 		}
 	}
-	if len(ids) == 0 && !r.seeksPeak() && !r.mesh.Tally().Unfed() || !r.mesh.Follower().Search(ids, earliest) {
+	if len(ids) == 0 && !r.seeksPeak() && !r.mesh.Tally().Unfed() || !r.mesh.Follower().Search(ids, earliest, undated) {
 		return
 	}
 	if r.searched, r.earliest = ids, earliest; r.clientsNext { // a client that is still waiting asks again
@@ -172,11 +183,7 @@ func (r *Relay) recalled(f *chain.Findings) {
 					continue
 				}
 			}
-			if body.Expiry().Add(core.StoryRetention) < r.mesh.Time() && r.stories.byID[id] == nil {
-				r.absent[id] = absence{at: r.mesh.Steady(), traced: true} // its story would be forgotten by now
-			} else {
-				r.stories.found(id, body.Expiry(), found.Head.Height)
-			}
+			r.stories.found(id, body.Expiry(), found.Head.Height)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -104,6 +106,13 @@ func (ss *stories) restore(written []core.Story) {
 			ss.lost++
 		}
 	}
+	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
+		if s.onShelf() {
+			s.inherited = true
+			ss.putOnShelf(s)
+		}
+		return s.onShelf()
+	})
 }
 
 // reconcile makes the stories agree with the items that the relay holds.

@@ -15,6 +15,7 @@ const maxOverdue = 1 << 18
 //
 // Invariant: a story is kept for StoryRetention from when the relay could first have told its ending. That is
 // never before its expiry, nor before a witnessed batch has closed that, nor while verdicts still end earlier ones.
+// One that has no ending by then goes on the shelf.
 type retention struct {
 	closings []closing // of the last StoryRetention, oldest first
 	outworn  item.Time // what was closed before those

@@ -121,10 +121,14 @@ func (r *Relay) followWitnesses() {
 
 // witnessedDoubts leaves out those on which no verdict would be final yet.
 func (r *Relay) witnessedDoubts(tip chain.Head) []follower.Doubt {
-	if n := r.mesh.Tally().Witnessed(); n != nil {
-		return r.stories.doubts(func(expiry item.Time) bool { return tip.Closed(expiry) && n.Head.Closed(expiry) })
+	n := r.mesh.Tally().Witnessed()
+	if n == nil {
+		return nil
 	}
-	return nil
+	if doubts := r.stories.doubts(func(expiry item.Time) bool { return tip.Closed(expiry) && n.Head.Closed(expiry) }); len(doubts) > 0 {
+		return doubts
+	}
+	return r.stories.wantedDoubts()
 }
 
 // end closes a story as included at a height, or as expired if that is 0.
@@ -160,5 +164,10 @@ func (r *Relay) heedVerdict(v *chain.Verdict) {
 	}
 	if earliest != 0 {
 		r.beginAgainAt(earliest)
+	}
+	for _, s := range r.stories.shelved {
+		if height, known := v.Fate(s.ID, s.Expiry); known {
+			r.stories.end(s.ID, height)
+		}
 	}
 }

@@ -16,12 +16,14 @@ import (
 // Invariant: expired means never included, since a client that hears it may sign
 // the item again. So only the chain's verdict says it, and never the clock.
 type stories struct {
-	lost    int // in StateLost
-	overdue int // open for longer than StoryRetention after their expiries
+	lost    int       // in StateLost
+	overdue int       // open for longer than StoryRetention after their expiries
+	sweptBy item.Time // what forgetsBy was at the last sweep
 	byID    map[item.ID]*story
-	open    []*story // not ended
+	open    []*story // not ended, and not on the shelf
 	ended   []*story // in the order that they ended
 	dirty   []*story // changed since the last checkpoint began
+	shelf
 }
 
 type story struct {
@@ -48,7 +50,7 @@ func (ss *stories) tell(id item.ID) (core.Story, bool) {
 		return core.Story{}, false
 	}
 	told := s.Story
-	told.Final = s.onDisk
+	told.Final, told.Renewed = s.onDisk, 0
 	if told.State == core.StateExpired && !told.Final {
 		told.State = core.StateUndecided
 	}
@@ -111,8 +113,8 @@ func (ss *stories) touch(s *story) {
 // sweep notes which items have passed their expiry, and forgets old stories. A batch may have
 // such an item. With no chain, nobody will ever tell the relay, so the story ends undecided.
 func (ss *stories) sweep(now, forgetBy item.Time, expiryEnds bool) {
-	forgotten := func(s *story) bool { return cmp.Or(s.Expiry, s.expiresBy).Add(core.StoryRetention) < forgetBy }
-	ss.overdue = 0
+	ss.overdue, ss.sweptBy = 0, forgetBy
+	ss.sweepShelf(now)
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
 		if s.Expiry == 0 {
 			s.expiresBy = now.Add(chain.Horizon)
@@ -121,22 +123,33 @@ func (ss *stories) sweep(now, forgetBy item.Time, expiryEnds bool) {
 			s.Final, s.Height = expiryEnds, 0
 			ss.move(s, core.StateUndecided)
 		}
-		if s.Final || forgotten(s) {
+		if s.Final && ss.due(s) { // it has only now been found
+			s.Renewed = now
+		}
+		switch {
+		case s.Final:
 			ss.ended = append(ss.ended, s)
 			return true
-		}
-		if s.Expiry.Add(core.StoryRetention) < now {
+		case ss.due(s):
+			ss.shelve(s, now)
+			return true
+		case s.Expiry.Add(core.StoryRetention) < now:
 			ss.overdue++
 		}
 		return false
 	})
-	for len(ss.ended) > 0 && forgotten(ss.ended[0]) {
+	for len(ss.ended) > 0 && ss.due(ss.ended[0]) {
 		if ss.ended[0].State == core.StateLost {
 			ss.lost--
 		}
 		delete(ss.byID, ss.ended[0].ID)
 		ss.ended[0], ss.ended = nil, ss.ended[1:]
 	}
+}
+
+// due reports whether a story's retention is over.
+func (ss *stories) due(s *story) bool {
+	return max(cmp.Or(s.Expiry, s.expiresBy), s.Renewed).Add(core.StoryRetention) < ss.sweptBy
 }
 
 func (ss *stories) changed() bool { return len(ss.dirty) > 0 }

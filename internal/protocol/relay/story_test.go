@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -182,8 +181,42 @@ func TestAWipedRelayFindsAStoryWhoseBatchWasWitnessedLate(t *testing.T) {
 	s.Kill(0)
 	s.Nodes[0].Disk = core.Recovered{}
 	s.Start(0)
-	said, _ := s.hear(body, 15)
-	knownbug.Expect(t, 142, slices.Equal(said, []core.State{"not found"}), "its batch has been final for half a minute, and the relay says %q", said)
+	s.wantIncluded(body, 30)
+}
+
+func TestAWipedRelayDeniesNoItemUnaskedWhileNothingIsWitnessed(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t)
+	s.unsaved = true
+	body := lasting(s.Stage, 10*time.Second)
+	accept(t, s.Stage, 0, body)
+	s.blocks(10)
+	s.Kill(0)
+	s.Nodes[0].Disk = core.Recovered{}
+	s.Start(0)
+	s.blocks(int((item.MaxLifetime+core.StoryRetention)/time.Second) + 10)
+	if said, _ := s.hear(body, 5); len(said) > 0 {
+		t.Errorf("its batch is not witnessed yet, and the relay says %q", said)
+	}
+	s.unsaved = false
+	s.wantIncluded(body, 30)
+}
+
+// A search that its peer has made shallower must not count.
+func TestNoPeerCutsASearchForAnUnknownItemShort(t *testing.T) {
+	s := newSaga(t)
+	s.Intercept = func(_ int, e core.Effect) core.Effect {
+		send, _ := e.(core.Send)
+		if m, ok := send.Message.(*wire.Inquiry); ok {
+			shallow := *m
+			shallow.Undated = false
+			return core.Send{Peer: send.Peer, Message: &shallow}
+		}
+		return e
+	}
+	if said, _ := s.hear(s.Body(1), 15); len(said) > 0 {
+		t.Errorf("the relay said %q", said)
+	}
 }
 
 func TestAStoryThatNoBuilderDecidesIsKeptUntilOneDoes(t *testing.T) {
@@ -204,8 +237,64 @@ func TestAStoryThatNoBuilderDecidesIsKeptUntilOneDoes(t *testing.T) {
 		t.Fatalf("with no verdict, the story is %+v", story)
 	}
 	s.blocks(150)
-	_, known := s.Relay(0).Story(body.ID())
-	knownbug.Expect(t, 142, !known, "the story is forgotten, and never ended")
+	if story, _ := s.Relay(0).Story(body.ID()); story.State != core.StateUndecided || story.Final {
+		t.Fatalf("after its retention, the story is %+v", story)
+	}
+	disk := s.Nodes[0].Disk
+	if !slices.ContainsFunc(disk.Stories, func(w core.Story) bool { return w.Renewed.Add(core.StoryRetention) > disk.Now }) {
+		t.Errorf("the disk may forget by %d, and has %+v", disk.Now, disk.Stories)
+	}
+	s.Intercept = nil
+	if said, last := s.hear(body, 25); last.State != core.StateExpired || slices.Contains(said, "not found") {
+		t.Errorf("the builder answers again, and the relay says %q", said)
+	}
+}
+
+// shelve restarts relay 0 with stories that have outlasted their retention, and that the builder can no longer decide.
+func (s *saga) shelve(stories int) (first item.ID) {
+	s.Kill(0)
+	s.blocks(int(2 * chain.Horizon / time.Second))
+	s.Records.Batches = s.Records.Batches[2:]
+	disk := &s.Nodes[0].Disk
+	for i := range stories {
+		id := item.ID{1, byte(i), byte(i >> 8), byte(i >> 16)}
+		disk.Stories = append(disk.Stories, core.Story{ID: id, State: core.StateUndecided, Expiry: s.Time().Add(-time.Hour), Renewed: s.Time()})
+	}
+	s.Start(0)
+	return item.ID{1}
+}
+
+func TestStoriesThatNobodyCanDecideHoldUpNoOthers(t *testing.T) {
+	s := newSaga(t)
+	old, body := s.shelve(4*chain.MaxInquiry), s.Body(1)
+	s.Kill(0)
+	disk := &s.Nodes[0].Disk
+	disk.Stories = append(disk.Stories, core.Story{ID: body.ID(), State: core.StateUndecided, Expiry: s.Time().Add(time.Minute)})
+	s.Start(0)
+	for range 15 {
+		if _, known, unsure := s.Relay(0).Tell(old); !known && unsure == nil {
+			t.Fatal("an old one is not found")
+		}
+		s.blocks(1)
+	}
+	if _, known, unsure := s.Relay(0).Tell(body.ID()); !known {
+		t.Errorf("the builder could deny the new one, and the relay says: %v", unsure)
+	}
+}
+
+func TestARelayWithTooManyUndecidedStoriesDeniesNoneAndTakesNewItems(t *testing.T) {
+	s := newSaga(t)
+	dropped := s.shelve(1<<16 + 1)
+	for range 10 {
+		s.blocks(1)
+		if _, _, unsure := s.Relay(0).Tell(dropped); unsure == nil {
+			t.Fatal("it answers for a story that it has dropped")
+		}
+	}
+	if _, kept := s.Relay(0).Story(dropped); kept {
+		t.Error("it keeps them all")
+	}
+	accept(t, s.Stage, 0, lasting(s.Stage, time.Minute))
 }
 
 func TestAVerdictCountsOnlyOnceItsBatchIsWitnessed(t *testing.T) {

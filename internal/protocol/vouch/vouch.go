@@ -105,6 +105,9 @@ func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (t
 		return tag, false
 	}
 	message := []byte{'D'}
+	if search.Undated {
+		message[0] = 'U'
+	}
 	denied := []uint64{uint64(d.Builder), d.Through, d.Absent, d.Never, uint64(d.After), uint64(d.Until), uint64(len(d.Heights))}
 	for _, field := range slices.Concat(denied, d.Heights, []uint64{d.Witnessed.Height, uint64(d.Witnessed.Time), uint64(search.Asker), search.Nonce, uint64(search.Expiry)}) {
 		message = binary.BigEndian.AppendUint64(message, field)

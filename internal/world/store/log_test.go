@@ -147,6 +147,22 @@ func TestTheNewestStoryIsKeptForTheRetention(t *testing.T) {
 	}
 }
 
+func TestARenewedStoryIsKeptForAnotherRetention(t *testing.T) {
+	disk := vfs.NewMem()
+	l, _ := open(t, disk)
+	renewed := story(1, core.StateUndecided)
+	renewed.Renewed = renewed.Expiry.Add(time.Hour)
+	for _, write := range [][]core.Story{{renewed}, nil} {
+		if err := logCheckpoint(l, core.Checkpoint{Stories: write}, renewed.Renewed.Add(core.StoryRetention)); err != nil {
+			t.Fatal(err)
+		}
+		var got core.Recovered
+		if l, got = reopen(t, l, disk); !slices.Equal(got.Stories, []core.Story{renewed}) {
+			t.Errorf("the disk has %v", got.Stories)
+		}
+	}
+}
+
 // A file is kept for its longest-lived item, and may also hold the beginning of another's story.
 func TestAnEndingIsNotForgottenBeforeItsBeginning(t *testing.T) {
 	for _, restarts := range []bool{false, true} {

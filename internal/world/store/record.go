@@ -76,13 +76,14 @@ func storiesRecord(stories []core.Story) record {
 		w.Bool(s.Final)
 		w.Uint(s.Height)
 		w.Int(int64(s.Expiry))
+		w.Int(int64(s.Renewed))
 		w.Name(s.Segment, new(set.Tick))
 	}
 	return record{rank: lastExpiry(stories), parts: [][]byte{w.Buffer()}}
 }
 
 func decodeStories(payload []byte) ([]core.Story, error) {
-	const minStoryBytes = 32 + 6
+	const minStoryBytes = 32 + 7
 	r := codec.NewReader(payload)
 	stories := make([]core.Story, r.Count("stories", len(payload), minStoryBytes))
 	for i := range stories {
@@ -92,6 +93,7 @@ func decodeStories(payload []byte) ([]core.Story, error) {
 			Final:   r.Bool(),
 			Height:  r.Uint(),
 			Expiry:  item.Time(r.Int()),
+			Renewed: item.Time(r.Int()),
 			Segment: r.Name(new(set.Tick), set.MaxOrigins),
 		}
 	}
@@ -102,7 +104,7 @@ func decodeStories(payload []byte) ([]core.Story, error) {
 func lastExpiry(stories []core.Story) uint64 {
 	var last item.Time
 	for _, s := range stories {
-		last = max(last, s.Expiry)
+		last = max(last, s.Expiry, s.Renewed)
 	}
 	return uint64(last)
 }

@@ -14,6 +14,8 @@ type Records struct {
 	Stale   bool     // the builder has not caught up
 	// Tags are the notices that it has of batches that are gone.
 	Tags []*chain.Notice
+	// LongServed is what Served returns.
+	LongServed uint64
 }
 
 // A Record is one finalized batch.
@@ -44,6 +46,9 @@ func (r *Records) at(height uint64) Record {
 	}
 	return Record{}
 }
+
+// Served implements chain.Records.
+func (r *Records) Served() uint64 { return r.LongServed }
 
 // Notice implements chain.Records.
 func (r *Records) Notice(height uint64) *chain.Notice {

@@ -108,6 +108,9 @@ func TestBatchesThatAreWitnessedLateAreKeptFromThen(t *testing.T) {
 					if !r.v.Batches.Has(1) {
 						t.Error("batch 1 is gone, and has not been served for 11 minutes")
 					}
+					if height := r.v.Served(); height != 0 {
+						t.Errorf("searches may leave out the batches up to %d", height)
+					}
 					if len(lives) > 2 {
 						stop()
 						stop = start()
@@ -116,6 +119,9 @@ func TestBatchesThatAreWitnessedLateAreKeptFromThen(t *testing.T) {
 				}
 				if stop(); r.v.Batches.Has(1) {
 					t.Error("batch 1 has been served for 12 minutes, and is still kept")
+				}
+				if height := r.v.Served(); height != tipHeight {
+					t.Errorf("searches still go down to batch %d", height)
 				}
 			})
 		})

@@ -79,6 +79,13 @@ func (v *Validator) learnOwed(ctx context.Context) error {
 	return nil
 }
 
+// Served is the height up to which batches have been served for the stories' retention.
+func (v *Validator) Served() uint64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.servedLong
+}
+
 func (v *Validator) saveServings() {
 	var w codec.Writer
 	w.Uint(v.served.long)
