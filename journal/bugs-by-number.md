@@ -169,7 +169,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [162](bug-162-a-wiped-relay-witnesses-twice.md) | a relay that has lost its disk helps to witness a second branch | open |
 | [163](bug-163-relays-miss-a-change-of-every-builder.md) | relays that miss a change of every builder's key never hear of it | closed |
 | [164](bug-164-a-silent-peer-keeps-its-turn.md) | a relay asked one silent builder again and again | closed |
-| [165](bug-165-denials-come-one-a-round-trip.md) | when many relays start, their searches wait for each other | open |
+| [165](bug-165-denials-come-one-a-round-trip.md) | when many relays start, their searches wait for each other | closed |
 | [166](bug-166-pieces-that-a-full-disk-refused.md) | pieces that a full disk had refused were never dealt again | closed |
 | [167](bug-167-a-salvage-looks-like-an-overload.md) | a salvage looks like an overload | open |
 | [168](bug-168-the-pool-lists-a-second-copy.md) | the pool listed a final item as pending, if it had been sent again | closed |

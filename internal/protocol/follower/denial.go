@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
@@ -19,6 +18,28 @@ import (
 // canvassTicks is how long a builder waits for others that neither answer nor hang up.
 const canvassTicks = 5 * lateTicks
 
+// maxSeconding searches may be unanswered on a link between builders, and as many be sent in a tick, which its reader's quota has room for.
+const maxSeconding = wire.MaxPullsPerTick
+
+// seconding is another builder's part in this one's canvasses. It answers in the order that it was asked.
+type seconding struct {
+	seconds      []*consultation // unanswered
+	polledAt     uint64          // in ticks
+	polledInTick int
+}
+
+// take reports whether the link has room for another search, and if so notes it.
+func (s *seconding) take(c *consultation, tick uint64) bool {
+	if s.polledAt != tick {
+		s.polledAt, s.polledInTick = tick, 0
+	}
+	if max(len(s.seconds), s.polledInTick) >= maxSeconding {
+		return false
+	}
+	s.seconds, s.polledInTick = append(s.seconds, c), s.polledInTick+1
+	return true
+}
+
 // denials is a follower's part in them.
 type denials struct {
 	keys       *vouch.Keys
@@ -28,7 +49,7 @@ type denials struct {
 // canvass is where a builder has got to in gathering the others' denials.
 type canvass struct {
 	began   uint64 // in ticks
-	polled  []*peer
+	polled  map[*peer]bool
 	awaited int
 }
 
@@ -84,19 +105,19 @@ func bitsOf(some []item.ID, asked *wire.Inquiry) (bits uint64) {
 	return bits
 }
 
-// poll gives each idle builder the oldest search that it has not had, and answers those that need wait no more.
+// poll gives each builder the oldest searches that it has not had and has room for, and answers those that need wait no more.
 // This builder can't check a tag, so it waits for a quorum, of which enough are honest.
 func (h *Follower) poll() {
 	relays, _ := h.find(len(h.genesis.Relays))
 	h.canvassing = slices.DeleteFunc(h.canvassing, func(c *consultation) bool {
-		left := slices.DeleteFunc(slices.Clone(h.peers[relays:]), func(p *peer) bool { return slices.Contains(c.polled, p) })
+		left := slices.DeleteFunc(slices.Clone(h.peers[relays:]), func(p *peer) bool { return c.polled[p] })
 		if len(c.reply.Denials) >= chain.Quorum(h.Roster().Builders()) || len(left)+c.awaited == 0 || h.ticks-c.began >= canvassTicks || !h.linked(c.from) {
 			h.reply(c)
 			return true
 		}
 		for _, p := range left {
-			if p.inquiry == nil {
-				p.inquiry, c.polled, c.awaited = &inquiry{seconds: c}, append(c.polled, p), c.awaited+1
+			if p.take(c, h.ticks) {
+				c.polled[p], c.awaited = true, c.awaited+1
 				h.send(p, c.asked)
 			}
 		}
@@ -105,7 +126,9 @@ func (h *Follower) poll() {
 }
 
 // seconded takes another builder's answer, which is empty if its link has ended.
-func (h *Follower) seconded(c *consultation, by genesis.Node, m *wire.Verdict) {
+func (h *Follower) seconded(from *peer, m *wire.Verdict) {
+	c, by := from.seconds[0], from.node
+	from.seconds = slices.Delete(from.seconds, 0, 1)
 	again := slices.ContainsFunc(c.reply.Denials, func(d wire.Denial) bool { return d.Builder == by })
 	if c.awaited--; len(m.Denials) == 1 && m.Denials[0].Builder == by && !again {
 		c.reply.Denials = append(slices.Clip(c.reply.Denials), m.Denials[0])

@@ -90,10 +90,12 @@ type peer struct {
 	// served stops a peer from having the same notice twice on one link.
 	served map[uint64]bool
 
-	inquiry    *inquiry // unanswered
-	answeredAt uint64   // when its last inquiry was taken up
-	consulting bool     // that waits for the disk
+	inquiry    *inquiry        // unanswered
+	answeredAt uint64          // when its last inquiry was taken up
+	consulting bool            // that waits for the disk
+	behind     []*wire.Inquiry // a builder's further searches, which wait for that one
 
+	seconding
 	running
 	amending
 	// uninvited is a relay that the layout does not send here. One that is hostile can have a link with every builder.
@@ -205,6 +207,9 @@ func (h *Follower) Forget(node genesis.Node) {
 		h.peers = slices.Delete(h.peers, i, i+1)
 		h.passOver(gone.inquiry)
 		h.passOn(gone, new(wire.Verdict))
+		for len(gone.seconds) > 0 {
+			h.seconded(gone, new(wire.Verdict))
+		}
 		h.desk.forget(gone)
 	}
 }

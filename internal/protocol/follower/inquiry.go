@@ -63,9 +63,8 @@ type inquiries struct {
 }
 
 type inquiry struct {
-	client  *peer         // on whose behalf; nil for this node's own
-	givenUp bool          // the client has been told that there is no answer
-	seconds *consultation // or a builder's, that waits for others' denials
+	client  *peer // on whose behalf; nil for this node's own
+	givenUp bool  // the client has been told that there is no answer
 	doubts  []Doubt
 
 	search       *wire.Inquiry // in place of doubts
@@ -169,20 +168,22 @@ func (h *Follower) giveUp() {
 func (h *Follower) passOn(witness *peer, m *wire.Verdict) {
 	if q := witness.inquiry; q != nil && q.client != nil && !q.givenUp && h.linked(q.client) {
 		h.sendVerdict(q.client, m)
-	} else if q != nil && q.seconds != nil {
-		h.seconded(q.seconds, witness.node, m)
 	}
 	witness.inquiry = nil
 }
 
 func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
+	if len(from.seconds) > 0 {
+		h.seconded(from, m)
+		h.poll()
+		return nil
+	}
 	q := from.inquiry
 	if q == nil {
 		return errors.New("a verdict that was not asked for")
 	}
 	h.passOn(from, m)
-	if q.client != nil || q.seconds != nil {
-		h.poll()
+	if q.client != nil {
 		return nil
 	}
 	commits := h.commits.Under(h.Roster())

@@ -14,6 +14,7 @@ import (
 // Invariant: a peer has one place in the queue at most, and one inquiry is worked on at a time, for
 // half of a core's time. So whatever peers ask costs the builder that, and each other one turn apiece.
 // A recount takes far longer than a search, so a search waits for only one.
+// Another builder may send many searches, and they take its one place in the order that they came.
 type desk struct {
 	records chain.Records // nil in a relay
 	queue   []*consultation
@@ -35,6 +36,10 @@ func (c Checked) Wasted() bool { return c.consulted != nil }
 
 // consult queues an inquiry, and reports false if it must have an empty answer.
 func (h *Follower) consult(from *peer, m *wire.Inquiry) bool {
+	if from.consulting && m.Search && !h.genesis.IsRelay(from.node) && len(from.behind) < maxSeconding {
+		from.behind = append(from.behind, m)
+		return true
+	}
 	if h.records == nil || !h.affords(from) || from.consulting {
 		return false
 	}
@@ -89,10 +94,15 @@ func (h *Follower) consulted(c *consultation) {
 		h.putSearchesFirst()
 	}
 	if h.busy = false; h.deny(c) {
-		c.began, h.canvassing = h.ticks, append(h.canvassing, c)
+		c.began, c.polled, h.canvassing = h.ticks, make(map[*peer]bool), append(h.canvassing, c)
 		h.poll()
 	} else {
 		h.reply(c)
+	}
+	for p := c.from; !p.consulting && len(p.behind) > 0; {
+		m := p.behind[0]
+		p.behind = slices.Delete(p.behind, 0, 1)
+		h.answer(p, m)
 	}
 	h.consultNext()
 }
@@ -101,6 +111,7 @@ func (h *Follower) reply(c *consultation) {
 	if c.from.consulting = false; h.linked(c.from) {
 		h.sendVerdict(c.from, new(c.reply)) // a copy, since a late denial may yet be added
 	}
+	c.reply, c.lookup = wire.Verdict{}, chain.Lookup{} // a builder that never answers keeps the rest
 }
 
 func (d *desk) putSearchesFirst() {
@@ -109,5 +120,5 @@ func (d *desk) putSearchesFirst() {
 }
 
 func (d *desk) forget(gone *peer) {
-	d.queue = slices.DeleteFunc(d.queue, func(c *consultation) bool { return c.from == gone })
+	d.queue, gone.behind = slices.DeleteFunc(d.queue, func(c *consultation) bool { return c.from == gone }), nil
 }

@@ -5,11 +5,13 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
+	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -104,4 +106,88 @@ func TestAnHonestRecountWaitsForFewHostileOnes(t *testing.T) {
 		h.Checked(tasks[recounts].Run(nil).(follower.Checked))
 	}
 	knownbug.Expect(t, 124, 4*recounts > 25, "it is answered after %d recounts", recounts)
+}
+
+// A bench is the first of four builders, with 200 feeds. Its disk and its links wait for the test.
+type bench struct {
+	*follower.Follower
+	tasks []core.Task
+	sent  map[int][]wire.Message
+}
+
+const benchFeeds, benchPeer = 200, 201
+
+func newBench() *bench {
+	b, g := &bench{sent: map[int][]wire.Message{}}, fixture.NewChain(benchFeeds, 4, interval).Genesis
+	cfg := core.Config{Genesis: g, Self: benchFeeds, Commits: commits, Records: new(chaintest.Records), Secret: vouch.SimulatedSecret(benchFeeds)}
+	b.Follower = follower.New(cfg, func(e core.Effect) {
+		switch e := e.(type) {
+		case core.Task:
+			b.tasks = append(b.tasks, e)
+		case core.Send:
+			b.sent[e.Peer] = append(b.sent[e.Peer], e.Message)
+		}
+	})
+	keys := vouch.NewKeys(cfg, 0, benchFeeds)
+	derive, _ := keys.Refresh(b.Roster(), roster.Epoch{})
+	keys.Derived(derive.Run(nil).(vouch.Derived))
+	b.TagWith(keys)
+	b.Heard(benchPeer, 0)
+	b.Tick(fixture.Now)
+	return b
+}
+
+// search is for an item or two, so that a denial tells which it answers.
+func (b *bench) search(from, asker int) {
+	_ = b.Receive(from, &wire.Inquiry{Search: true, Asker: asker, IDs: make([]item.ID, 1+asker%2)})
+}
+
+func (b *bench) work(turns int) {
+	for ; turns > 0 && len(b.tasks) > 0; turns-- {
+		task := b.tasks[0]
+		b.tasks = b.tasks[1:]
+		b.Checked(task.Run(nil).(follower.Checked))
+	}
+}
+
+func TestABuilderAsksAnotherForManySearchesAtOnceButNotForAll(t *testing.T) {
+	b := newBench()
+	for relay := range benchFeeds {
+		b.search(relay, relay)
+	}
+	b.work(benchFeeds)
+	if b.Tick(fixture.Now); len(b.sent[benchPeer]) != wire.MaxPullsPerTick {
+		t.Errorf("it sent %d searches before any answer", len(b.sent[benchPeer]))
+	}
+	b.Forget(benchPeer)
+	b.Tick(fixture.Now)
+	for relay := range benchFeeds {
+		if len(b.sent[relay]) != 1 {
+			t.Fatalf("the link has ended, and relay %d has had %d answers", relay, len(b.sent[relay]))
+		}
+	}
+}
+
+func TestAnotherBuildersSearchesTakeOnePlaceAndAreAnsweredInOrder(t *testing.T) {
+	b := newBench()
+	for relay := range wire.MaxPullsPerTick {
+		b.search(benchPeer, relay)
+	}
+	b.search(benchPeer+1, 0)
+	if b.work(2); len(b.sent[benchPeer+1]) != 1 {
+		t.Error("a third builder waits for more than one of them")
+	}
+	b.work(benchFeeds)
+	for relay, m := range b.sent[benchPeer] {
+		if denials := m.(*wire.Verdict).Denials; len(denials) != 1 || denials[0].Absent != uint64(1+2*(relay%2)) {
+			t.Fatalf("answer %d has %+v", relay, denials)
+		}
+	}
+	b.sent[benchPeer] = nil
+	for range 1000 {
+		b.search(benchPeer, 0)
+	}
+	if kept := 1000 - len(b.sent[benchPeer]); kept > wire.MaxPullsPerTick+1 {
+		t.Errorf("it keeps %d of a flood", kept)
+	}
 }

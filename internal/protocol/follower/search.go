@@ -69,7 +69,7 @@ func (h *Follower) searched(q *inquiry, f *chain.Findings, denials []wire.Denial
 }
 
 // onward is where a relay passes an inquiry, or nil: to a builder that it feeds, or else the way that its own searches go.
-// A link carries one at a time, so none can go round in a circle.
+// A relay's link carries one at a time, so none can go round in a circle.
 func (h *Follower) onward() *peer {
 	switch last := h.peers[len(h.peers)-1]; {
 	case !h.relay:
