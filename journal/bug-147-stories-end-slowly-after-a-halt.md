@@ -14,7 +14,18 @@
 
 **Attacked** by a tester who did not write it, by reading, which found no story that a leaf could end wrongly. The first case was not played again. What is still open showed on real processes: 37 s after 15 minutes with no witnesses, about half of a sample of stories were not final.
 
-**Still open.** A leaf has 32 items and takes about 1.7 KB, and a builder sends a relay 32 KB of answers in a tick. So if the network had included some 50,000 items that expired in the halt, thousands of stories still take over 25 s: `TestTheDoubtsThatAHaltLeavesEndInTimeInABusyNetwork`.
-A relay also opens only one census a tick, so after a long time with blocks and no witnesses it needs a tick for each block. And a relay that restarts in a halt still answers for only 128 inherited stories a second.
+## One link was the limit
 
-**Left to try.** Denials by a third of the builders, which take a bit for each item, in place of openings; and several inquiries at once.
+A leaf has 32 items and takes about 1.7 KB, and a builder sends a relay 32 KB of answers in a tick. So if the network had included some 50,000 items that expired in the halt, thousands of stories still took over 25 s.
+A relay also opened only one census a tick, and after a restart searched for only 64 stories a tick.
+
+**Fix.** A relay with a backlog sends *extra* inquiries and searches through its other peers, which pass them to their own builders. No allowance has grown. Extra ones get only what nobody else is using: see `follower/backlog.go`.
+
+**Tests.** `TestARelayWithPeersEndsTheDoubtsOfAHaltInTimeInABusyNetwork`, `TestDoubtsInManyCensusesEndSeveralInATick` and `TestARelayThatRestartsInAHaltSearchesThroughAllItsPeers` fail without it. `TestOneRelaysBacklogHoldsUpNoneOfItsPeers` has the other side.
+
+**Cost.** A flag in an Inquiry. While it has a backlog, a relay checks an answer from each peer in a tick, and may have a place at a builder's disk through each.
+
+**Still open.** A relay with one link, or whose peers all have backlogs too, is as slow as before. `TestTheDoubtsThatAHaltLeavesEndInTimeInABusyNetwork` and `TestARelayWithOneLinkThatRestartsInAHaltTellsItsStoriesInTime` are expected to fail.
+
+**Left to try.** Neither of these was built. A builder could lend one relay the allowance that its other feeds don't use, which would raise what a hostile one can take.
+Or denials by a third of the builders could stand in for openings, at a bit for each item. But `expired` would then rest on their word, where it has a proof.

@@ -151,7 +151,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [144](bug-144-expired-items-in-the-pool.md) | the pool listed expired items as pending | closed |
 | [145](bug-145-a-list-sealed-in-part.md) | a seal of listed items could leave some out | closed |
 | [146](bug-146-evidence-from-a-pruned-batch.md) | evidence from a pruned batch was 503, and not 404 | closed |
-| [147](bug-147-stories-end-slowly-after-a-halt.md) | after a halt, stories end slowly | open |
+| [147](bug-147-stories-end-slowly-after-a-halt.md) | after a halt, stories end slowly | open, in whole or part |
 | [148](bug-148-a-search-that-had-to-write.md) | with a full disk, every lookup of an item could be 500 | closed |
 | [149](bug-149-waiting-for-vacant-seats.md) | relays that restarted together waited for vacant seats | closed |
 | [150](bug-150-submit-waits-for-a-builder-that-is-shut-out.md) | `roster submit` waited for a builder that could hear no more | closed |

@@ -23,6 +23,7 @@ type Inquiry struct {
 	Expiry item.Time
 	IDs    []item.ID // at most chain.MaxInquiry
 	Anchor uint64    // the lowest height from which the asker knows the chain's hashes
+	Extra  bool      // the asker has another under way, and this one is to give way to all that are not
 	Search bool
 	// Undated is for a search with an item whose expiry the asker doesn't know: see chain.LookUpUndated.
 	Undated bool
@@ -79,6 +80,7 @@ func (*Inquiry) Kind() Kind { return KindInquiry }
 func (*Verdict) Kind() Kind { return KindVerdict }
 
 func (m *Inquiry) encode(w *codec.Writer) {
+	w.Bool(m.Extra)
 	w.Bool(m.Search)
 	if m.Search {
 		w.Bool(m.Undated)
@@ -94,7 +96,7 @@ func (m *Inquiry) encode(w *codec.Writer) {
 }
 
 func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
-	m := &Inquiry{Search: r.Bool()}
+	m := &Inquiry{Extra: r.Bool(), Search: r.Bool()}
 	if m.Search {
 		m.Undated, m.Asker, m.Nonce = r.Bool(), r.Index("node", d.nodes), r.Uint()
 	}

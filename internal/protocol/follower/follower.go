@@ -70,6 +70,7 @@ type Follower struct {
 	archive
 	inquiries
 	searches
+	backlog
 	denials
 	lineage
 	desk
@@ -90,10 +91,11 @@ type peer struct {
 	// served stops a peer from having the same notice twice on one link.
 	served map[uint64]bool
 
-	inquiry    *inquiry        // unanswered
-	answeredAt uint64          // when its last inquiry was taken up
-	consulting bool            // that waits for the disk
-	behind     []*wire.Inquiry // a builder's further searches, which wait for that one
+	inquiry     *inquiry        // unanswered
+	answeredAt  uint64          // when its last inquiry was taken up
+	consulting  bool            // that waits for the disk
+	behind      []*wire.Inquiry // a builder's further searches, which wait for that one
+	sparedUntil uint64          // it gets no extra inquiry, since the last was of no use
 
 	seconding
 	running
@@ -253,7 +255,12 @@ func (h *Follower) Receive(from genesis.Node, m wire.Message) error {
 	return nil
 }
 
-func (h *Follower) send(to *peer, m wire.Message) { h.emit(core.Send{Peer: to.node, Message: m}) }
+func (h *Follower) send(to *peer, m wire.Message) {
+	if asked, ok := m.(*wire.Inquiry); ok {
+		h.noteSent(asked)
+	}
+	h.emit(core.Send{Peer: to.node, Message: m})
+}
 
 func (h *Follower) serve(to *peer, height uint64) {
 	reply := new(wire.Notice)

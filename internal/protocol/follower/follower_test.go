@@ -123,6 +123,7 @@ func (t *town) tick(times int) {
 			n.Inquire(func(tip chain.Head) []follower.Doubt {
 				return slices.DeleteFunc(slices.Clone(n.doubts), func(d follower.Doubt) bool { return !tip.Closed(d.Expiry) })
 			})
+			n.AskFurther(func() []follower.Doubt { return nil })
 		}
 		for ; len(t.queue) > 0; t.queue = t.queue[1:] {
 			t.queue[0]()
@@ -451,4 +452,51 @@ func TestTheDoubtsThatAHaltLeavesEndInTimeInABusyNetwork(t *testing.T) {
 	town.doubt(town.nodes[0], haltDoubts, 60_000)
 	town.tick(haltTicks)
 	knownbug.Expect(t, 147, len(town.nodes[0].doubts) > 0, "the census has more leaves than a builder sends in 25 s")
+}
+
+// meshed is a town in which each relay feeds the builder, and relay 0 has the others as its peers.
+func meshed() *town {
+	return newTown([2]int{builder, 0}, [2]int{builder, 1}, [2]int{builder, 2}, [2]int{builder, 3}, [2]int{0, 1}, [2]int{0, 2}, [2]int{0, 3})
+}
+
+func TestARelayWithPeersEndsTheDoubtsOfAHaltInTimeInABusyNetwork(t *testing.T) {
+	town := meshed()
+	town.doubt(town.nodes[0], haltDoubts, 60_000)
+	if town.tick(haltTicks); len(town.nodes[0].doubts) > 0 {
+		t.Errorf("%d doubts are left", len(town.nodes[0].doubts))
+	}
+}
+
+func TestDoubtsInManyCensusesEndSeveralInATick(t *testing.T) {
+	const censuses, each = 120, 20
+	town := meshed()
+	asker := town.nodes[0]
+	var doubts []follower.Doubt
+	for i := range censuses * each {
+		doubts = append(doubts, follower.Doubt{ID: sha256.Sum256(fmt.Append(nil, i)), Expiry: fixture.Now.Add(time.Duration(i) * interval / each)})
+	}
+	for range censuses + 1 {
+		town.finalize(1)
+		town.tick(2)
+	}
+	asker.doubts = doubts
+	if town.tick(haltTicks); len(asker.doubts) > 0 {
+		t.Errorf("%d doubts are left", len(asker.doubts))
+	}
+}
+
+func TestOneRelaysBacklogHoldsUpNoneOfItsPeers(t *testing.T) {
+	town := meshed()
+	town.doubt(town.nodes[0], haltDoubts, 60_000)
+	for range 4 {
+		town.tick(5)
+		peer := town.nodes[1]
+		peer.doubts = []follower.Doubt{{ID: item.ID{1}, Expiry: network.Body(0).Expiry()}}
+		if town.tick(1); len(peer.doubts) > 0 {
+			town.tick(4) // it was resting, with nothing to ask
+		}
+		if len(peer.doubts) > 0 {
+			t.Fatal("the peer's own doubt is left")
+		}
+	}
 }

@@ -66,6 +66,7 @@ type inquiry struct {
 	client  *peer // on whose behalf; nil for this node's own
 	givenUp bool  // the client has been told that there is no answer
 	doubts  []Doubt
+	extra   bool // see backlog
 
 	search       *wire.Inquiry // in place of doubts
 	by           *peer         // who was asked for that
@@ -90,13 +91,17 @@ func (h *Follower) Inquire(doubts func(closedBy chain.Head) []Doubt) {
 	slices.SortFunc(open, func(a, b Doubt) int { // IDs that begin alike share a leaf, and one would do for all
 		return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), slices.Compare(a.ID[16:], b.ID[16:]), slices.Compare(a.ID[:], b.ID[:]))
 	})
-	open = open[:min(len(open), chain.MaxInquiry)]
-	m := &wire.Inquiry{Expiry: open[0].Expiry, Anchor: h.trace()}
-	for _, d := range open {
-		m.IDs = append(m.IDs, d.ID)
+	n := min(len(open), chain.MaxInquiry)
+	witness.inquiry, h.idleUntil, h.further = &inquiry{doubts: slices.Clone(open[:n])}, h.ticks+lateTicks, open[n:]
+	h.send(witness, h.inquiryAbout(open[:n]))
+}
+
+func (h *Follower) inquiryAbout(doubts []Doubt) *wire.Inquiry {
+	m := &wire.Inquiry{Expiry: doubts[0].Expiry, Anchor: h.trace()}
+	for _, d := range doubts {
+		m.Expiry, m.IDs = min(m.Expiry, d.Expiry), append(m.IDs, d.ID)
 	}
-	witness.inquiry, h.idleUntil = &inquiry{doubts: slices.Clone(open)}, h.ticks+lateTicks
-	h.send(witness, m)
+	return m
 }
 
 // idleWitness moves a turn on to a peer that has no inquiry to answer, or returns nil.
@@ -114,7 +119,7 @@ func (h *Follower) idleWitness(turn *int) *peer {
 // passOver is for an inquiry, or nil, whose link has ended. The peer's next link would be idle, and have the turn again.
 func (h *Follower) passOver(q *inquiry) {
 	switch {
-	case q == nil:
+	case q == nil || q.extra:
 	case q.search != nil:
 		h.searchTurn++
 	case q.doubts != nil:
@@ -127,7 +132,7 @@ func (h *Follower) passOver(q *inquiry) {
 // A builder asks another for all of its relays, so only the queue at the disk paces those.
 func (h *Follower) answer(from *peer, m *wire.Inquiry) {
 	reply := new(wire.Verdict)
-	if from.answeredAt < h.ticks || m.Search && !h.relay && !h.genesis.IsRelay(from.node) {
+	if from.answeredAt < h.ticks && h.hasRoomFor(m, from.node) || m.Search && !h.relay && !h.genesis.IsRelay(from.node) {
 		from.answeredAt = h.ticks
 		if next := h.onward(); next != nil && next != from && next.inquiry == nil {
 			next.inquiry = &inquiry{client: from, askedAt: h.ticks}
@@ -205,14 +210,19 @@ func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
 // another, on later doubts, so that one that nobody can answer blocks no others.
 // It passes over one block's worth at most, since the rest are in other censuses.
 func (h *Follower) conclude(q *inquiry, verdict *chain.Verdict) {
+	known := false
 	if verdict != nil {
-		if _, known := verdict.Fate(q.doubts[0].ID, q.doubts[0].Expiry); known {
-			if slices.ContainsFunc(q.doubts, func(d Doubt) bool { return verdict.Omits(d.ID, d.Expiry) }) {
-				h.turn++ // or it could dole them out one by one
-			}
-			h.idleUntil = 0
-			return
+		_, known = verdict.Fate(q.doubts[0].ID, q.doubts[0].Expiry)
+	}
+	if h.noteUse(q, known); q.extra {
+		return
+	}
+	if known {
+		if slices.ContainsFunc(q.doubts, func(d Doubt) bool { return verdict.Omits(d.ID, d.Expiry) }) {
+			h.turn++ // or it could dole them out one by one
 		}
+		h.idleUntil = 0
+		return
 	}
 	h.after = min(q.doubts[len(q.doubts)-1].Expiry, q.doubts[0].Expiry.Add(h.genesis.BlockInterval()))
 	// A doubt that a loss leaves open is there at every pass, and must not take with it any that can be answered.

@@ -29,11 +29,16 @@ func (h *Follower) Search(ids []item.ID, earliest item.Time, undated bool) bool 
 	if p == nil {
 		return false
 	}
-	nonce := sha256.Sum256(binary.BigEndian.AppendUint64(append(h.random[:], "search"...), h.ticks))
-	m := &wire.Inquiry{Expiry: earliest, IDs: ids, Anchor: h.trace(), Search: true, Undated: undated, Asker: h.self, Nonce: binary.BigEndian.Uint64(nonce[:])}
-	p.inquiry, h.searchAt = &inquiry{search: m, by: p, tip: h.tip.Height(), askedAt: h.ticks}, h.ticks+lateTicks
-	h.send(p, m)
+	h.searchAt = h.ticks + lateTicks
+	h.sendSearch(p, &wire.Inquiry{Expiry: earliest, IDs: ids, Anchor: h.trace(), Undated: undated})
 	return true
+}
+
+func (h *Follower) sendSearch(p *peer, m *wire.Inquiry) {
+	nonce := sha256.Sum256(binary.BigEndian.AppendUint64(append(h.random[:], "search"...), h.ticks))
+	m.Search, m.Asker, m.Nonce = true, h.self, binary.BigEndian.Uint64(nonce[:])
+	p.inquiry = &inquiry{search: m, by: p, tip: h.tip.Height(), askedAt: h.ticks}
+	h.send(p, m)
 }
 
 // searched keeps of a peer's findings the batches that were asked for and are the chain's. Builders take turns, so that
@@ -49,9 +54,11 @@ func (h *Follower) searched(q *inquiry, f *chain.Findings, denials []wire.Denial
 	for _, d := range denials {
 		h.jury.Told(d.Builder, d.Witnessed)
 	}
-	if len(denials) >= h.oneIsHonest() {
+	switch {
+	case q.extra:
+	case len(denials) >= h.oneIsHonest():
 		h.way = q.by
-	} else if h.way == q.by {
+	case h.way == q.by:
 		h.way = nil
 	}
 	denials = slices.DeleteFunc(denials, func(d wire.Denial) bool { return d.Through < q.tip })
@@ -61,6 +68,9 @@ func (h *Follower) searched(q *inquiry, f *chain.Findings, denials []wire.Denial
 	f.Included = slices.DeleteFunc(f.Included, func(found chain.Found) bool {
 		return !h.inLineage(found.Head) || !slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return slices.Contains(q.search.IDs, b.ID()) })
 	})
+	if h.noteUse(q, len(f.Absent) > 0); q.extra {
+		return f
+	}
 	h.searchTurn, h.searchAt = h.searchTurn+1, 0
 	if relays, _ := h.find(len(h.genesis.Relays)); (len(f.Absent)+len(f.Included) > 0 || f.Current && len(q.search.IDs) == 0) && relays < len(h.peers) {
 		h.searchTurn %= len(h.peers) - relays

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -131,6 +132,16 @@ func (r *Relay) search() {
 		r.traced = nil
 	}
 	r.clientsNext = !r.clientsNext
+}
+
+// unsearched is for extra searches. It is empty unless the inherited stories are more than one search takes.
+func (r *Relay) unsearched() (doubts []follower.Doubt) {
+	if ids := r.stories.unrecalled(chain.MaxInquiry + follower.MaxFurther); len(ids) > chain.MaxInquiry && r.remembers && r.recovering == nil {
+		for _, id := range ids {
+			doubts = append(doubts, follower.Doubt{ID: id, Expiry: r.stories.byID[id].Expiry})
+		}
+	}
+	return doubts
 }
 
 // unrecalled lists a few inherited stories that wait for a search, but for the lost, which clients ask about.

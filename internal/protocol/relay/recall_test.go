@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -94,6 +95,38 @@ func TestAnInheritedStoryThatAClientAsksForIsSearchedForFirst(t *testing.T) {
 	if story, _, unsure := s.Relay(0).Tell(last); story.State != core.StateUndecided {
 		t.Errorf("the story is %+v: %v", story, unsure)
 	}
+}
+
+// inheritsInAHalt starts relay 0 with so many open stories while the chain stands still, and counts those that it can't tell after 25 s.
+func (s *saga) inheritsInAHalt(stories int) (untold int) {
+	s.Kill(0)
+	disk := &s.Nodes[0].Disk
+	for i := range stories {
+		disk.Stories = append(disk.Stories, core.Story{ID: item.ID{byte(i), byte(i >> 8)}, State: core.StateUndecided, Expiry: s.Time().Add(time.Second)})
+	}
+	s.Ticks(4)
+	s.Start(0)
+	s.Ticks(50)
+	for i := range stories {
+		if _, known, _ := s.Relay(0).Tell(item.ID{byte(i), byte(i >> 8)}); !known {
+			untold++
+		}
+	}
+	return untold
+}
+
+// It has three links here, and eight or more in a network of any size.
+func TestARelayThatRestartsInAHaltSearchesThroughAllItsPeers(t *testing.T) {
+	if untold := newSaga(t).inheritsInAHalt(6000); untold > 0 {
+		t.Errorf("it can't tell %d stories", untold)
+	}
+}
+
+func TestARelayWithOneLinkThatRestartsInAHaltTellsItsStoriesInTime(t *testing.T) {
+	s := newSaga(t)
+	s.cut(func(low, high int) bool { return low == 0 && high != sagaBuilder })
+	untold := s.inheritsInAHalt(6000)
+	knownbug.Expect(t, 147, untold > 0 && untold < 6000, "it can't tell %d stories", untold)
 }
 
 func TestAnEndingThatAWipedRelayFindsAgainIsFinalAtOnce(t *testing.T) {

@@ -226,6 +226,7 @@ func (r role) Tick() {
 	r.mesh.Follower().Inquire(r.witnessedDoubts)
 	r.tendResent()
 	r.search()
+	r.mesh.Follower().AskFurther(r.unsearched)
 	r.loseUnsignable()
 	r.salvageAhead()
 	r.salvageKept()

@@ -1,0 +1,101 @@
+package follower
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
+)
+
+// backlog is for a relay with more to ask than one link carries, as after a halt. It sends extra inquiries through its other peers.
+//
+// Invariant: those take only what nobody else is using. A relay passes one on only if it has had no other for some ticks, and a
+// builder answers one only from the first half of a peer's savings. They go out only while answers are of use, and nothing waits for one.
+type backlog struct {
+	further                      []Doubt // what this tick's inquiry had no room for, in order
+	verdictsUntil, findingsUntil uint64  // in ticks: some have lately been of use
+	inUseUntil                   uint64  // the relay has lately sent an inquiry that was not extra
+}
+
+// MaxFurther is as many items as extra searches take in a tick.
+const MaxFurther = 8 * chain.MaxInquiry
+
+// AskFurther is for each tick, after Inquire and Search. It takes the items that wait for a search.
+func (h *Follower) AskFurther(unsearched func() []Doubt) {
+	doubts := h.further
+	if h.further = nil; h.ticks < h.findingsUntil {
+		h.spread(unsearched(), true)
+	}
+	if h.ticks < h.verdictsUntil {
+		h.spread(doubts, false)
+	}
+}
+
+// spread gives each idle peer, builders first, the next few items that no peer has been given.
+func (h *Follower) spread(doubts []Doubt, search bool) {
+	out := make(map[item.ID]bool)
+	for _, p := range h.peers {
+		if q := p.inquiry; q != nil && (q.search != nil) == search {
+			for _, d := range q.doubts {
+				out[d.ID] = true
+			}
+			if search {
+				for _, id := range q.search.IDs {
+					out[id] = true
+				}
+			}
+		}
+	}
+	doubts = slices.DeleteFunc(doubts, func(d Doubt) bool { return out[d.ID] })
+	for _, p := range slices.Backward(h.peers) {
+		if len(doubts) == 0 || p.inquiry != nil || h.ticks < p.sparedUntil {
+			continue
+		}
+		n := min(len(doubts), chain.MaxInquiry)
+		if !search {
+			n = h.likelyInOneCensus(doubts[:n])
+		}
+		m := h.inquiryAbout(doubts[:n])
+		if m.Extra = true; search {
+			h.sendSearch(p, m)
+		} else {
+			p.inquiry = &inquiry{doubts: slices.Clone(doubts[:n]), by: p}
+			h.send(p, m)
+		}
+		p.inquiry.extra, doubts = true, doubts[n:]
+	}
+}
+
+// likelyInOneCensus counts the first doubts that expire within a block's interval.
+func (h *Follower) likelyInOneCensus(doubts []Doubt) int {
+	until := doubts[0].Expiry.Add(h.genesis.BlockInterval())
+	if n := slices.IndexFunc(doubts, func(d Doubt) bool { return d.Expiry >= until }); n > 0 {
+		return n
+	}
+	return len(doubts)
+}
+
+// noteUse takes whether the answer to an inquiry of the relay's own has told anything.
+func (h *Follower) noteUse(q *inquiry, told bool) {
+	switch {
+	case told && q.search != nil:
+		h.findingsUntil = h.ticks + 2*lateTicks
+	case told:
+		h.verdictsUntil = h.ticks + 2*lateTicks
+	case q.extra:
+		q.by.sparedUntil = h.ticks + restTicks
+	}
+}
+
+// hasRoomFor reports whether the node may take up a peer's inquiry.
+func (h *Follower) hasRoomFor(m *wire.Inquiry, from genesis.Node) bool {
+	return !m.Extra || h.ticks >= h.inUseUntil && h.ahead[from] < h.most/2
+}
+
+func (h *Follower) noteSent(m *wire.Inquiry) {
+	if h.relay && !m.Extra {
+		h.inUseUntil = h.ticks + lateTicks
+	}
+}
