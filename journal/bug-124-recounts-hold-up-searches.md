@@ -13,8 +13,18 @@ A recount reads 130 s of batches. At the rated load that is 2.6 million items, o
 
 **Cost.** A recount may wait for a round of searches after each recount that is ahead of it.
 
-**Still open.** An honest recount waits for each hostile feed's, as it did. With thirty at the rated load that is two minutes, where a story must end in 25 s. It takes a census that has left the builder's memory, as after a restart or a long absence. `TestAnHonestRecountWaitsForFewHostileOnes` is expected to fail.
-
 **Attacked** by a tester who did not write it, by reading only. A search waits for one recount at most. A hostile search is not always cheap: it reads a batch for each height that it names, until its answer has 256 KB. With few builders that can be over a dozen. It was not timed.
 
-**Left to try.** A builder can't tell whose inquiry is honest, so no order of turns helps. It could keep each census on its disk beside the batch, and recount none.
+## Recounts held up each other
+
+An honest recount still waited for each hostile feed's: two minutes with thirty at the rated load, where a story must end in 25 s. A builder can't tell whose inquiry is honest, so no order of turns helps.
+
+**Fix.** A builder writes each census to its disk, as its batch is final or once it has made it again. A turn then reads that one file, and no batch. The head's root checks the file, so nothing waits for the write, and a file may be lost.
+
+**Tests.** `TestACensusIsMadeAgainOnlyIfNoTrueCopyWasKept` and `TestABuilderKeepsEachCensusOnItsDisk` fail without it.
+
+**Cost.** About 35 bytes of disk for each item, which is 0.7 MB a second at the rated load, and one more synced file for each block. Its effect on the other writes was not timed.
+
+**Still open.** A builder has no census of a block that it fetched later, until somebody asks. Hostile feeds can have it make each of those once. They can also ask again and again for one that it can't make, since it lacks a batch; or for one of over a million items, which it does not write. `TestAnHonestRecountWaitsForFewHostileOnes` has such a builder, and is expected to fail.
+
+**Left to try.** A builder could fetch the censuses with the batches, and remember which recounts have failed. Neither was built.

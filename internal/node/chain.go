@@ -31,14 +31,15 @@ const currentFor set.Ticks = 5
 // goroutines of their own. It is the validator's Pool.
 type chainSeat struct {
 	*builderRole
-	app     *validator.Validator
-	engine  Voter
-	dealer  *deposit.Dealer
-	notices *store.Batches
-	signed  *store.Cell
-	wal     *store.WAL
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	app      *validator.Validator
+	engine   Voter
+	dealer   *deposit.Dealer
+	notices  *store.Batches
+	censuses censuses
+	signed   *store.Cell
+	wal      *store.WAL
+	stop     context.CancelFunc
+	running  sync.WaitGroup
 
 	// lead is how far the machine's time is ahead of the steady clock, in milliseconds.
 	lead    atomic.Int64
@@ -67,6 +68,10 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	}
 	if c.wal, err = store.OpenWAL(b.opts.FS, filepath.Join(dir, "consensus")); err != nil {
 		return nil, errors.Join(err, c.notices.Close(), c.signed.Close())
+	}
+	c.censuses.unsaved = make(chan unsavedCensus, maxUnsavedCensuses)
+	if c.censuses.files, err = store.OpenBatches(b.opts.FS, filepath.Join(dir, "censuses")); err != nil {
+		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close())
 	}
 	b.builder.Tally().Recall(b.firm.saved.Load().Height)
 	b.builder.Tally().NoteDealt(0)
@@ -99,6 +104,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	var ctx context.Context
 	ctx, c.stop = context.WithCancel(context.Background())
 	c.running.Go(func() { c.app.Run(ctx) })
+	c.running.Go(func() { c.censuses.run(ctx, c.notices) })
 	c.running.Go(func() {
 		if c.call(ctx, func() { c.follow(b.builder.Follower()) }) == nil {
 			c.engine.Run(ctx)
@@ -160,7 +166,7 @@ func (c *chainSeat) leave() {
 
 func (c *chainSeat) closeFiles() error {
 	c.dealer.Close()
-	return errors.Join(c.notices.Close(), c.signed.Close(), c.wal.Close())
+	return errors.Join(c.notices.Close(), c.censuses.files.Close(), c.signed.Close(), c.wal.Close())
 }
 
 // Aggregate implements validator.Pool.
@@ -208,6 +214,9 @@ func (c *chainSeat) Part(ctx context.Context, height uint64, shard int, except [
 func (c *chainSeat) Finalized(n *chain.Notice, census *chain.Census) {
 	c.log.Info("finalized", "height", n.Height(), "items", n.Head.Items, "builder", n.Head.Builder, "age", c.time().Sub(n.Head.Date()))
 	c.curtain.decided(c.feed, client.Batch{Height: n.Height(), Time: n.Head.Date(), Items: int(n.Head.Items)}, c.batches.Has(n.Height()))
+	if census != nil {
+		c.censuses.keep(n.Height(), census)
+	}
 	c.post(core.Finalized{Notice: n, Census: census})
 }
 

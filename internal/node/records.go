@@ -38,6 +38,13 @@ func (r records) Batch(height uint64) *batch.Batch {
 	return b
 }
 
+func (r records) Census(height uint64) []byte {
+	encoded, _ := r.b.chain.censuses.files.Get(height)
+	return encoded
+}
+
+func (r records) KeepCensus(height uint64, c *chain.Census) { r.b.chain.censuses.keep(height, c) }
+
 func (r records) Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error) {
 	heights := make(map[item.ID]uint64)
 	for _, id := range ids {

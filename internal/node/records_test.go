@@ -4,11 +4,16 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -47,4 +52,29 @@ func TestAWipedRelayAsksABuildersDiskBeforeItDeniesAnItem(t *testing.T) {
 	if story, status := firstAnswer(item.ID{1}); status != http.StatusNotFound {
 		t.Errorf("of an item that nobody sent it says %d %+v", status, story)
 	}
+}
+
+func TestABuilderKeepsEachCensusOnItsDisk(t *testing.T) {
+	w, disk := newLoneChain(t), vfs.NewMem()
+	relay, _ := w.start(0, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	w.start(theBuilder, disk)
+	var expiry item.Time
+	dir := filepath.Join(w.folder(theBuilder), "chain", "censuses")
+	w.eventually("a census", func(ctx context.Context) error {
+		names, _ := disk.List(dir)
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".batch") }) {
+			return nil
+		}
+		if now := item.TimeOf(time.Now()); expiry < now { // a busy machine may not include it in time
+			it := w.Body(0).Decode()
+			it.Expiry = now.Add(w.Genesis.MinLifetime() + 2*time.Second)
+			body := fixture.Must(it.Encode())
+			if _, err := relay.Submit(ctx, body, w.Part(body).Proof); err != nil {
+				return err
+			}
+			expiry = it.Expiry
+		}
+		return fmt.Errorf("the folder has %v", names)
+	})
 }

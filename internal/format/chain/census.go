@@ -151,6 +151,37 @@ func locate(leaf []byte, id item.ID) int {
 	return 0
 }
 
+// Storable reports whether the census is worth a file, and can be read back in less memory than a recount may take.
+func (c *Census) Storable() bool { return 0 < len(c.entries) && len(c.entries) <= MaxRecounted/4 }
+
+// Encode is for a builder's own disk, if the census is storable.
+func (c *Census) Encode() []byte {
+	w := codec.AppendTo(make([]byte, 0, len(c.entries)*entryBytes))
+	for _, e := range c.entries {
+		id, height := c.at(e)
+		w.Bytes(id)
+		w.Uint(height)
+	}
+	return w.Buffer()
+}
+
+// decodeCensus returns nil unless that is the census which a head binds.
+func decodeCensus(encoded []byte, head Head) *Census {
+	byHeight := make(map[uint64][]inclusion)
+	for r := codec.NewReader(encoded); r.OK() && r.More(); {
+		id, height := r.Hash(), r.Uint()
+		byHeight[height] = append(byHeight[height], inclusion{id: id})
+	}
+	c := new(Census)
+	for height, items := range byHeight {
+		c.addAll(height, items)
+	}
+	if c.close(); c.Root() != head.Census {
+		return nil
+	}
+	return c
+}
+
 // Root commits to the census.
 func (c *Census) Root() item.Hash { return c.tree.root() }
 

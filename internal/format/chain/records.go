@@ -30,6 +30,10 @@ type Records interface {
 	// Notice and Batch return nil for what can't be read.
 	Notice(height uint64) *Notice
 	Batch(height uint64) *batch.Batch
+	// Census returns a Census.Encode that was kept for a height, or nil. It may be damaged, or of a batch that was replaced.
+	Census(height uint64) []byte
+	// KeepCensus need not succeed.
+	KeepCensus(height uint64, c *Census)
 	// Heights says where some items are included. It may leave out the batches from before a time.
 	Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error)
 }

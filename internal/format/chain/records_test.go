@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -87,6 +88,39 @@ func TestAnUndatedSearchGoesDownToWhatHasLongBeenServed(t *testing.T) {
 		records.LongServed = served
 		if got := chain.LookUpUndated(records, ids, ledger.Tip().Time).Absence.Absent; len(got) != denied {
 			t.Errorf("with %d batches served for long, it denies %d items", served, len(got))
+		}
+	}
+}
+
+// readRecords counts the batches that are read.
+type readRecords struct {
+	*chaintest.Records
+	read int
+}
+
+func (r *readRecords) Batch(height uint64) *batch.Batch {
+	r.read++
+	return r.Records.Batch(height)
+}
+
+func TestACensusIsMadeAgainOnlyIfNoTrueCopyWasKept(t *testing.T) {
+	records, body := &readRecords{Records: recorded()}, network.Body(2)
+	records.Censuses = map[uint64][]byte{}
+	recount := func() (read int) {
+		records.read = 0
+		n, census := chain.Recount(records, body.Expiry())
+		verdict := fixture.Must(chain.OpenVerdict(census.Verdict(n, []item.ID{body.ID()}), commits))
+		if height, known := verdict.Fate(body.ID(), body.Expiry()); !known || height != 2 {
+			t.Fatalf("the item is told as in batch %d, known: %v", height, known)
+		}
+		return records.read
+	}
+	if first, again := recount(), recount(); first == 0 || again > 0 {
+		t.Fatalf("it read %d batches, and then %d", first, again)
+	}
+	for at := range records.Censuses[5] {
+		if records.Censuses[5][at] ^= 1; recount() == 0 {
+			t.Fatalf("it believed a copy that is damaged at byte %d", at)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 // MaxRecounted items are in memory at once while a census is made again. It is more than are alive at 125% of the target's rating.
 const MaxRecounted = 4_000_000
 
-// Recount makes again the census in which an expiry falls, and returns it with its notice, or nils.
+// Recount returns the census in which an expiry falls with its notice, or nils. Unless that was kept, it makes it again.
 // One of over MaxRecounted items is not whole, and speaks only of those that are asked about.
 func Recount(r Records, expiry item.Time, asked ...item.ID) (*Notice, *Census) {
 	return RecountWithin(MaxRecounted, r, expiry, asked...)
@@ -34,6 +34,9 @@ func RecountWithin(room int, r Records, expiry item.Time, asked ...item.ID) (*No
 	if n == nil || !n.Head.Closes(expiry) {
 		return nil, nil
 	}
+	if kept := decodeCensus(r.Census(height), n.Head); kept != nil {
+		return n, kept
+	}
 	closing := closedBy(r, first, n.Head)
 	census := wholeCensus(closing, room)
 	if census == nil {
@@ -42,6 +45,7 @@ func RecountWithin(room int, r Records, expiry item.Time, asked ...item.ID) (*No
 	if census.Root() != n.Head.Census { // it lacks a batch that mattered
 		return nil, nil
 	}
+	r.KeepCensus(height, census)
 	return n, census
 }
 

@@ -14,6 +14,8 @@ type Records struct {
 	Stale   bool     // the builder has not caught up
 	// Tags are the notices that it has of batches that are gone.
 	Tags []*chain.Notice
+	// Censuses are kept only if this is not nil.
+	Censuses map[uint64][]byte
 	// LongServed is what Served returns.
 	LongServed uint64
 }
@@ -60,6 +62,16 @@ func (r *Records) Notice(height uint64) *chain.Notice {
 
 // Batch implements chain.Records.
 func (r *Records) Batch(height uint64) *batch.Batch { return r.at(height).Batch }
+
+// Census implements chain.Records.
+func (r *Records) Census(height uint64) []byte { return r.Censuses[height] }
+
+// KeepCensus implements chain.Records.
+func (r *Records) KeepCensus(height uint64, c *chain.Census) {
+	if r.Censuses != nil && c.Storable() {
+		r.Censuses[height] = c.Encode()
+	}
+}
 
 // Heights implements chain.Records.
 func (r *Records) Heights(ids []item.ID, since item.Time) (map[item.ID]uint64, error) {
