@@ -1,4 +1,4 @@
-# Bug 103: an item that comes as a stall ends is refused, unless it says when it was sent (open)
+# Bug 103: an item that comes as a stall ends is refused, unless it says when it was sent (open except on Linux)
 
 **Found by** developers, while they mended the first 89.
 
@@ -21,4 +21,12 @@ The relay took the abandoned submissions in one burst, and the network took that
 
 With `sent=` nothing was refused. The fix refused more than the bug, so it was undone.
 
-**Left to try.** The API could drop a submission whose client has closed its connection, and the relay could pace the rest of a bunch at its usual rate, the last to come first.
+**Fix.** The relay need not guess, since the kernel ran while it did not. Linux tells how long ago a socket last received data. The API asks before it reads the upload, and that time stands in for a missing `sent=`.
+
+**Test.** `TestASubmissionThatDoesNotSayWhenItWasSentIsDatedByItsArrival` fails without it. On real processes a relay was paused for 2.5 s, eight times. Before, it refused all 8 items that came as it resumed; now it takes all 8. It refused all 56 that sat through a pause, both before and after.
+
+**Cost.** One system call for each such submission. If the whole machine stood still, what clients send again afterwards looks new, and is taken. So is a request on a TLS connection whose handshake waited through the stall. Neither was tried.
+
+**Still open.** On other systems the relay guesses as before. `TestAResumedRelayTakesANewItemThatDoesNotSayWhenItWasSent` gives it no time, and is expected to fail.
+
+**Left to try.** Those systems' own ways to ask a socket.

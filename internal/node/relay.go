@@ -47,6 +47,7 @@ type relayRole struct {
 	checker *app.Checker   // nil if there is no application
 
 	searchers atomic.Int32
+	lead      atomic.Int64 // of the machine's time over the steady clock, in milliseconds
 
 	// These belong to the loop.
 	relay       *relay.Relay
@@ -125,6 +126,7 @@ func (r *relayRole) apply(effect core.Effect) bool {
 
 // tend heeds twins and the operator, and tries the disk once a tick while any write fails, since no client may come to a relay that is not ready.
 func (r *relayRole) tend() {
+	r.lead.Store(int64(r.relay.Mesh().Clock().At(0)))
 	place := r.host.Place()
 	r.relay.Displace(place == p2p.Displaced, place == p2p.Unsure)
 	select {
@@ -149,7 +151,9 @@ func (r *relayRole) amend(s *core.Status) {
 	}
 }
 
-func (r *relayRole) expose(cfg *api.Config) { cfg.Relay = r }
+func (r *relayRole) expose(cfg *api.Config) { cfg.Relay, cfg.Now = r, r.time }
+
+func (r *relayRole) time() item.Time { return item.Time(r.lead.Load()).Add(r.now().Steady) }
 
 func (r *relayRole) drain() {
 	drained, handedOn := false, false

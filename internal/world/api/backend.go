@@ -28,7 +28,7 @@ type Node interface {
 
 // Relay is what the API needs of a relay.
 type Relay interface {
-	// Screen fails if Submit would, whatever the proof. sent is when the client says that it sent the item, or 0.
+	// Screen fails if Submit would, whatever the proof. sent is when the client says that it sent the item, or else when that arrived, or 0.
 	Screen(ctx context.Context, from fair.Source, sent item.Time, body item.Body) error
 	// Submit fails only if the relay gave no answer. It may keep both slices.
 	Submit(ctx context.Context, from fair.Source, sent item.Time, body item.Body, p proof.Proof) (core.Answer, error)

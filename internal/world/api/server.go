@@ -68,6 +68,8 @@ type Config struct {
 	Relay   Relay
 	Builder Builder
 	Feed    *Feed
+	// Now, unless it is nil, is a relay's own time, which the wall clock may contradict.
+	Now func() item.Time
 	// Final says that the builder's batches are finalized by a chain.
 	Final bool
 	// Index finds the items in those batches. It is nil if there is no chain.

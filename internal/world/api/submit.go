@@ -67,7 +67,7 @@ func labelsOf(err error) (outcome, code string) {
 // submit does the cheapest thing first: the item, the relay's opinion of it,
 // and only then the proof.
 func (s *Server) submit(reply http.Header, r *http.Request, upload io.Reader) (core.Story, error) {
-	sent, err := sentOf(r)
+	sent, err := s.sentOf(r)
 	if err != nil {
 		return core.Story{}, err
 	}
@@ -115,17 +115,29 @@ func (s *Server) check(ctx context.Context, reply http.Header, c *caller, sent i
 	return answer.Story, nil
 }
 
-// sentOf reads when the client says that it sent a submission, or returns 0.
-func sentOf(r *http.Request) (item.Time, error) {
+// sentOf reads when the client says that it sent a submission. If it doesn't, that is when the submission
+// reached this machine, or 0 if the system can't tell. It must come before the upload is read, which lets more in.
+func (s *Server) sentOf(r *http.Request) (item.Time, error) {
 	query := r.URL.Query()
 	if !query.Has("sent") {
-		return 0, nil
+		return s.arrivalOf(r), nil
 	}
 	ms, err := strconv.ParseUint(query.Get("sent"), 10, 63)
 	if err != nil {
 		return 0, core.Reject(codeBadRequest, "sent: want Unix milliseconds, got %.40q", query.Get("sent"))
 	}
 	return item.Time(ms), nil
+}
+
+func (s *Server) arrivalOf(r *http.Request) item.Time {
+	if s.Now == nil {
+		return 0
+	}
+	now := s.Now() // first, so that a stall between the two makes it no younger
+	if age, known := sinceArrival(callerOf(r).conn); known {
+		return now.Add(-age)
+	}
+	return 0
 }
 
 func readItem(upload io.Reader) (item.Body, error) {
