@@ -22,13 +22,15 @@
 
 Since [bug 25](bug-25-one-disk.md) every answer waits a tick for receipts, and a search has usually ended by then: `TestARelayWithOnlyItsShardsTagsSaysUndecidedOnlyIfNoSearchEndsInTime`.
 
-**Still open.** If it has not, a wiped relay that lacks the tags answers `undecided` to a resend of an item that it had told as included. That is true, and tells nobody to sign again. But it answers before it has caught up, and the outside check counts it against promise 31: `TestAWipedRelayThatLacksTheNoticeCatchesUpBeforeItAnswersAResend` is expected to fail.
+A search could also end in time and be of no use, since a relay with no notices can't place the batch that it names. That commit still shows that the item is no new one, and nobody can forge it. So if the batch is dated before the start, the answer is now 503 until the relay has placed it. `TestAWipedRelayThatLacksTheNoticeCatchesUpBeforeItAnswersAResend` was an expected failure. The cost is a 503 for an item that only a replaced batch had, until builders deny it.
+
+**Still open.** If no search has ended, a wiped relay that lacks the tags answers `undecided` to a resend of an item that it had told as included. That is true, and tells nobody to sign again. But it answers before it has caught up, and the outside check counts it against promise 31: `TestAWipedRelayThatHearsNothingOfTheChainCatchesUpBeforeItAnswersAResend` is expected to fail.
 
 A relay with an empty disk, to which no word of the chain gets through, sees the same whether the item is new or included, so it must answer both alike. Success is owed to the new one within 2 s. `undecided` is the only success that is true of both.
-Two other answers were built, and run on CI's simulated scenarios.
+Two other answers were built, and run on CI's simulated scenarios. The test then was the one in which only notices are kept back.
 
-- *A refusal, until the relay has caught up.* The test above passes. But six scenarios then failed, with up to 14.6% of valid items refused within the rating (`seed-7773-late-refusals`): a search clears 64 items a tick, and none while the builders are away. That is a worse bug than the one that it mends.
-- *Holding the answer for a search, until its last moment.* The test above still fails, and in three scenarios the p99 of acknowledgements went from about 700 ms to 1,650 or more.
+- *A refusal, until the relay has caught up.* The test passes. But six scenarios then failed, with up to 14.6% of valid items refused within the rating (`seed-7773-late-refusals`): a search clears 64 items a tick, and none while the builders are away. That is a worse bug than the one that it mends.
+- *Holding the answer for a search, until its last moment.* The test still fails, and in three scenarios the p99 of acknowledgements went from about 700 ms to 1,650 or more.
 
 Someone who did not write that argument tried to refute it, by reading. The peers that give receipts could say that they know the item, but one that has the notice can send that, and a bare word would let a hostile peer have new items refused.
 So it holds, given that success is owed. That makes this a choice between two promises, which the first trial measured, and no proof that this one can't be kept.

@@ -41,6 +41,7 @@ type Records interface {
 // Findings is what builders found when they searched their batches for some items.
 type Findings struct {
 	Included []Found // with evidence
+	Unplaced []Found // with a commit too, but in batches that the asker can't yet tell to be the chain's
 	Absence          // by their word
 	Current  bool    // enough of them had caught up, so Through was the chain's height, or is above that
 	// Fate, unless it is nil, is like a Verdict's. It is what enough of them say by the tags of lost batches.

@@ -66,7 +66,12 @@ func (h *Follower) searched(q *inquiry, f *chain.Findings, denials []wire.Denial
 		f.Absence, f.Current, f.Fate = *a, true, h.fate(q.search, denials)
 	}
 	f.Included = slices.DeleteFunc(f.Included, func(found chain.Found) bool {
-		return !h.inLineage(found.Head) || !slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return slices.Contains(q.search.IDs, b.ID()) })
+		asked := slices.ContainsFunc(found.Bodies, func(b item.Body) bool { return slices.Contains(q.search.IDs, b.ID()) })
+		if asked && !h.inLineage(found.Head) {
+			f.Unplaced = append(f.Unplaced, found)
+			return true
+		}
+		return !asked
 	})
 	if h.noteUse(q, len(f.Absent) > 0); q.extra {
 		return f

@@ -328,6 +328,9 @@ func (r *Relay) withdraw(q *request) {
 
 func (r *Relay) answer(q *request, refusal *core.Refusal) {
 	r.withdraw(q)
+	if refusal == nil && r.stories.awaitsPlacing(q.id) {
+		refusal = ErrCatchingUp
+	}
 	a := core.Answer{Request: q.Request, Refusal: refusal}
 	if refusal == nil {
 		a.Story = r.stories.receipt(q.id)

@@ -58,7 +58,7 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 		s.asked = true
 		return core.Story{}, false, ErrCatchingUp
 	case known && (!s.inherited || s.Final):
-	case known && s.doubted && (s.pending() || s.State == core.StateUndecided):
+	case known && s.doubted && !s.sighted && (s.pending() || s.State == core.StateUndecided):
 		return s.undecided(), true, nil
 	case !known && (!r.remembers || r.recovering != nil): // peers may yet bring it back
 		return core.Story{}, false, ErrCatchingUp
@@ -167,6 +167,7 @@ func (r *Relay) recalled(f *chain.Findings) {
 		r.notePeak(f.Through)
 	}
 	r.endTraced(f)
+	r.noteSighted(f.Unplaced)
 	for _, id := range f.Absent {
 		s, known := r.stories.byID[id]
 		if known && s.State == core.StateIncluded && !s.Final && s.decidedBy == nil && s.Height > r.lostHeight() {

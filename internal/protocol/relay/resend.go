@@ -96,6 +96,22 @@ func (ss *stories) doubt(id item.ID) {
 	}
 }
 
+// noteSighted marks the items that it took blind, and that a commit shows to be no new ones. So those can wait for their endings.
+func (r *Relay) noteSighted(unplaced []chain.Found) {
+	for _, found := range unplaced {
+		for _, body := range found.Bodies {
+			if s := r.stories.byID[body.ID()]; s != nil && s.doubted && found.Head.Date() < r.mesh.Clock().At(r.startedAt) {
+				s.sighted = true
+			}
+		}
+	}
+}
+
+func (ss *stories) awaitsPlacing(id item.ID) bool {
+	s := ss.byID[id]
+	return s != nil && s.sighted && s.inherited && s.pending()
+}
+
 // receipt is the story in the answer to a submission.
 func (ss *stories) receipt(id item.ID) core.Story {
 	if s := ss.byID[id]; s != nil && s.inherited && s.doubted && s.pending() {

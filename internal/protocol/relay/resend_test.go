@@ -238,6 +238,20 @@ func TestAWipedRelayThatLacksTheNoticeCatchesUpBeforeItAnswersAResend(t *testing
 	s.forgetting(s.Body(1), true)
 	s.starve(new(wire.Notice))
 	s.blocks(6)
+	if a := s.resend(s.Body(1)); a.Refusal == nil && a.Story.State != core.StateIncluded {
+		t.Errorf("the item is in batch %d, and the answer is %s", s.included[s.Body(1).ID()], a.Story.State)
+	}
+	if a := s.resend(s.Body(2)); a.Refusal != nil {
+		t.Errorf("a new item is refused: %v", a.Refusal)
+	}
+}
+
+func TestAWipedRelayThatHearsNothingOfTheChainCatchesUpBeforeItAnswersAResend(t *testing.T) {
+	s := newSaga(t)
+	s.forgetting(s.Body(1), true)
+	s.starve(new(wire.Notice))
+	s.starve(new(wire.Verdict))
+	s.blocks(6)
 	a := s.resend(s.Body(1))
 	knownbug.Expect(t, 19, a.Refusal == nil && a.Story.State != core.StateIncluded, "the item is in batch %d, and the answer is %s", s.included[s.Body(1).ID()], a.Story.State)
 }

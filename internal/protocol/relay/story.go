@@ -31,6 +31,7 @@ type story struct {
 	carried    bool // this life of the relay has the item with a proof
 	inherited  bool // an earlier life began it, or may have, and no search has cleared it: see recall
 	doubted    bool // it was this life that took it, blind
+	sighted    bool // since then, in a batch from before the start that it can't place yet
 	asked      bool // for by a client, while it is inherited
 	dirty      bool
 	onDisk     bool // the ending is
