@@ -41,4 +41,6 @@ No check can do better there. Take two histories in which builders forgot batch 
 It is honest in the first, and hostile in the second. What the others hold differs only in a hash of the next head, which is gone, and can't be opened. A head that commits to all before it doesn't help: to compute that from B takes the heads after B.
 Only more copies of those heads would, and the case is that every copy is lost.
 
-**Left to try.** Relays could keep old heads, or each head name several ancestors, so that more must be lost before this happens. Neither would end it.
+**Tried, and not kept.** We let one builder's word place such a batch. The others then fetched it, but `TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch` failed: they took a replaced batch for final. That is a wrong answer in place of a 503.
+
+**Left to try.** Relays could keep old heads, or each head name several ancestors, so that more must be lost before this happens. Neither would end it, and neither was built.
