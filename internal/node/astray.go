@@ -143,7 +143,8 @@ func (n *node) takeBackTip(height uint64) error {
 		return err
 	}
 	if firm := n.protocol.Follower().Kept(height); firm != nil {
-		return errors.Join(tip.Save(savedTip{notice: firm, blank: n.role.(*relayRole).tip.saved.Load().blank}.bytes()), tip.Close())
+		was := n.role.(*relayRole).tip.saved.Load()
+		return errors.Join(tip.Save(savedTip{notice: firm, blank: was.blank, sureAt: was.sureAt}.bytes()), tip.Close())
 	}
 	return errors.Join(tip.Clear(), tip.Close())
 }

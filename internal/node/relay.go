@@ -81,6 +81,7 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		r.relay.Follower().Recall(tip)
 		file.tell(r.relay.Tally())
 		r.relay.Tally().RecallDispute(file.saved.Load().disputedAt)
+		r.relay.Tally().RecallSureAt(file.saved.Load().sureAt)
 		if r.notices, err = openNotices(n, r.relay.Follower()); err != nil {
 			return nil, nil, errors.Join(err, file.close(), disk.Close())
 		}
@@ -95,13 +96,21 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 func (r *relayRole) follow(f *follower.Follower) {
 	r.bequeath()
 	r.notices.save(f)
-	if tip := f.Tip(); tip != nil && r.roster.Synced() && r.relay.Tally().MayPledge(tip) {
-		clock := r.relay.Mesh().Clock()
-		r.tip.save(tip, clock.Trusted() && tip.Head.SealedAfter(clock.At(0).Add(r.opts.Genesis.Tick().Of(chain.SealSlack))))
-	} else {
-		r.tip.dispute(r.relay.Tally().DisputedAt())
+	tally, slack := r.relay.Tally(), r.opts.Genesis.Tick().Of(chain.SealSlack)
+	if r.sealedSinceStart(f.Kept(1), -slack) { // the relays that launched the chain must pass, whatever the clocks' error
+		tally.NoteFounder()
 	}
-	r.tip.tell(r.relay.Tally())
+	if tip := f.Tip(); tip != nil && r.roster.Synced() && tally.MayPledge(tip) {
+		r.tip.save(tip, r.sealedSinceStart(tip, slack), tally.SureAt(tip))
+	} else {
+		r.tip.dispute(tally.DisputedAt())
+	}
+	r.tip.tell(tally)
+}
+
+func (r *relayRole) sealedSinceStart(n *chain.Notice, margin time.Duration) bool {
+	clock := r.relay.Mesh().Clock()
+	return n != nil && clock.Trusted() && n.Head.SealedAfter(clock.At(0).Add(margin))
 }
 
 func (r *relayRole) apply(effect core.Effect) bool {

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -28,12 +29,14 @@ type savedTip struct {
 	notice     *chain.Notice
 	blank      bool
 	disputedAt uint64 // see witness.Tally.DisputedAt
+	sureAt     uint64 // see witness.Tally.SureAt
 }
 
-// These come before a notice that is blank or disputed, so that a restart does not clear that. The second is followed by the height.
+// These come before a notice that is blank, disputed or unsure, so that a restart does not clear that. The last two are followed by their heights.
 const (
 	blankPrefix    = "blank: it may have pledged more\n"
 	disputedPrefix = "disputed: it has met a rival\n"
+	unsurePrefix   = "unsure: it may have pledged a rival\n"
 )
 
 func (t savedTip) bytes() (encoded []byte) {
@@ -43,7 +46,17 @@ func (t savedTip) bytes() (encoded []byte) {
 	if t.disputedAt > 0 {
 		encoded = binary.BigEndian.AppendUint64(append(encoded, disputedPrefix...), t.disputedAt)
 	}
+	if t.sureAt > 0 {
+		encoded = binary.BigEndian.AppendUint64(append(encoded, unsurePrefix...), t.sureAt)
+	}
 	return append(encoded, t.notice.Bytes()...)
+}
+
+func cutHeight(encoded []byte, prefix string) (height uint64, rest []byte) {
+	if rest, found := bytes.CutPrefix(encoded, []byte(prefix)); found && len(rest) > 8 {
+		return binary.BigEndian.Uint64(rest), rest[8:]
+	}
+	return 0, encoded
 }
 
 // openTip returns the file, and the notice that it holds, if any.
@@ -55,30 +68,30 @@ func openTip(n *node) (*tipFile, *chain.Notice, error) {
 	var tip *chain.Notice
 	encoded, err := cell.Load()
 	encoded, blank := bytes.CutPrefix(encoded, []byte(blankPrefix))
-	var disputedAt uint64
-	if rest, disputed := bytes.CutPrefix(encoded, []byte(disputedPrefix)); disputed && len(rest) > 8 {
-		disputedAt, encoded = binary.BigEndian.Uint64(rest), rest[8:]
-	}
+	disputedAt, encoded := cutHeight(encoded, disputedPrefix)
+	sureAt, encoded := cutHeight(encoded, unsurePrefix)
 	if encoded != nil {
 		tip, err = chain.OpenNotice(encoded, n.commits)
 	}
 	if err != nil {
-		disputedAt = 0
 		n.noteDamage("the newest notice", err)
 	}
+	if tip == nil {
+		blank, disputedAt, sureAt = true, 0, math.MaxUint64
+	}
 	f := &tipFile{node: n, cell: cell}
-	f.saved.Store(&savedTip{tip, blank || tip == nil, disputedAt})
+	f.saved.Store(&savedTip{tip, blank, disputedAt, sureAt})
 	return f, tip, nil
 }
 
 // save is called on the loop, again and again, and starts a write if one is due. A fresh notice was sealed after the relay started.
-func (f *tipFile) save(tip *chain.Notice, fresh bool) {
+func (f *tipFile) save(tip *chain.Notice, fresh bool, sureAt uint64) {
 	if f.writing.Load() {
 		return
 	}
 	was := f.saved.Load()
-	next := savedTip{notice: tip, blank: was.blank && !fresh}
-	if tip.Height() < was.notice.Height() || tip.Height() == was.notice.Height() && next.blank == was.blank {
+	next := savedTip{notice: tip, blank: was.blank && !fresh, sureAt: sureAt}
+	if tip.Height() < was.notice.Height() || tip.Height() == was.notice.Height() && next.blank == was.blank && next.sureAt == was.sureAt {
 		return
 	}
 	f.write(next)
@@ -90,7 +103,7 @@ func (f *tipFile) dispute(height uint64) {
 		return
 	}
 	if was := f.saved.Load(); was.notice != nil && height > was.notice.Height() && height != was.disputedAt {
-		f.write(savedTip{was.notice, was.blank, height})
+		f.write(savedTip{was.notice, was.blank, height, was.sureAt})
 	}
 }
 

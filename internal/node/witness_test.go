@@ -446,3 +446,23 @@ func TestThePoolListsNoSecondCopyOfAnIncludedItem(t *testing.T) {
 		return s.Height >= since+2
 	})
 }
+
+func TestAWipedRelayWitnessesNothingWhileAnotherMayKnowBetter(t *testing.T) {
+	j := &jury{network: networkOf(t, fixture.NewChain(3, 1, 200*time.Millisecond))}
+	j.up(0, 1, juryBuilder) // a launch needs no more
+	builder := j.apis[juryBuilder]
+	j.awaitFile(builder, 1)
+	j.awaitTicks(juryBuilder, 8) // or it would still be the launch
+	j.down(1)
+	j.wipe(1)
+	unwitnessed := j.awaitHeight(builder, 0) + 1
+	for range 2 { // nor does a restart make it sure
+		j.up(1)
+		j.awaitTicks(1, 7)
+		_, err := builder.BatchFile(t.Context(), unwitnessed)
+		wantNotReady(t, "a batch that needs the wiped relay", err)
+		j.down(1)
+	}
+	j.up(1, 2)
+	j.awaitFile(builder, unwitnessed)
+}

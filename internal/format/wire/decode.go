@@ -155,7 +155,13 @@ const minPledgeBytes = 5 + len(Pledge{}.Tag)
 func (d *Decoder) witnessing(r *codec.Reader, m *Beat) {
 	m.Witnessed = readMark(r)
 	for range r.Count("pledges", 2*d.vouchers, minPledgeBytes) {
-		p := Pledge{From: r.Index("node", d.nodes), To: r.Index("node", d.nodes), Mark: readMark(r), Life: r.Uint(), Blank: r.Bool()}
+		p := Pledge{From: r.Index("node", d.nodes), To: r.Index("node", d.nodes), Mark: readMark(r), Life: r.Uint()}
+		flags := r.Index("pledge's flags", 2*pledgeUnsure)
+		if p.Blank = flags&pledgeBlank != 0; flags&pledgeUnsure != 0 {
+			if p.SureAt = r.Uint(); p.SureAt == 0 {
+				r.Failf("a pledge is unsure, and names no height")
+			}
+		}
 		r.Fill(p.Tag[:])
 		m.Pledges = append(m.Pledges, p)
 	}

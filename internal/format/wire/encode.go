@@ -188,7 +188,16 @@ func (p *Pledge) encode(w *codec.Writer) {
 	w.Count(p.To)
 	p.Mark.encode(w)
 	w.Uint(p.Life)
-	w.Bool(p.Blank)
+	flags := 0
+	if p.Blank {
+		flags = pledgeBlank
+	}
+	if p.SureAt == 0 {
+		w.Count(flags)
+	} else {
+		w.Count(flags | pledgeUnsure)
+		w.Uint(p.SureAt)
+	}
 	w.Bytes(p.Tag[:])
 }
 

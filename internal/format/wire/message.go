@@ -67,6 +67,11 @@ const (
 	clockFresh
 )
 
+const (
+	pledgeBlank = 1 << iota
+	pledgeUnsure
+)
+
 // Beat says that the sender is alive, what it has heard, and what it wants.
 type Beat struct {
 	Time item.Time // by the sender's clock
@@ -131,6 +136,8 @@ type Pledge struct {
 	Life uint64
 	// Blank is a relay's. It has started with no notice on its disk, so it may have pledged a higher one before.
 	Blank bool
+	// SureAt is set by a relay that can't tell whether it has pledged a rival. That can't matter once this height is witnessed.
+	SureAt uint64
 	Tag   [8]byte
 }
 

@@ -24,6 +24,9 @@ const (
 // with that tenth silent while a third of the builders hold back their feeds' pledges.
 func Quorum(jurors int) int { return (jurors+jurors/10)/2 + 1 }
 
+// inEveryQuorum is how many of a jury it takes for an honest one of them to be in any quorum.
+func inEveryQuorum(jurors int) int { return jurors - Quorum(jurors) + jurors/10 + 1 }
+
 // counting is a builder's count of relays.
 type counting struct {
 	life    uint64         // relays repeat it, which shows that they have answered since the builder started
@@ -97,18 +100,24 @@ func term(r *roster.Roster, number uint32) (begins, ends uint64) {
 	return begins, ends
 }
 
-// reached is the height that a quorum of a jury has saved. Those who have since
-// left it may be excused, or dead relays could never be removed.
+// reached is the height that a quorum of a jury has saved, with enough that are sure of their pledges, or with nobody left to wait for.
+// Those who have since left it may be excused, or dead relays could never be removed.
 func (t *Tally) reached(j jury, excusing bool) uint64 {
-	var heights []uint64
+	var heights, sure []uint64
+	byAll := uint64(math.MaxUint64)
 	for relay, key := range j.keys {
-		if w := t.words[relay]; excusing && t.latest.keys[relay] != key {
-			heights = append(heights, math.MaxUint64)
-		} else if w.dialKey == key {
-			heights = append(heights, w.reached)
+		w := t.words[relay]
+		if excusing && t.latest.keys[relay] != key {
+			w = word{reached: math.MaxUint64, sure: math.MaxUint64}
+		} else if w.dialKey != key {
+			w = word{}
+		}
+		if heights, sure = append(heights, w.reached), append(sure, w.sure); !slices.Contains(t.givenUp, relay) {
+			byAll = min(byAll, w.reached)
 		}
 	}
-	return reachedBy(Quorum(len(j.keys)), heights)
+	all := len(j.keys)
+	return min(reachedBy(Quorum(all), heights), max(reachedBy(inEveryQuorum(all), sure), byAll))
 }
 
 // byOtherBuilders is the height that so many of them take as witnessed.

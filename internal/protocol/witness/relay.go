@@ -49,8 +49,12 @@ func (t *Tally) NoteSaved(n *chain.Notice) {
 
 // NoteBlank says, after NoteSaved, whether that notice may be lower than one that the relay pledged before it lost its disk.
 func (t *Tally) NoteBlank(blank bool) {
-	if t.blank && !blank {
+	switch {
+	case t.blank && !blank:
 		t.filledAt = t.saved.Height()
+		t.forgotUntil = min(t.forgotUntil, t.filledAt)
+	case blank && !t.blank:
+		t.forgotUntil = never
 	}
 	t.blank = blank
 }

@@ -8,6 +8,7 @@
 // alone, a relay that is away counts against, and every node counts for itself, by pledges that only
 // their makers can tag. So a builder that passes pledges on can hold them back, and can't make them up.
 // A relay that has lost its disk says so, and a survey counts it only if there is nobody left to wait for.
+// The same goes for a count of witnesses, where a relay may have pledged a rival and can't tell: see unsure.go.
 //
 // Pledges go the other way too. A relay takes a batch as witnessed when so many builders do that one is honest,
 // and never on the word of relays. One that has no builder asks through its peers: see Unfed.
@@ -62,14 +63,17 @@ type Tally struct {
 
 	counting // a builder's
 	saving   // a relay's
+	unsure   // a relay's
 }
 
 // A word is the most that one key has pledged.
 type word struct {
 	dialKey item.Hash
 	reached uint64 // the highest that it has named, of the notices that this node has
+	sure    uint64 // the same, of the pledges that rule out a rival
 	// early came before its notice did. It is looked at again until earlyUntil, or a node that lags could miss every one.
 	early      wire.Mark
+	earlySure  bool
 	earlyUntil uint64
 	// surveyed says that a relay has answered this life of a builder, and newest is the highest that it has named in doing so.
 	// Of a builder, newest is the highest that it has named at all.
@@ -210,7 +214,7 @@ func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, life func(genesi
 		return nil
 	}
 	for _, n := range to {
-		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Life: life(n), Blank: t.isBlank()}, false
+		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Life: life(n), Blank: t.isBlank(), SureAt: t.SureAt(t.pledged)}, false
 		if p.Tag, ok = t.keys.PledgeTag(n, p); ok {
 			pledges = append(pledges, p)
 		}
@@ -249,7 +253,7 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	if tag, ok := t.keys.PledgeTag(p.From, p); !ok || tag != p.Tag {
 		return
 	}
-	t.Told(p.From, p.Mark)
+	t.told(p.From, p.Mark, p.SureAt <= max(t.recalled, t.witnessed.Height()))
 	w := t.words[p.From]
 	switch {
 	case t.g.IsRelay(t.self) && by.lives[p.From] != p.Life: // an old one, replayed, spoils only the link that it came by
@@ -264,14 +268,22 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 }
 
 // Told takes a mark from one of the other role, once its tag has been checked.
-func (t *Tally) Told(from genesis.Node, m wire.Mark) {
+func (t *Tally) Told(from genesis.Node, m wire.Mark) { t.told(from, m, true) }
+
+func (t *Tally) told(from genesis.Node, m wire.Mark, sure bool) {
 	w := t.words[from]
 	if key := t.keys.DialKey(from); key != w.dialKey {
 		w = word{dialKey: key}
 	}
 	w.reached = max(w.reached, t.place(m), t.place(w.early))
+	if sure {
+		w.sure = max(w.sure, t.place(m))
+	}
+	if w.earlySure {
+		w.sure = max(w.sure, t.place(w.early))
+	}
 	if m.Height > w.reached && (w.early.Height <= w.reached || t.ticks > w.earlyUntil) {
-		w.early, w.earlyUntil = m, t.ticks+gapTicks
+		w.early, w.earlySure, w.earlyUntil = m, sure, t.ticks+gapTicks
 	}
 	if t.g.IsRelay(t.self) && m.Height >= w.newest.Height {
 		w.newest = m

@@ -352,20 +352,6 @@ func TestNoSurveyTakesAQuorumOfEmptyDisksForALaunch(t *testing.T) {
 	knownbug.Expect(t, 135, c.nodes[3].Unsurveyed() == "", "the builder begins the chain again, while the relay that has it is away")
 }
 
-func TestAWitnessThatLostItsDiskHelpsToWitnessNoOtherBranch(t *testing.T) {
-	c := newCourt(3, 4)
-	apart := c.builders[3]
-	c.give(notice(1), 0, apart)
-	c.give(rival(1), slices.Concat(c.relays[1:], c.builders[:3])...)
-	c.tick(roundTicks)
-	c.wantWitnessed(t, 1, c.builders[:3]...)
-	c.wantWitnessed(t, 0, apart)
-	c.wipe(1)
-	c.give(notice(1), 1)
-	c.tick(roundTicks)
-	knownbug.Expect(t, 162, c.nodes[apart].Witnessed() != nil, "two batches are witnessed at height 1")
-}
-
 func TestASurveyEndsOnlyOnceTheBuilderHasWhatTheRelaysName(t *testing.T) {
 	c := newCourt(6, 4)
 	c.give(notice(1), c.relays[:3]...)

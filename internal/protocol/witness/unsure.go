@@ -1,0 +1,42 @@
+package witness
+
+import (
+	"math"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+)
+
+// Two quorums of witnesses may share one relay, which must then refuse the second branch. It can't if it has lost its disk.
+//
+// Invariant: a relay that can't rule out that it has pledged a rival is *unsure*, and says so under its tag. A builder
+// needs so many that are sure that one is in every quorum, unless all have pledged. A relay is sure again once a
+// batch is witnessed that none of its lost pledges can be above, since that batch's witnesses then refuse for it.
+
+// never is a height that is not witnessed. A blank relay has no notice yet that would do.
+const never = math.MaxUint64
+
+// unsure holds the heights that must be witnessed for a relay to be sure, or zeros.
+type unsure struct {
+	forgotUntil uint64 // since it lost its disk
+}
+
+// SureAt is the height that must be witnessed for a relay's pledge of a notice to rule out a rival, or 0. It is saved with that notice.
+func (t *Tally) SureAt(n *chain.Notice) uint64 {
+	switch {
+	case n.Height() < min(t.forgotUntil, t.filledAt): // it still pledges a notice from when it was blank
+		return never
+	case t.forgotUntil > t.witnessed.Height():
+		return t.forgotUntil
+	}
+	return 0
+}
+
+// RecallSureAt takes, after NoteBlank, what a relay's last life saved.
+func (t *Tally) RecallSureAt(height uint64) {
+	if t.forgotUntil = height; !t.blank && height == never {
+		t.forgotUntil = t.saved.Height()
+	}
+}
+
+// NoteFounder says that a relay was up when the first batch was sealed, and so has had nothing to forget.
+func (t *Tally) NoteFounder() { t.forgotUntil = 0 }

@@ -1,0 +1,108 @@
+package witness_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+)
+
+// parted is a court whose relays 1 and 2 have witnessed a batch 1, while relay 0 and the builder that it returns have another.
+func parted(t *testing.T) (c *court, apart genesis.Node) {
+	c = newCourt(3, 4)
+	apart = c.builders[3]
+	c.give(notice(1), 0, apart)
+	c.give(rival(1), slices.Concat(c.relays[1:], c.builders[:3])...)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 1, c.builders[:3]...)
+	c.wantWitnessed(t, 0, apart)
+	return c, apart
+}
+
+func TestAWitnessThatLostItsDiskHelpsToWitnessNoOtherBranch(t *testing.T) {
+	c, apart := parted(t)
+	c.wipe(1)
+	c.give(notice(1), 1)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 0, apart)
+
+	c.give(notice(2), 0, 1, apart) // that branch goes on, so the relay is blank no more
+	c.nodes[1].NoteBlank(false)
+	c.tick(4 * roundTicks)
+	c.wantWitnessed(t, 0, apart)
+
+	saved := c.nodes[1].SureAt(notice(2))
+	c.start(1)
+	c.give(notice(2), 1)
+	c.nodes[1].RecallSureAt(saved)
+	c.tick(4 * roundTicks)
+	c.wantWitnessed(t, 0, apart)
+}
+
+func TestNoBuilderCanPassAnUnsurePledgeOffAsAnother(t *testing.T) {
+	c, apart := parted(t)
+	c.wipe(1)
+	c.nodes[1].tamper = func(_ genesis.Node, b *wire.Beat) {
+		for i := range b.Pledges {
+			b.Pledges[i].SureAt = 0
+		}
+	}
+	c.give(notice(1), 1)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 0, apart)
+}
+
+func TestAWitnessOnAnOldDiskHelpsToWitnessNoOtherBranch(t *testing.T) {
+	c, apart := parted(t)
+	c.start(1)
+	c.give(notice(1), 1)
+	c.tick(roundTicks)
+	knownbug.Expect(t, 135, c.nodes[apart].Witnessed() != nil, "two batches are witnessed at height 1")
+}
+
+func TestWipedRelaysWitnessWhereNoAbsentOneCouldKnowBetter(t *testing.T) {
+	for _, is := range []struct {
+		relays, wiped, away int
+		givenUp             bool
+		witnessed           uint64
+	}{{1, 1, 0, false, 1}, {3, 3, 0, false, 1}, {3, 1, 1, false, 0}, {3, 1, 1, true, 1}, {4, 1, 1, false, 1}, {6, 4, 0, false, 1}, {20, 4, 4, false, 1}, {20, 6, 4, false, 0}} {
+		c := newCourt(is.relays, 1)
+		away := c.relays[is.relays-is.away:]
+		if c.wipe(c.relays[:is.wiped]...); is.givenUp {
+			c.start(c.builders[0], away...)
+		}
+		c.setDown(true, away...)
+		c.give(notice(1), c.all()...)
+		if c.tick(roundTicks); c.nodes[c.builders[0]].Witnessed().Height() != is.witnessed {
+			t.Errorf("%+v: it is not so", is)
+		}
+	}
+}
+
+func TestAWipedRelayIsSureOnceAFreshBatchIsWitnessed(t *testing.T) {
+	c := newCourt(3, 1)
+	c.wipe(1)
+	c.give(notice(1), c.all()...)
+	c.tick(roundTicks)
+	c.give(notice(2), c.all()...)
+	c.nodes[1].NoteBlank(false)
+	c.tick(roundTicks)
+	c.setDown(true, 2)
+	c.wipe(3)
+	c.give(notice(3), 0, 1, 3)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 3, 3)
+}
+
+func TestTheRelaysThatLaunchAChainWitnessItThoughOneIsMissing(t *testing.T) {
+	c := newCourt(3, 1)
+	c.wipe(c.all()...)
+	c.setDown(true, 2)
+	c.nodes[0].NoteFounder()
+	c.nodes[1].NoteFounder()
+	c.give(notice(1), 0, 1, 3)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 1, 3)
+}
