@@ -138,7 +138,7 @@ type Pledge struct {
 	Blank bool
 	// SureAt is set by a relay that can't tell whether it has pledged a rival. That can't matter once this height is witnessed.
 	SureAt uint64
-	Tag   [8]byte
+	Tag    [8]byte
 }
 
 // Hearsay passes on the terms in a builder's Report. Nothing shows that the builder really said so.

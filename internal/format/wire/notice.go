@@ -31,7 +31,16 @@ type Inquiry struct {
 	// A search's Denials are tagged for these.
 	Asker genesis.Node
 	Nonce uint64
+
+	// Floor makes it a request for heads alone, from Anchor down to just above this height. No search has one.
+	Floor uint64
 }
+
+const (
+	forCensus = iota
+	forSearch
+	forHeads
+)
 
 // Verdict holds a chain.Verdict, or chain.Findings for a search, or nothing if the sender cannot answer.
 type Verdict struct {
@@ -81,11 +90,17 @@ func (*Verdict) Kind() Kind { return KindVerdict }
 
 func (m *Inquiry) encode(w *codec.Writer) {
 	w.Bool(m.Extra)
-	w.Bool(m.Search)
-	if m.Search {
+	switch {
+	case m.Search:
+		w.Count(forSearch)
 		w.Bool(m.Undated)
 		w.Count(m.Asker)
 		w.Uint(m.Nonce)
+	case m.Floor > 0:
+		w.Count(forHeads)
+		w.Uint(m.Floor)
+	default:
+		w.Count(forCensus)
 	}
 	w.Uint(m.Anchor)
 	w.Int(int64(m.Expiry))
@@ -96,9 +111,14 @@ func (m *Inquiry) encode(w *codec.Writer) {
 }
 
 func (d *Decoder) inquiry(r *codec.Reader) *Inquiry {
-	m := &Inquiry{Extra: r.Bool(), Search: r.Bool()}
-	if m.Search {
-		m.Undated, m.Asker, m.Nonce = r.Bool(), r.Index("node", d.nodes), r.Uint()
+	m := &Inquiry{Extra: r.Bool()}
+	switch r.Index("kind of inquiry", forHeads+1) {
+	case forSearch:
+		m.Search, m.Undated, m.Asker, m.Nonce = true, r.Bool(), r.Index("node", d.nodes), r.Uint()
+	case forHeads:
+		if m.Floor = r.Uint(); m.Floor == 0 {
+			r.Failf("an inquiry for heads has no floor")
+		}
 	}
 	m.Anchor, m.Expiry = r.Uint(), item.Time(r.Int())
 	for range r.Count("items", chain.MaxInquiry, len(item.ID{})) {

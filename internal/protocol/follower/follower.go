@@ -62,6 +62,7 @@ type Follower struct {
 	tip    *chain.Notice // the highest that is believed, which need not be in kept
 	peers  []*peer       // relays first, then builders
 
+	descent   *descent            // the latest, or nil
 	errands   []*errand           // as many as the builder has calls under way
 	inherited map[uint64]heirloom // from a relay's disk, until they are kept or too old
 

@@ -38,7 +38,7 @@ func (a *archive) insert(at int, f core.Finalized) {
 // censusFor returns the zero value if the archive can't answer an inquiry.
 func (a *archive) censusFor(m *wire.Inquiry) core.Finalized {
 	for _, f := range a.censuses {
-		if !m.Search && f.Notice.Head.Closes(m.Expiry) {
+		if !m.Search && m.Floor == 0 && f.Notice.Head.Closes(m.Expiry) {
 			return f
 		}
 	}
@@ -66,7 +66,8 @@ type inquiry struct {
 	client  *peer // on whose behalf; nil for this node's own
 	givenUp bool  // the client has been told that there is no answer
 	doubts  []Doubt
-	extra   bool // see backlog
+	extra   bool     // see backlog
+	descent *descent // in place of doubts
 
 	search       *wire.Inquiry // in place of doubts
 	by           *peer         // who was asked for that
@@ -189,6 +190,10 @@ func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
 	}
 	h.passOn(from, m)
 	if q.client != nil {
+		return nil
+	}
+	if q.descent != nil {
+		q.descent.take(m.Trail)
 		return nil
 	}
 	commits := h.commits.Under(h.Roster())

@@ -65,6 +65,10 @@ func (h *Follower) consultNext() {
 // read leaves the evidence out of a search for another builder, which has its own.
 func (c *consultation) read(records chain.Records, f core.Finalized, forRelay bool) {
 	const room = 320 << 10 // for the framing, and the denials of as many builders as a commit can have
+	if c.asked.Floor > 0 {
+		c.reply.Trail = chain.Trail(records, c.asked.Anchor, c.asked.Floor, headsBytes)
+		return
+	}
 	var lowest uint64
 	if c.asked.Search {
 		lookUp := chain.LookUp

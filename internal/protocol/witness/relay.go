@@ -11,6 +11,8 @@ import (
 const (
 	// gapTicks is how long a relay seeks the notices between the last that it pledged and a newer one, after the last that came. They may be lost.
 	gapTicks = 20
+	// headsTicks is when it asks for their heads too. By then it would have heard if the newer one were witnessed without it.
+	headsTicks = 2 * repeatTicks
 	// AheadTicks is how long a relay's peers may know more than its builders have told it: the round of a pledge, twice.
 	AheadTicks = 2 * (repeatTicks + 2)
 	// stuckTicks is how long the chain may go on with nothing witnessed before a relay tries other builders.
@@ -22,14 +24,21 @@ type saving struct {
 	saved, pledged *chain.Notice
 	blank          bool   // see NoteBlank
 	filledAt       uint64 // the height that it had saved when that ended
-	gapFor         uint64
-	foot           uint64 // the height down to which it has come by hashes from the far side of a gap, or 0
-	rival          bool   // the chain that it now follows does not go on from the pledged notice
-	disputedAt     uint64 // a height on the way to its tip at which it has met only a notice of another parent, or 0
 	unfedFor       uint64 // ticks with no link to a builder
 	owed           uint64 // a height that its peers take as witnessed, and it doesn't
 	behindFor      uint64 // ticks for which that has been so
+	gap
 	stuck
+}
+
+// gap is what a relay has found of the way from its pledge to its tip.
+type gap struct {
+	gapFor     uint64
+	foot       uint64 // the height down to which it has come by hashes from the far side, or 0
+	bridged    uint64 // the height of a notice that heads have shown to go on from the pledged one, or 0
+	headless   bool   // its builders don't give it those heads
+	rival      bool   // the chain that it now follows does not go on from the pledged notice
+	disputedAt uint64 // a height on the way to its tip at which it has met only a notice of another parent, or 0
 }
 
 // stuck is how a relay tells that its own pledges may be held back. No peer knows more then, since nothing is witnessed anywhere.
@@ -84,9 +93,29 @@ func (t *Tally) advancePledge() {
 	if last.Height() < tip.Height() && t.chain.Disputes(last.Head) {
 		t.disputedAt = last.Height() + 1
 	}
-	if t.saved != t.pledged && t.MayPledge(t.saved) {
-		t.pledged, t.gapFor, t.foot, t.rival, t.disputedAt = t.saved, 0, 0, false, 0
+	if t.gapFor > headsTicks && t.Disputed() == nil && !t.reaches(tip) {
+		t.seekHeads()
 	}
+	if t.saved != t.pledged && t.MayPledge(t.saved) {
+		t.leaptFrom = max(t.leaptFrom, t.leap(t.saved))
+		t.pledged, t.gap = t.saved, gap{}
+	}
+}
+
+func (t *Tally) seekHeads() {
+	top, low, stuck := t.chain.Descend(t.pledged.Height())
+	switch t.headless = stuck; {
+	case low.Height != t.pledged.Height()+1:
+	case low.Parent == t.pledged.Head.Hash():
+		t.bridged = top
+	default:
+		t.rival = true
+	}
+}
+
+// reaches reports whether a relay has the hashes from its pledge to a notice, or needs none since a higher batch is witnessed.
+func (t *Tally) reaches(n *chain.Notice) bool {
+	return t.witnessed.Height() > t.pledged.Height() || t.Links(t.pledged.Height(), n) || 0 < t.bridged && t.bridged <= n.Height() && t.Links(t.bridged, n)
 }
 
 // parts reports whether the notice after the pledged one has another parent. That may be n, which need not be kept.
@@ -103,7 +132,7 @@ func (t *Tally) MayPledge(n *chain.Notice) bool {
 	case t.Disputed() != nil || t.parts(n):
 		return witnessed > t.pledged.Height() && t.Links(witnessed, n)
 	default:
-		return witnessed > t.pledged.Height() || t.gapFor > gapTicks || t.Links(t.pledged.Height(), n)
+		return t.reaches(n) || t.gapFor > gapTicks && t.headless
 	}
 }
 

@@ -44,6 +44,8 @@ type Chain interface {
 	Fork() string
 	// Disputes reports whether the node has refused a notice of the next height, for having another parent.
 	Disputes(chain.Head) bool
+	// Descend seeks, for one tick, the heads down to just above a height. The notice at top descends from low, and it is stuck if builders give none lower.
+	Descend(floor uint64) (top uint64, low chain.Head, stuck bool)
 }
 
 // Tally is one node's pledges, and its count of the others'. It is a part of a core.Machine, and as pure.

@@ -30,6 +30,7 @@ type node struct {
 	tip     *chain.Notice
 	fork    string
 	refused *chain.Notice
+	heads   bool // its builders have those of the chain of notice
 	down    bool
 	tamper  func(to genesis.Node, b *wire.Beat)
 }
@@ -41,6 +42,13 @@ func (n *node) Fork() string                     { return n.fork }
 
 func (n *node) Disputes(head chain.Head) bool {
 	return n.refused.Height() == head.Height+1 && n.refused.Head.Parent != head.Hash()
+}
+
+func (n *node) Descend(floor uint64) (top uint64, low chain.Head, stuck bool) {
+	if n.heads {
+		return n.tip.Height(), notice(floor + 1).Head, false
+	}
+	return n.tip.Height(), n.tip.Head, true
 }
 
 // A court is nodes whose Beats arrive at once. Each relay has links with the builders that it is dealt.
@@ -544,7 +552,39 @@ func TestAReplacedNoticeHoldsUpNoRelayThatGetsTheChains(t *testing.T) {
 }
 
 func TestARelayHelpsToWitnessNoRivalThoughNobodyHasTheLink(t *testing.T) {
-	knownbug.Expect(t, 141, leapt(nil).nodes[3].Witnessed() != nil, "it has pledged both branches")
+	leapt(nil).wantWitnessed(t, 0, 3)
+}
+
+func TestHeadsShowARelayWhetherItsTipIsARival(t *testing.T) {
+	for pledged, want := range map[*chain.Notice]uint64{notice(1): 99, rival(1): 0} {
+		c := newCourt(3, 1)
+		c.setDown(true, 2)
+		c.give(pledged, 0)
+		c.nodes[0].heads = true
+		c.give(notice(99), 0, 1, 3)
+		c.tick(4 * roundTicks)
+		if c.wantWitnessed(t, want, 3); (c.nodes[0].Disputed() != nil) != (want == 0) {
+			t.Errorf("with height %d witnessed, it disputes %v", want, c.nodes[0].Disputed())
+		}
+	}
+}
+
+func TestARelayNeedsNoHeadsThatBuildersHavePrunedAsWitnessed(t *testing.T) {
+	c := newCourt(3, 1)
+	c.setDown(true, 2)
+	c.give(notice(1), 0)
+	c.nodes[3].Recall(50)
+	c.give(notice(99), 0, 1, 3)
+	c.tick(4 * roundTicks)
+	c.wantWitnessed(t, 99, 3)
+}
+
+func TestNoRivalIsWitnessedThoughNoWitnessOfTheFirstGetsTheHeads(t *testing.T) {
+	c := newCourt(3, 1)
+	c.give(rival(1), 0, 1)
+	c.give(notice(99), c.all()...)
+	c.tick(4 * roundTicks)
+	knownbug.Expect(t, 141, c.nodes[3].Witnessed() != nil, "a quorum has pledged both branches")
 }
 
 func TestABatchIsWitnessedThoughMostRelaysAreAway(t *testing.T) {
@@ -902,10 +942,12 @@ func TestBuildersOnOldDisksNoticeWithinSixTicksThatTheyHaveLostTheJury(t *testin
 		c.setDown(true, ahead, c.relays[0])
 		c.tick(roundTicks + phase)
 		c.setDown(true, c.relays[1])
-		c.tick(2 + 6) // two for that relay to witness the batch
+		c.tick(6) // that relay may witness the batch at once
 		late = late || c.nodes[restored[0]].CurrentAsOf(now) > now-5*tick
 	}
-	knownbug.Expect(t, 143, late, "batch 2 may have been served six ticks ago, and it would say that there is none")
+	if late {
+		t.Error("batch 2 may have been served six ticks ago, and it would say that there is none")
+	}
 }
 
 func TestARelayHearsOfTheWitnessedBranchThoughTheReplacedOneChangedItsBuilders(t *testing.T) {
