@@ -33,8 +33,10 @@ type counting struct {
 	givenUp []genesis.Node // relays that its operator says are gone for good
 
 	unwitnessed []sighting // oldest first
-	juryAt      uint64     // the tick by which a quorum of the jury had last been heard
-	informed    bool       // it has something witnessed, or has surveyed the relays
+	juryAt      uint64     // when a quorum of the jury had last been heard: see hearing
+	missed      uint64     // ticks, in pauses
+	staleUntil  uint64
+	informed    bool // it has something witnessed, or has surveyed the relays
 
 	layout *overlay.Layout
 	latest jury

@@ -47,12 +47,27 @@ func (t *Tally) noteTip() {
 	}
 }
 
+// Missed takes the ticks that a pause has cost. After a long one, the pledges that come first may have waited it out.
+func (t *Tally) Missed(ticks uint64) {
+	if t.missed += ticks; ticks > repeatTicks+passingTicks {
+		t.staleUntil = t.ticks + 2
+	}
+}
+
+// hearing dates word of the jury that comes now, in ticks with those that were missed. It is 0 if that can't be told.
+func (t *Tally) hearing() uint64 {
+	if t.ticks < t.staleUntil {
+		return 0
+	}
+	return t.ticks + t.missed
+}
+
 // noteJury is for each tick. If more is witnessed, some builder has heard it.
 func (t *Tally) noteJury(risen bool) {
 	var answers []uint64
 	for relay, key := range t.latest.keys {
 		if w := t.words[relay]; risen || slices.Contains(t.givenUp, relay) {
-			answers = append(answers, t.ticks)
+			answers = append(answers, t.hearing())
 		} else if w.dialKey == key {
 			answers = append(answers, w.answeredAt)
 		}
@@ -97,8 +112,9 @@ func (t *Tally) CurrentAsOf(now item.Time) item.Time {
 	if len(t.unwitnessed) > 0 {
 		asOf = min(asOf, now.Add(-t.g.Tick().Of(set.Ticks(t.ticks-t.unwitnessed[0].tick))))
 	}
-	if due := t.juryAt + repeatTicks + passingTicks; due < t.ticks {
-		asOf = min(asOf, now.Add(-t.g.Tick().Of(set.Ticks(t.ticks-due))))
+	// The time between two pledges has used up all that a builder may lag by, so one that is overdue has no more.
+	if silent := t.ticks + t.missed - t.juryAt; silent > repeatTicks+passingTicks {
+		asOf = min(asOf, now.Add(-t.g.Tick().Of(set.Ticks(silent))))
 	}
 	if len(times) >= builders {
 		asOf = max(asOf, times[0])

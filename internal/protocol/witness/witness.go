@@ -82,7 +82,7 @@ type word struct {
 	surveyed   bool
 	newest     wire.Mark
 	recalls    bool   // one of those answers was not blank
-	answeredAt uint64 // the tick of the last of those answers
+	answeredAt uint64 // when the last of those answers came: see hearing
 }
 
 type link struct {
@@ -261,7 +261,7 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	case t.g.IsRelay(t.self) && by.lives[p.From] != p.Life: // an old one, replayed, spoils only the link that it came by
 		by.lives[p.From], by.dueAt = p.Life, 0
 	case !t.g.IsRelay(t.self) && p.Life == t.life:
-		w.answeredAt = t.ticks
+		w.answeredAt = max(w.answeredAt, t.hearing())
 		if w.surveyed, w.recalls = true, w.recalls || !p.Blank; p.Mark.Height >= w.newest.Height {
 			w.newest = p.Mark
 		}

@@ -950,6 +950,26 @@ func TestBuildersOnOldDisksNoticeWithinSixTicksThatTheyHaveLostTheJury(t *testin
 	}
 }
 
+func TestABuilderThatWasPausedGoesByNoWordOfTheJuryFromBeforeThat(t *testing.T) {
+	const now, tick = 100_000, 500
+	c := newCourt(1, 4)
+	for _, builder := range c.builders {
+		c.link(0, builder)
+		c.nodes[builder].tamper = func(_ genesis.Node, b *wire.Beat) { b.Echo = now }
+	}
+	c.give(notice(1), c.all()...)
+	c.tick(roundTicks)
+	c.setDown(true, c.builders[3])
+	paused := c.nodes[c.builders[0]]
+	paused.Missed(20)
+	if c.tick(2); paused.CurrentAsOf(now) > now-5*tick {
+		t.Error("the relay may have left ten seconds ago")
+	}
+	if c.tick(roundTicks); paused.CurrentAsOf(now) != now {
+		t.Error("it has heard the relay since, and is not current")
+	}
+}
+
 func TestARelayHearsOfTheWitnessedBranchThoughTheReplacedOneChangedItsBuilders(t *testing.T) {
 	c := newCourt(3, 1)
 	agreed := c.roster
