@@ -144,7 +144,7 @@ func (n *node) takeBackTip(height uint64) error {
 	}
 	if firm := n.protocol.Follower().Kept(height); firm != nil {
 		was := n.role.(*relayRole).tip.saved.Load()
-		return errors.Join(tip.Save(savedTip{notice: firm, blank: was.blank, sureAt: was.sureAt}.bytes()), tip.Close())
+		return errors.Join(tip.Save(savedTip{notice: firm, blank: was.blank, sureAt: was.sureAt, birth: was.birth}.bytes()), tip.Close())
 	}
 	return errors.Join(tip.Clear(), tip.Close())
 }

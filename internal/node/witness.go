@@ -24,19 +24,21 @@ type tipFile struct {
 	saved   atomic.Pointer[savedTip] // what is on the disk
 }
 
-// A savedTip is blank from a start that finds none, until one is saved that was sealed after a start. No lost pledge can be above that.
+// A savedTip is blank from a start that finds none, or a copy, until one is saved that was sealed after a start. No lost pledge can be above that.
 type savedTip struct {
 	notice     *chain.Notice
 	blank      bool
 	disputedAt uint64 // see witness.Tally.DisputedAt
 	sureAt     uint64 // see witness.Tally.SureAt
+	birth      uint64 // of the folder that it was saved in, by which a copy shows
 }
 
-// These come before a notice that is blank, disputed or unsure, so that a restart does not clear that. The last two are followed by their heights.
+// These come before a notice that is blank, disputed or unsure, so that a restart does not clear that. All but the first are followed by a number.
 const (
 	blankPrefix    = "blank: it may have pledged more\n"
 	disputedPrefix = "disputed: it has met a rival\n"
 	unsurePrefix   = "unsure: it may have pledged a rival\n"
+	birthPrefix    = "its folder was made at\n"
 )
 
 func (t savedTip) bytes() (encoded []byte) {
@@ -49,10 +51,13 @@ func (t savedTip) bytes() (encoded []byte) {
 	if t.sureAt > 0 {
 		encoded = binary.BigEndian.AppendUint64(append(encoded, unsurePrefix...), t.sureAt)
 	}
+	if t.birth > 0 {
+		encoded = binary.BigEndian.AppendUint64(append(encoded, birthPrefix...), t.birth)
+	}
 	return append(encoded, t.notice.Bytes()...)
 }
 
-func cutHeight(encoded []byte, prefix string) (height uint64, rest []byte) {
+func cutNumber(encoded []byte, prefix string) (number uint64, rest []byte) {
 	if rest, found := bytes.CutPrefix(encoded, []byte(prefix)); found && len(rest) > 8 {
 		return binary.BigEndian.Uint64(rest), rest[8:]
 	}
@@ -61,15 +66,17 @@ func cutHeight(encoded []byte, prefix string) (height uint64, rest []byte) {
 
 // openTip returns the file, and the notice that it holds, if any.
 func openTip(n *node) (*tipFile, *chain.Notice, error) {
-	cell, err := store.OpenCell(n.opts.FS, filepath.Join(n.opts.Dir, "tip"))
+	path := filepath.Join(n.opts.Dir, "tip")
+	cell, err := store.OpenCell(n.opts.FS, path)
 	if err != nil {
 		return nil, nil, err
 	}
 	var tip *chain.Notice
 	encoded, err := cell.Load()
 	encoded, blank := bytes.CutPrefix(encoded, []byte(blankPrefix))
-	disputedAt, encoded := cutHeight(encoded, disputedPrefix)
-	sureAt, encoded := cutHeight(encoded, unsurePrefix)
+	disputedAt, encoded := cutNumber(encoded, disputedPrefix)
+	sureAt, encoded := cutNumber(encoded, unsurePrefix)
+	savedIn, encoded := cutNumber(encoded, birthPrefix)
 	if encoded != nil {
 		tip, err = chain.OpenNotice(encoded, n.commits)
 	}
@@ -79,8 +86,13 @@ func openTip(n *node) (*tipFile, *chain.Notice, error) {
 	if tip == nil {
 		blank, disputedAt, sureAt = true, 0, math.MaxUint64
 	}
+	birth := store.Birth(n.opts.FS, path)
+	if savedIn != 0 && birth != 0 && birth != savedIn {
+		n.log.Warn("this relay's folder is a copy, so it may have forgotten what it has witnessed")
+		blank, sureAt = true, math.MaxUint64
+	}
 	f := &tipFile{node: n, cell: cell}
-	f.saved.Store(&savedTip{tip, blank, disputedAt, sureAt})
+	f.saved.Store(&savedTip{tip, blank, disputedAt, sureAt, birth})
 	return f, tip, nil
 }
 
@@ -90,7 +102,7 @@ func (f *tipFile) save(tip *chain.Notice, fresh bool, sureAt uint64) {
 		return
 	}
 	was := f.saved.Load()
-	next := savedTip{notice: tip, blank: was.blank && !fresh, sureAt: sureAt}
+	next := savedTip{notice: tip, blank: was.blank && !fresh, sureAt: sureAt, birth: was.birth}
 	if tip.Height() < was.notice.Height() || tip.Height() == was.notice.Height() && next.blank == was.blank && next.sureAt == was.sureAt {
 		return
 	}
@@ -103,7 +115,7 @@ func (f *tipFile) dispute(height uint64) {
 		return
 	}
 	if was := f.saved.Load(); was.notice != nil && height > was.notice.Height() && height != was.disputedAt {
-		f.write(savedTip{was.notice, was.blank, height, was.sureAt})
+		f.write(savedTip{was.notice, was.blank, height, was.sureAt, was.birth})
 	}
 }
 

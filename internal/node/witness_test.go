@@ -466,3 +466,33 @@ func TestAWipedRelayWitnessesNothingWhileAnotherMayKnowBetter(t *testing.T) {
 	j.up(1, 2)
 	j.awaitFile(builder, unwitnessed)
 }
+
+func TestAWitnessOnACopyOfItsFolderCannotVouchThatTheChainHasNothingMore(t *testing.T) {
+	j, backup := newJury(t), t.TempDir()
+	if store.Birth(vfs.Default, backup) == 0 {
+		t.Skip("this file system doesn't say when a folder was made")
+	}
+	j.awaitHeight(j.apis[2], 1)
+	j.awaitTicks(2, 6) // so that neither is blank
+	j.down(1, 2)
+	if err := os.CopyFS(backup, os.DirFS(j.folder(1))); err != nil {
+		t.Fatal(err)
+	}
+	j.up(1)
+	final := j.awaitHeight(j.apis[juryBuilder], 0) + 3
+	j.awaitFile(j.apis[juryBuilder], final)
+	j.down(juryBuilder, 0, 1)
+
+	j.wipe(1)
+	j.wipe(juryBuilder)
+	if err := os.CopyFS(j.folder(1), os.DirFS(backup)); err != nil {
+		t.Fatal(err)
+	}
+	j.up(1, 2, juryBuilder)
+	s := j.awaitStatus("the survey", j.apis[juryBuilder], func(s client.Status) bool {
+		return s.Height >= final || s.Chain != nil && strings.Contains(s.Chain.NotVoting, "started on empty disks")
+	})
+	if s.Height >= final {
+		t.Errorf("on the word of a stale relay and a restored one it has gone on to height %d", s.Height)
+	}
+}

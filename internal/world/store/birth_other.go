@@ -1,0 +1,8 @@
+//go:build !linux
+
+package store
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// Birth is known only on Linux.
+func Birth(vfs.FS, string) uint64 { return 0 }
