@@ -31,7 +31,7 @@ named h or more, and counted only once the builder had verified a notice as high
 
 - A relay that was removed while it was away, or given up on, stays away. If it returns and speaks to a builder with an old roster, it counts as a hostile one.
 - B was witnessed before the survey. If it was decided before and is witnessed only after, the survey can miss it. Two quorums of witnesses meet too, and a relay looks for the notices between
-  one pledge and the next, so it doesn't help to witness the rival. It can't tell if the rival chain has run for longer than notices are kept, 130 s at most, with those relays cut off from it from the survey on. That is what is left of [bug 141](bug-141-a-relay-pledges-both-branches.md).
+  one pledge and the next, so it doesn't help to witness the rival. Where those are too old it fetches their heads, and it can't tell if those are lost or withheld. That is what is left of [bug 141](bug-141-a-relay-pledges-both-branches.md).
 
 **Designs that failed, on paper.** Most of each builder's dealt feeds, at enough builders: a hostile tenth can be most of the feeds of seven builders, and with 13 hostile ones that is half, so no
 threshold is both safe and live. Builders' own lists of the relays that have saved: one hostile builder could name them all. Relays' signatures: 2.4 KB each, for each block.

@@ -23,13 +23,26 @@ In the tester's two scripts the builders now wait, and no batch is replaced. So 
 **Attacked** by a tester who did not write it. The first case, with one flipped bit in place of the relay's lost disk, was played once on real processes. The builder waited, and then served the same batch.
 Reading found no other way to end a survey too soon. But a blank relay can witness a second branch: [bug 162](bug-162-a-wiped-relay-witnesses-twice.md).
 
+## A copy of files shows
+
+The argument below takes an old disk for the same as a good one. That is false of a folder that `cp` or `tar` has put back: the file system says when it made a folder, and no such tool can set that.
+So a relay saves that time with its notice. If the two differ at a start, it is blank, and [unsure](bug-162-a-wiped-relay-witnesses-twice.md).
+
+`TestAWitnessOnACopyOfItsFolderCannotVouchThatTheChainHasNothingMore`, on real nodes, fails without that: the builder went on past a final batch.
+It costs 31 bytes in `tip/value`, and a relay that is moved to another disk is blank for a block or two. The outside check and `tidewater forks` roll back by copying files, so their relays now know it. Only the expected failures play one that doesn't.
+
+It shows nothing of a volume's snapshot, of files that are put back into the same folder, or where the file system keeps no such time, or off Linux.
+
 ## What stays open
 
 Each has an expected failure. In both, builders have forgotten a final batch, and every relay that still has it is away.
 
-- **A witness on an old disk** (`TestNoSurveyCountsARelayThatCannotTellThatItHasForgotten`). Take relays A, B and C. In one run the power fails, and C never comes back. In another, B and C witnessed more batches while A was down, B and the builders come back on copies from before that, and C is late.
+- **A witness on an old disk that doesn't show** (`TestNoSurveyCountsARelayThatCannotTellThatItHasForgotten`). Take relays A, B and C. In one run the power fails, and C never comes back. In another, B and C witnessed more batches while A was down, B and the builders come back on copies from before that, and C is late.
   All that are up have the same disks in both. To wait in the second is to wait in the first, so one dead relay would halt the chain after every power cut, where a third may be dead.
 - **A quorum on empty disks, with no sign of a chain** (`TestNoSurveyTakesAQuorumOfEmptyDisksForALaunch`). Those that are up have only genesis and their keys, as at a launch with one relay missing. The age of genesis doesn't tell, since a launch may come days after it.
+
+**Tried, and not kept.** A launch that waits for every relay closes the second case: its expected failure no longer showed. But `TestAChainIsLaunchedByAQuorumUnlessOverATenthKnowOfABatch` then fails.
+One relay of thousands that is late or hostile would hold up every launch, until operators had named it.
 
 **Left to try.** Only word from outside the disks can tell these runs apart. Operators could say that a start is a launch, or that a disk is a copy. Deleting a restored relay's folder `tip` says the second today, and makes it blank.
 A fixed wait for the absent would make both rarer and close neither, and would lengthen every such restart.

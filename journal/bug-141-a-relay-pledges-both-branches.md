@@ -25,11 +25,25 @@ Nor was it served in two scripts with the rollup example, built without its surv
 **Attacked** by a tester who did not write it, on real processes. The first case no longer shows, whether the cut heals or the relay moves, nor if a relay restarts while the rival is young.
 Three variants each made two batches final at one height: a later restart ([bug 159](bug-159-a-restart-ends-a-refusal.md)), slow messages ([bug 160](bug-160-pledged-before-the-link-was-asked-for.md)), and a relay's lost disk ([bug 162](bug-162-a-wiped-relay-witnesses-twice.md)). The first two are mended.
 
+## A rival that is older than any notice
+
+A relay that got no notice of the height after its pledge still pledged across the gap after 20 ticks, with no alarm. So it was if its peers withheld that, or the rival had run for over 130 s.
+
+**Fix.** Builders prune nothing that is not witnessed, so they have a rival's heads however old it is. The relay asks its builders for them, and takes each by the hash in the one above. The last shows whether its tip goes on from its pledge.
+If it doesn't, the relay refuses and raises the alarm, as above. If twelve answers in a row bring nothing, it crosses the gap, but is [unsure](bug-162-a-wiped-relay-witnesses-twice.md) until the height that it left is witnessed.
+A builder that has pruned those heads has that height as witnessed already, so a relay that was away for days counts at once.
+
+**Tests.** `TestARelayRefusesARivalThatIsOlderThanAnyNotice` and `TestNoBuilderPassesARivalOffByFalseHeadsOrByNone` fail without the fix. `TestARelayHelpsToWitnessNoRivalThoughNobodyHasTheLink` was expected to fail, and passes.
+On real processes a witness met a rival that had run for 80 blocks, once with each build. Before, two batches were final at one height 14 s later. Now the rival was not served in 70 s, and the relay raised the alarm.
+With no rival, and one relay of three dead, another came back after 150 s and 78 blocks, and batches were served 9 s later (one run).
+
+**Cost.** A new kind of Inquiry, which a relay sends only when it has waited 8 ticks at a gap. Each answer has up to 16 KiB of heads, and there is one a tick. A relay with no builder crosses no gap until a higher batch is witnessed.
+If the heads are lost, and the quorum needs that relay, finality may wait for every relay.
+
 ## What stays open
 
-A relay that gets no notice of the height after its pledge still pledges across the gap after 20 ticks. So it is if its peers withhold that, or the rival has run for longer than notices are kept.
-It then raises no alarm either. `TestARelayHelpsToWitnessNoRivalThoughNobodyHasTheLink` is expected to fail.
+Unsure relays count once every juror has pledged. So a rival is still witnessed if no honest witness of the first branch gets the heads, because builders have lost them or all of its own withhold them.
+`TestNoRivalIsWitnessedThoughNoWitnessOfTheFirstGetsTheHeads` is expected to fail.
 
-It can't simply wait. Every copy of a notice may be lost, and relays that return after over 130 s never get theirs. If the quorum needed them, nothing would be final again.
-
-**Left to try.** A relay could ask builders for the heads back to its pledge, as a wallet does for old evidence, and cross the gap only on their word that those are pruned or lost. That would narrow it to rivals that are older than the batches that builders keep. It has not been built.
+**Left to try.** For heads that are withheld, a relay could take other builders before it gives up. That has not been built.
+Lost ones leave nothing to tell by. To wait then would end finality for good whenever builders lose their disks and some notices that 45% of the relays had missed.

@@ -1,4 +1,4 @@
-# Bug 143: builders on old disks said 404 of what another served as final (open in part)
+# Bug 143: builders on old disks said 404 of what another served as final
 
 **Found by** a tester of the core.
 
@@ -13,9 +13,18 @@ To leave out the builders that are in doubt would not do, since an old disk need
 
 **Cost.** With a builder away and 45% of the relays too, lists are 503 even if the chain stands still. They were already if it went on.
 
-**Still open.** A pledge that says nothing new comes only every four ticks, so such builders notice in up to ten ticks, and not five. Six are promised, so a 404 or an old `latest` can last up to four ticks too long. `TestBuildersOnOldDisksNoticeWithinSixTicksThatTheyHaveLostTheJury` is expected to fail.
-
 **Attacked** by a tester who did not write it. In the first case, on real processes, the three builders still gave 404 for up to 3 s after the fourth had served the batch, and then 503: three runs.
 With blocks 20 s apart and a builder and a relay dead, all 300 lists were given; with 400 ms more on every message, 10 of 300 were 503. Why was not traced.
 
-**Left to try.** Relays could pledge in every tick while a builder is away. That is four times the pledges, which every builder passes to every other, and was not measured. To allow less for the present pace would make healthy builders' lists 503 between pledges.
+## Ten ticks, where six are promised
+
+A pledge that says nothing new comes only every four ticks, and may take one more. A builder took itself as current until the next was overdue, and then answered for its five ticks on top of that.
+
+**Fix.** Once the pledges are overdue, it is current only as of the last, and so stops at once. It also counts the ticks that it has missed in a pause. After a long one it doesn't go by the first pledges, which may have waited that out.
+
+**Tests.** `TestBuildersOnOldDisksNoticeWithinSixTicksThatTheyHaveLostTheJury` was expected to fail, and passes with two ticks fewer than it allowed. `TestABuilderThatWasPausedGoesByNoWordOfTheJuryFromBeforeThat` plays the pause.
+In the first case, once with each build on busy cores, the last 404 came 2.9 s after the fourth builder had served the batch, and now none came after that.
+With blocks 20 s apart and a builder and a relay dead, all 300 lists were given; with 400 ms more on every message, 10 were 503, and 8 before.
+
+**Cost.** No more pledges are sent. While a builder is away, lists are 503 whenever the quorum's pledges are over a tick late, where five more were allowed, and for up to six ticks after a pause.
+A pledge is dated by when it comes, so the time that it spends on the way is still not counted.

@@ -12,4 +12,4 @@ It pledged the rival with no alarm, and two batches were served as final at heig
 **Test.** `TestARelayThatIsStillPullingItsWayDownDoesNotTakeTheLinkForLost` fails without it. In the first case the relay now refuses and raises the alarm: two runs of two.
 
 **Cost.** Where a gap can't be filled, and the chain needs that relay, its pledge comes later by the time that the pulls take. A peer that alone has those notices can draw each out for 20 ticks.
-A link that becomes too old before the relay gets down to it is what is left of bug 141. The fix has not been attacked by anybody else.
+A link that becomes too old before the relay gets down to it is now shown by its head: see bug 141. The fix has not been attacked by anybody else.

@@ -1,15 +1,29 @@
-# Bug 162: a relay that has lost its disk helps to witness a second branch (open)
+# Bug 162: a relay that has lost its disk helps to witness a second branch (open in part)
 
 **Found by** a tester of the fixes of bugs 135 and 141.
 
 **How it showed.** Of three relays and four builders, relay A and one builder had a batch 5 that was not witnessed, and were cut off. Two other builders came back on old disks, and the rest replaced it, as in [bug 94](bug-94-unwitnessed-branch.md). Relays B and C witnessed theirs.
 B then came back on an empty disk, on A's side of the cut, and pledged the first. Both were served as final at once, with no alarm: two runs of two. With its disk, B refused.
 
-**Cause.** Two quorums of witnesses share over a tenth of the jury, which in a small one is one relay. It must refuse the second branch, and has forgotten the first. It says that it is [blank](bug-135-a-witness-that-has-forgotten.md), but only a survey heeds that.
-By reading, a relay on an old disk does the same, and so does one that witnesses the older branch first.
+**Cause.** Two quorums of witnesses share over a tenth of the jury, which in a small one is one relay. It must refuse the second branch, and has forgotten the first. It says that it is [blank](bug-135-a-witness-that-has-forgotten.md), but only a survey heeded that.
+The other order showed too, in one run of one: B witnessed the older branch, lost its disk, and joined the one that went on. A fresh notice then ends its blankness.
 
-**Test.** `TestAWitnessThatLostItsDiskHelpsToWitnessNoOtherBranch` is expected to fail.
+**Fix.** Such a relay is *unsure*, and says so under its pledge's tag, with a height that no lost pledge can be above. That is the first notice that was sealed after its start.
+A builder counts a quorum only if so many of it are sure that an honest one of them is in every other quorum, or if every juror has pledged, so that there is nobody to wait for.
+The relay is sure again once that height is witnessed, since that batch's witnesses then refuse any rival for it. The height is in one file with its notice.
 
-**Left to try.** No fix has been built. Builders could count no blank pledge as a witness's. That would close the case above, since a branch that stands still has no notice that ends the blankness.
-But every relay is blank at a launch, so the first batches would be final later, and a halted chain's last might not be served. And it would not close the other order, in which the second branch is the one that goes on.
-For that a blank relay would have to ask a quorum of the others what they have pledged, before it pledges.
+Every relay starts on an empty disk at a launch. So one that was up when batch 1 was sealed is sure from the start, and a quorum still launches a chain with no delay.
+
+**Tests.** `TestAWipedRelayWitnessesNothingWhileAnotherMayKnowBetter`, on real nodes, fails without the fix. `TestAWitnessThatLostItsDiskHelpsToWitnessNoOtherBranch`, which was expected to fail, now plays both orders and a restart.
+On real processes, once in each order, the second batch was not served in 80 s, nor in 60 s more after the relay of the second order was restarted.
+
+**Cost.** With three relays, one away and one wiped, nothing more is final until the first returns, is removed, or is given up on. The chain itself goes on. A relay that joins counts as wiped, until a block or two are witnessed without it.
+That widens [bug 100](bug-100-most-relays-away.md). An unsure pledge has up to ten more bytes, and the tag has changed. No alarm says that a relay is unsure.
+
+## What stays open
+
+- **An old disk that doesn't show.** The relay takes itself for sure: `TestAWitnessOnAnOldDiskHelpsToWitnessNoOtherBranch`. To make every start unsure would stop finality at each restart beside one dead relay of three. See [bug 135](bug-135-a-witness-that-has-forgotten.md).
+- **Every honest witness of the first branch loses its disk.** All then pledge the second: `TestNoOtherBranchIsWitnessedThoughEveryWitnessLostItsDisk`. A builder that has served the first is cut off, and looks like a dead one.
+- A relay that starts on an empty disk before its branch's batch 1 is sealed, or within four ticks after, takes that for the launch. That is the second case of bug 135.
+
+**Left to try.** Where it takes all relays, builders could wait for all builders too. That would close the second case only while the one that served the first branch is honest and has its disk, and a hostile one could make each such wait last. It has not been built.

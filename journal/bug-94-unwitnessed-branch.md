@@ -58,6 +58,9 @@ A builder went over from all 34. A relay told its item's true height from each o
 **Tried, and not kept.** Every start from a saved tip is wary, so that no peer can send it astray. After builders had lost their disks, the restarted relays then took no notice, since no builder could name one as witnessed without them.
 `TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain` and `TestARelayThatWasAwayCannotVouchThatTheChainHasNothingMore` both hung for their minute.
 
+Less than that was built too: a relay takes a notice below its tip only by the hash in the one above. One with a saved tip was then not sent astray, but `TestNoPeerMakesAStartingRelayStartAgain`, whose relay has none, still failed.
+And every relay would catch up one notice at a time, and take none below a lost one, to spare a restart of 3 s.
+
 **Why the other cases stay.**
 
 - *The replaced branch changed the builders.* The node would have to take the word of builders that it has seen replaced. Take a second run, in which that change was witnessed just after the node stopped, and was made because the old keys were stolen.

@@ -147,7 +147,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [140](bug-140-pruned-before-it-was-served.md) | batches were pruned before anybody could fetch them | closed |
 | [141](bug-141-a-relay-pledges-both-branches.md) | a relay helped to witness two branches, and forgot a fork | open, in whole or part |
 | [142](bug-142-forgotten-before-it-ended.md) | a relay forgot a story that had never become final | closed |
-| [143](bug-143-a-quorum-that-has-forgotten.md) | builders on old disks said 404 of what another served as final | open, in whole or part |
+| [143](bug-143-a-quorum-that-has-forgotten.md) | builders on old disks said 404 of what another served as final | closed |
 | [144](bug-144-expired-items-in-the-pool.md) | the pool listed expired items as pending | closed |
 | [145](bug-145-a-list-sealed-in-part.md) | a seal of listed items could leave some out | closed |
 | [146](bug-146-evidence-from-a-pruned-batch.md) | evidence from a pruned batch was 503, and not 404 | closed |
@@ -166,7 +166,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [159](bug-159-a-restart-ends-a-refusal.md) | a relay's restart made a second batch final at one height | closed |
 | [160](bug-160-pledged-before-the-link-was-asked-for.md) | a relay pledged a rival before it had asked for the link | closed |
 | [161](bug-161-exports-beside-a-dead-prover.md) | a builder that got only exports stayed ready beside a dead prover | closed |
-| [162](bug-162-a-wiped-relay-witnesses-twice.md) | a relay that has lost its disk helps to witness a second branch | open |
+| [162](bug-162-a-wiped-relay-witnesses-twice.md) | a relay that has lost its disk helps to witness a second branch | open, in whole or part |
 | [163](bug-163-relays-miss-a-change-of-every-builder.md) | relays that miss a change of every builder's key never hear of it | closed |
 | [164](bug-164-a-silent-peer-keeps-its-turn.md) | a relay asked one silent builder again and again | closed |
 | [165](bug-165-denials-come-one-a-round-trip.md) | when many relays start, their searches wait for each other | closed |

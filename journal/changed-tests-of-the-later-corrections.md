@@ -354,3 +354,9 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 | `TestABuilderFitsInItsMemoryWhileItRecountsSuchABlock` has no mark, and scales the recount's room with its sample | It priced what a small census keeps, times 104, which can't show a bound. It now takes the greater of a whole census that fills the room, and the most that is alive during one that doesn't fit. The 2 GB and the other terms are the same. |
 | `TestRivalsThatNoBlockHasShownUpCostTheChainLittle` has no mark, and a lost round shows its rivals up | That is the fix, which a test in `validator` shows. The relays, rates and bound are the same. The mark has moved to the same relays in groups of 50. |
 | `TestALockThatComesLateFailsNoHonestTurn` has no mark, and its trick counts once the builder has seen the prevotes | It no longer locks. The old test runs beside it under a new name, with its mark, and with builders that don't heed the others' rounds. So does `TestALockThatOneBuilderWasShownFailsNoFurtherTurns`, which needs the lock. |
+
+## With the later fixes of bugs 135, 141, 143 and 162
+
+- Three expected failures became assertions. `TestAWitnessThatLostItsDiskHelpsToWitnessNoOtherBranch` has two more cases, `TestARelayHelpsToWitnessNoRivalThoughNobodyHasTheLink` is as it was, and `TestBuildersOnOldDisksNoticeWithinSixTicksThatTheyHaveLostTheJury` allows two ticks fewer.
+- The outside check's reader of a Beat knows a pledge's new flag.
+- No script that rolls a relay back has changed, but the relay can now tell that its folder is a copy.

@@ -166,7 +166,7 @@ func (t *Tally) Unsurveyed() string {
 	}
 	why := fmt.Sprintf("%d of %d relays have confirmed that the chain is no higher than it knows, and it waits for %d", confirmed, all, Quorum(all))
 	if blank > 0 {
-		why += fmt.Sprintf(", or for all, since %d more started on empty disks", blank)
+		why += fmt.Sprintf(", or for all, since %d more started on empty disks or copies", blank)
 	}
 	slices.Sort(absent)
 	return fmt.Sprintf("%s; among those not heard from: %v", why, absent[:min(len(absent), absentShown)])

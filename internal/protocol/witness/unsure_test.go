@@ -59,7 +59,15 @@ func TestAWitnessOnAnOldDiskHelpsToWitnessNoOtherBranch(t *testing.T) {
 	c.start(1)
 	c.give(notice(1), 1)
 	c.tick(roundTicks)
-	knownbug.Expect(t, 135, c.nodes[apart].Witnessed() != nil, "two batches are witnessed at height 1")
+	knownbug.Expect(t, 162, c.nodes[apart].Witnessed() != nil, "two batches are witnessed at height 1")
+}
+
+func TestNoOtherBranchIsWitnessedThoughEveryWitnessLostItsDisk(t *testing.T) {
+	c, apart := parted(t)
+	c.wipe(1, 2)
+	c.give(notice(1), 1, 2)
+	c.tick(roundTicks)
+	knownbug.Expect(t, 162, c.nodes[apart].Witnessed() != nil, "two batches are witnessed at height 1")
 }
 
 func TestWipedRelaysWitnessWhereNoAbsentOneCouldKnowBetter(t *testing.T) {
