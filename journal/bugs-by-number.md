@@ -181,3 +181,5 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [174](bug-174-a-short-history-called-malformed.md) | `verify` called a true history of the roster malformed | closed |
 | [175](bug-175-the-page-keeps-a-dead-item.md) | the example page kept sending a dead item | closed |
 | [177](bug-177-batches-of-a-builder-that-is-down.md) | batches did not count as missing while their only holder was down | closed |
+| [178](bug-178-ready-at-the-first-verdict.md) | a builder was ready as soon as its prover was back | closed |
+| [179](bug-179-in-neither-list.md) | an item that expired while its block was being decided was in neither list | closed |

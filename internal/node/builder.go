@@ -235,6 +235,22 @@ func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segm
 	return segments, pending, cmp.Or(err, unready)
 }
 
+// Settled implements api.Builder.
+func (b *builderRole) Settled(matches func(item.Body) bool) error {
+	if b.chain == nil {
+		return nil
+	}
+	now := b.chain.time()
+	for _, undecided := range b.chain.app.Undecided() {
+		for id, body := range undecided.Items() {
+			if body.Expiry() <= now && matches(body) {
+				return core.Refuse(core.CodeNotReady, "item %v has expired, but a block that is being decided has it; try again", id)
+			}
+		}
+	}
+	return nil
+}
+
 // Seal implements api.Builder.
 func (b *builderRole) Seal(ctx context.Context, choice core.Choice) (*batch.Batch, error) {
 	sealed, err := b.seals.ask(ctx, b.node, func(request uint64) core.Event {

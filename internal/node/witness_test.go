@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -494,5 +496,47 @@ func TestAWitnessOnACopyOfItsFolderCannotVouchThatTheChainHasNothingMore(t *test
 	})
 	if s.Height >= final {
 		t.Errorf("on the word of a stale relay and a restored one it has gone on to height %d", s.Height)
+	}
+}
+
+// A slowApp holds up the first block with items, once that has its votes.
+type slowApp struct {
+	chain.App
+	holding *atomic.Bool
+	release <-chan struct{}
+}
+
+func (a slowApp) Finalize(n *chain.Notice) error {
+	if n.Head.Items > 0 {
+		a.holding.Store(true)
+		<-a.release
+	}
+	return a.App.Finalize(n)
+}
+
+func TestAnAccountsListsMissNoItemThatExpiresWhileItsBlockIsDecided(t *testing.T) {
+	w := newLoneChain(t)
+	relay, _ := w.start(0, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	holding, release := new(atomic.Bool), make(chan struct{})
+	defer close(release)
+	builder, _ := w.start(theBuilder, vfs.NewMem(), func(o *Options) {
+		o.App = func(app chain.App) chain.App { return slowApp{app, holding, release} }
+	})
+	it := w.Body(0).Decode()
+	w.eventually("a block with an item", func(ctx context.Context) error {
+		if holding.Load() {
+			return nil
+		}
+		it.Expiry = item.TimeOf(time.Now().Add(w.Genesis.MinLifetime() + time.Second))
+		body := fixture.Must(it.Encode())
+		_, _ = relay.Submit(ctx, body, w.Part(body).Proof)
+		return errors.New("it has none yet")
+	})
+	w.awaitStatus("every expiry", builder, func(s client.Status) bool { return s.Time > it.Expiry })
+	pending, err := builder.Pending(t.Context(), client.From(it.Sender), "", 0)
+	included, failure := builder.Included(t.Context(), client.From(it.Sender), "", 0)
+	if err == nil && failure == nil && len(pending.Items)+len(included.Items) == 0 {
+		t.Error("an item is about to be final, and is in neither list")
 	}
 }

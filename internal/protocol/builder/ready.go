@@ -64,9 +64,11 @@ func (role) ClockSet() {}
 // checkPatience leaves a new item two of its six ticks for its way here. After those, an empty pool would be a false answer.
 const checkPatience set.Ticks = 4
 
+func (b *Builder) checksNothing() bool { return b.mesh.Fetcher().Unchecked() >= checkPatience }
+
 func (b *Builder) notReady() string {
 	why := b.mesh.NotReady()
-	if why == "" && b.mesh.Fetcher().Unchecked() >= checkPatience {
+	if (why == "" || why == mesh.CatchingUp) && b.checksNothing() {
 		return "its prover is failing: it checks none of the peers' proofs"
 	}
 	return why
@@ -94,6 +96,9 @@ const backlogPatience = 5 * time.Second
 // CaughtUp goes by the feeds in each shard, or where there are none by the other builders. After a halt they
 // are all catching up too, and show little. Then old segments keep coming, in each tick's exports.
 func (b role) CaughtUp() bool {
+	if b.checksNothing() {
+		return false
+	}
 	since, _ := b.mesh.Behind()
 	if tick, now := b.cfg.Genesis.Tick(), b.mesh.Steady(); b.oldAt > since && now-b.oldAt < tick.Length() && now-since < backlogPatience {
 		return false

@@ -32,6 +32,9 @@ func (m *Mesh) fallBehind() {
 	}
 }
 
+// FallBehind is for a role that knows that it has been missing what its peers hold.
+func (m *Mesh) FallBehind() { m.fallBehind() }
+
 // Behind reports whether the node is catching up, and when it last had to begin.
 func (m *Mesh) Behind() (since time.Duration, behind bool) { return m.behindSince, m.behind }
 

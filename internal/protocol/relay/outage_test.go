@@ -3,6 +3,7 @@ package relay_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
@@ -83,6 +84,32 @@ func TestABuilderWithNoFeedIsNotReadyWhileItCanCheckNoProof(t *testing.T) {
 			t.Errorf("node %d's prover is back, and %s", builder, n.Status().NotReady)
 		}
 		nobodyIsConvicted(t, s)
+	}
+}
+
+func TestABuilderWhoseProverIsBackIsNotReadyUntilItHasWhatItMissed(t *testing.T) {
+	for builder := 2; builder < 6; builder++ {
+		s := stage.New(fixture.NewChain(2, 4, 0))
+		s.Kill(1)
+		s.Ticks(8)
+		n := s.Nodes[builder]
+		n.Outage = stage.Outage{Checks: true, Folds: true}
+		const missed = 60
+		for range missed {
+			accept(t, s, 0, lasting(s, 100*time.Second))
+			s.Ticks(1)
+		}
+		s.Ticks(6)
+		n.Outage = stage.Outage{}
+		s.Intercept = func(_ int, e core.Effect) core.Effect {
+			if status := n.Status(); status.Ready && status.Items < missed {
+				t.Fatalf("node %d is ready with %d of %d items", builder, status.Items, missed)
+			}
+			return e
+		}
+		if s.Ticks(40); !n.Status().Ready {
+			t.Errorf("node %d's prover has been back for 20 s, and %s", builder, n.Status().NotReady)
+		}
 	}
 }
 

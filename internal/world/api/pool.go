@@ -98,6 +98,9 @@ func (s *Server) poolPage(ctx context.Context, after set.Name, filter *index.Que
 	}
 	for {
 		segments, pending, err := s.Builder.Pool(ctx, after, step)
+		if err == nil && len(segments) == 0 && filter != nil {
+			err = s.Builder.Settled(filter.Matches)
+		}
 		if err != nil || len(segments) == 0 {
 			return page, err
 		}

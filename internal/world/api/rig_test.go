@@ -133,6 +133,8 @@ func (f *fake) Seal(_ context.Context, choice core.Choice) (*batch.Batch, error)
 
 func (f *fake) Witnessed() uint64 { return math.MaxUint64 }
 
+func (f *fake) Settled(func(item.Body) bool) error { return nil }
+
 func (f *fake) Whole() error { return nil }
 
 func (f *fake) WholeFor(item.ID, item.Time) error { return nil }

@@ -373,6 +373,18 @@ func (v *Validator) remember(c candidate) {
 	v.candidates = slices.Delete(v.candidates, 0, max(0, len(v.candidates)-keptCandidates))
 }
 
+// Undecided returns the batches of the blocks that this builder has derived, at heights that it has not applied.
+func (v *Validator) Undecided() (batches []*batch.Batch) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, c := range v.candidates {
+		if c.Head.Height > v.applied {
+			batches = append(batches, c.Batch)
+		}
+	}
+	return batches
+}
+
 func (v *Validator) candidate(head item.Hash) (candidate, bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

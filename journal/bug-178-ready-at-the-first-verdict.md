@@ -1,0 +1,13 @@
+# Bug 178: a builder was ready as soon as its prover was back
+
+**Found by** a tester of the clients, who attacked the fix of [bug 161](bug-161-exports-beside-a-dead-prover.md).
+
+**How it showed.** A builder's prover was dead for 100 s, with no chain. When it was back the builder said `ready`, and for 5 s gave 404 for up to 702 of 752 acknowledged items.
+
+**Cause.** The first verdict ended its doubt, and nothing asked whether it had caught up.
+
+**Fix.** A builder that checks nothing has fallen behind, and catches up as it does after a pause.
+
+**Test.** `TestABuilderWhoseProverIsBackIsNotReadyUntilItHasWhatItMissed`, in `internal/protocol/relay`, fails without it.
+
+**Cost.** It says 503 until it has caught up. In that test a builder with no feed needs 16 s for 30 s of rows.
