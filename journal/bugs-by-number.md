@@ -183,3 +183,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [177](bug-177-batches-of-a-builder-that-is-down.md) | batches did not count as missing while their only holder was down | closed |
 | [178](bug-178-ready-at-the-first-verdict.md) | a builder was ready as soon as its prover was back | closed |
 | [179](bug-179-in-neither-list.md) | an item that expired while its block was being decided was in neither list | closed |
+| [180](bug-180-a-twin-takes-every-link.md) | a twin that accepted nothing could keep the other from its peers | closed |

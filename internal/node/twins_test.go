@@ -5,7 +5,9 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -31,6 +33,29 @@ func TestOfTwoRelaysWithOneKeyOnlyTheOneAtItsAddressAccepts(t *testing.T) {
 	w.awaitCovered(builder, w.submit(listed))
 	stop()
 	w.eventually("the twin to take over", other.Ready)
+}
+
+func TestATwinWithNothingToHandOnSeldomTakesTheOthersLinks(t *testing.T) {
+	w := newNetwork(t)
+	w.start(1, vfs.NewMem())
+	w.start(theBuilder, vfs.NewMem())
+	listed, _ := w.start(0, vfs.NewMem())
+	w.eventually("readiness", listed.Ready)
+	var dials atomic.Int32
+	other, _ := w.start(0, vfs.NewMem(), unlisted, func(o *Options) {
+		o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if address == w.Genesis.Member(theBuilder).Address {
+				dials.Add(1)
+			}
+			return w.dial(ctx, address)
+		}
+	})
+	since := w.awaitStatus("the twin's refusal", other, func(s client.Status) bool { return strings.Contains(s.NotReady, "another process") }).Ticks
+	before, began := dials.Load(), time.Now()
+	w.awaitStatus("some ticks", other, func(s client.Status) bool { return s.Ticks > since+20 })
+	if made, took := dials.Load()-before, time.Since(began); made > 3+int32(took/(4*time.Second)) {
+		t.Errorf("it dialled the builder %d times in %v", made, took)
+	}
 }
 
 // routed lets a node dial only some addresses, each of which leads to the listener that it names.

@@ -15,11 +15,13 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/edge"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -109,6 +111,7 @@ type Host struct {
 	bequests      *edge.Pool
 	decoder       *wire.Decoder
 	traffic       Traffic
+	yielding      atomic.Bool
 	// events is unbuffered: a link has one message in memory at most, and
 	// links take turns, however fast one of them sends.
 	events chan Event
@@ -194,6 +197,9 @@ func (h *Host) DialShowing(peer genesis.Node, column wire.Column) {
 	}
 	h.dials[peer] = true
 	h.tasks.Go(func() {
+		if h.yielding.Load() {
+			wait.For(h.ctx, yieldFor)
+		}
 		c, err := h.connect(h.ctx, peer, linkService, column)
 		h.mu.Lock()
 		delete(h.dials, peer)
