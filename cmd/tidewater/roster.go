@@ -151,7 +151,7 @@ type rosterSubmitCmd struct {
 }
 
 // errShutOut is no success, since a cut looks the same, and the old keys may still be needed.
-var errShutOut = errors.New("the request is granted, but this builder has been shut out, and can't tell whether it is in force; submit it again with the --api of a relay or another builder")
+var errShutOut = errors.New("this builder is shut out or cut off, and can't tell whether the request is in force; submit it again with the --api of a relay or another builder")
 
 func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
@@ -194,21 +194,22 @@ func (c *rosterSubmitCmd) Run(ctx context.Context, k *kong.Context) error {
 
 // press submits a request that has not been granted, and reports whether one that has is in force at the builder.
 func (c *rosterSubmitCmd) press(ctx context.Context, builder *client.Node, r *roster.Roster, q *roster.Request, file []byte) (bool, error) {
-	if r.Granting(q) == nil {
+	status, err := builder.Status(ctx)
+	// A builder that goes may lack the block that ends its term, or the one that grants that, and then nobody will give it.
+	granting := r.Granting(q)
+	if c.alone += askPause; err != nil || !goes(r, q, status) || mayHear(r, status) || granting != nil && status.Height > granting.Height {
+		c.alone = 0
+	} else if c.alone > askPatience {
+		return false, errShutOut
+	}
+	if granting == nil {
 		if err := c.checkHeir(ctx, builder, r, q); err != nil {
 			return false, err
 		}
 		return false, builder.RequestChange(ctx, file)
 	}
-	status, err := builder.Status(ctx)
-	// A builder that goes may alone have the block that ends its term. Its peers hang up on it when they have that too.
+	// Or it may alone have the block that ends its term. Its peers hang up on it when they have that too.
 	handingOver := goes(r, q, status) && len(status.Links) > 0
-	// Or it may be the one that lacks that block, and then nobody will give it.
-	if c.alone += askPause; err != nil || !goes(r, q, status) || mayHear(r, status) || status.Height > r.Granting(q).Height {
-		c.alone = 0
-	} else if c.alone > askPatience {
-		return false, errShutOut
-	}
 	return err == nil && r.InForce(q, status.Time, status.Height) && !handingOver, err
 }
 

@@ -132,6 +132,26 @@ func TestSubmitWaitsForNoBuilderThatIsShutOut(t *testing.T) {
 	}
 }
 
+func TestSubmitWaitsForNoBuilderThatWasShutOutBeforeItHeardOfTheGrant(t *testing.T) {
+	n := fixture.NewChain(1, 4, time.Second)
+	r := roster.New(n.Genesis)
+	q := n.Request(r, 1, fixture.Key(100).Builder("new:1"))
+	for links, shutOut := range map[string]bool{``: true, `{"peer": 0}`: false} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"role": "builder", "links": [%s]}`, links)
+		}))
+		defer node.Close()
+		var c rosterSubmitCmd
+		var err error
+		for waited := time.Duration(0); waited < 2*askPatience && err == nil; waited += askPause {
+			_, err = c.press(t.Context(), client.NewNode(node.URL, nil), r, q, nil)
+		}
+		if (err != nil) != shutOut {
+			t.Errorf("with the links [%s] the error is %v", links, err)
+		}
+	}
+}
+
 func TestNoBuilderLeavesWhileTheOneThatIsAskedLacksBatches(t *testing.T) {
 	n := fixture.NewChain(1, 4, time.Second)
 	r := roster.New(n.Genesis)

@@ -1,0 +1,11 @@
+# Bug 181: `roster submit` waited for a builder that had missed the amendment itself
+
+**Found by** a tester of the operator's tools, who attacked the fix of [bug 150](bug-150-submit-waits-for-a-builder-that-is-shut-out.md).
+
+**How it showed.** One request gave every builder a new key. The builder that was asked was killed just after it had passed that on. When it was back, all refused its key. The command waited out its time, while the chain stood still for the new keys.
+
+**Cause.** It looked for a builder that is shut out only once that builder knew of the grant.
+
+**Fix.** It looks from the start, and says to ask a relay. It costs nothing.
+
+**Test.** `TestSubmitWaitsForNoBuilderThatWasShutOutBeforeItHeardOfTheGrant` fails without it.
