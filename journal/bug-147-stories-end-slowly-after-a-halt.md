@@ -22,6 +22,7 @@ A relay also opened only one census a tick, and after a restart searched for onl
 **Fix.** A relay with a backlog sends *extra* inquiries and searches through its other peers, which pass them to their own builders. No allowance has grown. Extra ones get only what nobody else is using: see `follower/backlog.go`.
 
 **Tests.** `TestARelayWithPeersEndsTheDoubtsOfAHaltInTimeInABusyNetwork`, `TestDoubtsInManyCensusesEndSeveralInATick` and `TestARelayThatRestartsInAHaltSearchesThroughAllItsPeers` fail without it. `TestOneRelaysBacklogHoldsUpNoneOfItsPeers` has the other side.
+The first case was played again on real processes: 5 s after the chain went on, all of a sample of 11,247 stories were final. A halt in a busy network was not played on them. Nor was a restart in a halt in which builders can deny: with two of four down, the relay says 503 until the chain goes on, as it did before.
 
 **Cost.** A flag in an Inquiry. While it has a backlog, a relay checks an answer from each peer in a tick, and may have a place at a builder's disk through each.
 

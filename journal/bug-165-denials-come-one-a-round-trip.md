@@ -9,6 +9,6 @@ A relay discards a late answer that is below its tip, and asks another peer ever
 
 **Fix.** A link between builders carries 64 searches at once, and at most as many in a tick. They are answered in order, so no message changes. They share that builder's one place at the disk, so a hostile builder holds others up no more than it did.
 
-**Tests.** `scenarios/regressions/denials-come-one-a-round-trip.toml` was an expected failure, and fails without it. `TestABuilderAsksAnotherForManySearchesAtOnceButNotForAll` and `TestAnotherBuildersSearchesTakeOnePlaceAndAreAnsweredInOrder` have the bounds.
+**Tests.** `scenarios/regressions/denials-come-one-a-round-trip.toml` was an expected failure, and fails without it. `TestABuilderAsksAnotherForManySearchesAtOnceButNotForAll` and `TestAnotherBuildersSearchesTakeOnePlaceAndAreAnsweredInOrder` have the bounds. The seed that first showed it passes.
 
 **Cost.** A builder keeps up to 64 inquiries of 2 KB for each other, in each direction. A slow builder now works through up to 64 searches that a quorum has already answered. Every builder still makes every search, so their disks are the next limit; that was not timed.
