@@ -8,6 +8,6 @@
 
 **Fix.** A builder that checks nothing has fallen behind, and catches up as it does after a pause.
 
-**Test.** `TestABuilderWhoseProverIsBackIsNotReadyUntilItHasWhatItMissed`, in `internal/protocol/relay`, fails without it.
+**Test.** `TestABuilderWhoseProverIsBackIsNotReadyUntilItHasWhatItMissed`, in `internal/protocol/relay`, fails without it. In one of the first cases, on real processes, it is now ready after 1.9 s, with every item.
 
 **Cost.** It says 503 until it has caught up. In that test a builder with no feed needs 16 s for 30 s of rows.

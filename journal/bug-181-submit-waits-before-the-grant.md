@@ -9,3 +9,4 @@
 **Fix.** It looks from the start, and says to ask a relay. It costs nothing.
 
 **Test.** `TestSubmitWaitsForNoBuilderThatWasShutOutBeforeItHeardOfTheGrant` fails without it.
+In the first case, on real processes, the command now says so after 42 s. The chain stands until the operator has started the new keys, so items that lived 30 s still expired there.

@@ -185,3 +185,5 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [179](bug-179-in-neither-list.md) | an item that expired while its block was being decided was in neither list | closed |
 | [180](bug-180-a-twin-takes-every-link.md) | a twin that accepted nothing could keep the other from its peers | closed |
 | [181](bug-181-submit-waits-before-the-grant.md) | `roster submit` waited for a builder that had missed the amendment itself | closed |
+| [182](bug-182-marks-hold-up-deals.md) | marks made `final` fall behind where relays are far | closed |
+| [183](bug-183-short-lives-keep-expired-items.md) | a relay that keeps restarting never lets go of expired items | open |

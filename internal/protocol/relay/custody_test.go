@@ -182,6 +182,18 @@ func TestNoClockTakesAnItemOffTheDisk(t *testing.T) {
 	}
 }
 
+func TestARelayThatKeepsRestartingLetsGoOfWhatHasLongExpired(t *testing.T) {
+	s := newStage(3)
+	accept(t, s, 0, lasting(s, 10*time.Second))
+	for range 4 {
+		s.Ticks(ticksIn(item.MaxLifetime / 2))
+		s.Kill(0)
+		s.Start(0)
+	}
+	kept := s.Nodes[0].Disk.Column.Set.Rows()
+	knownbug.Expect(t, 183, len(kept) > 0, "it has run for twice the longest life, and its checkpoint still has the item")
+}
+
 func TestAnItemThatAFastClockEndsBeforeAnyCheckpointIsKept(t *testing.T) {
 	const ahead = 40 * time.Second
 	s := newStage(3)

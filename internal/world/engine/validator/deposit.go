@@ -107,10 +107,13 @@ func (v *Validator) mend(ctx context.Context) {
 
 // mark tells relays of the newest batch that is both dealt and witnessed, so that a later life can place it with no notice above.
 func (v *Validator) mark(ctx context.Context) {
-	for marked := uint64(0); wait.For(ctx, retryPause); {
+	for marked, at := uint64(0), time.Now(); wait.For(ctx, retryPause); {
+		if len(v.undealt) > 0 && time.Since(at) < gapTime { // a mark takes a deal's turn, and `final` waits for those
+			continue
+		}
 		if height := min(v.Dealt(), v.Witnessed()); height > marked {
 			if head, known := v.storedHead(height); known && v.Deposits.Mark(ctx, height, head.Hash()) == nil {
-				marked = height
+				marked, at = height, time.Now()
 			}
 		}
 	}

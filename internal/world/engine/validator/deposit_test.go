@@ -289,3 +289,46 @@ func TestTheBackfillKeepsTryingForWhatTheKeeperHasSkipped(t *testing.T) {
 		time.Sleep(2 * holdOut)
 	})
 }
+
+// A farGroup takes one round trip at a time.
+type farGroup struct {
+	*group
+	turn chan struct{}
+}
+
+const farRoundTrip = 700 * time.Millisecond
+
+func (g farGroup) roundTrip() {
+	g.turn <- struct{}{}
+	time.Sleep(farRoundTrip)
+	<-g.turn
+}
+
+func (g farGroup) Deal(ctx context.Context, height uint64, notice, file []byte) error {
+	g.roundTrip()
+	return g.group.Deal(ctx, height, notice, file)
+}
+
+func (g farGroup) Mark(ctx context.Context, height uint64, head item.Hash) error {
+	g.roundTrip()
+	return g.group.Mark(ctx, height, head)
+}
+
+func TestMarksDoNotHoldUpDealsThatWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		g := r.group()
+		r.v.Deposits = farGroup{g, make(chan struct{}, 1)}
+		r.store(t, r.chain[1:]...)
+		r.v.Witnessed = func() uint64 { return r.v.Dealt() }
+		r.restart()
+		stop := r.run(t)
+		if time.Sleep((tipHeight + 1) * farRoundTrip); r.v.Dealt() != tipHeight {
+			t.Errorf("after %d round trips it has dealt %d batches", tipHeight+1, r.v.Dealt())
+		}
+		time.Sleep(4 * farRoundTrip)
+		if stop(); g.marks[tipHeight] != r.chain[tipHeight].Head.Hash() {
+			t.Error("the last has no mark")
+		}
+	})
+}
