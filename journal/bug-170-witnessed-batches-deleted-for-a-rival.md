@@ -11,5 +11,6 @@ At its next start it deleted both final batches as damaged. So operators who kep
 
 **Tests.** `TestNoHeadMakesABuilderDeleteABatchThatItKnowsToBeWitnessed`, in `internal/world/engine/validator`, and `TestABuilderStartsFromItsWitnessedBatchesAndNotFromARivalAboveThem`, in `internal/node`. Both failed before.
 In the first case, on real processes, the guide's remedy now has every builder serve the first batch again, and a plain restart deletes nothing.
+A tester of the operator's tools found it too, after a fork with both branches witnessed. In that case as well, operators can now keep the shorter chain.
 
 **Cost.** A start reads the notices above the witnessed one. A builder that had been going over to the true chain when it stopped begins that again.

@@ -8,6 +8,6 @@
 
 **Fix.** It counts as missing until every builder has said that it has nothing there.
 
-**Test.** `TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem`, in `internal/world/engine/validator`, fails without it.
+**Test.** `TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem`, in `internal/world/engine/validator`, fails without it. In the first case, on real processes, the three now go on saying that they lack 134 batches.
 
 **Cost.** If a builder is set to keep more than any has, it reports the rest as missing while another is down or mute. Removing that other then takes `--batches-lost`.

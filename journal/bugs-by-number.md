@@ -187,3 +187,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [181](bug-181-submit-waits-before-the-grant.md) | `roster submit` waited for a builder that had missed the amendment itself | closed |
 | [182](bug-182-marks-hold-up-deals.md) | marks made `final` fall behind where relays are far | closed |
 | [183](bug-183-short-lives-keep-expired-items.md) | a relay that keeps restarting never lets go of expired items | open |
+| [184](bug-184-an-older-balance-after-a-restart.md) | a restarted node of the example rollup told an older balance | closed |

@@ -27,6 +27,7 @@ type ledger struct {
 
 	mu       sync.RWMutex
 	height   uint64
+	replay   uint64 // the chain's height at its start, which an earlier life may have told of
 	time     item.Time
 	balances map[item.Hash]uint64
 }
@@ -58,7 +59,7 @@ func (l *ledger) Check(_ context.Context, body item.Body) (reason string, _ erro
 
 // behind fails if the ledger is too old to speak for, as after a restart, when every account is as it was at first.
 func (l *ledger) behind() error {
-	if item.TimeOf(time.Now()).Sub(l.time) > staleAfter {
+	if l.height < l.replay || item.TimeOf(time.Now()).Sub(l.time) > staleAfter {
 		return fmt.Errorf("the ledger is behind, at height %d", l.height)
 	}
 	return nil
@@ -89,8 +90,23 @@ func (l *ledger) execute(b *batch.Batch) {
 	l.height, l.time = b.Height, b.Time
 }
 
-// follow executes every final batch in turn. It takes the builder's word for nothing.
+// learnHeight waits for the builder to know its latest batch. A false word can only make the ledger late.
+func (l *ledger) learnHeight(ctx context.Context, builder *client.Node) {
+	for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+		asking, cancel := context.WithTimeout(ctx, 30*time.Second)
+		latest, err := builder.BatchContents(asking, 0, 0, 1)
+		if cancel(); err == nil {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.replay = latest.Height
+			return
+		}
+	}
+}
+
+// follow executes every final batch in turn. It takes the builder's word for none.
 func (l *ledger) follow(ctx context.Context, node embed.Config, builder *client.Node) {
+	l.learnHeight(ctx, builder)
 	for next := uint64(1); ctx.Err() == nil; {
 		file, err := fetch(ctx, builder, next)
 		if err != nil { // most often, there is no such batch yet
