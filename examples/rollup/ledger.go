@@ -98,7 +98,7 @@ func (l *ledger) learnHeight(ctx context.Context, builder *client.Node) {
 		if cancel(); err == nil {
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			l.replay = latest.Height
+			l.replay = latest.Batch.Height
 			return
 		}
 	}

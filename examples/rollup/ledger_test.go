@@ -34,7 +34,7 @@ func TestARestartedLedgerGivesNoBalanceFromTheMiddleOfItsReplay(t *testing.T) {
 	asked := make(chan struct{}, 1)
 	builder := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.Contains(r.URL.Path, "latest") {
-			fmt.Fprint(w, `{"height": 2}`)
+			fmt.Fprint(w, `{"batch": {"height": 2}}`)
 			return
 		}
 		select {
