@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/world/app"
 	"github.com/tidewater-chain/tidewater/internal/world/deposit"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
@@ -75,6 +77,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	}
 	b.builder.Tally().Recall(b.firm.saved.Load().Height)
 	b.builder.Tally().NoteDealt(0)
+	b.host.StandBy(c.wantedFeeds)
 	services := b.opts.Services(b.host)
 	builders := backbone.New(b.opts.Genesis, b.self, services)
 	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, b.opts.Key, services, b.seated)
@@ -111,6 +114,19 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		}
 	})
 	return c, nil
+}
+
+// wantedFeeds lists the relays that a builder dials if they can't dial it: its own, and while it lacks their word, the next best that it has room for.
+func (c *chainSeat) wantedFeeds() (relays []genesis.Node) {
+	g, members := c.opts.Genesis, c.currentRoster().Members(c.epoch())
+	layout, ranks, unsurveyed := overlay.NewLayout(g), map[genesis.Node]overlay.Rank{}, c.hearsay.Load().Unsurveyed != ""
+	for relay := range g.Relays {
+		if ranks[relay], _ = layout.Rank(c.self, relay); !members[relay].Vacant() && (ranks[relay].Detour == 0 || unsurveyed) {
+			relays = append(relays, relay)
+		}
+	}
+	slices.SortFunc(relays, func(a, b genesis.Node) int { return ranks[a].Compare(ranks[b]) })
+	return relays[:min(len(relays), overlay.MaxFeeds(g)*g.ShardCount())]
 }
 
 // follow tells the engine, from the loop, what the mesh knows: the chain, and the

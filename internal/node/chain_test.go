@@ -85,6 +85,21 @@ func newChainOfTwo(t *testing.T) *network {
 
 func givingUpOn(relays ...int) func(*Options) { return func(o *Options) { o.AbsentRelays = relays } }
 
+func TestAChainGoesOnWithABuilderWhoseAddressLeadsNowhere(t *testing.T) {
+	for _, builders := range []int{1, 2} {
+		t.Run(fmt.Sprint(builders, " builders"), func(t *testing.T) {
+			w := networkOf(t, fixture.NewChain(2, builders, 200*time.Millisecond))
+			relay, _ := w.start(0, vfs.NewMem())
+			w.start(1, vfs.NewMem())
+			builder, _ := w.start(theBuilder, vfs.NewMem(), unlisted)
+			if builders > 1 {
+				builder, _ = w.start(theBuilder+1, vfs.NewMem())
+			}
+			w.awaitFinal(builder, w.submit(relay))
+		})
+	}
+}
+
 func TestWithEveryBuildersDiskLostARestartedRelayStillWitnessesTheChain(t *testing.T) {
 	w := newChainOfTwo(t)
 	relay, stopRelay := w.start(0, vfs.Default)

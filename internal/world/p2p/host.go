@@ -129,6 +129,7 @@ type Host struct {
 	services map[string]func(genesis.Node, net.Conn)
 	callers  map[genesis.Node]*edge.Pool // each builder's connections to the services
 	calls    map[*conn]bool              // those, and this builder's to theirs
+	standbys map[genesis.Node]standby
 }
 
 // Start begins to accept peers.
@@ -145,6 +146,7 @@ func Start(cfg Config) (*Host, error) {
 		refusals: make(map[genesis.Node]Refusal),
 		services: make(map[string]func(genesis.Node, net.Conn)),
 		callers:  make(map[genesis.Node]*edge.Pool),
+		standbys: make(map[genesis.Node]standby),
 	}
 	h.challenges, h.introductions, h.bequests = edge.NewPool(maxChallenges), edge.NewPool(maxIntroductions), edge.NewPool(maxBequests)
 	h.decoder.Listed = !cfg.Genesis.IsRelay(cfg.Self)

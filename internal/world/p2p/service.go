@@ -29,8 +29,14 @@ func (h *Host) Handle(service string, handler func(peer genesis.Node, c net.Conn
 
 // Open makes a new connection to another node's service.
 func (h *Host) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
+	if c := h.callStandby(ctx, peer, service, false); c != nil {
+		return c, nil
+	}
 	c, err := h.connect(ctx, peer, service, wire.Column{})
 	if err != nil {
+		if c := h.callStandby(ctx, peer, service, true); c != nil {
+			return c, nil
+		}
 		return nil, err
 	}
 	h.mu.Lock()
