@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,10 +12,12 @@ import (
 	"os"
 	"os/signal"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/node"
+	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 )
 
 // nodeFlags are the settings that relays and builders share.
@@ -153,6 +156,25 @@ type builderCmd struct {
 	// GiveUpOnRelays does the same for relays, with the same risk, and is as unmeasured. Set it only if the chain has halted, so
 	// that it can't remove them, and they are gone for good. See journal/bug-01-witnesses.md.
 	GiveUpOnRelays []int `env:"TIDEWATER_GIVE_UP_ON_RELAYS" placeholder:"N" help:"Start to vote without these relays' word on the chain's height. Only for ending a halt: see docs/operations.md."`
+
+	// Redirect ends a halt of builders that can't dial each other, because both have wrong addresses in the roster. It has no risk, since the
+	// handshake says who is there, and no gain to measure. It is off since only an operator knows the right ones. See journal/bug-176-a-builder-that-nobody-can-dial.md.
+	Redirect []string `env:"TIDEWATER_REDIRECT" placeholder:"WRONG=RIGHT" help:"Dial the second HOST:PORT wherever the roster has the first. Only for ending a halt: see docs/operations.md."`
+}
+
+// redirected returns a way to dial by the pairs of --redirect.
+func redirected(pairs []string) (func(context.Context, string) (net.Conn, error), error) {
+	routes := make(map[string]string)
+	for _, pair := range pairs {
+		wrong, right, _ := strings.Cut(pair, "=")
+		if err := checkAddress("--redirect, after its =", right); err != nil {
+			return nil, err
+		}
+		routes[wrong] = right
+	}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		return p2p.DialTCP(ctx, cmp.Or(routes[address], address))
+	}, nil
 }
 
 func (c *builderCmd) Run(ctx context.Context) error {
@@ -172,6 +194,9 @@ func (c *builderCmd) Run(ctx context.Context) error {
 	}
 	if c.AppSocket != "" && opts.Genesis.BlockInterval() == 0 {
 		return exitError{errors.New("--app-socket: this network has no chain, and so no blocks to order"), usageStatus}
+	}
+	if opts.Dial, err = redirected(c.Redirect); err != nil {
+		return exitError{err, usageStatus}
 	}
 	opts.KeepBatches, opts.Absent, opts.AbsentRelays = int(c.KeepBatches), c.GiveUpOn, c.GiveUpOnRelays
 	return runNode(ctx, opts)

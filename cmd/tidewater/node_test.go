@@ -64,3 +64,16 @@ func TestAJSONLogGivesTheAPIAsAnAddress(t *testing.T) {
 		t.Errorf("it ended with %v, and logged %s", err, said)
 	}
 }
+
+func TestRedirectDialsTheRightAddressForAWrongOne(t *testing.T) {
+	listener := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	right := listener.Addr().String()
+	dial := fixture.Must(redirected([]string{"127.0.0.1:9=" + right}))
+	for _, address := range []string{"127.0.0.1:9", right} {
+		fixture.Must(dial(t.Context(), address)).Close()
+	}
+	if _, err := redirected([]string{right}); err == nil {
+		t.Error("it takes half a pair")
+	}
+}

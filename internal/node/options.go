@@ -73,7 +73,7 @@ type Options struct {
 }
 
 // Seams are where a node meets the world. Each one that is nil is the real
-// thing, and only tests and the lab set any but Prover.
+// thing, and only tests and the lab set any but Prover and Dial.
 type Seams struct {
 	// Dial and Listen make the raw connections with peers, below TLS.
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
