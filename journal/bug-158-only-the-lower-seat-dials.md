@@ -11,3 +11,5 @@
 **Test.** `TestTheChainGoesOnWithABuilderThatNobodyCanDial` failed before. In the tester's run with three builders, the chain now goes on and grants the move back.
 
 **Cost.** A builder that is down is also dialled by the seats above it. If two dials cross, the lower seat dials again after 250 ms.
+
+Calls still went only to the address, which was [bug 176](bug-176-a-builder-that-nobody-can-dial.md).

@@ -180,6 +180,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [173](bug-173-pending-though-in-a-lost-batch.md) | a builder called an item of a lost batch pending | closed |
 | [174](bug-174-a-short-history-called-malformed.md) | `verify` called a true history of the roster malformed | closed |
 | [175](bug-175-the-page-keeps-a-dead-item.md) | the example page kept sending a dead item | closed |
+| [176](bug-176-a-builder-that-nobody-can-dial.md) | a mistyped address halted a small chain at the next restart | closed |
 | [177](bug-177-batches-of-a-builder-that-is-down.md) | batches did not count as missing while their only holder was down | closed |
 | [178](bug-178-ready-at-the-first-verdict.md) | a builder was ready as soon as its prover was back | closed |
 | [179](bug-179-in-neither-list.md) | an item that expired while its block was being decided was in neither list | closed |
