@@ -69,10 +69,14 @@ def _tell(record, submission, after, status=200, **changes):
 
 
 def _link(facts):
-    """The busiest link between two honest relays: no check leaves it out, and its ends have seats."""
+    """A link between two honest relays: no check leaves it out, and its ends have seats.
+
+    It is given a beat and a proof in each healthy tick. On busy cores no real one need have had any.
+    """
     relays = set(facts.record.honest(facts.record.relays))
-    return max((flow for flow in facts.links if {flow.sender, flow.receiver} <= relays),
-               key=lambda flow: sum(facts.healthy[0] < t < facts.healthy[1] for t, _ in flow.proofs))
+    link = max((flow for flow in facts.links if {flow.sender, flow.receiver} <= relays), key=lambda flow: len(flow.proofs))
+    start, end = map(int, facts.healthy)
+    return link._replace(beats=[*range(start - 2 * TICK, end + 2 * TICK, TICK)], proofs=[[time, ""] for time in range(start + 1, end, TICK)])
 
 
 def _delay(record, by, items=None):
@@ -343,14 +347,15 @@ def sends_long_after_they_were_meant(record, facts):
 
 @caught_by(traffic.one_proof_per_tick)
 def two_extra_proofs_on_a_second_connection(record, facts):
-    link = _link(facts)
-    record.flows.append(link._replace(proofs=[link.proofs[3], link.proofs[4]]))
+    quiet = max(time for flow in facts.links for time, _ in flow.proofs) + 100 * TICK
+    record.flows += [_link(facts)._replace(proofs=[[quiet, ""], [quiet + TICK, ""]])] * 2
     record.tap_stalls = []
 
 
 @caught_by(traffic.one_proof_per_tick)
 def three_proofs_at_once_between_builders(record, facts):
-    record.flows.append(traffic.patches(facts)[0]._replace(proofs=[[record.start, ""]] * 3))
+    sender, receiver, *_ = record.honest(record.builders)
+    record.flows.append(_link(facts)._replace(sender=sender, receiver=receiver, proofs=[[record.start, ""]] * 3))
     record.tap_stalls = []
 
 
@@ -551,7 +556,8 @@ def damage_kept_quiet(record, facts):
 
 @caught_by(nodes.offenders_are_shut_out)
 def an_offence_put_up_with(record, facts):
-    link = _link(facts)
+    link = _link(facts)._replace(start=record.start, end=record.end)
+    record.flows.append(link)
     record.strikes.append(Strike(link.receiver, link.sender, facts.healthy[0], "a forgery", True))
     record.stalls, record.tap_stalls = [], []
 
