@@ -68,7 +68,7 @@ class Disk:
     def _obey(self, order):
         if order == b"cut":
             root = self._pin(self.folder)
-            shutil.rmtree(self.folder)
+            self._clear(self.folder, root)
             self._restore(self.folder, root)
             self._remember(self.folder)
             for parent, folders, files in os.walk(self.folder):
@@ -112,9 +112,19 @@ class Disk:
             os.close(fd)
         return inode
 
+    def _clear(self, path, inode):
+        """A folder that survives stays the same one, or a relay would take it for a copy."""
+        if not os.path.isdir(path):
+            os.remove(path)
+        elif os.stat(path).st_ino != inode:
+            shutil.rmtree(path)
+        else:
+            for name in os.listdir(path):
+                self._clear(os.path.join(path, name), self.synced.get(inode, {}).get(name))
+
     def _restore(self, path, inode):
         if stat.S_ISDIR(os.fstat(self.pins[inode]).st_mode):
-            os.mkdir(path)
+            os.makedirs(path, exist_ok=True)
             for name, child in self.synced.get(inode, {}).items():
                 self._restore(os.path.join(path, name), child)
         else:
