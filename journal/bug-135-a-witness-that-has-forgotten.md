@@ -29,7 +29,7 @@ The argument below takes an old disk for the same as a good one. That is false o
 So a relay saves that time with its notice. If the two differ at a start, it is blank, and [unsure](bug-162-a-wiped-relay-witnesses-twice.md).
 
 `TestAWitnessOnACopyOfItsFolderCannotVouchThatTheChainHasNothingMore`, on real nodes, fails without that: the builder went on past a final batch.
-It costs 31 bytes in `tip/value`, and a relay that is moved to another disk is blank for a block or two. The outside check and `tidewater forks` roll back by copying files, so their relays now know it. Only the expected failures play one that doesn't.
+It costs 31 bytes in `tip/value`, and a relay that is moved to another disk is blank for a block or two. The outside check and the lab put old files back into the same folders, so their relays still can't tell.
 
 It shows nothing of a volume's snapshot, of files that are put back into the same folder, or where the file system keeps no such time, or off Linux.
 

@@ -360,3 +360,11 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 - Three expected failures became assertions. `TestAWitnessThatLostItsDiskHelpsToWitnessNoOtherBranch` has two more cases, `TestARelayHelpsToWitnessNoRivalThoughNobodyHasTheLink` is as it was, and `TestBuildersOnOldDisksNoticeWithinSixTicksThatTheyHaveLostTheJury` allows two ticks fewer.
 - The outside check's reader of a Beat knows a pledge's new flag.
 - No script that rolls a relay back has changed, but the relay can now tell that its folder is a copy.
+
+## With the rigs' old disks, and the forged links
+
+| change | why |
+| --- | --- |
+| A rollback, in conformance and in the lab on real processes, puts the old files back into the same folders | A relay had come to notice the copy, so the fault was weaker than it had been. It is a snapshot again, which no node can tell. `forks` restores only builders, and the simulator's disks have no birth, so neither has changed. In the lab a wipe in the 10 s before a rollback still shows. |
+| Conformance's power cut keeps the folders that survive it | It made them anew, so a relay took its own disk for a copy. The same bytes and names are lost. |
+| The forgeries that add a link give it their own beats and proofs | They took those of the busiest link in 5 healthy seconds. If no link had a proof then, one raised an `IndexError` and four went unnoticed, which failed the run. The two extra proofs are now exactly a tick apart, on each of two connections. No check has changed. |

@@ -33,6 +33,7 @@ class Node:
         self.number, self.role, self.name = number, role, f"{role}{index}"
         self.host, self.disk = f"{net.subnet}.{number + 1}", net.folder / self.name
         self.key, self.genesis, self.log, self.backup = (self.disk.with_suffix(s) for s in (".key", ".genesis", ".log", ".backup"))
+        self.shell = self.disk.with_suffix(".shell")  # where a wipe puts the folders that the backup came from
         self.api, self.process, self.life, self.flags, self.launcher, self.orders = Api(self.host, API_PORT), None, None, [], [], None
         self.disk_state, self.good_until, self.backed_up = "kept", NEVER, None
         self.lives, self.gone = [], False  # from the roster

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // A snapshot is a folder's files, held open, and how long each was at one moment.
@@ -71,4 +72,29 @@ func (f snapshotFile) copyInto(dir string) error {
 	}
 	_, err = io.Copy(to, io.NewSectionReader(f, 0, f.size))
 	return errors.Join(err, to.Close())
+}
+
+// moveBack replaces what a folder holds with what its copy does, and removes the copy.
+// Folders that both have stay the same ones. So, as with a snapshot, the node can't tell.
+func moveBack(dir, copyDir string) error {
+	err := os.MkdirAll(dir, 0o700)
+	current, errCurrent := os.ReadDir(dir)
+	old, errOld := os.ReadDir(copyDir)
+	if err = errors.Join(err, errCurrent, errOld); err != nil {
+		return err
+	}
+	for _, entry := range current {
+		if !slices.ContainsFunc(old, func(e fs.DirEntry) bool { return e.Name() == entry.Name() }) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+		}
+	}
+	for _, entry := range old {
+		to, from := filepath.Join(dir, entry.Name()), filepath.Join(copyDir, entry.Name())
+		if entry.IsDir() {
+			err = errors.Join(err, moveBack(to, from))
+		} else {
+			err = errors.Join(err, os.Rename(from, to))
+		}
+	}
+	return errors.Join(err, os.Remove(copyDir))
 }

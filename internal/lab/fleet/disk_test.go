@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/fstest"
 )
@@ -29,5 +30,24 @@ func TestSnapshotIgnoresWhatHappensWhileItIsCopied(t *testing.T) {
 		if got, err := fs.ReadFile(os.DirFS(copied), name); string(got) != string(want.Data) {
 			t.Errorf("%s: got %q, %v; want %q", name, got, err, want.Data)
 		}
+	}
+}
+
+func TestARollbackLeavesTheOldFilesInTheSameFolders(t *testing.T) {
+	disk, copied := t.TempDir(), t.TempDir()
+	err := errors.Join(
+		os.CopyFS(disk, fstest.MapFS{"tip/value": {Data: []byte("new")}, "tip/more": {}, "batches/1": {}}),
+		os.CopyFS(copied, fstest.MapFS{"tip/value": {Data: []byte("old")}, "log/1": {}}))
+	before, errBefore := os.Stat(filepath.Join(disk, "tip"))
+	if err = errors.Join(err, errBefore, moveBack(disk, copied)); err != nil {
+		t.Fatal(err)
+	}
+	if after, err := os.Stat(filepath.Join(disk, "tip")); err != nil || !os.SameFile(before, after) {
+		t.Errorf("the folder is another one: %v", err)
+	}
+	files, _ := fs.Glob(os.DirFS(disk), "*/*")
+	value, _ := fs.ReadFile(os.DirFS(disk), "tip/value")
+	if !slices.Equal(files, []string{"log/1", "tip/value"}) || string(value) != "old" {
+		t.Errorf("the disk has %v, and the value %q", files, value)
 	}
 }

@@ -100,11 +100,11 @@ func (n *node) apply(ctx context.Context, step scenario.Step, copyDir string) (e
 	if want.Killed && n.life != nil {
 		n.end("")
 	}
-	if !step.Undo && (kind == scenario.Wipe || kind == scenario.Rollback) {
+	if !step.Undo && kind == scenario.Wipe {
 		err = os.RemoveAll(n.Spec.Dir)
-		if err == nil && kind == scenario.Rollback {
-			err = os.Rename(copyDir, n.Spec.Dir)
-		}
+	}
+	if !step.Undo && kind == scenario.Rollback {
+		err = moveBack(n.Spec.Dir, copyDir)
 	}
 	if err != nil || want.Killed {
 		return err
