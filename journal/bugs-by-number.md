@@ -189,3 +189,6 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [182](bug-182-marks-hold-up-deals.md) | marks made `final` fall behind where relays are far | closed |
 | [183](bug-183-short-lives-keep-expired-items.md) | a relay that keeps restarting never lets go of expired items | open |
 | [184](bug-184-an-older-balance-after-a-restart.md) | a restarted node of the example rollup told an older balance | closed |
+| [185](bug-185-a-chain-spliced-from-two.md) | a builder served a chain that was spliced from two witnessed branches | closed |
+| [186](bug-186-a-full-disk-never-prunes-late-batches.md) | a builder whose disk had filled with unwitnessed batches could not prune them | closed |
+| [187](bug-187-a-slow-batch-halts-the-chain.md) | a slow batch that the next block needed never came | closed |

@@ -89,6 +89,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 		ShowUp:    func(ctx context.Context, rivals []*set.Segment) { _ = c.call(ctx, func() { b.builder.ShowUp(rivals) }) },
 		Witnessed: func() uint64 { return b.firm.saved.Load().Height },
 		Firm:      func() item.Hash { return b.firm.saved.Load().Head },
+		Shown:     c.curtain.witnessed.Load,
 	}
 	if b.opts.Order != nil {
 		cfg.Order = app.NewOrderer(b.opts.Order, b.watchApp()).Order
@@ -132,6 +133,9 @@ func (c *chainSeat) wantedFeeds() (relays []genesis.Node) {
 // follow tells the engine, from the loop, what the mesh knows: the chain, and the
 // machine's time, which peers have confirmed and the wall clock may contradict.
 func (c *chainSeat) follow(f *follower.Follower) {
+	if fork := c.app.Fork(); fork != "" && f.Forked() == "" {
+		f.Halt(fork)
+	}
 	now, tally := c.now(), c.builder.Tally()
 	c.watch.Store(new(c.builder.Watch()))
 	c.lead.Store(int64(c.builder.Time(now)) - now.Steady.Milliseconds())

@@ -166,12 +166,19 @@ func (n *node) watchChain() {
 	n.witnessed.Store(n.protocol.Tally().Witnessed())
 	n.saveRoster()
 	n.saveFork(follower.Forked())
-	// A relay may have leapt to a rival. If it starts again before it has found that out, only the last batch of its own can show it.
-	passed := !n.opts.Genesis.IsRelay(n.self) || follower.Passed(*n.firm.saved.Load())
-	if witnessed := n.witnessed.Load(); witnessed != nil && n.roster.Synced() && passed {
+	if witnessed := n.witnessed.Load(); witnessed != nil && n.roster.Synced() && n.passedFirm(witnessed.Height()) {
 		n.saveFirm(witnessed.Head.Checkpoint())
 	}
 	n.role.follow(follower)
+}
+
+// passedFirm is false while the node may have leapt to a rival. If it starts again before it has found that out, only the last batch of its own can show it.
+func (n *node) passedFirm(witnessed uint64) bool {
+	firm := *n.firm.saved.Load()
+	if b, ok := n.role.(*builderRole); ok {
+		return b.chain.app.Passed(firm.Height, witnessed)
+	}
+	return n.protocol.Follower().Passed(firm)
 }
 
 // chainStatus is nil if there is no chain. It is called on the loop.

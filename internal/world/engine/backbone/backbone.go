@@ -209,7 +209,7 @@ func (c counted) Read(p []byte) (int, error) {
 }
 
 func writeFrame(w io.Writer, status byte, payload File) error {
-	const pieceBytes = 256 << 10 // each piece renews the stall timeout
+	const pieceBytes = 64 << 10 // each piece renews the stall timeout
 	if _, err := w.Write(binary.BigEndian.AppendUint32([]byte{status}, uint32(payload.Size()))); err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ func (v *Validator) Run(ctx context.Context) {
 	v.tendServings() // a disk that is full takes no batch until it is pruned
 	tending := time.NewTicker(servingStep)
 	defer tending.Stop()
+	defer v.lingering.Wait()
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	filling.Go(func() { v.repair(ctx) })
@@ -99,6 +100,8 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 		err = v.skip(ctx, tip, unsupplied.Head, unsupplied)
 	case errors.Is(err, ErrLost): // nobody has that head, and the next tells enough of it
 		err = v.skip(ctx, tip, standIn(notices[0].Head.LossBelow()), nil)
+	case err != nil && unsupplied != nil:
+		v.linger(ctx, unsupplied.Height())
 	case err != nil || below == v.ledger.Tip().Height:
 	case below == tip.Head.Lost.Height:
 		err = v.skip(ctx, tip, standIn(tip.Head.Lost), nil)
@@ -137,6 +140,7 @@ func (v *Validator) applyAll(ctx context.Context, tip *chain.Notice, notices []*
 		}
 		for i := above; i < len(group); i++ {
 			if errs[i] != nil {
+				v.linger(ctx, group[i].Head.Height)
 				return errs[i]
 			}
 			v.toDeal(group[i].Head)

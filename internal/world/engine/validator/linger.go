@@ -14,7 +14,7 @@ import (
 //
 // Invariant: a batch that an honest builder sends at a useful rate comes in the end, however long it takes.
 
-// linger is for a batch that the backfill has failed to fetch. It asks each builder for one at a time.
+// linger is for a batch that the keeper or the backfill has failed to fetch. It asks each builder for one at a time.
 func (v *Validator) linger(ctx context.Context, height uint64) {
 	for _, builder := range v.Backbone.Others() {
 		begins := false

@@ -1,10 +1,12 @@
 package validator
 
 import (
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
@@ -28,27 +30,33 @@ func (zeros) Read(p []byte) (int, error) {
 	return min(len(p), usefulBytes/2), nil
 }
 
+// slowlySupplied has two blocks, and builder 1 takes a minute to send the first.
+func slowlySupplied() (*ruin, *chain.Ledger, []byte) {
+	r, ledger := newRuin(), new(chain.Ledger)
+	var segments []*set.Segment
+	for row := range 6 {
+		nonces := make([]int, 1000)
+		for i := range nonces {
+			nonces[i] = 30_000 + 1000*row + i
+		}
+		segments = append(segments, r.Segment(fixture.Tick-set.Tick(row), 0, nonces...))
+	}
+	r.chain = r.chain[:1]
+	for _, segments := range [][]*set.Segment{segments, nil} {
+		d := r.draft(ledger, segments...)
+		ledger.Apply(d.Head, d.Batch)
+		r.chain = append(r.chain, d)
+	}
+	r.has(1, r.chain[1:]...)
+	file := fixture.Must(r.chain[1].Batch.MarshalBinary())
+	r.other(1).HandleFiles(batchService, func(int, []byte) (backbone.File, error) { return slowFile{backbone.InMemory(file)}, nil })
+	return r, ledger, file
+}
+
 // A liar that is asked beside it sends for an hour.
 func TestABatchThatTakesAMinuteToSendComesInTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, ledger := newRuin(), new(chain.Ledger)
-		var segments []*set.Segment
-		for row := range 6 {
-			nonces := make([]int, 1000)
-			for i := range nonces {
-				nonces[i] = 30_000 + 1000*row + i
-			}
-			segments = append(segments, r.Segment(fixture.Tick-set.Tick(row), 0, nonces...))
-		}
-		r.chain = r.chain[:1]
-		for _, segments := range [][]*set.Segment{segments, nil} {
-			d := r.draft(ledger, segments...)
-			ledger.Apply(d.Head, d.Batch)
-			r.chain = append(r.chain, d)
-		}
-		r.has(1, r.chain[1:]...)
-		file := fixture.Must(r.chain[1].Batch.MarshalBinary())
-		r.other(1).HandleFiles(batchService, func(int, []byte) (backbone.File, error) { return slowFile{backbone.InMemory(file)}, nil })
+		r, ledger, file := slowlySupplied()
 		r.other(2).HandleFiles(batchService, func(int, []byte) (backbone.File, error) { return zeros{backbone.InMemory(nil)}, nil })
 		r.store(t, r.chain[2])
 		r.restart()
@@ -57,6 +65,25 @@ func TestABatchThatTakesAMinuteToSendComesInTheEnd(t *testing.T) {
 		defer r.run(t)()
 		if time.Sleep(3 * time.Minute); !r.v.Batches.Has(1) || r.v.Missing() > 0 {
 			t.Errorf("an honest builder has been sending its %d bytes for three minutes, and it has %v", len(file), r.v.Batches.Heights())
+		}
+	})
+}
+
+// The other two are down, so no quorum lacks it, and the chain can't go on without it.
+func TestABatchThatTheNextBlockNeedsComesThoughItTakesAMinuteToSend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _, _ := slowlySupplied()
+		for _, down := range []genesis.Node{4, 5} {
+			for service := range r.services[down] {
+				r.services[down][service] = func(_ genesis.Node, c net.Conn) { _ = c.Close() }
+			}
+		}
+		if err := r.v.Finalize(r.notice(r.chain[1])); err != nil {
+			t.Fatal(err)
+		}
+		defer r.run(t)()
+		if time.Sleep(3 * time.Minute); r.v.History().Applied != 1 {
+			t.Errorf("after three minutes it is stuck: %v", r.v.Stuck())
 		}
 	})
 }

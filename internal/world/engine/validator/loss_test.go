@@ -279,3 +279,26 @@ func TestNoHeadMakesABuilderDeleteABatchThatItKnowsToBeWitnessed(t *testing.T) {
 		}
 	})
 }
+
+// It has come back to a chain that has run for too long for the keeper to need the link.
+func TestTheBackfillFindsOutThatTheChainDoesNotComeAfterAWitnessedBatch(t *testing.T) {
+	for _, forked := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuin()
+			own := map[bool]*chain.Draft{false: r.chain[forkHeight], true: r.rival}[forked]
+			r.store(t, r.chain[1], r.chain[2], own, r.chain[tipHeight])
+			r.has(1, r.chain[1:]...)
+			r.v.Witnessed, r.v.Firm = func() uint64 { return forkHeight }, own.Head.Hash
+			r.restart()
+			r.v.applied, r.v.base = tipHeight, tipHeight-1
+			if r.v.fillFrom(tipHeight - 1); r.v.Passed(forkHeight, tipHeight) {
+				t.Error("it takes the tip for its own before it has looked")
+			}
+			stop := r.run(t)
+			time.Sleep(time.Minute)
+			if stop(); (r.v.Fork() != "") != forked || r.v.Passed(forkHeight, tipHeight) == forked || !r.v.Batches.Has(forkHeight) {
+				t.Errorf("with a fork %v, it says %q, and has %v", forked, r.v.Fork(), r.v.Batches.Heights())
+			}
+		})
+	}
+}

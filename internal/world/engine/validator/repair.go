@@ -200,7 +200,6 @@ func (v *Validator) fillFrom(height uint64) {
 
 // repair backfills whenever there is a new gap, and again with backoff while any is left.
 func (v *Validator) repair(ctx context.Context) {
-	defer v.lingering.Wait()
 	var retry <-chan time.Time
 	for pause := retryPause; ; pause = min(2*pause, maxRepairPause) {
 		select {
@@ -211,6 +210,7 @@ func (v *Validator) repair(ctx context.Context) {
 			return
 		}
 		err := v.backfill(ctx)
+		v.checkFirm()
 		if v.History().Filling != 0 { // clients are waiting
 			pause = min(pause, 2*retryPause)
 		}

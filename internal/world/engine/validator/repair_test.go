@@ -201,3 +201,18 @@ func TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem(t *testing
 		}
 	})
 }
+
+// The disk is too full for the witnessed height to be saved.
+func TestBatchesAreKeptFromWhenTheyWereServedThoughThatIsNotOnTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.store(t, r.chain[1:]...)
+		r.v.Keep, r.v.Shown = 1, func() uint64 { return tipHeight }
+		r.restart()
+		r.v.storied = tipHeight // as if they were old
+		defer r.run(t)()
+		if time.Sleep(13 * time.Minute); r.v.Batches.Has(1) {
+			t.Error("batch 1 has been served for 13 minutes, and is still kept")
+		}
+	})
+}

@@ -31,7 +31,11 @@ type serving struct {
 // tendServings is the keeper's. It also prunes, since a full disk may keep any further batch from coming.
 func (v *Validator) tendServings() {
 	s := &v.served
-	if n, witnessed := len(s.lately), v.Witnessed(); s.long < witnessed && (n == 0 || s.lately[n-1].height < witnessed) {
+	witnessed := v.Witnessed()
+	if v.Shown != nil {
+		witnessed = max(witnessed, v.Shown())
+	}
+	if n := len(s.lately); s.long < witnessed && (n == 0 || s.lately[n-1].height < witnessed) {
 		s.lately = append(s.lately, serving{witnessed, time.Now()})
 	}
 	for len(s.lately) > 0 && time.Since(s.lately[0].since) >= core.StoryRetention {

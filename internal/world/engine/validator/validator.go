@@ -78,6 +78,8 @@ type Config struct {
 	Witnessed func() uint64
 	// Firm, if set, returns the head of the batch at that height.
 	Firm func() item.Hash
+	// Shown, if set, returns the height up to which clients get batches. It is above Witnessed while that can't be saved.
+	Shown func() uint64
 	// Order, if set, may reorder a draft that this builder is about to propose. It must return when its context ends.
 	Order func(context.Context, *chain.Draft)
 	// ShowUp, if set, is told of segments in the pool whose origins have proven others of the same names.
@@ -138,6 +140,7 @@ type Validator struct {
 	storied    uint64      // no story depends on a batch below this; 0 until a head has shown that of some
 	servedLong uint64      // is served.long, for other goroutines
 	owed       uint64      // the other builders keep batches from here for clients, whatever their dates; or 0
+	fork       string      // see Fork
 	pruned     uint64      // what is below this height was deleted on purpose
 	unplaced   uint64      // the highest notice that another builder has shown, and that nothing placed in the chain
 	lost       uint64      // the lowest batch that it has discarded, or 0

@@ -1,0 +1,13 @@
+# Bug 185: a builder served a chain that was spliced from two witnessed branches
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** After a fork as in [bug 135](bug-135-a-witness-that-has-forgotten.md), one branch had run for 170 s when a builder returned with the other. It raised no alarm, and served its own old batches as final beneath the others' new ones.
+
+**Cause.** After so long it begins a new ledger, and its follower never sees the link. It took the new tip for its own witnessed height before it had fetched what lay between.
+
+**Fix.** A builder's witnessed height stays until the backfill has looked for the link. If the next notice names another batch, it stops with the alarm.
+
+**Test.** `TestTheBackfillFindsOutThatTheChainDoesNotComeAfterAWitnessedBatch`, in `internal/world/engine/validator`, fails without that look.
+
+**Cost.** A builder that is back after over 130 s deals the batches that it catches up with, until that pass ends. It serves both branches' batches until then. If no builder has the link any more, nothing shows the fork.

@@ -1,0 +1,14 @@
+# Bug 187: a slow batch that the next block needed never came
+
+**Found by** a tester who attacked the fix of [bug 17](bug-17-batches-given-up-while-served.md).
+
+**How it showed.** One builder of four was down, and another needed a batch that took a minute to send. It began from the first byte every 45 s, and no block came for as long as the tester waited.
+
+**Cause.** Only the backfill went on with an answer that had been cut off. And a sender hung up on a line of under 52 KB/s, which a receiver would have waited for.
+
+**Fix.** The keeper does so too. A sender gives each 64 KiB its time, where it was each 256.
+
+**Test.** `TestABatchThatTheNextBlockNeedsComesThoughItTakesAMinuteToSend`, in `internal/world/engine/validator`, fails without the first. The second has none.
+In the first case, on real processes, the chain now goes on after 153 s.
+
+**Cost.** The first 45 s of the batch are sent twice. Large answers take four times as many writes.
