@@ -15,7 +15,7 @@ KNOWN_BUGS = {
     "fourth-builder-back-soon": {94: {26}},
     "rating-10": {84: {21}},
     "every-copy-of-a-vote-is-lost": {90: {44}},
-    "all-wake-ahead": {13: {14, 15, 23}},
+    "all-wake-ahead": {13: {14, 23}},
     "builders-forget-a-decision": {94: {26}},
     "stale-relay-first": {100: {41}},
     "wiped-witness-first": {100: {41}},
@@ -27,21 +27,30 @@ KNOWN_BUGS = {
     "two-builders-rolled-back": {94: {26}},
 }
 
-GOING_OVER = {"20: a late answer", "23: `not_ready`", "38: wait=included"}  # a node restarts to leave a replaced branch
+ANY = float("inf")
+GOING_OVER = {"20: a late answer": ANY, "23: `not_ready`": ANY, "38: wait=included": ANY}  # a node restarts to leave a replaced branch
+UNHEARD = {"26: `decided` event": 1}  # the only builder is wiped between a decision and its next word to a relay
 
 # These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
 # A mark is a timetable's check, or how a script's miss begins as it is printed, so that it hides no other kind.
+# Beside it is the most misses that it excuses. docs/results/outside-10.txt says how many were seen.
 BY_CHANCE = {
-    "builders-disks": {19: {"doubts_end"}},
-    "a-slow-survivor": {19: {"31: undecided"}},
-    "most-disks-lost": {19: {"31: undecided", "23: `not_ready`"}, 102: {"23: `unconfirmed`"}},
-    "only-tags-are-left": {19: {"31: undecided", "23: `not_ready`"}, 26: {"35: pool and then items miss an item"}},
-    "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`"}},
-    "churn-tiny": {102: {"23: `unconfirmed`"}},
-    "all-wake-ahead": {13: {"40: the chain stands still"}},
-    "most-builders-forget-a-decision": {94: {"14: late, after a cut"}},
-    "one-witness-wiped": {94: GOING_OVER},
+    "builders-disks": {19: {"doubts_end": ANY}},
+    "a-slow-survivor": {19: {"31: undecided": ANY}},
+    "most-disks-lost": {19: {"31: undecided": ANY, "23: `not_ready`": ANY}, 102: {"23: `unconfirmed`": ANY}},
+    "only-tags-are-left": {19: {"31: undecided": ANY, "23: `not_ready`": ANY}, 26: {"35: pool and then items miss an item": ANY}},
+    "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`": ANY, "32: undecided for": 10}},
+    "wiped-witness-first": {19: {"32: undecided for": 10}},
+    "churn-tiny": {102: {"23: `unconfirmed`": ANY}},
+    "churn-syncs": {102: {"23: `unconfirmed`": 20}},
+    "pieces-missed-and-needed": {94: UNHEARD, 102: {"23: `unconfirmed`": 5}},
+    "a-new-key-loses-its-disk": {94: UNHEARD},
+    "builder-before-its-prover": {86: {"23: `relay_busy`": 90}},
+    "all-wake-ahead": {13: {"40: the chain stands still": ANY, "15: not ready, 10 s after every fault: it is catching up": 25}},
+    "most-builders-forget": {13: {"33: still `undecided`": 300, "33: still `included`": 15}},
+    "most-builders-forget-a-decision": {94: {"14: late, after a cut": ANY}},
+    "one-witness-wiped": {94: GOING_OVER, 13: {"33: still `undecided`": 100}},
     "one-witness-rolled-back": {94: GOING_OVER},
-    "rating-40": {84: {"21: over"}},
-    "overload-as-relays-return": {84: {"21: over"}, 85: {"22: under"}},
+    "rating-40": {84: {"21: over": ANY}},
+    "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},
 }

@@ -80,14 +80,21 @@ def markable(result, starved):
     return {check if (check := miss.kind.partition(":")[0]) in PROMISE_OF else miss.promise for miss in result.misses if miss.starved == starved}
 
 
+def fits(miss, mark):
+    return f"{miss.promise}: {miss.kind}".startswith(mark) or miss.kind.partition(":")[0] == mark
+
+
 def surprises(result):
     """How a scenario differs from its marks. One with no mark must break nothing."""
     if any(line.startswith(FAILED) for line in result.lines):
         yield "the checker itself failed, or saw too little"
         return
     marks, broken = KNOWN_BUGS.get(result.name, {}), markable(result, False)
-    chances = tuple(start for starts in BY_CHANCE.get(result.name, {}).values() for start in starts)
-    certain = [miss for miss in result.misses if not (f"{miss.promise}: {miss.kind}".startswith(chances) or miss.kind.partition(":")[0] in chances)]
+    caps = {mark: cap for chances in BY_CHANCE.get(result.name, {}).values() for mark, cap in chances.items()}
+    certain = [miss for miss in result.misses if not any(fits(miss, mark) for mark in caps)]
+    for mark, cap in caps.items():
+        if (count := sum(fits(miss, mark) and not miss.starved for miss in result.misses)) > cap:
+            yield f"it has {count} misses of the kind '{mark}', where a known bug explains {cap}"
     if others := markable(result._replace(misses=certain), False).difference(*marks.values()):
         yield f"it breaks {sorted(others)}"
     for bug, marked in marks.items():

@@ -107,9 +107,10 @@ def stories(j):
                 yield Miss(33, "still 503", f"{item[:12]}, {j.where(last)}; it expired at {j.t(ack.expiry)}")
         if j.interval and last.status == 200:
             j.seen[33] += last.said["final"]
-            if not last.said["final"] and last.sent > calm + 25_000:
-                why = "ruled out by a lost batch" if ack.expiry <= j.lost_until else "though it is included" if key else "and it is not included"
-                yield Miss(33, f"still `{last.said['state']}` and not final, {why}", f"{item[:12]}, {j.where(last)}; it expired at {j.t(ack.expiry)}")
+        late = [a for a in answers if j.interval and a.status == 200 and not a.said["final"] and a.sent > calm + 25_000]
+        for a in late[-1:]:
+            why = "ruled out by a lost batch" if ack.expiry <= j.lost_until else "though it is included" if key else "and it is not included"
+            yield Miss(33, f"still `{a.said['state']}` and not final, {why}", f"{item[:12]}, {j.where(a)}; it expired at {j.t(ack.expiry)}")
     for item, said in endings.items():
         if len(said) > 1:
             yield Miss(12, "relays end an item differently", f"{item[:12]}: {said}")
