@@ -29,7 +29,7 @@ KNOWN_BUGS = {
 
 ANY = float("inf")
 GOING_OVER = {"20: a late answer": ANY, "23: `not_ready`": ANY, "38: wait=included": ANY}  # a node restarts to leave a replaced branch
-UNHEARD = {"26: `decided` event": 1}  # the only builder is wiped between a decision and its next word to a relay
+UNHEARD = {"26: `decided` event": 1}  # every builder loses its disk between a decision and the next word to a relay
 
 # These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
 # A mark is a timetable's check, or how a script's miss begins as it is printed, so that it hides no other kind.
@@ -45,6 +45,7 @@ BY_CHANCE = {
     "churn-syncs": {102: {"23: `unconfirmed`": 20}},
     "pieces-missed-and-needed": {94: UNHEARD, 102: {"23: `unconfirmed`": 5}},
     "a-new-key-loses-its-disk": {94: UNHEARD},
+    "churn-builders-disks": {94: UNHEARD},
     "builder-before-its-prover": {86: {"23: `relay_busy`": 90}},
     "all-wake-ahead": {13: {"40: the chain stands still": ANY, "15: not ready, 10 s after every fault: it is catching up": 25}},
     "most-builders-forget": {13: {"33: still `undecided`": 300, "33: still `included`": 15}},
