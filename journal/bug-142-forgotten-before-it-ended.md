@@ -30,4 +30,4 @@ Builders prune, so a shelved story may never end. It must then stop nothing else
 A relay that has filled it drops the oldest, and says 503 of every unknown item until it starts with fewer: `TestARelayWithTooManyUndecidedStoriesDeniesNoneAndTakesNewItems`.
 A search for an unknown item reads up to two minutes more of the index. At a builder that has not yet run for 11 minutes on its disk, it reads all of it. That was not timed.
 
-**Not tested.** A builder searches only the batches that it has. By reading, if over a third of the builders lose their disks too, they could deny the items of such an outage until they have fetched its batches again.
+Builders that are still fetching those batches are [bug 189](bug-189-denied-while-still-fetching.md).

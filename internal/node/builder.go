@@ -365,6 +365,9 @@ func (b *builderRole) WholeFor(id item.ID, expiry item.Time) error {
 // ownFile reads a batch that no other builder has. One that is damaged is gone,
 // but stays in the folder, so that its number is not given to another.
 func (b *builderRole) ownFile(height uint64) ([]byte, error) {
+	if !b.batches.Has(height) { // its file may be there, and not yet synced
+		return nil, api.ErrNotFound
+	}
 	file, err := b.batches.Get(height)
 	_, corrupt := errors.AsType[*store.CorruptError](err)
 	if corrupt {
@@ -384,6 +387,8 @@ func (b *builderRole) OpenBatch(height uint64) (api.File, error) {
 		if err := b.withheld(height); err != nil {
 			return nil, err
 		}
+	} else if !b.batches.Has(height) {
+		return nil, api.ErrNotFound
 	}
 	file, err := b.batches.Open(height)
 	if err == nil {

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
@@ -143,5 +147,29 @@ func TestAWipedBuilderListsEveryBatchOrNone(t *testing.T) {
 	})
 	if n := len(page.Batches); n < final || page.Batches[n-1].Height != uint64(n) {
 		t.Errorf("want every height up to %d at least, got %v", final, page.Batches)
+	}
+}
+
+// A power cut would have its number given to another.
+func TestWithNoChainABatchIsNotServedUntilItsFolderIsSynced(t *testing.T) {
+	w := newNetwork(t)
+	relay, _ := w.start(0, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	var syncing atomic.Bool
+	disk, release := vfs.NewMem(), make(chan struct{})
+	defer close(release)
+	builder, _ := w.start(theBuilder, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && op.Path == w.folder(theBuilder) {
+			if _, err := disk.Stat(filepath.Join(op.Path, fmt.Sprintf("%020d.batch", 1))); err == nil {
+				syncing.Store(true)
+				<-release
+			}
+		}
+		return nil
+	})))
+	w.submit(relay)
+	w.awaitStatus("the sync", relay, func(client.Status) bool { return syncing.Load() })
+	if _, err := builder.BatchFile(t.Context(), 1); err == nil {
+		t.Error("it is served")
 	}
 }

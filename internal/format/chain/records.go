@@ -27,6 +27,8 @@ type Records interface {
 	Span() (first, last uint64, current bool)
 	// Served is a height up to which clients have had the stories' retention to hear of the batches. It may be too low.
 	Served() uint64
+	// Filling reports whether it is still fetching batches below that run.
+	Filling() bool
 	// Notice and Batch return nil for what can't be read.
 	Notice(height uint64) *Notice
 	Batch(height uint64) *batch.Batch
@@ -81,7 +83,7 @@ type Traced struct {
 
 // LookUp is for at most MaxInquiry items, of which none expires before a time.
 func LookUp(r Records, ids []item.ID, earliest item.Time) Lookup {
-	return lookUpFrom(r, ids, earliest, earliest)
+	return lookUpFrom(r, ids, earliest, earliest, earliest)
 }
 
 // LookUpUndated is for items whose expiries the asker doesn't know. A story counts from when its batch was
@@ -91,17 +93,22 @@ func LookUpUndated(r Records, ids []item.ID, earliest item.Time) Lookup {
 	if n := r.Notice(r.Served()); n != nil {
 		servedUntil = n.Head.Cleared()
 	}
-	return lookUpFrom(r, ids, earliest, min(earliest, servedUntil))
+	from, needed := min(earliest, servedUntil), earliest
+	if r.Filling() { // until it knows that the others have pruned the rest
+		needed = from
+	}
+	return lookUpFrom(r, ids, earliest, from, needed)
 }
 
-func lookUpFrom(r Records, ids []item.ID, earliest, from item.Time) Lookup {
+// lookUpFrom searches for the expiries from one time on, and denies only if the run has all batches that those from needed on could be in.
+func lookUpFrom(r Records, ids []item.ID, earliest, from, needed item.Time) Lookup {
 	downTo := from.Add(-2 * Horizon) // dates may have fallen back
-	l := lookUp(r, ids, earliest, downTo)
+	l := lookUp(r, ids, earliest, needed, downTo)
 	if len(l.Untagged) == 0 {
 		return l
 	}
 	if deeper := datedAfter(r, earliest); deeper < downTo { // that is for good, so it must hold however far they fell
-		return lookUp(r, ids, earliest, deeper)
+		return lookUp(r, ids, earliest, needed, deeper)
 	}
 	return l
 }
@@ -120,8 +127,8 @@ func datedAfter(r Records, expiry item.Time) item.Time {
 }
 
 // lookUp searches the batches down to the first that is dated before a time.
-func lookUp(r Records, ids []item.ID, earliest, downTo item.Time) (l Lookup) {
-	since := earliest.Add(-Horizon)
+func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Lookup) {
+	since := needed.Add(-Horizon)
 	first, last, current := r.Span()
 	heights, err := r.Heights(ids, downTo)
 	if err != nil {

@@ -92,6 +92,23 @@ func TestAnUndatedSearchGoesDownToWhatHasLongBeenServed(t *testing.T) {
 	}
 }
 
+func TestAnUndatedSearchDeniesNothingWhileOlderBatchesAreBeingFetched(t *testing.T) {
+	var ledger chain.Ledger
+	records, ids := new(chaintest.Records), []item.ID{network.Body(1).ID()}
+	for i, segments := range [][]*set.Segment{{network.Segment(fixture.Tick, 0, 1)}, nil, nil, nil, nil, nil} {
+		d := fixture.Must(draft(&ledger, dawn-50_000+item.Time(i)*100_000, segments...))
+		if ledger.Apply(d.Head, d.Batch); i > 0 {
+			records.Add(commits.Sign(&d.Block), d.Batch)
+		}
+	}
+	for fetching, denied := range map[bool]int{true: 0, false: 1} {
+		records.Fetching = fetching
+		if got := chain.LookUpUndated(records, ids, ledger.Tip().Time).Absence.Absent; len(got) != denied {
+			t.Errorf("it lacks the first batch, is fetching that: %v, and denies %d items", fetching, len(got))
+		}
+	}
+}
+
 // readRecords counts the batches that are read.
 type readRecords struct {
 	*chaintest.Records

@@ -18,6 +18,8 @@ type Records struct {
 	Censuses map[uint64][]byte
 	// LongServed is what Served returns.
 	LongServed uint64
+	// Fetching is what Filling returns.
+	Fetching bool
 }
 
 // A Record is one finalized batch.
@@ -51,6 +53,9 @@ func (r *Records) at(height uint64) Record {
 
 // Served implements chain.Records.
 func (r *Records) Served() uint64 { return r.LongServed }
+
+// Filling implements chain.Records.
+func (r *Records) Filling() bool { return r.Fetching }
 
 // Notice implements chain.Records.
 func (r *Records) Notice(height uint64) *chain.Notice {
