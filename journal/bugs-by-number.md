@@ -194,3 +194,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [187](bug-187-a-slow-batch-halts-the-chain.md) | a slow batch that the next block needed never came | closed |
 | [188](bug-188-served-before-it-was-synced.md) | with no chain, a batch was served before it was durable | closed |
 | [189](bug-189-denied-while-still-fetching.md) | builders that were still fetching batches denied their items | closed |
+| [192](bug-192-a-builder-is-left-with-no-feed.md) | a builder that was cut off with its relays is left with no feed | open |

@@ -2,11 +2,13 @@ package relay_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
@@ -111,6 +113,35 @@ func TestABuilderWhoseProverIsBackIsNotReadyUntilItHasWhatItMissed(t *testing.T)
 			t.Errorf("node %d's prover has been back for 20 s, and %s", builder, n.Status().NotReady)
 		}
 	}
+}
+
+func TestABuilderThatWasCutOffWithItsRelaysGetsThemBack(t *testing.T) {
+	const relays, builder = 6, 6
+	s := stage.New(fixture.NewChain(relays, 4, 0))
+	load := func(ticks int) {
+		for range ticks {
+			for r := range relays {
+				s.Submit(r, lasting(s, time.Minute+time.Duration(r)*time.Millisecond))
+			}
+			s.Ticks(1)
+		}
+	}
+	load(20)
+	cutOff := func(n int) bool { return 0 < n && n <= builder }
+	s.Intercept = func(from int, e core.Effect) core.Effect {
+		if send, ok := e.(core.Send); ok && cutOff(from) != cutOff(send.Peer) {
+			return nil
+		} else if dial, ok := e.(core.Dial); ok && cutOff(from) != cutOff(dial.Peer) {
+			s.Post(from, core.DialFailed{Peer: dial.Peer})
+			return nil
+		}
+		return e
+	}
+	load(48)
+	s.Intercept = nil
+	load(40)
+	fed := slices.ContainsFunc(s.Nodes[builder].Status().Links, func(l core.LinkStatus) bool { return l.Peer < relays })
+	knownbug.Expect(t, 192, !fed, "20 s after the heal it has no relay, and gets every item from other builders")
 }
 
 func restartAll(s *stage.Stage, meanwhile func()) {
