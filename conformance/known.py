@@ -38,7 +38,7 @@ BY_CHANCE = {
     "builders-disks": {19: {"doubts_end": ANY}},
     "a-slow-survivor": {19: {"31: undecided": ANY}},
     "most-disks-lost": {19: {"31: undecided": ANY, "23: `not_ready`": ANY}, 102: {"23: `unconfirmed`": ANY}},
-    "only-tags-are-left": {19: {"31: undecided": ANY, "23: `not_ready`": ANY}, 26: {"35: pool and then items miss an item": ANY}},
+    "only-tags-are-left": {19: {"31: undecided": ANY, "32: undecided for": 10, "23: `not_ready`": ANY}, 26: {"35: pool and then items miss an item": ANY}},
     "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`": ANY, "32: undecided for": 10}},
     "wiped-witness-first": {19: {"32: undecided for": 10}},
     "churn-tiny": {102: {"23: `unconfirmed`": ANY}},

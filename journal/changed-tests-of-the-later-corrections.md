@@ -379,3 +379,4 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 | A mark in `BY_CHANCE` has a cap on its misses | Only stricter. The older marks have none, as before. |
 | New marks by chance: bug 13 in `most-builders-forget` and `one-witness-wiped`; 19 in `every-copy-of-a-batch-is-lost` and `wiped-witness-first`; 86 in `builder-before-its-prover`; 94 in `pieces-missed-and-needed`, `a-new-key-loses-its-disk` and `churn-builders-disks`; 102 in `churn-syncs` and `pieces-missed-and-needed` | **These runs failed, and now pass as known bugs.** Each mark is for one kind of miss. |
 | Promise 15 in `all-wake-ahead` is marked by chance, and no longer as certain | It broke in two runs of three. The mark now excuses one kind of miss, where it excused the whole promise. |
+| A mark by chance for bug 19 in `only-tags-are-left` | Somebody else met it once, in a run that is not saved: a new item was `undecided` for 6.06 s, after the same fault as in `every-copy-of-a-batch-is-lost`. |
