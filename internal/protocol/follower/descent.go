@@ -21,18 +21,22 @@ const (
 
 // A descent is a relay's way down by heads.
 type descent struct {
-	floor, top uint64
-	low        chain.Head
-	fruitless  int
-	turn       int
+	floor     uint64
+	top, low  chain.Head
+	fruitless int
+	turn      int
 }
 
 // Descend seeks the heads from the relay's notices down to just above a height. It is called once a tick, for as long as they are needed.
-// Hashes lead from low up to the notice at top, which was the tip when it began. It is stuck if its builders give it none lower.
+// Hashes lead from low up to the notice at top, which follows the tip while the notices link up, since the way may take longer than one is kept.
+// It is stuck if its builders give it none lower.
 func (h *Follower) Descend(floor uint64) (top uint64, low chain.Head, stuck bool) {
 	d := h.descent
-	if from := h.linkedFrom(); d == nil || d.floor != floor || d.top < from && d.low.Height == floor+1 {
-		d = &descent{floor: floor, top: h.tip.Height(), low: h.held(from).Head}
+	switch from := h.linkedFrom(); {
+	case d != nil && d.floor == floor && from <= d.top.Height && h.held(d.top.Height) != nil && h.held(d.top.Height).Head.Hash() == d.top.Hash():
+		d.top = h.tip.Head
+	case d == nil || d.floor != floor || from <= d.top.Height || d.low.Height == floor+1:
+		d = &descent{floor: floor, top: h.tip.Head, low: h.held(from).Head}
 		h.descent = d
 	}
 	relays, _ := h.find(len(h.genesis.Relays))
@@ -42,7 +46,7 @@ func (h *Follower) Descend(floor uint64) (top uint64, low chain.Head, stuck bool
 		p.inquiry = &inquiry{descent: d}
 		h.send(p, &wire.Inquiry{Anchor: d.low.Height - 1, Floor: floor})
 	}
-	return d.top, d.low, d.fruitless >= fruitlessAnswers
+	return d.top.Height, d.low, d.fruitless >= fruitlessAnswers
 }
 
 func (d *descent) take(trail []byte) {

@@ -53,3 +53,25 @@ func TestNoBuilderPassesARivalOffByFalseHeadsOrByNone(t *testing.T) {
 		t.Errorf("height %d is witnessed", s.Builder().Tally().Witnessed().Height())
 	}
 }
+
+func TestARelayKeepsTheHeadsThatTookLongerToFetchThanNoticesAreKept(t *testing.T) {
+	s, pledged := returning(t, false)
+	answers := 0
+	s.Intercept = func(_ int, e core.Effect) core.Effect { // a head in four answers stands for a far longer way
+		if send, ok := e.(core.Send); ok && send.Message.Kind() == wire.KindVerdict {
+			v := send.Message.(*wire.Verdict)
+			if heads, _ := chain.ParseTrail(v.Trail); len(heads) > 0 {
+				if v.Trail, answers = nil, answers+1; answers%4 == 0 {
+					v.Trail = heads[0].Append(nil)
+				}
+			}
+		}
+		return e
+	}
+	if s.blocks(int(chain.Horizon/time.Second) + 20); s.Builder().Tally().Witnessed().Height() > pledged.Height() {
+		t.Fatal("the heads came too soon to show anything")
+	}
+	if s.blocks(150); s.Builder().Tally().Witnessed().Height() <= pledged.Height() {
+		t.Errorf("after %d answers only height %d is witnessed", answers, s.Builder().Tally().Witnessed().Height())
+	}
+}

@@ -1,0 +1,14 @@
+# Bug 190: a relay that had been away for long fetched the same heads for ever
+
+**Found by** a tester of the witnesses, by reading. It came with the fix of [bug 141](bug-141-a-relay-pledges-both-branches.md).
+
+**How it showed.** With 45% of the relays away the chain goes on unwitnessed. When they return, each fetches the heads from its tip down to its pledge.
+If that took longer than notices are kept, it began again as soon as it had ended. The relay never pledged, and nothing was final again. By calculation that took an outage of 18,000 blocks, ten hours at the defaults.
+
+**Cause.** The heads were tied to the notice that was the tip when the relay began. Once that was gone, nothing linked them to the present tip.
+
+**Fix.** In each tick the relay ties them to its present tip, if its notices lead there by hashes from the last. If that one has been replaced, it begins again.
+
+**Test.** `TestARelayKeepsTheHeadsThatTookLongerToFetchThanNoticesAreKept` fails without it. Its builder gives few heads at a time, which stands for a long outage. No outage of that length was played on real processes.
+
+**Cost.** None. The heads still take their time: by calculation, a second for each 140 blocks that were not witnessed.
