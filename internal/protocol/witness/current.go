@@ -63,16 +63,21 @@ func (t *Tally) hearing() uint64 {
 }
 
 // noteJury is for each tick. If more is witnessed, some builder has heard it.
+// As in a survey, a relay that has lost its disk counts only at a launch, or if there is nobody left to hear.
 func (t *Tally) noteJury(risen bool) {
-	var answers []uint64
+	var answers, knowing []uint64
 	for relay, key := range t.latest.keys {
 		if w := t.words[relay]; risen || slices.Contains(t.givenUp, relay) {
-			answers = append(answers, t.hearing())
+			answers, knowing = append(answers, t.hearing()), append(knowing, t.hearing())
 		} else if w.dialKey == key {
-			answers = append(answers, w.answeredAt)
+			answers, knowing = append(answers, w.answeredAt), append(knowing, w.knowingAt)
 		}
 	}
-	t.juryAt = max(t.juryAt, reachedBy(Quorum(len(t.latest.keys)), answers))
+	if t.chain.Tip() == nil && t.recalled == 0 {
+		knowing = answers
+	}
+	all := len(t.latest.keys)
+	t.juryAt = max(t.juryAt, reachedBy(Quorum(all), knowing), reachedBy(all, answers))
 }
 
 // CurrentAsOf is the latest time at which no builder can have served more than this one takes as witnessed now, or 0.

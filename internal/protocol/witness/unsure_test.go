@@ -114,3 +114,27 @@ func TestTheRelaysThatLaunchAChainWitnessItThoughOneIsMissing(t *testing.T) {
 	c.tick(roundTicks)
 	c.wantWitnessed(t, 1, 3)
 }
+
+func TestAWipedRelayIsNoWordOfTheJuryWhileAnotherMayKnowBetter(t *testing.T) {
+	const now, tick = 100_000, 500
+	c := newCourt(3, 4)
+	restored := c.builders[:3]
+	for _, builder := range restored {
+		for _, relay := range c.relays {
+			c.link(relay, builder)
+		}
+		c.nodes[builder].tamper = func(_ genesis.Node, b *wire.Beat) { b.Echo = now }
+	}
+	c.give(notice(1), c.all()...)
+	c.tick(roundTicks)
+	c.setDown(true, c.builders[3], 0)
+	c.wipe(1) // it may have witnessed a batch 2 with those two
+	if c.tick(2 * roundTicks); c.nodes[restored[0]].CurrentAsOf(now) > now-5*tick {
+		t.Error("batch 2 may have been served, and it would say that there is none")
+	}
+	c.wipe(2)
+	c.setDown(false, 0)
+	if c.tick(roundTicks); c.nodes[restored[0]].CurrentAsOf(now) != now {
+		t.Error("it hears every relay, and is not current")
+	}
+}

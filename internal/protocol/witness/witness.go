@@ -83,6 +83,7 @@ type word struct {
 	newest     wire.Mark
 	recalls    bool   // one of those answers was not blank
 	answeredAt uint64 // when the last of those answers came: see hearing
+	knowingAt  uint64 // the same, of those that leave out nothing which it has pledged
 }
 
 type link struct {
@@ -255,13 +256,16 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	if tag, ok := t.keys.PledgeTag(p.From, p); !ok || tag != p.Tag {
 		return
 	}
-	t.told(p.From, p.Mark, p.SureAt <= max(t.recalled, t.witnessed.Height()))
+	sure := p.SureAt <= max(t.recalled, t.witnessed.Height())
+	t.told(p.From, p.Mark, sure)
 	w := t.words[p.From]
 	switch {
 	case t.g.IsRelay(t.self) && by.lives[p.From] != p.Life: // an old one, replayed, spoils only the link that it came by
 		by.lives[p.From], by.dueAt = p.Life, 0
 	case !t.g.IsRelay(t.self) && p.Life == t.life:
-		w.answeredAt = max(w.answeredAt, t.hearing())
+		if w.answeredAt = max(w.answeredAt, t.hearing()); sure || !p.Blank {
+			w.knowingAt = max(w.knowingAt, t.hearing())
+		}
 		if w.surveyed, w.recalls = true, w.recalls || !p.Blank; p.Mark.Height >= w.newest.Height {
 			w.newest = p.Mark
 		}
