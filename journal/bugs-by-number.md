@@ -194,4 +194,6 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [187](bug-187-a-slow-batch-halts-the-chain.md) | a slow batch that the next block needed never came | closed |
 | [188](bug-188-served-before-it-was-synced.md) | with no chain, a batch was served before it was durable | closed |
 | [189](bug-189-denied-while-still-fetching.md) | builders that were still fetching batches denied their items | closed |
+| [190](bug-190-heads-fetched-for-ever.md) | a relay that had been away for long fetched the same heads for ever | closed |
+| [191](bug-191-a-wiped-relay-speaks-for-the-jury.md) | a wiped relay let builders on old disks deny a final batch | closed |
 | [192](bug-192-a-builder-is-left-with-no-feed.md) | a builder that was cut off with its relays is left with no feed | open |
