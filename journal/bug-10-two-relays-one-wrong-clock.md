@@ -30,3 +30,5 @@ Ending the wait when the chain's time has passed the items: that is a clock too 
 Someone else set the clocks of six relays and four builders at random, singly and all together, with restarts. In 2 of 300 runs accepted items were lost. A false time had closed them into a row of the future, and a checkpoint had that segment
 while their stories still said `covered`. The next start took the segment for their carrier, and dropped their records from the log. It no longer does so for an item that is late for the row.
 `TestAnItemThatAFalseTimeClosedIsClosedAgainAfterARestart` failed before. After that, 700 runs with jumps of all clocks lost nothing.
+
+**Attacked** by a tester who did not write it. On real processes the chain stood and all clocks were 40 s fast, so that items ended by them within 7 s; every node was then killed, the keepers' copies were deleted, and all started with right clocks. All 113 items were included, late as in bug 13 (one run). A relay that restarts every 40 s never lets go of expired segments, with no chain or in a halt (bug 183).

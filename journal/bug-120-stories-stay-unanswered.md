@@ -20,3 +20,5 @@ The next run showed a resend that had waited for that search, and was told no ex
 Luck could do more than this: with disjoint groups of one, any one such relay was enough. If the tags are gone too the answer stays 503, which is [bug 26](bug-26-a-final-batch-is-gone.md).
 
 **Attacked** by a tester who did not write it, only by reading, which found nothing. The first case was not played again.
+
+**Attacked** by a tester who did not write it. On real processes (three shared cores), `most-disks-lost` twice lost no batch and left no story unanswered, and in three runs of a new script a wiped relay told every item of lost batches as `included` and final at the right height, also to a resend and after a restart. Of two runs of `only-tags-are-left`, the first, beside other load, also broke promise 32 once (`undecided` for 6.06 s, not traced); and a builder says `covered` of a resent item of a lost batch (bug 173).

@@ -14,3 +14,5 @@ The batch with that amendment [was replaced](bug-94-unwitnessed-branch.md), so t
 **Cost.** A void copy stays for up to 120 s, where it stayed for 8. Meanwhile its keeper gives no receipt for the seat's next holder's segment of the same tick.
 
 **Attacked** by a tester who did not write it, by reading, which found nothing. On real processes a relay whose removal was replaced lost no item, but none of its segments was void there. So only the test has shown the first case.
+
+**Attacked** by a tester who did not write it. On real processes, three times, a cut-off relay acknowledged items in void segments, it and its keepers then heard of its removal and ran for 14 to 20 s, and that batch was replaced. All 8 watched items were included each time, whether the relay, its keepers or both came back.

@@ -18,4 +18,6 @@ On real processes a lone builder changed its key, and lost its disk before the n
 **Still open.** A [mark](bug-26-a-final-batch-is-gone.md) is the builder's own word that a head was witnessed, so it needs the secret. It matters only where the notice above is gone everywhere. A new key leaves its first as soon as it has dealt a witnessed batch.
 If its disk goes before that, what lies below such a hole is not rebuilt. `TestABuildersNextKeyReadsTheMarksOfItsLast` is expected to fail.
 
+**Attacked** by a tester who did not write it. On real processes three relays of seven had forged or spoiled pieces of twelve kinds, and answered first. With every builder wiped, all 36 final batches came back with the same items, with one builder and with four. The change of key was not played again.
+
 **Left to try.** Marks could be signed, at 4 KB each. But a seat's last key may be a thief's, who could then name a batch that was replaced. So could most of a group, if their word were taken. Neither was built.

@@ -16,3 +16,5 @@ An operator who gives that flag, or posts the request by hand, can still send th
 
 **Attacked** by a tester who did not write it. The first case no longer shows on real processes, if the operator waits for the status. That said `lacks` at each look until the last batch had come, also across a restart of the new builder and a pause of the old one.
 The guide's section on restoring still said to wait only for the vote. Four builders that were given empty disks in turn by it lost 129 final batches of 234. It now says to wait for the batches too, and a run that did so, on a shorter history, lost none. No command can enforce that wait.
+
+**Attacked** by a tester who did not write it. On real processes the fix held when three builders joined one and it then left. If the old one was down while they fetched, they stopped counting what they lacked (three runs of three), and in two `roster submit` let it leave with the only copies of about 130 batches (bug 177).

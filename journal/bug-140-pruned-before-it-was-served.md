@@ -15,3 +15,5 @@ It now saves each minute how long it has served which heights, in `note` beside 
 
 **Attacked** by a tester who did not write it. The first case no longer shows on real processes: every batch was served, and no acknowledged item was missing. But builders that restarted just after the relays' return deleted batches that they had served for seconds, in two runs of two, and stories stayed `undecided`.
 With a build of the second fix, made before it was committed, they kept them all, and those stories ended. Full builders still pruned as they started.
+
+**Attacked** by a tester who did not write it. On real processes, batches that were witnessed 15 minutes late outlived a builder's restart, but a builder that then joined or was wiped skipped them and reported none missing, so the guide's procedures lost them in two runs of two (bug 172). A builder that restarted about every 50 s had pruned nothing after 18 minutes; one whose disk filled with unwitnessed batches pruned 12 to 14 minutes after they were served or it restarted, in three runs, and a fourth ended first.

@@ -11,3 +11,5 @@
 **Tests.** `TestNoItemIsAnnouncedWhileItIsExpired` and a new assertion in `TestNoEvidenceIsServedThatTheCutoffHasPassed` fail without it. Both judges of the outside check now compare each announced item's expiry with its event's time.
 
 **Cost.** A segment's digest can't be worked out from an event that has left an item out.
+
+**Attacked** by a tester who did not write it. On real processes, in a halt, a relay came back with expired items while a builder started with its clock 25 or 60 s ahead or behind. In that run and over 30 others no `covered` event named an expired item, and in that one the outside check's judge missed no announcement.

@@ -11,3 +11,5 @@
 **Tests.** `TestAKeeperThatKeepsRestartingStillMergesItsCopies` failed before, and so did `TestCopiesSurviveAPowerCutUntilTheyAreReplaced`, now that it lists the folder after a power cut.
 
 **Cost.** One more sync for each merge. A node that starts with just under a period's copies still waits a period, and has two periods' by then.
+
+**Attacked** by a tester who did not write it. On real processes a relay and a builder lost power 40 times, after lives of 0.4 to 5 s; their copies stayed at 3.2 MB or less in the eight samples. Restarts every 40 s with no chain or in a halt made a relay's checkpoint grow without bound instead, to 1.9 MB in 18 lives (bug 183).

@@ -12,3 +12,5 @@
 **Test.** `TestARemovedRelayTellsNoStoryThatItCannotEnd` failed before.
 
 **Cost.** One more code in the API. The Go wallet sends again 2 s later than it did. `items_lost` still counts the items that the relay can't hand on itself.
+
+**Attacked** by a tester who did not write it. On real processes a removed relay answers a lookup with `503 removed`, but a resend with `200 covered`, of items that are final. So the Go wallet never leaves it, and gives up on included payments (bug 169).

@@ -11,3 +11,5 @@
 **Test.** `TestARelayThatHasLostAnEndingNeverRetellsItAsNotFinal` failed before.
 
 **Cost.** After a start, such a lookup or resend waits for the search, as those of pending stories did. It is 503 while builders can't be asked.
+
+**Attacked** by a tester who did not write it. On real processes, in one mesh and in two shards, relays came back on old, empty and kept disks for 150 s each while builders were paused, and about 20,000 lookups, resends, waits and streams never retold a final inclusion as `included` but not final. One resend was `undecided`, which is bug 19.

@@ -12,3 +12,5 @@
 Where they restart it is expected to fail, as part of bug 13: to go on would give batches a false date whenever all clocks wake ahead, with no client to show for it. The first new item starts the chain.
 
 **Cost.** While all clocks are wrong alike, the stories of live items are 503 too.
+
+**Attacked** by a tester who did not write it. On real processes all nodes were down for 140 s, four ways (killed; paused; killed with the builders' record of their boot deleted; relays back first), and no lookup or resend at a relay, nor lookup at a builder, called an expired item `covered`. With that record deleted the stories stayed 503 for the 49 s watched, which is bug 13.

@@ -13,3 +13,5 @@
 **Cost.** A builder that is down is also dialled by the seats above it. If two dials cross, the lower seat dials again after 250 ms.
 
 Calls still went only to the address, which was [bug 176](bug-176-a-builder-that-nobody-can-dial.md).
+
+**Attacked** by a tester who did not write it. On real processes the chain went on after a move or a join with a mistyped address, with two, three and four builders. With two or three it halted for good once another builder restarted, in three runs of three, since testimony is still fetched only by dialling; a lone builder halted at its own restart (bug 176).

@@ -14,3 +14,5 @@ With no chain it stayed ready, with an empty pool and 404s for acknowledged item
 Those cases now get 503 in every probe, and the builder is ready again once its prover is.
 
 **Cost.** A node whose prover is down holds one export, and asks about it at each tick.
+
+**Attacked** by a tester who did not write it. On real processes a builder that got only exports said 503 in 60 probes of 60 beside a dead or hung prover, in each of three runs. But it is ready at the first verdict once the prover is back, and for up to 5 s then leaves acknowledged items out of its pool and says 404 of them (bug 178).

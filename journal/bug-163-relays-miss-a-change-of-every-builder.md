@@ -19,3 +19,5 @@ The first case was played again. The old program stood for 45 s and lost 82 ackn
 **Cost.** In each of the 8 turns a second that strangers share, one can have a relay read and check a certificate, or all the true ones that it lacks. At most 64 such calls are open, with 70 KB and a commit each.
 
 **Not changed.** A lone builder that is stopped before `roster submit` has succeeded needs its old key for one more block, as before.
+
+**Attacked** by a tester who did not write it. The first case was played again on real processes, and twice more with the builders at new addresses. The chain went on within 6 s of the relays' start, and no acknowledged item was lost. What a stranger can do by the new service was only read for, and nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `TestAPeerThatLinksAgainAndNeverAnswersIsNotTheOnlyOneAsked` fails without it. That seed now passes.
 
 **Cost.** None that we know of.
+
+**Attacked** by a tester who did not write it. I read the fix, and found nothing. On real processes a relay came back on an old disk five times while one builder was paused, cut one way or killed again and again, and told its stories within 1.3 s of being ready; I did not make sure that this was the builder that it asked, and no builder was hostile.

@@ -11,3 +11,5 @@
 **Test.** `TestARelayWhoseDiskWasFullGetsThePiecesThatItRefused` fails without it. In the first case, on real processes, no batch is now lost. Only its writer has attacked the fix.
 
 **Cost.** Such a round, as in bug 133, each time that a relay's disk recovers.
+
+**Attacked** by a tester who did not write it. On real processes a relay's disk was full for 140 s, with a restart of the builder, and again for 20 s after 4 s of room; no batch was lost when the builder and another relay then lost their disks. But a write that is refused during a round of mending, between two blocks, ends that relay's mending for good: 12 and 14 final batches were then lost in two runs, and none in the control (bug 171).

@@ -26,5 +26,7 @@ on starved cores its setting up took 43 to 49 s of the 60 that its item lived, a
 Now a builder whose answer was cut off is asked again beside the backfill (`validator/linger.go`), for as long as it sends 22 KB/s. Each has a call of its own, so a liar holds up nothing else.
 `TestABatchThatTakesAMinuteToSendComesInTheEnd` fails without that. It was not run on real processes. The first 45 s of bytes are sent twice, and a liar can keep one answer in a builder's memory for hours, where it had to begin again.
 
+**Attacked** by a tester who did not write it. On real processes a wiped builder got an old batch that took 65 s to send, after two minutes. But only the backfill asked again, so a builder that needed such a batch in order to vote never got it, and a chain that needed that builder stood for the 260 s that we waited, in three runs. A sender also hung up below about 52 KB/s.
+
 **Left to try.** A longer wait would let one hostile builder halt the chain for as long, since a slow liar and a slow honest builder look alike. But once the tags are known the chain needs no batch to go on.
 Its heads could then leave the batch unnamed, and call it lost only when nothing has come for minutes. That changes the head and the census, and was not built.

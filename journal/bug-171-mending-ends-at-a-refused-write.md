@@ -12,3 +12,5 @@ A builder that has dealt nothing a minute after its start mends what is witnesse
 **Tests.** `TestOneRefusedWriteDoesNotEndARelaysMending`, `TestARelayThatIsWipedInAHaltGetsItsPieces` and `TestABatchThatWasPassedOverIsDealtByMending`, in `internal/world/deposit`. All failed before. In the first case, on real processes, the relay now gets all 124 pieces, and no batch is lost.
 
 **Cost.** A builder cuts one batch more every 30 s, and does a whole round after each time that it has fallen behind.
+
+**Attacked** by a tester who did not write it. The first case was played again on real processes. The relay got all 124 pieces, and no final batch was lost.

@@ -7,6 +7,6 @@
 
 **Cause.** The page forgot an item only when its story had ended. The wallet took the builder's stream for part of the payment.
 
-**Fix.** The page also forgets an item that no relay can have taken. One that a relay may have is sent again only at its own fee, and the page says so. The wallet says that an item may yet be included, and goes on to ask its relay. It costs nothing.
+**Fix.** The page also forgets an item that no relay can have taken, or that its relay calls `expired`. One that a relay may have is sent again only at its own fee, and the page says so. The wallet says that an item may yet be included, and goes on to ask its relay. It costs nothing.
 
 **Tests.** `TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave` and `TestThePythonWalletSaysThatItemsWhichNoBuilderAnnouncedMayBeIncluded` failed before.

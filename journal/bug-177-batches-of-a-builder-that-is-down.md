@@ -6,7 +6,7 @@
 
 **Cause.** Once a quorum lacked a batch, it was taken for pruned.
 
-**Fix.** It counts as missing until every builder has said that it has nothing there.
+**Fix.** It counts as missing until every seated builder has said that it has nothing there. At first a vacant seat counted as silent, which a tester saw by reading: `TestAVacantSeatIsNotWaitedForToSayWhatItHas`.
 
 **Test.** `TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem`, in `internal/world/engine/validator`, fails without it. In the first case, on real processes, the three now go on saying that they lack 134 batches.
 

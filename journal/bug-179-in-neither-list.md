@@ -11,4 +11,7 @@
 **Test.** `TestAnAccountsListsMissNoItemThatExpiresWhileItsBlockIsDecided`, in `internal/node`, fails without it.
 
 **Cost.** The last page of an account's pool looks through those blocks. In a halt it stays 503 for such an account.
-A builder that the block has not yet reached can't know of it.
+
+**Still open.** A builder that the block has not yet reached can't know of it: `TestNorDoThoseOfABuilderThatTheBlockHasNotReached`.
+
+**Left to try.** A builder could keep expired items until a batch's date has passed them, and say 503 for their accounts meanwhile. That is up to a block interval for each expiry, and all of a halt. It was not built.

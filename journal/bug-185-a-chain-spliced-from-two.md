@@ -6,8 +6,13 @@
 
 **Cause.** After so long it begins a new ledger, and its follower never sees the link. It took the new tip for its own witnessed height before it had fetched what lay between.
 
-**Fix.** A builder's witnessed height stays until the backfill has looked for the link. If the next notice names another batch, it stops with the alarm.
+**Fix.** A builder's witnessed height stays until the backfill has looked for the link. If the next notice names another batch, it stops with the alarm, once that branch is witnessed too.
+At first it stopped for any rival, and a pass that nobody answered counted as a look. A tester saw both by reading. `TestAPassThatNobodyAnswersDoesNotCountAsALookForTheLink` is for the second.
 
 **Test.** `TestTheBackfillFindsOutThatTheChainDoesNotComeAfterAWitnessedBatch`, in `internal/world/engine/validator`, fails without that look.
 
-**Cost.** A builder that is back after over 130 s deals the batches that it catches up with, until that pass ends. It serves both branches' batches until then. If no builder has the link any more, nothing shows the fork.
+**Cost.** A builder that is back after over 130 s deals the batches that it catches up with, until that pass ends.
+
+**Still open.** It serves both branches' batches until then. If no builder has the link any more, nothing shows the fork: `TestAForkShowsThoughNoBuilderHasTheLink`.
+
+**Left to try.** It could serve none of its older batches while the link is missing. Every builder that was away for longer than the others keep batches would then withhold true ones. It was not built.

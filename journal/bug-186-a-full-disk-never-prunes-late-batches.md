@@ -1,8 +1,9 @@
-# Bug 186: a builder whose disk had filled with unwitnessed batches could not prune them
+# Bug 186: a builder whose disk had filled with unwitnessed batches put off pruning them
 
 **Found by** a tester of the operator's tools, who attacked the fix of [bug 140](bug-140-pruned-before-it-was-served.md).
 
-**How it showed.** Nothing was witnessed for 15 minutes, so nothing was pruned, and the disk filled. The batches were then served, but the chain stayed halted.
+**How it showed.** Nothing was witnessed for 15 minutes, so nothing was pruned, and the disk filled. The batches were then served, but the builder could not save that.
+In the tester's runs a little room came free within 3 minutes, so pruning was only that much later. A disk on which something else takes every free block would halt the chain for good. That was not run.
 
 **Cause.** Their 11 minutes began when the witnessed height was saved, for which there was no room.
 

@@ -113,4 +113,6 @@ One fix was tried, and not kept. A deal that under half took was cut again for t
 - a builder with an empty disk no longer found the batch, since it goes by half of its group to tell which heights there are. To go by an eighth would let the hostile tenth invent them;
 - the next deal of that height, as after a restart, overwrote the larger pieces with ones that were too few. For those 5 s **a final batch could not be rebuilt,** which is worse than a stall.
 
+**Attacked** by a tester who did not write it. On real processes, with every builder's disk wiped, batches of 10 to 20 MB came back from parts, a guest's came back from its hosts, and those below two holes came back by marks, where eight were gone with the marks deleted. Two minutes of random kills, pauses and wipes lost nothing. But marks took the deals' turns, so `final` fell ever further behind with a round trip of 700 ms and blocks of 1 s, where it had kept up before.
+
 **Left to try.** For the stall, that again, with a relay that keeps both pieces and says how many each needs. For the third case, `final` could wait for the mark too. That would add a round trip and a sync to every batch, and was not built.

@@ -64,4 +64,6 @@ That is the price in every long cut or halt, with nobody removed. And it does no
 
 **Attacked** by a tester who did not write it: the salvage, on real processes, as [bug 126](bug-126-a-removal-dated-in-the-past.md) tells. No acknowledged item was lost. The removed relay said `lost` and `covered` of final items, as the README has it. No cut was played.
 
+**Attacked** by a tester who did not write it. On real processes 8 relays of 10 were removed in a halt, in one mesh and in two shards, and 4 of 6 were replaced. Every acknowledged item was included, and none twice. What a thief can do by a bequest was only read for, and nothing was found.
+
 **Left to try.** A removed keeper could bequeath its copies, and so could a builder that keeps a void segment. A removed relay could start just to hand on. None of those is built.

@@ -183,14 +183,14 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [176](bug-176-a-builder-that-nobody-can-dial.md) | a mistyped address halted a small chain at the next restart | closed |
 | [177](bug-177-batches-of-a-builder-that-is-down.md) | batches did not count as missing while their only holder was down | closed |
 | [178](bug-178-ready-at-the-first-verdict.md) | a builder was ready as soon as its prover was back | closed |
-| [179](bug-179-in-neither-list.md) | an item that expired while its block was being decided was in neither list | closed |
+| [179](bug-179-in-neither-list.md) | an item that expired while its block was being decided was in neither list | open, in whole or part |
 | [180](bug-180-a-twin-takes-every-link.md) | a twin that accepted nothing could keep the other from its peers | closed |
 | [181](bug-181-submit-waits-before-the-grant.md) | `roster submit` waited for a builder that had missed the amendment itself | closed |
 | [182](bug-182-marks-hold-up-deals.md) | marks made `final` fall behind where relays are far | closed |
 | [183](bug-183-short-lives-keep-expired-items.md) | a relay that keeps restarting never lets go of expired items | open |
 | [184](bug-184-an-older-balance-after-a-restart.md) | a restarted node of the example rollup told an older balance | closed |
-| [185](bug-185-a-chain-spliced-from-two.md) | a builder served a chain that was spliced from two witnessed branches | closed |
-| [186](bug-186-a-full-disk-never-prunes-late-batches.md) | a builder whose disk had filled with unwitnessed batches could not prune them | closed |
+| [185](bug-185-a-chain-spliced-from-two.md) | a builder served a chain that was spliced from two witnessed branches | open, in whole or part |
+| [186](bug-186-a-full-disk-never-prunes-late-batches.md) | a builder whose disk had filled with unwitnessed batches put off pruning them | closed |
 | [187](bug-187-a-slow-batch-halts-the-chain.md) | a slow batch that the next block needed never came | closed |
 | [188](bug-188-served-before-it-was-synced.md) | with no chain, a batch was served before it was durable | closed |
 | [189](bug-189-denied-while-still-fetching.md) | builders that were still fetching batches denied their items | closed |

@@ -380,3 +380,8 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 | New marks by chance: bug 13 in `most-builders-forget` and `one-witness-wiped`; 19 in `every-copy-of-a-batch-is-lost` and `wiped-witness-first`; 86 in `builder-before-its-prover`; 94 in `pieces-missed-and-needed`, `a-new-key-loses-its-disk` and `churn-builders-disks`; 102 in `churn-syncs` and `pieces-missed-and-needed` | **These runs failed, and now pass as known bugs.** Each mark is for one kind of miss. |
 | Promise 15 in `all-wake-ahead` is marked by chance, and no longer as certain | It broke in two runs of three. The mark now excuses one kind of miss, where it excused the whole promise. |
 | A mark by chance for bug 19 in `only-tags-are-left` | Somebody else met it once, in a run that is not saved: a new item was `undecided` for 6.06 s, after the same fault as in `every-copy-of-a-batch-is-lost`. |
+
+## A judge that looked into the next overload
+
+`overload` failed promise 23 in a full CI run at 5cc0342. Its first overload's sends ran 4.5 s behind the schedule, so the 10 s that are judged after it ended at 57.5 s. The second overload begins at 56 s. The four refusals that it printed, of 15, were from 57.2 s on.
+The judge was wrong to call those "after an overload". Its window now ends where the next overload begins. Every other moment is judged as before, and no load, time or limit has changed.

@@ -58,3 +58,17 @@ A relay takes about 0.008 core more. A sharded one met its bound of 0.13 with 0.
 | a builder's cores | 0.224, 0.212, 0.217 | 0.216, 0.217, 0.227 |
 
 No difference is larger than the runs' own spread.
+
+## With the last testers' bugs
+
+569f1ec against 5cc0342, which has the fixes up to bug 191. 64 relays and 4 builders, at 1,500 items/s for 20 s; three runs of each, alternately.
+
+| | before | after |
+| --- | --- | --- |
+| send to acknowledgement, p99, ms | 688, 673, 669 | 669, 667, 670 |
+| the wait's p99, ticks | 1.73, 1.71, 1.71 | 1.71, 1.71, 1.71 |
+| MB/s into a relay | 2.69, 2.70, 2.70 | 2.69, 2.69, 2.69 |
+| a relay's cores, apart from the prover | 0.073, 0.063, 0.061 | 0.060, 0.061, 0.061 |
+| a builder's cores | 0.220, 0.212, 0.209 | 0.208, 0.209, 0.210 |
+
+No difference is larger than the runs' own spread.

@@ -42,7 +42,20 @@ Those who attacked the later fixes left these, which nobody has run.
 
 The testers of the fixes from bug 119 on left these. They are from reading, or from one run that nobody has traced.
 
-- A builder that restarts more often than once a minute never prunes (bugs 136 and 140).
+- A builder that restarts more often than once a minute never prunes (bugs 136 and 140). One that restarted every 50 s had not after 18 minutes.
 - No command keeps an operator from wiping a builder while another still lacks batches. Only the guide and the status say to wait (bug 138).
 - A hostile search may have a builder read over a dozen batches (bug 124).
 - `TestAnEndorsementDoesNotCostTheLogTheBlockOfALock` failed once on overloaded cores, and its output was not kept. It then passed 29 times, 25 of them on overloaded cores. Its traitor's proposal may have missed the round's timeout.
+
+The testers of the fixes from bug 168 on left these, likewise.
+
+- If three builders join one, and that one leaves within 11 minutes of a late witnessing, they take its word for a liar's, and skip those batches (bug 172).
+- A builder that was killed while it left a replaced branch reported damage that was not there, in two runs of three.
+- After 150 s of hung syncs a relay's folder was over its bound, at 55 MB, in one run.
+- A read that fails once in `dropReplaced` could leave a replaced batch beside the chain's notice.
+- Dealing an old, very large batch again can push out a newer one's parts, and mending would not notice (bug 26).
+- `Follow(FromOldest)` may miss the gap of a restart, if it has seen no event yet.
+- With no chain, the example page forgets a payment that ends `undecided`, so the next click signs another.
+- Relays said `unconfirmed` with a full pool and no fault, in one run.
+- On starved cores `relays-forget` broke promise 33 once, and `most-disks-lost` promise 26. Their records were not kept.
+- A pledge is dated by when it comes. With over a second on the way, a builder's 404 could be older than six ticks (bug 143).

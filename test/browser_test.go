@@ -145,10 +145,10 @@ func TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave(t *testing.T) {
 		chromedp.SendKeys("[name=relay]", relay.URL), chromedp.SendKeys("[name=builder]", relay.URL),
 		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)), chromedp.SendKeys("[name=amount]", "2")))
 	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
-	for _, code := range []string{"declined", "unconfirmed", "declined", "declined"} {
+	for _, code := range []string{"declined", "unconfirmed", "declined", "expired", "declined"} {
 		codes <- code
 	}
-	for i, fee := range []int{900, 1, 2, 1} {
+	for i, fee := range []int{900, 1, 2, 1, 1, 3} {
 		await(ctx, t, fmt.Sprintf(`(all("[name=fee]")[0].value = %d, all("button")[0].click(), true)`, fee))
 		await(ctx, t, fmt.Sprintf(`all("ol")[0].textContent.split("Failed").length > %d`, i+1))
 	}
@@ -158,8 +158,8 @@ func TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave(t *testing.T) {
 		body := <-sent
 		fees, ids = append(fees, body.Decode().Fee), append(ids, body.ID())
 	}
-	if !slices.Equal(fees, []uint64{900, 1, 1}) || ids[1] != ids[2] {
-		t.Errorf("it sent %v, with the fees %v; want a new item after the first, and then that one, only at its own fee", ids, fees)
+	if !slices.Equal(fees, []uint64{900, 1, 1, 1, 3}) || ids[1] != ids[2] || ids[1] != ids[3] {
+		t.Errorf("it sent %v, with the fees %v; want a new item after the first, and then that one, only at its own fee, until it has expired", ids, fees)
 	}
 }
 

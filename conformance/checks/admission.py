@@ -67,7 +67,10 @@ def refusals_end(facts):
 
 
 def _aftermaths(facts):
-    return [(span.end + SIX_TICKS, span.end + SIX_TICKS + WINDOW) for span in facts.record.overloads]
+    """A window after each overload. If its sends ran behind the schedule, the next overload may end that early."""
+    overloads = facts.record.overloads
+    return [(span.end + SIX_TICKS, min([span.end + SIX_TICKS + WINDOW] + [later.start for later in overloads[i + 1:]]))
+            for i, span in enumerate(overloads)]
 
 
 def overload_is_held(facts):

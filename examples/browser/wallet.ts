@@ -22,6 +22,7 @@ async function call<Answer>(url: URL, request?: RequestInit, passing = [429, 503
     if (response.ok) return response.json();
     const problem: Problem = await response.json();
     if (!unsure.includes(problem.code)) signed.taken--;
+    if (problem.code === "expired") signed.taken = 0; // it has ended, at every relay
     if (!passing.includes(problem.status) || attempt === attempts) throw new Error(`${problem.code}: ${problem.detail}`);
     await new Promise((resolve) => setTimeout(resolve, problem.retry_after_ms ?? 500));
   }

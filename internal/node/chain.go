@@ -133,7 +133,7 @@ func (c *chainSeat) wantedFeeds() (relays []genesis.Node) {
 // follow tells the engine, from the loop, what the mesh knows: the chain, and the
 // machine's time, which peers have confirmed and the wall clock may contradict.
 func (c *chainSeat) follow(f *follower.Follower) {
-	if fork := c.app.Fork(); fork != "" && f.Forked() == "" {
+	if fork := c.app.Fork(); fork != "" && f.Forked() == "" && c.builder.Tally().Witnessed().Height() > c.firm.saved.Load().Height { // so both are witnessed
 		f.Halt(fork)
 	}
 	now, tally := c.now(), c.builder.Tally()

@@ -24,7 +24,10 @@ func (r records) Span() (first, last uint64, current bool) {
 
 func (r records) Served() uint64 { return r.b.chain.app.Served() }
 
-func (r records) Filling() bool { return r.b.chain.app.History().Filling != 0 }
+func (r records) Filling() bool {
+	history := r.b.chain.app.History()
+	return history.Filling != 0 || history.Unanswered
+}
 
 func (r records) Notice(height uint64) *chain.Notice { return r.b.chain.app.Notice(height) }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -514,15 +515,34 @@ func (a slowApp) Finalize(n *chain.Notice) error {
 	return a.App.Finalize(n)
 }
 
-func TestAnAccountsListsMissNoItemThatExpiresWhileItsBlockIsDecided(t *testing.T) {
-	w := newLoneChain(t)
-	relay, _ := w.start(0, vfs.NewMem())
-	w.start(1, vfs.NewMem())
+// A farApp is a slowApp that no block with items reaches before it is decided.
+type farApp struct{ slowApp }
+
+func (farApp) Propose(context.Context, time.Duration) (*chain.Block, error) {
+	return nil, errors.New("it proposes nothing")
+}
+
+func (a farApp) Vet(ctx context.Context, p chain.Proposal) error {
+	if p.Head.Items > 0 {
+		return errors.New("it has not come")
+	}
+	return a.App.Vet(ctx, p)
+}
+
+// missedInBothLists has an item expire while every builder holds up its block. It reports whether the first builder's lists then lack it, or else refuse.
+func missedInBothLists(t *testing.T, builders int, first func(slowApp) chain.App) bool {
+	w, relay := newChain(t, builders)
 	holding, release := new(atomic.Bool), make(chan struct{})
 	defer close(release)
 	builder, _ := w.start(theBuilder, vfs.NewMem(), func(o *Options) {
-		o.App = func(app chain.App) chain.App { return slowApp{app, holding, release} }
+		o.App = func(app chain.App) chain.App { return first(slowApp{app, holding, release}) }
 	})
+	for other := 1; other < builders; other++ {
+		w.start(theBuilder+other, vfs.NewMem(), func(o *Options) {
+			o.App = func(app chain.App) chain.App { return slowApp{app, holding, release} }
+		})
+	}
+	w.awaitFile(builder, 1)
 	it := w.Body(0).Decode()
 	w.eventually("a block with an item", func(ctx context.Context) error {
 		if holding.Load() {
@@ -534,9 +554,26 @@ func TestAnAccountsListsMissNoItemThatExpiresWhileItsBlockIsDecided(t *testing.T
 		return errors.New("it has none yet")
 	})
 	w.awaitStatus("every expiry", builder, func(s client.Status) bool { return s.Time > it.Expiry })
-	pending, err := builder.Pending(t.Context(), client.From(it.Sender), "", 0)
-	included, failure := builder.Included(t.Context(), client.From(it.Sender), "", 0)
-	if err == nil && failure == nil && len(pending.Items)+len(included.Items) == 0 {
+	missed := false
+	w.eventually("both lists, or word of the block", func(ctx context.Context) error {
+		pending, err := builder.Pending(ctx, client.From(it.Sender), "", 0)
+		if strings.Contains(fmt.Sprint(err), "is being decided") {
+			return nil
+		}
+		included, failure := builder.Included(ctx, client.From(it.Sender), "", 0)
+		missed = err == nil && failure == nil && len(pending.Items)+len(included.Items) == 0
+		return errors.Join(err, failure)
+	})
+	return missed
+}
+
+func TestAnAccountsListsMissNoItemThatExpiresWhileItsBlockIsDecided(t *testing.T) {
+	if missedInBothLists(t, 1, func(app slowApp) chain.App { return app }) {
 		t.Error("an item is about to be final, and is in neither list")
 	}
+}
+
+func TestNorDoThoseOfABuilderThatTheBlockHasNotReached(t *testing.T) {
+	missed := missedInBothLists(t, 4, func(app slowApp) chain.App { return farApp{app} })
+	knownbug.Expect(t, 179, missed, "an item is about to be final, and is in neither list")
 }

@@ -150,7 +150,7 @@ func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Loo
 		l.Traced = trace(r, first, last, absent, earliest)
 	}
 	if absent != nil && !reachesBack(r, first, last, since) {
-		if absent = nil; l.After < earliest {
+		if absent = nil; l.After < needed {
 			absent = l.Untagged
 		}
 	}

@@ -21,7 +21,7 @@ func (v *Validator) Fork() string {
 func (v *Validator) Passed(firm, later uint64) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return firm == 0 || v.fork == "" && later <= v.applied && (v.base <= firm || v.filling == 0)
+	return firm == 0 || v.fork == "" && later <= v.applied && (v.base <= firm || v.filling == 0 && !v.unanswered)
 }
 
 // checkFirm is for the end of each pass of the backfill.

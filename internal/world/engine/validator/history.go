@@ -12,6 +12,8 @@ type History struct {
 	// Filling is the height from which older batches are still being fetched downwards, or 0. That goes
 	// for every hole, until all who could fill it have failed to.
 	Filling uint64
+	// Unanswered says that the last pass over older batches failed for the other builders' silence.
+	Unanswered bool
 	// Wanted is the lowest height that the builder is set to retain.
 	Wanted uint64
 	// Another builder may have the batches from Wanted up to Unplaced, but nothing shows them to be the chain's.
@@ -46,7 +48,7 @@ func (v *Validator) History() History {
 	if v.applied <= v.skipped.atTip {
 		h.Filling = max(h.Filling, v.skipped.height)
 	}
-	h.Unplaced = v.unplaced
+	h.Unplaced, h.Unanswered = v.unplaced, v.unanswered
 	unfilled := v.unfilled
 	v.mu.Unlock()
 	if h.Unplaced > 0 && v.Notices.Has(h.Unplaced) {

@@ -1,12 +1,10 @@
 package validator
 
 import (
-	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
@@ -73,11 +71,8 @@ func TestABatchThatTakesAMinuteToSendComesInTheEnd(t *testing.T) {
 func TestABatchThatTheNextBlockNeedsComesThoughItTakesAMinuteToSend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, _, _ := slowlySupplied()
-		for _, down := range []genesis.Node{4, 5} {
-			for service := range r.services[down] {
-				r.services[down][service] = func(_ genesis.Node, c net.Conn) { _ = c.Close() }
-			}
-		}
+		r.silence(4)
+		r.silence(5)
 		if err := r.v.Finalize(r.notice(r.chain[1])); err != nil {
 			t.Fatal(err)
 		}

@@ -98,6 +98,13 @@ func (r *ruin) other(builder int) *backbone.Backbone {
 	return backbone.New(r.Genesis, 2+builder, plug{r, 2 + builder})
 }
 
+// silence has a builder hang up on every call.
+func (r *ruin) silence(n genesis.Node) {
+	for service := range r.services[n] {
+		r.services[n][service] = func(_ genesis.Node, c net.Conn) { _ = c.Close() }
+	}
+}
+
 func (r *ruin) draft(ledger *chain.Ledger, segments ...*set.Segment) *chain.Draft {
 	a := r.Aggregate(segments...)
 	input := a.Input()
@@ -301,4 +308,41 @@ func TestTheBackfillFindsOutThatTheChainDoesNotComeAfterAWitnessedBatch(t *testi
 			}
 		})
 	}
+}
+
+func TestAPassThatNobodyAnswersDoesNotCountAsALookForTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.v.Relays = nil
+		r.store(t, r.chain[1], r.chain[2], r.rival, r.chain[tipHeight])
+		for other := genesis.Node(3); other <= 5; other++ {
+			r.silence(other)
+		}
+		r.v.Witnessed, r.v.Firm = func() uint64 { return forkHeight }, r.rival.Head.Hash
+		r.restart()
+		r.v.applied, r.v.base = tipHeight, tipHeight-1
+		r.v.fillFrom(tipHeight - 1)
+		defer r.run(t)()
+		for range 120 {
+			if time.Sleep(time.Second); r.v.Passed(forkHeight, tipHeight) {
+				t.Fatal("it takes the tip for its own, and has heard from nobody")
+			}
+		}
+	})
+}
+
+func TestAForkShowsThoughNoBuilderHasTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.v.Relays = nil
+		r.store(t, r.chain[1], r.chain[2], r.rival, r.chain[tipHeight])
+		r.has(1, r.chain[forkHeight+2:]...)
+		r.v.Witnessed, r.v.Firm = func() uint64 { return forkHeight }, r.rival.Head.Hash
+		r.restart()
+		r.v.applied, r.v.base = tipHeight, tipHeight-1
+		r.v.fillFrom(tipHeight - 1)
+		defer r.run(t)()
+		time.Sleep(5 * time.Minute)
+		knownbug.Expect(t, 185, r.v.Fork() == "" && r.v.Passed(forkHeight, tipHeight), "it has batches of two branches, and takes them for one chain with a hole")
+	})
 }

@@ -221,6 +221,7 @@ func (v *Validator) repair(ctx context.Context) {
 			v.Log.Warn("the history that this builder serves has a gap, which no other builder has filled", "err", err)
 		}
 		v.mu.Lock()
+		v.unanswered = err != nil && !nobodyHas(err)
 		if len(v.gaps) == 0 { // or else there is a newer gap, and another pass to come
 			v.filling = 0
 		}
@@ -237,7 +238,7 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 	wanted := min(v.oldestWanted(v.tip.Height()), served+1)
 	v.mu.Unlock()
 	learnOwed := sync.OnceValue(func() error { return v.learnOwed(ctx) })
-	guides, offers, unheard := v.Backbone.Others(), []uint64(nil), false
+	guides, offers, unheard := v.seatedOthers(), []uint64(nil), false
 	defer func() { v.unheard.Store(unheard || ctx.Err() != nil && v.unheard.Load()) }()
 	for height := top; height >= wanted && ctx.Err() == nil; height-- {
 		if v.Batches.Has(height) && v.Notices.Has(height) {
@@ -284,6 +285,15 @@ func (v *Validator) fill(ctx context.Context, height uint64) error {
 		}
 	}
 	return err
+}
+
+// seatedOthers is for where a builder's silence means something. A vacant seat's does not.
+func (v *Validator) seatedOthers() []int {
+	seats := v.Roster.Current()
+	return slices.DeleteFunc(v.Backbone.Others(), func(builder int) bool {
+		holder := seats.Latest(len(seats.Genesis().Relays) + builder)
+		return holder.Vacant()
+	})
 }
 
 // highestBelow returns the last of some rising heights that is below one, or 0.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
@@ -178,11 +178,8 @@ func TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem(t *testing
 	synctest.Test(t, func(t *testing.T) {
 		r := newRuin()
 		r.v.Relays = nil
-		holder := r.services[5]
-		present := maps.Clone(holder)
-		for service := range holder {
-			holder[service] = func(_ genesis.Node, c net.Conn) { _ = c.Close() }
-		}
+		present := maps.Clone(r.services[5])
+		r.silence(5)
 		r.store(t, r.chain[tipHeight])
 		r.restart()
 		r.v.applied, r.v.base = tipHeight, tipHeight-1
@@ -192,11 +189,29 @@ func TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem(t *testing
 		if stop(); r.v.Missing() != tipHeight-1 {
 			t.Errorf("a builder that is down may have %d batches, and it says that it lacks %d", tipHeight-1, r.v.Missing())
 		}
-		maps.Copy(holder, present)
+		maps.Copy(r.services[5], present)
 		r.v.fillFrom(tipHeight - 1)
 		stop = r.run(t)
 		time.Sleep(5 * time.Minute)
 		if stop(); r.v.Missing() != 0 {
+			t.Errorf("all have pruned them, and it says that it lacks %d", r.v.Missing())
+		}
+	})
+}
+
+func TestAVacantSeatIsNotWaitedForToSayWhatItHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.v.Relays = nil
+		r.Genesis.Builders[3] = genesis.Member{}
+		r.v.Roster = fixture.Must(store.OpenRoster(vfs.NewMem(), "/", roster.New(r.Genesis), r.commits, nil))
+		r.silence(5)
+		r.store(t, r.chain[tipHeight])
+		r.restart()
+		r.v.applied, r.v.base = tipHeight, tipHeight-1
+		r.v.fillFrom(tipHeight - 1)
+		defer r.run(t)()
+		if time.Sleep(5 * time.Minute); r.v.Missing() != 0 {
 			t.Errorf("all have pruned them, and it says that it lacks %d", r.v.Missing())
 		}
 	})

@@ -65,7 +65,7 @@ func (v *Validator) answerOwed(int, []byte) ([]byte, error) {
 func (v *Validator) learnOwed(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
 	defer cancel()
-	others := v.Backbone.Others()
+	others := v.seatedOthers()
 	replies, errs := inParallel(len(others), func(i int) ([]byte, error) { return v.Backbone.Call(ctx, others[i], owedService, nil, 8) })
 	var claims []uint64
 	for _, reply := range replies {

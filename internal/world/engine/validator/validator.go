@@ -141,6 +141,7 @@ type Validator struct {
 	servedLong uint64      // is served.long, for other goroutines
 	owed       uint64      // the other builders keep batches from here for clients, whatever their dates; or 0
 	fork       string      // see Fork
+	unanswered bool        // see History
 	pruned     uint64      // what is below this height was deleted on purpose
 	unplaced   uint64      // the highest notice that another builder has shown, and that nothing placed in the chain
 	lost       uint64      // the lowest batch that it has discarded, or 0
