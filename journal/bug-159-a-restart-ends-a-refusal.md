@@ -12,6 +12,6 @@ It pledged the rival, its alarm was gone, and builders served another batch 5 as
 **Test.** `TestARelayThatStartsAgainStillRefusesARivalWhoseLinkIsTooOldToPull` fails if the tally ignores what was saved. It doesn't reach the file, which only the runs on real processes have tested.
 In the first case the rival was then not served in the 140 s after the restart, and the relay raised its alarm again: two runs of two.
 
-**Cost.** One more write when a relay meets a rival, and 37 bytes in `tip/value`. A restart no longer ends such a standstill: operators must choose, as the guide says. The fix has not been attacked by anybody else.
+**Cost.** One more write when a relay meets a rival, and 37 bytes in `tip/value`. A restart no longer ends such a standstill: operators must choose, as the guide says.
 
 **Attacked** by a tester who did not write it. On real processes the refusal outlived an early and a late restart (one run). It does not if the relay's disk is full from before it meets the rival until its restart: a second batch 5 was then final, in two runs of two (bug 141). And the guide's remedy for the standstill brings the rival back (bug 170).

@@ -12,6 +12,6 @@ It pledged the rival with no alarm, and two batches were served as final at heig
 **Test.** `TestARelayThatIsStillPullingItsWayDownDoesNotTakeTheLinkForLost` fails without it. In the first case the relay now refuses and raises the alarm: two runs of two.
 
 **Cost.** Where a gap can't be filled, and the chain needs that relay, its pledge comes later by the time that the pulls take. A peer that alone has those notices can draw each out for 20 ticks.
-A link that becomes too old before the relay gets down to it is now shown by its head: see bug 141. The fix has not been attacked by anybody else.
+A link that becomes too old before the relay gets down to it is now shown by its head: see bug 141.
 
 **Attacked** by a tester who did not write it. On real processes, with 400 ms more on every message, the relay refused the rival (one run); and one that was away for 145 s and needed for the quorum had a batch final 2.2 and 4.1 s after its start. But a cut of 14 s while it pulls its way down has it pledge the rival: two batches were final at one height in two runs of two (bug 141).
