@@ -183,6 +183,7 @@ func TestNoClockTakesAnItemOffTheDisk(t *testing.T) {
 }
 
 func TestARelayThatKeepsRestartingLetsGoOfWhatHasLongExpired(t *testing.T) {
+	t.Parallel()
 	s := newStage(3)
 	accept(t, s, 0, lasting(s, 10*time.Second))
 	for range 4 {
@@ -502,6 +503,7 @@ func TestAnIdleChainGoesOnAfterALongOutageOfAllNodes(t *testing.T) {
 }
 
 func TestAnItemThatAFalseTimeLeftInNoBatchDoesNotWaitForThatTime(t *testing.T) {
+	t.Parallel()
 	const ahead = time.Minute
 	for _, restart := range []bool{false, true} {
 		s := newTimed(4, 4)
@@ -532,6 +534,7 @@ func TestAnItemThatAFalseTimeLeftInNoBatchDoesNotWaitForThatTime(t *testing.T) {
 }
 
 func TestAnItemThatHasAnEarlierSegmentIsNotGivenUpWithItsFirst(t *testing.T) {
+	t.Parallel()
 	const ahead = item.MaxLifetime + 30*time.Second
 	s := newTimed(4, 4)
 	skewAll(s.Stage, ahead)

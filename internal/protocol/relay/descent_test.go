@@ -28,6 +28,7 @@ func returning(t *testing.T, rival bool) (s *saga, pledged *chain.Notice) {
 }
 
 func TestARelayFetchesTheHeadsBackToItsPledge(t *testing.T) {
+	t.Parallel()
 	s, pledged := returning(t, false)
 	if s.blocks(40); s.Builder().Tally().Witnessed().Height() <= pledged.Height() {
 		t.Errorf("the chain goes on from its pledge, and only height %d is witnessed", s.Builder().Tally().Witnessed().Height())
@@ -35,6 +36,7 @@ func TestARelayFetchesTheHeadsBackToItsPledge(t *testing.T) {
 }
 
 func TestARelayRefusesARivalThatIsOlderThanAnyNotice(t *testing.T) {
+	t.Parallel()
 	s, pledged := returning(t, true)
 	if s.blocks(60); s.Builder().Tally().Witnessed().Height() >= pledged.Height() || s.Relay(0).Follower().Alarm() == "" {
 		t.Errorf("height %d is witnessed, and the relay's alarm is %q", s.Builder().Tally().Witnessed().Height(), s.Relay(0).Follower().Alarm())
@@ -42,6 +44,7 @@ func TestARelayRefusesARivalThatIsOlderThanAnyNotice(t *testing.T) {
 }
 
 func TestNoBuilderPassesARivalOffByFalseHeadsOrByNone(t *testing.T) {
+	t.Parallel()
 	s, pledged := returning(t, true)
 	s.Intercept = func(_ int, e core.Effect) core.Effect {
 		if send, ok := e.(core.Send); ok && send.Message.Kind() == wire.KindVerdict {
@@ -55,6 +58,7 @@ func TestNoBuilderPassesARivalOffByFalseHeadsOrByNone(t *testing.T) {
 }
 
 func TestARelayKeepsTheHeadsThatTookLongerToFetchThanNoticesAreKept(t *testing.T) {
+	t.Parallel()
 	s, pledged := returning(t, false)
 	answers := 0
 	s.Intercept = func(_ int, e core.Effect) core.Effect { // a head in four answers stands for a far longer way

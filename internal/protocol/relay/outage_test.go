@@ -90,6 +90,7 @@ func TestABuilderWithNoFeedIsNotReadyWhileItCanCheckNoProof(t *testing.T) {
 }
 
 func TestABuilderWhoseProverIsBackIsNotReadyUntilItHasWhatItMissed(t *testing.T) {
+	t.Parallel()
 	for builder := 2; builder < 6; builder++ {
 		s := stage.New(fixture.NewChain(2, 4, 0))
 		s.Kill(1)
@@ -116,6 +117,7 @@ func TestABuilderWhoseProverIsBackIsNotReadyUntilItHasWhatItMissed(t *testing.T)
 }
 
 func TestABuilderThatWasCutOffWithItsRelaysGetsThemBack(t *testing.T) {
+	t.Parallel()
 	const relays, builder = 6, 6
 	s := stage.New(fixture.NewChain(relays, 4, 0))
 	load := func(ticks int) {

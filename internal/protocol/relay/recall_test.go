@@ -117,12 +117,14 @@ func (s *saga) inheritsInAHalt(stories int) (untold int) {
 
 // It has three links here, and eight or more in a network of any size.
 func TestARelayThatRestartsInAHaltSearchesThroughAllItsPeers(t *testing.T) {
+	t.Parallel()
 	if untold := newSaga(t).inheritsInAHalt(6000); untold > 0 {
 		t.Errorf("it can't tell %d stories", untold)
 	}
 }
 
 func TestARelayWithOneLinkThatRestartsInAHaltTellsItsStoriesInTime(t *testing.T) {
+	t.Parallel()
 	s := newSaga(t)
 	s.cut(func(low, high int) bool { return low == 0 && high != sagaBuilder })
 	untold := s.inheritsInAHalt(6000)

@@ -247,6 +247,7 @@ func TestAWipedRelayThatLacksTheNoticeCatchesUpBeforeItAnswersAResend(t *testing
 }
 
 func TestAWipedRelayThatHearsNothingOfTheChainCatchesUpBeforeItAnswersAResend(t *testing.T) {
+	t.Parallel()
 	s := newSaga(t)
 	s.forgetting(s.Body(1), true)
 	s.starve(new(wire.Notice))

@@ -265,6 +265,7 @@ func (s *saga) shelve(stories int) (first item.ID) {
 }
 
 func TestStoriesThatNobodyCanDecideHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
 	s := newSaga(t)
 	old, body := s.shelve(4*chain.MaxInquiry), s.Body(1)
 	s.Kill(0)
@@ -283,6 +284,7 @@ func TestStoriesThatNobodyCanDecideHoldUpNoOthers(t *testing.T) {
 }
 
 func TestARelayWithTooManyUndecidedStoriesDeniesNoneAndTakesNewItems(t *testing.T) {
+	t.Parallel()
 	s := newSaga(t)
 	dropped := s.shelve(1<<16 + 1)
 	for range 10 {
