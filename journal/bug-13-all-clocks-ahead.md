@@ -95,6 +95,7 @@ But an item that is accepted under a false time, and is in no batch when that is
 
 **Fix for those.** A relay whose clock is set back [salvages](bug-39-two-processes-one-key.md) the pending items of its segments that are now ahead, each as soon as a row may have it. It no longer calls one `lost` that has such a second segment.
 `TestAnItemThatAFalseTimeLeftInNoBatchDoesNotWaitForThatTime` failed before, and so did `TestAnItemThatHasAnEarlierSegmentIsNotGivenUpWithItsFirst`, in which an error of 150 s lost the item.
+A tester then found that items which were only in the log were bundled with some that had to wait, and waited with them. Those are now set aside first: `TestAnItemInTheLogIsNotBundledWithOneThatMustWaitForItsRow`.
 It costs a second copy of those items, without credit, and a look through them in each tick. An item that expires over 240 s after the mending can have no row while the relay keeps it, and is `lost` as before.
 
 **Still open, and why no node can do better.** Take two runs. In one, every machine is off for a time E, and comes back with a right clock. In the other, all restart at once with clocks that are E ahead, as are their clients'.

@@ -533,6 +533,32 @@ func TestAnItemThatAFalseTimeLeftInNoBatchDoesNotWaitForThatTime(t *testing.T) {
 	}
 }
 
+func TestAnItemInTheLogIsNotBundledWithOneThatMustWaitForItsRow(t *testing.T) {
+	t.Parallel()
+	const ahead = time.Minute
+	s := newTimed(4, 4)
+	skewAll(s.Stage, ahead)
+	s.restartAll()
+	s.seconds(6)
+	var near []item.Body
+	for i := range time.Duration(16) {
+		life := ahead + 30*time.Second + i*time.Millisecond
+		if i%4 == 0 {
+			life += 80 * time.Second
+		}
+		body := lasting(s.Stage, life)
+		if accept(t, s.Stage, 0, body); i%4 != 0 {
+			near = append(near, body)
+		}
+	}
+	skewAll(s.Stage, 0)
+	s.restartAll()
+	s.seconds(12)
+	if late := slices.DeleteFunc(near, func(b item.Body) bool { return s.included[b.ID()] }); len(late) > 0 {
+		t.Errorf("12 s after the clocks were mended, %d items that a row may have are in no batch", len(late))
+	}
+}
+
 func TestAnItemThatHasAnEarlierSegmentIsNotGivenUpWithItsFirst(t *testing.T) {
 	t.Parallel()
 	const ahead = item.MaxLifetime + 30*time.Second

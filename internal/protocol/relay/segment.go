@@ -124,9 +124,7 @@ func (r *Relay) takeOverdue() []run {
 // bundle folds waiting parts on spare cores, so that the tick's fold stays short.
 // It leaves them for the tick if the tick could take them and would come first.
 func (r *Relay) bundle() {
-	if r.mesh.Clock().Confirmed() {
-		r.setAsideEarly(r.mesh.Row() + 1)
-	}
+	r.setAsideEarly(r.mesh.Row() + 1) // even by a clock that is not confirmed, since one such item holds up its whole bundle
 	overdue := r.takeOverdue()
 	defer func() { r.waiting = append(r.waiting, overdue...) }()
 	size := min(bundleParts, r.mostParts()+1)
