@@ -16,7 +16,7 @@ const relayAnswerTimes, relaySavedTimes = 2, 16
 // allowances go by who a peer is, and outlive its links. One that has had its share gets empty answers.
 type allowances struct {
 	ahead  map[genesis.Node]int    // in bytes
-	newest map[genesis.Node]uint64 // the last tip that it had for nothing
+	newest map[genesis.Node]uint64 // the last new notice that it had for nothing
 
 	perTick, most int
 }

@@ -267,7 +267,7 @@ func (h *Follower) serve(to *peer, height uint64) {
 	reply := new(wire.Notice)
 	if n := h.held(height); n != nil && (!to.served[height] || h.supplies(to.node)) {
 		part := func() []byte { return n.Part(h.shardFor(to.node)) }
-		if height == h.tip.Height() && height > h.newest[to.node] {
+		if h.isNew(height) && height > h.newest[to.node] {
 			h.newest[to.node], reply.Encoded = height, part()
 		} else {
 			reply.Encoded = h.afford(to, part)
@@ -277,6 +277,11 @@ func (h *Follower) serve(to *peer, height uint64) {
 		reply.Encoded = h.afford(to, func() []byte { return h.inherited[height].encoded })
 	}
 	h.send(to, reply)
+}
+
+// isNew is true of the tip. If blocks come faster than ticks, a peer that keeps up finds several new at once, and takes them in turn.
+func (h *Follower) isNew(height uint64) bool {
+	return height == h.tip.Height() || h.genesis.BlockInterval() < h.genesis.Tick().Length() && h.tip.Height()-height < h.near
 }
 
 func (h *Follower) held(height uint64) *chain.Notice {

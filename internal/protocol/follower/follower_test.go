@@ -156,6 +156,21 @@ func TestEachRelayPullsEachNoticeOnce(t *testing.T) {
 	}
 }
 
+func TestARelayKeepsUpWithManyBlocksInATick(t *testing.T) {
+	town := townOf(fixture.NewChain(relays, 1, 50*time.Millisecond).Genesis, [2]int{builder, 0})
+	signers := chaintest.Commits{Secret: commits.Secret, Builders: 4}
+	for range 40 {
+		for range 10 {
+			d := town.draft()
+			town.nodes[builder].Finalized(core.Finalized{Notice: signers.Sign(&d.Block), Census: town.ledger.Apply(d.Head, d.Batch)})
+		}
+		town.tick(1)
+	}
+	if got := len(town.nodes[0].notices); got != 400 {
+		t.Errorf("it has %d notices of 400", got)
+	}
+}
+
 func TestARelayCatchesUpOnTheNoticesThatStillMatter(t *testing.T) {
 	town := newTown([2]int{builder, 0})
 	town.finalize(window + 5)
