@@ -178,7 +178,7 @@ func (n *node) passedFirm(witnessed uint64) bool {
 	if b, ok := n.role.(*builderRole); ok {
 		return b.chain.app.Passed(firm.Height, witnessed)
 	}
-	return n.protocol.Follower().Passed(firm)
+	return n.protocol.Follower().Passed(firm, witnessed)
 }
 
 // chainStatus is nil if there is no chain. It is called on the loop.

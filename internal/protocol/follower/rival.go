@@ -90,10 +90,14 @@ func (h *Follower) Disputes(head chain.Head) bool {
 	return slices.ContainsFunc(h.rivals, func(r chain.Head) bool { return r.Height == head.Height+1 && r.Parent != head.Hash() })
 }
 
-// Passed reports whether a witnessed batch has done its part in showing a fork: the node has its child, or will never pull that.
-func (h *Follower) Passed(c chain.Checkpoint) bool {
+// Passed reports whether a witnessed batch has done its part in showing a fork: the node has the hashes from it to a later one, or will never pull its child.
+func (h *Follower) Passed(c chain.Checkpoint, later uint64) bool {
 	child := h.kept[c.Height+1]
-	return c.Height == 0 || child != nil && child.Head.Parent == c.Head || h.tooOld(c.Height+1)
+	linked := child != nil && child.Head.Parent == c.Head
+	for height := c.Height + 2; linked && height < later; height++ {
+		linked = h.kept[height] != nil
+	}
+	return c.Height == 0 || linked || h.tooOld(c.Height+1)
 }
 
 // Alarm is the evidence of two branches that operators must choose between, or "". A node that is only torn has time to go over by itself.

@@ -237,3 +237,12 @@ func TestAnOldPledgeLeadsNoWaryRelayBackToTheReplacedBranch(t *testing.T) {
 		t.Errorf("builders have named batch 4, and it has gone on to %d", n.Tip().Height())
 	}
 }
+
+func TestAWitnessedBatchIsNotPassedUntilHashesLeadFromItToTheNext(t *testing.T) {
+	for _, linked := range []bool{false, true} {
+		town := replaced(10, linked)
+		if n := town.nodes[victim]; n.Passed(town.nodes[liar].Kept(3).Head.Checkpoint(), 8) != linked {
+			t.Errorf("with notices %v, of which the fourth is the chain's: %v, it is not so", n.notices, linked)
+		}
+	}
+}
