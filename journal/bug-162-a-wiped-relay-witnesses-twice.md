@@ -18,6 +18,8 @@ Every relay starts on an empty disk at a launch. So one that was up when batch 1
 On real processes, once in each order, the second batch was not served in 80 s, nor in 60 s more after the relay of the second order was restarted.
 
 **Cost.** With three relays, one away and one wiped, nothing more is final until the first returns, is removed, or is given up on. The chain itself goes on. A relay that joins counts as wiped, until a block or two are witnessed without it.
+So does one that restarts at the launch before it has saved batch 1, though it has its disk. With a bare quorum, nothing was then witnessed in 50 s (one run); `TestABareQuorumLaunchesAChainThoughOneRestartsAsItBegins` plays the count, and is expected to fail.
+Such a relay could save the time of its first start, and go by that. It has not been built.
 That widens [bug 100](bug-100-most-relays-away.md). An unsure pledge has up to ten more bytes, and the tag has changed. No alarm says that a relay is unsure.
 
 ## What stays open

@@ -115,6 +115,16 @@ func TestTheRelaysThatLaunchAChainWitnessItThoughOneIsMissing(t *testing.T) {
 	c.wantWitnessed(t, 1, 3)
 }
 
+func TestABareQuorumLaunchesAChainThoughOneRestartsAsItBegins(t *testing.T) {
+	c := newCourt(3, 1)
+	c.wipe(c.all()...)
+	c.setDown(true, 2)
+	c.nodes[0].NoteFounder() // relay 1 had saved nothing, and is back after batch 1 was sealed
+	c.give(notice(1), 0, 1, 3)
+	c.tick(4 * roundTicks)
+	knownbug.Expect(t, 100, c.nodes[3].Witnessed() == nil, "nothing is witnessed, though no disk was lost")
+}
+
 func TestAWipedRelayIsNoWordOfTheJuryWhileAnotherMayKnowBetter(t *testing.T) {
 	const now, tick = 100_000, 500
 	c := newCourt(3, 4)
