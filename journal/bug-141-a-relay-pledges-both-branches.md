@@ -40,6 +40,9 @@ With no rival, and one relay of three dead, another came back after 150 s and 78
 **Cost.** A new kind of Inquiry, which a relay sends only when it has waited 8 ticks at a gap. Each answer has up to 16 KiB of heads, and there is one a tick. A relay with no builder crosses no gap until a higher batch is witnessed.
 If the heads are lost, and the quorum needs that relay, finality may wait for every relay.
 
+**Two more ways to it** were found by a tester of the core, before this fix, and each made two batches final in two runs of two. In one the relay was cut off for 14 s as it pulled its way down, so its 20 ticks ran out while it had nobody to ask.
+In the other its disk was full, so it could not save its refusal ([bug 159](bug-159-a-restart-ends-a-refusal.md)), and it was restarted once the rival was over 130 s old. With the fix, once each, the rival was not served, and the relay raised the alarm.
+
 ## What stays open
 
 Unsure relays count once every juror has pledged. So a rival is still witnessed if no honest witness of the first branch gets the heads, because builders have lost them or all of its own withhold them.

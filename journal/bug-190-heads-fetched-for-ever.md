@@ -9,6 +9,7 @@ If that took longer than notices are kept, it began again as soon as it had ende
 
 **Fix.** In each tick the relay ties them to its present tip, if its notices lead there by hashes from the last. If that one has been replaced, it begins again.
 
-**Test.** `TestARelayKeepsTheHeadsThatTookLongerToFetchThanNoticesAreKept` fails without it. Its builder gives few heads at a time, which stands for a long outage. No outage of that length was played on real processes.
+**Test.** `TestARelayKeepsTheHeadsThatTookLongerToFetchThanNoticesAreKept` fails without it. Its builder gives few heads at a time, which stands for a long outage. In the tester's own case, 22,000 blocks in virtual time, nothing was witnessed in 1,500 more, and now batches are after 162.
+No outage of that length was played on real processes.
 
 **Cost.** None. The heads still take their time: by calculation, a second for each 140 blocks that were not witnessed.

@@ -9,7 +9,8 @@ They gave 404 for batch 5, and an old `latest`, until the run ended 45 s later.
 
 **Fix.** A pledge that is blank and unsure counts only at a launch, or while every juror is heard.
 
-**Test.** `TestAWipedRelayIsNoWordOfTheJuryWhileAnotherMayKnowBetter` fails without it.
+**Test.** `TestAWipedRelayIsNoWordOfTheJuryWhileAnotherMayKnowBetter` fails without it. The first case was played twice more, and no builder gave a 404.
+But there the three had ended their survey before the cut, and soon decided a rival that was never served. So only the first seconds of those runs bear on this fix.
 
 **Cost.** While a builder and a relay are away, and the quorum needs a wiped relay, lists are 503 until that has saved a fresh notice.
 A relay on an old disk that doesn't show still counts, and so do wiped ones if every witness is among them: see [bug 135](bug-135-a-witness-that-has-forgotten.md).

@@ -197,3 +197,5 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [190](bug-190-heads-fetched-for-ever.md) | a relay that had been away for long fetched the same heads for ever | closed |
 | [191](bug-191-a-wiped-relay-speaks-for-the-jury.md) | a wiped relay let builders on old disks deny a final batch | closed |
 | [192](bug-192-a-builder-is-left-with-no-feed.md) | a builder that was cut off with its relays is left with no feed | open |
+| [193](bug-193-many-blocks-in-a-tick.md) | with many blocks in a tick, hardly any was witnessed | closed |
+| [194](bug-194-a-relay-lets-go-of-its-witnessed-batch.md) | a relay went over to a second witnessed branch with no alarm | closed |
