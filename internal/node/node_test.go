@@ -3,9 +3,11 @@ package node
 import (
 	"bytes"
 	"context"
+	"flag"
 	"log/slog"
 	"net"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,7 +24,13 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
+// leastParallel tests run at once unless -parallel says otherwise. They mostly wait for ticks, and two at a time take over ten minutes.
+const leastParallel = 4
+
 func TestMain(m *testing.M) {
+	if runtime.GOMAXPROCS(0) < leastParallel {
+		_ = flag.Set("test.parallel", strconv.Itoa(leastParallel))
+	}
 	const wal = "github.com/cometbft/cometbft/libs/autofile." // CometBFT never closes its log's head
 	goleak.VerifyTestMain(m, goleak.IgnoreTopFunction(wal+"(*AutoFile).closeFileRoutine"), goleak.IgnoreTopFunction(wal+"OpenAutoFile.func1"))
 }
