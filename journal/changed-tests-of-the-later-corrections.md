@@ -385,3 +385,41 @@ Six new tests run in real time. All wait for a state, and none sleeps and then a
 
 `overload` failed promise 23 in a full CI run at 5cc0342. Its first overload's sends ran 4.5 s behind the schedule, so the 10 s that are judged after it ended at 57.5 s. The second overload begins at 56 s. The four refusals that it printed, of 15, were from 57.2 s on.
 The judge was wrong to call those "after an overload". Its window now ends where the next overload begins. Every other moment is judged as before, and no load, time or limit has changed.
+
+## A review of the changes from 569f1ecd to 5cc03421
+
+Someone who wrote none of them read each, file by file, and ran nothing.
+No existing scenario's seed, load, fault or limit changed, and no rule of the audit. One scenario lost its mark, and is now a regression. No test was deleted without a successor, none is newly skipped, and no Go test's pass became an expected failure.
+What is not named here is as strict, or stricter.
+
+| change | verdict |
+| --- | --- |
+| The judge of promise 33 reads every answer, and two scripts get a mark for it | The judge is stricter. **The marks are wrongly looser.** A story that ends late and one that never ends are the same kind of miss. So `one-witness-wiped`, which failed for one story that never ended, now passes with 100; and `most-builders-forget` with 315, where the old judge saw 1 and 4. The two should be different kinds, with the large caps only for the late. |
+| Marks for `32: undecided for`, in three scripts | **Looser than bug 19 needs.** They cap how many items, and not how long, so an item that stays `undecided` for a minute passes. The README says about 10 s. The mark of `only-tags-are-left` rests on a run that is not saved. |
+| The other new marks by chance | Looser, and accepted: each is one kind of miss, with a cap. That of `churn-syncs` is 20, where 2 were seen. The mark of promise 15 in `all-wake-ahead` excuses less, but no longer notices a mend. |
+| `TestALockThatOneBuilderWasShownFailsNoFurtherTurns`, and bug 23's expected failure, set `unwarned` | **A switch that turns the newest fix off.** Accepted for the first, which needs the lock to test the older fix. The second does not delay the others' word, but ignores it, so it would not notice a mend within `lockComesLate`. `TestALockThatComesLateFailsNoHonestTurn` runs with the fix on, and the same bound. |
+| `TestRivalsThatNoBlockHasShownUpCostTheChainLittle` calls `ShowUp` itself | The same bound, with a genesis of 160 relays where it had one. Accepted. But **no Go test shows that a node connects the validator's `ShowUp` to the builder's,** and the validator does without it silently. |
+| `TestAWipedRelayFindsAStoryWhoseBatchWasWitnessedLate` lost its mark | Stricter: it wants `included`, and nothing else before. It listens for 30 blocks, where it did for 15. |
+| `TestABuilderFitsInItsMemoryWhileItRecountsSuchABlock` measures another way | Accepted. The limit is the same, and it scales the room as it does the sample. It looks only when a batch is read, and at the end. |
+| `TestBatchesBecomeFinalThoughOneOfTheFewBuildersWithRelaysIsSilent` has a second dealer | An easier case, and accepted: that one dealer did was bug 26, and the test beside it now forbids that. |
+| The test of a batch that is too large moved to `deposit`; that of bug 38 calls the heirs itself | Accepted. The first plays the real thing, and a test of whole nodes has the second's calls. |
+| Rollbacks and power cuts keep their folders | As strict. The same bytes are lost, and a node has no more of a hint than it had. |
+| The doctor's forged links | As strict. No check changed, and the extra proofs are as few as can break the rule. |
+| The reader of a Beat takes a pledge's new flag | As the format needs. It refuses other flags. |
+
+Each bug that is called open has a row in the README, and an expected failure that CI runs. These cases are left, and the README has none of them:
+
+- [Bug 179](bug-179-in-neither-list.md), closed: a builder that the block has not reached still has the item in neither list. That is a wrong answer.
+- [Bug 185](bug-185-a-chain-spliced-from-two.md), closed: a builder serves both branches until its pass ends, and nothing shows the fork if the link is gone.
+- [Bug 191](bug-191-a-wiped-relay-speaks-for-the-jury.md), closed, leaves a false 404 to bug 135, whose row speaks only of replaced batches. [Bug 143](bug-143-a-quorum-that-has-forgotten.md), closed, does not count a pledge's time on the way.
+- [Bug 142](bug-142-forgotten-before-it-ended.md), closed: a shelved story may never end, and a relay with a full shelf says 503 of every unknown item.
+- [Bug 23](bug-23-one-turn-fails-the-rest.md), open: its row leaves out the builder that has an older lock.
+
+`long-cut-with-a-backlog` and `two-builders-rolled-back` [failed](../docs/results/outside-10.txt) with one seed, and have no mark for that. The second is bug 192. CI plays neither.
+
+The new tests that are likeliest to fail now and then all run in real time:
+
+1. `TestALockThatComesLateFailsNoHonestTurn` waits until the others have left the round, but not until the slow builder has heard so. If that word is late, what is left of bug 23 fails it. It should wait for the word.
+2. `TestALockThatComesBeforeWordOfTheNextRoundFailsNoHonestTurn` must get its trick to work before its limit, and then lose the round.
+3. `TestATwinWithNothingToHandOnSeldomTakesTheOthersLinks` counts dials against the clock.
+4. `TestABuilderKeepsEachCensusOnItsDisk` and `TestAnAccountsListsMissNoItemThatExpiresWhileItsBlockIsDecided` need a block to take an item with 2 s or 1 s to spare. Both try again for a minute. The second also passes if either list gives any error.
