@@ -59,22 +59,20 @@ func TestABuilderKeepsEachCensusOnItsDisk(t *testing.T) {
 	relay, _ := w.start(0, vfs.NewMem())
 	w.start(1, vfs.NewMem())
 	w.start(theBuilder, disk)
-	var expiry item.Time
-	dir := filepath.Join(w.folder(theBuilder), "chain", "censuses")
-	w.eventually("a census", func(ctx context.Context) error {
-		names, _ := disk.List(dir)
-		if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".batch") }) {
-			return nil
-		}
-		if now := item.TimeOf(time.Now()); expiry < now { // a busy machine may not include it in time
+	for _, spare := range []time.Duration{2 * time.Second, 10 * time.Second, 40 * time.Second} { // a busy machine may not include the first in time
+		w.eventually("submit", func(ctx context.Context) error {
 			it := w.Body(0).Decode()
-			it.Expiry = now.Add(w.Genesis.MinLifetime() + 2*time.Second)
+			it.Expiry = item.TimeOf(time.Now().Add(w.Genesis.MinLifetime() + spare))
 			body := fixture.Must(it.Encode())
-			if _, err := relay.Submit(ctx, body, w.Part(body).Proof); err != nil {
-				return err
-			}
-			expiry = it.Expiry
+			_, err := relay.Submit(ctx, body, w.Part(body).Proof)
+			return err
+		})
+	}
+	w.eventually("a census", func(context.Context) error {
+		names, _ := disk.List(filepath.Join(w.folder(theBuilder), "chain", "censuses"))
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".batch") }) {
+			return fmt.Errorf("the folder has %v", names)
 		}
-		return fmt.Errorf("the folder has %v", names)
+		return nil
 	})
 }

@@ -461,6 +461,7 @@ func TestAWipedRelayWitnessesNothingWhileAnotherMayKnowBetter(t *testing.T) {
 	unwitnessed := j.awaitHeight(builder, 0) + 1
 	for range 2 { // nor does a restart make it sure
 		j.up(1)
+		j.awaitHeight(builder, unwitnessed)
 		j.awaitTicks(1, 7)
 		_, err := builder.BatchFile(t.Context(), unwitnessed)
 		wantNotReady(t, "a batch that needs the wiped relay", err)
@@ -475,6 +476,7 @@ func TestAWitnessOnACopyOfItsFolderCannotVouchThatTheChainHasNothingMore(t *test
 	if store.Birth(vfs.Default, backup) == 0 {
 		t.Skip("this file system doesn't say when a folder was made")
 	}
+	j.awaitHeight(j.apis[1], 1)
 	j.awaitHeight(j.apis[2], 1)
 	j.awaitTicks(2, 6) // so that neither is blank
 	j.down(1, 2)

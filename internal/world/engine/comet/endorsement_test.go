@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -62,45 +63,72 @@ func TestALockThatComesBeforeWordOfTheNextRoundFailsNoHonestTurn(t *testing.T) {
 	knownbug.Expect(t, 23, rounds > 1, "the height is decided %d rounds after the hostile turn", rounds)
 }
 
-// roundsAfterALateLock has a builder see a quorum's prevotes only when the next turn's block has been proposed.
+// roundsAfterALateLock has a builder see a quorum's prevotes only when the next turn's block has been proposed, and it has heard of that round.
+// All three honest builders are needed there. So it tries again if one with no lock prevotes for no block, as it does when a proposal is late.
 func roundsAfterALateLock(t *testing.T, unwarned bool) (rounds int) {
 	c := newCouncil(t, 4)
 	var slow atomic.Pointer[seat]
-	var vetted sync.Map // the heights and rounds of the proposals that the builders vet
+	var held atomic.Bool
+	var vetted, missed sync.Map // the heights and rounds of the proposals that the builders vet, and of those prevotes
 	for _, s := range c.seats {
 		s.tune = func(e *Engine) { e.unwarned = unwarned }
 		s.wrap = func(app chain.App) chain.App {
 			return hooked{App: app, vetted: func(p chain.Proposal, _ error) {
 				for p.Proposer == 3 && slow.Load() == s && t.Context().Err() == nil {
+					held.Store(true)
 					time.Sleep(10 * time.Millisecond)
 				}
 				vetted.Store([2]int{int(p.Head.Height), int(p.Round)}, true)
 			}}
 		}
 	}
+	c.watch(func(_ int, p signState) {
+		if i, cast := p.find(p.Last); cast && p.Last.Kind == cmtproto.PrevoteType && len(p.Votes[i].BlockID.Hash) == 0 && p.Lock.Height != p.Last.Height {
+			missed.Store([2]int{int(p.Last.Height), int(p.Last.Round)}, true)
+		}
+	})
 	c.start()
 	c.advance(1, c.seats...)
 	honest, h := c.seats[:3], c.seats[3].turn()
 	var turn *cstypes.RoundState
 	c.await("a turn in which the trick works", func() bool {
 		turn = h.awaitTurn(honest)
-		return h.lockTheLast(turn, honest, &slow, func(rest []*seat) bool {
+		held.Store(false)
+		if !h.lockTheLast(turn, honest, &slow, func(rest []*seat) bool {
 			h.await("the next turn's prevotes", func() bool {
 				return !slices.ContainsFunc(rest, func(s *seat) bool {
 					r := s.round()
 					return r.Height == turn.Height && r.Step < cstypes.RoundStepPrevote
 				})
 			})
-			return true
-		})
+			unheard := func(s *seat) bool { return !slow.Load().heardLeave(s, turn) }
+			for limit := time.Now().Add(5 * time.Second); held.Load() && slices.ContainsFunc(rest, unheard) && time.Now().Before(limit); {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return held.Load() && !slices.ContainsFunc(rest, unheard)
+		}) {
+			return false
+		}
+		c.await("the height to be decided", func() bool { return honest[0].height() >= uint64(turn.Height) })
+		_, spoilt := missed.Load([2]int{int(turn.Height), int(turn.Round) + 1})
+		return !spoilt
 	})
-	c.await("the height to be decided", func() bool { return honest[0].height() >= uint64(turn.Height) })
 	for key := range vetted.Range {
 		if at := key.([2]int); at[0] == int(turn.Height) {
 			rounds = max(rounds, at[1]-int(turn.Round))
 		}
 	}
 	return rounds
+}
+
+// heardLeave reports whether a builder has another's word that it is in a later round of a height.
+func (s *seat) heardLeave(other *seat, turn *cstypes.RoundState) bool {
+	p := s.engine.latest.Load().board.peers.Get(idOf(other.index))
+	if p == nil {
+		return false
+	}
+	at := p.Get(types.PeerStateKey).(*consensus.PeerState).GetRoundState()
+	return at.Height == turn.Height && at.Round > turn.Round
 }
 
 // lockTheLast shows a quorum's prevotes to one builder, which is slow to vet until the others have left the round.
