@@ -19,10 +19,13 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 func (w *network) folder(n int) string { return filepath.Join(w.dir, strconv.Itoa(n)) }
@@ -97,6 +100,35 @@ func TestAChainGoesOnWithABuilderWhoseAddressLeadsNowhere(t *testing.T) {
 			}
 			w.awaitFinal(builder, w.submit(relay))
 		})
+	}
+}
+
+// The other builder never starts, so no block takes the segment.
+func TestABuilderHearsOfTheRivalsThatItsValidatorFinds(t *testing.T) {
+	w, apps := networkOf(t, fixture.NewChain(2, 2, time.Second)), make(chan chain.App, 1)
+	relay, _ := w.start(0, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	builder, stop := w.start(theBuilder, vfs.NewMem(), func(o *Options) {
+		o.App = func(app chain.App) chain.App { apps <- app; return app }
+	})
+	w.submit(relay)
+	w.eventually("readiness", builder.Ready)
+	v := (<-apps).(*validator.Validator)
+	if v.ShowUp == nil {
+		t.Fatal("the validator has nobody to tell")
+	}
+	seat := v.Pool.(*chainSeat)
+	var held []*set.Segment
+	w.eventually("a segment", func(ctx context.Context) error {
+		if err := seat.call(ctx, func() { held = seat.builder.Pool(set.Name{}, 1) }); err != nil || len(held) > 0 {
+			return err
+		}
+		return errors.New("it has none yet")
+	})
+	v.ShowUp(t.Context(), held)
+	stop()
+	if name := held[0].Name(); !seat.builder.Equivocators(name.Shard).Has(name.Origin) {
+		t.Error("the builder does not hold it against the relay")
 	}
 }
 

@@ -81,7 +81,7 @@ func (b *Builder) propose(e core.Propose) {
 	gathering, arrivals, now := b.gather(live), b.index.arrivals(), b.mesh.Time()
 	c := caution{ripe: ripe, unavailable: e.Unavailable}
 	for shard := range b.shards {
-		c.equivocators = append(c.equivocators, slices.Clone(b.mesh.Pool().Shard(shard).Equivocators))
+		c.equivocators = append(c.equivocators, b.Equivocators(shard))
 	}
 	deferring := b.mesh.Follower().Deferring()
 	b.mesh.Emit(core.Task{Lane: core.LaneTick, Run: func(proof.System) core.Event {
