@@ -8,6 +8,8 @@ from record import NEVER
 
 from .facts import SIX, SLACK, TICK, Miss, group
 
+LONG_DOUBT = 40 * TICK  # twice what the README admits for bug 19
+
 
 def submissions(j):
     """Promises 7, 12, 13, 20 and 38, and what a resend is told (29, 30)."""
@@ -73,7 +75,8 @@ def stories(j):
             doubt = state == "undecided" and j.in_doubt_since(a, answers)
             over = state == "expired" or state == "undecided" and not doubt
             if doubt and doubt < (first := a.sent - FIND_OUT) and a.answered + SLACK < ack.expiry and j.could_ask(relay, first, a.sent):
-                yield Miss(32, "undecided for over 12 ticks", f"{what}, since {j.t(doubt)}", j.starved(first, a.sent))
+                long = doubt < a.sent - LONG_DOUBT and j.could_ask(relay, a.sent - LONG_DOUBT, a.sent)
+                yield Miss(32, f"undecided for over {40 if long else 12} ticks", f"{what}, since {j.t(doubt)}", j.starved(first, a.sent))
             by_tag = old and state == "included" and a.said["final"] and a.said["expiry_ms"] == 0 and a.said["height"] <= j.lost_height and any(
                 l.disk != "kept" and ack.answered < l.start <= a.answered for builder in j.builders for l in j.lives[builder])
             if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, 0 if by_tag else ack.expiry) or over and a.answered + SLACK < ack.expiry):
@@ -110,7 +113,8 @@ def stories(j):
         late = [a for a in answers if j.interval and a.status == 200 and not a.said["final"] and a.sent > calm + 25_000]
         for a in late[-1:]:
             why = "ruled out by a lost batch" if ack.expiry <= j.lost_until else "though it is included" if key else "and it is not included"
-            yield Miss(33, f"still `{a.said['state']}` and not final, {why}", f"{item[:12]}, {j.where(a)}; it expired at {j.t(ack.expiry)}")
+            ending = "ended late" if final and final.answered > a.sent else "never ended"
+            yield Miss(33, f"{ending}, still `{a.said['state']}` and not final, {why}", f"{item[:12]}, {j.where(a)}; it expired at {j.t(ack.expiry)}")
     for item, said in endings.items():
         if len(said) > 1:
             yield Miss(12, "relays end an item differently", f"{item[:12]}: {said}")
