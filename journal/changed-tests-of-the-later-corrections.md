@@ -423,3 +423,26 @@ The new tests that are likeliest to fail now and then all run in real time:
 2. `TestALockThatComesBeforeWordOfTheNextRoundFailsNoHonestTurn` must get its trick to work before its limit, and then lose the round.
 3. `TestATwinWithNothingToHandOnSeldomTakesTheOthersLinks` counts dials against the clock.
 4. `TestABuilderKeepsEachCensusOnItsDisk` and `TestAnAccountsListsMissNoItemThatExpiresWhileItsBlockIsDecided` need a block to take an item with 2 s or 1 s to spare. Both try again for a minute. The second also passes if either list gives any error.
+
+### What was mended after that review
+
+Nobody else has checked these yet.
+
+| change | why |
+| --- | --- |
+| The two tests of a lock that comes late | They release the slow builder only once it has heard both others leave the round. A turn counts only if that builder was really held. Nor does it count if a builder with no lock prevotes for no block in the next round, as it does after a timeout. A builder that locks is never excused so. The bounds are the same. |
+| `TestABuilderKeepsEachCensusOnItsDisk` | It sends three items at once, with 2, 10 and 40 s to spare. Any of them makes a census. |
+| `TestAWipedRelayWitnessesNothingWhileAnotherMayKnowBetter` | It waits until the builder has the batch that must be withheld. On a slow disk it could have got a true 404. |
+| `TestAWitnessOnACopyOfItsFolderCannotVouchThatTheChainHasNothingMore` | It waits until the relay that is copied has heard of the chain, as it did for the other. |
+| Promise 33 has two kinds of miss: `ended late` and `never ended` | Only the first has the large caps. `most-builders-forget` may have 4 of the second, the most that was seen: its clients stop asking 30 s after the last expiry, and bug 13 can take 40. `one-witness-wiped` may have none. |
+| Promise 32 has a kind for doubts of over 40 ticks | No mark excuses it. Like the kind for 12 ticks, it counts only time in which the relay could ask. |
+| `TestABuilderHearsOfTheRivalsThatItsValidatorFinds` is new | It shows that a node connects the validator's `ShowUp` to the builder's. |
+| The README's row for bug 23 | It names the builder with an older lock. |
+
+The other new tests that run in real time were read for such races, and left as they are.
+The two tests of a late lock then passed 26 times each, 16 of them under the race detector on two busy cores. The other changed tests passed four times so. The new one fails if the builder is not told.
+
+The five scripts with those marks were played once. All 281 late stories ended, and no doubt passed 12 ticks. Doctored records fail for both new kinds.
+**`wiped-witness-first` failed, for a kind that has no mark:** a wiped relay said `undecided` of an included item three times, which breaks promise 31. That looks like bug 19, and was not traced. CI does not play it.
+
+The same reader checked four changes by somebody else. The window after an overload **stands**: only moments of the next overload leave it, and a forgery goes uncaught if it shrinks to nothing. The tests of an account's lists and of the page that signs again are stricter, and `silence` only gathers what two tests did.
