@@ -29,4 +29,6 @@ With `sent=` nothing was refused. The fix refused more than the bug, so it was u
 
 **Still open.** On other systems the relay guesses as before. `TestAResumedRelayTakesANewItemThatDoesNotSayWhenItWasSent` gives it no time, and is expected to fail.
 
+**Attacked** by a tester who did not write it. On real processes, with new and kept-alive connections and with kept-alive TLS, a paused relay refused all 90 items that sat through the pause, and took all 18 that came as it resumed. On new TLS connections it took all 30 that had waited, as foreseen; their clients were still there.
+
 **Left to try.** Those systems' own ways to ask a socket.

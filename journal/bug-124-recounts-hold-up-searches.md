@@ -27,4 +27,6 @@ An honest recount still waited for each hostile feed's: two minutes with thirty 
 
 **Still open.** A builder has no census of a block that it fetched later, until somebody asks. Hostile feeds can have it make each of those once. They can also ask again and again for one that it can't make, since it lacks a batch; or for one of over a million items, which it does not write. `TestAnHonestRecountWaitsForFewHostileOnes` has such a builder, and is expected to fail.
 
+**Attacked** by a tester who did not write it. On real processes every builder's census files were flipped, cut short, swapped or deleted, and a restarted relay's 40 stories still ended rightly within 7 s. A builder whose disk filled, and one that could write no census, both went on and restarted. In 15 minutes at one block a second, the censuses were pruned with the batches.
+
 **Left to try.** A builder could fetch the censuses with the batches, and remember which recounts have failed. Neither was built.

@@ -118,5 +118,7 @@ Both runs were on busy cores. In both every accepted item was included. Not to f
 **Attacked** by a tester who did not write it: the empty amendment, on real processes, with every clock 40 s or an hour ahead as a relay was replaced. It came in all four runs, and the change was in force 6 s later. Restarts, wiped nodes and `verify` took it.
 Items from the false time were late, as above; those of a client that shared the hour's error were still pending when the run ended. After one restart two relays refused for over 30 s, for the names that they had used.
 
+**Attacked** by a tester who did not write it. On real processes, with all clocks 40 s fast and then mended in a halt, with or without restarts, every item that was accepted under the false time was included once; but after a restart 6 to 9 of them waited 25 to 43 s, since the log's items were bundled with one that had to wait. That was mended, and in four more runs none waited 20 s; a few short-lived items from before the step still expired in most runs. With an error of 180 s that clients shared and batches took, none of the 79 pending items was included: 71 ended `expired` before their true expiries, and 8 `lost` (one run).
+
 **Left to try.** Nothing within this format. What is left follows from the two runs. Items that named a recent block, and not only an expiry, could be told from those that were denied, and so end the wait in the last case.
 But that is another format for every wallet, and an item would die with a [replaced block](bug-94-unwitnessed-branch.md).

@@ -44,5 +44,7 @@ Each has an expected failure. In both, builders have forgotten a final batch, an
 **Tried, and not kept.** A launch that waits for every relay closes the second case: its expected failure no longer showed. But `TestAChainIsLaunchedByAQuorumUnlessOverATenthKnowOfABatch` then fails.
 One relay of thousands that is late or hostile would hold up every launch, until operators had named it.
 
+**Attacked** by a tester who did not write it. On real processes, three builders and three relays of four that came back on copied folders waited for the fourth relay and replaced nothing; put back into the same folder, they replaced final batches, as is listed as open. A network that was moved whole to copies went on at once, and one relay moved beside a dead one held up finality until that was removed. One run each.
+
 **Left to try.** Only word from outside the disks can tell these runs apart. Operators could say that a start is a launch, or that a disk is a copy. Deleting a restored relay's folder `tip` says the second today, and makes it blank.
 A fixed wait for the absent would make both rarer and close neither, and would lengthen every such restart.

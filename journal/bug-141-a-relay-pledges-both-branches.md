@@ -48,5 +48,7 @@ In the other its disk was full, so it could not save its refusal ([bug 159](bug-
 Unsure relays count once every juror has pledged. So a rival is still witnessed if no honest witness of the first branch gets the heads, because builders have lost them or all of its own withhold them.
 `TestNoRivalIsWitnessedThoughNoWitnessOfTheFirstGetsTheHeads` is expected to fail.
 
+**Attacked** by a tester who did not write it. A witness that was cut off for 14 s while it pulled its way down to a rival now refused it and raised the alarm, and with one relay of three dead, another that had been away for 155 s made batches final within 7 s: real processes, three runs of the first and two of the second. In a simulation, a relay that came back after 22,000 unwitnessed blocks fetched the heads again and again and never pledged; after 4,000 it did, and that is bug 190.
+
 **Left to try.** For heads that are withheld, a relay could take other builders before it gives up. That has not been built.
 Lost ones leave nothing to tell by. To wait then would end finality for good whenever builders lose their disks and some notices that 45% of the relays had missed.

@@ -31,3 +31,5 @@ A relay that has filled it drops the oldest, and says 503 of every unknown item 
 A search for an unknown item reads up to two minutes more of the index. At a builder that has not yet run for 11 minutes on its disk, it reads all of it. That was not timed.
 
 Builders that are still fetching those batches are [bug 189](bug-189-denied-while-still-fetching.md).
+
+**Attacked** by a tester who did not write it. On real processes a relay came back with 8 open stories whose batches had been pruned: it said 503 of them and never 404, for 14 minutes, and also after it had deleted their first file and restarted. The case that had only been read showed, and is bug 189. On busy cores, with about 1,000 batches not yet served for long, a burst of 128 questions about unknown items all got 503.

@@ -28,3 +28,9 @@ With blocks 20 s apart and a builder and a relay dead, all 300 lists were given;
 
 **Cost.** No more pledges are sent. While a builder is away, lists are 503 whenever the quorum's pledges are over a tick late, where five more were allowed, and for up to six ticks after a pause.
 A pledge is dated by when it comes, so the time that it spends on the way is still not counted.
+
+**Still open.** That is the likely cause of the 404s that a tester saw until 4.4 s after a batch was served, in the case of [bug 191](bug-191-a-wiped-relay-speaks-for-the-jury.md). `TestAPledgeThatWasLongOnItsWayMakesNoBuilderCurrent` shows it.
+
+**Attacked** by a tester who did not write it. On real processes, when the relay that had witnessed at the fourth builder lost its disk and came up beside the other three, they gave 404 for the final batch for all 45 s that were watched: three runs of three, which is bug 191. With its disk kept, they gave only 503.
+
+**Left to try.** Date a pledge by the builder's own time that it echoes, as a builder's Beat is dated. That was not built.

@@ -28,5 +28,7 @@ The first case was played again on real processes: 5 s after the chain went on, 
 
 **Still open.** A relay with one link, or whose peers all have backlogs too, is as slow as before. `TestTheDoubtsThatAHaltLeavesEndInTimeInABusyNetwork` and `TestARelayWithOneLinkThatRestartsInAHaltTellsItsStoriesInTime` are expected to fail.
 
+**Attacked** by a tester who did not write it. On real processes two relays took 6,355 items in a halt; one restarted as the chain went on, with a builder still down and a peer paused. Within 6 s all of a sample of the stories past their expiries were final, and in the end every story agreed with a builder. The network was not otherwise busy.
+
 **Left to try.** Neither of these was built. A builder could lend one relay the allowance that its other feeds don't use, which would raise what a hostile one can take.
 Or denials by a third of the builders could stand in for openings, at a bit for each item. But `expired` would then rest on their word, where it has a proof.

@@ -73,4 +73,6 @@ Someone else ran the ledger's random tests of leaps, gaps and censuses with only
 
 **Attacked** by a tester who did not write it: the census that shares its IDs. 3,000 random ones, with many IDs that begin alike, had the same roots as by the old method, and a tenth were asked for every leaf. On real processes, with builders and relays that lost their disks, no final story contradicted the chain. Memory was not measured again, nor the long cut played.
 
+**Attacked** by a tester who did not write it. The recount in ranges was only read, since it takes over four million items. No fault was found.
+
 **Left to try.** Trace the 3, in `tidewater run --simulate scenarios/slow/sharded-long-cut.toml`, which takes about 25 minutes on three cores. Then: inputs for what is about to expire in place of others, and not beside them; an origin's oldest late segment ahead of its fresh ones, for one block; a block sooner than the interval when a backlog comes.

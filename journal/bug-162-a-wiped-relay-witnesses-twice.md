@@ -28,4 +28,6 @@ That widens [bug 100](bug-100-most-relays-away.md). An unsure pledge has up to t
 - **Every honest witness of the first branch loses its disk.** All then pledge the second: `TestNoOtherBranchIsWitnessedThoughEveryWitnessLostItsDisk`. A builder that has served the first is cut off, and looks like a dead one.
 - A relay that starts on an empty disk before its branch's batch 1 is sealed, or within four ticks after, takes that for the launch. That is the second case of bug 135.
 
+**Attacked** by a tester who did not write it. On real processes, launches with two relays of three in four orders were witnessed within 5 s, and minutes of wiped, moved and restarted relays beside pausing builders brought no halt and no second final batch. A relay of such a launch that was killed just before batch 1, and came back 4 s later, left nothing final in the 50 s that were watched while the third stayed away: one run. The first case was not played again, and reading found no way to a second final batch but those that are listed as open.
+
 **Left to try.** Where it takes all relays, builders could wait for all builders too. That would close the second case only while the one that served the first branch is honest and has its disk, and a hostile one could make each such wait last. It has not been built.

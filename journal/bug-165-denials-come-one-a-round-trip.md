@@ -12,3 +12,5 @@ A relay discards a late answer that is below its tip, and asks another peer ever
 **Tests.** `scenarios/regressions/denials-come-one-a-round-trip.toml` was an expected failure, and fails without it. `TestABuilderAsksAnotherForManySearchesAtOnceButNotForAll` and `TestAnotherBuildersSearchesTakeOnePlaceAndAreAnsweredInOrder` have the bounds. The seed that first showed it passes.
 
 **Cost.** A builder keeps up to 64 inquiries of 2 KB for each other, in each direction. A slow builder now works through up to 64 searches that a quorum has already answered. Every builder still makes every search, so their disks are the next limit; that was not timed.
+
+**Attacked** by a tester who did not write it. Twelve real relays were wiped at once, and then half of them with a builder paused. Each told its included items and denied an unknown one within 4 s. The builders were not far apart, and hostile ones were only read for.

@@ -11,3 +11,5 @@
 **Test.** `TestThePoolListsNoSecondCopyOfAnIncludedItem`, in `internal/node`, fails without it. The first case no longer shows on real processes.
 
 **Cost.** One look in the ledger for each item that is listed. A list waits while a batch is being applied.
+
+**Attacked** by a tester who did not write it. On real processes, with items sent twice, in calm and through halts, no builder listed an item as pending after it had listed it as included (six runs). The binary from before the fix did so over a thousand times in each of three runs.

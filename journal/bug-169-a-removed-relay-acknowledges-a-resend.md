@@ -11,3 +11,5 @@
 **Test.** `TestARemovedRelayAcknowledgesNoResendThatItCannotEnd` fails without it. In the first case, on real processes, all 55 wallets now learn their fate.
 
 **Cost.** None.
+
+**Attacked** by a tester who did not write it. The first case was played again on real processes: all 8 resends whose stories had not ended got `503 removed`, the 24 that had ended got `included`, and all 57 wallets learned their fate (one run).

@@ -14,3 +14,5 @@ In the first case, on real processes, the guide's remedy now has every builder s
 A tester of the operator's tools found it too, after a fork with both branches witnessed. In that case as well, operators can now keep the shorter chain.
 
 **Cost.** A start reads the notices above the witnessed one. A builder that had been going over to the true chain when it stopped begins that again.
+
+**Attacked** by a tester who did not write it. On real processes, after two branches had both been witnessed, the guide's remedy kept the shorter one: its builder set the rival's batches aside, and all four then served the chosen batches (one run). The relay that had witnessed the shorter one raised no alarm, which is bug 194; after that fix it did, and the remedy worked again.

@@ -12,3 +12,5 @@
 In the first case, on real processes, the new builder now has every batch that was witnessed late, and all 40 stories ended.
 
 **Cost.** One more service between builders. A wiped builder takes over all that the others hold back, whatever it is set to keep, for up to 13 minutes.
+
+**Attacked** by a tester who did not write it. Only read.

@@ -11,3 +11,5 @@
 **Test.** `TestABuilderCallsNoSecondCopyOfALostBatchsItemPending`, in `internal/node`, fails without it. The first case no longer shows on real processes.
 
 **Cost.** Where the tags are lost too, the items that the chain bars are 503 at builders. Their relays still tell of them.
+
+**Attacked** by a tester who did not write it. The first case was played again on real processes: the builder said 503 of six resent items of lost batches at every probe (one run). A loss of the tags too was not run.

@@ -10,3 +10,5 @@
 **Fix.** The page also forgets an item that no relay can have taken, or that its relay calls `expired`. One that a relay may have is sent again only at its own fee, and the page says so. The wallet says that an item may yet be included, and goes on to ask its relay. It costs nothing.
 
 **Tests.** `TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave` and `TestThePythonWalletSaysThatItemsWhichNoBuilderAnnouncedMayBeIncluded` failed before.
+
+**Attacked** by a tester who did not write it. The first cases were played again in Chromium, and each payment was made once, at the fee in the form; the Python wallet ended with 0 when its builder or its relay restarted. But the page never forgot an item that its relay called `expired` after its stream had closed. That was mended, and the same case then paid once.

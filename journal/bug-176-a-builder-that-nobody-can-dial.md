@@ -18,3 +18,5 @@ The tester's runs with one, two and three builders, and with a join, now go on b
 An address that leads to the builder only from its own machine is not noticed. The others then need `--redirect`.
 
 **What failed.** Dialling only the relays that the layout gives the builder was too few, since it gives some to vacant seats.
+
+**Attacked** by a tester who did not write it. On real processes, three builders of which one had a mistyped address, and four of which none could reach its own, went through random kills, pauses, wipes and restarts for 200 and 150 s. The chain always went on by itself, and every acknowledged item was included. A halt with two wrong addresses was not played.

@@ -11,3 +11,5 @@
 **Test.** `TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem`, in `internal/world/engine/validator`, fails without it. In the first case, on real processes, the three now go on saying that they lack 134 batches.
 
 **Cost.** If a builder is set to keep more than any has, it reports the rest as missing while another is down or mute. Removing that other then takes `--batches-lost`.
+
+**Attacked** by a tester who did not write it. Only read.

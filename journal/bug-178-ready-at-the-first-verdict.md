@@ -11,3 +11,5 @@
 **Test.** `TestABuilderWhoseProverIsBackIsNotReadyUntilItHasWhatItMissed`, in `internal/protocol/relay`, fails without it. In one of the first cases, on real processes, it is now ready after 1.9 s, with every item.
 
 **Cost.** It says 503 until it has caught up. In that test a builder with no feed needs 16 s for 30 s of rows.
+
+**Attacked** by a tester who did not write it. The first case was played again on real processes: the builder said 503 for 5.6 s after its prover was back, and then lacked none of 722 items. When a prover that all four builders shared hung or died for 3 to 15 s, with and without a chain, all answered again within 1.2 s and no list was short; the next block came within 8 s.

@@ -14,4 +14,6 @@
 
 **Still open.** A builder that the block has not yet reached can't know of it: `TestNorDoThoseOfABuilderThatTheBlockHasNotReached`.
 
+**Attacked** by a tester who did not write it. On real processes two builders of four were paused for 5 s just as a block was locked, six times a run. Before the fix, items were in neither list in every halt, for 1 to 4 s; after it, in one halt of each of two runs, for up to 0.2 s just after the halt, which was not traced. In a calm run the new 503 never came.
+
 **Left to try.** A builder could keep expired items until a batch's date has passed them, and say 503 for their accounts meanwhile. That is up to a block interval for each expiry, and all of a halt. It was not built.

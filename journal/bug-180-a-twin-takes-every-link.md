@@ -11,3 +11,5 @@
 **Test.** `TestATwinWithNothingToHandOnSeldomTakesTheOthersLinks` fails without it.
 
 **Cost.** It takes over up to 5 s later when the other stops. Twins that both carry items still take each other's links, as in [bug 39](bug-39-two-processes-one-key.md).
+
+**Attacked** by a tester who did not write it. On real processes an empty twin ran beside a loaded relay for 35 s: 192 of 198 submissions were acknowledged, the other 6 were `unconfirmed`, and nobody was banned. When the relay stopped, the twin was ready 4.4 s later, and every acknowledged item was included once (one run).

@@ -10,3 +10,5 @@
 
 **Test.** `TestSubmitWaitsForNoBuilderThatWasShutOutBeforeItHeardOfTheGrant` fails without it.
 In the first case, on real processes, the command now says so after 42 s. The chain stands until the operator has started the new keys, so items that lived 30 s still expired there.
+
+**Attacked** by a tester who did not write it. The first case was played again on real processes: the command said to ask a relay, and that succeeded at once. But it said so only 30 s after the builder was back, so no block came for 42 s, and 53 of 195 acknowledged items, which lived 30 s, expired (one run). With all other nodes paused for 20 s it gave the same advice, which worked.

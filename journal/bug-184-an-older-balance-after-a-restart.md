@@ -9,3 +9,5 @@
 **Fix.** It asks for the latest height as it starts, and is behind until it has reached that. That costs one call.
 
 **Test.** `TestARestartedLedgerGivesNoBalanceFromTheMiddleOfItsReplay`, in `examples/rollup`, fails without it.
+
+**Attacked** by a tester who did not write it. On real processes a relay of the rollup was restarted seven times, alone, with its builder or with all nodes. It never told an older balance, and answered again within 0.7 s alone, and within 3.1 s otherwise.

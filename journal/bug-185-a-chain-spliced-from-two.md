@@ -15,4 +15,6 @@ At first it stopped for any rival, and a pass that nobody answered counted as a 
 
 **Still open.** It serves both branches' batches until then. If no builder has the link any more, nothing shows the fork: `TestAForkShowsThoughNoBuilderHasTheLink`.
 
+**Attacked** by a tester who did not write it, before those two mends. On real processes the first case now ends in the alarm within 6 s, and the builder says 503; so it did twice when the other builders were stopped as it fetched. A builder that was killed or paused for 170 s with no fork raised no alarm, and served the right batches. It stops too if the rival is not witnessed, and then no builder serves the witnessed batches, as it did before the fix; by reading, a first pass that fails to get the link would still hide the fork.
+
 **Left to try.** It could serve none of its older batches while the link is missing. Every builder that was away for longer than the others keep batches would then withhold true ones. It was not built.

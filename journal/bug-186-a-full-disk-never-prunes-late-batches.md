@@ -10,3 +10,5 @@ In the tester's runs a little room came free within 3 minutes, so pruning was on
 **Fix.** They begin when the batches are served. It costs nothing.
 
 **Test.** `TestBatchesAreKeptFromWhenTheyWereServedThoughThatIsNotOnTheDisk`, in `internal/world/engine/validator`, fails without it.
+
+**Attacked** by a tester who did not write it. Only read.

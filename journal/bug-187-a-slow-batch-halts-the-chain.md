@@ -12,3 +12,5 @@
 In the first case, on real processes, the chain now goes on after 153 s.
 
 **Cost.** The first 45 s of the batch are sent twice. Large answers take four times as many writes.
+
+**Attacked** by a tester who did not write it. On real processes, where two senders shared one line of 100 KB/s, the chain went on after 175 s, though the batch alone would take 26 s: the repeated calls compete for the line. The sender's new limit was only read.

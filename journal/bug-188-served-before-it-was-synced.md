@@ -9,3 +9,5 @@
 **Fix.** It serves only what is listed. That costs the time of one sync.
 
 **Test.** `TestWithNoChainABatchIsNotServedUntilItsFolderIsSynced` fails without it.
+
+**Attacked** by a tester who did not write it. On real processes, with each sync slowed by 150 ms and five kills, none of 147 answers gave a batch that the list lacked, against 152 of 155 before the fix. No served batch changed. Power cuts were not tried.

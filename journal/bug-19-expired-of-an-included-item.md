@@ -49,4 +49,6 @@ What a relay says of the items of a batch that every builder has lost goes with 
 
 **Tried, and not kept.** An ending that a search brought back first waited for a checkpoint, like any other. A client that had been told `final` then heard it again as not final. The next life would search again, so it now needs no disk. And findings first had only the items that were asked for, each with a commit and a leaf. A peer's allowance then gave a wiped relay about four stories a second, and conformance's `chain` left over 1,000 untold. Now they have the relay's other items of that batch too.
 
+**Attacked** by a tester who did not write it. On real processes, wiped relays answered resends of 10 included items with 503 and then as included and final, and never as pending. Notices were not kept back, so the new case was only read, which found no fault.
+
 **Left to try.** Nothing that we know of.

@@ -13,3 +13,5 @@ If that took longer than notices are kept, it began again as soon as it had ende
 No outage of that length was played on real processes.
 
 **Cost.** None. The heads still take their time: by calculation, a second for each 140 blocks that were not witnessed.
+
+**Attacked** by a tester who did not write it. A gap that takes longer to fetch than notices are kept has been played only in simulation, since the two real runs of 9,000 blocks were spoiled by bug 193. With blocks 50 ms apart and this fix alone, relays that returned after 1,500 blocks made nothing final in 100 s, where 17 s had done before heads were fetched; with the fix of bug 193 too it took 12 s (one run each). By reading, a relay whose new notices keep having holes must still begin its way down again each time.

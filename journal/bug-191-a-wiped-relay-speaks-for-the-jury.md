@@ -14,3 +14,5 @@ But there the three had ended their survey before the cut, and soon decided a ri
 
 **Cost.** While a builder and a relay are away, and the quorum needs a wiped relay, lists are 503 until that has saved a fresh notice.
 A relay on an old disk that doesn't show still counts, and so do wiped ones if every witness is among them: see [bug 135](bug-135-a-witness-that-has-forgotten.md).
+
+**Attacked** by a tester who did not write it. In the first case, on real processes, the three builders now gave 404 until 4.4 s after the fourth had served the batch, where 3 s are promised, and then only 503: two runs. When the wiped relay started 7 s after its cut had healed, they gave no 404 at all (one run). So pledges that had waited out the cut are the likely cause, but that was not traced.

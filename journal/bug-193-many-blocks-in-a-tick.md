@@ -11,3 +11,5 @@
 **Test.** `TestARelayKeepsUpWithManyBlocksInATick` fails without it. In the first case, on real processes, 928 batches were now witnessed when 1,059 were decided, about two ticks behind: one run.
 
 **Cost.** In such a network a peer can have those notices at once, beyond its allowance. The fix has not been attacked by anybody else.
+
+**Attacked** by a tester who did not write it. On real processes, with a tick of 3 s and blocks 50 ms apart, the witnessed height stayed within three ticks of 1,700 decided blocks: one run. With the default tick, two relays of three that had missed 1,500 such blocks made batches final 12 s after their return. No hostile peer was tried.

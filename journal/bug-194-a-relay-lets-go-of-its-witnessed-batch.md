@@ -11,3 +11,5 @@
 **Test.** `TestAWitnessedBatchIsNotPassedUntilHashesLeadFromItToTheNext` fails without it. In the first case, on real processes and busy cores, the relay now raised the alarm: one run. It did not always fail before.
 
 **Cost.** While a relay lacks a notice in between, the witnessed height on its disk lags, by up to 130 s. The fix has not been attacked by anybody else.
+
+**Attacked** by a tester who did not write it. In the first case, played once more on real processes, the relay raised the alarm, as did the builder, and the guide's remedy then kept the shorter chain. Reading the change found no harm.

@@ -21,4 +21,6 @@ So each hostile turn can still cost two, and it takes fewer in a row than in [bu
 
 **Attacked.** By reading only, for an endorsement that is replayed, is of a later round, or names a block that nobody can supply. No halt was found. Its first test passed five runs under the race detector, two of them on two cores.
 
+**Attacked** by a tester who did not write it. The late lock was only read, and no way was found for it to split the chain or halt it. In two runs of four minutes on real processes, builders were paused and killed in ones and twos, and the chain always went on; whether a lock came late in them is not known.
+
 **Left to try.** After a lost round a proposer could wait for a round trip, so that any lock reaches it first. That would slow every lost round, and was not built.

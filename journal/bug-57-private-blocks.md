@@ -22,4 +22,6 @@ We have not run this at full size.
 
 **Attacked.** Its test fails with the old share. Many fresh equivocators were not tried.
 
+**Attacked** by a tester who did not write it. The scenario passed on real processes, with 21 batches in about 85 s and no honest relay's item expired. Reading found no way for a proposer to have an honest relay blamed. Many fresh equivocators were not tried.
+
 **Left to try.** After a round that was lost to proven rivals, a proposer could take only `sureItems` of what has come since that proposal. But then a hostile proposer and one hostile relay could shrink the next honest block.

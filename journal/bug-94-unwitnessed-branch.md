@@ -73,4 +73,6 @@ And every relay would catch up one notice at a time, and take none below a lost 
 
 **Attacked** by a tester who did not write it: the start of a removed key, on real processes. A relay that only a replaced batch had removed, or replaced, started and went over, and all its items were included. One that really had left exited on its own folder, and on an empty one said 503.
 
+**Attacked** by a tester who did not write it. On real processes, a builder and a relay on a replaced branch were killed at random while they went over. They then served and witnessed the chain with another builder and relay down: one run.
+
 **Left to try.** Nothing for lost data or a wrong answer. An undo in memory, for the pool, the ledger, the roster and every cache, would spare the 2 to 3 s of a restart.

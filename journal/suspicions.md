@@ -58,4 +58,8 @@ The testers of the fixes from bug 168 on left these, likewise.
 - With no chain, the example page forgets a payment that ends `undecided`, so the next click signs another.
 - Relays said `unconfirmed` with a full pool and no fault, in one run.
 - On starved cores `relays-forget` broke promise 33 once, and `most-disks-lost` promise 26. Their records were not kept.
-- A pledge is dated by when it comes. With over a second on the way, a builder's 404 could be older than six ticks (bug 143).
+- `roster submit` counts its patience in passes, and once took 30 s for its 10 (bug 181).
+- A relay whose new notices keep having holes begins its fetch of heads again each time, and may never pledge (bug 141).
+- A search for unknown items opens an index for each in each batch. With 1,000 batches not yet long served, a burst of 128 got 503, on busy cores.
+- A relay whose inherited stories nobody can decide has builders search at every tick, until it shelves them.
+- A builder doesn't start if its folder of censuses can't be opened, though it could do without (bug 124).

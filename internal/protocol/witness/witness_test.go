@@ -950,6 +950,36 @@ func TestBuildersOnOldDisksNoticeWithinSixTicksThatTheyHaveLostTheJury(t *testin
 	}
 }
 
+func TestAPledgeThatWasLongOnItsWayMakesNoBuilderCurrent(t *testing.T) {
+	const now, tick = 100_000, 500
+	c := newCourt(3, 4)
+	restored, leaving := c.builders[:3], c.relays[1]
+	for _, builder := range restored {
+		for _, relay := range c.relays {
+			c.link(relay, builder)
+		}
+		c.nodes[builder].tamper = func(_ genesis.Node, b *wire.Beat) { b.Echo = now }
+	}
+	c.give(notice(1), c.all()...)
+	c.tick(roundTicks)
+	c.setDown(true, c.builders[3], c.relays[0])
+	var held []wire.Beat
+	c.nodes[leaving].tamper = func(to genesis.Node, b *wire.Beat) {
+		if to == restored[0] {
+			held = append(held, *b)
+		}
+		b.Pledges = nil
+	}
+	c.tick(2 * roundTicks)
+	c.setDown(true, leaving)
+	c.tick(8) // that relay may witness batch 2 at once
+	for _, b := range held {
+		c.nodes[restored[0]].Heard(leaving, &b)
+	}
+	c.tick(1)
+	knownbug.Expect(t, 143, c.nodes[restored[0]].CurrentAsOf(now) > now-5*tick, "batch 2 may have been served nine ticks ago, and it would say that there is none")
+}
+
 func TestABuilderThatWasPausedGoesByNoWordOfTheJuryFromBeforeThat(t *testing.T) {
 	const now, tick = 100_000, 500
 	c := newCourt(1, 4)
