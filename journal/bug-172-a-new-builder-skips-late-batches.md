@@ -13,4 +13,4 @@ In the first case, on real processes, the new builder now has every batch that w
 
 **Cost.** One more service between builders. A wiped builder takes over all that the others hold back, whatever it is set to keep, for up to 13 minutes.
 
-**Attacked** by a tester who did not write it. Only read.
+**Attacked** by a tester who did not write it. On real processes four builders were wiped in turn after batches were witnessed 14 minutes late; each fetched all of them, none said 404 of a watched item, and all 25 watched stories ended. One said plain `ready` just before it reported 47 batches missing, and another just before a 503. By reading, nothing counts as missing while it asks the others what they keep, so `roster submit` could let a holder leave in that moment.

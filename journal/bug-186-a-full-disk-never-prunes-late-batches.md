@@ -11,4 +11,4 @@ In the tester's runs a little room came free within 3 minutes, so pruning was on
 
 **Test.** `TestBatchesAreKeptFromWhenTheyWereServedThoughThatIsNotOnTheDisk`, in `internal/world/engine/validator`, fails without it.
 
-**Attacked** by a tester who did not write it. Only read.
+**Attacked** by a tester who did not write it. The first case was too long to play again. In a shorter one on real processes, where only the witnessed height could not be saved, the builder began to prune after 14 minutes and went on after a kill, while the build from before the fix pruned nothing above the saved height. A wholly full disk was not tried.

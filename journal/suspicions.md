@@ -63,3 +63,5 @@ The testers of the fixes from bug 168 on left these, likewise.
 - A search for unknown items opens an index for each in each batch. With 1,000 batches not yet long served, a burst of 128 got 503, on busy cores.
 - A relay whose inherited stories nobody can decide has builders search at every tick, until it shelves them.
 - A builder doesn't start if its folder of censuses can't be opened, though it could do without (bug 124).
+- A wiped builder reports nothing missing for up to 3 s, while it asks what the others hold back (bug 172). That was seen once.
+- A holder that answers, but takes minutes over each batch, could make that count 0 (bug 177).
