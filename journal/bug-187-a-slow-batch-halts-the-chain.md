@@ -15,6 +15,6 @@ In the first case, on real processes, the chain now goes on after 153 s.
 
 **Attacked** by a tester who did not write it. On real processes, where two senders shared one line of 100 KB/s, the chain went on after 175 s, though the batch alone would take 26 s. At 60 KB/s, where it would take 43 s, no block came in the 5 minutes of the one run, and a sender had hung up. The calls to several builders probably starve each other on one thin line, so the fix does not cover that.
 
-**Still open,** under bug 17's row in the README. With two senders on one line of 60 KB/s, no block came for 5 minutes, in one run. The calls probably starve each other. No test shows that.
+**Still open.** With two senders on one line of 60 KB/s, no block came for 5 minutes, in one run. The calls probably starve each other. `TestASlowBatchComesThoughTwoBuildersSendItOnOneLine` shows it.
 
 **Left to try.** Ask only one builder at a time while an answer is being waited out.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -80,5 +81,39 @@ func TestABatchThatTheNextBlockNeedsComesThoughItTakesAMinuteToSend(t *testing.T
 		if time.Sleep(3 * time.Minute); r.v.History().Applied != 1 {
 			t.Errorf("after three minutes it is stuck: %v", r.v.Stuck())
 		}
+	})
+}
+
+// A sharedFile is a slowFile on a line that carries one at a time.
+type sharedFile struct {
+	slowFile
+	line chan struct{}
+}
+
+func (f sharedFile) Read(p []byte) (int, error) {
+	f.line <- struct{}{}
+	defer func() { <-f.line }()
+	return f.slowFile.Read(p)
+}
+
+func TestASlowBatchComesThoughTwoBuildersSendItOnOneLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _, file := slowlySupplied()
+		r.has(2, r.chain[1:]...)
+		line := make(chan struct{}, 1)
+		for builder := 1; builder <= 2; builder++ {
+			r.other(builder).HandleFiles(batchService, func(int, []byte) (backbone.File, error) {
+				return sharedFile{slowFile{backbone.InMemory(file)}, line}, nil
+			})
+		}
+		r.silence(5)
+		if err := r.v.Finalize(r.notice(r.chain[1])); err != nil {
+			t.Fatal(err)
+		}
+		stop := r.run(t)
+		time.Sleep(5 * time.Minute)
+		applied := r.v.History().Applied
+		stop()
+		knownbug.Expect(t, 187, applied == 0, "one of them alone would take a minute, and after five it has not come")
 	})
 }
