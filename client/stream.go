@@ -41,7 +41,7 @@ type Event struct {
 type Stream struct {
 	body  io.Closer
 	lines *bufio.Scanner
-	start string // the first cursor seen, which the builder sends before any event
+	place string // the last cursor that came whole; the builder sends one before any event
 }
 
 // Stream follows a builder from cursor: FromNow, FromOldest or the Cursor of the
@@ -66,11 +66,11 @@ func (n *Node) Follow(ctx context.Context, cursor string) iter.Seq[Event] {
 			}
 			defer stream.Close()
 			for event, err := stream.Next(); err == nil; event, err = stream.Next() {
-				if resume = event.Cursor; !yield(event) {
+				if !yield(event) {
 					return false
 				}
 			}
-			resume = cmp.Or(resume, stream.start)
+			resume = cmp.Or(stream.place, resume)
 			return true
 		}
 		for connect() && wait.For(ctx, minPause) {
@@ -97,7 +97,6 @@ func (s *Stream) Next() (Event, error) {
 		switch {
 		case string(field) == "id":
 			event.Cursor = string(value)
-			s.start = cmp.Or(s.start, event.Cursor)
 		case string(field) == "event":
 			payload = event.allocate(string(value))
 		case string(field) == "data" && payload != nil:
@@ -106,8 +105,10 @@ func (s *Stream) Next() (Event, error) {
 			decoded = json.Unmarshal(value, payload)
 		case len(s.lines.Bytes()) == 0 && decoded != nil:
 			return Event{}, fmt.Errorf("stream event %s: %w", event.Cursor, decoded)
-		case len(s.lines.Bytes()) == 0 && payload != nil:
-			return event, nil
+		case len(s.lines.Bytes()) == 0:
+			if s.place = cmp.Or(event.Cursor, s.place); payload != nil {
+				return event, nil
+			}
 		}
 	}
 	if err := s.lines.Err(); err != nil {

@@ -1,0 +1,11 @@
+# Bug 195: `Follow` from the oldest event could hide a gap
+
+**Found by** a tester of the clients, by reading. A developer confirmed it by the test.
+
+**How it would show.** A reader follows from `oldest`, and loses its connection before the first event. The builder then restarts, or its events age out. The reader goes on with no `Gap`.
+
+**Cause.** It asked for `oldest` again, which names no place. Also, from now, it took a cursor whose line had been cut short, and which the builder then refused for ever.
+
+**Fix.** It resumes from the last cursor that came in a whole frame, be that an event or the greeting. It costs nothing.
+
+**Test.** `TestFollowResumesFromTheLastWholeFrameThoughItHasHadNoEvent` fails without it, in both ways.
