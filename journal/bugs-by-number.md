@@ -199,3 +199,5 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [192](bug-192-a-builder-is-left-with-no-feed.md) | a builder that was cut off with its relays is left with no feed | open |
 | [193](bug-193-many-blocks-in-a-tick.md) | with many blocks in a tick, hardly any was witnessed | closed |
 | [194](bug-194-a-relay-lets-go-of-its-witnessed-batch.md) | a relay went over to a second witnessed branch with no alarm | closed |
+| [195](bug-195-follow-hides-a-gap.md) | `Follow` from the oldest event could hide a gap | closed |
+| [196](bug-196-the-page-forgets-an-undecided-payment.md) | with no chain, the example page signed a payment twice | closed |

@@ -34,6 +34,8 @@ The review at 2efa78f ended with suspicions that it had not run. This is what ca
 | No pieces are mended while the chain is halted. | true: bug 171 | its test |
 | A new or wiped builder skips batches that were witnessed late. | true: bug 172 | its test |
 | Hostile relays' recounts keep honest searches waiting for tens of seconds. | true: bug 124 | its test |
+| `Follow(FromOldest)` misses the gap of a restart, if it has seen no event yet. | true: bug 195 | its test |
+| With no chain, the example page forgets a payment that ends `undecided`. | true: bug 196 | its test |
 
 Those who attacked the later fixes left these, which nobody has run.
 
@@ -54,8 +56,6 @@ The testers of the fixes from bug 168 on left these, likewise.
 - After 150 s of hung syncs a relay's folder was over its bound, at 55 MB, in one run.
 - A read that fails once in `dropReplaced` could leave a replaced batch beside the chain's notice.
 - Dealing an old, very large batch again can push out a newer one's parts, and mending would not notice (bug 26).
-- `Follow(FromOldest)` may miss the gap of a restart, if it has seen no event yet.
-- With no chain, the example page forgets a payment that ends `undecided`, so the next click signs another.
 - Relays said `unconfirmed` with a full pool and no fault, in one run.
 - On starved cores `relays-forget` broke promise 33 once, and `most-disks-lost` promise 26. Their records were not kept.
 - `roster submit` counts its patience in passes, and once took 30 s for its 10 (bug 181).

@@ -27,10 +27,14 @@ import (
 
 const example = "../examples/browser"
 
-func TestAPageOnAnAllowedOriginSendsAndFollowsAnItem(t *testing.T) {
+func needExample(t *testing.T) {
 	if _, err := os.Stat(example + "/dist/wallet.js"); err != nil {
 		t.Skip("the example is not built; .ci/run browser builds it")
 	}
+}
+
+func TestAPageOnAnAllowedOriginSendsAndFollowsAnItem(t *testing.T) {
+	needExample(t)
 	ctx := openBrowser(t)
 	prover := serveProofs(ctx, t)
 	send := func(origin string) {
@@ -78,9 +82,7 @@ func silentRelay(t *testing.T, bodies chan<- []byte) string {
 }
 
 func TestAPageOnAnAllowedOriginSignsNoSecondPaymentAfterASilence(t *testing.T) {
-	if _, err := os.Stat(example + "/dist/wallet.js"); err != nil {
-		t.Skip("the example is not built; .ci/run browser builds it")
-	}
+	needExample(t)
 	ctx, bodies := openBrowser(t), make(chan []byte, 100)
 	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
 		chromedp.SendKeys("[name=relay]", silentRelay(t, bodies)), chromedp.SendKeys("[name=builder]", devnet.Builders[1]),
@@ -101,9 +103,7 @@ func TestAPageOnAnAllowedOriginSignsNoSecondPaymentAfterASilence(t *testing.T) {
 }
 
 func TestAPageOnAnAllowedOriginPaysOnceForADoubleClickAndNeedsNoBuilder(t *testing.T) {
-	if _, err := os.Stat(example + "/dist/wallet.js"); err != nil {
-		t.Skip("the example is not built; .ci/run browser builds it")
-	}
+	needExample(t)
 	ctx := openBrowser(t)
 	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
 		chromedp.SendKeys("[name=relay]", devnet.Relays[2]), chromedp.SendKeys("[name=builder]", "http://127.0.0.1:9"),
@@ -123,9 +123,7 @@ func TestAPageOnAnAllowedOriginPaysOnceForADoubleClickAndNeedsNoBuilder(t *testi
 }
 
 func TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave(t *testing.T) {
-	if _, err := os.Stat(example + "/dist/wallet.js"); err != nil {
-		t.Skip("the example is not built; .ci/run browser builds it")
-	}
+	needExample(t)
 	sent, codes := make(chan item.Body, 100), make(chan string, 100)
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
@@ -160,6 +158,38 @@ func TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave(t *testing.T) {
 	}
 	if !slices.Equal(fees, []uint64{900, 1, 1, 1, 3}) || ids[1] != ids[2] || ids[1] != ids[3] {
 		t.Errorf("it sent %v, with the fees %v; want a new item after the first, and then that one, only at its own fee, until it has expired", ids, fees)
+	}
+}
+
+func TestAPageOnAnAllowedOriginSignsNoSecondPaymentAfterAnEndThatTellsNothing(t *testing.T) {
+	needExample(t)
+	sent := make(chan []byte, 100)
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { // of a network with no chain
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Allow-Headers", "*")
+		if r.Method == http.MethodPost {
+			sent <- fixture.Must(io.ReadAll(r.Body))
+		}
+		if strings.HasSuffix(r.URL.Path, "/stream") {
+			w.Header().Set("Content-Type", "text/event-stream")
+			io.WriteString(w, "event: story\ndata: {\"state\": \"undecided\", \"final\": true}\n\n")
+		} else {
+			fmt.Fprintf(w, `{"network": "%v", "id": "01"}`, devnet.genesis.Network())
+		}
+	}))
+	defer relay.Close()
+	ctx := openBrowser(t)
+	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
+		chromedp.SendKeys("[name=relay]", relay.URL), chromedp.SendKeys("[name=builder]", relay.URL),
+		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)),
+		chromedp.SendKeys("[name=amount]", "2"), chromedp.SendKeys("[name=fee]", "3")))
+	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
+	for clicks := 1; clicks <= 2; clicks++ {
+		await(ctx, t, `(all("button")[0].click(), true)`)
+		await(ctx, t, fmt.Sprint(`all("ol")[0].textContent.split("that is final").length > `, clicks))
+	}
+	if !bytes.Equal(<-sent, <-sent) {
+		t.Error("the second click signed another payment")
 	}
 }
 

@@ -72,6 +72,8 @@ async function send(relay: string, builder: string, prover: string, payment: Pay
   say(`The relay has item ${id} on its disk.`);
 
   const ending = await follow(relay, id, (story) => say(`It is ${story.state}${story.final ? ", and that is final" : ""}.`));
+  // With no chain, every story ends so.
+  if (ending.state === "undecided") return say("A builder may have sealed it: look in their batches. This page won't sign that payment again until it is reloaded.");
   forget();
   if (ending.state !== "included") return;
 
