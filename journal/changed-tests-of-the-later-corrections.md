@@ -426,7 +426,7 @@ The new tests that are likeliest to fail now and then all run in real time:
 
 ### What was mended after that review
 
-Nobody else has checked these yet.
+The next section has the verdicts on these.
 
 | change | why |
 | --- | --- |
@@ -446,3 +446,24 @@ The five scripts with those marks were played once. All 281 late stories ended, 
 **`wiped-witness-first` failed, for a kind that has no mark:** a wiped relay said `undecided` of an included item three times, which breaks promise 31. That looks like bug 19, and was not traced. CI does not play it.
 
 The same reader checked four changes by somebody else. The window after an overload **stands**: only moments of the next overload leave it, and a forgery goes uncaught if it shrinks to nothing. The tests of an account's lists and of the page that signs again are stricter, and `silence` only gathers what two tests did.
+
+## A review of the changes from 5cc03421 to f5820f50
+
+Someone who wrote none of them read each, and ran the changed Go tests of `comet`, `node` and `relay`. No script of conformance was played, and no browser.
+No scenario, seed or step of CI changed. No test was deleted or is newly skipped, no pass became an expected failure, and no assertion's bound is wider.
+
+| change | verdict |
+| --- | --- |
+| The two tests of a late lock try a turn again | **A little looser.** The bound is the same, and the wait for the others' word is right. But any prevote for no block by a builder with no lock excuses the turn, whether or not it timed out. A bug that casts one only now and then would pass; one that always does would run into the limit. It should be excused only a whole `ProposeTimeout` after that builder's last vote. No turn was tried again in 24 runs. The test failed 5 times of 5 without the fix, and as often if `abstain` keeps the lock. |
+| Promise 33's `ended late` and `never ended` | The judge finds the same misses. The marks are stricter in number: 4 and none may never end, where 315 and 100 could. **But `33: never ended` names no state,** so `most-builders-forget` now excuses a story that stays `accepted`, `covered` or `expired`, which failed before. It should name `undecided` and `included`, as the other marks do. |
+| Promise 32's kind for over 40 ticks | Stricter. It sees only doubts before the item's expiry, with no fault for 20 s. A longer doubt across a fault is still of the marked kind. |
+| The window after an overload | It judges less, and rightly: only moments of the next overload leave it, and only if sends ran over 3 s behind. |
+| `TestABuilderKeepsEachCensusOnItsDisk` | Another workload: three items at once, where it sent one after another. The same assertion. As strict. |
+| The two tests of witnesses that wait for a height | As strict. Each waits for what it had assumed, and then does as before. |
+| `TestAnAccountsListsMissNoItemThatExpiresWhileItsBlockIsDecided` | Stricter: only the refusal for a block that is being decided excuses the lists, where any error did. It now waits for batch 1 first. |
+| The page that signs again | Stricter. Two more clicks follow the same four. |
+| Fourteen tests of `relay` run side by side, and `silence` | As strict. The first are in virtual time, each on its own stage, and passed together under the race detector. |
+| Four tests of `node` at once | As strict. It is more load, and only below four cores. |
+
+Nothing was seen to fail now and then. The likeliest is `TestNorDoThoseOfABuilderThatTheBlockHasNotReached`, an expected failure in real time: four builders, of which one never proposes, must take an item with 1 s to spare. It tries for a minute.
+It and the five other new or changed tests of `node` passed six times each, under the race detector on two cores.
