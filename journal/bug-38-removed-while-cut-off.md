@@ -30,8 +30,16 @@ On real processes, builders were killed for 20 s as they voted to remove 8 relay
 
 **Cost of that.** A former key can have a relay read about 2 MB and verify a proof, in each of the turns that strangers share. Up to two more relays carry each item, which adds to [bug 167](bug-167-a-salvage-looks-like-an-overload.md).
 
-**Still open.** The relay must run for some seconds after it has heard, and one that knows its removal to be witnessed won't start again. Removed keepers hand on nothing: `TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayHasStopped` is expected to fail.
-Nobody salvages while an overload lasts. An heir has a bequest only in memory until it has salvaged it. An item is then gone unless its client sends it again in time.
+**With its relay stopped too,** nobody handed on. Now every holder that can't put an item in a segment bequeaths it: a removed keeper its copies of former keys' segments, and a builder its void ones. Any one of them is enough.
+A relay that knows its removal to be witnessed starts all the same if its disk has such items, unexpired. An heir takes no segment of another seat's present key, and salvages each item once, however many offer it.
+`TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayHasStopped` was the expected failure. `TestARelayThatKnowsItsRemovalToBeWitnessedStartsToHandOn` fails without the start, and `TestABuilderHandsOnAVoidSegmentThatOnlyItKeeps` is for builders.
+On real processes, `conformance/run removed-with-its-keepers removed-beside-two-builders` lost 8 of 8 and 5 of 8 acknowledged items before, and none now, in one run each. They have one mesh; bequests of builders have not been run with shards.
+
+**Cost of that.** Each giver finds its own two heirs, so where neighbours are removed together about ten relays may carry an item, and not two. A builder can have a relay read a bequest and verify its proof, as a former key can, in four places apart from theirs.
+A removed relay that is restarted within two minutes may stay up, not ready, where it exited.
+
+**Still open.** One holder must run for some seconds after it has heard, before the item expires. Nobody salvages while an overload lasts.
+An heir has a bequest only in memory until its next checkpoint after the salvage: `TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt` is expected to fail. An item is then gone unless its client sends it again in time.
 
 **Why those items can't be both acknowledged and promised.** Take a cut with no quorum of builders on the relay's side, and three runs.
 
@@ -66,4 +74,4 @@ That is the price in every long cut or halt, with nobody removed. And it does no
 
 **Attacked** by a tester who did not write it. On real processes 8 relays of 10 were removed in a halt, in one mesh and in two shards, and 4 of 6 were replaced. Every acknowledged item was included, and none twice. What a thief can do by a bequest was only read for, and nothing was found.
 
-**Left to try.** A removed keeper could bequeath its copies, and so could a builder that keeps a void segment. A removed relay could start just to hand on. None of those is built.
+**Left to try.** An heir could say that it has taken a bequest only once the items are on its disk. That is not built.

@@ -162,6 +162,35 @@ async def removed_with_two_peers(n):
     await removed_while_cut_off(n, peers=2)
 
 
+async def removed_and_stopped(n, keepers):
+    """A relay is cut off with its keepers. The builders remove all the relays among them, and it is killed before the cut heals."""
+    side = [n.hostile[0], *keepers]
+    await n.at(4)
+    n.cut(side)
+    accepted = await offer(n, side[0].api, 4)
+    for relay in (node for node in side if node in n.hostile):
+        await ask(n, "roster", "submit", await draft(n, ["remove", relay.name], *keys(n.builders)), "--timeout", "60s")
+    await sleep(6)
+    accepted += await offer(n, side[0].api, 4)
+    n.note(f"it accepted {len(accepted)} items in the cut")
+    assert accepted, "so nothing would be tried"
+    await n.kill(side[:1])
+    n.heal()
+    await expect_included(n, accepted, 20)
+
+
+@play(relays=12, hostile=[9, 10, 11], rate=10, lifetime=(10, 20), asking=0.3)
+async def removed_with_its_keepers(n):
+    """Three relays are cut off together and removed. The one that clients send to is killed before it has heard."""
+    await removed_and_stopped(n, n.hostile[1:])
+
+
+@play(relays=7, builders=7, hostile=[6], rate=10, lifetime=(10, 20), asking=0.3)
+async def removed_beside_two_builders(n):
+    """The same with one relay, whose keepers are builders."""
+    await removed_and_stopped(n, n.builders[-2:])
+
+
 @play(hostile=[5], rate=10, lifetime=(10, 20), asking=0.3, cores=1)
 async def twin_relays(n):
     """An operator starts a second process with a relay's key, and clients send to both."""

@@ -2,73 +2,111 @@ package node
 
 import (
 	"context"
+	"log/slog"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
-	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/keep"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
-// bequestPause spares the members' doors, at which a former key is a stranger.
+// bequestPause, after a refusal, spares the members' doors, at which a former key is a stranger.
 const bequestPause = time.Second
 
-// bequeathing is a removed relay's way through the members of its shard. It belongs to the loop.
+// bequeathing is a node's way through the relays that may be its heirs. It belongs to the loop.
 type bequeathing struct {
+	will     keep.Will
 	calling  bool
 	calledAt time.Time
-	tried    int
+	calls    int
+	tried    map[int]int // by shard
 }
 
-// bequeath offers the next member what that has not taken, if the key has left the roster and anything is left.
-func (r *relayRole) bequeath() {
-	if r.calling || time.Since(r.calledAt) < bequestPause || !r.removed() {
+// bequeath offers the next member what that has not taken, if anything is left.
+func (n *node) bequeath() {
+	e := &n.bequeathing
+	if e.calling || time.Since(e.calledAt) < bequestPause {
 		return
 	}
-	r.calledAt = time.Now()
-	g, seats := r.opts.Genesis, r.currentRoster()
-	seat := g.Seat(r.self)
-	for range g.ShardSize(seat.Shard) {
-		r.tried++
-		heir := g.RelayAt(genesis.Seat{Shard: seat.Shard, Origin: (seat.Origin + r.tried) % g.ShardSize(seat.Shard)})
+	e.calledAt = time.Now()
+	lots := n.protocol.Estate()
+	shards := e.will.Owed(lots)
+	if len(shards) == 0 {
+		return
+	}
+	e.calls++
+	g, seats, shard := n.opts.Genesis, n.currentRoster(), shards[e.calls%len(shards)]
+	for range g.ShardSize(shard) {
+		e.tried[shard]++
+		heir := g.RelayAt(genesis.Seat{Shard: shard, Origin: (n.self + e.tried[shard]) % g.ShardSize(shard)})
 		if holder := seats.Latest(heir); holder.Vacant() {
 			continue
 		}
-		b, ok := r.relay.Bequest(heir)
-		if r.calling = ok; ok {
-			r.askers.Go(func() { r.callHeir(heir, b) })
+		b, ok := e.will.Draw(lots, heir, shard)
+		if e.calling = ok; ok {
+			n.askers.Go(func() { n.callHeir(heir, b) })
 		}
 		return
 	}
 }
 
-func (r *relayRole) callHeir(heir genesis.Node, b relay.Bequest) {
-	err := r.host.Bequeath(heir, b.Bytes())
-	_ = r.call(context.Background(), func() { // fails only once the loop has ended
-		if r.calling = false; err == nil {
-			r.relay.Bequeathed(heir, b)
+func (n *node) callHeir(heir genesis.Node, b keep.Bequest) {
+	err := n.host.Bequeath(heir, b.Bytes())
+	_ = n.call(context.Background(), func() { // fails only once the loop has ended
+		e := &n.bequeathing
+		if e.calling = false; err == nil {
+			e.will.Bequeathed(heir, b)
+			e.calledAt = time.Time{}
 		}
 	})
 	if err == nil {
-		r.log.Info("its key has left the roster, and a member has taken its items", "heir", r.opts.Genesis.Describe(heir), "segments", len(b.Open.Rows()))
+		n.log.Info("a member has taken items of a key that has left the roster", "heir", n.opts.Genesis.Describe(heir), "segments", len(b.Segments()))
 	} else {
-		r.log.Debug("a member has not taken its items", "heir", r.opts.Genesis.Describe(heir), "err", err)
+		n.log.Debug("a member has not taken a former key's items", "heir", n.opts.Genesis.Describe(heir), "err", err)
 	}
 }
 
-// inherit is a member's side of that.
+// hasEstate reports whether a removed relay's disk has unexpired items of its own, or of another former key's. It then starts, to hand them on.
+func (n *node) hasEstate(r *roster.Roster) bool {
+	if !n.opts.Genesis.IsRelay(n.self) {
+		return false
+	}
+	quiet := slog.New(slog.DiscardHandler) // a start reads them again
+	disk, recovered, err := store.OpenLog(n.opts.FS, n.opts.Dir, n.opts.Genesis.Network(), quiet)
+	if err != nil { // the seat's next key may be running there
+		return false
+	}
+	defer disk.Close()
+	segments := slices.Collect(recovered.Column.Set.Segments())
+	if journal, copies, err := store.OpenCopies(n.opts.FS, filepath.Join(n.opts.Dir, "copies"), quiet); err == nil {
+		journal.Close()
+		for _, c := range copies {
+			segments = append(segments, c.Segments...)
+		}
+	}
+	now := item.TimeOf(n.opts.Wall())
+	return slices.ContainsFunc(segments, func(s *set.Segment) bool { return s.Expiry() > now && r.Former(s) })
+}
+
+// inherit is a member's side of a bequest.
 func (n *node) inherit(ctx context.Context, from genesis.Node, encoded []byte) (taken bool) {
 	var r *relayRole
 	if n.call(ctx, func() { r = n.role.(*relayRole); taken = r.relay.MayInherit(from) }) != nil || !taken {
 		return false
 	}
-	b, err := relay.OpenBequest(encoded, n.opts.Genesis.Seat(from), n.prover)
+	b, err := keep.OpenBequest(encoded, n.opts.Genesis.Seat(n.self).Shard, n.prover)
 	if err != nil {
 		return false
 	}
 	declined := map[item.ID]bool{}
-	for s := range b.Open.Segments() {
+	for _, s := range b.Segments() {
 		for _, body := range s.Items() {
 			if r.checker == nil {
 				break

@@ -25,7 +25,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
-	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/keep"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/internal/protocol/witness"
 	"github.com/tidewater-chain/tidewater/internal/version"
@@ -67,6 +67,7 @@ type protocol interface {
 	Segment(set.Name) *set.Segment
 	Follower() *follower.Follower
 	Tally() *witness.Tally
+	Estate() []keep.Lot
 }
 
 type node struct {
@@ -107,6 +108,8 @@ type node struct {
 	alarm    *time.Timer
 	logged   core.Status
 	stepped  string // the kind of event of the present turn
+
+	bequeathing bequeathing
 
 	forkLogged   bool
 	astrayLogged bool
@@ -181,6 +184,8 @@ func newNode(opts Options) *node {
 		stopped:  make(chan struct{}),
 		astray:   make(chan struct{}),
 		links:    make(map[genesis.Node]*p2p.Link),
+
+		bequeathing: bequeathing{tried: make(map[int]int)},
 	}
 }
 
@@ -223,7 +228,7 @@ func (n *node) openHost() error {
 		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Banned: n.banOf, Log: n.log,
 	}
 	if n.roster != nil && n.opts.Genesis.IsRelay(n.self) {
-		cfg.Introduced, cfg.Heir = n.introduced, &p2p.Heir{MaxBytes: relay.MaxBequestBytes(n.opts.Genesis), Take: n.inherit}
+		cfg.Introduced, cfg.Heir = n.introduced, &p2p.Heir{MaxBytes: keep.MaxBequestBytes(n.opts.Genesis), Take: n.inherit}
 	}
 	if n.host, err = p2p.Start(cfg); err != nil {
 		return err

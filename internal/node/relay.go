@@ -54,7 +54,6 @@ type relayRole struct {
 	submissions requests[core.Answer]
 	takenAt     map[uint64]time.Time // by request, until its answer
 	probedAt    time.Time
-	bequeathing
 }
 
 func openRelay(n *node, cfg core.Config) (role, protocol, error) {
@@ -94,7 +93,6 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 
 // follow saves a notice only after the roster, without which it may not verify.
 func (r *relayRole) follow(f *follower.Follower) {
-	r.bequeath()
 	r.notices.save(f)
 	tally, slack := r.relay.Tally(), r.opts.Genesis.Tick().Of(chain.SealSlack)
 	if r.sealedSinceStart(f.Kept(1), -slack) { // the relays that launched the chain must pass, whatever the clocks' error

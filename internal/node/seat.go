@@ -90,10 +90,12 @@ func (n *node) takeSeat(ctx context.Context) error {
 		return fmt.Errorf("no node of network %q has the member key %v, so %w; one that was admitted after genesis needs --join", g.Name, key, ErrNoSeat)
 	}
 	switch holder := r.Holder(n.self, n.epoch()); {
-	case holder.Follows(n.term) && !n.mayReturn(r):
+	case holder.Follows(n.term) && !n.mayReturn(r) && !n.hasEstate(r):
 		return fmt.Errorf("%w: it was %s's until amendment %d", ErrNoSeat, g.Describe(n.self), holder.Since)
 	case n.opts.Role != "" && g.IsRelay(n.self) != (n.opts.Role == "relay"):
 		return fmt.Errorf("%w as a %s: it belongs to %s", ErrNoSeat, n.opts.Role, g.Describe(n.self))
+	case holder.Follows(n.term) && !n.mayReturn(r):
+		n.log.Warn("its key has left the roster; it starts only to hand on the unexpired items on its disk", "amendment", holder.Since)
 	case holder.Follows(n.term):
 		n.log.Warn("its key has left the roster, by a batch that it does not know to be witnessed; it waits in case that was replaced", "amendment", holder.Since)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
@@ -87,8 +88,24 @@ func TestARelayThatWasRemovedWhileAwayIsToldSo(t *testing.T) {
 	w.awaitStatus("the key's end", removed, func(s client.Status) bool { return strings.Contains(s.NotReady, "left the roster") })
 }
 
-// Its only keeper loses its disk, and the builder starts only then.
 func TestARemovedRelayHandsItsItemsToAMember(t *testing.T) {
+	w, builder, id := removedWithTheOnlyCopy(t)
+	w.start(0, vfs.Default)
+	w.awaitFinal(builder, id)
+}
+
+func TestARelayThatKnowsItsRemovalToBeWitnessedStartsToHandOn(t *testing.T) {
+	w, builder, id := removedWithTheOnlyCopy(t)
+	var witnessed verify.Checkpoint
+	w.awaitStatus("a witnessed removal", builder, func(s client.Status) bool {
+		return witnessed.UnmarshalText([]byte(s.Chain.Checkpoint)) == nil && witnessed.Amendments > 0
+	})
+	w.start(0, vfs.Default, func(o *Options) { o.Checkpoint, o.Join = witnessed, []string{builder.URL()} })
+	w.awaitFinal(builder, id)
+}
+
+// removedWithTheOnlyCopy has relay 0 accept an item and stop. Its only keeper loses its disk, and the builder starts only then, and removes it.
+func removedWithTheOnlyCopy(t *testing.T) (*network, *client.Node, item.ID) {
 	w := newLoneChain(t)
 	_, stopOther := w.start(1, vfs.NewMem())
 	removed, stop := w.start(0, vfs.Default)
@@ -107,8 +124,7 @@ func TestARemovedRelayHandsItsItemsToAMember(t *testing.T) {
 	}
 	heard := w.awaitStatus("the amendment", builder, func(s client.Status) bool { return s.Roster == 1 })
 	w.awaitStatus("the end of its lead", builder, func(s client.Status) bool { return s.Ticks > heard.Ticks+roster.LeadTicks+1 })
-	w.start(0, vfs.Default)
-	w.awaitFinal(builder, id)
+	return w, builder, id
 }
 
 // The relay hears of the amendment, and of no block after it, from a builder whose old key is gone.

@@ -169,6 +169,7 @@ func (n *node) watchChain() {
 	if witnessed := n.witnessed.Load(); witnessed != nil && n.roster.Synced() && n.passedFirm(witnessed.Height()) {
 		n.saveFirm(witnessed.Head.Checkpoint())
 	}
+	n.bequeath()
 	n.role.follow(follower)
 }
 

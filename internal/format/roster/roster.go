@@ -237,6 +237,12 @@ func (r *Roster) Void(s *set.Segment) bool {
 	return !r.MaySign(relay, s.Term(), name.Tick) || s.Title() != set.TitleOf(s.Term(), r.Title(relay, s.Term()))
 }
 
+// Former reports whether a whole, proven segment is of a term that has ended, or is about to.
+func (r *Roster) Former(s *set.Segment) bool {
+	name := s.Name()
+	return r.Latest(r.g.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})).Follows(s.Term())
+}
+
 // Contested reports whether the seat of a void segment was another key's in its tick, and not vacant.
 func (r *Roster) Contested(s *set.Segment) bool {
 	name := s.Name()

@@ -12,6 +12,11 @@ import (
 // Keeper has the node's copies of its peers' segments.
 func (m *Mesh) Keeper() *keep.Keeper { return m.keeper }
 
+// Orphaned reports whether a segment may still be needed, and its key has left the roster.
+func (m *Mesh) Orphaned(s *set.Segment) bool {
+	return m.Roster().Former(s) && s.Expiry() > m.Time() && !keeping{m}.Gone(s)
+}
+
 // keeping is the mesh as its keeper sees it.
 type keeping struct{ *Mesh }
 

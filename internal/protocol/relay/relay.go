@@ -88,6 +88,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	r.intake = newIntake(recovered)
 	r.recovering, r.absent = &recovered, make(map[item.ID]absence)
 	r.earlier, r.released = recovered.Names, make(map[set.Name]bool)
+	r.heirlooms = make(map[item.ID]item.Time)
 	r.stories.restore(recovered.Stories)
 	return r
 }

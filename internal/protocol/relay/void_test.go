@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/internal/protocol/relay"
+	"github.com/tidewater-chain/tidewater/internal/protocol/keep"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -237,26 +237,37 @@ func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost(t *testin
 	}
 }
 
-// bequeath does a node's part: each removed relay that runs offers the members its items. It returns how many took some.
-func bequeath(t *testing.T, s *stage.Stage, givers []int, declined map[item.ID]bool) (takers int) {
+// handOn does a node's part: it offers the relays from some number on all of its estate. It returns those that took any.
+func handOn(t *testing.T, s *stage.Stage, giver, firstHeir int, declined map[item.ID]bool) (takers []int) {
+	var will keep.Will
+	lots := s.Nodes[giver].Machine.(interface{ Estate() []keep.Lot }).Estate()
+	for heir := firstHeir; heir < len(s.Genesis.Relays); heir++ {
+		b, ok := will.Draw(lots, heir, 0)
+		if !ok {
+			continue
+		}
+		opened, err := keep.OpenBequest(b.Bytes(), 0, s.Prover)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s.Relay(heir).Inherit(giver, opened, declined) {
+			will.Bequeathed(heir, b)
+			takers = append(takers, heir)
+		}
+	}
+	return takers
+}
+
+// bequeath has some removed relays do that, and returns how many members took items.
+func bequeath(t *testing.T, s *stage.Stage, givers []int, declined map[item.ID]bool) int {
+	takers := map[int]bool{}
 	for _, giver := range givers {
-		for heir := 3; heir < len(s.Genesis.Relays); heir++ {
-			b, ok := s.Relay(giver).Bequest(heir)
-			if !ok {
-				continue
-			}
-			opened, err := relay.OpenBequest(b.Bytes(), s.Genesis.Seat(giver), s.Prover)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if s.Relay(heir).Inherit(giver, opened, declined) {
-				s.Relay(giver).Bequeathed(heir, b)
-				takers++
-			}
+		for _, heir := range handOn(t, s, giver, 3, declined) {
+			takers[heir] = true
 		}
 	}
 	s.Ticks(8)
-	return takers
+	return len(takers)
 }
 
 func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried(t *testing.T) {
@@ -266,24 +277,99 @@ func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried(t *testing.T) {
 	}
 }
 
-// The keepers run, and have it on their disks.
 func TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayHasStopped(t *testing.T) {
+	for name, restart := range map[string]bool{"by a keeper that runs": false, "from a keeper's disk": true} {
+		t.Run(name, func(t *testing.T) {
+			s, body := removedWithItsKeepers(t)
+			if s.Kill(0); restart {
+				s.RestoresCopies = true
+				s.Kill(1)
+				s.StartAs(1, 0)
+				s.Ticks(2)
+			}
+			if bequeath(t, s, []int{1}, nil); !s.Covered(body) {
+				t.Error("it was acknowledged, and no member has it")
+			}
+		})
+	}
+}
+
+func TestAnHeirCarriesOnceWhatSeveralHandOn(t *testing.T) {
+	s, _ := removedWithItsKeepers(t)
+	bequeath(t, s, []int{0, 1, 2}, nil)
+	bequeath(t, s, []int{0}, nil)
+	if items := s.Builder().Status().Items; items != 2 {
+		t.Errorf("two heirs carry %d copies of one item", items)
+	}
+}
+
+func TestABuilderHandsOnAVoidSegmentThatOnlyItKeeps(t *testing.T) {
+	const builder = 3
+	s, amended := removedUnawares(t)
+	s.Kill(1)
+	s.Kill(2)
+	s.RestoresCopies = true
+	for _, n := range []int{0, builder} { // so that neither has heard
+		s.Kill(n)
+	}
+	s.Start(0)
+	s.Start(builder)
+	s.Ticks(20)
+	body := lasting(s, time.Minute)
+	confirm(t, s, 0, body)
+	s.Kill(0)
+	s.Kill(builder)
+	for n := 1; n <= builder; n++ {
+		s.Nodes[n].Roster = amended
+		s.Start(n)
+	}
+	if s.Ticks(20); s.Covered(body) {
+		t.Fatal("the builder carries a void segment")
+	}
+	for range 4 { // a bequest has one copy
+		handOn(t, s, builder, 1, nil)
+		s.Ticks(2)
+	}
+	if !s.Covered(body) {
+		t.Error("it was acknowledged, and no relay has it")
+	}
+}
+
+// Whoever has handed it on goes on running.
+func TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt(t *testing.T) {
 	s, body := removedWithItsKeepers(t)
-	bequeath(t, s, []int{1, 2}, nil)
-	knownbug.Expect(t, 38, !s.Covered(body), "it was acknowledged, and no member has it")
+	for _, heir := range handOn(t, s, 0, 3, nil) {
+		s.Kill(heir)
+		s.Start(heir)
+	}
+	s.Ticks(20)
+	knownbug.Expect(t, 38, !s.Covered(body), "two members took it, and none has it")
+}
+
+func TestNobodyHandsOnTheSegmentOfAKeyThatHasItsSeat(t *testing.T) {
+	const member, heir, builder = 3, 4, 7
+	s, _ := removedWithItsKeepers(t)
+	accept(t, s, member, lasting(s, 50*time.Second))
+	s.Ticks(14) // for a checkpoint
+	b := keep.Bequest{Input: s.Nodes[member].Disk.Column.Input()}
+	for _, giver := range []int{0, builder} {
+		if len(b.Segments()) == 0 || s.Relay(heir).Inherit(giver, b, nil) {
+			t.Errorf("node %d may hand on a member's %d segments", giver, len(b.Segments()))
+		}
+	}
 }
 
 func TestAFormerKeyGetsNothingCarriedThatIsUnprovenOrDeclined(t *testing.T) {
 	s, body := removedWithItsKeepers(t)
-	b, _ := s.Relay(0).Bequest(3)
-	if _, err := relay.OpenBequest(b.Bytes(), s.Genesis.Seat(1), s.Prover); err == nil {
-		t.Error("it may hand on another seat's segment")
+	b, _ := new(keep.Will).Draw(s.Relay(0).Estate(), 3, 0)
+	if _, err := keep.OpenBequest(b.Bytes(), 1, s.Prover); err == nil {
+		t.Error("it may hand on another shard's segment")
 	}
 	forged := b
 	forged.Open = fixture.Must(set.Of(s.Segment(b.Open.Rows()[0].Head().Tick, 0, 7)))
 	for _, heads := range [][]set.Head{b.Heads, forged.Open.Heads()} {
 		forged.Heads = heads
-		if _, err := relay.OpenBequest(forged.Bytes(), s.Genesis.Seat(0), s.Prover); err == nil {
+		if _, err := keep.OpenBequest(forged.Bytes(), 0, s.Prover); err == nil {
 			t.Error("it may hand on a segment that is not under its proof")
 		}
 	}

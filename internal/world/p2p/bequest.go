@@ -8,19 +8,30 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // bequestService is the other that a relay's key is offered once it has left the roster, and by relays only: to hand on its items.
-// The caller writes a length and so many bytes, and reads one byte if they were taken.
+// A builder's key is offered it too, now or former. The caller writes a length and so many bytes, and reads one byte if they were taken.
 const bequestService = "bequest"
 
-// maxBequests are read at once.
+// maxBequests of relays are read at once, and as many of builders.
 const maxBequests = 4
 
-// An Heir takes what former relays hand on. Take may wait, and reports whether it has.
+// An Heir takes what former relays and builders hand on. Take may wait, and reports whether it has.
 type Heir struct {
 	MaxBytes int
 	Take     func(_ context.Context, from genesis.Node, encoded []byte) bool
+}
+
+// giverSeat finds a key that may bequeath.
+func (cfg Config) giverSeat(key item.Hash) (genesis.Node, bool) {
+	if cfg.Roster != nil {
+		if seat, _, found := cfg.Roster().Find(key); found && !cfg.Genesis.IsRelay(seat) {
+			return seat, true
+		}
+	}
+	return cfg.formerSeat(key)
 }
 
 // Bequeath returns once a relay has taken some bytes.
@@ -45,7 +56,11 @@ func (h *Host) Bequeath(heir genesis.Node, encoded []byte) error {
 func (h *Host) inherit(c *conn) {
 	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
 	defer cancel()
-	defer h.bequests.Enter(sourceOf(0, c.peer), 1, cancel).Leave()
+	places := h.bequests
+	if !h.cfg.Genesis.IsRelay(c.peer) { // or hostile builders could push every relay's out
+		places = h.buildersBequests
+	}
+	defer places.Enter(sourceOf(0, c.peer), 1, cancel).Leave()
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
 	var size uint32

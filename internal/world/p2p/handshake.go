@@ -68,6 +68,7 @@ type handshaker struct {
 	traffic  *Traffic
 	banned   func(genesis.Node) Ban // or nil
 	former   func(item.Hash) (genesis.Node, bool)
+	giver    func(item.Hash) (genesis.Node, bool)
 	curious  bool // it hears introductions
 	heir     bool // it takes bequests
 }
@@ -87,6 +88,7 @@ func newHandshaker(cfg Config, traffic *Traffic) (*handshaker, error) {
 		traffic:  traffic,
 		banned:   cfg.Banned,
 		former:   cfg.formerSeat,
+		giver:    cfg.giverSeat,
 		curious:  cfg.Introduced != nil,
 		heir:     cfg.Heir != nil,
 		tls: &tls.Config{
@@ -165,7 +167,7 @@ func (s *handshaker) inbound(ctx context.Context, raw net.Conn, admit func(knock
 	})
 }
 
-// forFormer reports whether a service is offered to keys that have left the roster, and so to no member.
+// forFormer reports whether a service is offered to keys that have left the roster, and so to no relay that has a seat.
 func (s *handshaker) forFormer(service string) bool {
 	return service == farewellService || service == bequestService && s.heir
 }
@@ -228,7 +230,11 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 	members := s.members.Load()
 	peer, listed := members.find(theirs.Key.Hash())
 	if !c.dialled && s.forFormer(h.note) {
-		if peer, listed = s.former(theirs.Key.Hash()); !listed {
+		find := s.former
+		if h.note == bequestService {
+			find = s.giver
+		}
+		if peer, listed = find(theirs.Key.Hash()); !listed {
 			return Refusal(fmt.Sprintf("the key %v has not left the roster", theirs.Key.Hash()))
 		}
 	}

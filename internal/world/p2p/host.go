@@ -103,15 +103,15 @@ type Event struct {
 
 // Host is one node's end of all its links. Its methods never wait for a peer.
 type Host struct {
-	cfg           Config
-	handshaker    *handshaker
-	door          door
-	challenges    *edge.Pool
-	introductions *edge.Pool
-	bequests      *edge.Pool
-	decoder       *wire.Decoder
-	traffic       Traffic
-	yielding      atomic.Bool
+	cfg                        Config
+	handshaker                 *handshaker
+	door                       door
+	challenges                 *edge.Pool
+	introductions              *edge.Pool
+	bequests, buildersBequests *edge.Pool
+	decoder                    *wire.Decoder
+	traffic                    Traffic
+	yielding                   atomic.Bool
 	// events is unbuffered: a link has one message in memory at most, and
 	// links take turns, however fast one of them sends.
 	events chan Event
@@ -148,7 +148,8 @@ func Start(cfg Config) (*Host, error) {
 		callers:  make(map[genesis.Node]*edge.Pool),
 		standbys: make(map[genesis.Node]standby),
 	}
-	h.challenges, h.introductions, h.bequests = edge.NewPool(maxChallenges), edge.NewPool(maxIntroductions), edge.NewPool(maxBequests)
+	h.challenges, h.introductions = edge.NewPool(maxChallenges), edge.NewPool(maxIntroductions)
+	h.bequests, h.buildersBequests = edge.NewPool(maxBequests), edge.NewPool(maxBequests)
 	h.decoder.Listed = !cfg.Genesis.IsRelay(cfg.Self)
 	h.door = newDoor(NewDialQuota(cfg.Genesis, cfg.Self, func(peer genesis.Node) bool { return h.links[peer] != nil }))
 	var err error
