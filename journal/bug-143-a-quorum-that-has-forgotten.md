@@ -27,10 +27,20 @@ In the first case, once with each build on busy cores, the last 404 came 2.9 s a
 With blocks 20 s apart and a builder and a relay dead, all 300 lists were given; with 400 ms more on every message, 10 were 503, and 8 before.
 
 **Cost.** No more pledges are sent. While a builder is away, lists are 503 whenever the quorum's pledges are over a tick late, where five more were allowed, and for up to six ticks after a pause.
-A pledge is dated by when it comes, so the time that it spends on the way is still not counted.
-
-**Still open.** That is the likely cause of the 404s that a tester saw until 4.4 s after a batch was served, in the case of [bug 191](bug-191-a-wiped-relay-speaks-for-the-jury.md). `TestAPledgeThatWasLongOnItsWayMakesNoBuilderCurrent` shows it.
+A pledge was still dated by when it came, so the time that it spent on the way was not counted.
+That is the likely cause of the 404s that a tester saw until 4.4 s after a batch was served, in the case of [bug 191](bug-191-a-wiped-relay-speaks-for-the-jury.md).
 
 **Attacked** by a tester who did not write it. On real processes, when the relay that had witnessed at the fourth builder lost its disk and came up beside the other three, they gave 404 for the final batch for all 45 s that were watched: three runs of three, which is bug 191. With its disk kept, they gave only 503.
 
-**Left to try.** Date a pledge by the builder's own time that it echoes, as a builder's Beat is dated. That was not built.
+## A pledge that was long on its way
+
+**Fix.** A builder's pledge has its count of ticks. A relay echoes that under its tag, with the whole ticks that it has held it, and the builder dates the relay's word by the echo.
+So the date is never later than the pledge was made, whoever has held it up. Nor does it count as word of the jury any longer that more is witnessed, since old pledges can bring that about too.
+
+**Tests.** `TestAPledgeThatWasLongOnItsWayMakesNoBuilderCurrent` was expected to fail, and passes. `TestABatchThatOldPledgesWitnessMakesNoBuilderCurrent` and `TestNoBuilderCanPassAnOldPledgeOnAsNew` fail without the fix too.
+On real processes a builder and a relay of three were dead, and a second relay was cut off, and paused before the cut healed. Lists were given until 3.7 s after the pause before the fix, and 2.5 s after it: once each.
+With longer cuts neither build gave any after the healing. A play of the first case, with old disks, showed no late 404 with either build, so the 4.4 s were not seen again.
+
+**Cost.** A pledge has a new field, of one to four bytes. The way there and back now counts against the five ticks, so a relay repeats its pledge every two ticks and not four: with blocks 2 s apart or more, up to twice as many.
+While a builder is away, lists are 503 more often on slow links. With a builder and a relay dead, round trips of 20 to 200 ms and blocks 2 s apart, all 300 lists were given, and so they were with 150 ms more on every message.
+With 400 ms more, 207 of 300 were 503, and 115 before. That was one run of each, on busy cores.

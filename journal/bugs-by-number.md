@@ -147,7 +147,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [140](bug-140-pruned-before-it-was-served.md) | batches were pruned before anybody could fetch them | closed |
 | [141](bug-141-a-relay-pledges-both-branches.md) | a relay helped to witness two branches, and forgot a fork | open, in whole or part |
 | [142](bug-142-forgotten-before-it-ended.md) | a relay forgot a story that had never become final | closed |
-| [143](bug-143-a-quorum-that-has-forgotten.md) | builders on old disks said 404 of what another served as final | open, in whole or part |
+| [143](bug-143-a-quorum-that-has-forgotten.md) | builders on old disks said 404 of what another served as final | closed |
 | [144](bug-144-expired-items-in-the-pool.md) | the pool listed expired items as pending | closed |
 | [145](bug-145-a-list-sealed-in-part.md) | a seal of listed items could leave some out | closed |
 | [146](bug-146-evidence-from-a-pruned-batch.md) | evidence from a pruned batch was 503, and not 404 | closed |

@@ -18,7 +18,7 @@ def witnessing(reader):
     if reader.flag():
         mark()
         for _ in range(reader.uint()):
-            reader.uint(), reader.uint(), mark(), reader.uint()
+            reader.uint(), reader.uint(), mark(), reader.uint(), reader.uint()
             flags = reader.uint()
             require(flags < 4 and (flags < 2 or reader.uint()), "a pledge with unknown flags, or unsure with no height")
             reader.raw(8)

@@ -120,7 +120,7 @@ var messages = rapid.OneOf(
 			m.Witnessed = wire.Mark{}
 		}
 		if m.Pledges = nil; m.Sure {
-			m.Pledges = []wire.Pledge{{From: 1, Mark: m.Witnessed, Life: m.Offers, Blank: m.Wanted, SureAt: m.Height, Tag: [8]byte{7}}}
+			m.Pledges = []wire.Pledge{{From: 1, Mark: m.Witnessed, Life: m.Offers, Clock: m.Height, Blank: m.Wanted, SureAt: m.Height, Tag: [8]byte{7}}}
 		}
 		m.Hearsay = []wire.Hearsay{{Builder: len(m.Hearsay), Level: uint32(m.Offers >> 34), Spare: wire.Unlimited}}
 		return &m

@@ -149,13 +149,13 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 	return m
 }
 
-// minPledgeBytes is four numbers, a flag and a tag.
-const minPledgeBytes = 5 + len(Pledge{}.Tag)
+// minPledgeBytes is five numbers, a flag and a tag.
+const minPledgeBytes = 6 + len(Pledge{}.Tag)
 
 func (d *Decoder) witnessing(r *codec.Reader, m *Beat) {
 	m.Witnessed = readMark(r)
 	for range r.Count("pledges", 2*d.vouchers, minPledgeBytes) {
-		p := Pledge{From: r.Index("node", d.nodes), To: r.Index("node", d.nodes), Mark: readMark(r), Life: r.Uint()}
+		p := Pledge{From: r.Index("node", d.nodes), To: r.Index("node", d.nodes), Mark: readMark(r), Life: r.Uint(), Clock: r.Uint()}
 		flags := r.Index("pledge's flags", 2*pledgeUnsure)
 		if p.Blank = flags&pledgeBlank != 0; flags&pledgeUnsure != 0 {
 			if p.SureAt = r.Uint(); p.SureAt == 0 {

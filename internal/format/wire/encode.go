@@ -188,6 +188,7 @@ func (p *Pledge) encode(w *codec.Writer) {
 	w.Count(p.To)
 	p.Mark.encode(w)
 	w.Uint(p.Life)
+	w.Uint(p.Clock)
 	flags := 0
 	if p.Blank {
 		flags = pledgeBlank

@@ -134,6 +134,8 @@ type Pledge struct {
 	Mark     Mark
 	// Life is the builder's, and new at each of its starts. A relay gives the last that it has seen, or 0.
 	Life uint64
+	// Clock is the builder's count of ticks in that life. A relay gives the last that it has seen, and adds the whole ticks since.
+	Clock uint64
 	// Blank is a relay's. It has started with no notice on its disk, so it may have pledged a higher one before.
 	Blank bool
 	// SureAt is set by a relay that can't tell whether it has pledged a rival. That can't matter once this height is witnessed.

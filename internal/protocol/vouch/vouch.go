@@ -87,9 +87,9 @@ func (k *Keys) PledgeTag(n genesis.Node, p wire.Pledge) (tag [8]byte, ok bool) {
 	if !k.shared(n) {
 		return tag, false
 	}
-	var buffer [len(item.Hash{}) + 1 + 6*8 + wire.MarkBytes + 1]byte
+	var buffer [len(item.Hash{}) + 1 + 7*8 + wire.MarkBytes + 1]byte
 	message := append(append(buffer[:0], k.keys[n-k.first].secret[:]...), 'P')
-	for _, field := range [...]uint64{uint64(p.From), uint64(p.To), p.Life, p.SureAt, p.Mark.Height, uint64(p.Mark.Time)} {
+	for _, field := range [...]uint64{uint64(p.From), uint64(p.To), p.Life, p.Clock, p.SureAt, p.Mark.Height, uint64(p.Mark.Time)} {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
 	if message = append(message, p.Mark.Hash[:]...); p.Blank {

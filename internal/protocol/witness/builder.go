@@ -33,7 +33,7 @@ type counting struct {
 	givenUp []genesis.Node // relays that its operator says are gone for good
 
 	unwitnessed []sighting // oldest first
-	juryAt      uint64     // when a quorum of the jury had last been heard: see hearing
+	juryAt      uint64     // when a quorum of the jury last spoke: see echo
 	missed      uint64     // ticks, in pauses
 	staleUntil  uint64
 	informed    bool // it has something witnessed, or has surveyed the relays
@@ -55,7 +55,7 @@ type jury struct {
 	keys   map[genesis.Node]item.Hash // nil until it is drawn
 }
 
-func (t *Tally) ownLife(genesis.Node) uint64 { return t.life }
+func (t *Tally) ownDate(genesis.Node) (life, clock uint64) { return t.life, t.ticks + t.missed }
 
 func (t *Tally) draw(j *jury, number uint32) {
 	if j.keys != nil && j.number == number {

@@ -15,8 +15,21 @@ const reportsKept = 8
 // sightingsKept is likewise more ticks than ever matter.
 const sightingsKept = 16
 
-// passingTicks is how much later than the last a pledge may come, since it can miss another builder's Beat.
-const passingTicks = 1
+// juryTicks is how old a builder's word of the jury may be. It is all that a builder may lag by.
+const juryTicks = 5
+
+// echoTicks is how soon a relay repeats its pledge. That leaves the rest of juryTicks for the way there and back, through another builder.
+const echoTicks = 2
+
+// An echo is a builder's life and clock, as a relay last had them, and the relay's tick then.
+// It dates the relay's pledges, so that one which has waited out a cut says nothing of the present.
+type echo struct{ life, clock, at uint64 }
+
+// asOf returns a time that the builder's clock has reached by one of the relay's ticks.
+// The first of those may have come at once. Nor does it count for long, since clocks drift.
+func (e echo) asOf(tick uint64) (life, clock uint64) {
+	return e.life, e.clock + min(max(tick, e.at+1)-e.at-1, 2*repeatTicks)
+}
 
 // A report is how far another builder knew the chain to be witnessed and decided, at some time by this one's clock or later.
 type report struct {
@@ -49,12 +62,12 @@ func (t *Tally) noteTip() {
 
 // Missed takes the ticks that a pause has cost. After a long one, the pledges that come first may have waited it out.
 func (t *Tally) Missed(ticks uint64) {
-	if t.missed += ticks; ticks > repeatTicks+passingTicks {
+	if t.missed += ticks; ticks > juryTicks {
 		t.staleUntil = t.ticks + 2
 	}
 }
 
-// hearing dates word of the jury that comes now, in ticks with those that were missed. It is 0 if that can't be told.
+// hearing is the latest date for word of the jury that comes now, in ticks with those that were missed. It is 0 just after a long pause.
 func (t *Tally) hearing() uint64 {
 	if t.ticks < t.staleUntil {
 		return 0
@@ -62,12 +75,12 @@ func (t *Tally) hearing() uint64 {
 	return t.ticks + t.missed
 }
 
-// noteJury is for each tick. If more is witnessed, some builder has heard it.
+// noteJury is for each tick. That more is witnessed is no word of it, since that may rest on pledges of any age.
 // As in a survey, a relay that has lost its disk counts only at a launch, or if there is nobody left to hear.
-func (t *Tally) noteJury(risen bool) {
+func (t *Tally) noteJury() {
 	var answers, knowing []uint64
 	for relay, key := range t.latest.keys {
-		if w := t.words[relay]; risen || slices.Contains(t.givenUp, relay) {
+		if w := t.words[relay]; slices.Contains(t.givenUp, relay) {
 			answers, knowing = append(answers, t.hearing()), append(knowing, t.hearing())
 		} else if w.dialKey == key {
 			answers, knowing = append(answers, w.answeredAt), append(knowing, w.knowingAt)
@@ -117,8 +130,8 @@ func (t *Tally) CurrentAsOf(now item.Time) item.Time {
 	if len(t.unwitnessed) > 0 {
 		asOf = min(asOf, now.Add(-t.g.Tick().Of(set.Ticks(t.ticks-t.unwitnessed[0].tick))))
 	}
-	// The time between two pledges has used up all that a builder may lag by, so one that is overdue has no more.
-	if silent := t.ticks + t.missed - t.juryAt; silent > repeatTicks+passingTicks {
+	// A pledge's way and the wait for the next have used up all that a builder may lag by, so one that is overdue has no more.
+	if silent := t.ticks + t.missed - t.juryAt; silent > juryTicks {
 		asOf = min(asOf, now.Add(-t.g.Tick().Of(set.Ticks(silent))))
 	}
 	if len(times) >= builders {

@@ -82,7 +82,7 @@ type word struct {
 	surveyed   bool
 	newest     wire.Mark
 	recalls    bool   // one of those answers was not blank
-	answeredAt uint64 // when the last of those answers came: see hearing
+	answeredAt uint64 // when the last of those answers was made, at the earliest: see echo
 	knowingAt  uint64 // the same, of those that leave out nothing which it has pledged
 }
 
@@ -94,7 +94,7 @@ type link struct {
 
 	pledged wire.Mark // what this node last pledged on it
 	dueAt   uint64
-	lives   map[genesis.Node]uint64      // at a relay: the builders', by the pledges that came this way
+	echoes  map[genesis.Node]echo        // at a relay: the builders', by the pledges that came this way
 	passing map[genesis.Node]wire.Pledge // at a builder: for its next Beat, by their makers
 }
 
@@ -143,9 +143,8 @@ func (t *Tally) Tick() {
 		t.advancePledge()
 		t.countBuilders()
 	default:
-		before := t.witnessed
 		t.countRelays()
-		t.noteJury(t.witnessed != before)
+		t.noteJury()
 		t.noteTip()
 		t.informed = t.witnessed != nil || t.Unsurveyed() == ""
 	}
@@ -160,7 +159,7 @@ func (t *Tally) Forget(peer genesis.Node) { delete(t.links, peer) }
 
 func (t *Tally) link(peer genesis.Node) *link {
 	if t.links[peer] == nil {
-		t.links[peer] = &link{lives: map[genesis.Node]uint64{}, passing: map[genesis.Node]wire.Pledge{}}
+		t.links[peer] = &link{echoes: map[genesis.Node]echo{}, passing: map[genesis.Node]wire.Pledge{}}
 	}
 	return t.links[peer]
 }
@@ -203,27 +202,30 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	switch relay := t.g.IsRelay(t.self); {
 	case t.chain.Fork() != "":
 	case relay && !t.g.IsRelay(peer):
-		b.Pledges = t.pledge(l, t.mark(t.pledged), t.builders(), func(builder genesis.Node) uint64 { return l.lives[builder] })
+		b.Pledges = t.pledge(l, t.mark(t.pledged), t.builders(), func(builder genesis.Node) (life, clock uint64) { return l.echoes[builder].asOf(t.ticks) })
 	case !relay && t.g.IsRelay(peer):
-		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, []genesis.Node{peer}, t.ownLife)...)
+		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, []genesis.Node{peer}, t.ownDate)...)
 	case !relay:
-		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, l.feeds, t.ownLife)...)
+		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, l.feeds, t.ownDate)...)
 	}
 }
 
 // pledge names a notice to some nodes by way of a link, if that is due.
-func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, life func(genesis.Node) uint64) (pledges []wire.Pledge) {
+func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, date func(genesis.Node) (life, clock uint64)) (pledges []wire.Pledge) {
 	if m == l.pledged && t.ticks < l.dueAt {
 		return nil
 	}
 	for _, n := range to {
-		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Life: life(n), Blank: t.isBlank(), SureAt: t.SureAt(t.pledged)}, false
+		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Blank: t.isBlank(), SureAt: t.SureAt(t.pledged)}, false
+		p.Life, p.Clock = date(n)
 		if p.Tag, ok = t.keys.PledgeTag(n, p); ok {
 			pledges = append(pledges, p)
 		}
 	}
 	if len(pledges) > 0 {
-		l.pledged, l.dueAt = m, t.ticks+repeatTicks
+		if l.pledged, l.dueAt = m, t.ticks+repeatTicks; t.g.IsRelay(t.self) {
+			l.dueAt = t.ticks + echoTicks
+		}
 	}
 	return pledges
 }
@@ -260,11 +262,15 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 	t.told(p.From, p.Mark, sure)
 	w := t.words[p.From]
 	switch {
-	case t.g.IsRelay(t.self) && by.lives[p.From] != p.Life: // an old one, replayed, spoils only the link that it came by
-		by.lives[p.From], by.dueAt = p.Life, 0
-	case !t.g.IsRelay(t.self) && p.Life == t.life:
-		if w.answeredAt = max(w.answeredAt, t.hearing()); sure || !p.Blank {
-			w.knowingAt = max(w.knowingAt, t.hearing())
+	case t.g.IsRelay(t.self): // an old one, replayed, spoils only the link that it came by
+		if by.echoes[p.From].life != p.Life {
+			by.dueAt = 0
+		}
+		by.echoes[p.From] = echo{p.Life, p.Clock, t.ticks}
+	case p.Life == t.life:
+		made := min(p.Clock, t.hearing())
+		if w.answeredAt = max(w.answeredAt, made); sure || !p.Blank {
+			w.knowingAt = max(w.knowingAt, made)
 		}
 		if w.surveyed, w.recalls = true, w.recalls || !p.Blank; p.Mark.Height >= w.newest.Height {
 			w.newest = p.Mark

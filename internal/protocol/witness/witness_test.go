@@ -977,7 +977,9 @@ func TestAPledgeThatWasLongOnItsWayMakesNoBuilderCurrent(t *testing.T) {
 		c.nodes[restored[0]].Heard(leaving, &b)
 	}
 	c.tick(1)
-	knownbug.Expect(t, 143, c.nodes[restored[0]].CurrentAsOf(now) > now-5*tick, "batch 2 may have been served nine ticks ago, and it would say that there is none")
+	if c.nodes[restored[0]].CurrentAsOf(now) > now-5*tick {
+		t.Error("batch 2 may have been served nine ticks ago, and it would say that there is none")
+	}
 }
 
 func TestABuilderThatWasPausedGoesByNoWordOfTheJuryFromBeforeThat(t *testing.T) {
