@@ -183,7 +183,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [176](bug-176-a-builder-that-nobody-can-dial.md) | a mistyped address halted a small chain at the next restart | closed |
 | [177](bug-177-batches-of-a-builder-that-is-down.md) | batches did not count as missing while their only holder was down | closed |
 | [178](bug-178-ready-at-the-first-verdict.md) | a builder was ready as soon as its prover was back | closed |
-| [179](bug-179-in-neither-list.md) | an item that expired while its block was being decided was in neither list | open, in whole or part |
+| [179](bug-179-in-neither-list.md) | an item that expired while its block was being decided was in neither list | closed |
 | [180](bug-180-a-twin-takes-every-link.md) | a twin that accepted nothing could keep the other from its peers | closed |
 | [181](bug-181-submit-waits-before-the-grant.md) | `roster submit` waited for a builder that had missed the amendment itself | closed |
 | [182](bug-182-marks-hold-up-deals.md) | marks made `final` fall behind where relays are far | closed |

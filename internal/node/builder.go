@@ -236,16 +236,38 @@ func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segm
 }
 
 // Settled implements api.Builder.
-func (b *builderRole) Settled(matches func(item.Body) bool) error {
+func (b *builderRole) Settled(ctx context.Context, matches func(item.Body) bool, passed []item.Body) error {
 	if b.chain == nil {
 		return nil
 	}
-	now := b.chain.time()
-	for _, undecided := range b.chain.app.Undecided() {
-		for id, body := range undecided.Items() {
-			if body.Expiry() <= now && matches(body) {
-				return core.Refuse(core.CodeNotReady, "item %v has expired, but a block that is being decided has it; try again", id)
+	var expired builder.Expired
+	var now item.Time
+	if err := b.call(ctx, func() { expired, now = b.builder.Expired(), b.builder.Time(b.now()) }); err != nil {
+		return err
+	}
+	if expired.Unknown != 0 {
+		return core.Refuse(core.CodeNotReady, "a block that is being decided may have expired items that this builder lacks; try again after the next batch, or try another")
+	}
+	for _, s := range expired.Segments {
+		for _, body := range s.Items() {
+			if matches(body) {
+				passed = append(passed, body)
 			}
+		}
+	}
+	for _, undecided := range b.chain.app.Undecided() {
+		for _, body := range undecided.Items() {
+			if body.Expiry() <= now && matches(body) {
+				passed = append(passed, body)
+			}
+		}
+	}
+	for _, body := range passed {
+		if body.Expiry() > now || expired.Applied.Closed(body.Expiry()) {
+			continue
+		}
+		if included, _ := b.chain.app.Includes(body.ID(), body.Expiry()); !included {
+			return core.Refuse(core.CodeNotReady, "item %v has expired, but a block that is being decided may have it; try again", body.ID())
 		}
 	}
 	return nil

@@ -25,7 +25,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -576,6 +575,7 @@ func TestAnAccountsListsMissNoItemThatExpiresWhileItsBlockIsDecided(t *testing.T
 }
 
 func TestNorDoThoseOfABuilderThatTheBlockHasNotReached(t *testing.T) {
-	missed := missedInBothLists(t, 4, func(app slowApp) chain.App { return farApp{app} })
-	knownbug.Expect(t, 179, missed, "an item is about to be final, and is in neither list")
+	if missedInBothLists(t, 4, func(app slowApp) chain.App { return farApp{app} }) {
+		t.Error("an item is about to be final, and is in neither list")
+	}
 }

@@ -46,8 +46,9 @@ type Builder interface {
 	// Pool returns covered segments after a name, in order, until they hold limit items. Not all of those need be
 	// pending: some may have expired, and some be second copies of items that are included.
 	Pool(ctx context.Context, after set.Name, limit int) (_ []*set.Segment, pending func(item.Body) bool, _ error)
-	// Settled fails if an item that matches has expired, and so left the pool, though a block that is being decided has it.
-	Settled(matches func(item.Body) bool) error
+	// Settled fails if an item that matches has expired, and so left the pool, though a block that is being decided may have it.
+	// It is given those that match in Pool's segments and were not pending.
+	Settled(ctx context.Context, matches func(item.Body) bool, passed []item.Body) error
 	Seal(ctx context.Context, choice core.Choice) (*batch.Batch, error)
 	// Witnessed is the height above which a batch is not served yet, nor its items called final.
 	Witnessed() uint64

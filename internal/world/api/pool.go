@@ -93,26 +93,32 @@ func (s *Server) getPool(w http.ResponseWriter, r *http.Request) error {
 // whatever comes and goes. The loop only hands segments over: the filter runs here.
 func (s *Server) poolPage(ctx context.Context, after set.Name, filter *index.Query, limit int) (client.PoolPage, error) {
 	page, step := client.PoolPage{Items: []client.PoolItem{}}, limit
+	var passed []item.Body
+	settled := func() error { return nil }
 	if filter != nil {
-		step = maxPage
+		step, settled = maxPage, func() error { return s.Builder.Settled(ctx, filter.Matches, passed) }
 	}
 	for {
 		segments, pending, err := s.Builder.Pool(ctx, after, step)
-		if err == nil && len(segments) == 0 && filter != nil {
-			err = s.Builder.Settled(filter.Matches)
-		}
-		if err != nil || len(segments) == 0 {
+		if err != nil {
 			return page, err
+		}
+		if len(segments) == 0 {
+			return page, settled()
 		}
 		for _, segment := range segments {
 			for _, body := range segment.Items() {
-				if (filter == nil || filter.Matches(body)) && pending(body) {
+				switch {
+				case filter != nil && !filter.Matches(body):
+				case pending(body):
 					page.Items = append(page.Items, describePending(body, segment.Name()))
+				case filter != nil:
+					passed = append(passed, body)
 				}
 			}
 			if after = segment.Name(); len(page.Items) >= limit {
 				page.Next = after.String()
-				return page, nil
+				return page, settled()
 			}
 		}
 	}

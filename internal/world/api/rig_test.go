@@ -133,7 +133,7 @@ func (f *fake) Seal(_ context.Context, choice core.Choice) (*batch.Batch, error)
 
 func (f *fake) Witnessed() uint64 { return math.MaxUint64 }
 
-func (f *fake) Settled(func(item.Body) bool) error { return nil }
+func (f *fake) Settled(context.Context, func(item.Body) bool, []item.Body) error { return nil }
 
 func (f *fake) Whole() error { return nil }
 
