@@ -29,6 +29,8 @@ func (r records) Filling() bool {
 	return history.Filling != 0 || history.Unanswered
 }
 
+func (r records) Discards() uint64 { return r.b.lookups.Discards() }
+
 func (r records) Notice(height uint64) *chain.Notice { return r.b.chain.app.Notice(height) }
 
 func (r records) Batch(height uint64) *batch.Batch {

@@ -29,6 +29,8 @@ type Records interface {
 	Served() uint64
 	// Filling reports whether it is still fetching batches below that run.
 	Filling() bool
+	// Discards changes whenever a batch is found damaged. A search may pass over that, though the run is whole before and after.
+	Discards() uint64
 	// Notice and Batch return nil for what can't be read.
 	Notice(height uint64) *Notice
 	Batch(height uint64) *batch.Batch
@@ -128,7 +130,7 @@ func datedAfter(r Records, expiry item.Time) item.Time {
 
 // lookUp searches the batches down to the first that is dated before a time.
 func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Lookup) {
-	since := needed.Add(-Horizon)
+	since, discards := needed.Add(-Horizon), r.Discards()
 	first, last, current := r.Span()
 	heights, err := r.Heights(ids, downTo)
 	if err != nil {
@@ -137,6 +139,7 @@ func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Loo
 	if again, _, _ := r.Span(); again > first { // a batch may have been pruned, or found damaged, before it was searched
 		first = again
 	}
+	current = current && r.Discards() == discards
 	var absent []item.ID
 	byHeight := make(map[uint64][]item.ID)
 	for _, id := range ids {

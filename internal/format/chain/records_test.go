@@ -109,6 +109,25 @@ func TestAnUndatedSearchDeniesNothingWhileOlderBatchesAreBeingFetched(t *testing
 	}
 }
 
+// mended finds a batch damaged as it searches, and has it again by the end.
+type mended struct {
+	*chaintest.Records
+	discards uint64
+}
+
+func (m *mended) Discards() uint64 { return m.discards }
+
+func (m *mended) Heights([]item.ID, item.Time) (map[item.ID]uint64, error) {
+	m.discards++
+	return nil, nil
+}
+
+func TestASearchThatMayHavePassedOverABatchDeniesNothing(t *testing.T) {
+	if got := chain.LookUp(&mended{Records: recorded()}, []item.ID{network.Body(1).ID()}, dawn).Absence; got != nil {
+		t.Errorf("it says %+v", got)
+	}
+}
+
 // readRecords counts the batches that are read.
 type readRecords struct {
 	*chaintest.Records

@@ -69,9 +69,12 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 
 // findIncluded also says why the hits may not be all: a batch that had not come when the search began, or was found damaged during it.
 func (s *Server) findIncluded(ctx context.Context, q index.Query, limit int) (hits []index.Hit, incomplete, err error) {
-	before := s.vouch(0)
+	discards, before := s.Index.Discards(), s.vouch(0)
 	hits, err = s.Index.Find(ctx, q, limit)
-	return hits, cmp.Or(before, s.vouch(0)), err
+	if incomplete = cmp.Or(before, s.vouch(0)); incomplete == nil && s.Index.Discards() != discards {
+		incomplete = core.Refuse(core.CodeNotReady, "a batch was found damaged during the search")
+	}
+	return hits, incomplete, err
 }
 
 // vouch fails unless the builder is sure of the chain, and has all that it keeps of it from a height on.

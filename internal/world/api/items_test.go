@@ -171,3 +171,22 @@ func TestAListThatBeginsAboveAHoleSaysSo(t *testing.T) {
 		t.Errorf("of an account it lists %+v", page)
 	}
 }
+
+// The builder has the batch again by the end of the search, so it says that it lacks none.
+func TestASearchThatHasPassedOverADamagedBatchDeniesNothing(t *testing.T) {
+	disk := vfs.NewMem()
+	batches, tables := must(store.OpenBatches(disk, "batches"))(t), must(store.OpenBatches(disk, "tables"))(t)
+	r := newRig(t, func(s *Server) {
+		s.Relay, s.Index = nil, index.New(batches, tables, func(height uint64) ([]byte, error) {
+			batches.Discard(height)
+			return nil, store.ErrNoBatch
+		}, s.Log)
+	})
+	must(0, batches.Put(11, []byte("damaged")))(t)
+	_, err := r.client.Story(t.Context(), item.ID{1})
+	wantProblem(t, err, 503, core.CodeNotReady)
+
+	must(0, batches.Put(11, []byte("damaged")))(t)
+	_, err = r.client.Included(t.Context(), client.From(item.Hash{}), "", 0)
+	wantProblem(t, err, 503, core.CodeNotReady)
+}

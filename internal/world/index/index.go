@@ -174,6 +174,9 @@ func (x *Index) flush() {
 	}
 }
 
+// Discards changes whenever a batch goes, other than by pruning. Find passes over such a one, which may be back by the time that it returns.
+func (x *Index) Discards() uint64 { return x.batches.Discards() }
+
 // Find returns up to limit hits. It fails rather than pass over a stored batch.
 func (x *Index) Find(ctx context.Context, q Query, limit int) (hits []Hit, err error) {
 	for _, height := range slices.Backward(x.batches.Heights()) {

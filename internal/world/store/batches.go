@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -26,6 +27,8 @@ type Batches struct {
 	staged  []staged // oldest first; under writing
 	mu      sync.RWMutex
 	heights []uint64 // ascending
+
+	discards atomic.Uint64
 }
 
 // OpenBatches opens or creates the folder.
@@ -123,7 +126,11 @@ func (b *Batches) Discard(height uint64) {
 	defer b.writing.Unlock()
 	_ = b.dir.remove(batchName(height)) // or else it is found damaged again after a restart
 	b.retain(slices.DeleteFunc(b.Heights(), func(h uint64) bool { return h == height }), 0)
+	b.discards.Add(1)
 }
+
+// Discards counts the calls of Discard. While it stays the same, no height has gone and come back.
+func (b *Batches) Discards() uint64 { return b.discards.Load() }
 
 // Heights returns the heights that are stored, ascending.
 func (b *Batches) Heights() []uint64 {

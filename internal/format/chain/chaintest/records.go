@@ -57,6 +57,9 @@ func (r *Records) Served() uint64 { return r.LongServed }
 // Filling implements chain.Records.
 func (r *Records) Filling() bool { return r.Fetching }
 
+// Discards implements chain.Records.
+func (r *Records) Discards() uint64 { return 0 }
+
 // Notice implements chain.Records.
 func (r *Records) Notice(height uint64) *chain.Notice {
 	if i := slices.IndexFunc(r.Tags, func(n *chain.Notice) bool { return n.Height() == height }); i >= 0 {
