@@ -197,18 +197,18 @@ func TestANewBuildersFirstRelayCannotKeepTheOthersFromHearingOfIt(t *testing.T) 
 	w.awaitStatus("the amendment", relay, func(s client.Status) bool { return s.Roster > 0 })
 }
 
-func TestARelayThatWaitsToBeAdmittedIsLiveAndNotReady(t *testing.T) {
+// startWaiting returns a node that is live, and waits to be admitted.
+func startWaiting(t *testing.T, role string) (*network, *client.Node) {
 	w := newLoneChain(t)
 	builder, _ := w.start(theBuilder, vfs.NewMem())
 	spare := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
 	address := spare.Addr().String()
 	spare.Close()
-	ctx, stop := context.WithCancel(t.Context())
+	ctx := t.Context()
 	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
+	t.Cleanup(running.Wait)
 	running.Go(func() {
-		opts := Options{Genesis: w.Genesis, Key: fixture.Key(100), Dir: w.folder(0), API: address, Join: []string{builder.URL()}, Log: slog.New(slog.DiscardHandler)}
+		opts := Options{Role: role, Genesis: w.Genesis, Key: fixture.Key(100), Dir: w.folder(0), API: address, Join: []string{builder.URL()}, Log: slog.New(slog.DiscardHandler)}
 		if err := Run(ctx, opts); err != nil {
 			t.Errorf("it was told to stop, and ended with %v", err)
 		}
@@ -220,7 +220,20 @@ func TestARelayThatWaitsToBeAdmittedIsLiveAndNotReady(t *testing.T) {
 		}
 		return err
 	})
-	relay := client.NewNode(address, nil)
+	return w, client.NewNode(address, nil)
+}
+
+func TestABuilderThatWaitsToBeAdmittedDeniesNoBatch(t *testing.T) {
+	_, builder := startWaiting(t, "builder")
+	_, err := builder.Batches(t.Context(), 0, 0)
+	if p := client.AsProblem(err); p == nil || p.Status != http.StatusServiceUnavailable {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARelayThatWaitsToBeAdmittedIsLiveAndNotReady(t *testing.T) {
+	w, relay := startWaiting(t, "")
+	ctx := t.Context()
 	for _, err := range []error{relay.Ready(ctx), w.offer(ctx, relay)} {
 		if p := client.AsProblem(err); p == nil || !p.Refused() || !strings.Contains(p.Detail, "admitted") {
 			t.Errorf("got %v", err)

@@ -33,6 +33,9 @@ func (n *node) serveWaiting(ctx context.Context) (stop func()) {
 	if n.opts.Role != "builder" {
 		cfg.Relay = waiting{}
 	}
+	if n.opts.Role != "relay" {
+		cfg.NoBuilderYet = errWaiting
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = api.New(cfg).Serve(ctx, clients) }) // whoever asks /livez will see that it has failed

@@ -68,6 +68,8 @@ type Config struct {
 	Relay   Relay
 	Builder Builder
 	Feed    *Feed
+	// NoBuilderYet, if set, is the answer wherever a builder is needed: the node is to be one.
+	NoBuilderYet error
 	// Now, unless it is nil, is a relay's own time, which the wall clock may contradict.
 	Now func() item.Time
 	// Final says that the builder's batches are finalized by a chain.
@@ -146,6 +148,9 @@ func (s *Server) route() {
 func (s *Server) routes() map[string]handler {
 	relay := only(s.Relay != nil, "relay")
 	builder := only(s.Builder != nil, "builder")
+	if s.NoBuilderYet != nil {
+		builder = func(handler) handler { return func(http.ResponseWriter, *http.Request) error { return s.NoBuilderYet } }
+	}
 	return map[string]handler{
 		"POST /v1/items":                      relay(s.postItem),
 		"GET /v1/items/{id}":                  s.getStory,
