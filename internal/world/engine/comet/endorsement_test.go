@@ -64,7 +64,7 @@ func TestALockThatComesBeforeWordOfTheNextRoundFailsNoHonestTurn(t *testing.T) {
 }
 
 // roundsAfterALateLock has a builder see a quorum's prevotes only when the next turn's block has been proposed, and it has heard of that round.
-// All three honest builders are needed there. So it tries again if one with no lock prevotes for no block, as it does when a proposal is late.
+// All three honest builders are needed there. So it tries again if one with no lock has waited out a late proposal, and prevotes for no block.
 func roundsAfterALateLock(t *testing.T, unwarned bool) (rounds int) {
 	c := newCouncil(t, 4)
 	var slow atomic.Pointer[seat]
@@ -82,8 +82,15 @@ func roundsAfterALateLock(t *testing.T, unwarned bool) (rounds int) {
 			}}
 		}
 	}
-	c.watch(func(_ int, p signState) {
-		if i, cast := p.find(p.Last); cast && p.Last.Kind == cmtproto.PrevoteType && len(p.Votes[i].BlockID.Hash) == 0 && p.Lock.Height != p.Last.Height {
+	var voted sync.Map // when each builder last did
+	c.watch(func(builder int, p signState) {
+		i, cast := p.find(p.Last)
+		if !cast {
+			return
+		}
+		last, again := voted.Swap(builder, time.Now())
+		timedOut := again && time.Since(last.(time.Time)) >= chain.ProposeTimeout(c.Genesis, 0)
+		if timedOut && p.Last.Kind == cmtproto.PrevoteType && len(p.Votes[i].BlockID.Hash) == 0 && p.Lock.Height != p.Last.Height {
 			missed.Store([2]int{int(p.Last.Height), int(p.Last.Round)}, true)
 		}
 	})
