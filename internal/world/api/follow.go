@@ -94,8 +94,9 @@ func (s *Server) getStoryStream(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Content-Type", "text/event-stream")
-	w.Header().Set("Cache-Control", "no-store")
+	if !openStream(w, r) {
+		return nil
+	}
 	controller := http.NewResponseController(w)
 	var told core.Story
 	var at time.Time

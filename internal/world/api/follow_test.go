@@ -4,6 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"fmt"
+	"io"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -104,5 +107,19 @@ func TestAStorysStreamHasEachChangeAndEndsWithIt(t *testing.T) {
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestAskingForAStreamsHeadersLeavesTheConnectionFree(t *testing.T) {
+	r, id := newRig(t), item.ID{1}
+	r.move(id, core.StateAccepted, false)
+	for _, path := range []string{"/v1/stream", "/v1/items/" + id.String() + "/stream"} {
+		conn := must(net.Dial("tcp", r.addr))(t)
+		defer conn.Close()
+		must(0, conn.SetDeadline(time.Now().Add(2*heartbeat)))(t)
+		must(fmt.Fprintf(conn, "HEAD %s HTTP/1.1\r\nHost: %s\r\n\r\nGET /livez HTTP/1.1\r\nHost: %[2]s\r\nConnection: close\r\n\r\n", path, r.addr))(t)
+		if answers, err := io.ReadAll(conn); bytes.Count(answers, []byte("200 OK")) != 2 {
+			t.Errorf("after HEAD %s: %v, and the answers are %q", path, err, answers)
+		}
 	}
 }

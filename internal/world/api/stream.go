@@ -13,17 +13,25 @@ import (
 // any proxy between them can tell it from a dead one.
 const heartbeat = 5 * time.Second
 
+// openStream sets a stream's headers, and reports whether its events are wanted too. After a HEAD, the connection has its next request.
+func openStream(w http.ResponseWriter, r *http.Request) bool {
+	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("Cache-Control", "no-store")
+	return r.Method != http.MethodHead
+}
+
 func (s *Server) getStream(w http.ResponseWriter, r *http.Request) error {
 	// A browser reconnects to the URL that it began with, so its header is the newer of the two.
 	at, err := s.Feed.seek(cmp.Or(r.Header.Get("Last-Event-ID"), r.URL.Query().Get("cursor")))
 	if err != nil {
 		return core.Reject(codeBadRequest, "%v", err)
 	}
+	if !openStream(w, r) {
+		return nil
+	}
 	c := callerOf(r)
 	slot := s.streams.Enter(c.address, 1, s.hangUp(c, "stream"))
 	defer slot.Leave()
-	w.Header().Set("Content-Type", "text/event-stream")
-	w.Header().Set("Cache-Control", "no-store")
 
 	quiet := time.NewTicker(heartbeat)
 	defer quiet.Stop()
