@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -161,35 +162,65 @@ func TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave(t *testing.T) {
 	}
 }
 
-func TestAPageOnAnAllowedOriginSignsNoSecondPaymentAfterAnEndThatTellsNothing(t *testing.T) {
+// openOnAnEnding fills in the page for a relay that takes any item, and ends its story in a state once end is closed. It returns what that is sent.
+func openOnAnEnding(t *testing.T, state string, end <-chan struct{}) (context.Context, <-chan []byte) {
 	needExample(t)
 	sent := make(chan []byte, 100)
-	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { // of a network with no chain
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		w.Header().Set("Access-Control-Allow-Headers", "*")
 		if r.Method == http.MethodPost {
 			sent <- fixture.Must(io.ReadAll(r.Body))
 		}
-		if strings.HasSuffix(r.URL.Path, "/stream") {
+		if !strings.HasSuffix(r.URL.Path, "/stream") {
+			fmt.Fprintf(w, `{"network": "%v", "id": "%v"}`, devnet.genesis.Network(), time.Now().UnixNano()) // a browser has requests for one URL take turns
+			return
+		}
+		select {
+		case <-end:
 			w.Header().Set("Content-Type", "text/event-stream")
-			io.WriteString(w, "event: story\ndata: {\"state\": \"undecided\", \"final\": true}\n\n")
-		} else {
-			fmt.Fprintf(w, `{"network": "%v", "id": "01"}`, devnet.genesis.Network())
+			fmt.Fprintf(w, "event: story\ndata: {\"state\": %q, \"final\": true}\n\n", state)
+		case <-r.Context().Done():
 		}
 	}))
-	defer relay.Close()
+	t.Cleanup(relay.Close)
 	ctx := openBrowser(t)
 	check(t, chromedp.Do(ctx, chromedp.Navigate(devnet.wallet),
 		chromedp.SendKeys("[name=relay]", relay.URL), chromedp.SendKeys("[name=builder]", relay.URL),
 		chromedp.SendKeys("[name=prover]", serveProofs(ctx, t)), chromedp.SendKeys("[name=target]", strings.Repeat("09", 32)),
 		chromedp.SendKeys("[name=amount]", "2"), chromedp.SendKeys("[name=fee]", "3")))
 	await(ctx, t, `all("#sender")[0].textContent.length == 64`)
+	return ctx, sent
+}
+
+func TestAPageOnAnAllowedOriginSignsNoSecondPaymentAfterAnEndThatTellsNothing(t *testing.T) {
+	end := make(chan struct{})
+	close(end)
+	ctx, sent := openOnAnEnding(t, "undecided", end)
 	for clicks := 1; clicks <= 2; clicks++ {
 		await(ctx, t, `(all("button")[0].click(), true)`)
 		await(ctx, t, fmt.Sprint(`all("ol")[0].textContent.split("that is final").length > `, clicks))
 	}
 	if !bytes.Equal(<-sent, <-sent) {
 		t.Error("the second click signed another payment")
+	}
+}
+
+// Six streams take all of a browser's connections to the relay, so the seventh click's requests wait until the story has ended.
+func TestAPageOnAnAllowedOriginPaysOnceForAClickThatWaitsUntilTheEnd(t *testing.T) {
+	const connections = 6
+	end := make(chan struct{})
+	ctx, sent := openOnAnEnding(t, "included", end)
+	for clicks := range connections + 1 {
+		await(ctx, t, fmt.Sprint(`all("ol")[0].textContent.split("has item").length > `, clicks))
+		await(ctx, t, `(all("button")[0].click(), true)`)
+	}
+	close(end)
+	await(ctx, t, fmt.Sprint(`all("ol")[0].textContent.split("that is final").length > `, connections+1))
+	for first := <-sent; len(sent) > 0; {
+		if !bytes.Equal(<-sent, first) {
+			t.Fatal("a click signed another payment")
+		}
 	}
 }
 

@@ -58,10 +58,11 @@ const unsettled = new Map<string, Signed>();
 
 async function send(relay: string, builder: string, prover: string, payment: Payment): Promise<void> {
   // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
-  const { network } = await call<Status>(new URL("/v1/status", relay));
-  const which = `${network} ${payment.target} ${payment.amount}`;
-  const signed = unsettled.get(which) ?? { fee: payment.fee, proven: prove(prover, sign(network, payment)), senders: 0, taken: 0 };
-  unsettled.set(which, signed); // before any await, or a second click would sign another
+  const signAndProve = async () => prove(prover, sign((await call<Status>(new URL("/v1/status", relay))).network, payment));
+  // This comes before any await. A click that waited even for the relay's status could find the payment ended, and sign another.
+  const which = `${payment.target} ${payment.amount}`;
+  const signed = unsettled.get(which) ?? { fee: payment.fee, proven: signAndProve(), senders: 0, taken: 0 };
+  unsettled.set(which, signed);
   if (signed.fee !== payment.fee) throw new Error(`this payment has been sent with a fee of ${signed.fee}; send it with that fee again, to learn how it ends`);
   const forget = () => unsettled.get(which) === signed && unsettled.delete(which);
   const headers = { "Content-Type": "application/octet-stream" };

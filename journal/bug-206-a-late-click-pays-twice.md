@@ -1,0 +1,11 @@
+# Bug 206: the example page paid twice for a click that waited
+
+**Found by** a tester of the clients.
+
+**How it showed.** Seven clicks while a payment was pending had two items included, in 3 runs of 3. Six paid once.
+
+**Cause.** A click asked for the relay's status before it looked for the payment among those that are unsettled. Six streams take all of a browser's connections to a relay, so the seventh click had its answer only when the payment had ended, and was forgotten.
+
+**Fix.** A click finds or notes its payment before it waits for anything. The cost is that the page can't send the same payment on a second network until it has ended on the first.
+
+**Test.** `TestAPageOnAnAllowedOriginPaysOnceForAClickThatWaitsUntilTheEnd` fails without it.
