@@ -201,3 +201,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [194](bug-194-a-relay-lets-go-of-its-witnessed-batch.md) | a relay went over to a second witnessed branch with no alarm | closed |
 | [195](bug-195-follow-hides-a-gap.md) | `Follow` from the oldest event could hide a gap | closed |
 | [196](bug-196-the-page-forgets-an-undecided-payment.md) | with no chain, the example page signed a payment twice | closed |
+| [197](bug-197-a-search-passes-over-a-damaged-batch.md) | a builder that mended a batch during a search denied its items | closed |
+| [198](bug-198-a-waiting-builder-says-404.md) | a builder that waited for its seat said 404 of final batches | closed |
+| [206](bug-206-a-late-click-pays-twice.md) | the example page paid twice for a click that waited | closed |
+| [207](bug-207-head-of-a-stream.md) | after `HEAD` of a stream, the connection's next request got no answer | closed |
