@@ -43,12 +43,23 @@ If the heads are lost, and the quorum needs that relay, finality may wait for ev
 **Two more ways to it** were found by a tester of the core, before this fix, and each made two batches final in two runs of two. In one the relay was cut off for 14 s as it pulled its way down, so its 20 ticks ran out while it had nobody to ask.
 In the other its disk was full, so it could not save its refusal ([bug 159](bug-159-a-restart-ends-a-refusal.md)), and it was restarted once the rival was over 130 s old. With the fix, once each, the rival was not served, and the relay raised the alarm.
 
+## Heads that a relay's own builders withhold
+
+A relay asked only the builder or two that it fed. If those were hostile, or behind, it gave up on heads that the others had. One that never answered kept it waiting for good.
+
+**Fix.** It counts the fruitless answers of each builder, and links to another in place of one that has given twelve. It gives up only once a quorum of the builders have. A quorum decided that head, so an honest one is in both.
+Silence counts for nothing, but after 12 ticks of it the relay tries the others first.
+
+**Tests.** `TestARelayAsksOtherBuildersForTheHeadsThatItsOwnWithhold` and `TestARelayTakesHeadsForLostOnceAQuorumOfBuildersLackThem` fail without the fix. No builder has withheld heads on real processes.
+
+**Cost.** Where the heads are lost, a relay takes 12 ticks and a dial for each builder of a quorum before it crosses the gap. By calculation that is 20 s with four builders, and three minutes with 40, where it was 6 s. It feeds other builders meanwhile.
+One that can't reach a quorum crosses no such gap until a higher batch is witnessed without it.
+
 ## What stays open
 
-Unsure relays count once every juror has pledged. So a rival is still witnessed if no honest witness of the first branch gets the heads, because builders have lost them or all of its own withhold them.
+Unsure relays count once every juror has pledged. So a rival is still witnessed if no honest witness of the first branch gets the heads, because the honest builders of a quorum have lost them, or never had them.
 `TestNoRivalIsWitnessedThoughNoWitnessOfTheFirstGetsTheHeads` is expected to fail.
 
 **Attacked** by a tester who did not write it. A witness that was cut off for 14 s while it pulled its way down to a rival now refused it and raised the alarm, and with one relay of three dead, another that had been away for 155 s made batches final within 7 s: real processes, three runs of the first and two of the second. In a simulation, a relay that came back after 22,000 unwitnessed blocks fetched the heads again and again and never pledged; after 4,000 it did, and that is bug 190.
 
-**Left to try.** For heads that are withheld, a relay could take other builders before it gives up. That has not been built.
-Lost ones leave nothing to tell by. To wait then would end finality for good whenever builders lose their disks and some notices that 45% of the relays had missed.
+**Why that is left.** Lost heads leave nothing to tell by. To wait then would end finality for good whenever builders lose their disks and some notices that 45% of the relays had missed.

@@ -36,6 +36,7 @@ The review at 2efa78f ended with suspicions that it had not run. This is what ca
 | Hostile relays' recounts keep honest searches waiting for tens of seconds. | true: bug 124 | its test |
 | `Follow(FromOldest)` misses the gap of a restart, if it has seen no event yet. | true: bug 195 | its test |
 | With no chain, the example page forgets a payment that ends `undecided`. | true: bug 196 | its test |
+| A relay whose new notices keep having holes begins its fetch of heads again each time. | true: bug 190 | its test |
 
 Those who attacked the later fixes left these, which nobody has run.
 
@@ -59,7 +60,6 @@ The testers of the fixes from bug 168 on left these, likewise.
 - Relays said `unconfirmed` with a full pool and no fault, in one run.
 - On starved cores `relays-forget` broke promise 33 once, and `most-disks-lost` promise 26. Their records were not kept.
 - `roster submit` counts its patience in passes, and once took 30 s for its 10 (bug 181).
-- A relay whose new notices keep having holes begins its fetch of heads again each time, and may never pledge (bug 141).
 - A search for unknown items opens an index for each in each batch. With 1,000 batches not yet long served, a burst of 128 got 503, on busy cores.
 - A relay whose inherited stories nobody can decide has builders search at every tick, until it shelves them.
 - A builder doesn't start if its folder of censuses can't be opened, though it could do without (bug 124).

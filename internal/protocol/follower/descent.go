@@ -3,6 +3,7 @@ package follower
 import (
 	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 )
@@ -10,51 +11,129 @@ import (
 // Notices are kept for a horizon, but builders prune no head until it is witnessed. So a relay that lacks the notices
 // between its pledge and its tip has its builders send the heads.
 //
-// Invariant: it takes a head only by the hash in the one above, so it needs nobody's word for them.
+// Invariant: it takes a head only by the hash in the one above, so it needs nobody's word for them. And it takes one for lost
+// only on the word of a quorum of the builders. A quorum decided that head, so one that is honest is in both.
 
 const (
 	// headsBytes leaves room in a peer's allowance for an answer in every tick.
 	headsBytes = answerBytes / 2
-	// fruitlessAnswers in a row show that its builders lack the next head, or withhold it. One may only mean that a builder is busy.
+	// fruitlessAnswers in a row show that a builder lacks the next head, or withholds it. One may only mean that it is busy.
 	fruitlessAnswers = 3 * lateTicks
+	// silentTicks with no answer show nothing, but are reason enough to try another builder first.
+	silentTicks = 3 * lateTicks
 )
 
 // A descent is a relay's way down by heads.
 type descent struct {
-	floor     uint64
-	top, low  chain.Head
-	fruitless int
-	turn      int
+	floor uint64
+	way
+	behind way // an earlier one that came all the way down, before a hole opened above it; or the zero value
+
+	// These are by builder, since the last head came.
+	fruitless, silent map[genesis.Node]int
+
+	turn     int
+	soughtAt uint64 // in ticks
 }
+
+// A way is two heads, of which top descends from low.
+type way struct{ top, low chain.Head }
 
 // Descend seeks the heads from the relay's notices down to just above a height. It is called once a tick, for as long as they are needed.
 // Hashes lead from low up to the notice at top, which follows the tip while the notices link up, since the way may take longer than one is kept.
-// It is stuck if its builders give it none lower.
+// It is stuck if a quorum of the builders give it none lower.
 func (h *Follower) Descend(floor uint64) (top uint64, low chain.Head, stuck bool) {
 	d := h.descent
 	switch from := h.linkedFrom(); {
 	case d != nil && d.floor == floor && from <= d.top.Height && h.held(d.top.Height) != nil && h.held(d.top.Height).Head.Hash() == d.top.Hash():
 		d.top = h.tip.Head
-	case d == nil || d.floor != floor || from <= d.top.Height || d.low.Height == floor+1:
-		d = &descent{floor: floor, top: h.tip.Head, low: h.held(from).Head}
+	case d == nil || d.floor != floor || from <= d.top.Height || d.ended():
+		d = d.next(floor, way{h.tip.Head, h.held(from).Head})
 		h.descent = d
 	}
-	relays, _ := h.find(len(h.genesis.Relays))
-	idle := slices.DeleteFunc(slices.Clone(h.peers[relays:]), func(p *peer) bool { return p.inquiry != nil })
-	if d.turn++; len(idle) > 0 && d.low.Height > floor+1 {
-		p := idle[d.turn%len(idle)]
-		p.inquiry = &inquiry{descent: d}
-		h.send(p, &wire.Inquiry{Anchor: d.low.Height - 1, Floor: floor})
+	if d.soughtAt = h.ticks; !d.ended() {
+		h.askForHeads(d)
 	}
-	return d.top.Height, d.low, d.fruitless >= fruitlessAnswers
+	lacking := 0
+	for builder := range d.fruitless {
+		if holder := h.Roster().Latest(builder); d.lacks(builder) && !holder.Vacant() {
+			lacking++
+		}
+	}
+	return d.top.Height, d.low, lacking >= chain.Quorum(h.Roster().Builders())
 }
 
-func (d *descent) take(trail []byte) {
-	d.fruitless++
+// next begins again from the notices, and keeps what the last descent, if any, has shown.
+func (d *descent) next(floor uint64, notices way) *descent {
+	next := &descent{floor: floor, way: notices, fruitless: map[genesis.Node]int{}, silent: map[genesis.Node]int{}}
+	if d != nil && d.floor == floor {
+		if next.behind = d.behind; d.ended() {
+			next.behind = d.way
+		}
+	}
+	next.join()
+	return next
+}
+
+func (d *descent) ended() bool { return d.low.Height <= d.floor+1 }
+
+func (d *descent) lacks(builder genesis.Node) bool { return d.fruitless[builder] >= fruitlessAnswers }
+
+// join skips the heads that the relay has been through before.
+func (d *descent) join() {
+	if d.behind.top.Height > 0 && d.low.Parent == d.behind.top.Hash() {
+		d.low = d.behind.low
+	}
+}
+
+func (h *Follower) askForHeads(d *descent) {
+	// The silent may only have been slow. They have another turn once there has been time to try all the rest.
+	if d.turn++; d.turn%(2*silentTicks*len(h.genesis.Builders)) == 0 {
+		clear(d.silent)
+	}
+	relays, _ := h.find(len(h.genesis.Relays))
+	var idle []*peer
+	for _, p := range h.peers[relays:] {
+		if p.inquiry == nil {
+			idle = append(idle, p)
+		} else {
+			d.silent[p.node]++
+		}
+	}
+	if untried := slices.DeleteFunc(slices.Clone(idle), func(p *peer) bool { return d.lacks(p.node) }); len(untried) > 0 {
+		idle = untried
+	}
+	if len(idle) > 0 {
+		p := idle[d.turn%len(idle)]
+		p.inquiry = &inquiry{descent: d}
+		h.send(p, &wire.Inquiry{Anchor: d.low.Height - 1, Floor: d.floor})
+	}
+}
+
+// Headless lists the builders, linked or not, that have failed to give the head that a relay is seeking. It must link to others.
+func (h *Follower) Headless() (builders []genesis.Node) {
+	d := h.descent
+	if d == nil || d.ended() || d.soughtAt+1 < h.ticks {
+		return nil
+	}
+	for builder := len(h.genesis.Relays); builder < h.genesis.Nodes(); builder++ {
+		if d.lacks(builder) || d.silent[builder] >= silentTicks {
+			builders = append(builders, builder)
+		}
+	}
+	return builders
+}
+
+func (d *descent) take(from genesis.Node, trail []byte) {
+	d.fruitless[from]++
+	delete(d.silent, from)
 	heads, _ := chain.ParseTrail(trail)
 	for _, head := range heads {
 		if head.Height > d.floor && head.Hash() == d.low.Parent {
-			d.low, d.fruitless = head, 0
+			d.low = head
+			d.join()
+			clear(d.fruitless)
+			clear(d.silent)
 		}
 	}
 }

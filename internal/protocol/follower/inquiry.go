@@ -193,7 +193,7 @@ func (h *Follower) receiveVerdict(from *peer, m *wire.Verdict) error {
 		return nil
 	}
 	if q.descent != nil {
-		q.descent.take(m.Trail)
+		q.descent.take(from.node, m.Trail)
 		return nil
 	}
 	commits := h.commits.Under(h.Roster())

@@ -117,6 +117,9 @@ func (r *Relay) followWitnesses() {
 			}
 		}
 	}
+	for _, builder := range r.mesh.Follower().Headless() {
+		r.mesh.Peers().PassOver(builder)
+	}
 }
 
 // witnessedDoubts leaves out those on which no verdict would be final yet.
