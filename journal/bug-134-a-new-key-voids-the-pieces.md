@@ -15,9 +15,23 @@ On real processes a lone builder changed its key, and lost its disk before the n
 
 **Cost.** Another format, with up to 256 bytes more in a piece. A rated batch takes as long to cut. Each lying relay can have a builder check one false batch, of a piece's size, for each that it withdraws.
 
-**Still open.** A [mark](bug-26-a-final-batch-is-gone.md) is the builder's own word that a head was witnessed, so it needs the secret. It matters only where the notice above is gone everywhere. A new key leaves its first as soon as it has dealt a witnessed batch.
-If its disk goes before that, what lies below such a hole is not rebuilt. `TestABuildersNextKeyReadsTheMarksOfItsLast` is expected to fail.
-
 **Attacked** by a tester who did not write it. On real processes three relays of seven had forged or spoiled pieces of twelve kinds, and answered first. With every builder wiped, all 36 final batches came back with the same items, with one builder and with four. The change of key was not played again.
 
-**Left to try.** Marks could be signed, at 4 KB each. But a seat's last key may be a thief's, who could then name a batch that was replaced. So could most of a group, if their word were taken. Neither was built.
+## The marks
+
+A [mark](bug-26-a-final-batch-is-gone.md) is the builder's own word that a head was witnessed, so it needs the secret. It matters only where the notice above is gone everywhere. A next key could check none, so what lay below such a hole was not rebuilt.
+
+**Fix.** A next key believes a mark whose seal it can't check, if two things hold.
+
+- Every earlier key of the seat signed it over to the next. One that the builders had to replace may have been a thief's, who could have marked a batch that was then replaced.
+- Most of the group give the same mark, and they are over a tenth of all relays. An honest one then took it from the seat's holder. So a key that is stolen after its time is of no use, as it would be if marks were signed.
+
+**Tests.** `TestABuildersNextKeyReadsTheMarksOfItsLast` was the expected failure, and now has three liars of seven too, who have the last key. `TestASeatIsHandedDownOnlyIfEachKeySignedItAway` and `TestNoMarkOfAKeyThatMayHaveBeenAThiefsIsBelieved` show the first rule.
+No batch has come back by an earlier key's mark on real processes.
+
+**Cost.** No format has changed. A next key may ask its group more than once, where their highest marks differ. It answers for its last: if a thief used that while it had the seat, and the operator chose `rekey`, the next key can be misled as the last could.
+
+**Still open.** A group that is a tenth of the relays or less could all be hostile, so its word is not taken: `TestABuildersNextKeyReadsTheMarksOfItsLastThoughItsGroupIsATenthOfTheRelays` is expected to fail.
+Nor is it in a seat that has ever been vacated, or been given a new key without the last one's signature. It loses a batch only if that is so of every builder that marked it.
+
+**Left to try.** Builders could pool what their groups say, until that is over a tenth of the relays and over a third of the seats. That has not been built.

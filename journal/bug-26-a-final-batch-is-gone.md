@@ -93,7 +93,7 @@ A final batch is gone if **every builder that has it loses its disk, and** one o
 - no honest builder that dealt it has both its key and the disks of half of its group that took their pieces, not counting hostile relays;
 - it is older than the 64 MB, which at the rating is eight minutes, or than the room for parts, which is at least two batches; or it was over 130 s old before relays could be reached;
 - its relays left before they had its mark, so that the next batch was never dealt, and that one's notice is at no builder or relay though the one after it is. Then nothing tells these pieces from those of a replaced batch: `TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal`.
-  A mark follows `final` by up to half a second, or by 10 s while deals wait, and the disks must go just as relays return from that absence. A new key can't read the marks of the last.
+  A mark follows `final` by up to half a second, or by 10 s while deals wait, and the disks must go just as relays return from that absence. A new key [can't always read](bug-134-a-new-key-voids-the-pieces.md) the marks of the last.
 
 | who asks, of a batch that is gone | what it is told |
 | --- | --- |

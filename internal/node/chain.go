@@ -81,6 +81,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	services := b.opts.Services(b.host)
 	builders := backbone.New(b.opts.Genesis, b.self, services)
 	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, b.opts.Key, services, b.seated)
+	c.dealer.Inherits = func() bool { return b.roster.Current().HandedDown(b.self, b.term) }
 	cfg := validator.Config{
 		Tick: b.opts.Genesis.Tick(), Relays: c, Deposits: c.dealer, Shards: b.opts.Genesis.ShardCount(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,

@@ -29,6 +29,9 @@ var ErrNoGroup = errors.New("it has no relays to deal to")
 
 // Dealer is a builder's side. It is safe for concurrent use.
 type Dealer struct {
+	// Inherits, if it is set before any call, reports whether the builder answers for its seat's earlier keys: see Marked.
+	Inherits func() bool
+
 	grouping
 	self   genesis.Node
 	host   Host

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/zeebo/blake3"
 
@@ -35,8 +36,8 @@ func (k *sealKey) seal(height uint64, unsealed []byte) []byte {
 // Mark returns once half of the group have synced that a head is witnessed.
 func (d *Dealer) Mark(ctx context.Context, height uint64, head item.Hash) error {
 	holders, kept := d.holders(), 0
-	mark := append(head[:], d.key.seal(height, head[:])...)
-	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height, part: markPart, piece: mark} }) {
+	sealed := append(head[:], d.key.seal(height, head[:])...)
+	for answer := range d.askAll(ctx, holders, func(int) frame { return frame{height: height, part: markPart, piece: sealed} }) {
 		if answer.height != height {
 			continue
 		}
@@ -47,20 +48,53 @@ func (d *Dealer) Mark(ctx context.Context, height uint64, head item.Hash) error 
 	return fmt.Errorf("%d of %d relays have kept the mark", kept, len(holders))
 }
 
-// Marked returns the highest head up to a height that some relay has this builder's mark for, or 0.
+// A mark is what a relay says that one is. It may lie.
+type mark struct {
+	height uint64
+	head   item.Hash
+}
+
+// Marked returns the highest head up to a height that relays have this builder's mark for, or 0.
+// One relay is enough for a mark under its own seal. It can't check an earlier key's, and goes by those only if Inherits.
 func (d *Dealer) Marked(ctx context.Context, top uint64) (height uint64, head item.Hash) {
-	for answer := range d.askAll(ctx, d.holders(), func(int) frame { return frame{height: top, part: markPart, wanted: true} }) {
-		if len(answer.piece) != markBytes || answer.height <= height || answer.height > top {
-			continue
+	var best mark
+	for needed := d.vouchers(); top > best.height; {
+		var heights []uint64
+		said := map[mark]int{}
+		for answer := range d.askAll(ctx, d.holders(), func(int) frame { return frame{height: top, part: markPart, wanted: true} }) {
+			if len(answer.piece) != markBytes || answer.height > top {
+				continue
+			}
+			m := mark{answer.height, item.Hash(answer.piece[:len(head)])}
+			heights, said[m] = append(heights, m.height), said[m]+1
+			if m.height > best.height && (said[m] >= needed || subtle.ConstantTimeCompare(d.key.seal(m.height, m.head[:]), answer.piece[len(head):]) == 1) {
+				best = m
+			}
+			if best.height == top {
+				break
+			}
 		}
-		if hash := answer.piece[:len(head)]; subtle.ConstantTimeCompare(d.key.seal(answer.height, hash), answer.piece[len(head):]) == 1 {
-			height, head = answer.height, item.Hash(hash)
-		}
-		if height == top {
+		if slices.Sort(heights); len(heights) < needed {
 			break
 		}
+		top = min(top-1, heights[len(heights)-needed]) // each names only its highest, so more may have a lower one
 	}
-	return height, head
+	return best.height, best.head
+}
+
+// vouchers is how many relays must have a mark that an earlier key left: most of the group, and more than can be hostile in the whole network.
+// So an honest one took it from the seat's holder, and a key that is stolen after its time can make none up.
+func (d *Dealer) vouchers() int {
+	if d.Inherits == nil || !d.Inherits() {
+		return math.MaxInt
+	}
+	relays := 0
+	for relay := range d.g.Relays {
+		if d.seated(relay) {
+			relays++
+		}
+	}
+	return max(len(d.group(d.self))/2, relays/10) + 1
 }
 
 // answerMark gives the highest mark up to a height.
