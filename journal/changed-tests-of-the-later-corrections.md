@@ -468,10 +468,11 @@ No scenario, seed or step of CI changed. No test was deleted or is newly skipped
 Nothing was seen to fail now and then. The likeliest is `TestNorDoThoseOfABuilderThatTheBlockHasNotReached`, an expected failure in real time: four builders, of which one never proposes, must take an item with 1 s to spare. It tries for a minute.
 It and the five other new or changed tests of `node` passed six times each, under the race detector on two cores.
 
+Both looser changes were then made as the reviewer proposed. The lock tests excuse only a prevote that comes a whole `ProposeTimeout` after that builder's last vote, and the mark names its states, with caps of 3 and 1.
+The page's tests, and that of a relay that waits to be admitted, now share their first lines with new ones. Their steps and assertions are the same.
+
 ## With keepers that bequeath (bug 38)
 
 - `TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayHasStopped`: the mark is an assertion, with one keeper where it had two, and also after a restart.
 - `TestAFormerKeyGetsNothingCarriedThatIsUnprovenOrDeclined` refused any other seat's segment, which a keeper must now hand on. It refuses another shard's, and `TestNobodyHandsOnTheSegmentOfAKeyThatHasItsSeat` a member's.
 - Their helper `bequeath` counts the members that took items, and not the takings. With three givers these were the same, since only one gave.
-Both looser changes were then made as the reviewer proposed. The lock tests excuse only a prevote that comes a whole `ProposeTimeout` after that builder's last vote, and the mark names its states, with caps of 3 and 1.
-The page's tests, and that of a relay that waits to be admitted, now share their first lines with new ones. Their steps and assertions are the same.
