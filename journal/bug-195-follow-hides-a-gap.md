@@ -1,8 +1,8 @@
 # Bug 195: `Follow` from the oldest event could hide a gap
 
-**Found by** a tester of the clients, by reading. A developer confirmed it by the test.
+**Found by** a tester of the clients, by reading. Another showed it on real processes, in 2 runs of 2.
 
-**How it would show.** A reader follows from `oldest`, and loses its connection before the first event. The builder then restarts, or its events age out. The reader goes on with no `Gap`.
+**How it showed.** A reader follows from `oldest`, and loses its connection before the first event. The builder then restarts, or its events age out. The reader goes on with no `Gap`.
 
 **Cause.** It asked for `oldest` again, which names no place. Also, from now, it took a cursor whose line had been cut short, and which the builder then refused for ever.
 

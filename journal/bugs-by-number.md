@@ -205,3 +205,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [198](bug-198-a-waiting-builder-says-404.md) | a builder that waited for its seat said 404 of final batches | closed |
 | [206](bug-206-a-late-click-pays-twice.md) | the example page paid twice for a click that waited | closed |
 | [207](bug-207-head-of-a-stream.md) | after `HEAD` of a stream, the connection's next request got no answer | closed |
+| [208](bug-208-the-cure-for-a-fork-picks-the-other-chain.md) | the guide's cure for a fork brought back the chain that was discarded | closed |

@@ -17,9 +17,13 @@ type forkFile struct {
 	written atomic.Bool // or is being
 }
 
+// openFork needs the node's seat. A relay may have leapt to the rival before it knew of that, so its evidence goes only with its tip.
 func (n *node) openFork() (err error) {
-	f := &n.fork
-	if f.cell, err = store.OpenCell(n.opts.FS, filepath.Join(n.opts.Dir, "roster", "fork")); err != nil {
+	f, folder := &n.fork, "roster"
+	if n.opts.Genesis.IsRelay(n.self) {
+		folder = "tip"
+	}
+	if f.cell, err = store.OpenCell(n.opts.FS, filepath.Join(n.opts.Dir, folder, "fork")); err != nil {
 		return err
 	}
 	text, err := f.cell.Load()

@@ -203,6 +203,11 @@ func (n *node) prepare(ctx context.Context) (err error) {
 	if err := n.checkOwner(); err != nil {
 		return err
 	}
+	if n.roster != nil {
+		if err := n.inFolder(n.openFork()); err != nil {
+			return err
+		}
+	}
 	n.log = n.log.With("node", n.opts.Genesis.Describe(n.self))
 	if n.prover, err = n.opts.openProver(); err != nil {
 		return err

@@ -70,7 +70,7 @@ func (n *node) takeSeat(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err = errors.Join(n.openFirm(), n.openFork()); err == nil {
+		if err = n.openFirm(); err == nil {
 			err = n.dropRival(commits)
 		}
 		if err != nil {

@@ -197,6 +197,12 @@ func TestARelayThatMeetsASecondWitnessedBranchStopsUntilItsOperatorChooses(t *te
 	j.down(0, juryBuilder)
 	j.up(0) // with no builder to name the other branch
 	j.awaitStatus("the alarm after a restart", j.apis[0], forked)
+	j.down(0)
+	if err := os.RemoveAll(filepath.Join(j.folder(0), "roster", "fork")); err != nil { // which would do for a builder
+		t.Fatal(err)
+	}
+	j.up(0)
+	j.awaitStatus("the alarm while it has the tip that may be the other branch's", j.apis[0], forked)
 
 	j.down(0)
 	for _, pattern := range []string{"tip", "roster", "*.stories"} {
