@@ -1,13 +1,14 @@
 package validator
 
 import (
+	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -110,10 +111,54 @@ func TestASlowBatchComesThoughTwoBuildersSendItOnOneLine(t *testing.T) {
 		if err := r.v.Finalize(r.notice(r.chain[1])); err != nil {
 			t.Fatal(err)
 		}
-		stop := r.run(t)
-		time.Sleep(5 * time.Minute)
-		applied := r.v.History().Applied
-		stop()
-		knownbug.Expect(t, 187, applied == 0, "one of them alone would take a minute, and after five it has not come")
+		defer r.run(t)()
+		if time.Sleep(5 * time.Minute); r.v.History().Applied == 0 {
+			t.Error("one of them alone would take a minute, and after five it has not come")
+		}
 	})
+}
+
+// A brokenFile ends after a second, and one piece.
+type brokenFile struct{ backbone.File }
+
+func (brokenFile) Read(p []byte) (int, error) {
+	time.Sleep(time.Second)
+	return len(p), io.ErrUnexpectedEOF
+}
+
+// The only honest builder that has the batch breaks off twice, beside a liar that sends for an hour.
+func TestALiarCannotKeepABuilderThatYieldsFromBeingAsked(t *testing.T) {
+	for name, c := range map[string]struct {
+		othersLack bool
+		within     time.Duration
+	}{"the chain waits": {false, firstYield + 2*holdOut}, "the batch would be skipped": {true, holdOut}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRuin()
+				r.has(1, r.chain[1])
+				file := fixture.Must(r.chain[1].Batch.MarshalBinary())
+				var calls atomic.Int32
+				r.other(1).HandleFiles(batchService, func(int, []byte) (backbone.File, error) {
+					if calls.Add(1) <= crowdedBreaks {
+						return brokenFile{backbone.InMemory(file)}, nil
+					}
+					return backbone.InMemory(file), nil
+				})
+				if !c.othersLack {
+					r.silence(5)
+				}
+				r.v.line.begin(t.Context(), 2).arrived(1) // the liar's answer
+				if err := r.v.Finalize(r.notice(r.chain[1])); err != nil {
+					t.Fatal(err)
+				}
+				defer r.run(t)()
+				time.Sleep(c.within)
+				r.v.mu.Lock()
+				defer r.v.mu.Unlock()
+				if r.v.applied != 1 || r.v.skipped.height != 0 {
+					t.Errorf("after %d calls it has applied %d batches, and skipped %d", calls.Load(), r.v.applied, r.v.skipped.height)
+				}
+			})
+		})
+	}
 }

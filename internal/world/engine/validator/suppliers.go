@@ -184,6 +184,9 @@ func (v *Validator) outwait(ctx context.Context, silent, failed []int, q query, 
 	}
 	began := time.Now()
 	for left := slices.Concat(silent, failed); len(left) > 0; {
+		if q.service == batchService && v.behindSince.Load() != nil { // the keeper skips nothing for want of asking
+			v.line.hear(left)
+		}
 		hope := began
 		v.suppliers.each(func(b *supplier) {
 			if b.usefulAt.After(hope) {
@@ -231,8 +234,16 @@ func (v *Validator) ask(ctx context.Context, builder int, q query, request []byt
 }
 
 // call has a time to end by, since a reply can drip for ever. That is put off while it is useful, up to the longest.
-func (v *Validator) call(ctx context.Context, builder int, q query, request []byte, longest time.Duration, useful func()) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(longest, q.patience()))
+func (v *Validator) call(ctx context.Context, builder int, q query, request []byte, longest time.Duration, useful func()) (reply []byte, err error) {
+	wanted, stop := context.WithTimeout(ctx, max(longest, q.patience()))
+	defer stop()
+	onLine := func(int) {}
+	if q.service == batchService {
+		t := v.line.begin(wanted, builder)
+		defer func() { t.end(len(reply) > 0, err != nil && wanted.Err() == nil) }()
+		onLine = t.arrived
+	}
+	ctx, cancel := context.WithCancel(wanted)
 	defer cancel()
 	end, arrived := time.Now().Add(q.patience()), 0
 	overdue := time.AfterFunc(q.patience(), cancel)
@@ -242,7 +253,8 @@ func (v *Validator) call(ctx context.Context, builder int, q query, request []by
 			v.suppliers.each(func(b *supplier) { b.unfinished = is }, builder)
 		}
 	}
-	reply, err := v.Backbone.CallWatched(ctx, builder, q.service, request, q.limit, func(bytes int) {
+	reply, err = v.Backbone.CallWatched(ctx, builder, q.service, request, q.limit, func(bytes int) {
+		onLine(bytes)
 		if arrived += bytes; arrived >= usefulBytes {
 			arrived = 0
 			v.suppliers.wasUseful(builder)

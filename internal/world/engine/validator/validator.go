@@ -109,6 +109,7 @@ type Validator struct {
 	tellings  map[bool]*rate.Limiter // of requests to the other builders, by whether those are a quorum's
 	requests  roster.Queue           // in memory only: whoever wants a change asks until it is final
 	suppliers suppliers
+	line      line
 	lingering sync.WaitGroup // the backfill's calls that outlast it
 	parts     parts
 	storing   sync.Mutex // see putNotice
