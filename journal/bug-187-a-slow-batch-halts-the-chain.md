@@ -15,6 +15,12 @@ In the first case, on real processes, the chain now goes on after 153 s.
 
 **Attacked** by a tester who did not write it. On real processes, where two senders shared one line of 100 KB/s, the chain went on after 175 s, though the batch alone would take 26 s. At 60 KB/s, where it would take 43 s, no block came in the 5 minutes of the one run, and a sender had hung up. The calls to several builders probably starve each other on one thin line, so the fix does not cover that.
 
-**Still open.** With two senders on one line of 60 KB/s, no block came for 5 minutes, in one run. The calls probably starve each other. `TestASlowBatchComesThoughTwoBuildersSendItOnOneLine` shows it.
+**Second fix.** The answers did starve each other: each fell under the useful rate, was cut off, and was asked for again at once.
+Now a builder whose answer has twice broken off beside another's *yields* (`validator/line.go`): it is asked only while no other is sending a batch, and those that yield take turns.
+That lasts 3 minutes, and doubles with each further break, so one sender is in the end left alone for long enough. Asking only one at a time from the start would let a liar that sends for hours keep out the rest.
+The keeper asks those that yield before it skips anything.
 
-**Left to try.** Ask only one builder at a time while an answer is being waited out.
+**Tests.** `TestASlowBatchComesThoughTwoBuildersSendItOnOneLine` was an expected failure. `TestALiarCannotKeepABuilderThatYieldsFromBeingAsked` bounds what a liar gains.
+REAL
+
+**Cost.** An honest builder whose answer breaks off twice beside a liar's is not asked for 3 minutes, or up to 48 if that goes on. If no other has the batch, and no quorum lacks it, the chain waits.
