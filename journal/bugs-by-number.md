@@ -203,6 +203,12 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [196](bug-196-the-page-forgets-an-undecided-payment.md) | with no chain, the example page signed a payment twice | closed |
 | [197](bug-197-a-search-passes-over-a-damaged-batch.md) | a builder that mended a batch during a search denied its items | closed |
 | [198](bug-198-a-waiting-builder-says-404.md) | a builder that waited for its seat said 404 of final batches | closed |
+| [200](bug-200-newcomers-outvote-the-one-that-knows.md) | builders that joined one skipped the batches that it had only lately served | closed |
+| [201](bug-201-nothing-missing-while-it-asks.md) | a wiped builder reported nothing missing while it asked what is owed | closed |
+| [202](bug-202-a-slow-holder-counts-for-none.md) | batches did not count as missing while their only holder was slow | closed |
+| [203](bug-203-a-failed-read-keeps-a-replaced-batch.md) | a read that failed left a replaced batch to be served | closed |
+| [204](bug-204-short-lives-never-prune.md) | a builder that restarted more often than once a minute never pruned | closed |
+| [205](bug-205-censuses-block-a-start.md) | a builder did not start if its folder of censuses could not be opened | closed |
 | [206](bug-206-a-late-click-pays-twice.md) | the example page paid twice for a click that waited | closed |
 | [207](bug-207-head-of-a-stream.md) | after `HEAD` of a stream, the connection's next request got no answer | closed |
 | [208](bug-208-the-cure-for-a-fork-picks-the-other-chain.md) | the guide's cure for a fork brought back the chain that was discarded | closed |

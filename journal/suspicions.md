@@ -31,6 +31,12 @@ The review at 2efa78f ended with suspicions that it had not run. This is what ca
 | A relay with a wrong clock can't learn the time while it reaches no builder. | true, and meant: hostile peers would say the same of a right clock (bug 9). It accepts nothing meanwhile | `TestARelayWhoseClockItsPeersDenyAcceptsNothingUntilABuilderTellsTheTime` |
 | Keepers drop void copies on an amendment that is not yet witnessed. | true: bug 121 | its test |
 | With 64 shards, rows that come when over 8 ticks old are never announced. | true: bug 111 | its test |
+| Three builders that join one take its word for a liar's, and skip late batches. | true: bug 200 | its test |
+| A wiped builder reports nothing missing while it asks what the others hold back. | true: bug 201 | its test |
+| A holder that is slow to send its batches makes that count 0. | true: bug 202 | its test |
+| A read that fails once leaves a replaced batch to be served. | true: bug 203 | its test |
+| A builder that restarts more often than once a minute never prunes. | true: bug 204 | its test |
+| A builder doesn't start if its folder of censuses can't be opened. | true: bug 205 | its test |
 | No pieces are mended while the chain is halted. | true: bug 171 | its test |
 | A new or wiped builder skips batches that were witnessed late. | true: bug 172 | its test |
 | Hostile relays' recounts keep honest searches waiting for tens of seconds. | true: bug 124 | its test |
@@ -45,23 +51,17 @@ Those who attacked the later fixes left these, which nobody has run.
 
 The testers of the fixes from bug 119 on left these. They are from reading, or from one run that nobody has traced.
 
-- A builder that restarts more often than once a minute never prunes (bugs 136 and 140). One that restarted every 50 s had not after 18 minutes.
 - No command keeps an operator from wiping a builder while another still lacks batches. Only the guide and the status say to wait (bug 138).
 - A hostile search may have a builder read over a dozen batches (bug 124).
 - `TestAnEndorsementDoesNotCostTheLogTheBlockOfALock` failed once on overloaded cores, and its output was not kept. It then passed 29 times, 25 of them on overloaded cores. Its traitor's proposal may have missed the round's timeout.
 
 The testers of the fixes from bug 168 on left these, likewise.
 
-- If three builders join one, and that one leaves within 11 minutes of a late witnessing, they take its word for a liar's, and skip those batches (bug 172).
 - A builder that was killed while it left a replaced branch reported damage that was not there, in two runs of three.
 - After 150 s of hung syncs a relay's folder was over its bound, at 55 MB, in one run.
-- A read that fails once in `dropReplaced` could leave a replaced batch beside the chain's notice.
 - Dealing an old, very large batch again can push out a newer one's parts, and mending would not notice (bug 26).
 - Relays said `unconfirmed` with a full pool and no fault, in one run.
 - On starved cores `relays-forget` broke promise 33 once, and `most-disks-lost` promise 26. Their records were not kept.
 - `roster submit` counts its patience in passes, and once took 30 s for its 10 (bug 181).
 - A search for unknown items opens an index for each in each batch. With 1,000 batches not yet long served, a burst of 128 got 503, on busy cores.
 - A relay whose inherited stories nobody can decide has builders search at every tick, until it shelves them.
-- A builder doesn't start if its folder of censuses can't be opened, though it could do without (bug 124).
-- A wiped builder reports nothing missing for up to 3 s, while it asks what the others hold back (bug 172). That was seen once.
-- A holder that answers, but takes minutes over each batch, could make that count 0 (bug 177).

@@ -13,7 +13,7 @@ const maxUnsavedCensuses = 4
 // censuses is a builder's censuses on its disk, so that no inquiry makes it read a horizon of batches.
 // Nothing waits for a write, and a file is believed only if a head binds it. So any may be lost.
 type censuses struct {
-	files   *store.Batches
+	files   *store.Batches // nil if the folder could not be opened
 	unsaved chan unsavedCensus
 }
 
@@ -23,13 +23,27 @@ type unsavedCensus struct {
 }
 
 func (c censuses) keep(height uint64, census *chain.Census) {
-	if !census.Storable() {
+	if c.files == nil || !census.Storable() {
 		return
 	}
 	select {
 	case c.unsaved <- unsavedCensus{height, census}:
 	default:
 	}
+}
+
+func (c censuses) get(height uint64) (encoded []byte) {
+	if c.files != nil {
+		encoded, _ = c.files.Get(height)
+	}
+	return encoded
+}
+
+func (c censuses) close() error {
+	if c.files == nil {
+		return nil
+	}
+	return c.files.Close()
 }
 
 // run writes them, and deletes those that are below every notice.

@@ -73,7 +73,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	}
 	c.censuses.unsaved = make(chan unsavedCensus, maxUnsavedCensuses)
 	if c.censuses.files, err = store.OpenBatches(b.opts.FS, filepath.Join(dir, "censuses")); err != nil {
-		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close())
+		b.log.Warn("cannot open the folder of censuses, so they are made again from the batches when needed", "err", err)
 	}
 	b.builder.Tally().Recall(b.firm.saved.Load().Height)
 	b.builder.Tally().NoteDealt(0)
@@ -187,7 +187,7 @@ func (c *chainSeat) leave() {
 
 func (c *chainSeat) closeFiles() error {
 	c.dealer.Close()
-	return errors.Join(c.notices.Close(), c.censuses.files.Close(), c.signed.Close(), c.wal.Close())
+	return errors.Join(c.notices.Close(), c.censuses.close(), c.signed.Close(), c.wal.Close())
 }
 
 // Aggregate implements validator.Pool.

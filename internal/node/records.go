@@ -45,10 +45,7 @@ func (r records) Batch(height uint64) *batch.Batch {
 	return b
 }
 
-func (r records) Census(height uint64) []byte {
-	encoded, _ := r.b.chain.censuses.files.Get(height)
-	return encoded
-}
+func (r records) Census(height uint64) []byte { return r.b.chain.censuses.get(height) }
 
 func (r records) KeepCensus(height uint64, c *chain.Census) { r.b.chain.censuses.keep(height, c) }
 

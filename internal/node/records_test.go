@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -74,5 +76,22 @@ func TestABuilderKeepsEachCensusOnItsDisk(t *testing.T) {
 			return fmt.Errorf("the folder has %v", names)
 		}
 		return nil
+	})
+}
+
+func TestABuilderDoesWithoutAFolderOfCensusesThatItCannotOpen(t *testing.T) {
+	w := newLoneChain(t)
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.Contains(op.Path, "censuses") {
+			return errors.New("input/output error")
+		}
+		return nil
+	}))
+	w.start(0, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	builder, _ := w.start(theBuilder, disk)
+	w.eventually("a final batch", func(ctx context.Context) error {
+		_, err := builder.BatchFile(ctx, 1)
+		return err
 	})
 }

@@ -350,7 +350,9 @@ func (v *Validator) fromBuilders(ctx context.Context, height uint64, own *chain.
 
 // putNotice never puts a part in the place of a notice, which may be whole by now.
 func (v *Validator) putNotice(n *chain.Notice) error {
-	v.dropStray(n.Head) // first, since nothing looks again at a height that has both files
+	if err := v.dropStray(n.Head); err != nil { // first, since nothing looks again at a height that has both files
+		return err
+	}
 	v.storing.Lock()
 	defer v.storing.Unlock()
 	if !n.Settlement.Whole() && v.Notices.Has(n.Height()) {

@@ -29,7 +29,11 @@ const (
 func (v *Validator) Run(ctx context.Context) {
 	v.loadServings()
 	v.tendServings() // a disk that is full takes no batch until it is pruned
-	tending := time.NewTicker(servingStep)
+	step := servingStep
+	if v.Keep > 0 && v.resumed > uint64(v.Keep) {
+		step = firstServingStep
+	}
+	tending := time.NewTicker(step)
 	defer tending.Stop()
 	defer v.lingering.Wait()
 	var filling sync.WaitGroup
@@ -73,6 +77,10 @@ func (v *Validator) Run(ctx context.Context) {
 		case <-tending.C:
 			v.tendServings()
 			v.saveServings()
+			if step < servingStep {
+				step = min(2*step, servingStep)
+				tending.Reset(step)
+			}
 		case <-ctx.Done():
 		}
 	}
@@ -120,7 +128,7 @@ func (v *Validator) startAbove(ctx context.Context, height uint64) error {
 		return err
 	}
 	v.advance(func() {
-		v.ledger, v.base = new(chain.Ledger), height
+		v.ledger, v.base, v.owedKnown = new(chain.Ledger), height, false
 		v.fillFrom(height)
 	})
 	return nil

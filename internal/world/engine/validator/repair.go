@@ -80,15 +80,19 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) error {
 		if height > top || height >= v.Tip().Height() {
 			continue
 		}
-		own := v.ownNotice(height)
+		own, err := v.storedNotice(height)
 		if own == nil {
-			if strays && v.Batches.Has(height) {
-				if err := v.checkStray(ctx, height); err != nil {
-					return err
-				}
-				strays = !v.Batches.Has(height) // below a batch of the chain's, all are
+			if !strays || !v.Batches.Has(height) {
+				continue
 			}
-			continue
+			unread := v.Notices.Has(height) && !errors.Is(err, chain.ErrOldRoster) // then what comes may be its own after all, which shows nothing
+			if own, err = v.checkStray(ctx, height); err != nil {
+				return err
+			}
+			if !unread || own == nil {
+				strays = !v.Batches.Has(height) // below a batch of the chain's, all are
+				continue
+			}
 		}
 		switch child, err := v.notice(ctx, height+1); {
 		case err == nil && child.Head.Parent != own.Head.Hash():
@@ -113,15 +117,15 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) error {
 // unnamed is the tag of a batch that is set aside with no head to name it.
 var unnamed item.Hash
 
-// checkStray is for a batch whose notice is gone. It fetches the chain's, by which dropStray judges the batch.
+// checkStray is for a batch whose notice is gone, or can't be read. It fetches the chain's, by which dropStray judges the batch.
 // If nobody has that, it sets the batch aside. It fails if too few builders answer to tell.
-func (v *Validator) checkStray(ctx context.Context, height uint64) error {
-	_, err := v.notice(ctx, height)
+func (v *Validator) checkStray(ctx context.Context, height uint64) (*chain.Notice, error) {
+	n, err := v.notice(ctx, height)
 	if !nobodyHas(err) {
-		return err
+		return n, err
 	}
 	v.Log.Warn("nothing shows that a batch is the chain's, so it is not served", "height", height)
-	return v.Batches.SetAside(height, unnamed)
+	return nil, v.Batches.SetAside(height, unnamed)
 }
 
 // nobodyHas reports whether a fetch has failed for another reason than the builders' silence.
@@ -130,15 +134,31 @@ func nobodyHas(err error) bool {
 }
 
 // dropStray discards a batch that has lost its notice, if the chain's head does not stand for it.
-func (v *Validator) dropStray(head chain.Head) {
-	if v.Notices.Has(head.Height) || !v.Batches.Has(head.Height) {
-		return
+// Above what is witnessed, a notice counts as lost unless it is read and has that head, and a batch that can't be read is set aside.
+func (v *Validator) dropStray(head chain.Head) error {
+	height := head.Height
+	if !v.Batches.Has(height) {
+		return nil
 	}
-	if file, err := v.File(head.Height); err == nil {
+	listed := v.Notices.Has(height)
+	if own, read := v.storedHead(height); read && own.Hash() == head.Hash() || listed && height <= v.Witnessed() {
+		return nil
+	}
+	file, err := v.File(height)
+	if err == nil {
 		if _, err := head.Open(file, v.Network, anyProof{v.Prover}, nil); err != nil {
-			v.discard(v.Batches, head.Height, err)
+			v.discard(v.Batches, height, err)
 		}
+	} else if v.Batches.Has(height) && height > v.Witnessed() {
+		err = v.Batches.SetAside(height, unnamed)
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if height <= v.applied {
+			v.fillFrom(height)
+		}
+		return err
 	}
+	return nil
 }
 
 // anyProof is for asking only whether a file is a head's, so that a prover that is down can't have one discarded.
@@ -245,7 +265,7 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 			continue
 		}
 		if height > served && (failure != nil || !v.wants(height)) { // the others may keep it all the same, or no longer
-			failure = cmp.Or(failure, learnOwed())
+			failure, unheard = cmp.Or(failure, learnOwed()), unheard || learnOwed() != nil
 		}
 		if !v.wants(height) {
 			break
@@ -257,6 +277,7 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 		if v.linger(ctx, height); failure == nil {
 			failure = err
 		}
+		unheard = unheard || v.offered(ctx, height)
 		if i := slices.Index(offers, height); i >= 0 { // so a liar costs a pass one fetch
 			guides = slices.Delete(guides, i, i+1)
 		}
@@ -269,6 +290,13 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 		height = slices.Max(append(slices.Clip(offers), own)) + 1
 	}
 	return failure
+}
+
+// offered reports whether some builder says that it has a batch, which is then not pruned, however slow it is to come.
+func (v *Validator) offered(ctx context.Context, height uint64) bool {
+	others := v.seatedOthers()
+	offers, _ := inParallel(len(others), func(i int) (uint64, error) { return v.askBelow(ctx, others[i], height+1) })
+	return slices.Contains(offers, height)
 }
 
 // fill is fetch for the backfill. If nobody supplies the history's hole, that is no longer awaited; but only
@@ -325,6 +353,7 @@ func (v *Validator) askBelow(ctx context.Context, builder int, height uint64) (u
 
 // Missing counts the batches that this builder should serve and can't: those that
 // are final, not on its disk, and above the oldest that it has held; or still being fetched, or perhaps at a builder that is away.
+// Until it has heard what the others keep for clients, the next older one counts too.
 func (v *Validator) Missing() int {
 	filling := v.History().Filling > 0 || v.unheard.Load()
 	v.mu.Lock()
@@ -335,10 +364,14 @@ func (v *Validator) Missing() int {
 	if v.stuck != nil {
 		to = v.tip.Height()
 	}
+	unsure, owedAtMost := filling && !v.owedKnown, max(v.servedLong+1, v.pruned)
 	v.mu.Unlock()
 	stored := v.Batches.Heights()
 	if len(stored) > 0 {
 		from = max(from, min(stored[0], cmp.Or(oldest, stored[0])))
+		if unsure {
+			from = min(from, max(min(from, stored[0])-1, owedAtMost))
+		}
 	}
 	if from > to {
 		return 0

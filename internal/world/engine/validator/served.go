@@ -12,8 +12,12 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
-// servingStep is how often the servings are noted and saved. A restart loses that much of their ages.
-const servingStep = time.Minute
+const (
+	// servingStep is how often the servings are noted and saved. A restart loses that much of their ages.
+	servingStep = time.Minute
+	// firstServingStep is for a builder that starts with something to prune. It doubles, so a short life keeps about half of its length.
+	firstServingStep = servingStep / 15
+)
 
 // servings is for how long batches have been witnessed, and so served. That began long after their dates if most relays were away.
 //
@@ -49,37 +53,54 @@ func (v *Validator) tendServings() {
 	}
 }
 
-// answerOwed is for a builder that has lost its servings, or never had any. One that has none yet itself
-// names all that it has, unless it keeps everything.
+// answerOwed is for a builder that has lost its servings, or never had any. One that has none yet itself names all that it has,
+// unless it keeps everything. If that is not the whole chain it can't tell what else is owed, and adds a byte to say so.
 func (v *Validator) answerOwed(int, []byte) ([]byte, error) {
-	v.mu.Lock()
-	owed := v.servedLong + 1
-	v.mu.Unlock()
-	if stored := v.Batches.Heights(); len(stored) > 0 && (owed > 1 || v.Keep > 0) {
-		return binary.BigEndian.AppendUint64(nil, max(owed, stored[0])), nil
+	owed, stored := v.Served()+1, v.Batches.Heights()
+	if len(stored) == 0 || owed == 1 && v.Keep == 0 {
+		return nil, nil
 	}
-	return nil, nil
+	reply := binary.BigEndian.AppendUint64(nil, max(owed, stored[0]))
+	if owed == 1 && stored[0] > 1 {
+		reply = append(reply, 0)
+	}
+	return reply, nil
 }
 
-// learnOwed takes the lowest height that some honest builder keeps for clients. It fails if too few answer to tell.
+// learnOwed takes the lowest height that is named, and that some honest builder keeps for clients or can't gainsay.
+// So newcomers don't outvote the one builder that knows. It fails if those that are silent could name a lower one.
 func (v *Validator) learnOwed(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
 	defer cancel()
 	others := v.seatedOthers()
-	replies, errs := inParallel(len(others), func(i int) ([]byte, error) { return v.Backbone.Call(ctx, others[i], owedService, nil, 8) })
-	var claims []uint64
-	for _, reply := range replies {
+	replies, errs := inParallel(len(others), func(i int) ([]byte, error) { return v.Backbone.Call(ctx, others[i], owedService, nil, 9) })
+	var named, sure []uint64
+	unsure := 0
+	for i, reply := range replies {
+		if len(reply) >= 8 {
+			named = append(named, binary.BigEndian.Uint64(reply))
+		}
 		if len(reply) == 8 {
-			claims = append(claims, binary.BigEndian.Uint64(reply))
+			sure = append(sure, binary.BigEndian.Uint64(reply))
+		} else if errs[i] == nil {
+			unsure++
 		}
 	}
+	slices.Sort(named)
+	slices.Sort(sure)
 	liars := (v.Roster.Current().Builders() - 1) / 3
-	if slices.Sort(claims); len(claims) <= liars {
-		return errors.Join(errs...)
-	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.owed = claims[liars]
+	for _, height := range named {
+		if agreed, _ := slices.BinarySearch(sure, height+1); agreed+unsure > liars {
+			v.owed = max(1, height)
+			break
+		}
+	}
+	if err := errors.Join(errs...); err != nil && len(others)-len(sure) > liars {
+		return err
+	}
+	v.owedKnown = true
 	return nil
 }
 

@@ -102,7 +102,7 @@ type Validator struct {
 	resumed uint64 // the tip that it found on its disk
 
 	gaps      chan struct{} // wakes the backfill; sent to under mu
-	unheard   atomic.Bool   // the backfill's last pass lacked something, and some builder did not say what it has
+	unheard   atomic.Bool   // the backfill's last pass lacked something, and some builder has that, or did not say what it has
 	tried     uint64        // is the backfill's: see fill
 	undealt   chan undealt
 	dealtTo   atomic.Uint64
@@ -141,6 +141,7 @@ type Validator struct {
 	storied    uint64      // no story depends on a batch below this; 0 until a head has shown that of some
 	servedLong uint64      // is served.long, for other goroutines
 	owed       uint64      // the other builders keep batches from here for clients, whatever their dates; or 0
+	owedKnown  bool        // it has asked them since the ledger began, and enough have answered
 	fork       string      // see Fork
 	unanswered bool        // see History
 	pruned     uint64      // what is below this height was deleted on purpose
