@@ -21,6 +21,8 @@ That lasts 3 minutes, and doubles with each further break, so one sender is in t
 The keeper asks those that yield before it skips anything.
 
 **Tests.** `TestASlowBatchComesThoughTwoBuildersSendItOnOneLine` was an expected failure. `TestALiarCannotKeepABuilderThatYieldsFromBeingAsked` bounds what a liar gains.
-REAL
+On real processes, with 2.6 MB from two senders at 60 KB/s, the old code made no block in 330 s, and this went on after 182 s. With 2.1 and 0.5 MB it took 126 s.
+At 40 KB/s it still made none in 330 s, probably since each proposal halved the one sender's rate for a few seconds. So an answer that is asked for again is now judged by its mean rate:
+`TestALongAnswerIsListenedToWhileItsMeanRateIsUseful` fails without that.
 
-**Cost.** An honest builder whose answer breaks off twice beside a liar's is not asked for 3 minutes, or up to 48 if that goes on. If no other has the batch, and no quorum lacks it, the chain waits.
+**Cost.** An honest builder whose answer breaks off twice beside a liar's is not asked for 3 minutes, or up to 48 if that goes on. If no other has the batch, and no quorum lacks it, the chain waits. A liar can send the bytes of a long answer early, and then drip.

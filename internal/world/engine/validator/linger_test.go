@@ -162,3 +162,30 @@ func TestALiarCannotKeepABuilderThatYieldsFromBeingAsked(t *testing.T) {
 		})
 	}
 }
+
+// An unevenFile comes at twice the useful rate, but for a spell in every 20 s, as when a block shares the line.
+type unevenFile struct {
+	backbone.File
+	began time.Time
+}
+
+func (f unevenFile) Read(p []byte) (int, error) {
+	time.Sleep(veryLate * answerTime / 2)
+	if time.Since(f.began)%(20*time.Second) > 14*time.Second {
+		p = p[:1]
+	}
+	return f.File.Read(p)
+}
+
+func TestALongAnswerIsListenedToWhileItsMeanRateIsUseful(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.other(1).HandleFiles(batchService, func(int, []byte) (backbone.File, error) {
+			return unevenFile{backbone.InMemory(make([]byte, 2<<20)), time.Now()}, nil
+		})
+		if _, err := r.v.call(t.Context(), 1, query{service: batchService, limit: 2 << 20}, nil, time.Hour, func() {}); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(2 * holdOut) // for the sender to notice
+	})
+}

@@ -258,6 +258,9 @@ func (v *Validator) call(ctx context.Context, builder int, q query, request []by
 		if arrived += bytes; arrived >= usefulBytes {
 			arrived = 0
 			v.suppliers.wasUseful(builder)
+			if longest > holdOut { // nothing waits for this call, so it may save up for a spell in which the line is busy
+				end = end.Add(veryLate * answerTime)
+			}
 			overdue.Reset(max(time.Until(end), veryLate*answerTime))
 			unfinished(true)
 			useful()
