@@ -203,6 +203,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [196](bug-196-the-page-forgets-an-undecided-payment.md) | with no chain, the example page signed a payment twice | closed |
 | [197](bug-197-a-search-passes-over-a-damaged-batch.md) | a builder that mended a batch during a search denied its items | closed |
 | [198](bug-198-a-waiting-builder-says-404.md) | a builder that waited for its seat said 404 of final batches | closed |
+| [199](bug-199-votes-below-its-checkpoint.md) | builders voted below their checkpoint, and denied the batch that it names | closed |
 | [200](bug-200-newcomers-outvote-the-one-that-knows.md) | builders that joined one skipped the batches that it had only lately served | closed |
 | [201](bug-201-nothing-missing-while-it-asks.md) | a wiped builder reported nothing missing while it asked what is owed | closed |
 | [202](bug-202-a-slow-holder-counts-for-none.md) | batches did not count as missing while their only holder was slow | closed |

@@ -61,7 +61,7 @@ func (h *Follower) searched(q *inquiry, f *chain.Findings, denials []wire.Denial
 	case h.way == q.by:
 		h.way = nil
 	}
-	denials = slices.DeleteFunc(denials, func(d wire.Denial) bool { return d.Through < q.tip })
+	denials = slices.DeleteFunc(denials, func(d wire.Denial) bool { return d.Through < max(q.tip, h.relied.Height) })
 	if a := h.absence(q.search, denials); a != nil {
 		f.Absence, f.Current, f.Fate = *a, true, h.fate(q.search, denials)
 	}

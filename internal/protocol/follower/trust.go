@@ -3,6 +3,7 @@ package follower
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 )
@@ -26,7 +27,16 @@ func (h *Follower) NotReady() string {
 	if h.torn() {
 		return cmp.Or(h.astray, "it has batches of two branches, and waits to hear which is witnessed")
 	}
-	return cmp.Or(h.astray, h.fork, h.TooFarBehind())
+	return cmp.Or(h.astray, h.fork, h.TooFarBehind(), h.Short())
+}
+
+// Short says which batch the node has been told of and has yet to reach, or returns "". Until then it votes for nothing and denies nothing,
+// whatever its peers say: they may all have forgotten. Any notice as high ends that, since telling branches apart is not its job.
+func (h *Follower) Short() string {
+	if h.tip.Height() >= h.relied.Height {
+		return ""
+	}
+	return fmt.Sprintf("its --checkpoint or its disk says that the chain has reached batch %d, and it waits for a node that has the notice of that or a later one", h.relied.Height)
 }
 
 // TooFarBehind says why the node needs a checkpoint, or returns "".

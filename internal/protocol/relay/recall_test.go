@@ -349,3 +349,14 @@ func TestAStoryEndsByABatchThatSurvivesBelowALostOne(t *testing.T) {
 		t.Errorf("the item is in batch %d. The relay said %q, and in the end %+v", s.included[body.ID()], said, last)
 	}
 }
+
+func TestARelayNeitherAcceptsNorDeniesBelowItsCheckpoint(t *testing.T) {
+	s := newSaga(t)
+	s.blocks(3)
+	f := s.Relay(0).Follower()
+	height := f.Tip().Height() + 12
+	f.Rely(chain.Checkpoint{Height: height, Time: s.Time().Add(time.Hour)})
+	if said, _ := s.hear(s.Body(1), 10); said != nil || s.Relay(0).Status().Ready {
+		t.Errorf("at height %d of %d the relay said %q, and is ready: %v", f.Tip().Height(), height, said, s.Relay(0).Status().Ready)
+	}
+}

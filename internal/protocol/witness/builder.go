@@ -135,6 +135,9 @@ func (t *Tally) byOtherBuilders(count int) uint64 {
 
 // Unsurveyed says why a batch that was witnessed before this builder started may be above its tip, or returns "".
 func (t *Tally) Unsurveyed() string {
+	if why := t.chain.Short(); why != "" {
+		return why
+	}
 	r, tip := t.chain.Roster(), t.chain.Tip()
 	if begins, _ := term(r, r.Number()); tip.Height() < begins || tip != nil && tip.Head.Roster > r.Number() {
 		return "its roster and its newest notice are of different times"

@@ -42,6 +42,8 @@ type Chain interface {
 	// Kept returns a recent notice that the node has acted on, or nil. Those of neighbouring heights are linked by their hashes.
 	Kept(height uint64) *chain.Notice
 	Fork() string
+	// Short says which batch the node has been told of and has yet to reach, or returns "".
+	Short() string
 	// Disputes reports whether the node has refused a notice of the next height, for having another parent.
 	Disputes(chain.Head) bool
 	// Descend seeks, for one tick, the heads down to just above a height. The notice at top descends from low, and it is stuck if builders give none lower.
@@ -146,7 +148,7 @@ func (t *Tally) Tick() {
 		t.countRelays()
 		t.noteJury()
 		t.noteTip()
-		t.informed = t.witnessed != nil || t.Unsurveyed() == ""
+		t.informed = t.witnessed != nil && t.chain.Short() == "" || t.Unsurveyed() == ""
 	}
 	maps.DeleteFunc(t.firm, func(n *chain.Notice, _ bool) bool { return t.chain.Kept(n.Height()) != n })
 	for n := t.chain.Kept(t.witnessed.Height()); n != nil; n = t.chain.Kept(n.Height() - 1) {

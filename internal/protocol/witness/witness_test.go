@@ -29,6 +29,7 @@ type node struct {
 	kept    map[uint64]*chain.Notice
 	tip     *chain.Notice
 	fork    string
+	short   string
 	refused *chain.Notice
 	heads   bool // its builders have those of the chain of notice
 	down    bool
@@ -39,6 +40,7 @@ func (n *node) Roster() *roster.Roster           { return n.roster }
 func (n *node) Tip() *chain.Notice               { return n.tip }
 func (n *node) Kept(height uint64) *chain.Notice { return n.kept[height] }
 func (n *node) Fork() string                     { return n.fork }
+func (n *node) Short() string                    { return n.short }
 
 func (n *node) Disputes(head chain.Head) bool {
 	return n.refused.Height() == head.Height+1 && n.refused.Head.Parent != head.Hash()
@@ -358,6 +360,21 @@ func TestNoSurveyTakesAQuorumOfEmptyDisksForALaunch(t *testing.T) {
 	c.wipe(1, 2, 3)
 	c.tick(roundTicks)
 	knownbug.Expect(t, 135, c.nodes[3].Unsurveyed() == "", "the builder begins the chain again, while the relay that has it is away")
+}
+
+func TestABuilderBelowItsCheckpointEndsNoSurveyAndTellsTheOthersSo(t *testing.T) {
+	c := newCourt(4, 4)
+	c.give(notice(1), c.all()...)
+	builder := c.nodes[c.builders[0]]
+	for _, builder.short = range []string{"it waits for batch 2", ""} {
+		c.tick(roundTicks)
+		c.wantWitnessed(t, 1, c.builders...)
+		c.wantSurveyed(t, builder.short == "", c.builders[0])
+		var b wire.Beat
+		if builder.Beat(c.builders[1], &b); b.Surveying != (builder.short != "") {
+			t.Errorf("while %q, its Beat says that it is surveying: %v", builder.short, b.Surveying)
+		}
+	}
 }
 
 func TestASurveyEndsOnlyOnceTheBuilderHasWhatTheRelaysName(t *testing.T) {
