@@ -208,6 +208,8 @@ type (
 		Through uint64
 		Stories []Story // those that changed; keep the newest of each for StoryRetention
 		Names   []Span  // that the relay has signed segments by
+		// Lapsed says for each of Column's segments, in order, how long the relay has run while it had expired. It is nil if none has.
+		Lapsed []time.Duration
 		// Now is the time by which old stories may be deleted, or 0 if none may. It is not stored.
 		Now item.Time
 	}

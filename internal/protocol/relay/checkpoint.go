@@ -46,16 +46,18 @@ func (r *Relay) checkpoint() {
 		next.Column = proof.Aggregate{}
 	}
 	emptied := len(next.Column.Set.Rows()) < len(r.saved.Column.Set.Rows())
-	if !grown && !emptied && next.Through == r.saved.Through && !r.stories.changed() {
+	if !grown && !emptied && next.Through == r.saved.Through && !r.stories.changed() && !r.owesLapses() {
 		return
 	}
 	next.Stories, next.Names, next.Now = r.stories.beginSave(), r.usedNames(), min(r.forgetsBy(), r.stories.sweptBy)
 	r.saving, r.savedAt = &next, r.mesh.Ticks()
 	if !grown {
+		next.Lapsed = r.lapsesOf(next.Column.Set)
 		r.mesh.Emit(next)
 		return
 	}
 	next.Column = proof.Aggregate{Set: column, Cutoff: r.mesh.Aggregate().Cutoff}
+	next.Lapsed = r.lapsesOf(column)
 	witness := proof.Fold{Inputs: []proof.Input{r.mesh.Aggregate().Input()}, Output: column, Cutoff: next.Column.Cutoff}
 	if last := r.saved.Column; last.Proof != nil { // its rows are whole, so only the new ones need opening
 		witness.Inputs = append(witness.Inputs, last.Input())
@@ -113,7 +115,7 @@ func (r *Relay) columnProven(e columnProven) {
 func (r *Relay) checkpointed(e core.Checkpointed) {
 	r.stories.endSave(r.saving.Stories, e.Err == nil)
 	if e.Err == nil {
-		r.saved = core.Checkpoint{Column: r.saving.Column, Through: r.saving.Through}
+		r.saved = core.Checkpoint{Column: r.saving.Column, Through: r.saving.Through, Lapsed: r.saving.Lapsed}
 	}
 	r.saving = nil
 }

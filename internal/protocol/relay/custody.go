@@ -16,8 +16,8 @@ import (
 // custody is the accepted items that the relay's clock says are dead, or not yet born.
 //
 // Invariant: no clock takes an item off the disk. It stays until the chain has ended its story, or the longest
-// lifetime has passed on the steady clock since the relay's time was last started or set. If that time turns
-// out to be wrong, the item is carried on. A segment waits in the checkpoint, and an item that needs another in the log.
+// lifetime has passed on the steady clock since the relay's time was last started or set, or over several lives since it expired (lapse.go).
+// If that time turns out to be wrong, the item is carried on. A segment waits in the checkpoint, and an item that needs another in the log.
 type custody struct {
 	late     []run             // single items that had expired when they were taken from the log, with their own proofs
 	stranded []proof.Aggregate // from before the clock was set or a segment was dropped, until a checkpoint has their segments
@@ -87,10 +87,11 @@ func (r *Relay) keeps(s *set.Segment) bool {
 		return false
 	case r.mesh.Tally().Firm(n):
 		r.endStories(s) // it may not have been live when its notice came
-		return !r.outlived() && r.leftOpen(s)
+		return !r.outlasted(s) && r.leftOpen(s)
 	case n != nil && r.mesh.Pool().Current(s.Name().Row()):
 		r.endStories(s)
-	case r.outlived() && !r.mesh.Pool().Current(s.Name().Row()):
+	case r.outlasted(s) && !r.mesh.Pool().Current(s.Name().Row()):
+		r.letGoLate(s)
 		r.stories.giveUp(slices.DeleteFunc(ids, r.inLiveSegment), r.mesh.Time())
 		return false
 	}
@@ -132,6 +133,7 @@ func (r *Relay) adopt(a proof.Aggregate) {
 
 // tendCustody is for each tick.
 func (r *Relay) tendCustody() {
+	r.countLapses()
 	r.adopt(r.saved.Column)
 	r.stranded = slices.DeleteFunc(r.stranded, func(a proof.Aggregate) bool { return !r.needs(a) })
 	for _, a := range r.stranded {

@@ -191,8 +191,72 @@ func TestARelayThatKeepsRestartingLetsGoOfWhatHasLongExpired(t *testing.T) {
 		s.Kill(0)
 		s.Start(0)
 	}
-	kept := s.Nodes[0].Disk.Column.Set.Rows()
-	knownbug.Expect(t, 183, len(kept) > 0, "it has run for twice the longest life, and its checkpoint still has the item")
+	if len(s.Nodes[0].Disk.Column.Set.Rows()) > 0 {
+		t.Error("it has run for twice the longest life, and its checkpoint still has the item")
+	}
+}
+
+func TestARelayThatKeepsRestartingLetsGoOfAnExpiredItemInItsLog(t *testing.T) {
+	t.Parallel()
+	s := newStage(3)
+	accept(t, s, 0, lasting(s, 10*time.Second))
+	s.Kill(0)
+	s.Ticks(ticksIn(20 * time.Second))
+	for range 6 {
+		s.Start(0)
+		s.Ticks(ticksIn(item.MaxLifetime / 3))
+		s.Kill(0)
+	}
+	if len(s.Nodes[0].Disk.Items) > 0 {
+		t.Error("it has run for twice the longest life, and its log still has the item")
+	}
+}
+
+func TestAKeeperThatKeepsRestartingLetsGoOfWhatHasLongExpired(t *testing.T) {
+	t.Parallel()
+	s := newStage(3)
+	s.RestoresCopies = true
+	confirm(t, s, 1, lasting(s, 10*time.Second))
+	for range 4 {
+		s.Ticks(ticksIn(item.MaxLifetime / 2))
+		s.Kill(0)
+		s.Start(0)
+	}
+	kept := slices.ContainsFunc(s.Nodes[0].Copies, func(c core.Copy) bool { return len(c.Segments) > 0 })
+	knownbug.Expect(t, 183, kept, "it has run for twice the longest life, and its copies still have the item")
+}
+
+func TestShortLivesLetGoOfNoItemEarly(t *testing.T) {
+	const life = 20 * time.Second
+	for name, c := range map[string]struct {
+		skews   []time.Duration // one for each life
+		oldDisk bool            // every second life begins on the disk that the last began on
+	}{
+		"the clocks are far ahead":           {skews: []time.Duration{time.Hour, 2 * time.Hour, 24 * time.Hour, time.Hour, time.Hour}},
+		"and its disk is put back":           {slices.Repeat([]time.Duration{time.Hour}, 9), true},
+		"it seems alive in one of the lives": {skews: []time.Duration{time.Hour, time.Hour, time.Hour, time.Hour, -time.Minute, time.Hour, time.Hour, time.Hour, time.Hour}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(3)
+			accept(t, s, 0, lasting(s, 100*time.Second))
+			s.Ticks(14)
+			var older core.Recovered
+			for i, skew := range c.skews {
+				skewAll(s, skew)
+				restartAll(s, func() {
+					if disk := &s.Nodes[0].Disk; c.oldDisk && i%2 == 0 {
+						older = *disk
+					} else if c.oldDisk {
+						*disk = older
+					}
+				})
+				if s.Ticks(ticksIn(life)); len(s.Nodes[0].Disk.Column.Set.Rows()) == 0 {
+					t.Fatalf("the item is gone after life %d", i+1)
+				}
+			}
+		})
+	}
 }
 
 func TestAnItemThatAFastClockEndsBeforeAnyCheckpointIsKept(t *testing.T) {

@@ -57,7 +57,8 @@ func (r *Relay) recovered(e recovered) {
 		r.reconcile(e.Recovered)
 	}
 	r.recovering = nil
-	r.saved = core.Checkpoint{Column: e.Column, Through: e.Through}
+	r.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Lapsed: e.Lapsed}
+	r.resumeLapses()
 	for s := range e.Column.Set.Segments() {
 		if r.loseIfVoid(s) {
 			continue

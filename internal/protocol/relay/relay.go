@@ -61,6 +61,7 @@ type Relay struct {
 	lineup
 	names
 	custody
+	lapses
 	estate
 	checkpoints
 	recovery

@@ -381,6 +381,20 @@ func TestAFolderServesOneNodeOfOneNetwork(t *testing.T) {
 	}
 }
 
+func TestACheckpointSaysHowLongItsSegmentsHaveLapsed(t *testing.T) {
+	c := checkpointThrough(1)
+	for _, counted := range []bool{false, true} {
+		for range c.Column.Set.Segments() {
+			if counted {
+				c.Lapsed = append(c.Lapsed, time.Minute+time.Duration(len(c.Lapsed))*time.Millisecond)
+			}
+		}
+		if _, got, err := decodeCheckpoint(encodeCheckpoint(network.ID, c)); err != nil || !slices.Equal(got.Lapsed, c.Lapsed) || counted == (got.Lapsed == nil) {
+			t.Errorf("wrote %v, and read %v: %v", c.Lapsed, got.Lapsed, err)
+		}
+	}
+}
+
 func FuzzRecords(f *testing.F) {
 	c := checkpointThrough(1)
 	f.Add(slices.Concat(itemRecord(core.Log{Seq: 1, Body: network.Body(1)}).parts...))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -40,6 +41,9 @@ func encodeCheckpoint(network item.Network, c core.Checkpoint) []byte {
 	if len(segments) > 0 {
 		w.Proof(c.Column.Proof)
 	}
+	for _, lapsed := range c.Lapsed {
+		w.Uint(uint64(min(lapsed, item.MaxLifetime).Milliseconds()))
+	}
 	return w.Buffer()
 }
 
@@ -54,6 +58,12 @@ func decodeCheckpoint(payload []byte) (network item.Network, c core.Checkpoint, 
 	segments := r.Segments(codec.SegmentLimits{Origins: set.MaxOrigins, Items: math.MaxUint16, Bytes: len(payload)})
 	if len(segments) > 0 {
 		c.Column.Proof = r.Proof()
+	}
+	if r.More() {
+		for range segments {
+			ms := r.Index("milliseconds since an expiry", int(item.MaxLifetime.Milliseconds())+1)
+			c.Lapsed = append(c.Lapsed, time.Duration(ms)*time.Millisecond)
+		}
 	}
 	if err := r.Finish(); err != nil {
 		return item.Network{}, core.Checkpoint{}, err
