@@ -37,6 +37,7 @@ type dialling struct {
 	asking      bool // it was made by ask
 	at          time.Duration
 	failedAt    time.Duration // when it was last found unreachable
+	lateAt      time.Duration // when a link last came after a dial had been waited for in vain
 	refusals    int           // links in a row that ended before a beat
 	refusedAt   time.Duration
 	restUntil   time.Duration // it lagged, and lost its place
@@ -50,6 +51,13 @@ func (t *Table) dial(p *Peer) {
 
 func (p *Peer) awaited() bool {
 	return p.dial.active && p.table.now-p.dial.at < p.table.cadence.Of(dialPatience)
+}
+
+func (p *Peer) overdue() bool { return p.dial.active && !p.awaited() }
+
+// missedSince reports whether a dial has failed since some time, or has hung, as it does in a short cut.
+func (p *Peer) missedSince(at time.Duration) bool {
+	return max(p.dial.failedAt, p.dial.lateAt) > at || p.overdue()
 }
 
 // DialFailed notes that a peer could not be reached.

@@ -135,6 +135,42 @@ func TestARelayGoesBackToTheBuilderThatItLeftOnlyIfItWasCutOff(t *testing.T) {
 	}
 }
 
+func TestABuilderIsExcusedOnlyOnceAndOnlyForACutThatCameAsItWasLeft(t *testing.T) {
+	s, serving := newSeeker(), func(genesis.Node) *wire.Beat { return &wire.Beat{Subscribed: true} }
+	s.seek(time.Second, 0, serving)
+	home := s.Linked()[0]
+	builders := len(s.g.Builders)
+	excused := func(unreachable int) bool {
+		s.now += time.Millisecond
+		s.Advance(s.now, 0)
+		for node := len(s.g.Relays); unreachable > 0; node++ {
+			if node != home.Node {
+				s.Connected(node, false) // so that it is known
+				s.Disconnected(core.Disconnected{Peer: node})
+				s.DialFailed(node)
+				unreachable--
+			}
+		}
+		s.Vouched(s.now)
+		s.now += 10 * time.Second
+		s.Advance(s.now, 0)
+		return !home.Doubted()
+	}
+	if home.Leave(); excused((builders - 1) / 3) {
+		t.Fatal("builders that may all be hostile have excused it")
+	}
+	if excused(builders - 1) {
+		t.Fatal("a later cut has excused it")
+	}
+	s.Forgive(0)
+	if home.Leave(); !excused(builders - 1) {
+		t.Fatal("a cut has not excused it")
+	}
+	if home.Leave(); excused(builders - 1) {
+		t.Error("a second cut has excused it again")
+	}
+}
+
 func TestTwoBuildersThatDeclineARelayDoNotKeepItFromTheOthers(t *testing.T) {
 	s := newSeeker()
 	var declining []genesis.Node // the first two that it reaches

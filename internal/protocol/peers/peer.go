@@ -68,7 +68,9 @@ type Peer struct {
 	keeps, receipts      Bucket
 	changes              Bucket // of our subscription
 	doubtedUntil         time.Duration
-	setBytes             int // sent in this tick
+	unexplained          bool          // it was left, and no later segment has been vouched for yet
+	excusedUntil         time.Duration // see Vouched
+	setBytes             int           // sent in this tick
 }
 
 // Link is one connection.
@@ -172,7 +174,7 @@ func (p *Peer) Leave() {
 	if t.left = append(slices.DeleteFunc(t.left, func(q *Peer) bool { return !q.left() }), p); 3*len(t.left) > len(t.g.Builders)+2 {
 		t.left[0].doubtedUntil = 0
 	}
-	p.doubtedUntil = t.now + banFor
+	p.doubtedUntil, p.unexplained = t.now+banFor, true
 }
 
 // PassOver doubts a builder that has told the time, so that the next is asked. That is no sign that the next will
@@ -214,6 +216,30 @@ func (t *Table) forgiveACut() {
 		}
 		if failed >= cutAfter || 3*failed >= len(t.g.Builders) {
 			p.doubtedUntil = 0
+		}
+	}
+}
+
+// Vouched is for a segment of the relay's, closed at some time, that enough builders have vouched for. The first since it left a
+// builder ends that trouble. If more builders than can be hostile were out of reach meanwhile, the two may have been cut off together,
+// which looks like censorship. So it only doubts that one, until it has had time to find the others.
+//
+// Invariant: it does so once in banFor. A censor that can time a cut gets one more turn, and is then left for the whole time.
+func (t *Table) Vouched(closedAt time.Duration) {
+	for _, p := range t.left {
+		leftAt := p.doubtedUntil - banFor
+		if !p.left() || !p.unexplained || closedAt <= leftAt {
+			continue
+		}
+		p.unexplained = false
+		missed := 0
+		for node := len(t.g.Relays); node < t.g.Nodes(); node++ {
+			if q := t.known[node]; q != nil && q != p && q.missedSince(leftAt) {
+				missed++
+			}
+		}
+		if 3*missed >= len(t.g.Builders) && t.now >= p.excusedUntil {
+			p.doubtedUntil, p.excusedUntil = t.now+t.cadence.Of(doubtFor), t.now+banFor
 		}
 	}
 }

@@ -107,6 +107,9 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 	if p.dial.active && !p.dial.asking && t.rationed(p) {
 		t.spendFar(1, 0)
 	}
+	if p.overdue() {
+		p.dial.lateAt = t.now
+	}
 	p.Link, p.dial.active, p.dial.unreachable = &Link{Since: t.now, heardAt: t.now, dialled: p.dial.active}, false, false
 	if p.partedAt == 0 || t.now-p.partedAt > t.cadence.Of(DeadAfter) {
 		p.Met = t.now

@@ -101,6 +101,8 @@ func (r *Relay) watchBuilders() {
 			s.judged = true
 			if r.judge(s); !r.vouchedFor(s) {
 				r.noteUnvouched(s.name)
+			} else {
+				r.mesh.Peers().Vouched(s.at)
 			}
 		}
 	}

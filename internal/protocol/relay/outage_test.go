@@ -116,8 +116,8 @@ func TestABuilderWhoseProverIsBackIsNotReadyUntilItHasWhatItMissed(t *testing.T)
 	}
 }
 
-func TestABuilderThatWasCutOffWithItsRelaysGetsThemBack(t *testing.T) {
-	t.Parallel()
+// fedAfterCuts cuts a builder off with its relays, some times. It reports whether the builder has a relay 20 s after the last heal.
+func fedAfterCuts(cuts int) bool {
 	const relays, builder = 6, 6
 	s := stage.New(fixture.NewChain(relays, 4, 0))
 	load := func(ticks int) {
@@ -130,20 +130,33 @@ func TestABuilderThatWasCutOffWithItsRelaysGetsThemBack(t *testing.T) {
 	}
 	load(20)
 	cutOff := func(n int) bool { return 0 < n && n <= builder }
-	s.Intercept = func(from int, e core.Effect) core.Effect {
-		if send, ok := e.(core.Send); ok && cutOff(from) != cutOff(send.Peer) {
-			return nil
-		} else if dial, ok := e.(core.Dial); ok && cutOff(from) != cutOff(dial.Peer) {
-			s.Post(from, core.DialFailed{Peer: dial.Peer})
-			return nil
+	for range cuts {
+		s.Intercept = func(from int, e core.Effect) core.Effect {
+			if send, ok := e.(core.Send); ok && cutOff(from) != cutOff(send.Peer) {
+				return nil
+			} else if dial, ok := e.(core.Dial); ok && cutOff(from) != cutOff(dial.Peer) {
+				s.Post(from, core.DialFailed{Peer: dial.Peer})
+				return nil
+			}
+			return e
 		}
-		return e
+		load(48)
+		s.Intercept = nil
+		load(40)
 	}
-	load(48)
-	s.Intercept = nil
-	load(40)
-	fed := slices.ContainsFunc(s.Nodes[builder].Status().Links, func(l core.LinkStatus) bool { return l.Peer < relays })
-	knownbug.Expect(t, 192, !fed, "20 s after the heal it has no relay, and gets every item from other builders")
+	return slices.ContainsFunc(s.Nodes[builder].Status().Links, func(l core.LinkStatus) bool { return l.Peer < relays })
+}
+
+func TestABuilderThatWasCutOffWithItsRelaysGetsThemBack(t *testing.T) {
+	t.Parallel()
+	if !fedAfterCuts(1) {
+		t.Error("20 s after the heal it has no relay, and gets every item from other builders")
+	}
+}
+
+func TestABuilderThatWasCutOffTwiceWithItsRelaysGetsThemBack(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, 192, !fedAfterCuts(2), "20 s after the second heal it has no relay")
 }
 
 func restartAll(s *stage.Stage, meanwhile func()) {
