@@ -1,10 +1,20 @@
-# Bug 183: a relay that keeps restarting never lets go of expired items (open)
+# Bug 183: a relay that keeps restarting never lets go of expired items (partly fixed)
 
 **Found by** a tester of the core.
 
 **How it shows.** With no chain, or in a halt, a relay was restarted every 40 s. Its checkpoint grew by 100 KB in each life, where another's levelled off at 330 KB. By arithmetic that is 3 MB a minute at the busiest. Nothing is lost, and one life of 120 s clears it.
-`TestARelayThatKeepsRestartingLetsGoOfWhatHasLongExpired` shows it.
 
 **Cause.** No wall clock may take an item off the disk ([bug 9](bug-09-liars-set-a-clock.md)). So where no batch ends its story, it stays for the longest life by the steady clock, which counts afresh at each start.
 
-**Left to try.** Nothing has been built. The checkpoint could say for how long each segment has been kept, as a builder's note does for [its batches](bug-140-pruned-before-it-was-served.md). A mistake there would delete accepted items.
+**Fix.** The checkpoint says for each segment how long the relay has run, by its steady clock, while it took that for expired. The counts go on in the next life, and 120 s lets a segment go, with any of its items that are still in the log.
+A count begins at the expiry, not at the acceptance, and begins again whenever the segment seems alive. An older disk has lower counts, and a checkpoint from before this has none.
+
+**Tests.** `TestARelayThatKeepsRestartingLetsGoOfWhatHasLongExpired` was the expected failure. `TestARelayThatKeepsRestartingLetsGoOfAnExpiredItemInItsLog` is for the log.
+`TestShortLivesLetGoOfNoItemEarly` has wrong clocks and old disks. It caught a first version, which began a count again only in memory.
+On real processes with no chain, a relay was killed every 40 s. Its checkpoint grew by 78 KB in each of eight lives before, and now stays at about 425 KB from the fourth.
+
+**Cost.** Up to 3 bytes for each segment. For two minutes after a start, a relay with expired segments writes its checkpoint though nothing else has changed. A life too short for a checkpoint counts for nothing.
+
+**Still open.** The copies that a node keeps for its peers count afresh at each start too: `TestAKeeperThatKeepsRestartingLetsGoOfWhatHasLongExpired` is expected to fail. In those runs they took 3 to 8 MB, mostly proofs, which hid any growth.
+
+**Left to try.** A merged copy could carry the same counts. That is not built: its record ends in its proof, so it needs a new form, and a count could be taken back only by a merge.

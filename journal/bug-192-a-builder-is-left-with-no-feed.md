@@ -1,10 +1,20 @@
-# Bug 192: a builder that was cut off with its relays is left with no feed (open)
+# Bug 192: a builder that was cut off with its relays is left with no feed (partly fixed)
 
 **Found by** the keeper of the list of promises, in `conformance/run two-builders-rolled-back --seed 3096`.
 
 **How it shows.** Half a minute after its last fault, one builder of four had no relay, and got every item from the other builders. Its median wait was 1.7 s, where theirs was 0.35. That took the p99 of all waits to 4.8 ticks, where 4 are promised. No item was over six.
-Two other runs had the same state, and kept the bound. `TestABuilderThatWasCutOffWithItsRelaysGetsThemBack` shows the state.
+Two other runs had the same state, and kept the bound.
 
 **Cause,** by reading. A builder that is cut off from the others gets no vouchers. Its relays can't tell that from censorship, so they leave it for ten minutes. They forgive a cut only if they have heard no builder since, and they still heard this one.
 
-**Left to try.** Nothing has been built. A relay could forgive a builder once, if it could reach no other when it left. An attacker who can time a cut would get a second turn at censoring it.
+**Fix.** The first later segment that is vouched for ends the trouble, and the relay then looks back. If its dials to a third of the builders failed or hung meanwhile, which is more than can be hostile, it only doubts the builder for 16 ticks, and then goes back.
+It does that once in ten minutes for each builder.
+
+**Tests.** `TestABuilderThatWasCutOffWithItsRelaysGetsThemBack` was the expected failure. `TestABuilderIsExcusedOnlyOnceAndOnlyForACutThatCameAsItWasLeft` is for censors.
+The script was played again with that seed, once, and broke only what bug 94 is marked for. Other runs had kept the bound before, so that shows little.
+
+**Cost.** A censor that can time a cut, or that honest builders are slow to answer beside, gets a second turn in ten minutes. Its relay then leaves it as it did the first time.
+
+**Still open.** A second such cut within ten minutes leaves the builder with no feed: `TestABuilderThatWasCutOffTwiceWithItsRelaysGetsThemBack` is expected to fail. By reading, so does a cut too short for a relay to try a third of many builders.
+
+**Left to try.** A builder could earn another excuse by a long run of vouched segments. A censor could then earn further turns too.

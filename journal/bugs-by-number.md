@@ -187,7 +187,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [180](bug-180-a-twin-takes-every-link.md) | a twin that accepted nothing could keep the other from its peers | closed |
 | [181](bug-181-submit-waits-before-the-grant.md) | `roster submit` waited for a builder that had missed the amendment itself | closed |
 | [182](bug-182-marks-hold-up-deals.md) | marks made `final` fall behind where relays are far | closed |
-| [183](bug-183-short-lives-keep-expired-items.md) | a relay that keeps restarting never lets go of expired items | open |
+| [183](bug-183-short-lives-keep-expired-items.md) | a relay that keeps restarting never lets go of expired items | open, in whole or part |
 | [184](bug-184-an-older-balance-after-a-restart.md) | a restarted node of the example rollup told an older balance | closed |
 | [185](bug-185-a-chain-spliced-from-two.md) | a builder served a chain that was spliced from two witnessed branches | open, in whole or part |
 | [186](bug-186-a-full-disk-never-prunes-late-batches.md) | a builder whose disk had filled with unwitnessed batches put off pruning them | closed |
@@ -196,7 +196,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [189](bug-189-denied-while-still-fetching.md) | builders that were still fetching batches denied their items | closed |
 | [190](bug-190-heads-fetched-for-ever.md) | a relay that had been away for long fetched the same heads for ever | closed |
 | [191](bug-191-a-wiped-relay-speaks-for-the-jury.md) | a wiped relay let builders on old disks deny a final batch | closed |
-| [192](bug-192-a-builder-is-left-with-no-feed.md) | a builder that was cut off with its relays is left with no feed | open |
+| [192](bug-192-a-builder-is-left-with-no-feed.md) | a builder that was cut off with its relays is left with no feed | open, in whole or part |
 | [193](bug-193-many-blocks-in-a-tick.md) | with many blocks in a tick, hardly any was witnessed | closed |
 | [194](bug-194-a-relay-lets-go-of-its-witnessed-batch.md) | a relay went over to a second witnessed branch with no alarm | closed |
 | [195](bug-195-follow-hides-a-gap.md) | `Follow` from the oldest event could hide a gap | closed |

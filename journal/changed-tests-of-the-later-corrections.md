@@ -476,3 +476,7 @@ The page's tests, and that of a relay that waits to be admitted, now share their
 - `TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayHasStopped`: the mark is an assertion, with one keeper where it had two, and also after a restart.
 - `TestAFormerKeyGetsNothingCarriedThatIsUnprovenOrDeclined` refused any other seat's segment, which a keeper must now hand on. It refuses another shard's, and `TestNobodyHandsOnTheSegmentOfAKeyThatHasItsSeat` a member's.
 - Their helper `bequeath` counts the members that took items, and not the takings. With three givers these were the same, since only one gave.
+
+## With short lives, and a builder that is excused (bugs 183 and 192)
+
+- `TestARelayThatKeepsRestartingLetsGoOfWhatHasLongExpired` and `TestABuilderThatWasCutOffWithItsRelaysGetsThemBack`: each mark is an assertion, with the same load and faults.
