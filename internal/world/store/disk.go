@@ -29,6 +29,7 @@ type folder struct {
 
 // openFolder creates the directory if need be, and takes its lock: two
 // processes on one log would each delete what the other had promised to keep.
+// It makes the names that are there durable, since the last life may have ended before it synced them.
 func openFolder(disk vfs.FS, path string) (folder, io.Closer, error) {
 	d := folder{disk, path}
 	if err := d.make(); err != nil {
@@ -37,6 +38,9 @@ func openFolder(disk vfs.FS, path string) (folder, io.Closer, error) {
 	lock, err := disk.Lock(d.join("LOCK"))
 	if err != nil {
 		return folder{}, nil, fmt.Errorf("lock %s (is another node using it?): %w", path, err)
+	}
+	if err := d.sync(); err != nil && !isFull(err) {
+		return folder{}, nil, errors.Join(fmt.Errorf("sync %s: %w", path, err), lock.Close())
 	}
 	return d, lock, nil
 }
