@@ -173,9 +173,14 @@ func (n *node) join(ctx context.Context, key item.Hash) error {
 	for round := 0; ; round++ {
 		failure := n.catchUp(ctx, key)
 		t, err := n.roster.Trust().Resume(n.opts.Checkpoint, n.roster.Current())
+		if firm := n.firm.saved.Load(); errors.Is(err, chain.ErrOldRoster) && firm.Height >= n.opts.Checkpoint.Height {
+			err = nil // it had passed the checkpoint, and has lost an amendment since, which its peers will give it
+		}
 		n.roster.Believe(t)
 		_, _, admitted := t.Roster.Find(key)
 		switch expired := t.Expired(item.TimeOf(n.opts.Wall())); {
+		case errors.Is(err, chain.ErrOtherNetwork):
+			return fmt.Errorf("%w: %w", ErrCheckpoint, err)
 		case errors.Is(err, chain.ErrOtherChain):
 			return fmt.Errorf("%w: %w; if the checkpoint is right, the node was misled, and needs an empty folder", ErrCheckpoint, err)
 		case err != nil && len(n.opts.Join) == 0:

@@ -7,15 +7,19 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/client/verify"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
@@ -65,6 +69,48 @@ func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
 }
 
 // Every node refuses its key by the time it is back, so it has no link on which to hear.
+func TestACheckpointThatANodeHasPassedDoesNotKeepItDownWhenAnAmendmentIsDamaged(t *testing.T) {
+	w := newLoneChain(t)
+	relay, stop := w.start(1, vfs.Default)
+	builder, _ := w.start(theBuilder, vfs.Default, givingUpOn(0))
+	w.awaitHeight(builder, 1)
+	q := w.Request(roster.New(w.Genesis), 0, fixture.Key(100).Relay("new:1"), fixture.Key(0))
+	if err := builder.RequestChange(t.Context(), fixture.Must(json.Marshal(q))); err != nil {
+		t.Fatal(err)
+	}
+	w.start(0, vfs.NewMem(), func(o *Options) { o.Key, o.Join = fixture.Key(100), []string{builder.URL()} })
+	var passed chain.Checkpoint
+	w.awaitStatus("a witnessed amendment", relay, func(s client.Status) bool {
+		return s.Chain != nil && passed.UnmarshalText([]byte(s.Chain.Checkpoint)) == nil && passed.Amendments == 1
+	})
+	w.awaitStatus("later batches", relay, func(s client.Status) bool { return witnessedBy(s) > passed.Height+2 })
+	stop()
+	if err := os.Truncate(fixture.Must(filepath.Glob(filepath.Join(w.folder(1), "roster", "*.batch")))[0], 10); err != nil {
+		t.Fatal(err)
+	}
+	relay, _ = w.start(1, vfs.Default, func(o *Options) { o.Checkpoint = passed })
+	w.awaitStatus("readiness", relay, func(s client.Status) bool { return s.Ready })
+}
+
+func TestANodeRefusesAnotherNetworksCheckpoint(t *testing.T) {
+	w := newLoneChain(t)
+	_, builder := w.startAll()
+	var foreign chain.Checkpoint
+	w.awaitStatus("a checkpoint", builder, func(s client.Status) bool {
+		return s.Chain != nil && foreign.UnmarshalText([]byte(s.Chain.Checkpoint)) == nil
+	})
+	other := *w.Genesis
+	other.Name = "another"
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	opts := Options{Genesis: &other, Key: fixture.Key(0), Dir: t.TempDir(), Checkpoint: foreign, Log: slog.New(slog.DiscardHandler)}
+	opts.Dial, opts.Listen, opts.APIListener = w.dial, w.listen, fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer opts.APIListener.Close()
+	if err := Run(ctx, opts); !errors.Is(err, ErrCheckpoint) {
+		t.Errorf("its start: %v", err)
+	}
+}
+
 func TestARelayThatWasRemovedWhileAwayIsToldSo(t *testing.T) {
 	w := newLoneChain(t)
 	other, _ := w.start(1, vfs.Default)

@@ -188,10 +188,10 @@ func (n *node) chainStatus() *core.ChainStatus {
 		return nil
 	}
 	f := n.protocol.Follower()
-	status := &core.ChainStatus{Fork: f.Alarm(), TooFarBehind: f.TooFarBehind(), Unwitnessed: f.Trust().Checkpoint.String()}
+	status := &core.ChainStatus{Fork: f.Alarm(), TooFarBehind: f.TooFarBehind(), Unwitnessed: f.Trust().Of(n.owner.Network).String()}
 	// After a start the first word of witnesses may be of relays that were away, and so be lower than what an earlier life knew.
 	if witnessed := n.witnessed.Load(); witnessed != nil && witnessed.Height() >= n.firm.saved.Load().Height {
-		status.Checkpoint = witnessed.Head.Checkpoint().String()
+		status.Checkpoint = witnessed.Head.Checkpoint().Of(n.owner.Network).String()
 	}
 	if tip := f.Tip(); tip != nil {
 		status.LostHeight, status.LostUntil = tip.Head.Lost.Height, tip.Head.Barred.Until

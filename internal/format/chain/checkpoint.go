@@ -15,6 +15,9 @@ import (
 // ErrOtherChain means that a history does not lead to a checkpoint.
 var ErrOtherChain = errors.New("the checkpoint is of another chain")
 
+// ErrOtherNetwork means that a checkpoint was given by a node with another genesis.
+var ErrOtherNetwork = errors.New("the checkpoint is of another network")
+
 // A Checkpoint is a word that needs no signature, because its user knows who gave it: that
 // at some moment, this was the newest head. It binds the whole roster. The zero value says nothing.
 type Checkpoint struct {
@@ -25,6 +28,14 @@ type Checkpoint struct {
 
 	Amendments uint32    // up to and including this block's
 	Amendment  item.Hash // the head of the last of those
+
+	Network item.Network // of the node that gave it; zero in those that a node keeps for itself
+}
+
+// Of returns the checkpoint as a node of a network gives it to others.
+func (c Checkpoint) Of(network item.Network) Checkpoint {
+	c.Network = network
+	return c
 }
 
 // leadsTo reports whether a higher head can come after the checkpoint's. It may count amendments that the checkpoint doesn't.
@@ -71,7 +82,10 @@ func (t Trust) Resume(c Checkpoint, r *roster.Roster) (Trust, error) {
 	if c == (Checkpoint{}) {
 		return t, nil
 	}
-	if r.Number() < c.Amendments {
+	if c.Network != (item.Network{}) && c.Network != r.Genesis().Network() {
+		return t, fmt.Errorf("%w: %v, and this is %v", ErrOtherNetwork, c.Network, r.Genesis().Network())
+	}
+	if c = c.Of(item.Network{}); r.Number() < c.Amendments {
 		return t, fmt.Errorf("%w: it has %d amendments, and the checkpoint %d", ErrOldRoster, r.Number(), c.Amendments)
 	}
 	resumed, err := t.Merge(Trust{Checkpoint: c, Roster: r})

@@ -139,7 +139,7 @@ func (t Trust) Dated(now item.Time) Trust {
 
 // Checkpoint returns the one that vouches for a head, as of its own date.
 func (h Head) Checkpoint() Checkpoint {
-	return Checkpoint{h.Height, h.Time, h.Date(), h.Hash(), h.Roster, h.lastAmendment()}
+	return Checkpoint{Height: h.Height, Time: h.Time, AsOf: h.Date(), Head: h.Hash(), Amendments: h.Roster, Amendment: h.lastAmendment()}
 }
 
 // Amended returns the trust after the last amendment of a roster that OpenAmendment returned, if its head is to be believed.

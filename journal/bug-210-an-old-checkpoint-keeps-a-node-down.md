@@ -1,0 +1,11 @@
+# Bug 210: an old checkpoint and one damaged file kept a node down
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A node had a `--checkpoint` left in its settings, and no `--join`. With one amendment's file damaged it ended with status 2, which its supervisor doesn't restart. Without the setting it started.
+
+**Cause.** It refused to start with fewer amendments than the checkpoint has, even if it had long passed that.
+
+**Fix.** If its own disk says that it has passed the checkpoint, it starts as it would without one, and gets the amendment from its peers. It costs nothing.
+
+**Test.** `TestACheckpointThatANodeHasPassedDoesNotKeepItDownWhenAnAmendmentIsDamaged` fails without it.
