@@ -213,3 +213,8 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [206](bug-206-a-late-click-pays-twice.md) | the example page paid twice for a click that waited | closed |
 | [207](bug-207-head-of-a-stream.md) | after `HEAD` of a stream, the connection's next request got no answer | closed |
 | [208](bug-208-the-cure-for-a-fork-picks-the-other-chain.md) | the guide's cure for a fork brought back the chain that was discarded | closed |
+| [209](bug-209-a-name-that-was-never-synced.md) | a restart served a batch whose name was never synced | closed |
+| [210](bug-210-an-old-checkpoint-keeps-a-node-down.md) | an old checkpoint and one damaged file kept a node down | closed |
+| [211](bug-211-another-networks-checkpoint.md) | another network's checkpoint raised a false alarm for a fork | closed |
+| [212](bug-212-the-checker-waits-for-a-block.md) | after a long outage the rollup waited for an item, and its checker for a block | closed |
+| [215](bug-215-the-wallet-waits-on-heartbeats.md) | the Python wallet waited for ever on a quiet stream | closed |

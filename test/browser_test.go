@@ -229,7 +229,8 @@ func TestThePythonWalletSaysThatItemsWhichNoBuilderAnnouncedMayBeIncluded(t *tes
 		t.Skip("python3 is not on the PATH")
 	}
 	ctx := start(t)
-	for _, stream := range []string{"[]", "map(open, ['/'])"} { // one ends, and one fails
+	const heartbeats = `(setattr(wallet.time, 'monotonic', lambda: 1e18) or line for line in [b': alive\n', b'\n'] * 2 + [None])`
+	for _, stream := range []string{"[]", "map(open, ['/'])", heartbeats} { // one ends, one fails, and one must not be read past the deadline
 		cmd := exec.CommandContext(ctx, "python3", "-Bc", "import wallet; wallet.await_covered("+stream+", ['5f'])")
 		cmd.Dir = "../examples/python"
 		said, _ := cmd.CombinedOutput()

@@ -11,6 +11,7 @@ TIDEWATER if the binary is not on the PATH.
 import contextlib
 import hashlib
 import http.client
+import itertools
 import json
 import os
 import subprocess
@@ -84,10 +85,10 @@ def await_covered(stream, item_ids):
     """Reads a builder's stream until it has announced all these items, and reports whether it did."""
     waiting, deadline = set(item_ids), time.monotonic() + 30
     with contextlib.suppress(OSError, http.client.HTTPException):  # it may be restarting
-        for name, data in events(stream):
+        for name, data in events(itertools.takewhile(lambda _: time.monotonic() < deadline, stream)):  # heartbeats are no events
             if name == "covered":
                 waiting.difference_update(i for segment in data["segments"] for i in segment["items"])
-            if not waiting or name == "gap" or time.monotonic() > deadline:
+            if not waiting or name == "gap":
                 break
     for item_id in waiting:
         print(f"the builder did not announce item {item_id}{MAY_BE_INCLUDED}", file=sys.stderr)

@@ -47,14 +47,16 @@ func (l *ledger) objection(it item.Item) string {
 	return ""
 }
 
-// Check implements embed.Checker. A ledger that is behind fails, so that the client tries again or elsewhere.
+// Check implements embed.Checker. A ledger that is behind declines nothing: it fails, so that the client tries again or elsewhere.
+// But it passes what it can, since after a long outage the chain makes no block until it has an item.
 func (l *ledger) Check(_ context.Context, body item.Body) (reason string, _ error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if err := l.behind(); err != nil {
+	reason = l.objection(body.Decode())
+	if err := l.behind(); err != nil && reason != "" {
 		return "", err
 	}
-	return l.objection(body.Decode()), nil
+	return reason, nil
 }
 
 // behind fails if the ledger is too old to speak for, as after a restart, when every account is as it was at first.

@@ -30,6 +30,22 @@ func TestALedgerThatHasNotCaughtUpGivesNoBalance(t *testing.T) {
 	}
 }
 
+// After a long outage the chain waits for an item, so a checker must not wait for a block.
+func TestAnOldLedgerPassesWhatItCanAndDeclinesNothing(t *testing.T) {
+	bank := item.Hash{1}
+	l := newLedger(bank)
+	l.execute(&batch.Batch{Height: 1, Time: item.TimeOf(time.Now().Add(-time.Hour))})
+	for sender, passes := range map[item.Hash]bool{bank: true, {2}: false} {
+		body, err := item.Item{Kind: item.Transaction, Sender: sender, Amount: 1}.Encode()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if reason, err := l.Check(t.Context(), body); reason != "" || (err == nil) != passes {
+			t.Errorf("of a payment from %v it says %q and %v", sender, reason, err)
+		}
+	}
+}
+
 func TestARestartedLedgerGivesNoBalanceFromTheMiddleOfItsReplay(t *testing.T) {
 	asked := make(chan struct{}, 1)
 	builder := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
