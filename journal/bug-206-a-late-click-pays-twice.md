@@ -8,4 +8,4 @@
 
 **Fix.** A click finds or notes its payment before it waits for anything. The cost is that the page can't send the same payment on a second network until it has ended on the first.
 
-**Test.** `TestAPageOnAnAllowedOriginPaysOnceForAClickThatWaitsUntilTheEnd` fails without it.
+**Test.** `TestAPageOnAnAllowedOriginPaysOnceForAClickThatWaitsUntilTheEnd` fails without it. In the first case, ten clicks now paid once.

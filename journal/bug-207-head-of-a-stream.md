@@ -8,4 +8,4 @@
 
 **Fix.** Both streams end with their headers. It costs nothing.
 
-**Test.** `TestAskingForAStreamsHeadersLeavesTheConnectionFree` fails without it, for each.
+**Test.** `TestAskingForAStreamsHeadersLeavesTheConnectionFree` fails without it, for each. In the first case, on real processes, the next request is now answered at once.

@@ -9,6 +9,6 @@ By reading, the same held for a relay's pledge, a builder's votes, notices and p
 
 **Fix.** Every folder is synced as it is opened.
 
-**Test.** `TestWhatALifeFindsOnItsDiskOutlivesAPowerLoss` fails without it.
+**Test.** `TestWhatALifeFindsOnItsDiskOutlivesAPowerLoss` fails without it. In the first case the same batch now outlived the power cut.
 
 **Cost.** One sync for each folder at a start. If one fails, other than for want of space, the node doesn't start.

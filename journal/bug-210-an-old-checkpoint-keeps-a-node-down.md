@@ -8,4 +8,4 @@
 
 **Fix.** If its own disk says that it has passed the checkpoint, it starts as it would without one, and gets the amendment from its peers. It costs nothing.
 
-**Test.** `TestACheckpointThatANodeHasPassedDoesNotKeepItDownWhenAnAmendmentIsDamaged` fails without it.
+**Test.** `TestACheckpointThatANodeHasPassedDoesNotKeepItDownWhenAnAmendmentIsDamaged` fails without it. In the first case both nodes now started, and were ready.

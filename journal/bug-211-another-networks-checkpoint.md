@@ -8,6 +8,6 @@
 
 **Fix.** It names it, and another network's is refused with that reason.
 
-**Test.** `TestANodeRefusesAnotherNetworksCheckpoint` fails without it.
+**Test.** `TestANodeRefusesAnotherNetworksCheckpoint` fails without it. In the first case `verify` and the relay now refused it.
 
 **Cost.** A checkpoint has 8 more bytes, so older ones are not read. That includes those in a node's folder.

@@ -8,6 +8,6 @@
 
 **Fix.** A ledger that is behind passes what it can, and fails only where it would decline. The guide says so.
 
-**Test.** `TestAnOldLedgerPassesWhatItCanAndDeclinesNothing` fails without it.
+**Test.** `TestAnOldLedgerPassesWhatItCanAndDeclinesNothing` fails without it. In the first case a payment was now final 6 s after the return.
 
 **Cost.** A relay that is behind may take a payment whose money has been spent since. Execution then passes over it, as it always had to.

@@ -15,6 +15,8 @@ const (
 	checkpointShare = 20
 	// A log of under shortLog items is proven again in one fold, and may wait twice as long.
 	shortLog = 32
+	// storyWait bounds the time for which an ending waits to be on the disk, and so final, however long the tick or slow the prover.
+	storyWait = 2 * checkpointTicks * set.DefaultTick
 )
 
 // checkpoints is the state of the relay's disk, beyond its log.
@@ -22,6 +24,7 @@ type checkpoints struct {
 	saved   core.Checkpoint
 	saving  *core.Checkpoint
 	savedAt uint64
+	toldAt  uint64 // when the stories were last saved, with or without a new column
 }
 
 type columnProven struct{ proof proof.Proof }
@@ -37,7 +40,14 @@ func (r *Relay) checkpoint() {
 	if r.nextSeq-r.saved.Through <= shortLog {
 		period *= 2
 	}
-	if r.recovering != nil || r.saving != nil || r.mesh.Ticks()-r.savedAt < period {
+	if r.recovering != nil || r.saving != nil {
+		return
+	}
+	if r.mesh.Ticks()-r.savedAt < period {
+		if r.stories.changed() && r.cfg.Genesis.Tick().Of(set.Ticks(r.mesh.Ticks()-r.toldAt)) >= storyWait {
+			r.beginSave(core.Checkpoint{Column: r.saved.Column, Through: r.saved.Through})
+			r.saveOldColumn()
+		}
 		return
 	}
 	column, grown := r.column()
@@ -49,16 +59,14 @@ func (r *Relay) checkpoint() {
 	if !grown && !emptied && next.Through == r.saved.Through && !r.stories.changed() && !r.owesLapses() {
 		return
 	}
-	next.Stories, next.Names, next.Now = r.stories.beginSave(), r.usedNames(), min(r.forgetsBy(), r.stories.sweptBy)
-	r.saving, r.savedAt = &next, r.mesh.Ticks()
-	if !grown {
-		next.Lapsed = r.lapsesOf(next.Column.Set)
-		r.mesh.Emit(next)
+	r.beginSave(next)
+	if r.savedAt = r.mesh.Ticks(); !grown {
+		r.saveOldColumn()
 		return
 	}
-	next.Column = proof.Aggregate{Set: column, Cutoff: r.mesh.Aggregate().Cutoff}
-	next.Lapsed = r.lapsesOf(column)
-	witness := proof.Fold{Inputs: []proof.Input{r.mesh.Aggregate().Input()}, Output: column, Cutoff: next.Column.Cutoff}
+	r.saving.Column = proof.Aggregate{Set: column, Cutoff: r.mesh.Aggregate().Cutoff}
+	r.saving.Lapsed = r.lapsesOf(column)
+	witness := proof.Fold{Inputs: []proof.Input{r.mesh.Aggregate().Input()}, Output: column, Cutoff: r.saving.Column.Cutoff}
 	if last := r.saved.Column; last.Proof != nil { // its rows are whole, so only the new ones need opening
 		witness.Inputs = append(witness.Inputs, last.Input())
 	}
@@ -69,6 +77,17 @@ func (r *Relay) checkpoint() {
 		p, err := system.Fold(witness)
 		return columnProven{p}, err
 	}))
+}
+
+func (r *Relay) beginSave(next core.Checkpoint) {
+	next.Stories, next.Names, next.Now = r.stories.beginSave(), r.usedNames(), min(r.forgetsBy(), r.stories.sweptBy)
+	r.saving, r.toldAt = &next, r.mesh.Ticks()
+}
+
+// saveOldColumn ends a save that needs no new proof.
+func (r *Relay) saveOldColumn() {
+	r.saving.Lapsed = r.lapsesOf(r.saving.Column.Set)
+	r.mesh.Emit(*r.saving)
 }
 
 // column returns the segments that the relay keeps, of those in the last checkpoint

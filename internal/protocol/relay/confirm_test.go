@@ -243,6 +243,31 @@ func TestAtALongTickTheFirstAnswerIsSuccess(t *testing.T) {
 	knownbug.Expect(t, 102, code == core.CodeUnconfirmed, "a healthy network with no load answered %s", code)
 }
 
+// A story is final only once it is on the disk.
+func TestAtALongTickNoStoryWaitsLongForTheDisk(t *testing.T) {
+	n := fixture.NewNetwork(4, "rated")
+	n.Genesis.TickMs = 3000
+	s := stage.New(n)
+	s.Ticks(60)
+	var bodies []item.Body
+	var waited []int // in ticks, by the stories that have ended
+	for range 40 {
+		body := lasting(s, 30*time.Second)
+		told(t, s, 0, body)
+		bodies = append(bodies, body)
+		s.Ticks(1)
+		waited = append(waited, 0)
+		for i, body := range bodies {
+			if story, _ := s.Relay(0).Story(body.ID()); story.State == core.StateUndecided && !story.Final {
+				waited[i]++
+			}
+		}
+	}
+	if story, _ := s.Relay(0).Story(bodies[0].ID()); !story.Final || slices.Max(waited) > 2 {
+		t.Errorf("the first story is %+v, and they waited for %v ticks of 3 s", story, waited)
+	}
+}
+
 // feed gives an item with some life to each relay but the last, at each tick. It returns the most copies that the last had.
 func feed(t *testing.T, s *stage.Stage, ticks int, life time.Duration) (most int) {
 	keeper := len(s.Genesis.Relays) - 1
