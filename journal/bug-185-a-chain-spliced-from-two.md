@@ -13,8 +13,23 @@ At first it stopped for any rival, and a pass that nobody answered counted as a 
 
 **Cost.** A builder that is back after over 130 s deals the batches that it catches up with, until that pass ends.
 
-**Still open.** It serves both branches' batches until then. If no builder has the link any more, nothing shows the fork: `TestAForkShowsThoughNoBuilderHasTheLink`.
+**Still open.** If no builder has the link any more, nothing shows the fork: `TestAForkShowsThoughNoBuilderHasTheLink`.
 
 **Attacked** by a tester who did not write it, before those two mends. On real processes the first case now ends in the alarm within 6 s, and the builder says 503; so it did twice when the other builders were stopped as it fetched. A builder that was killed or paused for 170 s with no fork raised no alarm, and served the right batches. It stops too if the rival is not witnessed, and then no builder serves the witnessed batches, as it did before the fix; by reading, a first pass that fails to get the link would still hide the fork.
 
-**Left to try.** It could serve none of its older batches while the link is missing. Every builder that was away for longer than the others keep batches would then withhold true ones. It was not built.
+## Both branches, until the pass ends
+
+The backfill takes one batch at a time, so on slow links the builder served both branches for a long while.
+
+**Fix.** A builder that leaps from its witnessed batch serves nothing above that, and says 503 for lists and stories that are not final. That ends when a quorum of builders, itself included, show no other head at that height; or else when the backfill has looked for the link.
+A quorum have signed the other branch, so while they have that height, no quorum is without a rival.
+
+At first it always waited for the backfill. With no fork, a builder that had been away for 175 s then still served nothing new 25 s after its start, where it had taken 6 s.
+
+**Tests.** `TestABuilderThatLeapsToAnotherBranchServesNothingOfThat` and `TestABuilderThatHasLeaptWaitsForTheBackfillOnlyIfOthersShowARival` fail if the builder holds nothing back. They are of the validator; what clients get was checked on real processes only.
+There, with round trips of 100 to 200 ms, a builder came back after 165 s to another branch. Before the fix it served both from 5 s after its start until the watch ended at 20 s. After it, it served only its own. With no fork it served the newest batch after 5.4 s. That was one run of each.
+
+**Cost.** One more call to each builder after a leap. If too few answer it, nothing new is served until the backfill has looked.
+
+**Left to try.** If the others have pruned or lost the link, a builder holds the same bytes and gets the same answers with a fork as without. It could then serve none of its older batches, but every builder that was away for longer than the others keep batches would withhold true ones for good.
+Or builders could keep every head for ever, which would leave only the link that is lost. Neither was built.

@@ -292,7 +292,7 @@ func (b *builderRole) Witnessed() uint64 {
 	if b.chain.hearsay.Load().Fork != "" {
 		return 0
 	}
-	return b.chain.curtain.witnessed.Load()
+	return b.chain.servable(b.chain.curtain.witnessed.Load())
 }
 
 // Heights implements api.Builder.

@@ -146,16 +146,24 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
 	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady(), Unsurveyed: tally.Unsurveyed()})
 	tally.NoteDealt(c.app.Dealt())
-	c.curtain.raise(c.feed, tally.Witnessed().Height())
+	c.curtain.raise(c.feed, c.servable(tally.Witnessed().Height()))
 	at := c.builder.Time(now)
 	age := at.Sub(max(tally.CurrentAsOf(at), at.Add(-time.Hour)))
 	c.currentUntil.Store(int64(now.Steady - age + c.opts.Genesis.Tick().Of(currentFor)))
 }
 
+// servable is how far a witnessed chain may be served. One that may be of another branch than the firm batch has to wait.
+func (c *chainSeat) servable(witnessed uint64) uint64 {
+	if firm := c.firm.saved.Load().Height; c.app.Unlinked(firm) {
+		return min(witnessed, firm)
+	}
+	return witnessed
+}
+
 // caughtUp reports whether the builder may say that the chain has nothing above a height that it has reached.
 // It must find that out at its start, and again and again, since it can't tell a cut or a pause from a halt.
 func (c *chainSeat) caughtUp(height uint64) bool {
-	return c.now().Steady < time.Duration(c.currentUntil.Load()) && c.engine.CaughtUp(height)
+	return c.now().Steady < time.Duration(c.currentUntil.Load()) && c.engine.CaughtUp(height) && !c.app.Unlinked(c.firm.saved.Load().Height)
 }
 
 // notVoting says why the builder votes for no block, or returns "".

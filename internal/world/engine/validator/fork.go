@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -9,6 +10,7 @@ import (
 // A builder that was away takes up the tip, and only then fetches what leads there from the batch that it knew to be witnessed.
 //
 // Invariant: that batch stays the firm one until the backfill has looked for the link. So a restart meanwhile forgets no fork.
+// Nor is anything above it served until then, or until a quorum know of no rival, so that the builder does not call both branches final.
 
 // Fork returns the evidence that the tip does not come after the firm batch, or "".
 func (v *Validator) Fork() string {
@@ -24,6 +26,41 @@ func (v *Validator) Passed(firm, later uint64) bool {
 	return firm == 0 || v.fork == "" && later <= v.applied && (v.base <= firm || v.filling == 0 && !v.unanswered)
 }
 
+// Unlinked reports whether the builder has leapt from the firm batch, or is about to, and can't yet tell that the tip is of no other branch.
+func (v *Validator) Unlinked(firm uint64) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return firm > 0 && (v.fork != "" || v.leaping || v.base > firm && v.linked != firm && (v.filling != 0 || v.unanswered))
+}
+
+// noteLeap comes before the keeper fetches anything for a tip. It leaps if what it has is too old to bear on that.
+func (v *Validator) noteLeap(tip chain.Head) {
+	from := max(v.Witnessed(), v.ledger.Tip().Height)
+	if tip.Height <= from+1 {
+		return
+	}
+	if own, has := v.storedHead(from); has && tip.Bygone(own, 0) {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.leaping = true
+	}
+}
+
+// askForRivals spares clients the wait for the backfill, which can be as long as the builder was away.
+// A quorum have signed the tip, so if it is of another branch and they still have the link, no quorum is without a rival of the firm batch.
+func (v *Validator) askForRivals(ctx context.Context) {
+	firm := v.Witnessed()
+	if !v.Unlinked(firm) {
+		return
+	}
+	own, has := v.storedHead(firm)
+	if !has || v.answeredBy(ctx, chain.Quorum(v.Roster.Current().Builders())-1, headService, own, true) {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.linked = firm
+	}
+}
+
 // checkFirm is for the end of each pass of the backfill.
 func (v *Validator) checkFirm() {
 	if v.Firm == nil {
@@ -31,9 +68,13 @@ func (v *Validator) checkFirm() {
 	}
 	height, firm := v.Witnessed(), v.Firm()
 	own, has := v.storedHead(height)
-	if next, known := v.storedHead(height + 1); has && known && own.Hash() == firm && next.Parent != firm {
-		v.mu.Lock()
-		defer v.mu.Unlock()
+	next, known := v.storedHead(height + 1)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	switch {
+	case known && next.Parent == firm:
+		v.linked = height
+	case has && known && own.Hash() == firm:
 		v.fork = fmt.Sprintf("%v: batch %d is witnessed as %v, and batch %d, %v, comes after %v", chain.ErrForked, height, firm, height+1, next.Hash(), next.Parent)
 	}
 }

@@ -53,7 +53,7 @@ func (v *Validator) Run(ctx context.Context) {
 		if tip.Height() > applied || remaking {
 			err := v.catchUp(ctx, tip)
 			v.mu.Lock()
-			v.stuck = err
+			v.stuck, v.leaping = err, v.leaping && err != nil
 			v.mu.Unlock()
 			if err == nil && remaking {
 				v.advance(func() { v.remaking = false })
@@ -93,6 +93,7 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 	defer v.behindSince.Store(nil)
 	v.suppliers.forgetWhoLacked()
 	v.parts.tidy()
+	v.noteLeap(tip.Head)
 	floor := max(v.ledger.Tip().Height, tip.Head.Lost.Height)
 	var notices []*chain.Notice // newest first
 	var unsupplied *chain.Notice

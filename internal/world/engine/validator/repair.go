@@ -176,6 +176,11 @@ func (v *Validator) restored(height uint64) *chain.Notice {
 
 // heldBy reports whether so many other builders answer a service with a head. It gives those that are just starting time to.
 func (v *Validator) heldBy(ctx context.Context, needed int, service string, head chain.Head) bool {
+	return v.answeredBy(ctx, needed, service, head, false)
+}
+
+// answeredBy is heldBy, and may also count those that have no head of that height.
+func (v *Validator) answeredBy(ctx context.Context, needed int, service string, head chain.Head, orNone bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
 	defer cancel()
 	var height codec.Writer
@@ -186,7 +191,7 @@ func (v *Validator) heldBy(ctx context.Context, needed int, service string, head
 		for again := true; again; again = err != nil && wait.For(ctx, retryPause) {
 			reply, err = v.Backbone.Call(ctx, others[i], service, height.Buffer(), 2*len(want))
 		}
-		if bytes.Equal(reply, want) && same.Add(1) >= int64(needed) {
+		if (bytes.Equal(reply, want) || orNone && err == nil && len(reply) == 0) && same.Add(1) >= int64(needed) {
 			cancel()
 		}
 		return reply, err
@@ -229,6 +234,7 @@ func (v *Validator) repair(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		v.askForRivals(ctx)
 		err := v.backfill(ctx)
 		v.checkFirm()
 		if v.History().Filling != 0 { // clients are waiting

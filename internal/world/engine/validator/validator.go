@@ -143,6 +143,8 @@ type Validator struct {
 	owed       uint64      // the other builders keep batches from here for clients, whatever their dates; or 0
 	owedKnown  bool        // it has asked them since the ledger began, and enough have answered
 	fork       string      // see Fork
+	leaping    bool        // from noteLeap until the keeper has caught up
+	linked     uint64      // a firm height whose batch the next notice names, or that a quorum know no rival of
 	unanswered bool        // see History
 	pruned     uint64      // what is below this height was deleted on purpose
 	unplaced   uint64      // the highest notice that another builder has shown, and that nothing placed in the chain
