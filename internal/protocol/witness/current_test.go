@@ -80,3 +80,14 @@ func TestBuildersStayCurrentByPledgesThatArePassedOnAndATickLate(t *testing.T) {
 		}
 	}
 }
+
+func TestABuilderThatRestartsAsItLeavesCanSurveyTheRelaysForItsLastVote(t *testing.T) {
+	c := newCourt(4, 2)
+	leaver := c.builders[1]
+	c.tick(roundTicks)
+	c.start(leaver)
+	c.amend(1, leaver, genesis.Member{})
+	c.give(notice(1), c.all()...)
+	c.tick(roundTicks)
+	c.wantSurveyed(t, true, leaver)
+}

@@ -204,7 +204,7 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	switch relay := t.g.IsRelay(t.self); {
 	case t.chain.Fork() != "":
 	case relay && !t.g.IsRelay(peer):
-		b.Pledges = t.pledge(l, t.mark(t.pledged), t.builders(), func(builder genesis.Node) (life, clock uint64) { return l.echoes[builder].asOf(t.ticks) })
+		b.Pledges = t.pledge(l, t.mark(t.pledged), t.audience(), func(builder genesis.Node) (life, clock uint64) { return l.echoes[builder].asOf(t.ticks) })
 	case !relay && t.g.IsRelay(peer):
 		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, []genesis.Node{peer}, t.ownDate)...)
 	case !relay:
@@ -313,6 +313,18 @@ func (t *Tally) builders() (seated []genesis.Node) {
 		}
 	}
 	return seated
+}
+
+// audience lists the builders that a relay pledges to. One that has left still votes on the next block, and may have to survey the jury for that.
+func (t *Tally) audience() (builders []genesis.Node) {
+	r := t.chain.Roster()
+	voters := r.Epoch(0, t.chain.Tip().Height())
+	for n := len(t.g.Relays); n < t.g.Nodes(); n++ {
+		if latest, voter := r.Latest(n), r.Holder(n, voters); !latest.Vacant() || !voter.Vacant() {
+			builders = append(builders, n)
+		}
+	}
+	return builders
 }
 
 // oneIsHonest is the fewest builders of which that is so.
