@@ -9,3 +9,5 @@
 **Fix.** If its own disk says that it has passed the checkpoint, it starts as it would without one, and gets the amendment from its peers. It costs nothing.
 
 **Test.** `TestACheckpointThatANodeHasPassedDoesNotKeepItDownWhenAnAmendmentIsDamaged` fails without it. In the first case both nodes now started, and were ready.
+
+**The first fix went by the height alone.** A tester showed on real processes that a node on another, higher chain then ignored a true checkpoint. It must now have had the checkpoint's amendments too: `TestANodeThatIsHigherThanACheckpointWithFewerAmendmentsHasNotPassedIt` fails without that.

@@ -75,3 +75,6 @@ That is the price in every long cut or halt, with nobody removed. And it does no
 **Attacked** by a tester who did not write it. On real processes 8 relays of 10 were removed in a halt, in one mesh and in two shards, and 4 of 6 were replaced. Every acknowledged item was included, and none twice. What a thief can do by a bequest was only read for, and nothing was found.
 
 **Left to try.** An heir could say that it has taken a bequest only once the items are on its disk. That is not built.
+
+**A tester of that fix found one more case,** on real processes. A relay and both of its keepers are cut off, it dies for good, and only they are removed, or it only after they have heard. All five of its acknowledged items were lost.
+Keepers hand on only what a former key has made. To hand on a seated key's segments too would let any former key have any items carried twice, so that needs a bound of its own. It was not tried.

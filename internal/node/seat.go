@@ -173,7 +173,8 @@ func (n *node) join(ctx context.Context, key item.Hash) error {
 	for round := 0; ; round++ {
 		failure := n.catchUp(ctx, key)
 		t, err := n.roster.Trust().Resume(n.opts.Checkpoint, n.roster.Current())
-		if firm := n.firm.saved.Load(); errors.Is(err, chain.ErrOldRoster) && firm.Height >= n.opts.Checkpoint.Height {
+		firm, given := n.firm.saved.Load(), n.opts.Checkpoint
+		if errors.Is(err, chain.ErrOldRoster) && firm.Height >= given.Height && firm.Amendments >= given.Amendments {
 			err = nil // it had passed the checkpoint, and has lost an amendment since, which its peers will give it
 		}
 		n.roster.Believe(t)

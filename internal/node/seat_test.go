@@ -92,6 +92,23 @@ func TestACheckpointThatANodeHasPassedDoesNotKeepItDownWhenAnAmendmentIsDamaged(
 	w.awaitStatus("readiness", relay, func(s client.Status) bool { return s.Ready })
 }
 
+func TestANodeThatIsHigherThanACheckpointWithFewerAmendmentsHasNotPassedIt(t *testing.T) {
+	w := newLoneChain(t)
+	relay, stop := w.start(0, vfs.Default)
+	w.start(1, vfs.NewMem())
+	w.start(theBuilder, vfs.NewMem())
+	w.awaitStatus("witnessed batches", relay, func(s client.Status) bool { return witnessedBy(s) > 4 })
+	stop()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	opts := Options{Genesis: w.Genesis, Key: fixture.Key(0), Dir: w.folder(0), Checkpoint: chain.Checkpoint{Height: 1, Amendments: 1}, Log: slog.New(slog.DiscardHandler)}
+	opts.Dial, opts.Listen, opts.APIListener = w.dial, w.listen, fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer opts.APIListener.Close()
+	if err := Run(ctx, opts); !errors.Is(err, ErrCheckpoint) {
+		t.Errorf("its start: %v", err)
+	}
+}
+
 func TestANodeRefusesAnotherNetworksCheckpoint(t *testing.T) {
 	w := newLoneChain(t)
 	_, builder := w.startAll()

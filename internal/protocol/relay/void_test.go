@@ -193,7 +193,10 @@ func TestASeatsNextKeyCarriesWhatTheLastAcknowledgedTooLate(t *testing.T) {
 
 // removedWithItsKeepers has relay 0 acknowledge an item in a cut, and the builders then remove all of its side.
 // The item is from before the removal, so its segment is good, and a keeper that had a seat would carry it.
-func removedWithItsKeepers(t *testing.T) (*stage.Stage, item.Body) {
+func removedWithItsKeepers(t *testing.T) (*stage.Stage, item.Body) { return removedFrom(t, 0) }
+
+// removedFrom is that, but the relays below the first keep their seats.
+func removedFrom(t *testing.T, first int) (*stage.Stage, item.Body) {
 	const side, builder = 3, 7
 	s := stage.New(fixture.NewChain(builder, 1, time.Second))
 	for n := side; n <= builder; n++ {
@@ -203,7 +206,7 @@ func removedWithItsKeepers(t *testing.T) (*stage.Stage, item.Body) {
 	confirm(t, s, 0, body)
 	r := roster.New(s.Genesis)
 	var requests []byte
-	for relay := range side {
+	for relay := first; relay < side; relay++ {
 		requests = roster.AppendRequests(requests, s.Request(r, relay, genesis.Member{}, fixture.Key(builder)))
 	}
 	d := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
@@ -344,6 +347,13 @@ func TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt(t *testing.T) {
 	}
 	s.Ticks(20)
 	knownbug.Expect(t, 38, !s.Covered(body), "two members took it, and none has it")
+}
+
+func TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayIsDownAndHasItsSeat(t *testing.T) {
+	s, body := removedFrom(t, 1)
+	s.Kill(0)
+	bequeath(t, s, []int{1, 2}, nil)
+	knownbug.Expect(t, 38, !s.Covered(body), "both of its keepers run, and no member has it")
 }
 
 func TestNobodyHandsOnTheSegmentOfAKeyThatHasItsSeat(t *testing.T) {
