@@ -23,6 +23,15 @@ The keeper asks those that yield before it skips anything.
 **Tests.** `TestASlowBatchComesThoughTwoBuildersSendItOnOneLine` was an expected failure. `TestALiarCannotKeepABuilderThatYieldsFromBeingAsked` bounds what a liar gains.
 On real processes, with 2.6 MB from two senders at 60 KB/s, the old code made no block in 330 s, and this went on after 182 s. With 2.1 and 0.5 MB it took 126 s.
 At 40 KB/s it still made none in 330 s, probably since each proposal halved the one sender's rate for a few seconds. So an answer that is asked for again is now judged by its mean rate:
-`TestALongAnswerIsListenedToWhileItsMeanRateIsUseful` fails without that.
+`TestALongAnswerIsListenedToWhileItsMeanRateIsUseful` fails without that. With 2.6 MB at 40 KB/s the chain then went on after 193 s, in a build that also had the wait that is described below and was not kept.
 
 **Cost.** An honest builder whose answer breaks off twice beside a liar's is not asked for 3 minutes, or up to 48 if that goes on. If no other has the batch, and no quorum lacks it, the chain waits. A liar can send the bytes of a long answer early, and then drip.
+
+**Still open** is a builder that needs many batches. With six, of 3.2 MB in all, the chain went on after 205 s at 60 KB/s, and not in 330 s at 40 or 30. With 17, of 4.6 MB, it did not in 300 s at 40 KB/s. Each is one run on real processes.
+By reading, the keeper asks for up to 15 at once, and for runs beside them, and when the highest fails it cuts off the rest, which begin again from the first byte.
+`TestManyBatchesComeInTimeThoughTwoBuildersSendThemOnOneThinLine` is expected to fail for that waste. It has no runs, handshakes or proposals on its line, and its batches do come in the end.
+
+**Tried, and not kept.** A call that timed out behind another to the same builder waited for that and was made again, and every answer was judged by its mean rate. In virtual time six batches then took 70 s or less, where it was about 90.
+But on real processes the 17 still did not come in 300 s.
+
+**Left to try.** Ask for the rest of a batch from where it broke off, so that no byte is wasted. Or halve the number of calls at once whenever one is too slow, runs included.

@@ -191,7 +191,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [184](bug-184-an-older-balance-after-a-restart.md) | a restarted node of the example rollup told an older balance | closed |
 | [185](bug-185-a-chain-spliced-from-two.md) | a builder served a chain that was spliced from two witnessed branches | open, in whole or part |
 | [186](bug-186-a-full-disk-never-prunes-late-batches.md) | a builder whose disk had filled with unwitnessed batches put off pruning them | closed |
-| [187](bug-187-a-slow-batch-halts-the-chain.md) | a slow batch that the next block needed never came | closed |
+| [187](bug-187-a-slow-batch-halts-the-chain.md) | a slow batch that the next block needed never came | open, in whole or part |
 | [188](bug-188-served-before-it-was-synced.md) | with no chain, a batch was served before it was durable | closed |
 | [189](bug-189-denied-while-still-fetching.md) | builders that were still fetching batches denied their items | closed |
 | [190](bug-190-heads-fetched-for-ever.md) | a relay that had been away for long fetched the same heads for ever | closed |

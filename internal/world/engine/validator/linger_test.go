@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -187,5 +188,53 @@ func TestALongAnswerIsListenedToWhileItsMeanRateIsUseful(t *testing.T) {
 			t.Error(err)
 		}
 		time.Sleep(2 * holdOut) // for the sender to notice
+	})
+}
+
+const thinBytesPerS = 30_000
+
+// A thinFile is on a line which carries a few packets at a time.
+type thinFile struct {
+	backbone.File
+	line chan struct{}
+}
+
+func (f thinFile) Read(p []byte) (int, error) {
+	f.line <- struct{}{}
+	defer func() { <-f.line }()
+	time.Sleep(100 * time.Millisecond)
+	return f.File.Read(p[:min(len(p), thinBytesPerS/10)])
+}
+
+// The first answers are each too slow and are cut off, twice, which alone wastes over 20 ticks.
+func TestManyBatchesComeInTimeThoughTwoBuildersSendThemOnOneThinLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, ledger, line := newRuin(), new(chain.Ledger), make(chan struct{}, 1)
+		r.chain = r.chain[:1]
+		var files [][]byte
+		var needed time.Duration
+		for row := range 6 {
+			nonces := make([]int, 400)
+			for i := range nonces {
+				nonces[i] = 30_000 + 1000*row + i
+			}
+			d := r.draft(ledger, r.Segment(fixture.Tick-set.Tick(row), 0, nonces...))
+			ledger.Apply(d.Head, d.Batch)
+			r.chain, files = append(r.chain, d), append(files, fixture.Must(d.Batch.MarshalBinary()))
+			needed += time.Duration(len(files[row])) * time.Second / thinBytesPerS
+		}
+		for builder := 1; builder <= 2; builder++ {
+			r.has(builder, r.chain[1:]...)
+			r.other(builder).HandleFiles(batchService, func(_ int, request []byte) (backbone.File, error) {
+				return thinFile{backbone.InMemory(files[fixture.Must(chain.ParseHead(request)).Height-1]), line}, nil
+			})
+		}
+		r.silence(5)
+		if err := r.v.Finalize(r.notice(r.chain[len(files)])); err != nil {
+			t.Fatal(err)
+		}
+		defer r.run(t)()
+		time.Sleep(needed + set.DefaultCadence.Of(20))
+		knownbug.Expect(t, 187, len(r.v.Batches.Heights()) < len(files), "the line could carry them in %v, and 20 ticks after that it has %v", needed, r.v.Batches.Heights())
 	})
 }
