@@ -10,6 +10,6 @@
 
 **Test.** `TestMarksDoNotHoldUpDealsThatWait`, in `internal/world/engine/validator`, fails without it.
 
-**Cost.** Marks then follow `final` by up to 10 s.
+**Cost.** Marks then followed `final` by up to 10 s. Now [`final` waits for them](bug-26-a-final-batch-is-gone.md#final-before-its-mark), and the rest after each goes by how long it took.
 
 **Attacked** by a tester who did not write it. On real processes, with 1 s blocks and round trips of 700 ms, the newest final batch stayed 1.9 to 3.3 s old for 90 s. With 500 ms blocks and 400 ms it was under 2 s old at the end.

@@ -86,14 +86,25 @@ With two of 32 seats taken, the builder that had no relay dealt every batch to b
 `final` now waits for large pieces too, so it falls behind where a few relays' lines can't take them. Each dealer's parts may take twice the largest piece on a relay's disk, beside the 64 MB: at the default rating about 220 MB with four relays, once batches are that large.
 Guests may take 64 MB more between them, or one piece each if that is more. A guest that gets a relay of its own deals to that one alone, and its older pieces are out of reach until it has dealt them again, which it begins at once.
 
+## Final before its mark
+
+A mark followed `final` by up to half a second, or by 10 s while deals waited. If the relays left just then, the next batch was never dealt. With that one's notice gone too, nothing told the pieces of a final batch from those of a replaced one.
+
+**Fix.** A builder marks a batch as soon as it has dealt it and counted its pledges, and takes it as witnessed only once half of its group have synced that mark. One that can't goes by over a third of the others, as for the deal.
+
+**Tests.** `TestABatchIsNotFinalUntilRelaysHaveItsMark`, on real nodes, fails without it. `TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal` was the expected failure, and now ends the builder's life at the instant at which the batch would be final.
+
+**Cost.** A builder serves a batch later by a round trip, a sync and up to a quarter of a tick. Relays and other builders hear of it in its next Beat, so as a rule a tick later.
+While deals wait, marks have a sixteenth of the time, and `final` then moves in steps of up to 10 s. The simulator has no marks, so its figures leave this out.
+On real processes, with four builders, the median from `decided` to final went from 1.2 s to 1.6 s, and stayed at 1.3 s with one builder paused. No list was refused. That is one run of each build, on busy cores.
+
 ## What is left
 
 A final batch is gone if **every builder that has it loses its disk, and** one of these holds:
 
 - no honest builder that dealt it has both its key and the disks of half of its group that took their pieces, not counting hostile relays;
 - it is older than the 64 MB, which at the rating is eight minutes, or than the room for parts, which is at least two batches; or it was over 130 s old before relays could be reached;
-- its relays left before they had its mark, so that the next batch was never dealt, and that one's notice is at no builder or relay though the one after it is. Then nothing tells these pieces from those of a replaced batch: `TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal`.
-  A mark follows `final` by up to half a second, or by 10 s while deals wait, and the disks must go just as relays return from that absence. A new key [can't always read](bug-134-a-new-key-voids-the-pieces.md) the marks of the last.
+- the next batch was never dealt, that one's notice is gone, and no builder can read a mark for it: as a new key [can't always](bug-134-a-new-key-voids-the-pieces.md), or when 256 later ones have pushed it out.
 
 | who asks, of a batch that is gone | what it is told |
 | --- | --- |
@@ -115,4 +126,4 @@ One fix was tried, and not kept. A deal that under half took was cut again for t
 
 **Attacked** by a tester who did not write it. On real processes, with every builder's disk wiped, batches of 10 to 20 MB came back from parts, a guest's came back from its hosts, and those below two holes came back by marks, where eight were gone with the marks deleted. Two minutes of random kills, pauses and wipes lost nothing. But marks took the deals' turns, so `final` fell ever further behind with a round trip of 700 ms and blocks of 1 s, where it had kept up before.
 
-**Left to try.** For the stall, that again, with a relay that keeps both pieces and says how many each needs. For the third case, `final` could wait for the mark too. That would add a round trip and a sync to every batch, and was not built.
+**Left to try.** For the stall, that again, with a relay that keeps both pieces and says how many each needs.

@@ -480,3 +480,10 @@ The page's tests, and that of a relay that waits to be admitted, now share their
 ## With short lives, and a builder that is excused (bugs 183 and 192)
 
 - `TestARelayThatKeepsRestartingLetsGoOfWhatHasLongExpired` and `TestABuilderThatWasCutOffWithItsRelaysGetsThemBack`: each mark is an assertion, with the same load and faults.
+
+## With `final` waiting for the mark (bugs 26 and 134)
+
+These are by the developer who made the change, and nobody else has checked them.
+
+- `TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal`: the mark is an assertion. Its builder was told that the batch was witnessed, and lived for 250 ms. Now it is told of the pledges, and lives until it says that the batch is marked, which must take no time. `TestABatchIsNotFinalUntilRelaysHaveItsMark` shows that nothing is final before.
+- `TestABuildersNextKeyReadsTheMarksOfItsLast`: the mark is an assertion, for a key that was handed its seat. A new marked test has a group that is too small, and another test shows that a replaced key's marks are still not believed.

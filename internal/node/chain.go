@@ -77,6 +77,7 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	}
 	b.builder.Tally().Recall(b.firm.saved.Load().Height)
 	b.builder.Tally().NoteDealt(0)
+	b.builder.Tally().NoteMarked(0)
 	b.host.StandBy(c.wantedFeeds)
 	services := b.opts.Services(b.host)
 	builders := backbone.New(b.opts.Genesis, b.self, services)
@@ -134,6 +135,8 @@ func (c *chainSeat) wantedFeeds() (relays []genesis.Node) {
 // follow tells the engine, from the loop, what the mesh knows: the chain, and the
 // machine's time, which peers have confirmed and the wall clock may contradict.
 func (c *chainSeat) follow(f *follower.Follower) {
+	c.app.ToMark(c.builder.Tally().Counted())
+	c.builder.Tally().NoteMarked(c.app.Marked())
 	if fork := c.app.Fork(); fork != "" && f.Forked() == "" && c.builder.Tally().Witnessed().Height() > c.firm.saved.Load().Height { // so both are witnessed
 		f.Halt(fork)
 	}

@@ -127,6 +127,56 @@ func TestABatchIsNotFinalUntilRelaysCanRebuildIt(t *testing.T) {
 	w.heightOf(relay, body)
 }
 
+// markless is a builder's connections, on which no mark goes while it is set.
+type markless struct {
+	backbone.Host
+	set *atomic.Bool
+}
+
+func (h markless) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
+	c, err := h.Host.Open(ctx, peer, service)
+	if err == nil && service == deposit.Service {
+		c = marklessConn{c, h.set}
+	}
+	return c, err
+}
+
+type marklessConn struct {
+	net.Conn
+	set *atomic.Bool
+}
+
+// Write sends a mark as one for height 0, so that the stream goes on.
+func (c marklessConn) Write(b []byte) (int, error) {
+	const headerBytes, part = 15, 8
+	if len(b) == headerBytes && b[part] == 0xff && c.set.Load() {
+		b = append(make([]byte, part), b[part:]...)
+	}
+	return c.Conn.Write(b)
+}
+
+func TestABatchIsNotFinalUntilRelaysHaveItsMark(t *testing.T) {
+	w := newLoneChain(t)
+	relay, _ := w.start(0, vfs.NewMem())
+	w.start(1, vfs.NewMem())
+	var unmarked atomic.Bool
+	unmarked.Store(true)
+	builder, _ := w.start(theBuilder, vfs.NewMem(), func(o *Options) {
+		o.Services = func(h backbone.Host) backbone.Host { return markless{h, &unmarked} }
+	})
+	body := w.liveBody(1)
+	w.place(relay, body)
+	w.awaitHeight(relay, w.awaitHeight(builder, 0)+20)
+	if _, err := builder.BatchFile(t.Context(), 1); err == nil {
+		t.Error("batch 1 is served as final, and nothing at its relays tells it from one that was replaced")
+	}
+	if story := fixture.Must(relay.Story(t.Context(), body.ID())); story.Final {
+		t.Errorf("the relay says %+v", story)
+	}
+	unmarked.Store(false)
+	w.heightOf(relay, body)
+}
+
 func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 	for name, restart := range map[string]bool{"the relays stay up": false, "the relays restart": true} {
 		t.Run(name, func(t *testing.T) {

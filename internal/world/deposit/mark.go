@@ -14,12 +14,13 @@ import (
 )
 
 // A batch is dealt before it is witnessed, so its pieces don't show that it is the chain's. The notice above does, but that may be
-// lost. So a builder also leaves marks with its group: each is the hash of a witnessed head, under its seal.
+// lost. So a builder also leaves marks with its group: each is the hash of a head that can't be replaced, under its seal.
+// That batch is not final before.
 
 const (
 	markPart  = math.MaxUint16
 	markBytes = len(item.Hash{}) + sealBytes
-	// keptMarks is as many as a relay keeps of each builder. They come twice a second at most.
+	// keptMarks is as many as a relay keeps of each builder. They come once a block at most.
 	keptMarks = 256
 )
 
@@ -33,7 +34,7 @@ func (k *sealKey) seal(height uint64, unsealed []byte) []byte {
 	return h.Sum(nil)
 }
 
-// Mark returns once half of the group have synced that a head is witnessed.
+// Mark returns once half of the group have synced that a head can't be replaced.
 func (d *Dealer) Mark(ctx context.Context, height uint64, head item.Hash) error {
 	holders, kept := d.holders(), 0
 	sealed := append(head[:], d.key.seal(height, head[:])...)

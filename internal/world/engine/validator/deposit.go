@@ -28,6 +28,9 @@ type Deposits interface {
 // maxUndealt heights wait while relays are away. It is a horizon of 128 ms blocks.
 const maxUndealt = 1024
 
+// While deals wait, marks have one part in markShare of the time, and one goes in each gapTime at least.
+const markShare = 16
+
 // undealt is a batch that waits for its turn. It is late if the builder was only catching up with it.
 type undealt struct {
 	head chain.Head
@@ -105,18 +108,48 @@ func (v *Validator) mend(ctx context.Context) {
 	}
 }
 
-// mark tells relays of the newest batch that is both dealt and witnessed, so that a later life can place it with no notice above.
-func (v *Validator) mark(ctx context.Context) {
-	for marked, at := uint64(0), time.Now(); wait.For(ctx, retryPause); {
-		if len(v.undealt) > 0 && time.Since(at) < gapTime { // a mark takes a deal's turn, and `final` waits for those
-			continue
-		}
-		if height := min(v.Dealt(), v.Witnessed()); height > marked {
-			if head, known := v.storedHead(height); known && v.Deposits.Mark(ctx, height, head.Hash()) == nil {
-				marked, at = height, time.Now()
-			}
+// ToMark takes the newest notice that so many relays have synced that it can't be replaced, or nil.
+func (v *Validator) ToMark(n *chain.Notice) {
+	if v.toMark.Swap(n) != n {
+		select {
+		case v.markDue <- struct{}{}:
+		default:
 		}
 	}
+}
+
+// Marked returns the height of the newest mark that this life has left with its relays. No batch above is final by its own count.
+func (v *Validator) Marked() uint64 { return v.markedTo.Load() }
+
+// mark tells relays of the newest batch that is dealt and can't be replaced, so that a later life can place it with no notice above.
+func (v *Validator) mark(ctx context.Context) {
+	for restUntil := time.Now().Add(gapTime); ; {
+		select {
+		case <-v.markDue:
+		case <-time.After(retryPause):
+		case <-ctx.Done():
+			return
+		}
+		began := time.Now()
+		if len(v.undealt) > 0 && began.Before(restUntil) { // a mark takes a deal's turn
+			continue
+		}
+		if head, due := v.nextMark(); due && v.Deposits.Mark(ctx, head.Height, head.Hash()) == nil {
+			v.markedTo.Store(head.Height)
+			restUntil = time.Now().Add(min(gapTime, markShare*time.Since(began)))
+		}
+	}
+}
+
+func (v *Validator) nextMark() (_ chain.Head, due bool) {
+	height := min(v.Dealt(), v.Witnessed())
+	if n := v.toMark.Load(); n.Height() > height && n.Height() <= v.Dealt() {
+		return n.Head, n.Height() > v.Marked()
+	}
+	if height <= v.Marked() {
+		return chain.Head{}, false
+	}
+	return v.storedHead(height)
 }
 
 // insist stays with a batch until relays have it, and reports false if it has to pass it over.

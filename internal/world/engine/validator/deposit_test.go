@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -213,7 +212,7 @@ func TestBatchesComeBackFromBelowSomeThatWereNeverDealt(t *testing.T) {
 	})
 	for _, witnessed := range []uint64{dealt, dealt - 2} {
 		synctest.Test(t, func(t *testing.T) {
-			r := afterALife(t, dealt, witnessed, time.Second)
+			r := afterALife(t, dealt, witnessed, func(*ruin) { time.Sleep(time.Second) })
 			if has := r.v.Batches.Heights(); len(has) != int(witnessed)+1 || !r.v.Batches.Has(witnessed) {
 				t.Errorf("the next notice is gone, %d was witnessed, and it has %v", witnessed, has)
 			}
@@ -221,15 +220,15 @@ func TestBatchesComeBackFromBelowSomeThatWereNeverDealt(t *testing.T) {
 	}
 }
 
-// afterALife is builder 0 with the tip alone. An earlier life had dealt some batches, and lived for a while after. No relay has a notice.
-func afterALife(t *testing.T, dealt, witnessed uint64, lived time.Duration) *ruin {
+// afterALife is builder 0 with the tip alone. An earlier life had dealt some batches, and ended when live returned. No relay has a notice.
+func afterALife(t *testing.T, dealt, witnessed uint64, live func(earlier *ruin)) *ruin {
 	earlier := newRuin()
 	g := earlier.group()
 	earlier.store(t, earlier.chain[1:dealt+1]...)
 	earlier.v.Witnessed = func() uint64 { return witnessed }
 	earlier.restart()
 	stop := earlier.run(t)
-	time.Sleep(lived)
+	live(earlier)
 	stop()
 
 	r := newRuin()
@@ -241,8 +240,16 @@ func afterALife(t *testing.T, dealt, witnessed uint64, lived time.Duration) *rui
 func TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const dealt = tipHeight - 3
-		r := afterALife(t, dealt, dealt, retryPause/2)
-		knownbug.Expect(t, 26, !r.v.Batches.Has(dealt), "with no mark, and the next notice gone, nothing tells the pieces from those of a replaced batch")
+		r := afterALife(t, dealt, 0, func(earlier *ruin) {
+			synctest.Wait()
+			earlier.v.ToMark(earlier.notice(earlier.chain[dealt]))
+			if synctest.Wait(); earlier.v.Marked() != dealt { // which is what makes it final
+				t.Errorf("relays have pledged batch %d, and it has marked %d", dealt, earlier.v.Marked())
+			}
+		})
+		if !r.v.Batches.Has(dealt) {
+			t.Error("with no mark, and the next notice gone, nothing tells the pieces from those of a replaced batch")
+		}
 	})
 }
 

@@ -106,6 +106,9 @@ type Validator struct {
 	tried     uint64        // is the backfill's: see fill
 	undealt   chan undealt
 	dealtTo   atomic.Uint64
+	toMark    atomic.Pointer[chain.Notice]
+	markDue   chan struct{} // wakes mark
+	markedTo  atomic.Uint64
 	tellings  map[bool]*rate.Limiter // of requests to the other builders, by whether those are a quorum's
 	requests  roster.Queue           // in memory only: whoever wants a change asks until it is final
 	suppliers suppliers
@@ -163,7 +166,7 @@ type candidate struct {
 // answers other builders. It can vote only while Run runs.
 func New(cfg Config) *Validator {
 	v := &Validator{Config: cfg, tellings: newTellings(cfg.Tick), ledger: new(chain.Ledger), changed: make(chan struct{}), gaps: make(chan struct{}, 1)}
-	v.undealt = make(chan undealt, maxUndealt)
+	v.undealt, v.markDue = make(chan undealt, maxUndealt), make(chan struct{}, 1)
 	v.resume()
 	v.serve()
 	return v
