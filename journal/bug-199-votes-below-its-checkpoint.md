@@ -19,4 +19,7 @@ The first case was played again on real processes, once in each of its three for
 
 **Cost.** A node that waits accepts no item, and serves not even the lower batches that it has. If no notice as high is left, it waits until its operator [gives those batches up](../docs/operations.md#checkpoints).
 
-**What it doesn't cover.** Batches above the checkpoint, and a quorum of builders that have none, are still bug 135. So is a node that is started again without the setting before it has caught up.
+**What it doesn't cover.** Batches above the checkpoint, and a quorum of builders that have none if a quorum of the relays have none either, are still bug 135. So is a node that is started again without the setting before it has caught up.
+
+**A tester of the fix found a gap.** With the checkpoint only at the relays, those still pledged their lower tips, and builders made a rival: 2 runs of 2, on real processes. A relay that is below its checkpoint now pledges nothing.
+`TestRelaysBelowTheirCheckpointsConfirmNoSurvey` fails without that.

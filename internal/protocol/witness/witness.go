@@ -202,7 +202,7 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	}
 	clear(l.passing)
 	switch relay := t.g.IsRelay(t.self); {
-	case t.chain.Fork() != "":
+	case t.chain.Fork() != "", relay && t.chain.Short() != "": // its pledge would say that it knows of nothing higher
 	case relay && !t.g.IsRelay(peer):
 		b.Pledges = t.pledge(l, t.mark(t.pledged), t.audience(), func(builder genesis.Node) (life, clock uint64) { return l.echoes[builder].asOf(t.ticks) })
 	case !relay && t.g.IsRelay(peer):

@@ -377,6 +377,18 @@ func TestABuilderBelowItsCheckpointEndsNoSurveyAndTellsTheOthersSo(t *testing.T)
 	}
 }
 
+func TestRelaysBelowTheirCheckpointsConfirmNoSurvey(t *testing.T) {
+	c := newCourt(4, 4)
+	c.give(notice(1), c.all()...)
+	for _, short := range []string{"it waits for batch 2", ""} {
+		for _, relay := range c.relays[:2] {
+			c.nodes[relay].short = short
+		}
+		c.tick(roundTicks)
+		c.wantSurveyed(t, short == "", c.builders...)
+	}
+}
+
 func TestASurveyEndsOnlyOnceTheBuilderHasWhatTheRelaysName(t *testing.T) {
 	c := newCourt(6, 4)
 	c.give(notice(1), c.relays[:3]...)
