@@ -9,3 +9,5 @@
 **Fix.** It resumes from the last cursor that came in a whole frame, be that an event or the greeting. It costs nothing.
 
 **Test.** `TestFollowResumesFromTheLastWholeFrameThoughItHasHadNoEvent` fails without it, in both ways.
+
+**Attacked** by a tester who did not write it. The first case, run once, now gave the gap. Eight readers followed through a proxy that cut 262 connections at random bytes, across a builder's restart; none skipped or repeated an event, and each was told of one gap.

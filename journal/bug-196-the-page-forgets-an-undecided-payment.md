@@ -9,3 +9,5 @@
 **Fix.** It keeps such a payment, sends the same bytes at the next click, and says where to look. To pay the same again, reload the page.
 
 **Test.** `TestAPageOnAnAllowedOriginSignsNoSecondPaymentAfterAnEndThatTellsNothing` fails without it.
+
+**Attacked** by a tester who did not write it. In a real browser with no chain, two more clicks after `undecided` sent an item with the first one's expiry, which was refused: one run at the same relay, and one at another. The builder's batches were not counted.

@@ -9,3 +9,5 @@
 **Fix.** The store counts the batches that it discards. A search during which that count changed denies nothing: a client gets 503, and a relay asks again. It costs nothing else.
 
 **Tests.** `TestASearchThatHasPassedOverADamagedBatchDeniesNothing` and `TestASearchThatMayHavePassedOverABatchDeniesNothing` fail without it. In the first case, on real processes, all 32 trials now gave 503.
+
+**Attacked** by a tester who did not write it. The first case was run once more: all 32 requests after a flip or a deletion got 503, and 16 controls were right. The builder's answer to a relay's search was only read.

@@ -9,3 +9,5 @@
 **Fix.** Whatever needs a builder is 503 `not_ready` meanwhile. It costs nothing.
 
 **Test.** `TestABuilderThatWaitsToBeAdmittedDeniesNoBatch` fails without it. In the first case, on real processes, every such answer is now 503.
+
+**Attacked** by a tester who did not write it. The first case was run twice. While the node to join was down, all 285 answers on five paths were 503, and none was 404 once it was up.

@@ -9,3 +9,5 @@
 **Fix.** Both streams end with their headers. It costs nothing.
 
 **Test.** `TestAskingForAStreamsHeadersLeavesTheConnectionFree` fails without it, for each. In the first case, on real processes, the next request is now answered at once.
+
+**Attacked** by a tester who did not write it. The first case was run once, on both streams. The next request on the connection was answered as fast as in the control.

@@ -11,4 +11,6 @@ By reading, the same held for a relay's pledge, a builder's votes, notices and p
 
 **Test.** `TestWhatALifeFindsOnItsDiskOutlivesAPowerLoss` fails without it. In the first case the same batch now outlived the power cut.
 
-**Cost.** One sync for each folder at a start. If one fails, other than for want of space, the node doesn't start.
+**Cost.** One sync for each folder at a start. If one fails, other than for want of space, the node doesn't start. A relay used to, and said `disk_failing`; now its supervisor must start it again. A sync that fails for want of space is passed over, so the name stays at risk there.
+
+**Attacked** by a tester who did not write it. A tester started a relay and a builder under load on disks whose syncs failed, hung or said ENOSPC, and on a full tmpfs, once or twice each, and then mended the disk and cut the power; no acknowledged item was lost, and the first case held once. On failing syncs both exit with status 1, where before the relay started and said `disk_failing`; on the full tmpfs both start. When syncs say ENOSPC the builder did not start, nor the relay once in two, by syncs other than the new one.

@@ -11,3 +11,5 @@
 **Test.** `TestACheckpointThatANodeHasPassedDoesNotKeepItDownWhenAnAmendmentIsDamaged` fails without it. In the first case both nodes now started, and were ready.
 
 **The first fix went by the height alone.** A tester showed on real processes that a node on another, higher chain then ignored a true checkpoint. It must now have had the checkpoint's amendments too: `TestANodeThatIsHigherThanACheckpointWithFewerAmendmentsHasNotPassedIt` fails without that.
+
+**Attacked** by a tester who did not write it. The first fix brought a new bug, in 2 runs of 2: nodes on a higher chain with fewer amendments ignored another chain's checkpoint, and were ready. With the second fix they end with status 2, in one run, and the first case still passes.

@@ -11,3 +11,5 @@
 **Test.** `TestANodeRefusesAnotherNetworksCheckpoint` fails without it. In the first case `verify` and the relay now refused it.
 
 **Cost.** A checkpoint has 8 more bytes, so older ones are not read. That includes those in a node's folder.
+
+**Attacked** by a tester who did not write it. In one run `verify`, a relay and a builder each refused another network's checkpoint, with that reason and status 2. Without the setting both nodes came back with no alarm.

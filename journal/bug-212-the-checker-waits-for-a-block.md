@@ -11,3 +11,5 @@
 **Test.** `TestAnOldLedgerPassesWhatItCanAndDeclinesNothing` fails without it. In the first case a payment was now final 6 s after the return.
 
 **Cost.** A relay that is behind may take a payment whose money has been spent since. Execution then passes over it, as it always had to.
+
+**Attacked** by a tester who did not write it. All nodes were down for 135 s, in three runs, with the sequencer wiped or its note of the boot deleted. The bank's payment was final 6 s after the return, and an ordinary account's, in two runs, after 12 s.

@@ -9,3 +9,5 @@
 **Fix.** It looks at each line. It costs nothing.
 
 **Test.** `TestThePythonWalletSaysThatItemsWhichNoBuilderAnnouncedMayBeIncluded` has a new case, which fails without it.
+
+**Attacked** by a tester who did not write it. The first case was run once. The wallet ended by itself in under 45 s, and said that the item may be included.

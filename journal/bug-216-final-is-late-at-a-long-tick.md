@@ -11,3 +11,5 @@
 **Test.** `TestAtALongTickNoStoryWaitsLongForTheDisk` fails without it. In the first case, on real processes, each of ten stories was final 4 s after the builder's.
 
 **Cost.** With a long tick or a slow prover a relay writes its checkpoint more often, but no more than it does at 500 ms.
+
+**Attacked** by a tester who did not write it. The first case, run once, had each of ten stories final within 4 s of the builder's. Two runs under load, at ticks of 2 s and 3 s, had 50 power cuts of relays and a halt in which items expired. All 537 stories became final, agreed with the chain, and stayed so after the cuts.
