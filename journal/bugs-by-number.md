@@ -221,3 +221,4 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [214](bug-214-waiting-for-the-founders.md) | a builder that has forgotten its witnessed height waits for the founding relays | open |
 | [215](bug-215-the-wallet-waits-on-heartbeats.md) | the Python wallet waited for ever on a quiet stream | closed |
 | [216](bug-216-final-is-late-at-a-long-tick.md) | at a long tick a relay's `final` was half a minute late | closed |
+| [217](bug-217-items-below-a-lost-batch.md) | one lost batch kept a wiped relay from telling of its items in earlier ones | closed |

@@ -140,17 +140,20 @@ func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Loo
 		first = again
 	}
 	current = current && r.Discards() == discards
-	var absent []item.ID
+	var absent, below []item.ID // the second are in batches below the run, for which only the notices can speak
 	byHeight := make(map[uint64][]item.ID)
 	for _, id := range ids {
 		if height, included := heights[id]; !included {
 			absent = append(absent, id)
-		} else if first <= height && !slices.Contains(byHeight[height], id) {
+		} else if height < first {
+			below = append(below, id)
+		} else if !slices.Contains(byHeight[height], id) {
 			byHeight[height] = append(byHeight[height], id)
 		}
 	}
-	if current && absent != nil {
-		l.Traced = trace(r, first, last, absent, earliest)
+	if current && len(absent)+len(below) > 0 {
+		l.Traced = trace(r, first, last, slices.Concat(absent, below), earliest)
+		l.Untagged = slices.DeleteFunc(l.Untagged, func(id item.ID) bool { return slices.Contains(below, id) })
 	}
 	if absent != nil && !reachesBack(r, first, last, since) {
 		if absent = nil; l.After < needed {

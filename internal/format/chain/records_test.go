@@ -109,6 +109,21 @@ func TestAnUndatedSearchDeniesNothingWhileOlderBatchesAreBeingFetched(t *testing
 	}
 }
 
+// holed has lost batch 2, and has all of the notices. Its index still finds the item of batch 1.
+type holed struct{ *chaintest.Records }
+
+func (holed) Heights([]item.ID, item.Time) (map[item.ID]uint64, error) {
+	return map[item.ID]uint64{network.Body(1).ID(): 1}, nil
+}
+
+func TestASearchTellsOfAnItemBelowALostBatch(t *testing.T) {
+	records, id := recorded(), network.Body(1).ID()
+	records.Tags, records.Batches = []*chain.Notice{records.Notice(1), records.Notice(2)}, records.Batches[2:]
+	if got := chain.LookUp(holed{records}, []item.ID{id}, dawn-50_000); got.Tagged[id] != 1 || len(got.Untagged)+len(got.Absence.Absent) > 0 {
+		t.Errorf("it says %+v and %+v", got.Traced, got.Absence)
+	}
+}
+
 // mended finds a batch damaged as it searches, and has it again by the end.
 type mended struct {
 	*chaintest.Records
