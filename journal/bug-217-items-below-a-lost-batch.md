@@ -8,4 +8,4 @@
 
 **Fix.** It goes by the tags for those too, and never denies them. It costs nothing.
 
-**Test.** `TestASearchTellsOfAnItemBelowALostBatch` fails without it.
+**Test.** `TestASearchTellsOfAnItemBelowALostBatch` fails without it. In the first case, on real processes, the relay now told every one as included.
