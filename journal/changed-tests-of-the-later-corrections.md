@@ -483,7 +483,28 @@ The page's tests, and that of a relay that waits to be admitted, now share their
 
 ## With `final` waiting for the mark (bugs 26 and 134)
 
-These are by the developer who made the change, and nobody else has checked them.
+These are by the developer who made the change. The next section has the verdicts.
 
 - `TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal`: the mark is an assertion. Its builder was told that the batch was witnessed, and lived for 250 ms. Now it is told of the pledges, and lives until it says that the batch is marked, which must take no time. `TestABatchIsNotFinalUntilRelaysHaveItsMark` shows that nothing is final before.
 - `TestABuildersNextKeyReadsTheMarksOfItsLast`: the mark is an assertion, for a key that was handed its seat. A new marked test has a group that is too small, and another test shows that a replaced key's marks are still not believed.
+
+## A review of the changes from f5820f50 to 07f662f1
+
+Someone who wrote none of them read each, and took two guards out to see their tests fail. No script of conformance was played, and no browser.
+No scenario, seed or step of CI changed. No test was deleted or is newly skipped, no pass became an expected failure, and no limit is wider.
+
+| change | verdict |
+| --- | --- |
+| The tests of bugs 143, 179, 183, 187 and 192 that lost their marks | Stricter. Each mark is an assertion, with the same load, faults and bound. |
+| `TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal` | Another timing, and as strict. The life still ends as the batch becomes final, which is now at its mark, and it gets no time where it had 250 ms. That rests on `TestABatchIsNotFinalUntilRelaysHaveItsMark`, which fails if the node doesn't wait. |
+| `TestABuildersNextKeyReadsTheMarksOfItsLast` | **A narrower case,** and accepted: the key is told that it inherits, and the README has the other cases. It now checks the head too, and forgeries. But **no test shows that a node sets `Inherits`,** and the dealer does without it silently. One should rekey a lone builder, wipe it, and ask for a batch that only a mark can place. |
+| `TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayHasStopped` | Stricter: one keeper must do, also from its disk. |
+| `TestAFormerKeyGetsNothingCarriedThatIsUnprovenOrDeclined` | It allows another former key's segment, which is the fix. The refusal of a member's moved to `TestNobodyHandsOnTheSegmentOfAKeyThatHasItsSeat`, which fails without that guard. Accepted. |
+| `bequeath` counts members, not takings | As strict: still exactly two. `TestAnHeirCarriesOnceWhatSeveralHandOn` bounds the copies. |
+| The tests of a late lock, and the mark of `most-builders-forget` | Stricter, as the last review proposed. The caps of 3 and 1 add up to the old 4. |
+| The validator's other builders answer `chain-head` with nothing | As strict. They answer the other services so, and a builder that has leapt now asks. |
+| The relay that meets a second witnessed branch; the Python wallet's streams | Stricter. Each has one more case. |
+| The reader of a Beat, and the codec's test, take a pledge's `clock`; the simulator's disk keeps a checkpoint's counts | As the formats need. |
+| Shared first lines in the tests of the page, of a removed or waiting relay, and of heads | The same steps and assertions. |
+
+`removed-with-its-keepers` and `removed-beside-two-builders` are new, and their misses fail a run. But `conformance/summary.py` doesn't count them for promise 46, as it does the two older scripts of bug 38. It should.
