@@ -17,7 +17,8 @@ ALL = set(range(1, 45))
 # A promise that some kind of fault breaks nothing holds if these others do, in the scenarios that have that fault.
 BY_SCENARIO = {
     45: dict.fromkeys(["churn-disks", "damaged-files", "damage"], SAFETY | ANSWERS),
-    46: dict.fromkeys(["roster", "new-builder-needed", "roster-changes", "a-relay-leaves", "the-only-builder-is-replaced", "removed-while-cut-off", "removed-with-two-peers"], ALL),
+    46: dict.fromkeys(["roster", "new-builder-needed", "roster-changes", "a-relay-leaves", "the-only-builder-is-replaced", "removed-while-cut-off", "removed-with-two-peers",
+                       "removed-with-its-keepers", "removed-beside-two-builders"], ALL),
     47: dict.fromkeys(["hostile", "hostile-shards", "hostile-members", "hostile-members-in-shards", "two-builders-lie", "a-liar-confirms-a-wrong-clock"], ALL),
     48: dict.fromkeys(["floods", "floods-as-peers-restart", "one-address-floods", "strangers-ask-for-changes"], ALL),
     49: dict.fromkeys(["clocks", "one-clock-wrong", "two-relays-wake-ahead", "a-quiet-relay-wakes-ahead", "a-lone-relay-wakes-ahead-and-restarts",

@@ -35,3 +35,5 @@ No batch has come back by an earlier key's mark on real processes.
 Nor is it in a seat that has ever been vacated, or been given a new key without the last one's signature. It loses a batch only if that is so of every builder that marked it.
 
 **Left to try.** Builders could pool what their groups say, until that is over a tenth of the relays and over a third of the seats. That has not been built.
+
+**Attacked** by a tester who did not write it. On real processes every builder changed its key and lost its disk, and the pieces and notices of batches 7 to 9 were deleted at every relay. Batches 1 to 6 came back unchanged, twice with one builder and once with four; with one builder and the build before, they did not (one run). Lying relays and replaced keys were not tried.

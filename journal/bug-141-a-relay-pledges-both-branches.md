@@ -63,3 +63,5 @@ Unsure relays count once every juror has pledged. So a rival is still witnessed 
 **Attacked** by a tester who did not write it. A witness that was cut off for 14 s while it pulled its way down to a rival now refused it and raised the alarm, and with one relay of three dead, another that had been away for 155 s made batches final within 7 s: real processes, three runs of the first and two of the second. In a simulation, a relay that came back after 22,000 unwitnessed blocks fetched the heads again and again and never pledged; after 4,000 it did, and that is bug 190.
 
 **Why that is left.** Lost heads leave nothing to tell by. To wait then would end finality for good whenever builders lose their disks and some notices that 45% of the relays had missed.
+
+**Attacked** by a tester who did not write it. On real processes, with one relay of three dead, another came back after 150 s and about 150 unwitnessed blocks, while the two builders that it had fed were paused, or had just been wiped. It linked to other builders, and batches were final 7 s later: one run of each. No rival was played, and no builder gave false heads.

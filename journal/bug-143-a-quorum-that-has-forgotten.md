@@ -44,3 +44,5 @@ With longer cuts neither build gave any after the healing. A play of the first c
 **Cost.** A pledge has a new field, of one to four bytes. The way there and back now counts against the five ticks, so a relay repeats its pledge every two ticks and not four: with blocks 2 s apart or more, up to twice as many.
 While a builder is away, lists are 503 more often on slow links. With a builder and a relay dead, round trips of 20 to 200 ms and blocks 2 s apart, all 300 lists were given, and so they were with 150 ms more on every message.
 With 400 ms more, 207 of 300 were 503, and 115 before. That was one run of each, on busy cores.
+
+**Attacked** by a tester who did not write it. On real processes with one builder of seven dead, and then a third of the relays too, every list was given, also with 100 ms more on each message (two runs); so it was with a builder cut from another or from all relays (one run). With a builder dead and the relays' messages 4 s late, lists were 503, as with the build before, and they came back after pauses of a builder or of the relays. The first case, with old disks, was not played again.

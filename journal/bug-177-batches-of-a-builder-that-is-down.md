@@ -13,3 +13,5 @@
 **Cost.** If a builder is set to keep more than any has, it reports the rest as missing while another is down or mute. Removing that other then takes `--batches-lost`.
 
 **Attacked** by a tester who did not write it. On real processes three new builders went on saying that they lacked 54 batches for the 30 s that their only holder was down. They fetched them when it was back, and after it left none of 535 was lost. By reading, a holder that answers but takes minutes over each batch can still make the count 0; that was not run.
+
+**Attacked** by a tester who did not write it. The last mend, for vacant seats, was only read. Nothing was found.

@@ -26,3 +26,5 @@ On real processes, with items that lived under 6 s, two builders of four were pa
 
 **Cost.** An account's pool is 503 for up to a block interval after one of its items expires, and every account's for as long after a builder becomes ready. In a halt or a [leap](../docs/protocol.md#leaps) that lasts as long as those do.
 In that run's faults 533 answers of 3,477 were this 503, and 6 of 3,390 before. In its calm 12 s none was. The pool as a whole is given as before.
+
+**Attacked** by a tester who did not write it. On real processes, items that lived 3 to 5 s were sent for 110 s while builders were slowed, paused, cut off and killed, and an account's pool was read in pages before its included items. Before the fix 30 of 887 included items were in neither list at some time, and after it none of 883: one run each. The pool was 503 in 42% of the answers, and 31% before; in a calm run with short-lived items it never was.

@@ -18,3 +18,5 @@ On real processes with no chain, a relay was killed every 40 s. Its checkpoint g
 **Still open.** The copies that a node keeps for its peers count afresh at each start too: `TestAKeeperThatKeepsRestartingLetsGoOfWhatHasLongExpired` is expected to fail. In those runs they took 3 to 8 MB, mostly proofs, which hid any growth.
 
 **Left to try.** A merged copy could carry the same counts. That is not built: its record ends in its proof, so it needs a new form, and a count could be taken back only by a merge.
+
+**Attacked** by a tester who did not write it. On real processes one relay was killed 16 times in a halt of four minutes, in one run. Its checkpoint levelled off after about three minutes. Afterwards every story was final and agreed with the chain, and every item that had over 10 s left when the builders came back was included.

@@ -33,3 +33,5 @@ There, with round trips of 100 to 200 ms, a builder came back after 165 s to ano
 
 **Left to try.** If the others have pruned or lost the link, a builder holds the same bytes and gets the same answers with a fork as without. It could then serve none of its older batches, but every builder that was away for longer than the others keep batches would withhold true ones for good.
 Or builders could keep every head for ever, which would leave only the link that is lost. Neither was built.
+
+**Attacked** by a tester who did not write it. On real processes a builder came back after 150 s to another branch, three times, once with another builder dead and once with a second kill: it served nothing of that branch, and raised the alarm. The machine was very busy, and the build before served none of it either in its one run, so this does not show that the fix was needed. With no fork, a builder that had been killed or paused for 142 s served the newest batch within 2 s (three runs, with the fix before it was merged).

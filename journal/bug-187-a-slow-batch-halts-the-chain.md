@@ -35,3 +35,5 @@ By reading, the keeper asks for up to 15 at once, and for runs beside them, and 
 But on real processes the 17 still did not come in 300 s.
 
 **Left to try.** Ask for the rest of a batch from where it broke off, so that no byte is wasted. Or halve the number of calls at once whenever one is too slow, runs included.
+
+**Attacked** by a tester who did not write it. On real processes, with 2.6 MB from two senders on one line of 40 KB/s, the chain went on after 137 s, in one run. No liar was played.

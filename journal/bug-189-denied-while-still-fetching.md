@@ -13,3 +13,5 @@
 **Cost.** A relay that has lately started says 503 in place of 404, until over a third of the builders have their whole history.
 
 **Attacked** by a tester who did not write it. On real processes, with two builders of four and a relay wiped after a late witnessing, the relay said 404 of a final item 11 times in a row without the fix, in one trial. With it, in 11 trials, it said 503 and then `included`. By reading, a builder that had lost its batches and kept their notices could still deny by the tags; that was mended afterwards, and not run.
+
+**Attacked** by a tester who did not write it. The last mend was not attacked.

@@ -18,3 +18,5 @@ The script was played again with that seed, once, and broke only what bug 94 is 
 **Still open.** A second such cut within ten minutes leaves the builder with no feed: `TestABuilderThatWasCutOffTwiceWithItsRelaysGetsThemBack` is expected to fail. By reading, so does a cut too short for a relay to try a third of many builders.
 
 **Left to try.** A builder could earn another excuse by a long run of vouched segments. A censor could then earn further turns too.
+
+**Attacked** by a tester who did not write it. On real processes a builder was cut off with its relays for 15 s, in one run. It had no relay 10 s after the cut healed, and five, as before, after 20 s. No censor was played, and the old code was not run.

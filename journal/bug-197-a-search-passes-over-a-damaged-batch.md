@@ -13,3 +13,4 @@
 **Attacked** by a tester who did not write it. The first case was run once more: all 32 requests after a flip or a deletion got 503, and 16 controls were right. The builder's answer to a relay's search was only read.
 
 The first tester also showed the relay's case on the old code: with one builder, a wiped relay said 404 of its own final item in 19 trials of 20.
+With the fix, 19 of 20 were `included`, and one was 503.

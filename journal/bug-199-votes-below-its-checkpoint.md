@@ -23,3 +23,5 @@ The first case was played again on real processes, once in each of its three for
 
 **A tester of the fix found a gap.** With the checkpoint only at the relays, those still pledged their lower tips, and builders made a rival: 2 runs of 2, on real processes. A relay that is below its checkpoint now pledges nothing.
 `TestRelaysBelowTheirCheckpointsConfirmNoSurvey` fails without that.
+
+**Attacked** by a tester who did not write it. On real processes, with a checkpoint at the builders or at every node, builders on empty disks or snapshots said 503 until the intact nodes were back, and then served the batches unchanged (three runs); one intact relay was enough to end the wait, and the guide's way to give up worked (once each). With the checkpoint only at the relays, they still confirmed the builders' survey, and the builders denied final batches and made a rival: two runs of two. Once such a relay pledged nothing, that case gave only 503, in three runs.

@@ -11,3 +11,5 @@
 **Test.** `TestThreeBuildersThatJoinOneFetchWhatItHasOnlyLatelyServed`, in `internal/world/engine/validator`, fails without it. The fix was not run on real processes.
 
 **Cost.** An answer on `chain-owed` may have a ninth byte. For 13 minutes after an honest builder is wiped, a hostile one can have the next that is wiped fetch and keep all the true history that it offers, or answer 503 for what all have pruned. With one such builder and one that is down, a third that is wiped counts batches as missing for that long.
+
+**Attacked** by a tester who did not write it. On real processes three builders joined one after batches were witnessed 14 minutes late, and every node was restarted while they fetched; one run with each version. The old code stopped 173 batches short and said that it lacked nothing. The new fetched them all, and counted them as missing until then.

@@ -11,3 +11,5 @@
 **Test.** `TestAWipedBuilderLacksSomethingUntilItHasHeardWhatIsOwed`, in `internal/world/engine/validator`, fails without it. The fix was not run on real processes.
 
 **Cost.** The count may be one too high for that time.
+
+**Attacked** by a tester who did not write it. On real processes a builder was wiped six times, on a short history, with its status read about every 10 ms. In the four that were looked at, it said that it was not voting until it had the first batch; its count of missing batches was 0 meanwhile. On a pruned history, a lately wiped builder that was restarted with another lately wiped and a third down counted one batch as missing until that was back.

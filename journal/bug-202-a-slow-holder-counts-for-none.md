@@ -11,3 +11,5 @@
 **Test.** `TestBatchesCountAsMissingWhileTheirOnlyHolderIsSlowToSendThem`, in `internal/world/engine/validator`, fails without it. The fix was not run on real processes.
 
 **Cost.** One more small call to each builder when a batch fails to come. A hostile builder can keep the count up, as it could by silence.
+
+**Attacked** by a tester who did not write it. Only read. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `TestNoFailedReadLeavesAReplacedBatchToBeServed`, in `internal/world/engine/validator`, fails without it. The fix was not run on real processes.
 
 **Cost.** A notice is read before it is written again. A true batch that can't be read is not served until it has been checked or fetched again.
+
+**Attacked** by a tester who did not write it. On real processes a builder was restarted six times with two recent notices, two batches, or both, unreadable. Each time it reported the damage and recovered, and no wrong answer was seen. No batch had been replaced, so the bug's own case was not played.

@@ -11,3 +11,5 @@
 **Test.** `TestABuilderPrunesThoughItRestartsMoreOftenThanOnceAMinute`, in `internal/world/engine/validator`, fails without it. The fix was not run on real processes.
 
 **Cost.** Three more small writes after a start.
+
+**Attacked** by a tester who did not write it. On real processes a builder of four was killed every 30 s for 17 minutes, in one run. It pruned in step with the other three, and no batch that was still owed was denied. The old code was not run.

@@ -11,3 +11,5 @@
 **Test.** `TestABuilderDoesWithoutAFolderOfCensusesThatItCannotOpen`, in `internal/node`, fails without it. The fix was not run on real processes.
 
 **Cost.** Its searches then read batches, as before the fix of bug 124.
+
+**Attacked** by a tester who did not write it. On real processes, with a file in place of the folder, the old code did not start and the new did, in one run. That builder and a wiped relay each said `included` of all 40 items that were asked for, and the builder stopped cleanly.

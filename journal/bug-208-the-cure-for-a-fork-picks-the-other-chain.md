@@ -12,3 +12,5 @@
 Against the guide, with the chosen chain's one builder started 20 s late and no checkpoint, the rest launched a new chain, as in bug 135.
 
 **Cost.** Relays with the alarm lose their stories and their pieces in the cure, even if they were on the chosen chain.
+
+**Attacked** by a tester who did not write it. On real processes a fork was made and then cured by the new guide, once for each chain. The chosen chain went on, and the checker found no changed batch or story. A relay's alarm outlived a kill and a restart.

@@ -12,3 +12,5 @@ has happened from its disk, or from over a third of the builders. With neither i
 By reading, neither `--give-up-on-relays` nor `--checkpoint` helps, and removing the dead relays does.
 
 **Test.** `TestABuilderThatHasForgottenWhatIsWitnessedNeedsNoFounders` shows both cases, and is expected to fail.
+
+**Attacked** by a tester who did not write it. Not attacked, since only a test that shows it was added.

@@ -78,3 +78,5 @@ That is the price in every long cut or halt, with nobody removed. And it does no
 
 **A tester of that fix found one more case,** on real processes. A relay and both of its keepers are cut off, it dies for good, and only they are removed, or it only after they have heard. All five of its acknowledged items were lost.
 Keepers hand on only what a former key has made. To hand on a seated key's segments too would let any former key have any items carried twice, so that needs a bound of its own. It was not tried.
+
+**Attacked** by a tester who did not write it. On real processes every acknowledged item was included in four runs: with the removals in reverse order, with the keepers restarted, with only one keeper coming back, and with builders as keepers in two shards. Fifteen ordinary changes of the roster under load lost none of 819 items. But where both keepers were removed and heard of it while their dead relay still had its seat, none of 22 items was included, in four runs of four; with the keepers left seated all were.

@@ -46,3 +46,5 @@ Only more copies of those heads would, and the case is that every copy is lost.
 **Attacked** by a tester who did not write it. On real processes a builder came back after 165 s with two replaced batches, having lost one or both of their notices, which no other node had either: it set both aside and never served them, after another restart too (two runs). But at a start a builder deletes its own witnessed batches if it has stored an unwitnessed rival above them (bug 170, three runs of three).
 
 **Left to try.** Relays could keep old heads, or each head name several ancestors, so that more must be lost before this happens. Neither would end it, and neither was built.
+
+**Attacked** by a tester who did not write it. Not attacked, beyond what is said of bug 203.

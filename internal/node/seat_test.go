@@ -68,7 +68,6 @@ func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
 	}
 }
 
-// Every node refuses its key by the time it is back, so it has no link on which to hear.
 func TestACheckpointThatANodeHasPassedDoesNotKeepItDownWhenAnAmendmentIsDamaged(t *testing.T) {
 	w := newLoneChain(t)
 	relay, stop := w.start(1, vfs.Default)
@@ -128,6 +127,7 @@ func TestANodeRefusesAnotherNetworksCheckpoint(t *testing.T) {
 	}
 }
 
+// Every node refuses its key by the time it is back, so it has no link on which to hear.
 func TestARelayThatWasRemovedWhileAwayIsToldSo(t *testing.T) {
 	w := newLoneChain(t)
 	other, _ := w.start(1, vfs.Default)
