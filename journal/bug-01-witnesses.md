@@ -48,7 +48,7 @@ In the last three, batches that were never witnessed still were. That costs thei
 met a rival of its pledge, so after a restart it may pledge the rival. The four scenarios were played twice more (`two-builders-rolled-back` once), and no served batch was replaced. What broke was availability:
 
 - **Builders that restarted together needed a quorum of every roster that there had been.** With two relays at genesis, and one of them dead, nothing was served again, however many had joined since. A builder now keeps a
-  witnessed height on its disk. `TestABuilderThatRestartsNeedsNoWordFromAnEarlierRoster` fails without that. Builders that have all lost their disks still need those relays, or their removal.
+  witnessed height on its disk. `TestABuilderThatRestartsNeedsNoWordFromAnEarlierRoster` fails without that. Builders that have all lost their disks still need those relays, or their removal, unless their feeds remember: see [bug 214](bug-214-waiting-for-the-founders.md).
 - Hostile builders and dead relays add up: [bug 99](bug-99-pledges-held-back.md).
 - One relay with a replaced branch halted the chain: [bug 94](bug-94-unwitnessed-branch.md), mended in part.
 

@@ -11,6 +11,22 @@ has happened from its disk, or from over a third of the builders. With neither i
 
 By reading, neither `--give-up-on-relays` nor `--checkpoint` helps, and removing the dead relays does.
 
-**Test.** `TestABuilderThatHasForgottenWhatIsWitnessedNeedsNoFounders` shows both cases, and is expected to fail.
+**Fix, in part.** A relay's Beats already name what it takes as witnessed. If over a tenth of the latest jury name a notice of the builder's own chain, or higher ones, it passes the juries from before that.
+One of those relays is honest, and has it from an honest builder, so the earlier quorums were had. That is what the builder's disk would have told it.
+Their word makes nothing witnessed, and ends no survey: the builder still counts a quorum of pledges. No tag covers it, so it counts only on the relay's own link.
 
-**Attacked** by a tester who did not write it. Not attacked, since only a test that shows it was added.
+**Tests.** `TestABuilderThatHasForgottenWhatIsWitnessedNeedsNoFounders` fails without the fix. The others in `founders_test.go` play a lying tenth, a lying builder, and too few pledges.
+
+On real processes both of the first cases were served throughout, in one run each.
+
+**Cost.** No format has changed. A hostile tenth is no relay of up to nine, so there one relay's lie now passes the old juries. That can cost a batch only if the old jury has not saved the amendment, and builders then forget it.
+
+**What is left.** The builder waits as before, and its status doesn't say why, in three cases. The last two are by reading.
+
+- Its feeds have restarted too: `TestABuilderNeedsNoFoundersThoughItsFeedsHaveForgottenToo`, which is expected to fail.
+- Its feeds are a tenth of the relays or fewer, as they may be with ten builders or more. Pledges would have to carry the word under their tags.
+- What they name is older than the notices that it keeps.
+
+Letting `--checkpoint` pass the old juries was not tried.
+
+**Not attacked.** Nobody but its author has tried to break this fix.

@@ -218,7 +218,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [211](bug-211-another-networks-checkpoint.md) | another network's checkpoint raised a false alarm for a fork | closed |
 | [212](bug-212-the-checker-waits-for-a-block.md) | after a long outage the rollup waited for an item, and its checker for a block | closed |
 | [213](bug-213-a-leaver-that-restarts.md) | a builder that restarted as it left halted the chain for good | closed |
-| [214](bug-214-waiting-for-the-founders.md) | a builder that has forgotten its witnessed height waits for the founding relays | open |
+| [214](bug-214-waiting-for-the-founders.md) | a builder that has forgotten its witnessed height waits for the founding relays | open, in whole or part |
 | [215](bug-215-the-wallet-waits-on-heartbeats.md) | the Python wallet waited for ever on a quiet stream | closed |
 | [216](bug-216-final-is-late-at-a-long-tick.md) | at a long tick a relay's `final` was half a minute late | closed |
 | [217](bug-217-items-below-a-lost-batch.md) | one lost batch kept a wiped relay from telling of its items in earlier ones | closed |

@@ -5,22 +5,30 @@ import (
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
-// grown is a court that has gone from three relays to eight, and has witnessed that. Two founders are now down, and batch 7 is witnessed without them.
-func grown(t *testing.T, builders int) *court {
-	c := newCourt(8, builders)
+// growing is a court whose first blocks take it from three relays to more, by one each.
+func growing(relays, builders int) *court {
+	c := newCourt(relays, builders)
 	g, full := *c.g, c.g
-	g.Relays = slices.Concat(g.Relays[:3], make([]genesis.Member, 5))
+	g.Relays = slices.Concat(g.Relays[:3], make([]genesis.Member, relays-3))
 	c.g, c.roster = &g, roster.New(&g)
-	for seat := 3; seat < 8; seat++ {
+	for seat := 3; seat < relays; seat++ {
 		c.amend(uint64(seat-2), seat, full.Relays[seat])
 	}
 	for _, n := range c.all() {
 		c.start(n)
 	}
+	return c
+}
+
+// grown is a court that has gone from three relays to eight, and has witnessed that. Two founders are now down, and batch 7 is witnessed without them.
+func grown(t *testing.T, builders int) *court {
+	c := growing(8, builders)
 	c.giveUpTo(6, c.all()...)
 	c.tick(roundTicks)
 	c.setDown(true, 0, 1)
@@ -36,19 +44,68 @@ func (c *court) giveUpTo(top uint64, to ...genesis.Node) {
 	}
 }
 
-func TestABuilderThatHasForgottenWhatIsWitnessedNeedsNoFounders(t *testing.T) {
-	for builders, wiped := range map[int]int{1: 1, 4: 3} {
-		c := grown(t, builders)
-		forgetful := c.builders[:wiped]
-		c.wipe(forgetful...)
-		c.giveUpTo(7, forgetful...)
-		c.give(notice(8), c.all()[2:]...)
-		c.tick(4 * roundTicks)
-		c.wantSurveyed(t, true, forgetful...)
-		knownbug.Expect(t, 214, c.nodes[forgetful[0]].Witnessed() == nil, "six relays of eight have pledged, and nothing is witnessed")
+// forget wipes some builders, which fetch the chain again. Then there is a batch 8.
+func (c *court) forget(builders ...genesis.Node) {
+	c.wipe(builders...)
+	c.giveUpTo(7, builders...)
+	c.give(notice(8), c.all()[2:]...)
+}
 
-		c.setDown(false, 0)
+func TestABuilderThatHasForgottenWhatIsWitnessedNeedsNoFounders(t *testing.T) {
+	for _, size := range [][2]int{{1, 1}, {4, 3}} {
+		c := grown(t, size[0])
+		c.forget(c.builders[:size[1]]...)
 		c.tick(4 * roundTicks)
-		c.wantWitnessed(t, 8, forgetful...) // so a founder was what they waited for
+		c.wantWitnessed(t, 8, c.all()[2:]...)
 	}
+}
+
+func TestTheWordOfFeedsPassesOldJuriesAndWitnessesNothing(t *testing.T) {
+	c := grown(t, 1)
+	c.setDown(true, 2, 3)
+	c.forget(c.builders...)
+	c.tick(4 * roundTicks)
+	c.wantWitnessed(t, 0, c.builders...)
+}
+
+func TestATenthOfTheRelaysCannotPassAnOldJury(t *testing.T) {
+	c := growing(20, 1)
+	c.setDown(true, 0, 1)
+	c.giveUpTo(18, c.all()[2:]...)
+	lie := func(n *chain.Notice, relays ...genesis.Node) {
+		for _, relay := range relays {
+			c.nodes[relay].tamper = func(_ genesis.Node, b *wire.Beat) { b.Witnessed = markOf(n) }
+		}
+		c.tick(4 * roundTicks)
+	}
+	lie(notice(18), 3, 4)
+	lie(rival(18), c.relays[5:]...)
+	c.wantWitnessed(t, 0, c.builders...)
+	lie(notice(18), 5)
+	c.wantWitnessed(t, 18, c.builders...) // so one more is enough
+}
+
+func TestNoBuilderCanPassAnOldJuryInTheNameOfItsFeeds(t *testing.T) {
+	c := growing(8, 4)
+	c.setDown(true, 0, 1)
+	c.giveUpTo(6, c.all()[2:]...)
+	c.nodes[c.builders[0]].tamper = func(_ genesis.Node, b *wire.Beat) { b.Witnessed = markOf(notice(6)) }
+	c.tick(4 * roundTicks)
+	c.wantWitnessed(t, 0, c.all()[2:]...)
+}
+
+func TestABuilderNeedsNoFoundersThoughItsFeedsHaveForgottenToo(t *testing.T) {
+	c := grown(t, 1)
+	c.forget(c.builders...)
+	for _, relay := range c.relays[2:] {
+		c.start(relay)
+		c.giveUpTo(8, relay)
+	}
+	c.tick(4 * roundTicks)
+	c.wantSurveyed(t, true, c.builders...)
+	knownbug.Expect(t, 214, c.nodes[c.builders[0]].Witnessed() == nil, "six relays of eight have pledged, and nothing is witnessed")
+
+	c.setDown(false, 0)
+	c.tick(4 * roundTicks)
+	c.wantWitnessed(t, 8, c.builders...) // so a founder was what it waited for
 }

@@ -75,6 +75,8 @@ type word struct {
 	dialKey item.Hash
 	reached uint64 // the highest that it has named, of the notices that this node has
 	sure    uint64 // the same, of the pledges that rule out a rival
+	// witnessed is the highest of them that a relay has named as that, on its own link with this builder.
+	witnessed uint64
 	// early came before its notice did. It is looked at again until earlyUntil, or a node that lags could miss every one.
 	early      wire.Mark
 	earlySure  bool
@@ -270,6 +272,9 @@ func (t *Tally) take(by *link, p wire.Pledge) {
 		}
 		by.echoes[p.From] = echo{p.Life, p.Clock, t.ticks}
 	case p.Life == t.life:
+		if by == t.links[p.From] { // the tag doesn't cover it, so no builder may pass it on
+			w.witnessed = max(w.witnessed, t.place(by.named))
+		}
 		made := min(p.Clock, t.hearing())
 		if w.answeredAt = max(w.answeredAt, made); sure || !p.Blank {
 			w.knowingAt = max(w.knowingAt, made)
