@@ -31,3 +31,13 @@ But items were no sooner. On real processes, with that scenario cut to 12 relays
 An export is a fold too, and other builders wait for it. All had only three cores, and their loops were far from full, so this says little of a loop that is in a step 96% of the time.
 
 **Left to try.** That trial at full size; fewer handshakes for hostile relays that will be turned away; and a simulator that steals cores and runs a collector.
+
+**The versions for one machine** have 140 relays and 13 builders, and need 18 of 32 cores. They were run at 4e3668c, and gave **no verdict on time**: the host took 30% to 55% of the cores' time in the runs where that was measured.
+The code from before the corrections, which had passed three of them on another machine, then failed `hostile` as badly. In every run nothing unproven was sealed, and no relay gave an item up early.
+
+| | worst pair, in ticks | valid items refused or lost to time |
+| --- | --- | --- |
+| with a third of the relays killed | 10.9 | 1,425 refused |
+| with hostile relays | 66.7; again, 17.8; at 2efa78f, 19.0 | 23,711 refused and 328 expired; 8,428 refused; 7,548 refused |
+| with hostile builders | 44.1 | 14,958 refused |
+| with those, and 3 cores for all builders | 104.6 | 9,092 refused and 665 expired |
