@@ -6,6 +6,9 @@
 
 **Cause.** A builder gives evidence only from its unbroken run of batches, and went by the notices' tags only for items that it had not found. One that it found below the run had neither.
 
-**Fix.** It goes by the tags for those too, and never denies them. It costs nothing.
+**Fix.** It gives evidence for such an item too, if the notices lead down to its batch by their hashes and have its tag. It never denies it. That costs nothing.
+Where a notice in between is gone as well, or there are over 1,024, the answer is still 503, as in [bug 44](bug-44-replaced-batch.md).
 
-**Test.** `TestASearchTellsOfAnItemBelowALostBatch` fails without it. In the first case, on real processes, the relay now told every one as included.
+**Test.** `TestASearchShowsAnItemBelowALostBatch` fails without it.
+
+**The first fix went by the tags alone.** A tester read that the story then has no expiry, though builders have the item's bytes. The test fails on that fix too.

@@ -72,3 +72,18 @@ No difference is larger than the runs' own spread.
 | a builder's cores | 0.220, 0.212, 0.209 | 0.208, 0.209, 0.210 |
 
 No difference is larger than the runs' own spread.
+
+## All of the corrections together
+
+2efa78f against 7447a13, which has the fixes up to bug 217. 140 relays and 13 builders in two shards, as real processes on 32 cores, at 665 items/s for 20 s with no fault; three runs of each, alternately.
+
+| | before | after |
+| --- | --- | --- |
+| send to acknowledgement, p99, ms | 31, 17, 22 | 818, 875, 795 |
+| the wait's p99, ticks | 2.29, 2.24, 2.26 | 2.33, 2.47, 2.32 |
+| MB/s into a relay | 1.36, 1.36, 1.36 | 1.42, 1.41, 1.42 |
+| a relay's cores, apart from the prover | 0.037, 0.031, 0.034 | 0.045, 0.047, 0.043 |
+| a relay's memory, MB | 72, 71, 72 | 76, 76, 76 |
+| a builder's cores | 0.375, 0.353, 0.364 | 0.373, 0.385, 0.372 |
+
+The acknowledgement now waits for other nodes' disks ([bug 102](bug-102-acknowledgements-take-over-a-tick.md)).

@@ -140,20 +140,31 @@ func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Loo
 		first = again
 	}
 	current = current && r.Discards() == discards
-	var absent, below []item.ID // the second are in batches below the run, for which only the notices can speak
+	var absent, below []item.ID // the second are in batches below the run, which only the notices can show to be the chain's
 	byHeight := make(map[uint64][]item.ID)
+	show := func(id item.ID) {
+		if height := heights[id]; !slices.Contains(byHeight[height], id) {
+			byHeight[height] = append(byHeight[height], id)
+		}
+	}
 	for _, id := range ids {
 		if height, included := heights[id]; !included {
 			absent = append(absent, id)
 		} else if height < first {
 			below = append(below, id)
-		} else if !slices.Contains(byHeight[height], id) {
-			byHeight[height] = append(byHeight[height], id)
+		} else {
+			show(id)
 		}
 	}
 	if current && len(absent)+len(below) > 0 {
 		l.Traced = trace(r, first, last, slices.Concat(absent, below), earliest)
-		l.Untagged = slices.DeleteFunc(l.Untagged, func(id item.ID) bool { return slices.Contains(below, id) })
+	}
+	for _, id := range below { // tags alone would tell no expiry
+		if l.Tagged[id] == heights[id] {
+			show(id)
+		}
+		delete(l.Tagged, id)
+		l.Untagged = slices.DeleteFunc(l.Untagged, func(other item.ID) bool { return other == id })
 	}
 	if absent != nil && !reachesBack(r, first, last, since) {
 		if absent = nil; l.After < needed {

@@ -109,18 +109,21 @@ func TestAnUndatedSearchDeniesNothingWhileOlderBatchesAreBeingFetched(t *testing
 	}
 }
 
-// holed has lost batch 2, and has all of the notices. Its index still finds the item of batch 1.
+// holed has lost batch 2, so its run begins above that. It has all else.
 type holed struct{ *chaintest.Records }
 
-func (holed) Heights([]item.ID, item.Time) (map[item.ID]uint64, error) {
-	return map[item.ID]uint64{network.Body(1).ID(): 1}, nil
+func (h holed) Span() (first, last uint64, current bool) {
+	_, last, current = h.Records.Span()
+	return 3, last, current
 }
 
-func TestASearchTellsOfAnItemBelowALostBatch(t *testing.T) {
-	records, id := recorded(), network.Body(1).ID()
-	records.Tags, records.Batches = []*chain.Notice{records.Notice(1), records.Notice(2)}, records.Batches[2:]
-	if got := chain.LookUp(holed{records}, []item.ID{id}, dawn-50_000); got.Tagged[id] != 1 || len(got.Untagged)+len(got.Absence.Absent) > 0 {
-		t.Errorf("it says %+v and %+v", got.Traced, got.Absence)
+func TestASearchShowsAnItemBelowALostBatch(t *testing.T) {
+	records, body := holed{recorded()}, network.Body(1)
+	got := chain.LookUp(records, []item.ID{body.ID()}, dawn-50_000)
+	evidence, _ := got.Evidence(records)
+	found := fixture.Must(chain.OpenFindings(evidence, commits)).Included
+	if len(found) != 1 || found[0].Head.Height != 1 || found[0].Bodies[0].ID() != body.ID() || len(got.Tagged)+len(got.Untagged)+len(got.Absence.Absent) > 0 {
+		t.Errorf("it shows %d batches, and says %+v and %+v", len(found), got.Traced, got.Absence)
 	}
 }
 
