@@ -508,3 +508,9 @@ No scenario, seed or step of CI changed. No test was deleted or is newly skipped
 | Shared first lines in the tests of the page, of a removed or waiting relay, and of heads | The same steps and assertions. |
 
 `removed-with-its-keepers` and `removed-beside-two-builders` are new, and their misses fail a run. But `conformance/summary.py` doesn't count them for promise 46, as it does the two older scripts of bug 38. It should.
+
+## Fewer networks side by side
+
+At 7447a13, five of CI's seven timetables failed in one run, while the machine's host took half of its cores' time. In the first four the checker itself stood still for over two minutes each.
+They broke promises 19, 21, 22, 23, 34, 47 and 49, by refusals, late answers, a clock that was 1 s behind, and a restarted relay that lacked a segment. That is no verdict.
+Two of the large ones now play at once, where four did, and before CI's other steps. No scenario, judge, limit or seed changed. CI takes about four minutes longer.
