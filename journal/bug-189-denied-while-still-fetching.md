@@ -15,3 +15,5 @@
 **Attacked** by a tester who did not write it. On real processes, with two builders of four and a relay wiped after a late witnessing, the relay said 404 of a final item 11 times in a row without the fix, in one trial. With it, in 11 trials, it said 503 and then `included`. By reading, a builder that had lost its batches and kept their notices could still deny by the tags; that was mended afterwards, and not run.
 
 **Attacked** by a tester who did not write it. The last mend was not attacked.
+
+A later tester, who did not write it, read its last mend as an attacker, and found nothing by reading.

@@ -13,3 +13,5 @@
 **Cost.** One more small call to each builder when a batch fails to come. A hostile builder can keep the count up, as it could by silence.
 
 **Attacked** by a tester who did not write it. Only read. Nothing was found.
+
+A later tester, who did not write it, read the fix as an attacker, and found nothing by reading.

@@ -30,3 +30,5 @@ On real processes both of the first cases were served throughout, in one run eac
 Letting `--checkpoint` pass the old juries was not tried.
 
 **Not attacked.** Nobody but its author has tried to break this fix.
+
+A later tester, who did not write it, read the fix as an attacker, and found nothing by reading.

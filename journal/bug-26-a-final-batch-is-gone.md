@@ -131,3 +131,5 @@ One fix was tried, and not kept. A deal that under half took was cut again for t
 **Attacked** by a tester who did not write it. On real processes, with `final` waiting for the mark, three minutes of changes to the roster with kills lost nothing, and `final` stayed within three blocks with a builder and a relay dead and 300 ms more on every message. But `latest` was then 503 in 20 and 18 of 40 answers (two runs), where it was in none just before this change (one run). Disks were not lost at the very moment that a batch became final.
 
 **The wait for the mark has one more cost,** which a tester found. With a builder and a relay dead, and 300 ms more on every message, `latest` was 503 in 20 and 18 of 40 answers, and in none before it. With 150 ms more it was 1 of 24.
+
+A later tester, who did not write it, read the wait for the mark as an attacker, and found nothing by reading.
