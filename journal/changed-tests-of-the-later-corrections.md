@@ -514,3 +514,6 @@ No scenario, seed or step of CI changed. No test was deleted or is newly skipped
 At 7447a13, five of CI's seven timetables failed in one run, while the machine's host took half of its cores' time. In the first four the checker itself stood still for over two minutes each.
 They broke promises 19, 21, 22, 23, 34, 47 and 49, by refusals, late answers, a clock that was 1 s behind, and a restarted relay that lacked a segment. That is no verdict.
 Two of the large ones now play at once, where four did, and before CI's other steps. No scenario, judge, limit or seed changed. CI takes about four minutes longer.
+
+In the next run, at fcaf646, the host took up to 68% during `no-chain` and `chain`, which broke promises 17 and 23. It took 2% at most during the other five, which passed.
+So each group now waits, before it starts, until the host takes under a tenth. Nothing is played again, and a group that is starved once it has begun still fails.

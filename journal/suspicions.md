@@ -65,3 +65,12 @@ The testers of the fixes from bug 168 on left these, likewise.
 - `roster submit` counts its patience in passes, and once took 30 s for its 10 (bug 181).
 - A search for unknown items opens an index for each in each batch. With 1,000 batches not yet long served, a burst of 128 got 503, on busy cores.
 - A relay whose inherited stories nobody can decide has builders search at every tick, until it shelves them.
+
+The testers of the fixes from bug 195 on left these, from reading.
+
+- If the chain has given up the batch just below a builder's run, an item that was witnessed over 13 minutes late may still get 404 (bug 189).
+- A start that ends between making a folder and syncing its parent never syncs that name later (bug 209).
+- A liar and a wiped builder may have another fetch the whole history, or say 503, for 13 minutes (bug 200).
+- An honest builder that breaks off twice beside a liar may not be asked for batches for up to 48 minutes (bug 187).
+- A mark can be pushed out by 256 later ones (bug 134). No test shows that a node lets its next key read the marks; a tester saw it on real processes.
+- `/v1/pool` may list a lost batch's items as pending. A resend may be `declined` while its first copy waits for a hung disk.
