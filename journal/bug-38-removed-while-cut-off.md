@@ -39,7 +39,7 @@ On real processes, `conformance/run removed-with-its-keepers removed-beside-two-
 A removed relay that is restarted within two minutes may stay up, not ready, where it exited.
 
 **Still open.** One holder must run for some seconds after it has heard, before the item expires. Nobody salvages while an overload lasts.
-An heir has a bequest only in memory until its next checkpoint after the salvage: `TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt` is expected to fail. An item is then gone unless its client sends it again in time.
+An heir has a bequest only in memory until its next checkpoint after the salvage, so it may need [a reminder](#reminders-and-the-items-of-a-relay-that-has-its-seat). An item is otherwise gone unless its client sends it again in time.
 
 **Why those items can't be both acknowledged and promised.** Take a cut with no quorum of builders on the relay's side, and three runs.
 
@@ -74,9 +74,31 @@ That is the price in every long cut or halt, with nobody removed. And it does no
 
 **Attacked** by a tester who did not write it. On real processes 8 relays of 10 were removed in a halt, in one mesh and in two shards, and 4 of 6 were replaced. Every acknowledged item was included, and none twice. What a thief can do by a bequest was only read for, and nothing was found.
 
-**Left to try.** An heir could say that it has taken a bequest only once the items are on its disk. That is not built.
-
 **A tester of that fix found one more case,** on real processes. A relay and both of its keepers are cut off, it dies for good, and only they are removed, or it only after they have heard. All five of its acknowledged items were lost.
-Keepers hand on only what a former key has made. To hand on a seated key's segments too would let any former key have any items carried twice, so that needs a bound of its own. It was not tried.
+Keepers then handed on only what a former key had made.
 
 **Attacked** by a tester who did not write it. On real processes every acknowledged item was included in four runs: with the removals in reverse order, with the keepers restarted, with only one keeper coming back, and with builders as keepers in two shards. Fifteen ordinary changes of the roster under load lost none of 819 items. But where both keepers were removed and heard of it while their dead relay still had its seat, none of 22 items was included, in four runs of four; with the keepers left seated all were.
+
+## Reminders, and the items of a relay that has its seat
+
+**Fix, for heirs that restart.** A giver can't see what comes of a bequest, so until the items expire it offers them again, to the same two heirs. One that has not forgotten carries nothing twice, and no third is asked.
+That needs no new message. To answer only once the items are on the disk would have left the giver unable to tell a slow heir from a refusal, so it would have gone on to ever more.
+
+**Fix, for a relay that is down and has its seat.** A removed relay hands on all the copies that may still be needed. An heir refuses a seated key's segment while it is live there, is fresh, or awaits its witnesses, and passes over one that is witnessed.
+So it carries only what the mesh has not brought it, and only in spare room, which a stranger can fill as well. Builders may hand on no such segment.
+
+**Tests.** `TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt` and `TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayIsDownAndHasItsSeat` were the expected failures. `TestRemindersHaveNothingCarriedAgainAndEndWithTheItem` bounds the first fix.
+They play the node's part themselves, so its timing of reminders was checked on real processes only. There, with 12 relays and in one run each, these many acknowledged items were in no batch:
+
+| | before | now |
+| --- | --- | --- |
+| both keepers are removed, and their relay is dead and has its seat | 5 of 5 | none |
+| both heirs of the only giver are killed as the second takes the items, and started again | 8 of 8 | none |
+
+**Cost.** For up to two minutes a giver makes up to one more call a second, for which the heir verifies a proof and asks its application again. An heir that restarts may carry an item a second time.
+Any removed relay now offers its last copies until they are witnessed. If their relay returns from a cut just then, or an heir lacks the notice, the items are carried twice. The ledger includes them once.
+
+**Still open.** If every giver stops and both heirs restart within seconds, the items are gone: `TestAnItemIsCarriedThoughItsGiverStopsAndItsHeirsRestartAsTheyTakeIt` is expected to fail. By reading, they are also gone if both heirs die within seconds and stay down.
+And a seated relay's are, if its removed keepers are builders, or have exited: a relay that knows its removal to be witnessed starts only for a former key's segments.
+
+**Left to try.** An heir could write a bequest to its disk before it answers. It can't be an ordinary copy, which would become live. That is not built.

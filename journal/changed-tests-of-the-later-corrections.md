@@ -517,3 +517,7 @@ Two of the large ones now play at once, where four did, and before CI's other st
 
 In the next run, at fcaf646, the host took up to 68% during `no-chain` and `chain`, which broke promises 17 and 23. It took 2% at most during the other five, which passed.
 So each group now waits, before it starts, until the host takes under a tenth. Nothing is played again, and a group that is starved once it has begun still fails.
+
+## With reminders (bug 38)
+
+- `TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt` said that the giver goes on running, but played only its first offers. It now plays its reminders too, and has lost its mark. Its old steps, with the givers stopped at the end, are `TestAnItemIsCarriedThoughItsGiverStopsAndItsHeirsRestartAsTheyTakeIt`, which is marked.

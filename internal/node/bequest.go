@@ -17,8 +17,11 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// bequestPause, after a refusal, spares the members' doors, at which a former key is a stranger.
-const bequestPause = time.Second
+// These spare the members' doors, at which a former key is a stranger.
+const (
+	bequestPause  = time.Second     // after a refusal, and between reminders
+	reminderPause = 5 * time.Second // between rounds of reminders
+)
 
 // bequeathing is a node's way through the relays that may be its heirs. It belongs to the loop.
 type bequeathing struct {
@@ -27,6 +30,9 @@ type bequeathing struct {
 	calledAt time.Time
 	calls    int
 	tried    map[int]int // by shard
+
+	reminding bool // apart from calling, so that a slow heir holds up no first offer
+	remindAt  time.Time
 }
 
 // bequeath offers the next member what that has not taken, if anything is left.
@@ -71,6 +77,24 @@ func (n *node) callHeir(heir genesis.Node, b keep.Bequest) {
 	} else {
 		n.log.Debug("a member has not taken a former key's items", "heir", n.opts.Genesis.Describe(heir), "err", err)
 	}
+}
+
+// remindHeirs offers the next heir again what that has taken, in case it has restarted.
+func (n *node) remindHeirs() {
+	e := &n.bequeathing
+	if e.reminding || e.calls == 0 || time.Now().Before(e.remindAt) {
+		return
+	}
+	heir, b, ok := e.will.Remind(n.protocol.Estate())
+	if e.reminding = ok; !ok {
+		e.remindAt = time.Now().Add(reminderPause)
+		return
+	}
+	e.remindAt = time.Now().Add(bequestPause)
+	n.askers.Go(func() {
+		_ = n.host.Bequeath(heir, b.Bytes())                             // the next round tries again
+		_ = n.call(context.Background(), func() { e.reminding = false }) // fails only once the loop has ended
+	})
 }
 
 // hasEstate reports whether a removed relay's disk has unexpired items of its own, or of another former key's. It then starts, to hand them on.

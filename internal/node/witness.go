@@ -170,6 +170,7 @@ func (n *node) watchChain() {
 		n.saveFirm(witnessed.Head.Checkpoint())
 	}
 	n.bequeath()
+	n.remindHeirs()
 	n.role.follow(follower)
 }
 

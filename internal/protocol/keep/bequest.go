@@ -12,8 +12,11 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// A builder or a removed relay can put no item in a segment. So what it holds of former keys, and nobody may
+// A builder or a removed relay can put no item in a segment. So what it holds, and nobody else may
 // carry, it bequeaths to relays that have seats, its heirs. They salvage the items (package relay).
+//
+// An heir has a bequest only in memory at first, and the giver can't see what comes of it. So while
+// the items live, it reminds the same heirs in rounds. One that has not forgotten carries nothing twice.
 
 const (
 	// heirsNeeded is more than one liar.
@@ -55,7 +58,10 @@ func (k *Keeper) Lots(picks func(*set.Segment) bool) (lots []Lot) {
 }
 
 // A Will knows which heirs have taken each segment, by its digest.
-type Will struct{ heirs map[item.Hash][]genesis.Node }
+type Will struct {
+	heirs      map[item.Hash][]genesis.Node
+	unreminded map[item.Hash][]genesis.Node // in this round
+}
 
 // Owed lists the shards in which some lots still lack heirs. It forgets the segments that are in none.
 func (w *Will) Owed(lots []Lot) (shards []int) {
@@ -73,12 +79,44 @@ func (w *Will) Owed(lots []Lot) (shards []int) {
 
 // Draw returns what a relay of some shard should be offered of the first lot that has anything for it.
 func (w *Will) Draw(lots []Lot, heir genesis.Node, shard int) (_ Bequest, ok bool) {
+	return draw(lots, func(s *set.Segment) bool {
+		heirs := w.heirs[s.Digest()]
+		return s.Name().Shard == shard && len(heirs) < heirsNeeded && !slices.Contains(heirs, heir)
+	})
+}
+
+// Remind returns the next heir of a round, and some of what that has taken. At the round's end it returns none, and begins another.
+func (w *Will) Remind(lots []Lot) (heir genesis.Node, _ Bequest, ok bool) {
+	for _, lot := range lots {
+		for _, first := range lot.Segments {
+			if heirs := w.unreminded[first.Digest()]; len(heirs) > 0 {
+				return heirs[0], w.reminder(lot, heirs[0]), true
+			}
+		}
+	}
+	w.unreminded = make(map[item.Hash][]genesis.Node, len(w.heirs))
+	for digest, heirs := range w.heirs {
+		w.unreminded[digest] = slices.Clone(heirs)
+	}
+	return 0, Bequest{}, false
+}
+
+func (w *Will) reminder(lot Lot, heir genesis.Node) Bequest {
+	b, _ := draw([]Lot{lot}, func(s *set.Segment) bool { return slices.Contains(w.unreminded[s.Digest()], heir) })
+	for _, s := range b.Segments() {
+		w.unreminded[s.Digest()] = slices.DeleteFunc(w.unreminded[s.Digest()], func(n genesis.Node) bool { return n == heir })
+	}
+	return b
+}
+
+// draw makes a bequest of the first lot in which a test picks any segment.
+func draw(lots []Lot, picks func(*set.Segment) bool) (_ Bequest, ok bool) {
 	for _, lot := range lots {
 		var whole, stubs []*set.Segment
 		bytes, opened := 0, map[set.RowID]bool{}
 		for _, s := range lot.Segments {
-			heirs, row := w.heirs[s.Digest()], s.Name().Row()
-			if row.Shard != shard || len(heirs) >= heirsNeeded || slices.Contains(heirs, heir) || bytes+len(stubs)*stubBytes > bequestBytes {
+			row := s.Name().Row()
+			if !picks(s) || bytes+len(stubs)*stubBytes > bequestBytes {
 				continue
 			}
 			if whole, bytes = append(whole, s), bytes+len(s.Bodies()); !opened[row] {

@@ -12,10 +12,11 @@ import (
 // Keeper has the node's copies of its peers' segments.
 func (m *Mesh) Keeper() *keep.Keeper { return m.keeper }
 
-// Orphaned reports whether a segment may still be needed, and its key has left the roster.
-func (m *Mesh) Orphaned(s *set.Segment) bool {
-	return m.Roster().Former(s) && s.Expiry() > m.Time() && !keeping{m}.Gone(s)
-}
+// Needed reports whether a segment may still be needed.
+func (m *Mesh) Needed(s *set.Segment) bool { return s.Expiry() > m.Time() && !keeping{m}.Gone(s) }
+
+// Orphaned reports whether it may be, and its key has left the roster.
+func (m *Mesh) Orphaned(s *set.Segment) bool { return m.Roster().Former(s) && m.Needed(s) }
 
 // keeping is the mesh as its keeper sees it.
 type keeping struct{ *Mesh }

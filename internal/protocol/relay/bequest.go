@@ -37,7 +37,8 @@ type legacy struct {
 	declined map[item.ID]bool
 }
 
-// Estate is what a relay whose term is over has to bequeath: its segments that no member is known to keep, and then its copies of other former keys'.
+// Estate is what a relay whose term is over has to bequeath: its segments that no member is known to keep, then its copies of other former keys',
+// and last those of keys that have seats, which may be down. Those are in lots of their own, since an heir refuses them while they are on their way.
 func (r *Relay) Estate() []keep.Lot {
 	if !r.termIsOver() {
 		return nil
@@ -48,7 +49,8 @@ func (r *Relay) Estate() []keep.Lot {
 			own.Segments = append(own.Segments, s)
 		}
 	}
-	return append([]keep.Lot{own}, r.mesh.Keeper().Lots(r.mesh.Orphaned)...)
+	seated := func(s *set.Segment) bool { return !r.mesh.Roster().Former(s) && r.mesh.Needed(s) }
+	return slices.Concat([]keep.Lot{own}, r.mesh.Keeper().Lots(r.mesh.Orphaned), r.mesh.Keeper().Lots(seated))
 }
 
 // MayInherit reports whether the relay would take a bequest from a seat now.
@@ -64,15 +66,20 @@ func (r *Relay) MayInherit(from genesis.Node) bool {
 	return r.notReady() == "" && waiting < MaxBequests && (!g.IsRelay(from) || g.Seat(from).Shard == r.seat.Shard)
 }
 
-// Inherit takes a bequest that keep.OpenBequest has returned, but for some items, if it may. It takes none that has a
-// segment of another seat's present key. If it has only yet to hear of that key's end, the giver must not count on it.
+// Inherit takes a bequest that keep.OpenBequest has returned, but for some items, if it may. It takes a segment of another seat's
+// present key only from a relay, and only if the mesh has not brought it. If it has only yet to hear of that key's end, the giver must not count on it.
 func (r *Relay) Inherit(from genesis.Node, b keep.Bequest, declined map[item.ID]bool) bool {
 	g, segments := r.cfg.Genesis, b.Segments()
-	seated := func(s *set.Segment) bool {
-		own := g.IsRelay(from) && s.Name().Origin == g.Seat(from).Origin
-		return !own && (s.Name().Origin >= g.ShardSize(r.seat.Shard) || !r.mesh.Roster().Former(s))
+	refused := func(s *set.Segment) bool {
+		switch origin := s.Name().Origin; {
+		case origin >= g.ShardSize(r.seat.Shard):
+			return true
+		case g.IsRelay(from) && origin == g.Seat(from).Origin, r.mesh.Roster().Former(s):
+			return false
+		}
+		return !g.IsRelay(from) || r.onItsWay(s)
 	}
-	if !r.MayInherit(from) || slices.ContainsFunc(segments, seated) {
+	if !r.MayInherit(from) || slices.ContainsFunc(segments, refused) {
 		return false
 	}
 	done := func(s *set.Segment) bool { // it is carried, salvaged or included already
@@ -82,6 +89,15 @@ func (r *Relay) Inherit(from genesis.Node, b keep.Bequest, declined map[item.ID]
 		r.inherited = append(r.inherited, &legacy{from, b.Input, segments, 0, declined})
 	}
 	return true
+}
+
+// onItsWay reports whether a segment is live here, may yet be, or is in a batch that awaits its witnesses.
+func (r *Relay) onItsWay(s *set.Segment) bool {
+	if n := r.mesh.Follower().Settling(s); n != nil {
+		return !r.mesh.Tally().Firm(n)
+	}
+	live := r.mesh.Live(s.Name())
+	return live != nil && live.Digest() == s.Digest() || r.mesh.Pool().Fresh(s.Name().Row())
 }
 
 // salvageInherited takes the bequests in turn, with what salvageKept has left of a tick's places.

@@ -242,7 +242,10 @@ func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost(t *testin
 
 // handOn does a node's part: it offers the relays from some number on all of its estate. It returns those that took any.
 func handOn(t *testing.T, s *stage.Stage, giver, firstHeir int, declined map[item.ID]bool) (takers []int) {
-	var will keep.Will
+	return handOnBy(t, s, new(keep.Will), giver, firstHeir, declined)
+}
+
+func handOnBy(t *testing.T, s *stage.Stage, will *keep.Will, giver, firstHeir int, declined map[item.ID]bool) (takers []int) {
 	lots := s.Nodes[giver].Machine.(interface{ Estate() []keep.Lot }).Estate()
 	for heir := firstHeir; heir < len(s.Genesis.Relays); heir++ {
 		b, ok := will.Draw(lots, heir, 0)
@@ -338,12 +341,56 @@ func TestABuilderHandsOnAVoidSegmentThatOnlyItKeeps(t *testing.T) {
 	}
 }
 
+// remind does a node's part for some rounds of reminders, and returns how many there were.
+func remind(t *testing.T, s *stage.Stage, will *keep.Will, giver, rounds int) (reminders int) {
+	for rounds > 0 {
+		heir, b, ok := will.Remind(s.Relay(giver).Estate())
+		if !ok {
+			rounds--
+			s.Ticks(10)
+		} else if reminders++; reminders > 100 {
+			t.Fatal("a round does not end")
+		} else {
+			s.Relay(heir).Inherit(giver, fixture.Must(keep.OpenBequest(b.Bytes(), 0, s.Prover)), nil)
+		}
+	}
+	return reminders
+}
+
 // Whoever has handed it on goes on running.
 func TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt(t *testing.T) {
+	s, body := removedWithItsKeepers(t)
+	will := new(keep.Will)
+	for _, heir := range handOnBy(t, s, will, 0, 3, nil) {
+		s.Kill(heir)
+		s.Start(heir)
+	}
+	if remind(t, s, will, 0, 3); !s.Covered(body) {
+		t.Error("two members took it, and none has it")
+	}
+}
+
+func TestRemindersHaveNothingCarriedAgainAndEndWithTheItem(t *testing.T) {
+	s, _ := removedWithItsKeepers(t)
+	will := new(keep.Will)
+	handOnBy(t, s, will, 0, 3, nil)
+	if reminders, items := remind(t, s, will, 0, 4), s.Builder().Status().Items; reminders != 6 || items != 2 {
+		t.Errorf("after three rounds of %d reminders in all, two heirs carry %d copies of one item", reminders, items)
+	}
+	s.Ticks(ticksIn(30 * time.Second))
+	if reminders := remind(t, s, will, 0, 2); reminders > 0 {
+		t.Errorf("%d reminders of an item that has expired", reminders)
+	}
+}
+
+func TestAnItemIsCarriedThoughItsGiverStopsAndItsHeirsRestartAsTheyTakeIt(t *testing.T) {
 	s, body := removedWithItsKeepers(t)
 	for _, heir := range handOn(t, s, 0, 3, nil) {
 		s.Kill(heir)
 		s.Start(heir)
+	}
+	for giver := range 3 {
+		s.Kill(giver)
 	}
 	s.Ticks(20)
 	knownbug.Expect(t, 38, !s.Covered(body), "two members took it, and none has it")
@@ -352,8 +399,18 @@ func TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt(t *testing.T) {
 func TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayIsDownAndHasItsSeat(t *testing.T) {
 	s, body := removedFrom(t, 1)
 	s.Kill(0)
-	bequeath(t, s, []int{1, 2}, nil)
-	knownbug.Expect(t, 38, !s.Covered(body), "both of its keepers run, and no member has it")
+	if bequeath(t, s, []int{1, 2}, nil); !s.Covered(body) {
+		t.Error("both of its keepers run, and no member has it")
+	}
+}
+
+func TestNoBuilderHandsOnTheSegmentOfARelayThatIsDownAndHasItsSeat(t *testing.T) {
+	const keeper, heir, builder = 1, 3, 7
+	s, _ := removedFrom(t, keeper)
+	s.Kill(0)
+	if b, ok := new(keep.Will).Draw(s.Relay(keeper).Estate(), heir, 0); !ok || s.Relay(heir).Inherit(builder, b, nil) {
+		t.Errorf("there is such a segment: %v; or a builder may hand it on", ok)
+	}
 }
 
 func TestNobodyHandsOnTheSegmentOfAKeyThatHasItsSeat(t *testing.T) {
