@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -27,6 +28,18 @@ func (w *network) place(relay *client.Node, body item.Body) {
 	w.eventually("submit", func(ctx context.Context) error {
 		_, err := relay.Submit(ctx, body, w.Part(body).Proof)
 		return err
+	})
+}
+
+// awaitDenial waits until a new relay knows an item to be new. If it took one before that, it might say 503 of it until its batch is final.
+func (w *network) awaitDenial(relay *client.Node, body item.Body) {
+	w.t.Helper()
+	w.eventually("a denial", func(ctx context.Context) error {
+		story, err := relay.Story(ctx, body.ID())
+		if p := client.AsProblem(err); p == nil || p.Status != http.StatusNotFound {
+			return fmt.Errorf("it says %+v, %v", story, err)
+		}
+		return nil
 	})
 }
 
@@ -115,6 +128,7 @@ func TestABatchIsNotFinalUntilRelaysCanRebuildIt(t *testing.T) {
 	var dealing atomic.Bool
 	builder, _ := w.start(theBuilder, vfs.NewMem(), withPieces(func(bool) bool { return dealing.Load() }))
 	body := w.liveBody(1)
+	w.awaitDenial(relay, body)
 	w.place(relay, body)
 	w.awaitHeight(relay, w.awaitHeight(builder, 0)+20)
 	if _, err := builder.BatchFile(t.Context(), 1); err == nil {
@@ -165,6 +179,7 @@ func TestABatchIsNotFinalUntilRelaysHaveItsMark(t *testing.T) {
 		o.Services = func(h backbone.Host) backbone.Host { return markless{h, &unmarked} }
 	})
 	body := w.liveBody(1)
+	w.awaitDenial(relay, body)
 	w.place(relay, body)
 	w.awaitHeight(relay, w.awaitHeight(builder, 0)+20)
 	if _, err := builder.BatchFile(t.Context(), 1); err == nil {
