@@ -15,8 +15,21 @@ On real processes with no chain, a relay was killed every 40 s. Its checkpoint g
 
 **Cost.** Up to 3 bytes for each segment. For two minutes after a start, a relay with expired segments writes its checkpoint though nothing else has changed. A life too short for a checkpoint counts for nothing.
 
-**Still open.** The copies that a node keeps for its peers count afresh at each start too: `TestAKeeperThatKeepsRestartingLetsGoOfWhatHasLongExpired` is expected to fail. In those runs they took 3 to 8 MB, mostly proofs, which hid any growth.
-
-**Left to try.** A merged copy could carry the same counts. That is not built: its record ends in its proof, so it needs a new form, and a count could be taken back only by a merge.
-
 **Attacked** by a tester who did not write it. On real processes one relay was killed 16 times in a halt of four minutes, in one run. Its checkpoint levelled off after about three minutes. Afterwards every story was final and agreed with the chain, and every item that had over 10 s left when the builders came back was included.
+
+## The copies that a node keeps for its peers
+
+Those counted afresh at each start too. In the runs above they took 3 to 8 MB, mostly proofs, which hid any growth.
+
+**Fix.** Each merge records an age for each expired segment that an earlier life left: how long the node has run since it found it, over all lives. At 120 s the segment goes, as it would have if the node had never stopped.
+A receipt promises 120 s more, so a segment with an age gets none until it is live again and a merge has taken the age back.
+
+**Tests.** `TestTheCopiesOfAKeeperThatKeepsRestartingDoNotGrow` fails if a start ignores the ages. `TestAKeeperTakesAnAgeBackBeforeItPromisesASegmentAgain` has wrong clocks.
+It caught a first version, which held the receipt back only if the segment was live already. Neither case was run on real processes.
+
+**Cost.** A copy's record has a new form, with up to 3 more bytes for each segment, and an older one is passed over as damaged. After a restart with a wrong clock, a receipt for an old segment can wait for a merge.
+
+**Still open.** No merge is made for the ages alone. So a keeper that is asked for nothing new keeps what it has, though that does not grow: `TestAKeeperThatKeepsRestartingLetsGoOfWhatHasLongExpired` is expected to fail.
+By reading, a life with no merge counts for nothing, and a segment gets its first age only by a confirmed clock.
+
+**Left to try.** A merge for the ages alone. It would add folds and writes after restarts in the simulator, and there was no time to play its scenarios again. It was not built.

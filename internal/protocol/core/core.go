@@ -227,6 +227,8 @@ type (
 		Seq, Through uint64         // Seq rises, across restarts too
 		proof.Input                 // with the segments' rows open
 		Segments     []*set.Segment // whole, and in order
+		// Ages says for each of those how long the node has run at least, since its last receipt. It is nil if all are 0.
+		Ages []time.Duration
 	}
 	// Copied is an event.
 	Copied struct {

@@ -1,7 +1,7 @@
 // Package keep has a node hold its peers' new segments on its own disk, so that no item is acknowledged while it is on only one.
 //
 // Invariant: from its receipt, a segment is on the disk under a verified proof, until a witnessed notice settles it or
-// the longest lifetime has passed on the steady clock. Whenever the pool lacks it, as after a restart, it is made live again.
+// the longest lifetime has passed on the steady clock, in one life or several (age.go). Whenever the pool lacks it, as after a restart, it is made live again.
 // Only if more have expired than a merge can take do those go sooner, or a peer could have the node keep a proof for each of its ticks.
 //
 // A copy is written with the proof that it came under, so a receipt waits for no proving. Every few
@@ -82,8 +82,11 @@ type held struct {
 type kept struct {
 	*set.Segment
 	in    *held
-	since time.Duration // when it was last promised while live, or found on the disk
+	since time.Duration // when it was last promised while live, or found on the disk, less its age there
 	life  time.Duration // that it had left then; the longest, for one from the disk
+
+	found bool // on the disk, and not promised since
+	aged  bool // the disk may have an age for it
 
 	salvaged int // see Promise
 }
@@ -130,9 +133,10 @@ func (k *Keeper) serve(a *ask) {
 		switch have, live := k.byName[name], k.pool.Live(name); {
 		case have != nil && (have.Digest() != v.Digest || k.owner.Ended(have.Segment)): // of rivals, the first keeps the name
 			return true
+		case have != nil && have.aged: // until it is live, and a merge has taken that back
 		case have != nil && have.in.synced:
 			if receipt = append(receipt, v); live != nil {
-				have.since, have.life = k.owner.Steady(), k.owner.Life(have.Segment)
+				have.since, have.life, have.found = k.owner.Steady(), k.owner.Life(have.Segment), false
 			}
 			return true
 		case have == nil && live != nil && live.Digest() == v.Digest && !slices.Contains(fresh, live):

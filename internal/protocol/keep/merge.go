@@ -97,7 +97,7 @@ func (k *Keeper) merge() {
 		default:
 			useAggregate = true
 		}
-		changed = changed || !whole || through > 0 || len(segments) < len(h.Segments)
+		changed = changed || !whole || through > 0 || len(segments) < len(h.Segments) || slices.ContainsFunc(segments, k.seemsAliveAgain)
 		e.Segments, through = append(e.Segments, segments...), h.Seq
 	}
 	if k.mergedAt = now; !changed {
@@ -116,15 +116,19 @@ func (k *Keeper) merge() {
 }
 
 // Merged takes the proof of a merge.
-func (k *Keeper) Merged(e Merged) { k.write(e.copy) }
+func (k *Keeper) Merged(e Merged) {
+	e.copy.Ages = k.agesOf(e.copy.Segments)
+	k.write(e.copy)
+}
 
 // merged is for when a merge has been written, or has failed to be.
 func (k *Keeper) merged(h *held) {
 	if k.merging = false; !h.synced {
 		return
 	}
-	for _, s := range h.Segments {
-		k.byName[s.Name()].in = h
+	for i, s := range h.Segments {
+		have := k.byName[s.Name()]
+		have.in, have.aged = h, h.Ages != nil && h.Ages[i] > 0
 	}
 	k.release(func(old *held) bool { return old.Seq <= h.Through })
 }

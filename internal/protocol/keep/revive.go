@@ -56,6 +56,7 @@ func (k *Keeper) Checked(e Checked) {
 		h := &held{Copy: c, synced: true, at: k.owner.Steady()}
 		k.copies = append(k.copies, h)
 		k.hold(h, func(*set.Segment) time.Duration { return item.MaxLifetime })
+		k.resumeAges(h)
 		if k.behind {
 			h.at -= k.period()
 		}

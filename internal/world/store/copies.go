@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
@@ -134,7 +135,7 @@ func (c *Copies) Close() {
 	c.journal.manifest.close()
 }
 
-// copyRecord has the open rows as stubs, then the segments, and the proof last.
+// copyRecord has the open rows as stubs, then the segments and their ages, and the proof last.
 func copyRecord(c core.Copy) record {
 	w := codec.AppendTo(nil)
 	w.Uint(c.Seq)
@@ -152,6 +153,10 @@ func copyRecord(c core.Copy) record {
 	}
 	w.Segments(stubs)
 	w.Segments(c.Segments)
+	w.Count(len(c.Ages))
+	for _, age := range c.Ages {
+		w.Uint(uint64(min(age, item.MaxLifetime).Milliseconds()))
+	}
 	return record{rank: c.Seq, parts: [][]byte{w.Buffer(), c.Proof}}
 }
 
@@ -164,7 +169,11 @@ func decodeCopy(payload []byte) (c core.Copy, err error) {
 	}
 	limits := codec.SegmentLimits{Origins: set.MaxOrigins, Items: math.MaxUint16, Bytes: len(payload)}
 	stubs := r.Segments(limits)
-	c.Segments, c.Proof = r.Segments(limits), slices.Clone(r.Rest())
+	c.Segments = r.Segments(limits)
+	for range r.Count("ages", len(c.Segments), 1) {
+		c.Ages = append(c.Ages, time.Duration(r.Index("milliseconds of age", int(item.MaxLifetime.Milliseconds())+1))*time.Millisecond)
+	}
+	c.Proof = slices.Clone(r.Rest())
 	if err := r.Finish(); err != nil {
 		return core.Copy{}, err
 	}

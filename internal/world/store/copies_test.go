@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
@@ -23,10 +24,11 @@ func TestCopiesSurviveAPowerCutUntilTheyAreReplaced(t *testing.T) {
 		t.Fatal(err)
 	}
 	var want []uint64
+	ages := []time.Duration{time.Minute + time.Millisecond}
 	for seq := uint64(1); seq <= 70; seq++ { // over two files' worth
 		c := core.Copy{Seq: seq, Input: in, Segments: []*set.Segment{kept}}
 		if want = append(want, seq); seq == 70 {
-			c.Through, want = 68, want[68:]
+			c.Through, c.Ages, want = 68, ages, want[68:]
 		}
 		done := make(chan error)
 		if copies.Append(c, func(err error) { done <- err }); <-done != nil {
@@ -38,7 +40,8 @@ func TestCopiesSurviveAPowerCutUntilTheyAreReplaced(t *testing.T) {
 		_, found, err := store.OpenCopies(disk.CrashClone(vfs.CrashCloneCfg{}), "node/copies", quiet)
 		if err != nil || !slices.EqualFunc(found, want, func(c core.Copy, seq uint64) bool {
 			return c.Seq == seq && c.Statement() == in.Statement() && slices.Equal(c.Proof, in.Proof) &&
-				slices.Equal(c.Open.Heads(), in.Heads) && slices.Equal(c.Segments[0].Bodies(), kept.Bodies())
+				slices.Equal(c.Open.Heads(), in.Heads) && slices.Equal(c.Segments[0].Bodies(), kept.Bodies()) &&
+				(seq == 70 && slices.Equal(c.Ages, ages) || seq < 70 && c.Ages == nil)
 		}) {
 			t.Fatalf("after copy %d the disk has %d, and should have %v: %v", seq, len(found), want, err)
 		}
