@@ -13,7 +13,7 @@ At first it stopped for any rival, and a pass that nobody answered counted as a 
 
 **Cost.** A builder that is back after over 130 s deals the batches that it catches up with, until that pass ends.
 
-**Still open.** If no builder has the link any more, nothing shows the fork: `TestAForkShowsThoughNoBuilderHasTheLink`.
+**Still open.** If no builder has the link any more, and too few have the height below it, nothing shows the fork: `TestAForkShowsThoughNoBuilderHasTheLink`.
 
 **Attacked** by a tester who did not write it, before those two mends. On real processes the first case now ends in the alarm within 6 s, and the builder says 503; so it did twice when the other builders were stopped as it fetched. A builder that was killed or paused for 170 s with no fork raised no alarm, and served the right batches. It stops too if the rival is not witnessed, and then no builder serves the witnessed batches, as it did before the fix; by reading, a first pass that fails to get the link would still hide the fork.
 
@@ -35,3 +35,17 @@ There, with round trips of 100 to 200 ms, a builder came back after 165 s to ano
 Or builders could keep every head for ever, which would leave only the link that is lost. Neither was built.
 
 **Attacked** by a tester who did not write it. On real processes a builder came back after 150 s to another branch, three times, once with another builder dead and once with a second kill: it served nothing of that branch, and raised the alarm. The machine was very busy, and the build before served none of it either in its one run, so this does not show that the fix was needed. With no fork, a builder that had been killed or paused for 142 s served the newest batch within 2 s (three runs, with the fix before it was merged).
+
+## With no link, but a rival
+
+If only the next notice was gone, the others could show a rival of the builder's own batch, and it went on all the same once the backfill had looked.
+
+**Fix.** After a pass that has not brought the link, it asks each builder once what that has as witnessed at its own height. If over a third name one other head, an honest one does, and it stops with the alarm.
+
+**Test.** `TestAForkShowsWithNoLinkIfOverAThirdOfTheBuildersHaveAWitnessedRival` fails without that, and has a liar too. It was not run on real processes.
+
+**Cost.** One more call to each builder after such a pass, which a silent one can draw out to 3 s. By reading, a fork is still missed if too few answer just then.
+
+**Tried, and not kept.** A builder that had leapt kept its witnessed height, and served nothing above it, until it had the link or a quorum showed its own head. To have no head of that height no longer counted.
+`TestAForkShowsThoughNoBuilderHasTheLink` then no longer showed the bug. But both cases of the test above that have no fork failed: the builder never took the tip for its own.
+So any builder that was away for longer than the others keep batches would serve nothing new, for good. To withhold its older batches instead, and to keep every head for ever, were not built.

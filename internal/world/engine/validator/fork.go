@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // A builder that was away takes up the tip, and only then fetches what leads there from the batch that it knew to be witnessed.
@@ -77,4 +79,47 @@ func (v *Validator) checkFirm() {
 	case has && known && own.Hash() == firm:
 		v.fork = fmt.Sprintf("%v: batch %d is witnessed as %v, and batch %d, %v, comes after %v", chain.ErrForked, height, firm, height+1, next.Hash(), next.Parent)
 	}
+}
+
+// compareFirm follows it, for a leap whose link has not come. A fork still shows if so many builders that one is honest have a rival of the firm batch as witnessed.
+func (v *Validator) compareFirm(ctx context.Context) {
+	height := v.Witnessed()
+	v.mu.Lock()
+	leapt := height > 0 && v.base > height && v.fork == ""
+	v.mu.Unlock()
+	if !leapt || v.Firm == nil {
+		return
+	}
+	own, has := v.storedHead(height)
+	if _, known := v.storedHead(height + 1); known || !has || own.Hash() != v.Firm() {
+		return
+	}
+	holders := map[item.Hash]int{}
+	for _, head := range v.firmHeads(ctx, own) {
+		if head.Height != height || head.Hash() == own.Hash() {
+			continue
+		}
+		if holders[head.Hash()]++; holders[head.Hash()] > (v.Roster.Current().Builders()-1)/3 {
+			v.mu.Lock()
+			v.fork = fmt.Sprintf("%v: batch %d is witnessed as %v, and over a third of the builders have it witnessed as %v", chain.ErrForked, height, own.Hash(), head.Hash())
+			v.mu.Unlock()
+		}
+	}
+}
+
+// firmHeads asks the other builders once for what they have as witnessed at a head's height. One that names none has a head of height 0.
+func (v *Validator) firmHeads(ctx context.Context, like chain.Head) []chain.Head {
+	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
+	defer cancel()
+	var height codec.Writer
+	height.Uint(like.Height)
+	others := v.seatedOthers()
+	heads, _ := inParallel(len(others), func(i int) (chain.Head, error) {
+		reply, err := v.Backbone.Call(ctx, others[i], firmService, height.Buffer(), 2*len(like.Append(nil)))
+		if head, malformed := chain.ParseHead(reply); err == nil && malformed == nil {
+			return head, nil
+		}
+		return chain.Head{}, nil
+	})
+	return heads
 }

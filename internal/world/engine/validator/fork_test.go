@@ -92,3 +92,36 @@ func TestABuilderThatHasLeaptWaitsForTheBackfillOnlyIfOthersShowARival(t *testin
 		})
 	}
 }
+
+func TestAForkShowsWithNoLinkIfOverAThirdOfTheBuildersHaveAWitnessedRival(t *testing.T) {
+	for name, c := range map[string]struct {
+		forked bool
+		rivals int // the rest have the builder's own head
+	}{"a fork": {true, 2}, "no fork": {false, 0}, "no fork, and a liar": {false, 1}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRuin()
+				r.v.Relays = nil
+				own, rival := r.chain[forkHeight], r.rival
+				if c.forked {
+					own, rival = rival, own
+				}
+				r.store(t, r.chain[1], r.chain[2], own, r.chain[tipHeight])
+				r.has(1, r.chain[forkHeight+2:]...)
+				for builder := 1; builder < 4; builder++ {
+					head := map[bool]chain.Head{false: own.Head, true: rival.Head}[builder <= c.rivals]
+					r.other(builder).Handle(firmService, func(int, []byte) ([]byte, error) { return head.Append(nil), nil })
+				}
+				r.v.Witnessed, r.v.Firm = func() uint64 { return forkHeight }, own.Head.Hash
+				r.restart()
+				r.v.applied, r.v.base = tipHeight, tipHeight-1
+				r.v.fillFrom(tipHeight - 1)
+				defer r.run(t)()
+				time.Sleep(time.Minute)
+				if (r.v.Fork() != "") != c.forked || r.v.Passed(forkHeight, tipHeight) == c.forked {
+					t.Errorf("it says %q, and takes the tip for its own: %v", r.v.Fork(), r.v.Passed(forkHeight, tipHeight))
+				}
+			})
+		})
+	}
+}

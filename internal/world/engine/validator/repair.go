@@ -237,6 +237,7 @@ func (v *Validator) repair(ctx context.Context) {
 		v.askForRivals(ctx)
 		err := v.backfill(ctx)
 		v.checkFirm()
+		v.compareFirm(ctx)
 		if v.History().Filling != 0 { // clients are waiting
 			pause = min(pause, 2*retryPause)
 		}
