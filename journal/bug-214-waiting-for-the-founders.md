@@ -23,7 +23,7 @@ On real processes both of the first cases were served throughout, in one run eac
 
 **What is left.** The builder waits as before, and its status doesn't say why, in three cases. The last two are by reading.
 
-- Its feeds have restarted too: `TestABuilderNeedsNoFoundersThoughItsFeedsHaveForgottenToo`, which is expected to fail.
+- Its feeds have lost their records too: `TestABuilderNeedsNoFoundersThoughItsFeedsHaveForgottenToo`, which is expected to fail.
 - Its feeds are a tenth of the relays or fewer, as they may be with ten builders or more. Pledges would have to carry the word under their tags.
 - What they name is older than the notices that it keeps.
 
@@ -32,3 +32,12 @@ Letting `--checkpoint` pass the old juries was not tried.
 **Not attacked.** Nobody but its author has tried to break this fix.
 
 A later tester, who did not write it, read the fix as an attacker, and found nothing by reading.
+
+## Feeds that have restarted
+
+**Fix.** A relay already keeps its witnessed batch on its disk. After a start it names that in its Beats to builders, until it knows of a higher. That is the word which its last life gave, and it counts for no more.
+
+**Test.** `TestABuilderNeedsNoFoundersThoughItsFeedsHaveRestarted` has relays that recall the chain's batch, and relays that recall a rival, which passes no jury. The marked test's relays recall nothing.
+On real processes a network grew from 3 relays to 8, and two founders died. Then every node was killed, and the only builder's record was damaged. Before, it knew of no witnessed batch for the 25 s that were watched. Now it served batches within 5 s. That was one run of each.
+
+**Cost.** No format has changed.

@@ -79,6 +79,7 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 		r.tip = file
 		r.relay.Follower().Recall(tip)
 		file.tell(r.relay.Tally())
+		r.relay.Tally().RecallWitnessed(*n.firm.saved.Load())
 		r.relay.Tally().RecallDispute(file.saved.Load().disputedAt)
 		r.relay.Tally().RecallSureAt(file.saved.Load().sureAt)
 		if r.notices, err = openNotices(n, r.relay.Follower()); err != nil {

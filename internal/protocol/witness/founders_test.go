@@ -94,6 +94,20 @@ func TestNoBuilderCanPassAnOldJuryInTheNameOfItsFeeds(t *testing.T) {
 	c.wantWitnessed(t, 0, c.all()[2:]...)
 }
 
+func TestABuilderNeedsNoFoundersThoughItsFeedsHaveRestarted(t *testing.T) {
+	for recalled, want := range map[*chain.Notice]uint64{notice(7): 8, rival(7): 0} {
+		c := grown(t, 1)
+		c.forget(c.builders...)
+		for _, relay := range c.relays[2:] {
+			c.start(relay).RecallWitnessed(recalled.Head.Checkpoint())
+			c.giveUpTo(8, relay)
+		}
+		c.tick(4 * roundTicks)
+		c.wantWitnessed(t, want, c.all()[2:]...)
+	}
+}
+
+// They have lost their own records of what is witnessed.
 func TestABuilderNeedsNoFoundersThoughItsFeedsHaveForgottenToo(t *testing.T) {
 	c := grown(t, 1)
 	c.forget(c.builders...)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 )
 
 const (
@@ -29,6 +30,14 @@ type saving struct {
 	behindFor      uint64 // ticks for which that has been so
 	gap
 	stuck
+
+	remembered wire.Mark // see RecallWitnessed
+}
+
+// RecallWitnessed takes from a relay's disk the batch that an earlier life took as witnessed. It names that to
+// builders, which may have forgotten that older juries have done their part (see byFeeds), and makes no other use of it.
+func (t *Tally) RecallWitnessed(c chain.Checkpoint) {
+	t.remembered = wire.Mark{Height: c.Height, Time: c.Time, Hash: [wire.MarkBytes]byte(c.Head[:])}
 }
 
 // gap is what a relay has found of the way from its pledge to its tip.

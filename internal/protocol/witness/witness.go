@@ -206,6 +206,9 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	switch relay := t.g.IsRelay(t.self); {
 	case t.chain.Fork() != "", relay && t.chain.Short() != "": // its pledge would say that it knows of nothing higher
 	case relay && !t.g.IsRelay(peer):
+		if t.remembered.Height > b.Witnessed.Height {
+			b.Witnessed = t.remembered
+		}
 		b.Pledges = t.pledge(l, t.mark(t.pledged), t.audience(), func(builder genesis.Node) (life, clock uint64) { return l.echoes[builder].asOf(t.ticks) })
 	case !relay && t.g.IsRelay(peer):
 		b.Pledges = append(b.Pledges, t.pledge(l, b.Witnessed, []genesis.Node{peer}, t.ownDate)...)
