@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 )
@@ -23,14 +24,20 @@ type Process struct {
 // the parent, which then decides in what order things stop.
 func Start(cmd *exec.Cmd) (*Process, error) {
 	cmd.SysProcAttr = childAttributes()
-	if err := startChild(cmd); err != nil {
+	p, started := &Process{cmd: cmd, done: make(chan struct{})}, make(chan error)
+	go func() {
+		// To Linux the parent is a thread. If this one were let go, another goroutine could end it, and so kill the child.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := startChild(cmd)
+		if started <- err; err == nil {
+			p.err = cmd.Wait()
+			close(p.done)
+		}
+	}()
+	if err := <-started; err != nil {
 		return nil, fmt.Errorf("start %s: %w", cmd.Path, err)
 	}
-	p := &Process{cmd: cmd, done: make(chan struct{})}
-	go func() {
-		p.err = cmd.Wait()
-		close(p.done)
-	}()
 	return p, nil
 }
 

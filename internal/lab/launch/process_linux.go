@@ -2,7 +2,6 @@ package launch
 
 import (
 	"os/exec"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -14,9 +13,8 @@ import (
 const timerSlack = time.Millisecond
 
 // startChild passes the slack on. A process can't set its own in time: the monitor starts before main.
+// The caller has locked its thread.
 func startChild(cmd *exec.Cmd) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) // without it, a node only costs more
 	defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0)                 // 0 is this thread's default
 	return cmd.Start()
