@@ -61,8 +61,14 @@ func TestARelaysKeySignsItsLeaveOnlyWhenItHasHandedOnAndThenAcceptsNoMore(t *tes
 		}
 	}
 	leaver.Stop(patience)
-	if out, err := run(sign + " --dir relay0"); err != nil {
+	secretive := exec.CommandContext(ctx, "sh", "-c", `umask 077 && exec "$0" `+sign+" --dir relay0", devnet.program)
+	secretive.Dir = n.dir
+	if out, err := secretive.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
+	}
+	mark, err := os.Stat(filepath.Join(n.dir, "relay0", "STOPPED"))
+	if check(t, err); mark.Mode()&0o004 == 0 {
+		t.Errorf("the mark's mode is %v: if root had signed, the relay's next key could not read it", mark.Mode())
 	}
 	refused("relay --config relay0.toml", "has signed a request to leave")
 }

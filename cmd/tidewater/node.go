@@ -120,9 +120,9 @@ func checkAddress(setting, address string) error {
 	return nil
 }
 
-// runNode outlives its terminal, and the log rotators that send SIGHUP to every daemon. It has nothing to reload.
+// runNode outlives its terminal, whatever reads its log, and the log rotators that send SIGHUP to every daemon. It has nothing to reload.
 func runNode(ctx context.Context, opts node.Options) error {
-	signal.Ignore(syscall.SIGHUP)
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	err := node.Run(ctx, opts)
 	switch {
 	case errors.Is(err, node.ErrCheckpoint):

@@ -48,7 +48,7 @@ func (proverServeCmd) Run(ctx context.Context, c *proverCmd) error {
 	if err != nil {
 		return exitError{fmt.Errorf("--socket: %w", err), usageStatus}
 	}
-	signal.Ignore(syscall.SIGHUP)
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	node.TuneProver(0)
 	return prover.Serve(ctx, l, g.Network(), prover.Titled(g, standIn))
 }

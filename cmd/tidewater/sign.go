@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/alecthomas/kong"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -132,6 +133,7 @@ func (c *rosterSignCmd) sign(r *roster.Roster, q *roster.Request, key genesis.Ke
 		return "", fmt.Errorf("--key: %s is not a builder's, nor the old or new key of a seat that the request changes", c.Key)
 	}
 	if g.IsRelay(n) && q.Changes[own].Member.MemberKey != hash && !c.FolderLost {
+		defer syscall.Umask(syscall.Umask(0o022)) // root may sign, and the relay's own user must read the mark
 		if err := (store.Owner{Network: q.Network, Seat: g.Describe(n)}).Retire(vfs.Default, c.Dir, hash); err != nil {
 			return "", fmt.Errorf("not signed, since this ends the relay's key, and --dir must show that it has handed on its items: %w", err)
 		}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // document is openapi.json made strict. Clients must tolerate new fields, but
@@ -88,6 +89,19 @@ func TestDocumentListsExactlyTheRoutes(t *testing.T) {
 	}
 	if _, answer := r.send("GET", "/v1/openapi.json", nil); !json.Valid(answer) || string(answer) != string(openAPI) {
 		t.Error("the server does not serve the document")
+	}
+}
+
+func TestTheDocumentAllowsTheNameOfASegmentOfAnyShard(t *testing.T) {
+	for _, name := range []set.Name{{Tick: 100, Origin: 4}, {Tick: 100, Shard: 1, Origin: 4}} {
+		req := must(http.NewRequest("GET", "http://127.0.0.1:7400/v1/segments/"+name.String(), nil))(t)
+		route, params, err := must(router())(t).FindRoute(req)
+		if err == nil {
+			err = openapi3filter.ValidateRequest(t.Context(), &openapi3filter.RequestValidationInput{Request: req, Route: route, PathParams: params})
+		}
+		if err != nil {
+			t.Errorf("%v: %v", name, err)
+		}
 	}
 }
 

@@ -244,7 +244,8 @@ func (s *handshaker) identify(c *conn, context genesis.Context, exported []byte,
 	if !theirs.Key.Verify(context, h.signed(exported, theirs), theirs.Signature[:]) {
 		return errors.New("the signature is not of this session")
 	}
-	if listed && members.seats[peer].MemberKey == theirs.Key.Hash() { // a successor is no twin
+	predecessor := peer == s.twins.self && theirs.Key.Hash() != theirs.To
+	if listed && members.seats[peer].MemberKey == theirs.Key.Hash() && !predecessor { // twins have one key
 		s.twins.note(peer, theirs.Run, c.began, c.dialled)
 	}
 	c.peer, c.key, c.run, c.version, c.column = peer, theirs.Key.Hash(), theirs.Run, agreed, theirs.Column

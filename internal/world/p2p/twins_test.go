@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 func TestARestartIsNoTwinButARunThatComesBackIs(t *testing.T) {
@@ -52,6 +53,24 @@ func TestANodeThatCallsItsOwnAddressFindsItsTwin(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("they did not both notice")
 		}
+	}
+}
+
+func TestAnotherKeyOfANodesSeatIsNotItsTwin(t *testing.T) {
+	w := newNetwork(t)
+	old := w.start(2)
+	next := w.start(2, func(c *Config) { c.Key, c.Listener = keyOf(9), listen(t) })
+	successors := map[item.Hash]genesis.Node{keyOf(9).Builder("").MemberKey: 2}
+	for _, h := range []*Host{old, next} {
+		h.Reseat(slices.Concat(w.genesis.Relays, w.genesis.Builders), successors)
+	}
+	c, err := next.connect(t.Context(), 2, linkService, wire.Column{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.close()
+	if twins := next.Twins(time.Time{}); twins != nil {
+		t.Errorf("the next key takes %v for twins", twins)
 	}
 }
 
