@@ -316,3 +316,59 @@ func TestANodeOfANetworkThatIsOlderThanItsTrustingPeriodStartsFromACheckpoint(t 
 		}
 	}
 }
+
+// A ditherer signs its first block, and vets 20 rivals, or as many as it may, before that is final.
+type ditherer struct {
+	*network
+	abandons bool
+	vetted   chan int
+}
+
+func (d ditherer) Run(ctx context.Context, c *embed.Chain) error {
+	var first []byte
+	var signed embed.BlockID
+	var turn embed.Turn
+	if d.abandons {
+		turn.Abandoned = func(id embed.BlockID) bool { return id != signed }
+	}
+	vetted := map[embed.BlockID]bool{}
+	for len(vetted) <= 20 && wait.For(ctx, 10*time.Millisecond) {
+		block, err := c.Propose(ctx, 0)
+		if err != nil {
+			continue
+		}
+		id, err := c.Vet(ctx, block, turn)
+		if errors.Is(err, embed.ErrCrowded) {
+			break
+		} else if err != nil {
+			continue
+		}
+		if vetted[id] = true; first == nil {
+			first, signed = block, id
+		}
+	}
+	d.vetted <- len(vetted)
+	if err := c.Finalize(ctx, first, signed.Hash[:]); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func TestNoRivalPushesOutTheBatchOfASignedBlock(t *testing.T) {
+	for abandons, want := range map[bool]int{false: 16, true: 21} {
+		t.Run(fmt.Sprint("abandons=", abandons), func(t *testing.T) {
+			n := newNetwork(t, 1)
+			engine := ditherer{n, abandons, make(chan int, 1)}
+			n.configure = func(c *embed.Config) { c.Engine = engine }
+			var builder *client.Node
+			for node := range n.genesis.Nodes() {
+				builder, _ = n.start(node)
+			}
+			n.finalBatch(builder, 1)
+			if got := <-engine.vetted; got != want {
+				t.Errorf("it vetted %d blocks, want %d", got, want)
+			}
+		})
+	}
+}

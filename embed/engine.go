@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/node"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -40,7 +41,7 @@ type BlockID struct {
 	Hash   item.Hash
 }
 
-// A Turn is what an engine knows of how a block came. The zero value suits a lone sequencer in the seat of builder 0.
+// A Turn is what an engine knows of how a block came. The zero value is the first round of builder 0.
 type Turn struct {
 	// Proposer is the builder whose turn it is, by its index among the builders.
 	Proposer int
@@ -48,7 +49,15 @@ type Turn struct {
 	Round int
 	// Endorsed says that a quorum has vetted this very block in an earlier round, so that it may be any age, and anybody's.
 	Endorsed bool
+	// Abandoned says whether a block that was vetted at this height can do without this builder's copy of its batch: no signature that it has given
+	// can make that block final, and it will give none without vetting it again. Vet asks only when it needs room, also about blocks from before a restart,
+	// and about some whose IDs it never returned. It must not wait, nor call the Chain. Nil abandons nothing, so an engine whose rounds can fail must set it.
+	Abandoned func(BlockID) bool
 }
+
+// ErrCrowded is Vet's refusal of a new block while it keeps the batches of 16 others at that height, and none is [Turn.Abandoned].
+// Those can still be vetted again, and finalized.
+var ErrCrowded = store.ErrCrowded
 
 // Chain is a builder, as its engine sees it. It serves one call at a time. A block is bytes for the engine to
 // carry to other builders: a proof and the names of its segments, whose bodies the relays have delivered already.
@@ -82,7 +91,7 @@ func (c *Chain) Propose(ctx context.Context, round int) (block []byte, _ error) 
 }
 
 // Vet returns what to sign, if a block is valid for the next height. Its batch is then
-// on this builder's disk. A proposer vets its own block like any other. After failed rounds a block is dated ahead, and Vet waits for that.
+// on this builder's disk, until the height is decided or the engine abandons it. A proposer vets its own block like any other. After failed rounds a block is dated ahead, and Vet waits for that.
 func (c *Chain) Vet(ctx context.Context, block []byte, turn Turn) (BlockID, error) {
 	p := chain.Proposal{Round: turn.Round, Proposer: turn.Proposer, Endorsed: turn.Endorsed, Arrived: c.cfg.Now()}
 	b, err := parseBlock(block)
@@ -98,10 +107,13 @@ func (c *Chain) Vet(ctx context.Context, block []byte, turn Turn) (BlockID, erro
 		return BlockID{}, fmt.Errorf("the block is for height %d, and %d is next", b.Head.Height, c.Height()+1)
 	}
 	p.Block = *b
+	p.Abandoned = func(head item.Hash) bool {
+		return turn.Abandoned != nil && turn.Abandoned(c.guest.idOf(b.Head.Height, head))
+	}
 	if err := c.cfg.App.Vet(ctx, p); err != nil {
 		return BlockID{}, err
 	}
-	return c.guest.idOf(b.Head), nil
+	return c.guest.idOf(b.Head.Height, b.Head.Hash()), nil
 }
 
 // Finalize makes a block final, durably, and only then tells the relays. It waits out a failing disk, until ctx ends.
@@ -167,8 +179,9 @@ type guest struct {
 	failed  func(error)
 }
 
-func (g guest) idOf(head chain.Head) BlockID {
-	return BlockID{head.Height, sha256.Sum256(head.Append(append([]byte("tidewater/block"), g.network[:]...)))}
+// idOf goes by the head's hash, which is all that a builder knows of a staged block after a restart.
+func (g guest) idOf(height uint64, head item.Hash) BlockID {
+	return BlockID{height, sha256.Sum256(slices.Concat([]byte("tidewater/block"), g.network[:], head[:]))}
 }
 
 // Verify believes no change to the roster, which an Engine can't know of.
@@ -176,7 +189,7 @@ func (g guest) Verify(head chain.Head, commit []byte) error {
 	if head.Roster != 0 {
 		return roster.ErrFixed
 	}
-	return g.engine.Verify(g.idOf(head), commit)
+	return g.engine.Verify(g.idOf(head.Height, head.Hash()), commit)
 }
 
 func (g guest) Under(*roster.Roster) chain.Verifier { return g }

@@ -43,12 +43,13 @@ func (s sequencer) Run(ctx context.Context, chain *embed.Chain) error {
 }
 
 // sequence keeps no record of what it has signed. It needs none: nobody sees a signature until Finalize has it on the disk.
+// So it has also abandoned any block that it vetted at this height before a crash.
 func (s sequencer) sequence(ctx context.Context, chain *embed.Chain) error {
 	block, err := chain.Propose(ctx, 0)
 	if err != nil {
 		return err
 	}
-	id, err := chain.Vet(ctx, block, embed.Turn{})
+	id, err := chain.Vet(ctx, block, embed.Turn{Abandoned: func(embed.BlockID) bool { return true }})
 	if err != nil {
 		return err
 	}

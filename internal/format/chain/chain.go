@@ -63,6 +63,9 @@ type Proposal struct {
 	// Endorsed says that more than two thirds of the builders voted for this
 	// very block in an earlier round, and so found it timely then, and its proposer's own.
 	Endorsed bool
+	// Abandoned says, by its head's hash, whether an earlier block at this height may lose its batch to make room for this one's.
+	// Nil means that any may, which suits only an engine that vets no other block while it is bound to one.
+	Abandoned func(head item.Hash) bool
 }
 
 // MaxAge is how far a batch's time may be from the true time of sealing.

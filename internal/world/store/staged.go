@@ -9,10 +9,11 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-// maxStaged bounds the batches that wait for one height's decision. There is one for each
-// round that failed after a vote, and builders that are bound to one of them
-// stage no more, so the oldest of so many is long forgotten.
+// maxStaged bounds the batches that wait for one height's decision. There is one for each round that failed after a vote.
 const maxStaged = 16
+
+// ErrCrowded means that no more batches can be staged at a height until one is abandoned.
+var ErrCrowded = errors.New("too many batches wait for this height's decision, and none is abandoned")
 
 // staged is a batch that a builder has voted for, and that may yet be finalized.
 type staged struct {
@@ -31,7 +32,13 @@ func parseStaged(name string) (s staged, ok bool) {
 
 // Stage stores a batch durably, under a tag that tells it from the other
 // candidates for its height. Get and Heights do not see it until Publish.
+// If the height is full, it takes the place of the oldest.
 func (b *Batches) Stage(height uint64, tag item.Hash, encoded []byte) error {
+	return b.StageOver(nil, height, tag, encoded)
+}
+
+// StageOver is Stage, but takes only the place of a batch that is abandoned, or else returns ErrCrowded. Nil means that all are.
+func (b *Batches) StageOver(abandoned func(tag item.Hash) bool, height uint64, tag item.Hash, encoded []byte) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	s := staged{height, tag}
@@ -41,12 +48,19 @@ func (b *Batches) Stage(height uint64, tag item.Hash, encoded []byte) error {
 		}
 		b.staged = slices.DeleteFunc(b.staged, func(other staged) bool { return other == s })
 	}
+	rivals := slices.DeleteFunc(slices.Clone(b.staged), func(s staged) bool { return s.height != height })
+	full, gone := len(rivals) >= maxStaged, 0
+	if full && abandoned != nil {
+		if gone = slices.IndexFunc(rivals, func(s staged) bool { return abandoned(s.tag) }); gone < 0 {
+			return fmt.Errorf("stage batch %d: %w: there are %d", height, ErrCrowded, len(rivals))
+		}
+	}
 	if err := b.dir.prepare(s.name(), batchName(height), encoded); err != nil {
 		return fmt.Errorf("stage batch %d: %w", height, err)
 	}
 	b.staged = append(b.staged, s)
-	if rivals := slices.DeleteFunc(slices.Clone(b.staged), func(s staged) bool { return s.height != height }); len(rivals) > maxStaged {
-		b.unstage(func(s staged) bool { return s == rivals[0] })
+	if full {
+		b.unstage(func(s staged) bool { return s == rivals[gone] })
 	}
 	return nil
 }

@@ -78,3 +78,34 @@ func TestNoVotePushesOutABatchThatWasSetAside(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnAbandonedBatchMakesRoomEvenAfterARestart(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	b := fixture.Must(OpenBatches(disk, dir))
+	none := func(item.Hash) bool { return false }
+	for i := range maxStaged {
+		if err := b.StageOver(none, 1, item.Hash{byte(i)}, encodedBatch(1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	b = fixture.Must(OpenBatches(disk, dir))
+	if err := b.StageOver(none, 1, item.Hash{maxStaged}, encodedBatch(1)); !errors.Is(err, ErrCrowded) {
+		t.Errorf("one too many gave %v", err)
+	}
+	signed := item.Hash{0}
+	if err := b.StageOver(none, 1, signed, encodedBatch(1)); err != nil {
+		t.Errorf("one that is staged already gave %v", err)
+	}
+	for i := range 2 * maxStaged {
+		if err := b.StageOver(func(tag item.Hash) bool { return tag != signed }, 1, item.Hash{1, 1, byte(i)}, encodedBatch(2)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if files := len(fixture.Must(disk.List(dir))) - 1; files != maxStaged { // less the lock
+		t.Errorf("%d files are staged, want %d", files, maxStaged)
+	}
+	if err := b.Publish(1, signed); err != nil {
+		t.Error(err)
+	}
+}

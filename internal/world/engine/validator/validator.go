@@ -325,7 +325,7 @@ func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 	if _, err := p.Head.Open(file, v.Network, v.Prover, b); err != nil {
 		return err
 	}
-	if err := v.Batches.Stage(p.Head.Height, p.Head.Hash(), file); err != nil || p.Endorsed {
+	if err := v.Batches.StageOver(p.Abandoned, p.Head.Height, p.Head.Hash(), file); err != nil || p.Endorsed {
 		return err
 	}
 	return v.hold(ctx, p.Head.Date())
