@@ -85,7 +85,7 @@ type Beat struct {
 	Anchored bool
 	// Fresh, in the same byte, is a builder's for another: its clock was started or set too lately to tell what has passed since its newest batch.
 	Fresh bool
-	// Surveying, in the same byte, is a builder's for another: it takes nothing as witnessed, and has yet to hear from the relays whether anything is.
+	// Surveying, in the same byte, is a builder's for another: in an earlier life it may have served more than it now takes as witnessed.
 	Surveying bool
 	// Lead is how many milliseconds the sender's wall clock is ahead of Time, if it has jumped. A builder
 	// says so only if most of its feeds' have jumped with it.

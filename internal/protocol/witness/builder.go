@@ -37,7 +37,9 @@ type counting struct {
 	juryAt      uint64     // when a quorum of the jury last spoke: see echo
 	missed      uint64     // ticks, in pauses
 	staleUntil  uint64
-	informed    bool // it has something witnessed, or has surveyed the relays
+	informed    bool   // see noteInformed
+	surveyEnded bool   // once, in this life
+	surveyedTip uint64 // its tip then: no earlier life has served more
 
 	layout *overlay.Layout
 	latest jury

@@ -48,6 +48,20 @@ func (l *link) noteReport(b *wire.Beat) {
 	}
 }
 
+// noteInformed is for each tick. Others take a builder's Beat to say that it has served no more than it names, in any life.
+// What it takes from them as witnessed doesn't show that, since it may be the echo of one that is behind. Only a survey does.
+// One that knows of no witnessed batch may say so after its survey, or a launch would wait. That counts only with others like it: see level.
+func (t *Tally) noteInformed() {
+	if !t.surveyEnded && t.Unsurveyed() == "" {
+		t.surveyEnded, t.surveyedTip = true, t.chain.Tip().Height()
+	}
+	if t.witnessed == nil {
+		t.informed = t.recalled == 0 && t.Unsurveyed() == ""
+		return
+	}
+	t.informed = t.surveyEnded && t.witnessed.Height() >= max(t.recalled, t.surveyedTip) && t.chain.Short() == ""
+}
+
 // noteTip is for each tick. Once the list is full, its last stands for all that follow.
 func (t *Tally) noteTip() {
 	t.unwitnessed = slices.DeleteFunc(t.unwitnessed, func(s sighting) bool { return s.height <= t.witnessed.Height() })

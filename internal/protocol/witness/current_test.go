@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -90,4 +91,83 @@ func TestABuilderThatRestartsAsItLeavesCanSurveyTheRelaysForItsLastVote(t *testi
 	c.give(notice(1), c.all()...)
 	c.tick(roundTicks)
 	c.wantSurveyed(t, true, leaver)
+}
+
+// withALaggard is a court of two builders that have notice 2. The first has served that batch, and the second is stuck below it.
+func withALaggard(t *testing.T, served uint64) (c *court, laggard *node) {
+	c = newCourt(4, 2)
+	laggard = c.nodes[c.builders[1]]
+	c.giveUpTo(served, c.all()...)
+	c.tick(roundTicks)
+	c.giveUpTo(2, c.all()[:5]...)
+	laggard.tip = notice(2)
+	c.tick(roundTicks)
+	c.wantWitnessed(t, 2, c.builders[0])
+	c.wantWitnessed(t, served, c.builders[1])
+	return c, laggard
+}
+
+// restart begins a builder's next life, with the notices up to a tip and a height that its disk has as witnessed. It has yet to deal.
+func (c *court) restart(builder genesis.Node, now item.Time, tip, recalled uint64) *node {
+	n := c.start(builder)
+	c.giveUpTo(tip, builder)
+	n.Recall(recalled)
+	n.NoteDealt(0)
+	n.tamper = func(_ genesis.Node, b *wire.Beat) { b.Echo, b.Height = now, n.tip.Height() }
+	return n
+}
+
+func TestABuilderThatIsBehindIsNotCurrentByItsOwnEcho(t *testing.T) {
+	const now = 100_000
+	for name, disk := range map[string]struct {
+		tip, recalled uint64
+		away          int
+	}{
+		"its own disk, with relays away":  {2, 2, 2},
+		"an old disk":                     {2, 1, 0},
+		"an old disk, with relays away":   {1, 1, 2},
+		"an empty disk":                   {2, 0, 0},
+		"an empty disk, with relays away": {1, 0, 2},
+	} {
+		c, laggard := withALaggard(t, 1)
+		c.setDown(true, c.relays[:disk.away]...)
+		c.restart(c.builders[0], now, disk.tip, disk.recalled)
+		for range 2 * roundTicks {
+			if c.tick(1); laggard.CurrentAsOf(now) != 0 {
+				t.Errorf("the other is back on %s, and it would say that there is no batch 2", name)
+				break
+			}
+		}
+	}
+}
+
+func TestABuilderThatRestartsSpeaksForTheOthersAgainWhileTheChainGoesOn(t *testing.T) {
+	const now = 100_000
+	for recalled := range uint64(3) {
+		c := newCourt(4, 2)
+		c.giveUpTo(2, c.all()...)
+		c.tick(roundTicks)
+		c.restart(c.builders[0], now, 2, recalled)
+		for height := range uint64(3) {
+			c.give(notice(height+3), c.all()...)
+			c.tick(2)
+		}
+		if c.tick(1); c.nodes[c.builders[1]].CurrentAsOf(now) != now {
+			t.Errorf("the other recalled height %d and has caught up, and it is not current", recalled)
+		}
+	}
+}
+
+func TestABuilderThatMissedTheFirstBatchGoesByNoneThatHasForgottenServingIt(t *testing.T) {
+	const now = 100_000
+	c, laggard := withALaggard(t, 0)
+	c.restart(c.builders[0], now, 2, 2)
+	c.setDown(true, c.relays[:2]...)
+	if c.tick(roundTicks); laggard.CurrentAsOf(now) != 0 {
+		t.Error("the other's disk says that it has served batch 2, and it would say that there is none")
+	}
+	c.setDown(false, c.relays[:2]...)
+	c.restart(c.builders[0], now, 2, 0)
+	c.tick(roundTicks)
+	knownbug.Expect(t, 220, laggard.CurrentAsOf(now) != 0, "the other has lost its disk and has yet to deal, and both take it for a launch")
 }

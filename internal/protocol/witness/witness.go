@@ -150,7 +150,7 @@ func (t *Tally) Tick() {
 		t.countRelays()
 		t.noteJury()
 		t.noteTip()
-		t.informed = t.witnessed != nil && t.chain.Short() == "" || t.Unsurveyed() == ""
+		t.noteInformed()
 	}
 	maps.DeleteFunc(t.firm, func(n *chain.Notice, _ bool) bool { return t.chain.Kept(n.Height()) != n })
 	for n := t.chain.Kept(t.witnessed.Height()); n != nil; n = t.chain.Kept(n.Height() - 1) {
