@@ -524,8 +524,9 @@ So each group now waits, before it starts, until the host takes under a tenth. N
 
 ## Tests that failed when their process was held up
 
-A developer ran the tests in real time while stopping and resuming the whole process at random, for 0.15 to 0.3 s on average, as a busy host does.
+A developer ran the tests in real time while stopping and resuming the whole process at random, for 0.1 to 0.3 s on average, as a busy host does.
 
 | Test | What was wrong, and the change |
 |---|---|
 | `TestABatchIsNotFinalUntilRelaysCanRebuildIt`, `TestABatchIsNotFinalUntilRelaysHaveItsMark` | They failed in 4 runs of 52. Each sent its item to a relay that had just started, and took it as `undecided`, 104 times of 104. If the item was in a batch before the search had cleared it, the relay said 503, as [the API](../docs/api.md) allows, and the test wanted a story. They now first wait for the relay's 404. Then 96 receipts of 96 were `covered`, and 48 runs passed. No assertion changed. |
+| `TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone` | It failed once, under the race detector on starved cores, and not in 25 runs by itself. It asked the builder for a final batch as soon as the relay said `included`, which a relay does before the batch is witnessed. It now waits until the builder serves that batch. No assertion changed. |
