@@ -222,9 +222,11 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [215](bug-215-the-wallet-waits-on-heartbeats.md) | the Python wallet waited for ever on a quiet stream | closed |
 | [216](bug-216-final-is-late-at-a-long-tick.md) | at a long tick a relay's `final` was half a minute late | closed |
 | [217](bug-217-items-below-a-lost-batch.md) | one lost batch kept a wiped relay from telling of its items in earlier ones | closed |
+| [218](bug-218-a-child-dies-with-a-thread.md) | a test that ended a thread killed other tests' nodes | closed |
 | [219](bug-219-rivals-push-out-a-signed-batch.md) | with an embedded engine, 16 rivals pushed out a batch that then became final | closed |
 | [220](bug-220-current-by-its-own-echo.md) | a builder that was behind was vouched for by its own echo | open, in whole or part |
 | [221](bug-221-a-segment-of-another-shard.md) | asked for as documented, a shard's segment was denied, or another was given | closed |
 | [222](bug-222-a-node-dies-with-its-logger.md) | a node died when whatever read its log did | closed |
 | [223](bug-223-the-next-key-is-no-twin.md) | a builder's change of key raised a false alarm for a twin | closed |
 | [224](bug-224-signing-as-root.md) | a request that root had signed kept a relay's next key from starting | closed |
+| [229](bug-229-an-old-roster-after-a-pause.md) | `tidewater roster` printed an old roster as the latest | closed |

@@ -535,3 +535,10 @@ Three more failed so, on six cores with a load of about 100, and are unchanged, 
 `TestReplaysOfAnAcceptedItemKeepNobodyOut` wants each answer in 1.25 s: the slowest took 0.2 s on idle cores, and 0.7 s beside a busy loop on each.
 `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp` sends one item only once, and was told `unconfirmed`.
 `TestABuilderJoinsAfterPruning` took 56 s to offer an item that expires 60 s after its start.
+
+
+## Evidence of a chain's first batch
+
+Run by itself, `TestEvidenceOfInclusionVouchesForItsItemAlone` failed in each of four runs in which the first batch had an item, and in none of four in which it had none.
+It asked a builder in the moment after that had served the first batch, when it can't yet know that it is current, and rightly says 503. In the whole package the chain is older by then.
+`finalBatch` now takes the first later batch that has an item. No assertion changed, and nothing is asked twice.

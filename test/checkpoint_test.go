@@ -90,3 +90,15 @@ func TestARelayThatHasNotCaughtUpGivesNoCheckpointAndNoRoster(t *testing.T) {
 	s.wantExit(s.command("checkpoint", "--api", s.api(0)), 1, "may be behind")
 	s.wantExit(s.command("roster", "--api", s.api(0)), 1, "may not know the latest")
 }
+
+// The relay is ready, and can't tell a chain that stands from one that has gone on without it.
+func TestARosterIsTheLatestOnlyIfALaterBatchShowsIt(t *testing.T) {
+	s := newSite(t, "--relays", "2")
+	for n := range s.genesis.Nodes() {
+		s.start(n)
+	}
+	s.awaitReadyAbove(0, 1)
+	s.must("roster", "--api", s.api(0))
+	s.kill(2)
+	s.wantExit(s.command("roster", "--api", s.api(0)), 1, "may not be the latest")
+}

@@ -17,9 +17,10 @@ import (
 )
 
 // finalBatch waits for a finalized batch that has an item, and returns its file.
+// It passes over the first: a builder that has just served that says 503 of its items, until the other has heard of it too.
 func finalBatch(ctx context.Context, t *testing.T) []byte {
 	for event := range builder(0).Follow(ctx, client.FromOldest) {
-		if event.Batch != nil && event.Batch.Items > 0 {
+		if event.Batch != nil && event.Batch.Items > 0 && event.Batch.Height > 1 {
 			file, err := builder(0).FinalBatch(ctx, event.Batch.Height)
 			check(t, err)
 			return file

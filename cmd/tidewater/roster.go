@@ -101,13 +101,32 @@ func (s *rosterSource) fetchCurrent(ctx context.Context) (*roster.Roster, error)
 	return r, nil
 }
 
+// blocksPatience is more blocks than it takes for one that is dated after some moment to be witnessed.
+const blocksPatience = 4
+
+// awaitBatchOf reports whether the node comes to show a batch of some time or later. One that is ready may still be behind, as after a pause.
+func (s *rosterSource) awaitBatchOf(ctx context.Context, at item.Time) (bool, error) {
+	deadline := time.Now().Add(2*askPatience + blocksPatience*s.trust.Roster.Genesis().BlockInterval())
+	for s.trust.AsOf < at && time.Now().Before(deadline) && wait.For(ctx, askPause) {
+		if _, err := s.update(ctx); err != nil {
+			return false, err
+		}
+	}
+	return s.trust.AsOf >= at, nil
+}
+
 type rosterShowCmd struct{ rosterSource }
 
 func (c *rosterShowCmd) Run(ctx context.Context, k *kong.Context) error {
-	r, err := c.fetchCurrent(ctx)
+	asked := item.TimeOf(time.Now())
+	if _, err := c.fetchCurrent(ctx); err != nil {
+		return err
+	}
+	current, err := c.awaitBatchOf(ctx, asked)
 	if err != nil {
 		return err
 	}
+	r := c.trust.Roster
 	g, table, spare := r.Genesis(), tabwriter.NewWriter(k.Stdout, 0, 0, 2, ' ', 0), map[bool]int{}
 	fmt.Fprintln(table, "SEAT\tADDRESS\tMEMBER KEY\tSINCE")
 	for n := range g.Nodes() {
@@ -122,7 +141,10 @@ func (c *rosterShowCmd) Run(ctx context.Context, k *kong.Context) error {
 		}
 	}
 	fmt.Fprintf(table, "Network %v, after %d amendments. Spare seats: %d for relays, %d for builders.\n", g.Network(), r.Number(), spare[true], spare[false])
-	return table.Flush()
+	if err := table.Flush(); err != nil || current {
+		return err
+	}
+	return fmt.Errorf("--api %s: that is the roster of %s, and may not be the latest: the node is behind, or the chain stands, or this clock is ahead", c.API, utc(c.trust.AsOf))
 }
 
 type rosterHistoryCmd struct{ rosterSource }

@@ -1,0 +1,15 @@
+# Bug 229: `tidewater roster` printed an old roster as the latest
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A relay was paused while an amendment came into force. Asked within 0.3 s of its resuming, the command printed the roster from before, with status 0: 14 times of 18.
+So it did at a wiped builder that had 150 amendments to fetch.
+
+**Cause.** [Bug 52](bug-52-not-caught-up.md)'s fix went by whether the node is ready, which says nothing of how far the chain is.
+
+**Fix.** The command waits until the node shows a witnessed batch that is dated after the question, by the clock of whoever asks. If none comes, it prints what it has, says of when that is, and fails.
+`roster history` is as it was: what it prints ends with a dated head, and claims nothing later.
+
+**Cost.** The command takes two or three blocks. In a halt it takes four and 20 s, and its status is 1.
+
+**Test.** `TestARosterIsTheLatestOnlyIfALaterBatchShowsIt` fails without it.
