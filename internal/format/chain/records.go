@@ -56,6 +56,8 @@ type Findings struct {
 type Absence struct {
 	Absent  []item.ID
 	Through uint64
+	// Untold, unless it is 0, is the expiry up to which they may be in one of those all the same, for want of its tags. Only the asker's has it.
+	Untold item.Time
 }
 
 // Found is some items of one batch.
@@ -166,13 +168,14 @@ func lookUp(r Records, ids []item.ID, earliest, needed, downTo item.Time) (l Loo
 		delete(l.Tagged, id)
 		l.Untagged = slices.DeleteFunc(l.Untagged, func(other item.ID) bool { return other == id })
 	}
+	absent = slices.DeleteFunc(absent, func(id item.ID) bool { return l.Tagged[id] != 0 })
 	if absent != nil && !reachesBack(r, first, last, since) {
 		if absent = nil; l.After < needed {
 			absent = l.Untagged
 		}
 	}
 	if current {
-		l.Absence = &Absence{absent, last}
+		l.Absence = &Absence{Absent: absent, Through: last}
 	}
 	l.ids, l.heights, l.byHeight = ids, heights, byHeight
 	return l

@@ -127,6 +127,19 @@ func TestASearchShowsAnItemBelowALostBatch(t *testing.T) {
 	}
 }
 
+func TestASearchDeniesNoItemWhoseTagALostBatchHas(t *testing.T) {
+	var ledger chain.Ledger
+	lost := fixture.Must(draft(&ledger, dawn-50_000, network.Segment(fixture.Tick, 0, 1)))
+	records := &chaintest.Records{Tags: []*chain.Notice{commits.Sign(&lost.Block)}}
+	ledger.Skip(lost.Head, records.Tags...)
+	next := fixture.Must(draft(&ledger, dawn-40_000))
+	records.Add(commits.Sign(&next.Block), next.Batch)
+	ids := []item.ID{network.Body(1).ID(), network.Body(2).ID()}
+	if got := chain.LookUp(records, ids, dawn-50_000); got.Tagged[ids[0]] != 1 || !slices.Equal(got.Absence.Absent, ids[1:]) {
+		t.Errorf("it says %+v and %+v", got.Traced, got.Absence)
+	}
+}
+
 // mended finds a batch damaged as it searches, and has it again by the end.
 type mended struct {
 	*chaintest.Records

@@ -76,16 +76,16 @@ func (h *Follower) deny(c *consultation) bool {
 	return h.genesis.IsRelay(c.from.node) && h.oneIsHonest() > 1 && (d.Absent|d.Never != 0 || d.Heights != nil || len(c.asked.IDs) == 0)
 }
 
-// addTraced speaks only as far as the chain is witnessed, since that ends stories.
+// addTraced speaks only as far as the chain is witnessed, since that ends stories. But it always says how far the tags reach.
 func (h *Follower) addTraced(d *wire.Denial, t chain.Traced, asked *wire.Inquiry) {
-	if len(t.Untagged)+len(t.Tagged) == 0 || h.jury == nil {
+	if d.After = t.After; len(t.Untagged)+len(t.Tagged) == 0 || h.jury == nil {
 		return
 	}
 	firm := h.jury.Witnessed()
 	if firm == nil || firm.Height() > d.Through {
 		return
 	}
-	d.Never, d.After, d.Until = bitsOf(t.Untagged, asked), t.After, firm.Head.Cleared()
+	d.Never, d.Until = bitsOf(t.Untagged, asked), firm.Head.Cleared()
 	for i, id := range asked.IDs {
 		if height := t.Tagged[id]; 0 < height && height <= firm.Height() {
 			if d.Heights == nil {
@@ -183,6 +183,10 @@ func (h *Follower) absence(asked *wire.Inquiry, valid []wire.Denial) *chain.Abse
 	for i, id := range asked.IDs {
 		if of := slices.DeleteFunc(slices.Clone(valid), func(d wire.Denial) bool { return d.Absent>>i&1 == 0 }); len(of) >= needed {
 			a.Absent, a.Through = append(a.Absent, id), max(a.Through, of[needed-1].Through)
+			slices.SortFunc(of, func(a, b wire.Denial) int { return cmp.Compare(a.After, b.After) })
+			if after := of[needed-1].After; after >= asked.Expiry {
+				a.Untold = max(a.Untold, after)
+			}
 		}
 	}
 	return a

@@ -26,6 +26,23 @@ func (r *Relay) lostLately() bool {
 	return tip != nil && tip.Head.Lost.Height != 0 && tip.Head.Lost.Until.Add(core.StoryRetention) >= r.mesh.Time()
 }
 
+// untold is the expiry up to which a denial leaves open that an item is in a lost batch. Builders may know of a loss before the relay does.
+func (r *Relay) untold(f *chain.Findings) item.Time {
+	if tip := r.mesh.Follower().Tip(); tip != nil && tip.Height() >= f.Through {
+		return min(f.Untold, tip.Head.Lost.Until)
+	}
+	return f.Untold
+}
+
+// withheld reports whether a story would be pending, though an earlier life may have told it as included in a batch that is lost.
+// One that this life took blind is undecided instead, as it has been from the first.
+func (ss *stories) withheld(id item.ID) bool {
+	s := ss.byID[id]
+	return s != nil && s.untold && !s.doubted && s.pending()
+}
+
+var errUntold = core.Refuse(core.CodeNotReady, "the chain has lost a batch and its tags, and this relay can't tell whether that had the item; try again later. Sending the same bytes again is safe")
+
 // trace is for each tick. It goes by the tags, and returns the next few items that builders should search for.
 func (r *Relay) trace() []item.ID {
 	tip := r.mesh.Follower().Tip()
@@ -86,7 +103,7 @@ func (r *Relay) noteTraced(f *chain.Findings) {
 		if height, known := f.Fate(id, r.earliest); known && height != 0 {
 			r.stories.found(id, 0, height)
 		} else if known && slices.Contains(f.Absent, id) {
-			r.absent[id] = absence{r.mesh.Steady(), true}
+			r.absent[id] = absence{at: r.mesh.Steady(), traced: true}
 		}
 	}
 }

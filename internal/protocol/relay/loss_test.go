@@ -163,3 +163,61 @@ func TestAResendThatWaitsForATagIsToldItsExpiry(t *testing.T) {
 		t.Errorf("the story is %+v", last)
 	}
 }
+
+// restoredInALoss has relay 0 tell an item as final, and go back to an earlier disk while its batch and tags are lost.
+func restoredInALoss(t *testing.T, wiped, hearsOfIt bool) (*saga, item.Body) {
+	s := withFourBuilders(t)
+	body := lasting(s.Stage, time.Minute)
+	accept(t, s.Stage, 0, body)
+	old := core.Recovered{Items: slices.Clone(s.Nodes[0].Disk.Items)}
+	if _, last := s.hear(body, 12); !last.Final {
+		t.Fatalf("the story is %+v", last)
+	}
+	for relay := range sagaBuilder {
+		s.Kill(relay)
+	}
+	if s.Nodes[0].Disk = old; wiped {
+		s.Nodes[0].Disk = core.Recovered{}
+	}
+	s.lose(false)
+	if !hearsOfIt {
+		s.Intercept = func(from int, e core.Effect) core.Effect {
+			if send, ok := e.(core.Send); ok && from == 0 && send.Message.Kind() == wire.KindNoticePull {
+				return core.Send{Peer: send.Peer, Message: &wire.NoticePull{Height: 1 << 30}}
+			}
+			return e
+		}
+	}
+	s.Start(1)
+	s.Start(2)
+	s.blocks(10) // the fixture's builders take themselves for current even with no batch
+	s.Start(0)
+	s.blocks(10)
+	return s, body
+}
+
+func TestAWipedRelayDeniesNoItemOfALostBatchBeforeItHearsOfTheLoss(t *testing.T) {
+	s, body := restoredInALoss(t, true, false)
+	if said, _ := s.hear(body, 10); len(said) > 0 {
+		t.Errorf("it said %q", said)
+	}
+	if a := s.resend(body); takenAsNew(a) {
+		t.Errorf("to the same bytes again it answers %+v", a)
+	}
+}
+
+func TestARelayOnAnOldDiskCallsNoItemOfALostBatchPending(t *testing.T) {
+	for _, hearsOfIt := range []bool{true, false} {
+		s, body := restoredInALoss(t, false, hearsOfIt)
+		if said, _ := s.hear(body, 10); len(said) > 0 {
+			t.Errorf("it hears of the loss: %v, and said %q", hearsOfIt, said)
+		}
+		if a := s.resend(body); takenAsNew(a) {
+			t.Errorf("it hears of the loss: %v, and to the same bytes again it answers %+v", hearsOfIt, a)
+		}
+		s.blocks(30)
+		if said, _ := s.hear(body, 1); !slices.Equal(said, []core.State{core.StateUndecided}) {
+			t.Errorf("it hears of the loss: %v, and after the expiry said %q", hearsOfIt, said)
+		}
+	}
+}

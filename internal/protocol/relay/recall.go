@@ -44,7 +44,8 @@ type recall struct {
 // An absence is the builders' word that no batch which they have includes an item.
 type absence struct {
 	at     time.Duration
-	traced bool // nor has a lost one, by its tags
+	traced bool      // nor has a lost one, by its tags
+	untold item.Time // a lost one may, if the item expires by then
 }
 
 // Tell is Story for clients. It returns ErrCatchingUp until it can vouch for the answer, and sets about that.
@@ -57,6 +58,8 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	case known && s.pending() && s.Expiry <= r.mesh.Time() && !r.tellsExpiry(): // it has expired, or the clock is wrong
 		s.asked = true
 		return core.Story{}, false, ErrCatchingUp
+	case r.stories.withheld(id):
+		return core.Story{}, false, errUntold
 	case known && (!s.inherited || s.Final):
 	case known && s.doubted && !s.sighted && (s.pending() || s.State == core.StateUndecided):
 		return s.undecided(), true, nil
@@ -69,7 +72,7 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	case known && s.State != core.StateLost:
 		s.asked = true
 		return core.Story{}, false, ErrCatchingUp
-	case !r.lately(id) || r.lostLately() && !r.absent[id].traced: // the relay holds no copy, so no notice would tell it
+	case !r.denied(id): // the relay holds no copy, so no notice would tell it
 		if len(r.sought) < maxSought && !slices.Contains(r.sought, id) {
 			r.sought = append(r.sought, id)
 		}
@@ -86,6 +89,9 @@ func (r *Relay) outlivedEarlierStories() bool {
 // retell is tell for clients. An earlier life may have told an inclusion as final, so this one does not wait for a checkpoint: the next would search again.
 func (ss *stories) retell(id item.ID) (core.Story, bool) {
 	story, known := ss.tell(id)
+	if s := ss.byID[id]; known && s.untold && s.pending() {
+		return s.undecided(), true
+	}
 	story.Final = story.Final || known && ss.byID[id].foundAgain()
 	return story, known
 }
@@ -95,6 +101,12 @@ func (s *story) foundAgain() bool { return s.inherited && s.Final && s.State == 
 func (r *Relay) lately(id item.ID) bool {
 	word, said := r.absent[id]
 	return said && r.mesh.Steady()-word.at < r.cfg.Genesis.Tick().Of(absentFor)
+}
+
+// denied reports whether builders have lately said that an item is in no batch, and no loss leaves that in doubt.
+func (r *Relay) denied(id item.ID) bool {
+	word := r.absent[id]
+	return r.lately(id) && (word.traced || !r.lostLately() && (word.untold == 0 || word.untold.Add(core.StoryRetention) < r.mesh.Time()))
 }
 
 // search is called once a tick. It waits for the relay to catch up, which ends most stories for nothing.
@@ -168,6 +180,7 @@ func (r *Relay) recalled(f *chain.Findings) {
 	}
 	r.endTraced(f)
 	r.noteSighted(f.Unplaced)
+	untold := r.untold(f)
 	for _, id := range f.Absent {
 		s, known := r.stories.byID[id]
 		if known && s.State == core.StateIncluded && !s.Final && s.decidedBy == nil && s.Height > r.lostHeight() {
@@ -181,9 +194,10 @@ func (r *Relay) recalled(f *chain.Findings) {
 			}
 		}
 		if known && s.State != core.StateLost {
+			s.untold = s.untold || s.inherited && s.Expiry <= untold
 			s.inherited = s.foundAgain() // or else, from here on, a notice or a verdict tells
 		} else {
-			r.absent[id] = absence{at: r.mesh.Steady()}
+			r.absent[id] = absence{at: r.mesh.Steady(), untold: untold}
 		}
 	}
 	r.noteTraced(f)

@@ -37,7 +37,7 @@ func (r *Relay) looksBack() bool {
 // It is blind if they are not all of those, or have only its own shard's tags, or it doesn't know the time.
 func (r *Relay) earlierNotices(body item.Body) (notices []*chain.Notice, blind bool) {
 	if !r.unsure(body.ID()) {
-		return nil, false
+		return nil, r.mayBeInLostBatch(body)
 	}
 	if blind = !r.mesh.Clock().Trusted(); !r.looksBack() {
 		return nil, blind
@@ -63,6 +63,12 @@ func (r *Relay) earlierNotices(body item.Body) (notices []*chain.Notice, blind b
 	}
 	above := f.Kept(lacked + 1)
 	return notices, blind || !past.peakKnown || lacked > 0 && (above == nil || expiry <= above.Head.LossBelow().Until)
+}
+
+// mayBeInLostBatch reports whether the builders' last denial of an item left that open.
+func (r *Relay) mayBeInLostBatch(body item.Body) bool {
+	untold := r.absent[body.ID()].untold
+	return untold != 0 && body.Expiry() <= untold
 }
 
 // missed reports whether a notice has a segment of the relay's that this life never had. One that starts
@@ -151,7 +157,7 @@ func (r *Relay) tendResent() {
 		if q.resent = r.unsure(q.id); q.resent && !slices.Contains(r.sought, q.id) {
 			r.sought = slices.Insert(r.sought[:min(len(r.sought), maxSought-1)], 0, q.id)
 		} else if !q.resent {
-			if q.blind = false; !r.joins(q) {
+			if q.blind = r.mayBeInLostBatch(q.Body); !r.joins(q) {
 				r.admit(q)
 			}
 		}
