@@ -530,8 +530,9 @@ A developer ran the tests in real time while stopping and resuming the whole pro
 |---|---|
 | `TestABatchIsNotFinalUntilRelaysCanRebuildIt`, `TestABatchIsNotFinalUntilRelaysHaveItsMark` | They failed in 4 runs of 52. Each sent its item to a relay that had just started, and took it as `undecided`, 104 times of 104. If the item was in a batch before the search had cleared it, the relay said 503, as [the API](../docs/api.md) allows, and the test wanted a story. They now first wait for the relay's 404. Then 96 receipts of 96 were `covered`, and 48 runs passed. No assertion changed. |
 | `TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone` | It failed twice, under the race detector on starved cores, and not in 25 runs by itself. It asked the builder for a final batch as soon as the relay said `included`, which a relay does before the batch is witnessed. It now waits until the builder serves that batch. No assertion changed. |
+| `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp` | It failed in 8 runs of 44, since the restarted relay held the first item too. The test waited for that to be final at the builder, but not at the relay. It now waits for both, and 50 runs passed. No assertion changed. |
 
-Three more failed so, on six cores with a load of about 100, and are unchanged, since only a looser limit or a retry would help them.
+Three more failures came on six cores with a load of about 100. They are not mended, since only a looser limit or a retry would help.
 `TestReplaysOfAnAcceptedItemKeepNobodyOut` wants each answer in 1.25 s: the slowest took 0.2 s on idle cores, and 0.7 s beside a busy loop on each.
 `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp` sends one item only once, and was told `unconfirmed`.
 `TestABuilderJoinsAfterPruning` took 56 s to offer an item that expires 60 s after its start.

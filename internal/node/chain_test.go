@@ -210,7 +210,10 @@ func TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp(t *testing.T) 
 	builder, stopBuilder := w.start(theBuilder, vfs.NewMem())
 	_, stopPeer := w.start(1, vfs.NewMem())
 	early, earlier := w.liveBody(1), w.liveBody(2)
-	w.awaitFinal(builder, w.submit(relay)) // which expires after both
+	first := w.liveBody(0) // which expires after both
+	w.place(relay, first)
+	w.awaitFinal(builder, first.ID())
+	w.heightOf(relay, first) // or its next life would rightly carry that one too
 	w.awaitHeight(relay, w.awaitHeight(builder, 0)+2)
 	stopBuilder()
 	fixture.Must(relay.Submit(t.Context(), early, w.Part(early).Proof))
