@@ -17,3 +17,5 @@
 **Attacked** by a tester who did not write it. The last mend was not attacked.
 
 A later tester, who did not write it, read its last mend as an attacker, and found nothing by reading.
+
+**Attacked** by a tester who did not write it. On real processes batches were witnessed over 13 minutes late, and then a relay was wiped while two or three builders of four lost their disks, or their batches but not their notices. In seven trials the relay said 503 and then `included`, and never 404. But when the only holder was killed while three wiped builders were fetching, the relay said 404 of final items in four trials of four, which was reported as a new bug.

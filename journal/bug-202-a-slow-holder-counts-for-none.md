@@ -15,3 +15,5 @@
 **Attacked** by a tester who did not write it. Only read. Nothing was found.
 
 A later tester, who did not write it, read the fix as an attacker, and found nothing by reading.
+
+**Attacked** by a tester who did not write it. On real processes a wiped builder fetched old batches over a line of 30 KB/s in one run and 90 KB/s in another. In about 1,650 samples of its status it never said that it voted and lacked nothing while it lacked some. Three builders had the batches, not one, and while it did not yet vote its count was at times too low.

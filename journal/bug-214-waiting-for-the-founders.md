@@ -29,8 +29,6 @@ On real processes both of the first cases were served throughout, in one run eac
 
 Letting `--checkpoint` pass the old juries was not tried.
 
-**Not attacked.** Nobody but its author has tried to break this fix.
-
 A later tester, who did not write it, read the fix as an attacker, and found nothing by reading.
 
 ## Feeds that have restarted
@@ -41,3 +39,5 @@ A later tester, who did not write it, read the fix as an attacker, and found not
 On real processes a network grew from 3 relays to 8, and two founders died. Then every node was killed, and the only builder's record was damaged. Before, it knew of no witnessed batch for the 25 s that were watched. Now it served batches within 5 s. That was one run of each.
 
 **Cost.** No format has changed.
+
+**Attacked** by a tester who did not write it. In five runs on real processes, with one builder or four, a network grew from three relays to five and two founders went down. Builders that were then wiped or damaged served again within 14 s each time, and none served a batch of a later jury before the old one had saved the amendment. After a second growth all five stood still with two relays of nine down, also when no builder had forgotten again, which by reading is bug 100.

@@ -12,3 +12,5 @@ Where a notice in between is gone as well, or there are over 1,024, the answer i
 **Test.** `TestASearchShowsAnItemBelowALostBatch` fails without it.
 
 **The first fix went by the tags alone.** A tester read that the story then has no expiry, though builders have the item's bytes. The test fails on that fix too.
+
+**Attacked** by a tester who did not write it. On real processes one or two batches were lost everywhere, and a relay was wiped or put on an old disk, at times with two builders wiped too. In six trials with the notices kept, it told every item below and between the lost batches with the right height and expiry. With the notices gone as well it said 503 of those, as stated, but gave two wrong answers about the lost batches' own items, which were reported as new bugs.

@@ -14,6 +14,7 @@ But one that had restarted took the laggard's own height as witnessed, and stopp
 
 **Cost.** No format has changed. A builder that restarts speaks for the others only after its survey. Where they need its word, they say 503 until then, and so for as long as 45% of the relays are away.
 
-**What is left.** A builder that knows of no witnessed batch still says so once it has surveyed, or a launch would say 503 for longer. Only another that knows of none goes by that.
-So if one has been stuck since before the first batch, and the others lose their disks, it can deny what they served until they have counted a batch again.
-`TestABuilderThatMissedTheFirstBatchGoesByNoneThatHasForgottenServingIt` shows it, and is expected to fail. It has not been seen on real processes.
+With two builders, when one restarts the other says 503 for 1.5 to 2.1 s, where it was 0.3 to 0.5.
+
+**The first fix left a case.** A builder that knew of no witnessed batch still said so once it had surveyed, as at a launch. So one that was stuck since before the first batch denied final batches when the other lost its disk, for 1 to 3 s, in 2 runs of 2.
+A tester showed that, and the cure: a survey that found a batch is no launch. The case then gave no wrong answer in 2 runs, and a launch took as long. `TestABuilderThatMissedTheFirstBatchGoesByNoneThatHasForgottenServingIt` fails without it.

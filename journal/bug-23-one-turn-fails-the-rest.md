@@ -24,3 +24,5 @@ So each hostile turn can still cost two, and it takes fewer in a row than in [bu
 **Attacked** by a tester who did not write it. The late lock was only read, and no way was found for it to split the chain or halt it. In two runs of four minutes on real processes, builders were paused and killed in ones and twos, and the chain always went on; whether a lock came late in them is not known.
 
 **Left to try.** After a lost round a proposer could wait for a round trip, so that any lock reaches it first. That would slow every lost round, and was not built.
+
+**Attacked** by a tester who did not write it. In two runs of 100 s on real processes, with four builders and with seven, all builders were paused, slowed, cut one way and killed at random. The chain made few blocks meanwhile, so that items expired, but went on within about 4 s of the last fault, and no two batches shared a height. No builder was hostile, and whether a lock came late is not known; the code for late locks was read, and nothing was found.

@@ -224,7 +224,7 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [217](bug-217-items-below-a-lost-batch.md) | one lost batch kept a wiped relay from telling of its items in earlier ones | closed |
 | [218](bug-218-a-child-dies-with-a-thread.md) | a test that ended a thread killed other tests' nodes | closed |
 | [219](bug-219-rivals-push-out-a-signed-batch.md) | with an embedded engine, 16 rivals pushed out a batch that then became final | closed |
-| [220](bug-220-current-by-its-own-echo.md) | a builder that was behind was vouched for by its own echo | open, in whole or part |
+| [220](bug-220-current-by-its-own-echo.md) | a builder that was behind was vouched for by its own echo | closed |
 | [221](bug-221-a-segment-of-another-shard.md) | asked for as documented, a shard's segment was denied, or another was given | closed |
 | [222](bug-222-a-node-dies-with-its-logger.md) | a node died when whatever read its log did | closed |
 | [223](bug-223-the-next-key-is-no-twin.md) | a builder's change of key raised a false alarm for a twin | closed |

@@ -50,13 +50,13 @@ func (l *link) noteReport(b *wire.Beat) {
 
 // noteInformed is for each tick. Others take a builder's Beat to say that it has served no more than it names, in any life.
 // What it takes from them as witnessed doesn't show that, since it may be the echo of one that is behind. Only a survey does.
-// One that knows of no witnessed batch may say so after its survey, or a launch would wait. That counts only with others like it: see level.
+// One that knows of no witnessed batch may say so after a survey that found no batch, or a launch would wait. That counts only with others like it: see level.
 func (t *Tally) noteInformed() {
 	if !t.surveyEnded && t.Unsurveyed() == "" {
 		t.surveyEnded, t.surveyedTip = true, t.chain.Tip().Height()
 	}
 	if t.witnessed == nil {
-		t.informed = t.recalled == 0 && t.Unsurveyed() == ""
+		t.informed = t.recalled == 0 && t.surveyedTip == 0 && t.Unsurveyed() == ""
 		return
 	}
 	t.informed = t.surveyEnded && t.witnessed.Height() >= max(t.recalled, t.surveyedTip) && t.chain.Short() == ""

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -168,6 +167,7 @@ func TestABuilderThatMissedTheFirstBatchGoesByNoneThatHasForgottenServingIt(t *t
 	}
 	c.setDown(false, c.relays[:2]...)
 	c.restart(c.builders[0], now, 2, 0)
-	c.tick(roundTicks)
-	knownbug.Expect(t, 220, laggard.CurrentAsOf(now) != 0, "the other has lost its disk and has yet to deal, and both take it for a launch")
+	if c.tick(roundTicks); laggard.CurrentAsOf(now) != 0 {
+		t.Error("the other has lost its disk and has yet to deal, and both take it for a launch")
+	}
 }
