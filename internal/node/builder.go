@@ -367,8 +367,12 @@ func (b *builderRole) Whole() error {
 	if b.chain == nil {
 		return nil
 	}
-	if hole := b.chain.app.History().Hole(); hole != 0 {
+	history := b.chain.app.History()
+	if hole := history.Hole(); hole != 0 {
 		return errGone(hole)
+	}
+	if history.Unsure {
+		return errChainBehind
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/wait"
@@ -202,6 +203,21 @@ func (v *Validator) withdraw(ctx context.Context, height uint64, fits func(notic
 	}
 	notice, _ := v.Deposits.Withdraw(ctx, height, fits)
 	return notice != nil
+}
+
+// withdrawBatch returns a head's batch, or nil. It fails only if the prover does.
+func (v *Validator) withdrawBatch(ctx context.Context, head chain.Head) (b *batch.Batch, err error) {
+	opens := func(_, file []byte) bool {
+		b, err = v.open(head, file)
+		return err == nil || errors.Is(err, errProver)
+	}
+	if !v.withdraw(ctx, head.Height, opens) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return b, nil
 }
 
 // named takes only the notice that the one above names, or else the part that is here. It is nil if there is neither.

@@ -105,7 +105,7 @@ func (v *Validator) gather(ctx context.Context, p chain.Proposal) (set.Set, erro
 		if !p.Endorsed { // or else it needs the time to ask for the file
 			bytes += int(v.unavailable.Load()) * underestimate
 		}
-		if err := v.askAround(ctx, builders, query{segmentsService, g.request, bytes, v.Limits.BatchBytes, g.accept, false}); err != nil {
+		if err := v.askAround(ctx, builders, query{segmentsService, g.request, bytes, v.Limits.BatchBytes, g.accept, false, nil}); err != nil {
 			v.unavailable.Add(1)
 			return set.Set{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
@@ -250,8 +250,8 @@ func (p blamedProver) Verify(s set.Statement, pr proof.Proof) error {
 	return err
 }
 
-// retrieve reads a head's batch from this builder's disk, or else another's.
-func (v *Validator) retrieve(ctx context.Context, head chain.Head) (b *batch.Batch, err error) {
+// retrieve reads a head's batch from this builder's disk, or else another's. If it is final, relays may have its pieces: see outwait.
+func (v *Validator) retrieve(ctx context.Context, head chain.Head, final bool) (b *batch.Batch, err error) {
 	var unchecked error
 	accept := func(file []byte) (err error) {
 		if b, err = v.open(head, file); errors.Is(err, errProver) {
@@ -263,10 +263,18 @@ func (v *Validator) retrieve(ctx context.Context, head chain.Head) (b *batch.Bat
 		return b, nil
 	}
 	request := func() []byte { return head.Append(nil) }
-	if err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), head.Height), query{batchService, request, int(head.Items) * item.TypicalSize, v.Limits.BatchBytes, accept, true}); err != nil {
+	q := query{batchService, request, int(head.Items) * item.TypicalSize, v.Limits.BatchBytes, accept, true, nil}
+	var rebuilt *batch.Batch
+	if final {
+		q.elsewhere = func(ctx context.Context) bool {
+			rebuilt, _ = v.withdrawBatch(ctx, head) // the keeper tries again, and hears of a prover that has failed
+			return rebuilt != nil
+		}
+	}
+	if err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), head.Height), q); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(unchecked, err))
 	}
-	return b, nil
+	return cmp.Or(rebuilt, b), nil
 }
 
 func (v *Validator) storedNotice(height uint64) (*chain.Notice, error) {
@@ -307,20 +315,26 @@ func (v *Validator) notice(ctx context.Context, height uint64) (*chain.Notice, e
 	if _, err := v.verifierFor(height, own); err != nil {
 		return nil, fmt.Errorf("notice %d: %w", height, err)
 	}
-	n, err := v.fromBuilders(ctx, height, own, v.opener(ctx, height, own, nil))
-	if errors.Is(err, ErrLost) {
+	var rebuilt *chain.Notice
+	rebuild := func(ctx context.Context) bool {
 		if open := v.named(height, own); open != nil {
-			n = cmp.Or(v.withdrawNotice(ctx, height, open), n)
+			rebuilt = v.withdrawNotice(ctx, height, open)
 		}
+		return rebuilt != nil
 	}
-	if n == nil {
+	n, err := v.fromBuilders(ctx, height, own, v.opener(ctx, height, own, nil), rebuild)
+	if errors.Is(err, ErrLost) {
+		rebuild(ctx)
+	}
+	if n = cmp.Or(rebuilt, n); n == nil {
 		return nil, err
 	}
 	return n, nil
 }
 
 // fromBuilders brings a notice to the disk. It fails unless that is whole, but returns any part that there is.
-func (v *Validator) fromBuilders(ctx context.Context, height uint64, own *chain.Notice, open opener) (*chain.Notice, error) {
+// What is found elsewhere is the caller's to return.
+func (v *Validator) fromBuilders(ctx context.Context, height uint64, own *chain.Notice, open opener, elsewhere func(context.Context) bool) (*chain.Notice, error) {
 	var w codec.Writer
 	w.Uint(height)
 	best := own
@@ -336,7 +350,7 @@ func (v *Validator) fromBuilders(ctx context.Context, height uint64, own *chain.
 		best = n
 		return nil
 	}
-	err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), height), query{noticeService, w.Buffer, 0, v.Limits.NoticeBytes, accept, true})
+	err := v.askAround(ctx, v.suppliers.order(v.Backbone.Others(), height), query{noticeService, w.Buffer, 0, v.Limits.NoticeBytes, accept, true, elsewhere})
 	if err != nil {
 		err = fmt.Errorf("notice %d: %w", height, err)
 	}

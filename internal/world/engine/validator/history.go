@@ -12,8 +12,10 @@ type History struct {
 	// Filling is the height from which older batches are still being fetched downwards, or 0. That goes
 	// for every hole, until all who could fill it have failed to.
 	Filling uint64
-	// Unanswered says that the last pass over older batches failed for the other builders' silence.
+	// Unanswered says that the last pass over older batches left some that another builder may have: one was silent, or slow to send.
 	Unanswered bool
+	// Unsure says that batches below Heights may be owed to clients, whatever Wanted is: too few builders have said what they keep.
+	Unsure bool
 	// Wanted is the lowest height that the builder is set to retain.
 	Wanted uint64
 	// Another builder may have the batches from Wanted up to Unplaced, but nothing shows them to be the chain's.
@@ -25,6 +27,9 @@ type skipped struct{ height, atTip uint64 }
 
 // Awaits reports whether the batch of a height, if it is not stored, is on its way, or may be.
 func (h History) Awaits(height uint64) bool {
+	if h.Unsure && 0 < height && height < h.Heights[0] {
+		return true
+	}
 	return h.Applied < height && height <= h.Tip || 0 < height && height <= h.Filling || max(1, h.Wanted) <= height && height <= h.Unplaced
 }
 
@@ -48,8 +53,8 @@ func (v *Validator) History() History {
 	if v.applied <= v.skipped.atTip {
 		h.Filling = max(h.Filling, v.skipped.height)
 	}
-	h.Unplaced, h.Unanswered = v.unplaced, v.unanswered
-	unfilled := v.unfilled
+	h.Unplaced, h.Unanswered = v.unplaced, v.unanswered || v.unheard.Load()
+	unfilled, owedKnown, owedAtMost := v.unfilled, v.owedKnown, max(v.servedLong+1, v.pruned)
 	v.mu.Unlock()
 	if h.Unplaced > 0 && v.Notices.Has(h.Unplaced) {
 		h.Unplaced = 0
@@ -58,6 +63,7 @@ func (v *Validator) History() History {
 	if hole := h.Hole(); hole != unfilled {
 		h.Filling = max(h.Filling, hole)
 	}
+	h.Unsure = !owedKnown && (h.Filling != 0 || h.Unanswered) && len(h.Heights) > 0 && owedAtMost < h.Heights[0]
 	return h
 }
 

@@ -215,18 +215,12 @@ func (v *Validator) keep(ctx context.Context, head chain.Head) (*batch.Batch, er
 			return b, err
 		}
 	}
-	b, err := v.retrieve(ctx, head)
+	b, err := v.retrieve(ctx, head, true)
 	if errors.Is(err, ErrLost) {
-		var failure error
-		opens := func(_, file []byte) bool {
-			b, failure = v.open(head, file)
-			return failure == nil || errors.Is(failure, errProver)
-		}
-		if v.withdraw(ctx, head.Height, opens) {
-			if failure != nil {
-				return nil, failure
-			}
-			err = nil
+		if rebuilt, failure := v.withdrawBatch(ctx, head); failure != nil {
+			return nil, failure
+		} else if rebuilt != nil {
+			b, err = rebuilt, nil
 		}
 	}
 	if err != nil {

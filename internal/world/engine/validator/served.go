@@ -68,7 +68,8 @@ func (v *Validator) answerOwed(int, []byte) ([]byte, error) {
 }
 
 // learnOwed takes the lowest height that is named, and that some honest builder keeps for clients or can't gainsay.
-// So newcomers don't outvote the one builder that knows. It fails if those that are silent could name a lower one.
+// So newcomers don't outvote the one builder that knows. It fails if those that are silent could name a lower one,
+// and then lets go of nothing that it took to be owed.
 func (v *Validator) learnOwed(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
 	defer cancel()
@@ -89,15 +90,19 @@ func (v *Validator) learnOwed(ctx context.Context) error {
 	slices.Sort(named)
 	slices.Sort(sure)
 	liars := (v.Roster.Current().Builders() - 1) / 3
+	err := errors.Join(errs...)
+	enough := err == nil || len(others)-len(sure) <= liars
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, height := range named {
 		if agreed, _ := slices.BinarySearch(sure, height+1); agreed+unsure > liars {
-			v.owed = max(1, height)
+			if enough || v.owed == 0 || height < v.owed {
+				v.owed = max(1, height)
+			}
 			break
 		}
 	}
-	if err := errors.Join(errs...); err != nil && len(others)-len(sure) > liars {
+	if !enough {
 		return err
 	}
 	v.owedKnown = true

@@ -3,6 +3,7 @@ package validator
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -173,4 +174,62 @@ func failingAtFork(failures *atomic.Int32) *store.Batches {
 		}
 		return nil
 	})), "/"))
+}
+
+// joinWithNewcomers has builders 2 and 3 join as builder 0 does.
+func (r *ruin) joinWithNewcomers(t *testing.T) {
+	for builder := 2; builder <= 3; builder++ {
+		newcomer := newRuin()
+		newcomer.join(t, 1)
+		r.other(builder).Handle(owedService, newcomer.v.answerOwed)
+	}
+	r.join(t, 1)
+}
+
+func TestABuilderDeniesNoOlderBatchUntilItHasHeardWhatIsOwed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.joinWithNewcomers(t)
+		present := maps.Clone(r.services[3])
+		r.silence(3)
+		stop := r.run(t)
+		for second := range 120 {
+			if h := r.v.History(); !h.Awaits(5) {
+				t.Errorf("the only builder that can tell is down, and after %d s it would deny batch 5: %+v", second, h)
+				break
+			}
+			time.Sleep(time.Second)
+		}
+		stop()
+		maps.Copy(r.services[3], present)
+		r.owes(1, tipHeight)
+		r.v.fillFrom(tipHeight - 1)
+		defer r.run(t)()
+		if time.Sleep(time.Second); r.v.History().Awaits(5) {
+			t.Errorf("no older batch is owed, and it has %+v", r.v.History())
+		}
+	})
+}
+
+func TestWhatIsOwedStaysSoWhenItsOnlyHolderGoesDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.joinWithNewcomers(t)
+		r.owes(1, 5)
+		if err := r.v.learnOwed(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if r.silence(3); r.v.learnOwed(t.Context()) == nil {
+			t.Error("it is content with the newcomers' word")
+		}
+		defer r.run(t)()
+		time.Sleep(2 * time.Minute)
+		h := r.v.History()
+		if h.Hole() != tipHeight-1 {
+			t.Errorf("batches from 5 are owed, and it has %+v", h)
+		}
+		if h.Filling == 0 && !h.Unanswered {
+			t.Errorf("it would tell a relay that no older batch has an item: %+v", h)
+		}
+	})
 }

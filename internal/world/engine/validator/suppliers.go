@@ -40,6 +40,8 @@ type query struct {
 	accept func([]byte) error
 	// insist is for what would be given up. A call that fails is then made again, since a builder that is busy may have it.
 	insist bool
+	// elsewhere, if set, tries to get it from relays, and reports whether it has. It may run beside accept, and ends before askAround does.
+	elsewhere func(context.Context) bool
 }
 
 // suppliers is what this builder has seen of each other one.
@@ -178,7 +180,17 @@ func (v *Validator) askAround(ctx context.Context, builders []int, q query) erro
 
 // outwait is for the builders that are left when a quorum lack something: those that have not answered, and those whose
 // calls have failed. It waits while any of them is of use, until the end of its patience.
+//
+// If none has lately been of use it tries elsewhere meanwhile. A vacant seat or a dead builder would otherwise cost the whole wait
+// for each batch, while new pieces push the old ones out. A failure there shortens no wait.
 func (v *Validator) outwait(ctx context.Context, silent, failed []int, q query, answers chan answer) error {
+	var found chan bool // while a try is under way
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		if cancel(); found != nil {
+			<-found
+		}
+	}()
 	for _, builder := range failed {
 		go v.ask(ctx, builder, q, q.request(), retryPause, answers)
 	}
@@ -187,18 +199,32 @@ func (v *Validator) outwait(ctx context.Context, silent, failed []int, q query, 
 		if q.service == batchService && v.behindSince.Load() != nil { // the keeper skips nothing for want of asking
 			v.line.hear(left)
 		}
-		hope := began
+		var usefulAt time.Time
 		v.suppliers.each(func(b *supplier) {
-			if b.usefulAt.After(hope) {
-				hope = b.usefulAt
+			if b.usefulAt.After(usefulAt) {
+				usefulAt = b.usefulAt
 			}
 		}, left...)
+		hope := began
+		if usefulAt.After(hope) {
+			hope = usefulAt
+		}
 		rest := min(time.Until(hope.Add(veryLate*q.due())), time.Until(v.endOfPatience(began)))
 		if rest <= 0 {
 			v.suppliers.fail(silent...)
 			break
 		}
+		if try := q.elsewhere; try != nil && time.Since(usefulAt) >= veryLate*answerTime {
+			result := make(chan bool, 1)
+			go func() { result <- try(ctx) }()
+			found, q.elsewhere = result, nil
+		}
 		select {
+		case has := <-found:
+			if found = nil; has {
+				v.suppliers.fail(silent...)
+				return nil
+			}
 		case a := <-answers:
 			if v.judge(a, q) == nil {
 				return nil
@@ -214,7 +240,14 @@ func (v *Validator) outwait(ctx context.Context, silent, failed []int, q query, 
 			return ctx.Err()
 		}
 	}
-	return cmp.Or(ctx.Err(), ErrLost)
+	verdict := cmp.Or(ctx.Err(), ErrLost)
+	if found != nil { // pieces that are on their way are not asked for twice
+		has := <-found
+		if found = nil; has {
+			return nil
+		}
+	}
+	return verdict
 }
 
 // ask calls a builder after a pause, and sends one answer unless ctx ends first.

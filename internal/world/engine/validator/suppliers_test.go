@@ -76,7 +76,7 @@ func asker(t *testing.T, ways [3]string) func(turn uint64) error {
 				return errors.New("wrong")
 			}
 			return nil
-		}, true})
+		}, true, nil})
 	}
 }
 

@@ -313,7 +313,7 @@ func (v *Validator) Vet(ctx context.Context, p chain.Proposal) error {
 	b, err := v.derive(ctx, p)
 	if err != nil && p.Endorsed {
 		// Its segments may have left every memory, but a quorum derived it and has it on disk.
-		b, err = v.retrieve(ctx, p.Head)
+		b, err = v.retrieve(ctx, p.Head, false)
 	}
 	if err != nil {
 		return err

@@ -1,0 +1,21 @@
+# Bug 225: pieces waited for a vacant seat, until new ones had pushed them out
+
+**Found by** a tester of operations.
+
+**How it showed.** A network had one builder, one spare seat and three relays. After 150 batches of 0.5 s the builder lost its disk. The relays had every piece, but the batches came back at one in 3 s.
+The chain gave up most of them, and went on. After 110 s its new pieces had pushed out the first 89, which were final and were then on no disk. With no spare seat all came back in 6.4 s.
+
+**Cause.** When a quorum lack a batch, a builder waits 3 s for the rest, since one that is busy may have it. It asked the relays only after that. A vacant seat or a dead builder cost the whole wait, for each batch and each notice.
+
+**Fix.** That wait is for giving a batch up, and rebuilding one needs none: the chain's heads say whether it is right. So if none of the rest has been of use for 3 s, the builder asks for the pieces while it waits.
+If they don't come, it waits as long as before, and asks again. Not waiting for vacant seats would have left the dead builder, and given relays less time to come back.
+
+**Tests.** `TestPiecesDoNotWaitForABuilderThatIsNotThere` fails without the fix, for a vacant seat, a dead builder and one that hangs: nine batches took 56 s, where 2 would do.
+`TestRelaysThatLackABatchShortenNoWaitForIt` holds with and without it. On real processes the tester's case had all 150 back after 7.2 s, and gave none up, in one run.
+With one builder of four dead and the others' batches deleted, all were back after 9 s, against 52 s without the fix, in one run each.
+
+**Cost.** No format has changed. While a builder is away, relays are asked twice for what they lack too. If one of them hangs, such a batch is given up 2 s later.
+
+**What is left.** A builder that keeps sending is waited for, up to 45 s for each batch, before the pieces are tried. So a liar can still hold the rebuilding up until they are gone.
+`TestPiecesDoNotWaitForALiarThatKeepsSending` shows the delay, and is expected to fail. It has not been tried on real processes.
+Asking for the pieces beside every sender should mend it. That was not built: on a thin line they would crowd out an honest builder's answer, as in bug 187.
