@@ -543,3 +543,6 @@ Three more failures came on six cores with a load of about 100. They are not men
 Run by itself, `TestEvidenceOfInclusionVouchesForItsItemAlone` failed in each of four runs in which the first batch had an item, and in none of four in which it had none.
 It asked a builder in the moment after that had served the first batch, when it can't yet know that it is current, and rightly says 503. In the whole package the chain is older by then.
 `finalBatch` now takes the first later batch that has an item. No assertion changed, and nothing is asked twice.
+
+`TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch` failed in about one run of ten on busy cores, with "two batches are final". The test puts a false notice on the hostile builder's disk.
+If that builder went past it before it heard of the chain's tip, it told its own pool, and the harness took that for a fork. The harness now passes over that one head at that one builder, in this test alone. The honest builders are checked as before.

@@ -97,6 +97,7 @@ type seat struct {
 	faults   errorfs.Injector          // for its disk, or nil
 	unproven atomic.Bool               // its prover is down
 	logTo    io.Writer                 // or nil
+	lie      chain.Head                // if it is hostile, the head that it passes off as final
 
 	stop      func() // nil while it is down
 	batches   *store.Batches
@@ -454,6 +455,9 @@ func (s *seat) Segments(context.Context, *chain.Settlement) ([]*set.Segment, err
 func (s *seat) Finalized(n *chain.Notice, _ *chain.Census) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if n.Head == s.lie {
+		return
+	}
 	if other, known := s.heads[n.Height()]; known && other != n.Head {
 		s.t.Errorf("two batches are final at height %d", n.Height())
 	}

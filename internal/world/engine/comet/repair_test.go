@@ -55,7 +55,7 @@ func TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch(t *testing.T) {
 	c := newCouncil(t, 4)
 	others, hostile := c.seats[:3], c.seats[3]
 	replaced := c.leaveWithReplaced(hostile)
-	hostile.firm = replaced.Height // so it keeps that
+	hostile.firm, hostile.lie = replaced.Height, replaced // so it keeps that
 	c.stopAll()
 	for _, s := range others {
 		s.lose("/notices", replaced.Height)
