@@ -13,6 +13,7 @@ The relay said 404 of items that it had told as final under three minutes before
 **Fix.** Until it has heard enough, a builder denies nothing that could be in a batch which it has not long served. An answer that too few have given never raises the lowest height that is owed.
 
 **Tests.** `TestABuilderDeniesNoOlderBatchUntilItHasHeardWhatIsOwed` and `TestWhatIsOwedStaysSoWhenItsOnlyHolderGoesDown` fail without the fix.
+On real processes, with the holder killed midway or down from the start, the relay and a wiped builder said 503 and never 404, in one trial each. The relay still said 503 some 10 s after the holder was started again, and the trials ended there.
 
 **Cost.** No format has changed. A new or wiped builder that lacks older batches says 503 in place of 404 while another is down. Its own API does so only if too few of the rest can tell what is owed.
 That ends when it has served its own batches for 11 minutes.
