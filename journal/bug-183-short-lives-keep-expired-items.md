@@ -33,3 +33,5 @@ It caught a first version, which held the receipt back only if the segment was l
 By reading, a life with no merge counts for nothing, and a segment gets its first age only by a confirmed clock.
 
 **Left to try.** A merge for the ages alone. It would add folds and writes after restarts in the simulator, and there was no time to play its scenarios again. It was not built.
+
+**Attacked** by a tester who did not write it. On real processes, in one halt of four and a half minutes under load, two relays and a builder were killed every 12, 30 and 45 s. Their copies levelled off within about three minutes, at about 290 segments for the relays and 450 for the builder. Then a fourth relay's last 20 items were all included though it had died and the rest restarted twice, and no final story disagreed with the chain; wrong clocks were only read for.

@@ -49,3 +49,5 @@ If only the next notice was gone, the others could show a rival of the builder's
 **Tried, and not kept.** A builder that had leapt kept its witnessed height, and served nothing above it, until it had the link or a quorum showed its own head. To have no head of that height no longer counted.
 `TestAForkShowsThoughNoBuilderHasTheLink` then no longer showed the bug. But both cases of the test above that have no fork failed: the builder never took the tip for its own.
 So any builder that was away for longer than the others keep batches would serve nothing new, for good. To withhold its older batches instead, and to keep every head for ever, were not built.
+
+**Attacked** by a tester who did not write it. On real processes a builder came back after 150 s to another branch whose next notice had been deleted everywhere, twice, once with another builder paused. It served nothing of that branch, raised the alarm, and raised it again after a restart; the build before served both branches with no alarm, in one run. With the same hole, a paused builder and no fork, it raised no alarm and served new batches within 3 s, in one run.

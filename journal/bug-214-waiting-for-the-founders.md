@@ -41,3 +41,5 @@ On real processes a network grew from 3 relays to 8, and two founders died. Then
 **Cost.** No format has changed.
 
 **Attacked** by a tester who did not write it. In five runs on real processes, with one builder or four, a network grew from three relays to five and two founders went down. Builders that were then wiped or damaged served again within 14 s each time, and none served a batch of a later jury before the old one had saved the amendment. After a second growth all five stood still with two relays of nine down, also when no builder had forgotten again, which by reading is bug 100.
+
+**Attacked** by a tester who did not write it. On real processes a network with four builders grew from 3 relays to 8, and two founders died. Every node was then killed four times, twice with every builder's record damaged and once with every builder wiped; batches were served again within 10 s each time, and none of 215 items was lost or wrongly told, in one run. The build before served nothing new for the 35 s that were watched after the damage, and again after the wipe; relays that recall a rival were only read for.

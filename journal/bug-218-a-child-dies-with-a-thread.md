@@ -13,3 +13,5 @@ That test does so, on whichever thread it happens to be. No node is affected out
 **Test.** `TestAChildOutlivesTheThreadThatAskedForIt` failed 50 times of 50 without it.
 
 **What failed.** Running only those two tests together, cut short, never showed it in some 1,000 runs: it needs the others' many starts.
+
+**Attacked** by a tester who did not write it. The launcher's tests passed 30 times, and a devnet that was killed, and one that was stopped, left none of their ten nodes behind. By reading, no caller relies on its own thread's settings reaching the child. Nothing was found.

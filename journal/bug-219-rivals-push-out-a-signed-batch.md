@@ -16,3 +16,5 @@ A `BlockID` is now made from the head's hash, which is the name of a staged file
 **Tests.** `TestNoRivalPushesOutTheBatchOfASignedBlock` fails if the oldest goes, as before. `TestOnlyAnAbandonedBatchMakesRoomEvenAfterARestart` has the bound and the restart.
 The tester's case, with its engine unchanged, lost batch 8 again on the old code, and nothing on the new, which refused 5 rivals of 20.
 With an engine that abandons the rivals, all were vetted and nothing was lost, in one run with a kill and one without.
+
+**Attacked** by a tester who did not write it. On real processes an engine signed a block and then vetted 20 to 65 rivals, in four runs: with and without abandoning them, with one builder or two, and twice with a kill. The signed batch was kept each time, could be vetted again after the kill, and the ledgers agreed. Without abandoning, the 17th block and all later ones were refused.

@@ -18,3 +18,5 @@ With two builders, when one restarts the other says 503 for 1.5 to 2.1 s, where 
 
 **The first fix left a case.** A builder that knew of no witnessed batch still said so once it had surveyed, as at a launch. So one that was stuck since before the first batch denied final batches when the other lost its disk, for 1 to 3 s, in 2 runs of 2.
 A tester showed that, and the cure: a survey that found a batch is no launch. The case then gave no wrong answer in 2 runs, and a launch took as long. `TestABuilderThatMissedTheFirstBatchGoesByNoneThatHasForgottenServingIt` fails without it.
+
+**Attacked** by a tester who did not write it. On real processes the four first cases, and four more with the restarted builder on an empty or old disk, gave no wrong answer, in one run each; two 90 s runs of random faults with two builders showed no old `latest` or short list. With two builders, one said 503 until about 2 s after the other's restart, and about 0.5 s before the fix. The case of a builder that is stuck since before the first batch did show, in 2 runs of 2, and in neither of 2 with a build that also asks that its survey ended at no batch.

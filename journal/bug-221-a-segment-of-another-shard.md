@@ -9,3 +9,5 @@
 **Fix.** The document and [api.md](../docs/api.md) give the form that the server takes. In a generated client `tick` is now a string.
 
 **Test.** `TestTheDocumentAllowsTheNameOfASegmentOfAnyShard` fails without it.
+
+**Attacked** by a tester who did not write it. With two shards, 150 items' segments were asked for as now documented, at their relay and at a builder, in one run. All 300 answers had the item.

@@ -9,3 +9,5 @@
 **Fix.** Nodes and provers ignore it. The cost is that a node can go on with no log.
 
 **Test.** `TestANodeOutlivesWhateverReadsItsLog` fails without it.
+
+**Attacked** by a tester who did not write it. Seven nodes outlived their killed loggers, in one run. In another, seven nodes and a prover had no reader from their start; they included all 63 acknowledged items, and ended with status 0 when stopped.

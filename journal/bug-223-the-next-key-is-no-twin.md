@@ -9,3 +9,5 @@
 **Fix.** Only a run with the node's own key is its twin. That costs nothing.
 
 **Test.** `TestAnotherKeyOfANodesSeatIsNotItsTwin` fails without it.
+
+**Attacked** by a tester who did not write it. Twelve changes of a builder's key, three of them in a network of one builder, raised no alarm. A true twin of a builder and one of a relay were still reported by both processes, in one run.

@@ -10,3 +10,5 @@ The guide's line also asked the relay itself for the roster, though that must be
 **Fix.** Whoever can enter the folder can read the mark, which holds no secret. The guide's line names another node. That costs nothing.
 
 **Test.** `TestARelaysKeySignsItsLeaveOnlyWhenItHasHandedOnAndThenAcceptsNoMore` now signs under that umask and checks the mode, and fails without the fix.
+
+**Attacked** by a tester who did not write it. Root signed a relay's rekey under a umask of 077, asking another node, and the next key became ready as the relay's own user, in one run.

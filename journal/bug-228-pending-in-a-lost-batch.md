@@ -6,13 +6,12 @@
 
 **Cause.** A denial cleared an inherited story, though it says nothing of lost batches. See [bug 227](bug-227-denied-before-word-of-a-loss.md).
 
-It is still open. It lasts until the item's expiry, from which the story is `undecided`. A wiped relay that gets the item's segment back from its peers inherits such a story too.
+**Fix.** If the builders' tags don't reach back to the item's expiry, the relay says 503 for as long as the story would be pending, as builders do. It carries the item as before. From the expiry on the story is `undecided`.
 
-**Test.** `TestARelayOnAnOldDiskCallsNoItemOfALostBatchPending` shows it, and is expected to fail.
+**Test.** `TestARelayOnAnOldDiskCallsNoItemOfALostBatchPending` fails without the fix, whether or not the relay has heard of the loss. On real processes the tester's case gave only 503.
 
-**What was tried.** Two fixes marked each inherited story whose expiry the builders' tags don't reach back to. Each ended the wrong answer on real processes.
+**Cost.** After a loss of tags, a relay that has restarted says 503 of the pending items that [bug 18](bug-18-a-lost-batch-bars-other-items.md) holds back, even on its own disk, which it can't tell from an old one. That lasts 130 s at most.
 
-- The first told it as `undecided`. But of an item that was once told as pending, that word means that its expiry has passed.
-- The second said 503. But so did a relay after a plain restart, of items that it took after the lost batch and that [bug 18](bug-18-a-lost-batch-bars-other-items.md) holds back. `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp` wants `covered` of those, and failed, so the fix was undone.
+**The first fix said `undecided`.** But of an item that was once told as pending, that word means that its expiry has passed.
 
-**Not tried.** Saying 503 only of items that the relay took before the lost batch's date. A denial doesn't tell that date.
+That cost failed an older test, which wanted `covered` of such an item, so the fix was undone for a while. But that answer is a guess, and the test [was replaced](changed-tests-of-the-later-corrections.md#a-barred-item-after-a-restart-bug-228).

@@ -102,3 +102,5 @@ Any removed relay now offers its last copies until they are witnessed. If their 
 And a seated relay's are, if its removed keepers are builders, or have exited: a relay that knows its removal to be witnessed starts only for a former key's segments.
 
 **Left to try.** An heir could write a bequest to its disk before it answers. It can't be an ordinary copy, which would become live. That is not built.
+
+**Attacked** by a tester who did not write it. On real processes a relay died with its seat and both its keepers were removed, in nine runs: with the keepers restarted, the relay back at once, later or after the items' expiry, or the heirs killed and restarted twice; every acknowledged item was included, and the returned relay told the right heights in the two runs that asked it. In only one of the four runs with killed heirs had they not yet carried the items, so only that one needed the reminders. Six ordinary removals with members restarted or wiped, in one mesh and in two shards, lost none of 1,143 items, and removing 4 relays of 12 at 85% of the rating had none of 2,550 refused or lost; what a thief can do was only read for.

@@ -232,5 +232,5 @@ The README's [known issues](../README.md#known-issues) say what is left of each 
 | [225](bug-225-pieces-wait-for-an-empty-seat.md) | pieces waited for a vacant seat, until new ones had pushed them out | open, in whole or part |
 | [226](bug-226-denied-while-the-holder-is-down.md) | final items were denied while their only holder was down | closed |
 | [227](bug-227-denied-before-word-of-a-loss.md) | a wiped relay denied final items until it heard that their batch was lost | closed |
-| [228](bug-228-pending-in-a-lost-batch.md) | a relay on an old disk called a final item `covered`, once its batch and tags were lost | open, in whole or part |
+| [228](bug-228-pending-in-a-lost-batch.md) | a relay on an old disk called a final item `covered`, once its batch and tags were lost | closed |
 | [229](bug-229-an-old-roster-after-a-pause.md) | `tidewater roster` printed an old roster as the latest | closed |

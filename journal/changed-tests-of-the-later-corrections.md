@@ -520,7 +520,7 @@ So each group now waits, before it starts, until the host takes under a tenth. N
 
 ## With reminders (bug 38)
 
-- `TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt` said that the giver goes on running, but played only its first offers. It now plays its reminders too, and has lost its mark. Its old steps, with the givers stopped at the end, are `TestAnItemIsCarriedThoughItsGiverStopsAndItsHeirsRestartAsTheyTakeIt`, which is marked.
+- `TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt` said that the giver goes on running, but played only its first offers. It now plays its reminders too, and has lost its mark. Its old steps, with the givers stopped at the end, are `TestAnItemIsCarriedThoughItsGiverStopsAndItsHeirsRestartAsTheyTakeIt`, which is marked. A tester who wrote none of it found that it gave 30 ticks after the restart where it had given 20. It gives 20 again, which that tester judged as strict.
 
 ## Tests that failed when their process was held up
 
@@ -546,3 +546,13 @@ It asked a builder in the moment after that had served the first batch, when it 
 
 `TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch` failed in about one run of ten on busy cores, with "two batches are final". The test puts a false notice on the hostile builder's disk.
 If that builder went past it before it heard of the chain's tip, it told its own pool, and the harness took that for a fork. The harness now passes over that one head at that one builder, in this test alone. The honest builders are checked as before.
+
+## A barred item after a restart (bug 228)
+
+`TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp` wanted `covered` from a restarted relay, of an item that a lost batch may have had. That is bug 228's wrong answer, so the test hung once that was fixed.
+It now wants the 503 that names the lost tags, and fails on any story. The relay must still hold the item, lose nothing, and have it included when the tags turn up.
+
+## A height that was read too soon
+
+`TestARelayThatOnlyAReplacedBranchRemovedStarts` failed once, with its process held up at random. It waits for the batch three above the wiped builder's height, and read that as 6 while the builder caught up.
+Batch 9 was the old branch's last, and its pieces had not been dealt when the test stopped the relays, so it never came. The test now reads the height once the builder votes. No assertion changed.

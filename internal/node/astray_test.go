@@ -90,7 +90,9 @@ func TestARelayThatOnlyAReplacedBranchRemovedStarts(t *testing.T) {
 			for _, n := range []int{1, 2, juryBuilder} {
 				j.apis[n], _ = j.start(n, vfs.Default, later)
 			}
-			j.awaitFile(j.apis[juryBuilder], j.awaitHeight(j.apis[juryBuilder], 1)+3)
+			// Until it votes it may be below a batch whose pieces were never dealt.
+			voting := j.awaitStatus("its vote", j.apis[juryBuilder], func(s client.Status) bool { return s.Height > 0 && s.Chain.NotVoting == "" })
+			j.awaitFile(j.apis[juryBuilder], voting.Height+3)
 
 			relay, _ := j.start(0, vfs.Default, later)
 			j.awaitStatus("its seat on the witnessed chain", relay, func(s client.Status) bool { return s.Ready && s.Roster == 0 })

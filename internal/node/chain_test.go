@@ -233,12 +233,16 @@ func TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp(t *testing.T) 
 		t.Errorf("for an item that the chain may never include, got %v", err)
 	}
 	w.awaitHeight(relay, heard+20) // and a checkpoint after the blocks that barred it
-	w.eventually("word that it still has the item", func(ctx context.Context) error {
+	w.eventually("word that it still has the item, and can't tell whether the lost batch had it", func(ctx context.Context) error {
 		story, err := relay.Story(ctx, early.ID())
-		if held := fixture.Must(relay.Status(ctx)).Items; err == nil && (story.State != client.StateCovered || held != 1) {
-			t.Fatalf("it holds %d items, and of the barred one it says %+v", held, story)
+		problem := client.AsProblem(err)
+		if err != nil && (problem == nil || !strings.Contains(problem.Detail, "has lost a batch and its tags")) {
+			return err
 		}
-		return err
+		if held := fixture.Must(relay.Status(ctx)).Items; err == nil || problem.Code != string(core.CodeNotReady) || held != 1 {
+			t.Fatalf("it holds %d items, and of the barred one it says %+v, %v", held, story, err)
+		}
+		return nil
 	})
 	stopRelay()
 	if err := errors.Join(os.RemoveAll(recent), os.Rename(recent+".away", recent)); err != nil {

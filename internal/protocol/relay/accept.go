@@ -330,6 +330,8 @@ func (r *Relay) answer(q *request, refusal *core.Refusal) {
 	r.withdraw(q)
 	if refusal == nil && r.stories.awaitsPlacing(q.id) {
 		refusal = ErrCatchingUp
+	} else if refusal == nil && r.stories.withheld(q.id) {
+		refusal = errUntold
 	}
 	a := core.Answer{Request: q.Request, Refusal: refusal}
 	if refusal == nil {

@@ -34,6 +34,15 @@ func (r *Relay) untold(f *chain.Findings) item.Time {
 	return f.Untold
 }
 
+// withheld reports whether a story would be pending, though an earlier life may have told it as included in a batch that is lost.
+// One that this life took blind is undecided instead, as it has been from the first.
+func (ss *stories) withheld(id item.ID) bool {
+	s := ss.byID[id]
+	return s != nil && s.untold && !s.doubted && s.pending()
+}
+
+var errUntold = core.Refuse(core.CodeNotReady, "the chain has lost a batch and its tags, and this relay can't tell whether that had the item; try again later. Sending the same bytes again is safe")
+
 // trace is for each tick. It goes by the tags, and returns the next few items that builders should search for.
 func (r *Relay) trace() []item.ID {
 	tip := r.mesh.Follower().Tip()

@@ -207,7 +207,17 @@ func TestAWipedRelayDeniesNoItemOfALostBatchBeforeItHearsOfTheLoss(t *testing.T)
 }
 
 func TestARelayOnAnOldDiskCallsNoItemOfALostBatchPending(t *testing.T) {
-	s, body := restoredInALoss(t, false, true)
-	said, _ := s.hear(body, 10)
-	knownbug.Expect(t, 228, slices.Equal(said, []core.State{core.StateCovered}), "it had told the item as final, and then said %q", said)
+	for _, hearsOfIt := range []bool{true, false} {
+		s, body := restoredInALoss(t, false, hearsOfIt)
+		if said, _ := s.hear(body, 10); len(said) > 0 {
+			t.Errorf("it hears of the loss: %v, and said %q", hearsOfIt, said)
+		}
+		if a := s.resend(body); takenAsNew(a) {
+			t.Errorf("it hears of the loss: %v, and to the same bytes again it answers %+v", hearsOfIt, a)
+		}
+		s.blocks(30)
+		if said, _ := s.hear(body, 1); !slices.Equal(said, []core.State{core.StateUndecided}) {
+			t.Errorf("it hears of the loss: %v, and after the expiry said %q", hearsOfIt, said)
+		}
+	}
 }

@@ -58,6 +58,8 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	case known && s.pending() && s.Expiry <= r.mesh.Time() && !r.tellsExpiry(): // it has expired, or the clock is wrong
 		s.asked = true
 		return core.Story{}, false, ErrCatchingUp
+	case r.stories.withheld(id):
+		return core.Story{}, false, errUntold
 	case known && (!s.inherited || s.Final):
 	case known && s.doubted && !s.sighted && (s.pending() || s.State == core.StateUndecided):
 		return s.undecided(), true, nil
@@ -192,7 +194,7 @@ func (r *Relay) recalled(f *chain.Findings) {
 			}
 		}
 		if known && s.State != core.StateLost {
-			s.untold = s.untold || s.inherited && s.doubted && s.Expiry <= untold
+			s.untold = s.untold || s.inherited && s.Expiry <= untold
 			s.inherited = s.foundAgain() // or else, from here on, a notice or a verdict tells
 		} else {
 			r.absent[id] = absence{at: r.mesh.Steady(), untold: untold}

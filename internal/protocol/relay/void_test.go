@@ -365,7 +365,7 @@ func TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt(t *testing.T) {
 		s.Kill(heir)
 		s.Start(heir)
 	}
-	if remind(t, s, will, 0, 3); !s.Covered(body) {
+	if remind(t, s, will, 0, 2); !s.Covered(body) {
 		t.Error("two members took it, and none has it")
 	}
 }
