@@ -556,3 +556,19 @@ It now wants the 503 that names the lost tags, and fails on any story. The relay
 
 `TestARelayThatOnlyAReplacedBranchRemovedStarts` failed once, with its process held up at random. It waits for the batch three above the wiped builder's height, and read that as 6 while the builder caught up.
 Batch 9 was the old branch's last, and its pieces had not been dealt when the test stopped the relays, so it never came. The test now reads the height once the builder votes. No assertion changed.
+
+## Two failures under the race detector
+
+At 8628e78 two tests of `internal/node` failed in CI, while the simulator's packages kept every core busy and the host took 30% of them. No assertion or limit changed.
+
+| Test | What was wrong, and the change |
+|---|---|
+| `TestARelayThatWasAwayCannotVouchThatTheChainHasNothingMore` | It stopped a relay that had saved no notice yet, which then rightly counted as away (bug 100). `newJury`, which other tests share, now waits until every relay has saved one. |
+| `TestARelayThatWaitsToBeAdmittedIsLiveAndNotReady` | Its node never listened. It was given a port that had been let go, in the range from which the kernel serves every other socket, so that was most likely taken; its log was not kept. It now reserves one outside that range, as do `TestABuilderThatWaitsToBeAdmittedDeniesNoBatch` and `TestANodeOutlivesSIGHUPAndStatusNamesItsNetworkAndVersion`. |
+
+The packages that run in virtual time now have the detector in a step of their own, `race_virtual`, beside the simulations. Every package still has it once.
+
+## A tester's verdicts on the changes since 9e12d21
+
+They are by reading, from someone who wrote none of them.
+

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 )
 
 func TestANodeOutlivesSIGHUPAndStatusNamesItsNetworkAndVersion(t *testing.T) {
@@ -22,9 +24,9 @@ func TestANodeOutlivesSIGHUPAndStatusNamesItsNetworkAndVersion(t *testing.T) {
 	if err := n.Genesis.Save("genesis.json"); err != nil || fixture.Key(0).Save("relay.key") != nil {
 		t.Fatal(err)
 	}
-	spare := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
-	api := spare.Addr().String()
-	spare.Close()
+	ports := fixture.Must(launch.ReservePorts(1))
+	t.Cleanup(ports.Release)
+	api := fmt.Sprint("127.0.0.1:", ports.First)
 
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	var running sync.WaitGroup

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -22,6 +23,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -265,9 +267,9 @@ func TestANewBuildersFirstRelayCannotKeepTheOthersFromHearingOfIt(t *testing.T) 
 func startWaiting(t *testing.T, role string) (*network, *client.Node) {
 	w := newLoneChain(t)
 	builder, _ := w.start(theBuilder, vfs.NewMem())
-	spare := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
-	address := spare.Addr().String()
-	spare.Close()
+	ports := fixture.Must(launch.ReservePorts(1))
+	t.Cleanup(ports.Release)
+	address := fmt.Sprint("127.0.0.1:", ports.First)
 	ctx := t.Context()
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)

@@ -44,6 +44,15 @@ func newJury(t *testing.T) *jury {
 	j := &jury{network: networkOf(t, fixture.NewChain(3, 1, 200*time.Millisecond))}
 	j.up(0, 1, 2, juryBuilder)
 	j.awaitFile(j.apis[juryBuilder], 1)
+	for relay := range juryBuilder { // one that stopped before this would come back as if it had lost its disk
+		j.eventually("a notice on each relay's disk", func(context.Context) error {
+			saved, err := os.ReadFile(filepath.Join(j.folder(relay), "tip", "value"))
+			if err == nil && bytes.Contains(saved, []byte(blankPrefix)) {
+				err = errors.New("it is still blank")
+			}
+			return err
+		})
+	}
 	return j
 }
 
