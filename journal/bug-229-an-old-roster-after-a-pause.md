@@ -12,4 +12,4 @@ So it did at a wiped builder that had 150 amendments to fetch.
 
 **Cost.** The command takes two or three blocks. In a halt it takes four and 20 s, and its status is 1.
 
-**Test.** `TestARosterIsTheLatestOnlyIfALaterBatchShowsIt` fails without it.
+**Test.** `TestARosterIsTheLatestOnlyIfALaterBatchShowsIt` fails without it. In the tester's case, on real processes, a relay then gave the right roster 18 times of 18.

@@ -74,3 +74,12 @@ The testers of the fixes from bug 195 on left these, from reading.
 - An honest builder that breaks off twice beside a liar may not be asked for batches for up to 48 minutes (bug 187).
 - A mark can be pushed out by 256 later ones (bug 134). No test shows that a node lets its next key read the marks; a tester saw it on real processes.
 - `/v1/pool` may list a lost batch's items as pending. A resend may be `declined` while its first copy waits for a hung disk.
+
+The testers of the fixes from bug 218 on left these, likewise.
+
+- A builder says 404 of an announced item that expires while its block is being decided, and that is then included. Two testers saw it. One 404 came 0.1 s before an expiry.
+- With one dead builder among four that were all wiped, the chain halts, probably by bug 55, and the status says that all have answered.
+- After a growth from five relays to nine, with two founders down, `final` stood still and the status gave no reason. By reading it is bug 100.
+- `batches_missing` is too low while a builder does not yet vote, and was 0 for batches that had aged out of the pieces.
+- `Follow` doesn't notice missing heartbeats, and silently asks again after a 4xx. The Python wallet ignores `max_proof_bytes`.
+- No Go test would fail if a node stopped reminding its heirs (bug 38), or recalling its witnessed batch (bug 214). A tester saw both on real processes.
