@@ -20,3 +20,5 @@ With two builders, when one restarts the other says 503 for 1.5 to 2.1 s, where 
 A tester showed that, and the cure: a survey that found a batch is no launch. The case then gave no wrong answer in 2 runs, and a launch took as long. `TestABuilderThatMissedTheFirstBatchGoesByNoneThatHasForgottenServingIt` fails without it.
 
 **Attacked** by a tester who did not write it. On real processes the four first cases, and four more with the restarted builder on an empty or old disk, gave no wrong answer, in one run each; two 90 s runs of random faults with two builders showed no old `latest` or short list. With two builders, one said 503 until about 2 s after the other's restart, and about 0.5 s before the fix. The case of a builder that is stuck since before the first batch did show, in 2 runs of 2, and in neither of 2 with a build that also asks that its survey ended at no batch.
+
+**Attacked** by a tester who did not write it. The case of a builder that is stuck since before the first batch gave no wrong answer on real processes, with all relays up and with two paused, in one run each. At a launch two or four builders said 503 for about 3.2 s, and for under 5 s after restarts and a wipe, in one run each.

@@ -19,3 +19,8 @@ With one builder of four dead and the others' batches deleted, all were back aft
 **What is left.** A builder that keeps sending is waited for, up to 45 s for each batch, before the pieces are tried. So a liar can still hold the rebuilding up until they are gone.
 `TestPiecesDoNotWaitForALiarThatKeepsSending` shows the delay, and is expected to fail. It has not been tried on real processes.
 Asking for the pieces beside every sender should mend it. That was not built: on a thin line they would crowd out an honest builder's answer, as in bug 187.
+
+**Attacked** by a tester who did not write it. The first case had all 150 batches back in 7.2 s; with two shards and two spare seats, a paused builder or a paused relay, 80 were back within 6 s, in one run each. With most notices deleted at every relay too, a spare seat still had the chain give up a batch that then came back, in 2 runs of 2, and in neither of 2 without that seat. A build whose search for tags also tries the pieces at once gave none up in 2 runs.
+
+**The first fix missed one path,** which that tester found: a notice that is sought for its tags still waited 3 s, and the chain gave up a batch that then came back, in 2 runs of 2.
+It now asks for the pieces meanwhile too, and gave none up in 2 runs. `TestNorDoThoseOfANoticeThatIsSoughtForItsTags` fails without it.

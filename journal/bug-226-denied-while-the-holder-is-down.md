@@ -17,3 +17,8 @@ On real processes, with the holder killed midway or down from the start, the rel
 
 **Cost.** No format has changed. A new or wiped builder that lacks older batches says 503 in place of 404 while another is down. Its own API does so only if too few of the rest can tell what is owed.
 That ends when it has served its own batches for 11 minutes.
+
+**Attacked** by a tester who did not write it. With batches witnessed over 12 minutes late, and three builders that had lost their old files and their note of what was served, all said 503 while the holder was down, and `included` 6 s after its start, in one trial. If they kept that note they outvoted the holder, and a builder and the relay said 404 of final items even once it was back, in 2 trials of 2. A build in which a builder that lacks what it owes says that it is unsure gave no wrong answer in 2 trials.
+
+**That tester's case is mended too.** Three builders lost their old batches but kept their notes, so each named its lowest file as if it were sure, and they outvoted the holder: 404 of final items, in 2 trials of 2.
+A builder is now unsure whenever it lacks a batch that it has not long served. The case then gave 503 and later `included`, in 2 trials. `TestBuildersThatHaveLostOldBatchesDoNotOutvoteTheOneThatOwesThem` fails without it.

@@ -12,3 +12,5 @@ A builder now gives `after` even if it knows of no witnessed head, and denies no
 **Tests.** `TestAWipedRelayDeniesNoItemOfALostBatchBeforeItHearsOfTheLoss` and `TestASearchDeniesNoItemWhoseTagALostBatchHas` fail without the fix. On real processes the tester's case gave only 503.
 
 **Cost.** No encoding has changed. Where no batch is lost nothing waits longer. That is why the relay doesn't simply wait for its tip to be as high as the builders'.
+
+**Attacked** by a tester who did not write it. The first case gave only 503, in one run. A wiped relay was also asked for items in, below and above a lost batch, was sent them again, and was restarted, with one builder and with four of which one was dead. It gave no wrong answer, and its new items were included, in one run each.

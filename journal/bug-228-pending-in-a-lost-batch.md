@@ -15,3 +15,5 @@
 **The first fix said `undecided`.** But of an item that was once told as pending, that word means that its expiry has passed.
 
 That cost failed an older test, which wanted `covered` of such an item, so the fix was undone for a while. But that answer is a guess, and the test [was replaced](changed-tests-of-the-later-corrections.md#a-barred-item-after-a-restart-bug-228).
+
+**Attacked** by a tester who did not write it. The first case gave only 503, in one run. A relay on an old disk was polled and sent its items again, through a restart and past their expiry, with one builder, with four, and with two shards and two lost batches: it never called one pending, lost or expired, in one run each. With the tags kept it told them all as included.

@@ -13,3 +13,5 @@ So it did at a wiped builder that had 150 amendments to fetch.
 **Cost.** The command takes two or three blocks. In a halt it takes four and 20 s, and its status is 1.
 
 **Test.** `TestARosterIsTheLatestOnlyIfALaterBatchShowsIt` fails without it. In the tester's case, on real processes, a relay then gave the right roster 18 times of 18.
+
+**Attacked** by a tester who did not write it. In the first case none of 36 calls printed an old roster with status 0. On an idle chain, with a dead builder and with a wiped relay it succeeded at every node, in about 3 s at most with blocks of 1 s and 18 s with blocks of 12 s, in one run each. In a halt it printed the roster and failed after 24 s. The case of 150 amendments was not run again.

@@ -566,9 +566,23 @@ At 8628e78 two tests of `internal/node` failed in CI, while the simulator's pack
 | `TestARelayThatWasAwayCannotVouchThatTheChainHasNothingMore` | It stopped a relay that had saved no notice yet, which then rightly counted as away (bug 100). `newJury`, which other tests share, now waits until every relay has saved one. |
 | `TestARelayThatWaitsToBeAdmittedIsLiveAndNotReady` | Its node never listened. It was given a port that had been let go, in the range from which the kernel serves every other socket, so that was most likely taken; its log was not kept. It now reserves one outside that range, as do `TestABuilderThatWaitsToBeAdmittedDeniesNoBatch` and `TestANodeOutlivesSIGHUPAndStatusNamesItsNetworkAndVersion`. |
 
-The packages that run in virtual time now have the detector in a step of their own, `race_virtual`, beside the simulations. Every package still has it once.
+The busiest packages that need no real time now have the detector in a step of their own, `race_virtual`, beside the simulations. Every package still has it once. Go ends such a package after 30 minutes, where it did after 10.
+
+Two more showed when three runs of the tests shared one machine.
+
+| Test | What was wrong, and the change |
+|---|---|
+| `TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem` | A data race of its own: it changed the fixture's services with nothing to order that after an abandoned call. The fixture's `stop` now waits for such calls. It and two like it failed in 1 run of 180 before, and in none of 180 after. |
+| `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp` | Its set-up sent an item once, and twice was told `unconfirmed`, which means "send it again". It now does, as for its other items. So it no longer happens to check that the first answer is an acknowledgement. |
+
+Five others failed once in that first, starved round, by their time limits, and passed in the second. They are unchanged: three of `internal/lab/runner`, `TestEveryDesignKeepsWhatItAnswered` and `TestDamagedBatchesAreReportedAndFetchedAgain`.
+`TestReplaysOfAnAcceptedItemKeepNobodyOut` failed there too.
 
 ## A tester's verdicts on the changes since 9e12d21
 
 They are by reading, from someone who wrote none of them.
 
+- **As strict:** every test named above from "With reminders" to the two failures under the detector, and `TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch`. Each old test was wrong as its entry says.
+  The two `TestABatchIsNotFinalUntil…` no longer play an item that is taken blind. In the barred item's test `covered` was true, but the relay could not know it.
+- **As strict, and not named above:** `TestVerifyFailsAFinalBatchThatWasChanged` and `TestAFileCannotChooseAnEasierQuestion`, which share `finalBatch`; and the fixtures `handOn`, `newRuin` and `asker`.
+- **Stricter:** `TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayIsDownAndHasItsSeat`, which has lost its mark; `TestCopiesSurviveAPowerCutUntilTheyAreReplaced`; and `TestARelaysKeySignsItsLeaveOnlyWhenItHasHandedOnAndThenAcceptsNoMore`.

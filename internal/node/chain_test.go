@@ -216,7 +216,7 @@ func TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp(t *testing.T) 
 	w.heightOf(relay, first) // or its next life would rightly carry that one too
 	w.awaitHeight(relay, w.awaitHeight(builder, 0)+2)
 	stopBuilder()
-	fixture.Must(relay.Submit(t.Context(), early, w.Part(early).Proof))
+	w.place(relay, early)
 	stopPeer()
 	stopRelay()
 	recent := filepath.Join(w.folder(0), "tip", "recent")

@@ -112,6 +112,7 @@ func (r *ruin) run(t *testing.T) (stop func()) {
 		cancel()
 		running.Wait()
 		time.Sleep(2 * holdOut) // for the others to notice
+		synctest.Wait()         // for calls that it has abandoned, which read r.services
 	}
 }
 

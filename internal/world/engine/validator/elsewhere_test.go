@@ -59,6 +59,21 @@ func TestPiecesDoNotWaitForABuilderThatIsNotThere(t *testing.T) {
 	}
 }
 
+func TestNorDoThoseOfANoticeThatIsSoughtForItsTags(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.silence(5)
+		r.group(r.chain[1:]...)
+		r.store(t, r.chain[tipHeight])
+		r.restart()
+		began := time.Now()
+		if _, err := r.v.seek(t.Context(), tipHeight-1, nil); err != nil || time.Since(began) > answerTime {
+			t.Errorf("with a builder dead it took %v: %v", time.Since(began), err)
+		}
+		time.Sleep(2 * holdOut) // for the others to notice
+	})
+}
+
 func TestPiecesDoNotWaitForALiarThatKeepsSending(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		usual, r := newRuin().rebuildAll(t), newRuin()

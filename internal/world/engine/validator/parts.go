@@ -90,7 +90,14 @@ func (v *Validator) seekRest(ctx context.Context, height uint64, own *chain.Noti
 	}
 	best, err := own, error(nil)
 	if chain.Join(found...) == nil {
-		if best, err = v.fromBuilders(ctx, height, own, open, nil); err == nil || ctx.Err() != nil {
+		var rebuilt *chain.Notice
+		rebuild := func(ctx context.Context) bool {
+			rebuilt = v.withdrawNotice(ctx, height, open)
+			return rebuilt != nil
+		}
+		if best, err = v.fromBuilders(ctx, height, own, open, rebuild); rebuilt != nil {
+			return rebuilt, nil
+		} else if err == nil || ctx.Err() != nil {
 			return best, err
 		}
 		v.parts.seek()

@@ -54,14 +54,14 @@ func (v *Validator) tendServings() {
 }
 
 // answerOwed is for a builder that has lost its servings, or never had any. One that has none yet itself names all that it has,
-// unless it keeps everything. If that is not the whole chain it can't tell what else is owed, and adds a byte to say so.
+// unless it keeps everything. If it lacks any that it has not long served, it can't tell what else is owed, and adds a byte to say so.
 func (v *Validator) answerOwed(int, []byte) ([]byte, error) {
 	owed, stored := v.Served()+1, v.Batches.Heights()
 	if len(stored) == 0 || owed == 1 && v.Keep == 0 {
 		return nil, nil
 	}
 	reply := binary.BigEndian.AppendUint64(nil, max(owed, stored[0]))
-	if owed == 1 && stored[0] > 1 {
+	if stored[0] > owed {
 		reply = append(reply, 0)
 	}
 	return reply, nil

@@ -211,6 +211,23 @@ func TestABuilderDeniesNoOlderBatchUntilItHasHeardWhatIsOwed(t *testing.T) {
 	})
 }
 
+func TestBuildersThatHaveLostOldBatchesDoNotOutvoteTheOneThatOwesThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		for builder := 2; builder <= 3; builder++ {
+			damaged := newRuin()
+			damaged.join(t, 1)
+			damaged.v.servedLong = 4 // by its note, which it has kept
+			r.other(builder).Handle(owedService, damaged.v.answerOwed)
+		}
+		r.join(t, 1)
+		r.owes(1, 5)
+		if err := r.v.learnOwed(t.Context()); err != nil || r.v.owed != 5 {
+			t.Errorf("batches from 5 are owed, and it has heard of those from %d: %v", r.v.owed, err)
+		}
+	})
+}
+
 func TestWhatIsOwedStaysSoWhenItsOnlyHolderGoesDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRuin()
