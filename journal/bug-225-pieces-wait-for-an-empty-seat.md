@@ -22,5 +22,8 @@ Asking for the pieces beside every sender should mend it. That was not built: on
 
 **Attacked** by a tester who did not write it. The first case had all 150 batches back in 7.2 s; with two shards and two spare seats, a paused builder or a paused relay, 80 were back within 6 s, in one run each. With most notices deleted at every relay too, a spare seat still had the chain give up a batch that then came back, in 2 runs of 2, and in neither of 2 without that seat. A build whose search for tags also tries the pieces at once gave none up in 2 runs.
 
-**The first fix missed one path,** which that tester found: a notice that is sought for its tags still waited 3 s, and the chain gave up a batch that then came back, in 2 runs of 2.
-It now asks for the pieces meanwhile too, and gave none up in 2 runs. `TestNorDoThoseOfANoticeThatIsSoughtForItsTags` fails without it.
+**The fix misses one path,** which that tester found: a notice that is sought for its tags still waits 3 s. With most notices lost at every relay too, the chain gave up a batch that then came back, in 2 runs of 2.
+`TestNorDoThoseOfANoticeThatIsSoughtForItsTags` shows the wait, and is expected to fail. Two mends were built, and both were undone.
+
+- Asking for the pieces meanwhile gave nothing up in that case. But one height is withdrawn at a time, and a lower one held the turn while it waited for the one above, as another tester read. With every builder wiped and a spare seat, the batches took 11 s where they had taken 4.
+- Waiting for the one above before taking the turn brought both cases to 1 s, on real processes. But `TestABuilderThatDripsNoticesCannotUseUpTheTimeForRelays` then missed its limit, 150 times of 150. Why was not traced, so this is worth taking up again.

@@ -573,10 +573,12 @@ Two more showed when three runs of the tests shared one machine.
 | Test | What was wrong, and the change |
 |---|---|
 | `TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem` | A data race of its own: it changed the fixture's services with nothing to order that after an abandoned call. The fixture's `stop` now waits for such calls. It and two like it failed in 1 run of 180 before, and in none of 180 after. |
-| `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp` | Its set-up sent an item once, and twice was told `unconfirmed`, which means "send it again". It now does, as for its other items. So it no longer happens to check that the first answer is an acknowledgement. |
+| `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp` | Its set-up sent an item once, and twice was told `unconfirmed`, which means "send it again". It now does, and fails on any other answer, as a tester asked. So it no longer happens to check that the first answer is an acknowledgement. |
 
 Five others failed once in that first, starved round, by their time limits, and passed in the second. They are unchanged: three of `internal/lab/runner`, `TestEveryDesignKeepsWhatItAnswered` and `TestDamagedBatchesAreReportedAndFetchedAgain`.
-`TestReplaysOfAnAcceptedItemKeepNobodyOut` failed there too.
+`TestReplaysOfAnAcceptedItemKeepNobodyOut` failed there too, and was not run again plainly in that series.
+
+At 75e655b `overload` gave no verdict in CI, and so failed it: the host took up to 29% of the cores, and the clients fell to the rating. It now plays with no other network beside it, which takes two minutes more. Its load, limits and seed are as they were.
 
 ## A tester's verdicts on the changes since 9e12d21
 

@@ -67,10 +67,12 @@ func TestNorDoThoseOfANoticeThatIsSoughtForItsTags(t *testing.T) {
 		r.store(t, r.chain[tipHeight])
 		r.restart()
 		began := time.Now()
-		if _, err := r.v.seek(t.Context(), tipHeight-1, nil); err != nil || time.Since(began) > answerTime {
-			t.Errorf("with a builder dead it took %v: %v", time.Since(began), err)
+		if _, err := r.v.seek(t.Context(), tipHeight-1, nil); err != nil {
+			t.Error(err)
 		}
+		took := time.Since(began)
 		time.Sleep(2 * holdOut) // for the others to notice
+		knownbug.Expect(t, 225, took > answerTime, "with a builder dead it took %v", took)
 	})
 }
 

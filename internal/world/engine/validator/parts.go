@@ -90,14 +90,7 @@ func (v *Validator) seekRest(ctx context.Context, height uint64, own *chain.Noti
 	}
 	best, err := own, error(nil)
 	if chain.Join(found...) == nil {
-		var rebuilt *chain.Notice
-		rebuild := func(ctx context.Context) bool {
-			rebuilt = v.withdrawNotice(ctx, height, open)
-			return rebuilt != nil
-		}
-		if best, err = v.fromBuilders(ctx, height, own, open, rebuild); rebuilt != nil {
-			return rebuilt, nil
-		} else if err == nil || ctx.Err() != nil {
+		if best, err = v.fromBuilders(ctx, height, own, open, nil); err == nil || ctx.Err() != nil {
 			return best, err
 		}
 		v.parts.seek()
