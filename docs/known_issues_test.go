@@ -45,24 +45,22 @@ func markedBugs(t *testing.T) map[string]string {
 }
 
 func TestTheKnownIssuesAreTheBugsThatAreExpectedToFail(t *testing.T) {
-	readme, err := os.ReadFile("../README.md")
+	page, err := os.ReadFile("known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	unlisted := markedBugs(t)
-	for _, row := range regexp.MustCompile(`(?m)^\| \[(\d+)\]\((.*?)\) \|(.*)`).FindAllStringSubmatch(section, -1) {
+	for _, row := range regexp.MustCompile(`(?m)^\| \[(\d+)\]\((.*?)\) \|(.*)`).FindAllStringSubmatch(string(page), -1) {
 		bug, journal, words := row[1], row[2], row[3]
 		if _, marked := unlisted[bug]; !marked && !strings.Contains(strings.ToLower(words), "no test") {
 			t.Errorf("bug %s has no expected failure, and its line doesn't say why no test can show it", bug)
 		}
 		delete(unlisted, bug)
-		if _, err := os.Stat(filepath.Join("..", journal)); err != nil {
+		if _, err := os.Stat(journal); err != nil {
 			t.Errorf("bug %s: %v", bug, err)
 		}
 	}
 	for bug, path := range unlisted {
-		t.Errorf("%s expects bug %s, which is not among the README's known issues", path, bug)
+		t.Errorf("%s expects bug %s, which is not among the known issues", path, bug)
 	}
 }
