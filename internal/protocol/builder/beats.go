@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
@@ -43,6 +44,7 @@ func (b role) Beat(p *peers.Peer, beat *wire.Beat) {
 
 // listFeeds is for each tick's beats.
 func (b *Builder) listFeeds() {
+	maps.DeleteFunc(b.synced, func(id set.RowID, _ set.Bitmap) bool { return id.Tick < b.shards[id.Shard].judged })
 	b.feeds = nil
 	for i := range b.shards {
 		b.shards[i].feeds = nil
@@ -55,6 +57,15 @@ func (b *Builder) listFeeds() {
 	}
 }
 
+// vouchFor takes segments that the builder has synced under a verified proof, in this life or an earlier one. It vouches for no others.
+func (b *Builder) vouchFor(segments []*set.Segment) {
+	for _, s := range segments {
+		origins := b.synced[s.Name().Row()]
+		origins.Add(s.Name().Origin)
+		b.synced[s.Name().Row()] = origins
+	}
+}
+
 // vouch is for those of some relays whose segments in the rows that have just fallen due have come, by any way.
 func (b *Builder) vouch(relays []genesis.Node) (vouchers []wire.Voucher) {
 	for _, relay := range relays {
@@ -62,7 +73,7 @@ func (b *Builder) vouch(relays []genesis.Node) (vouchers []wire.Voucher) {
 			continue
 		}
 		seat := b.cfg.Genesis.Seat(relay)
-		if s := &b.shards[seat.Shard]; b.mesh.Pool().Find(set.RowID{Tick: s.judged, Shard: seat.Shard}).Known.Has(seat.Origin) {
+		if s := &b.shards[seat.Shard]; b.synced[set.RowID{Tick: s.judged, Shard: seat.Shard}].Has(seat.Origin) {
 			if tag, ok := b.keys.Tag(relay, s.judged); ok {
 				vouchers = append(vouchers, wire.Voucher{Node: relay, Row: s.judged, Tag: tag})
 			}

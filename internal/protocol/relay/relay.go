@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
@@ -72,6 +73,8 @@ type Relay struct {
 	pursuit
 	warning
 	solitude
+
+	vouchers vouchers
 }
 
 // New returns a relay that carries on from what its disk held.
@@ -80,6 +83,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	g := cfg.Genesis
 	r.ledger = credit.NewLedger(g, r.seat.Shard, false)
 	r.keys = vouch.NewKeys(cfg, len(g.Relays), g.Nodes())
+	r.vouchers.by = map[wire.Version]set.Bitmap{}
 	duty := mesh.Duty{Vouching: r.keys, Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: foldTime(g)}
 	duty.Ledgers[r.seat.Shard] = r.ledger
 	r.mesh = mesh.New(cfg, duty, role{r})

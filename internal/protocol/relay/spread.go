@@ -115,6 +115,7 @@ func (r role) Heard(p *peers.Peer) {
 	r.publisher.Heard(p, r.mesh.UntilTick() > r.cfg.Genesis.Tick().Of(lastWelcome))
 	if !p.IsRelay() {
 		r.countVouchers(p.Beat.Vouchers)
+		r.takeVouchers(p.Beat.Vouchers)
 		r.exportColumns()
 	}
 }
