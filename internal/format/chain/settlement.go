@@ -141,6 +141,9 @@ func cutParts(encoded []byte) (shard int, parts [][]byte, path []byte, err error
 	return shard, parts, path, r.Finish()
 }
 
+// errRows means that a settlement is its head's, and doesn't decode.
+var errRows = fmt.Errorf("%w: settlement", ErrMalformed)
+
 func parseSettlement(head Head, encoded []byte) (*Settlement, error) {
 	shard, parts, path, err := cutParts(encoded)
 	if err != nil {
@@ -153,7 +156,7 @@ func parseSettlement(head Head, encoded []byte) (*Settlement, error) {
 	}
 	for shard, part := range parts {
 		if err := s.readRows(shard, part); err != nil {
-			return nil, fmt.Errorf("%w: settlement of shard %d: %w", ErrMalformed, shard, err)
+			return nil, fmt.Errorf("%w of shard %d: %w", errRows, shard, err)
 		}
 	}
 	slices.SortFunc(s.rows, func(a, b SettledRow) int { return a.Compare(b.RowID) })

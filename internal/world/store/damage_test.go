@@ -109,3 +109,11 @@ func TestAFolderOfAnotherFormatIsRefusedAndADamagedMarkIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderOfFormatOneIsMarkedSoThatItsOwnReleaseRefusesIt(t *testing.T) {
+	disk := diskOf(map[string][]byte{formatFile: []byte(formatLine(1))})
+	err := CheckFormat(disk, dir, quiet)
+	if now, _ := (folder{disk, dir}).read(formatFile); err != nil || string(now) != formatLine(Format) || Format == 1 {
+		t.Errorf("the mark became %q: %v", now, err)
+	}
+}

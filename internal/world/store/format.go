@@ -13,7 +13,11 @@ import (
 )
 
 // Format is the version of all that a node keeps in its folder. It rises with any change that an older program would misread.
-const Format = 1
+// docs/operations.md names a commit for each.
+const Format = 2
+
+// oldestFormat is the oldest that this program opens. Its files are read as they are.
+const oldestFormat = 1
 
 // A mark is a file of one line of text, which no later format need change. One that is damaged
 // or can't be written keeps no node from starting: every record has checks of its own.
@@ -42,8 +46,13 @@ func (d folder) mark(name string) (string, error) {
 	return "", err
 }
 
+// setMark leaves the old mark if it fails.
 func (d folder) setMark(name, text string) error {
-	if err := d.write(name, []byte(markLine(text))); err != nil {
+	temporary := name + "." + partial
+	if err := d.write(temporary, []byte(markLine(text))); err != nil {
+		return errors.Join(err, d.remove(temporary))
+	}
+	if err := d.fs.Rename(d.join(temporary), d.join(name)); err != nil {
 		return err
 	}
 	return d.sync()
@@ -51,19 +60,28 @@ func (d folder) setMark(name, text string) error {
 
 const formatText = "tidewater data format %d"
 
-// CheckFormat fails if a node's folder is of another version, and otherwise marks it as of this one.
+// CheckFormat marks a node's folder as of this version, which keeps older programs from misreading what is written next.
+// If this program can't read the folder, it fails and has written nothing.
 func CheckFormat(disk vfs.FS, path string, logger *slog.Logger) error {
 	dir, ours := folder{disk, path}, fmt.Sprintf(formatText, Format)
-	switch text, err := dir.mark(formatFile); {
-	case err != nil || text == ours:
+	text, err := dir.mark(formatFile)
+	if err != nil || text == ours {
 		return err
-	case text != "":
-		return fmt.Errorf("it has %s, and this program reads only format %d: run the release that wrote it, or %w", text, Format, ErrWrongFolder)
+	}
+	var format int
+	if _, err := fmt.Sscanf(text, formatText, &format); text != "" && (err != nil || format < oldestFormat || format > Format) {
+		return fmt.Errorf("it has %s, and this program reads formats %d to %d: run the release that wrote it, or %w", text, oldestFormat, Format, ErrWrongFolder)
+	}
+	if err := dir.refuseEarly(); err != nil {
+		return err
 	}
 	if err := dir.make(); err != nil {
 		return err
 	}
-	if err := dir.setMark(formatFile, ours); err != nil {
+	switch err := dir.setMark(formatFile, ours); {
+	case err != nil && text != "":
+		return fmt.Errorf("mark it as of format %d: %w", Format, err)
+	case err != nil:
 		logger.Warn("cannot mark the folder's format", "err", err)
 	}
 	return nil
