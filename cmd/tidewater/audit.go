@@ -19,11 +19,21 @@ type reportFlags struct {
 	Report  string `placeholder:"FILE" help:"Write the report as JSON."`
 	HTML    string `placeholder:"FILE" help:"Write the report as a page with plots."`
 	Details string `placeholder:"FILE" help:"Write what helps to explain the result: the slowest items, where the machines' cores went, and the nodes' metrics and warnings."`
+	// Safety gives a verdict on starved cores; there is no gain to measure. It is off since it leaves promises 3 to 5 unjudged.
+	// Give it where the cores are shared, as the gate does. See journal/gate.md.
+	Safety bool `help:"Judge only what needs no deadline: nothing false, forked, invalid, included twice or lost from a disk."`
 }
+
+// onlyLate tells whoever knows that the cores were starved that the run has no verdict on timing.
+const onlyLate = "Only verdicts on timing failed."
 
 // audit checks the records, writes the reports, and fails if the run did.
 func (f *reportFlags) audit(out io.Writer, records []*record.Record) error {
-	result, err := audit.Check(records)
+	check := audit.Check
+	if f.Safety {
+		check = audit.CheckSafety
+	}
+	result, err := check(records)
 	if err == nil {
 		err = errors.Join(
 			report.WriteTable(out, result),
@@ -36,12 +46,16 @@ func (f *reportFlags) audit(out io.Writer, records []*record.Record) error {
 		return exitError{err, usageStatus}
 	}
 	if result.KnownBug != nil {
-		return failedAsMarked(out, result)
+		err = failedAsMarked(out, result)
+	} else if !result.Passed() {
+		err = errors.New("the run failed its audit")
 	}
-	if !result.Passed() {
-		return errors.New("the run failed its audit")
+	if err != nil && !f.Safety && result.Mode == record.Processes {
+		if safety, _ := audit.CheckSafety(records); safety.Passed() { // Check has accepted the records
+			fmt.Fprintln(out, onlyLate)
+		}
 	}
-	return nil
+	return err
 }
 
 func failedAsMarked(out io.Writer, result *audit.Result) error {
