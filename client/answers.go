@@ -33,6 +33,8 @@ type Story struct {
 	Expiry item.Time `json:"expiry_ms"`
 	// Segment is where the item travels. It is zero until the relay's tick has closed one.
 	Segment set.Name `json:"segment,omitzero"`
+	// Replicated means that over a third of the builders have synced the item. Only relays tell it.
+	Replicated bool `json:"replicated,omitempty"`
 	// Item is what the item says. Only builders tell it.
 	Item *Contents `json:"item,omitempty"`
 }

@@ -41,6 +41,7 @@ type Node struct {
 	base  string
 	http  *http.Client
 	token string
+	ack   Ack
 }
 
 // NewNode returns a client of the node at baseURL, such as "http://127.0.0.1:7400".
@@ -57,14 +58,29 @@ func NewNode(baseURL string, httpClient *http.Client) *Node {
 
 // WithToken returns a client of the same node that presents its owner's token.
 func (n *Node) WithToken(token string) *Node {
-	return &Node{base: n.base, http: n.http, token: token}
+	return &Node{base: n.base, http: n.http, token: token, ack: n.ack}
+}
+
+// An Ack is what must be true of an item before a relay answers its submission with success.
+type Ack string
+
+const (
+	// AckReplicated is the default: over a third of the builders have synced the item too. It outlives any one disk, and takes about three ticks.
+	AckReplicated Ack = "replicated"
+	// AckLogged takes milliseconds: the relay has synced the item. It outlives a crash or a power cut, but not the loss of that disk.
+	AckLogged Ack = "logged"
+)
+
+// WithAck returns a client of the same relay whose submissions ask for another acknowledgement.
+func (n *Node) WithAck(ack Ack) *Node {
+	return &Node{base: n.base, http: n.http, token: n.token, ack: ack}
 }
 
 // URL returns the node's base URL.
 func (n *Node) URL() string { return n.base }
 
 // Submit sends an encoded item and its proof to a relay. Success means that the
-// item is on that relay's disk and on other nodes', or already included. Sending it again is safe.
+// item is replicated (but see [Node.WithAck]), or already included. Sending it again is safe.
 func (n *Node) Submit(ctx context.Context, encodedItem, proof []byte) (Story, error) {
 	return n.submit(ctx, url.Values{}, encodedItem, proof)
 }
@@ -79,6 +95,9 @@ func (n *Node) SubmitAndWait(ctx context.Context, encodedItem, proof []byte, unt
 // written to. net/http does so only for a request small enough to be written before that shows.
 func (n *Node) submit(ctx context.Context, query url.Values, encodedItem, proof []byte) (Story, error) {
 	query.Set("sent", fmt.Sprint(time.Now().UnixMilli()))
+	if n.ack != "" {
+		query.Set("ack", string(n.ack))
+	}
 	path := "/v1/items?" + query.Encode()
 	var wasIdle atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { wasIdle.Store(c.WasIdle) }}
@@ -248,7 +267,7 @@ func (n *Node) do(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if resp.StatusCode == http.StatusOK {
+	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusAccepted && n.ack == AckLogged {
 		return resp, nil
 	}
 	defer resp.Body.Close()

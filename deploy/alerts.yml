@@ -106,11 +106,11 @@ groups:
           summary: The relay refuses over 1% of submissions.
 
       - alert: TidewaterSlowAcknowledgements
-        expr: histogram_quantile(0.99, rate(tidewater_ack_seconds_bucket[5m])) > 1
+        expr: histogram_quantile(0.99, rate(tidewater_ack_seconds_bucket{ack="logged"}[5m])) > 0.5 or histogram_quantile(0.99, rate(tidewater_ack_seconds_bucket{ack="replicated"}[5m])) > 1.5
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: Over 1% of acknowledgements take longer than two ticks.
+          summary: Over 1% of acknowledgements take longer than a tick for logged, or three for replicated.
 
       # The bound for one mesh at 20,000 items a second. For that load in 16 shards with a fan-in of 4, it is 4e6.
       - alert: TidewaterTrafficHigh

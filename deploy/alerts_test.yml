@@ -230,17 +230,17 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tidewater_ack_seconds_bucket{le="1.0",job="tidewater"}', values: 0+100x10 1090+90x19}
-      - {series: 'tidewater_ack_seconds_bucket{le="2.0",job="tidewater"}', values: 0+100x30}
-      - {series: 'tidewater_ack_seconds_bucket{le="+Inf",job="tidewater"}', values: 0+100x30}
+      - {series: 'tidewater_ack_seconds_bucket{ack="replicated",le="1.5",job="tidewater"}', values: 0+100x10 1090+90x19}
+      - {series: 'tidewater_ack_seconds_bucket{ack="replicated",le="2.0",job="tidewater"}', values: 0+100x30}
+      - {series: 'tidewater_ack_seconds_bucket{ack="replicated",le="+Inf",job="tidewater"}', values: 0+100x30}
     alert_rule_test:
       - {alertname: TidewaterSlowAcknowledgements, eval_time: 9m}
       - alertname: TidewaterSlowAcknowledgements
         eval_time: 20m
         exp_alerts:
-          - exp_labels: {severity: ticket, job: tidewater}
+          - exp_labels: {severity: ticket, job: tidewater, ack: replicated}
             exp_annotations:
-              summary: Over 1% of acknowledgements take longer than two ticks.
+              summary: Over 1% of acknowledgements take longer than a tick for logged, or three for replicated.
 
   - interval: 1m
     input_series:

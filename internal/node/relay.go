@@ -19,7 +19,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -52,7 +51,7 @@ type relayRole struct {
 	// These belong to the loop.
 	relay       *relay.Relay
 	submissions requests[core.Answer]
-	takenAt     map[uint64]time.Time // by request, until its answer
+	onLogged    map[uint64]func() // by request, until its answer
 	probedAt    time.Time
 }
 
@@ -67,7 +66,7 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, disk.Close())
 	}
-	r := &relayRole{node: n, disk: disk, relay: relay.New(cfg, recovered), takenAt: map[uint64]time.Time{}}
+	r := &relayRole{node: n, disk: disk, relay: relay.New(cfg, recovered), onLogged: map[uint64]func(){}}
 	if n.opts.Check != nil {
 		r.checker = app.NewChecker(n.opts.Check, n.watchApp())
 	}
@@ -115,12 +114,11 @@ func (r *relayRole) sealedSinceStart(n *chain.Notice, margin time.Duration) bool
 func (r *relayRole) apply(effect core.Effect) bool {
 	switch e := effect.(type) {
 	case core.Taken:
-		r.takenAt[e.Request] = time.Now()
-	case core.Answer:
-		if at, taken := r.takenAt[e.Request]; taken {
-			e.Waited = max(1, time.Since(at))
-			delete(r.takenAt, e.Request)
+		if logged := r.onLogged[e.Request]; logged != nil {
+			logged()
 		}
+	case core.Answer:
+		delete(r.onLogged, e.Request)
 		r.submissions.take(e.Request)(e)
 	case core.Log:
 		r.disk.Append(e, func(err error) { r.post(core.Logged{Seq: e.Seq, Err: r.noteWrite(err)}) })
@@ -228,16 +226,15 @@ func (r *relayRole) Screen(ctx context.Context, from fair.Source, sent item.Time
 }
 
 // Submit implements api.Relay.
-func (r *relayRole) Submit(ctx context.Context, from fair.Source, sent item.Time, body item.Body, p proof.Proof) (core.Answer, error) {
-	var objection *core.Refusal
+func (r *relayRole) Submit(ctx context.Context, s core.Submitted, logged func()) (_ core.Answer, err error) {
 	if r.checker != nil {
-		var err error
-		if objection, err = r.check(ctx, from, body); err != nil || objection != nil && objection.Code != core.CodeDeclined {
-			return core.Answer{Refusal: objection}, err
+		if s.Objection, err = r.check(ctx, s.Source, s.Body); err != nil || s.Objection != nil && s.Objection.Code != core.CodeDeclined {
+			return core.Answer{Refusal: s.Objection}, err
 		}
 	}
 	return r.submissions.ask(ctx, r.node, func(request uint64) core.Event {
-		return core.Submitted{Request: request, Source: from, Sent: sent, Body: body, Proof: p, Objection: objection}
+		s.Request, r.onLogged[request] = request, logged
+		return s
 	})
 }
 

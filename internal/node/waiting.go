@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -54,6 +53,6 @@ func (waiting) Status(context.Context) (core.Status, error)                     
 func (waiting) Story(context.Context, item.ID) (core.Story, error)              { return core.Story{}, errWaiting }
 func (waiting) Segment(context.Context, set.Name) (*set.Segment, error)         { return nil, errWaiting }
 func (waiting) Screen(context.Context, fair.Source, item.Time, item.Body) error { return errWaiting }
-func (waiting) Submit(context.Context, fair.Source, item.Time, item.Body, proof.Proof) (core.Answer, error) {
+func (waiting) Submit(context.Context, core.Submitted, func()) (core.Answer, error) {
 	return core.Answer{}, errWaiting
 }

@@ -45,6 +45,9 @@ func (a *audit) checkAnswers() {
 
 func (a *audit) judgeAnswer(s *send, e *entry, firstAnswers map[[2]int]record.Time) (Subject, string) {
 	relay, due := &a.world.nodes[s.relay], s.sent+answerWithin
+	if s.ack == core.AckReplicated && s.outcome == record.Accepted && s.answered <= due {
+		due = s.sent + a.replicatedWithin
+	}
 	late := s.toldAs == record.Unanswered || s.told > due
 	switch {
 	case relay.hostile <= s.answered:

@@ -35,6 +35,8 @@ type ticked struct {
 	coverWithin  record.Time // promise 3
 	repairWithin record.Time // promise 3: to dial a path that a fault took away
 
+	replicatedWithin record.Time // the answer to a request for `replicated`
+
 	rerouteWithin record.Time // in which a link that a fault called for may describe a whole set
 
 	onset           record.Time // pairs accepted this near a shortage's start are counted apart
@@ -49,7 +51,7 @@ func ticksOf(plan *scenario.Plan) ticked {
 	tick := record.At(plan.Tick().Length())
 	return ticked{
 		tick: tick, sealWithin: 2 * tick, coverWithin: 6 * tick, repairWithin: 4 * tick, rerouteWithin: 10 * tick,
-		onset: 6 * tick, coverInShortage: 20 * tick,
+		replicatedWithin: max(answerWithin, 4*tick), onset: 6 * tick, coverInShortage: 20 * tick,
 		lull: 6 * tick, refusalsEndWithin: 6 * tick, healsWithin: 6 * tick,
 	}
 }

@@ -18,6 +18,7 @@ type send struct {
 	item, relay    int32
 	sent, answered record.Time
 	outcome        record.Outcome
+	ack            core.Ack
 	recorded       bool
 	code           core.Code // of a refusal or a rejection
 
@@ -45,7 +46,7 @@ type entry struct {
 func newLedger(plan *scenario.Plan) *ledger {
 	l := &ledger{}
 	for s := range plan.Sends() {
-		l.sends = append(l.sends, send{item: s.Item, relay: s.Relay})
+		l.sends = append(l.sends, send{item: s.Item, relay: s.Relay, ack: s.Ack})
 		if !s.Duplicate {
 			l.items = append(l.items, entry{intended: record.At(s.At), expiry: record.At(s.Expiry), included: never, first: s.Seq, defect: s.Defect})
 		}

@@ -91,7 +91,7 @@ func lastFault(plan *scenario.Plan) record.Time {
 // Horizon is when to stop a run on many machines, none of which sees enough to use
 // a Watch: every clock has run out by then, and a working chain has had two more blocks.
 func Horizon(plan *scenario.Plan) time.Duration {
-	end := max(record.At(plan.End())+answerWithin, lastFault(plan)+readyWithin) + longestClock(plan) + ticksOf(plan).tick
+	end := max(record.At(plan.End())+ticksOf(plan).replicatedWithin, lastFault(plan)+readyWithin) + longestClock(plan) + ticksOf(plan).tick
 	if plan.Network.HasChain() {
 		end += 2*record.At(plan.Network.BlockInterval.Duration) + finalWithin
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -88,7 +89,7 @@ func (g *Generator) submit(ctx context.Context, relay *client.Node, send scenari
 	if !g.Clock.SleepUntil(ctx, send.At) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	ctx, cancel := context.WithTimeout(ctx, Patience+core.ReplicatedWithin(g.Plan.Tick())-core.ClientPatience)
 	defer cancel()
 	// A refusal can come back while the proof is still on its way out.
 	var written atomic.Bool
@@ -97,7 +98,7 @@ func (g *Generator) submit(ctx context.Context, relay *client.Node, send scenari
 		WroteRequest: func(httptrace.WroteRequestInfo) { written.Store(true) },
 	})
 	answer := record.Answer{Seq: send.Seq, Sent: g.Clock.Now()}
-	receipt, err := relay.Submit(context.WithValue(ctx, answerKey{}, &answer), body, itemProof)
+	receipt, err := relay.WithAck(client.Ack(send.Ack.String())).Submit(context.WithValue(ctx, answerKey{}, &answer), body, itemProof)
 	answer.Answered = g.Clock.Now()
 	if receipt.State == client.StateUndecided || answer.Taken && err != nil { // an unconfirmed one has no story
 		g.unsure.Store(send.Seq, true)

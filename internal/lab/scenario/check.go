@@ -26,8 +26,9 @@ const (
 )
 
 const (
-	defaultProver  = "rated"
-	defaultSenders = 10_000
+	defaultProver      = "rated"
+	defaultSenders     = 10_000
+	defaultLoggedShare = 0.5
 )
 
 func (c *checker) fillDefaults(s *Scenario) {
@@ -47,6 +48,9 @@ func (c *checker) fillDefaults(s *Scenario) {
 		}
 		if load.Senders == 0 && !c.has(tableKey("load", i)+".senders") {
 			load.Senders = defaultSenders
+		}
+		if load.LoggedShare == 0 && !c.has(tableKey("load", i)+".logged_share") {
+			load.LoggedShare = defaultLoggedShare
 		}
 	}
 }
@@ -112,6 +116,7 @@ func (c *checker) checkLoad(key string, l Load) {
 	within(c, key+".senders", l.Senders, 1, maxSenders)
 	within(c, key+".sender_skew", l.SenderSkew, 0, maxSkew)
 	c.checkRange(key+".lifetime", l.Lifetime, time.Millisecond, item.MaxLifetime)
+	within(c, key+".logged_share", l.LoggedShare, 0, 1)
 	within(c, key+".blob_share", l.BlobShare, 0, 1)
 	within(c, key+".duplicate_share", l.DuplicateShare, 0, 1)
 	within(c, key+".invalid_share", l.InvalidShare, 0, maxSends)

@@ -103,6 +103,7 @@ const (
 	streamRoundTrip
 	streamVictims
 	streamChange
+	streamAck
 )
 
 func (p *Plan) stream(kind, index int) *rand.Rand {

@@ -90,6 +90,7 @@ type Load struct {
 	BlobShare      float64    `toml:"blob_share"`
 	DuplicateShare float64    `toml:"duplicate_share"`
 	InvalidShare   float64    `toml:"invalid_share"`
+	LoggedShare    float64    `toml:"logged_share"` // ask for `logged`; the rest for `replicated`
 }
 
 // Fault is something that happens to honest nodes, as the file states it.

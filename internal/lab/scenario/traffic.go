@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
 // Send is one planned submission.
@@ -20,6 +22,7 @@ type Send struct {
 	At        time.Duration // when the client means to send it
 	Expiry    time.Duration // whole milliseconds; before At for an Expired send
 	Defect    Defect
+	Ack       core.Ack
 	Blob      bool // a blob root, not a transaction
 	Duplicate bool
 }
@@ -110,7 +113,7 @@ type source struct {
 	load                  *Load
 	relays                []int
 	relayZipf, senderZipf zipf
-	rng                   *rand.Rand
+	rng, acks             *rand.Rand
 	next                  time.Duration
 }
 
@@ -122,6 +125,7 @@ func (p *Plan) newSource(index int) *source {
 		relayZipf:  newZipf(len(p.loadRelays[index]), load.RelaySkew),
 		senderZipf: newZipf(load.Senders, load.SenderSkew),
 		rng:        p.stream(streamTraffic, index),
+		acks:       p.stream(streamAck, index),
 		next:       load.From.Duration,
 	}
 	s.advance()
@@ -155,6 +159,9 @@ func (s *source) draw() (send Send, second int32) {
 		Sender: int32(s.senderZipf.draw(s.rng)),
 		Expiry: (s.next + least + time.Duration(s.rng.Int64N(int64(most-least)+1))).Truncate(time.Millisecond),
 		Blob:   s.rng.Float64() < s.load.BlobShare,
+	}
+	if s.acks.Float64() < s.load.LoggedShare {
+		send.Ack = core.AckLogged
 	}
 	s.advance()
 	switch {

@@ -63,11 +63,19 @@ func (h *host) serveClient(r *request) {
 	p.api.start(p.charge(cost.Upload, 1), func() {
 		p.do(func() { p.submit(r) })
 		p.after(answerTimeout, func() {
-			if !r.answered {
-				p.api.start(0, func() { r.timedOut = p.now })
+			if more := core.ReplicatedWithin(p.genesis.Tick()) - core.ClientPatience; r.taken != 0 && more > 0 {
+				p.after(more, func() { p.timeOut(r) })
+			} else {
+				p.timeOut(r)
 			}
 		})
 	})
+}
+
+func (p *process) timeOut(r *request) {
+	if !r.answered {
+		p.api.start(0, func() { r.timedOut = p.now })
+	}
 }
 
 func (p *process) submit(r *request) {
@@ -86,7 +94,7 @@ func (p *process) submit(r *request) {
 	if err != nil {
 		p.recorder.Problem(err.Error())
 	}
-	p.step(core.Submitted{Request: request, Sent: wallAt(r.sent), Body: body, Proof: itemProof})
+	p.step(core.Submitted{Request: request, Sent: wallAt(r.sent), Ack: r.Ack, Body: body, Proof: itemProof})
 }
 
 func (p *process) taken(t core.Taken) {
@@ -132,7 +140,9 @@ func (p *process) voidTimeouts() {
 func (h *host) reply(r *request, outcome record.Outcome, code core.Code) {
 	at := h.now
 	if r.timedOut != 0 {
-		at, outcome, code = r.timedOut, record.Refused, codeTimeout
+		if at, outcome, code = r.timedOut, record.Refused, codeTimeout; r.taken != 0 {
+			code = core.CodeUnconfirmed
+		}
 	}
 	if r.answered = true; outcome == record.Accepted && r.taken == 0 {
 		h.accepted = append(h.accepted, r.Send)

@@ -153,6 +153,7 @@ type (
 		Request uint64      // any number that is not in use
 		Source  fair.Source // the client's address, in the class of its standing
 		Sent    item.Time   // by the client's word, or 0
+		Ack     Ack
 		Body    item.Body
 		Proof   proof.Proof
 		// Objection is the application's, or nil. It is the answer unless the relay turns out to have the item, or the chain has.
@@ -164,13 +165,12 @@ type (
 		Story   Story
 		Repeat  bool // the relay had the item already
 	}
-	// Answer is an effect. Refusal is nil only if the item is durable here and at other nodes, or included.
+	// Answer is an effect. Refusal is nil only if the item is as durable as its Ack asks, or included.
 	Answer struct {
 		Request uint64
 		Story   Story
 		Refusal *Refusal
-		Repeat  bool          // it succeeded, and the relay had the item already
-		Waited  time.Duration // since Taken, or 0 if there was none; the world fills it in
+		Repeat  bool // it succeeded or is unconfirmed, and the relay had the item already
 	}
 )
 

@@ -94,6 +94,8 @@ type Story struct {
 	Height  uint64    `json:"height,omitempty"`
 	Expiry  item.Time `json:"expiry_ms"`
 	Segment set.Name  `json:"segment,omitzero"`
+	// Replicated is a relay's word that over a third of the builders have synced the item. It is not saved: vouchers come again.
+	Replicated bool `json:"replicated,omitempty"`
 	// Renewed is for a relay's disk. A story that has outlasted its retention with no ending is kept as if it expired then.
 	Renewed item.Time `json:"-"`
 }
@@ -124,7 +126,7 @@ const (
 	CodeDisk       Code = "disk_failing"
 	CodeNotReady   Code = "not_ready"
 	CodeChecker    Code = "checker_failing"
-	// CodeUnconfirmed is for an item that the relay has synced and carries, but that is not known to be on other disks.
+	// CodeUnconfirmed is for an item that the relay has synced and carries, but that is not known to be replicated.
 	CodeUnconfirmed Code = "unconfirmed"
 	// CodeRemoved is for a story that a relay can never end, since its key has left the roster.
 	CodeRemoved Code = "removed"

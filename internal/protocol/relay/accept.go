@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// clientPatience is promise 5's.
-	clientPatience = 2 * time.Second
 	// bunchGap is ten times what it takes to read a submission that is waiting at the socket.
 	bunchGap = 5 * time.Millisecond
 	// clientClockError is what a clock that is set over the internet may be behind.
@@ -50,7 +48,7 @@ type request struct {
 	deadline time.Duration
 	waitEnds time.Duration // for room
 	came     time.Duration // at the relay's socket
-	repeat   bool          // the relay had the item when it came
+	repeat   bool          // the relay had the item when it came, or was logging it, so its proof is never checked
 	queued   *fair.Entry[*request]
 	checked  bool
 	resent   bool      // it may be included already, and waits for a search
@@ -135,9 +133,9 @@ func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.B
 // advance notes that the relay is late, and a stall so long that the clients who waited through it have given up.
 func (r *Relay) advance(now core.Now) {
 	if r.started && now.Steady-r.mesh.AlarmAt() > wakeSlack {
-		r.slowUntil = now.Steady + clientPatience
+		r.slowUntil = now.Steady + core.ClientPatience
 	}
-	if r.started && now.Steady-r.mesh.Steady() > clientPatience {
+	if r.started && now.Steady-r.mesh.Steady() > core.ClientPatience {
 		r.resumedAt, r.staleUntil = now.Steady, now.Steady+bunchGap
 	}
 	r.mesh.Advance(now)
@@ -151,14 +149,14 @@ func (r *Relay) stale(sent item.Time) bool {
 	if bunched {
 		r.staleUntil = min(now+bunchGap, r.resumedAt+r.cfg.Genesis.Tick().Length())
 	}
-	reading := bunched || sent != 0 && r.resumedAt != 0 && now < r.resumedAt+clientPatience
+	reading := bunched || sent != 0 && r.resumedAt != 0 && now < r.resumedAt+core.ClientPatience
 	return reading && sent < r.mesh.Clock().At(r.resumedAt).Add(-clientClockError)
 }
 
 // unreadFor is how much of its client's patience a submission has used before the relay read it, as when that is short of CPU.
 // A client that seems to have waited for more than all of it, or for a relay that has kept time, has a wrong clock or a slow line, or is gone.
 func (r *Relay) unreadFor(sent item.Time) time.Duration {
-	if now := r.mesh.Time().Add(-clientClockError); r.mesh.Steady() < r.slowUntil && sent < now && sent > now.Add(-clientPatience) {
+	if now := r.mesh.Time().Add(-clientClockError); r.mesh.Steady() < r.slowUntil && sent < now && sent > now.Add(-core.ClientPatience) {
 		return now.Sub(sent)
 	}
 	return 0
@@ -185,21 +183,36 @@ func (r *Relay) submitted(e core.Submitted) {
 		r.answer(q, refusal)
 		return
 	}
-	if q.Objection != nil && !r.mayHave(q) {
-		r.answer(q, q.Objection)
+	q.repeat = r.stories.saved(q.id) || r.beingLogged(q.id)
+	if q.Objection != nil && !q.repeat && !r.mayHave(q) {
+		r.object(q)
 		return
 	}
-	// A repeat passes admission, since it takes no room. So here it must wait with its like.
-	if q.repeat = r.stories.saved(q.id); q.repeat {
+	r.requests = append(r.requests, q)
+	if q.repeat && (r.beingLogged(q.id) || !r.unsure(q.id)) {
+		q.checked = true
+		r.joins(q)
+		return
+	}
+	// A repeat that is looked for among the tags passes admission, since it takes no room. So here it must wait with its like.
+	if q.repeat {
 		q.Source = q.Source.In(core.Wasteful)
 	}
-	r.requests = append(r.requests, q)
 	var evicted []*request
 	q.queued, evicted = r.unchecked.Push(q.Source, 1, q)
 	for _, loser := range evicted {
 		r.answer(loser, core.Refuse(core.CodeProverBusy, "this relay has %d proofs to check, and your address has its share of them; try again, or try another", maxUnchecked))
 	}
 	r.startChecks()
+}
+
+// object passes on the application's objection, unless a copy that it let through may yet be accepted.
+func (r *Relay) object(q *request) {
+	if slices.ContainsFunc(r.requests, func(other *request) bool { return other.id == q.id && other.Objection == nil }) {
+		r.answer(q, core.Refuse(core.CodeNotReady, "this relay has yet to decide on another copy of the item; send it again"))
+	} else {
+		r.answer(q, q.Objection)
+	}
 }
 
 // mayHave reports whether the relay has an item, or may have had it in an earlier life.
@@ -216,7 +229,10 @@ func (r *Relay) startChecks() {
 		notices, blind := r.earlierNotices(q.Body)
 		q.blind = blind
 		r.mesh.Emit(core.Task{Lane: core.LaneItem, Run: func(system proof.System) core.Event {
-			err := system.VerifyItem(q.id, q.Proof)
+			var err error
+			if !q.repeat {
+				err = system.VerifyItem(q.id, q.Proof)
+			}
 			return itemChecked{q, err, err == nil && tagged(notices, q.id)}
 		}})
 	}
@@ -333,10 +349,12 @@ func (r *Relay) answer(q *request, refusal *core.Refusal) {
 	} else if refusal == nil && r.stories.withheld(q.id) {
 		refusal = errUntold
 	}
-	a := core.Answer{Request: q.Request, Refusal: refusal}
+	if q.took && refusal != nil && refusal.Code == core.CodeNotReady { // which would say that this copy is not carried
+		refusal = core.ErrUnconfirmed
+	}
+	a := core.Answer{Request: q.Request, Refusal: refusal, Repeat: !q.took && (refusal == nil || refusal == core.ErrUnconfirmed)}
 	if refusal == nil {
 		a.Story = r.stories.receipt(q.id)
-		a.Repeat = !q.took
 	}
 	r.mesh.Emit(a)
 }

@@ -35,7 +35,7 @@ func TestAFloodPutsOneCheckAheadOfAnHonestClientBesideThoseUnderWay(t *testing.T
 		}
 		s.Ticks(1)
 		underWay, ahead, logged := checksBeforeTheLog(s.Nodes[0].Effects)
-		if answers := len(stage.Outcomes(s.Nodes[0])); !logged || ahead > underWay+1 || answers != 1001 {
+		if answers := len(stage.Outcomes(s.Nodes[0])); !logged || ahead > underWay+1 || c.replay && underWay > 1 || answers != 1001 {
 			t.Errorf("%s: logged is %v after %d checks, of which %d were under way; %d answers", name, logged, ahead, underWay, answers)
 		}
 	}
@@ -50,7 +50,7 @@ func checksBeforeTheLog(effects []core.Effect) (underWay, ended int, logged bool
 				underWay++
 			}
 		case core.Answer:
-			if e.Refusal == nil || e.Refusal.Code == core.CodeBadProof {
+			if e.Refusal != nil && e.Refusal.Code == core.CodeBadProof {
 				ended++
 			}
 		case core.Log:

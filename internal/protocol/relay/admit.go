@@ -78,7 +78,11 @@ func ofCredit(c core.Code) bool { return c == core.CodeNoCredit || c == core.Cod
 // now, or a lobby that empties would look like a surge.
 func (r *Relay) admit(q *request) {
 	if q.Objection != nil {
-		r.answer(q, q.Objection)
+		r.object(q)
+		return
+	}
+	if q.repeat { // so its proof is unchecked
+		r.answer(q, core.Refuse(core.CodeNotReady, "this relay had the item, and has just lost it; send it again"))
 		return
 	}
 	obstacle := r.obstacle(q.Source)

@@ -202,47 +202,6 @@ func TestARestartedRelayAcknowledgesAnItemAgainOnlyWithReceipts(t *testing.T) {
 	confirm(t, s, 0, s.Body(1))
 }
 
-func TestWithALongTickEachRequestIsAnsweredInTimeAndOneSucceeds(t *testing.T) {
-	n := fixture.NewNetwork(4, "rated")
-	n.Genesis.TickMs = 3000
-	s := stage.New(n)
-	s.Ticks(60)
-	for nonce := range 4 {
-		body := s.Body(nonce).Decode()
-		body.Expiry = s.Time().Add(time.Minute)
-		for sent := 1; told(t, s, 0, fixture.Must(body.Encode())) != ""; sent++ {
-			if sent == 4 {
-				t.Fatal("the item is unconfirmed after more than a tick")
-			}
-		}
-		s.Ticks(nonce)
-	}
-}
-
-// lateInALongTick sends an item that has just missed a tick of 3 s, and returns the answer and how long it took.
-func lateInALongTick(t *testing.T) (core.Code, time.Duration) {
-	n := fixture.NewNetwork(4, "rated")
-	n.Genesis.TickMs = 3000
-	s := stage.New(n)
-	s.Ticks(60)
-	if told(t, s, 0, lasting(s, time.Minute)) != "" {
-		confirm(t, s, 0, lasting(s, time.Minute)) // which ends at the tick
-	}
-	sent := s.Time()
-	return told(t, s, 0, lasting(s, time.Minute)), s.Time().Sub(sent)
-}
-
-func TestAtALongTickARelayWaitsForReceiptsAsLongAsItsClientCan(t *testing.T) {
-	if code, took := lateInALongTick(t); took > 1750*time.Millisecond || code != "" && took < 1600*time.Millisecond {
-		t.Errorf("it answered %q after %v", code, took)
-	}
-}
-
-func TestAtALongTickTheFirstAnswerIsSuccess(t *testing.T) {
-	code, _ := lateInALongTick(t)
-	knownbug.Expect(t, 102, code == core.CodeUnconfirmed, "a healthy network with no load answered %s", code)
-}
-
 // A story is final only once it is on the disk.
 func TestAtALongTickNoStoryWaitsLongForTheDisk(t *testing.T) {
 	n := fixture.NewNetwork(4, "rated")

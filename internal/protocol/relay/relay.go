@@ -58,6 +58,7 @@ type Relay struct {
 	intake
 	lobby
 	confirmation
+	keepers
 	borrower
 	lineup
 	names

@@ -34,6 +34,7 @@ type story struct {
 	sighted    bool // since then, in a batch from before the start that it can't place yet
 	untold     bool // the search that cleared it could not rule out a lost batch, so it is never told as pending
 	asked      bool // for by a client, while it is inherited
+	vouched    bool // for, in this life, by over a third of the builders
 	dirty      bool
 	onDisk     bool // the ending is
 
@@ -53,6 +54,7 @@ func (ss *stories) tell(id item.ID) (core.Story, bool) {
 	}
 	told := s.Story
 	told.Final, told.Renewed = s.onDisk, 0
+	told.Replicated = s.replicated()
 	if told.State == core.StateExpired && !told.Final {
 		told.State = core.StateUndecided
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/item"
-	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -30,8 +29,9 @@ type Node interface {
 type Relay interface {
 	// Screen fails if Submit would, whatever the proof. sent is when the client says that it sent the item, or else when that arrived, or 0.
 	Screen(ctx context.Context, from fair.Source, sent item.Time, body item.Body) error
-	// Submit fails only if the relay gave no answer. It may keep both slices.
-	Submit(ctx context.Context, from fair.Source, sent item.Time, body item.Body, p proof.Proof) (core.Answer, error)
+	// Submit fails only if the relay gave no answer. It may keep the submission's slices, and fills in its Request and Objection.
+	// It calls logged, which does not block, as soon as the item is on the relay's disk.
+	Submit(ctx context.Context, s core.Submitted, logged func()) (core.Answer, error)
 }
 
 // A File is read a piece at a time.

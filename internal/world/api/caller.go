@@ -53,7 +53,7 @@ func (c *caller) note(a core.Answer) {
 	switch {
 	case a.Repeat, a.Refusal != nil && (a.Refusal.Code == core.CodeBadProof || a.Refusal.Code == core.CodeDeclined):
 		c.wasted++
-	case a.Refusal == nil:
+	case a.Refusal == nil, a.Refusal.Code == core.CodeUnconfirmed:
 		c.accepted++
 	case a.Refusal.Code == core.CodeProverBusy, a.Refusal.Code == core.CodeChecker:
 		c.crowdedOut = true

@@ -68,9 +68,9 @@ func (s *Server) follow(ctx context.Context, c *caller, story core.Story) iter.S
 	}
 }
 
-// tell answers with the story once it has reached the goal, or else as far as it has come.
+// await returns the story once it has reached the goal, or else as far as it has come.
 // The item is accepted, so however the wait ends, the answer is a success.
-func (s *Server) tell(w http.ResponseWriter, r *http.Request, story core.Story, reached goal) error {
+func (s *Server) await(w http.ResponseWriter, r *http.Request, story core.Story, reached goal) core.Story {
 	receipt := story
 	arrived := func() bool { // an undecided receipt says only that the relay has yet to find out
 		return reached(story) && (story != receipt || story.State != core.StateUndecided)
@@ -85,7 +85,7 @@ func (s *Server) tell(w http.ResponseWriter, r *http.Request, story core.Story, 
 			}
 		}
 	}
-	return writeJSON(w, story)
+	return story
 }
 
 // getStoryStream sends the story now and whenever it changes, until it is final.

@@ -33,7 +33,7 @@ func (s *Server) getMetrics(w http.ResponseWriter, r *http.Request) error {
 
 type metrics struct {
 	submissions *prometheus.CounterVec
-	ackSeconds  prometheus.Histogram
+	ackSeconds  *prometheus.HistogramVec
 	uploadBytes prometheus.Counter
 	evictions   *prometheus.CounterVec
 }
@@ -45,11 +45,11 @@ func newMetrics(registry *prometheus.Registry) metrics {
 			Name: "tidewater_submissions_total",
 			Help: "Submissions by outcome (accepted, refused, invalid or failed) and error code.",
 		}, []string{"outcome", "code"}),
-		ackSeconds: with.NewHistogram(prometheus.HistogramOpts{
+		ackSeconds: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "tidewater_ack_seconds",
-			Help:    "Time from the end of an upload until its item is durable, here and at other nodes.",
-			Buckets: []float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 2},
-		}),
+			Help:    "Time from the end of an upload until its success, by the acknowledgement asked for (logged or replicated).",
+			Buckets: []float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 1.5, 2},
+		}, []string{"ack"}),
 		uploadBytes: with.NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_upload_bytes_total",
 			Help: "Bytes of submissions read from clients, refused ones included.",

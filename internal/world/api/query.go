@@ -12,7 +12,7 @@ import (
 
 // parameters lists the query parameters of the routes that have any.
 var parameters = map[string][]string{
-	"POST /v1/items":                 {"wait", "sent"},
+	"POST /v1/items":                 {"ack", "wait", "sent"},
 	"GET /v1/items":                  {"sender", "recipient", "cursor", "limit"},
 	"GET /v1/pool":                   {"sender", "recipient", "cursor", "limit"},
 	"GET /v1/roster":                 {"after"},

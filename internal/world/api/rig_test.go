@@ -38,8 +38,9 @@ type fake struct {
 	mu       sync.Mutex
 	refusal  error // of every item
 	onSubmit func(context.Context) error
-	sources  []fair.Source // of each submission
-	sent     item.Time     // of the last
+	onLogged func(context.Context) error // stands for the wait for vouchers
+	sources  []fair.Source               // of each submission
+	sent     item.Time                   // of the last
 	notReady string
 	stories  map[item.ID]core.Story
 	segments []*set.Segment
@@ -77,7 +78,8 @@ func (f *fake) Screen(context.Context, fair.Source, item.Time, item.Body) error 
 	return f.refusal
 }
 
-func (f *fake) Submit(ctx context.Context, from fair.Source, sent item.Time, body item.Body, p proof.Proof) (core.Answer, error) {
+func (f *fake) Submit(ctx context.Context, s core.Submitted, logged func()) (core.Answer, error) {
+	from, sent, body, p := s.Source, s.Sent, s.Body, s.Proof
 	f.submits.Add(1)
 	var hook func(context.Context) error
 	if f.change(func() { hook, f.sources, f.sent = f.onSubmit, append(f.sources, from), sent }); hook != nil {
@@ -92,8 +94,11 @@ func (f *fake) Submit(ctx context.Context, from fair.Source, sent item.Time, bod
 	answer := core.Answer{Story: story}
 	f.change(func() {
 		_, answer.Repeat = f.stories[story.ID]
-		f.stories[story.ID] = story
+		f.stories[story.ID], hook = story, f.onLogged
 	})
+	if logged(); hook != nil && s.Ack == core.AckReplicated {
+		return answer, hook(ctx)
+	}
 	return answer, nil
 }
 

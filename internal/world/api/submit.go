@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// answerTimeout is how long the node may work on one submission, apart from
-	// its upload. The promise is an answer within 2 s.
+	// its upload and the wait for vouchers. The promise is an answer within 2 s.
 	answerTimeout = 1800 * time.Millisecond
 	// maxDiscardBytes is how much of an unwanted body is read so that its
 	// sender gets to see the answer.
@@ -29,8 +30,12 @@ func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	ack, err := ackOf(r)
+	if err != nil {
+		return err
+	}
 	upload := &io.LimitedReader{R: r.Body, N: maxDiscardBytes}
-	story, err := s.submit(w.Header(), r, upload)
+	story, err := s.submit(w.Header(), r, ack, upload)
 
 	// Many clients read nothing until they have written everything, and closing
 	// a socket with unread bytes resets it. So the rest of a refused body is
@@ -47,7 +52,20 @@ func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.tell(w, r, story, reached)
+	story = s.await(w, r, story, reached)
+	if ack == core.AckLogged {
+		w.Header().Set("Content-Type", "application/json") // the headers leave with the status
+		w.WriteHeader(http.StatusAccepted)
+	}
+	return writeJSON(w, story)
+}
+
+func ackOf(r *http.Request) (core.Ack, error) {
+	name, err := choiceOf(r, "ack", core.AckReplicated.String(), core.AckLogged.String())
+	if name == core.AckLogged.String() {
+		return core.AckLogged, nil
+	}
+	return core.AckReplicated, err
 }
 
 func labelsOf(err error) (outcome, code string) {
@@ -66,7 +84,7 @@ func labelsOf(err error) (outcome, code string) {
 
 // submit does the cheapest thing first: the item, the relay's opinion of it,
 // and only then the proof.
-func (s *Server) submit(reply http.Header, r *http.Request, upload io.Reader) (core.Story, error) {
+func (s *Server) submit(reply http.Header, r *http.Request, ack core.Ack, upload io.Reader) (core.Story, error) {
 	sent, err := s.sentOf(r)
 	if err != nil {
 		return core.Story{}, err
@@ -93,25 +111,37 @@ func (s *Server) submit(reply http.Header, r *http.Request, upload io.Reader) (c
 	if err != nil {
 		return core.Story{}, err
 	}
-	ctx, cancel = context.WithTimeout(r.Context(), left)
-	defer cancel()
-	return s.check(ctx, reply, callerOf(r), sent, body, p)
+	return s.check(r, reply, core.Submitted{Source: callerOf(r).source(), Sent: sent, Ack: ack, Body: body, Proof: p}, left)
 }
 
-// check hands a complete submission to the relay.
-func (s *Server) check(ctx context.Context, reply http.Header, c *caller, sent item.Time, body item.Body, p proof.Proof) (core.Story, error) {
-	start := time.Now()
-	answer, err := s.Relay.Submit(ctx, c.source(), sent, body, p)
-	if err != nil {
+// check hands a complete submission to the relay, which has some time left to log it, and then as much more as `replicated` is allowed.
+func (s *Server) check(r *http.Request, reply http.Header, submission core.Submitted, left time.Duration) (core.Story, error) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	start, timeout := time.Now(), time.AfterFunc(left, cancel)
+	defer timeout.Stop()
+	var loggedAt atomic.Pointer[time.Time]
+	ack := submission.Ack
+	answer, err := s.Relay.Submit(ctx, submission, func() {
+		loggedAt.Store(new(time.Now()))
+		if ack == core.AckReplicated && timeout.Stop() {
+			timeout.Reset(left + core.ReplicatedWithin(s.Genesis.Tick()) - core.ClientPatience - time.Since(start))
+		}
+	})
+	at := loggedAt.Load()
+	if at != nil {
+		reply.Set("Server-Timing", fmt.Sprintf("receipts;dur=%d", time.Since(*at).Milliseconds()))
+	}
+	switch {
+	case err != nil && at != nil:
+		return core.Story{}, core.ErrUnconfirmed
+	case err != nil:
 		return core.Story{}, err
 	}
-	if answer.Waited > 0 {
-		reply.Set("Server-Timing", fmt.Sprintf("receipts;dur=%d", answer.Waited.Milliseconds()))
-	}
-	if c.note(answer); answer.Refusal != nil {
+	if callerOf(r).note(answer); answer.Refusal != nil {
 		return core.Story{}, answer.Refusal
 	}
-	s.metrics.ackSeconds.Observe(time.Since(start).Seconds())
+	s.metrics.ackSeconds.WithLabelValues(ack.String()).Observe(time.Since(start).Seconds())
 	return answer.Story, nil
 }
 

@@ -1,0 +1,29 @@
+package core
+
+import (
+	"time"
+
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// An Ack is what a client wants to be true before it is told of success.
+type Ack uint8
+
+// The acknowledgements. The safer one is the default.
+const (
+	AckReplicated Ack = iota // over a third of the builders have synced the item too
+	AckLogged                // the relay has synced it
+)
+
+func (a Ack) String() string { return [...]string{"replicated", "logged"}[a] }
+
+// ClientPatience is the time in which a relay owes a client a refusal, or `logged`.
+const ClientPatience = 2 * time.Second
+
+// ReplicatedWithin is the time in which it owes an answer to a request for `replicated`. Vouchers come by ticks, however long those are.
+func ReplicatedWithin(tick set.Cadence) time.Duration { return max(ClientPatience, tick.Of(4)) }
+
+// ErrUnconfirmed is the answer when that time has run out.
+var ErrUnconfirmed = Refuse(CodeUnconfirmed,
+	"this relay has logged the item and carries it, so it may be included, but too few builders have yet said that they have synced it; "+
+		"ask for it by ID until it is replicated, or send the same bytes again, and sign no other in its place")
