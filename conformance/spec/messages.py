@@ -4,9 +4,9 @@ from .codec import PROOF_BYTES, Reader, require
 from .commitments import heads_of, read_label
 from .files import read_segment
 
-BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT, ASK, LOAN, KEEP, RECEIPT = range(1, 19)
+BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT, ASK, LOAN, KEEP, RECEIPT, VOUCHERS = range(1, 20)
 REMOVED, ALL_PRINTED, SOME_PRINTED = range(3)
-MAX_ROWS, DIGEST_BYTES, PRINT_BYTES = 256, 32, 4
+MAX_ROWS, DIGEST_BYTES, PRINT_BYTES, TAG_BYTES = 256, 32, 4, 16
 
 
 def witnessing(reader):
@@ -21,7 +21,7 @@ def witnessing(reader):
             reader.uint(), reader.uint(), mark(), reader.uint(), reader.uint()
             flags = reader.uint()
             require(flags < 4 and (flags < 2 or reader.uint()), "a pledge with unknown flags, or unsure with no height")
-            reader.raw(8)
+            reader.raw(TAG_BYTES)
 
 
 class Speaker:
@@ -38,11 +38,11 @@ class Speaker:
 
     def says(self, message):
         """Takes a message, or raises Invalid. Returns how many of its bytes are set encoding, and the cells that it adds."""
-        require(message and BEAT <= message[0] <= RECEIPT, "a message of no known kind")
+        require(message and BEAT <= message[0] <= VOUCHERS, "a message of no known kind")
         reader = Reader(message)
         kind = reader.raw(1)[0]
         read = {BEAT: self._beat, OFFER: self._offer, PROOF: self._proof, PULL: self._pull, SEGMENTS: self._segments,
-                HAVE: self._have, WANT: self._want, EXPORT: self._export}.get(kind)
+                HAVE: self._have, WANT: self._want, EXPORT: self._export, VOUCHERS: self._vouchers}.get(kind)
         if not read:
             return 0, 0
         size, cells = read(reader)
@@ -64,8 +64,14 @@ class Speaker:
         reader.int()
         for _ in range(reader.uint()):  # feeds
             reader.uint()
-        for _ in range(reader.uint()):  # vouchers
-            reader.uint(), reader.int(), reader.raw(PRINT_BYTES)
+        reader.bitmap()  # routes
+        for _ in range(reader.uint()):  # unvouched
+            reader.uint(), reader.int()
+        return 0, 0
+
+    def _vouchers(self, reader):
+        for _ in range(reader.uint()):
+            reader.uint(), reader.uint(), reader.int(), reader.raw(TAG_BYTES)
         return 0, 0
 
     def _offer(self, reader):

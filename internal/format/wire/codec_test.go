@@ -115,12 +115,12 @@ var messages = rapid.OneOf(
 			m.Report.Level, m.Report.Spare = min(m.Report.Level, wire.Unlimited), min(m.Report.Spare, wire.Unlimited)
 		}
 		m.Passed &= codec.MaxTick - 1
-		m.Feeds, m.Vouchers = []int{len(m.Feeds)}, []wire.Voucher{{Node: len(m.Vouchers), Row: m.Passed, Tag: 7}}
+		m.Feeds, m.Routes, m.Unvouched = []int{len(m.Feeds)}, every(1+len(m.Routes), 5), []wire.Unvouched{{Relay: len(m.Unvouched), Row: m.Passed}}
 		if m.Witnessed.Height == 0 {
 			m.Witnessed = wire.Mark{}
 		}
 		if m.Pledges = nil; m.Sure {
-			m.Pledges = []wire.Pledge{{From: 1, Mark: m.Witnessed, Life: m.Offers, Clock: m.Height, Blank: m.Wanted, SureAt: m.Height, Tag: [8]byte{7}}}
+			m.Pledges = []wire.Pledge{{From: 1, Mark: m.Witnessed, Life: m.Offers, Clock: m.Height, Blank: m.Wanted, SureAt: m.Height, Tag: wire.Tag{7}}}
 		}
 		m.Hearsay = []wire.Hearsay{{Builder: len(m.Hearsay), Level: uint32(m.Offers >> 34), Spare: wire.Unlimited}}
 		return &m
@@ -141,6 +141,13 @@ var messages = rapid.OneOf(
 	rapid.Map(rapid.IntRange(0, wire.MaxAsked), func(n int) wire.Message { return &wire.Loan{Asked: n, Lent: n / 2} }),
 	rapid.Map(versions, func(v []wire.Version) wire.Message { return &wire.Keep{Segments: v} }),
 	rapid.Map(versions, func(v []wire.Version) wire.Message { return &wire.Receipt{Segments: v} }),
+	rapid.Map(rapid.SliceOfN(rows, 1, 9), func(ids []set.RowID) wire.Message {
+		m := new(wire.Vouchers)
+		for i, id := range ids {
+			m.List = append(m.List, wire.Voucher{Builder: shards * relays, Relay: 200 * i, Row: id.Tick, Tag: wire.Tag{15: byte(id.Tick)}})
+		}
+		return m
+	}),
 	rapid.Map(rapid.Uint64(), func(height uint64) wire.Message { return &wire.NoticePull{Height: height} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Notice{Encoded: b} }),
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message {
@@ -148,7 +155,7 @@ var messages = rapid.OneOf(
 		return &wire.Inquiry{Extra: len(ids)%3 == 0, Search: search == 1, Undated: len(ids)%4 == 1, Asker: search, Nonce: uint64(search) << 60, Anchor: 9, Expiry: 7, IDs: ids, Floor: uint64((1 - search) * (len(ids) % 3))}
 	}),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message {
-		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Through: 5, Absent: 1 << 63, Never: 1 << 63, After: 7, Until: 9, Heights: []uint64{0, 4}, Witnessed: wire.Mark{Height: 4, Time: 9, Hash: [wire.MarkBytes]byte{3}}, Tag: [8]byte{b[0]}}}}
+		return &wire.Verdict{Encoded: b, Trail: b[len(b)/2:], Denials: []wire.Denial{{Builder: 1, Through: 5, Absent: 1 << 63, Never: 1 << 63, After: 7, Until: 9, Heights: []uint64{0, 4}, Witnessed: wire.Mark{Height: 4, Time: 9, Hash: [wire.MarkBytes]byte{3}}, Tag: wire.Tag{b[0]}}}}
 	}),
 	rapid.Map(rapid.Uint32Range(1, 1<<20), func(n uint32) wire.Message { return &wire.AmendmentPull{Number: n} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Amendment{Certificate: b} }),

@@ -22,21 +22,22 @@ type Decoder struct {
 	// Listed has segments keep their items' IDs, as a builder's should. Set it before the first Decode.
 	Listed bool
 
-	limits          codec.SegmentLimits
-	cadence         set.Cadence
-	proofs          genesis.Sizes
-	shards          int
-	setBudget       int
-	nodes, vouchers int
-	builders        int
-	noticeBytes     int // 0 if there is no chain
+	limits        codec.SegmentLimits
+	cadence       set.Cadence
+	proofs        genesis.Sizes
+	shards        int
+	setBudget     int
+	nodes, listed int
+	unvouched     int
+	builders      int
+	noticeBytes   int // 0 if there is no chain
 }
 
 // NewDecoder returns a decoder that holds messages to the network's limits.
 func NewDecoder(g *genesis.Genesis) *Decoder {
 	shards := g.ShardCount()
 	d := &Decoder{limits: codec.SegmentLimits{Origins: (len(g.Relays) + shards - 1) / shards, Items: g.SegmentCeiling(), Bytes: MaxSegmentsBytes}, cadence: g.Tick(), proofs: g.ProofSizes(), shards: shards, setBudget: SetBudget(g)}
-	d.nodes, d.vouchers, d.builders = g.Nodes(), MaxVouchers(g), len(g.Builders)
+	d.nodes, d.listed, d.unvouched, d.builders = g.Nodes(), MaxListed(g), MaxUnvouched(g), len(g.Builders)
 	if g.BlockInterval() > 0 {
 		d.noticeBytes = max(chain.LimitsOf(g).NoticeBytes, chain.MaxVerdictBytes)
 	}
@@ -83,6 +84,8 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 		m = &Keep{readVersions(&r)}
 	case KindReceipt:
 		m = &Receipt{readVersions(&r)}
+	case KindVouchers:
+		m = d.vouchers(&r)
 	case KindNoticePull:
 		m = &NoticePull{Height: r.Uint()}
 	case KindNotice:
@@ -135,17 +138,10 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		m.Hearsay = append(m.Hearsay, Hearsay{r.Index("builder", d.nodes), uint32(r.Index("level", Unlimited+1)), uint32(r.Index("spare", Unlimited+1))})
 	}
 	m.Passed = r.Tick(new(set.Tick))
-	for range r.Count("feeds", d.vouchers, 1) {
+	for range r.Count("feeds", d.listed, 1) {
 		m.Feeds = append(m.Feeds, r.Index("feed", d.nodes))
 	}
-	var last set.Tick
-	for range r.Count("vouchers", d.vouchers, 2+PrintBytes) {
-		v := Voucher{Node: r.Index("node", d.nodes), Row: r.Tick(&last)}
-		if tag := r.Prints(1); r.OK() {
-			v.Tag = tag[0]
-		}
-		m.Vouchers = append(m.Vouchers, v)
-	}
+	d.routes(r, m)
 	return m
 }
 
@@ -154,7 +150,7 @@ const minPledgeBytes = 6 + len(Pledge{}.Tag)
 
 func (d *Decoder) witnessing(r *codec.Reader, m *Beat) {
 	m.Witnessed = readMark(r)
-	for range r.Count("pledges", 2*d.vouchers, minPledgeBytes) {
+	for range r.Count("pledges", 2*d.listed, minPledgeBytes) {
 		p := Pledge{From: r.Index("node", d.nodes), To: r.Index("node", d.nodes), Mark: readMark(r), Life: r.Uint(), Clock: r.Uint()}
 		flags := r.Index("pledge's flags", 2*pledgeUnsure)
 		if p.Blank = flags&pledgeBlank != 0; flags&pledgeUnsure != 0 {

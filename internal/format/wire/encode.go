@@ -102,6 +102,8 @@ func encode(w *codec.Writer, m Message) {
 		writeVersions(w, m.Segments)
 	case *Receipt:
 		writeVersions(w, m.Segments)
+	case *Vouchers:
+		m.encode(w)
 	case *NoticePull:
 		w.Uint(m.Height)
 	case *Notice:
@@ -167,13 +169,7 @@ func (m *Beat) encode(w *codec.Writer) {
 	for _, feed := range m.Feeds {
 		w.Count(feed)
 	}
-	w.Count(len(m.Vouchers))
-	var last set.Tick
-	for _, v := range m.Vouchers {
-		w.Count(v.Node)
-		w.Tick(v.Row, &last)
-		w.Prints([]set.Print{v.Tag})
-	}
+	m.encodeRoutes(w)
 }
 
 func (m *Mark) encode(w *codec.Writer) {

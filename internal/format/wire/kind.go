@@ -25,6 +25,7 @@ const (
 	KindLoan
 	KindKeep
 	KindReceipt
+	KindVouchers
 )
 
 var kindNames = map[Kind]string{
@@ -40,6 +41,7 @@ var kindNames = map[Kind]string{
 	KindLoan:     "loan",
 	KindKeep:     "keep",
 	KindReceipt:  "receipt",
+	KindVouchers: "vouchers",
 
 	KindNoticePull: "notice_pull",
 	KindNotice:     "notice",

@@ -41,8 +41,8 @@ func SetBudget(g *genesis.Genesis) int {
 	return 32_000
 }
 
-// MaxVouchers bounds those in a Beat, and its feeds. It is the most feeds that a builder may have, or a few from each builder.
-func MaxVouchers(g *genesis.Genesis) int {
+// MaxListed bounds a Beat's feeds. It is the most feeds that a builder may have, or a few from each builder.
+func MaxListed(g *genesis.Genesis) int {
 	return max(128*max(1, len(g.Relays)/4000), 4*len(g.Builders))
 }
 
@@ -111,8 +111,10 @@ type Beat struct {
 	Passed set.Tick
 	// Feeds is a builder's, for another builder, in order.
 	Feeds []genesis.Node
-	// Vouchers from one builder to another name that one's feeds, in order. From a builder to a feed, they name the builders that made them.
-	Vouchers []Voucher
+	// Routes is for a builder: the relays to which the sender passes vouchers on. Those of a relay are its peers, and those of a builder are its feeds and theirs.
+	Routes set.Bitmap
+	// Unvouched asks for vouchers again, for the sender or for relays that it has routes to.
+	Unvouched []Unvouched
 	// Hearsay is what a relay's builders have lately reported, for another relay of a network in shards.
 	Hearsay []Hearsay
 }
@@ -140,7 +142,7 @@ type Pledge struct {
 	Blank bool
 	// SureAt is set by a relay that can't tell whether it has pledged a rival. That can't matter once this height is witnessed.
 	SureAt uint64
-	Tag    [8]byte
+	Tag    Tag
 }
 
 // Hearsay passes on the terms in a builder's Report. Nothing shows that the builder really said so.
@@ -158,13 +160,6 @@ type Report struct {
 	Reached set.Tick
 	// Level and Spare are the terms on which the relay may accept items, in thousandths of an item, or Unlimited.
 	Level, Spare uint32
-}
-
-// Voucher is a builder's word to one relay that it had that relay's segment of some row in time. Only those two can make or check its tag.
-type Voucher struct {
-	Node genesis.Node
-	Row  set.Tick
-	Tag  set.Print
 }
 
 // Unlimited is a level or a spare that doesn't bind.

@@ -61,7 +61,7 @@ type Denial struct {
 	Heights []uint64
 	// Witnessed stands for its pledge, at a relay that no builder brings those to.
 	Witnessed Mark
-	Tag       [8]byte
+	Tag       Tag
 }
 
 // AmendmentPull asks for one of the roster's amendments, and gets exactly one Amendment.

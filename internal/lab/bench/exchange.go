@@ -14,12 +14,17 @@ import (
 // A peer that is a builder does for the subject what a healthy one would: it vouches for
 // the subject's feeds, and exports its own feeds' segments. It never lacks anything, and so wants nothing.
 
-// vouch fills in a beat. Only a relay could tell that the tags are made up.
-func (p *peer) vouch(beat *wire.Beat) {
+// vouch fills in a beat, and sends vouchers for every route of the subject's. Only a relay could tell that the tags are made up.
+func (p *peer) vouch(ctx context.Context, beat *wire.Beat) {
 	beat.Sure, beat.Feeds = true, p.feeds
-	for _, feed := range p.heard.Feeds {
-		beat.Vouchers = append(beat.Vouchers, wire.Voucher{Node: feed, Row: set.DefaultCadence.At(beat.Time) - 3})
+	for _, feed := range p.feeds {
+		beat.Routes.Add(feed)
 	}
+	vouchers := new(wire.Vouchers)
+	for relay := range p.heard.Routes.All() {
+		vouchers.List = append(vouchers.List, wire.Voucher{Builder: p.self, Relay: relay, Row: set.DefaultCadence.At(beat.Time) - 2})
+	}
+	p.send(ctx, vouchers)
 }
 
 // export sends the segments whose proofs have come from the builder's feeds since its last tick.

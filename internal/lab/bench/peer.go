@@ -129,7 +129,7 @@ func (p *peer) beat(ctx context.Context) {
 		beat.Echo, beat.Held = p.heard.Time, time.Since(p.heardAt)
 	}
 	if !p.genesis.IsRelay(p.self) && !p.genesis.IsRelay(p.subject) {
-		p.vouch(beat)
+		p.vouch(ctx, beat)
 	}
 	p.send(ctx, beat)
 }

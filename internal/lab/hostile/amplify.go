@@ -198,11 +198,15 @@ func burst(a *amplifier) {
 	}
 }
 
-// twist has a builder claim as many feeds as it may, each of which the peer must make a voucher for.
+// twist has a builder claim as many feeds as it may, and a route to every relay. The peer must send it their pledges and vouchers.
 func (a *amplifier) twist(b *wire.Beat) {
 	if g := a.cfg.Node.Genesis; a.cfg.isBuilder() {
-		for relay := range min(len(g.Relays), wire.MaxVouchers(g)) {
+		for relay := range min(len(g.Relays), wire.MaxListed(g)) {
 			b.Feeds = append(b.Feeds, relay)
+		}
+		b.Routes = nil
+		for relay := range g.Relays {
+			b.Routes.Add(relay)
 		}
 	}
 }

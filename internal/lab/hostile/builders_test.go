@@ -230,11 +230,12 @@ func (s *sentry) heard(now time.Duration, node genesis.Node, message wire.Messag
 	switch m := message.(type) {
 	case *wire.Beat:
 		s.note("false time", m.Time < at.Add(-set.DefaultTick) || m.Time > at.Add(set.DefaultTick))
-		s.note("a voucher", len(m.Vouchers) > 0)
 		if !s.plan.IsBuilder(node) {
 			s.note("declined", !m.Subscribed)
 			s.reported(t, m.Report, set.DefaultCadence.At(at))
 		}
+	case *wire.Vouchers:
+		s.note("a voucher", len(m.List) > 0)
 	case *wire.Have:
 		s.note("gone, but in no block", slices.ContainsFunc(m.Gone, func(c wire.Cells) bool { return !c.Origins.Within(s.included[c.RowID]) }))
 		for _, row := range m.Rows {

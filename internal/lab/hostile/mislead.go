@@ -27,7 +27,7 @@ var builderLieAttacks = []*attack{
 	lending(wire.MaxAsked, reporting("all-credit", func(_ *traitor, b *wire.Beat) { b.Report.Level, b.Report.Spare = wire.Unlimited, wire.Unlimited })),
 	reporting("false-heights", func(t *traitor, b *wire.Beat) { b.Height += 1 << (10 * (t.row() / waveTicks % 3)) }),
 	// Its feeds leave it, and look for places at the honest builders, whose own feeds have fewer vouchers too.
-	{name: "no-vouchers", rewrite: beating(func(_ *traitor, _ *link, b *wire.Beat) { b.Vouchers = nil })},
+	{name: "no-vouchers", rewrite: vouching(func([]wire.Voucher) []wire.Voucher { return nil })},
 	steadyTime, pulsedTime,
 }
 
@@ -108,6 +108,15 @@ func lending(items int, a *attack) *attack {
 }
 
 // beating has lie alter a copy of each beat.
+func vouching(lie func([]wire.Voucher) []wire.Voucher) func(*traitor, *link, wire.Message) wire.Message {
+	return func(_ *traitor, _ *link, message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Vouchers); ok {
+			return &wire.Vouchers{List: lie(slices.Clone(m.List))}
+		}
+		return message
+	}
+}
+
 func beating(lie func(*traitor, *link, *wire.Beat)) func(*traitor, *link, wire.Message) wire.Message {
 	return func(t *traitor, l *link, message wire.Message) wire.Message {
 		b, ok := message.(*wire.Beat)

@@ -41,9 +41,6 @@ type partner struct {
 	proving   bool          // a patch for it
 	patchedAt time.Duration // when it last had one of its own
 	spent     int           // inputs
-
-	vouched  int            // a builder's beats in this tick whose vouchers were taken
-	vouchers []wire.Voucher // for a feed's next beat
 }
 
 func (b *Builder) partner(p *peers.Peer) *partner {
@@ -65,7 +62,7 @@ func (b *Builder) exporting() bool { return b.shed == 0 && b.muted == 0 && b.exp
 func (b *Builder) tickExchange() (overran bool) {
 	b.patching = max(0, b.patching-b.patchTime())
 	for _, p := range b.partners {
-		p.spent, p.vouched = max(0, p.spent-patchInputs), 0
+		p.spent = max(0, p.spent-patchInputs)
 	}
 	return !b.exporter.Tick()
 }
@@ -276,6 +273,11 @@ func (b role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 			if overdue := b.backfill.Have(p, message); overdue && !b.exports() { // with exports, asking waits for the next one anyway
 				b.ask()
 			}
+			return true, nil
+		}
+	case *wire.Vouchers:
+		if !p.IsRelay() {
+			b.courier.take(p.Node, message.List)
 			return true, nil
 		}
 	case *wire.Want:

@@ -32,7 +32,6 @@ type shard struct {
 	feeds    []*peers.Peer           // as of this tick
 	exported map[set.Tick]set.Bitmap // in rows that have not been judged
 	judged   set.Tick                // the newest row whose exports have had their time
-	passed   set.Tick                // the newest row whose vouchers have had theirs
 	// strays is the origins whose last segments came in no export from a builder that they feed. Theirs are taken from the mesh at once.
 	strays set.Bitmap
 }

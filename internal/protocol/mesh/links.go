@@ -104,7 +104,7 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 		if p.IsRelay() {
 			return m.fetcher.Receive(p.Node, message, p.Subscribed)
 		}
-	case *wire.Pull, *wire.Have, *wire.Want, *wire.Ask, *wire.Loan, *wire.Receipt:
+	case *wire.Pull, *wire.Have, *wire.Want, *wire.Ask, *wire.Loan, *wire.Receipt, *wire.Vouchers:
 	default:
 		return m.follower.Receive(p.Node, message)
 	}

@@ -25,7 +25,7 @@ const (
 	// vouchedWithin is from when a row is closed: until it is due, a tick for its vouchers to leave, one for them to be passed on, and two links.
 	vouchedWithin = backfill.DueAge + 2.4
 	// expectedWithin is when they have usually come, since an honest builder passes them on as soon as it has them all.
-	expectedWithin = backfill.VouchedAge + 0.5
+	expectedWithin = backfill.DueAge + 1.7
 	// haltedAfter, beyond two block intervals, is longer than a hostile third of the builders can keep a block waiting.
 	haltedAfter set.Ticks = 30
 	// sentKept is how many segments are remembered: more than can be late before the window has shut.
@@ -45,7 +45,6 @@ type delivery struct {
 type sent struct {
 	name     set.Name
 	at       time.Duration
-	vouchers set.Bitmap  // by builder
 	prompt   bool        // its fold ended within its tick
 	expected bool        // its vouchers have been
 	doubted  *peers.Peer // its builder, for want of them
@@ -193,18 +192,9 @@ func (r *Relay) judge(s *sent) {
 }
 
 // vouchedFor reports whether so many builders have had a segment that one of them is honest.
-func (r *Relay) vouchedFor(s *sent) bool { return 3*s.vouchers.Len() >= r.builders }
-
-func (r *Relay) countVouchers(vouchers []wire.Voucher) {
-	for _, v := range vouchers {
-		i := slices.IndexFunc(r.sent, func(s sent) bool { return s.name.Tick == v.Row })
-		if i < 0 || r.vouchedFor(&r.sent[i]) {
-			continue
-		}
-		if tag, ok := r.keys.Tag(v.Node, v.Row); ok && tag == v.Tag {
-			r.sent[i].vouchers.Add(v.Node - len(r.cfg.Genesis.Relays))
-		}
-	}
+func (r *Relay) vouchedFor(s *sent) bool {
+	live := r.mesh.Live(s.name)
+	return live == nil || r.enoughVouchers(live)
 }
 
 // peersHave reports whether at least half of those that take the relay's proofs have them in time, and are themselves fed.
@@ -222,6 +212,7 @@ func (r *Relay) peersHave() bool {
 
 // Beat tells a peer what the builders say, and how far its column has come, if the relay can be counted on to pass that on.
 func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
+	r.vouchers.beat(p, beat)
 	if p.IsRelay() && r.cfg.Genesis.ShardCount() > 1 {
 		beat.Hearsay = r.hearsay()
 	}
@@ -233,4 +224,5 @@ func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
 func (r role) Account() {
 	r.heedBuilders()
 	r.mesh.TickLedgers()
+	r.vouchers.tick(func(*set.Segment) bool { return false })
 }

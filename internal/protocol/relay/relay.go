@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/clock"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/credit"
@@ -75,7 +74,7 @@ type Relay struct {
 	warning
 	solitude
 
-	vouchers vouchers
+	vouchers *vouchers
 }
 
 // New returns a relay that carries on from what its disk held.
@@ -84,10 +83,10 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	g := cfg.Genesis
 	r.ledger = credit.NewLedger(g, r.seat.Shard, false)
 	r.keys = vouch.NewKeys(cfg, len(g.Relays), g.Nodes())
-	r.vouchers.by = map[wire.Version]set.Bitmap{}
 	duty := mesh.Duty{Vouching: r.keys, Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: foldTime(g)}
 	duty.Ledgers[r.seat.Shard] = r.ledger
 	r.mesh = mesh.New(cfg, duty, role{r})
+	r.vouchers = newVouchers(cfg, r.mesh, r.keys)
 	r.publisher = publish.New(g, cfg.Self, r.mesh.Pool(), cfg.Random, r.mesh.Fetcher().Offered)
 	r.publisher.SetUplink(cfg.Uplink)
 	r.gate = credit.NewGate(r.ledger, r.seat.Origin)

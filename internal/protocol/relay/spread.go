@@ -114,8 +114,6 @@ func (r role) Heard(p *peers.Peer) {
 	}
 	r.publisher.Heard(p, r.mesh.UntilTick() > r.cfg.Genesis.Tick().Of(lastWelcome))
 	if !p.IsRelay() {
-		r.countVouchers(p.Beat.Vouchers)
-		r.takeVouchers(p.Beat.Vouchers)
 		r.exportColumns()
 	}
 }
@@ -127,6 +125,9 @@ func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 		return true, nil
 	case *wire.Receipt:
 		r.takeReceipt(p, message)
+		return true, nil
+	case *wire.Vouchers:
+		r.vouchers.take(p, message.List)
 		return true, nil
 	case *wire.Loan:
 		if !p.IsRelay() {

@@ -1,39 +1,180 @@
 package relay
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/mesh"
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// vouchers is which builders have vouched for the relay's live segments.
+const (
+	// askAfter is the age in ticks by which a segment's vouchers have come unasked, if they ever will.
+	askAfter = 3
+	// passedInTick bounds what one builder has the relay send one peer, in messages, and in vouchers from every builder.
+	// An honest builder sends four batches in a tick, with one segment's vouchers between them and those that were asked for.
+	passedInTick = 8
+)
+
+// vouchers counts the builders that have vouched for the relay's live segments, and passes on its peers' vouchers.
+//
+// Invariant: a builder counts for a segment only if it has a seat, and its tag is right for that segment's digest.
+// The relay asks again about a few segments in each tick, however many lack vouchers.
 type vouchers struct {
-	by map[wire.Version]set.Bitmap // by builder
+	cfg  core.Config
+	mesh *mesh.Mesh
+	keys *vouch.Keys
+
+	tallies   map[wire.Version]*tally
+	roster    *roster.Roster          // by which the builders in the tallies have seats
+	unvouched []wire.Unvouched        // to be asked about in this tick, the most urgent first
+	passed    map[[2]genesis.Node]int // in this tick, by builder and peer
+}
+
+type tally struct {
+	builders set.Bitmap
+	askedAt  uint64 // in ticks
+}
+
+func newVouchers(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys) *vouchers {
+	return &vouchers{cfg: cfg, mesh: m, keys: keys, tallies: map[wire.Version]*tally{}, roster: m.Roster(), passed: map[[2]genesis.Node]int{}}
 }
 
 // vouchersFor counts the builders that have synced one of the relay's live segments.
-func (r *Relay) vouchersFor(s *set.Segment) int { return r.vouchers.by[wire.VersionOf(s)].Len() }
+func (r *Relay) vouchersFor(s *set.Segment) int { return r.vouchers.tally(s).builders.Len() }
 
 // enoughVouchers reports whether over a third of the builders have synced one of the relay's live segments. It is false of nil.
-func (r *Relay) enoughVouchers(s *set.Segment) bool {
-	return s != nil && 3*r.vouchersFor(s) > r.mesh.Roster().Builders()
+func (r *Relay) enoughVouchers(s *set.Segment) bool { return s != nil && r.vouchers.enough(s) }
+
+func (vs *vouchers) enough(s *set.Segment) bool {
+	return vs.tally(s).builders.Len() >= vouch.Enough(vs.mesh.Roster().Builders())
 }
 
-// takeVouchers counts those that are true.
-func (r *Relay) takeVouchers(vouchers []wire.Voucher) {
-	maps.DeleteFunc(r.vouchers.by, func(v wire.Version, _ set.Bitmap) bool { return r.own(v.Tick) == nil })
-	for _, v := range vouchers {
-		if tag, ok := r.keys.Tag(v.Node, v.Row); ok && tag == v.Tag && r.own(v.Row) != nil {
-			version := wire.VersionOf(r.own(v.Row))
-			by := r.vouchers.by[version]
-			by.Add(v.Node - len(r.cfg.Genesis.Relays))
-			r.vouchers.by[version] = by
+func (vs *vouchers) tally(s *set.Segment) *tally {
+	vs.forgetFormerBuilders()
+	version := wire.VersionOf(s)
+	if vs.tallies[version] == nil {
+		vs.tallies[version] = new(tally)
+	}
+	return vs.tallies[version]
+}
+
+func (vs *vouchers) forgetFormerBuilders() {
+	was, is := vs.roster, vs.mesh.Roster()
+	if vs.roster = is; was == is {
+		return
+	}
+	for index := range vs.cfg.Genesis.Builders {
+		if n := len(vs.cfg.Genesis.Relays) + index; was.Latest(n).MemberKey != is.Latest(n).MemberKey {
+			for _, t := range vs.tallies {
+				t.builders.Remove(index)
+			}
 		}
 	}
 }
 
 // own returns the relay's live segment of a tick, or nil.
-func (r *Relay) own(tick set.Tick) *set.Segment {
-	return r.mesh.Live(set.Name{Tick: tick, Shard: r.seat.Shard, Origin: r.seat.Origin})
+func (vs *vouchers) own(tick set.Tick) *set.Segment {
+	seat := vs.cfg.Genesis.Seat(vs.cfg.Self)
+	return vs.mesh.Live(set.Name{Tick: tick, Shard: seat.Shard, Origin: seat.Origin})
+}
+
+// take counts the relay's own vouchers, and returns the segments that they have given enough.
+func (vs *vouchers) take(from *peers.Peer, list []wire.Voucher) (vouched []*set.Segment) {
+	if !from.IsRelay() {
+		vs.passOn(from, list)
+	}
+	for _, v := range list {
+		if v.Relay != vs.cfg.Self || vs.cfg.Genesis.IsRelay(v.Builder) {
+			continue
+		}
+		s, index := vs.own(v.Row), v.Builder-len(vs.cfg.Genesis.Relays)
+		if s == nil || vs.tally(s).builders.Has(index) {
+			continue
+		}
+		if tag, ok := vs.keys.VoucherTag(v.Builder, s.Digest()); !ok || tag != v.Tag || vs.keys.DialKey(v.Builder) != vs.roster.Latest(v.Builder).DialKey {
+			continue
+		}
+		had := vs.enough(s)
+		if vs.tally(s).builders.Add(index); !had && vs.enough(s) {
+			vouched = append(vouched, s)
+		}
+	}
+	return vouched
+}
+
+func (vs *vouchers) passOn(builder *peers.Peer, list []wire.Voucher) {
+	builders := len(vs.cfg.Genesis.Builders)
+	for _, p := range vs.mesh.Peers().Linked() {
+		if !p.IsRelay() {
+			continue
+		}
+		var theirs []wire.Voucher
+		route := [2]genesis.Node{builder.Node, p.Node}
+		room := min(passedInTick*builders-vs.passed[route], wire.MaxVouchers)
+		for _, v := range list {
+			if v.Relay == p.Node && len(theirs) < room {
+				theirs = append(theirs, v)
+			}
+		}
+		if theirs != nil {
+			vs.passed[route] += max(len(theirs), builders)
+			p.Send(&wire.Vouchers{List: theirs})
+		}
+	}
+}
+
+// tick chooses what to ask about, before the beats: what clients wait for, and then
+// the rest in turn, from the youngest. It returns the segments that have enough, since fewer will do once builders have left.
+func (vs *vouchers) tick(awaited func(*set.Segment) bool) (vouched []*set.Segment) {
+	clear(vs.passed)
+	maps.DeleteFunc(vs.tallies, func(v wire.Version, _ *tally) bool { return vs.own(v.Tick) == nil })
+	var urgent, others []*set.Segment
+	for _, cells := range slices.Backward(vs.mesh.Pool().Column(vs.cfg.Genesis.Seat(vs.cfg.Self))) {
+		switch s := vs.own(cells.Tick); {
+		case vs.enough(s):
+			if awaited(s) {
+				vouched = append(vouched, s)
+			}
+		case s.Term() != vs.cfg.Term || vs.mesh.Row()-cells.Tick < askAfter:
+		case awaited(s):
+			urgent = append(urgent, s)
+		default:
+			others = append(others, s)
+		}
+	}
+	vs.unvouched = nil
+	for _, lacking := range [][]*set.Segment{urgent, others} {
+		slices.SortStableFunc(lacking, func(s, t *set.Segment) int { return cmp.Compare(vs.tally(s).askedAt, vs.tally(t).askedAt) })
+		for _, s := range lacking[:min(len(lacking), vouch.OwnUnvouched-len(vs.unvouched))] {
+			vs.tally(s).askedAt, vs.unvouched = vs.mesh.Ticks(), append(vs.unvouched, wire.Unvouched{Relay: vs.cfg.Self, Row: s.Name().Tick})
+		}
+	}
+	return vouched
+}
+
+// beat asks each peer about one segment. It tells a builder of the relay's own, and then of each peer and what that asks about.
+func (vs *vouchers) beat(to *peers.Peer, beat *wire.Beat) {
+	if to.IsRelay() {
+		if n := len(vs.unvouched); n > 0 {
+			turn := slices.Index(vs.mesh.Peers().Linked(), to) + int(vs.mesh.Ticks())
+			beat.Unvouched = []wire.Unvouched{vs.unvouched[turn%n]}
+		}
+		return
+	}
+	beat.Unvouched = slices.Clone(vs.unvouched)
+	for _, p := range vs.mesh.Peers().Linked() {
+		if p.IsRelay() && p.Heard() {
+			if beat.Routes.Add(p.Node); len(p.Beat.Unvouched) > 0 {
+				beat.Unvouched = append(beat.Unvouched, wire.Unvouched{Relay: p.Node, Row: p.Beat.Unvouched[0].Row})
+			}
+		}
+	}
 }

@@ -1,10 +1,10 @@
-// Package vouch lets a relay hear from builders that it has no link to, through one that it doesn't trust.
+// Package vouch lets a relay and a builder that have no link hear from each other, through nodes that they don't trust.
 //
-// Invariant: if over a third of the builders vouch for a segment, an honest one has it, and so all will. The
-// relay's own builder can hold vouchers back, and is then doubted. It can't make them up, and no relay has a say.
+// Invariant: if over a third of the builders vouch for a segment, an honest one has synced that very segment.
+// Whoever passes vouchers on can hold them back, and can't make them up.
 //
-// A voucher is a tag under a secret that a builder and a relay share, from their dial keys. Signatures
-// would let it be checked by anybody, and would take a relay 34 KB to check where tags take 100 bytes.
+// A voucher is a tag under a secret that a builder and a relay share. Signatures would let
+// it be checked by anybody, and would take a relay 34 KB to check where tags take 300 bytes.
 package vouch
 
 import (
@@ -19,8 +19,16 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
-	"github.com/tidewater-chain/tidewater/set"
 )
+
+// OwnUnvouched is how many of its own segments a relay asks about in a tick.
+const OwnUnvouched = 4
+
+// Enough is over a third of some builders.
+func Enough(builders int) int { return builders/3 + 1 }
+
+// SurelyEnough is how many builders' vouchers include Enough true ones, whatever the hostile builders send.
+func SurelyEnough(builders int) int { return Enough(builders) + (builders-1)/3 }
 
 // Keys is the secrets that a node shares with a run of others: a relay's with the builders, or a builder's with the relays.
 type Keys struct {
@@ -68,22 +76,22 @@ func (k *Keys) shared(n genesis.Node) bool {
 	return k.keys != nil && k.first <= n && n <= k.last && k.keys[n-k.first].secret != item.Hash{}
 }
 
-// Tag returns that of a row, as shared with a node, if there is one.
-func (k *Keys) Tag(n genesis.Node, row set.Tick) (set.Print, bool) {
+// VoucherTag returns that of a segment, to or from a node, if there is one. The digest binds the segment's name.
+func (k *Keys) VoucherTag(n genesis.Node, digest item.Hash) (tag wire.Tag, ok bool) {
 	if !k.shared(n) {
-		return 0, false
+		return tag, false
 	}
 	// The secret alone doesn't name the two: a member may enter another's dial key as its own.
-	var buffer [len(item.Hash{}) + 1 + 4 + 4 + 8]byte // of fixed length, so a plain hash will do
+	var buffer [2*len(item.Hash{}) + 1 + 4 + 4]byte // of fixed length, so a plain hash will do
 	message := append(append(buffer[:0], k.keys[n-k.first].secret[:]...), 'V')
 	message = binary.BigEndian.AppendUint32(message, uint32(min(k.cfg.Self, n)))
 	message = binary.BigEndian.AppendUint32(message, uint32(max(k.cfg.Self, n)))
-	sum := sha256.Sum256(binary.BigEndian.AppendUint64(message, uint64(row)))
-	return max(1, set.Print(binary.BigEndian.Uint32(sum[:]))), true
+	sum := sha256.Sum256(append(message, digest[:]...))
+	return wire.Tag(sum[:]), true
 }
 
 // PledgeTag returns that of a pledge to or from a node, if there is one.
-func (k *Keys) PledgeTag(n genesis.Node, p wire.Pledge) (tag [8]byte, ok bool) {
+func (k *Keys) PledgeTag(n genesis.Node, p wire.Pledge) (tag wire.Tag, ok bool) {
 	if !k.shared(n) {
 		return tag, false
 	}
@@ -96,11 +104,11 @@ func (k *Keys) PledgeTag(n genesis.Node, p wire.Pledge) (tag [8]byte, ok bool) {
 		message = append(message, 1)
 	}
 	sum := sha256.Sum256(message)
-	return [8]byte(sum[:]), true
+	return wire.Tag(sum[:]), true
 }
 
 // DenialTag returns that of a denial to or from a node, if there is one. It binds the search too.
-func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (tag [8]byte, ok bool) {
+func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (tag wire.Tag, ok bool) {
 	if !k.shared(n) {
 		return tag, false
 	}
@@ -118,7 +126,7 @@ func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (t
 	}
 	mac := hmac.New(sha256.New, k.keys[n-k.first].secret[:]) // since the length varies
 	mac.Write(message)
-	return [8]byte(mac.Sum(nil)), true
+	return wire.Tag(mac.Sum(nil)), true
 }
 
 // DialKey is that of the holder with whom a seat's tags are shared.

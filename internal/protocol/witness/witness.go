@@ -255,7 +255,7 @@ func (t *Tally) Heard(peer genesis.Node, b *wire.Beat) {
 		case t.g.IsRelay(p.From) == t.g.IsRelay(p.To), t.g.IsRelay(peer) && p.From != peer:
 		case p.To == t.self:
 			t.take(l, p)
-		case p.From == peer && !t.g.IsRelay(t.self) && next != nil && len(next.passing) < wire.MaxVouchers(t.g):
+		case p.From == peer && !t.g.IsRelay(t.self) && next != nil && len(next.passing) < wire.MaxListed(t.g):
 			next.passing[peer] = p
 		}
 	}

@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// A Tag authenticates one message between a relay and a builder. Only those two can make or check it.
+//
+// A forger learns whether a guess was right only by sending it, so a quantum computer is no help.
+// A billion guesses a second for a century succeed with a chance of 2^-66.
+type Tag [16]byte
+
+// A Voucher is a builder's word to a relay that it has synced that relay's segment of some row. Its tag covers the segment's digest.
+type Voucher struct {
+	Builder, Relay genesis.Node
+	Row            set.Tick
+	Tag            Tag
+}
+
+// MaxVouchers bounds those in one message, to about 100 KB.
+const MaxVouchers = 4096
+
+// Vouchers go from their maker to other builders, from a builder to its feeds, and from a feed to its peers.
+type Vouchers struct{ List []Voucher }
+
+// Unvouched names a segment whose relay asks for its vouchers again.
+type Unvouched struct {
+	Relay genesis.Node
+	Row   set.Tick
+}
+
+// MaxUnvouched bounds those in a Beat, and so what a builder answers for another in a tick. It is two for each of its places.
+func MaxUnvouched(g *genesis.Genesis) int { return 2 * MaxListed(g) }
+
+// Kind implements Message.
+func (*Vouchers) Kind() Kind { return KindVouchers }
+
+func (m *Vouchers) encode(w *codec.Writer) {
+	w.Count(len(m.List))
+	var last set.Tick
+	for i := range m.List {
+		v := &m.List[i]
+		w.Count(v.Builder)
+		w.Count(v.Relay)
+		w.Tick(v.Row, &last)
+		w.Bytes(v.Tag[:])
+	}
+}
+
+func (d *Decoder) vouchers(r *codec.Reader) *Vouchers {
+	m := &Vouchers{make([]Voucher, r.Count("vouchers", MaxVouchers, 3+len(Tag{})))}
+	var last set.Tick
+	for i := range m.List {
+		m.List[i] = Voucher{Builder: r.Index("node", d.nodes), Relay: r.Index("node", d.nodes), Row: r.Tick(&last)}
+		r.Fill(m.List[i].Tag[:])
+	}
+	return m
+}
+
+func (m *Beat) encodeRoutes(w *codec.Writer) {
+	w.Bitmap(m.Routes)
+	w.Count(len(m.Unvouched))
+	var last set.Tick
+	for _, u := range m.Unvouched {
+		w.Count(u.Relay)
+		w.Tick(u.Row, &last)
+	}
+}
+
+func (d *Decoder) routes(r *codec.Reader, m *Beat) {
+	m.Routes = r.Bitmap(d.nodes - d.builders)
+	var last set.Tick
+	for range r.Count("unvouched segments", d.unvouched, 2) {
+		m.Unvouched = append(m.Unvouched, Unvouched{r.Index("node", d.nodes), r.Tick(&last)})
+	}
+}
