@@ -22,7 +22,7 @@ type snapshotFile struct {
 // copyDisk copies the node's folder as a crash would leave it. The node is frozen
 // only while its files are listed, not while they are copied.
 func (n *node) copyDisk(to string) error {
-	running := n.life != nil && !n.paused
+	running := n.life != nil && !n.paused && n.thefts == 0
 	if running {
 		n.life.process.Pause()
 	}

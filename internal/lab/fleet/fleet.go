@@ -36,7 +36,8 @@ type Fleet struct {
 // Run is what a fleet needs once the start of the run is fixed.
 type Run struct {
 	Plan     *scenario.Plan
-	Rations  Rations // for that plan
+	Rations  Rations          // for that plan
+	Thefts   []scenario.Theft // likewise: they stop every node here
 	Clock    record.Clock
 	Recorder *record.Recorder
 	// Observe is called for each life of each node, with a context that ends with it.

@@ -19,6 +19,7 @@ type node struct {
 	command []string
 	life    *life // nil while it is down
 	paused  bool
+	thefts  int // that now stop its machine
 }
 
 // An action is something to do to a node at a time of the plan.
@@ -89,8 +90,29 @@ func (n *node) actions() []action {
 		}
 		actions = append(actions, action{step.At, func(ctx context.Context) error { return n.apply(ctx, step, copyDir) }})
 	}
+	for _, theft := range n.Thefts {
+		actions = append(actions, action{theft.From, n.countTheft(1)}, action{theft.Until, n.countTheft(-1)})
+	}
 	slices.SortStableFunc(actions, func(a, b action) int { return cmp.Compare(a.at, b.at) })
 	return actions
+}
+
+func (n *node) countTheft(change int) func(context.Context) error {
+	return func(context.Context) error {
+		n.thefts += change
+		n.freezeOrThaw()
+		return nil
+	}
+}
+
+func (n *node) freezeOrThaw() {
+	switch {
+	case n.life == nil:
+	case n.paused || n.thefts > 0:
+		n.life.process.Pause()
+	default:
+		n.life.process.Resume()
+	}
 }
 
 // apply brings the node into the condition that all faults together ask for, since
@@ -118,11 +140,8 @@ func (n *node) apply(ctx context.Context, step scenario.Step, copyDir string) (e
 		}
 		n.watch(ctx)
 	}
-	if n.paused = want.Paused; n.paused {
-		n.life.process.Pause()
-	} else {
-		n.life.process.Resume()
-	}
+	n.paused = want.Paused
+	n.freezeOrThaw()
 	if n.Rations != nil {
 		return n.life.process.Confine(n.Rations[n.Plan.Starving(n.Spec.Node, step.At)])
 	}
@@ -133,6 +152,9 @@ func (n *node) apply(ctx context.Context, step scenario.Step, copyDir string) (e
 func (n *node) change(ctx context.Context, change *scenario.PlannedChange) (err error) {
 	if n.life != nil {
 		if change.Kind != scenario.Remove {
+			if n.thefts > 0 && !n.paused { // or the theft would last until it is killed
+				n.life.process.Resume()
+			}
 			n.life.process.Stop(n.Plan.Tick().Of(scenario.StopTicks))
 		}
 		n.end("")

@@ -63,7 +63,7 @@ func (s *subject) condition() scenario.Condition {
 
 func (s *subject) wall() time.Time { return time.Now().Round(0).Add(s.condition().Skew) }
 
-// disk fails whatever needs room while it is full. Reading and deleting still work.
+// disk fails whatever needs room while it is full. Reading and deleting still work. While it is slow, syncs wait.
 func (s *subject) disk() vfs.FS {
 	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind {
@@ -71,6 +71,8 @@ func (s *subject) disk() vfs.FS {
 			if s.condition().DiskFull {
 				return &fs.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
 			}
+		case errorfs.OpFileSync, errorfs.OpFileSyncData:
+			time.Sleep(s.condition().SlowSync)
 		}
 		return nil
 	}))

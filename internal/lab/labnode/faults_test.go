@@ -24,12 +24,14 @@ fault = [
 	{at = "10s", for = "10s", relays = "0", kind = "skew", by = "-1m"},
 	{at = "10s", for = "10s", relays = "0", kind = "disk-full"},
 	{at = "10s", for = "10s", relays = "0", kind = "one-way"},
+	{at = "30s", for = "10s", relays = "0", kind = "slow-disk", by = "300ms"},
 ]`
 
 // felt is what relay 0 finds at its seams.
 type felt struct {
 	skew, toPeer, fromPeer time.Duration
 	diskFull               bool
+	sync                   time.Duration
 }
 
 func feel(t *testing.T, s *subject) felt {
@@ -40,7 +42,10 @@ func feel(t *testing.T, s *subject) felt {
 	}
 	file, err := s.disk().Create(filepath.Join(t.TempDir(), "log"), vfs.WriteCategoryUnspecified)
 	if f.diskFull = errors.Is(err, syscall.ENOSPC); err == nil {
-		file.Close()
+		if err := errors.Join(file.Sync(), file.SyncData(), file.Close()); err != nil {
+			t.Error(err)
+		}
+		f.sync = time.Since(now) / 2
 	}
 	return f
 }
@@ -58,8 +63,9 @@ func TestSeamsFollowThePlan(t *testing.T) {
 		want    felt
 	}{
 		{nil, 9 * time.Second, healthy},
-		{nil, 15 * time.Second, felt{-time.Minute, 5*time.Second + oneWay, oneWay, true}},
+		{nil, 15 * time.Second, felt{-time.Minute, 5*time.Second + oneWay, oneWay, true, 0}},
 		{nil, 20 * time.Second, healthy},
+		{nil, 35 * time.Second, felt{toPeer: oneWay, fromPeer: oneWay, sync: 300 * time.Millisecond}},
 		{Outside{"one-way", RoundTrips}, 15 * time.Second, felt{skew: -time.Minute, diskFull: true}},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -86,8 +86,12 @@ type Machine struct {
 	BusyPercent []uint8
 	// StolenPercent is the part of that which a hypervisor gave to others.
 	StolenPercent []uint8
+	// Probe is the CPU time that a fixed piece of work took before any node started, or 0.
+	Probe time.Duration
 	// Simulated lists the machines that a simulator's nodes shared, if they shared any.
 	Simulated []Machine
+	// Nodes lists those of such a machine. A real one has the nodes whose lives are in its record.
+	Nodes []int
 	// ClockOffset is the furthest that its clock was found to be from the others'.
 	ClockOffset time.Duration
 	// Problems are failures of the lab itself, such as a fault that could not be

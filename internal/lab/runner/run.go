@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/place"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/lab/usage"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -50,6 +51,7 @@ func Run(ctx context.Context, c Config, save func(*record.Record) error) error {
 	m.say("%d of %d nodes run here, and need about %.1f of its %d cores",
 		len(m.here.Nodes), m.Plan.Network.Nodes(), m.here.Need, m.here.Cores)
 
+	m.probe = usage.Probe()
 	launchNodes := m.launchAtStartTime
 	if m.alone() {
 		launchNodes = m.launchAlone

@@ -171,6 +171,31 @@ func TestFaultsHappenToTheirNodes(t *testing.T) {
 	}
 }
 
+func TestAStealStopsEveryNodeOfItsMachine(t *testing.T) {
+	t.Parallel()
+	c := config(t, small+fault(scenario.Steal, 0, "0s", "4s")+"share = 0.9\n")
+	r, err := run(t, t.Context(), c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantSound(t, r)
+	// A stopped relay answers nothing, however fast the machine is. Each theft gets some time to take hold.
+	const grace = 20
+	sends, inTheft, answered := slices.Collect(c.Plan.Sends()), 0, 0
+	for theft := range c.Plan.Thefts([]int{0}) {
+		for _, a := range r.Answers {
+			if sends[a.Seq].Relay != 0 && record.At(theft.From)+grace <= a.Sent && a.Sent < record.At(theft.Until)-grace {
+				if inTheft++; a.Answered-a.Waited < record.At(theft.Until) {
+					answered++
+				}
+			}
+		}
+	}
+	if inTheft < 10 || 2*answered > inTheft || r.Machine.Probe <= 0 {
+		t.Errorf("of %d items sent to the other relays during a theft, %d were synced before its end; the probe took %v", inTheft, answered, r.Machine.Probe)
+	}
+}
+
 func TestAProverThatBurnsNothingFailsTheRun(t *testing.T) {
 	t.Parallel()
 	for how, cheats := range map[string]bool{"honestly": false, asCheat: true, asMiser: true} {

@@ -45,7 +45,7 @@ func (m *machine) newSession(start item.Time) *session {
 	s.powerLoss = s.nextPowerLoss()
 	s.recorder = record.NewRecorder(
 		record.Run{Scenario: m.Plan.Source, Commit: version.Commit(), Mode: record.Processes, Machines: len(m.layout.Machines), StartMs: int64(start)},
-		record.Machine{Index: m.Index, Host: m.here.Name, Cores: m.here.Cores},
+		record.Machine{Index: m.Index, Host: m.here.Name, Cores: m.here.Cores, Probe: m.probe},
 	)
 	if m.Index == 0 {
 		for _, line := range m.describeOutside(m.layout) {
@@ -82,7 +82,7 @@ func (s *session) play(ctx context.Context, nodes *fleet.Fleet, failure error) e
 	var background sync.WaitGroup
 	background.Go(func() {
 		nodes.Follow(playing, fleet.Run{
-			Plan: s.inside, Rations: s.rations, Clock: s.clock, Recorder: s.recorder, Observe: s.observe, Sealed: s.builders.Sealed, Change: s.change,
+			Plan: s.inside, Rations: s.rations, Thefts: slices.Collect(s.inside.Thefts(s.here.Nodes)), Clock: s.clock, Recorder: s.recorder, Observe: s.observe, Sealed: s.builders.Sealed, Change: s.change,
 		})
 	})
 	background.Go(func() { observe.CPU(playing, s.clock, s.recorder) })

@@ -35,6 +35,7 @@ type machine struct {
 	inside   *scenario.Plan // what the lab applies itself
 	rations  fleet.Rations
 	folder   string
+	probe    time.Duration
 	genesis  *genesis.Genesis
 	keys     []genesis.Key
 	operator scenario.Operator

@@ -22,7 +22,9 @@ const (
 	maxCores    = 100_000
 	// A line is from a modem's to a data centre's.
 	minMbit, maxMbit = 0.01, 100_000.0
-	maxTime          = 7 * 24 * time.Hour
+	// A machine that has less than a twentieth of its time is as good as paused.
+	minStolen, maxStolen = 0.01, 0.95
+	maxTime              = 7 * 24 * time.Hour
 )
 
 const (
@@ -67,7 +69,7 @@ func (c *checker) checkScenario(s *Scenario) {
 	}
 	for i, fault := range s.Faults {
 		c.checkFault(tableKey("fault", i), fault)
-		c.require(fault.Kind != Starve || !s.Network.ProverSocket, tableKey("fault", i)+".kind", "would not starve a prover in its own process")
+		c.require(fault.Kind != Starve && fault.Kind != Steal || !s.Network.ProverSocket, tableKey("fault", i)+".kind", "would not starve a prover in its own process")
 	}
 	for i, hostile := range s.Hostile {
 		c.checkHostile(tableKey("hostile", i), hostile, s.Network)
@@ -123,25 +125,30 @@ func (c *checker) checkLoad(key string, l Load) {
 }
 
 func (c *checker) checkFault(key string, f Fault) {
-	oneOf(c, key+".kind", f.Kind, slices.Concat(FaultKinds, ShortageKinds))
+	oneOf(c, key+".kind", f.Kind, slices.Concat(FaultKinds, ShortageKinds, TenancyKinds))
 	within(c, key+".at", f.At.Duration, 0, maxTime)
 	if f.For.Duration != 0 || c.has(key+".for") {
 		within(c, key+".for", f.For.Duration, time.Millisecond, maxTime)
 	}
 	c.require(f.Relays.isSet() || f.Builders.isSet(), key, "needs relays, builders or both")
 	switch f.Kind {
-	case Delay:
+	case Delay, SlowDisk:
 		within(c, key+".by", f.By.Duration, time.Millisecond, maxTime)
 	case Skew:
 		c.require(f.By.Duration != 0, key+".by", "must say how far the clocks are off")
 		within(c, key+".by", f.By.Duration, -maxTime, maxTime)
 	default:
-		c.require(f.By.Duration == 0, key+".by", "applies only to skew and delay, not to %s", f.Kind)
+		c.require(f.By.Duration == 0, key+".by", "applies only to skew, delay and slow-disk, not to %s", f.Kind)
 	}
 	if f.Kind == Starve {
 		within(c, key+".cores", f.Cores, 1, maxCores)
 	} else {
 		c.require(f.Cores == 0, key+".cores", "applies only to starve, not to %s", f.Kind)
+	}
+	if f.Kind == Steal {
+		within(c, key+".share", f.Share, minStolen, maxStolen)
+	} else {
+		c.require(f.Share == 0, key+".share", "applies only to steal, not to %s", f.Kind)
 	}
 	c.checkRate(key+".down_mbit", f.Kind, f.DownMbit)
 	c.checkRate(key+".up_mbit", f.Kind, f.UpMbit)

@@ -35,7 +35,8 @@ type Outage struct {
 	Kind        FaultKind
 	From, Until time.Duration // Until may be Never
 	By          time.Duration
-	Cores       int // of a Starve
+	Cores       int     // of a Starve
+	Share       float64 // of a Steal
 	Line        Bandwidth
 	Nodes       []int          // in order
 	Change      *PlannedChange // if the nodes are down for one
@@ -104,6 +105,7 @@ const (
 	streamVictims
 	streamChange
 	streamAck
+	streamTheft
 )
 
 func (p *Plan) stream(kind, index int) *rand.Rand {
@@ -140,7 +142,7 @@ func (p *Plan) planOutage(c *checker, index int, f Fault) Outage {
 	relays, builders := p.selectRelays(c, key, f.Relays, nil, rng), p.selectBuilders(c, key, f.Builders, nil, rng)
 	o := Outage{
 		Kind: f.Kind, From: f.At.Duration, Until: Never, Nodes: append(relays, builders...),
-		By: f.By.Duration, Cores: f.Cores, Line: Bandwidth{f.DownMbit * bytesPerMbit, f.UpMbit * bytesPerMbit},
+		By: f.By.Duration, Cores: f.Cores, Share: f.Share, Line: Bandwidth{f.DownMbit * bytesPerMbit, f.UpMbit * bytesPerMbit},
 	}
 	if f.For.Duration > 0 {
 		o.Until = o.From + f.For.Duration
@@ -254,7 +256,7 @@ func (p *Plan) Cut(from, to int, t time.Duration) bool {
 // Condition is the sum of the faults on one node at one moment, cuts apart.
 type Condition struct {
 	Killed, Paused, DiskFull bool
-	Delay, Skew              time.Duration
+	Delay, Skew, SlowSync    time.Duration
 	Line                     Bandwidth
 }
 
@@ -278,6 +280,8 @@ func (p *Plan) Condition(node int, t time.Duration) Condition {
 			c.Delay += o.By
 		case Skew:
 			c.Skew += o.By
+		case SlowDisk:
+			c.SlowSync += o.By
 		case Line:
 			c.Line = c.Line.within(o.Line)
 		}

@@ -102,6 +102,7 @@ type Fault struct {
 	Builders Selection `toml:"builders"`
 	By       Duration  `toml:"by"`
 	Cores    int       `toml:"cores"`
+	Share    float64   `toml:"share"`
 	DownMbit float64   `toml:"down_mbit"`
 	UpMbit   float64   `toml:"up_mbit"`
 }
@@ -142,10 +143,15 @@ const (
 	DiskFull  FaultKind = "disk-full"  // writes to their disks fail
 	Starve    FaultKind = "starve"     // together they have only Cores cores
 	Line      FaultKind = "line"       // each one's traffic with other nodes is held to DownMbit and UpMbit
+	Steal     FaultKind = "steal"      // their machines, with every node on them, get no CPU for Share of the time
+	SlowDisk  FaultKind = "slow-disk"  // each of their syncs takes By longer
 )
 
 // ShortageKinds lists the faults that break nothing, but leave their nodes less to work with.
 var ShortageKinds = []FaultKind{Starve, Line}
+
+// TenancyKinds lists those that other tenants of a host cause. The search's seeds depend on their being a list apart.
+var TenancyKinds = []FaultKind{Steal, SlowDisk}
 
 // FaultKinds lists every other kind of fault.
 var FaultKinds = []FaultKind{Kill, PowerLoss, Wipe, Rollback, Pause, Partition, OneWay, Delay, Skew, DiskFull}
