@@ -45,6 +45,9 @@ func (f *reportFlags) audit(out io.Writer, records []*record.Record) error {
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
+	if result.Verdict == audit.Void {
+		return errors.New("the run is void: " + result.ShortMachines.Void)
+	}
 	if result.KnownBug != nil {
 		err = failedAsMarked(out, result)
 	} else if !result.Passed() {

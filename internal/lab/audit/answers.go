@@ -24,6 +24,9 @@ func (a *audit) checkAnswers() {
 		if subject, what := a.judgeAnswer(s, e, firstAnswers); what != "" {
 			a.found.add(subject, what, "item %d (%v), sent to relay %d at %v: %v after %v", s.item, e.defect, s.relay, s.sent, s.toldAs, s.told-s.sent)
 		}
+		if a.world.onShortMachine(int(s.relay), s.sent, s.told) {
+			continue
+		}
 		if s.outcome == record.Accepted && relay.serving(s.sent, s.answered) {
 			syncs.add(s.answered - e.intended)
 		}
@@ -57,7 +60,7 @@ func (a *audit) judgeAnswer(s *send, e *entry, firstAnswers map[[2]int]record.Ti
 		return NeverDrop, "an answer was neither success, a rejection nor a retryable refusal"
 	case s.toldAs == record.Rejected && e.defect == scenario.Valid && !a.nearLifetimeLimit(s, e):
 		return NeverDrop, "a valid item was rejected as bad input"
-	case late && a.running(s.relay, s.sent, due, firstAnswers) && !relay.under(s.sent, due, scenario.Delay):
+	case late && a.running(s.relay, s.sent, due, firstAnswers) && !relay.under(s.sent, due, scenario.Delay) && !a.world.onShortMachine(int(s.relay), s.sent, due):
 		return NeverDrop, "a running relay gave no answer within 2 s"
 	}
 	return "", ""

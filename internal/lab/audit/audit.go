@@ -86,13 +86,30 @@ func Check(records []*record.Record) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &audit{ticked: ticksOf(plan), plan: plan, seen: seen, target: targetOf(plan.Network), ledger: newLedger(plan)}
-	if err := a.checkNumbers(); err != nil {
+	a := audit{ticked: ticksOf(plan), plan: plan, seen: seen, target: targetOf(plan.Network), ledger: newLedger(plan)}
+	machines := machinesOf(plan, records)
+	if err := a.checkNumbers(machines); err != nil {
 		return nil, err
 	}
 	a.ledger.enter(seen)
-	a.world = newWorld(plan, seen)
-	a.injections = injections(seen.Samples)
+	spells := findSpells(plan, machines, seen.Samples)
+	result := a.judge(records, machines, spells)
+	if !result.Passed() && slices.ContainsFunc(spells, unasked) { // a run that passes with nothing apart is never void
+		if whole := a.judge(records, machines, slices.DeleteFunc(slices.Clone(spells), unasked)); whole.Passed() {
+			result = whole
+		}
+	}
+	for _, s := range spells {
+		result.ShortMachines.Machines = append(result.ShortMachines.Machines, s.machine)
+	}
+	result.ShortMachines.Machines = slices.Compact(slices.Sorted(slices.Values(result.ShortMachines.Machines)))
+	return result, nil
+}
+
+// judge runs every check, on a copy of the audit, with the excuses that some spells give.
+func (a audit) judge(records []*record.Record, machines []machine, spells []spell) *Result {
+	a.world = newWorld(a.plan, a.seen, spells)
+	a.injections = injections(a.seen.Samples)
 	a.overloads, a.offered = a.findOverloads(a.turnedAwayBySecond()), a.findOverloads(nil)
 	a.result = a.newResult()
 
@@ -108,6 +125,7 @@ func Check(records []*record.Record) (*Result, error) {
 	a.checkStories()
 	a.countFates()
 	a.checkPairs()
+	a.checkBuildersLeft(machines)
 	a.checkProofRates()
 	a.checkOverloads()
 	a.checkTimes()
@@ -118,7 +136,7 @@ func Check(records []*record.Record) (*Result, error) {
 	a.checkExpectations()
 
 	a.result.conclude(a.found)
-	return a.result, nil
+	return a.result
 }
 
 func merge(records []*record.Record) (*record.Record, error) {
@@ -149,7 +167,7 @@ func merge(records []*record.Record) (*record.Record, error) {
 
 // checkNumbers makes sure that the records name only the plan's nodes, sends and
 // items, so that the checks can index by them.
-func (a *audit) checkNumbers() error {
+func (a *audit) checkNumbers(machines []machine) error {
 	node := func(n int) bool { return n >= 0 && n < a.plan.Network.Nodes() }
 	builder := func(n int) bool { return node(n) && a.plan.IsBuilder(n) }
 	send := func(seq int32) bool { return seq >= 0 && int(seq) < len(a.ledger.sends) }
@@ -158,6 +176,7 @@ func (a *audit) checkNumbers() error {
 		every("an answer", a.seen.Answers, func(v record.Answer) bool { return send(v.Seq) }),
 		every("a story", a.seen.Stories, func(v record.Story) bool { return send(v.Seq) }),
 		every("a life", a.seen.Lives, func(v record.Life) bool { return node(v.Node) }),
+		every("a machine", machines, func(v machine) bool { return every("", v.nodes, node) == nil }),
 		every("a coverage", a.seen.Coverage, func(v *record.Coverage) bool { return builder(v.Builder) }),
 		every("a spot check", a.seen.SpotChecks, func(v record.SpotCheck) bool { return builder(v.Builder) && item(v.Item) }),
 		every("a link", a.seen.Links, func(v record.Link) bool { return node(v.Node) && node(v.Peer) }),

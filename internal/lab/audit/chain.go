@@ -103,6 +103,13 @@ func (a *audit) supplied(b record.Batch, decided, last record.Time) record.Time 
 	return last
 }
 
+// atWork reports whether a node was honest and up from first to last, with the cores and the disk that the chain needs of it.
+func (w *world) atWork(node int, first, last record.Time) bool {
+	n := &w.nodes[node]
+	return n.serving(first, last) && !n.under(first, last, scenario.Starve, scenario.SlowDisk, scenario.DiskFull) &&
+		!(w.plan.IsBuilder(node) && w.inSpell(node, first, last))
+}
+
 // canWitness reports whether, from first to last, over two thirds of the relays and of the builders were at work, and on one side.
 func (w *world) canWitness(first, last record.Time) bool {
 	relays := w.plan.Network.Relays
@@ -112,7 +119,7 @@ func (w *world) canWitness(first, last record.Time) bool {
 		}
 		working, sides := 0, map[int]bool{}
 		for i := range w.nodes {
-			if n := &w.nodes[i]; n.serving(first, last) && !n.under(first, last, scenario.Starve, scenario.DiskFull) {
+			if w.atWork(i, first, last) {
 				if sides[e.side[i]] = true; i < relays {
 					working++
 				}
@@ -132,7 +139,7 @@ func (w *world) buildersAway(first, last record.Time) (away int) {
 		}
 		working, most := map[int]int{}, 0
 		for b := w.plan.Network.Relays; b < len(w.nodes); b++ {
-			if n := &w.nodes[b]; n.serving(first, last) && !n.under(first, last, scenario.Starve, scenario.DiskFull) {
+			if w.atWork(b, first, last) {
 				working[e.side[b]]++
 				most = max(most, working[e.side[b]])
 			}

@@ -66,7 +66,7 @@ func (in inclusionAudit) owes(b *record.Batch, s *send) bool {
 	if life < 0 || proposer.hostile <= max(b.Timestamp, min(b.Sealed, b.Seen)) {
 		return false
 	}
-	deadline := obstacles.run(max(s.answered, proposer.lives[life].Started), in.world.termsAt(s.answered, b.Proposer).within).deadline
+	deadline := obstacles.run(max(s.answered, proposer.lives[life].Started), in.world.termsOf(s, b.Proposer).within).deadline
 	// Whether a lost disk excuses an item that the proposer lacks is for promise 2 to say.
 	return deadline <= sealed && (in.world.nodes[s.relay].diskLoss(s, deadline) == nil || proposer.covered(s.item, sealed) <= deadline)
 }

@@ -35,7 +35,7 @@ func (b *builderAudit) owedBy(holder int, since record.Time, item int32, e *entr
 	if life >= 0 {
 		from = max(since, b.node.lives[life].Started)
 	}
-	due := max(deadline, b.obstacles[holder].run(from, b.world.termsAt(s.answered, b.builder).within).deadline)
+	due := max(deadline, b.obstacles[holder].run(from, b.world.termsOf(s, b.builder).within).deadline)
 	return due < min(e.gone(), b.seen.Machine.End) && b.world.nodes[holder].survives(since, due) &&
 		b.node.lifeAt(due) == life && b.node.covered(item, due) > due
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -25,13 +26,16 @@ type builderAudit struct {
 type pairCounts struct {
 	waits, apart []histogram // for each second of intended sends
 	excused      [excuses]int
-	lateness     []lateness // for each shortage
-	ackToCovered record.Time
+	lateness     []lateness // for each shortage, and then for each spell
+	// onShortMachines has the waits that short machines put apart.
+	onShortMachines     histogram
+	lateOnShortMachines int
+	ackToCovered        record.Time
 }
 
 func (a *audit) newPairCounts() pairCounts {
 	n := seconds(a.plan)
-	return pairCounts{waits: make([]histogram, n), apart: make([]histogram, n), lateness: make([]lateness, len(a.world.shortages))}
+	return pairCounts{waits: make([]histogram, n), apart: make([]histogram, n), lateness: make([]lateness, len(a.world.shortages)+len(a.world.spells))}
 }
 
 func (c *pairCounts) merge(other *pairCounts) {
@@ -45,6 +49,8 @@ func (c *pairCounts) merge(other *pairCounts) {
 	for i, l := range other.lateness {
 		c.lateness[i] = lateness{c.lateness[i].pairs + l.pairs, c.lateness[i].late + l.late}
 	}
+	c.onShortMachines.merge(&other.onShortMachines)
+	c.lateOnShortMachines += other.lateOnShortMachines
 	c.ackToCovered = max(c.ackToCovered, other.ackToCovered)
 }
 
@@ -74,12 +80,13 @@ func (a *audit) checkPairs() {
 		a.trace(&a.result.Slowest[i])
 	}
 	for i, s := range a.world.shortages {
-		a.checkShortage(s, all.lateness[i])
+		a.checkLateness(all.lateness[i], fmt.Sprintf("%s from %v", s.Kind, s.from))
 	}
 	r := a.result
 	r.PairsChecked, r.AckToCoveredTicks = r.Accepted*len(found), float64(all.ackToCovered)/float64(a.tick)
 	a.summarizeWaits(all.waits)
 	a.summarizeApart(&all)
+	a.checkSpells(&all)
 }
 
 func (a *audit) summarizeApart(c *pairCounts) {
@@ -149,9 +156,9 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 		if s.outcome != record.Accepted {
 			continue
 		}
-		t := b.world.termsAt(s.answered, b.builder)
+		t := b.world.termsOf(s, b.builder)
 		c := b.obstacles[s.relay].run(s.answered, t.within)
-		excuse := b.excuse(e, t, c, covered)
+		excuse := b.excuse(e, s, t, c, covered)
 		if !broken {
 			var lost bool
 			if broken, lost = b.checkDeadlines(item, e, s, t, c); lost && excuse != noExcuse {
@@ -174,6 +181,11 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 	case why != noExcuse:
 		b.excused[why]++
 		b.apart[e.intended/second].add(wait)
+		if why == machineShort || why == machineStolen {
+			if b.onShortMachines.add(wait); since(b.ledger.acknowledged(e), covered) > b.coverWithin {
+				b.lateOnShortMachines++
+			}
+		}
 	default:
 		b.waits[e.intended/second].add(wait)
 	}
@@ -200,12 +212,16 @@ func since(start, t record.Time) record.Time {
 
 // excuse says why a pair is counted apart, if it is. An obstacle that came after
 // the item was covered is no excuse.
-func (b *builderAudit) excuse(e *entry, t terms, c clock, covered record.Time) excuse {
+func (b *builderAudit) excuse(e *entry, s *send, t terms, c clock, covered record.Time) excuse {
 	switch {
+	case c.first.why == builderSlow && t.apart >= machineShort:
+		return t.apart
 	case c.first.why != noExcuse && covered >= c.first.from:
 		return c.first.why
-	case t.apart:
-		return scarce
+	case t.apart != noExcuse:
+		return t.apart
+	case t.ifLate != noExcuse && covered > s.answered+b.coverWithin:
+		return t.ifLate
 	case covered != never:
 		return noExcuse
 	case e.included <= c.deadline:

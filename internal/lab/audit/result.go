@@ -12,6 +12,13 @@ import (
 // Infinite stands for the wait of a pair that was never covered, since JSON has no infinity.
 const Infinite = 1e9
 
+// The verdicts. A void run says nothing of the system's speed, since too many of its machines were short.
+const (
+	Pass = "pass"
+	Fail = "fail"
+	Void = "void"
+)
+
 // Result is an audit's verdict and figures. Its JSON form is a run's report.
 type Result struct {
 	Scenario string      `json:"scenario"`
@@ -29,7 +36,7 @@ type Result struct {
 	Chain    bool        `json:"chain"` // without one nothing is included, and every item expires
 	Rated    int         `json:"rated_items_per_s"`
 
-	Verdict    string      `json:"verdict"` // "pass" or "fail"
+	Verdict    string      `json:"verdict"` // Pass, Fail or Void
 	Violations []Violation `json:"violations"`
 	// KnownBug is the scenario's mark. It changes no verdict.
 	KnownBug *knownbug.Mark `json:"known_bug,omitempty"`
@@ -64,6 +71,8 @@ type Result struct {
 	PairsExcused      int            `json:"pairs_excused"`
 	Excuses           map[string]int `json:"excuses"`
 	PairsNeverCovered int            `json:"pairs_never_covered"` // and not excused
+
+	ShortMachines ShortMachines `json:"short_machines"`
 
 	WaitTicks         Wait    `json:"wait_ticks"`
 	AckToCoveredTicks float64 `json:"ack_to_covered_ticks_max"`
@@ -173,8 +182,8 @@ type Timeline struct {
 	RelayInMax     []float64 `json:"relay_in_bytes_max"`
 }
 
-// Passed reports whether every promise and expectation held.
-func (r *Result) Passed() bool { return len(r.Violations) == 0 }
+// Passed reports whether every promise and expectation held, in a run that counts.
+func (r *Result) Passed() bool { return len(r.Violations) == 0 && r.ShortMachines.Void == "" }
 
 func (a *audit) newResult() *Result {
 	plan, seen, n := a.plan, a.seen, a.plan.Network
@@ -224,8 +233,12 @@ func (r *Result) conclude(found findings) {
 	slices.SortStableFunc(r.Violations, func(a, b Violation) int {
 		return slices.Index(Subjects, a.Subject) - slices.Index(Subjects, b.Subject)
 	})
-	r.Verdict = "fail"
-	if r.Passed() {
-		r.Verdict = "pass"
+	switch {
+	case r.Passed():
+		r.Verdict = Pass
+	case r.ShortMachines.Void != "" && !slices.ContainsFunc(r.Violations, failsAVoidRun):
+		r.Verdict = Void
+	default:
+		r.Verdict = Fail
 	}
 }

@@ -58,7 +58,7 @@ func CheckSafety(records []*record.Record) (*Result, error) {
 			r.Accepted, r.Sent, r.Included, r.BatchesVerified, r.StoriesChecked)
 	}
 	r.warn("only safety was judged: no deadline, rate or bound")
-	r.KnownBug = nil
+	r.KnownBug, r.ShortMachines.Void = nil, ""
 	r.conclude(found)
 	return r, nil
 }

@@ -20,8 +20,8 @@ const (
 	fullLine = 0.55
 )
 
-// A shortage is a lack of cores or bandwidth that the scenario asked for. A machine
-// that is merely too busy is none.
+// A shortage is a lack of cores, bandwidth or disk speed that the scenario asked for. A machine
+// that is merely too busy is none, and machines.go deals with one that is stolen from.
 type shortage struct {
 	span
 	*scenario.Outage
@@ -46,6 +46,8 @@ func sortFaults(plan *scenario.Plan) (faults []*scenario.Outage, shortages []sho
 		switch o.Kind {
 		case scenario.Starve:
 			s.nodes, s.total = o.Nodes, idleCores(plan, o.Nodes) > float64(o.Cores)
+		case scenario.SlowDisk:
+			s.nodes = o.Nodes
 		case scenario.Line:
 			rate := peakRate(plan, o)
 			if o.Line.Down >= homeDown && o.Line.Up >= homeUp && thinFor(plan, o, rate, 1) == nil {
@@ -98,7 +100,7 @@ func onlySlowBuilders(plan *scenario.Plan, shortages []shortage, at time.Duratio
 }
 
 // findOverwork notes when a shortage left a slow builder less than the load needs. A thin
-// line does by definition. For cores, the measure is what the other builders used meanwhile.
+// line or a slow disk does by definition. For cores, the measure is what the other builders used meanwhile.
 func (w *world) findOverwork(samples []record.Sample) {
 	for _, s := range w.shortages {
 		var needed average
@@ -173,18 +175,30 @@ func peakRate(plan *scenario.Plan, o *scenario.Outage) (most float64) {
 // terms are what promise 3 asks for an item, by when it was accepted.
 type terms struct {
 	within record.Time
-	apart  bool // it was accepted at a shortage's onset
-	during int  // the shortage that it was accepted later in, or -1
+	apart  excuse // why its pair is counted apart, if it is
+	ifLate excuse // likewise, should the pair miss the six ticks: a node is recovering
+	onset  bool   // it was accepted at a shortage's onset
+	during int    // the shortage, or after those the spell, that it was accepted in; or -1
 }
 
-func (w *world) termsAt(accepted record.Time, builder int) terms {
+func (w *world) termsOf(s *send, builder int) terms {
+	t := w.shortageTerms(s.answered, builder)
+	w.easeTerms(&t, s.answered, builder)
+	w.easeTerms(&t, s.answered, int(s.relay))
+	if t.onset {
+		t.during = -1
+	}
+	return t
+}
+
+func (w *world) shortageTerms(accepted record.Time, builder int) terms {
 	t := terms{within: w.coverWithin, during: -1}
 	for i := range w.shortages {
 		s := &w.shortages[i]
 		switch nearest := min(max(accepted, s.from), s.until-1); {
 		case !s.hits(builder) && !s.general.touch(nearest, nearest):
 		case s.from-w.onset <= accepted && accepted <= s.from+w.onset:
-			return terms{within: w.coverInShortage, apart: true, during: -1}
+			return terms{within: w.coverInShortage, apart: scarce, onset: true, during: -1}
 		case s.from < accepted && accepted < s.until:
 			t.within, t.during = w.coverInShortage, i
 		}
@@ -195,16 +209,18 @@ func (w *world) termsAt(accepted record.Time, builder int) terms {
 // short reports whether a shortage, at a relay or at builders that it must reach,
 // gave it cause to refuse from first to last. Slow builders give none.
 func (w *world) short(relay int, first, last record.Time) bool {
-	return slices.ContainsFunc(w.shortages, func(s shortage) bool {
+	return w.onShortMachine(relay, first, last) || slices.ContainsFunc(w.shortages, func(s shortage) bool {
 		return s.general.touch(first, last) && (s.hits(relay) || w.plan.IsBuilder(s.nodes[len(s.nodes)-1]))
 	})
 }
 
+const tooOftenLate = "under 99% of the pairs in a shortage kept the six ticks"
+
 // lateness counts the pairs of the items accepted in one shortage, after its onset.
 type lateness struct{ pairs, late int }
 
-func (a *audit) checkShortage(s shortage, l lateness) {
+func (a *audit) checkLateness(l lateness, shortage string) {
 	if float64(l.pairs-l.late) < leastKeptInShortage*float64(l.pairs) {
-		a.found.add(SixTicks, "under 99% of the pairs in a shortage kept the six ticks", "%d of %d were late in the %s from %v", l.late, l.pairs, s.Kind, s.from)
+		a.found.add(SixTicks, tooOftenLate, "%d of %d were late in the %s", l.late, l.pairs, shortage)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	builderSlow
 	diskLost
 	scarce
+	machineShort
+	machineStolen
 	includedFirst
 	expiredFirst
 	unobserved
@@ -32,7 +34,7 @@ func (e excuse) String() string {
 	return [...]string{
 		"", "its relay was down", "the builder was down", "relay and builder were cut apart", "a new path had to be dialled",
 		"its relay turned hostile", "the builder turned hostile", "the builder was slow, and not ready",
-		"its relay's disk was lost", "a shortage began",
+		"its relay's disk was lost", "a shortage began", "a machine was short", "a machine was stolen from",
 		"included first", "expired first", "the run ended first",
 	}[e]
 }

@@ -23,7 +23,8 @@ func NewWatch(plan *scenario.Plan) *Watch {
 
 // longestClock is the most that promise 3 allows any of a plan's items.
 func longestClock(plan *scenario.Plan) record.Time {
-	if _, shortages := sortFaults(plan); len(shortages) > 0 {
+	steals := func(o scenario.Outage) bool { return o.Kind == scenario.Steal }
+	if _, shortages := sortFaults(plan); len(shortages) > 0 || slices.ContainsFunc(plan.Outages, steals) {
 		return ticksOf(plan).coverInShortage
 	}
 	return ticksOf(plan).coverWithin

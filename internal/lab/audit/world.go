@@ -15,6 +15,7 @@ type world struct {
 	plan      *scenario.Plan
 	faults    []*scenario.Outage
 	shortages []shortage
+	spells    []spell
 	nodes     []node
 	epochs    []epoch // in order; the first begins at time 0
 	// rerouting is the ten ticks after each fault that changed who reaches whom.
@@ -36,12 +37,13 @@ type node struct {
 	overworked spans
 	hostile    record.Time // when it turns, or never
 	outages    []*scenario.Outage
+	spells     []int // of the world's
 }
 
 // noShard is a builder's.
 const noShard = -1
 
-func newWorld(plan *scenario.Plan, seen *record.Record) *world {
+func newWorld(plan *scenario.Plan, seen *record.Record, spells []spell) *world {
 	w := &world{ticked: ticksOf(plan), plan: plan, nodes: make([]node, plan.Network.Nodes())}
 	w.faults, w.shortages = sortFaults(plan)
 	for _, life := range seen.Lives {
@@ -71,6 +73,7 @@ func newWorld(plan *scenario.Plan, seen *record.Record) *world {
 		w.nodes[i].redialling = w.findRedials(i)
 	}
 	w.findOverwork(seen.Samples)
+	w.suffer(spells)
 	for _, l := range seen.Lapses {
 		w.excuseLapse(l)
 	}

@@ -135,6 +135,13 @@ func figures(r *audit.Result) []figure {
 			usage(r.BuilderCores, 1), s.Folds, s.Checks, s.Loop, s.Rest)})
 		list = append(list, figure{"loops", "builders: " + loops(r.BuilderLoop)}, figure{"", "relays: " + loops(r.RelayLoop)})
 	}
+	if s := r.ShortMachines; len(s.Machines) > 0 {
+		list = append(list, figure{"short", fmt.Sprintf("%s; apart for that: %s pairs, %s of them late, and %s refusals; p99 with nothing apart %s ticks",
+			plural(len(s.Machines), "machine"), count(s.PairsApart), count(s.PairsLate), count(s.RefusalsApart), ticks(s.P99Ticks))})
+	}
+	if why := r.ShortMachines.Void; why != "" {
+		list = append(list, figure{"void", why})
+	}
 	if r.PairsExcused > 0 {
 		list = append(list, figure{"apart", breakdown("", r.Excuses)})
 		list = append(list, figure{"", fmt.Sprintf("the longest wait of those that were covered was %s ticks", ticks(slices.Max(append([]float64{0}, r.Timeline.ApartMax...))))})

@@ -25,6 +25,11 @@ func locate(records []*record.Record) whereabouts {
 		for _, s := range r.Samples {
 			w.machines[s.Node], w.samples[s.Node] = &r.Machine, append(w.samples[s.Node], s)
 		}
+		for i, m := range r.Machine.Simulated {
+			for _, node := range m.Nodes {
+				w.machines[node] = &r.Machine.Simulated[i]
+			}
+		}
 	}
 	for _, own := range w.samples {
 		slices.SortFunc(own, func(a, b record.Sample) int { return a.Second - b.Second })
