@@ -84,7 +84,7 @@ func (c *consensus) quorum(around genesis.Node) (leg time.Duration, reached bool
 	var legs []time.Duration
 	for i := range c.told {
 		if b := c.builder(i); c.votes(b) && c.working(around) && !c.plan.Cut(b, around, c.now) && !c.plan.Cut(around, b, c.now) {
-			legs = append(legs, c.plan.Arrival(b, around, c.now)-c.now)
+			legs = append(legs, c.plan.Arrival(b, around, c.now)-c.now+c.plan.Condition(b, c.now).SlowSync) // it syncs before each trip
 		}
 	}
 	needed := chain.Quorum(len(c.told))
@@ -212,10 +212,20 @@ func (c *consensus) finalize(draft *chain.Draft, sealed time.Duration) {
 	entry.Sealed, entry.Seen = record.At(sealed), record.At(c.now)
 	c.recorder.Batch(entry)
 
+	c.chargeAgreement(int(head.Items))
 	c.tell(head.Height)
 	c.deal(f.Notice, draft.Batch)
 	c.due = sealed + chain.Interval(c.genesis, f.Notice, draft.Batch)
 	c.after(max(0, c.due-chain.Leeway(c.genesis)-c.now), c.askForProposal)
+}
+
+// chargeAgreement has each builder pay for its part in a block. The block does not wait for that.
+func (c *consensus) chargeAgreement(items int) {
+	for i := range c.told {
+		if builder := c.hosts[c.builder(i)]; builder.machine.rental != nil {
+			c.post(builder.actor, 0, func() { builder.chargeRented(float64(agreedItem) * float64(items)) })
+		}
+	}
 }
 
 func withinHorizon(list []core.Finalized, newest core.Finalized) []core.Finalized {

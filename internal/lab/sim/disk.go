@@ -23,6 +23,10 @@ type disk struct {
 	syncing int
 	crashes int // voids the sync that a crash interrupted
 	full    bool
+	slower  time.Duration // each sync, by a fault
+	// device, if set, is shared with the machine's other nodes. A write puts about one proof through it.
+	device     *pool
+	writeBytes int
 }
 
 type write struct {
@@ -93,7 +97,7 @@ func (d *disk) sync() {
 	}
 	d.syncing = len(d.dirty)
 	crashes := d.crashes
-	d.clock.after(syncTime, func() {
+	d.flush(func() {
 		if crashes != d.crashes {
 			return
 		}
@@ -107,6 +111,16 @@ func (d *disk) sync() {
 			w.done(nil)
 		}
 	})
+}
+
+// flush calls done when the writes that are being synced are durable.
+func (d *disk) flush(done func()) {
+	settle := func() { d.clock.after(syncTime+d.slower, done) }
+	if d.device == nil {
+		settle()
+	} else {
+		d.device.run(float64(d.syncing*d.writeBytes), settle)
+	}
 }
 
 // crash ends the writing process. What it had not synced survives in the

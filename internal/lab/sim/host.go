@@ -50,8 +50,15 @@ type host struct {
 	spent, proving time.Duration         // CPU time that no sample has yet: all of it, and the prover's part
 	checking       time.Duration         // of the prover's part
 	steps          map[string]*stepTimes // a builder's, by kind of event
+	folds          taskTimes             // of its ticks
 	overflows      int                   // links that went down on a full send queue
 	lines          []traceLine           // not yet printed
+}
+
+// taskTimes sums the time from asking for a task to its end.
+type taskTimes struct {
+	count int
+	took  time.Duration
 }
 
 type stepTimes struct{ all, longest time.Duration }
@@ -61,17 +68,25 @@ func (w *world) newHost(node genesis.Node, m *machine, cores int) *host {
 	if w.plan.IsBuilder(node) {
 		speed *= float64(builderSize(w.plan))
 	}
-	return &host{
+	h := &host{
 		world: w, actor: clock, machine: m, node: node, cores: cores,
 		tenure: newTenure(w.genesis, node), steps: map[string]*stepTimes{}, unsure: map[int32]bool{},
 		disk: disk{clock: clock}, uplink: newPort(clock, speed), downlink: newPort(clock, speed),
 	}
+	if m.rental != nil {
+		h.disk.device, h.disk.writeBytes = &pool{tenant: m.rental.disk, free: 1}, w.genesis.ProofSizes().Mean()
+	}
+	return h
 }
 
 // charge counts some of the node's work, and returns the CPU time that it takes.
 func (h *host) charge(term cost.Term, count int) time.Duration {
 	h.work[term] += int64(count)
-	return h.spend(h.costs.Of(term, int64(count)))
+	price := h.spend(h.machine.costs.Of(term, int64(count)))
+	if term == cost.Byte {
+		price += h.rentedPrice(kernelByte * float64(count))
+	}
+	return price
 }
 
 func (h *host) spend(price time.Duration) time.Duration {
@@ -95,7 +110,7 @@ func (h *host) countStep(event string, price, took time.Duration) {
 func (h *host) chargeLab(term cost.Term, count int, done func()) {
 	h.work[term] += int64(count)
 	if lab := h.machine.lab; lab != nil {
-		lab.start(h.costs.Of(term, int64(count)), done)
+		lab.start(h.machine.costs.Of(term, int64(count)), done)
 	} else {
 		done()
 	}
@@ -144,7 +159,7 @@ func (h *host) suffer(step scenario.Step) {
 		}
 	}
 	c := h.plan.Condition(h.node, h.now)
-	h.skew, h.disk.full = c.Skew, c.DiskFull
+	h.skew, h.disk.full, h.disk.slower = c.Skew, c.DiskFull, c.SlowSync
 	h.uplink.limit(c.Line.Up)
 	h.downlink.limit(c.Line.Down)
 	if step.Outage.Kind.Kills() {

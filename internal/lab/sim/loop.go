@@ -98,9 +98,11 @@ func (p *process) stepAfter(spent time.Duration, event core.Event) {
 	if p.relay != nil { // the file of its newest notice is not modelled
 		p.relay.Tally().NoteSaved(p.relay.Follower().Tip())
 	}
-	spent += p.charge(cost.Step, 1)
-	if p.watch != nil {
-		spent += p.spend(p.watch.take())
+	if p.watch == nil {
+		spent += p.charge(cost.Step, 1)
+	} else { // its factor stands for the machine's cold caches
+		p.work[cost.Step]++
+		spent += p.spend(p.costs.Of(cost.Step, 1) + p.watch.take())
 	}
 	for _, effect := range p.effects {
 		switch e := effect.(type) {
@@ -227,5 +229,11 @@ func (p *process) startTask(task core.Task) {
 	case core.LaneItem:
 		threads = &p.checks
 	}
-	threads.start(price, func() { p.report(result) })
+	asked := p.now
+	threads.start(price, func() {
+		if task.Lane == core.LaneTick {
+			p.folds.count, p.folds.took = p.folds.count+1, p.folds.took+p.now-asked
+		}
+		p.report(result)
+	})
 }

@@ -14,12 +14,15 @@ import (
 type resource struct {
 	clock *actor
 	lanes int
-	speed float64 // of one lane, in units of work a nanosecond
+	speed float64 // of one lane, in units of work a nanosecond; at 0 everything stands still
+	// friction, from 0 to 1, is how far jobs share lanes while others are free. At 1 each picks its lane blindly.
+	friction float64
 
 	jobs    []job // by falling end, so that the next to end is the last
 	served  float64
 	settled time.Duration // when served and busy were last brought up to date
 	busy    time.Duration // summed over the lanes
+	lost    float64       // the part of busy that a speed below 1 wasted
 
 	alarms []time.Duration // those that are set, falling
 	ring   func()
@@ -39,13 +42,21 @@ func newResource(clock *actor, lanes int, speed float64) *resource {
 
 // rate is how fast each job advances.
 func (r *resource) rate() float64 {
-	return r.speed * float64(r.lanes) / float64(max(len(r.jobs), r.lanes))
+	return r.speed * float64(r.lanes) / r.crowd()
+}
+
+// crowd is how many jobs share all the lanes, as each of them feels it.
+func (r *resource) crowd() float64 {
+	return max(float64(len(r.jobs)), float64(r.lanes)+r.friction*float64(max(0, len(r.jobs)-1)))
 }
 
 func (r *resource) settle() {
 	elapsed := r.clock.now - r.settled
 	r.served += float64(elapsed) * r.rate()
-	r.busy += elapsed * time.Duration(min(len(r.jobs), r.lanes))
+	if r.speed > 0 {
+		busy := float64(elapsed) * float64(len(r.jobs)*r.lanes) / r.crowd()
+		r.busy, r.lost = r.busy+time.Duration(busy), r.lost+busy*(1-r.speed)
+	}
 	r.settled = r.clock.now
 	if len(r.jobs) == 0 {
 		r.served = 0 // which keeps it small, and so exact
@@ -91,7 +102,7 @@ func (r *resource) untilNext() time.Duration {
 // setAlarm makes sure of an alarm no later than the next job's end. One that is
 // early does no harm, so none is ever cancelled.
 func (r *resource) setAlarm() {
-	if len(r.jobs) == 0 {
+	if len(r.jobs) == 0 || r.speed == 0 {
 		return
 	}
 	wait := max(0, r.untilNext())
@@ -104,7 +115,7 @@ func (r *resource) setAlarm() {
 // finishJobs counts its own alarm as set until the end, so that the jobs that
 // follow on from those that are done cost one new alarm in all.
 func (r *resource) finishJobs() {
-	for r.settle(); len(r.jobs) > 0 && r.untilNext() <= 0; {
+	for r.settle(); len(r.jobs) > 0 && r.speed > 0 && r.untilNext() <= 0; {
 		last := len(r.jobs) - 1
 		j := r.jobs[last]
 		r.jobs[last], r.jobs = job{}, r.jobs[:last]

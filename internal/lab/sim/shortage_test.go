@@ -34,12 +34,13 @@ func TestNodesShareTheirMachinesOnAnyNumberOfThreads(t *testing.T) {
 	rec, result := run(t, scenario, sim.Options{Machines: 12, Cores: 2, Threads: 1})
 	var busyMs float64
 	for _, m := range rec.Machine.Simulated {
-		for _, percent := range m.BusyPercent[2:10] {
-			busyMs += 10 * float64(percent) * float64(m.Cores) / 8
+		for s := 2; s < 10; s++ {
+			busyMs += 10 * float64(m.BusyPercent[s]-m.StolenPercent[s]) * float64(m.Cores) / 8
 		}
 	}
 	// The machines also run the clients.
-	if nodesMs := during(rec, 2, 10, cpuMs); busyMs < nodesMs || busyMs > 1.2*nodesMs || result.Machines != 12 || len(result.Hosts) != 12 {
+	kernelMs := sim.KernelByte / 1e6 * during(rec, 2, 10, func(s record.Sample) int64 { return s.In + s.Out })
+	if nodesMs := during(rec, 2, 10, cpuMs) + kernelMs; busyMs < nodesMs || busyMs > 1.2*nodesMs || result.Machines != 12 || len(result.Hosts) != 12 {
 		t.Errorf("the nodes used %.0f ms a second, and the %d hosts were busy for %.0f", nodesMs, len(result.Hosts), busyMs)
 	}
 	if again, _ := run(t, scenario, sim.Options{Machines: 12, Cores: 2, Threads: 8}); !reflect.DeepEqual(rec, again) {

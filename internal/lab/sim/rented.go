@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/cost"
+)
+
+// Shared machines are rented virtual ones. These figures come from three runs of sharded.toml on 128 of them,
+// and journal/simulator-prices.md derives each. The table of costs is measured on a quiet machine, with warm caches.
+const (
+	// rentedStep is one event through a loop that has slept, beside forty other processes.
+	rentedStep = 50 * time.Microsecond
+	// rentedRest multiplies the other prices of a node's process. It stands for cold caches, page faults and the collector.
+	rentedRest = 1.4
+	// kernelByte is what the network stack spends outside the node's process, in nanoseconds for a byte either way.
+	kernelByte = 4.6
+	// dealtByte is coding and sending a batch's pieces, likewise.
+	dealtByte = 4.0
+	// agreedItem is a builder's part in deciding a block, for each item in it.
+	agreedItem = 5 * time.Microsecond
+	// friction is the share of the threads that would meet on one core by chance, and that the scheduler leaves there.
+	friction = 0.5
+	// diskSpeed is of the disk that a machine's nodes share, in bytes a nanosecond. The runs did not measure it.
+	diskSpeed = 0.25
+	// A host's other tenants keep to one level for up to longestLevel, within levelSpread of their mean.
+	longestLevel = 10 * time.Second
+	levelSpread  = 0.6
+	// usualProbe stands for the probe's time on the median machine.
+	usualProbe = 100 * time.Millisecond
+)
+
+// These are at every twentieth of the machines, from the best to the worst.
+var (
+	// contentions is the share of the time in which a core wants to run, and its host runs another tenant.
+	contentions = quantiles{0, .007, .013, .017, .021, .026, .032, .038, .048, .055, .064, .07, .081, .09, .099, .116, .134, .158, .203, .274, .435}
+	// slownesses is the CPU time of the same work. It leaves the prover alone, which burns a fixed time.
+	slownesses = quantiles{.88, .91, .94, .96, .97, .97, .98, .98, .99, .99, 1, 1.03, 1.04, 1.06, 1.07, 1.09, 1.12, 1.13, 1.14, 1.19, 1.26}
+)
+
+type quantiles []float64
+
+func (q quantiles) at(share float64) float64 {
+	place := share * float64(len(q)-1)
+	below := int(place)
+	return q[below] + (place-float64(below))*(q[below+1]-q[below])
+}
+
+// A rental is how one shared machine differs from an ample one of a node's own.
+type rental struct {
+	slowness, contention float64
+	luck                 *rand.Rand
+	disk                 *tenant
+}
+
+// rent makes the machines unequal. Every seed has the same spread of them, in another order.
+func (w *world) rent() {
+	draws := func(machine int) *rand.Rand { return rand.New(rand.NewChaCha8(w.secret("machines", machine))) }
+	for i, rank := range draws(-1).Perm(len(w.machines)) {
+		m, share := w.machines[i], (float64(rank)+0.5)/float64(len(w.machines))
+		m.rental = &rental{slownesses.at(share), contentions.at(share), draws(i), &tenant{on: newResource(m.cpu.clock, 1, diskSpeed)}}
+		m.costs, m.cpu.friction = m.rental.prices(w.costs), friction
+		m.cpu.clock.after(0, m.changeLevel)
+	}
+}
+
+func (r *rental) prices(quiet *cost.Table) *cost.Table {
+	table := *quiet
+	for term := cost.Second; term < cost.Send; term++ {
+		table[term] *= rentedRest
+	}
+	table[cost.Step] = float64(rentedStep)
+	for term := range table {
+		table[term] *= r.slowness
+	}
+	return &table
+}
+
+// changeLevel draws how much the host takes from now on, and for how long.
+func (m *machine) changeLevel() {
+	luck := m.rental.luck
+	m.contended = m.rental.contention * (1 + levelSpread*(2*luck.Float64()-1))
+	m.setSpeed()
+	m.cpu.clock.after(time.Second+time.Duration(luck.Int64N(int64(longestLevel-time.Second))), m.changeLevel)
+}
+
+// rentedPrice is for work that only a shared machine pays for, given in nanoseconds on the median one.
+func (h *host) rentedPrice(nanoseconds float64) time.Duration {
+	if h.machine.rental == nil {
+		return 0
+	}
+	return time.Duration(nanoseconds * h.machine.rental.slowness)
+}
+
+// chargeRented has the node's process do such work beside its loop.
+func (h *host) chargeRented(nanoseconds float64) {
+	if price := h.rentedPrice(nanoseconds); price > 0 && h.process != nil {
+		h.process.background.start(h.spend(price), nothing)
+	}
+}
