@@ -77,6 +77,9 @@ func (h *host) start() {
 	p.prover = h.standIn.Simulated(h.standIn.Profile()).WithTitles(p.seats.Roster.Title)
 	threads := func(n int) pool { return pool{tenant: &p.tenant, free: n} }
 	p.thread, p.network, p.background, p.api = threads(1), threads(1), threads(1), threads(h.cores)
+	if h.machine.rental != nil { // each link has its own goroutines, and at these prices a builder's need more than a core
+		p.network = threads(h.cores)
+	}
 	widths := core.Widths(h.cores)
 	p.workers, p.spare, p.checks = threads(h.cores+spareThreads), threads(widths[core.LaneSpare]), threads(widths[core.LaneItem])
 	p.paid, p.door = p.performAll, newDoor(p)
