@@ -26,6 +26,8 @@ import (
 // a disk that is this far behind would otherwise keep every body for ever.
 const maxUnwritten = 8
 
+const replicasFolder = "replicas"
+
 var (
 	errDiskBehind  = errors.New("too many batches are waiting for the disk")
 	errChainBehind = core.Refuse(core.CodeNotReady, "this builder is catching up with the chain, or too few builders have told it how far that is; try again, or try another")
@@ -35,6 +37,7 @@ type builderRole struct {
 	*node
 	batches   *store.Batches // those that it serves: the chain's, or else its own
 	own       shelf          // belongs to the writer
+	replicas  *store.Replicas
 	feed      *api.Feed
 	unwritten chan unwritten
 	writer    sync.WaitGroup
@@ -65,7 +68,10 @@ func openBuilder(n *node, cfg core.Config) (role, protocol, error) {
 		node: n, batches: batches, own: shelf{Batches: batches, keep: n.opts.KeepBatches},
 		feed: api.NewFeed(), unwritten: make(chan unwritten, maxUnwritten),
 	}
-	if cfg.Commits != nil {
+	if b.replicas, err = store.OpenReplicas(n.opts.FS, filepath.Join(n.opts.Dir, replicasFolder), n.log); err != nil {
+		return nil, nil, errors.Join(err, batches.Close())
+	}
+	if cfg.Replicas = b.replicas; cfg.Commits != nil {
 		cfg.Records = records{b}
 	}
 	b.builder = builder.New(cfg)
@@ -111,6 +117,8 @@ func (b *builderRole) apply(effect core.Effect) bool {
 	switch e := effect.(type) {
 	case core.Covered:
 		b.feed.Covered(b.builder.Time(b.now()), e.Segments)
+	case core.Replica:
+		b.replicas.Append(e, func(err error) { b.post(core.ReplicaSynced{Seq: e.Seq, Err: b.noteCopy(err)}) })
 	case core.Sealed:
 		b.sealed(e)
 	case core.Proposed:
@@ -186,6 +194,7 @@ func (b *builderRole) drain() {
 }
 
 func (b *builderRole) close() error {
+	b.replicas.Close()
 	close(b.unwritten)
 	b.writer.Wait()
 	if b.chain != nil {

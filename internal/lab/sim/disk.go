@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/memlog"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -38,11 +39,13 @@ type write struct {
 // replaced, so a snapshot need not copy them.
 type contents struct {
 	core.Recovered
-	copies []core.Copy
+	copies   []core.Copy
+	replicas memlog.Replicas
 }
 
 func (c contents) snapshot() contents {
 	c.Items, c.Stories, c.copies = slices.Clip(c.Items), slices.Clip(c.Stories), slices.Clip(c.copies)
+	c.replicas = slices.Clip(c.replicas)
 	return c
 }
 
@@ -80,6 +83,10 @@ func (d *disk) copy(one core.Copy, done func(error)) {
 			c.copies = slices.DeleteFunc(slices.Clone(c.copies), func(old core.Copy) bool { return old.Seq <= one.Through })
 		}
 	}, done})
+}
+
+func (d *disk) replicate(one core.Replica, done func(error)) {
+	d.write(write{func(c *contents) { c.replicas.Apply(one, nil) }, done})
 }
 
 func (d *disk) write(w write) {

@@ -186,6 +186,9 @@ func (p *process) perform(effect core.Effect) {
 	case core.Copy:
 		p.background.start(p.charge(cost.LoggedItem, 1), nothing) // either is a proof, and little else
 		p.disk.copy(e, func(err error) { p.report(core.Copied{Seq: e.Seq, Err: err}) })
+	case core.Replica:
+		p.background.start(p.charge(cost.LoggedItem, 1), nothing)
+		p.disk.replicate(e, func(err error) { p.report(core.ReplicaSynced{Seq: e.Seq, Err: err}) })
 	case core.Taken:
 		p.taken(e)
 	case core.Answer:

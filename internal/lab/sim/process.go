@@ -115,6 +115,7 @@ func (p *process) boot() {
 		if p.consensus != nil && p.consensus.batches != nil {
 			config.Records = records{&p.history, p.host}
 		}
+		config.Replicas = &p.disk.durable.replicas
 		p.builder = builder.New(config)
 		for _, s := range slices.Backward(p.shelf) {
 			p.builder.Recall(s.Batch)

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/memlog"
 	"github.com/tidewater-chain/tidewater/internal/protocol/builder"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
@@ -46,22 +47,23 @@ func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
 func (e *events) Pop() any     { x := (*e)[len(*e)-1]; *e = (*e)[:len(*e)-1]; return x }
 
 type node struct {
-	id      genesis.Node
-	machine core.Machine
-	hostile bool
-	life    int
-	born    time.Duration
-	disk    core.Recovered
-	copies  []core.Copy
-	copied  time.Duration     // when its last copy is on the disk
-	records chaintest.Records // a builder's
-	links   map[genesis.Node]*link
-	wake    int
-	paused  time.Duration
-	waiting []func()
-	skew    time.Duration
-	told    int
-	decoder *wire.Decoder
+	id       genesis.Node
+	machine  core.Machine
+	hostile  bool
+	life     int
+	born     time.Duration
+	disk     core.Recovered
+	copies   []core.Copy
+	replicas memlog.Replicas
+	copied   time.Duration     // when its last copy is on the disk
+	records  chaintest.Records // a builder's
+	links    map[genesis.Node]*link
+	wake     int
+	paused   time.Duration
+	waiting  []func()
+	skew     time.Duration
+	told     int
+	decoder  *wire.Decoder
 }
 
 // link is one end's.
@@ -159,6 +161,7 @@ func (w *world) start(n *node) {
 		disk.Items, disk.Stories = slices.Clone(disk.Items), slices.Clone(disk.Stories)
 		n.machine = relay.New(cfg, disk)
 	} else {
+		cfg.Replicas = &n.replicas
 		n.machine = builder.New(cfg)
 	}
 	w.step(n, core.Wake{})
@@ -289,6 +292,8 @@ func (w *world) step(n *node, e core.Event) {
 			w.post(n, w.delay(10*time.Millisecond), just(core.Checkpointed{}))
 		case core.Copy:
 			w.copy(n, e)
+		case core.Replica:
+			w.replicate(n, e)
 		case core.Covered:
 			w.stats["covered"] += len(e.Segments)
 			s := pick(w, e.Segments...)
@@ -318,6 +323,20 @@ func (w *world) copy(n *node, c core.Copy) {
 		}
 		n.copies = append(slices.DeleteFunc(n.copies, func(old core.Copy) bool { return old.Seq <= c.Through }), c)
 		return core.Copied{Seq: c.Seq}
+	})
+}
+
+// replicate ends writes in their order, as the disk does.
+func (w *world) replicate(n *node, r core.Replica) {
+	w.stats["replicas"]++
+	n.copied = max(n.copied, w.now+w.delay(10*time.Millisecond))
+	w.post(n, n.copied-w.now, func() core.Event {
+		synced := core.ReplicaSynced{Seq: r.Seq}
+		if w.chance(w.slowly / 2) {
+			synced.Err = fmt.Errorf("full")
+		}
+		n.replicas.Apply(r, synced.Err)
+		return synced
 	})
 }
 

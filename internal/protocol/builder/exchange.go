@@ -81,6 +81,7 @@ func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
 	if a.Proof != nil {
 		b.mesh.Folder().Supersede(&fold.Whole{Aggregate: a, From: b.cfg.Self}, madeFrom)
 		b.noteExported(a.Set, b.feeds)
+		b.replicas.Exported(a)
 	}
 	b.serve(a, b.builders((*peers.Peer).Heard))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/export"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fold"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -45,9 +46,10 @@ func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
 	return news.Has(b.cfg.Genesis.Seat(feed).Origin) || news.Common(b.shards[id.Shard].strays) > 0 || b.exporter.Awaits(feed, id)
 }
 
-func (b role) Imported(from genesis.Node, exported set.Set) {
+func (b role) Imported(from genesis.Node, exported proof.Aggregate) {
 	if p := b.mesh.Peers().Find(from); p != nil && !p.IsRelay() && p.Beat != nil {
-		b.noteExported(exported, p.Beat.Feeds)
+		b.noteExported(exported.Set, p.Beat.Feeds)
+		b.replicas.Exported(exported)
 	}
 }
 

@@ -59,7 +59,7 @@ func (b *Builder) followsWallClock(o mesh.Opinions) bool {
 	return b.mesh.TryJump(b.seconded && quorum) && (!unfed || c.Followed(now, o.EveryBuilder))
 }
 
-func (role) ClockSet() {}
+func (b role) ClockSet() { b.replicas.ClockSet() }
 
 // checkPatience leaves a new item two of its six ticks for its way here. After those, an empty pool would be a false answer.
 const checkPatience set.Ticks = 4

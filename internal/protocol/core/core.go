@@ -48,6 +48,9 @@ type Config struct {
 	// Copies are those that its disk held when it started, by rising Seq.
 	Copies []Copy
 
+	// Replicas is a builder's disk, or nil if there is nothing to read back.
+	Replicas ReplicaLog
+
 	// Anchor is the time at the steady clock's zero, by an earlier life that was anchored and the machine's uptime since; or 0.
 	Anchor item.Time
 

@@ -64,9 +64,9 @@ func (m *Mesh) imported(e imported) {
 	case proof.Invalid(e.err):
 		m.peers.Convict(e.claim.From, e.err)
 	case e.err == nil && a.Cutoff <= m.Time().Add(m.cadence.Length()) && m.folder.Keeps(e.claim):
-		m.role.Imported(e.claim.From, a.Set)
 		m.folder.Recap(e.claim)
 		m.Proven(e.claim, m.fetcher.Import(a.Set))
+		m.role.Imported(e.claim.From, a)
 		m.folder.Trim(e.claim)
 	}
 }

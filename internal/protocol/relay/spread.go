@@ -144,7 +144,7 @@ func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 	return false, nil
 }
 
-func (role) Imported(genesis.Node, set.Set) {}
+func (role) Imported(genesis.Node, proof.Aggregate) {}
 
 func (r role) Vacated(name set.Name) { r.publisher.Vacated(name) }
 

@@ -90,6 +90,13 @@ func (m *manifest) listed(journal uint8) (numbers []uint64) {
 	return numbers
 }
 
+// length is how much of a file has been synced.
+func (m *manifest) length(id fileID) int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.lengths[id]
+}
+
 // ensure makes the manifest exist durably. It comes before any other file is
 // made, so that a folder with files and no manifest is known to be damaged.
 func (m *manifest) ensure() (err error) {

@@ -1,0 +1,22 @@
+package builder
+
+import (
+	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// unexported returns those of a row's cells that no export is likely to bring. The others are synced with the export's proof,
+// which serves for a hundred feeds. No builder but its relay's own has a segment much sooner than that.
+func (b *Builder) unexported(id set.RowID, origins set.Bitmap) set.Bitmap {
+	if b.backfill.Older(id, meshAge) || !b.exports() {
+		return origins
+	}
+	return origins.And(b.shards[id.Shard].strays)
+}
+
+// mayRestore reports whether the builder has caught up, with its peers and with the chain. By then its disk has little that is news.
+func (b *Builder) mayRestore() bool {
+	_, behind := b.mesh.Behind()
+	ahead := b.builders(func(p *peers.Peer) bool { return p.Live() && p.Beat.Height > b.mesh.Follower().Tip().Height() })
+	return !behind && b.mesh.Clock().Confirmed() && 3*len(ahead) <= b.mesh.Roster().Builders()
+}

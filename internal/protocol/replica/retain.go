@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	// Each record is reviewed once in reviewTicks, so that no step has a whole block's segments.
+	reviewTicks = 4
+	// An idle builder writes an empty replica after markTicks, to say how long it has run and what may go.
+	markTicks = 4
+)
+
+type retention struct {
+	through    uint64 // no replica up to this one is needed
+	told       uint64 // the last that the disk was told
+	lastFilled uint64 // the last replica that has segments
+}
+
+// review takes out of some records the segments that have been settled or have expired.
+func (l *Log) review() {
+	for i := int(l.mesh.Ticks() % reviewTicks); i < len(l.records); i += reviewTicks {
+		if r := l.records[i]; !r.writing {
+			l.sift(r)
+			r.reread = r.reread || slices.ContainsFunc(r.segments, l.wantedBack)
+		}
+	}
+}
+
+func (l *Log) sift(r *record) {
+	r.segments = slices.DeleteFunc(r.segments, func(s *set.Segment) bool {
+		if l.live(s) {
+			return false
+		}
+		if n := l.mesh.Follower().Settling(s); n != nil {
+			if n.Height() > r.settled.Height() {
+				r.settled = n
+			}
+			return true
+		}
+		if l.mesh.Clock().Trusted() && s.Expiry() <= l.mesh.Time() {
+			r.expiry = max(r.expiry, s.Expiry())
+			return true
+		}
+		return false
+	})
+}
+
+// ClockSet has the records read again whose segments may not have expired after all.
+func (l *Log) ClockSet() {
+	for _, r := range l.records {
+		r.reread = r.reread || r.expiry > l.mesh.Time()
+	}
+}
+
+// trim lets go of the front of the log.
+func (l *Log) trim() {
+	now, lifetime := l.read(l.mesh.Steady()), uint64(item.MaxLifetime.Milliseconds())
+	aged := now - min(now, lifetime)
+	l.scanned = max(l.scanned, min(l.inherited, aged))
+	end := l.last
+	if l.scanned < l.inherited {
+		end = l.scanned
+	}
+	for len(l.records) > 0 && l.records[0].seq <= end {
+		if r := l.records[0]; r.writing || !l.decided(r) && (r.seq > aged || slices.ContainsFunc(r.segments, l.live)) {
+			end = r.seq - 1
+			break
+		}
+		l.records[0], l.records = nil, l.records[1:]
+	}
+	l.through, l.lastFilled = max(l.through, end), max(l.lastFilled, l.inherited)
+	idle := now >= l.last+uint64(l.cfg.Genesis.Tick().Of(markTicks).Milliseconds())
+	if idle && l.told < l.lastFilled && len(l.underWay) == 0 {
+		l.append(proof.Input{}, nil)
+	}
+}
+
+// decided reports whether witnessed batches have ended all that a record has. One that is not witnessed may yet be replaced.
+func (l *Log) decided(r *record) bool {
+	tally := l.mesh.Tally()
+	closed := r.expiry == 0 || tally.Witnessed() != nil && r.expiry <= tally.Witnessed().Head.Cleared()
+	return len(r.segments) == 0 && closed && (r.settled == nil || tally.Firm(r.settled))
+}

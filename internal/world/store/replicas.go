@@ -1,0 +1,264 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+const (
+	replicaSuffix = ".replicas"
+	// replicaFileBytes is about a second of a builder's replicas at 20,000 items a second. It is also what one Read holds.
+	replicaFileBytes = 16 << 20
+)
+
+// Replicas is a journal of what a builder has covered, in a folder of its own. It is a core.ReplicaLog, and safe for concurrent use.
+//
+// It may have gigabytes, so a start reads only the last file. Each file is numbered by the Seq of its first replica, which says what the file before may hold.
+type Replicas struct {
+	journal *journal
+	logger  *slog.Logger
+	last    uint64
+	through atomic.Uint64
+	pruning atomic.Bool
+
+	mu      sync.Mutex
+	waiting []replicaRequest // the machine bounds them
+	writing bool
+	closed  bool
+	running sync.WaitGroup
+}
+
+type replicaRequest struct {
+	core.Replica
+	done func(error)
+}
+
+// OpenReplicas writes nothing, so a builder can start on a full disk, and takes no lock: the caller has that of the folder above.
+func OpenReplicas(disk vfs.FS, path string, logger *slog.Logger) (*Replicas, error) {
+	dir := folder{disk, path}
+	r := &Replicas{logger: logger, journal: &journal{dir: dir, manifest: &manifest{dir: dir}, suffix: replicaSuffix, fileBytes: replicaFileBytes}}
+	if err := r.open(); err != nil {
+		return nil, fmt.Errorf("open the replicas in %s: %w", path, err)
+	}
+	return r, nil
+}
+
+func (r *Replicas) open() error {
+	j := r.journal
+	if err := j.manifest.load(); err != nil && !isDamage(err) {
+		return err
+	}
+	files, err := r.files()
+	if err != nil {
+		return err
+	}
+	for _, number := range j.manifest.listed(j.index) {
+		if !slices.ContainsFunc(files, func(f journalFile) bool { return f.id.number == number }) {
+			r.logDamage(fmt.Errorf("%s is gone", j.dir.join(fileName(number, "*", j.suffix))))
+			delete(j.manifest.lengths, fileID{j.index, number})
+		}
+	}
+	if j.closed = files; len(files) == 0 {
+		return nil
+	}
+	newest := &files[len(files)-1]
+	replicas, err := r.readFile(*newest)
+	r.last = newest.id.number
+	for _, one := range replicas {
+		r.last = one.Seq
+		r.through.Store(one.Through)
+	}
+	newest.rank = r.last
+	return err
+}
+
+// files lists the files in order. Each but the last has the highest rank that it may hold.
+func (r *Replicas) files() ([]journalFile, error) {
+	names, err := r.journal.dir.list(replicaSuffix)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	files := make([]journalFile, len(names))
+	for i, name := range names {
+		files[i].name, files[i].rank = name, math.MaxUint64
+		if _, err := fmt.Sscanf(name, "%d-", &files[i].id.number); err != nil {
+			return nil, fmt.Errorf("%s is not a file of this log", r.journal.dir.join(name))
+		}
+		if i > 0 {
+			files[i-1].rank = files[i].id.number - 1
+		}
+	}
+	return files, nil
+}
+
+// Last implements core.ReplicaLog.
+func (r *Replicas) Last() uint64 { return r.last }
+
+// Read implements core.ReplicaLog.
+func (r *Replicas) Read(after uint64) ([]core.Replica, error) {
+	after = max(after, r.through.Load())
+	files, err := r.files()
+	for _, file := range files {
+		if file.rank <= after {
+			continue
+		}
+		replicas, err := r.readFile(file)
+		if replicas = slices.DeleteFunc(replicas, func(one core.Replica) bool { return one.Seq <= after }); err != nil || len(replicas) > 0 {
+			return replicas, err
+		}
+	}
+	return nil, err
+}
+
+// readFile logs damage and passes over it. It may return replicas whose sync never ended: the builder vouches only for what it writes again.
+func (r *Replicas) readFile(file journalFile) (replicas []core.Replica, _ error) {
+	j := r.journal
+	f := newFramer(file.name)
+	f.synced = j.manifest.length(file.id) // before the read, since the file may be growing
+	data, err := j.dir.read(file.name)
+	switch {
+	case isCorrupt(err):
+		r.logDamage(err)
+	case errors.Is(err, fs.ErrNotExist): // it has just been pruned
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	frames, corrupt := f.scan(data)
+	if size := int64(len(data)); size < f.synced {
+		corrupt = append(corrupt, span{size, f.synced})
+	}
+	for _, frame := range frames {
+		if one, err := decodeReplica(frame.payload); err == nil {
+			replicas = append(replicas, one)
+		} else {
+			corrupt = append(corrupt, span{frame.offset, frame.offset + headerBytes + int64(len(frame.payload))})
+		}
+	}
+	for _, s := range corrupt {
+		r.logDamage(&CorruptError{File: j.dir.join(file.name), Offset: s.start, Bytes: s.end - s.start})
+	}
+	return replicas, nil
+}
+
+func (r *Replicas) logDamage(err error) {
+	r.logger.Error("the disk lost replicas of pending items", "error", err)
+}
+
+// Append syncs a replica, together with all that are waiting. It doesn't block: done is called once, on another goroutine.
+func (r *Replicas) Append(one core.Replica, done func(error)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed {
+		go done(ErrClosed)
+		return
+	}
+	if r.waiting = append(r.waiting, replicaRequest{one, done}); !r.writing {
+		r.writing = true
+		r.running.Go(func() {
+			for group := r.next(); len(group) > 0; group = r.next() {
+				r.commit(group)
+			}
+		})
+	}
+}
+
+func (r *Replicas) next() (group []replicaRequest) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	group, r.waiting, r.writing = r.waiting, nil, len(r.waiting) > 0
+	return group
+}
+
+// commit gives space back even when it fails, or else a disk that the replicas had filled would stay full.
+func (r *Replicas) commit(group []replicaRequest) {
+	records := make([]record, len(group))
+	for i, request := range group {
+		records[i] = replicaRecord(request.Replica)
+	}
+	err := r.journal.dir.make()
+	if err == nil {
+		r.journal.number = group[0].Seq - 1 // in case this begins a file
+		err = r.journal.append(records)
+	}
+	for _, request := range group {
+		request.done(err)
+	}
+	if through := group[len(group)-1].Through; through > r.through.Load() {
+		r.through.Store(through)
+		r.startPruning()
+	}
+}
+
+// startPruning deletes files on a goroutine of its own, since clients wait for the next sync.
+func (r *Replicas) startPruning() {
+	if r.pruning.Swap(true) {
+		return
+	}
+	r.running.Go(func() {
+		through := r.through.Load()
+		r.prune(through)
+		if r.pruning.Store(false); r.through.Load() > through {
+			r.startPruning()
+		}
+	})
+}
+
+// prune has no use for errors: a file that stays is deleted next time, and one that is still listed is only reported as lost.
+func (r *Replicas) prune(through uint64) {
+	j := r.journal
+	if spent := j.spent(through); len(spent) > 0 {
+		_ = j.manifest.commit(func() {
+			for _, file := range spent {
+				delete(j.manifest.lengths, file.id)
+			}
+		})
+		_ = j.remove(spent)
+		_ = j.dir.sync() // or a power cut would bring them back
+	}
+}
+
+// Close finishes the writes that are waiting. Their done functions must not be blocked on the caller.
+func (r *Replicas) Close() {
+	r.mu.Lock()
+	r.closed = true
+	r.mu.Unlock()
+	r.running.Wait()
+	r.journal.close()
+	r.journal.manifest.close()
+}
+
+// replicaRecord has the proof last, so that it is copied only once.
+func replicaRecord(one core.Replica) record {
+	in := codec.OpeningOf(one.Input, one.Segments)
+	write := func(w *codec.Writer) {
+		w.Uint(one.Seq)
+		w.Uint(one.Through)
+		w.Opening(in)
+	}
+	size := codec.Measure()
+	write(&size)
+	w := codec.AppendTo(make([]byte, 0, size.Len()))
+	write(&w)
+	return record{rank: one.Seq, parts: [][]byte{w.Buffer(), one.Proof}}
+}
+
+func decodeReplica(payload []byte) (one core.Replica, _ error) {
+	r := codec.NewReader(payload)
+	one.Seq, one.Through = r.Uint(), r.Uint()
+	one.Input = r.Opening()
+	one.Proof = slices.Clone(r.Rest())
+	one.Segments = slices.DeleteFunc(slices.Collect(one.Open.Segments()), (*set.Segment).IsStub)
+	return one, r.Finish()
+}
