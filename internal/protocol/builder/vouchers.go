@@ -62,8 +62,12 @@ func (is *issuer) add(s *set.Segment) {
 	}
 }
 
-// vacated is for a cell whose next segment has not been synced.
-func (is *issuer) vacated(name set.Name) { is.synced[name.Row()].Remove(name.Origin) }
+// covered is for segments that have just become live. What was synced under their names before may have been other segments.
+func (is *issuer) covered(segments []*set.Segment) {
+	for _, s := range segments {
+		is.synced[s.Name().Row()].Remove(s.Name().Origin)
+	}
+}
 
 func (is *issuer) appendVoucher(list []wire.Voucher, s *set.Segment) []wire.Voucher {
 	name := s.Name()

@@ -224,5 +224,5 @@ func (r role) Beat(p *peers.Peer, beat *wire.Beat) {
 func (r role) Account() {
 	r.heedBuilders()
 	r.mesh.TickLedgers()
-	r.vouchers.tick(func(*set.Segment) bool { return false })
+	r.vouchers.tick()
 }

@@ -174,6 +174,7 @@ func TestTwoLiarsCannotHaveAnItemOnOneDiskAcknowledged(t *testing.T) {
 
 func TestAReceiptForAnotherVersionCountsForNothing(t *testing.T) {
 	s := newStage(4)
+	s.Nodes[4].DiskError = errFull // or the builder would vouch
 	s.Intercept = func(_ int, e core.Effect) core.Effect {
 		if send, ok := e.(core.Send); ok && send.Message.Kind() == wire.KindReceipt {
 			other := send.Message.(*wire.Receipt).Segments[0]

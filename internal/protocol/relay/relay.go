@@ -86,7 +86,7 @@ func New(cfg core.Config, recovered core.Recovered) *Relay {
 	duty := mesh.Duty{Vouching: r.keys, Ledgers: make([]*credit.Ledger, g.ShardCount()), Places: overlay.MaxRelayLinks, FoldTime: foldTime(g)}
 	duty.Ledgers[r.seat.Shard] = r.ledger
 	r.mesh = mesh.New(cfg, duty, role{r})
-	r.vouchers = newVouchers(cfg, r.mesh, r.keys)
+	r.vouchers = newVouchers(cfg, r.mesh, r.keys, r)
 	r.publisher = publish.New(g, cfg.Self, r.mesh.Pool(), cfg.Random, r.mesh.Fetcher().Offered)
 	r.publisher.SetUplink(cfg.Uplink)
 	r.gate = credit.NewGate(r.ledger, r.seat.Origin)

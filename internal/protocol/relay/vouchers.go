@@ -28,9 +28,10 @@ const (
 // Invariant: a builder counts for a segment only if it has a seat, and its tag is right for that segment's digest.
 // The relay asks again about a few segments in each tick, however many lack vouchers.
 type vouchers struct {
-	cfg  core.Config
-	mesh *mesh.Mesh
-	keys *vouch.Keys
+	cfg     core.Config
+	mesh    *mesh.Mesh
+	keys    *vouch.Keys
+	clients clients
 
 	tallies   map[wire.Version]*tally
 	roster    *roster.Roster          // by which the builders in the tallies have seats
@@ -38,13 +39,20 @@ type vouchers struct {
 	passed    map[[2]genesis.Node]int // in this tick, by builder and peer
 }
 
+// clients are those that wait for vouchers.
+type clients interface {
+	awaits(*set.Segment) bool
+	vouched(*set.Segment)
+}
+
 type tally struct {
 	builders set.Bitmap
 	askedAt  uint64 // in ticks
+	told     bool   // the clients, that there are enough
 }
 
-func newVouchers(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys) *vouchers {
-	return &vouchers{cfg: cfg, mesh: m, keys: keys, tallies: map[wire.Version]*tally{}, roster: m.Roster(), passed: map[[2]genesis.Node]int{}}
+func newVouchers(cfg core.Config, m *mesh.Mesh, keys *vouch.Keys, c clients) *vouchers {
+	return &vouchers{cfg: cfg, mesh: m, keys: keys, clients: c, tallies: map[wire.Version]*tally{}, roster: m.Roster(), passed: map[[2]genesis.Node]int{}}
 }
 
 // vouchersFor counts the builders that have synced one of the relay's live segments.
@@ -52,6 +60,14 @@ func (r *Relay) vouchersFor(s *set.Segment) int { return r.vouchers.tally(s).bui
 
 // enoughVouchers reports whether over a third of the builders have synced one of the relay's live segments. It is false of nil.
 func (r *Relay) enoughVouchers(s *set.Segment) bool { return s != nil && r.vouchers.enough(s) }
+
+// awaits reports whether a client waits for a segment's vouchers.
+func (r *Relay) awaits(s *set.Segment) bool {
+	return slices.ContainsFunc(r.confirming, func(q *request) bool {
+		story := r.stories.byID[q.id]
+		return story != nil && story.Segment == s.Name()
+	})
+}
 
 func (vs *vouchers) enough(s *set.Segment) bool {
 	return vs.tally(s).builders.Len() >= vouch.Enough(vs.mesh.Roster().Builders())
@@ -86,8 +102,8 @@ func (vs *vouchers) own(tick set.Tick) *set.Segment {
 	return vs.mesh.Live(set.Name{Tick: tick, Shard: seat.Shard, Origin: seat.Origin})
 }
 
-// take counts the relay's own vouchers, and returns the segments that they have given enough.
-func (vs *vouchers) take(from *peers.Peer, list []wire.Voucher) (vouched []*set.Segment) {
+// take counts the relay's own vouchers, and passes on those that a builder has sent for its peers.
+func (vs *vouchers) take(from *peers.Peer, list []wire.Voucher) {
 	if !from.IsRelay() {
 		vs.passOn(from, list)
 	}
@@ -102,12 +118,19 @@ func (vs *vouchers) take(from *peers.Peer, list []wire.Voucher) (vouched []*set.
 		if tag, ok := vs.keys.VoucherTag(v.Builder, s.Digest()); !ok || tag != v.Tag || vs.keys.DialKey(v.Builder) != vs.roster.Latest(v.Builder).DialKey {
 			continue
 		}
-		had := vs.enough(s)
-		if vs.tally(s).builders.Add(index); !had && vs.enough(s) {
-			vouched = append(vouched, s)
-		}
+		vs.tally(s).builders.Add(index)
+		vs.tell(s)
 	}
-	return vouched
+}
+
+// tell reports whether a segment has enough vouchers, and tells the clients if that is news.
+func (vs *vouchers) tell(s *set.Segment) bool {
+	t, enough := vs.tally(s), vs.enough(s)
+	news := enough && !t.told
+	if t.told = enough; news {
+		vs.clients.vouched(s)
+	}
+	return enough
 }
 
 func (vs *vouchers) passOn(builder *peers.Peer, list []wire.Voucher) {
@@ -131,20 +154,16 @@ func (vs *vouchers) passOn(builder *peers.Peer, list []wire.Voucher) {
 	}
 }
 
-// tick chooses what to ask about, before the beats: what clients wait for, and then
-// the rest in turn, from the youngest. It returns the segments that have enough, since fewer will do once builders have left.
-func (vs *vouchers) tick(awaited func(*set.Segment) bool) (vouched []*set.Segment) {
+// tick chooses what to ask about, before the beats: what clients wait for, and then the rest in turn, from the youngest.
+func (vs *vouchers) tick() {
 	clear(vs.passed)
 	maps.DeleteFunc(vs.tallies, func(v wire.Version, _ *tally) bool { return vs.own(v.Tick) == nil })
 	var urgent, others []*set.Segment
 	for _, cells := range slices.Backward(vs.mesh.Pool().Column(vs.cfg.Genesis.Seat(vs.cfg.Self))) {
 		switch s := vs.own(cells.Tick); {
-		case vs.enough(s):
-			if awaited(s) {
-				vouched = append(vouched, s)
-			}
+		case vs.tell(s): // fewer will do once builders have left
 		case s.Term() != vs.cfg.Term || vs.mesh.Row()-cells.Tick < askAfter:
-		case awaited(s):
+		case vs.clients.awaits(s):
 			urgent = append(urgent, s)
 		default:
 			others = append(others, s)
@@ -157,7 +176,6 @@ func (vs *vouchers) tick(awaited func(*set.Segment) bool) (vouched []*set.Segmen
 			vs.tally(s).askedAt, vs.unvouched = vs.mesh.Ticks(), append(vs.unvouched, wire.Unvouched{Relay: vs.cfg.Self, Row: s.Name().Tick})
 		}
 	}
-	return vouched
 }
 
 // beat asks each peer about one segment. It tells a builder of the relay's own, and then of each peer and what that asks about.
