@@ -2,12 +2,14 @@ package client_test
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"testing"
 
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // A relay may close an idle connection just as a client begins to write to it.
@@ -42,7 +44,8 @@ func answerOnceAndReset(conn *net.TCPConn) {
 		return
 	}
 	io.Copy(io.Discard, request.Body)
-	io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+	story := fmt.Sprintf(`{"id": "%v"}`, item.Body("item").ID())
+	fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(story), story)
 	in.Peek(1)
 	conn.SetLinger(0)
 }

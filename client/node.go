@@ -105,7 +105,11 @@ func (n *Node) submit(ctx context.Context, query url.Values, encodedItem, proof 
 	if err != nil && AsProblem(err) == nil && wasIdle.Load() && ctx.Err() == nil {
 		response, err = n.post(ctx, path, encodedItem, proof)
 	}
-	return decode[Story](response, err)
+	story, err := decode[Story](response, err)
+	if err == nil && story.ID != item.Body(encodedItem).ID() {
+		return Story{}, fmt.Errorf("the answer to %s is no story of this item, so it is not a relay's", path)
+	}
+	return story, err
 }
 
 func (n *Node) post(ctx context.Context, path string, encodedItem, proof []byte) (*http.Response, error) {
@@ -273,7 +277,7 @@ func (n *Node) do(req *http.Request) (*http.Response, error) {
 	defer resp.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(resp.Body, maxProblemBytes))
 	var problem Problem
-	if err != nil || json.Unmarshal(body, &problem) != nil || problem.Code == "" {
+	if err != nil || json.Unmarshal(body, &problem) != nil || problem.Code == "" || problem.Type != problemType+problem.Code {
 		// Not a node's answer but a proxy's, say, so it tells nothing about the outcome.
 		return nil, fmt.Errorf("%s %s: %s", req.Method, req.URL, resp.Status)
 	}

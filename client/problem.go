@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -22,6 +23,22 @@ type Problem struct {
 
 func (p *Problem) Error() string {
 	return fmt.Sprintf("%s (%d): %s", p.Code, p.Status, p.Detail)
+}
+
+// problemType, and then its code, is the Type of every problem that a node sends. A gateway's own JSON has another.
+const problemType = "urn:tidewater:problem:"
+
+// notAccepted lists the codes with which a relay says that it did not take an item, and never will from that request.
+var notAccepted = []string{
+	"truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
+	"bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined",
+	"over_rating", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
+}
+
+// Conclusive reports whether the problem is a relay's word that it did not take the item from this request.
+// After any other answer, one with a code that is newer than this package included, the item may be carried.
+func (p *Problem) Conclusive() bool {
+	return p.Type == problemType+p.Code && slices.Contains(notAccepted, p.Code)
 }
 
 // Refused reports whether the node declined for now, so that the same request

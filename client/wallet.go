@@ -17,14 +17,19 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // DefaultLifetime is how long an item lives if its expiry is left out.
 const DefaultLifetime = time.Minute
 
 const (
-	// attemptTimeout is the 2 s in which a relay must answer, and 3 s to upload.
-	attemptTimeout = 5 * time.Second
+	// A relay must answer within answerWithin or answerTicks, whichever is longer. The upload is given uploadTime more.
+	answerWithin = 2 * time.Second
+	answerTicks  = 4
+	uploadTime   = 3 * time.Second
+	// replicatedTicks is how long after its sync a relay that reaches the builders has replicated an item.
+	replicatedTicks = 7
 	// After every relay has failed, the wallet pauses for as long as the most
 	// hopeful of them asked, within these bounds.
 	minPause, maxPause = 250 * time.Millisecond, 4 * time.Second
@@ -57,24 +62,26 @@ type Wallet struct {
 	network item.Network
 	chain   bool
 	minLife time.Duration // that relays accept
+	tick    set.Cadence
 	prover  proof.System
 	relays  []*Node
 	first   atomic.Int64 // index of the relay that accepted last
 }
 
 // NewWallet returns a wallet for a network. It tries the relays in the order
-// given, and stays with one for as long as that accepts.
+// given, and stays with one for as long as that accepts. Each is asked for
+// [AckReplicated], unless [Node.WithAck] has chosen otherwise.
 func NewWallet(g *genesis.Genesis, key *item.Key, relays ...*Node) (*Wallet, error) {
 	prover, err := proof.NewStandIn(g)
 	if err != nil {
 		return nil, err
 	}
-	return &Wallet{key: key, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), prover: prover, relays: relays}, nil
+	return &Wallet{key: key, network: g.Network(), chain: g.BlockInterval() > 0, minLife: g.MinLifetime(), tick: g.Tick(), prover: prover, relays: relays}, nil
 }
 
 // WithKey returns a wallet like w for another sender.
 func (w *Wallet) WithKey(key *item.Key) *Wallet {
-	return &Wallet{OnFailure: w.OnFailure, key: key, network: w.network, chain: w.chain, minLife: w.minLife, prover: w.prover, relays: w.relays}
+	return &Wallet{OnFailure: w.OnFailure, key: key, network: w.network, chain: w.chain, minLife: w.minLife, tick: w.tick, prover: w.prover, relays: w.relays}
 }
 
 // A Submission is an item with its proof.
@@ -107,8 +114,8 @@ type Receipt struct {
 // Submit sends an item to one relay after another until one accepts it, one
 // finds it invalid, ctx ends, or the item is too close to its expiry.
 //
-// If a request went unanswered, a relay may hold the item despite the error,
-// which then wraps ErrUndecided. After any other error, none got it from this call; but
+// Unless each request that got through had a relay's [Problem.Conclusive] answer, a relay may hold
+// the item despite the error, which then wraps ErrUndecided. After any other error, none got it from this call; but
 // a copy that was submitted before may still be included.
 func (w *Wallet) Submit(ctx context.Context, s Submission) (Receipt, error) {
 	undecided := false
@@ -164,24 +171,26 @@ func (w *Wallet) offer(ctx context.Context, s Submission) round {
 	return r
 }
 
-// insist is attempt, but gives a relay that has taken the item two ticks to have it confirmed. A long tick outlasts one request.
+// insist is attempt, but if the relay has logged the item and has yet to hear of replicas, it asks by ID until they are overdue.
+// That costs the relay far less than the upload, and the network less than a second relay's copy.
 func (w *Wallet) insist(ctx context.Context, relay *Node, s Submission) (story Story, undecided bool, err error) {
-	for until := time.Now().Add(w.minLife / 3); ; {
-		var again bool
-		story, again, err = attempt(ctx, relay, s)
-		undecided = undecided || again
-		if p := AsProblem(err); p == nil || p.Code != "unconfirmed" || !time.Now().Before(until) || !wait.For(ctx, minPause) {
-			return story, undecided, err
+	until := time.Now().Add(w.tick.Of(replicatedTicks))
+	story, undecided, err = w.attempt(ctx, relay, s)
+	if p := AsProblem(err); p == nil || p.Code != "unconfirmed" {
+		return story, undecided, err
+	}
+	for overdue := false; !overdue && wait.For(ctx, pollInterval); {
+		overdue = time.Now().After(until)
+		if news, ok := ask(ctx, []*Node{relay}, s.Body.ID()); ok && (news.Replicated || news.State == StateIncluded) {
+			return news, false, nil
 		}
 	}
+	return story, undecided, err
 }
 
-// inconclusive lists the errors after which an item may reach the relay's disk after all.
-var inconclusive = []string{"timeout", "disk_failing", "unconfirmed", "internal"}
-
 // attempt submits once. It is undecided if it failed, but the relay may carry the item all the same.
-func attempt(ctx context.Context, relay *Node, s Submission) (story Story, undecided bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+func (w *Wallet) attempt(ctx context.Context, relay *Node, s Submission) (story Story, undecided bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, uploadTime+max(answerWithin, w.tick.Of(answerTicks)))
 	defer cancel()
 	var connections atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connections.Add(1) }})
@@ -190,7 +199,7 @@ func attempt(ctx context.Context, relay *Node, s Submission) (story Story, undec
 		err = failed.Err // the caller names the relay
 	}
 	unanswered := connections.Load() // net/http sends again when a kept connection breaks
-	if p := AsProblem(err); p != nil && !slices.Contains(inconclusive, p.Code) {
+	if p := AsProblem(err); p != nil && p.Conclusive() {
 		unanswered--
 	}
 	return story, err != nil && unanswered > 0, err
@@ -249,7 +258,7 @@ func ask(ctx context.Context, relays []*Node, id item.ID) (best Story, ok bool) 
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		story, err := relay.Story(ctx, id)
 		cancel()
-		if err == nil && (rank(story) > rank(best) || rank(story) == rank(best) && story.Final) {
+		if err == nil && story.ID == id && (rank(story) > rank(best) || rank(story) == rank(best) && story.Final) {
 			best, ok = story, true
 		}
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
-// An answer is a Story, a *Problem, or one of these.
+// An answer is a Story, a *Problem, other JSON with a 200, or one of these.
 var (
 	errDown   = errors.New("connection refused")
 	errSilent = errors.New("no answer")
@@ -28,17 +28,18 @@ var (
 	accepted = Story{State: StateAccepted}
 	covered  = Story{State: StateCovered}
 	included = Story{State: StateIncluded, Height: 7, Final: true}
-	refused  = &Problem{Status: 429, Code: "over_rating", RetryAfterMs: 1000}
-	tooLate  = &Problem{Status: 503, Code: "timeout", RetryAfterMs: 1000}
-	unsure   = &Problem{Status: 503, Code: "unconfirmed", RetryAfterMs: 1000}
-	invalid  = &Problem{Status: 422, Code: "bad_proof"}
-	unknown  = &Problem{Status: 404, Code: "not_found"}
+	refused  = &Problem{Status: 429, Type: problemType + "over_rating", Code: "over_rating", RetryAfterMs: 1000}
+	tooLate  = &Problem{Status: 503, Type: problemType + "timeout", Code: "timeout", RetryAfterMs: 1000}
+	unsure   = &Problem{Status: 503, Type: problemType + "unconfirmed", Code: "unconfirmed", RetryAfterMs: 1000}
+	invalid  = &Problem{Status: 422, Type: problemType + "bad_proof", Code: "bad_proof"}
+	unknown  = &Problem{Status: 404, Type: problemType + "not_found", Code: "not_found"}
 )
 
 // A script is a relay that gives its answers in turn, and repeats the last.
 type script struct {
 	answers []any
 	posts   [][]byte
+	id      item.ID // of the last
 }
 
 func says(answers ...any) *script { return &script{answers: answers} }
@@ -52,14 +53,19 @@ func (s *script) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.Method == http.MethodPost {
 		httptrace.ContextClientTrace(req.Context()).GotConn(httptrace.GotConnInfo{})
 		body, _ := io.ReadAll(req.Body)
-		s.posts = append(s.posts, body)
+		sent, _, _ := item.Cut(body)
+		s.posts, s.id = append(s.posts, body), sent.ID()
 	}
 	if answer == errSilent {
 		<-req.Context().Done()
 		return nil, req.Context().Err()
 	}
+	if story, ok := answer.(Story); ok {
+		story.ID = s.id
+		answer = story
+	}
 	body, err := json.Marshal(answer)
-	resp := &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body))}
+	resp := &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body)), Request: req}
 	if problem, ok := answer.(*Problem); ok {
 		resp.StatusCode = problem.Status
 	}
@@ -116,12 +122,17 @@ func TestSubmitFailsOverWithTheSameBytesAndStays(t *testing.T) {
 	})
 }
 
-func TestSubmitGivesARelayTwoTicksToHaveAnItemConfirmed(t *testing.T) {
+func TestAfterUnconfirmedSubmitAsksByIDUntilReplicasAreOverdue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for at, first := range []*script{says(unsure, accepted), says(unsure)} {
-			w, s := walletOf(t, first, says(accepted))
-			if receipt, err := w.Submit(t.Context(), s); err != nil || receipt.Relay != w.relays[at] {
-				t.Errorf("want relay %d to accept: %v", at, err)
+		replicated := Story{State: StateCovered, Replicated: true}
+		for at, first := range []*script{says(unsure, covered, unknown, errDown, replicated), says(unsure, covered)} {
+			w, s := walletOf(t, first, says(replicated))
+			start := time.Now()
+			if receipt, err := w.Submit(t.Context(), s); err != nil || receipt.Relay != w.relays[at] || !receipt.Story.Replicated || len(first.posts) != 1 {
+				t.Errorf("want relay %d to accept, after one upload to the first; there were %d: %v", at, len(first.posts), err)
+			}
+			if took := time.Since(start); at == 1 && (took < 3500*time.Millisecond || took > 4*time.Second) {
+				t.Errorf("it went to the next relay after %v", took)
 			}
 		}
 	})
@@ -133,12 +144,17 @@ func TestSubmitSaysWhetherTheItemMayHaveGotIn(t *testing.T) {
 		undecided bool
 		maxPosts  int
 	}{
-		"invalid":                 {says(invalid), false, 1},
-		"refused to the end":      {says(refused), false, 17}, // one a second, until 3 s before expiry
-		"never reached":           {says(errDown), false, 0},
-		"silent, then refused":    {says(errSilent, refused), true, 17},
-		"unconfirmed, then wrong": {says(unsure, invalid), true, 2},
-		"timed out, then wrong":   {says(tooLate, invalid), true, 2},
+		"invalid":                          {says(invalid), false, 1},
+		"refused to the end":               {says(refused), false, 17}, // one a second, until 3 s before expiry
+		"never reached":                    {says(errDown), false, 0},
+		"silent, then refused":             {says(errSilent, refused), true, 17},
+		"unconfirmed, then wrong":          {says(unsure, invalid), true, 2},
+		"a gateway's own JSON":             {says(&Problem{Status: 504, Code: "gateway_timeout"}), true, 70},
+		"a gateway's, with a relay's code": {says(&Problem{Status: 400, Code: "bad_request"}), true, 70},
+		"a gateway's own 200":              {says(map[string]bool{"ok": true}), true, 70},
+		"a code of the future":             {says(&Problem{Type: problemType + "new", Status: 422, Code: "new"}), true, 1},
+		"a relay that was removed":         {says(&Problem{Type: problemType + "removed", Status: 503, Code: "removed", RetryAfterMs: 1000}), true, 17},
+		"timed out, then wrong":            {says(tooLate, invalid), true, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -17,7 +17,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -133,7 +132,7 @@ func TestAPageOnAnAllowedOriginSignsAgainOnlyWhatNoRelayCanHave(t *testing.T) {
 			submission := fixture.Must(io.ReadAll(r.Body))
 			sent <- submission[:len(submission)-proof.Size]
 			w.WriteHeader(http.StatusUnprocessableEntity) // so that the page does not try again by itself
-			fmt.Fprintf(w, `{"status": 422, "code": %q}`, <-codes)
+			fmt.Fprintf(w, `{"status": 422, "type": "urn:tidewater:problem:%[1]s", "code": %[1]q}`, <-codes)
 		} else {
 			fmt.Fprintf(w, `{"network": "%v"}`, devnet.genesis.Network())
 		}
@@ -169,16 +168,21 @@ func openOnAnEnding(t *testing.T, state string, end <-chan struct{}) (context.Co
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		w.Header().Set("Access-Control-Allow-Headers", "*")
+		var body item.Body
 		if r.Method == http.MethodPost {
-			sent <- fixture.Must(io.ReadAll(r.Body))
+			submission := fixture.Must(io.ReadAll(r.Body))
+			sent <- submission
+			body = submission[:len(submission)-proof.Size]
 		}
 		if !strings.HasSuffix(r.URL.Path, "/stream") {
-			fmt.Fprintf(w, `{"network": "%v", "id": "%v"}`, devnet.genesis.Network(), time.Now().UnixNano()) // a browser has requests for one URL take turns
+			fmt.Fprintf(w, `{"network": "%v", "id": "%v"}`, devnet.genesis.Network(), body.ID())
 			return
 		}
+		w.Header().Set("Content-Type", "text/event-stream")
+		w.Header().Set("Cache-Control", "no-store") // or a browser has requests for one URL take turns
+		_ = http.NewResponseController(w).Flush()
 		select {
 		case <-end:
-			w.Header().Set("Content-Type", "text/event-stream")
 			fmt.Fprintf(w, "event: story\ndata: {\"state\": %q, \"final\": true}\n\n", state)
 		case <-r.Context().Done():
 		}
@@ -262,16 +266,19 @@ func TestThePythonWalletSaysThatAnUnansweredItemMayBeIncluded(t *testing.T) {
 		t.Skip("python3 is not on the PATH")
 	}
 	ctx, relays := start(t), []string{silentRelay(t, nil)}
-	for code, status := range map[string]int{"timeout": 503, "disk_failing": 503, "unconfirmed": 503, "internal": 500} {
+	for code, status := range map[string]int{"timeout": 503, "disk_failing": 503, "unconfirmed": 503, "removed": 503, "internal": 500, "of_the_future": 422} {
 		unsure := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			w.WriteHeader(status)
-			fmt.Fprintf(w, `{"code": %q, "detail": "", "retry_after_ms": 1}`, code)
+			fmt.Fprintf(w, `{"type": "urn:tidewater:problem:%[1]s", "code": %[1]q, "detail": "", "retry_after_ms": 1}`, code)
 		}))
 		defer unsure.Close()
 		relays = append(relays, unsure.URL)
 	}
+	for status, answer := range gatewaysAnswers {
+		relays = append(relays, gateway(t, status, answer, nil))
+	}
 	for _, relay := range relays {
-		cmd := exec.CommandContext(ctx, "python3", "-Bc", `import sys, wallet; wallet.submit(sys.argv[1:], b"item", b"proof")`, relay)
+		cmd := exec.CommandContext(ctx, "python3", "-Bc", `import sys, wallet; wallet.submit(sys.argv[1:], b"item", b"proof", tick=0.01)`, relay)
 		cmd.Dir = "../examples/python"
 		said, _ := cmd.CombinedOutput()
 		wantSaid(t, said, "may yet be included")

@@ -14,6 +14,7 @@ import (
 type submitCmd struct {
 	senderFlags `embed:""`
 	Relay       []string      `required:"" placeholder:"URL" help:"A relay's API. Give several to fail over between them."`
+	Ack         client.Ack    `default:"replicated" enum:"replicated,logged" help:"Succeed once the item is replicated, and so outlives any one disk, or as soon as the relay has logged it."`
 	Wait        bool          `help:"Follow the item until it is included or expires."`
 	Timeout     time.Duration `default:"150s" help:"Give up after this long (${default}), which outlasts any item."`
 	itemFields  `embed:""`
@@ -32,7 +33,7 @@ func (c *submitCmd) Run(ctx context.Context, k *kong.Context) error {
 func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	relays := make([]*client.Node, len(c.Relay))
 	for i, url := range c.Relay {
-		relays[i] = client.NewNode(url, nil)
+		relays[i] = client.NewNode(url, nil).WithAck(c.Ack)
 	}
 	wallet, err := c.wallet(relays...)
 	if err != nil {
@@ -53,7 +54,7 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 	show := func(story client.Story) {
 		fmt.Fprintf(k.Stdout, "%6.2fs  %-8s  %s\n", time.Since(sent).Seconds(), story.State, explain(story, receipt.Relay))
 	}
-	if show(client.Story{State: client.StateAccepted}); receipt.Story.State != client.StateAccepted {
+	if show(client.Story{State: client.StateAccepted, Replicated: receipt.Story.Replicated}); receipt.Story.State != client.StateAccepted {
 		show(receipt.Story)
 	}
 	if !c.Wait {
@@ -68,7 +69,10 @@ func (c *submitCmd) submit(ctx context.Context, k *kong.Context) error {
 func explain(story client.Story, relay *client.Node) string {
 	switch story.State {
 	case client.StateAccepted:
-		return "checked, and on the disks of other nodes and of " + relay.URL()
+		if story.Replicated {
+			return "checked, and on the disks of over a third of the builders and of " + relay.URL()
+		}
+		return "checked, and on the disk of " + relay.URL()
 	case client.StateCovered:
 		return fmt.Sprintf("under the relay's proof, in segment %v", story.Segment)
 	case client.StateIncluded:

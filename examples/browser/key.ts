@@ -32,3 +32,10 @@ export function sign(network: string, { target, amount, fee }: Payment): Blob {
   localStorage.nonce = nonce + 1n;
   return new Blob([concatBytes(item, publicKey, ml_dsa44.sign(item, secretKey, { context: utf8ToBytes("tidewater/item") }))]);
 }
+
+/** Returns the ID of the item that a submission begins with. Its header's last two bytes are its payload's length. */
+export async function idOf(submission: Blob): Promise<string> {
+  const headerBytes = 107;
+  const bytes = await submission.arrayBuffer();
+  return bytesToHex(sha256(new Uint8Array(bytes, 0, headerBytes + new DataView(bytes).getUint16(headerBytes - 2))));
+}

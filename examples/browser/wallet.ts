@@ -1,15 +1,28 @@
 // Signs an item in a page, has it proven, submits it, follows its story, and reads it back from a builder.
 // api.d.ts is generated from the OpenAPI document: see README.md.
 import type { components } from "./api.js";
-import { sender, sign, type Payment } from "./key.js";
+import { idOf, sender, sign, type Payment } from "./key.js";
 
 type Story = components["schemas"]["Story"];
 type Status = components["schemas"]["Status"];
 type Problem = components["schemas"]["Problem"];
 
 const attempts = 10;
-/** After these problems a relay may carry the item all the same. */
-const unsure = ["timeout", "disk_failing", "unconfirmed", "removed", "internal"];
+/** Only with one of these does a relay say that it did not take an item. Any other answer, from anyone, leaves that open. */
+const notAccepted: Problem["code"][] = [
+  "truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
+  "bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined",
+  "over_rating", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
+];
+
+/** A node's own error. A gateway's is a plain Error, whatever its JSON says. */
+class Refusal extends Error {
+  constructor(readonly problem: Problem) {
+    super(`${problem.code}: ${problem.detail}`);
+  }
+}
+
+const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** An item, with how many clicks are still sending it, and how many of its submissions a relay may have taken. */
 type Signed = { fee: bigint; proven: Promise<Blob>; senders: number; taken: number };
@@ -21,11 +34,33 @@ async function call<Answer>(url: URL, request?: RequestInit, passing = [429, 503
     const response = await fetch(url, request);
     if (response.ok) return response.json();
     const problem: Problem = await response.json();
-    if (!unsure.includes(problem.code)) signed.taken--;
+    if (problem?.type !== `urn:tidewater:problem:${problem?.code}`) throw new Error(`${url.host} answered ${response.status}, and not as a node does`);
+    if (notAccepted.includes(problem.code)) signed.taken--;
     if (problem.code === "expired") signed.taken = 0; // it has ended, at every relay
-    if (!passing.includes(problem.status) || attempt === attempts) throw new Error(`${problem.code}: ${problem.detail}`);
-    await new Promise((resolve) => setTimeout(resolve, problem.retry_after_ms ?? 500));
+    if (problem.code === "unconfirmed" || !passing.includes(problem.status) || attempt === attempts) throw new Refusal(problem);
+    await pause(problem.retry_after_ms ?? 500);
   }
+}
+
+/** Submits an item, and returns its ID. Of one that the relay has only logged it asks by ID, which spares the upload. */
+async function submit(relay: string, ack: string, body: Blob, signed: Signed): Promise<string> {
+  const id = await idOf(body);
+  const request = { method: "POST", headers: { "Content-Type": "application/octet-stream" }, body };
+  try {
+    const story = await call<Story>(new URL(`/v1/items?ack=${ack}`, relay), request, undefined, signed);
+    if (story?.id !== id) throw new Error("the answer is no story of this item, so it is not a relay's");
+  } catch (error) {
+    if (!(error instanceof Refusal && error.problem.code === "unconfirmed" && (await becomesReplicated(relay, id)))) throw error;
+  }
+  return id;
+}
+
+async function becomesReplicated(relay: string, id: string): Promise<boolean> {
+  for (let attempt = 0; attempt < attempts; attempt++) {
+    await pause(500);
+    if ((await call<Story>(new URL(`/v1/items/${id}`, relay))).replicated) return true;
+  }
+  return false;
 }
 
 /** Reports each change to an item's story, and returns the final one. */
@@ -56,7 +91,7 @@ async function prove(prover: string, signed: Blob): Promise<Blob> {
 /** What has been signed and has not ended, by payment. To sign it again could pay twice: it may be at the prover, or at a relay that gave no answer. */
 const unsettled = new Map<string, Signed>();
 
-async function send(relay: string, builder: string, prover: string, payment: Payment): Promise<void> {
+async function send(relay: string, builder: string, prover: string, ack: string, payment: Payment): Promise<void> {
   // A real wallet would have the network's ID built in, so that no relay could get its signature for another.
   const signAndProve = async () => prove(prover, sign((await call<Status>(new URL("/v1/status", relay))).network, payment));
   // This comes before any await. A click that waited even for the relay's status could find the payment ended, and sign another.
@@ -65,12 +100,11 @@ async function send(relay: string, builder: string, prover: string, payment: Pay
   unsettled.set(which, signed);
   if (signed.fee !== payment.fee) throw new Error(`this payment has been sent with a fee of ${signed.fee}; send it with that fee again, to learn how it ends`);
   const forget = () => unsettled.get(which) === signed && unsettled.delete(which);
-  const headers = { "Content-Type": "application/octet-stream" };
   signed.senders++;
-  const { id } = await signed.proven
-    .then((body) => call<Story>(new URL("/v1/items", relay), { method: "POST", headers, body }, undefined, signed))
+  const id = await signed.proven
+    .then((body) => submit(relay, ack, body, signed))
     .finally(() => --signed.senders === 0 && signed.taken === 0 && forget());
-  say(`The relay has item ${id} on its disk.`);
+  say(`The relay has item ${id} on its disk${ack === "logged" ? "" : ", and so have over a third of the builders"}.`);
 
   const ending = await follow(relay, id, (story) => say(`It is ${story.state}${story.final ? ", and that is final" : ""}.`));
   // With no chain, every story ends so.
@@ -95,8 +129,8 @@ document.querySelector("#sender")!.textContent = sender;
 const form = document.querySelector("form")!;
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  const { relay, builder, prover, target, amount, fee } = Object.fromEntries(new FormData(form)) as Record<string, string>;
-  send(relay, builder, prover, { target, amount: BigInt(amount), fee: BigInt(fee) }).catch((error) => {
+  const { relay, builder, prover, ack, target, amount, fee } = Object.fromEntries(new FormData(form)) as Record<string, string>;
+  send(relay, builder, prover, ack, { target, amount: BigInt(amount), fee: BigInt(fee) }).catch((error) => {
     say(`Failed: ${error}`);
     if (unsettled.size) say("It may be included all the same. Until this page says how it ended, sending it again is safe: that sends the same item.");
   });

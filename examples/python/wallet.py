@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Send items to a Tidewater network and follow them, using only its HTTP API.
 
-    wallet.py DIR [COUNT]
+    wallet.py DIR [COUNT [replicated|logged]]
 
 DIR holds genesis.json and endpoints.json, as `tidewater devnet --dir DIR` writes
 them. Signing and proving need a prover, so `tidewater prove` does those; set
@@ -23,16 +23,33 @@ import urllib.request
 HEADER_BYTES = 107  # of an item; its last two are the payload's length
 PROOF_BYTES = 131072
 MAY_BE_INCLUDED = "; but a relay may have it, so it may yet be included: look it up before you sign another"
+# Only with one of these does a relay say that it did not take an item. Any other answer, from anyone, leaves that open.
+NOT_ACCEPTED = {
+    "truncated", "oversized", "malformed", "bad_request", "not_found", "wrong_role", "method_not_allowed",
+    "bad_proof", "wrong_network", "expired", "expires_too_soon", "expires_too_late", "declined",
+    "over_rating", "no_credit", "relay_busy", "prover_busy", "pool_full", "checker_failing", "not_ready", "upload_too_slow",
+}
 
 
-def call(url, body=None):
-    """Returns an answer's status and JSON. Errors are JSON too."""
+def call(url, body=None, timeout=5.0):
+    """Returns an answer's status and JSON object, or None and an empty one if there was no such answer. Errors are JSON too."""
     request = urllib.request.Request(url, body, {"Content-Type": "application/octet-stream"})
     try:
-        with urllib.request.urlopen(request, timeout=5) as answer:
-            return answer.status, json.load(answer)
-    except urllib.error.HTTPError as answer:
-        return answer.code, json.load(answer)
+        try:
+            answer = urllib.request.urlopen(request, timeout=timeout)
+        except urllib.error.HTTPError as error:
+            answer = error
+        with answer:
+            said = json.load(answer)
+    except (OSError, http.client.HTTPException, ValueError):
+        return None, {}
+    return (answer.status, said) if isinstance(said, dict) else (None, {})
+
+
+def code_of(answer):
+    """Returns the code of a node's error, or None if the answer is anything else, such as a gateway's own JSON."""
+    code = answer.get("code")
+    return code if isinstance(code, str) and answer.get("type") == f"urn:tidewater:problem:{code}" else None
 
 
 def prove(prover, **fields):
@@ -49,23 +66,31 @@ def prove(prover, **fields):
     return item, proof
 
 
-def submit(relays, item, proof):
+def submit(relays, item, proof, ack="replicated", tick=0.5):
     """Returns the relay that accepted. Sending the same bytes again is always safe."""
-    doubt = ""
+    item_id, doubt = hashlib.sha256(item).hexdigest(), ""
     for relay in relays * 10:
-        try:
-            status, answer = call(relay + "/v1/items", item + proof)
-        except (OSError, http.client.HTTPException):
-            doubt = MAY_BE_INCLUDED
-            continue
-        if status == 200:
+        due = time.monotonic() + 7 * tick  # by then a relay that reaches the builders has replicated it
+        status, answer = call(f"{relay}/v1/items?ack={ack}", item + proof, timeout=3 + max(2, 4 * tick))
+        code = code_of(answer)
+        if status in (200, 202) and answer.get("id") == item_id or code == "unconfirmed" and await_replicated(relay, item_id, due):
             return relay
-        if answer["code"] in ("timeout", "disk_failing", "unconfirmed", "internal"):  # the relay may carry it all the same
+        if code not in NOT_ACCEPTED:
             doubt = MAY_BE_INCLUDED
-        if status not in (429, 503):
-            sys.exit(f"{answer['code']}: {answer['detail']}{doubt}")
-        time.sleep(answer["retry_after_ms"] / 1000)
+        if code and status not in (429, 503):
+            sys.exit(f"{code}: {answer['detail']}{doubt}")
+        time.sleep(answer["retry_after_ms"] / 1000 if code else tick / 2)
     sys.exit(f"no relay said that it accepted the item{doubt}")
+
+
+def await_replicated(relay, item_id, due):
+    """Asks by ID about an item that a relay has logged, and reports whether it was replicated when that was due."""
+    while True:
+        overdue = time.monotonic() > due
+        replicated = call(f"{relay}/v1/items/{item_id}")[1].get("replicated") is True
+        if replicated or overdue:
+            return replicated
+        time.sleep(0.25)
 
 
 def events(stream):
@@ -98,11 +123,8 @@ def await_covered(stream, item_ids):
 def await_final(relay, item_id):
     """Returns an item's story once it can no longer change."""
     for _ in range(600):
-        try:
-            status, story = call(f"{relay}/v1/items/{item_id}")
-        except (OSError, http.client.HTTPException):  # it may be restarting, and keeps its stories
-            status, story = None, {}
-        if status == 200 and story["final"]:
+        status, story = call(f"{relay}/v1/items/{item_id}")  # it may be restarting, and keeps its stories
+        if status == 200 and story.get("final"):
             return story
         if story.get("state") == "lost" or story.get("code") == "removed":
             sys.exit(f"the relay no longer carries item {item_id}; a real wallet would submit the same bytes again")
@@ -110,35 +132,35 @@ def await_final(relay, item_id):
     sys.exit(f"item {item_id} has no final story{MAY_BE_INCLUDED}")
 
 
-def main(folder, count="3"):
+def main(folder, count="3", ack="replicated"):
     genesis_path = os.path.join(folder, "genesis.json")
     with open(genesis_path) as genesis, open(os.path.join(folder, "endpoints.json")) as endpoints:
-        has_chain = json.load(genesis)["block_interval_ms"] > 0
-        endpoints = json.load(endpoints)
+        settings, nodes = json.load(genesis), json.load(endpoints)
+    has_chain, tick = settings["block_interval_ms"] > 0, settings.get("tick_ms", 500) / 1000
     command = [os.environ.get("TIDEWATER", "tidewater"), "prove", "--stdin", "--genesis", genesis_path]
 
     # The stream is opened first, so that it can't miss the items.
     accepted_by = {}
-    with urllib.request.urlopen(endpoints["builders"][0] + "/v1/stream", timeout=30) as stream:
+    with urllib.request.urlopen(nodes["builders"][0] + "/v1/stream", timeout=30) as stream:
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as prover:
             for nonce in range(int(count)):
                 item, proof = prove(prover, nonce=nonce, amount=250, fee=3, payload=b"hello".hex())
                 item_id = hashlib.sha256(item).hexdigest()
-                accepted_by[item_id] = submit(endpoints["relays"], item, proof)
+                accepted_by[item_id] = submit(nodes["relays"], item, proof, ack, tick)
                 print(item_id, "accepted by", accepted_by[item_id])
         if covered := await_covered(stream, accepted_by):
-            print("all covered at", endpoints["builders"][0])
+            print("all covered at", nodes["builders"][0])
 
     if not has_chain:
         sys.exit(not covered)
     for item_id, relay in accepted_by.items():
         story = await_final(relay, item_id)
         if story["state"] != "included":
-            sys.exit(f"item {item_id} expired")
+            sys.exit(f"item {item_id} is {story['state']}" + ("" if story["state"] == "expired" else MAY_BE_INCLUDED))
         print(item_id, "included at height", story["height"])
 
 
 if __name__ == "__main__":
-    if len(sys.argv) not in (2, 3):
+    if len(sys.argv) not in (2, 3, 4):
         sys.exit(__doc__)
     main(*sys.argv[1:])
