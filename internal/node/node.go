@@ -154,7 +154,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, n.host.Close()) }()
 	clients := n.opts.APIListener
 	if clients == nil {
-		if clients, err = net.Listen("tcp", n.opts.API); err != nil {
+		if clients, err = n.opts.ListenAPI(n.opts.API); err != nil {
 			return fmt.Errorf("listen for clients: %w", err)
 		}
 	}

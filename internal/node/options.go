@@ -78,6 +78,8 @@ type Seams struct {
 	// Dial and Listen make the raw connections with peers, below TLS.
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	Listen func(address string) (net.Listener, error)
+	// ListenAPI listens at Options.API.
+	ListenAPI func(address string) (net.Listener, error)
 	// APIListener takes the place of Options.API.
 	APIListener net.Listener
 	// Wall reads the wall clock. The steady clock is always real.
@@ -102,12 +104,17 @@ type Seams struct {
 	App      func(chain.App) chain.App
 }
 
+func listenTCP(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+
 func (s Seams) withDefaults() Seams {
 	if s.Dial == nil {
 		s.Dial = p2p.DialTCP
 	}
 	if s.Listen == nil {
-		s.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+		s.Listen = listenTCP
+	}
+	if s.ListenAPI == nil {
+		s.ListenAPI = listenTCP
 	}
 	if s.Wall == nil {
 		s.Wall = time.Now

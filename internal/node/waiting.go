@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"net"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,7 +19,7 @@ func (n *node) serveWaiting(ctx context.Context) (stop func()) {
 	if n.opts.APIListener != nil { // it can be served only once
 		return nil
 	}
-	clients, err := net.Listen("tcp", n.opts.API)
+	clients, err := n.opts.ListenAPI(n.opts.API)
 	if err != nil {
 		n.log.Warn("cannot listen for clients", "err", err)
 		return nil
