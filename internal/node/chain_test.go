@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -21,6 +20,7 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
 	"github.com/tidewater-chain/tidewater/item"
@@ -319,7 +319,7 @@ func TestABuilderRefusesAnotherNetworksFolder(t *testing.T) {
 	defer cancel()
 	err := Run(ctx, Options{
 		Genesis: &other, Key: fixture.Key(theBuilder), Dir: w.folder(theBuilder), Log: slog.New(slog.NewTextHandler(io.Discard, nil)),
-		Seams: Seams{Dial: w.dial, Listen: w.listen, APIListener: fixture.Must(net.Listen("tcp", "127.0.0.1:0"))},
+		Seams: Seams{Dial: w.dial, Listen: w.listen, APIListener: fixture.Must(virtual.Listen())},
 	})
 	if err == nil || !strings.Contains(err.Error(), "belongs to network") {
 		t.Errorf("got %v, want a refusal", err)

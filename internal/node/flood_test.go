@@ -1,5 +1,5 @@
 // Under the race detector these floods take minutes, and come near the 2 s in which a relay must answer.
-//go:build !race
+//go:build realtime && !race
 
 package node
 

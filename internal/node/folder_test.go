@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
 )
 
 // tryFolder starts a node on a folder, and stops it at once.
@@ -22,7 +23,7 @@ func (w *network) tryFolder(n genesis.Node, dir string) error {
 	end()
 	return Run(ended, Options{
 		Genesis: w.Genesis, Key: fixture.Key(n), Dir: dir, API: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler),
-		Seams: Seams{Dial: w.dial, Listen: w.listen},
+		Seams: Seams{Dial: w.dial, Listen: w.listen, ListenAPI: virtual.ListenAt},
 	})
 }
 

@@ -114,11 +114,14 @@ type piecesConn struct {
 }
 
 func (c piecesConn) Write(b []byte) (int, error) {
-	const headerBytes, wanted = 15, 10
-	if len(b) == headerBytes && !c.pass(bytes.Equal(b[wanted:], []byte{1, 0, 0, 0, 0})) { // and no piece
-		return 0, errors.New("not in this test")
+	const headerBytes, heightBytes, wanted = 15, 8, 10
+	switch {
+	case len(b) != headerBytes || c.pass(bytes.Equal(b[wanted:], []byte{1, 0, 0, 0, 0})): // and no piece
+		return c.Conn.Write(b)
+	case c.pass(false): // A broken stream would fail the deals too, so it asks for height 0, which no relay has.
+		return c.Conn.Write(slices.Concat(make([]byte, heightBytes), b[heightBytes:]))
 	}
-	return c.Conn.Write(b)
+	return 0, errors.New("not in this test")
 }
 
 func TestABatchIsNotFinalUntilRelaysCanRebuildIt(t *testing.T) {

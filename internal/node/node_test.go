@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -31,17 +32,22 @@ func TestMain(m *testing.M) {
 	if runtime.GOMAXPROCS(0) < leastParallel {
 		_ = flag.Set("test.parallel", strconv.Itoa(leastParallel))
 	}
-	const wal = "github.com/cometbft/cometbft/libs/autofile." // CometBFT never closes its log's head
-	goleak.VerifyTestMain(m, goleak.IgnoreTopFunction(wal+"(*AutoFile).closeFileRoutine"), goleak.IgnoreTopFunction(wal+"OpenAutoFile.func1"))
+	virtual.Main(func() int {
+		const wal = "github.com/cometbft/cometbft/libs/autofile." // CometBFT never closes its log's head
+		goleak.VerifyTestMain(m, goleak.IgnoreCurrent(), goleak.IgnoreTopFunction(wal+"(*AutoFile).closeFileRoutine"), goleak.IgnoreTopFunction(wal+"OpenAutoFile.func1"))
+		return 0
+	})
 }
 
-// The test network is two relays and a builder, in this process, on real sockets.
+// The test network is two relays and a builder, in this process.
 const theBuilder = 2
 
 type network struct {
 	*fixture.Network
 	t   *testing.T
 	dir string
+	// booted is when its machine started, in virtual time.
+	booted time.Time
 	// socket, if set, is that of relay 0's prover.
 	socket string
 
@@ -57,7 +63,8 @@ func networkOf(t *testing.T, n *fixture.Network) *network {
 }
 
 func serialNetwork(t *testing.T, n *fixture.Network) *network {
-	w := &network{Network: n, t: t, dir: t.TempDir(), addresses: make(map[string]string)}
+	virtual.Time()
+	w := &network{Network: n, t: t, dir: t.TempDir(), booted: time.Now(), addresses: make(map[string]string)}
 	for n := range w.Genesis.Nodes() {
 		if m := w.Genesis.Member(n); !m.Vacant() {
 			m.Address = w.Genesis.Describe(n)
@@ -67,7 +74,7 @@ func serialNetwork(t *testing.T, n *fixture.Network) *network {
 }
 
 func (w *network) listen(name string) (net.Listener, error) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := virtual.Listen()
 	if err == nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -80,12 +87,12 @@ func (w *network) dial(ctx context.Context, name string) (net.Conn, error) {
 	w.mu.Lock()
 	address := w.addresses[name]
 	w.mu.Unlock()
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return virtual.Dial(ctx, address)
 }
 
 // start runs a node until stop is called, or the test ends.
 func (w *network) start(n genesis.Node, disk vfs.FS, changes ...func(*Options)) (api *client.Node, stop func()) {
-	clients := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	clients := fixture.Must(virtual.Listen())
 	ctx, cancel := context.WithCancel(context.Background())
 	dir := filepath.Join(w.dir, strconv.Itoa(n))
 	socket := map[genesis.Node]string{0: w.socket}[n]
@@ -93,7 +100,10 @@ func (w *network) start(n genesis.Node, disk vfs.FS, changes ...func(*Options)) 
 	running.Go(func() {
 		opts := Options{
 			Genesis: w.Genesis, Key: fixture.Key(n), Dir: dir, ProverSocket: socket, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
-			Seams: Seams{Dial: w.dial, Listen: w.listen, APIListener: clients, FS: disk},
+			Seams: Seams{Dial: w.dial, Listen: w.listen, ListenAPI: virtual.ListenAt, APIListener: clients, FS: disk},
+		}
+		if virtual.Active() {
+			opts.Uptime = func() (string, time.Duration, error) { return "virtual", time.Since(w.booted), nil }
 		}
 		for _, change := range changes {
 			change(&opts)

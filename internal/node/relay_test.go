@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
@@ -92,7 +92,7 @@ func TestNoNodeStartsOnAFolderOfAnotherFormat(t *testing.T) {
 		end() // only the start matters
 		err := Run(ended, Options{
 			Genesis: w.Genesis, Key: fixture.Key(n), Dir: w.dir, Log: slog.New(slog.DiscardHandler),
-			Seams: Seams{Dial: w.dial, Listen: w.listen, APIListener: fixture.Must(net.Listen("tcp", "127.0.0.1:0"))},
+			Seams: Seams{Dial: w.dial, Listen: w.listen, APIListener: fixture.Must(virtual.Listen())},
 		})
 		if err == nil || !strings.Contains(err.Error(), "format 999") {
 			t.Errorf("%s: %v", w.Genesis.Describe(n), err)

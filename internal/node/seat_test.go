@@ -23,12 +23,14 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
 	"github.com/tidewater-chain/tidewater/item"
 )
 
 func TestARelayWithANewKeyProvesThroughASocketAndItsOldKeyIsDone(t *testing.T) {
+	virtual.Exempt() // its prover is behind a socket
 	w := newLoneChain(t)
 	w.start(1, vfs.Default)
 	builder, _ := w.start(theBuilder, vfs.Default, givingUpOn(0))
@@ -104,7 +106,7 @@ func TestANodeThatIsHigherThanACheckpointWithFewerAmendmentsHasNotPassedIt(t *te
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	opts := Options{Genesis: w.Genesis, Key: fixture.Key(0), Dir: w.folder(0), Checkpoint: chain.Checkpoint{Height: 1, Amendments: 1}, Log: slog.New(slog.DiscardHandler)}
-	opts.Dial, opts.Listen, opts.APIListener = w.dial, w.listen, fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	opts.Dial, opts.Listen, opts.APIListener = w.dial, w.listen, fixture.Must(virtual.Listen())
 	defer opts.APIListener.Close()
 	if err := Run(ctx, opts); !errors.Is(err, ErrCheckpoint) {
 		t.Errorf("its start: %v", err)
@@ -123,7 +125,7 @@ func TestANodeRefusesAnotherNetworksCheckpoint(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	opts := Options{Genesis: &other, Key: fixture.Key(0), Dir: t.TempDir(), Checkpoint: foreign, Log: slog.New(slog.DiscardHandler)}
-	opts.Dial, opts.Listen, opts.APIListener = w.dial, w.listen, fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	opts.Dial, opts.Listen, opts.APIListener = w.dial, w.listen, fixture.Must(virtual.Listen())
 	defer opts.APIListener.Close()
 	if err := Run(ctx, opts); !errors.Is(err, ErrCheckpoint) {
 		t.Errorf("its start: %v", err)
@@ -265,6 +267,7 @@ func TestANewBuildersFirstRelayCannotKeepTheOthersFromHearingOfIt(t *testing.T) 
 
 // startWaiting returns a node that is live, and waits to be admitted.
 func startWaiting(t *testing.T, role string) (*network, *client.Node) {
+	virtual.Exempt() // it asks a port that the node opens itself
 	w := newLoneChain(t)
 	builder, _ := w.start(theBuilder, vfs.NewMem())
 	ports := fixture.Must(launch.ReservePorts(1))

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/prover"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -71,6 +72,7 @@ func (w *network) resumes(relay *client.Node) {
 }
 
 func TestAProverThatDiesCostsRefusalsAndNoItem(t *testing.T) {
+	virtual.Exempt() // its prover is behind a socket
 	w, folding := newNetwork(t), make(chan struct{})
 	kill := w.serveProver(&ailing{System: w.Prover, ail: func() { close(folding); <-t.Context().Done() }})
 	relay, builder := w.startAll()
@@ -89,6 +91,7 @@ func TestAProverThatDiesCostsRefusalsAndNoItem(t *testing.T) {
 }
 
 func TestAFoldThatIsSlowOrNeverEndsCostsNoItem(t *testing.T) {
+	virtual.Exempt() // its prover is behind a socket
 	for name, delay := range map[string]time.Duration{"slow": 4 * time.Second, "hung": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			w := newNetwork(t)
@@ -126,6 +129,7 @@ func (v vetWatch) Vet(ctx context.Context, p chain.Proposal) error {
 }
 
 func TestABuilderStopsThoughItsProverHangsInTheMiddleOfAVote(t *testing.T) {
+	virtual.Exempt() // its prover is behind a socket
 	w, vetting := newLoneChain(t), make(chan struct{})
 	hangs := &stalling{System: w.Prover, ctx: t.Context()}
 	w.serveProver(hangs)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,6 +24,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
 	"github.com/tidewater-chain/tidewater/internal/world/api"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
@@ -298,7 +298,7 @@ func TestTheStreamHasAGapForEachBatchThatItDoesNotAnnounce(t *testing.T) {
 			c.raise(feed, height)
 		}
 	}
-	listener := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := fixture.Must(virtual.Listen())
 	server := api.New(api.Config{
 		Node: waiting{}, Genesis: fixture.NewChain(1, 1, time.Second).Genesis, Builder: new(builderRole), Feed: feed,
 		Registry: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),

@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/backbone"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
@@ -37,6 +38,8 @@ const (
 	// giveUp only keeps a broken test from hanging. Nothing should come near it.
 	giveUp = 90 * time.Second
 )
+
+func TestMain(m *testing.M) { virtual.Main(m.Run) }
 
 // A council is builders with real engines and validators, on pipes and disks in
 // memory. It stands in for the mesh, and watches every signature.
@@ -114,6 +117,7 @@ type seat struct {
 }
 
 func newCouncil(t *testing.T, builders int, spare ...int) *council {
+	virtual.Time()
 	t.Parallel()
 	c := &council{
 		Network: fixture.NewChain(relays, builders, 200*time.Millisecond), t: t, began: time.Now(),
@@ -248,7 +252,13 @@ func (s *seat) inclusions() map[item.ID][]uint64 {
 
 func (s *seat) awaitIncluded(nonce int) {
 	s.t.Helper()
-	s.await("an item to be included", func() bool { return len(s.inclusions()[s.Body(nonce).ID()]) > 0 })
+	var read []uint64
+	s.await("an item to be included", func() bool {
+		heights := s.batches.Heights()
+		changed := !slices.Equal(heights, read)
+		read = heights
+		return changed && len(s.inclusions()[s.Body(nonce).ID()]) > 0
+	})
 }
 
 type seatProver struct {

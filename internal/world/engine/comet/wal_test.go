@@ -23,6 +23,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -68,6 +69,7 @@ func TestAnErrorAtAnyStepOfTheLogCostsOnlyTime(t *testing.T) {
 }
 
 func TestABuilderWhoseLogCannotBeWrittenSaysSoAndThenResumes(t *testing.T) {
+	virtual.Exempt() // a write hangs under a mutex, which would stop virtual time
 	t.Parallel()
 	for name, want := range map[string]error{"full": syscall.ENOSPC, "hung": errHung} {
 		t.Run(name, func(t *testing.T) {
@@ -99,6 +101,7 @@ func TestABuilderWhoseLogCannotBeWrittenSaysSoAndThenResumes(t *testing.T) {
 
 // Consensus waits for the disk before a signature, as a height ends, during a sync in the background, and while the App stores a batch.
 func TestEachWriteAtWhichConsensusCanHangIsReported(t *testing.T) {
+	virtual.Exempt() // a write hangs under a mutex, which would stop virtual time
 	t.Parallel()
 	for caller, want := range map[string]error{"FlushAndSync": errHung, "WriteSync": errHung, "keepSyncing": errHung, "ProcessProposal": errVetHung} {
 		t.Run(caller, func(t *testing.T) {
