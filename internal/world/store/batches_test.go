@@ -98,6 +98,23 @@ func TestWhatALifeFindsOnItsDiskOutlivesAPowerLoss(t *testing.T) {
 	}
 }
 
+func TestAFolderWhoseMakerEndedBeforeItSyncedTheNameOutlivesAPowerLoss(t *testing.T) {
+	for _, made := range []string{"node", dir} {
+		disk, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+		if made == dir {
+			fixture.Must(OpenBatches(disk, "node"))
+		}
+		if err := errors.Join(disk.MkdirAll(made, 0o700), fixture.Must(OpenBatches(disk, dir)).Put(1, encodedBatch(1))); err != nil {
+			t.Fatal(err)
+		}
+		for _, left := range powerLosses(disk, rng) {
+			if _, err := fixture.Must(OpenBatches(left, dir)).Get(1); err != nil {
+				t.Errorf("it found %s: %v", made, err)
+			}
+		}
+	}
+}
+
 func TestAFailedPutIsAnError(t *testing.T) {
 	for failAt := 1; ; failAt++ {
 		var countdown int

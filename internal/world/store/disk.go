@@ -48,7 +48,13 @@ func openFolder(disk vfs.FS, path string) (folder, io.Closer, error) {
 // make creates the directory and its parents so that they survive power loss.
 func (d folder) make() error {
 	parent := folder{d.fs, d.fs.PathDir(d.path)}
-	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) || parent.path == d.path {
+	switch _, err := d.fs.Stat(d.path); {
+	case err == nil: // an earlier life may have made it, and ended before it synced the name
+		if err = parent.sync(); isFull(err) || isClosedToUs(err) {
+			return nil
+		}
+		return err
+	case !errors.Is(err, fs.ErrNotExist) || parent.path == d.path:
 		return err
 	}
 	if err := parent.make(); err != nil {
@@ -86,6 +92,11 @@ func (d folder) writeAgain(name string, data []byte, at int64) error {
 
 func isFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}
+
+// isClosedToUs reports whether a directory can't be read or is read-only, so that no node has made a folder in it.
+func isClosedToUs(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
 }
 
 func (d folder) syncFile(name string) error {
