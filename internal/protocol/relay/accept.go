@@ -112,7 +112,7 @@ func (r *Relay) screen(from fair.Source, sent item.Time, id item.ID, body item.B
 			rejection = checkLifetime(body.Expiry(), r.mesh.Now().Wall, r.cfg.Genesis.MinLifetime())
 		}
 		if rejection != nil {
-			if r.mesh.InDoubt() {
+			if r.mesh.InDoubt() || !r.clockCorroborated() {
 				return core.Refuse(core.CodeNotReady, "by this relay's clock the item's expiry is out of range, but that clock is in doubt; try again, or try another")
 			}
 			return rejection

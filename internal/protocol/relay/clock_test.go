@@ -1,13 +1,16 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -107,6 +110,23 @@ func TestRelaysThatRestartTogetherWaitForNoVacantSeat(t *testing.T) {
 	for relay := range relays {
 		if why := s.Relay(relay).Status().NotReady; why != "" {
 			t.Errorf("relay %d is not ready: %s", relay, why)
+		}
+	}
+}
+
+// Its peers and its own builders lie, so it is ready with a wrong time.
+func TestARelayThatOnlyLiarsAnswerRejectsNoValidItem(t *testing.T) {
+	for wrong, life := range map[time.Duration]time.Duration{30 * time.Second: 20 * time.Second, 10 * time.Minute: time.Minute} {
+		s := newTimed(8, 7)
+		own := overlay.Peers(s.Genesis, 0)
+		tellTime(s.Stage, wrong, func(n genesis.Node) bool { return slices.Contains(own, n) || s.Genesis.IsRelay(n) })
+		s.restartWrong(wrong)
+		s.seconds(8)
+		if code := answer(t)(s.Submit(0, lasting(s.Stage, life))); code != core.CodeNotReady {
+			t.Errorf("%v ahead, it answers %q for an item with %v to live", wrong, code, life)
+		}
+		if code := answer(t)(s.Submit(1, lasting(s.Stage, time.Second))); code != core.CodeExpiresSoon {
+			t.Errorf("a relay whose time batches bear out answers %q for an item with a second to live", code)
 		}
 	}
 }

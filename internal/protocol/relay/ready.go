@@ -90,7 +90,9 @@ func (r role) ReviewClock(o mesh.Opinions) {
 		o.All = slices.Concat(slices.DeleteFunc(o.Relays, c.ConfirmedBy), o.Builders)
 		o.Relays = nil
 	}
-	c.Provisional = !r.backed()
+	if c.Provisional = !r.backed(); r.nearTheChain(r.mesh.Time()) {
+		r.backing.at = r.mesh.Steady()
+	}
 	denied := slices.ContainsFunc(o.SureBuilders, c.DeniedBy)
 	contested := c.Provisional && !r.borneOut() && builders > 3 && (denied || slices.ContainsFunc(slices.Collect(maps.Values(r.denials)), c.DeniedBy))
 	if slices.ContainsFunc(o.SureBuilders, c.ConfirmedBy) && !contested {
@@ -145,6 +147,7 @@ func (r *Relay) taught() bool { return r.mesh.Clock().Overruled() && r.mesh.Rost
 type backing struct {
 	enough, batch bool
 	builders      map[genesis.Node]clock.Opinion
+	at            time.Duration // when either was last found to
 }
 
 // borneOut reports whether a batch's date has been near the relay's time, and the chain has not left that behind since. That
@@ -153,6 +156,12 @@ func (r *Relay) borneOut() bool {
 	r.backing.batch = r.backing.batch || r.nearTheChain(r.mesh.Time())
 	tip := r.mesh.Follower().Tip()
 	return r.backing.batch && tip != nil && !r.mesh.TooEarlyFor(tip.Head.Date())
+}
+
+// clockCorroborated reports whether the relay may blame an item for its expiry. All the peers that confirm its time
+// may be hostile, so that takes a batch or a third of the builders. With no chain, peers are all that it has.
+func (r *Relay) clockCorroborated() bool {
+	return r.cfg.Genesis.BlockInterval() == 0 || r.backing.at > r.mesh.Clock().SetAt() || r.nearTheChain(r.mesh.Time())
 }
 
 // backed reports whether an honest builder must have agreed with the relay's time, since a third of them have.
@@ -170,7 +179,9 @@ func (r *Relay) backed() bool {
 		}
 	}
 	maps.DeleteFunc(b.builders, func(_ genesis.Node, o clock.Opinion) bool { return !c.ConfirmedBy(o) })
-	b.enough = 3*len(b.builders) >= r.mesh.Roster().Builders()
+	if b.enough = 3*len(b.builders) >= r.mesh.Roster().Builders(); b.enough {
+		b.at = r.mesh.Steady()
+	}
 	return b.enough
 }
 
