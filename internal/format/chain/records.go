@@ -101,7 +101,23 @@ func LookUpUndated(r Records, ids []item.ID, earliest item.Time) Lookup {
 	if r.Filling() { // until it knows that the others have pruned the rest
 		needed = from
 	}
-	return lookUpFrom(r, ids, earliest, from, needed)
+	l := lookUpFrom(r, ids, earliest, from, needed)
+	if l.Absence != nil && lostUnserved(r, earliest) {
+		l.Absence.Absent = nil
+	}
+	return l
+}
+
+// lostUnserved reports whether the run begins just above a batch that the chain has given up, and that
+// was witnessed so late that its stories are still owed, though its items expired too long ago to be traced.
+func lostUnserved(r Records, earliest item.Time) bool {
+	first, last, _ := r.Span()
+	newest := r.Notice(last)
+	if newest == nil {
+		return false
+	}
+	lost := newest.Head.Lost
+	return 1 < first && first <= lost.Height+1 && r.Served() < lost.Height && lost.Until < earliest
 }
 
 // lookUpFrom searches for the expiries from one time on, and denies only if the run has all batches that those from needed on could be in.

@@ -140,6 +140,24 @@ func TestASearchDeniesNoItemWhoseTagALostBatchHas(t *testing.T) {
 	}
 }
 
+// Batch 1 is lost with its tags. It was witnessed long after its date, so its stories are owed until it has long been served.
+func TestAnUndatedSearchDeniesNothingJustAboveALostBatchThatWasWitnessedLate(t *testing.T) {
+	var ledger chain.Ledger
+	ledger.Skip(fixture.Must(draft(&ledger, dawn-50_000, network.Segment(fixture.Tick, 0, 1))).Head)
+	records, ids := new(chaintest.Records), []item.ID{network.Body(1).ID()}
+	for i := range item.Time(10) {
+		d := fixture.Must(draft(&ledger, dawn+i*100_000))
+		ledger.Apply(d.Head, d.Batch)
+		records.Add(commits.Sign(&d.Block), d.Batch)
+	}
+	for served, denied := range map[uint64]int{0: 0, 1: 1} {
+		records.LongServed = served
+		if got := chain.LookUpUndated(records, ids, ledger.Tip().Time-660_000).Absence.Absent; len(got) != denied {
+			t.Errorf("with %d batches served for long, it denies %d items", served, len(got))
+		}
+	}
+}
+
 // mended finds a batch damaged as it searches, and has it again by the end.
 type mended struct {
 	*chaintest.Records
