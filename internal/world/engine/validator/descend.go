@@ -84,10 +84,11 @@ func (v *Validator) confirm(ctx context.Context, n, child *chain.Notice) error {
 	}
 	if file, err := v.File(height); err == nil {
 		if _, err := n.Head.Open(file, v.Network, anyProof{v.Prover}, nil); err == nil {
-			v.discard(v.Batches, height, why)
+			v.drop(v.Batches, height)
 		}
 	}
-	v.discard(v.Notices, height, why)
+	v.Log.Warn("dropping a batch that was replaced", "height", height, "why", why)
+	v.drop(v.Notices, height)
 	open := func(encoded []byte) (*chain.Notice, error) {
 		return chain.OpenNotice(encoded, byHash{v.Verifier, child.Head.Parent})
 	}

@@ -45,13 +45,18 @@ func (v *Validator) wasPruned(height uint64) bool {
 	return height < v.pruned
 }
 
-// discard leaves what is above the applied height to the keeper, which is on its way there.
+// discard is drop for a file that is damaged.
 func (v *Validator) discard(files *store.Batches, height uint64, why error) {
 	what := "batch"
 	if files == v.Notices {
 		what = "notice"
 	}
 	v.Damaged(fmt.Sprint(what, " ", height), why)
+	v.drop(files, height)
+}
+
+// drop leaves what is above the applied height to the keeper, which is on its way there.
+func (v *Validator) drop(files *store.Batches, height uint64) {
 	v.discarding.Lock()
 	defer v.discarding.Unlock()
 	v.going.Store(height)
@@ -96,9 +101,9 @@ func (v *Validator) dropReplaced(ctx context.Context, top uint64) error {
 		}
 		switch child, err := v.notice(ctx, height+1); {
 		case err == nil && child.Head.Parent != own.Head.Hash():
-			why := fmt.Errorf("it is %v, and the chain has %v", own.Head.Hash(), child.Head.Parent)
-			v.discard(v.Batches, height, why)
-			v.discard(v.Notices, height, why)
+			v.Log.Warn("dropping a batch that was replaced", "height", height)
+			v.drop(v.Batches, height)
+			v.drop(v.Notices, height)
 		case err == nil, v.heldBy(ctx, chain.Quorum(v.Roster.Current().Builders())-1, headService, own.Head), ctx.Err() != nil:
 		case nobodyHas(err):
 			v.Log.Warn("nothing shows that a batch is the chain's, so it is not served", "height", height)

@@ -74,6 +74,29 @@ func TestABatchWithNoNoticeIsSetAsideUntilTheChainsComes(t *testing.T) {
 	}
 }
 
+// As after a kill while it went over to the chain's branch.
+func TestABatchThatWasReplacedIsNoDamage(t *testing.T) {
+	for name, find := range map[string]func(*testing.T, *ruin){
+		"as it takes up the chain": func(t *testing.T, r *ruin) { _ = r.v.dropReplaced(t.Context(), forkHeight) },
+		"as it checks a notice": func(t *testing.T, r *ruin) {
+			_ = r.v.confirm(t.Context(), r.notice(r.rival), r.notice(r.chain[forkHeight+1]))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRuin()
+				r.store(t, r.chain[forkHeight+1:]...)
+				r.restart()
+				r.store(t, r.rival)
+				r.v.Damaged = func(what string, err error) { t.Errorf("it reports damage to %s: %v", what, err) }
+				if find(t, r); r.v.Batches.Has(forkHeight) {
+					t.Error("it keeps the batch that was replaced")
+				}
+			})
+		})
+	}
+}
+
 // Its operator goes by that before the builder that has the older ones leaves.
 func TestANewBuilderCountsTheBatchesThatItHasYetToFetch(t *testing.T) {
 	v := &Validator{applied: 5, filling: 3, Config: Config{Batches: fixture.Must(store.OpenBatches(vfs.NewMem(), "batches"))}}
