@@ -223,7 +223,7 @@ func (b *builderRole) Coverage(ctx context.Context, id item.ID) (*batch.Coverage
 }
 
 // Pool implements api.Builder.
-func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segments []*set.Segment, pending func(item.Body) bool, err error) {
+func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segments []*set.Segment, pending func(item.Body) (bool, error), err error) {
 	if b.chain != nil && !b.chain.caughtUp(min(b.chain.app.History().Applied, b.Witnessed())) { // its items may be final
 		return nil, nil, errChainBehind
 	}
@@ -234,12 +234,15 @@ func (b *builderRole) Pool(ctx context.Context, after set.Name, limit int) (segm
 			segments, now = b.builder.Pool(after, limit), b.builder.Time(b.now())
 		}
 	})
-	pending = func(body item.Body) bool {
-		included := false
-		if b.chain != nil {
-			included, _ = b.chain.app.Includes(body.ID(), body.Expiry())
+	pending = func(body item.Body) (bool, error) {
+		if body.Expiry() <= now || b.chain == nil {
+			return body.Expiry() > now, nil
 		}
-		return body.Expiry() > now && !included
+		does, may := b.chain.app.Includes(body.ID(), body.Expiry())
+		if may && !does {
+			return false, core.Refuse(core.CodeNotReady, "the chain has lost a batch and its notice, which may have had item %v; try again after its expiry, %d", body.ID(), body.Expiry())
+		}
+		return !does, nil
 	}
 	return segments, pending, cmp.Or(err, unready)
 }
@@ -404,13 +407,16 @@ func (b *builderRole) ownFile(height uint64) ([]byte, error) {
 		return nil, api.ErrNotFound
 	}
 	file, err := b.batches.Get(height)
-	_, corrupt := errors.AsType[*store.CorruptError](err)
-	if corrupt {
+	if _, corrupt := errors.AsType[*store.CorruptError](err); corrupt {
 		if _, known := b.lost.LoadOrStore(height, true); !known {
 			b.noteDamage(fmt.Sprint("batch ", height), err)
 		}
+		return nil, api.ErrDamaged
 	}
-	if corrupt || errors.Is(err, store.ErrNoBatch) {
+	if errors.Is(err, store.ErrNoBatch) && height >= b.own.oldestKept() {
+		return nil, api.ErrDamaged
+	}
+	if errors.Is(err, store.ErrNoBatch) {
 		return nil, api.ErrNotFound
 	}
 	return file, err

@@ -232,13 +232,22 @@ func TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp(t *testing.T) 
 	relay, stopRelay = w.start(0, vfs.Default)
 	w.start(1, vfs.NewMem())
 
-	w.start(theBuilder, w.wipe(theBuilder), piecesGone)
+	builder, _ = w.start(theBuilder, w.wipe(theBuilder), piecesGone)
 	heard := w.awaitStatus("the bar", relay, func(s client.Status) bool { return s.Ready && s.Chain.LostUntil > 0 }).Height
 	_, err := relay.Submit(t.Context(), earlier, w.Part(earlier).Proof)
 	if problem := client.AsProblem(err); problem == nil || problem.Code != string(core.CodeNotReady) {
 		t.Errorf("for an item that the chain may never include, got %v", err)
 	}
 	w.awaitHeight(relay, heard+20) // and a checkpoint after the blocks that barred it
+	w.eventually("word that the pool may have the lost batch's item", func(ctx context.Context) error {
+		page, err := builder.Pool(ctx, "", 0)
+		if len(page.Items) > 0 {
+			t.Fatalf("the builder lists %+v as pending", page.Items)
+		} else if !strings.Contains(fmt.Sprint(err), "has lost a batch") {
+			return fmt.Errorf("it says %v", err)
+		}
+		return nil
+	})
 	w.eventually("word that it still has the item, and can't tell whether the lost batch had it", func(ctx context.Context) error {
 		story, err := relay.Story(ctx, early.ID())
 		problem := client.AsProblem(err)
@@ -379,15 +388,14 @@ func TestDamagedBatchesThatNobodyElseHasAreReportedAndLeftOut(t *testing.T) {
 			w.spoil(theBuilder)
 			w.eventually("the list", func(ctx context.Context) error {
 				page, err := builder.Batches(ctx, 0, 1)
-				if err == nil && (len(page.Batches) == 0 || page.Batches[0].Height != 4) {
-					t.Errorf("want height 4 first, got %v", page.Batches)
+				if err == nil && (len(page.Batches) == 0 || page.Batches[0].Height != 4 || !page.Incomplete) {
+					t.Errorf("want an incomplete list with height 4 first, got %+v", page)
 				}
 				return err
 			})
 			for height := range uint64(3) { // the list reads nothing below a hole that the index has found first
-				if _, err := builder.BatchFile(t.Context(), height+1); err == nil {
-					t.Errorf("batch %d is served", height+1)
-				}
+				_, err := builder.BatchFile(t.Context(), height+1)
+				wantNotReady(t, fmt.Sprint("the damaged batch ", height+1), err)
 			}
 			w.awaitStatus("the report", builder, func(s client.Status) bool {
 				return s.Damage >= 2 && (s.Chain == nil || s.Chain.Missing == 3)

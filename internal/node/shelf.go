@@ -52,6 +52,14 @@ func (s *shelf) next() uint64 {
 	return 1
 }
 
+// oldestKept is the number below which a file may be gone by pruning. Any goroutine may call it.
+func (s *shelf) oldestKept() uint64 {
+	if s.keep == 0 {
+		return 1
+	}
+	return s.next() - min(s.next(), uint64(s.keep))
+}
+
 // add stores a batch durably under the next number, and prunes.
 func (s *shelf) add(b *batch.Batch) error {
 	number := s.next()

@@ -15,6 +15,9 @@ import (
 // ErrNotFound is how a backend says that it has no such item, segment or batch.
 var ErrNotFound = errors.New("not found")
 
+// ErrDamaged is how a builder with no chain says that a batch's file is spoilt. No other node has a copy.
+var ErrDamaged = core.Refuse(core.CodeNotReady, "this builder sealed a batch at that height, but its file is damaged, and no other node has it; the builder's log says more")
+
 // Node is what the API needs of any node. The methods of Node, Relay and Builder
 // are called concurrently, and return when ctx ends. A *core.Refusal among their
 // errors goes to the client as it is.
@@ -44,8 +47,8 @@ type File interface {
 type Builder interface {
 	Coverage(ctx context.Context, id item.ID) (*batch.Coverage, error)
 	// Pool returns covered segments after a name, in order, until they hold limit items. Not all of those need be
-	// pending: some may have expired, and some be second copies of items that are included.
-	Pool(ctx context.Context, after set.Name, limit int) (_ []*set.Segment, pending func(item.Body) bool, _ error)
+	// pending: some may have expired, and some be second copies of items that are included. pending fails if it can't tell.
+	Pool(ctx context.Context, after set.Name, limit int) (_ []*set.Segment, pending func(item.Body) (bool, error), _ error)
 	// Settled fails if an item that matches has expired, and so left the pool, though a block that is being decided may have it.
 	// It is given those that match in Pool's segments and were not pending.
 	Settled(ctx context.Context, matches func(item.Body) bool, passed []item.Body) error

@@ -82,8 +82,9 @@ func (s *Server) batchPage(from uint64, limit int) (client.BatchPage, error) {
 			break
 		}
 		entry, read, err := s.describeBatch(height)
-		if errors.Is(err, ErrNotFound) {
-			continue // pruned just now, or lost
+		if damaged := errors.Is(err, ErrDamaged); damaged || errors.Is(err, ErrNotFound) { // or else pruned just now
+			page.Incomplete = page.Incomplete || damaged
+			continue
 		}
 		if err != nil {
 			return page, fmt.Errorf("batch %d: %w", height, err)

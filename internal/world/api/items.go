@@ -40,7 +40,7 @@ func (s *Server) getItem(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
-// findItem looks in the pool before the batches, since that is the way that items move.
+// findItem looks in the pool, then among what has expired while a block is decided, and then in the batches, since that is the way that items move.
 // Inclusion wins: a second copy of an included item may be pending.
 func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 	pending, miss := s.findPending(ctx, id)
@@ -50,6 +50,8 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 	q := index.Query{Field: index.ID, Value: id}
 	if miss == nil {
 		q.Since = pending.Expiry.Add(-chain.Horizon)
+	} else if errors.Is(miss, ErrNotFound) {
+		miss = cmp.Or(s.Builder.Settled(ctx, q.Matches, nil), miss)
 	}
 	behind, holed := s.vouch(math.MaxUint64), s.Builder.Whole() // a hole may be filled just after the search has passed it
 	hits, incomplete, err := s.findIncluded(ctx, q, 1)

@@ -108,9 +108,13 @@ func (s *Server) poolPage(ctx context.Context, after set.Name, filter *index.Que
 		}
 		for _, segment := range segments {
 			for _, body := range segment.Items() {
-				switch {
-				case filter != nil && !filter.Matches(body):
-				case pending(body):
+				if filter != nil && !filter.Matches(body) {
+					continue
+				}
+				switch listed, err := pending(body); {
+				case err != nil:
+					return page, err
+				case listed:
 					page.Items = append(page.Items, describePending(body, segment.Name()))
 				case filter != nil:
 					passed = append(passed, body)

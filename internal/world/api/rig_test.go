@@ -122,13 +122,13 @@ func (f *fake) Coverage(_ context.Context, id item.ID) (*batch.Coverage, error) 
 // builderTime is before the expiry of an item that was given none.
 const builderTime item.Time = -1
 
-func (f *fake) Pool(_ context.Context, after set.Name, limit int) (page []*set.Segment, _ func(item.Body) bool, _ error) {
+func (f *fake) Pool(_ context.Context, after set.Name, limit int) (page []*set.Segment, _ func(item.Body) (bool, error), _ error) {
 	for _, s := range f.segments {
 		if s.Name().Compare(after) > 0 && limit > 0 {
 			page, limit = append(page, s), limit-s.Len()
 		}
 	}
-	return page, func(body item.Body) bool { return body.Expiry() > builderTime }, nil
+	return page, func(body item.Body) (bool, error) { return body.Expiry() > builderTime, nil }, nil
 }
 
 func (f *fake) Seal(_ context.Context, choice core.Choice) (*batch.Batch, error) {
