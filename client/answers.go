@@ -24,7 +24,7 @@ const (
 type Story struct {
 	ID    item.ID `json:"id"`
 	State State   `json:"state"`
-	// Final means that this answer will never change. An expired story always
+	// Final means that this answer will never change. An included or expired story always
 	// is. An undecided one is only on a network with no chain, where no relay learns more.
 	Final bool `json:"final"`
 	// Height is that of the batch that includes the item.

@@ -263,7 +263,13 @@ def an_item_undecided_for_over_twelve_ticks(record, facts):
 
 @caught_by(stories.stories_are_true)
 def a_false_height(record, facts):
-    _tell(record, _calm_item(facts), after=1, state="included", height=1)
+    _tell(record, _calm_item(facts), after=1, state="included", final=True, height=1)
+
+
+@caught_by(stories.stories_are_true)
+def an_inclusion_that_is_not_final(record, facts):
+    item = next(s for s in facts.accepted if s.id in facts.inclusion)
+    _tell(record, item, after=1, state="included", final=False, height=facts.inclusion[item.id].height)
 
 
 @caught_by(stories.expired_means_never_included)

@@ -12,24 +12,17 @@ KNOWN_BUGS = {
     "only-its-own-disk-syncs": {102: {23}},
     "every-copy-of-a-batch-is-lost": {26: {28}},
     "only-tags-are-left": {26: {28}},
-    "fourth-builder-back-soon": {94: {26}},
     "rating-10": {84: {21}},
     "every-copy-of-a-vote-is-lost": {90: {44}},
     "all-wake-ahead": {13: {14, 23}},
-    "builders-forget-a-decision": {94: {26}},
     "stale-relay-first": {100: {41}},
     "wiped-witness-first": {100: {41}},
     "wiped-builder-needed": {55: {41}},
     "most-builders-forget": {55: {41}},
-    "most-builders-forget-a-decision": {94: {26}},
-    "one-witness-rolled-back": {94: {26}},
-    "one-witness-wiped": {94: {26}},
-    "two-builders-rolled-back": {94: {26}},
 }
 
 ANY = float("inf")
 GOING_OVER = {"20: a late answer": ANY, "23: `not_ready`": ANY, "38: wait=included": ANY}  # a node restarts to leave a replaced branch
-UNHEARD = {"26: `decided` event": 1}  # every builder loses its disk between a decision and the next word to a relay
 
 # These may break or hold, as it happens which items are in flight. Each of these bugs has a certain test elsewhere.
 # A mark is a timetable's check, or how a script's miss begins as it is printed, so that it hides no other kind.
@@ -43,13 +36,10 @@ BY_CHANCE = {
     "wiped-witness-first": {19: {"32: undecided for over 12 ticks": 10}},
     "churn-tiny": {102: {"23: `unconfirmed`": ANY}},
     "churn-syncs": {102: {"23: `unconfirmed`": 20}},
-    "pieces-missed-and-needed": {94: UNHEARD, 102: {"23: `unconfirmed`": 5}},
-    "a-new-key-loses-its-disk": {94: UNHEARD},
-    "churn-builders-disks": {94: UNHEARD},
+    "pieces-missed-and-needed": {102: {"23: `unconfirmed`": 5}},
     "builder-before-its-prover": {86: {"23: `relay_busy`": 90}},
     "all-wake-ahead": {13: {"40: the chain stands still": ANY, "15: not ready, 10 s after every fault: it is catching up": 25}},
-    "most-builders-forget": {13: {"33: ended late, still `undecided`": 300, "33: ended late, still `included`": 15, "33: never ended, still `undecided`": 3,
-                                  "33: never ended, still `included`": 1}},
+    "most-builders-forget": {13: {"33: ended late, still `undecided`": 315, "33: never ended, still `undecided`": 4}},
     "most-builders-forget-a-decision": {94: {"14: late, after a cut": ANY}},
     "one-witness-wiped": {94: GOING_OVER, 13: {"33: ended late, still `undecided`": 100}},
     "one-witness-rolled-back": {94: GOING_OVER},

@@ -69,6 +69,8 @@ def _lie(facts, story, stories):
     answer, batch, expiry = story.answer, facts.inclusion.get(story.id), facts.sent[story.id][0].expiry
     if (answer["id"], answer["expiry_ms"]) != (story.id, expiry) and not (answer["id"] == story.id and _by_its_tag(facts, story)):
         return "it is of another item"
+    if (answer["state"] == "included" or "height" in answer) and not (answer["state"] == "included" and answer["final"]):
+        return "it tells of an inclusion that is not final"
     if answer["state"] == "included":
         return None if answer["height"] == (batch.height if batch else facts.unseen.get(story.id)) else "the chain disagrees"
     if answer["state"] in ("expired", "undecided") and story.answered + CLOCK_SLACK < expiry and not _in_doubt_since(facts, story, stories):

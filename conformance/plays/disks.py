@@ -83,8 +83,8 @@ async def a_slow_survivor(n):
 
 @play()
 async def builders_forget_a_decision(n):
-    """Every builder is rolled back to just before a batch, at the first word of it: a `decided` event, or a relay's story."""
-    for word in ("decided", "included", "decided"):
+    """Every builder is rolled back to just before a batch, at the first word of it: a `decided` event, or a relay's status."""
+    for word in ("decided", "noticed", "decided"):
         await sleep(6)
         await n.next("batch")
         await n.next("decided")

@@ -206,7 +206,7 @@ async def churn_builders_disks(n):
     await n.at(4)
     await n.snapshot(n.builders)
     while now() < n.record.start + 80_000:
-        await n.next(draw.choice(["decided", "included", "batch"]), 25)
+        await n.next(draw.choice(["decided", "noticed", "batch"]), 25)
         await sleep(draw.choice([0, 0, 1]) * draw.uniform(0, 2))
         await together(*(n.bounce([b], draw.choice([0.2, 1, 4]), draw.choice([n.wipe, n.rollback, n.rollback, n.kill])) for b in draw.sample(n.builders, draw.choice([2, 3, 3, 4]))))
         await sleep(draw.uniform(3, 14))
@@ -233,7 +233,7 @@ async def churn_no_chain(n):
 async def relay_long_away(n):
     """A relay is killed, and is away for 160 s. Before it is back the builders restart one by one, as for an upgrade. Every disk is kept."""
     await n.at(10)
-    await n.next("included")
+    await n.next("noticed")
     await sleep(0.5)
     await n.kill(n.relays[:1])
     await sleep(150)

@@ -1,6 +1,7 @@
 """There is one chain, it goes on, and builders tell the truth of it."""
 
 from bisect import bisect_right
+from itertools import dropwhile
 
 from record import NEVER
 
@@ -12,7 +13,7 @@ def one_chain(j):
     j.seen.update({24: len(j.final), 26: len(j.heard), 37: len(j.r.verified)})
     said = set()
     for at, node, how, height, time, final in j.named:
-        if (height, time) not in j.stands and (how, height, time) not in said:
+        if (height, time) not in j.stands and (how, height, time) not in said and not (how == "`decided` event" and taken_back(j, node, height, time)):
             said.add((how, height, time))
             yield Miss(24 if final else 26, f"{how} of a batch that was replaced",
                        f"{j.name(node)} at {j.t(at)}: height {height}, sealed at {j.t(time)}; the chain's was sealed at {j.t(j.chain.get(height, NEVER))}")
@@ -31,6 +32,12 @@ def one_chain(j):
         if lacking := [j.name(a.node) for a in answers if a.status == 404 or a.status != 200 and a.sent > j.calm + 25_000]:
             some = len(lacking) < len(answers) or holders
             yield Miss(27 if some else 28, "some builders have lost a final batch" if some else "no builder has a final batch", f"height {height}: not served at {lacking}")
+
+
+def taken_back(j, node, height, time):
+    """Whether a builder's stream, after its `decided` event of a batch, had a gap before it called that height or a later one final."""
+    events = dropwhile(lambda e: e.kind != "decided" or (e.data["height"], e.data["time_ms"]) != (height, time), (e for e in j.r.events if e.node == node))
+    return next((e.kind for e in events if e.kind == "gap" or e.kind == "batch" and e.data["height"] >= height), "gap") == "gap"
 
 
 def builders_answers(j):
@@ -72,6 +79,8 @@ def builders_answers(j):
         j.seen.update([34, 35])
         if a.status == 200 and (a.said["id"], a.said["expiry_ms"]) != (s.id, s.expiry):
             yield Miss(32, "a builder tells of another item", f"{a.key[:12]}, {j.where(a)}: {a.said}")
+        if a.status == 200 and not (state == "included") == ("height" in a.said) == a.said["final"]:
+            yield Miss(26, "a builder tells of an inclusion that is not final", f"{a.key[:12]}, {j.where(a)}: {a.said}")
         if state == "included" and j.misplaced(a.key, a.said["height"]):
             yield Miss(25 if a.said["final"] else 26, "a builder's story names a batch that doesn't have the item", f"{a.key[:12]}, {j.where(a)}: {a.said['height']}")
         elif state in (404, "covered", "expired") and j.final_since(a.key) + SIX < a.sent:
@@ -83,6 +92,8 @@ def builders_answers(j):
         j.seen[35] += 1
         life, (pool, past, incomplete) = j.life(a.node, a.answered), a.said
         for item, (height, final) in past.items():
+            if not final:
+                yield Miss(26, "an account's list has an inclusion that is not final", f"{item[:12]}, {j.where(a)}: {height}")
             if j.misplaced(item, height):
                 yield Miss(25 if final else 26, "an account's list names a batch that doesn't have the item", f"{item[:12]}, {j.where(a)}: {height}")
         for s in by_target[a.key]:

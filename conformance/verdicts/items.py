@@ -81,6 +81,8 @@ def stories(j):
                 l.disk != "kept" and ack.answered < l.start <= a.answered for builder in j.builders for l in j.lives[builder])
             if state != "404" and ((a.said["id"], a.said["expiry_ms"]) != (item, 0 if by_tag else ack.expiry) or over and a.answered + SLACK < ack.expiry):
                 yield Miss(32, "another item, or expired early", what)
+            if a.status == 200 and (state == "included" or "height" in a.said) and not (state == "included" and a.said["final"]):
+                yield Miss(26, "a story tells of an inclusion that is not final", what)
             if state == "included" and j.misplaced(item, a.said["height"]):
                 yield Miss(25 if a.said["final"] else 26, "a story names a batch that doesn't have the item", f"{what}; the chain has it at {key and key[0]}")
             if state == "expired" and a.said["final"] and (key or item in unrefuted or item in j.sealed):

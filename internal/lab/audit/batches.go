@@ -153,15 +153,15 @@ func (a *audit) couldAsk(s *send, asked, long record.Time) bool {
 // mayRemain reports whether a relay that has lost an ending with its disk may tell a story that is not final.
 // It must find an inclusion again before it answers. Of an item that is in no batch it may know nothing.
 func mayRemain(ending, story record.Story) bool {
-	if ending.State == record.Included {
-		return story.State == record.Included && story.Height == ending.Height
-	}
-	return story.State == record.Unknown || story.State == record.Undecided
+	return ending.State != record.Included && (story.State == record.Unknown || story.State == record.Undecided)
 }
 
 // judgeStory returns what is wrong with a story, if anything. The records know the chain up to the height top.
 func (a *audit) judgeStory(story record.Story, s *send, top uint64) (Subject, string) {
 	e, relay := &a.ledger.items[s.item], &a.world.nodes[s.relay]
+	if story.State == record.Included && !story.Final || story.State != record.Included && story.Height != 0 {
+		return Inclusion, "a relay told of an inclusion that was not final"
+	}
 	switch story.State {
 	case record.Lost, record.Unknown:
 		if relay.diskLoss(s, story.Asked) == nil && story.Asked < s.answered+record.At(core.StoryRetention) {

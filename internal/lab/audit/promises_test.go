@@ -307,6 +307,8 @@ func TestInclusionIsOnceAndToldTruly(t *testing.T) {
 		}},
 		{"final at one height", func(r *run) { r.seal(1, 5*second); r.seal(1, 5*second).Digest = 7 }},
 		{"named a height", told(record.Story{State: record.Included, Final: true, Height: 2})},
+		{"was not final", told(record.Story{State: record.Included, Height: 1})},
+		{"was not final", told(record.Story{State: record.Pending, Height: 1})},
 		{"expired, for an included item", told(record.Story{State: record.Expired, Final: true})},
 		{"expired, for an included item", told(record.Story{State: record.Expired})},
 		{"final answer changed", told(truth, record.Story{State: record.Pending})},
@@ -371,7 +373,8 @@ func TestAnOldDiskMayLoseAnEndingButNotAnItem(t *testing.T) {
 	told(rollback, second, included(copied+1), record.Story{Asked: expired + 1, State: record.Expired}).breaks(Inclusion, "expired, for an included item")
 
 	wipe := fault("wipe", "35s", "1s", `relays = "0"`)
-	told(wipe, second, included(copied), record.Story{Asked: expired, State: record.Included, Height: 1}).passes()
+	told(wipe, second, included(copied), included(expired)).passes()
+	told(wipe, second, included(copied), record.Story{Asked: expired, State: record.Included, Height: 1}).breaks(Inclusion, "was not final")
 	for _, state := range []record.State{record.Unknown, record.Pending, record.Lost, record.Undecided} {
 		told(wipe, second, included(copied), record.Story{Asked: expired, State: state}).breaks(Inclusion, "final answer changed")
 	}

@@ -181,7 +181,7 @@ func (h *host) askStory(s *scenario.Send, until time.Duration) {
 	}
 	id := h.items.Body(*s, wallAt(0)).ID()
 	story, _ := h.process.relay.Story(id)
-	if h.amnesiac {
+	if story = h.process.relay.Public(story); h.amnesiac {
 		var catchingUp *core.Refusal
 		if story, _, catchingUp = h.process.relay.Tell(id); catchingUp != nil {
 			if h.now >= until {

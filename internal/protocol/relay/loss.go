@@ -38,7 +38,7 @@ func (r *Relay) untold(f *chain.Findings) item.Time {
 // One that this life took blind is undecided instead, as it has been from the first.
 func (ss *stories) withheld(id item.ID) bool {
 	s := ss.byID[id]
-	return s != nil && s.untold && !s.doubted && s.pending()
+	return s != nil && s.untold && !s.doubted && s.seemsPending()
 }
 
 var errUntold = core.Refuse(core.CodeNotReady, "the chain has lost a batch and its tags, and this relay can't tell whether that had the item; try again later. Sending the same bytes again is safe")

@@ -86,14 +86,14 @@ func (r *Relay) outlivedEarlierStories() bool {
 	return r.mesh.Steady()-r.startedAt > item.MaxLifetime+core.StoryRetention && r.outworn >= r.mesh.Clock().At(r.startedAt).Add(item.MaxLifetime)
 }
 
-// retell is tell for clients. An earlier life may have told an inclusion as final, so this one does not wait for a checkpoint: the next would search again.
+// retell is tell for clients.
 func (ss *stories) retell(id item.ID) (core.Story, bool) {
 	story, known := ss.tell(id)
-	if s := ss.byID[id]; known && s.untold && s.pending() {
+	if s := ss.byID[id]; known && s.untold && s.seemsPending() {
 		return s.undecided(), true
 	}
 	story.Final = story.Final || known && ss.byID[id].foundAgain()
-	return story, known
+	return ss.public(story), known
 }
 
 func (s *story) foundAgain() bool { return s.inherited && s.Final && s.State == core.StateIncluded }

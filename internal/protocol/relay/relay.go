@@ -151,6 +151,9 @@ func (r *Relay) Status() core.Status {
 // Story is what the relay has on an item. Clients get Tell's answer.
 func (r *Relay) Story(id item.ID) (core.Story, bool) { return r.stories.tell(id) }
 
+// Public is a Story as a client may hear it.
+func (r *Relay) Public(story core.Story) core.Story { return r.stories.public(story) }
+
 // Segment returns a segment that the relay holds under a verified proof, or nil.
 func (r *Relay) Segment(name set.Name) *set.Segment { return r.mesh.Live(name) }
 

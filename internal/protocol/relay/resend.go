@@ -115,12 +115,12 @@ func (r *Relay) noteSighted(unplaced []chain.Found) {
 
 func (ss *stories) awaitsPlacing(id item.ID) bool {
 	s := ss.byID[id]
-	return s != nil && s.sighted && s.inherited && s.pending()
+	return s != nil && s.sighted && s.inherited && s.seemsPending()
 }
 
 // receipt is the story in the answer to a submission.
 func (ss *stories) receipt(id item.ID) core.Story {
-	if s := ss.byID[id]; s != nil && s.inherited && s.doubted && s.pending() {
+	if s := ss.byID[id]; s != nil && s.inherited && s.doubted && s.seemsPending() {
 		return s.undecided()
 	}
 	story, _ := ss.retell(id)

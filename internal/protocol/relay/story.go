@@ -15,9 +15,11 @@ import (
 //
 // Invariant: expired means never included, since a client that hears it may sign
 // the item again. So only the chain's verdict says it, and never the clock.
+// And a client hears included, or a height, only as final: see public.
 type stories struct {
 	lost    int       // in StateLost
 	overdue int       // open for longer than StoryRetention after their expiries
+	sweptAt item.Time // the time of the last sweep
 	sweptBy item.Time // what forgetsBy was at the last sweep
 	byID    map[item.ID]*story
 	open    []*story // not ended, and not on the shelf
@@ -45,6 +47,12 @@ type story struct {
 
 func (s *story) pending() bool { return s.State == core.StateAccepted || s.State == core.StateCovered }
 
+// seemsPending is pending as a client sees it. An earlier life may have told an inclusion as
+// final, so one that a search has found again does not wait for a checkpoint: the next life would search again.
+func (s *story) seemsPending() bool {
+	return s.pending() || s.State == core.StateIncluded && !s.onDisk && !s.foundAgain()
+}
+
 func newStories() stories { return stories{byID: make(map[item.ID]*story)} }
 
 func (ss *stories) tell(id item.ID) (core.Story, bool) {
@@ -59,6 +67,22 @@ func (ss *stories) tell(id item.ID) (core.Story, bool) {
 		told.State = core.StateUndecided
 	}
 	return told, true
+}
+
+// public takes out of a story an inclusion that is not final, since its batch may yet be replaced.
+func (ss *stories) public(told core.Story) core.Story {
+	if told.State != core.StateIncluded || told.Final {
+		return told
+	}
+	switch told.Height = 0; {
+	case told.Expiry <= ss.sweptAt:
+		told.State = core.StateUndecided
+	case told.Segment == set.Name{}:
+		told.State = core.StateAccepted
+	default:
+		told.State = core.StateCovered
+	}
+	return told
 }
 
 // saved reports whether success is the right answer to a submission of the item.
@@ -117,7 +141,7 @@ func (ss *stories) touch(s *story) {
 // sweep notes which items have passed their expiry, and forgets old stories. A batch may have
 // such an item. With no chain, nobody will ever tell the relay, so the story ends undecided.
 func (ss *stories) sweep(now, forgetBy item.Time, expiryEnds bool) {
-	ss.overdue, ss.sweptBy = 0, forgetBy
+	ss.overdue, ss.sweptAt, ss.sweptBy = 0, now, forgetBy
 	ss.sweepShelf(now)
 	ss.open = slices.DeleteFunc(ss.open, func(s *story) bool {
 		if s.Expiry == 0 {

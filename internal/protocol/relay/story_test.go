@@ -144,6 +144,35 @@ func TestAStoryIsFinalOnlyOnceItsBatchIsWitnessed(t *testing.T) {
 	}
 }
 
+func TestAClientHearsOfNoInclusionUntilItIsFinal(t *testing.T) {
+	s := newSaga(t)
+	s.unsaved = true
+	long, short := lasting(s.Stage, time.Minute), lasting(s.Stage, 8*time.Second)
+	accept(t, s.Stage, 0, long)
+	accept(t, s.Stage, 0, short)
+	s.blocks(12)
+	resent, _ := s.Submit(0, long)
+	for id, want := range map[item.ID]core.State{long.ID(): core.StateCovered, short.ID(): core.StateUndecided} {
+		if story, _, _ := s.Relay(0).Tell(id); s.included[id] == 0 || story.State != want || story.Height != 0 {
+			t.Errorf("batch %d has the item and is not witnessed; want %s, got %+v", s.included[id], want, story)
+		}
+	}
+	if resent.Refusal != nil || resent.Story.State != core.StateCovered || resent.Story.Height != 0 {
+		t.Errorf("the answer to a resend is %+v", resent)
+	}
+	s.unsaved = false
+	var story core.Story
+	for range 8 {
+		s.blocks(1)
+		if story, _, _ = s.Relay(0).Tell(long.ID()); story.Final != (story.State == core.StateIncluded) || story.Final != (story.Height != 0) {
+			t.Fatalf("the story is %+v", story)
+		}
+	}
+	if story.Height != s.included[long.ID()] {
+		t.Errorf("all have saved the notice, and the story is %+v", story)
+	}
+}
+
 func TestAStoryIsKeptUntilClientsHaveHadTimeToHearItsEnding(t *testing.T) {
 	t.Parallel()
 	const retention = int(core.StoryRetention / time.Second) // in blocks

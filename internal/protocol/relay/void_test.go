@@ -478,8 +478,13 @@ func (s *saga) giveNameAway(body item.Body, nonce int) {
 func TestAnItemThatATwinsSegmentHasIncludedIsNotCalledLost(t *testing.T) {
 	s := newSaga(t)
 	s.outrival(s.Body(1), 1)
-	if story, _, _ := s.Relay(0).Tell(s.Body(1).ID()); story.State != core.StateIncluded || story.Height != s.ledger.Tip().Height {
+	if story, _, _ := s.Relay(0).Tell(s.Body(1).ID()); story.State != core.StateCovered {
 		t.Errorf("it is in the last batch, and its story is %+v", story)
+	}
+	height := s.ledger.Tip().Height
+	s.blocks(6)
+	if story, _, _ := s.Relay(0).Tell(s.Body(1).ID()); story.State != core.StateIncluded || story.Height != height {
+		t.Errorf("it is in batch %d, which is witnessed, and its story is %+v", height, story)
 	}
 }
 

@@ -21,8 +21,12 @@ type fullStory struct {
 	Item *client.Contents `json:"item,omitempty"`
 }
 
-func (s *Server) includedStory(hit index.Hit) fullStory {
-	story := core.Story{ID: hit.Body.ID(), State: core.StateIncluded, Final: hit.Height <= s.Builder.Witnessed(), Height: hit.Height, Expiry: hit.Body.Expiry()}
+// storyOf names no batch above those that were witnessed when the search began, since such a batch may be replaced.
+func storyOf(hit index.Hit, witnessed uint64) fullStory {
+	story := core.Story{ID: hit.Body.ID(), State: core.StateUndecided, Expiry: hit.Body.Expiry()}
+	if hit.Height <= witnessed {
+		story.State, story.Final, story.Height = core.StateIncluded, true, hit.Height
+	}
 	return fullStory{story, client.ContentsOf(hit.Body)}
 }
 
@@ -54,15 +58,16 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 		miss = cmp.Or(s.Builder.Settled(ctx, q.Matches, nil), miss)
 	}
 	behind, holed := s.vouch(math.MaxUint64), s.Builder.Whole() // a hole may be filled just after the search has passed it
+	witnessed := s.Builder.Witnessed()
 	hits, incomplete, err := s.findIncluded(ctx, q, 1)
 	switch {
 	case err != nil:
 		return fullStory{}, err
 	case len(hits) > 0:
-		if story := s.includedStory(hits[0]); story.Final { // it is right, whatever else is missing
+		if story := storyOf(hits[0], witnessed); story.Final { // it is right, whatever else is missing
 			return story, nil
 		}
-		return s.includedStory(hits[0]), s.vouch(math.MaxUint64)
+		return storyOf(hits[0], witnessed), s.vouch(math.MaxUint64)
 	case miss == nil: // that it is pending says that no batch has it
 		return pending, cmp.Or(behind, s.vouch(math.MaxUint64), s.Builder.WholeFor(id, pending.Expiry))
 	}
@@ -149,21 +154,45 @@ func (s *Server) getItems(w http.ResponseWriter, r *http.Request) error {
 	if q.Before, err = placeOf(r.URL.Query().Get("cursor")); err != nil {
 		return err
 	}
-	return s.search(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
-		holed := s.Builder.Whole()
-		hits, incomplete, err := s.findIncluded(ctx, *q, limit)
-		if err := cmp.Or(incomplete, err); err != nil {
+	var unwitnessed uint64 // the height of the page's newest item, if that was not final
+	list := func(ctx context.Context) ([]byte, error) {
+		page, err := s.itemPage(ctx, *q, limit, &unwitnessed)
+		if err != nil {
 			return nil, err
 		}
-		page := itemPage{Items: make([]fullStory, len(hits)), Incomplete: cmp.Or(holed, s.Builder.Whole()) != nil}
-		for i, hit := range hits {
-			page.Items[i] = s.includedStory(hit)
-		}
-		if len(hits) == limit {
-			page.Next = cursorAt(hits[limit-1].Place)
-		}
 		return jsonLine(page)
-	})
+	}
+	if err = s.search(w, r, "application/json", list); unwitnessed == 0 {
+		return err
+	}
+	// That item has left the pool, so a list without it would miss it. Later batches came after the question.
+	s.awaitWitnesses(r, unwitnessed)
+	if q.Before.Height == 0 {
+		q.Before = index.Place{Height: unwitnessed + 1}
+	}
+	return s.search(w, r, "application/json", list)
+}
+
+var errUnwitnessed = core.Refuse(core.CodeNotReady, "a batch with an item of this account is decided, and not yet final; try again")
+
+func (s *Server) itemPage(ctx context.Context, q index.Query, limit int, unwitnessed *uint64) (itemPage, error) {
+	holed, witnessed := s.Builder.Whole(), s.Builder.Witnessed()
+	hits, incomplete, err := s.findIncluded(ctx, q, limit)
+	if err := cmp.Or(incomplete, err); err != nil {
+		return itemPage{}, err
+	}
+	if len(hits) > 0 && hits[0].Height > witnessed {
+		*unwitnessed = hits[0].Height
+		return itemPage{}, errUnwitnessed
+	}
+	page := itemPage{Items: make([]fullStory, len(hits)), Incomplete: cmp.Or(holed, s.Builder.Whole()) != nil}
+	for i, hit := range hits {
+		page.Items[i] = storyOf(hit, witnessed)
+	}
+	if len(hits) == limit {
+		page.Next = cursorAt(hits[limit-1].Place)
+	}
+	return page, nil
 }
 
 func cursorAt(p index.Place) string { return fmt.Sprintf("%d-%d", p.Height, p.Offset) }

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -189,4 +191,37 @@ func TestASearchThatHasPassedOverADamagedBatchDeniesNothing(t *testing.T) {
 	must(0, batches.Put(11, []byte("damaged")))(t)
 	_, err = r.client.Included(t.Context(), client.From(item.Hash{}), "", 0)
 	wantProblem(t, err, 503, core.CodeNotReady)
+}
+
+// witnessing has decided batch 13, and serves those up to a height.
+type witnessing struct {
+	*fake
+	height *atomic.Uint64
+}
+
+func (w witnessing) Witnessed() uint64 { return w.height.Load() }
+
+func (w witnessing) Status(context.Context) (core.Status, error) {
+	return core.Status{Ready: true, Height: 13}, nil
+}
+
+func TestABuilderNamesNoBatchBeforeItIsWitnessed(t *testing.T) {
+	var witnessed atomic.Uint64
+	witnessed.Store(12)
+	r := newIndexedRig(t, func(s *Server) {
+		w := witnessing{s.Builder.(*fake), &witnessed}
+		s.Node, s.Builder = w, w
+	})
+	id := r.segments[2].IDs()[0]
+	if story := must(r.client.Story(t.Context(), id))(t); story.State != client.StateUndecided || story.Final || story.Height != 0 {
+		t.Errorf("of an item whose batch may be replaced it says %+v", story)
+	}
+	_, err := r.client.Included(t.Context(), client.From(item.Hash{}), "", 0)
+	wantProblem(t, err, 503, core.CodeNotReady)
+
+	defer time.AfterFunc(lookInterval, func() { witnessed.Store(13) }).Stop()
+	page := must(r.client.Included(t.Context(), client.From(item.Hash{}), "", 0))(t)
+	if len(page.Items) != 9 || page.Items[0].Height != 13 || !page.Items[0].Final {
+		t.Errorf("the list was to wait for batch 13, and is %+v", page.Items)
+	}
 }
