@@ -64,6 +64,8 @@ type ItemPage struct {
 	Next string `json:"next,omitempty"`
 	// Incomplete says that the builder lacks some batches that it should keep, so the list may leave items out.
 	Incomplete bool `json:"incomplete,omitempty"`
+	// Searched is the batches that the list is of. Older ones may have more of the account's items.
+	Searched *Searched `json:"searched"`
 }
 
 // BatchContents is a batch, and a page of its items in order. It is the builder's word: only the file can be verified.
@@ -132,6 +134,8 @@ type PoolPage struct {
 	Items []PoolItem `json:"items"`
 	// Next is the cursor of the following page, or empty on the last.
 	Next string `json:"next,omitempty"`
+	// Searched says that no batch was: an item that is not listed may be included.
+	Searched *Searched `json:"searched"`
 }
 
 // A PoolItem is what a builder's owner needs to choose an item for a batch.

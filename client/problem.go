@@ -19,6 +19,8 @@ type Problem struct {
 	Detail string `json:"detail"`
 	// RetryAfterMs is the Retry-After header before it was rounded up to whole seconds.
 	RetryAfterMs int64 `json:"retry_after_ms,omitempty"`
+	// Searched comes with a 404 for an item.
+	Searched *Searched `json:"searched,omitempty"`
 }
 
 func (p *Problem) Error() string {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/builder"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
@@ -324,6 +325,14 @@ func (b *builderRole) Heights(from uint64) ([]uint64, error) {
 	}
 	first, _ := slices.BinarySearch(heights, from)
 	return heights[first:], nil
+}
+
+// Head implements api.Builder.
+func (b *builderRole) Head(height uint64) (chain.Head, bool) {
+	if n := b.chain.app.Notice(height); n != nil {
+		return n.Head, true
+	}
+	return chain.Head{}, false
 }
 
 // BatchFile implements api.Builder. A witnessed batch is right whatever else is missing.

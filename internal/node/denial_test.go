@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -46,5 +47,28 @@ func TestABuilderDeniesNoItemThatExpiresWhileItsBlockIsDecided(t *testing.T) {
 	release()
 	if height := w.heightOf(builder, body); isNotFound(before) {
 		t.Errorf("the builder said 404 of an item that batch %d includes", height)
+	}
+}
+
+func TestA404RulesOutAnItemOnlyIfNoOtherBatchCouldHaveIt(t *testing.T) {
+	w, relay := newChain(t, 1)
+	builder, _ := w.start(theBuilder, vfs.NewMem())
+	w.awaitFile(builder, 1)
+	paid := w.liveBody(1)
+	w.place(relay, paid)
+	height := w.heightOf(builder, paid)
+	w.awaitFile(builder, height+1)
+	var searched *client.Searched
+	w.eventually("a 404", func(ctx context.Context) error {
+		_, err := builder.Story(ctx, item.ID{1})
+		if !isNotFound(err) {
+			return fmt.Errorf("it says %v", err)
+		}
+		searched = client.AsProblem(err).Searched
+		return nil
+	})
+	sealed := fixture.Must(builder.BatchContents(t.Context(), height, 0, 1)).Batch.Time
+	if !searched.All || !searched.RulesOut(sealed) || searched.RulesOut(paid.Expiry()) {
+		t.Errorf("batch %d was sealed at %d, an item that is alive expires at %d, and it searched %+v", height, sealed, paid.Expiry(), searched)
 	}
 }

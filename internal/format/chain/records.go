@@ -138,7 +138,7 @@ func datedAfter(r Records, expiry item.Time) item.Time {
 	first, last, _ := r.Span()
 	needless := sort.Search(int(last+1-first), func(i int) bool {
 		n := r.Notice(first + uint64(i))
-		return n == nil || n.Head.expiriesBelow() >= expiry
+		return n == nil || n.Head.ExpiriesBelow() >= expiry
 	})
 	if n := r.Notice(first + uint64(max(0, needless-1))); n != nil {
 		return n.Head.clearedBefore()
@@ -232,12 +232,12 @@ func trace(r Records, first, last uint64, ids []item.ID, earliest item.Time) Tra
 		return Traced{}
 	}
 	n := r.Notice(first)
-	if n == nil || !givenUp && n.Head.expiriesBelow() < earliest {
+	if n == nil || !givenUp && n.Head.ExpiriesBelow() < earliest {
 		return Traced{}
 	}
 	ids, tagged := slices.Clone(ids), make(map[item.ID]uint64)
 	for range maxTraced {
-		if n.Head.expiriesBelow() < earliest {
+		if n.Head.ExpiriesBelow() < earliest {
 			break
 		}
 		below := r.Notice(n.Height() - 1)
@@ -251,11 +251,11 @@ func trace(r Records, first, last uint64, ids []item.ID, earliest item.Time) Tra
 			return tagged[id] != 0
 		})
 	}
-	return Traced{tagged, ids, max(n.Head.expiriesBelow(), earliest-1)}
+	return Traced{tagged, ids, max(n.Head.ExpiriesBelow(), earliest-1)}
 }
 
-// expiriesBelow is a time after which no item of an earlier batch expires, whether or not its expiry is closed.
-func (h Head) expiriesBelow() item.Time {
+// ExpiriesBelow is a time after which no item of an earlier batch expires, whether or not its expiry is closed.
+func (h Head) ExpiriesBelow() item.Time {
 	switch {
 	case h.Height == 1:
 		return 0

@@ -209,3 +209,17 @@ func TestACensusIsMadeAgainOnlyIfNoTrueCopyWasKept(t *testing.T) {
 		}
 	}
 }
+
+// A builder that has pruned the batches below a head rules out only the expiries after this.
+func TestNoEarlierBatchHasAnItemThatExpiresAfterAHeadsExpiriesBelow(t *testing.T) {
+	records := recorded()
+	for i, later := range records.Batches {
+		for _, earlier := range records.Batches[:i] {
+			for _, body := range earlier.Batch.Items() {
+				if bound := later.Notice.Head.ExpiriesBelow(); body.Expiry() > bound {
+					t.Errorf("an item of batch %d expires at %d, and head %d says %d", earlier.Batch.Height, body.Expiry(), i+1, bound)
+				}
+			}
+		}
+	}
+}

@@ -60,7 +60,7 @@ func (p *Page) getSearch(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	result := p.search(ctx, hash)
 	if len(result.Stories) == 0 {
-		http.Error(w, "No running node knows such an item, and no builder has included one of such a sender.", http.StatusNotFound)
+		http.Error(w, "No running node knows such an item or sender. Batches that have been pruned were not searched.", http.StatusNotFound)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")

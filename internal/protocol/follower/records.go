@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -16,10 +17,14 @@ import (
 // A recount takes far longer than a search, so a search waits for only one.
 // Another builder may send many searches, and they take its one place in the order that they came.
 type desk struct {
-	records chain.Records // nil in a relay
+	records chain.Records      // nil in a relay
+	pending func(item.ID) bool // likewise
 	queue   []*consultation
 	busy    bool
 }
+
+// Consult gives a builder's follower a way to tell whether the pool has an item.
+func (h *Follower) Consult(pending func(item.ID) bool) { h.pending = pending }
 
 type consultation struct {
 	from  *peer
@@ -56,8 +61,14 @@ func (h *Follower) consultNext() {
 	forRelay := h.genesis.IsRelay(c.from.node)
 	archived := h.archive.censusFor(c.asked) // it may have been made for another meanwhile
 	h.busy, h.queue = true, slices.Delete(h.queue, 0, 1)
+	var pending []item.ID // the asker has no story of these, and would answer 404
+	if c.asked.Undated && h.pending != nil {
+		pending = slices.DeleteFunc(slices.Clone(c.asked.IDs), func(id item.ID) bool { return !h.pending(id) })
+	}
 	h.emit(core.Task{Lane: core.LaneItem, Run: func(proof.System) core.Event {
-		c.read(records, archived, forRelay)
+		if c.read(records, archived, forRelay); c.lookup.Absence != nil {
+			c.lookup.Absence.Absent = slices.DeleteFunc(slices.Clone(c.lookup.Absence.Absent), func(id item.ID) bool { return slices.Contains(pending, id) })
+		}
 		return Checked{consulted: c}
 	}})
 }

@@ -22,14 +22,14 @@ const (
 )
 
 // ErrCatchingUp is Tell's answer while the relay finds out.
-var ErrCatchingUp = core.Refuse(core.CodeNotReady, "this relay has started lately, and has yet to find out whether a batch has the item; try again, or ask a builder. Sending the same bytes again is safe")
+var ErrCatchingUp = core.Refuse(core.CodeNotReady, "this relay has yet to find out whether a batch has the item, which may be pending; try again, or ask a builder. Sending the same bytes again is safe")
 
 // recall is how a relay finds out what an earlier life may have known.
 //
 // No relay can tell an old or empty disk from its own latest. Invariant: it says nothing of an
 // item that an earlier life may have seen included, until builders have searched their batches for it.
-// That goes for each story that it inherits with no ending, and for any item of which it has
-// no story, for as long as that life's stories would have been kept.
+// That goes for each story that it inherits with no ending, and for any item of which it has no
+// story. Another relay may have accepted such an item, and a client behind a balancer can't tell them apart.
 type recall struct {
 	sought []item.ID           // that clients have asked about, oldest first
 	absent map[item.ID]absence // what builders last said of one of those
@@ -68,7 +68,6 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 	case r.cfg.Genesis.BlockInterval() == 0:
 	case !known && r.stories.overflow:
 		return core.Story{}, false, errOverflow
-	case !known && r.outlivedEarlierStories():
 	case known && s.State != core.StateLost:
 		s.asked = true
 		return core.Story{}, false, ErrCatchingUp
@@ -79,11 +78,6 @@ func (r *Relay) Tell(id item.ID) (_ core.Story, known bool, _ *core.Refusal) {
 		return core.Story{}, false, ErrCatchingUp
 	}
 	return story, known, nil
-}
-
-// outlivedEarlierStories reports whether an earlier life's retention of every story would be over.
-func (r *Relay) outlivedEarlierStories() bool {
-	return r.mesh.Steady()-r.startedAt > item.MaxLifetime+core.StoryRetention && r.outworn >= r.mesh.Clock().At(r.startedAt).Add(item.MaxLifetime)
 }
 
 // retell is tell for clients.

@@ -351,3 +351,32 @@ func TestABuilderNeverSaysExpired(t *testing.T) {
 		t.Errorf("the builder says %+v", story)
 	}
 }
+
+// A client behind a balancer can't tell which relay accepted its item.
+func TestARelayDeniesNoItemThatAnotherHasAccepted(t *testing.T) {
+	t.Parallel()
+	for _, age := range []time.Duration{0, 14 * time.Minute} {
+		s := newSaga(t)
+		s.blocks(int(age / time.Second))
+		body := lasting(s.Stage, time.Minute)
+		accept(t, s.Stage, 0, body)
+		ask := func(id item.ID, pass func(int)) (story core.Story, denied bool) {
+			for range 8 {
+				told, known, refusal := s.Relay(1).Tell(id)
+				story, denied = told, denied || !known && refusal == nil
+				pass(1)
+			}
+			return story, denied
+		}
+		s.Ticks(2)
+		if _, denied := ask(body.ID(), s.Ticks); denied {
+			t.Errorf("after %v, it denies an item that the builder has pending", age)
+		}
+		if story, denied := ask(body.ID(), s.blocks); denied || !story.Final || story.Height != s.included[body.ID()] {
+			t.Errorf("after %v, of an item of batch %d it says %+v, and has denied it: %v", age, s.included[body.ID()], story, denied)
+		}
+		if _, denied := ask(item.ID{1}, s.blocks); !denied {
+			t.Errorf("after %v, it does not deny an item that nobody has", age)
+		}
+	}
+}

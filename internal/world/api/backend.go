@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/tidewater-chain/tidewater/batch"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/item"
@@ -61,6 +62,8 @@ type Builder interface {
 	Whole() error
 	// WholeFor is Whole for a live item. It passes if no batch that is lacking can have that.
 	WholeFor(id item.ID, expiry item.Time) error
+	// Head returns the head of a stored batch, if there is a chain.
+	Head(height uint64) (_ chain.Head, ok bool)
 	BatchFile(height uint64) ([]byte, error)
 	// OpenBatch is BatchFile for a client that may be slow.
 	OpenBatch(height uint64) (File, error)

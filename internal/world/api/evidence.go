@@ -55,7 +55,7 @@ func (s *Server) readBatch(height uint64) (*batch.Batch, error) {
 }
 
 func noBatch(err error, height uint64) error {
-	return notFound(err, "no batch is kept at height %d; /v1/batches lists those that are", height)
+	return notFound(err, "no batch is kept at height %d: it is yet to come, or has been pruned; /v1/batches lists those that are kept", height)
 }
 
 func (s *Server) getInclusion(w http.ResponseWriter, r *http.Request) error {
@@ -85,7 +85,7 @@ func (s *Server) getInclusion(w http.ResponseWriter, r *http.Request) error {
 		}
 		evidence, ok := included.Evidence(certificate, id)
 		if !ok {
-			return nil, core.Reject(codeNotFound, "batch %d does not include item %v; the item's story has its height", height, id)
+			return nil, notIn(run{height, height}.searched(inBatches), ErrNotFound, "batch %d does not include item %v; the item's story has its height", height, id)
 		}
 		return evidence, nil
 	})

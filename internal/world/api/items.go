@@ -38,7 +38,7 @@ func (s *Server) getItem(w http.ResponseWriter, r *http.Request) error {
 	return s.search(w, r, "application/json", func(ctx context.Context) ([]byte, error) {
 		story, err := s.findItem(ctx, id)
 		if err != nil {
-			return nil, notFound(err, "item %v is neither pending here nor in a finalized batch that this builder keeps; the relay that accepted it knows its story", id)
+			return nil, err
 		}
 		return jsonLine(story)
 	})
@@ -47,19 +47,19 @@ func (s *Server) getItem(w http.ResponseWriter, r *http.Request) error {
 // findItem looks in the pool, then among what has expired while a block is decided, and then in the batches, since that is the way that items move.
 // Inclusion wins: a second copy of an included item may be pending.
 func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
-	pending, miss := s.findPending(ctx, id)
+	pending, absent := s.findPending(ctx, id)
 	if s.Index == nil {
-		return pending, miss
+		return pending, notIn(searchedIn(inPool), absent, "item %v is not pending here, and with no chain a builder searches no batch", id)
 	}
 	q := index.Query{Field: index.ID, Value: id}
-	if miss == nil {
+	if absent == nil {
 		q.Since = pending.Expiry.Add(-chain.Horizon)
-	} else if errors.Is(miss, ErrNotFound) {
-		miss = cmp.Or(s.Builder.Settled(ctx, q.Matches, nil), miss)
+	} else if errors.Is(absent, ErrNotFound) {
+		absent = cmp.Or(s.Builder.Settled(ctx, q.Matches, nil), absent)
 	}
 	behind, holed := s.vouch(math.MaxUint64), s.Builder.Whole() // a hole may be filled just after the search has passed it
 	witnessed := s.Builder.Witnessed()
-	hits, incomplete, err := s.findIncluded(ctx, q, 1)
+	hits, batches, incomplete, err := s.findIncluded(ctx, q, 1)
 	switch {
 	case err != nil:
 		return fullStory{}, err
@@ -68,20 +68,28 @@ func (s *Server) findItem(ctx context.Context, id item.ID) (fullStory, error) {
 			return story, nil
 		}
 		return storyOf(hits[0], witnessed), s.vouch(math.MaxUint64)
-	case miss == nil: // that it is pending says that no batch has it
+	case absent == nil: // that it is pending says that no batch has it
 		return pending, cmp.Or(behind, s.vouch(math.MaxUint64), s.Builder.WholeFor(id, pending.Expiry))
 	}
-	return fullStory{}, cmp.Or(incomplete, holed, s.Builder.Whole(), miss)
+	if err := cmp.Or(incomplete, holed, s.Builder.Whole(), absent); !errors.Is(err, ErrNotFound) {
+		return fullStory{}, err
+	}
+	return fullStory{}, notIn(s.withExpiries(batches.searched(inPool, inBatches)), absent, "item %v is neither pending here nor in a final batch that this builder keeps", id)
 }
 
 // findIncluded also says why the hits may not be all: a batch that had not come when the search began, or was found damaged during it.
-func (s *Server) findIncluded(ctx context.Context, q index.Query, limit int) (hits []index.Hit, incomplete, err error) {
-	discards, before := s.Index.Discards(), s.vouch(0)
+func (s *Server) findIncluded(ctx context.Context, q index.Query, limit int) (hits []index.Hit, batches run, incomplete, err error) {
+	discards := s.Index.Discards()
+	before, behind := s.Builder.Heights(0)
 	hits, err = s.Index.Find(ctx, q, limit)
-	if incomplete = cmp.Or(before, s.vouch(0)); incomplete == nil && s.Index.Discards() != discards {
+	after, incomplete := s.Builder.Heights(0)
+	if len(before) > 0 && len(after) > 0 {
+		batches = run{max(before[0], after[0]), before[len(before)-1]}
+	}
+	if incomplete = cmp.Or(behind, incomplete); incomplete == nil && s.Index.Discards() != discards {
 		incomplete = core.Refuse(core.CodeNotReady, "a batch was found damaged during the search")
 	}
-	return hits, incomplete, err
+	return hits, batches, incomplete, err
 }
 
 // vouch fails unless the builder is sure of the chain, and has all that it keeps of it from a height on.
@@ -132,9 +140,10 @@ func filterOf(r *http.Request) (*index.Query, error) {
 
 // itemPage is a client.ItemPage.
 type itemPage struct {
-	Items      []fullStory `json:"items"`
-	Next       string      `json:"next,omitempty"`
-	Incomplete bool        `json:"incomplete,omitempty"`
+	Items      []fullStory      `json:"items"`
+	Next       string           `json:"next,omitempty"`
+	Incomplete bool             `json:"incomplete,omitempty"`
+	Searched   *client.Searched `json:"searched"`
 }
 
 func (s *Server) getItems(w http.ResponseWriter, r *http.Request) error {
@@ -177,7 +186,7 @@ var errUnwitnessed = core.Refuse(core.CodeNotReady, "a batch with an item of thi
 
 func (s *Server) itemPage(ctx context.Context, q index.Query, limit int, unwitnessed *uint64) (itemPage, error) {
 	holed, witnessed := s.Builder.Whole(), s.Builder.Witnessed()
-	hits, incomplete, err := s.findIncluded(ctx, q, limit)
+	hits, batches, incomplete, err := s.findIncluded(ctx, q, limit)
 	if err := cmp.Or(incomplete, err); err != nil {
 		return itemPage{}, err
 	}
@@ -189,8 +198,14 @@ func (s *Server) itemPage(ctx context.Context, q index.Query, limit int, unwitne
 	for i, hit := range hits {
 		page.Items[i] = storyOf(hit, witnessed)
 	}
-	if len(hits) == limit {
+	if q.Before.Height != 0 && q.Before.Offset == 0 { // where getItems stopped; no item is at that offset
+		batches.to = min(batches.to, q.Before.Height-1)
+	}
+	switch page.Searched = batches.searched(inBatches); {
+	case len(hits) == limit:
 		page.Next = cursorAt(hits[limit-1].Place)
+	case q.Before.Offset == 0: // this one page is the whole list
+		s.withExpiries(page.Searched)
 	}
 	return page, nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -223,5 +224,35 @@ func TestABuilderNamesNoBatchBeforeItIsWitnessed(t *testing.T) {
 	page := must(r.client.Included(t.Context(), client.From(item.Hash{}), "", 0))(t)
 	if len(page.Items) != 9 || page.Items[0].Height != 13 || !page.Items[0].Final {
 		t.Errorf("the list was to wait for batch 13, and is %+v", page.Items)
+	}
+}
+
+// The builder keeps batches 11 to 15.
+func TestAnAnswerThatLacksAnItemSaysWhatWasSearched(t *testing.T) {
+	r := newIndexedRig(t)
+	kept := client.Searched{In: []string{inBatches}, FromHeight: 11, ToHeight: 15}
+	conclusive := kept
+	conclusive.ExpiresAfter, conclusive.ExpiresBy = 10_000, 15_000
+	ofItem := conclusive
+	ofItem.In = []string{inPool, inBatches}
+	missed := func(_ any, err error) *client.Searched { return client.AsProblem(err).Searched }
+	first := must(r.client.Included(t.Context(), client.From(item.Hash{}), "", 9))(t)
+	for what, c := range map[string]struct{ got, want *client.Searched }{
+		"a story":              {missed(r.client.Story(t.Context(), item.ID{1})), &ofItem},
+		"an empty list":        {must(r.client.Included(t.Context(), client.From(item.Hash{1}), "", 0))(t).Searched, &conclusive},
+		"a first page":         {first.Searched, &kept},
+		"an empty second page": {must(r.client.Included(t.Context(), client.From(item.Hash{}), first.Next, 9))(t).Searched, &kept},
+		"the pool":             {must(r.client.Pending(t.Context(), client.From(item.Hash{1}), "", 0))(t).Searched, searchedIn(inPool)},
+		"a proof":              {missed(r.client.Coverage(t.Context(), item.ID{1})), searchedIn(inPool)},
+		"a relay's story":      {missed(newRig(t).client.Story(t.Context(), item.ID{1})), searchedIn(inStories, inRecent)},
+	} {
+		if !reflect.DeepEqual(c.got, c.want) {
+			t.Errorf("%s: got %+v, want %+v", what, c.got, c.want)
+		}
+	}
+	for expiry, want := range map[item.Time]bool{10_000: false, 10_001: true, 15_000: true, 15_001: false} {
+		if conclusive.RulesOut(expiry) != want || kept.RulesOut(expiry) {
+			t.Errorf("an item that expires at %d is ruled out: %v", expiry, !want)
+		}
 	}
 }

@@ -28,7 +28,7 @@ func (s *Server) getCoverage(w http.ResponseWriter, r *http.Request) error {
 	return s.lookup(w, r, "application/octet-stream", func(ctx context.Context) ([]byte, error) {
 		coverage, err := s.Builder.Coverage(ctx, id)
 		if err != nil {
-			return nil, notFound(err, "item %v is not covered here: it has not arrived yet, or it was included or has expired", id)
+			return nil, notIn(searchedIn(inPool), err, "item %v is not covered here: it has not arrived yet, or it was included or has expired", id)
 		}
 		return coverage.MarshalBinary()
 	})
@@ -92,7 +92,7 @@ func (s *Server) getPool(w http.ResponseWriter, r *http.Request) error {
 // poolPage lists whole segments, so that a cursor is a segment's name and stays good
 // whatever comes and goes. The loop only hands segments over: the filter runs here.
 func (s *Server) poolPage(ctx context.Context, after set.Name, filter *index.Query, limit int) (client.PoolPage, error) {
-	page, step := client.PoolPage{Items: []client.PoolItem{}}, limit
+	page, step := client.PoolPage{Items: []client.PoolItem{}, Searched: searchedIn(inPool)}, limit
 	var passed []item.Body
 	settled := func() error { return nil }
 	if filter != nil {

@@ -62,6 +62,7 @@ func problemOf(err error) *client.Problem {
 		refusal = core.Reject(codeInternal, "the node failed; its log says why")
 	}
 	status := statusOf(refusal)
+	missed, _ := errors.AsType[miss](err)
 	return &client.Problem{
 		Type:         "urn:tidewater:problem:" + string(refusal.Code),
 		Title:        strings.ReplaceAll(string(refusal.Code), "_", " "),
@@ -69,5 +70,6 @@ func problemOf(err error) *client.Problem {
 		Code:         string(refusal.Code),
 		Detail:       refusal.Detail,
 		RetryAfterMs: refusal.RetryAfter.Milliseconds(),
+		Searched:     missed.searched,
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
@@ -146,6 +147,11 @@ func (f *fake) WholeFor(item.ID, item.Time) error { return nil }
 
 func (f *fake) Heights(from uint64) ([]uint64, error) {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.files)), func(height uint64) bool { return height < from }), nil
+}
+
+// Head says that a batch was sealed at as many seconds as its height.
+func (f *fake) Head(height uint64) (chain.Head, bool) {
+	return chain.Head{Height: height, Time: item.Time(1000 * height), Previous: item.Time(1000 * (height - 1))}, f.files[height] != nil
 }
 
 func (f *fake) BatchFile(height uint64) ([]byte, error) {

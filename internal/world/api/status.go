@@ -27,7 +27,11 @@ func (s *Server) story(r *http.Request) (core.Story, error) {
 		return core.Story{}, err
 	}
 	story, err := s.Node.Story(r.Context(), id)
-	return story, notFound(err, "item %v is not known here; ask the relay that accepted it, or submit it again", id)
+	if s.Genesis.BlockInterval() == 0 {
+		return story, notIn(searchedIn(inStories), err, "this relay has no story of item %v, which another may have accepted; sending the same bytes again is safe", id)
+	}
+	return story, notIn(searchedIn(inStories, inRecent), err,
+		"this relay has no story of item %v, and builders have not found it in the batches of the last %v. Ask a builder for older ones; sending the same bytes again is safe", id, core.StoryRetention)
 }
 
 func (s *Server) getGenesis(w http.ResponseWriter, r *http.Request) error {
