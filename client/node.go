@@ -249,6 +249,12 @@ func (n *Node) Ready(ctx context.Context) error {
 	return err
 }
 
+// Synced returns nil if a builder is ready, votes, and has every batch that it is set to keep.
+func (n *Node) Synced(ctx context.Context) error {
+	_, err := readAll(n.get(ctx, "/syncz"))
+	return err
+}
+
 // Metrics returns the node's metrics in the Prometheus text format.
 func (n *Node) Metrics(ctx context.Context) ([]byte, error) {
 	return readAll(n.get(ctx, "/metrics"))

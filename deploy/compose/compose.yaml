@@ -14,6 +14,14 @@ x-node: &node
   restart: unless-stopped
   stop_grace_period: 15s
 
+# A builder is healthy once it has all its batches. Wipe or replace one only while the others are.
+x-builder: &builder
+  <<: *node
+  healthcheck:
+    test: [CMD, wget, -qO, /dev/null, "http://127.0.0.1:7400/syncz"]
+    interval: 5s
+    start_period: 1m
+
 services:
   genesis:
     build: ../..
@@ -26,10 +34,10 @@ services:
   relay1: {<<: *node, command: relay --key /etc/tidewater/relay1.key}
   relay2: {<<: *node, command: relay --key /etc/tidewater/relay2.key}
   relay3: {<<: *node, command: relay --key /etc/tidewater/relay3.key}
-  builder0: {<<: *node, command: builder --key /etc/tidewater/builder0.key, ports: ["127.0.0.1:7401:7400"]}
-  builder1: {<<: *node, command: builder --key /etc/tidewater/builder1.key}
-  builder2: {<<: *node, command: builder --key /etc/tidewater/builder2.key}
-  builder3: {<<: *node, command: builder --key /etc/tidewater/builder3.key}
+  builder0: {<<: *builder, command: builder --key /etc/tidewater/builder0.key, ports: ["127.0.0.1:7401:7400"]}
+  builder1: {<<: *builder, command: builder --key /etc/tidewater/builder1.key}
+  builder2: {<<: *builder, command: builder --key /etc/tidewater/builder2.key}
+  builder3: {<<: *builder, command: builder --key /etc/tidewater/builder3.key}
 
   traffic:
     <<: *node

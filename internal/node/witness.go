@@ -198,7 +198,7 @@ func (n *node) chainStatus() *core.ChainStatus {
 		status.LostHeight, status.LostUntil = tip.Head.Lost.Height, tip.Head.Barred.Until
 	}
 	if b, ok := n.role.(*builderRole); ok {
-		status.NotVoting, status.Missing = b.chain.notVoting(), b.chain.app.Missing()
+		status.NotVoting, status.Missing = b.chain.notVoting(), b.chain.app.Missing(f.Tip().Height())
 	}
 	return status
 }

@@ -173,6 +173,7 @@ func (s *Server) routes() map[string]handler {
 		"GET /v1/openapi.json":                getOpenAPI,
 		"GET /livez":                          getLive,
 		"GET /readyz":                         s.getReady,
+		"GET /syncz":                          builder(s.getSynced),
 		"GET /metrics":                        s.getMetrics,
 	}
 }

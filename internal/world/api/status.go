@@ -80,6 +80,23 @@ func (s *Server) getReady(w http.ResponseWriter, r *http.Request) error {
 	return getLive(w, r)
 }
 
+// getSynced is for rollouts. A builder is ready long before it has the older batches, of which the next to be stopped may have the last copies.
+func (s *Server) getSynced(w http.ResponseWriter, r *http.Request) error {
+	behind := s.vouch(0)
+	status, err := s.status(r)
+	switch chain := status.Chain; {
+	case err != nil:
+		return err
+	case chain != nil && chain.Missing > 0:
+		return core.Refuse(core.CodeNotReady, "it lacks %d final batches", chain.Missing)
+	case chain != nil && chain.NotVoting != "":
+		return core.Refuse(core.CodeNotReady, "it is not voting: %s", chain.NotVoting)
+	case behind != nil:
+		return behind
+	}
+	return s.getReady(w, r)
+}
+
 func getLive(w http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(w, map[string]bool{"ok": true})
 }

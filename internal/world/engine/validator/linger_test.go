@@ -64,7 +64,7 @@ func TestABatchThatTakesAMinuteToSendComesInTheEnd(t *testing.T) {
 		r.v.ledger, r.v.applied = ledger, 2
 		r.v.fillFrom(1)
 		defer r.run(t)()
-		if time.Sleep(3 * time.Minute); !r.v.Batches.Has(1) || r.v.Missing() > 0 {
+		if time.Sleep(3 * time.Minute); !r.v.Batches.Has(1) || r.v.Missing(0) > 0 {
 			t.Errorf("an honest builder has been sending its %d bytes for three minutes, and it has %v", len(file), r.v.Batches.Heights())
 		}
 	})

@@ -363,18 +363,19 @@ func (v *Validator) askBelow(ctx context.Context, builder int, height uint64) (u
 	return binary.BigEndian.Uint64(reply), nil
 }
 
-// Missing counts the batches that this builder should serve and can't: those that
-// are final, not on its disk, and above the oldest that it has held; or still being fetched, or perhaps at a builder that is away.
+// Missing counts the final batches that this builder is set to keep and lacks, up to a height that it has heard of.
+// One that keeps all can't tell loss from the others' pruning, so it leaves out those below its oldest that no builder has.
 // Until it has heard what the others keep for clients, the next older one counts too.
-func (v *Validator) Missing() int {
+func (v *Validator) Missing(heard uint64) int {
 	filling := v.History().Filling > 0 || v.unheard.Load()
 	v.mu.Lock()
-	from, to, oldest := v.oldestWanted(v.tip.Height()), v.applied, v.lost
-	if filling || v.tip != nil && v.tip.Head.Lost.Height > 0 { // whatever went with that batch was not pruned either
+	tip := max(heard, v.tip.Height())
+	from, to, oldest := v.oldestWanted(tip), v.applied, v.lost
+	if filling || v.Keep > 0 || v.tip != nil && v.tip.Head.Lost.Height > 0 { // whatever went with that batch was not pruned either
 		oldest = 1
 	}
-	if v.stuck != nil {
-		to = v.tip.Height()
+	if far, _ := behind(v.applied, tip); far || v.stuck != nil { // the newest is always on its way for a moment
+		to = tip
 	}
 	unsure, owedAtMost := filling && !v.owedKnown, max(v.servedLong+1, v.pruned)
 	v.mu.Unlock()

@@ -105,8 +105,15 @@ func TestANewBuilderCountsTheBatchesThatItHasYetToFetch(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if got := v.Missing(); got != 3 {
+	if got := v.Missing(0); got != 3 {
 		t.Errorf("it lacks 3, and says %d", got)
+	}
+}
+
+func TestABuilderThatHasYetToCatchUpCountsEveryBatchThatItHasHeardOf(t *testing.T) {
+	v := &Validator{Config: Config{Batches: fixture.Must(store.OpenBatches(vfs.NewMem(), "batches"))}}
+	if got := v.Missing(234); got != 234 {
+		t.Errorf("it lacks 234, and says %d", got)
 	}
 }
 
@@ -189,8 +196,8 @@ func TestANewBuilderFetchesWhatTheOthersHaveOnlyLatelyServed(t *testing.T) {
 				r.v.fillFrom(tipHeight - 1)
 				defer r.run(t)()
 				time.Sleep(time.Minute)
-				if h := r.v.History(); h.Heights[0] != c.oldest || h.Wanted != c.oldest || r.v.Missing() != 0 {
-					t.Errorf("it has %+v, and lacks %d; want all from %d", h, r.v.Missing(), c.oldest)
+				if h := r.v.History(); h.Heights[0] != c.oldest || h.Wanted != c.oldest || r.v.Missing(0) != 0 {
+					t.Errorf("it has %+v, and lacks %d; want all from %d", h, r.v.Missing(0), c.oldest)
 				}
 			})
 		})
@@ -209,15 +216,31 @@ func TestBatchesCountAsMissingUntilEveryBuilderHasSaidThatItLacksThem(t *testing
 		r.v.fillFrom(tipHeight - 1)
 		stop := r.run(t)
 		time.Sleep(5 * time.Minute)
-		if stop(); r.v.Missing() != tipHeight-1 {
-			t.Errorf("a builder that is down may have %d batches, and it says that it lacks %d", tipHeight-1, r.v.Missing())
+		if stop(); r.v.Missing(0) != tipHeight-1 {
+			t.Errorf("a builder that is down may have %d batches, and it says that it lacks %d", tipHeight-1, r.v.Missing(0))
 		}
 		maps.Copy(r.services[5], present)
 		r.v.fillFrom(tipHeight - 1)
 		stop = r.run(t)
 		time.Sleep(5 * time.Minute)
-		if stop(); r.v.Missing() != 0 {
-			t.Errorf("all have pruned them, and it says that it lacks %d", r.v.Missing())
+		if stop(); r.v.Missing(0) != 0 {
+			t.Errorf("all have pruned them, and it says that it lacks %d", r.v.Missing(0))
+		}
+	})
+}
+
+// The rest are older than the relays' pieces, and every builder has lost them.
+func TestBatchesThatABuilderIsSetToKeepCountAsMissingThoughNobodyHasThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin()
+		r.v.Relays, r.v.Keep = nil, 1000
+		r.store(t, r.chain[tipHeight])
+		r.restart()
+		r.v.applied, r.v.base = tipHeight, tipHeight-1
+		r.v.fillFrom(tipHeight - 1)
+		defer r.run(t)()
+		if time.Sleep(5 * time.Minute); r.v.Missing(0) != tipHeight-1 {
+			t.Errorf("it lacks %d batches, and says %d", tipHeight-1, r.v.Missing(0))
 		}
 	})
 }
@@ -234,8 +257,8 @@ func TestAVacantSeatIsNotWaitedForToSayWhatItHas(t *testing.T) {
 		r.v.applied, r.v.base = tipHeight, tipHeight-1
 		r.v.fillFrom(tipHeight - 1)
 		defer r.run(t)()
-		if time.Sleep(5 * time.Minute); r.v.Missing() != 0 {
-			t.Errorf("all have pruned them, and it says that it lacks %d", r.v.Missing())
+		if time.Sleep(5 * time.Minute); r.v.Missing(0) != 0 {
+			t.Errorf("all have pruned them, and it says that it lacks %d", r.v.Missing(0))
 		}
 	})
 }

@@ -47,7 +47,7 @@ func TestThreeBuildersThatJoinOneFetchWhatItHasOnlyLatelyServed(t *testing.T) {
 		r.join(t, 1)
 		stop := r.run(t)
 		time.Sleep(time.Minute)
-		if stop(); r.v.Missing() == 0 {
+		if stop(); r.v.Missing(0) == 0 {
 			t.Error("the only builder that can tell what clients are owed is down, and it says that it lacks nothing")
 		}
 		r.owes(1, 5)
@@ -55,8 +55,8 @@ func TestThreeBuildersThatJoinOneFetchWhatItHasOnlyLatelyServed(t *testing.T) {
 		r.v.fillFrom(tipHeight - 1)
 		defer r.run(t)()
 		time.Sleep(time.Minute)
-		if h := r.v.History(); h.Heights[0] != 5 || r.v.Missing() != 0 {
-			t.Errorf("it has %v, and lacks %d; want all from 5", h.Heights, r.v.Missing())
+		if h := r.v.History(); h.Heights[0] != 5 || r.v.Missing(0) != 0 {
+			t.Errorf("it has %v, and lacks %d; want all from 5", h.Heights, r.v.Missing(0))
 		}
 	})
 }
@@ -83,13 +83,13 @@ func TestAWipedBuilderLacksSomethingUntilItHasHeardWhatIsOwed(t *testing.T) {
 		r.join(t, 1)
 		defer r.run(t)()
 		for range 100 {
-			if r.v.Missing() == 0 && !r.v.Batches.Has(5) {
+			if r.v.Missing(0) == 0 && !r.v.Batches.Has(5) {
 				t.Fatalf("it has only %v, and says that it lacks nothing", r.v.Batches.Heights())
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
-		if r.v.Missing() != 0 {
-			t.Errorf("it has %v, and says that it lacks %d", r.v.Batches.Heights(), r.v.Missing())
+		if r.v.Missing(0) != 0 {
+			t.Errorf("it has %v, and says that it lacks %d", r.v.Batches.Heights(), r.v.Missing(0))
 		}
 	})
 }
@@ -112,7 +112,7 @@ func TestBatchesCountAsMissingWhileTheirOnlyHolderIsSlowToSendThem(t *testing.T)
 				r.join(t, 0)
 				defer r.run(t)()
 				for second := range 300 {
-					if time.Sleep(time.Second); r.v.Missing() == 0 {
+					if time.Sleep(time.Second); r.v.Missing(0) == 0 {
 						t.Fatalf("after %d s it has only %v, and says that it lacks nothing", second, r.v.Batches.Heights())
 					}
 				}
