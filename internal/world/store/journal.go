@@ -19,11 +19,12 @@ import (
 // sync the kernel may have marked lost pages clean, so a later sync that
 // succeeded would vouch for bytes that are not there.
 type journal struct {
-	dir       folder
-	manifest  *manifest
-	index     uint8 // in the manifest
-	suffix    string
-	fileBytes int64 // a file takes no more groups once it is this long
+	dir        folder
+	manifest   *manifest
+	index      uint8 // in the manifest
+	suffix     string
+	fileBytes  int64 // a file takes no more groups once it is this long,
+	fileGroups int   // and has this many
 
 	mu     sync.Mutex
 	number uint64        // of the newest file
@@ -40,7 +41,8 @@ type journalFile struct {
 type openFile struct {
 	journalFile
 	framer
-	file vfs.File
+	file   vfs.File
+	groups int
 }
 
 // record is a payload, in parts so that a proof is copied only once.
@@ -163,7 +165,7 @@ func (j *journal) append(group []record) error {
 	_ = j.manifest.update(func() { j.manifest.lengths[f.id] = f.synced })
 	_, err := f.file.Write(f.appendFrame(nil))
 	f.written += headerBytes
-	if err != nil || f.written >= j.fileBytes {
+	if f.groups++; err != nil || f.written >= j.fileBytes && f.groups >= j.fileGroups {
 		j.closeFile()
 	}
 	return nil
@@ -176,7 +178,7 @@ func (j *journal) startFile() error {
 	if err != nil {
 		return err
 	}
-	j.open = &openFile{journalFile{id: fileID{j.index, j.number}, name: name}, newFramer(name), file}
+	j.open = &openFile{journalFile{id: fileID{j.index, j.number}, name: name}, newFramer(name), file, 0}
 	if err := j.dir.sync(); err != nil {
 		j.closeFile()
 		return err

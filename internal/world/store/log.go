@@ -36,11 +36,15 @@ const (
 	// itemFileBytes trades a directory sync for every 64 items against space
 	// that waits for the last item in a file.
 	itemFileBytes = 8 << 20
+	// itemFileGroups keeps those syncs rare when the groups are large.
+	itemFileGroups = 8
 	// storyFileBytes is about a minute of the busiest relay's stories.
 	storyFileBytes = 1 << 20
 
 	// maxGroup keeps one write to 4 MB, so that a burst's first items don't wait for its last.
 	maxGroup = 32
+	// slowSync is a wait that no burst explains. After it a group takes all that waits, since syncs are what the disk lacks.
+	slowSync = 50 * time.Millisecond
 	// maxWaiting is 64 MB of proofs, and 3 s of the busiest relay. A disk that
 	// is further behind could not answer in time anyway.
 	maxWaiting = 512
@@ -110,7 +114,7 @@ func OpenLog(disk vfs.FS, path string, network item.Network, logger *slog.Logger
 	m := &manifest{dir: dir}
 	l := &Log{
 		dir: dir, manifest: m, lock: lock, network: network, logger: logger,
-		items:       &journal{dir: dir, manifest: m, index: itemJournal, suffix: ".items", fileBytes: itemFileBytes},
+		items:       &journal{dir: dir, manifest: m, index: itemJournal, suffix: ".items", fileBytes: itemFileBytes, fileGroups: itemFileGroups},
 		stories:     &journal{dir: dir, manifest: m, index: storyJournal, suffix: ".stories", fileBytes: storyFileBytes},
 		appends:     make(chan appendRequest, maxWaiting),
 		checkpoints: make(chan func(), 1),
@@ -172,8 +176,11 @@ func (l *Log) commitItems() {
 // commit is the group commit. It has no timer: a group is whatever
 // arrived during the sync before it, so a lone item waits for nothing.
 func (l *Log) commit(first appendRequest) {
-	group := []appendRequest{first}
-	for len(group) < maxGroup && len(l.appends) > 0 {
+	group, most := []appendRequest{first}, maxGroup
+	if time.Since(first.came) > slowSync {
+		most = maxWaiting
+	}
+	for len(group) < most && len(l.appends) > 0 {
 		group = append(group, <-l.appends)
 	}
 	records := make([]record, len(group))
