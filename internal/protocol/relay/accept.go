@@ -35,6 +35,7 @@ type intake struct {
 	checks    int                 // under way
 	shares    fair.Shares         // of the gate's room
 	logging   map[uint64]*request // by Seq
+	logPace   logPace
 	nextSeq   uint64
 	unfolded  map[uint64]struct{} // the Seq of every item that is in the log, or on its way, and in no aggregate
 
@@ -275,6 +276,7 @@ func (r *Relay) take(q *request) {
 	r.window.taken++
 	r.shares.Note(q.Source, true)
 	r.logging[r.nextSeq], r.unfolded[r.nextSeq] = q, struct{}{}
+	r.logPace.began(r.nextSeq, r.mesh.Steady())
 	r.mesh.Emit(core.Log{Seq: r.nextSeq, Body: q.Body, Proof: q.Proof})
 	r.nextSeq++
 }
@@ -292,6 +294,7 @@ func (r *Relay) beingLogged(id item.ID) bool {
 func (r *Relay) logged(e core.Logged) {
 	first := r.logging[e.Seq]
 	delete(r.logging, e.Seq)
+	r.logPace.ended(e.Seq, r.mesh.Steady())
 	var refusal *core.Refusal
 	if e.Err != nil {
 		delete(r.unfolded, e.Seq)

@@ -59,3 +59,25 @@ func checksBeforeTheLog(effects []core.Effect) (underWay, ended int, logged bool
 	}
 	return underWay, ended, false
 }
+
+func TestAStuckDiskRefusesBeforeQueueingUntilItMoves(t *testing.T) {
+	s := newStage(3)
+	holdBack[core.Log](s, 0)
+	for i := range 20 {
+		s.Submit(0, s.Body(i))
+	}
+	s.Ticks(1)
+	if got := answer(t)(s.Submit(0, s.Body(20))); got != core.CodeDisk {
+		t.Fatalf("got %q", got)
+	}
+	logs := stage.Effects[core.Log](s.Nodes[0])
+	if len(logs) != 20 {
+		t.Errorf("%d items were queued, want only the 20 from before the disk was known to be slow", len(logs))
+	}
+	s.Intercept = nil
+	for _, l := range logs {
+		s.Post(0, core.Logged{Seq: l.Seq})
+	}
+	s.Ticks(1)
+	accept(t, s, 0, s.Body(20))
+}

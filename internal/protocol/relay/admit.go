@@ -28,7 +28,7 @@ type lobby struct {
 }
 
 // obstacle says what keeps the relay from taking one more item now, or returns "". It is not ready, it has nowhere
-// to keep the item, it could not prove it by the next tick, its earlier items are not arriving, or it has no credit.
+// to keep the item, it could not prove it by the next tick or sync it in time, its earlier items are not arriving, or it has no credit.
 func (r *Relay) obstacle(from fair.Source) core.Code {
 	g := r.cfg.Genesis
 	switch {
@@ -38,6 +38,8 @@ func (r *Relay) obstacle(from fair.Source) core.Code {
 		return core.CodePoolFull // a relay keeps as much of the pool as it has of the rating, whoever has filled the rest
 	case !r.proverHasRoom(from) || r.mesh.FoldOverdue():
 		return core.CodeProverBusy
+	case r.logPace.behind(r.mesh.Steady()):
+		return core.CodeDisk
 	case r.window.cause != "" && !r.hasRoom(from, r.window.taken, int(r.window.limit)):
 		return r.window.cause
 	}
@@ -61,7 +63,7 @@ func (r *Relay) hasRoom(from fair.Source, used, places int) bool {
 func (r *Relay) mayWait(from fair.Source, obstacle core.Code) bool {
 	places := maxHeld
 	switch lasting := r.mesh.Steady() < r.shortUntil || r.window.short > shortageOver; {
-	case obstacle == core.CodeNotReady:
+	case obstacle == core.CodeNotReady, obstacle == core.CodeDisk: // a slow disk needs all of an item's time
 		return false
 	case obstacle == core.CodeOverRating:
 		return !r.gate.Hopeless(len(r.held)) && r.hasRoom(from, len(r.held), places)
@@ -161,6 +163,8 @@ func (r *Relay) refuse(from fair.Source, obstacle core.Code) *core.Refusal {
 		return core.Refuse(obstacle, "%d items are pending, and the limit is %d; try again after the next block", r.mesh.Pending(), g.ShardPoolLimit())
 	case core.CodeProverBusy:
 		return core.Refuse(obstacle, "this relay is short of CPU, and could not prove the item in time, with %d ahead of it"+elsewhere, len(r.unfolded))
+	case core.CodeDisk:
+		return core.Refuse(obstacle, "this relay's disk is slow, and could not sync the item in time, with %d ahead of it"+elsewhere, len(r.logging))
 	case core.CodeRelayBusy:
 		return core.Refuse(obstacle, "this relay's items are reaching its builders late"+elsewhere)
 	case core.CodeOverRating:
