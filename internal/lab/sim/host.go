@@ -20,7 +20,8 @@ type host struct {
 	*actor
 	machine *machine
 	node    genesis.Node
-	cores   int // that the node is told it has
+	cores   int         // that the node is told it has
+	prices  *cost.Table // on its machine
 
 	process   *process // nil while it is killed
 	lives     int
@@ -69,7 +70,7 @@ func (w *world) newHost(node genesis.Node, m *machine, cores int) *host {
 		speed *= float64(builderSize(w.plan))
 	}
 	h := &host{
-		world: w, actor: clock, machine: m, node: node, cores: cores,
+		world: w, actor: clock, machine: m, node: node, cores: cores, prices: w.pricesOn(m, node),
 		tenure: newTenure(w.genesis, node), steps: map[string]*stepTimes{}, unsure: map[int32]bool{},
 		disk: disk{clock: clock}, uplink: newPort(clock, speed), downlink: newPort(clock, speed),
 	}
@@ -82,7 +83,7 @@ func (w *world) newHost(node genesis.Node, m *machine, cores int) *host {
 // charge counts some of the node's work, and returns the CPU time that it takes.
 func (h *host) charge(term cost.Term, count int) time.Duration {
 	h.work[term] += int64(count)
-	price := h.spend(h.machine.costs.Of(term, int64(count)))
+	price := h.spend(h.prices.Of(term, int64(count)))
 	if term == cost.Byte {
 		price += h.rentedPrice(kernelByte * float64(count))
 	}
@@ -110,7 +111,7 @@ func (h *host) countStep(event string, price, took time.Duration) {
 func (h *host) chargeLab(term cost.Term, count int, done func()) {
 	h.work[term] += int64(count)
 	if lab := h.machine.lab; lab != nil {
-		lab.start(h.machine.costs.Of(term, int64(count)), done)
+		lab.start(h.prices.Of(term, int64(count)), done)
 	} else {
 		done()
 	}

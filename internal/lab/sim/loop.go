@@ -188,6 +188,7 @@ func (p *process) perform(effect core.Effect) {
 		p.disk.copy(e, func(err error) { p.report(core.Copied{Seq: e.Seq, Err: err}) })
 	case core.Replica:
 		p.background.start(p.charge(cost.LoggedItem, 1), nothing)
+		p.writeBodies(e.Segments)
 		p.disk.replicate(e, func(err error) { p.report(core.ReplicaSynced{Seq: e.Seq, Err: err}) })
 	case core.Taken:
 		p.taken(e)

@@ -4,14 +4,16 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // Shared machines are rented virtual ones. These figures come from three runs of sharded.toml on 128 of them,
 // and journal/simulator-prices.md derives each. The table of costs is measured on a quiet machine, with warm caches.
 const (
-	// rentedStep is one event through a loop that has slept, beside forty other processes.
-	rentedStep = 50 * time.Microsecond
+	// A step is one event through a loop, beside forty other processes. A relay's has slept, and a builder's is still warm.
+	rentedRelayStep, rentedBuilderStep = 50 * time.Microsecond, 20 * time.Microsecond
 	// rentedRest multiplies the other prices of a node's process. It stands for cold caches, page faults and the collector.
 	rentedRest = 1.4
 	// kernelByte is what the network stack spends outside the node's process, in nanoseconds for a byte either way.
@@ -60,19 +62,25 @@ func (w *world) rent() {
 	for i, rank := range draws(-1).Perm(len(w.machines)) {
 		m, share := w.machines[i], (float64(rank)+0.5)/float64(len(w.machines))
 		m.rental = &rental{slownesses.at(share), contentions.at(share), draws(i), &tenant{on: newResource(m.cpu.clock, 1, diskSpeed)}}
-		m.costs, m.cpu.friction = m.rental.prices(w.costs), friction
+		m.cpu.friction = friction
 		m.cpu.clock.after(0, m.changeLevel)
 	}
 }
 
-func (r *rental) prices(quiet *cost.Table) *cost.Table {
-	table := *quiet
+// pricesOn returns the table for a node on some machine.
+func (w *world) pricesOn(m *machine, node genesis.Node) *cost.Table {
+	if m.rental == nil {
+		return w.costs
+	}
+	table := *w.costs
 	for term := cost.Second; term < cost.Send; term++ {
 		table[term] *= rentedRest
 	}
-	table[cost.Step] = float64(rentedStep)
+	if table[cost.Step] = float64(rentedRelayStep); w.plan.IsBuilder(node) {
+		table[cost.Step] = float64(rentedBuilderStep)
+	}
 	for term := range table {
-		table[term] *= r.slowness
+		table[term] *= m.rental.slowness
 	}
 	return &table
 }
@@ -98,4 +106,19 @@ func (h *host) chargeRented(nanoseconds float64) {
 	if price := h.rentedPrice(nanoseconds); price > 0 && h.process != nil {
 		h.process.background.start(h.spend(price), nothing)
 	}
+}
+
+// writeBodies charges for some bodies beside a write's proof, at the proof's price for a byte. The next sync waits for them.
+func (h *host) writeBodies(segments []*set.Segment) {
+	if h.disk.device == nil {
+		return
+	}
+	var bytes float64
+	for _, s := range segments {
+		for _, body := range s.Items() {
+			bytes += float64(len(body))
+		}
+	}
+	h.chargeRented(rentedRest * h.costs[cost.LoggedItem] * bytes / float64(h.disk.writeBytes))
+	h.disk.device.run(bytes, nothing)
 }
