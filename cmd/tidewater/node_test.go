@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/launch"
+	"github.com/tidewater-chain/tidewater/internal/version"
 )
 
 func TestANodeOutlivesSIGHUPAndStatusNamesItsNetworkAndVersion(t *testing.T) {
@@ -40,7 +41,7 @@ func TestANodeOutlivesSIGHUPAndStatusNamesItsNetworkAndVersion(t *testing.T) {
 		}
 	})
 	for range 2 {
-		for out := ""; !strings.Contains(out, n.ID.String()) || !strings.Contains(out, ", protocol 3"); out, _ = execute(t, "status", api) {
+		for out := ""; !strings.Contains(out, n.ID.String()) || !strings.Contains(out, fmt.Sprint(", protocol ", version.Protocol)); out, _ = execute(t, "status", api) {
 			if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
 				t.Fatalf("status says %q", out)
 			}

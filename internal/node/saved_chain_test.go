@@ -1,0 +1,104 @@
+//go:build !realtime
+
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/client"
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// A savedNetwork is one of those in testdata, run by today's nodes. Only virtual time can go back to its date.
+type savedNetwork struct {
+	*network
+	final   []client.Story // by relay
+	pending client.Story   // at relay 0
+	apis    []*client.Node
+}
+
+// openSaved starts every node some time after it was killed. A disk in memory doesn't show that its files are copies.
+func openSaved(t *testing.T, name string, after time.Duration, disk vfs.FS) *savedNetwork {
+	saved := unpack(t, name)
+	g := fixture.Must(genesis.Load(filepath.Join(saved, "genesis.json")))
+	w := &savedNetwork{network: networkOf(t, &fixture.Network{
+		Genesis: g, ID: g.Network(), Prover: fixture.Must(proof.NewStandIn(g)).Unmetered(), Sender: item.NewKey([32]byte{2}),
+	})}
+	w.final, w.pending = w.stories(filepath.Join(saved, "final.json")), w.stories(filepath.Join(saved, "pending.json"))[0]
+	const pendingLife = 115 * time.Second
+	time.Sleep(time.Until(time.UnixMilli(int64(w.pending.Expiry)).Add(after - pendingLife)))
+	w.booted = time.Now()
+	for n := range g.Nodes() {
+		from, dir := filepath.Join(saved, strings.ReplaceAll(g.Describe(n), " ", "")), filepath.Join(w.dir, fmt.Sprint(n))
+		fixture.Must(vfs.Clone(vfs.Default, disk, from, dir))
+		api, _ := w.start(n, disk, func(o *Options) { o.Key = fixture.Must(genesis.LoadKey(from + ".key")) })
+		w.apis = append(w.apis, api)
+	}
+	return w
+}
+
+func (w *savedNetwork) stories(file string) (stories []client.Story) {
+	for line := range bytes.Lines(fixture.Must(os.ReadFile(file))) {
+		var story client.Story
+		if err := json.Unmarshal(line, &story); err != nil {
+			w.t.Fatal(err)
+		}
+		stories = append(stories, story)
+	}
+	return stories
+}
+
+// wantHistory requires what was final to be so at its relay and at every builder, and the chain to go on from it.
+func (w *savedNetwork) wantHistory() {
+	builders := w.apis[len(w.Genesis.Relays):]
+	for relay, was := range w.final {
+		for _, api := range append([]*client.Node{w.apis[relay]}, builders...) {
+			var now client.Story
+			w.eventually("an old story", func(ctx context.Context) (err error) {
+				now, err = api.Story(ctx, was.ID)
+				if problem := client.AsProblem(err); problem != nil && !problem.Refused() {
+					w.t.Fatalf("%s says of %v: %v", api.URL(), was.ID, problem)
+				}
+				return err
+			})
+			if now.State != was.State || !now.Final || now.Height != was.Height {
+				w.t.Errorf("%s tells %+v, which was %+v", api.URL(), now, was)
+			}
+		}
+	}
+	id := w.submit(w.apis[1])
+	for _, builder := range builders {
+		w.awaitFinal(builder, id)
+		for height := range w.final[0].Height {
+			w.awaitFile(builder, height+1)
+		}
+	}
+	for _, api := range w.apis {
+		if status := fixture.Must(api.Status(w.t.Context())); status.Damage != 0 {
+			w.t.Errorf("%s took its folder for damaged: %+v", api.URL(), status)
+		}
+	}
+}
+
+func TestANetworkOfFormatOneKeepsItsHistoryAndItsPendingItem(t *testing.T) {
+	w := openSaved(t, "format-1", 10*time.Second, vfs.NewMem())
+	w.wantHistory()
+	w.awaitFinal(w.apis[len(w.apis)-1], w.pending.ID)
+}
+
+func TestANetworkOfFormatOneGoesOnFromBackupsAfterALongStop(t *testing.T) {
+	openSaved(t, "format-1", 5*time.Minute, vfs.Default).wantHistory()
+}
