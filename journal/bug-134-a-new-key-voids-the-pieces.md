@@ -1,4 +1,4 @@
-# Bug 134: a builder's change of key voided its pieces (open in part)
+# Bug 134: a builder's change of key voided its pieces
 
 **Found by** a tester of the operator's tools. Each builder changed its key by the guide, and 20 s later their disks were lost. Every batch from before the first change was gone, though every relay had its pieces.
 
@@ -37,3 +37,7 @@ Nor is it in a seat that has ever been vacated, or been given a new key without 
 **Left to try.** Builders could pool what their groups say, until that is over a tenth of the relays and over a third of the seats. That has not been built.
 
 **Attacked** by a tester who did not write it. On real processes every builder changed its key and lost its disk, and the pieces and notices of batches 7 to 9 were deleted at every relay. Batches 1 to 6 came back unchanged, twice with one builder and once with four; with one builder and the build before, they did not (one run). Lying relays and replaced keys were not tried.
+
+## Closed: no marks
+
+Relays keep heads in place of marks, and a head needs no key to check it: see [heads.md](heads.md). `TestOneRelayIsEnoughToBringBackHeadsWhateverTheRestSend` replaces the tests of marks.

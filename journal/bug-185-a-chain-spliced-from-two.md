@@ -51,3 +51,8 @@ If only the next notice was gone, the others could show a rival of the builder's
 So any builder that was away for longer than the others keep batches would serve nothing new, for good. To withhold its older batches instead, and to keep every head for ever, were not built.
 
 **Attacked** by a tester who did not write it. On real processes a builder came back after 150 s to another branch whose next notice had been deleted everywhere, twice, once with another builder paused. It served nothing of that branch, raised the alarm, and raised it again after a restart; the build before served both branches with no alarm, in one run. With the same hole, a paused builder and no fork, it raised no alarm and served new batches within 3 s, in one run.
+
+## Closed: builders keep every head
+
+A builder now serves only what hashes link to its tip, and prunes no head: see [heads.md](heads.md). One builder's heads show the fork, however old it is. If a head is lost everywhere, nothing below it is served.
+The two calls that asked for rivals are gone. `TestOneBuildersHeadsShowWhetherThereIsAForkThoughTheBatchesArePrunedAndAnotherLies` and `TestBelowALostHeadNothingIsServedUntilItTurnsUp` replace their tests, and the expected failure.

@@ -48,3 +48,8 @@ Only more copies of those heads would, and the case is that every copy is lost.
 **Left to try.** Relays could keep old heads, or each head name several ancestors, so that more must be lost before this happens. Neither would end it, and neither was built.
 
 **Attacked** by a tester who did not write it. Not attacked, beyond what is said of bug 203.
+
+## Closed: builders keep every head
+
+A lost notice no longer breaks the chain of hashes, since its head is kept apart by every builder and relay: see [heads.md](heads.md). `TestBelowALostNoticeABuilderFetchesWhatOneHonestBuilderHas` was the expected failure.
+What is left needs every copy of a head to be gone, which is beyond the fault model. Builders then answer 503 below it.

@@ -48,7 +48,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [41](bug-41-items-that-no-block-can-include.md) | relays accept items that no block can include | open, in whole or part |
 | [42](bug-42-backdated-batches.md) | a batch could be dated 5 s back | closed |
 | [43](bug-43-stale-builder.md) | a builder that was behind denied what was final | closed |
-| [44](bug-44-replaced-batch.md) | a builder called a replaced batch final, kept it, or went on indexing it | open, in whole or part |
+| [44](bug-44-replaced-batch.md) | a builder called a replaced batch final, kept it, or went on indexing it | closed |
 | [45](bug-45-final-before-witnessed.md) | final stories and checkpoints named a batch that nobody had witnessed | closed |
 | [46](bug-46-stream-gaps.md) | the stream skipped batches silently, and announced ones that could not be fetched | closed |
 | [47](bug-47-below-a-hole.md) | a builder answered 404 for good for a batch that another had | closed |
@@ -138,7 +138,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [131](bug-131-ready-beside-a-dead-prover.md) | a builder stayed ready beside a dead prover | closed |
 | [132](bug-132-a-dead-prover-loses-batches.md) | a builder whose prover was down took batches for lost | closed |
 | [133](bug-133-pieces-never-dealt-again.md) | pieces that a relay lacked were never dealt again | closed |
-| [134](bug-134-a-new-key-voids-the-pieces.md) | a builder's change of key voided its pieces | open, in whole or part |
+| [134](bug-134-a-new-key-voids-the-pieces.md) | a builder's change of key voided its pieces | closed |
 | [135](bug-135-a-witness-that-has-forgotten.md) | a relay that had lost its disk let builders replace final batches | open, in whole or part |
 | [136](bug-136-no-pruning-after-a-start.md) | a builder with a full disk could not be made to prune | closed |
 | [137](bug-137-a-pool-of-final-items.md) | a builder that was behind the chain listed final items as pending | closed |
@@ -189,7 +189,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [182](bug-182-marks-hold-up-deals.md) | marks made `final` fall behind where relays are far | closed |
 | [183](bug-183-short-lives-keep-expired-items.md) | a relay that keeps restarting never lets go of expired items | open, in whole or part |
 | [184](bug-184-an-older-balance-after-a-restart.md) | a restarted node of the example rollup told an older balance | closed |
-| [185](bug-185-a-chain-spliced-from-two.md) | a builder served a chain that was spliced from two witnessed branches | open, in whole or part |
+| [185](bug-185-a-chain-spliced-from-two.md) | a builder served a chain that was spliced from two witnessed branches | closed |
 | [186](bug-186-a-full-disk-never-prunes-late-batches.md) | a builder whose disk had filled with unwitnessed batches put off pruning them | closed |
 | [187](bug-187-a-slow-batch-halts-the-chain.md) | a slow batch that the next block needed never came | open, in whole or part |
 | [188](bug-188-served-before-it-was-synced.md) | with no chain, a batch was served before it was durable | closed |

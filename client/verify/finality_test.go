@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet/comettest"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -103,7 +102,4 @@ func TestAWalletJudgesOldEvidenceByTheHeadsSinceThen(t *testing.T) {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
 	}
-	file, _ := included.Evidence(truth.Notices[1].Certificate(), item.ID{})
-	_, err := v.Tracing(gone).Inclusion(file, item.ID{})
-	knownbug.Expect(t, 53, err != nil, "once the batches are pruned: %v", err)
 }

@@ -90,7 +90,7 @@ func withRemedy(err error) error {
 	case errors.Is(err, chain.ErrExpired):
 		return fmt.Errorf("%w; give a new --checkpoint", err)
 	case errors.Is(err, chain.ErrFormerBuilders):
-		return fmt.Errorf("%w; give --heads-from a builder that keeps the batches since then", err)
+		return fmt.Errorf("%w; give --heads-from a builder, which has the heads since then", err)
 	case errors.Is(err, verify.ErrUncommitted):
 		return fmt.Errorf("%w; to check its proof alone, give --proof-only", err)
 	case errors.Is(err, chain.ErrEarly):

@@ -31,6 +31,7 @@ const replicasFolder = "replicas"
 
 var (
 	errDiskBehind  = errors.New("too many batches are waiting for the disk")
+	errUnlinked    = core.Refuse(core.CodeNotReady, "this builder has a batch of that height, but lacks the heads that would show it to be the chain's; try again, or try another")
 	errChainBehind = core.Refuse(core.CodeNotReady, "this builder is catching up with the chain, or too few builders have told it how far that is; try again, or try another")
 )
 
@@ -352,13 +353,21 @@ func (b *builderRole) withheld(height uint64) error {
 	history, err := b.chain.history()
 	switch {
 	case err != nil || height <= witnessed:
-		return err
+		return cmp.Or(err, b.unlinked(height))
 	case height <= history.Tip:
 		return errUnwitnessed
 	case !b.chain.caughtUp(history.Applied):
 		return errChainBehind
 	}
 	return api.ErrNotFound
+}
+
+// unlinked fails for a stored batch that may be of another branch than the tip.
+func (b *builderRole) unlinked(height uint64) error {
+	if b.batches.Has(height) && !b.chain.app.Linked(height) {
+		return errUnlinked
+	}
+	return nil
 }
 
 func (b *builderRole) chainFile(height uint64) ([]byte, error) {
@@ -448,6 +457,18 @@ func (b *builderRole) OpenBatch(height uint64) (api.File, error) {
 		err = errChainBehind
 	}
 	return nil, err
+}
+
+// FinalHead implements api.Builder.
+func (b *builderRole) FinalHead(height uint64) (chain.Head, error) {
+	if err := b.withheld(height); err != nil {
+		return chain.Head{}, err
+	}
+	head, linked := b.chain.app.Head(height)
+	if !linked {
+		return head, core.Refuse(core.CodeNotReady, "no node has yet given this builder the heads that lead down to batch %d; try again, or try another", height)
+	}
+	return head, nil
 }
 
 // Certificate implements api.Builder.

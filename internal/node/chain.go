@@ -37,6 +37,7 @@ type chainSeat struct {
 	engine   Voter
 	dealer   *deposit.Dealer
 	notices  *store.Batches
+	heads    *store.Heads
 	censuses censuses
 	signed   *store.Cell
 	wal      *store.WAL
@@ -71,22 +72,23 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	if c.wal, err = store.OpenWAL(b.opts.FS, filepath.Join(dir, "consensus")); err != nil {
 		return nil, errors.Join(err, c.notices.Close(), c.signed.Close())
 	}
+	if c.heads, err = b.openHeads("chain"); err != nil {
+		return nil, errors.Join(err, c.notices.Close(), c.signed.Close(), c.wal.Close())
+	}
 	c.censuses.unsaved = make(chan unsavedCensus, maxUnsavedCensuses)
 	if c.censuses.files, err = store.OpenBatches(b.opts.FS, filepath.Join(dir, "censuses")); err != nil {
 		b.log.Warn("cannot open the folder of censuses, so they are made again from the batches when needed", "err", err)
 	}
 	b.builder.Tally().Recall(b.firm.saved.Load().Height)
 	b.builder.Tally().NoteDealt(0)
-	b.builder.Tally().NoteMarked(0)
 	b.host.StandBy(c.wantedFeeds)
 	services := b.opts.Services(b.host)
 	builders := backbone.New(b.opts.Genesis, b.self, services)
-	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, b.opts.Key, services, b.seated)
-	c.dealer.Inherits = func() bool { return b.roster.Current().HandedDown(b.self, b.term) }
+	c.dealer = deposit.NewDealer(b.opts.Genesis, b.self, services, b.seated)
 	cfg := validator.Config{
 		Tick: b.opts.Genesis.Tick(), Relays: c, Deposits: c.dealer, Shards: b.opts.Genesis.ShardCount(),
 		Network: network, Limits: chain.LimitsOf(b.opts.Genesis), Pool: c, Prover: b.prover, Roster: b.roster, Verifier: b.commits, Backbone: builders,
-		Batches: b.batches, Notices: c.notices, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage, Now: c.time,
+		Batches: b.batches, Notices: c.notices, Heads: c.heads, Keep: b.opts.KeepBatches, Log: b.log, Damaged: b.noteDamage, Now: c.time,
 		Watch:     func() chain.Watch { return *c.watch.Load() },
 		ShowUp:    func(ctx context.Context, rivals []*set.Segment) { _ = c.call(ctx, func() { b.builder.ShowUp(rivals) }) },
 		Witnessed: func() uint64 { return b.firm.saved.Load().Height },
@@ -135,8 +137,6 @@ func (c *chainSeat) wantedFeeds() (relays []genesis.Node) {
 // follow tells the engine, from the loop, what the mesh knows: the chain, and the
 // machine's time, which peers have confirmed and the wall clock may contradict.
 func (c *chainSeat) follow(f *follower.Follower) {
-	c.app.ToMark(c.builder.Tally().Counted())
-	c.builder.Tally().NoteMarked(c.app.Marked())
 	if fork := c.app.Fork(); fork != "" && f.Forked() == "" && c.builder.Tally().Witnessed().Height() > c.firm.saved.Load().Height { // so both are witnessed
 		f.Halt(fork)
 	}
@@ -198,7 +198,7 @@ func (c *chainSeat) leave() {
 
 func (c *chainSeat) closeFiles() error {
 	c.dealer.Close()
-	return errors.Join(c.notices.Close(), c.censuses.close(), c.signed.Close(), c.wal.Close())
+	return errors.Join(c.notices.Close(), c.heads.Close(), c.censuses.close(), c.signed.Close(), c.wal.Close())
 }
 
 // Aggregate implements validator.Pool.

@@ -21,7 +21,7 @@ func openLookups(b *builderRole) (*lookups, error) {
 		return nil, err
 	}
 	x := index.New(b.batches, tables, b.chainFile, b.log)
-	x.Recent = b.chain.app.Recent
+	x.Recent, x.Withheld = b.chain.app.Recent, b.unlinked
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { x.Run(ctx) })

@@ -144,55 +144,30 @@ func TestABatchIsNotFinalUntilRelaysCanRebuildIt(t *testing.T) {
 	w.heightOf(relay, body)
 }
 
-// markless is a builder's connections, on which no mark goes while it is set.
-type markless struct {
-	backbone.Host
-	set *atomic.Bool
-}
-
-func (h markless) Open(ctx context.Context, peer genesis.Node, service string) (net.Conn, error) {
-	c, err := h.Host.Open(ctx, peer, service)
-	if err == nil && service == deposit.Service {
-		c = marklessConn{c, h.set}
-	}
-	return c, err
-}
-
-type marklessConn struct {
-	net.Conn
-	set *atomic.Bool
-}
-
-// Write sends a mark as one for height 0, so that the stream goes on.
-func (c marklessConn) Write(b []byte) (int, error) {
-	const headerBytes, part = 15, 8
-	if len(b) == headerBytes && b[part] == 0xff && c.set.Load() {
-		b = append(make([]byte, part), b[part:]...)
-	}
-	return c.Conn.Write(b)
-}
-
-func TestABatchIsNotFinalUntilRelaysHaveItsMark(t *testing.T) {
+func TestRelaysHeadsLinkTheirPiecesToATipThatWasNeverDealt(t *testing.T) {
 	w := newLoneChain(t)
-	relay, _ := w.start(0, vfs.NewMem())
-	w.start(1, vfs.NewMem())
-	var unmarked atomic.Bool
-	unmarked.Store(true)
-	builder, _ := w.start(theBuilder, vfs.NewMem(), func(o *Options) {
-		o.Services = func(h backbone.Host) backbone.Host { return markless{h, &unmarked} }
-	})
+	relay, stopRelay := w.start(0, vfs.Default)
+	_, stopPeer := w.start(1, vfs.Default)
+	var undealt atomic.Bool
+	builder, stopBuilder := w.start(theBuilder, vfs.NewMem(), withPieces(func(bool) bool { return !undealt.Load() }))
 	body := w.liveBody(1)
-	w.awaitDenial(relay, body)
 	w.place(relay, body)
-	w.awaitHeight(relay, w.awaitHeight(builder, 0)+20)
-	if _, err := builder.BatchFile(t.Context(), 1); err == nil {
-		t.Error("batch 1 is served as final, and nothing at its relays tells it from one that was replaced")
+	height := w.heightOf(relay, body)
+	w.awaitFile(builder, height)
+	undealt.Store(true)
+	w.awaitHeight(relay, w.awaitHeight(builder, 0)+10)
+	stopBuilder()
+	stopRelay()
+	stopPeer()
+
+	for relay := range 2 { // as if the notices had grown too old
+		if err := vfs.Default.RemoveAll(filepath.Join(w.folder(relay), "tip", "recent")); err != nil {
+			t.Fatal(err)
+		}
+		w.start(relay, vfs.Default)
 	}
-	if story := fixture.Must(relay.Story(t.Context(), body.ID())); story.Final {
-		t.Errorf("the relay says %+v", story)
-	}
-	unmarked.Store(false)
-	w.heightOf(relay, body)
+	builder, _ = w.start(theBuilder, w.wipe(theBuilder))
+	w.awaitFile(builder, height)
 }
 
 func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {

@@ -31,6 +31,8 @@ func (r records) Filling() bool {
 
 func (r records) Discards() uint64 { return r.b.lookups.Discards() }
 
+func (r records) Head(height uint64) (chain.Head, bool) { return r.b.chain.app.Head(height) }
+
 func (r records) Notice(height uint64) *chain.Notice { return r.b.chain.app.Notice(height) }
 
 func (r records) Batch(height uint64) *batch.Batch {

@@ -31,6 +31,8 @@ type Records interface {
 	Filling() bool
 	// Discards changes whenever a batch is found damaged. A search may pass over that, though the run is whole before and after.
 	Discards() uint64
+	// Head is there for pruned batches too.
+	Head(height uint64) (Head, bool)
 	// Notice and Batch return nil for what can't be read.
 	Notice(height uint64) *Notice
 	Batch(height uint64) *batch.Batch

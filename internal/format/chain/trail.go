@@ -9,23 +9,28 @@ import (
 // A trail is some heads, from a higher one downwards. Whoever knows the hash of the first then knows the hash of each
 // one's parent. A commit is not enough for that: its signers may have left, or have forgotten the batch and replaced it.
 
-// maxTrail bounds the notices that a builder reads for one. A longer way takes several.
+// maxTrail bounds the heads that a builder reads for one. A longer way takes several.
 const maxTrail = 256
 
-// Trail returns the encoded heads from one height down to just above another, or as many as the records have and fit in so many bytes.
-func Trail(r Records, from, to uint64, most int) (trail []byte) {
-	for height := from; height > to && from-height < maxTrail; height-- {
-		n := r.Notice(height)
-		if n == nil {
-			break
-		}
-		longer := n.Head.Append(trail)
-		if len(longer) > most {
+// Heads returns the head of a height, or false.
+type Heads func(height uint64) (Head, bool)
+
+// Down returns the encoded heads from a height downwards, until one is missing, or there are so many, or no more fit in so many bytes.
+func (get Heads) Down(from, count uint64, bytes int) (trail []byte) {
+	for height := from; height > 0 && from-height < count; height-- {
+		head, found := get(height)
+		longer := head.Append(trail)
+		if !found || len(longer) > bytes {
 			break
 		}
 		trail = longer
 	}
 	return trail
+}
+
+// Trail returns the encoded heads from one height down to just above another, or as many as the records have and fit in so many bytes.
+func Trail(r Records, from, to uint64, most int) []byte {
+	return Heads(r.Head).Down(from, min(from-min(from, to), maxTrail), most)
 }
 
 // ParseTrail decodes a trail. Its hashes are for the caller to check.

@@ -207,21 +207,6 @@ func (r *Roster) Find(key item.Hash) (genesis.Node, set.Term, bool) {
 	return n, 0, found
 }
 
-// HandedDown reports whether a builder's key of some term has its seat now, and has it from the seat's first holder by changes
-// that each key signed itself. One that the builders had to replace may have been a thief's, and one that left a stranger's.
-func (r *Roster) HandedDown(n genesis.Node, term set.Term) (handed bool) {
-	last := r.Holder(n, Epoch{})
-	for _, h := range r.history[n] {
-		if !last.Vacant() && h.MemberKey != last.MemberKey {
-			if handed = true; h.Vacant() || h.decided == h.Since && !r.unanimous(h.Since) {
-				return false
-			}
-		}
-		last = h
-	}
-	return handed && last.Holds(term)
-}
-
 // unanimous reports whether it took every builder to decide an amendment.
 func (r *Roster) unanimous(number uint32) bool {
 	builders := 0

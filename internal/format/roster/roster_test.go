@@ -287,34 +287,3 @@ func TestAFalselyDatedAmendmentHoldsUpNoLaterOneAndChangesNoPastTick(t *testing.
 		}
 	}
 }
-
-func TestASeatIsHandedDownOnlyIfEachKeySignedItAway(t *testing.T) {
-	const seat = 6
-	change := func(r *roster.Roster, to int, signers ...genesis.Key) *roster.Roster {
-		return grant(r, network.Request(r, seat, key(to).Builder("new:1"), signers...))
-	}
-	own, replaced := change(first, 100, key(seat)), change(first, 100, quorum...)
-	left := grant(first, network.Request(first, seat, nobody, key(seat)))
-	for what, c := range map[string]struct {
-		*roster.Roster
-		term set.Term
-		want bool
-	}{
-		"the first key":              {first, 0, false},
-		"its own change":             {own, 1, true},
-		"the key that has gone":      {own, 0, false},
-		"two such":                   {change(own, 101, key(100)), 2, true},
-		"the builders' change":       {replaced, 1, false},
-		"its own, after theirs":      {change(replaced, 101, key(100)), 2, false},
-		"a stranger, after one left": {change(left, 100, quorum...), 1, false},
-	} {
-		if c.HandedDown(seat, c.term) != c.want {
-			t.Errorf("%s: want %v", what, c.want)
-		}
-	}
-	lone := roster.New(fixture.NewChain(3, 1, time.Second).Genesis)
-	lone = lone.With(&roster.Amendment{Number: 1, Height: 1, Grants: []roster.Grant{{Change: roster.Change{Node: 3, Member: key(100).Builder("new:1")}, ByBuilders: true}}})
-	if !lone.HandedDown(3, 1) {
-		t.Error("a lone builder is its own quorum, and its change does not count as its own")
-	}
-}

@@ -32,6 +32,7 @@ type descent struct {
 	// These are by builder, since the last head came.
 	fruitless, silent map[genesis.Node]int
 
+	traced   []chain.Head // see TakeTraced
 	turn     int
 	soughtAt uint64 // in ticks
 }
@@ -124,13 +125,21 @@ func (h *Follower) Headless() (builders []genesis.Node) {
 	return builders
 }
 
+// TakeTraced returns, once, the heads that the relay has come down by. It has no notices of those, and its owner keeps them for builders that lose theirs.
+func (h *Follower) TakeTraced() (heads []chain.Head) {
+	if d := h.descent; d != nil {
+		heads, d.traced = d.traced, nil
+	}
+	return heads
+}
+
 func (d *descent) take(from genesis.Node, trail []byte) {
 	d.fruitless[from]++
 	delete(d.silent, from)
 	heads, _ := chain.ParseTrail(trail)
 	for _, head := range heads {
 		if head.Height > d.floor && head.Hash() == d.low.Parent {
-			d.low = head
+			d.low, d.traced = head, append(d.traced[max(0, len(d.traced)+1-maxKept):], head)
 			d.join()
 			clear(d.fruitless)
 			clear(d.silent)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/genesis"
-	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
@@ -47,8 +46,6 @@ type counting struct {
 	oldest   jury
 	recalled uint64 // a height that an earlier life took as witnessed
 	dealt    uint64 // see NoteDealt
-	marked   uint64 // see NoteMarked
-	counted  *chain.Notice
 }
 
 // Recall takes a witnessed height from a builder's disk. The juries from before it have done their part, and may have died since.
@@ -87,7 +84,7 @@ func (t *Tally) countRelays() {
 	for range rostersInTick {
 		begins, ends := term(r, t.oldest.number)
 		if reached := t.reached(t.oldest, false); reached >= begins {
-			t.count(min(reached, ends, t.rebuildable()))
+			t.raise(min(reached, ends, t.rebuildable()))
 		}
 		if t.oldest.number == r.Number() || t.reached(t.oldest, true) < ends {
 			return

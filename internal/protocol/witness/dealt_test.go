@@ -39,25 +39,6 @@ func TestABatchIsWitnessedOnlyOnceAnHonestBuilderHasDealtIt(t *testing.T) {
 	c.wantWitnessed(t, 1, c.all()...) // the third, whose relays take no piece, goes by the two
 }
 
-func TestABatchIsWitnessedOnlyOnceAnHonestBuilderHasMarkedIt(t *testing.T) {
-	c := undealt(8, 4)
-	for _, b := range c.builders {
-		c.nodes[b].NoteDealt(1)
-		c.nodes[b].NoteMarked(0)
-	}
-	liar, honest := c.builders[0], c.builders[1:]
-	c.nodes[liar].NoteMarked(1)
-	c.tick(roundTicks)
-	c.wantWitnessed(t, 0, honest...)
-	c.wantWitnessed(t, 0, c.relays...)
-
-	first := c.nodes[honest[0]]
-	first.NoteMarked(first.Counted().Height())
-	c.wantWitnessed(t, 1, honest[0]) // with no wait for its tick
-	c.tick(roundTicks)
-	c.wantWitnessed(t, 1, c.all()...)
-}
-
 // Those that have none of their own deal as guests.
 func TestNoLiarMakesABatchFinalThoughFewBuildersHaveRelays(t *testing.T) {
 	c := undealt(2, 4)

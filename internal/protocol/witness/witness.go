@@ -110,7 +110,7 @@ func New(cfg core.Config, c Chain, keys *vouch.Keys) *Tally {
 	}
 	life := sha256.Sum256(append(cfg.Random[:], "life"...))
 	t.life, t.givenUp = max(1, binary.BigEndian.Uint64(life[:])), cfg.AbsentRelays
-	t.dealt, t.marked = math.MaxUint64, math.MaxUint64
+	t.dealt = math.MaxUint64
 	return t
 }
 

@@ -67,6 +67,8 @@ type Builder interface {
 	BatchFile(height uint64) ([]byte, error)
 	// OpenBatch is BatchFile for a client that may be slow.
 	OpenBatch(height uint64) (File, error)
+	// FinalHead returns that of a final batch, pruned or not, if there is a chain.
+	FinalHead(height uint64) (chain.Head, error)
 	// Certificate returns the head and the commit of a stored batch, if there is a chain.
 	Certificate(ctx context.Context, height uint64) ([]byte, error)
 }

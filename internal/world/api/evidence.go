@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
@@ -106,23 +105,18 @@ func (s *Server) getHeads(w http.ResponseWriter, r *http.Request) error {
 	if !s.Final {
 		return errNoChain
 	}
-	return s.search(w, r, "application/octet-stream", func(ctx context.Context) (trail []byte, _ error) {
-		kept, err := s.Builder.Heights(height - min(height, uint64(min(limit, pageHeads)-1)))
-		if err != nil {
-			return nil, err
-		}
-		top, found := slices.BinarySearch(kept, height)
-		if !found {
-			_, err := s.Builder.BatchFile(height) // which knows whether it may yet come
-			return nil, noBatch(cmp.Or(err, ErrNotFound), height)
-		}
-		for ; top >= 0 && kept[top] == height; top, height = top-1, height-1 {
-			certificate, err := s.Builder.Certificate(ctx, height)
-			if err != nil {
-				return nil, err
+	return s.search(w, r, "application/octet-stream", func(context.Context) (trail []byte, _ error) {
+		for count := min(limit, pageHeads); count > 0 && height > 0; count, height = count-1, height-1 {
+			head, err := s.Builder.FinalHead(height)
+			if err != nil && trail == nil {
+				return nil, noBatch(err, height)
+			} else if err != nil {
+				break
 			}
-			reader := codec.NewReader(certificate)
-			trail = chain.ReadHead(&reader).Append(trail)
+			trail = head.Append(trail)
+		}
+		if trail == nil {
+			return nil, noBatch(ErrNotFound, height)
 		}
 		return trail, nil
 	})

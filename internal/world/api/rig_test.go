@@ -170,6 +170,11 @@ func (f *fake) OpenBatch(height uint64) (File, error) {
 	return memoryFile{bytes.NewReader(file)}, err
 }
 
+func (f *fake) FinalHead(height uint64) (chain.Head, error) {
+	_, err := f.BatchFile(height)
+	return chain.Head{Height: height}, err
+}
+
 func (f *fake) Certificate(context.Context, uint64) ([]byte, error) { return []byte("signed"), nil }
 
 var testGenesis = sync.OnceValue(func() *genesis.Genesis { return fixture.NewChain(1, 1, time.Second).Genesis })

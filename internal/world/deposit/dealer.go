@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/blake3"
-
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
@@ -29,13 +27,9 @@ var ErrNoGroup = errors.New("it has no relays to deal to")
 
 // Dealer is a builder's side. It is safe for concurrent use.
 type Dealer struct {
-	// Inherits, if it is set before any call, reports whether the builder answers for its seat's earlier keys: see Marked.
-	Inherits func() bool
-
 	grouping
 	self   genesis.Node
 	host   Host
-	key    sealKey
 	relays []*holder // by seat, since any may come to be in its group
 	// overlap says that its relays are in other groups too.
 	overlap bool
@@ -66,10 +60,8 @@ type holder struct {
 }
 
 // NewDealer returns that of the builder that is node self. It deals only to relays that are seated.
-func NewDealer(g *genesis.Genesis, self genesis.Node, key genesis.Key, host Host, seated func(genesis.Node) bool) *Dealer {
+func NewDealer(g *genesis.Genesis, self genesis.Node, host Host, seated func(genesis.Node) bool) *Dealer {
 	d := &Dealer{grouping: grouping{g, seated}, self: self, host: host, overlap: overlay.GroupsOverlap(g), withdrawing: make(chan struct{}, 1)}
-	network := g.Network()
-	blake3.DeriveKey("tidewater/key/deposit", slices.Concat(key[:], network[:]), d.key[:])
 	for relay := range g.Relays {
 		d.relays = append(d.relays, &holder{relay: relay, turn: make(chan struct{}, 1)})
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Builder 0 of two has the even relays. With so many seats, no two groups overlap.
@@ -65,7 +65,7 @@ func inBank(t *testing.T, test func(*bank)) {
 
 func (b *bank) start(relay genesis.Node, disk vfs.FS) {
 	b.stop(relay)
-	b.disks[relay], b.vaults[relay] = disk, fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, seated, disk, "/"))
+	b.disks[relay], b.vaults[relay] = disk, fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, seated, noHeads, disk, "/"))
 }
 
 func (b *bank) stop(relay genesis.Node) {
@@ -82,7 +82,7 @@ func (b *bank) shelf(relay genesis.Node) *shelf { return b.vaults[relay].shelves
 
 // dealer begins a life of a builder, with nothing but its key.
 func (b *bank) dealer(self genesis.Node) *Dealer {
-	d := NewDealer(network.Genesis, self, fixture.Key(self), plug{b, self}, seated)
+	d := NewDealer(network.Genesis, self, plug{b, self}, seated)
 	b.t.Cleanup(d.Close)
 	return d
 }
@@ -170,12 +170,12 @@ func TestWhereGroupsOverlapAThirdOfOneRebuildABatch(t *testing.T) {
 	inBank(t, func(b *bank) {
 		start := func(relay genesis.Node) {
 			b.stop(relay)
-			b.vaults[relay] = fixture.Must(OpenVault(g, relay, plug{b, relay}, seated, vfs.NewMem(), "/"))
+			b.vaults[relay] = fixture.Must(OpenVault(g, relay, plug{b, relay}, seated, noHeads, vfs.NewMem(), "/"))
 		}
 		for relay := range few {
 			start(relay)
 		}
-		d := NewDealer(g, few, fixture.Key(few), plug{b, few}, func(genesis.Node) bool { return true })
+		d := NewDealer(g, few, plug{b, few}, func(genesis.Node) bool { return true })
 		defer d.Close()
 		b.deal(d, 1, size)
 		for relay := 2; relay < few; relay++ {
@@ -256,10 +256,10 @@ func TestABuilderWithNoRelayOfItsOwnDealsAsAGuest(t *testing.T) {
 		start := func() {
 			for relay := 0; relay < relays; relay += 2 {
 				b.stop(relay)
-				b.vaults[relay] = fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, even, b.disks[relay], "/"))
+				b.vaults[relay] = fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, even, noHeads, b.disks[relay], "/"))
 			}
 		}
-		d := NewDealer(network.Genesis, dealerNode+1, fixture.Key(dealerNode+1), plug{b, dealerNode + 1}, even)
+		d := NewDealer(network.Genesis, dealerNode+1, plug{b, dealerNode + 1}, even)
 		defer d.Close()
 		start()
 		b.deal(d, 1, 1000)
@@ -271,24 +271,24 @@ func TestABuilderWithNoRelayOfItsOwnDealsAsAGuest(t *testing.T) {
 	})
 }
 
-func TestOneRelayIsEnoughToBringBackAMarkAndNoneCanMakeOneUp(t *testing.T) {
+func noHeads(uint64) (chain.Head, bool) { return chain.Head{}, false }
+
+// No key goes into it, so it holds for any holder of the builder's seat, and a group of any size.
+func TestOneRelayIsEnoughToBringBackHeadsWhateverTheRestSend(t *testing.T) {
 	inBank(t, func(b *bank) {
-		d := b.dealer(dealerNode)
-		for _, height := range []uint64{3, 5, 9} {
-			if err := d.Mark(b.t.Context(), height, item.Hash{byte(height)}); err != nil {
-				b.t.Fatal(err)
-			}
+		kept := chain.Heads(func(height uint64) (chain.Head, bool) { return chain.Head{Height: height}, height > 5 })
+		want := kept.Down(9, 4, answerHeadsBytes)
+		isTrue := func(trail []byte) bool { return bytes.Equal(trail, want) }
+		for _, relay := range []genesis.Node{0, 2, 4} {
+			b.lie(relay, frame{height: 9, piece: chain.Head{Height: 9, Items: 1}.Append(nil)})
+		}
+		b.stop(6)
+		if b.dealer(dealerNode).Heads(b.t.Context(), 9, isTrue) {
+			b.t.Error("no relay has the heads, and they have come")
 		}
 		synctest.Wait()
-		true9 := fixture.Must(b.shelf(0).marks.files.Get(9))
-		b.lie(0, frame{height: 7, piece: true9})
-		b.lie(2, frame{height: 9, piece: true9})
-		for _, relay := range []genesis.Node{4, 6, 8, 10} {
-			b.start(relay, vfs.NewMem())
-		}
-		b.start(12, b.disks[12])
-		if height, head := b.dealer(dealerNode).Marked(b.t.Context(), 8); height != 5 || head != (item.Hash{5}) {
-			b.t.Errorf("it finds %v at height %d", head, height)
+		if b.shelf(12).heads = kept; !b.dealer(dealerNode).Heads(b.t.Context(), 9, isTrue) {
+			b.t.Error("one relay has the heads, and they have not come")
 		}
 	})
 }
@@ -347,7 +347,7 @@ func TestWhatAFormerDealerLeftCannotCrowdOutNewPieces(t *testing.T) {
 
 func TestOneDealerCannotSpoilOrCrowdOutAnothersPieces(t *testing.T) {
 	few := fixture.NewChain(2, 2, time.Second).Genesis
-	v := fixture.Must(OpenVault(few, 0, plug{new(bank), 0}, seated, vfs.NewMem(), "/"))
+	v := fixture.Must(OpenVault(few, 0, plug{new(bank), 0}, seated, noHeads, vfs.NewMem(), "/"))
 	defer v.Close()
 	honest, hostile := v.shelves[2], v.shelves[3]
 	honest.answer(frame{height: 1, piece: []byte{1}})

@@ -23,7 +23,7 @@ func (g grouping) mostParts(builder genesis.Node) int {
 	limits := chain.LimitsOf(g.g)
 	count := max(1, len(g.group(builder)))
 	if size := pieceBytes(ShareBytes(limits.NoticeBytes+limits.BatchBytes, count, overlay.GroupsOverlap(g.g)), count); size > maxPiece {
-		return min(size/partBytes+1, markPart-1)
+		return min(size/partBytes+1, headsPart-1)
 	}
 	return 0
 }

@@ -17,9 +17,9 @@ func TestABatchThatIsTooLargeForItsGroupIsNotFinalUndealt(t *testing.T) {
 		few := func(r genesis.Node) bool { return r < 6 }
 		start := func(relay genesis.Node, disk vfs.FS) {
 			b.stop(relay)
-			b.vaults[relay] = fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, few, disk, "/"))
+			b.vaults[relay] = fixture.Must(OpenVault(network.Genesis, relay, plug{b, relay}, few, noHeads, disk, "/"))
 		}
-		d := NewDealer(network.Genesis, dealerNode, fixture.Key(dealerNode), plug{b, dealerNode}, few)
+		d := NewDealer(network.Genesis, dealerNode, plug{b, dealerNode}, few)
 		defer d.Close()
 		start(0, b.disks[0])
 		start(2, b.disks[2])

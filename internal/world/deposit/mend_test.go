@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // mend has a dealer deal a height, and then go down from there.
@@ -139,7 +137,7 @@ func TestABatchThatWasPassedOverIsDealtByMending(t *testing.T) {
 func TestABuildersNextKeyReplacesThePiecesOfItsLast(t *testing.T) {
 	inBank(t, func(b *bank) {
 		b.deal(b.dealer(dealerNode), 1, 1000)
-		d := NewDealer(network.Genesis, dealerNode, fixture.Key(99), plug{b, dealerNode}, func(r genesis.Node) bool { return r < relays })
+		d := NewDealer(network.Genesis, dealerNode, plug{b, dealerNode}, func(r genesis.Node) bool { return r < relays })
 		defer d.Close()
 		b.mend(d, 2, 1000)
 		_, want := contents(1, 1000)
@@ -153,7 +151,7 @@ func TestABuildersNextKeyReplacesThePiecesOfItsLast(t *testing.T) {
 func TestABuildersNextKeyRebuildsABatchFromThePiecesOfItsLast(t *testing.T) {
 	inBank(t, func(b *bank) {
 		b.deal(b.dealer(dealerNode), 1, 1000)
-		d := NewDealer(network.Genesis, dealerNode, fixture.Key(99), plug{b, dealerNode}, func(r genesis.Node) bool { return r < relays })
+		d := NewDealer(network.Genesis, dealerNode, plug{b, dealerNode}, func(r genesis.Node) bool { return r < relays })
 		defer d.Close()
 		wantNotice, want := contents(1, 1000)
 		if _, file := d.Withdraw(b.t.Context(), 1, anything); !bytes.Equal(file, want) {
@@ -175,65 +173,6 @@ func TestABuildersNextKeyRebuildsABatchFromThePiecesOfItsLast(t *testing.T) {
 		if _, file := d.Withdraw(b.t.Context(), 1, func(_, file []byte) bool { offered++; return bytes.Equal(file, want) }); !bytes.Equal(file, want) || offered != 2 {
 			b.t.Errorf("it has checked %d batches, and found %d bytes", offered, len(file))
 		}
-	})
-}
-
-// heir is the dealer of the builder's next key, which its last has handed the seat.
-func (b *bank) heir() *Dealer {
-	d := NewDealer(network.Genesis, dealerNode, fixture.Key(99), plug{b, dealerNode}, seated)
-	d.Inherits = func() bool { return true }
-	b.t.Cleanup(d.Close)
-	return d
-}
-
-func (b *bank) mark(height uint64) {
-	if err := b.dealer(dealerNode).Mark(b.t.Context(), height, [32]byte{byte(height)}); err != nil {
-		b.t.Fatal(err)
-	}
-	synctest.Wait()
-}
-
-func TestABuildersNextKeyReadsTheMarksOfItsLast(t *testing.T) {
-	inBank(t, func(b *bank) {
-		b.mark(1)
-		if height, head := b.heir().Marked(b.t.Context(), 1); height != 1 || head != [32]byte{1} {
-			b.t.Error("every relay has the mark, and the new key believes none")
-		}
-
-		// Three of seven have the last key, and make up a higher one. Of the rest, two have one that too few took.
-		old, forged := b.dealer(dealerNode), [32]byte{0xff}
-		for _, relay := range []genesis.Node{0, 2, 4} {
-			b.lie(relay, frame{height: 5, piece: append(forged[:], old.key.seal(5, forged[:])...)})
-		}
-		for _, relay := range []genesis.Node{6, 8} {
-			b.shelf(relay).answerMark(frame{height: 3, piece: make([]byte, markBytes)})
-		}
-		if height, head := b.heir().Marked(b.t.Context(), 5); height != 1 || head != [32]byte{1} {
-			b.t.Errorf("it finds %v at height %d", head, height)
-		}
-	})
-}
-
-func TestNoMarkOfAKeyThatMayHaveBeenAThiefsIsBelieved(t *testing.T) {
-	inBank(t, func(b *bank) {
-		b.mark(1)
-		d := b.heir()
-		d.Inherits = func() bool { return false }
-		if height, _ := d.Marked(b.t.Context(), 1); height != 0 {
-			b.t.Error("the builders replaced the key, and the next believes its mark")
-		}
-	})
-}
-
-func TestABuildersNextKeyReadsTheMarksOfItsLastThoughItsGroupIsATenthOfTheRelays(t *testing.T) {
-	inBank(t, func(b *bank) {
-		b.mark(1)
-		const seats = 200 // builder 0 has the same seven, and the other builder a hundred
-		d := NewDealer(fixture.NewChain(seats, 2, time.Second).Genesis, seats, fixture.Key(99), plug{b, dealerNode}, func(r genesis.Node) bool { return r < relays || r%2 == 1 })
-		defer d.Close()
-		d.Inherits = func() bool { return true }
-		height, _ := d.Marked(b.t.Context(), 1)
-		knownbug.Expect(b.t, 134, height == 0, "every relay of the group has the mark, and so many could all be hostile")
 	})
 }
 

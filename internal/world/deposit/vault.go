@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
@@ -28,11 +29,12 @@ const (
 // Vault is a relay's side. It has an equal shelf for each of its dealers, and a smaller one for each guest. It serves nobody else.
 type Vault struct {
 	grouping
-	self genesis.Node
-	disk vfs.FS
-	path string
-	life context.Context
-	end  context.CancelFunc
+	self  genesis.Node
+	heads chain.Heads
+	disk  vfs.FS
+	path  string
+	life  context.Context
+	end   context.CancelFunc
 
 	mu      sync.Mutex
 	shelves map[genesis.Node]*shelf
@@ -42,15 +44,16 @@ type Vault struct {
 type shelf struct {
 	grouping
 	dealer                genesis.Node
+	heads                 chain.Heads
 	allowed, partsAllowed *rate.Limiter
 	life                  context.Context
 
 	mu     sync.Mutex
 	hangUp context.CancelFunc // the newest stream
 
-	serving      chan struct{} // holds a token while a stream has the racks
-	rack                       // of pieces
-	parts, marks rack
+	serving chan struct{} // holds a token while a stream has the racks
+	rack                  // of pieces
+	parts   rack
 }
 
 // A rack drops first what came first. So no heights that a former holder of the dealer's seat made up can keep out its successor's.
@@ -68,8 +71,8 @@ type stored struct {
 }
 
 // OpenVault serves a folder, for the relay that is node self, until it is closed.
-func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(genesis.Node) bool, disk vfs.FS, path string) (*Vault, error) {
-	v := &Vault{grouping: grouping{g, seated}, self: self, disk: disk, path: path, shelves: map[genesis.Node]*shelf{}}
+func OpenVault(g *genesis.Genesis, self genesis.Node, host Host, seated func(genesis.Node) bool, heads chain.Heads, disk vfs.FS, path string) (*Vault, error) {
+	v := &Vault{grouping: grouping{g, seated}, self: self, heads: heads, disk: disk, path: path, shelves: map[genesis.Node]*shelf{}}
 	v.life, v.end = context.WithCancel(context.Background())
 	dealers := overlay.Dealers(g, self)
 	for _, dealer := range dealers {
@@ -97,11 +100,11 @@ func (v *Vault) shelfOf(peer genesis.Node) *shelf {
 }
 
 func (v *Vault) open(dealer genesis.Node, room int) error {
-	s := &shelf{grouping: v.grouping, dealer: dealer, life: v.life, hangUp: func() {}, serving: make(chan struct{}, 1)}
+	s := &shelf{grouping: v.grouping, dealer: dealer, heads: v.heads, life: v.life, hangUp: func() {}, serving: make(chan struct{}, 1)}
 	s.allowed, s.partsAllowed = rate.NewLimiter(vaultBytesPerS, vaultBytes), rate.NewLimiter(v.partsRate(dealer), vaultBytes)
-	s.room, s.marks.room = room-keptMarks*2*markBytes, keptMarks*leastBytes
+	s.room = room
 	path := v.disk.PathJoin(v.path, strconv.Itoa(dealer-len(v.g.Relays)))
-	if err := errors.Join(s.open(v.disk, path), s.parts.open(v.disk, path+"-parts"), s.marks.open(v.disk, path+"-marks")); err != nil {
+	if err := errors.Join(s.open(v.disk, path), s.parts.open(v.disk, path+"-parts")); err != nil {
 		return errors.Join(err, s.close())
 	}
 	v.shelves[dealer] = s
@@ -131,7 +134,7 @@ func (v *Vault) Close() (err error) {
 }
 
 func (s *shelf) close() (err error) {
-	for _, files := range []*store.Batches{s.files, s.parts.files, s.marks.files} {
+	for _, files := range []*store.Batches{s.files, s.parts.files} {
 		if files != nil {
 			err = errors.Join(err, files.Close())
 		}
@@ -161,8 +164,8 @@ func (s *shelf) serve(stream net.Conn) {
 		case err != nil:
 		case request.part == 0:
 			answer = s.answer(request)
-		case request.part == markPart:
-			answer = s.answerMark(request)
+		case request.part == headsPart:
+			answer = answerWithHeads(s.heads, request)
 		default:
 			answer, allowed = s.answerPart(request), s.partsAllowed
 		}

@@ -83,6 +83,8 @@ func (q Query) Matches(body item.Body) bool {
 type Index struct {
 	// Recent may return a stored batch that is still in memory, which spares reading and hashing it. Set it before Run.
 	Recent func(height uint64) *batch.Batch
+	// Withheld, if set, says why nothing of a stored batch may be shown, or returns nil.
+	Withheld func(height uint64) error
 
 	batches, tables *store.Batches
 	load            func(height uint64) ([]byte, error)
@@ -184,6 +186,9 @@ func (x *Index) Find(ctx context.Context, q Query, limit int) (hits []Hit, err e
 			continue
 		}
 		found, tooOld, err := x.searchOrMend(ctx, height, q, limit-len(hits))
+		if len(found) > 0 && err == nil && x.Withheld != nil {
+			err = x.Withheld(height)
+		}
 		if err != nil && !x.batches.Has(height) {
 			continue // it is no longer stored
 		}

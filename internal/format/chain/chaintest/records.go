@@ -68,6 +68,14 @@ func (r *Records) Notice(height uint64) *chain.Notice {
 	return r.at(height).Notice
 }
 
+// Head implements chain.Records.
+func (r *Records) Head(height uint64) (chain.Head, bool) {
+	if n := r.Notice(height); n != nil {
+		return n.Head, true
+	}
+	return chain.Head{}, false
+}
+
 // Batch implements chain.Records.
 func (r *Records) Batch(height uint64) *batch.Batch { return r.at(height).Batch }
 

@@ -100,7 +100,6 @@ type seat struct {
 	faults   errorfs.Injector          // for its disk, or nil
 	unproven atomic.Bool               // its prover is down
 	logTo    io.Writer                 // or nil
-	lie      chain.Head                // if it is hostile, the head that it passes off as final
 
 	stop      func() // nil while it is down
 	batches   *store.Batches
@@ -302,7 +301,7 @@ func (s *seat) start() {
 		Tick:    set.DefaultCadence,
 		Limits:  chain.LimitsOf(s.Genesis),
 		Network: s.ID, Pool: s, Relays: s.relays, Shards: s.Genesis.ShardCount(), Prover: seatProver{s.Prover, s}, Roster: s.roster, Verifier: verifier, Backbone: builders,
-		Batches: s.batches, Notices: notices, Keep: s.keep, Log: log, Damaged: s.damaged, Now: s.now,
+		Batches: s.batches, Notices: notices, Heads: fixture.Must(store.OpenHeads(disk, "/heads", func(err error) { s.damaged("", err) })), Keep: s.keep, Log: log, Damaged: s.damaged, Now: s.now,
 		Witnessed: func() uint64 { return s.firm },
 	})
 	s.validator = v
@@ -465,9 +464,6 @@ func (s *seat) Segments(context.Context, *chain.Settlement) ([]*set.Segment, err
 func (s *seat) Finalized(n *chain.Notice, _ *chain.Census) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if n.Head == s.lie {
-		return
-	}
 	if other, known := s.heads[n.Height()]; known && other != n.Head {
 		s.t.Errorf("two batches are final at height %d", n.Height())
 	}

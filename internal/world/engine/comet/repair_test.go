@@ -7,8 +7,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
-	"github.com/tidewater-chain/tidewater/internal/world/engine/validator"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -55,21 +53,28 @@ func TestNoBuilderFillsAHoleInAnothersHistoryWithAReplacedBatch(t *testing.T) {
 	c := newCouncil(t, 4)
 	others, hostile := c.seats[:3], c.seats[3]
 	replaced := c.leaveWithReplaced(hostile)
-	hostile.firm, hostile.lie = replaced.Height, replaced // so it keeps that
+	lie := fixture.Must(store.OpenBatches(hostile.disk, "/notices"))
+	notice := fixture.Must(lie.Get(replaced.Height))
 	c.stopAll()
 	for _, s := range others {
 		s.lose("/notices", replaced.Height)
 		s.lose("/notices", replaced.Height+1)
+		if err := s.disk.RemoveAll("/heads"); err != nil {
+			t.Fatal(err)
+		}
+		s.start()
 	}
-	c.start()
+	hostile.impersonate(map[string]func([]byte) []byte{
+		"chain-notice": func([]byte) []byte { return notice },
+		"chain-heads":  func([]byte) []byte { return replaced.Append(nil) },
+	})
 	n, err := others[0].validator.Certificate(t.Context(), replaced.Height)
 	if err == nil && bytes.HasPrefix(n, replaced.Append(nil)) {
 		t.Errorf("it takes the replaced batch %d for final, on one builder's word", replaced.Height)
 	}
 }
 
-// One that is honest and has the chain's batch looks just like the last test's hostile one.
-func TestBelowALostNoticeABuilderFetchesWhatAnHonestOneHasAsWitnessed(t *testing.T) {
+func TestBelowALostNoticeABuilderFetchesWhatOneHonestBuilderHas(t *testing.T) {
 	c := newCouncil(t, 4)
 	c.start()
 	c.advance(6, c.seats...)
@@ -89,10 +94,9 @@ func TestBelowALostNoticeABuilderFetchesWhatAnHonestOneHasAsWitnessed(t *testing
 	c.start()
 	forgetful := c.seats[3].validator
 	c.await("the batch that two have", func() bool { return forgetful.Batches.Has(2) && forgetful.History().Filling == 0 })
-	if !forgetful.History().Awaits(4) {
-		t.Error("it would say that there is no batch 4, which another builder serves")
+	if !forgetful.Batches.Has(4) || !forgetful.Linked(2) {
+		t.Error("it doesn't serve a final batch that an honest builder has")
 	}
-	knownbug.Expect(t, 44, !forgetful.Batches.Has(4), "it doesn't serve a final batch that an honest builder has")
 }
 
 // Its third batch is the last that it has, and the only copy. It doesn't know that to be witnessed.
@@ -106,6 +110,9 @@ func (c *council) leaveOnlyCopy(away *seat) {
 		if s.firm = 2; s == away {
 			lost = []uint64{4, 5}
 		}
+		if err := s.disk.RemoveAll("/heads"); err != nil {
+			c.t.Fatal(err)
+		}
 		for _, height := range lost {
 			s.lose("/notices", height)
 			s.lose("/batches", height)
@@ -113,30 +120,32 @@ func (c *council) leaveOnlyCopy(away *seat) {
 	}
 }
 
-func TestABatchThatWasSetAsideComesBackOnceTheNextNoticeNamesIt(t *testing.T) {
+func TestAnOnlyCopyIsServedOnceTheNextHeadNamesIt(t *testing.T) {
 	c := newCouncil(t, 4)
 	away := c.seats[3]
 	c.leaveOnlyCopy(away)
-	for _, s := range c.seats[1:] { // only the first has the next notice
+	for _, s := range c.seats[1:] { // only the first has the next head
 		s.lose("/notices", 4)
 		s.start()
 	}
-	c.await("its doubt", func() bool { return !away.validator.Notices.Has(3) })
+	v := away.validator
+	c.await("the end of its search", func() bool { return v.Linked(5) && !v.Unlinked(away.firm) })
+	if v.Linked(3) {
+		t.Error("nothing shows that batch 3 is the chain's, and it would serve it")
+	}
 	c.seats[0].start()
-	c.await("the only copy", func() bool { return away.validator.Batches.Has(3) && away.validator.Notices.Has(3) })
+	c.await("the only copy", func() bool { return v.Linked(3) && v.Batches.Has(3) && v.Notices.Has(3) })
 }
 
-func TestABuilderSetsNothingAsideWhileTheOthersAreSilent(t *testing.T) {
+func TestABuilderDropsNothingWhileTheOthersAreSilent(t *testing.T) {
 	c := newCouncil(t, 4)
 	away := c.seats[3]
 	c.leaveOnlyCopy(away)
 	away.start()
 	v := away.validator
-	c.await("an attempt to catch up", func() bool {
-		return !v.Batches.Has(3) || v.Stuck() != nil && !errors.Is(v.Stuck(), validator.ErrBehind)
-	})
-	if !v.Batches.Has(3) || !v.Notices.Has(3) {
-		t.Error("it has dropped a true batch, and nobody has said anything")
+	c.await("an attempt to catch up", func() bool { return v.History().Unanswered })
+	if !v.Batches.Has(3) || !v.Notices.Has(3) || !v.Unlinked(away.firm) {
+		t.Error("it has dropped a true batch, or given up on the link, and nobody has said anything")
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/deposit"
-	"github.com/tidewater-chain/tidewater/item"
 )
 
 // Deposits keep this builder's recent batches at relays. A deposit.Dealer does.
@@ -22,15 +21,11 @@ type Deposits interface {
 	Withdraw(_ context.Context, height uint64, fits func(notice, file []byte) bool) (notice, file []byte)
 	Below(_ context.Context, height uint64) uint64
 	InReach(_ context.Context, height uint64) bool
-	Mark(_ context.Context, height uint64, head item.Hash) error
-	Marked(_ context.Context, top uint64) (height uint64, head item.Hash)
+	Heads(_ context.Context, top uint64, helps func(trail []byte) bool) bool
 }
 
 // maxUndealt heights wait while relays are away. It is a horizon of 128 ms blocks.
 const maxUndealt = 1024
-
-// While deals wait, marks have one part in markShare of the time, and one goes in each gapTime at least.
-const markShare = 16
 
 // undealt is a batch that waits for its turn. It is late if the builder was only catching up with it.
 type undealt struct {
@@ -109,50 +104,6 @@ func (v *Validator) mend(ctx context.Context) {
 	}
 }
 
-// ToMark takes the newest notice that so many relays have synced that it can't be replaced, or nil.
-func (v *Validator) ToMark(n *chain.Notice) {
-	if v.toMark.Swap(n) != n {
-		select {
-		case v.markDue <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// Marked returns the height of the newest mark that this life has left with its relays. No batch above is final by its own count.
-func (v *Validator) Marked() uint64 { return v.markedTo.Load() }
-
-// mark tells relays of the newest batch that is dealt and can't be replaced, so that a later life can place it with no notice above.
-func (v *Validator) mark(ctx context.Context) {
-	for restUntil := time.Now().Add(gapTime); ; {
-		select {
-		case <-v.markDue:
-		case <-time.After(retryPause):
-		case <-ctx.Done():
-			return
-		}
-		began := time.Now()
-		if len(v.undealt) > 0 && began.Before(restUntil) { // a mark takes a deal's turn
-			continue
-		}
-		if head, due := v.nextMark(); due && v.Deposits.Mark(ctx, head.Height, head.Hash()) == nil {
-			v.markedTo.Store(head.Height)
-			restUntil = time.Now().Add(min(gapTime, markShare*time.Since(began)))
-		}
-	}
-}
-
-func (v *Validator) nextMark() (_ chain.Head, due bool) {
-	height := min(v.Dealt(), v.Witnessed())
-	if n := v.toMark.Load(); n.Height() > height && n.Height() <= v.Dealt() {
-		return n.Head, n.Height() > v.Marked()
-	}
-	if height <= v.Marked() {
-		return chain.Head{}, false
-	}
-	return v.storedHead(height)
-}
-
 // insist stays with a batch until relays have it, and reports false if it has to pass it over.
 // One that is witnessed has been dealt by some builder, and perhaps by an earlier life of this one.
 func (v *Validator) insist(ctx context.Context, u undealt) bool {
@@ -220,22 +171,20 @@ func (v *Validator) withdrawBatch(ctx context.Context, head chain.Head) (b *batc
 	return b, nil
 }
 
-// named takes only the notice that the one above names, or else the part that is here. It is nil if there is neither.
+// named takes only the notice that the heads above it name.
 // Batches are dealt before they are witnessed, so relays may have the pieces of one that was replaced.
-func (v *Validator) named(height uint64, part *chain.Notice) opener {
-	verifier := byHash{Verifier: v.Verifier}
-	if child := v.ownNotice(height + 1); child != nil {
-		verifier.hash = child.Head.Parent
-	} else if part != nil {
-		verifier.hash = part.Head.Hash()
-	} else {
-		return nil
+func (v *Validator) named(height uint64) opener {
+	return func(encoded []byte) (*chain.Notice, error) {
+		hash, known := v.hashAt(height)
+		if !known {
+			return nil, errLacks
+		}
+		return chain.OpenNotice(encoded, byHash{v.Verifier, hash})
 	}
-	return func(encoded []byte) (*chain.Notice, error) { return chain.OpenNotice(encoded, verifier) }
 }
 
 // dealtBelow returns the highest batch under a height that relays may rebuild, or 0. It seeks the notices that
-// lead down to that, and any others whose tags a relay's story may be waiting for. If none leads there, it goes by its own marks.
+// lead down to that, and any others whose tags a relay's story may be waiting for.
 func (v *Validator) dealtBelow(ctx context.Context, height uint64) uint64 {
 	if v.Deposits == nil {
 		return 0
@@ -245,18 +194,11 @@ func (v *Validator) dealtBelow(ctx context.Context, height uint64) uint64 {
 		if v.Notices.Has(height) {
 			continue
 		}
-		above, open := v.ownNotice(height+1), v.named(height, nil)
-		if above == nil || open == nil || dealt == 0 && v.Tip().Head.Bygone(above.Head, core.StoryRetention) {
+		above := v.ownNotice(height + 1)
+		if above == nil || dealt == 0 && v.Tip().Head.Bygone(above.Head, core.StoryRetention) {
 			break
 		}
-		_, _ = v.seekRest(ctx, height, nil, open) // any part has the head
-	}
-	if dealt > 0 && v.named(dealt, v.ownNotice(dealt)) == nil {
-		if marked, hash := v.Deposits.Marked(ctx, dealt); marked > 0 && !v.Notices.Has(marked) && !v.Notices.Has(marked+1) {
-			v.withdrawNotice(ctx, marked, func(encoded []byte) (*chain.Notice, error) {
-				return chain.OpenNotice(encoded, byHash{v.Verifier, hash})
-			})
-		}
+		_, _ = v.seekRest(ctx, height, nil, v.named(height)) // any part has the head
 	}
 	return dealt
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/item"
 )
 
 // A group is builder 0's relays, with the blocks whose pieces they had before it started.
@@ -24,11 +23,11 @@ type group struct {
 	refused       uint64
 	refusal       error
 	awayUntil     time.Time
-	marks         map[uint64]item.Hash
+	heads         []*chain.Draft // that some relay has
 }
 
 func (r *ruin) group(had ...*chain.Draft) *group {
-	g := &group{ruin: r, had: make(map[uint64]*chain.Draft), marks: make(map[uint64]item.Hash)}
+	g := &group{ruin: r, had: make(map[uint64]*chain.Draft)}
 	for _, d := range had {
 		g.had[d.Head.Height] = d
 	}
@@ -72,20 +71,17 @@ func (g *group) Below(_ context.Context, height uint64) (below uint64) {
 	return below
 }
 
-func (g *group) Mark(_ context.Context, height uint64, head item.Hash) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.marks[height] = head
-	return nil
+func (g *group) Heads(_ context.Context, top uint64, helps func([]byte) bool) bool {
+	return !time.Now().Before(g.awayUntil) && helps(headsOf(g.heads).Down(top, 3, headsBytes))
 }
 
-func (g *group) Marked(_ context.Context, top uint64) (uint64, item.Hash) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for top > 0 && g.marks[top] == (item.Hash{}) {
-		top--
+func headsOf(drafts []*chain.Draft) chain.Heads {
+	return func(height uint64) (chain.Head, bool) {
+		if i := slices.IndexFunc(drafts, func(d *chain.Draft) bool { return d.Head.Height == height }); i >= 0 {
+			return drafts[i].Head, true
+		}
+		return chain.Head{}, false
 	}
-	return top, g.marks[top]
 }
 
 func (g *group) InReach(context.Context, uint64) bool { return !time.Now().Before(g.awayUntil) }
@@ -211,47 +207,15 @@ func TestBatchesComeBackFromBelowSomeThatWereNeverDealt(t *testing.T) {
 			t.Errorf("relays have every notice, and the pieces up to %d, and it has %v", dealt, r.v.Batches.Heights())
 		}
 	})
-	for _, witnessed := range []uint64{dealt, dealt - 2} {
+	for name, c := range map[string]struct{ lowestHead, want int }{"relays have the heads": {dealt + 1, dealt + 1}, "one is lost": {dealt + 2, 1}} {
 		synctest.Test(t, func(t *testing.T) {
-			r := afterALife(t, dealt, witnessed, func(*ruin) { time.Sleep(time.Second) })
-			if has := r.v.Batches.Heights(); len(has) != int(witnessed)+1 || !r.v.Batches.Has(witnessed) {
-				t.Errorf("the next notice is gone, %d was witnessed, and it has %v", witnessed, has)
+			r := newRuin()
+			r.group(r.chain[1:dealt+1]...).heads, r.v.Relays = r.chain[c.lowestHead:], nil
+			if r.fillBelow(t, tipHeight); len(r.v.Batches.Heights()) != c.want {
+				t.Errorf("the notices above its pieces are gone, %s, and it has %v", name, r.v.Batches.Heights())
 			}
 		})
 	}
-}
-
-// afterALife is builder 0 with the tip alone. An earlier life had dealt some batches, and ended when live returned. No relay has a notice.
-func afterALife(t *testing.T, dealt, witnessed uint64, live func(earlier *ruin)) *ruin {
-	earlier := newRuin()
-	g := earlier.group()
-	earlier.store(t, earlier.chain[1:dealt+1]...)
-	earlier.v.Witnessed = func() uint64 { return witnessed }
-	earlier.restart()
-	stop := earlier.run(t)
-	live(earlier)
-	stop()
-
-	r := newRuin()
-	r.group(r.chain[1:dealt+1]...).marks, r.v.Relays = g.marks, nil
-	r.fillBelow(t, tipHeight)
-	return r
-}
-
-func TestABatchComesBackThoughItsRelaysLeftJustAsItBecameFinal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const dealt = tipHeight - 3
-		r := afterALife(t, dealt, 0, func(earlier *ruin) {
-			synctest.Wait()
-			earlier.v.ToMark(earlier.notice(earlier.chain[dealt]))
-			if synctest.Wait(); earlier.v.Marked() != dealt { // which is what makes it final
-				t.Errorf("relays have pledged batch %d, and it has marked %d", dealt, earlier.v.Marked())
-			}
-		})
-		if !r.v.Batches.Has(dealt) {
-			t.Error("with no mark, and the next notice gone, nothing tells the pieces from those of a replaced batch")
-		}
-	})
 }
 
 func TestAHoleIsAwaitedWhileTheRelaysThatCouldFillItAreAway(t *testing.T) {
@@ -295,48 +259,5 @@ func TestTheBackfillKeepsTryingForWhatTheKeeperHasSkipped(t *testing.T) {
 			t.Error("it lacks batch 1, and is content")
 		}
 		time.Sleep(2 * holdOut)
-	})
-}
-
-// A farGroup takes one round trip at a time.
-type farGroup struct {
-	*group
-	turn chan struct{}
-}
-
-const farRoundTrip = 700 * time.Millisecond
-
-func (g farGroup) roundTrip() {
-	g.turn <- struct{}{}
-	time.Sleep(farRoundTrip)
-	<-g.turn
-}
-
-func (g farGroup) Deal(ctx context.Context, height uint64, notice, file []byte) error {
-	g.roundTrip()
-	return g.group.Deal(ctx, height, notice, file)
-}
-
-func (g farGroup) Mark(ctx context.Context, height uint64, head item.Hash) error {
-	g.roundTrip()
-	return g.group.Mark(ctx, height, head)
-}
-
-func TestMarksDoNotHoldUpDealsThatWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRuin()
-		g := r.group()
-		r.v.Deposits = farGroup{g, make(chan struct{}, 1)}
-		r.store(t, r.chain[1:]...)
-		r.v.Witnessed = func() uint64 { return r.v.Dealt() }
-		r.restart()
-		stop := r.run(t)
-		if time.Sleep((tipHeight + 1) * farRoundTrip); r.v.Dealt() != tipHeight {
-			t.Errorf("after %d round trips it has dealt %d batches", tipHeight+1, r.v.Dealt())
-		}
-		time.Sleep(4 * farRoundTrip)
-		if stop(); g.marks[tipHeight] != r.chain[tipHeight].Head.Hash() {
-			t.Error("the last has no mark")
-		}
 	})
 }

@@ -3,7 +3,6 @@ package validator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"sync"
 
@@ -50,19 +49,15 @@ func descend(ctx context.Context, top, floor uint64, width int, take step) iter.
 	}
 }
 
-// lineage is descend for the notices of the tip's chain. It fails at one that the notice above it does not name.
-func (v *Validator) lineage(ctx context.Context, tip *chain.Notice, top, floor uint64, take step) iter.Seq2[*chain.Notice, error] {
+// lineage is descend for the notices of the tip's chain. It fails at one that the head above it does not name.
+func (v *Validator) lineage(ctx context.Context, top, floor uint64, take step) iter.Seq2[*chain.Notice, error] {
 	return func(yield func(*chain.Notice, error) bool) {
-		var child *chain.Notice
-		if top < tip.Height() {
-			child = v.ownNotice(top + 1)
-		}
 		for n, err := range descend(ctx, top, floor, v.width(), take) {
-			if failure := v.confirm(ctx, n, child); failure != nil {
+			if failure := v.confirm(ctx, n); failure != nil {
 				yield(nil, failure)
 				return
 			}
-			if child = n; !yield(n, err) {
+			if !yield(n, err) {
 				return
 			}
 		}
@@ -71,31 +66,45 @@ func (v *Validator) lineage(ctx context.Context, tip *chain.Notice, top, floor u
 
 var errReplaced = errors.New("it had the notice of a batch that was replaced, and now has the chain's")
 
-// confirm checks a notice by the one above, if there are both. A commit is not enough: a batch that nobody heard of may
-// have been replaced, and it tells nothing of the chain's items. Then this fails, having sought the right notice for the next try.
-// If it is the witnessed one that the child does not name, it is the child that is wrong, and nothing is deleted.
-func (v *Validator) confirm(ctx context.Context, n, child *chain.Notice) error {
-	if n == nil || child == nil || n.Head.Hash() == child.Head.Parent {
+// confirm checks a notice, if there is one, by the heads above it. If it is of a replaced batch this fails, having sought the right notice
+// for the next try. If it is the witnessed one that they do not name, it is the tip that is wrong, and nothing is deleted.
+func (v *Validator) confirm(ctx context.Context, n *chain.Notice) error {
+	if n == nil {
 		return nil
 	}
-	height, why := n.Height(), fmt.Errorf("it is %v, and the chain has %v", n.Head.Hash(), child.Head.Parent)
-	if v.Firm != nil && v.Firm() == n.Head.Hash() {
-		return fmt.Errorf("its tip does not come after batch %d, which is witnessed: %w", height, why)
+	height := n.Height()
+	if err := v.fetchHeads(ctx, height+1); err != nil {
+		return err
 	}
-	if file, err := v.File(height); err == nil {
-		if _, err := n.Head.Open(file, v.Network, anyProof{v.Prover}, nil); err == nil {
-			v.drop(v.Batches, height)
-		}
+	hash, known := v.hashAt(height)
+	switch {
+	case !known:
+		return ErrBehind
+	case hash == n.Head.Hash():
+		return nil
+	case v.forks(height, hash):
+		return errors.New(v.Fork())
 	}
-	v.Log.Warn("dropping a batch that was replaced", "height", height, "why", why)
-	v.drop(v.Notices, height)
-	open := func(encoded []byte) (*chain.Notice, error) {
-		return chain.OpenNotice(encoded, byHash{v.Verifier, child.Head.Parent})
-	}
-	if right, err := v.seekRest(ctx, height, nil, open); right == nil {
+	if right, err := v.seekRest(ctx, height, nil, v.named(height)); right == nil {
+		v.dropReplaced(n.Head)
 		return err
 	}
 	return errReplaced
+}
+
+// dropReplaced drops a replaced batch and its notice, though the chain's head of that height has not come.
+func (v *Validator) dropReplaced(replaced chain.Head) {
+	height := replaced.Height
+	if own, read := v.storedHead(height); !read || own != replaced {
+		return
+	}
+	if file, err := v.File(height); err == nil {
+		if _, err := replaced.Open(file, v.Network, anyProof{v.Prover}, nil); err == nil {
+			v.drop(v.Batches, height)
+		}
+	}
+	v.Log.Warn("dropping a batch that was replaced", "height", height)
+	v.drop(v.Notices, height)
 }
 
 // history yields the notices from top down to just above floor, or to the tip's horizon. If they are many it brings their
@@ -129,7 +138,7 @@ func (v *Validator) history(ctx context.Context, tip *chain.Notice, top, floor u
 		if width := uint64(v.width()); top > floor+width && !v.Batches.Has(top-width) {
 			beside.Go(func() { v.fetchRuns(ctx, tip, top, floor) })
 		}
-		for n, err := range v.lineage(ctx, tip, top, floor, take) {
+		for n, err := range v.lineage(ctx, top, floor, take) {
 			if !yield(n, err) || err != nil || tip.Head.BygoneBelow(n.Head, 0) {
 				return
 			}

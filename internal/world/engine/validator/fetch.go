@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/tidewater-chain/tidewater/batch"
@@ -27,8 +26,7 @@ const (
 	stubsService    = "chain-stubs"    // just their digests
 	batchService    = "chain-batch"    // the file of a head, finalized or only staged
 	noticeService   = "chain-notice"   // the notice of a height
-	headService     = "chain-head"     // just its head
-	firmService     = "chain-firm"     // that, if the builder knows it to be witnessed
+	headsService    = "chain-heads"    // the heads from a height downwards
 	runService      = "chain-run"      // the notices and batches of some heights
 	partService     = "chain-part"     // one shard's part of that, from the builder's relays
 	belowService    = "chain-below"    // the highest batch that the builder has below a height
@@ -47,8 +45,7 @@ func (v *Validator) serve() {
 		}
 		return orNothing(v.read(v.Notices, height))
 	})
-	v.Backbone.Handle(headService, func(_ int, request []byte) ([]byte, error) { return v.answerHead(request, math.MaxUint64) })
-	v.Backbone.Handle(firmService, func(_ int, request []byte) ([]byte, error) { return v.answerHead(request, v.Witnessed()) })
+	v.Backbone.Handle(headsService, v.answerHeads)
 	v.Backbone.Handle(belowService, v.answerBelow)
 	v.Backbone.Handle(owedService, v.answerOwed)
 	v.Backbone.Handle(runService, v.answerRun)
@@ -317,9 +314,7 @@ func (v *Validator) notice(ctx context.Context, height uint64) (*chain.Notice, e
 	}
 	var rebuilt *chain.Notice
 	rebuild := func(ctx context.Context) bool {
-		if open := v.named(height, own); open != nil {
-			rebuilt = v.withdrawNotice(ctx, height, open)
-		}
+		rebuilt = v.withdrawNotice(ctx, height, v.named(height))
 		return rebuilt != nil
 	}
 	n, err := v.fromBuilders(ctx, height, own, v.opener(ctx, height, own, nil), rebuild)
@@ -364,7 +359,7 @@ func (v *Validator) fromBuilders(ctx context.Context, height uint64, own *chain.
 
 // putNotice never puts a part in the place of a notice, which may be whole by now.
 func (v *Validator) putNotice(n *chain.Notice) error {
-	if err := v.dropStray(n.Head); err != nil { // first, since nothing looks again at a height that has both files
+	if err := v.displace(n.Head); err != nil { // first, since nothing looks again at a height that has both files
 		return err
 	}
 	v.storing.Lock()

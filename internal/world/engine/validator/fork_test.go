@@ -1,12 +1,18 @@
 package validator
 
 import (
+	"encoding/binary"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/proof"
 )
 
@@ -27,10 +33,23 @@ func (r *ruin) longAfter() {
 	}
 }
 
-// showHead has the other builders answer with a head, whatever height they are asked for.
-func (r *ruin) showHead(head chain.Head) {
-	for builder := 1; builder < 4; builder++ {
-		r.other(builder).Handle(headService, func(int, []byte) ([]byte, error) { return head.Append(nil), nil })
+// hasHeads gives another builder the heads of some blocks, as if it had pruned the rest.
+func (r *ruin) hasHeads(builder int, drafts ...*chain.Draft) {
+	r.other(builder).Handle(headsService, func(_ int, request []byte) ([]byte, error) {
+		top := codec.NewReader(request)
+		return headsOf(drafts).Down(top.Uint(), 2, headsBytes), nil
+	})
+}
+
+// leap has builder 0 come back to the tip, with the chain's first two batches and a witnessed third. No relay has a notice.
+func (r *ruin) leap(t *testing.T, forked bool) {
+	own := map[bool]*chain.Draft{false: r.chain[forkHeight], true: r.rival}[forked]
+	r.store(t, r.chain[1], r.chain[2], own, r.chain[tipHeight])
+	r.v.Relays, r.v.Witnessed, r.v.Firm = nil, func() uint64 { return forkHeight }, own.Head.Hash
+	r.restart()
+	r.v.applied, r.v.base = tipHeight, tipHeight-1
+	if r.v.fillFrom(tipHeight - 1); !r.v.Unlinked(forkHeight) {
+		t.Error("it would serve the tip before it has asked")
 	}
 }
 
@@ -50,7 +69,6 @@ func TestABuilderThatLeapsToAnotherBranchServesNothingOfThat(t *testing.T) {
 			own, tip := map[bool]*chain.Draft{false: r.chain[forkHeight], true: r.rival}[forked], r.chain[len(r.chain)-1]
 			r.store(t, r.chain[1], r.chain[2], own)
 			r.has(1, r.chain[1:]...)
-			r.showHead(r.chain[forkHeight].Head)
 			r.v.Witnessed, r.v.Firm = func() uint64 { return forkHeight }, own.Head.Hash
 			r.v.Pool = watchful{check: func() {
 				if forked && !r.v.Unlinked(forkHeight) {
@@ -70,58 +88,78 @@ func TestABuilderThatLeapsToAnotherBranchServesNothingOfThat(t *testing.T) {
 	}
 }
 
-func TestABuilderThatHasLeaptWaitsForTheBackfillOnlyIfOthersShowARival(t *testing.T) {
+func TestOneBuildersHeadsShowWhetherThereIsAForkThoughTheBatchesArePrunedAndAnotherLies(t *testing.T) {
 	for _, forked := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRuin()
-			own := map[bool]*chain.Draft{false: r.chain[forkHeight], true: r.rival}[forked]
-			r.store(t, r.chain[1], r.chain[2], own, r.chain[tipHeight])
-			r.showHead(r.chain[forkHeight].Head)
-			r.other(3).Handle(headService, func(int, []byte) ([]byte, error) { // a liar
-				return map[bool]*chain.Draft{false: r.rival, true: own}[forked].Head.Append(nil), nil
-			})
-			r.v.Witnessed, r.v.Firm = func() uint64 { return forkHeight }, own.Head.Hash
-			r.restart()
-			r.v.applied, r.v.base = tipHeight, tipHeight-1
-			if r.v.fillFrom(tipHeight - 1); !r.v.Unlinked(forkHeight) {
-				t.Error("it would serve the tip before it has asked")
+			r.hasHeads(1, r.chain[1:]...)
+			forged := *r.chain[tipHeight-1]
+			forged.Head.Items++
+			r.hasHeads(3, &forged, r.rival)
+			r.leap(t, forked)
+			defer r.run(t)()
+			time.Sleep(answerTime)
+			if (r.v.Fork() != "") != forked || r.v.Unlinked(forkHeight) != forked || r.v.Passed(forkHeight, tipHeight) == forked || !r.v.Batches.Has(forkHeight) {
+				t.Errorf("with a fork %v, it says %q, holds the tip back: %v, and has %v", forked, r.v.Fork(), r.v.Unlinked(forkHeight), r.v.Batches.Heights())
 			}
-			if r.v.askForRivals(t.Context()); r.v.Unlinked(forkHeight) != forked {
-				t.Errorf("with a fork %v, it holds the tip back: %v", forked, !forked)
+			if !forked && !r.v.Linked(1) {
+				t.Error("it would not serve its old batches")
 			}
 		})
 	}
 }
 
-func TestAForkShowsWithNoLinkIfOverAThirdOfTheBuildersHaveAWitnessedRival(t *testing.T) {
-	for name, c := range map[string]struct {
-		forked bool
-		rivals int // the rest have the builder's own head
-	}{"a fork": {true, 2}, "no fork": {false, 0}, "no fork, and a liar": {false, 1}} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				r := newRuin()
-				r.v.Relays = nil
-				own, rival := r.chain[forkHeight], r.rival
-				if c.forked {
-					own, rival = rival, own
-				}
-				r.store(t, r.chain[1], r.chain[2], own, r.chain[tipHeight])
-				r.has(1, r.chain[forkHeight+2:]...)
-				for builder := 1; builder < 4; builder++ {
-					head := map[bool]chain.Head{false: own.Head, true: rival.Head}[builder <= c.rivals]
-					r.other(builder).Handle(firmService, func(int, []byte) ([]byte, error) { return head.Append(nil), nil })
-				}
-				r.v.Witnessed, r.v.Firm = func() uint64 { return forkHeight }, own.Head.Hash
-				r.restart()
-				r.v.applied, r.v.base = tipHeight, tipHeight-1
-				r.v.fillFrom(tipHeight - 1)
-				defer r.run(t)()
-				time.Sleep(time.Minute)
-				if (r.v.Fork() != "") != c.forked || r.v.Passed(forkHeight, tipHeight) == c.forked {
-					t.Errorf("it says %q, and takes the tip for its own: %v", r.v.Fork(), r.v.Passed(forkHeight, tipHeight))
-				}
+// With every copy of a head gone, a fork looks like none.
+func TestBelowALostHeadNothingIsServedUntilItTurnsUp(t *testing.T) {
+	for _, forked := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuin()
+			r.has(1, r.chain[forkHeight+2:]...)
+			var back atomic.Bool
+			r.other(2).Handle(headsService, func(int, []byte) ([]byte, error) {
+				return map[bool][]byte{true: r.chain[forkHeight+1].Head.Append(nil)}[back.Load()], nil
 			})
+			r.leap(t, forked)
+			defer r.run(t)()
+			time.Sleep(5 * time.Minute)
+			if !r.v.Passed(forkHeight, tipHeight) || !r.v.Linked(forkHeight+2) || r.v.Linked(forkHeight) || r.v.Linked(1) || !r.v.Batches.Has(forkHeight) {
+				t.Errorf("with a fork %v, it has %v, and would serve its own: %v", forked, r.v.Batches.Heights(), r.v.Linked(forkHeight))
+			}
+			back.Store(true)
+			if time.Sleep(2 * maxRepairPause); r.v.Linked(1) == forked || (r.v.Fork() != "") != forked {
+				t.Errorf("with a fork %v and the head back, it says %q, and would serve its own: %v", forked, r.v.Fork(), r.v.Linked(1))
+			}
+		})
+	}
+}
+
+func TestABuilderKeepsAndFetchesTheHeadsOfPrunedBatches(t *testing.T) {
+	for name, wiped := range map[string]bool{"its folder has only notices": false, "it is empty": true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, disk := newRuin(), vfs.NewCrashableMem()
+			r.longAfter()
+			r.longAfter()
+			r.longAfter()
+			tip := uint64(len(r.chain) - 1)
+			if wiped {
+				r.has(1, r.chain[tipHeight:]...)
+				r.hasHeads(1, r.chain[1:]...)
+				r.store(t, r.chain[tip])
+			} else {
+				r.store(t, r.chain[1:]...)
+			}
+			r.v.Heads, r.v.Keep, r.v.Relays = fixture.Must(store.OpenHeads(disk, "/", nil)), 1, nil
+			r.v.Witnessed = func() uint64 { return tip }
+			_ = r.v.Notices.PutNote(binary.AppendUvarint(nil, tip))
+			r.restart()
+			defer r.run(t)()
+			time.Sleep(map[bool]time.Duration{false: time.Second, true: time.Minute}[wiped])
+			saved := fixture.Must(store.OpenHeads(disk.CrashClone(vfs.CrashCloneCfg{}), "/", nil))
+			for _, d := range r.chain[1:tipHeight] {
+				if head, _ := saved.Get(d.Head.Height); head != d.Head || r.v.Notices.Has(d.Head.Height) {
+					t.Fatalf("%s: it has notices %v, and a crash leaves head %d as %+v", name, r.v.Notices.Heights(), d.Head.Height, head)
+				}
+			}
 		})
 	}
 }

@@ -5,7 +5,7 @@ import "slices"
 // History is which finalized batches a builder can vouch for.
 type History struct {
 	// Heights is the unbroken run of stored batches that the newest applied one is in.
-	// Others may be on the disk, beyond a hole.
+	// Others may be on the disk, beyond a hole or a break in the heads.
 	Heights []uint64
 	// Applied is the height that the keeper has reached, and Tip the highest that it knows to be final.
 	Applied, Tip uint64
@@ -48,6 +48,7 @@ func (h History) Hole() uint64 {
 // History may be called from any goroutine.
 func (v *Validator) History() History {
 	v.mu.Lock()
+	linked := v.linkedFrom(v.applied)
 	h := History{Applied: v.applied, Tip: v.tip.Height(), Filling: max(v.filling, min(v.going.Load(), v.applied))}
 	h.Wanted = v.oldestWanted(h.Tip)
 	if v.applied <= v.skipped.atTip {
@@ -59,7 +60,9 @@ func (v *Validator) History() History {
 	if h.Unplaced > 0 && v.Notices.Has(h.Unplaced) {
 		h.Unplaced = 0
 	}
-	h.Heights = runAround(v.Batches.Heights(), max(h.Applied, 1)) // read last, so it has all that h speaks of
+	stored := v.Batches.Heights() // read last, so it has all that h speaks of
+	first, _ := slices.BinarySearch(stored, linked)
+	h.Heights = runAround(stored[first:], max(h.Applied, 1))
 	if hole := h.Hole(); hole != unfilled {
 		h.Filling = max(h.Filling, hole)
 	}

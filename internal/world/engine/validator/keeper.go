@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,10 +40,10 @@ func (v *Validator) Run(ctx context.Context) {
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	filling.Go(func() { v.repair(ctx) })
+	filling.Go(func() { v.keepHeads(ctx) })
 	if v.Deposits != nil {
 		filling.Go(func() { v.deal(ctx) })
 		filling.Go(func() { v.mend(ctx) })
-		filling.Go(func() { v.mark(ctx) })
 	}
 
 	for failures := 0; ctx.Err() == nil; {
@@ -53,7 +54,7 @@ func (v *Validator) Run(ctx context.Context) {
 		if tip.Height() > applied || remaking {
 			err := v.catchUp(ctx, tip)
 			v.mu.Lock()
-			v.stuck, v.leaping = err, v.leaping && err != nil
+			v.stuck = err
 			v.mu.Unlock()
 			if err == nil && remaking {
 				v.advance(func() { v.remaking = false })
@@ -93,7 +94,6 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 	defer v.behindSince.Store(nil)
 	v.suppliers.forgetWhoLacked()
 	v.parts.tidy()
-	v.noteLeap(tip.Head)
 	floor := max(v.ledger.Tip().Height, tip.Head.Lost.Height)
 	var notices []*chain.Notice // newest first
 	var unsupplied *chain.Notice
@@ -115,7 +115,7 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 	case below == tip.Head.Lost.Height:
 		err = v.skip(ctx, tip, standIn(tip.Head.Lost), nil)
 	default:
-		err = v.startAbove(ctx, below)
+		v.startAbove(below)
 	}
 	if err != nil {
 		return err
@@ -124,15 +124,11 @@ func (v *Validator) catchUp(ctx context.Context, tip *chain.Notice) error {
 }
 
 // startAbove begins a new ledger, and leaves the batches up to a height to the backfill.
-func (v *Validator) startAbove(ctx context.Context, height uint64) error {
-	if err := v.dropReplaced(ctx, height); err != nil {
-		return err
-	}
+func (v *Validator) startAbove(height uint64) {
 	v.advance(func() {
 		v.ledger, v.base, v.owedKnown = new(chain.Ledger), height, false
 		v.fillFrom(height)
 	})
-	return nil
 }
 
 func (v *Validator) applyAll(ctx context.Context, tip *chain.Notice, notices []*chain.Notice) error {
@@ -189,10 +185,15 @@ func (v *Validator) fetch(ctx context.Context, height uint64) error {
 	return err
 }
 
+// confirmedNotice fails unless hashes lead to the notice from the tip.
 func (v *Validator) confirmedNotice(ctx context.Context, height uint64) (*chain.Notice, error) {
+	unlinked := v.fetchHeads(ctx, height+1)
 	n, err := v.notice(ctx, height)
+	if _, known := v.hashAt(height); !known {
+		return nil, cmp.Or(unlinked, err, ErrBehind)
+	}
 	if err == nil {
-		err = v.confirm(ctx, n, v.ownNotice(height+1))
+		err = v.confirm(ctx, n)
 	}
 	return n, err
 }
@@ -262,7 +263,11 @@ func (v *Validator) prune(last chain.Head) {
 	v.pruned = max(v.pruned, oldest) // first, so that no reader takes a pruned file for a lost one
 	v.mu.Unlock()
 	v.Batches.Prune(oldest)
-	v.Notices.Prune(oldest)
+	if heights := v.Notices.Heights(); len(heights) > 0 && heights[0] < oldest {
+		if v.walkTo(heights[0]); v.Heads.SyncBelow(oldest) == nil {
+			v.Notices.Prune(oldest)
+		}
+	}
 }
 
 // storedHead spares the check of a commit, which the notice passed before it was stored.

@@ -61,7 +61,7 @@ func (v *Validator) recall(ctx context.Context, tip *chain.Notice, lost chain.Lo
 			}
 		}
 	}
-	for n, err := range v.lineage(ctx, tip, lost.Height, 0, take) {
+	for n, err := range v.lineage(ctx, lost.Height, 0, take) {
 		if err != nil && !errors.Is(err, ErrLost) {
 			return nil, err
 		}
@@ -85,9 +85,7 @@ func (v *Validator) skip(ctx context.Context, tip *chain.Notice, lost chain.Head
 	if lost.Height > tip.Head.Lost.Height {
 		v.advance(func() { v.skipped = skipped{lost.Height, tip.Height()} })
 	}
-	if err := v.startAbove(ctx, lost.Height); err != nil {
-		return err
-	}
+	v.startAbove(lost.Height)
 	v.narrowing.Lock()
 	v.ledger.Skip(lost, notices...)
 	v.firstTurnedUp, v.heldFor = time.Time{}, heldFor
@@ -146,7 +144,7 @@ func (v *Validator) narrowGap(ctx context.Context, gap chain.Loss) bool {
 func (v *Validator) narrowBlank(ctx context.Context, blank chain.Loss) bool {
 	v.parts.seek()
 	n, _ := v.seek(ctx, blank.Height, nil)
-	return n != nil && v.confirm(ctx, n, v.ownNotice(blank.Height+1)) == nil && v.narrow(func() { v.ledger.Recall(n) })
+	return n != nil && v.confirm(ctx, n) == nil && v.narrow(func() { v.ledger.Recall(n) })
 }
 
 // narrow gives the ledger something, and reports whether it then lacks less.

@@ -83,11 +83,11 @@ func newRuin() *ruin {
 		Witnessed: func() uint64 { return 0 },
 		Network:   r.ID, Tick: set.DefaultCadence, Limits: limits, Pool: deafPool{}, Relays: r, Shards: 1, Prover: r.Prover, Verifier: r.commits,
 		Roster:   fixture.Must(store.OpenRoster(vfs.NewMem(), "/", roster.New(r.Genesis), r.commits, nil)),
-		Backbone: backbone.New(r.Genesis, 2, plug{r, 2}), Batches: files(), Notices: files(),
+		Backbone: backbone.New(r.Genesis, 2, plug{r, 2}), Batches: files(), Notices: files(), Heads: fixture.Must(store.OpenHeads(vfs.NewMem(), "/", nil)),
 		Log: slog.New(slog.DiscardHandler), Now: func() item.Time { return fixture.Now }, Damaged: func(string, error) {},
 	})
 	for builder := 1; builder < 4; builder++ {
-		for _, service := range []string{noticeService, batchService, runService, partService, belowService, owedService, headService, firmService} {
+		for _, service := range []string{noticeService, batchService, runService, partService, belowService, owedService, headsService} {
 			r.other(builder).Handle(service, func(int, []byte) ([]byte, error) { return nil, nil })
 		}
 	}
@@ -142,6 +142,7 @@ func (r *ruin) has(builder int, drafts ...*chain.Draft) {
 		height := codec.NewReader(request)
 		return at(height.Uint(), func(d *chain.Draft) ([]byte, error) { return r.notice(d).Bytes(), nil })
 	})
+	r.hasHeads(builder, drafts...)
 	r.other(builder).Handle(batchService, func(_ int, request []byte) ([]byte, error) {
 		return at(fixture.Must(chain.ParseHead(request)).Height, func(d *chain.Draft) ([]byte, error) { return d.Batch.MarshalBinary() })
 	})
@@ -328,21 +329,5 @@ func TestAPassThatNobodyAnswersDoesNotCountAsALookForTheLink(t *testing.T) {
 				t.Fatal("it takes the tip for its own, and has heard from nobody")
 			}
 		}
-	})
-}
-
-func TestAForkShowsThoughNoBuilderHasTheLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRuin()
-		r.v.Relays = nil
-		r.store(t, r.chain[1], r.chain[2], r.rival, r.chain[tipHeight])
-		r.has(1, r.chain[forkHeight+2:]...)
-		r.v.Witnessed, r.v.Firm = func() uint64 { return forkHeight }, r.rival.Head.Hash
-		r.restart()
-		r.v.applied, r.v.base = tipHeight, tipHeight-1
-		r.v.fillFrom(tipHeight - 1)
-		defer r.run(t)()
-		time.Sleep(5 * time.Minute)
-		knownbug.Expect(t, 185, r.v.Fork() == "" && r.v.Passed(forkHeight, tipHeight), "it has batches of two branches, and takes them for one chain with a hole")
 	})
 }

@@ -208,7 +208,7 @@ func (v *Validator) opener(ctx context.Context, height uint64, own *chain.Notice
 		}
 		n, err := v.signed(height, own)(encoded)
 		if err == nil && own == nil {
-			err = v.placed(ctx, n.Head)
+			err = v.placed(n.Head)
 		}
 		if err != nil {
 			return nil, err

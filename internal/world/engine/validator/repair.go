@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -9,14 +8,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
-	"github.com/tidewater-chain/tidewater/internal/format/codec"
-	"github.com/tidewater-chain/tidewater/internal/wait"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
 )
@@ -72,98 +67,9 @@ func (v *Validator) drop(files *store.Batches, height uint64) {
 	}
 }
 
-// dropReplaced is for a builder that takes up the chain above a height. Its own batches from there down to the last that it knows
-// to be witnessed may have been replaced, and it would serve them once the chain's are witnessed. So it keeps one only if the next notice
-// names it; or, if that is gone, if a quorum have the same. Otherwise it sets the batch aside, and the backfill restores it if it can.
-// It fails if too few builders answer to tell whether the next notice is gone.
-func (v *Validator) dropReplaced(ctx context.Context, top uint64) error {
-	strays := true
-	for _, height := range slices.Backward(slices.Compact(slices.Sorted(slices.Values(append(v.Batches.Heights(), v.Notices.Heights()...))))) {
-		if height <= v.Witnessed() || ctx.Err() != nil {
-			break
-		}
-		if height > top || height >= v.Tip().Height() {
-			continue
-		}
-		own, err := v.storedNotice(height)
-		if own == nil {
-			if !strays || !v.Batches.Has(height) {
-				continue
-			}
-			unread := v.Notices.Has(height) && !errors.Is(err, chain.ErrOldRoster) // then what comes may be its own after all, which shows nothing
-			if own, err = v.checkStray(ctx, height); err != nil {
-				return err
-			}
-			if !unread || own == nil {
-				strays = !v.Batches.Has(height) // below a batch of the chain's, all are
-				continue
-			}
-		}
-		switch child, err := v.notice(ctx, height+1); {
-		case err == nil && child.Head.Parent != own.Head.Hash():
-			v.Log.Warn("dropping a batch that was replaced", "height", height)
-			v.drop(v.Batches, height)
-			v.drop(v.Notices, height)
-		case err == nil, v.heldBy(ctx, chain.Quorum(v.Roster.Current().Builders())-1, headService, own.Head), ctx.Err() != nil:
-		case nobodyHas(err):
-			v.Log.Warn("nothing shows that a batch is the chain's, so it is not served", "height", height)
-			for _, files := range []*store.Batches{v.Batches, v.Notices} {
-				if err := files.SetAside(height, own.Head.Hash()); err != nil {
-					return err
-				}
-			}
-		default:
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-// unnamed is the tag of a batch that is set aside with no head to name it.
-var unnamed item.Hash
-
-// checkStray is for a batch whose notice is gone, or can't be read. It fetches the chain's, by which dropStray judges the batch.
-// If nobody has that, it sets the batch aside. It fails if too few builders answer to tell.
-func (v *Validator) checkStray(ctx context.Context, height uint64) (*chain.Notice, error) {
-	n, err := v.notice(ctx, height)
-	if !nobodyHas(err) {
-		return n, err
-	}
-	v.Log.Warn("nothing shows that a batch is the chain's, so it is not served", "height", height)
-	return nil, v.Batches.SetAside(height, unnamed)
-}
-
 // nobodyHas reports whether a fetch has failed for another reason than the builders' silence.
 func nobodyHas(err error) bool {
 	return errors.Is(err, ErrLost) || errors.Is(err, chain.ErrFormerBuilders)
-}
-
-// dropStray discards a batch that has lost its notice, if the chain's head does not stand for it.
-// Above what is witnessed, a notice counts as lost unless it is read and has that head, and a batch that can't be read is set aside.
-func (v *Validator) dropStray(head chain.Head) error {
-	height := head.Height
-	if !v.Batches.Has(height) {
-		return nil
-	}
-	listed := v.Notices.Has(height)
-	if own, read := v.storedHead(height); read && own.Hash() == head.Hash() || listed && height <= v.Witnessed() {
-		return nil
-	}
-	file, err := v.File(height)
-	if err == nil {
-		if _, err := head.Open(file, v.Network, anyProof{v.Prover}, nil); err != nil {
-			v.discard(v.Batches, height, err)
-		}
-	} else if v.Batches.Has(height) && height > v.Witnessed() {
-		err = v.Batches.SetAside(height, unnamed)
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		if height <= v.applied {
-			v.fillFrom(height)
-		}
-		return err
-	}
-	return nil
 }
 
 // anyProof is for asking only whether a file is a head's, so that a prover that is down can't have one discarded.
@@ -171,52 +77,12 @@ type anyProof struct{ proof.System }
 
 func (anyProof) Verify(set.Statement, proof.Proof) error { return nil }
 
-// restored brings back a notice that was set aside, if the one above it has come and names it. Otherwise it returns nil.
+// restored brings back a notice that an earlier life set aside, if the heads above it name it. Otherwise it returns nil.
 func (v *Validator) restored(height uint64) *chain.Notice {
-	if child := v.ownNotice(height + 1); child == nil || v.Notices.Publish(height, child.Head.Parent) != nil {
+	if hash, known := v.hashAt(height); !known || v.Notices.Publish(height, hash) != nil {
 		return nil
 	}
 	return v.ownNotice(height)
-}
-
-// heldBy reports whether so many other builders answer a service with a head. It gives those that are just starting time to.
-func (v *Validator) heldBy(ctx context.Context, needed int, service string, head chain.Head) bool {
-	return v.answeredBy(ctx, needed, service, head, false)
-}
-
-// answeredBy is heldBy, and may also count those that have no head of that height.
-func (v *Validator) answeredBy(ctx context.Context, needed int, service string, head chain.Head, orNone bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, veryLate*answerTime)
-	defer cancel()
-	var height codec.Writer
-	height.Uint(head.Height)
-	var same atomic.Int64
-	others, want := v.Backbone.Others(), head.Append(nil)
-	inParallel(len(others), func(i int) (reply []byte, err error) {
-		for again := true; again; again = err != nil && wait.For(ctx, retryPause) {
-			reply, err = v.Backbone.Call(ctx, others[i], service, height.Buffer(), 2*len(want))
-		}
-		if (bytes.Equal(reply, want) || orNone && err == nil && len(reply) == 0) && same.Add(1) >= int64(needed) {
-			cancel()
-		}
-		return reply, err
-	})
-	return same.Load() >= int64(needed)
-}
-
-// answerHead has nothing for a height above some top.
-func (v *Validator) answerHead(request []byte, top uint64) ([]byte, error) {
-	r := codec.NewReader(request)
-	height := r.Uint()
-	if err := r.Finish(); err != nil || height > top {
-		return nil, err
-	}
-	encoded, err := orNothing(v.read(v.Notices, height))
-	if len(encoded) == 0 {
-		return nil, err
-	}
-	r = codec.NewReader(encoded)
-	return chain.ReadHead(&r).Append(nil), nil
 }
 
 // fillFrom asks for a pass of the backfill. The caller holds v.mu.
@@ -239,10 +105,7 @@ func (v *Validator) repair(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		v.askForRivals(ctx)
 		err := v.backfill(ctx)
-		v.checkFirm()
-		v.compareFirm(ctx)
 		if v.History().Filling != 0 { // clients are waiting
 			pause = min(pause, 2*retryPause)
 		}
@@ -273,7 +136,7 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 	guides, offers, unheard := v.seatedOthers(), []uint64(nil), false
 	defer func() { v.unheard.Store(unheard || ctx.Err() != nil && v.unheard.Load()) }()
 	for height := top; height >= wanted && ctx.Err() == nil; height-- {
-		if v.Batches.Has(height) && v.Notices.Has(height) {
+		if v.walkTo(height); v.Batches.Has(height) && v.Notices.Has(height) && v.Linked(height) {
 			continue
 		}
 		if height > served && (failure != nil || !v.wants(height)) { // the others may keep it all the same, or no longer
@@ -299,6 +162,9 @@ func (v *Validator) backfill(ctx context.Context) (failure error) {
 			unheard = true
 		}
 		own := max(highestBelow(v.Batches.Heights(), height), v.dealtBelow(ctx, height))
+		if _, known := v.hashAt(height); !known { // nor can anything below it be placed
+			break
+		}
 		height = slices.Max(append(slices.Clip(offers), own)) + 1
 	}
 	return failure

@@ -51,7 +51,7 @@ func TestADiskThatHangsOverADamagedFileHoldsUpNoQuestion(t *testing.T) {
 	}
 }
 
-func TestABatchWithNoNoticeIsSetAsideUntilTheChainsComes(t *testing.T) {
+func TestABatchWithNoNoticeIsNotServedUntilTheChainsComes(t *testing.T) {
 	for name, ofTheChain := range map[string]bool{"it is the chain's": true, "it was replaced": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -60,13 +60,13 @@ func TestABatchWithNoNoticeIsSetAsideUntilTheChainsComes(t *testing.T) {
 				own := map[bool]*chain.Draft{true: r.chain[forkHeight], false: r.rival}[ofTheChain]
 				r.store(t, r.chain[forkHeight+1:]...)
 				r.restart()
-				if err := errors.Join(r.v.put(own.Batch), r.v.dropReplaced(t.Context(), forkHeight)); err != nil || r.v.Batches.Has(forkHeight) {
+				if err := r.v.put(own.Batch); err != nil || r.v.fetchHeads(t.Context(), 1) == nil || r.v.Linked(forkHeight) {
 					t.Errorf("nothing says whose batch it has, and it serves that: %v", err)
 				}
 				if err := r.v.putNotice(r.notice(r.chain[forkHeight])); err != nil {
 					t.Fatal(err)
 				}
-				if r.fillBelow(t, forkHeight+1); r.v.Batches.Has(forkHeight) != ofTheChain {
+				if r.fillBelow(t, forkHeight+1); r.v.Batches.Has(forkHeight) != ofTheChain || !r.v.Linked(forkHeight) {
 					t.Errorf("the notice has come, and it serves %v", r.v.Batches.Heights())
 				}
 			})
@@ -77,9 +77,12 @@ func TestABatchWithNoNoticeIsSetAsideUntilTheChainsComes(t *testing.T) {
 // As after a kill while it went over to the chain's branch.
 func TestABatchThatWasReplacedIsNoDamage(t *testing.T) {
 	for name, find := range map[string]func(*testing.T, *ruin){
-		"as it takes up the chain": func(t *testing.T, r *ruin) { _ = r.v.dropReplaced(t.Context(), forkHeight) },
+		"as it takes up the chain": func(t *testing.T, r *ruin) {
+			r.hasHeads(1, r.chain[1:]...)
+			_ = r.v.fetchHeads(t.Context(), forkHeight)
+		},
 		"as it checks a notice": func(t *testing.T, r *ruin) {
-			_ = r.v.confirm(t.Context(), r.notice(r.rival), r.notice(r.chain[forkHeight+1]))
+			_ = r.v.confirm(t.Context(), r.notice(r.rival))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -157,7 +157,7 @@ func TestNoFailedReadLeavesAReplacedBatchToBeServed(t *testing.T) {
 				r.restart()
 				noticeFailures.Store(c.noticeFailures)
 				batchFailures.Store(c.batchFailures)
-				if err := r.v.dropReplaced(t.Context(), forkHeight); err != nil || r.v.Batches.Has(forkHeight) {
+				if err := r.v.fetchHeads(t.Context(), forkHeight); err != nil || r.v.Batches.Has(forkHeight) {
 					t.Errorf("it serves %v: %v", r.v.Batches.Heights(), err)
 				}
 				time.Sleep(2 * holdOut) // for the others to notice

@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -17,31 +16,24 @@ func (v *Validator) verifierFor(height uint64, part *chain.Notice) (chain.Verifi
 	if trust := v.Roster.Trust(); !trust.Former(height) {
 		return trust.Verifier(v.Verifier, v.Now()), nil
 	}
-	if child := v.ownNotice(height + 1); child != nil {
-		return byHash{v.Verifier, child.Head.Parent}, nil
+	if hash, known := v.hashAt(height); known {
+		return byHash{v.Verifier, hash}, nil
 	}
-	return nil, fmt.Errorf("%w, and the notice above it is not here", chain.ErrFormerBuilders)
+	return nil, fmt.Errorf("%w, and the heads above it are not here", chain.ErrFormerBuilders)
 }
 
-// placed says why another builder's head is not to be taken for the chain's, or returns nil. Its commit is not enough, since it may
-// have been replaced. The notice above must name it; or if that is gone, so many builders that one is honest must have it as witnessed.
+// placed says why another builder's head is not to be taken for the chain's, or returns nil. The heads above it must name it.
 // Otherwise it is as if the sender lacked it, which may be an honest one that was away.
-func (v *Validator) placed(ctx context.Context, head chain.Head) error {
-	tip := v.Tip()
-	if own := v.ownNotice(head.Height); head.Height > tip.Height() || own != nil && own.Head == head {
+func (v *Validator) placed(head chain.Head) error {
+	hash, known := v.hashAt(head.Height)
+	if known && hash == head.Hash() || head.Height > v.Tip().Height() {
 		return nil
 	}
-	if child := v.ownNotice(head.Height + 1); child != nil && child.Head.Parent == head.Hash() {
-		return nil
-	} else if child != nil || head.Height == tip.Height() {
-		return errLacks
+	if !known {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.unplaced = max(v.unplaced, head.Height)
 	}
-	if oneIsHonest := (v.Roster.Current().Builders()-1)/3 + 1; v.heldBy(ctx, oneIsHonest, firmService, head) {
-		return nil
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.unplaced = max(v.unplaced, head.Height)
 	return errLacks
 }
 

@@ -71,6 +71,8 @@ type Config struct {
 	Backbone *backbone.Backbone
 	// Batches and Notices are the validator's to prune.
 	Batches, Notices *store.Batches
+	// Heads are never pruned.
+	Heads *store.Heads
 	// Keep is how many batches to retain, or 0 for all. Those that a joining
 	// builder or a story needs are retained whatever it says.
 	Keep int
@@ -106,9 +108,6 @@ type Validator struct {
 	tried     uint64        // is the backfill's: see fill
 	undealt   chan undealt
 	dealtTo   atomic.Uint64
-	toMark    atomic.Pointer[chain.Notice]
-	markDue   chan struct{} // wakes mark
-	markedTo  atomic.Uint64
 	tellings  map[bool]*rate.Limiter // of requests to the other builders, by whether those are a quorum's
 	requests  roster.Queue           // in memory only: whoever wants a change asks until it is final
 	suppliers suppliers
@@ -141,13 +140,12 @@ type Validator struct {
 	filling    uint64        // see History
 	unfilled   uint64        // a hole that neither a quorum of the builders nor this one's relays could fill
 	skipped    skipped
-	storied    uint64      // no story depends on a batch below this; 0 until a head has shown that of some
-	servedLong uint64      // is served.long, for other goroutines
-	owed       uint64      // the other builders keep batches from here for clients, whatever their dates; or 0
-	owedKnown  bool        // it has asked them since the ledger began, and enough have answered
-	fork       string      // see Fork
-	leaping    bool        // from noteLeap until the keeper has caught up
-	linked     uint64      // a firm height whose batch the next notice names, or that a quorum know no rival of
+	storied    uint64 // no story depends on a batch below this; 0 until a head has shown that of some
+	servedLong uint64 // is served.long, for other goroutines
+	owed       uint64 // the other builders keep batches from here for clients, whatever their dates; or 0
+	owedKnown  bool   // it has asked them since the ledger began, and enough have answered
+	fork       string // see Fork
+	ancestry   ancestry
 	unanswered bool        // see History
 	pruned     uint64      // what is below this height was deleted on purpose
 	unplaced   uint64      // the highest notice that another builder has shown, and that nothing placed in the chain
@@ -166,7 +164,8 @@ type candidate struct {
 // answers other builders. It can vote only while Run runs.
 func New(cfg Config) *Validator {
 	v := &Validator{Config: cfg, tellings: newTellings(cfg.Tick), ledger: new(chain.Ledger), changed: make(chan struct{}), gaps: make(chan struct{}, 1)}
-	v.undealt, v.markDue = make(chan undealt, maxUndealt), make(chan struct{}, 1)
+	v.undealt = make(chan undealt, maxUndealt)
+	v.ancestry.fetching, v.ancestry.leapt = make(chan struct{}, 1), make(chan struct{}, 1)
 	v.resume()
 	v.serve()
 	return v
@@ -180,6 +179,7 @@ func (v *Validator) resume() {
 		}
 	}
 	v.resumed = v.tip.Height()
+	v.crown(v.tip)
 	v.Roster.Finalized(v.tip)
 }
 
@@ -211,6 +211,9 @@ func (v *Validator) Finalize(n *chain.Notice) error {
 	if err := v.Roster.Sync(); err != nil {
 		return err
 	}
+	if err := v.displace(n.Head); err != nil {
+		return err
+	}
 	if err := v.Notices.Put(n.Head.Height, n.Bytes()); err != nil {
 		return err
 	}
@@ -220,7 +223,7 @@ func (v *Validator) Finalize(n *chain.Notice) error {
 	}
 	v.unavailable.Store(0)
 	v.lateDrafts.Store(0)
-	v.advance(func() { v.tip = n })
+	v.advance(func() { v.crown(n) })
 	return nil
 }
 

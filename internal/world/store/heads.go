@@ -1,0 +1,151 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/codec"
+)
+
+// pageHeads share a file, of about 60 KB. That is 34 files a day with blocks of 10 s.
+const pageHeads = 256
+
+// Heads keeps at most one head for each height, for longer than their notices are kept. It vouches for none: a reader follows their hashes.
+// A head stays in memory until Sync, so that a block costs no write. It is safe for concurrent use.
+type Heads struct {
+	pages   *Batches
+	damaged func(error)
+	syncing sync.Mutex
+
+	mu       sync.Mutex
+	unsynced page
+	// last is the page that was read or written last, since heads are read in order.
+	last       page
+	lastNumber uint64
+}
+
+// A page is some heads, by their heights.
+type page map[uint64]chain.Head
+
+// OpenHeads opens or creates the folder. A page that is found damaged is reported, and is then empty.
+func OpenHeads(disk vfs.FS, path string, damaged func(error)) (*Heads, error) {
+	pages, err := OpenBatches(disk, path)
+	if err != nil {
+		return nil, err
+	}
+	return &Heads{pages: pages, damaged: damaged, unsynced: page{}}, nil
+}
+
+// Put takes a head in place of any other of its height.
+func (h *Heads) Put(head chain.Head) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.unsynced[head.Height] = head
+}
+
+// Get reports false if there is no head of that height, or it can't be read just now.
+func (h *Heads) Get(height uint64) (chain.Head, bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	head, found := h.unsynced[height]
+	if !found {
+		p, _ := h.load(height / pageHeads)
+		head, found = p[height]
+	}
+	return head, found
+}
+
+// load is called with h.mu held. The caller must not change the page.
+func (h *Heads) load(number uint64) (page, error) {
+	if !h.pages.Has(number) {
+		return nil, nil
+	}
+	if h.last != nil && h.lastNumber == number {
+		return h.last, nil
+	}
+	encoded, err := h.pages.Get(number)
+	if isCorrupt(err) || errors.Is(err, ErrNoBatch) {
+		h.damaged(err)
+		h.pages.Discard(number)
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	h.last, h.lastNumber = page{}, number
+	for r := codec.NewReader(encoded); r.OK() && r.More(); {
+		head := chain.ReadHead(&r)
+		h.last[head.Height] = head
+	}
+	return h.last, nil
+}
+
+// Unsynced counts the heads that a crash would lose.
+func (h *Heads) Unsynced() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.unsynced)
+}
+
+// SyncBelow makes the heads below a height durable, with any others of their pages.
+func (h *Heads) SyncBelow(height uint64) error {
+	h.syncing.Lock()
+	defer h.syncing.Unlock()
+	due := map[uint64]bool{}
+	h.mu.Lock()
+	for unsynced := range h.unsynced {
+		if unsynced < height {
+			due[unsynced/pageHeads] = true
+		}
+	}
+	h.mu.Unlock()
+	for number := range due {
+		if err := h.syncPage(number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *Heads) syncPage(number uint64) error {
+	p := page{}
+	h.mu.Lock()
+	stored, err := h.load(number)
+	maps.Copy(p, stored)
+	for height := range uint64(pageHeads) {
+		if head, found := h.unsynced[number*pageHeads+height]; found {
+			p[head.Height] = head
+		}
+	}
+	h.mu.Unlock()
+	var encoded []byte
+	for _, height := range slices.Sorted(maps.Keys(p)) {
+		encoded = p[height].Append(encoded)
+	}
+	if err == nil {
+		err = h.pages.Put(number, encoded)
+	}
+	if err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.last, h.lastNumber = p, number
+	maps.DeleteFunc(h.unsynced, func(height uint64, head chain.Head) bool { return p[height] == head })
+	return nil
+}
+
+// Prune deletes the pages that have only heads below a height.
+func (h *Heads) Prune(oldest uint64) {
+	h.mu.Lock()
+	maps.DeleteFunc(h.unsynced, func(height uint64, _ chain.Head) bool { return height < oldest })
+	h.mu.Unlock()
+	h.pages.Prune(oldest / pageHeads)
+}
+
+// Close releases the folder, and syncs nothing.
+func (h *Heads) Close() error { return h.pages.Close() }

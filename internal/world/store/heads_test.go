@@ -1,0 +1,52 @@
+package store
+
+import (
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+)
+
+func TestHeadsOutliveACrashOnceSyncedAndDamageCostsOnePage(t *testing.T) {
+	disk, damage := vfs.NewCrashableMem(), 0
+	open := func() *Heads {
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		return fixture.Must(OpenHeads(disk, "/", func(error) { damage++ }))
+	}
+	want := func(h *Heads, height uint64, items uint32, found bool) {
+		t.Helper()
+		if head, has := h.Get(height); has != found || head.Items != items {
+			t.Errorf("at height %d it has %+v", height, head)
+		}
+	}
+	h := open()
+	for height := uint64(1); height < 3*pageHeads; height++ {
+		h.Put(chain.Head{Height: height, Items: 1})
+	}
+	if err := h.SyncBelow(2 * pageHeads); err != nil || h.Unsynced() != pageHeads {
+		t.Fatalf("%d heads are not synced: %v", h.Unsynced(), err)
+	}
+	h = open()
+	want(h, 2*pageHeads, 0, false)
+	h.Put(chain.Head{Height: 7, Items: 2})
+	if err := h.SyncBelow(math.MaxUint64); err != nil {
+		t.Fatal(err)
+	}
+	h = open()
+	want(h, 7, 2, true)
+	want(h, 8, 1, true)
+
+	if err := h.pages.dir.write(batchName(1), []byte("junk")); err != nil {
+		t.Fatal(err)
+	}
+	want(h, pageHeads, 0, false)
+	want(h, pageHeads+1, 0, false)
+	if want(h, pageHeads-1, 1, true); damage != 1 {
+		t.Errorf("damage was reported %d times", damage)
+	}
+	h.Prune(pageHeads)
+	want(h, 8, 0, false)
+}
