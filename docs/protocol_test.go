@@ -16,10 +16,13 @@ import (
 	"github.com/tidewater-chain/tidewater/batch"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/codec"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
+	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -100,6 +103,22 @@ func (v *vectors) addMessages(messages ...wire.Message) {
 	}
 }
 
+// addSecret is for node 0 and the first builder.
+func (v *vectors) addSecret() {
+	g, builder := v.Genesis, len(v.Genesis.Relays)
+	keyring := func(n genesis.Node) core.Keyring { return vouch.NewKeyring(g, v.ID, n, fixture.Key(n)) }
+	card, member := keyring(0).Card(), g.Relays[0].MemberKey
+	v.add("secret of node 0", "%v", keyring(builder).Secret(0, member))
+	v.add("its card's SHA-256", "%x", sha256.Sum256(card))
+	v.add("its Secret's SHA-256", "%x", sha256.Sum256(wire.Append(nil, keyring(builder).Seal(0, member, card))))
+	keys := vouch.NewKeys(core.Config{Self: builder, Keyring: keyring(builder)}, 0, builder)
+	derive, _ := keys.Refresh(roster.New(g), roster.Epoch{})
+	keys.Derived(derive.Run(nil).(vouch.Derived))
+	tag, _ := keys.VoucherTag(0, v.a.Digest())
+	v.add("digest of A", "%v", v.a.Digest())
+	v.addMessages(&wire.Vouchers{List: []wire.Voucher{{Builder: builder, Row: v.a.Name().Tick, Tag: tag}}})
+}
+
 func (v *vectors) offer() *wire.Offer {
 	offer := publish.NewSender(set.Salt{5}).Whole(v.aggregate.Set, v.aggregate.Cutoff)
 	offer.Pushed = []*set.Segment{v.c}
@@ -139,6 +158,7 @@ func oneMesh(g *genesis.Genesis) *vectors {
 		&wire.Pull{Rows: []wire.RowPull{{RowID: v.a.Name().Row(), Whole: set.Bitmap{1 << 0}, Stubs: set.Bitmap{1 << 2}}}},
 		&wire.Segments{Segments: []*set.Segment{v.a, set.Stub(v.b.Name(), v.b.Digest())}},
 	)
+	v.addSecret()
 	v.addFiles()
 	v.addOverlay(20, 6)
 	return v

@@ -23,6 +23,12 @@ func (k Key) DialKey() *ecdh.PrivateKey {
 	return key
 }
 
+// KEMSeed is the seed of a relay's X-Wing key, under which builders send it their secrets.
+func (k Key) KEMSeed() [32]byte { return k.derive("kem") }
+
+// SecretsSeed is what a builder derives its secret for each relay from.
+func (k Key) SecretsSeed() [32]byte { return k.derive("secrets") }
+
 // ValidatorSeed is the seed of a builder's ML-DSA-65 key.
 func (k Key) ValidatorSeed() [32]byte { return k.derive("validator") }
 

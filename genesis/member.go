@@ -25,6 +25,9 @@ const (
 	ContextSegment Context = "tidewater/segment"
 	ContextRoster  Context = "tidewater/roster"
 	ContextAccept  Context = "tidewater/roster/accept"
+
+	ContextCard     Context = "tidewater/secret/card"
+	ContextEnvelope Context = "tidewater/secret/envelope"
 )
 
 // A PublicKey is a member's. The roster has only its hash, which keeps the genesis

@@ -4,9 +4,10 @@ from .codec import PROOF_BYTES, Reader, require
 from .commitments import heads_of, read_label
 from .files import read_segment
 
-BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT, ASK, LOAN, KEEP, RECEIPT, VOUCHERS = range(1, 20)
+BEAT, OFFER, PROOF, PULL, SEGMENTS, NOTICE_PULL, NOTICE, INQUIRY, VERDICT, HAVE, WANT, AMENDMENT_PULL, AMENDMENT, EXPORT, ASK, LOAN, KEEP, RECEIPT, VOUCHERS, SECRET_PULL, SECRET = range(1, 22)
 REMOVED, ALL_PRINTED, SOME_PRINTED = range(3)
 MAX_ROWS, DIGEST_BYTES, PRINT_BYTES, TAG_BYTES = 256, 32, 4, 16
+MEMBER_KEY_BYTES, SIGNATURE_BYTES, KEM_KEY_BYTES, CIPHERTEXT_BYTES = 1312, 2420, 1216, 1120
 
 
 def witnessing(reader):
@@ -38,11 +39,12 @@ class Speaker:
 
     def says(self, message):
         """Takes a message, or raises Invalid. Returns how many of its bytes are set encoding, and the cells that it adds."""
-        require(message and BEAT <= message[0] <= VOUCHERS, "a message of no known kind")
+        require(message and BEAT <= message[0] <= SECRET, "a message of no known kind")
         reader = Reader(message)
         kind = reader.raw(1)[0]
         read = {BEAT: self._beat, OFFER: self._offer, PROOF: self._proof, PULL: self._pull, SEGMENTS: self._segments,
-                HAVE: self._have, WANT: self._want, EXPORT: self._export, VOUCHERS: self._vouchers}.get(kind)
+                HAVE: self._have, WANT: self._want, EXPORT: self._export, VOUCHERS: self._vouchers,
+                SECRET_PULL: self._secret_pull, SECRET: self._secret}.get(kind)
         if not read:
             return 0, 0
         size, cells = read(reader)
@@ -72,6 +74,16 @@ class Speaker:
     def _vouchers(self, reader):
         for _ in range(reader.uint()):
             reader.uint(), reader.uint(), reader.int(), reader.raw(TAG_BYTES)
+        return 0, 0
+
+    def _secret_pull(self, reader):
+        reader.uint(), reader.bitmap()
+        require(reader.uint() <= 8, "a SecretPull has made too many hops")
+        reader.raw(MEMBER_KEY_BYTES + KEM_KEY_BYTES + SIGNATURE_BYTES)
+        return 0, 0
+
+    def _secret(self, reader):
+        reader.uint(), reader.uint(), reader.raw(32 + MEMBER_KEY_BYTES + CIPHERTEXT_BYTES + SIGNATURE_BYTES)
         return 0, 0
 
     def _offer(self, reader):

@@ -1,5 +1,6 @@
 """Checks this package against published vectors, and against those at the end of docs/protocol.md."""
 
+import hmac
 import json
 import re
 
@@ -40,6 +41,7 @@ def _comparisons(page):
     yield "item 1", item.id, plain["its ID"]
     yield "its proof", sha256(domain.item_proof(item.id)), plain["its proof's SHA-256"]
     yield "the empty set", set_root({}), plain["root of the empty set"]
+    yield from _voucher(genesis, plain)
     yield from _network("one mesh", genesis, plain)
     genesis |= {"shards": 2, "fan_in": 4}
     yield from _network("shards", genesis, sharded)
@@ -47,9 +49,19 @@ def _comparisons(page):
     yield "seats", seats.encode(), sharded["seats in 3 shards"].encode().hex()
 
 
+def _voucher(genesis, vectors):
+    """That of the first builder for node 0. A node's key is its number in two bytes, and then zeros."""
+    builder = len(genesis["relays"])
+    seed = sha256(b"tidewater/key/secrets" + builder.to_bytes(2, "big") + bytes(30))
+    pair = Domain.of(genesis).network + builder.to_bytes(4, "big") + bytes(4) + bytes.fromhex(genesis["relays"][0]["member_key"])
+    secret = hmac.digest(seed, pair + b"\x01", "sha256")  # the first block of HKDF-Expand
+    yield "a secret", secret, vectors["secret of node 0"]
+    yield "a voucher's tag", sha256(secret + b"V" + bytes.fromhex(vectors["digest of A"]))[:16], vectors["vouchers"][-32:]
+
+
 def _network(title, genesis, vectors):
     domain, speaker = Domain.of(genesis), Speaker()
-    for kind in vectors.keys() & {"beat", "offer", "pull", "segments", "have", "want"}:
+    for kind in vectors.keys() & {"beat", "offer", "pull", "segments", "have", "want", "vouchers"}:
         speaker.says(bytes.fromhex(vectors[kind]))
     proof = domain.aggregate_proof(speaker.heads, speaker.cutoff)
     batch_file, coverage = (bytes.fromhex(vectors[name].replace("...", proof.hex())) for name in ("batch", "coverage"))

@@ -254,7 +254,7 @@ func (n *node) openRole() (err error) {
 
 		AbsentRelays: n.opts.AbsentRelays,
 	}
-	cfg.Sign, cfg.Secret = proof.NewSigner(cfg.Network, n.opts.Key), vouch.Secret(n.opts.Key)
+	cfg.Sign, cfg.Keyring = proof.NewSigner(cfg.Network, n.opts.Key), vouch.NewKeyring(cfg.Genesis, cfg.Network, n.self, n.opts.Key)
 	if cfg.Profile, err = proof.ProfileNamed(cfg.Genesis.Prover); err != nil {
 		return err
 	}

@@ -148,6 +148,12 @@ var messages = rapid.OneOf(
 		}
 		return m
 	}),
+	rapid.Map(rapid.IntRange(0, wire.MaxHops), func(n int) wire.Message {
+		return &wire.SecretPull{Relay: 200 * n, Builders: set.Bitmap{1}, Hops: n, Card: slices.Repeat([]byte{byte(n)}, wire.CardSize)}
+	}),
+	rapid.Map(rapid.Byte(), func(b byte) wire.Message {
+		return &wire.Secret{Builder: shards * relays, Relay: int(b), Masked: item.Hash{b}, Envelope: slices.Repeat([]byte{b}, wire.EnvelopeSize)}
+	}),
 	rapid.Map(rapid.Uint64(), func(height uint64) wire.Message { return &wire.NoticePull{Height: height} }),
 	rapid.Map(rapid.SliceOfN(rapid.Byte(), 1, 200), func(b []byte) wire.Message { return &wire.Notice{Encoded: b} }),
 	rapid.Map(rapid.SliceOfN(rapid.Make[item.ID](), 1, 64), func(ids []item.ID) wire.Message {

@@ -86,6 +86,10 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 		m = &Receipt{readVersions(&r)}
 	case KindVouchers:
 		m = d.vouchers(&r)
+	case KindSecretPull:
+		m = d.secretPull(&r)
+	case KindSecret:
+		m = d.secret(&r)
 	case KindNoticePull:
 		m = &NoticePull{Height: r.Uint()}
 	case KindNotice:

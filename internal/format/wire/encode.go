@@ -104,6 +104,10 @@ func encode(w *codec.Writer, m Message) {
 		writeVersions(w, m.Segments)
 	case *Vouchers:
 		m.encode(w)
+	case *SecretPull:
+		m.encode(w)
+	case *Secret:
+		m.encode(w)
 	case *NoticePull:
 		w.Uint(m.Height)
 	case *Notice:

@@ -26,6 +26,8 @@ const (
 	KindKeep
 	KindReceipt
 	KindVouchers
+	KindSecretPull
+	KindSecret
 )
 
 var kindNames = map[Kind]string{
@@ -50,6 +52,9 @@ var kindNames = map[Kind]string{
 
 	KindAmendmentPull: "amendment_pull",
 	KindAmendment:     "amendment",
+
+	KindSecretPull: "secret_pull",
+	KindSecret:     "secret",
 }
 
 func (k Kind) String() string {

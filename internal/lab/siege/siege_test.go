@@ -89,7 +89,7 @@ func newSiege(tb testing.TB, a attack, calm int) *siege {
 	}
 	s := &siege{TB: tb, calm: calm, shards: g.ShardCount(), g: &g, decoder: wire.NewDecoder(&g), peers: map[genesis.Node]*peer{}}
 	s.decoder.Listed, s.prover.profile = true, fixture.Must(proof.NewStandIn(s.g)).Profile()
-	s.builder = builder.New(core.Config{Genesis: s.g, Network: n.ID, Self: self, Secret: vouch.SimulatedSecret(self), Profile: s.prover.profile, Commits: founders{}, Cores: 8})
+	s.builder = builder.New(core.Config{Genesis: s.g, Network: n.ID, Self: self, Keyring: vouch.Simulated{Self: self, Derives: true}, Profile: s.prover.profile, Commits: founders{}, Cores: 8})
 	s.forget()
 	s.step(core.Wake{})
 	s.cast(a)

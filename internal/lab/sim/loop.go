@@ -219,10 +219,11 @@ func (p *process) runTask(task core.Task) (core.Event, time.Duration) {
 // paid what the prover charged for it.
 func (p *process) startTask(task core.Task) {
 	before, checksBefore := p.prover.Charged(), p.prover.ChargedForChecks()
+	p.keying = 0
 	result, beyond := p.runTask(task)
 	charged := p.prover.Charged() - before
 	p.proving, p.checking = p.proving+charged, p.checking+p.prover.ChargedForChecks()-checksBefore
-	price := p.spend(charged + beyond)
+	price := p.spend(charged + beyond + p.keying)
 	if p.traced() {
 		p.trace("  ->", task, "(%v of proving, and then %T)", price, result)
 	}

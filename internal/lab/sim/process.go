@@ -64,7 +64,8 @@ type process struct {
 	readQuotas   map[genesis.Node]*p2p.ReadQuota
 	requests     map[uint64]*request // that the machine has not answered
 	coverage     *record.Coverage
-	announced    int // Covered effects so far
+	announced    int           // Covered effects so far
+	keying       time.Duration // what its keyring has taken in the present task
 }
 
 func (h *host) start() {
@@ -99,11 +100,15 @@ func (h *host) start() {
 	})
 }
 
+func (p *process) keyring() core.Keyring {
+	return vouch.Simulated{Self: p.node, Member: p.member.MemberKey, Derives: p.plan.IsBuilder(p.node), Charge: func(d time.Duration) { p.keying += d }}
+}
+
 func (p *process) boot() {
 	config := core.Config{
 		Genesis: p.genesis, Network: p.world.network, Roster: p.seats.Roster, Self: p.node, Term: p.term, Sign: p.prover.SimulatedSigner(p.node),
 		Profile: p.prover.Profile(), Cores: p.cores, Uplink: p.plan.Uplink(p.node), Random: p.secret("salts", p.node, p.lives),
-		Secret: vouch.SimulatedSecret(p.node), Copies: slices.Clone(p.disk.durable.copies),
+		Keyring: p.keyring(), Copies: slices.Clone(p.disk.durable.copies),
 	}
 	if p.options.Shape != nil {
 		config.Shape = p.options.Shape(p.genesis)

@@ -147,7 +147,8 @@ func just(e core.Event) func() core.Event { return func() core.Event { return e 
 func (w *world) start(n *node) {
 	cfg := core.Config{
 		Genesis: w.g, Network: w.id, Roster: roster.New(w.g), Self: n.id, Sign: w.prover.SimulatedSigner(n.id), Profile: w.prover.Profile(),
-		Secret: vouch.SimulatedSecret(n.id), Cores: pick(w, 1, 2, 8), Random: [32]byte{byte(w.Uint32()), byte(w.Uint32()), byte(n.id)}, Uplink: pick(w, 0, 0, 3e6),
+		Keyring: vouch.Simulated{Self: n.id, Member: w.g.Member(n.id).MemberKey, Derives: !w.g.IsRelay(n.id)},
+		Cores:   pick(w, 1, 2, 8), Random: [32]byte{byte(w.Uint32()), byte(w.Uint32()), byte(n.id)}, Uplink: pick(w, 0, 0, 3e6),
 	}
 	if w.g.BlockIntervalMs > 0 {
 		if cfg.Commits = w.commits; !w.g.IsRelay(n.id) {

@@ -34,16 +34,16 @@ type Config struct {
 	Network item.Network   // Genesis.Network()
 	Roster  *roster.Roster // the newest that the node has verified; nil for genesis
 	Self    genesis.Node
-	Term    set.Term                                             // of its key, in that seat
-	Sign    proof.Signer                                         // a relay's
-	Secret  func(peer genesis.Node, dialKey item.Hash) item.Hash // shared with a peer, or zeros; it is slow, and called in tasks
-	Profile proof.Profile                                        // a first guess at what proving costs, until folds have been measured
-	Cores   int                                                  // how many folds may run at once
-	Uplink  float64                                              // what its line can send, in bytes a second; 0 if that is ample
-	Commits chain.Verifier                                       // nil if there is no chain
-	Records chain.Records                                        // a builder's, if there is a chain
-	Random  [32]byte                                             // secret and new at every start; the source of salts
-	Shape   overlay.Shape                                        // nil in a node; experiments/provers races other overlays
+	Term    set.Term     // of its key, in that seat
+	Sign    proof.Signer // a relay's
+	Keyring Keyring
+	Profile proof.Profile  // a first guess at what proving costs, until folds have been measured
+	Cores   int            // how many folds may run at once
+	Uplink  float64        // what its line can send, in bytes a second; 0 if that is ample
+	Commits chain.Verifier // nil if there is no chain
+	Records chain.Records  // a builder's, if there is a chain
+	Random  [32]byte       // secret and new at every start; the source of salts
+	Shape   overlay.Shape  // nil in a node; experiments/provers races other overlays
 
 	// Copies are those that its disk held when it started, by rising Seq.
 	Copies []Copy

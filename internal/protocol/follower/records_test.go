@@ -119,7 +119,7 @@ const benchFeeds, benchPeer = 200, 201
 
 func newBench() *bench {
 	b, g := &bench{sent: map[int][]wire.Message{}}, fixture.NewChain(benchFeeds, 4, interval).Genesis
-	cfg := core.Config{Genesis: g, Self: benchFeeds, Commits: commits, Records: new(chaintest.Records), Secret: vouch.SimulatedSecret(benchFeeds)}
+	cfg := core.Config{Genesis: g, Self: benchFeeds, Commits: commits, Records: new(chaintest.Records), Keyring: vouch.Simulated{Self: benchFeeds, Derives: true}}
 	b.Follower = follower.New(cfg, func(e core.Effect) {
 		switch e := e.(type) {
 		case core.Task:

@@ -33,6 +33,7 @@ func (m *Mesh) unlinked(p *peers.Peer) {
 	m.fetcher.Remove(p.Node)
 	m.follower.Forget(p.Node)
 	m.tally.Forget(p.Node)
+	m.secrets.Unlinked(p)
 	m.keeper.Forget(p)
 	m.role.Unlinked(p)
 }
@@ -100,6 +101,11 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 			m.keeper.Ask(p, message)
 			return nil
 		}
+	case *wire.SecretPull:
+		return m.secrets.Pull(p, message)
+	case *wire.Secret:
+		m.secrets.Secret(p.Node, message)
+		return nil
 	case *wire.Offer, *wire.Proof, *wire.Segments:
 		if p.IsRelay() {
 			return m.fetcher.Receive(p.Node, message, p.Subscribed)

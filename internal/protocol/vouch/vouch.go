@@ -3,8 +3,8 @@
 // Invariant: if over a third of the builders vouch for a segment, an honest one has synced that very segment.
 // Whoever passes vouchers on can hold them back, and can't make them up.
 //
-// A voucher is a tag under a secret that a builder and a relay share. Signatures would let
-// it be checked by anybody, and would take a relay 34 KB to check where tags take 300 bytes.
+// Vouchers, pledges and denials are tagged under a secret that a builder and a relay share: keyring.go makes it, and exchange.go brings
+// it to the relay. Signatures would let anybody check them, and would take a relay 34 KB for a segment where tags take 300 bytes.
 package vouch
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // OwnUnvouched is how many of its own segments a relay asks about in a tick.
@@ -35,12 +36,12 @@ type Keys struct {
 	cfg         core.Config
 	first, last genesis.Node
 
-	keys     []key // from first; nil until they are derived. It is replaced, and never changed.
+	keys     []key // from first; nil until they are derived.
 	epoch    roster.Epoch
 	deriving bool
 }
 
-type key struct{ dial, secret item.Hash }
+type key struct{ member, dial, secret item.Hash }
 
 // Derived is for Keys.Derived.
 type Derived struct{ keys []key }
@@ -50,27 +51,56 @@ func NewKeys(cfg core.Config, first, end genesis.Node) *Keys {
 	return &Keys{cfg: cfg, first: first, last: end - 1}
 }
 
-// Refresh returns a task if the keys are not those of an epoch. A builder's take a fifth of a second at first.
+// Refresh returns a task if the keys are not those of an epoch.
 func (k *Keys) Refresh(r *roster.Roster, epoch roster.Epoch) (core.Task, bool) {
 	if k.deriving || k.keys != nil && k.epoch == epoch {
 		return core.Task{}, false
 	}
 	k.deriving, k.epoch = true, epoch
-	old := k.keys
 	return core.Task{Lane: core.LaneSpare, Run: func(proof.System) core.Event {
 		keys := make([]key, k.last-k.first+1)
-		copy(keys, old)
 		for i := range keys {
-			if dial := r.Holder(k.first+i, epoch).DialKey; old == nil || dial != keys[i].dial {
-				keys[i] = key{dial, k.cfg.Secret(k.first+i, dial)}
+			if holder := r.Holder(k.first+i, epoch); !holder.Vacant() {
+				keys[i] = key{holder.MemberKey, holder.DialKey, k.cfg.Keyring.Secret(k.first+i, holder.MemberKey)}
 			}
 		}
 		return Derived{keys}
 	}}, true
 }
 
-// Derived takes the outcome of Refresh.
-func (k *Keys) Derived(e Derived) { k.keys, k.deriving = e.keys, false }
+// Derived takes the outcome of Refresh. A relay keeps the secrets of the builders that have stayed.
+func (k *Keys) Derived(e Derived) {
+	old := k.keys
+	k.keys, k.deriving = e.keys, false
+	for i, was := range old {
+		k.learn(k.first+i, was.member, was.secret)
+	}
+}
+
+// learn takes a secret, unless it is zeros or the seat has another holder by now.
+func (k *Keys) learn(n genesis.Node, member, secret item.Hash) {
+	if k.holder(n) == member && secret != (item.Hash{}) {
+		k.keys[n-k.first].secret = secret
+	}
+}
+
+// holder is the member key of a seat, or zeros.
+func (k *Keys) holder(n genesis.Node) item.Hash {
+	if k.keys == nil || n < k.first || n > k.last {
+		return item.Hash{}
+	}
+	return k.keys[n-k.first].member
+}
+
+// lacking returns the holders that share no secret with this node yet, counted from the first.
+func (k *Keys) lacking() (lacking set.Bitmap) {
+	for i, key := range k.keys {
+		if key.member != (item.Hash{}) && key.secret == (item.Hash{}) {
+			lacking.Add(i)
+		}
+	}
+	return lacking
+}
 
 func (k *Keys) shared(n genesis.Node) bool {
 	return k.keys != nil && k.first <= n && n <= k.last && k.keys[n-k.first].secret != item.Hash{}
@@ -81,12 +111,8 @@ func (k *Keys) VoucherTag(n genesis.Node, digest item.Hash) (tag wire.Tag, ok bo
 	if !k.shared(n) {
 		return tag, false
 	}
-	// The secret alone doesn't name the two: a member may enter another's dial key as its own.
-	var buffer [2*len(item.Hash{}) + 1 + 4 + 4]byte // of fixed length, so a plain hash will do
-	message := append(append(buffer[:0], k.keys[n-k.first].secret[:]...), 'V')
-	message = binary.BigEndian.AppendUint32(message, uint32(min(k.cfg.Self, n)))
-	message = binary.BigEndian.AppendUint32(message, uint32(max(k.cfg.Self, n)))
-	sum := sha256.Sum256(append(message, digest[:]...))
+	var buffer [2*len(item.Hash{}) + 1]byte // of fixed length, so a plain hash will do
+	sum := sha256.Sum256(append(append(append(buffer[:0], k.keys[n-k.first].secret[:]...), 'V'), digest[:]...))
 	return wire.Tag(sum[:]), true
 }
 
@@ -131,22 +157,3 @@ func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (t
 
 // DialKey is that of the holder with whom a seat's tags are shared.
 func (k *Keys) DialKey(n genesis.Node) item.Hash { return k.keys[n-k.first].dial }
-
-// Secret is a core.Config's, for the node that has a key.
-func Secret(of genesis.Key) func(genesis.Node, item.Hash) item.Hash {
-	private := of.DialKey()
-	return func(_ genesis.Node, dialKey item.Hash) (secret item.Hash) {
-		public, _ := private.Curve().NewPublicKey(dialKey[:]) // any 32 bytes will do
-		shared, _ := private.ECDH(public)                     // none, for a vacant seat's
-		copy(secret[:], shared)
-		return secret
-	}
-}
-
-// SimulatedSecret takes no time, and is secret only from those that don't try to guess it.
-func SimulatedSecret(self genesis.Node) func(genesis.Node, item.Hash) item.Hash {
-	return func(peer genesis.Node, _ item.Hash) (secret item.Hash) {
-		binary.BigEndian.PutUint64(secret[:], uint64(min(self, peer))<<32|uint64(max(self, peer)))
-		return secret
-	}
-}

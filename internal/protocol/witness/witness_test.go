@@ -94,9 +94,9 @@ func (c *court) link(a, b genesis.Node) {
 // start begins a node's next life, with no notice.
 func (c *court) start(self genesis.Node, givenUp ...genesis.Node) *node {
 	c.lives++
-	cfg := core.Config{Genesis: c.g, Self: self, Secret: vouch.SimulatedSecret(self), Random: [32]byte{c.lives, byte(self)}, AbsentRelays: givenUp}
+	cfg := core.Config{Genesis: c.g, Self: self, Keyring: vouch.Simulated{Self: self, Derives: true}, Random: [32]byte{c.lives, byte(self)}, AbsentRelays: givenUp}
 	if c.realKeys {
-		cfg.Secret = vouch.Secret(fixture.Key(self))
+		cfg.Keyring = vouch.Simulated{Self: self, Member: c.g.Member(self).MemberKey, Derives: true}
 	}
 	keys := vouch.NewKeys(cfg, 0, len(c.g.Relays))
 	if c.g.IsRelay(self) {
