@@ -334,9 +334,21 @@ func TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed(t *testing.
 		story, _ := j.apis[0].Story(ctx, id)
 		return story
 	}
-	j.awaitStatus("the item's batch", j.apis[0], func(client.Status) bool { return story(t.Context()).State == client.StateIncluded })
-	replaced := story(t.Context()).Height
+	var replaced uint64
+	j.eventually("the item's batch", func(ctx context.Context) error {
+		for e := range j.apis[juryBuilder].Follow(ctx, client.FromOldest) {
+			if e.Decided != nil && e.Decided.Items > 0 {
+				replaced = e.Decided.Height
+				break
+			}
+		}
+		return ctx.Err()
+	})
+	j.awaitStatus("its notice", j.apis[0], func(s client.Status) bool { return s.Height >= replaced && s.Items == 0 })
 	j.awaitTicks(0, 16) // for a checkpoint without the item
+	if told := story(t.Context()); told.State != client.StateCovered || told.Height != 0 {
+		t.Errorf("batch %d is not witnessed, and the relay says %+v", replaced, told)
+	}
 	j.down(juryBuilder, 0)
 
 	j.wipe(juryBuilder)
