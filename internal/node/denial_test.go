@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
@@ -70,5 +74,28 @@ func TestA404RulesOutAnItemOnlyIfNoOtherBatchCouldHaveIt(t *testing.T) {
 	sealed := fixture.Must(builder.BatchContents(t.Context(), height, 0, 1)).Batch.Time
 	if !searched.All || !searched.RulesOut(sealed) || searched.RulesOut(paid.Expiry()) {
 		t.Errorf("batch %d was sealed at %d, an item that is alive expires at %d, and it searched %+v", height, sealed, paid.Expiry(), searched)
+	}
+}
+
+func TestAFailingDiskTellsNoClientItsPath(t *testing.T) {
+	w := newNetwork(t)
+	var failing atomic.Bool
+	relay, _ := w.start(0, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return &fs.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
+		}
+		return nil
+	})))
+	w.start(1, vfs.NewMem())
+	w.start(theBuilder, vfs.NewMem())
+	w.submit(relay)
+	failing.Store(true)
+	defer failing.Store(false)
+	body := w.liveBody(1)
+	_, refusal := relay.Submit(t.Context(), body, w.Part(body).Proof)
+	for _, err := range []error{refusal, relay.Ready(t.Context())} {
+		if said := fmt.Sprint(err); !strings.Contains(said, syscall.ENOSPC.Error()) || strings.Contains(said, w.dir) {
+			t.Errorf("it says %s", said)
+		}
 	}
 }

@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -121,7 +123,7 @@ func (r *relayRole) apply(effect core.Effect) bool {
 		delete(r.onLogged, e.Request)
 		r.submissions.take(e.Request)(e)
 	case core.Log:
-		r.disk.Append(e, func(err error) { r.post(core.Logged{Seq: e.Seq, Err: r.noteWrite(err)}) })
+		r.disk.Append(e, func(err error) { r.post(core.Logged{Seq: e.Seq, Err: withoutPath(r.noteWrite(err))}) })
 	case core.Checkpoint:
 		r.disk.Checkpoint(e, r.now().Steady, func(err error) { r.post(core.Checkpointed{Err: r.noteWrite(err)}) })
 	default:
@@ -154,8 +156,19 @@ func (r *relayRole) tend() {
 // still tries the disk, so refusals end as soon as their cause does.
 func (r *relayRole) amend(s *core.Status) {
 	if err := r.disk.Trouble(relay.AnswerWithin); err != nil && s.Ready {
-		s.Ready, s.NotReady, s.Code = false, "it cannot write to its disk: "+err.Error(), core.CodeDisk
+		s.Ready, s.NotReady, s.Code = false, "it cannot write to its disk: "+withoutPath(err).Error(), core.CodeDisk
 	}
+}
+
+// withoutPath is for a disk's error that any client may read. The log has all of it.
+func withoutPath(err error) error {
+	if failed, ok := errors.AsType[*fs.PathError](err); ok {
+		return failed.Err
+	}
+	if failed, ok := errors.AsType[*os.LinkError](err); ok {
+		return failed.Err
+	}
+	return err
 }
 
 func (r *relayRole) expose(cfg *api.Config) { cfg.Relay, cfg.Now = r, r.time }

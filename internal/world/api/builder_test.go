@@ -113,6 +113,7 @@ func TestSealPassesTheChoiceOn(t *testing.T) {
 	})
 	for body, status := range map[string]int{
 		``: 200, `{"order":"size"}`: 400, `{"max_items":-1}`: 400, `{"max":1}`: 400, `{"items":[]}`: 400, `{"items":["ab"]}`: 400,
+		"{}\n": 200, `{}{"max_items":1}`: 400, `{} and more`: 400,
 	} {
 		resp, answer := r.send("POST", "/v1/batches", strings.NewReader(body))
 		wantAnswer(t, resp, answer, status, "")

@@ -70,6 +70,9 @@ func readChoice(body io.Reader) (core.Choice, error) {
 	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(&req)
+	if _, more := decoder.Token(); err == nil && !errors.Is(more, io.EOF) {
+		err = errors.New("something follows its JSON")
+	}
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 		err = core.Reject(codeBadRequest, "the body is not a seal request: %.200v", err)

@@ -23,6 +23,8 @@ const (
 	// maxDiscardBytes is how much of an unwanted body is read so that its
 	// sender gets to see the answer.
 	maxDiscardBytes = 8 << 20
+	// oversizedPatience lets the sender of a wrong Content-Length, who has nothing more to send, hear of it within 2 s.
+	oversizedPatience = time.Second
 )
 
 func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
@@ -40,8 +42,12 @@ func (s *Server) postItem(w http.ResponseWriter, r *http.Request) error {
 	// Many clients read nothing until they have written everything, and closing
 	// a socket with unread bytes resets it. So the rest of a refused body is
 	// read and dropped, which costs no buffer, no check and nothing of the node's loop.
-	_, cutOff := io.Copy(io.Discard, upload)
 	outcome, code := labelsOf(err)
+	var rest io.Reader = upload
+	if code == string(codeOversized) {
+		rest = impatient{upload, http.NewResponseController(w), time.Now().Add(readTimeout)}
+	}
+	_, cutOff := io.Copy(io.Discard, rest)
 	if cutOff != nil || upload.N == 0 || code == string(codeSlowUpload) {
 		w.Header().Set("Connection", "close")
 	} else if outcome == "refused" && maxDiscardBytes-upload.N < int64(s.Genesis.ProofSizes().Least) {
@@ -66,6 +72,18 @@ func ackOf(r *http.Request) (core.Ack, error) {
 		return core.AckLogged, nil
 	}
 	return core.AckReplicated, err
+}
+
+// impatient gives up on a body that stalls for oversizedPatience, and at its deadline.
+type impatient struct {
+	io.Reader
+	conn     *http.ResponseController
+	deadline time.Time
+}
+
+func (i impatient) Read(p []byte) (int, error) {
+	_ = i.conn.SetReadDeadline(time.Now().Add(min(oversizedPatience, time.Until(i.deadline)))) // if this fails, so does the read
+	return i.Reader.Read(p)
 }
 
 func labelsOf(err error) (outcome, code string) {

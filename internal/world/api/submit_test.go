@@ -86,6 +86,17 @@ func TestBadInputGetsItsCodeAndLeavesNoTrace(t *testing.T) {
 	}
 }
 
+func TestAnUploadThatIsDeclaredTooLongIsAnsweredWithoutTheRest(t *testing.T) {
+	r, body := newRig(t), newBody()
+	conn := must(net.Dial("tcp", r.addr))(t)
+	defer conn.Close()
+	must(fmt.Fprintf(conn, "POST /v1/items HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", 10*proof.Size, []byte(body)))(t)
+	must(0, conn.SetReadDeadline(time.Now().Add(readTimeout-oversizedPatience)))(t)
+	resp := must(http.ReadResponse(bufio.NewReader(conn), nil))(t)
+	defer resp.Body.Close()
+	wantAnswer(t, resp, must(io.ReadAll(resp.Body))(t), 413, codeOversized)
+}
+
 func TestRefusalsComeBeforeTheCheckAndKeepTheConnection(t *testing.T) {
 	r := newRig(t)
 	conn := r.dial()
