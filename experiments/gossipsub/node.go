@@ -126,14 +126,15 @@ func (n *node) submit(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
+	body := item.Body(data[:len(data)-proof.Size])
 	if n.Heat.Contestant == bodiesOnly {
-		data = data[:len(data)-proof.Size]
+		data = body
 	}
 	if err := n.topic.Publish(r.Context(), bytes.Clone(data)); err != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
-	io.WriteString(w, "{}")
+	fmt.Fprintf(w, `{"id":"%v"}`, body.ID())
 }
 
 // validate is what GossipSub asks before it forwards a message, once for each item.

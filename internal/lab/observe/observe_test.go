@@ -49,7 +49,7 @@ func boaster(n *fixture.Network, a proof.Aggregate, shown proof.Proof) http.Hand
 		mux.Handle("/v1/items/{id}/proof", serve(fixture.Must(evidence.MarshalBinary())))
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, `{"status": 404, "code": "not_found"}`, http.StatusNotFound)
+		http.Error(w, `{"type": "urn:tidewater:problem:not_found", "status": 404, "code": "not_found"}`, http.StatusNotFound)
 	})
 	return mux
 }
