@@ -30,8 +30,8 @@ It lists 64 at most, and works only on Linux. It spares the roster's addresses, 
 **What is open.** A flood from so many addresses that none stands out, or from one that is spared. The rows for 60,000 addresses were run without the guard, which would list none of them.
 Accepting at a fixed pace would turn honest dials away in the same proportion.
 
-**Test.** `TestRequestsAreHeldToARateAndWalletsAreNot` and `TestScrapersThatReadNothingKeepNoOtherWaiting`, in `internal/world/api`. `TestTheKernelIgnoresTheDialsOfAFloodAndOfNobodyElse`, in `internal/world/edge`. `TestANodeNeedNotTakeUpEveryDialOfAStranger`, in `internal/world/p2p`, is expected to fail.
-That one shows only that each dial is taken up. Its 2,048 are too few for the guard to act on two cores or more, so it is no test of the guard.
+**Test.** `TestRequestsAreHeldToARateAndWalletsAreNot` and `TestScrapersThatReadNothingKeepNoOtherWaiting`, in `internal/world/api`. `TestTheKernelIgnoresTheDialsOfAFloodAndOfNobodyElse`, in `internal/world/edge`. `TestTheKernelIgnoresSomeDialsOfAFloodFromManyAddresses`, beside it, is expected to fail:
+it engages a one-core guard with 70,000 dials from 60,000 addresses, sees it shun one loud address, and then gets every dial of the others through the kernel. The first test made too few dials for the guard to act.
 
 **Cost.** Each core answers at most 2,000 other requests a second; more wait. Metrics are no longer compressed. A proxy on another machine that opens over 500 connections a second is shunned too, while the port is flooded.
 

@@ -7,6 +7,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/crowd"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // guarded listens at an address, and has a function that reports whether a dial from another gets through.
@@ -63,6 +66,34 @@ func TestTheKernelIgnoresTheDialsOfAFloodAndOfNobodyElse(t *testing.T) {
 	if g.pardonAll(); !reaches(flooder) {
 		t.Error("it shuns a host for good")
 	}
+}
+
+// A dial costs a node about 0.15 ms to take up, whoever it is from, and the guard shuns only an address that makes many.
+func TestTheKernelIgnoresSomeDialsOfAFloodFromManyAddresses(t *testing.T) {
+	t.Parallel()
+	const addresses, tried = 60_000, 2048
+	g, reaches := guarded(t, "127.0.0.1:0", netip.Addr{})
+	g.most = dialsPerCore // as on a relay with one core
+	botnet := func(i int) netip.Addr { return netip.AddrFrom4([4]byte(crowd.Botnet(i % addresses).To4())) }
+	now, loud := time.Now(), netip.MustParseAddr("127.9.0.2")
+	for i := range 70_000 {
+		g.count(now, botnet(i))
+	}
+	for range floodDials + 1 {
+		g.count(now, loud)
+	}
+	if reaches(loud) {
+		t.Fatal("the flood has not engaged the guard")
+	}
+	taken := 0
+	for ; taken < tried && reaches(botnet(taken)); taken++ {
+		conn, err := g.Listener.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.Close()
+	}
+	knownbug.Expect(t, 67, taken == tried, "with its guard engaged, the node took up all %d dials of a flood from many addresses", tried)
 }
 
 func TestEachDialThatIsAcceptedIsCounted(t *testing.T) {

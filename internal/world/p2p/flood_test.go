@@ -5,18 +5,13 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"net"
-	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/crowd"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
-	"github.com/tidewater-chain/tidewater/internal/world/edge"
 )
 
 // farConn is a connection whose first round trip lasts as long as a function takes.
@@ -106,35 +101,6 @@ func firstFlight(config *tls.Config) []byte {
 	flight := make([]byte, maxHandshakeBytes)
 	n, _ := far.Read(flight)
 	return flight[:n]
-}
-
-// A dial costs the node about 0.15 ms to take up, whoever it is from, and the guard shuns only an address that makes many.
-func TestANodeNeedNotTakeUpEveryDialOfAStranger(t *testing.T) {
-	const dials = 2 * maxHandshakes
-	if runtime.GOOS != "linux" {
-		t.Skip("it needs many loopback addresses")
-	}
-	w := newNetwork(t)
-	var greeted atomic.Int32
-	nobody := func(netip.Prefix) bool { return false }
-	victim := w.start(3, func(c *Config) { c.Listener = countingListener{edge.Guard(c.Listener, nobody), &greeted} })
-	crowd.Crowd(crowd.Botnet).Connect(t, w.genesis.Member(3).Address, dials, []byte{0})
-	w.link(w.start(2), victim)
-	for deadline := time.Now().Add(patience); greeted.Load() <= dials && time.Now().Before(deadline); {
-		time.Sleep(time.Millisecond)
-	}
-	knownbug.Expect(t, 67, greeted.Load() > dials, "the node took up all %d dials of a flood from many addresses", dials)
-}
-
-type countingListener struct {
-	net.Listener
-	accepted *atomic.Int32
-}
-
-func (l countingListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	l.accepted.Add(1)
-	return conn, err
 }
 
 func TestRecordsOfOneByteAreReadNoFasterThanTheQuotaOfBytes(t *testing.T) {
