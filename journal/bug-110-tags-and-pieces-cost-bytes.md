@@ -12,7 +12,11 @@ At the rating, in one mesh, tags add 160 KB/s at each relay and pieces 130 KB/s.
 | `quarter`: the full rate, 1,000 relays in one mesh | 8.67 | 8.42 | 8.9 |
 | two shards of `sharded`, with 5 builders | 1.58 | 1.63, for all 16 | 1.9 |
 
-**`rated` itself was not run, and probably misses the bound now:** it took 8.68 in the simulator and 8.82 on machines, and 0.25 more is 8.93 and 9.07. The bound stays. `TestTheTagsOfARatedBlockFitInARelaysBoundOnBytes` is the expected failure: it measures a notice's bytes for each item, and adds them to the 8.82, which makes 8.98. It fails outright over 9.0. In `quarter` the worst builder took 43.8 MB/s of its 45, where it took 33.3; tags are too small to explain that.
+**`rated` itself was not run, and probably misses the bound now:** it took 8.68 in the simulator and 8.82 on machines, and 0.25 more is 8.93 and 9.07. The bound stays. In `quarter` the worst builder took 43.8 MB/s of its 45, where it took 33.3; tags are too small to explain that.
+
+**The test.** The first one added a notice's bytes to the constant 8.82, so it could not see the mesh's bytes rise or fall. `TestARatedRelayKeepsItsBoundOnBytes`, in the long tier, measures all three parts:
+a real relay among 4,000 at its socket (8.41 MB/s), and the notice (1.97 MB) and piece (1.25 MB) of a drafted block of 10 s. A window of 10 s may hold 21 ticks' traffic, which makes 9.15. It fails outright over 9.25.
+That factor is an argument, and no measurement: on machines the worst relay took 1.06 times the mean. A simulated mesh of 100 at the full rate was tried in its place, and its worst relay took only 8.47, for a core-minute.
 
 The simulator now counts the pieces too, so its next run of `rated` will have the whole figure.
 

@@ -169,11 +169,9 @@ func TestAnItemIsIncludedThoughEveryCopyOfABatchAndOfItsTagsIsGone(t *testing.T)
 	knownbug.Expect(t, 18, d.Head.Items == 0, "it bars an item that was in no batch")
 }
 
-// CI can't hold the 4,000 relays of scenarios/rated.toml. So this adds what a relay is really sent
-// for a rated block's items to what the worst one took in that run, on machines, before there were tags.
-func TestTheTagsOfARatedBlockFitInARelaysBoundOnBytes(t *testing.T) {
-	const bound, untagged, items, seconds = 8.9e6, 8.82e6, 200_000, 10
-	const sample = 1000
+// Every relay of a shard is sent every tag, so they count against its bound on bytes.
+func TestAnItemAddsFewBytesToANotice(t *testing.T) {
+	const sample, most = 1000, 9
 	noticeBytes := func(nonce func(i int) int) int {
 		var segments []*set.Segment
 		for i := range sample + 1 {
@@ -181,10 +179,7 @@ func TestTheTagsOfARatedBlockFitInARelaysBoundOnBytes(t *testing.T) {
 		}
 		return len(commits.Sign(&fixture.Must(draft(new(chain.Ledger), fixture.Now, segments...)).Block).Part(0))
 	}
-	perItem := float64(noticeBytes(func(i int) int { return i })-noticeBytes(func(int) int { return 0 })) / sample
-	taken := untagged + perItem*items/seconds
-	if taken > 9e6 {
-		t.Errorf("at %.1f bytes an item it takes %.0f a second, which is more than the cost that was recorded", perItem, taken)
+	if added := noticeBytes(func(i int) int { return i }) - noticeBytes(func(int) int { return 0 }); added > most*sample {
+		t.Errorf("%d items add %d bytes, want at most %d each", sample, added, most)
 	}
-	knownbug.Expect(t, 110, taken > bound, "the worst relay of one mesh takes %.0f bytes a second, over the bound of %.0f", taken, bound)
 }
