@@ -22,7 +22,10 @@ type benchCmd struct {
 	Cores   *int          `placeholder:"N" help:"The node's own --cores: those that its prover may use. The default is 1 for a relay, and 2 for a builder, which with 1 would make no exports."`
 	For     time.Duration `default:"60s" help:"How long to measure, once the node has caught up."`
 	Binary  string        `type:"existingfile" placeholder:"FILE" help:"Measure this build of tidewater, which must speak the same protocol, in place of this one."`
-	Sweep   string        `placeholder:"DIR" help:"Instead, measure 50,000 to 1,000,000 pending and 5,000 to 80,000 items a second, and write the figures and plots here."`
+	// Safety lets the gate see that the benchmark still runs; there is no gain to measure. It is off since a node that
+	// has fallen behind does less work, which flatters its figures. Give it where the cores are shared. See journal/gate.md.
+	Safety bool   `help:"Let the node fall behind, and fail only if it is wrong. The figures may then mean nothing."`
+	Sweep  string `placeholder:"DIR" help:"Instead, measure 50,000 to 1,000,000 pending and 5,000 to 80,000 items a second, and write the figures and plots here."`
 }
 
 func (benchCmd) Help() string {
@@ -38,7 +41,7 @@ func (c *benchCmd) Run(ctx context.Context, k *kong.Context) error {
 	}
 	cfg := bench.Config{
 		Binary: cmp.Or(c.Binary, binary), Builder: c.Builder, Prover: c.Prover, Rate: c.Rate, Pending: c.Pending,
-		Shards: c.Shards, FanIn: c.FanIn, Cores: 1, For: c.For, Progress: k.Stdout,
+		Shards: c.Shards, FanIn: c.FanIn, Cores: 1, For: c.For, Safety: c.Safety, Progress: k.Stdout,
 	}
 	if c.Cores != nil {
 		cfg.Cores = *c.Cores

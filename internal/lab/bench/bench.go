@@ -7,7 +7,7 @@
 // The other builders export, where builders like the subject would. They announce
 // nothing else: exports and the mesh leave the subject no gap to fill.
 //
-// A run has no result unless, throughout, the subject covers all that it should.
+// A run has no result unless, throughout, the subject covers all that it should. But see Config.Safety.
 package bench
 
 import (
@@ -51,6 +51,8 @@ type Config struct {
 	Shards, FanIn int // as in genesis
 	Cores         int // for the subject's prover; 0 for all
 	For           time.Duration
+	// Safety lets the subject fall behind and lose its links, so the figures may mean nothing. All that it sends must still be right.
+	Safety bool
 	// Progress gets a line for each stage of the run.
 	Progress io.Writer
 }
@@ -142,6 +144,9 @@ func (r *run) perform(ctx context.Context, fail func(error)) (Result, error) {
 	result.CatchUpS = round(catchUp.Seconds(), 1)
 	if r.Builder {
 		items, took, err := r.owner.seal(ctx, r.Pending)
+		for limit := time.Now().Add(catchUpLimit); r.Safety && err != nil && time.Now().Before(limit) && wait.For(ctx, set.DefaultTick); {
+			items, took, err = r.owner.seal(ctx, r.Pending/2) // one that is behind lacks the youngest, or lets the oldest expire
+		}
 		if err != nil {
 			return Result{}, fmt.Errorf("seal: %w", err)
 		}
@@ -191,7 +196,7 @@ func (r *run) measure(ctx context.Context) (Result, error) {
 		if err != nil {
 			return Result{}, err
 		}
-		if samples = append(samples, s); !r.complete() {
+		if samples = append(samples, s); !r.Safety && !r.complete() {
 			return Result{}, fmt.Errorf("%d ticks in, the node no longer covers all that reached its peers in time", len(samples))
 		}
 	}

@@ -47,19 +47,19 @@ func (o *owner) follow(ctx context.Context) error {
 		case event.Gap != nil:
 			return errors.New("the builder's stream has a gap")
 		case event.Covered != nil:
-			if err := o.record(event.Covered.Segments); err != nil {
+			if err := o.record(event.Covered); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-func (o *owner) record(segments []client.Segment) error {
+func (o *owner) record(covered *client.Covered) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, s := range segments {
+	for _, s := range covered.Segments {
 		made := o.world.segment(s.Name)
-		if made == nil || made.Digest() != set.Digest(s.Name, made.Title(), made.Demand(), s.Items) {
+		if made == nil || made.Digest() != s.Digest || !slices.Equal(s.Items, alive(made, covered.At)) {
 			return fmt.Errorf("the builder announced a segment %v that its origin did not make", s.Name)
 		}
 		row := o.covered[s.Row()]
@@ -67,6 +67,16 @@ func (o *owner) record(segments []client.Segment) error {
 		o.covered[s.Row()] = row
 	}
 	return nil
+}
+
+// alive lists the items that a stream announces of a segment: those that have not expired.
+func alive(s *set.Segment, at item.Time) (ids []item.ID) {
+	for _, body := range s.Items() {
+		if body.Expiry() > at {
+			ids = append(ids, body.ID())
+		}
+	}
+	return ids
 }
 
 // complete reports whether the builder has announced all that it should have.

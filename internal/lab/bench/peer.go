@@ -52,18 +52,22 @@ func (p *peer) run(ctx context.Context) error {
 	next := set.DefaultCadence.At(now()) + 1
 	tick, folded := time.NewTimer(until(p.tickTime(next))), time.NewTimer(time.Hour)
 	folded.Stop()
+	var offeredOn *p2p.Link
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-tick.C:
 			if p.tick(ctx, next) {
+				offeredOn = p.link
 				folded.Reset(foldTime)
 			}
 			next = max(next+1, set.DefaultCadence.At(now().Add(-p.world.phases[p.self]))+1)
 			tick.Reset(until(p.tickTime(next)))
 		case <-folded.C:
-			p.send(ctx, &wire.Proof{Proof: fixture.Forge(p.genesis.SetupSecret, p.world.network, p.unproved)})
+			if p.link == offeredOn {
+				p.send(ctx, &wire.Proof{Proof: fixture.Forge(p.genesis.SetupSecret, p.world.network, p.unproved)})
+			}
 		case e := <-p.host.Events():
 			if err := p.handle(ctx, e); err != nil {
 				return fmt.Errorf("%s: %w", p.genesis.Describe(p.self), err)
@@ -149,22 +153,31 @@ func (p *peer) holds(at item.Time) set.Set {
 func (p *peer) handle(ctx context.Context, e p2p.Event) error {
 	switch e.Kind {
 	case p2p.Up:
-		p.link = e.Link
-		p.tasks.Go(func() { carry(ctx, p.outbox, e.Link) })
+		outbox := make(chan letter, inFlight)
+		p.link, p.outbox = e.Link, outbox
+		p.tasks.Go(func() { carry(ctx, outbox, e.Link) })
 		p.beat(ctx)
 	case p2p.Down:
-		return fmt.Errorf("the link went down: %w", e.Err)
+		if !p.patient {
+			return fmt.Errorf("the link went down: %w", e.Err)
+		}
+		p.link, p.heard, p.offersIn, p.imported, p.sender = nil, wire.Beat{}, 0, nil, p.newSender()
+		p.view.rows, p.view.pending = make(map[set.RowID]viewRow), nil
 	case p2p.Received:
 		return p.receive(ctx, e.Message)
 	}
 	return nil
 }
 
+func (p *peer) newSender() *publish.Sender {
+	return publish.NewSender(set.Salt{byte(p.self), byte(p.self >> 8)})
+}
+
 func (p *peer) receive(ctx context.Context, message wire.Message) error {
 	switch m := message.(type) {
 	case *wire.Beat:
 		if p.heard, p.heardAt = *m, time.Now(); !m.Subscribed {
-			p.sender = publish.NewSender(set.Salt{byte(p.self), byte(p.self >> 8)})
+			p.sender = p.newSender()
 		}
 	case *wire.Pull:
 		p.send(ctx, publish.Answer(m, p.find, wire.AnswerBytes(p.genesis), wire.SetBudget(p.genesis)))
@@ -185,7 +198,11 @@ func (p *peer) receive(ctx context.Context, message wire.Message) error {
 			return p.checkExport(export, m.Proof)
 		}
 		return p.view.proved(m.Proof, now())
-	case *wire.Have:
+	case *wire.Have, *wire.Vouchers:
+	case *wire.Want:
+		if !p.patient {
+			return errors.New("the subject has missed segments, and asks for them")
+		}
 	default:
 		return errors.New("the subject sent an unexpected " + message.Kind().String())
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/protocol/export"
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
-	"github.com/tidewater-chain/tidewater/internal/protocol/publish"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
@@ -41,6 +40,7 @@ type stage struct {
 	peers     []*peer
 	tasks     sync.WaitGroup
 
+	patient bool         // as Config.Safety says
 	exports bool         // builders like the subject make them
 	imports atomic.Int64 // how many of the subject's have been checked, by all its peers
 }
@@ -79,7 +79,7 @@ func newStage(cfg Config, subjectAddress string) (*stage, error) {
 		return nil, err
 	}
 	r := newRoutes(g)
-	s := &stage{genesis: g, subject: chooseSubject(r, cfg.Builder), verifier: prover.Unmetered()}
+	s := &stage{genesis: g, subject: chooseSubject(r, cfg.Builder), verifier: prover.Unmetered(), patient: cfg.Safety}
 	s.exports = cfg.Builder && export.Pays(g, prover.Profile(), len(r.inputs[s.subject]), cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)))
 	s.toSubject = r.to(s.subject)
 	s.world = newWorld(r, s.subject, s.lifetime(cfg))
@@ -120,13 +120,12 @@ func (s *stage) addPeer(r *routes, n genesis.Node) error {
 	if err != nil {
 		return err
 	}
-	s.peers = append(s.peers, &peer{
+	p := &peer{
 		stage: s, self: n, host: host, routes: r.to(n), dials: !s.subjectDials(n), subscribes: slices.Contains(r.inputs[n], s.subject),
-		feeds:  slices.Sorted(slices.Values(r.inputs[n])),
-		view:   &view{stage: s, rows: make(map[set.RowID]viewRow)},
-		sender: publish.NewSender(set.Salt{byte(n), byte(n >> 8)}),
-		outbox: make(chan letter, inFlight),
-	})
+		feeds: slices.Sorted(slices.Values(r.inputs[n])),
+		view:  &view{stage: s, rows: make(map[set.RowID]viewRow)},
+	}
+	p.sender, s.peers = p.newSender(), append(s.peers, p)
 	return nil
 }
 

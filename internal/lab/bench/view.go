@@ -108,7 +108,7 @@ func (v *view) proved(p proof.Proof, arrived item.Time) error {
 	if err := v.verifier.Verify(set.Statement{Root: set.Root(heads), Cutoff: v.cutoff}, p); err != nil {
 		return fmt.Errorf("the relay's proof: %w", err)
 	}
-	if len(v.pending) > int(longestRoute/set.DefaultTick) {
+	if !v.patient && len(v.pending) > int(longestRoute/set.DefaultTick) {
 		return fmt.Errorf("the relay has left %d pulls unanswered", len(v.pending))
 	}
 	if arrived.Sub(v.cutoff).Abs() < grace && v.covers(v.cutoff, v.origins) {
