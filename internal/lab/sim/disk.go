@@ -26,7 +26,7 @@ type disk struct {
 	full    bool
 	slower  time.Duration // each sync, by a fault
 	// device, if set, is shared with the machine's other nodes. A write puts about one proof through it.
-	device     *pool
+	device     *rental
 	writeBytes int
 }
 
@@ -126,7 +126,7 @@ func (d *disk) flush(done func()) {
 	if d.device == nil {
 		settle()
 	} else {
-		d.device.run(float64(d.syncing*d.writeBytes), settle)
+		d.device.write(float64(d.syncing*d.writeBytes), settle)
 	}
 }
 

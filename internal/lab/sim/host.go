@@ -75,7 +75,7 @@ func (w *world) newHost(node genesis.Node, m *machine, cores int) *host {
 		disk: disk{clock: clock}, uplink: newPort(clock, speed), downlink: newPort(clock, speed),
 	}
 	if m.rental != nil {
-		h.disk.device, h.disk.writeBytes = &pool{tenant: m.rental.disk, free: 1}, w.genesis.ProofSizes().Mean()
+		h.disk.device, h.disk.writeBytes = m.rental, w.genesis.ProofSizes().Mean()
 	}
 	return h
 }

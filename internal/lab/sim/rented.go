@@ -16,27 +16,32 @@ const (
 	rentedRelayStep, rentedBuilderStep = 50 * time.Microsecond, 20 * time.Microsecond
 	// rentedRest multiplies the other prices of a node's process. It stands for cold caches, page faults and the collector.
 	rentedRest = 1.4
-	// kernelByte is what the network stack spends outside the node's process, in nanoseconds for a byte either way.
-	kernelByte = 4.6
+	// kernelByte is what the kernel spends outside the node's process, in nanoseconds for a byte that is sent, received or written.
+	kernelByte = 4.0
 	// dealtByte is coding and sending a batch's pieces, likewise.
 	dealtByte = 4.0
 	// agreedItem is a builder's part in deciding a block, for each item in it.
 	agreedItem = 5 * time.Microsecond
 	// friction is the share of the threads that would meet on one core by chance, and that the scheduler leaves there.
-	friction = 0.5
+	friction = 0.7
 	// diskSpeed is of the disk that a machine's nodes share, in bytes a nanosecond. The runs did not measure it.
 	diskSpeed = 0.25
-	// A host's other tenants keep to one level for up to longestLevel, within levelSpread of their mean.
-	longestLevel = 10 * time.Second
-	levelSpread  = 0.6
+	// diskQueue writes share it at once.
+	diskQueue = 32
+	// A host's other tenants keep to one level for up to longestLevel, within levelSpread times their mean of it, and within mostSpread.
+	longestLevel            = 10 * time.Second
+	levelSpread, mostSpread = 0.6, 0.1
 	// usualProbe stands for the probe's time on the median machine.
 	usualProbe = 100 * time.Millisecond
 )
 
-// These are at every twentieth of the machines, from the best to the worst.
+// These are at even steps through the machines, from the best to the worst.
 var (
 	// contentions is the share of the time in which a core wants to run, and its host runs another tenant.
-	contentions = quantiles{0, .007, .013, .017, .021, .026, .032, .038, .048, .055, .064, .07, .081, .09, .099, .116, .134, .158, .203, .274, .435}
+	contentions = quantiles{
+		0, .005, .007, .011, .013, .015, .017, .019, .022, .024, .026, .029, .032, .034, .038, .042, .048, .052, .055, .06, .065,
+		.067, .07, .076, .081, .085, .09, .095, .099, .108, .116, .125, .134, .144, .164, .185, .203, .229, .277, .334, .435,
+	}
 	// slownesses is the CPU time of the same work. It leaves the prover alone, which burns a fixed time.
 	slownesses = quantiles{.88, .91, .94, .96, .97, .97, .98, .98, .99, .99, 1, 1.03, 1.04, 1.06, 1.07, 1.09, 1.12, 1.13, 1.14, 1.19, 1.26}
 )
@@ -53,7 +58,7 @@ func (q quantiles) at(share float64) float64 {
 type rental struct {
 	slowness, contention float64
 	luck                 *rand.Rand
-	disk                 *tenant
+	disk, kernel         *pool
 }
 
 // rent makes the machines unequal. Every seed has the same spread of them, in another order.
@@ -61,7 +66,10 @@ func (w *world) rent() {
 	draws := func(machine int) *rand.Rand { return rand.New(rand.NewChaCha8(w.secret("machines", machine))) }
 	for i, rank := range draws(-1).Perm(len(w.machines)) {
 		m, share := w.machines[i], (float64(rank)+0.5)/float64(len(w.machines))
-		m.rental = &rental{slownesses.at(share), contentions.at(share), draws(i), &tenant{on: newResource(m.cpu.clock, 1, diskSpeed)}}
+		m.rental = &rental{
+			slownesses.at(share), contentions.at(share), draws(i),
+			&pool{tenant: &tenant{on: newResource(m.cpu.clock, 1, diskSpeed)}, free: diskQueue}, &pool{tenant: &tenant{on: m.cpu}, free: m.cores},
+		}
 		m.cpu.friction = friction
 		m.cpu.clock.after(0, m.changeLevel)
 	}
@@ -85,10 +93,16 @@ func (w *world) pricesOn(m *machine, node genesis.Node) *cost.Table {
 	return &table
 }
 
+// write calls done when some bytes have gone through the machine's disk.
+func (r *rental) write(bytes float64, done func()) {
+	r.kernel.run(kernelByte*r.slowness*bytes, nothing)
+	r.disk.run(bytes, done)
+}
+
 // changeLevel draws how much the host takes from now on, and for how long.
 func (m *machine) changeLevel() {
 	luck := m.rental.luck
-	m.contended = m.rental.contention * (1 + levelSpread*(2*luck.Float64()-1))
+	m.contended = m.rental.contention + min(levelSpread*m.rental.contention, mostSpread)*(2*luck.Float64()-1)
 	m.setSpeed()
 	m.cpu.clock.after(time.Second+time.Duration(luck.Int64N(int64(longestLevel-time.Second))), m.changeLevel)
 }
@@ -120,5 +134,5 @@ func (h *host) writeBodies(segments []*set.Segment) {
 		}
 	}
 	h.chargeRented(rentedRest * h.costs[cost.LoggedItem] * bytes / float64(h.disk.writeBytes))
-	h.disk.device.run(bytes, nothing)
+	h.disk.device.write(bytes, nothing)
 }
