@@ -134,6 +134,7 @@ func (a audit) judge(records []*record.Record, machines []machine, spells []spel
 	a.checkSetEncoding()
 	a.checkLinkCounts()
 	a.checkExpectations()
+	a.checkBudget()
 
 	a.result.conclude(a.found)
 	return a.result

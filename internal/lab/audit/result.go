@@ -100,6 +100,9 @@ type Result struct {
 	RelayLoop         Loops `json:"relay_loop"`
 	BuilderLoop       Loops `json:"builder_loop"`
 
+	// ExtraWorkMax is the most that max_extra_work was used.
+	ExtraWorkMax float64 `json:"extra_work_max,omitempty"`
+
 	ProverSeconds float64 `json:"prover_seconds"` // what the formula charged all nodes
 	// RelayInBound is the bound on RelayIn in a healthy network of this shape.
 	RelayInBound float64 `json:"relay_in_bytes_per_s_bound"`

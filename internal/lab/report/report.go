@@ -139,6 +139,9 @@ func figures(r *audit.Result) []figure {
 		list = append(list, figure{"short", fmt.Sprintf("%s; apart for that: %s pairs, %s of them late, and %s refusals; p99 with nothing apart %s ticks",
 			plural(len(s.Machines), "machine"), count(s.PairsApart), count(s.PairsLate), count(s.RefusalsApart), ticks(s.P99Ticks))})
 	}
+	if r.ExtraWorkMax > 0 {
+		list = append(list, figure{"extra work", fmt.Sprintf("at most %.0f%% at a node that was not slowed", 100*r.ExtraWorkMax)})
+	}
 	if why := r.ShortMachines.Void; why != "" {
 		list = append(list, figure{"void", why})
 	}

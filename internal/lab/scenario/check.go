@@ -15,11 +15,12 @@ import (
 // Limits on a file. They are far above any run that fits a real cluster, and keep
 // node numbers, item numbers and times in milliseconds inside the record's types.
 const (
-	maxBuilders = 1_000
-	maxSends    = 100_000_000
-	maxSenders  = 10_000_000
-	maxSkew     = 10.0
-	maxCores    = 100_000
+	maxBuilders  = 1_000
+	maxSends     = 100_000_000
+	maxSenders   = 10_000_000
+	maxSkew      = 10.0
+	maxExtraWork = 10.0
+	maxCores     = 100_000
 	// A line is from a modem's to a data centre's.
 	minMbit, maxMbit = 0.01, 100_000.0
 	// A machine that has less than a twentieth of its time is as good as paused.
@@ -77,7 +78,9 @@ func (c *checker) checkScenario(s *Scenario) {
 	for i, change := range s.Changes {
 		c.checkChange(tableKey("change", i), change, s.Network)
 	}
-	c.checkExpect(s.Expect)
+	if c.checkExpect(s.Expect); s.Expect.MaxExtraWork != nil {
+		c.checkSlowing(s)
+	}
 	c.require(s.KnownBug == nil || s.KnownBug.Number > 0 && len(s.KnownBug.Violations) > 0, "known_bug", "needs a number and its violations")
 }
 
@@ -191,6 +194,18 @@ func (c *checker) checkExpect(e Expect) {
 	}
 	if e.P99Ticks != nil {
 		c.require(*e.P99Ticks > 0, "expect.p99_ticks", "is %v, but must be more than 0", *e.P99Ticks)
+	}
+}
+
+// checkSlowing makes sure that there is work to compare: 10 s of it before the faults, and as much from 10 s after them.
+func (c *checker) checkSlowing(s *Scenario) {
+	const key, before, after = "expect.max_extra_work", 10 * time.Second, 20 * time.Second
+	within(c, key, *s.Expect.MaxExtraWork, 0, maxExtraWork)
+	from, until := s.Slowed()
+	c.require(len(s.Faults) > 0 && len(s.Hostile)+len(s.Changes) == 0 && until != Never, key, "needs faults that end, and no hostile node or change")
+	for _, load := range s.Loads {
+		steady := load.From.Duration+before <= from.Truncate(time.Second) && until <= load.Until.Truncate(time.Second)-after
+		c.require(steady, key, "needs every load to run from %v before the faults until %v after them", before, after)
 	}
 }
 

@@ -26,6 +26,9 @@ func (p *Plan) Until(end time.Duration) (*Plan, error) {
 	if least := p.Expect.MinAccepted; least != nil && planned > 0 {
 		file["expect"].(map[string]any)["min_accepted"] = int(float64(*least) * sent / planned)
 	}
+	if p.Expect.MaxExtraWork != nil { // which needs the load to go on
+		delete(file["expect"].(map[string]any), "max_extra_work")
+	}
 	for table, begins := range map[string]string{"load": "from", "fault": "at", "hostile": "from", "change": "at"} {
 		entries, _ := file[table].([]any)
 		delete(file, table)

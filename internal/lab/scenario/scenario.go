@@ -65,6 +65,17 @@ func (s *Scenario) Tick() set.Cadence {
 	return cmp.Or(set.Cadence(s.Network.Tick.Duration), set.DefaultCadence)
 }
 
+// Slowed is from the start of the first fault to the end of the last, which may be Never.
+func (s *Scenario) Slowed() (from, until time.Duration) {
+	from = Never
+	for _, f := range s.Faults {
+		if from, until = min(from, f.At.Duration), max(until, f.At.Duration+f.For.Duration); f.For.Duration == 0 {
+			until = Never
+		}
+	}
+	return from, until
+}
+
 // ProofSizes bounds the network's proofs.
 func (s *Scenario) ProofSizes() genesis.Sizes {
 	if kib := s.Network.ProofKiB; len(kib) == 2 {
@@ -124,6 +135,8 @@ type Expect struct {
 	MaxRefusedWithinRating *float64 `toml:"max_refused_within_rating"`
 	MaxExpired             *int     `toml:"max_expired"`
 	P99Ticks               *float64 `toml:"p99_ticks"`
+	// MaxExtraWork is the share by which the work of a node may grow while faults slow others. All must be back to normal 10 s later.
+	MaxExtraWork *float64 `toml:"max_extra_work"`
 }
 
 // FaultKind says what a fault does to its nodes.

@@ -31,3 +31,16 @@ fault = [{kind = "steal", at = "5s", for = "20s", relays = "1,2", share = 0.3}]`
 		t.Error("two machines stop together, or one stops that has none of the steal's nodes")
 	}
 }
+
+func TestExtraWorkIsJudgedOnlyUnderASteadyLoad(t *testing.T) {
+	for fault, parses := range map[string]bool{`at = "10s", for = "10s"`: true, `at = "9s", for = "10s"`: false, `at = "10s", for = "11s"`: false, `at = "10s"`: false} {
+		_, err := Parse([]byte(`name = "slowed"
+network = {relays = 4, builders = 1, rated_items_per_s = 1}
+load = [{until = "40s", items_per_s = 1, lifetime = ["9s", "9s"]}]
+expect = {max_extra_work = 0.5}
+fault = [{kind = "steal", relays = "1", share = 0.3, ` + fault + `}]`))
+		if (err == nil) != parses {
+			t.Errorf("with %s: %v", fault, err)
+		}
+	}
+}
