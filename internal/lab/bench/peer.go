@@ -198,7 +198,7 @@ func (p *peer) receive(ctx context.Context, message wire.Message) error {
 			return p.checkExport(export, m.Proof)
 		}
 		return p.view.proved(m.Proof, now())
-	case *wire.Have, *wire.Vouchers:
+	case *wire.Have, *wire.Vouchers, *wire.SecretPull, *wire.Secret:
 	case *wire.Want:
 		if !p.patient {
 			return errors.New("the subject has missed segments, and asks for them")
