@@ -45,7 +45,7 @@ func main() {
 	}
 }
 
-// coresEach keeps a test from failing for want of time, which would pass for a catch.
+// coresEach keeps a test with real deadlines from failing for want of time, which would pass for a catch.
 const coresEach = 4
 
 // A mutant is a bug: one text for another, in a file under internal/.
@@ -54,8 +54,11 @@ type mutant struct {
 	tests                    string // arguments of "go test"
 }
 
-// failure finds a test that failed, or that was still running when time was up.
-var failure = regexp.MustCompile(`(?m)(?:^--- FAIL: |running tests:\s+)(\S+)`)
+var (
+	failure = regexp.MustCompile(`(?m)^--- FAIL: (\S+)`)
+	// hang is a catch only for a bug that names its own -timeout, and one quick test. Any other test may just have been starved.
+	hang = regexp.MustCompile(`running tests:\s+(\S+)`)
+)
 
 func (m mutant) pure() bool {
 	return strings.HasPrefix(m.file, "format/") || strings.HasPrefix(m.file, "protocol/")
@@ -90,10 +93,14 @@ func (m mutant) try() (test string, _ error) {
 			return "", err
 		}
 	}
-	out, err := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", "-timeout=2m"}, strings.Fields(m.tests)...)...).CombinedOutput()
-	switch failed := failure.FindSubmatch(out); {
+	cmd := exec.Command("go", append([]string{"test", "-vet=off", "-failfast", "-timeout=30m"}, strings.Fields(m.tests)...)...)
+	cmd.Env = append(os.Environ(), "GOFLAGS=-overlay="+overlay+" "+os.Getenv("GOFLAGS")) // so that tests which compile have it too
+	out, err := cmd.CombinedOutput()
+	switch failed, hung := failure.FindSubmatch(out), hang.FindSubmatch(out); {
 	case failed != nil:
 		return string(failed[1]), nil
+	case hung != nil && strings.Contains(m.tests, "-timeout"):
+		return string(hung[1]), nil
 	case err != nil:
 		return "", fmt.Errorf("failed no test by name:\n%s", out)
 	}

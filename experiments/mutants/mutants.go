@@ -3,7 +3,6 @@ package main
 const (
 	roster = "./internal/format/... ./internal/protocol/follower"
 	links  = "./internal/world/p2p"
-	mesh   = "./internal/protocol/..."
 
 	builder  = "./internal/protocol/builder ./internal/protocol/mesh"
 	follower = "./internal/protocol/follower"
@@ -23,10 +22,10 @@ var mutants = []mutant{
 	{"relay-gets-services", "world/p2p/service.go", "if h.cfg.Genesis.IsRelay(peer) {", "if false {", links},
 	{"removed-keeps-calls", "world/p2p/members.go", "if !h.seated(c) {", "if false {", links},
 
-	{"foreign-shard-offer", "protocol/fetch/view.go", "case change.Shard != s.seat.Shard:", "case change.Shard >= f.g.ShardCount():", mesh},
-	{"patch-unpaced", "protocol/builder/exchange.go", " && b.mesh.Steady() >= to.nextProof", "", mesh},
-	{"column-unpaced", "protocol/builder/exchange.go", " || b.mesh.Steady() < to.nextProof", "", mesh},
-	{"patch-unbounded", "protocol/builder/exchange.go", "b.patching >= b.patchTime()", "false", mesh},
+	{"foreign-shard-offer", "protocol/fetch/view.go", "case change.Shard != s.seat.Shard:", "case change.Shard >= f.g.ShardCount():", builder},
+	{"patch-unpaced", "protocol/builder/exchange.go", " && b.mesh.Steady() >= to.nextProof", "", builder},
+	{"column-unpaced", "protocol/builder/exchange.go", " || b.mesh.Steady() < to.nextProof", "", builder},
+	{"patch-unbounded", "protocol/builder/exchange.go", "b.patching >= b.patchTime()", "false", builder},
 
 	{"rider-not-carried", "protocol/export/ride.go", " && !slices.ContainsFunc(p.segments, lacks)", "", "./internal/protocol/export"},
 	{"ride-never-ends", "protocol/export/ride.go", "p.ride.Until <= now", "p.ride.Until <= now-now", "./internal/protocol/export"},
