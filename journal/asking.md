@@ -91,7 +91,7 @@ All four now refuse nothing after their first 10 s. A relay in a busy shard whos
 
 ## Not solved
 
-- Of the 102 seeds that the first search failed on admission, 41 still fail, where 45 did. [The second search](../docs/testing.md#the-audit) has the present counts.
+- Of the 102 seeds that the first search failed on admission, 41 still fail, where 45 did. [The second search](past-runs.md#random-scenarios) has the present counts.
 - Small ratings, as above. And a hostile trickle takes an overload's first 5 s away, so that its first burst is judged (`basic` 3000931).
 - A delay of 2 s in an overload has each side take the other for dead: 192% on two relays (`basic` 3049862).
 - An overload that moves to four other shards every 5 s is accepted at about 80% in the model, as it was before. Nothing is lent while a level holds.

@@ -1,7 +1,7 @@
 # Half an hour of faults
 
 No scenario ran for over a few minutes, but stories live for 13, and builders in the lab never pruned. So nothing had
-shown that a node levels off. The results are in [testing.md](../docs/testing.md#half-an-hour-of-faults). All runs were of real
+shown that a node levels off. The results are in [testing.md](past-runs.md#half-an-hour-of-faults). All runs were of real
 processes at the `rated` prover, alone on an 8-core machine that was 45% busy.
 
 The faults were drawn once, by [draw.py](../test/soak/draw.py), before any run. Killing every node in turn would have

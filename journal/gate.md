@@ -1,0 +1,55 @@
+# Two tiers of tests
+
+**The problem.** `.ci/run` took 39 minutes, and none of its last three runs passed. It judged real deadlines on a virtual machine whose host at times takes half of the cores.
+Seventeen of the minutes were scripted load, in series, since each scenario needed the machine to itself for its deadlines.
+
+**The decision.** The gate judges timing only in the simulator, and judges real processes only for safety. The long tier is the old run, with every limit, seed and load as it was.
+
+## What a safety verdict is
+
+| option | why not |
+| --- | --- |
+| Scale the deadlines by the steal | It loosens the tests, and steal is not even: one stopped core makes one node late. |
+| Run again what failed under steal | A rerun until it passes. |
+| List the safety violations | A new check of safety would be left out, silently. |
+| **Sort by subject, and list the exceptions** | Chosen for the audit: a new check of promise 1 or 2 is in the gate at once. A test fails if an exception names nothing. |
+
+The outside check has no subjects, so it lists its 27 checks of safety. Two verdicts look like safety and are not. "An item was gone after its relay restarted" means not covered before its expiry;
+what a disk lost is judged by asking its relay. A builder's denial of an item is right if a batch took it within a tick, by the observer's clock.
+`tidewater forks` stays out of the gate: it tells a fork from a known bug by whether a batch was 3 s old.
+
+**Tried on starved cores** (real processes): `chain`, `power` and `damage` together, which are sized for 12 cores, on 5 that also ran `go test ./...`. No safety check failed. But `power` accepted 35 of 3,888 items and `damage` 58 of 3,770,
+and the floor of a tenth failed both, as it should. So in the gate real processes never run beside `go test`, and all that needs no real time runs at the lowest priority.
+
+## Virtual time for whole nodes
+
+`testing/synctest` needs CometBFT's locks to be channels (two build tags), and a process for each test, since one lock is global.
+
+| option | |
+| --- | --- |
+| Wrap each test's body, and run with the tags | Touches 190 tests; a bubble allows no subtests; and a plain `go test ./...` would hang. |
+| A list of the tests that are virtual | It would go stale with each new test. |
+| **The harness asks, and `TestMain` starts the test again in a bubble** | Chosen. No test's body changed. It costs a second compilation, and two process starts for each test. |
+
+| real processes of `go test`, on 5 shared cores | before | after |
+| --- | --- | --- |
+| `internal/node` | 372 s | 42 s |
+| `comet` | 184 s | 31 s |
+
+`validator` was in virtual time already. Eight tests stay in real time and in the gate: six need the kernel's sockets, and two hang a write under a mutex.
+One of those two passed in virtual time at first and hung on a later run, for the whole timeout, which is why a stopped clock now fails a test after 30 s.
+
+**The stall of `final`.** In virtual time the test of barred items always failed: no batch became final for 70 s. The first guess was a fault in the witnesses. It was the test's own injector.
+It failed a builder's withdrawals by breaking the stream, after which the dealer leaves that relay alone for a second. The next withdrawal came exactly as that second ended, before any deal.
+In real time, drift let a deal through now and then, and the test took 44 s. The injector now makes the relay answer that it has no such piece.
+
+## Which other tests need real time
+
+Each package with sockets or timers ran five times while all its processes were frozen for half of the time, in pauses of up to 0.8 s. None failed by that.
+
+## Benchmarks and planted bugs
+
+`bench --builder` had been broken for a whole round, since nothing ran it. Within an hour of its mending, two new kinds of message broke it again. The gate now runs four shapes of it at a small load, with `--safety`,
+which lets the node fall behind and lose links. Under pauses of up to 1.5 s it failed without that, by links that were replaced and by a builder that asked for what it had missed.
+
+A planted bug used to count as caught if any test ran out of time. At a low priority that would have caught every bug, so now a test must fail.
