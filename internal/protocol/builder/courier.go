@@ -78,7 +78,11 @@ func (c *courier) tick() {
 func (c *courier) chooseUnvouched(feeds []*peers.Peer) {
 	c.unvouched = nil
 	chosen, most := map[wire.Unvouched]bool{}, wire.MaxUnvouched(c.cfg.Genesis)
-	for turn := range vouch.OwnUnvouched + overlay.MaxRelayLinks {
+	longest := 0
+	for _, p := range feeds {
+		longest = max(longest, len(p.Beat.Unvouched))
+	}
+	for turn := 0; turn < longest && len(c.unvouched) < most; turn++ {
 		for i := range feeds {
 			p := feeds[(i+int(c.mesh.Ticks()))%len(feeds)]
 			if turn >= len(p.Beat.Unvouched) || len(c.unvouched) == most {

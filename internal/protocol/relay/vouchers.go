@@ -18,6 +18,8 @@ import (
 const (
 	// askAfter is the age in ticks by which a segment's vouchers have come unasked, if they ever will.
 	askAfter = 3
+	// A relay asks about mostAsked segments in a tick. Its builder has room for firstAsked of each feed's, and for more while other feeds ask about less.
+	firstAsked, mostAsked = 2, 64
 	// passedInTick bounds what one builder has the relay send one peer, in messages, and in vouchers from every builder.
 	// An honest builder sends four batches in a tick, with one segment's vouchers between them and those that were asked for.
 	passedInTick = 8
@@ -26,7 +28,7 @@ const (
 // vouchers counts the builders that have vouched for the relay's live segments, and passes on its peers' vouchers.
 //
 // Invariant: a builder counts for a segment only if it has a seat, and its tag is right for that segment's digest.
-// The relay asks again about a few segments in each tick, however many lack vouchers.
+// The relay asks again about at most mostAsked segments in each tick, however many lack vouchers.
 type vouchers struct {
 	cfg     core.Config
 	mesh    *mesh.Mesh
@@ -172,22 +174,25 @@ func (vs *vouchers) tick() {
 	vs.unvouched = nil
 	for _, lacking := range [][]*set.Segment{urgent, others} {
 		slices.SortStableFunc(lacking, func(s, t *set.Segment) int { return cmp.Compare(vs.tally(s).askedAt, vs.tally(t).askedAt) })
-		for _, s := range lacking[:min(len(lacking), vouch.OwnUnvouched-len(vs.unvouched))] {
-			vs.tally(s).askedAt, vs.unvouched = vs.mesh.Ticks(), append(vs.unvouched, wire.Unvouched{Relay: vs.cfg.Self, Row: s.Name().Tick})
+		for _, s := range lacking[:min(len(lacking), mostAsked-len(vs.unvouched))] {
+			if vs.unvouched = append(vs.unvouched, wire.Unvouched{Relay: vs.cfg.Self, Row: s.Name().Tick}); len(vs.unvouched) <= firstAsked {
+				vs.tally(s).askedAt = vs.mesh.Ticks()
+			}
 		}
 	}
 }
 
-// beat asks each peer about one segment. It tells a builder of the relay's own, and then of each peer and what that asks about.
+// beat asks each peer about one segment. It tells a builder of each peer, and puts what those ask about after the first of the relay's own.
 func (vs *vouchers) beat(to *peers.Peer, beat *wire.Beat) {
+	first := min(len(vs.unvouched), firstAsked)
 	if to.IsRelay() {
-		if n := len(vs.unvouched); n > 0 {
+		if first > 0 {
 			turn := slices.Index(vs.mesh.Peers().Linked(), to) + int(vs.mesh.Ticks())
-			beat.Unvouched = []wire.Unvouched{vs.unvouched[turn%n]}
+			beat.Unvouched = []wire.Unvouched{vs.unvouched[turn%first]}
 		}
 		return
 	}
-	beat.Unvouched = slices.Clone(vs.unvouched)
+	beat.Unvouched = slices.Clone(vs.unvouched[:first])
 	for _, p := range vs.mesh.Peers().Linked() {
 		if p.IsRelay() && p.Heard() {
 			if beat.Routes.Add(p.Node); len(p.Beat.Unvouched) > 0 {
@@ -195,4 +200,5 @@ func (vs *vouchers) beat(to *peers.Peer, beat *wire.Beat) {
 			}
 		}
 	}
+	beat.Unvouched = append(beat.Unvouched, vs.unvouched[first:]...)
 }

@@ -22,9 +22,6 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// OwnUnvouched is how many of its own segments a relay asks about in a tick.
-const OwnUnvouched = 4
-
 // Enough is over a third of some builders.
 func Enough(builders int) int { return builders/3 + 1 }
 
