@@ -17,9 +17,6 @@ import (
 // vouch fills in a beat, and sends vouchers for every route of the subject's. Only a relay could tell that the tags are made up.
 func (p *peer) vouch(ctx context.Context, beat *wire.Beat) {
 	beat.Sure, beat.Feeds = true, p.feeds
-	for _, feed := range p.feeds {
-		beat.Routes.Add(feed)
-	}
 	vouchers := new(wire.Vouchers)
 	for relay := range p.heard.Routes.All() {
 		vouchers.List = append(vouchers.List, wire.Voucher{Builder: p.self, Relay: relay, Row: set.DefaultCadence.At(beat.Time) - 2})

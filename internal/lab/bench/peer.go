@@ -28,7 +28,8 @@ type peer struct {
 	subscribes bool
 	routes     []route
 	feeds      []genesis.Node // a builder's, in order
-	view       *view          // of the subject's set
+	vouchersBy set.Bitmap
+	view       *view // of the subject's set
 
 	link     *p2p.Link
 	outbox   chan letter
@@ -131,6 +132,9 @@ func (p *peer) beat(ctx context.Context) {
 	beat := &wire.Beat{Time: now(), Offers: p.offersIn, Wanted: true, Subscribed: p.subscribes}
 	if p.heard.Time != 0 {
 		beat.Echo, beat.Held = p.heard.Time, time.Since(p.heardAt)
+	}
+	if !p.genesis.IsRelay(p.subject) {
+		beat.Routes = p.vouchersBy
 	}
 	if !p.genesis.IsRelay(p.self) && !p.genesis.IsRelay(p.subject) {
 		p.vouch(ctx, beat)

@@ -50,6 +50,19 @@ func inputs(g *genesis.Genesis, layout *overlay.Layout, self genesis.Node, peers
 	return relays[:g.Inputs()]
 }
 
+// vouchersBy lists the relays whose vouchers a node passes on.
+func (r *routes) vouchersBy(n genesis.Node) (relays set.Bitmap) {
+	for _, peer := range r.peers[n] {
+		if !r.genesis.IsRelay(peer) {
+			continue
+		}
+		if relays.Add(peer); !r.genesis.IsRelay(n) {
+			relays = relays.Or(r.vouchersBy(peer))
+		}
+	}
+	return relays
+}
+
 // shards lists those whose segments a node holds.
 func shards(g *genesis.Genesis, n genesis.Node) (held []int) {
 	for shard := range g.ShardCount() {

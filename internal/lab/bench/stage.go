@@ -122,8 +122,8 @@ func (s *stage) addPeer(r *routes, n genesis.Node) error {
 	}
 	p := &peer{
 		stage: s, self: n, host: host, routes: r.to(n), dials: !s.subjectDials(n), subscribes: slices.Contains(r.inputs[n], s.subject),
-		feeds: slices.Sorted(slices.Values(r.inputs[n])),
-		view:  &view{stage: s, rows: make(map[set.RowID]viewRow)},
+		feeds: slices.Sorted(slices.Values(r.inputs[n])), vouchersBy: r.vouchersBy(n),
+		view: &view{stage: s, rows: make(map[set.RowID]viewRow)},
 	}
 	p.sender, s.peers = p.newSender(), append(s.peers, p)
 	return nil

@@ -109,7 +109,7 @@ func (p *process) stepAfter(spent time.Duration, event core.Event) {
 		case core.Send:
 			parts := wire.Split(e.Message)
 			p.sizes.push(parts)
-			if _, kept := e.Message.(*wire.Notice); !kept { // a loop only hands that over, and its link pays for the bytes
+			if !opaque(e.Message) {
 				spent += p.estimate(cost.SetByteOut, parts.Set) + p.estimate(cost.NameByteOut, parts.Other)
 			}
 		case core.Covered:
@@ -124,6 +124,11 @@ func (p *process) stepAfter(spent time.Duration, event core.Event) {
 	}
 	p.paying, p.event, p.began, p.price = true, core.Kind(event), p.now, spent
 	p.thread.start(spent, p.paid)
+}
+
+// opaque reports whether a loop only hands a message over, so that its link alone pays for the bytes.
+func opaque(m wire.Message) bool {
+	return m.Kind() == wire.KindNotice || m.Kind() == wire.KindSecretPull || m.Kind() == wire.KindSecret
 }
 
 // estimate is charge, for a term that only stands for what a stopwatch would measure.
