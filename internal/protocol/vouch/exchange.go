@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	// A relay that lacks a secret asks one more of its links every retryAfter. Once it has
-	// made quickTries, about one on each, the builder is likely to be down, and it waits for errandLife.
+	// A relay that lacks a secret asks one more of its links every retryAfter.
 	retryAfter set.Ticks = 2
-	quickTries           = 10
 	// errandLife is how long a pull that was passed on may be answered.
 	errandLife set.Ticks = 16
+	// After quickTries, about one on each link, the builder is likely to be down, and the relay waits an errandLife between tries.
+	quickTries = 10
 	// A relay may have so many pulls of its own passed on by one node, and as many of others'. Each brings back up to 5 KB from every builder.
 	pullsPerTick, pullBurst = 0.25, 3
 	// All builders together ask one for at most sealsInTick, which takes 0.6 core and serves 4,000 relays in 5 s.
@@ -128,7 +128,9 @@ func (x *Exchange) Wake() {
 		return
 	}
 	for _, e := range x.errands {
-		x.fanOut(e)
+		if e.standing() { // one that a peer has brought does not queue, since its relay goes on to another peer
+			x.fanOut(e)
+		}
 	}
 }
 
@@ -159,7 +161,6 @@ func (x *Exchange) ask() {
 		asked := slices.ContainsFunc(x.errands, func(e *errand) bool { return e.from == nil && e.to == p })
 		if !p.IsRelay() && (more || !asked) {
 			send(p)
-			x.retryAt = min(x.retryAt, x.now+tick.Of(retryAfter))
 		}
 	}
 	if x.now < x.retryAt {
