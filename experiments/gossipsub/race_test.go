@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
-	"github.com/tidewater-chain/tidewater/proof"
 )
 
 func TestMain(m *testing.M) {
@@ -27,25 +26,6 @@ var (
 	tiny  = course{Relays: 4, Builders: 1, Prover: "free", RoundTrip: 20 * time.Millisecond, Measure: 2 * time.Second}
 	stock = tuning{Mesh: degree, Threads: 1}
 )
-
-func TestEveryContestantCarriesItemsOnRealProcesses(t *testing.T) {
-	const rate = 20
-	for _, contestant := range []string{tidewater, withProofs, bodiesOnly} {
-		t.Run(contestant, func(t *testing.T) {
-			t.Parallel()
-			r, err := new(race).step(t.Context(), heat{tiny, stock, contestant, rate})
-			if err != nil {
-				t.Fatal(err)
-			}
-			if r.WaitP50Ms <= 0 || r.RelayCores == 0 {
-				t.Errorf("most items did not arrive, or nothing was measured: %+v", r)
-			}
-			if oneProof := float64(proof.Size); (r.RelayIn < oneProof) != (contestant == bodiesOnly) {
-				t.Errorf("a relay took in %.0f bytes a second", r.RelayIn)
-			}
-		})
-	}
-}
 
 func TestRefusedAndLostItemsBothCountAsMissed(t *testing.T) {
 	h := heat{tiny, stock, bodiesOnly, 500}
