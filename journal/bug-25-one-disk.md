@@ -6,7 +6,7 @@
 
 **Cause.** A relay answered once its own log was synced, and no other node kept an item on a disk until it was in a batch.
 
-**Fix.** [Receipts](../docs/protocol.md#receipts). A relay asks four peers to keep each new segment. Each syncs it with the aggregate proof that it came under, so no item's
+**Fix.** Receipts. A relay asks four peers to keep each new segment. Each syncs it with the aggregate proof that it came under, so no item's
 proof travels and nobody proves more before the answer. A keeper makes its copies live again after a restart, and no wall clock alone deletes them. Success needs two
 receipts for that very digest. Without them after 1.75 s the answer is `503 unconfirmed`, and the item is carried all the same; the clients take that as "may be included", and send the same bytes again.
 One receipt is enough from one of under four builders, or from the other of two relays: the promises allow no liar there.

@@ -70,7 +70,6 @@ func TestARelayThatLostAnItemSaysSoAndTheWalletSendsItAgain(t *testing.T) {
 	first.Kill()
 	second.Kill()
 	check(t, os.Remove(checkpoint))
-	check(t, os.RemoveAll(filepath.Join(n.dir, "relay1", "copies")))
 	n.start("relay", "relay0")
 	n.start("relay", "relay1")
 	n.start("builder", "builder0") // until that has looked, the relay can't know that no batch has the item

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -9,9 +10,10 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/protocol/bequest"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
-	"github.com/tidewater-chain/tidewater/internal/protocol/keep"
+	"github.com/tidewater-chain/tidewater/internal/world/p2p"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -23,10 +25,14 @@ const (
 	reminderPause = 5 * time.Second // between rounds of reminders
 )
 
-// bequeathing is a node's way through the relays that may be its heirs. It belongs to the loop.
+// extraHeirEvery is for a removed builder, whose first heirs may all be liars. An heir passes over what a batch has, which is nearly all.
+const extraHeirEvery = 15 * time.Second
+
+// bequeathing is a removed node's way through the relays that may be its heirs. It belongs to the loop.
 type bequeathing struct {
-	will     keep.Will
+	will     bequest.Will
 	calling  bool
+	began    time.Time
 	calledAt time.Time
 	calls    int
 	tried    map[int]int // by shard
@@ -42,12 +48,17 @@ func (n *node) bequeath() {
 		return
 	}
 	e.calledAt = time.Now()
+	if e.calls > 0 && !n.opts.Genesis.IsRelay(n.self) {
+		e.will.Extra = int(time.Since(e.began) / extraHeirEvery)
+	}
 	lots := n.protocol.Estate()
 	shards := e.will.Owed(lots)
 	if len(shards) == 0 {
 		return
 	}
-	e.calls++
+	if e.calls++; e.calls == 1 {
+		e.began = time.Now()
+	}
 	g, seats, shard := n.opts.Genesis, n.currentRoster(), shards[e.calls%len(shards)]
 	for range g.ShardSize(shard) {
 		e.tried[shard]++
@@ -63,7 +74,7 @@ func (n *node) bequeath() {
 	}
 }
 
-func (n *node) callHeir(heir genesis.Node, b keep.Bequest) {
+func (n *node) callHeir(heir genesis.Node, b bequest.Bequest) {
 	err := n.host.Bequeath(heir, b.Bytes())
 	_ = n.call(context.Background(), func() { // fails only once the loop has ended
 		e := &n.bequeathing
@@ -92,31 +103,40 @@ func (n *node) remindHeirs() {
 	}
 	e.remindAt = time.Now().Add(bequestPause)
 	n.askers.Go(func() {
-		_ = n.host.Bequeath(heir, b.Bytes())                             // the next round tries again
-		_ = n.call(context.Background(), func() { e.reminding = false }) // fails only once the loop has ended
+		err := n.host.Bequeath(heir, b.Bytes())
+		_ = n.call(context.Background(), func() { // fails only once the loop has ended
+			if e.reminding = false; err != nil && !errors.Is(err, p2p.ErrNotTaken) {
+				e.will.Unanswered(heir, b)
+			}
+		})
 	})
 }
 
-// hasEstate reports whether a removed relay's disk has unexpired items of its own, or of another former key's. It then starts, to hand them on.
+// hasEstate reports whether a removed node's disk has unexpired items. It then starts, to hand them on.
 func (n *node) hasEstate(r *roster.Roster) bool {
+	quiet, now := slog.New(slog.DiscardHandler), item.TimeOf(n.opts.Wall()) // a start reads them again
 	if !n.opts.Genesis.IsRelay(n.self) {
-		return false
+		replicas, err := store.OpenReplicas(n.opts.FS, filepath.Join(n.opts.Dir, replicasFolder), quiet)
+		return err == nil && outlives(replicas, now)
 	}
-	quiet := slog.New(slog.DiscardHandler) // a start reads them again
 	disk, recovered, err := store.OpenLog(n.opts.FS, n.opts.Dir, n.opts.Genesis.Network(), quiet)
 	if err != nil { // the seat's next key may be running there
 		return false
 	}
 	defer disk.Close()
-	segments := slices.Collect(recovered.Column.Set.Segments())
-	if journal, copies, err := store.OpenCopies(n.opts.FS, filepath.Join(n.opts.Dir, "copies"), quiet); err == nil {
-		journal.Close()
-		for _, c := range copies {
-			segments = append(segments, c.Segments...)
+	return slices.ContainsFunc(slices.Collect(recovered.Column.Set.Segments()), func(s *set.Segment) bool { return s.Expiry() > now && r.Former(s) })
+}
+
+// outlives reports whether a log has a segment that is alive at some time.
+func outlives(log core.ReplicaLog, t item.Time) bool {
+	for page, _ := log.Read(0); len(page) > 0; page, _ = log.Read(page[len(page)-1].Seq) {
+		for _, replica := range page {
+			if slices.ContainsFunc(replica.Segments, func(s *set.Segment) bool { return s.Expiry() > t }) {
+				return true
+			}
 		}
 	}
-	now := item.TimeOf(n.opts.Wall())
-	return slices.ContainsFunc(segments, func(s *set.Segment) bool { return s.Expiry() > now && r.Former(s) })
+	return false
 }
 
 // inherit is a member's side of a bequest.
@@ -125,7 +145,7 @@ func (n *node) inherit(ctx context.Context, from genesis.Node, encoded []byte) (
 	if n.call(ctx, func() { r = n.role.(*relayRole); taken = r.relay.MayInherit(from) }) != nil || !taken {
 		return false
 	}
-	b, err := keep.OpenBequest(encoded, n.opts.Genesis.Seat(n.self).Shard, n.prover)
+	b, err := bequest.Open(encoded, n.opts.Genesis.Seat(n.self).Shard, n.prover)
 	if err != nil {
 		return false
 	}

@@ -120,7 +120,7 @@ func (b *builderRole) apply(effect core.Effect) bool {
 	case core.Covered:
 		b.feed.Covered(b.builder.Time(b.now()), e.Segments)
 	case core.Replica:
-		b.replicas.Append(e, func(err error) { b.post(core.ReplicaSynced{Seq: e.Seq, Err: b.noteCopy(err)}) })
+		b.replicas.Append(e, func(err error) { b.post(core.ReplicaSynced{Seq: e.Seq, Err: b.noteReplica(err)}) })
 	case core.Sealed:
 		b.sealed(e)
 	case core.Proposed:

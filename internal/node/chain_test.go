@@ -216,13 +216,7 @@ func TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp(t *testing.T) 
 	w.heightOf(relay, first) // or its next life would rightly carry that one too
 	w.awaitHeight(relay, w.awaitHeight(builder, 0)+2)
 	stopBuilder()
-	w.eventually("an acknowledgement", func(ctx context.Context) error {
-		_, err := relay.Submit(ctx, early, w.Part(early).Proof)
-		if problem := client.AsProblem(err); err != nil && (problem == nil || problem.Code != string(core.CodeUnconfirmed)) {
-			t.Fatal(err)
-		}
-		return err
-	})
+	w.place(relay.WithAck(client.AckLogged), early)
 	stopPeer()
 	stopRelay()
 	recent := filepath.Join(w.folder(0), "tip", "recent")

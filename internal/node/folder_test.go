@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/virtual"
@@ -62,7 +63,7 @@ func TestAFolderThatHasLostItsMarkIsKnownByItsSegments(t *testing.T) {
 	w := newNetwork(t)
 	relay, stop := w.start(0, vfs.Default)
 	w.start(1, vfs.NewMem())
-	w.submit(relay)
+	w.submit(relay.WithAck(client.AckLogged))
 	w.eventually("a checkpoint that has the item", func(context.Context) error {
 		if items, _ := filepath.Glob(filepath.Join(w.folder(0), "*.items")); len(items) > 0 {
 			return errUnready

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/internal/protocol/bequest"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/quiet"
 	"github.com/tidewater-chain/tidewater/internal/world/p2p"
@@ -127,8 +128,8 @@ func (n *node) apply(effect core.Effect) {
 		n.hangup(e)
 	case core.Reseated:
 		n.reseated(e)
-	case core.Copy:
-		n.copies.Append(e, func(err error) { n.post(core.Copied{Seq: e.Seq, Err: n.noteCopy(err)}) })
+	case bequest.Offer:
+		n.askers.Go(func() { _ = n.host.Bequeath(e.Heir, e.Bytes()) }) // the next turn has another heir
 	case core.Task:
 		n.workers.start(e)
 	default:
@@ -212,11 +213,11 @@ func (n *node) noteWrite(err error) error {
 	return err
 }
 
-// noteCopy is noteWrite for a copy, whose success says nothing of the node's own files.
-func (n *node) noteCopy(err error) error {
-	if wasFailing := n.copiesFailing.Swap(err != nil); err != nil {
+// noteReplica is noteWrite for a replica, whose success says nothing of the builder's batches.
+func (n *node) noteReplica(err error) error {
+	if wasFailing := n.replicasFailing.Swap(err != nil); err != nil {
 		if n.metrics.diskErrors.Inc(); !wasFailing {
-			n.log.Error("cannot keep copies of other relays' items", "err", err)
+			n.log.Error("cannot sync what it covers, so it vouches for nothing new", "err", err)
 		}
 	}
 	return err

@@ -182,7 +182,7 @@ func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 			first := w.heightOf(relay, included)
 			w.awaitHeight(relay, w.awaitHeight(builder, first+5))
 			stopBuilder()
-			w.place(relay, waiting)
+			w.place(relay.WithAck(client.AckLogged), waiting)
 			if restart {
 				w.eventually("the notice on a disk", func(context.Context) error {
 					names, err := vfs.Default.List(filepath.Join(w.folder(0), "tip", "recent"))

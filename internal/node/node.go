@@ -23,9 +23,9 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/bequest"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
-	"github.com/tidewater-chain/tidewater/internal/protocol/keep"
 	"github.com/tidewater-chain/tidewater/internal/protocol/vouch"
 	"github.com/tidewater-chain/tidewater/internal/protocol/witness"
 	"github.com/tidewater-chain/tidewater/internal/version"
@@ -67,7 +67,7 @@ type protocol interface {
 	Segment(set.Name) *set.Segment
 	Follower() *follower.Follower
 	Tally() *witness.Tally
-	Estate() []keep.Lot
+	Estate() []bequest.Lot
 }
 
 type node struct {
@@ -85,15 +85,14 @@ type node struct {
 	host    *p2p.Host
 	metrics *metrics
 	role    role
-	copies  *store.Copies
 
-	draining      atomic.Bool
-	handingOn     atomic.Bool
-	diskFailing   atomic.Bool
-	copiesFailing atomic.Bool
-	unclaimed     atomic.Bool                  // see claimFolder
-	damage        atomic.Int64                 // see noteDamage
-	witnessed     atomic.Pointer[chain.Notice] // the newest that is
+	draining        atomic.Bool
+	handingOn       atomic.Bool
+	diskFailing     atomic.Bool
+	replicasFailing atomic.Bool
+	unclaimed       atomic.Bool                  // see claimFolder
+	damage          atomic.Int64                 // see noteDamage
+	witnessed       atomic.Pointer[chain.Notice] // the newest that is
 
 	posted  chan core.Event
 	calls   chan func()
@@ -162,7 +161,6 @@ func (n *node) live(ctx context.Context) (err error) {
 		return errors.Join(err, clients.Close())
 	}
 	served := n.serve(ctx, clients)
-	n.copies.Close()
 	if err := errors.Join(served, n.role.close()); err != nil || n.next == nil {
 		return err
 	}
@@ -233,7 +231,7 @@ func (n *node) openHost() error {
 		Versions: n.opts.Versions, Unspaced: n.opts.Unspaced, Wrote: n.opts.Wrote, Banned: n.banOf, Log: n.log,
 	}
 	if n.roster != nil && n.opts.Genesis.IsRelay(n.self) {
-		cfg.Introduced, cfg.Heir = n.introduced, &p2p.Heir{MaxBytes: keep.MaxBequestBytes(n.opts.Genesis), Take: n.inherit}
+		cfg.Introduced, cfg.Heir = n.introduced, &p2p.Heir{MaxBytes: bequest.MaxBytes(n.opts.Genesis), Take: n.inherit}
 	}
 	if n.host, err = p2p.Start(cfg); err != nil {
 		return err
@@ -260,9 +258,7 @@ func (n *node) openRole() (err error) {
 	}
 	rand.Read(cfg.Random[:])
 	cfg.Commits = n.commits
-	if n.copies, cfg.Copies, err = store.OpenCopies(n.opts.FS, filepath.Join(n.opts.Dir, "copies"), n.log); err != nil {
-		return n.inFolder(err)
-	}
+	_ = n.opts.FS.RemoveAll(filepath.Join(n.opts.Dir, "copies")) // earlier versions kept peers' segments there
 	open := openBuilder
 	if cfg.Genesis.IsRelay(n.self) {
 		open = openRelay

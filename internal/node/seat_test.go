@@ -172,12 +172,12 @@ func TestARelayThatKnowsItsRemovalToBeWitnessedStartsToHandOn(t *testing.T) {
 	w.awaitFinal(builder, id)
 }
 
-// removedWithTheOnlyCopy has relay 0 accept an item and stop. Its only keeper loses its disk, and the builder starts only then, and removes it.
+// removedWithTheOnlyCopy has relay 0 accept an item and stop. Its only peer loses its memory, and the builder starts only then, and removes it.
 func removedWithTheOnlyCopy(t *testing.T) (*network, *client.Node, item.ID) {
 	w := newLoneChain(t)
 	_, stopOther := w.start(1, vfs.NewMem())
 	removed, stop := w.start(0, vfs.Default)
-	id := w.submit(removed)
+	id := w.submit(removed.WithAck(client.AckLogged))
 	then := w.awaitStatus("its ticks", removed, func(client.Status) bool { return true })
 	w.awaitStatus("a checkpoint", removed, func(s client.Status) bool { return s.Ticks > then.Ticks+16 })
 	stop()

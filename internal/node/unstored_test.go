@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/tidewater-chain/tidewater/client"
 )
 
 func TestWithNoChainAFullDiskCostsNoItemItsBatch(t *testing.T) {
@@ -25,7 +26,7 @@ func TestWithNoChainAFullDiskCostsNoItemItsBatch(t *testing.T) {
 	})))
 	w.eventually("readiness", builder.Ready)
 	full.Store(true)
-	id := w.submit(relay)
+	id := w.submit(relay.WithAck(client.AckLogged))
 	w.eventually("a write that fails", func(ctx context.Context) error {
 		metrics, err := builder.Metrics(ctx)
 		if err == nil && strings.Contains(string(metrics), "\ntidewater_disk_errors_total 0\n") {

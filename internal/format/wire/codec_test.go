@@ -139,8 +139,6 @@ var messages = rapid.OneOf(
 	rapid.Map(cells, func(rows []wire.Cells) wire.Message { return &wire.Want{Rows: rows} }),
 	rapid.Map(rapid.IntRange(0, wire.MaxAsked), func(n int) wire.Message { return &wire.Ask{Items: n} }),
 	rapid.Map(rapid.IntRange(0, wire.MaxAsked), func(n int) wire.Message { return &wire.Loan{Asked: n, Lent: n / 2} }),
-	rapid.Map(versions, func(v []wire.Version) wire.Message { return &wire.Keep{Segments: v} }),
-	rapid.Map(versions, func(v []wire.Version) wire.Message { return &wire.Receipt{Segments: v} }),
 	rapid.Map(rapid.SliceOfN(rows, 1, 9), func(ids []set.RowID) wire.Message {
 		m := new(wire.Vouchers)
 		for i, id := range ids {
@@ -368,7 +366,3 @@ func BenchmarkDecodeSegments(b *testing.B) {
 		fixture.Must(decoder.Decode(data))
 	}
 }
-
-var versions = rapid.SliceOfN(rapid.Map(rapid.IntRange(0, 1<<30), func(n int) wire.Version {
-	return wire.Version{Tick: set.Tick(n), Digest: item.Hash{byte(n)}}
-}), 1, wire.MaxKept)

@@ -80,10 +80,6 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 		m = &Ask{Items: r.Index("items", MaxAsked+1)}
 	case KindLoan:
 		m = &Loan{Asked: r.Index("asked", MaxAsked+1), Lent: r.Index("lent", MaxAsked+1)}
-	case KindKeep:
-		m = &Keep{readVersions(&r)}
-	case KindReceipt:
-		m = &Receipt{readVersions(&r)}
 	case KindVouchers:
 		m = d.vouchers(&r)
 	case KindSecretPull:

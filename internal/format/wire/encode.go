@@ -98,10 +98,6 @@ func encode(w *codec.Writer, m Message) {
 	case *Loan:
 		w.Count(m.Asked)
 		w.Count(m.Lent)
-	case *Keep:
-		writeVersions(w, m.Segments)
-	case *Receipt:
-		writeVersions(w, m.Segments)
 	case *Vouchers:
 		m.encode(w)
 	case *SecretPull:

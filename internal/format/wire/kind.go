@@ -23,8 +23,6 @@ const (
 	KindExport
 	KindAsk
 	KindLoan
-	KindKeep
-	KindReceipt
 	KindVouchers
 	KindSecretPull
 	KindSecret
@@ -41,8 +39,6 @@ var kindNames = map[Kind]string{
 	KindExport:   "export",
 	KindAsk:      "ask",
 	KindLoan:     "loan",
-	KindKeep:     "keep",
-	KindReceipt:  "receipt",
 	KindVouchers: "vouchers",
 
 	KindNoticePull: "notice_pull",

@@ -15,7 +15,7 @@ const syncTime = 4 * time.Millisecond
 
 var errDiskFull = errors.New("no space left on device")
 
-// A disk is a relay's log and a node's copies, with group commit: one sync runs at a time, and
+// A disk is a relay's log and a builder's replicas, with group commit: one sync runs at a time, and
 // covers all that was written before it began.
 type disk struct {
 	clock   *actor
@@ -33,18 +33,18 @@ type disk struct {
 type write struct {
 	apply func(*contents)
 	done  func(error)
+	bytes int // beyond a proof
 }
 
 // contents is what a disk holds. Its slices are only ever appended to or
 // replaced, so a snapshot need not copy them.
 type contents struct {
 	core.Recovered
-	copies   []core.Copy
 	replicas memlog.Replicas
 }
 
 func (c contents) snapshot() contents {
-	c.Items, c.Stories, c.copies = slices.Clip(c.Items), slices.Clip(c.Stories), slices.Clip(c.copies)
+	c.Items, c.Stories = slices.Clip(c.Items), slices.Clip(c.Stories)
 	c.replicas = slices.Clip(c.replicas)
 	return c
 }
@@ -66,7 +66,7 @@ func (c contents) recover() core.Recovered {
 }
 
 func (d *disk) log(entry core.Log, done func(error)) {
-	d.write(write{func(c *contents) { c.Items = append(c.Items, entry) }, done})
+	d.write(write{func(c *contents) { c.Items = append(c.Items, entry) }, done, 0})
 }
 
 func (d *disk) checkpoint(point core.Checkpoint, done func(error)) {
@@ -74,25 +74,21 @@ func (d *disk) checkpoint(point core.Checkpoint, done func(error)) {
 		c.Column, c.Through, c.Names, c.Lapsed = point.Column, point.Through, point.Names, point.Lapsed
 		c.Stories = append(c.Stories, point.Stories...)
 		c.Items = slices.DeleteFunc(slices.Clone(c.Items), func(l core.Log) bool { return l.Seq <= point.Through })
-	}, done})
-}
-
-func (d *disk) copy(one core.Copy, done func(error)) {
-	d.write(write{func(c *contents) {
-		if c.copies = append(c.copies, one); one.Through > 0 {
-			c.copies = slices.DeleteFunc(slices.Clone(c.copies), func(old core.Copy) bool { return old.Seq <= one.Through })
-		}
-	}, done})
+	}, done, 0})
 }
 
 func (d *disk) replicate(one core.Replica, done func(error)) {
-	d.write(write{func(c *contents) { c.replicas.Apply(one, nil) }, done})
+	w := write{func(c *contents) { c.replicas.Apply(one, nil) }, done, 0}
+	if d.device != nil {
+		w.bytes = replicaBytes(one) - d.writeBytes
+	}
+	d.write(w)
 }
 
 func (d *disk) write(w write) {
 	if d.full {
 		done := w.done
-		w = write{func(*contents) {}, func(error) { done(errDiskFull) }}
+		w = write{func(*contents) {}, func(error) { done(errDiskFull) }, 0}
 	}
 	d.dirty = append(d.dirty, w)
 	d.sync()
@@ -125,9 +121,13 @@ func (d *disk) flush(done func()) {
 	settle := func() { d.clock.after(syncTime+d.slower, done) }
 	if d.device == nil {
 		settle()
-	} else {
-		d.device.write(float64(d.syncing*d.writeBytes), settle)
+		return
 	}
+	bytes := 0
+	for _, w := range d.dirty[:d.syncing] {
+		bytes += d.writeBytes + w.bytes
+	}
+	d.device.write(float64(bytes), settle)
 }
 
 // crash ends the writing process. What it had not synced survives in the

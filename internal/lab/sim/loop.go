@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/cost"
+	"github.com/tidewater-chain/tidewater/internal/protocol/bequest"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
@@ -188,9 +189,8 @@ func (p *process) perform(effect core.Effect) {
 		p.disk.log(e, func(err error) { p.report(core.Logged{Seq: e.Seq, Err: err}) })
 	case core.Checkpoint:
 		p.disk.checkpoint(e, func(err error) { p.report(core.Checkpointed{Err: err}) })
-	case core.Copy:
-		p.background.start(p.charge(cost.LoggedItem, 1), nothing) // either is a proof, and little else
-		p.disk.copy(e, func(err error) { p.report(core.Copied{Seq: e.Seq, Err: err}) })
+	case bequest.Offer:
+		p.bequeath(e)
 	case core.Replica:
 		p.background.start(p.charge(cost.LoggedItem, 1), nothing)
 		p.writeBodies(e.Segments)

@@ -53,9 +53,8 @@ type node struct {
 	life     int
 	born     time.Duration
 	disk     core.Recovered
-	copies   []core.Copy
 	replicas memlog.Replicas
-	copied   time.Duration     // when its last copy is on the disk
+	copied   time.Duration     // when its last replica is on the disk
 	records  chaintest.Records // a builder's
 	links    map[genesis.Node]*link
 	wake     int
@@ -155,7 +154,6 @@ func (w *world) start(n *node) {
 			n.records, cfg.Records = chaintest.Records{}, &n.records
 		}
 	}
-	cfg.Copies = slices.Clone(n.copies)
 	n.life, n.born, n.links, n.waiting, n.paused, n.told = n.life+1, w.now, map[genesis.Node]*link{}, nil, 0, 0
 	if w.g.IsRelay(n.id) {
 		disk := n.disk
@@ -291,8 +289,6 @@ func (w *world) step(n *node, e core.Event) {
 			e.Stories = slices.Concat(n.disk.Stories, e.Stories)
 			n.disk = core.Recovered{Checkpoint: e, Items: slices.DeleteFunc(n.disk.Items, func(l core.Log) bool { return l.Seq <= e.Through })}
 			w.post(n, w.delay(10*time.Millisecond), just(core.Checkpointed{}))
-		case core.Copy:
-			w.copy(n, e)
 		case core.Replica:
 			w.replicate(n, e)
 		case core.Covered:
@@ -312,19 +308,6 @@ func (w *world) step(n *node, e core.Event) {
 			}
 		}
 	}
-}
-
-// copy ends writes in their order, as the disk does.
-func (w *world) copy(n *node, c core.Copy) {
-	w.stats["copies"]++
-	n.copied = max(n.copied, w.now+w.delay(10*time.Millisecond))
-	w.post(n, n.copied-w.now, func() core.Event {
-		if w.chance(w.slowly / 2) {
-			return core.Copied{Seq: c.Seq, Err: fmt.Errorf("full")}
-		}
-		n.copies = append(slices.DeleteFunc(n.copies, func(old core.Copy) bool { return old.Seq <= c.Through }), c)
-		return core.Copied{Seq: c.Seq}
-	})
 }
 
 // replicate ends writes in their order, as the disk does.
@@ -447,7 +430,7 @@ func (w *world) disturb(load int, faults float64) {
 	switch w.IntN(5) {
 	case 0:
 		if w.kill(n); w.chance(0.3) && w.g.IsRelay(n.id) {
-			n.disk, n.copies = core.Recovered{}, nil
+			n.disk, n.replicas = core.Recovered{}, nil
 		}
 		w.after(w.within(8*tick), func() { w.start(n) })
 	case 1:

@@ -14,8 +14,16 @@ func (b *Builder) unexported(id set.RowID, origins set.Bitmap) set.Bitmap {
 	return origins.And(b.shards[id.Shard].strays)
 }
 
-// mayRestore reports whether the builder has caught up, with its peers and with the chain. By then its disk has little that is news.
-func (b *Builder) mayRestore() bool {
+// tendReplicas reads nothing back while the builder's peers may bring it. One that has been removed has no peers to wait for.
+func (b *Builder) tendReplicas() {
+	current := b.current()
+	if b.replicas.Tick(current || b.mesh.Removed()); current && b.notReady() == "" {
+		b.replicas.Bequeath()
+	}
+}
+
+// current reports whether the builder has caught up, with its peers and with the chain.
+func (b *Builder) current() bool {
 	_, behind := b.mesh.Behind()
 	ahead := b.builders(func(p *peers.Peer) bool { return p.Live() && p.Beat.Height > b.mesh.Follower().Tip().Height() })
 	return !behind && b.mesh.Clock().Confirmed() && 3*len(ahead) <= b.mesh.Roster().Builders()

@@ -45,9 +45,6 @@ type Config struct {
 	Random  [32]byte       // secret and new at every start; the source of salts
 	Shape   overlay.Shape  // nil in a node; experiments/provers races other overlays
 
-	// Copies are those that its disk held when it started, by rising Seq.
-	Copies []Copy
-
 	// Replicas is a builder's disk, or nil if there is nothing to read back.
 	Replicas ReplicaLog
 
@@ -220,24 +217,6 @@ type (
 	Span struct{ First, Last set.Tick }
 	// Checkpointed is an event.
 	Checkpointed struct{ Err error }
-)
-
-// Any node's disk.
-type (
-	// Copy is an effect: sync some of other relays' segments with a proof, and then forget
-	// the copies with Seq <= Through. Copied follows. One with no segments has no proof.
-	Copy struct {
-		Seq, Through uint64         // Seq rises, across restarts too
-		proof.Input                 // with the segments' rows open
-		Segments     []*set.Segment // whole, and in order
-		// Ages says for each of those how long the node has run at least, since its last receipt. It is nil if all are 0.
-		Ages []time.Duration
-	}
-	// Copied is an event.
-	Copied struct {
-		Seq uint64
-		Err error
-	}
 )
 
 // Recovered is what a relay's disk held when it started.

@@ -195,7 +195,7 @@ func (g *Gate) Offered() {
 	g.asked[0]++
 }
 
-// Take counts an item that was offered as accepted. There must be Room.
+// Take counts an item as accepted. One that is taken with no Room is paid for by the next tokens.
 func (g *Gate) Take() {
 	lent := min(g.unspent, 1)
 	g.items, g.unspent, g.tokens = g.items+1, g.unspent-lent, g.tokens-float64(1-lent)

@@ -34,7 +34,6 @@ func (m *Mesh) unlinked(p *peers.Peer) {
 	m.follower.Forget(p.Node)
 	m.tally.Forget(p.Node)
 	m.secrets.Unlinked(p)
-	m.keeper.Forget(p)
 	m.role.Unlinked(p)
 }
 
@@ -96,11 +95,6 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 		return nil
 	}
 	switch message := message.(type) {
-	case *wire.Keep:
-		if p.IsRelay() {
-			m.keeper.Ask(p, message)
-			return nil
-		}
 	case *wire.SecretPull:
 		return m.secrets.Pull(p, message)
 	case *wire.Secret:
@@ -110,7 +104,7 @@ func (m *Mesh) dispatch(p *peers.Peer, message wire.Message) error {
 		if p.IsRelay() {
 			return m.fetcher.Receive(p.Node, message, p.Subscribed)
 		}
-	case *wire.Pull, *wire.Have, *wire.Want, *wire.Ask, *wire.Loan, *wire.Receipt, *wire.Vouchers:
+	case *wire.Pull, *wire.Have, *wire.Want, *wire.Ask, *wire.Loan, *wire.Vouchers:
 	default:
 		return m.follower.Receive(p.Node, message)
 	}

@@ -69,5 +69,4 @@ func (m *Mesh) Proven(c fold.Claim, segments []*set.Segment) {
 		*newest = max(*newest, name.Tick)
 	}
 	m.role.Proven(c, segments)
-	m.keeper.Serve()
 }

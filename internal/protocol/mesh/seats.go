@@ -88,6 +88,9 @@ func (m *Mesh) vacate() {
 	m.contested = nil
 }
 
+// Removed reports whether the node's key has left the roster, or is about to.
+func (m *Mesh) Removed() bool { return m.Roster().Latest(m.cfg.Self).Follows(m.cfg.Term) }
+
 // unseated says why the node has no seat in this tick, or returns "".
 func (m *Mesh) unseated() string {
 	switch holder := m.Roster().Holder(m.cfg.Self, m.seats.Epoch); {
@@ -95,7 +98,7 @@ func (m *Mesh) unseated() string {
 		return "its key has left the roster"
 	case !holder.Holds(m.cfg.Term):
 		return "its place in the roster has not begun"
-	case !m.HasPeer() && m.Roster().Latest(m.cfg.Self).Follows(m.cfg.Term):
+	case !m.HasPeer() && m.Removed():
 		return "its key has left the roster, or is about to" // the others hang up on a builder before it hears of that block
 	}
 	return ""

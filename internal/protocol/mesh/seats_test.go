@@ -190,7 +190,7 @@ func TestAnAmendmentThatEverybodyHearsOfLateEndsNoLink(t *testing.T) {
 		}
 	}
 	if c, ok := s.Builder().Coverage(s.Body(1).ID()); !ok || c.Segment.Name().Origin == seat {
-		t.Errorf("the item is covered: %v; it must be, and only in a keeper's segment", ok)
+		t.Errorf("the item is covered: %v; it must be, and only in an heir's segment", ok)
 	}
 	for relay := seat + 1; relay < relays; relay++ {
 		if s.Relay(relay).Segment(void.Segment) != nil {

@@ -212,93 +212,6 @@ func TestARelayThatKeepsRestartingLetsGoOfAnExpiredItemInItsLog(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatKeepsRestartingLetsGoOfWhatHasLongExpired(t *testing.T) {
-	t.Parallel()
-	s := newStage(3)
-	s.RestoresCopies = true
-	confirm(t, s, 1, lasting(s, 10*time.Second))
-	for range 4 {
-		s.Ticks(ticksIn(item.MaxLifetime / 2))
-		s.Kill(0)
-		s.Start(0)
-	}
-	kept := slices.ContainsFunc(s.Nodes[0].Copies, func(c core.Copy) bool { return len(c.Segments) > 0 })
-	knownbug.Expect(t, 183, kept, "it has run for twice the longest life, and its copies still have the item")
-}
-
-// keptAge reports whether node 0's disk has a copy of an item, and with what age.
-func keptAge(s *stage.Stage, body item.Body) (age time.Duration, kept bool) {
-	for _, c := range s.Nodes[0].Copies {
-		for i, segment := range c.Segments {
-			if slices.Contains(segment.IDs(), body.ID()) {
-				if c.Ages != nil {
-					age = c.Ages[i]
-				}
-				return age, true
-			}
-		}
-	}
-	return 0, false
-}
-
-// liveBusily restarts node 0, and has it keep one more item of relay 1's in each of some spans of 10 s.
-func liveBusily(t *testing.T, s *stage.Stage, spans int, skew time.Duration) {
-	s.Kill(0)
-	s.Start(0)
-	for range spans {
-		s.Ticks(ticksIn(5 * time.Second))
-		accept(t, s, 1, lasting(s, skew+10*time.Second))
-		s.Ticks(ticksIn(5 * time.Second))
-	}
-}
-
-func TestTheCopiesOfAKeeperThatKeepsRestartingDoNotGrow(t *testing.T) {
-	t.Parallel()
-	s := newStage(3)
-	s.RestoresCopies = true
-	body := lasting(s, 10*time.Second)
-	confirm(t, s, 1, body)
-	for life := 1; life <= 4; life++ {
-		liveBusily(t, s, 4, 0)
-		if age, kept := keptAge(s, body); life <= 2 && !kept || life == 4 && kept || age > time.Duration(life)*41*time.Second {
-			t.Fatalf("after %d lives of 40 s, it has the first item: %v, aged %v", life, kept, age)
-		}
-	}
-}
-
-func TestAKeeperTakesAnAgeBackBeforeItPromisesASegmentAgain(t *testing.T) {
-	t.Parallel()
-	s := newStage(3)
-	s.RestoresCopies = true
-	body := lasting(s, 100*time.Second)
-	confirm(t, s, 1, body)
-	s.Ticks(20)
-	skewAll(s, time.Hour)
-	restartAll(s, func() {})
-	liveBusily(t, s, 3, time.Hour)
-	if age, _ := keptAge(s, body); age == 0 {
-		t.Fatal("the item seems to have expired, and has no age")
-	}
-	story, _ := s.Relay(1).Story(body.ID())
-	receipts := 0
-	s.Intercept = func(from int, e core.Effect) core.Effect {
-		if send, ok := e.(core.Send); ok && from == 0 && send.Message.Kind() == wire.KindReceipt {
-			if slices.ContainsFunc(send.Message.(*wire.Receipt).Segments, func(v wire.Version) bool { return v.Tick == story.Segment.Tick }) {
-				receipts++
-				if age, kept := keptAge(s, body); !kept || age > 0 {
-					t.Errorf("it promises anew what its disk has: %v, aged %v", kept, age)
-				}
-			}
-		}
-		return e
-	}
-	skewAll(s, 0)
-	restartAll(s, func() {})
-	if s.Ticks(40); receipts == 0 {
-		t.Error("it gives no receipt")
-	}
-}
-
 func TestShortLivesLetGoOfNoItemEarly(t *testing.T) {
 	const life = 20 * time.Second
 	for name, c := range map[string]struct {
@@ -530,7 +443,7 @@ func TestANameThatNoCheckpointHadCostsNoItemWhenItIsSignedAgain(t *testing.T) {
 		t.Fatalf("the story is %+v, and the disk has the names %v", story, s.Nodes[0].Disk.Names)
 	}
 	s.Kill(0)
-	s.Ticks(14) // its keepers have the segment
+	s.Ticks(14) // the builder has the segment
 	skewAll(s.Stage, 0)
 	s.restartAll()
 	s.Ticks(8)

@@ -148,16 +148,10 @@ func (r *Relay) reconcile(disk core.Recovered) {
 // returned takes up a segment of this relay's column that this life did not
 // make. It is covered, but not durable here until the next checkpoint.
 func (r *Relay) returned(s *set.Segment) {
-	var kept map[item.ID]bool
 	for _, body := range s.Items() {
 		id := body.ID()
 		if _, known := r.stories.tell(id); !known { // it was accepted under this key, and the disk has no trace of it
-			if kept == nil && r.damage == 0 {
-				kept = r.mesh.Keeper().Items()
-			}
-			if r.damage == 0 && !kept[id] { // or else it was salvaged, which needs no log
-				r.damage = 1
-			}
+			r.damage = max(r.damage, 1)
 			r.stories.begin(id, body.Expiry()).inherited = true
 		}
 		r.stories.cover(id, s.Name())

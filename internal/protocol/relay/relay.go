@@ -57,7 +57,6 @@ type Relay struct {
 	intake
 	lobby
 	confirmation
-	keepers
 	borrower
 	lineup
 	names
@@ -238,11 +237,10 @@ func (r role) Tick() {
 	r.mesh.Follower().AskFurther(r.unsearched)
 	r.loseUnsignable()
 	r.salvageAhead()
-	r.salvageKept()
+	r.salvageInherited()
 	if r.mesh.MayFold() {
 		r.fold()
 	}
-	r.askKeepers()
 	r.loseUnkept()
 	r.bundle()
 	r.checkpoint()

@@ -11,7 +11,7 @@ import (
 // Good items can be in a segment that the chain will not take: its key had been removed, a second process with that key has
 // had its name, or its tick is yet to come. The items' own proofs are gone, so the aggregate that the segment is under stands for them.
 //
-// Invariant: a relay that has answered for such a segment, to a client or with a receipt, puts its items in a new one. They
+// Invariant: a relay that has such a segment of its own puts the items in a new one. They
 // stay on the disk in the old one meanwhile, so a restart only does it again. The ledger includes none twice.
 
 // salvage lines up those items of a segment that a test picks. They go in no log.
@@ -93,46 +93,4 @@ func (r *Relay) salvageAhead() {
 			})
 		}
 	}
-}
-
-// salvageKept is for each tick. A hostile peer can sign rivals at will, so its items get only the room that clients leave, and none in an overload.
-func (r *Relay) salvageKept() {
-	if r.notReady() != "" || !r.mesh.Clock().Trusted() || r.mesh.InDoubt() || len(r.held) > 0 || r.gate.Overloaded() {
-		return
-	}
-	places := r.cfg.Genesis.SegmentCeiling() / 2
-	for kept := range r.mesh.Keeper().Promises {
-		rival := r.mesh.Follower().Outrivalling(kept.Segment)
-		if rival == nil && !r.mesh.Roster().Void(kept.Segment) {
-			continue
-		}
-		included := func(id item.ID, _ item.Body) bool {
-			return rival != nil && rival.Settlement.Tags(kept.Name().Row(), id)
-		}
-		if !r.salvageSpare(kept.Segment, kept.Under, kept.Salvaged, &places, included) {
-			return
-		}
-	}
-	r.salvageInherited(&places)
-}
-
-// salvageSpare goes on from a position in a segment while there is room to spare, and reports whether it came to the end. It leaves out the items that a test passes over.
-func (r *Relay) salvageSpare(s *set.Segment, under proof.Input, next, places *int, passes func(item.ID, item.Body) bool) bool {
-	hasRoom := func() bool { return *places > 0 && r.gate.Room(r.mesh.Steady()) > r.gate.Depth()/2 }
-	if !hasRoom() || 2*len(r.waiting) >= r.mostParts() {
-		return false
-	}
-	r.salvage(s, under, func(position int, id item.ID, body item.Body) bool {
-		if position != *next || !hasRoom() {
-			return false
-		}
-		if *next++; body.Expiry() <= r.mesh.Time() || passes(id, body) {
-			return false
-		}
-		r.gate.Offered()
-		r.gate.Take()
-		*places--
-		return true
-	})
-	return *next == s.Len()
 }

@@ -123,9 +123,6 @@ func (r role) Receive(p *peers.Peer, message wire.Message) (bool, error) {
 	case *wire.Pull:
 		r.publisher.Pull(r.mesh.Steady(), p, message)
 		return true, nil
-	case *wire.Receipt:
-		r.takeReceipt(p, message)
-		return true, nil
 	case *wire.Vouchers:
 		r.vouchers.take(p, message.List)
 		return true, nil

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
@@ -9,7 +8,7 @@ import (
 
 // A relay that is cut off may hear late that its key's term has ended. What it has accepted
 // since will never be included through it, so it holds those items as lost.
-// Its keepers carry them too, if they have seats (salvage.go), or else its heirs (bequest.go), but it can no longer hear what comes of that,
+// Its heirs carry them (bequest.go), but it can no longer hear what comes of that,
 // or of any other item. So it tells no story that has not ended, and clients send their items elsewhere.
 
 var errRemoved = core.Refuse(core.CodeRemoved, "this relay's key has left the roster, so it can't tell whether the item is carried or included; send the same bytes to another relay, or ask a builder, and sign no other in its place")
@@ -32,8 +31,7 @@ func (ss *stories) lose(id item.ID) {
 }
 
 func (r *Relay) termIsOver() bool {
-	seats := r.mesh.Roster()
-	return seats.Latest(r.cfg.Self).Follows(r.cfg.Term) && !seats.MaySign(r.cfg.Self, r.cfg.Term, r.mesh.Row())
+	return r.mesh.Removed() && !r.mesh.Roster().MaySign(r.cfg.Self, r.cfg.Term, r.mesh.Row())
 }
 
 // cannotEnd is for an item that has a story. A relay whose term is over hears no more of the chain.
@@ -51,13 +49,13 @@ func (r *Relay) loseUnsignable() {
 	}
 }
 
-// loseUnkept is for a relay whose term is over. Nobody takes its older segments from it, so those that no member keeps may be gone.
+// loseUnkept is for a relay whose term is over. Nobody takes its older segments from it, so those that too few builders have may be gone.
 func (r *Relay) loseUnkept() {
 	if !r.termIsOver() {
 		return
 	}
 	for _, cells := range r.mesh.Pool().Column(r.seat) {
-		if s := r.mesh.Live(cells.Cell(r.seat.Origin)); len(r.receipts[wire.VersionOf(s)]) == 0 {
+		if s := r.mesh.Live(cells.Cell(r.seat.Origin)); !r.enoughVouchers(s) {
 			for _, id := range s.EachID() {
 				r.stories.lose(id)
 			}

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,9 +12,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
+	"github.com/tidewater-chain/tidewater/internal/protocol/bequest"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
-	"github.com/tidewater-chain/tidewater/internal/protocol/keep"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
 	"github.com/tidewater-chain/tidewater/set"
@@ -81,21 +81,6 @@ func TestARelayThatHearsLateOfItsRemovalSaysThatItsItemsAreLost(t *testing.T) {
 	}
 }
 
-func TestARemovedRelayTellsNoStoryThatItCannotEnd(t *testing.T) {
-	s, amended := removedUnawares(t)
-	body := lasting(s, time.Minute)
-	confirm(t, s, 0, body)
-	for relay := range 3 {
-		s.Relay(relay).Follower().Adopt(chain.TrustIn(amended))
-	}
-	if s.Ticks(14); !s.Covered(body) {
-		t.Fatal("its keepers did not carry the item")
-	}
-	if story, _, refusal := s.Relay(0).Tell(body.ID()); refusal == nil || refusal.Code != "removed" {
-		t.Errorf("the builder has the item, and its relay says %q: %v", story.State, refusal)
-	}
-}
-
 func TestARemovedRelayAcknowledgesNoResendThatItCannotEnd(t *testing.T) {
 	var body item.Body
 	s, amended := unawaresIn(t, fixture.NewChain(3, 1, time.Second), genesis.Member{}, func(s *stage.Stage) {
@@ -111,74 +96,17 @@ func TestARemovedRelayAcknowledgesNoResendThatItCannotEnd(t *testing.T) {
 	}
 }
 
-// The batch that removed relay 0 is replaced before it is witnessed, so every node starts again with the old roster.
-func TestNobodyDeletesAnItemForARemovalThatIsNotWitnessed(t *testing.T) {
-	for name, survivor := range map[string]int{"its relay": 0, "a keeper": 1} {
-		t.Run(name, func(t *testing.T) {
-			s, amended := removedUnawares(t)
-			body := lasting(s, time.Minute)
-			confirm(t, s, 0, body)
-			s.Relay(survivor).Follower().Adopt(chain.TrustIn(amended))
-			s.Ticks(40) // for checkpoints and merges
-			s.RestoresCopies, s.Intercept = true, nil
-			for n, node := range s.Nodes {
-				if s.Kill(n); n != survivor {
-					node.Copies = nil
-				}
-				if n != 0 || survivor != 0 {
-					node.Disk = core.Recovered{}
-				}
-			}
-			for n := range s.Nodes {
-				s.Start(n)
-			}
-			if s.Ticks(20); !s.Covered(body) {
-				t.Error("the item is gone")
-			}
-		})
-	}
-}
-
-func TestTheKeepersCarryWhatARelayAcknowledgedAfterItsRemoval(t *testing.T) {
-	for name, restart := range map[string]bool{"as they hear of it": false, "as they start": true} {
-		t.Run(name, func(t *testing.T) {
-			s, amended := removedUnawares(t)
-			var bodies []item.Body
-			for nonce := range 12 {
-				bodies = append(bodies, lasting(s, time.Minute+time.Duration(nonce)*time.Millisecond))
-				if accept(t, s, 0, bodies[nonce]); nonce%4 == 3 {
-					confirm(t, s, 0, bodies[nonce])
-				}
-			}
-			s.Kill(0)
-			for keeper := 1; keeper <= 2; keeper++ {
-				if s.RestoresCopies, s.Nodes[keeper].Roster = true, amended; restart {
-					s.Kill(keeper)
-					s.Start(keeper)
-				} else {
-					s.Relay(keeper).Follower().Adopt(chain.TrustIn(amended))
-				}
-			}
-			s.Ticks(14)
-			for nonce, body := range bodies {
-				if !s.Covered(body) {
-					t.Errorf("item %d was acknowledged, and the builder lacks it", nonce)
-				}
-			}
-		})
-	}
-}
-
 // A block that was locked through a halt keeps its date, so even a relay with all its links can hear late.
 func TestASeatsNextKeyCarriesWhatTheLastAcknowledgedTooLate(t *testing.T) {
 	key := fixture.Key(99)
 	s, amended := replacedUnawares(t, key.Relay("next:1"))
 	body := lasting(s, time.Minute)
-	confirm(t, s, 0, body)
+	accept(t, s, 0, body)
+	s.Ticks(2)
 	s.Relay(0).Follower().Adopt(chain.TrustIn(amended))
 	s.Ticks(14) // for a checkpoint
 	s.Nodes[0].Key = key
-	for n, node := range s.Nodes { // with no copies
+	for n, node := range s.Nodes { // with no replicas
 		node.Roster = amended
 		s.Kill(n)
 	}
@@ -191,22 +119,19 @@ func TestASeatsNextKeyCarriesWhatTheLastAcknowledgedTooLate(t *testing.T) {
 	}
 }
 
-// removedWithItsKeepers has relay 0 acknowledge an item in a cut, and the builders then remove all of its side.
-// The item is from before the removal, so its segment is good, and a keeper that had a seat would carry it.
-func removedWithItsKeepers(t *testing.T) (*stage.Stage, item.Body) { return removedFrom(t, 0) }
-
-// removedFrom is that, but the relays below the first keep their seats.
-func removedFrom(t *testing.T, first int) (*stage.Stage, item.Body) {
+// removedInACut has relay 0 log an item in a cut, and the builders then remove all of its side.
+// The item is from before the removal, so its segment is good, and a peer that had a seat would carry it.
+func removedInACut(t *testing.T) (*stage.Stage, item.Body) {
 	const side, builder = 3, 7
 	s := stage.New(fixture.NewChain(builder, 1, time.Second))
 	for n := side; n <= builder; n++ {
 		s.Kill(n)
 	}
 	body := lasting(s, time.Minute)
-	confirm(t, s, 0, body)
+	accept(t, s, 0, body)
 	r := roster.New(s.Genesis)
 	var requests []byte
-	for relay := first; relay < side; relay++ {
+	for relay := range side {
 		requests = roster.AppendRequests(requests, s.Request(r, relay, genesis.Member{}, fixture.Key(builder)))
 	}
 	d := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
@@ -233,8 +158,8 @@ func removedFrom(t *testing.T, first int) (*stage.Stage, item.Body) {
 	return s, body
 }
 
-func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost(t *testing.T) {
-	s, body := removedWithItsKeepers(t)
+func TestALoggedItemOfARemovedRelayIsCarriedOrCalledLost(t *testing.T) {
+	s, body := removedInACut(t)
 	if story, _ := s.Relay(0).Story(body.ID()); !s.Covered(body) && story.State != core.StateLost {
 		t.Errorf("no member has the item, and its relay says %q", story.State)
 	}
@@ -242,17 +167,17 @@ func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarriedOrCalledLost(t *testin
 
 // handOn does a node's part: it offers the relays from some number on all of its estate. It returns those that took any.
 func handOn(t *testing.T, s *stage.Stage, giver, firstHeir int, declined map[item.ID]bool) (takers []int) {
-	return handOnBy(t, s, new(keep.Will), giver, firstHeir, declined)
+	return handOnBy(t, s, new(bequest.Will), giver, firstHeir, declined)
 }
 
-func handOnBy(t *testing.T, s *stage.Stage, will *keep.Will, giver, firstHeir int, declined map[item.ID]bool) (takers []int) {
-	lots := s.Nodes[giver].Machine.(interface{ Estate() []keep.Lot }).Estate()
+func handOnBy(t *testing.T, s *stage.Stage, will *bequest.Will, giver, firstHeir int, declined map[item.ID]bool) (takers []int) {
+	lots := s.Nodes[giver].Machine.(interface{ Estate() []bequest.Lot }).Estate()
 	for heir := firstHeir; heir < len(s.Genesis.Relays); heir++ {
 		b, ok := will.Draw(lots, heir, 0)
 		if !ok {
 			continue
 		}
-		opened, err := keep.OpenBequest(b.Bytes(), 0, s.Prover)
+		opened, err := bequest.Open(b.Bytes(), 0, s.Prover)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -264,85 +189,31 @@ func handOnBy(t *testing.T, s *stage.Stage, will *keep.Will, giver, firstHeir in
 	return takers
 }
 
-// bequeath has some removed relays do that, and returns how many members took items.
-func bequeath(t *testing.T, s *stage.Stage, givers []int, declined map[item.ID]bool) int {
-	takers := map[int]bool{}
-	for _, giver := range givers {
-		for _, heir := range handOn(t, s, giver, 3, declined) {
-			takers[heir] = true
-		}
-	}
+// bequeath has relay 0 do that, and returns how many members took items.
+func bequeath(t *testing.T, s *stage.Stage, declined map[item.ID]bool) int {
+	takers := handOn(t, s, 0, 3, declined)
 	s.Ticks(8)
 	return len(takers)
 }
 
-func TestAnItemWhoseKeepersAreRemovedWithItsRelayIsCarried(t *testing.T) {
-	s, body := removedWithItsKeepers(t)
-	if takers := bequeath(t, s, []int{0, 1, 2}, nil); takers != 2 || !s.Covered(body) {
+func TestALoggedItemOfARemovedRelayIsCarried(t *testing.T) {
+	s, body := removedInACut(t)
+	if takers := bequeath(t, s, nil); takers != 2 || !s.Covered(body) {
 		t.Errorf("%d members took it, and the builder has it: %v", takers, s.Covered(body))
 	}
 }
 
-func TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayHasStopped(t *testing.T) {
-	for name, restart := range map[string]bool{"by a keeper that runs": false, "from a keeper's disk": true} {
-		t.Run(name, func(t *testing.T) {
-			s, body := removedWithItsKeepers(t)
-			if s.Kill(0); restart {
-				s.RestoresCopies = true
-				s.Kill(1)
-				s.StartAs(1, 0)
-				s.Ticks(2)
-			}
-			if bequeath(t, s, []int{1}, nil); !s.Covered(body) {
-				t.Error("it was acknowledged, and no member has it")
-			}
-		})
-	}
-}
-
-func TestAnHeirCarriesOnceWhatSeveralHandOn(t *testing.T) {
-	s, _ := removedWithItsKeepers(t)
-	bequeath(t, s, []int{0, 1, 2}, nil)
-	bequeath(t, s, []int{0}, nil)
+func TestAnHeirCarriesOnceWhatIsHandedOnAgain(t *testing.T) {
+	s, _ := removedInACut(t)
+	bequeath(t, s, nil)
+	bequeath(t, s, nil)
 	if items := s.Builder().Status().Items; items != 2 {
 		t.Errorf("two heirs carry %d copies of one item", items)
 	}
 }
 
-func TestABuilderHandsOnAVoidSegmentThatOnlyItKeeps(t *testing.T) {
-	const builder = 3
-	s, amended := removedUnawares(t)
-	s.Kill(1)
-	s.Kill(2)
-	s.RestoresCopies = true
-	for _, n := range []int{0, builder} { // so that neither has heard
-		s.Kill(n)
-	}
-	s.Start(0)
-	s.Start(builder)
-	s.Ticks(20)
-	body := lasting(s, time.Minute)
-	confirm(t, s, 0, body)
-	s.Kill(0)
-	s.Kill(builder)
-	for n := 1; n <= builder; n++ {
-		s.Nodes[n].Roster = amended
-		s.Start(n)
-	}
-	if s.Ticks(20); s.Covered(body) {
-		t.Fatal("the builder carries a void segment")
-	}
-	for range 4 { // a bequest has one copy
-		handOn(t, s, builder, 1, nil)
-		s.Ticks(2)
-	}
-	if !s.Covered(body) {
-		t.Error("it was acknowledged, and no relay has it")
-	}
-}
-
 // remind does a node's part for some rounds of reminders, and returns how many there were.
-func remind(t *testing.T, s *stage.Stage, will *keep.Will, giver, rounds int) (reminders int) {
+func remind(t *testing.T, s *stage.Stage, will *bequest.Will, giver, rounds int) (reminders int) {
 	for rounds > 0 {
 		heir, b, ok := will.Remind(s.Relay(giver).Estate())
 		if !ok {
@@ -350,8 +221,10 @@ func remind(t *testing.T, s *stage.Stage, will *keep.Will, giver, rounds int) (r
 			s.Ticks(10)
 		} else if reminders++; reminders > 100 {
 			t.Fatal("a round does not end")
+		} else if s.Nodes[heir].Machine == nil {
+			will.Unanswered(heir, b)
 		} else {
-			s.Relay(heir).Inherit(giver, fixture.Must(keep.OpenBequest(b.Bytes(), 0, s.Prover)), nil)
+			s.Relay(heir).Inherit(giver, fixture.Must(bequest.Open(b.Bytes(), 0, s.Prover)), nil)
 		}
 	}
 	return reminders
@@ -359,8 +232,8 @@ func remind(t *testing.T, s *stage.Stage, will *keep.Will, giver, rounds int) (r
 
 // Whoever has handed it on goes on running.
 func TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt(t *testing.T) {
-	s, body := removedWithItsKeepers(t)
-	will := new(keep.Will)
+	s, body := removedInACut(t)
+	will := new(bequest.Will)
 	for _, heir := range handOnBy(t, s, will, 0, 3, nil) {
 		s.Kill(heir)
 		s.Start(heir)
@@ -371,8 +244,8 @@ func TestAnItemIsCarriedThoughItsHeirsRestartAsTheyTakeIt(t *testing.T) {
 }
 
 func TestRemindersHaveNothingCarriedAgainAndEndWithTheItem(t *testing.T) {
-	s, _ := removedWithItsKeepers(t)
-	will := new(keep.Will)
+	s, _ := removedInACut(t)
+	will := new(bequest.Will)
 	handOnBy(t, s, will, 0, 3, nil)
 	if reminders, items := remind(t, s, will, 0, 4), s.Builder().Status().Items; reminders != 6 || items != 2 {
 		t.Errorf("after three rounds of %d reminders in all, two heirs carry %d copies of one item", reminders, items)
@@ -383,42 +256,41 @@ func TestRemindersHaveNothingCarriedAgainAndEndWithTheItem(t *testing.T) {
 	}
 }
 
-func TestAnItemIsCarriedThoughItsGiverStopsAndItsHeirsRestartAsTheyTakeIt(t *testing.T) {
-	s, body := removedWithItsKeepers(t)
+func TestALoggedItemIsHandedOnAgainWhenItsGiverAndItsHeirsHaveRestarted(t *testing.T) {
+	s, body := removedInACut(t)
 	for _, heir := range handOn(t, s, 0, 3, nil) {
 		s.Kill(heir)
 		s.Start(heir)
 	}
-	for giver := range 3 {
-		s.Kill(giver)
-	}
+	s.Kill(0)
 	s.Ticks(20)
-	knownbug.Expect(t, 38, !s.Covered(body), "two members took it, and none has it")
-}
-
-func TestAnItemWhoseKeepersAreRemovedIsCarriedThoughItsRelayIsDownAndHasItsSeat(t *testing.T) {
-	s, body := removedFrom(t, 1)
-	s.Kill(0)
-	if bequeath(t, s, []int{1, 2}, nil); !s.Covered(body) {
-		t.Error("both of its keepers run, and no member has it")
+	s.StartAs(0, 0)
+	s.Ticks(2)
+	if bequeath(t, s, nil); !s.Covered(body) {
+		t.Error("its relay has it on its disk, and no member has it")
 	}
 }
 
-func TestNoBuilderHandsOnTheSegmentOfARelayThatIsDownAndHasItsSeat(t *testing.T) {
-	const keeper, heir, builder = 1, 3, 7
-	s, _ := removedFrom(t, keeper)
-	s.Kill(0)
-	if b, ok := new(keep.Will).Draw(s.Relay(keeper).Estate(), heir, 0); !ok || s.Relay(heir).Inherit(builder, b, nil) {
-		t.Errorf("there is such a segment: %v; or a builder may hand it on", ok)
+func TestAnHeirThatDoesNotAnswerIsReplaced(t *testing.T) {
+	s, body := removedInACut(t)
+	will := new(bequest.Will)
+	heirs := handOnBy(t, s, will, 0, 3, nil)
+	for _, heir := range heirs {
+		s.Kill(heir)
+	}
+	remind(t, s, will, 0, 2)
+	handOnBy(t, s, will, 0, slices.Max(heirs)+1, nil)
+	if s.Ticks(8); !s.Covered(body) {
+		t.Error("both of its heirs are down, and no other has it")
 	}
 }
 
 func TestNobodyHandsOnTheSegmentOfAKeyThatHasItsSeat(t *testing.T) {
 	const member, heir, builder = 3, 4, 7
-	s, _ := removedWithItsKeepers(t)
+	s, _ := removedInACut(t)
 	accept(t, s, member, lasting(s, 50*time.Second))
 	s.Ticks(14) // for a checkpoint
-	b := keep.Bequest{Input: s.Nodes[member].Disk.Column.Input()}
+	b := bequest.Bequest{Input: s.Nodes[member].Disk.Column.Input()}
 	for _, giver := range []int{0, builder} {
 		if len(b.Segments()) == 0 || s.Relay(heir).Inherit(giver, b, nil) {
 			t.Errorf("node %d may hand on a member's %d segments", giver, len(b.Segments()))
@@ -427,20 +299,20 @@ func TestNobodyHandsOnTheSegmentOfAKeyThatHasItsSeat(t *testing.T) {
 }
 
 func TestAFormerKeyGetsNothingCarriedThatIsUnprovenOrDeclined(t *testing.T) {
-	s, body := removedWithItsKeepers(t)
-	b, _ := new(keep.Will).Draw(s.Relay(0).Estate(), 3, 0)
-	if _, err := keep.OpenBequest(b.Bytes(), 1, s.Prover); err == nil {
+	s, body := removedInACut(t)
+	b, _ := new(bequest.Will).Draw(s.Relay(0).Estate(), 3, 0)
+	if _, err := bequest.Open(b.Bytes(), 1, s.Prover); err == nil {
 		t.Error("it may hand on another shard's segment")
 	}
 	forged := b
 	forged.Open = fixture.Must(set.Of(s.Segment(b.Open.Rows()[0].Head().Tick, 0, 7)))
 	for _, heads := range [][]set.Head{b.Heads, forged.Open.Heads()} {
 		forged.Heads = heads
-		if _, err := keep.OpenBequest(forged.Bytes(), 0, s.Prover); err == nil {
+		if _, err := bequest.Open(forged.Bytes(), 0, s.Prover); err == nil {
 			t.Error("it may hand on a segment that is not under its proof")
 		}
 	}
-	if bequeath(t, s, []int{0}, map[item.ID]bool{body.ID(): true}); s.Covered(body) {
+	if bequeath(t, s, map[item.ID]bool{body.ID(): true}); s.Covered(body) {
 		t.Error("an item that the heirs' application declines is carried")
 	}
 }
@@ -465,6 +337,12 @@ func (s *saga) outrival(body item.Body, nonce int) {
 
 // giveNameAway finalizes a twin's segment, which has the item with a nonce, and the name of the one that relay 0 has an item in.
 func (s *saga) giveNameAway(body item.Body, nonce int) {
+	n, census := s.twinsNotice(body, nonce)
+	s.Post(sagaBuilder, core.Finalized{Notice: n, Census: census})
+}
+
+// twinsNotice makes that batch, and tells nobody.
+func (s *saga) twinsNotice(body item.Body, nonce int) (*chain.Notice, *chain.Census) {
 	story, _, _ := s.Relay(0).Tell(body.ID())
 	twins := s.Aggregate(s.Segment(story.Segment.Tick, 0, nonce, 3))
 	fold := proof.Fold{Inputs: []proof.Input{twins.Input()}, Output: twins.Set, Cutoff: s.Time()}
@@ -472,7 +350,7 @@ func (s *saga) giveNameAway(body item.Body, nonce int) {
 	d := fixture.Must(s.ledger.Draft(s.ID, chain.LimitsOf(s.Genesis), 0, twins))
 	n := chaintest.Commits{}.Sign(&d.Block)
 	s.Records.Add(n, d.Batch)
-	s.Post(sagaBuilder, core.Finalized{Notice: n, Census: s.ledger.Apply(d.Head, d.Batch)})
+	return n, s.ledger.Apply(d.Head, d.Batch)
 }
 
 func TestAnItemThatATwinsSegmentHasIncludedIsNotCalledLost(t *testing.T) {
@@ -501,102 +379,4 @@ func TestARelayPutsTheItemsOfASegmentWhoseNameWentToATwinInAnother(t *testing.T)
 	if _, last := s.hear(body, 20); !last.Final || last.Height == 0 || last.Height != s.included[body.ID()] {
 		t.Errorf("it is in batch %d; its story is %+v", s.included[body.ID()], last)
 	}
-}
-
-// keptFromTheBuilder has relay 0 acknowledge an item that only relays have, and the builder get no more of any.
-func (s *saga) keptFromTheBuilder() item.Body {
-	s.Intercept = func(_ int, e core.Effect) core.Effect {
-		if send, ok := e.(core.Send); ok && send.Peer == sagaBuilder {
-			switch send.Message.(type) {
-			case *wire.Offer, *wire.Proof, *wire.Export:
-				return nil
-			}
-		}
-		return e
-	}
-	body := lasting(s.Stage, time.Minute)
-	confirm(s.t, s.Stage, 0, body)
-	return body
-}
-
-func TestATwinsItemIsIncludedFromAnyOneDisk(t *testing.T) {
-	for name, survivor := range map[string]int{"its own": 0, "a keeper's": 1} {
-		t.Run(name, func(t *testing.T) {
-			s := newSaga(t)
-			body := s.keptFromTheBuilder()
-			s.Ticks(20) // for a checkpoint and a merge
-			s.giveNameAway(body, 2)
-			for relay := range sagaBuilder { // before the notice has come
-				if s.Kill(relay); relay != survivor {
-					s.Nodes[relay].Disk, s.Nodes[relay].Copies = core.Recovered{}, nil
-				}
-			}
-			s.RestoresCopies, s.Intercept = true, nil
-			s.Start(survivor)
-			s.Start(2)
-			s.Ticks(2)
-			if s.blocks(14); s.included[body.ID()] == 0 {
-				t.Error("it was acknowledged, and is in no batch")
-			}
-		})
-	}
-}
-
-func TestAKeeperThatRestartsAfterASalvageReportsNoDamage(t *testing.T) {
-	s, amended := removedUnawares(t)
-	body := lasting(s, time.Minute)
-	confirm(t, s, 0, body)
-	s.Kill(0)
-	s.RestoresCopies = true
-	holdBack[core.Checkpoint](s, 1)
-	s.Nodes[1].Roster = amended
-	s.Relay(1).Follower().Adopt(chain.TrustIn(amended))
-	s.Ticks(4)
-	s.Kill(1)
-	s.Start(1)
-	s.Ticks(8)
-	if _, back := s.Relay(1).Story(body.ID()); !back || s.Relay(1).Status().Damage > 0 {
-		t.Errorf("its segment has come back: %v; its damage is %d", back, s.Relay(1).Status().Damage)
-	}
-}
-
-// Clients send 92% of the rating throughout. Each keeper carries all of the void items.
-func TestASalvageHasNoClientRefusedWithinTheRating(t *testing.T) {
-	const relays, perTick = 4, 46
-	refused := func(salvage bool) (refused int) {
-		network := fixture.NewChain(relays, 1, time.Second)
-		network.Genesis.RatedItemsPerS = 100
-		s, amended := unawaresIn(t, network, genesis.Member{})
-		nonce := 0
-		load := func(first, ticks int) {
-			for range ticks {
-				for range perTick {
-					nonce++
-					it := lasting(s, time.Minute).Decode()
-					it.Nonce = uint64(nonce)
-					s.Submit(first+nonce%(relays-first), fixture.Must(it.Encode()))
-				}
-				s.Ticks(1)
-			}
-		}
-		load(0, 30)
-		s.Kill(0)
-		for keeper := 1; keeper < relays && salvage; keeper++ {
-			s.Relay(keeper).Follower().Adopt(chain.TrustIn(amended))
-		}
-		load(1, 30)
-		for _, node := range s.Nodes {
-			for _, a := range stage.Outcomes(node) {
-				if a.Refusal != nil {
-					refused++
-				}
-			}
-		}
-		return refused
-	}
-	if n := refused(false); n > 0 {
-		t.Errorf("with no salvage, %d items were refused", n)
-	}
-	n := refused(true)
-	knownbug.Expect(t, 167, n > 0, "%d items were refused", n)
 }

@@ -3,6 +3,7 @@
 // Invariant: a segment that has been reported as synced is on the disk under a verified proof, until a witnessed batch settles it
 // or closes its expiry, or else until the builder has run for the longest lifetime and the pool no longer has it.
 // No wall clock deletes anything. Whenever the pool lacks the segment, as after a restart, it is made live again.
+// If it can't be, or no other builder would propose it, its items are handed to relays until they come back in another (orphan.go).
 //
 // The disk is a log. Each record is some segments and a proof that the builder already had, so a sync waits for no proving,
 // and nothing is ever rewritten (write.go). Space comes back from the log's front (retain.go). Only a start or a fault has it read (restore.go).
@@ -31,6 +32,7 @@ type Log struct {
 	writer
 	retention
 	reader
+	orphanage
 }
 
 // record is what the builder remembers of a replica that is on the disk, or on its way. The proof is only on the disk.
@@ -45,7 +47,7 @@ type record struct {
 
 // New returns a log that carries on from the disk in a config. It reports segments to synced, each time that they are written.
 func New(cfg core.Config, m *mesh.Mesh, synced func([]*set.Segment)) *Log {
-	l := &Log{mesh: m, cfg: cfg, synced: synced, writer: writer{unsynced: cells{}}}
+	l := &Log{mesh: m, cfg: cfg, synced: synced, writer: writer{unsynced: cells{}}, orphanage: newOrphanage()}
 	if cfg.Replicas != nil {
 		l.inherited = cfg.Replicas.Last()
 	}
@@ -56,6 +58,7 @@ func New(cfg core.Config, m *mesh.Mesh, synced func([]*set.Segment)) *Log {
 // Tick is for each tick. The log is read back only while mayRestore holds, since a builder's peers bring nearly all of it sooner.
 func (l *Log) Tick(mayRestore bool) {
 	l.tickWriter()
+	l.forgetOrphans()
 	l.review()
 	l.trim()
 	l.mayRestore = mayRestore
@@ -71,6 +74,8 @@ func (l *Log) Handle(event core.Event) bool {
 		l.paged(e)
 	case restored:
 		l.restored(e)
+	case drawn:
+		l.mesh.Emit(e.Offer)
 	default:
 		return false
 	}

@@ -22,7 +22,7 @@ func ticksIn(d time.Duration) int { return int(d / set.DefaultTick) }
 func newStage(n *fixture.Network) *stage.Stage {
 	n.Genesis.MaxProofBytes = 4 << 10
 	s := stage.New(n)
-	s.RestoresCopies = true
+	s.RestoresReplicas = true
 	return s
 }
 
@@ -49,7 +49,7 @@ func feed(t *testing.T, s *stage.Stage, ticks int, life time.Duration) (bodies [
 func restartOnTheBuildersDisk(s *stage.Stage, skew time.Duration) {
 	for n, node := range s.Nodes {
 		s.Kill(n)
-		node.Disk, node.Copies, node.Skew = core.Recovered{}, nil, skew
+		node.Disk, node.Skew = core.Recovered{}, skew
 	}
 	for n := range s.Nodes {
 		s.Start(n)

@@ -36,6 +36,10 @@ type restored struct {
 
 // wantedBack reports whether a segment that is neither settled nor expired should be read from the disk.
 func (l *Log) wantedBack(s *set.Segment) bool {
+	return l.revivable(s) || l.displaced(s) && !l.adopted[s.Digest()]
+}
+
+func (l *Log) revivable(s *set.Segment) bool {
 	id, pool := s.Name().Row(), l.mesh.Pool()
 	return pool.Current(id) && !pool.Find(id).Known.Has(s.Name().Origin) && !l.mesh.Roster().Void(s)
 }
@@ -131,19 +135,22 @@ func prove(replicas []core.Replica, system proof.System) (e restored, err error)
 	return e, err
 }
 
-// restored makes live what is still wanted. Its origin's credit has no say: that paid for it once.
+// restored makes live what can be, and adopts the rest. An origin's credit has no say: that paid for it once.
 func (l *Log) restored(e restored) {
 	l.busy = false
 	l.records = slices.DeleteFunc(l.records, func(r *record) bool { return slices.Contains(e.invalid, r.seq) })
 	var revived []*set.Segment
+	claim := &fold.Whole{Aggregate: e.Aggregate, From: l.cfg.Self}
 	for _, row := range slices.Backward(e.Set.Rows()) {
 		for _, s := range row.Segments() {
-			if l.wantedBack(s) {
+			if l.revivable(s) {
 				l.mesh.Pool().Row(row.ID()).Prove(s)
 				revived = append(revived, s)
+			} else if l.displaced(s) {
+				l.adopt(s, claim)
 			}
 		}
 	}
-	l.mesh.Proven(&fold.Whole{Aggregate: e.Aggregate, From: l.cfg.Self}, revived)
+	l.mesh.Proven(claim, revived)
 	l.restore()
 }

@@ -21,12 +21,16 @@ type retention struct {
 	lastFilled uint64 // the last replica that has segments
 }
 
-// review takes out of some records the segments that have been settled or have expired.
+// review takes out of some records the segments that have been settled or have expired, and looks after the rest.
 func (l *Log) review() {
 	for i := int(l.mesh.Ticks() % reviewTicks); i < len(l.records); i += reviewTicks {
 		if r := l.records[i]; !r.writing {
 			l.sift(r)
-			r.reread = r.reread || slices.ContainsFunc(r.segments, l.wantedBack)
+			for _, s := range r.segments {
+				if r.reread = r.reread || l.wantedBack(s); l.outrivalled(s) {
+					l.adopt(s, nil)
+				}
+			}
 		}
 	}
 }

@@ -46,6 +46,16 @@ func (c cells) put(segments []*set.Segment) {
 	}
 }
 
+// list returns in order what a function picks of each row.
+func (c cells) list(pick func(set.RowID, set.Bitmap) set.Bitmap) (list []wire.Cells) {
+	for _, id := range slices.SortedFunc(maps.Keys(c), set.RowID.Compare) {
+		if origins := pick(id, c[id]); !origins.Empty() {
+			list = append(list, wire.Cells{RowID: id, Origins: origins})
+		}
+	}
+	return list
+}
+
 // take removes a cell, and reports whether it was there.
 func (c cells) take(name set.Name) bool {
 	origins := c[name.Row()]
@@ -58,7 +68,10 @@ func (c cells) take(name set.Name) bool {
 }
 
 // Covered takes segments that have become live.
-func (l *Log) Covered(segments []*set.Segment) { l.unsynced.put(segments) }
+func (l *Log) Covered(segments []*set.Segment) {
+	l.unsynced.put(segments)
+	l.cameAgain(segments)
+}
 
 // Exported writes what is waiting of a verified export.
 func (l *Log) Exported(a proof.Aggregate) {
@@ -72,12 +85,9 @@ func (l *Log) Gather(due func(set.RowID, set.Bitmap) set.Bitmap) {
 	if !l.mayWrite() {
 		return
 	}
-	var wanted []wire.Cells
-	for _, id := range slices.SortedFunc(maps.Keys(l.unsynced), set.RowID.Compare) {
-		if origins := due(id, l.unsynced[id].And(l.mesh.Pool().Find(id).Live)); !origins.Empty() {
-			wanted = append(wanted, wire.Cells{RowID: id, Origins: origins})
-		}
-	}
+	wanted := l.unsynced.list(func(id set.RowID, origins set.Bitmap) set.Bitmap {
+		return due(id, origins.And(l.mesh.Pool().Find(id).Live))
+	})
 	if wanted == nil {
 		return
 	}

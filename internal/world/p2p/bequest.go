@@ -18,6 +18,9 @@ const bequestService = "bequest"
 // maxBequests of relays are read at once, and as many of builders.
 const maxBequests = 4
 
+// ErrNotTaken is for an heir that was reached. It may be busy with an earlier bequest.
+var ErrNotTaken = errors.New("it has not taken them")
+
 // An Heir takes what former relays and builders hand on. Take may wait, and reports whether it has.
 type Heir struct {
 	MaxBytes int
@@ -48,7 +51,7 @@ func (h *Host) Bequeath(heir genesis.Node, encoded []byte) error {
 		return err
 	}
 	if _, err := io.ReadFull(c.stream, make([]byte, 1)); err != nil {
-		return errors.Join(errors.New("it has not taken them"), err)
+		return errors.Join(ErrNotTaken, err)
 	}
 	return nil
 }

@@ -1,0 +1,279 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/chain/chaintest"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
+	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/protocol/bequest"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/item"
+	"github.com/tidewater-chain/tidewater/proof"
+)
+
+// lockedRemoval drafts a block that vacates a seat, as one that is locked through a halt. It returns once the removal
+// would be in force, and nobody knows of it. Finalize has the builders that run hear of it, and any node that starts later.
+func lockedRemoval(s *stage.Stage, seat genesis.Node) (finalize func() *roster.Roster) {
+	r, relays := roster.New(s.Genesis), len(s.Genesis.Relays)
+	var signers []genesis.Key
+	for builder := range s.Genesis.Builders {
+		signers = append(signers, fixture.Key(relays+builder))
+	}
+	d := fixture.Must(new(chain.Ledger).Draft(s.ID, chain.LimitsOf(s.Genesis), 0, proof.Aggregate{Cutoff: s.Time()}))
+	if err := d.Grant(r, s.ID, roster.AppendRequests(nil, s.Request(r, seat, genesis.Member{}, signers...))); err != nil {
+		panic(err)
+	}
+	s.Ticks(roster.LeadTicks + 2)
+	return func() *roster.Roster {
+		n := chaintest.Commits{}.Sign(&d.Block)
+		for self, node := range s.Nodes {
+			if node.Roster = n.Amend(r); self >= relays {
+				s.Post(self, core.Finalized{Notice: n})
+			}
+		}
+		return n.Amend(r)
+	}
+}
+
+// wipeRelays starts the relays again on empty disks, but for relay 0, which stays down.
+func wipeRelays(s *stage.Stage) {
+	for relay := range s.Genesis.Relays {
+		s.Kill(relay)
+		s.Nodes[relay].Disk = core.Recovered{}
+	}
+	for relay := 1; relay < len(s.Genesis.Relays); relay++ {
+		s.Start(relay)
+	}
+}
+
+func restart(s *stage.Stage, n genesis.Node) {
+	s.RestoresReplicas = true
+	s.Kill(n)
+	s.Start(n)
+}
+
+// ignoreOffers has the first so many bequests of builders come to nothing, as when their heirs lie, die or restart.
+func ignoreOffers(s *stage.Stage, count int) {
+	s.Intercept = func(_ int, e core.Effect) core.Effect {
+		if _, offers := e.(bequest.Offer); offers && count > 0 {
+			count--
+			return nil
+		}
+		return e
+	}
+}
+
+func TestWhatABuilderVouchedForIsCarriedOnceThoughItsRelayHadBeenRemoved(t *testing.T) {
+	const relays, builders = 5, 4
+	for name, c := range map[string]struct {
+		restarts bool
+		ignored  int
+	}{"as they hear of it": {}, "from their disks": {restarts: true}, "after three heirs have failed": {ignored: 3 * builders}} {
+		t.Run(name, func(t *testing.T) {
+			s := stage.New(fixture.NewChain(relays, builders, time.Second))
+			finalize := lockedRemoval(s, 0)
+			var bodies []item.Body
+			for nonce := range 12 {
+				bodies = append(bodies, lasting(s, time.Minute+time.Duration(nonce)*time.Millisecond))
+				if accept(t, s, 0, bodies[nonce]); nonce%4 == 3 {
+					confirm(t, s, 0, bodies[nonce])
+				}
+			}
+			finalize()
+			wipeRelays(s)
+			for builder := relays; builder < len(s.Nodes) && c.restarts; builder++ {
+				restart(s, builder)
+			}
+			if s.Ticks(2); s.Covered(bodies[0]) {
+				t.Fatal("the builder carries a void segment")
+			}
+			ignoreOffers(s, c.ignored)
+			s.Ticks(6 * bequest.TurnTicks)
+			if lacking := slices.DeleteFunc(slices.Clone(bodies), s.Covered); len(lacking) > 0 || s.Builder().Status().Items != len(bodies) {
+				t.Errorf("the builder lacks %d of the %d items, and holds %d", len(lacking), len(bodies), s.Builder().Status().Items)
+			}
+		})
+	}
+}
+
+func TestARemovedRelayTellsNoStoryThatItCannotEnd(t *testing.T) {
+	s := stage.New(fixture.NewChain(3, 1, time.Second))
+	finalize, body := lockedRemoval(s, 0), lasting(s, time.Minute)
+	confirm(t, s, 0, body)
+	s.Relay(0).Follower().Adopt(chain.TrustIn(finalize()))
+	if s.Ticks(3 * bequest.TurnTicks); !s.Covered(body) {
+		t.Fatal("no heir carried the item")
+	}
+	if story, _, refusal := s.Relay(0).Tell(body.ID()); refusal == nil || refusal.Code != "removed" {
+		t.Errorf("the builder has the item, and its relay says %q: %v", story.State, refusal)
+	}
+}
+
+// The batch that removed relay 0 is replaced before it is witnessed, so every node starts again with the old roster.
+func TestNobodyDeletesAnItemForARemovalThatIsNotWitnessed(t *testing.T) {
+	for name, survivor := range map[string]int{"its relay": 0, "a builder": 3} {
+		t.Run(name, func(t *testing.T) {
+			s := stage.New(fixture.NewChain(3, 1, time.Second))
+			finalize, body := lockedRemoval(s, 0), lasting(s, time.Minute)
+			confirm(t, s, 0, body)
+			ignoreOffers(s, 100)
+			s.Relay(0).Follower().Adopt(chain.TrustIn(finalize()))
+			s.Ticks(40)
+			s.RestoresReplicas = true
+			for n, node := range s.Nodes {
+				if s.Kill(n); n != survivor {
+					node.Disk, node.Replicas = core.Recovered{}, nil
+				}
+				node.Roster = roster.New(s.Genesis)
+			}
+			for n := range s.Nodes {
+				s.Start(n)
+			}
+			if s.Ticks(20); !s.Covered(body) {
+				t.Error("the item is gone")
+			}
+		})
+	}
+}
+
+// The proposer had the other twin's segment first. Those that vouched for this one never propose.
+func TestATwinsItemIsIncludedFromAnyOneDisk(t *testing.T) {
+	const holder = sagaBuilder + 1
+	for name, c := range map[string]struct{ survivor, restarts int }{"its own": {0, 0}, "a builder's that runs": {holder, 0}, "a builder's that restarts": {holder, 1}} {
+		t.Run(name, func(t *testing.T) {
+			s := sagaOf(t, fixture.NewChain(3, 4, time.Second))
+			s.Kill(sagaBuilder)
+			s.Ticks(12)
+			body := lasting(s.Stage, time.Minute)
+			confirm(t, s.Stage, 0, body)
+			s.Ticks(14) // for a checkpoint
+			n, census := s.twinsNotice(body, 2)
+			disk := s.Nodes[0].Disk
+			if wipeRelays(s.Stage); c.survivor == 0 {
+				s.Nodes[0].Disk = disk
+				s.Start(0)
+			}
+			s.RestoresReplicas = true
+			for builder := sagaBuilder; builder < len(s.Nodes); builder++ {
+				if builder != c.survivor {
+					s.Nodes[builder].Replicas = nil
+				}
+				if builder != c.survivor || c.restarts > 0 {
+					restart(s.Stage, builder)
+				}
+				s.Post(builder, core.Finalized{Notice: n, Census: census})
+			}
+			s.Ticks(2)
+			if s.blocks(2 * bequest.TurnTicks); s.included[body.ID()] == 0 {
+				t.Error("it was acknowledged, and is in no batch")
+			}
+		})
+	}
+}
+
+// The item's relay is gone, and the other builder that vouched for it has lost its disk, or lied.
+func TestABuilderThatLeavesHandsOnWhatItVouchedFor(t *testing.T) {
+	const relays, leaver = 4, 4
+	for name, restarts := range map[string]bool{"while it runs": false, "from its disk": true} {
+		t.Run(name, func(t *testing.T) {
+			s := stage.New(fixture.NewChain(relays, 4, time.Second))
+			finalize, body := lockedRemoval(s, leaver), lasting(s, time.Minute)
+			confirm(t, s, 0, body)
+			s.Intercept = func(from int, e core.Effect) core.Effect { // the others refuse its key
+				if dial, ok := e.(core.Dial); ok && (from == leaver || dial.Peer == leaver) {
+					s.Post(from, core.DialFailed{Peer: dial.Peer})
+					return nil
+				}
+				return e
+			}
+			finalize()
+			wipeRelays(s)
+			for builder := leaver + 1; builder < len(s.Nodes); builder++ {
+				s.Nodes[builder].Replicas = nil
+				restart(s, builder)
+			}
+			if restarts {
+				s.Kill(leaver)
+				s.StartAs(leaver, 0)
+			}
+			if s.Ticks(20); s.Covered(body) {
+				t.Fatal("another builder has the item")
+			}
+			handOn(t, s, leaver, 1, nil)
+			if s.Ticks(8); !s.Covered(body) {
+				t.Error("it was acknowledged, and no member has it")
+			}
+		})
+	}
+}
+
+// salvageUnderLoad has clients send 46 items a tick, of a rating of 50, while relay 0 has been removed unawares. It then
+// dies, and they send some number a tick to the others. It returns the items that are void, and how many were refused.
+func salvageUnderLoad(perTick int, removes bool) (s *stage.Stage, void []item.Body, refused int) {
+	const relays = 4
+	network := fixture.NewChain(relays, 1, time.Second)
+	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 100, 4<<10
+	s = stage.New(network)
+	finalize, nonce := lockedRemoval(s, 0), 0
+	load := func(first, perTick, ticks int) {
+		for range ticks {
+			for range perTick {
+				nonce++
+				it := lasting(s, 100*time.Second).Decode()
+				it.Nonce = uint64(nonce)
+				body, relay := fixture.Must(it.Encode()), first+nonce%(relays-first)
+				if a, taken := s.Submit(relay, body); relay == 0 && taken && a.Refusal == nil {
+					void = append(void, body)
+				}
+			}
+			s.Ticks(1)
+			for _, node := range s.Nodes {
+				for _, a := range stage.Effects[core.Answer](node) {
+					if a.Refusal != nil && a.Refusal.Code != core.CodeUnconfirmed {
+						refused++
+					}
+				}
+				node.Effects = nil
+			}
+		}
+	}
+	load(0, 46, 30)
+	s.Ticks(1)
+	if s.Kill(0); removes {
+		finalize()
+	}
+	load(1, perTick, 120)
+	return s, void, refused
+}
+
+func TestASalvageHasNoClientRefusedWithinTheRating(t *testing.T) {
+	t.Parallel()
+	for _, removes := range []bool{false, true} {
+		s, void, refused := salvageUnderLoad(46, removes)
+		if lacking := len(slices.DeleteFunc(void, s.Covered)); refused > 0 || lacking > 0 {
+			t.Errorf("with a salvage: %v; %d items were refused, and the builder lacks %d of relay 0's", removes, refused, lacking)
+		}
+	}
+}
+
+func TestASalvageGoesOnInAnOverload(t *testing.T) {
+	t.Parallel()
+	s, void, refused := salvageUnderLoad(100, true)
+	if lacking := len(slices.DeleteFunc(void, s.Covered)); refused == 0 || lacking > 0 {
+		t.Errorf("%d items were refused, and the builder lacks %d of the %d void ones", refused, lacking, len(void))
+	}
+}
+
+func TestReplicasGoOnceTheirBatchIsWitnessed(t *testing.T) {
+	s := newSaga(t)
+	confirm(t, s.Stage, 0, lasting(s.Stage, time.Minute))
+	if s.blocks(8); len(s.Nodes[sagaBuilder].Replicas) > 0 {
+		t.Errorf("the builder still has %d replicas", len(s.Nodes[sagaBuilder].Replicas))
+	}
+}
