@@ -10,8 +10,9 @@ import (
 // max_extra_work slows some nodes under a steady load, and each node is then compared with its own earlier self.
 const (
 	// These are the protocol's budget for new links, in any window: a burst, and then a rate for each tick.
-	relayLinkBurst, relayLinksPerTick     = 4, 1.0 / 8
+	relayLinkBurst, relayLinksPerTick     = 4 + 1, 1.0 / 8 // its tries, and its way back
 	builderLinkBurst, builderLinksPerTick = 64, 4
+	spareLinks                            = 8 * 10 // a builder's spare turns, which are for any caller
 
 	// A network is back to normal within normalWithin of the end, if its work and its links are within normalExtra
 	// of what they were, its waits within normalWait, and its refusals those of rated load.
@@ -64,6 +65,7 @@ func (a *audit) checkBudget() {
 		a.checkWorkIsNormal(l, earlier, normal)
 	}
 	a.checkNewLinks(earlier, normal)
+	a.checkBuildersAreKept(earlier+window, normal+window)
 	a.checkServiceIsNormal(earlier, normal)
 }
 
@@ -117,7 +119,7 @@ func (a *audit) checkNewLinks(earlier, normal record.Time) {
 	for node := range a.world.nodes {
 		budget := relayLinkBurst + relayLinksPerTick*ticks
 		if a.plan.IsBuilder(node) {
-			budget = scale * (builderLinkBurst + builderLinksPerTick*ticks)
+			budget = scale*(builderLinkBurst+builderLinksPerTick*ticks) + spareLinks
 		}
 		var ups []record.Time
 		for _, l := range a.world.nodes[node].links {
@@ -140,6 +142,21 @@ func (a *audit) checkNewLinks(earlier, normal record.Time) {
 	}
 	if float64(held) > float64(usual)*(1+normalExtra) || float64(made) > float64(usual)*normalExtra {
 		a.found.add(Expectations, notNormal, "relays made %d links to builders in the 10 s from %v, and then had %d; they had %d before", made, normal, held, usual)
+	}
+}
+
+// checkBuildersAreKept is because a timeout is no evidence against a peer: a relay gives up no builder that has done nothing wrong.
+func (a *audit) checkBuildersAreKept(from, until record.Time) {
+	for relay := range a.plan.Network.Relays {
+		had, kept, spared := false, false, a.world.spared(relay, from, until)
+		for _, l := range a.world.nodes[relay].links {
+			if a.plan.IsBuilder(l.Peer) && l.Up < from && from <= l.Down {
+				had, kept, spared = true, kept || l.Down >= until, spared && a.world.spared(l.Peer, from, until)
+			}
+		}
+		if had && spared && !kept {
+			a.found.add(Expectations, overBudget, "%s lost its builders, though neither it nor they were slowed", a.name(relay))
+		}
 	}
 }
 

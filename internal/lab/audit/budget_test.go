@@ -43,10 +43,13 @@ func TestNoOtherNodeWorksBeyondTheBudgetWhileSomeAreSlowed(t *testing.T) {
 	slowed(t).working(12, func(s *record.Sample) { s.Out += 1.6e6 }, 2).breaks(Expectations, overBudget)
 	slowed(t).working(12, cpu(3000), builder0).passes()
 
-	slowed(t).relinking(2, builder1, 12*second, 6).passes()
-	slowed(t).relinking(2, builder1, 12*second, 7).breaks(Expectations, overBudget)
-	slowed(t).relinking(builder1, 2, 12*second, 144).passes()
-	slowed(t).relinking(builder1, 2, 12*second, 145).breaks(Expectations, overBudget)
+	slowed(t).relinking(2, builder1, 12*second, 7).passes()
+	slowed(t).relinking(2, builder1, 12*second, 8).breaks(Expectations, overBudget)
+	slowed(t).relinking(builder1, 2, 12*second, 224).passes()
+	slowed(t).relinking(builder1, 2, 12*second, 225).breaks(Expectations, overBudget)
+
+	slowed(t).unlink(builder0, 12*second).passes()
+	slowed(t).unlink(builder1, 12*second).breaks(Expectations, overBudget)
 }
 
 func TestASlowedNetworkIsBackToNormalTenSecondsLater(t *testing.T) {
