@@ -20,6 +20,10 @@ const (
 	// dialBurst lets any member link at once, a few times over, however far down the layout has it.
 	dialBurst = 4
 
+	// A builder gives StrangersPerTick handshakes to all the relays that have a nearer builder alive, for each 128 of its places.
+	// Their burst is twice the places that the layout leaves spare.
+	StrangersPerTick, StrangerBurst = 4, 64
+
 	// Between builders each call to a service is a handshake, and catching up is one for each block.
 	callsPerTick = 4
 	callBurst    = 256
@@ -34,17 +38,21 @@ const (
 // Invariant: a member that the layout sends here has one for every dial that the protocol makes.
 // One that has passed over n nearer candidates has 1/(n+1)² of that. There are about as
 // many members at each n, so the sum is under twice the first term, however large the roster.
+// But thousands of relays can be late at once, so at a builder those also share one small budget, of which the nearest have first call.
 type DialQuota struct {
-	g       *genesis.Genesis
-	self    genesis.Node
-	layout  *overlay.Layout
-	linked  func(genesis.Node) bool
-	buckets map[genesis.Node]*rate.Limiter // at most the roster
+	g         *genesis.Genesis
+	self      genesis.Node
+	layout    *overlay.Layout
+	linked    func(genesis.Node) bool
+	buckets   map[genesis.Node]*rate.Limiter // at most the roster
+	strangers *rate.Limiter
 }
 
 // NewDialQuota returns the quota of a node whose links are those for which linked is true.
 func NewDialQuota(g *genesis.Genesis, self genesis.Node, linked func(genesis.Node) bool) *DialQuota {
-	return &DialQuota{g, self, overlay.NewLayout(g), linked, make(map[genesis.Node]*rate.Limiter)}
+	scale := max(1, overlay.MaxFeeds(g)*g.ShardCount()/128)
+	strangers := rate.NewLimiter(rate.Limit(float64(scale*StrangersPerTick)/g.Tick().Length().Seconds()), scale*StrangerBurst)
+	return &DialQuota{g, self, overlay.NewLayout(g), linked, make(map[genesis.Node]*rate.Limiter), strangers}
 }
 
 // Detour counts the nearer candidates that a peer has passed over. A builder knows which
@@ -68,7 +76,8 @@ func (q *DialQuota) Detour(peer genesis.Node) int {
 
 // Take spends one of a peer's handshakes and returns 0, or else returns the time until it has one.
 func (q *DialQuota) Take(now time.Time, peer genesis.Node) time.Duration {
-	far := float64(1 + q.Detour(peer))
+	detour := q.Detour(peer)
+	far := float64(1 + detour)
 	perTick, burst := dialsPerTick/(far*far), dialBurst
 	if !q.g.IsRelay(q.self) && !q.g.IsRelay(peer) {
 		perTick, burst = callsPerTick, callBurst
@@ -78,10 +87,27 @@ func (q *DialQuota) Take(now time.Time, peer genesis.Node) time.Duration {
 		q.buckets[peer] = rate.NewLimiter(rate.Limit(perSecond), burst)
 	}
 	bucket := q.buckets[peer]
-	if bucket.SetLimitAt(now, rate.Limit(perSecond)); bucket.AllowN(now, 1) {
+	bucket.SetLimitAt(now, rate.Limit(perSecond))
+	wait, stranger := until(bucket, now, 1), detour > 0 && !q.g.IsRelay(q.self)
+	if stranger {
+		reserved := min(detour-1, 1) * q.strangers.Burst() / 2
+		wait = max(wait, until(q.strangers, now, 1+reserved))
+	}
+	if wait == 0 {
+		if bucket.AllowN(now, 1); stranger {
+			q.strangers.AllowN(now, 1)
+		}
+	}
+	return wait
+}
+
+// until is how long a bucket takes to hold n tokens.
+func until(bucket *rate.Limiter, now time.Time, n int) time.Duration {
+	lacking := float64(n) - bucket.TokensAt(now)
+	if lacking <= 0 {
 		return 0
 	}
-	return time.Duration((1-bucket.TokensAt(now))/perSecond*float64(time.Second)) + time.Millisecond // never too soon by rounding
+	return time.Duration(lacking/float64(bucket.Limit())*float64(time.Second)) + time.Millisecond // never too soon by rounding
 }
 
 const (

@@ -42,6 +42,33 @@ func TestQuotasAddUpToLittleAndTheNearestLackNothing(t *testing.T) {
 	}
 }
 
+// All the relays are late at once, and each dials a builder that is not its own whenever it is let.
+func TestStrangersShareOneSmallBudgetAndTheNearestHaveFirstCall(t *testing.T) {
+	g := &genesis.Genesis{Shards: 16, Relays: make([]genesis.Member, 4000), Builders: make([]genesis.Member, 40)}
+	const self, ticks = 4000, 20
+	quota, now, strangers := NewDialQuota(g, self, func(genesis.Node) bool { return true }), time.Unix(0, 0), 0
+	var own, next genesis.Node
+	for range ticks {
+		now = now.Add(g.Tick().Length())
+		for relay := range g.Relays {
+			switch detour := quota.Detour(relay); {
+			case detour == 0:
+				own = relay
+			case detour == 1:
+				next = relay
+			case quota.Take(now, relay) == 0:
+				strangers++
+			}
+		}
+	}
+	if strangers == 0 || strangers > StrangerBurst+ticks*StrangersPerTick {
+		t.Errorf("strangers had %d handshakes in %d ticks", strangers, ticks)
+	}
+	if quota.Take(now, own) > 0 || quota.Take(now, next) > 0 {
+		t.Error("they keep out a relay whose first or second builder this is")
+	}
+}
+
 // Each flood is a little more than a backlog, and is spread over two links.
 func TestAPeerThatSendsTooMuchIsReadSlowlyAndLosesNothing(t *testing.T) {
 	for name, flood := range map[string]struct {
