@@ -99,7 +99,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [92](bug-92-seats-picked-for-one-height.md) | seats can be picked to be in a row at one height | open, in whole or part |
 | [93](bug-93-junk-fills-the-consensus-log.md) | a hostile builder could fill another's consensus log | closed |
 | [94](bug-94-unwitnessed-branch.md) | a batch that was never witnessed can be replaced | open, in whole or part |
-| [95](bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | open, in whole or part |
+| [95](bug-95-a-storm-of-dials.md) | when a large cut heals, a storm of dials holds up every builder | closed |
 | [96](bug-96-lost-on-a-builders-word.md) | a relay that had kept its disk said `lost` of included items | closed |
 | [97](bug-97-a-replaced-batch-ends-a-story.md) | a replaced batch can end a story wrongly | closed |
 | [98](bug-98-a-crowded-bucket.md) | a crowded bucket keeps a story from ending | closed |
@@ -196,7 +196,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [189](bug-189-denied-while-still-fetching.md) | builders that were still fetching batches denied their items | closed |
 | [190](bug-190-heads-fetched-for-ever.md) | a relay that had been away for long fetched the same heads for ever | closed |
 | [191](bug-191-a-wiped-relay-speaks-for-the-jury.md) | a wiped relay let builders on old disks deny a final batch | closed |
-| [192](bug-192-a-builder-is-left-with-no-feed.md) | a builder that was cut off with its relays is left with no feed | open, in whole or part |
+| [192](bug-192-a-builder-is-left-with-no-feed.md) | a builder that was cut off with its relays is left with no feed | closed |
 | [193](bug-193-many-blocks-in-a-tick.md) | with many blocks in a tick, hardly any was witnessed | closed |
 | [194](bug-194-a-relay-lets-go-of-its-witnessed-batch.md) | a relay went over to a second witnessed branch with no alarm | closed |
 | [195](bug-195-follow-hides-a-gap.md) | `Follow` from the oldest event could hide a gap | closed |

@@ -20,9 +20,9 @@ func TestScenariosStrikeTheBuildersThatTheyMeanTo(t *testing.T) {
 		"regressions/flapping-builders-are-never-left": {0, 2},
 		"regressions/builders-push-out-an-honest-one":  {0, 4},
 		"regressions/a-leech-keeps-a-builder-unready":  {4, 2},
-		"open/an-idle-relay-learns-too-late":           {0, 1},
+		"regressions/an-idle-relay-learns-too-late":    {0, 1},
 		"open/seed-3000350-idle-and-surrounded":        {198, 1},
-		"open/a-lane-of-censors":                       {8, 1},
+		"regressions/a-lane-of-censors":                {8, 1},
 	} {
 		plan, err := ReadFile("../../../scenarios/" + name + ".toml")
 		if err != nil {

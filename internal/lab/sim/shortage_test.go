@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/internal/lab/sim"
@@ -147,7 +146,9 @@ fault = [{kind = "starve", at = "1s", for = "9s", builders = "all", cores = 1}]`
 	if result.WaitTicks.P99 > 6 {
 		t.Errorf("the p99 wait was %.1f ticks, with %d new links", result.WaitTicks.P99, links)
 	}
-	knownbug.Expect(t, 95, links > relays, "%d relays made %d new links with builders in 9 s", relays, links)
+	if links > relays {
+		t.Errorf("%d relays made %d new links with builders in 9 s", relays, links)
+	}
 }
 
 func TestARelayWhoseTimeNobodyDeniesDialsOnlyItsOwnBuilders(t *testing.T) {

@@ -1,7 +1,6 @@
 package peers_test
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -115,62 +114,6 @@ func TestARelayFindsWhicheverBuilderComesBack(t *testing.T) {
 	}
 }
 
-func TestARelayGoesBackToTheBuilderThatItLeftOnlyIfItWasCutOff(t *testing.T) {
-	for _, cut := range []bool{true, false} {
-		s, serving := newSeeker(), func(genesis.Node) *wire.Beat { return &wire.Beat{Subscribed: true} }
-		s.seek(time.Second, 0, serving)
-		home := s.Linked()[0]
-		s.Advance(s.now+time.Millisecond, 0)
-		home.Leave()
-		s.Disconnected(core.Disconnected{Peer: home.Node})
-		if !cut { // it reaches others, and only then loses them
-			s.seek(time.Second, 0, serving)
-			for _, p := range s.Linked() {
-				s.Disconnected(core.Disconnected{Peer: p.Node})
-			}
-		}
-		if s.seek(5*time.Second, 1400*time.Millisecond, nobody); home.Doubted() == cut {
-			t.Errorf("cut off: %v, and it stays away: %v", cut, home.Doubted())
-		}
-	}
-}
-
-func TestABuilderIsExcusedOnlyOnceAndOnlyForACutThatCameAsItWasLeft(t *testing.T) {
-	s, serving := newSeeker(), func(genesis.Node) *wire.Beat { return &wire.Beat{Subscribed: true} }
-	s.seek(time.Second, 0, serving)
-	home := s.Linked()[0]
-	builders := len(s.g.Builders)
-	excused := func(unreachable int) bool {
-		s.now += time.Millisecond
-		s.Advance(s.now, 0)
-		for node := len(s.g.Relays); unreachable > 0; node++ {
-			if node != home.Node {
-				s.Connected(node, false) // so that it is known
-				s.Disconnected(core.Disconnected{Peer: node})
-				s.DialFailed(node)
-				unreachable--
-			}
-		}
-		s.Vouched(s.now)
-		s.now += 10 * time.Second
-		s.Advance(s.now, 0)
-		return !home.Doubted()
-	}
-	if home.Leave(); excused((builders - 1) / 3) {
-		t.Fatal("builders that may all be hostile have excused it")
-	}
-	if excused(builders - 1) {
-		t.Fatal("a later cut has excused it")
-	}
-	s.Forgive(0)
-	if home.Leave(); !excused(builders - 1) {
-		t.Fatal("a cut has not excused it")
-	}
-	if home.Leave(); excused(builders - 1) {
-		t.Error("a second cut has excused it again")
-	}
-}
-
 func TestTwoBuildersThatDeclineARelayDoNotKeepItFromTheOthers(t *testing.T) {
 	s := newSeeker()
 	var declining []genesis.Node // the first two that it reaches
@@ -182,6 +125,7 @@ func TestTwoBuildersThatDeclineARelayDoNotKeepItFromTheOthers(t *testing.T) {
 	}
 	served := false
 	for s.now < 30*time.Second {
+		s.Try(patience) // as it does when the mesh brings it no vouchers
 		s.seek(set.DefaultTick/4, set.DefaultTick/4, answer)
 		for _, p := range s.Linked() {
 			s.beat(p, answer(p.Node))
@@ -204,33 +148,6 @@ func TestABuilderThatNobodyDialledDoesNotPushOutOneThatDeclines(t *testing.T) {
 		if n.Find(builder) == nil && n.Connected(builder, false) != nil {
 			t.Errorf("%d took a place", builder)
 		}
-	}
-}
-
-// Its home may be hostile, and so may any third. The lane's wait has grown to 16 s meanwhile.
-func TestARelayWhoseSegmentsAreNotVouchedForTriesEveryBuilderInTurn(t *testing.T) {
-	s, tried := newSeeker(), map[genesis.Node]bool{}
-	refuse := func(d time.Duration, seeking bool) (far int) {
-		lane := overlay.NewLayout(s.g).Lanes(self)[genesis.Rings]
-		for end := s.now + d; s.now < end; s.pass(set.DefaultTick / 4) {
-			if s.HasSegment(); seeking {
-				s.Seek()
-			}
-			for _, builder := range slices.Sorted(maps.Keys(s.flying)) {
-				delete(s.flying, builder)
-				s.Connected(builder, false)
-				s.Disconnected(core.Disconnected{Peer: builder})
-				if tried[builder] = true; builder != lane.Candidate(0) && builder != lane.Candidate(1) {
-					far++
-				}
-			}
-		}
-		return far
-	}
-	refuse(time.Minute, false)
-	clear(tried)
-	if far := refuse(41*time.Second, true); len(tried) < len(s.g.Builders) || far > 4+41 {
-		t.Errorf("in 41 s it tried %d builders, by %d dials beyond its nearest two", len(tried), far)
 	}
 }
 

@@ -3,8 +3,8 @@ package peers
 import (
 	"cmp"
 	"slices"
+	"time"
 
-	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -12,13 +12,13 @@ const (
 	// needEvery is how often a builder believes one relay's need. It bounds the churn that
 	// liars can cause, and so gives each relay that gets a place the time to use it.
 	needEvery set.Ticks = 4
-	// asksPerSegment is how many refusals a relay takes for a receipt. The first may come before the
-	// segment is due, or before the builder has missed a nearer one, or within needEvery of the last need.
-	asksPerSegment = 8
+	// neededFor is how long a builder keeps a link for a relay's need, if nothing shows that the need has ended.
+	neededFor = 10 * time.Minute
 )
 
 // believeNeed is for a relay that has dialled with a segment that this builder should have, and lacks.
 func (t *Table) believeNeed(p *Peer) {
+	p.Need(true)
 	switch home, until := t.isHome(p), t.now+t.cadence.Of(needEvery); {
 	case home && t.now >= p.nextNeed:
 		p.needy, p.nextNeed = true, until
@@ -26,6 +26,19 @@ func (t *Table) believeNeed(p *Peer) {
 		p.guestUntil = until
 	}
 }
+
+// Need records whether a feed's segments seem to have no other way to the builders. If so, this builder keeps the link.
+func (p *Peer) Need(needed bool) {
+	if p.neededUntil = 0; needed {
+		p.neededUntil = p.table.now + neededFor
+	}
+}
+
+// Needed reports whether a linked feed's segments seem to have no other way to the builders.
+func (p *Peer) Needed() bool { return p.Link != nil && p.table.now < p.neededUntil }
+
+// Stranger reports whether a feed has a nearer builder that is alive, and that the layout would have it use instead.
+func (p *Peer) Stranger() bool { return p.Rank.Detour > 0 && !p.table.isHome(p) }
 
 // guest reports whether a relay has lately come in need, though this builder is not its home. That may be hostile.
 func (p *Peer) guest() bool { return p.table.now < p.guestUntil }
@@ -79,73 +92,13 @@ func byNeed(a, b *Peer) int {
 	return falseFirst(b.needy, a.needy)
 }
 
-// HasSegment notes that this relay has a new segment of its own, which its peers may all leave out.
-func (t *Table) HasSegment() { t.asks = asksPerSegment }
-
 func (t *Table) hasBuilder() bool {
 	return slices.ContainsFunc(t.linked, func(p *Peer) bool { return !p.IsRelay() && p.Live() })
 }
 
-// ask dials a relay's home every tick while it has no builder, however long its lane is
-// resting. It can't tell whether it is in need: censors may show its segments to it alone.
-func (t *Table) ask(builders overlay.Lane) {
-	if t.hasBuilder() {
-		return
-	}
-	for step := range builders.Length {
-		p := t.peer(builders.Candidate(step))
-		if p.dial.unreachable || p.dial.active && !p.awaited() || p.Link != nil && p.Health() == Silent {
-			continue
-		}
-		if astray := slices.ContainsFunc(t.left, (*Peer).left) && t.rationed(p); p.due(true) && !astray { // no need is believed there
-			t.dial(p)
-			p.dial.asking = true
-		}
-		return
-	}
-}
-
-// Seek is for each tick in which this relay has a live segment that too few builders have vouched for.
-func (t *Table) Seek() { t.seekUntil = t.now + t.cadence.Of(farEvery) }
-
-// tour has a relay that seeks, and that no builder serves, dial each in turn, however long its lane is resting.
-// It starts from a place that is its own secret. One that reaches none is cut off, and would only add to the storm at the heal.
-func (t *Table) tour(builders overlay.Lane) {
-	if t.now >= t.seekUntil {
-		return
-	}
-	last := t.toured
-	if last != nil && last.Link != nil {
-		last.dial.wanted, t.wanted = true, append(t.wanted, last)
-	}
-	if last != nil && (last.awaited() || t.now-last.dial.at < t.cadence.Of(farEvery)) || t.now-t.builderAt > t.cadence.Of(needEvery) ||
-		slices.ContainsFunc(t.linked, func(p *Peer) bool { return !p.IsRelay() && (p.Serves() || p.dialled && p.Health() == New) }) {
-		return
-	}
-	var next *Peer
-	for step := range builders.Length {
-		if p := t.peer(builders.Candidate((step + t.Secret) % builders.Length)); p.due(false) && (next == nil || p.dial.at < next.dial.at) {
-			next = p
-		}
-	}
-	if next == nil {
-		return
-	}
-	if t.dialFar([]*Peer{next}); next.dial.active {
-		t.toured = next
-	}
-}
-
-// refused notes a link that ended before a beat. An ask leaves the lane's backoff as it
-// is, or the builders after home, which may have room, would never be tried.
+// refused notes a link that ended before a beat.
 func (t *Table) refused(p *Peer) {
-	if !p.dialled { // or a peer could put off a whole lane's dials by its own
-		return
-	}
-	if !p.IsRelay() {
-		t.asks = max(0, t.asks-1)
-	}
-	if d := &p.dial; !d.asking {
-		d.refusals, d.refusedAt = d.refusals+1, t.now
+	if p.dialled { // or a peer could put off a whole lane's dials by its own
+		p.dial.refusals, p.dial.refusedAt = p.dial.refusals+1, t.now
 	}
 }

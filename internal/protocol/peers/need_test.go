@@ -69,45 +69,6 @@ func TestNeedWinsAPlaceOnlyAtHomeAndOnlyNowAndThen(t *testing.T) {
 	})
 }
 
-func TestARelayWithNoBuilderAsksItsHomeEveryTickUntilItsSegmentsAreOld(t *testing.T) {
-	g, layout := crowded()
-	lane := layout.Lanes(self)[genesis.Rings]
-	dead, home := lane.Candidate(0), lane.Candidate(1)
-	var dials []genesis.Node
-	n := &node{g: g, Table: peers.NewTable(g, layout, self, func(e core.Effect) {
-		if dial, ok := e.(core.Dial); ok && !g.IsRelay(dial.Peer) {
-			dials = append(dials, dial.Peer)
-		}
-	}, func(*peers.Peer) {})}
-	asksIn := func(ticks int, busy bool) (asks int) {
-		for range ticks {
-			if dials = nil; busy {
-				n.HasSegment()
-			}
-			n.pass(set.DefaultTick)
-			for _, builder := range dials {
-				if builder == dead {
-					n.DialFailed(builder)
-					continue
-				}
-				if builder == home {
-					asks++
-				}
-				n.Connected(builder, false)
-				n.Disconnected(core.Disconnected{Peer: builder})
-			}
-		}
-		return asks
-	}
-	asksIn(100, false)
-	if asks := asksIn(40, true); asks != 40 {
-		t.Errorf("with a segment in each of 40 ticks, it asked %d times", asks)
-	}
-	if asks := asksIn(40, false); asks < 4 || asks > 10 {
-		t.Errorf("in 40 ticks after its last segment, it asked %d times", asks)
-	}
-}
-
 func TestDiallingAgainRenewsNoNeed(t *testing.T) {
 	const builder = 336
 	g, layout := crowded()

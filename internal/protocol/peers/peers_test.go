@@ -304,17 +304,3 @@ func TestALongerRouteIsNotTakenForAQueueForEver(t *testing.T) {
 		t.Errorf("five minutes later, beats seem to wait %v", p.In.Wait)
 	}
 }
-
-func TestOnlyABuilderThatWasLeftLongEnoughAgoIsForgiven(t *testing.T) {
-	n := newNode()
-	builder := n.Linked()[len(n.Linked())-1]
-	builder.Leave()
-	n.pass(set.DefaultTick)
-	if n.Forgive(2 * set.DefaultTick); !builder.Doubted() {
-		t.Error("it was forgiven at once")
-	}
-	n.pass(set.DefaultTick)
-	if n.Forgive(2 * set.DefaultTick); builder.Doubted() {
-		t.Error("it is still left")
-	}
-}

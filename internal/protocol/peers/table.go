@@ -8,7 +8,7 @@
 // that the layout leaves spare. So every relay can get to an honest builder, and a liar takes two places in all.
 //
 // A peer is hung up on for an offence, for silence, or when neither end needs the
-// link; never for being slow, since when everybody is slow it is the load.
+// link; never for being slow, since when everybody is slow it is the load. Lateness buys only a try (try.go).
 package peers
 
 import (
@@ -34,6 +34,8 @@ const (
 type Table struct {
 	// Secret is any number that others can't guess.
 	Secret int
+	// Short has a builder decline the proofs of the feeds that have a nearer builder, unless they need this one.
+	Short bool
 
 	g        *genesis.Genesis
 	cadence  set.Cadence
@@ -48,15 +50,11 @@ type Table struct {
 	linked []*Peer                // by rising node
 	banned []*Peer                // and those whose bans have lately ended
 	wanted []*Peer                // as of the last Plan
-	left   []*Peer                // a relay's builders, in the order that it left them
-	asks   int                    // how many more refusals a relay with no builder will take before it rests
+	tries  tries
 	far    farDials
 	feeds  int // see UsualFeeds; 0 until they are counted
 
-	builderAt time.Duration // when one was last reached, or sent a beat
 	pairUntil time.Duration // until then a relay wants two builders
-	seekUntil time.Duration // see Seek
-	toured    *Peer         // the builder that its tour dialled last
 }
 
 // NewTable returns the table of a node that has no links yet. It calls unlinked whenever one ends.
@@ -104,18 +102,12 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 		t.DialFailed(node)
 		return nil
 	}
-	if p.dial.active && !p.dial.asking && t.rationed(p) {
+	if p.dial.active && p != t.tries.builder && t.rationed(p) {
 		t.spendFar(1, 0)
-	}
-	if p.overdue() {
-		p.dial.lateAt = t.now
 	}
 	p.Link, p.dial.active, p.dial.unreachable = &Link{Since: t.now, heardAt: t.now, dialled: p.dial.active}, false, false
 	if p.partedAt == 0 || t.now-p.partedAt > t.cadence.Of(DeadAfter) {
 		p.Met = t.now
-	}
-	if !p.IsRelay() {
-		t.builderAt = t.now
 	}
 	if lacking {
 		t.believeNeed(p)
@@ -125,13 +117,16 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 	if rivals, room := t.class(p); len(rivals) > room {
 		loser := slices.MaxFunc(rivals, byClaim)
 		if t.g.IsRelay(t.self) && !p.IsRelay() {
-			loser = t.builderToGo(p, loser, rivals)
+			loser = builderToGo(p, loser, rivals)
 		}
 		if loser.lagging { // dialled again at once, it would push out its substitute, and no link would last
 			loser.dial.restUntil = t.now + t.cadence.Of(poorFor)
 		}
 		t.HangUp(loser, "no room for this link")
 		loser.partedAt = 0 // it is not to blame for what it misses
+		if p.held() && loser != p {
+			loser.dial.failed = false // so that no spares are dialled beside it, when the try is over
+		}
 	}
 	if p.Link == nil {
 		return nil
@@ -140,22 +135,17 @@ func (t *Table) Connected(node genesis.Node, lacking bool) *Peer {
 	return p
 }
 
-// builderToGo is for a relay that has one builder too many, of which the last has the worst claim. A new one must be
-// heard before it can be judged, so two that are of no use can't keep it out by their rank.
-func (t *Table) builderToGo(newest, last *Peer, rivals []*Peer) *Peer {
+// builderToGo is for a relay that has one builder too many, of which the last has the worst claim.
+// A builder that nobody asked for takes only a place that is going spare, and keeps none before it has been heard.
+func builderToGo(newest, last *Peer, rivals []*Peer) *Peer {
 	if last.Health() == Silent || last.Doubted() {
 		return last
 	}
-	useless := func(p *Peer) bool { return p.declines() || p.Beat == nil && !p.dialled }
-	if !newest.dialled {
-		if useless(last) {
-			return last
+	if unheard := slices.DeleteFunc(rivals, func(p *Peer) bool { return p.Beat != nil || p.dialled }); len(unheard) > 0 {
+		if slices.Contains(unheard, newest) && !slices.Contains(unheard, last) {
+			return newest
 		}
-		return newest // a builder that nobody asked for takes only a place that is going spare
-	}
-	if rivals = slices.DeleteFunc(rivals, func(p *Peer) bool { return !useless(p) }); len(rivals) > 0 {
-		last = slices.MaxFunc(rivals, byClaim)
-		last.dial.restUntil = t.now + t.cadence.Of(poorFor) // or it would be dialled again at once
+		return slices.MaxFunc(unheard, byClaim)
 	}
 	return last
 }
@@ -180,7 +170,7 @@ func (t *Table) class(p *Peer) (rivals []*Peer, room int) {
 
 // byClaim puts last the link that should go first.
 func byClaim(a, b *Peer) int {
-	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), byNeed(a, b), falseFirst(a.left(), b.left()), falseFirst(a.Doubted(), b.Doubted()),
+	return cmp.Or(falseFirst(a.Health() == Silent, b.Health() == Silent), byNeed(a, b), falseFirst(a.Doubted(), b.Doubted()), falseFirst(b.held(), a.held()),
 		falseFirst(b.Chosen(), a.Chosen()), byVisit(a, b), a.Rank.Compare(b.Rank))
 }
 
@@ -270,7 +260,10 @@ func (t *Table) Stranded() bool {
 
 // Subscribe takes the best so many relays of each shard as inputs, and returns the peers for which that is a change.
 func (t *Table) Subscribe(inputs int) (changed []*Peer) {
-	ailing := func(p *Peer) bool { return p.Health() > New }
+	ailing, spare := func(p *Peer) bool { return p.Health() > New }, spareInputs
+	if t.Short { // its own queue makes them all look late
+		ailing, spare = func(p *Peer) bool { return !p.Heard() }, 0
+	}
 	stranded := func(p *Peer) bool { return p.Beat != nil && p.Beat.Stranded && t.g.IsRelay(t.self) }
 	byShard := make([][]*Peer, t.g.ShardCount())
 	for _, p := range t.linked {
@@ -283,13 +276,13 @@ func (t *Table) Subscribe(inputs int) (changed []*Peer) {
 		if len(order) > inputs {
 			slices.SortFunc(order, func(a, b *Peer) int {
 				return cmp.Or(falseFirst(ailing(a), ailing(b)), falseFirst(a.Flaps(), b.Flaps()), byNeed(a, b),
-					falseFirst(b.Wanted(), a.Wanted()), a.Rank.Compare(b.Rank))
+					falseFirst(b.dial.wanted, a.dial.wanted), a.Rank.Compare(b.Rank))
 			})
 		}
 		taken := 0
 		for _, p := range order {
-			take := taken < inputs || !ailing(p) && stranded(p) || taken < inputs+spareInputs && ailing(p) && p.Subscribed
-			if take {
+			take := taken < inputs || !ailing(p) && stranded(p) || taken < inputs+spare && ailing(p) && p.Subscribed
+			if take = take && !(t.Short && !p.Needed() && !t.isHome(p)); take {
 				taken++
 			}
 			if take != p.Subscribed && p.mayChange() {

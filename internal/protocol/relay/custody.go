@@ -127,7 +127,6 @@ func (r *Relay) adopt(a proof.Aggregate) {
 	if len(proven) > 0 {
 		r.revived = true
 		r.mesh.Proven(&fold.Whole{Aggregate: a, From: r.cfg.Self}, proven)
-		r.mesh.Peers().HasSegment()
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
@@ -156,7 +155,9 @@ func TestABuilderThatWasCutOffWithItsRelaysGetsThemBack(t *testing.T) {
 
 func TestABuilderThatWasCutOffTwiceWithItsRelaysGetsThemBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 192, !fedAfterCuts(2), "20 s after the second heal it has no relay")
+	if !fedAfterCuts(2) {
+		t.Error("20 s after the second heal it has no relay")
+	}
 }
 
 func restartAll(s *stage.Stage, meanwhile func()) {

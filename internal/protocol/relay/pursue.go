@@ -2,73 +2,84 @@ package relay
 
 import (
 	"slices"
+	"time"
 
-	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 	"github.com/tidewater-chain/tidewater/internal/protocol/peers"
-	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// With no chain to tell, a pursuit waits for chainlessWait: new links would hinder the repair of the fault that hid the vouchers.
-const chainlessWait set.Ticks = 14
+const (
+	// voucherWait, from the end of its fold, leaves of a segment's six ticks, the time for a new link and an export.
+	voucherWait set.Ticks = 3.25
+	// A relay that no builder serves has only its peers, and if they pass a segment on, some builder vouches within firstWait.
+	firstWait set.Ticks = 2.25
+	// Vouchers that are late but keep coming are most likely a shortage, which no other builder would cure. A try then has slowTry.
+	slowTry set.Ticks = 16
+	// A slow round trip to its builders, or some vouchers from beyond them, add slowWait. Hostile builders can feign either.
+	slowWait set.Ticks = 0.7
+)
 
-// A pursuit is for the relay's own segments that too few builders have vouched for. Vouchers come only once,
-// so a relay that missed them, or has left one censor for another, would otherwise never find out.
+// A pursuit is for the relay's own segments that too few builders have vouched for.
 //
-// Invariant: such a segment is shown to a third of the builders, and so to an honest one, unless it is dropped first.
+// Invariant: while a live one is overdue, the relay tries one builder after another. Its own slowness makes none overdue.
 type pursuit struct {
-	unvouched []unvouched   // at most its live column
-	shown     []*peers.Peer // since shownFrom
-	shownFrom item.Time
+	unvouched []unvouched // oldest first; at most its live column
 }
 
 type unvouched struct {
 	name  set.Name
-	since item.Time // when a builder could first have had it
+	since time.Duration // when it could first have left the relay
 }
 
 func (r *Relay) noteUnvouched(name set.Name) {
-	r.unvouched = append(r.unvouched, unvouched{name, min(r.mesh.Time(), r.cfg.Genesis.Tick().Start(name.Tick))})
+	r.unvouched = append(r.unvouched, unvouched{name, r.mesh.Steady()})
 }
 
-// pursue is for each tick. With a chain it waits for a block to pass a segment over, so a halt or a cut costs no links.
+// overdue reports whether some segment should have had its vouchers by now.
+func (r *Relay) overdue() bool {
+	r.unvouched = slices.DeleteFunc(r.unvouched, func(u unvouched) bool {
+		s := r.mesh.Live(u.name)
+		return s == nil || r.enoughVouchers(s)
+	})
+	if len(r.unvouched) == 0 {
+		return false
+	}
+	oldest, wait := r.unvouched[0], voucherWait
+	vouchers, builders := r.vouchersFor(r.mesh.Live(oldest.name)), r.reporting()
+	if len(builders) == overlay.MaxBuilderLinks { // a try would take the place of one
+		wait += slowWait
+	}
+	switch {
+	case r.slowLinks() || vouchers > len(builders):
+		wait += slowWait
+	case vouchers == 0 && !slices.ContainsFunc(builders, (*peers.Peer).Serves):
+		wait = firstWait
+	}
+	return r.mesh.Steady()-oldest.since >= r.cfg.Genesis.Tick().Of(wait)
+}
+
+// slowLinks reports whether the relay has builders, and a round trip to each takes a tick.
+func (r *Relay) slowLinks() bool {
+	builders := r.reporting()
+	for _, p := range builders {
+		if p.RoundTrip < r.cfg.Genesis.Tick().Length() {
+			return false
+		}
+	}
+	return len(builders) > 0
+}
+
+// pursue is for a few times in a tick. After a stall the relay first reads what came meanwhile.
+// And a new link would only add to a full line, until the window has had the time to shut.
 func (r *Relay) pursue() {
-	tick, now := r.cfg.Genesis.Tick(), r.mesh.Time()
-	r.unvouched = slices.DeleteFunc(r.unvouched, func(u unvouched) bool { return r.mesh.Live(u.name) == nil })
-	if len(r.unvouched) > 0 {
-		r.mesh.Peers().Seek()
+	stalled := r.mesh.StalledSince(r.mesh.Steady() - r.cfg.Genesis.Tick().Length()/2)
+	full := r.undelivered && r.undeliveredFor < shortageOver && r.slowLinks()
+	switch {
+	case !r.overdue() || stalled || full:
+	case r.mesh.Steady()-r.unvouched[0].since < r.cfg.Genesis.Tick().Of(2*voucherWait):
+		r.mesh.Peers().Try(slowTry)
+	default:
+		r.mesh.Peers().Try(voucherWait)
 	}
-	if r.shown == nil && len(r.reporting()) == 0 {
-		for i := range r.unvouched {
-			r.unvouched[i].since = now
-		}
-	}
-	if !slices.ContainsFunc(r.unvouched, r.passedOver) {
-		r.shown = nil
-		return
-	}
-	if r.shown == nil {
-		r.shownFrom = now
-	}
-	for _, p := range r.reporting() {
-		if p.Beat.Subscribed && r.mesh.Steady()-p.Met >= tick.Of(receiptWithin) && !slices.Contains(r.shown, p) {
-			r.shown = append(r.shown, p)
-		}
-	}
-	if 3*len(r.shown) >= r.builders {
-		r.unvouched, r.shown = slices.DeleteFunc(r.unvouched, func(u unvouched) bool { return u.since <= r.shownFrom }), nil
-	}
-	for _, p := range r.shown {
-		p.Doubt()
-	}
-}
-
-func (r *Relay) passedOver(u unvouched) bool {
-	g := r.cfg.Genesis
-	due := u.since.Add(g.Tick().Of(genesis.Delivery))
-	if g.BlockInterval() == 0 {
-		return due.Add(g.Tick().Of(chainlessWait)) <= r.mesh.Time()
-	}
-	tip := r.mesh.Follower().Tip()
-	return tip != nil && due <= tip.Head.Date()
 }

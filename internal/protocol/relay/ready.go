@@ -31,7 +31,7 @@ type solitude struct {
 }
 
 func (r role) Wake() {
-	r.expectVouchers()
+	r.pursue()
 	r.passOverDeniers()
 	_, behind := r.mesh.Behind()
 	r.remembers = r.remembers || !behind
@@ -98,7 +98,7 @@ func (r role) ReviewClock(o mesh.Opinions) {
 	if slices.ContainsFunc(o.SureBuilders, c.ConfirmedBy) && !contested {
 		for _, builder := range slices.Sorted(maps.Keys(r.denials)) {
 			if c.DeniedBy(r.denials[builder]) {
-				r.mesh.Peers().Leave(builder)
+				r.mesh.Peers().PassOver(builder)
 			}
 		}
 		r.denials = nil

@@ -111,11 +111,7 @@ func (r *Relay) followWitnesses() {
 		}
 	}
 	if tally.Withheld() {
-		for _, p := range r.mesh.Peers().Linked() {
-			if !p.IsRelay() && p.Met <= r.mesh.Steady()-r.cfg.Genesis.Tick().Of(witness.AheadTicks) {
-				p.Doubt()
-			}
-		}
+		r.mesh.Peers().Try(witness.AheadTicks)
 	}
 	for _, builder := range r.mesh.Follower().Headless() {
 		r.mesh.Peers().PassOver(builder)

@@ -59,7 +59,6 @@ func (r *Relay) foldAndOffer(own *proof.Own) {
 	if own != nil {
 		segment, inputs = own.Segment, inputs-len(own.Parts)
 		r.ledger.Carry(segment)
-		r.mesh.Peers().HasSegment()
 		r.mesh.Pool().Row(segment.Name().Row()).Prove(segment)
 		role{r}.Proven(nil, []*set.Segment{segment})
 	}
