@@ -56,7 +56,7 @@ func (b *Builder) exports() bool {
 }
 
 // exporting reports whether this one does now.
-func (b *Builder) exporting() bool { return b.shed == 0 && b.muted == 0 && b.exports() }
+func (b *Builder) exporting() bool { return b.shed < b.lastStep() && b.muted == 0 && b.exports() }
 
 // tickExchange reports whether the last export has run into this tick.
 func (b *Builder) tickExchange() (overran bool) {
@@ -80,7 +80,7 @@ func (b *Builder) patchTime() time.Duration {
 func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
 	if a.Proof != nil {
 		b.mesh.Folder().Supersede(&fold.Whole{Aggregate: a, From: b.cfg.Self}, madeFrom)
-		b.noteExported(a.Set, b.feeds)
+		b.noteExported(a.Set, b.feeds, true)
 		b.replicas.Exported(a)
 	}
 	b.serve(a, b.builders((*peers.Peer).Heard))

@@ -20,22 +20,25 @@ const (
 	meshAge = 1 + rideLead + 0.35
 	// oneHop is when a segment would come that had made two hops through the mesh: a tick, and the least for a fold and a link.
 	oneHop set.Ticks = 1.1
-	// overdueAfter is how long after its relay closed it a builder expects a segment, when it gives a place by need. Of the six ticks, one goes
-	// before that, over one between asks, and up to three on the new link and the way to other builders.
-	// So a place sometimes changes hands for a segment that was on its way.
-	overdueAfter set.Ticks = 1
+	// overdueAfter is how long after its relay closed it a builder expects a segment, when it gives a place by need.
+	overdueAfter = backfill.DueAge
 	// From a feed's tick, its proof usually takes less than rideLead to come and be opened. After ridePatience it is not waited for.
 	rideLead, ridePatience set.Ticks = 0.45, 0.7
 )
 
 // shard is what a builder knows of how one shard's segments come.
 type shard struct {
-	feeds    []*peers.Peer           // as of this tick
-	exported map[set.Tick]set.Bitmap // in rows that have not been judged
-	judged   set.Tick                // the newest row whose exports have had their time
+	feeds    []*peers.Peer         // as of this tick
+	exported map[set.Tick]exported // in rows that have not been judged
+	judged   set.Tick              // the newest row whose exports have had their time
 	// strays is the origins whose last segments came in no export from a builder that they feed. Theirs are taken from the mesh at once.
 	strays set.Bitmap
+	// served is the origins whose last segments came in an export from another builder that they feed.
+	served set.Bitmap
 }
+
+// exported is the origins in a row that a builder which they feed has exported.
+type exported struct{ byAny, byOthers set.Bitmap }
 
 // Wants takes a feed's row for its own segment, for one that rides with it, for a stray's, or because the row is old enough that no export will bring the rest.
 func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
@@ -48,13 +51,13 @@ func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
 
 func (b role) Imported(from genesis.Node, exported proof.Aggregate) {
 	if p := b.mesh.Peers().Find(from); p != nil && !p.IsRelay() && p.Beat != nil {
-		b.noteExported(exported.Set, p.Beat.Feeds)
+		b.noteExported(exported.Set, p.Beat.Feeds, false)
 		b.replicas.Exported(exported)
 	}
 }
 
 // noteExported is for the export of a builder with some feeds, given in order.
-func (b *Builder) noteExported(exported set.Set, feeds []genesis.Node) {
+func (b *Builder) noteExported(exported set.Set, feeds []genesis.Node, own bool) {
 	for _, r := range exported.Rows() {
 		s := &b.shards[r.ID().Shard]
 		if r.Tick() <= s.judged || !b.mesh.Pool().Current(r.ID()) {
@@ -62,8 +65,10 @@ func (b *Builder) noteExported(exported set.Set, feeds []genesis.Node) {
 		}
 		origins := s.exported[r.Tick()]
 		for origin := range r.Origins().All() {
-			if _, own := slices.BinarySearch(feeds, b.relayAt(r.ID().Cell(origin))); own {
-				origins.Add(origin)
+			if _, fed := slices.BinarySearch(feeds, b.relayAt(r.ID().Cell(origin))); fed {
+				if origins.byAny.Add(origin); !own {
+					origins.byOthers.Add(origin)
+				}
 			}
 		}
 		s.exported[r.Tick()] = origins
@@ -74,16 +79,22 @@ func (b *Builder) relayAt(name set.Name) genesis.Node {
 	return b.cfg.Genesis.RelayAt(genesis.Seat{Shard: name.Shard, Origin: name.Origin})
 }
 
-// judgeRows works out who is a stray, by each shard's row that has fallen due.
+// judgeRows works out who is a stray, and which strangers need this builder, by each shard's row that has fallen due.
 func (b *Builder) judgeRows() {
 	for index := range b.shards {
 		s, id := &b.shards[index], set.RowID{Tick: b.mesh.Row(), Shard: index}
 		for !b.backfill.Older(id, backfill.DueAge) {
 			id.Tick--
 		}
-		exported, live := s.exported[id.Tick], b.mesh.Pool().Find(id).Live
-		s.judged, s.strays = id.Tick, s.strays.Or(live).Minus(exported)
-		maps.DeleteFunc(s.exported, func(t set.Tick, _ set.Bitmap) bool { return t < s.judged })
+		came, live := s.exported[id.Tick], b.mesh.Pool().Find(id).Live
+		s.judged, s.strays = id.Tick, s.strays.Or(live).Minus(came.byAny)
+		s.served = s.served.Minus(live).Or(came.byOthers)
+		maps.DeleteFunc(s.exported, func(t set.Tick, _ exported) bool { return t < s.judged })
+		for _, p := range s.feeds {
+			if origin := b.cfg.Genesis.Seat(p.Node).Origin; p.Link != nil && b.exports() && live.Has(origin) {
+				p.Need(!s.served.Has(origin))
+			}
+		}
 	}
 }
 
@@ -103,7 +114,7 @@ func (b *Builder) route(c fold.Claim, segments []*set.Segment) {
 		case !exporting:
 		case b.firstHand(name, c.Peer()):
 			feeds = append(feeds, s)
-		case b.standsIn(name):
+		case b.shed == 0 && b.standsIn(name):
 			strays = append(strays, s)
 		}
 	}
@@ -136,13 +147,14 @@ func (b *Builder) ride(feed genesis.Node, segments []*set.Segment) *export.Ride 
 }
 
 // firstHand reports whether a segment that a feed has brought is some feed's own.
+// A stranger's is left to its own builder, while that exports its segments.
 // A backlog counts only if it is news to the others, which after this builder's restart it is not.
 func (b *Builder) firstHand(name set.Name, from genesis.Node) bool {
 	if !b.mesh.Pool().Fresh(name.Row()) {
 		return b.relayAt(name) == from && !b.backfill.Common(name)
 	}
 	feed := b.mesh.Peers().Find(b.relayAt(name))
-	return feed != nil && feed.Subscribed
+	return feed != nil && feed.Subscribed && (feed.Needed() || !b.shards[name.Shard].served.Has(name.Origin) || !feed.Stranger())
 }
 
 // standsIn reports whether a segment is a stray's, and has made just one hop. The few builders that get it so soon stand in for the stray's own.

@@ -27,9 +27,9 @@ const (
 	leastFeeds = 2
 )
 
-// relief has a builder that is short of time take on less. First it stops exporting, and then
-// it halves its feeds. Their links stay, and its beats tell them, so they find other builders meanwhile.
-// It still gets everything, from the others' exports, which cost it least.
+// relief has a builder that is short of time take on less. First it stops what it does for others' faults: it declines strangers,
+// stands in for nobody, and makes few patches. Then it halves its feeds, step by step, and only at the last does it stop exporting.
+// The feeds keep their links and dial nobody, since the mesh carries their segments. The builder still gets everything from the others' exports.
 type relief struct {
 	shed        int // steps taken
 	short, calm int // ticks in a row
@@ -58,7 +58,7 @@ func (b *Builder) relieve(overran bool) {
 	}
 	switch felt := b.felt(); {
 	case b.short >= shortTicks || backlogged && b.shed > 0: // a queue that outlasts one step is no chance, and grows while it waits for the next
-		for ; b.felt() == felt && (b.shed == 0 || role{b}.Inputs() > leastFeeds); b.short = 0 {
+		for ; b.felt() == felt && b.shed < b.lastStep(); b.short = 0 {
 			b.shed++
 		}
 	case b.calm >= calmTicks && b.shed > 0:
@@ -66,6 +66,7 @@ func (b *Builder) relieve(overran bool) {
 			b.shed--
 		}
 	}
+	b.mesh.Peers().Short = b.shed > 0
 	if !b.probing {
 		b.probing, b.probedAt = true, b.mesh.Steady()+b.mesh.UntilTick()-b.cfg.Genesis.Tick().Length() // when the tick was due
 		b.mesh.Emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event { return probed{} }})
@@ -78,12 +79,27 @@ func (b *Builder) felt() int {
 	for _, s := range b.shards {
 		feeds = max(feeds, len(s.feeds))
 	}
-	for halvings := 1; halvings < b.shed; halvings++ {
-		if overlay.MaxFeeds(b.cfg.Genesis)>>halvings < feeds {
+	for step := 2; step <= b.shed; step++ {
+		if step == b.lastStep() || b.places(step) < feeds {
 			steps++
 		}
 	}
 	return steps
+}
+
+// places is how many feeds of a shard are taken, after so many steps.
+func (b *Builder) places(steps int) int {
+	all := overlay.MaxFeeds(b.cfg.Genesis)
+	return max(all>>max(0, steps-1), min(all, leastFeeds))
+}
+
+// lastStep stops the exports. It follows the last halving.
+func (b *Builder) lastStep() int {
+	step := 1
+	for b.places(step) > leastFeeds {
+		step++
+	}
+	return step + 1
 }
 
 // backlogged reports whether messages are waiting, on the builder's line or for its loop. Such a queue holds up feeds too.
@@ -153,10 +169,7 @@ func (b *Builder) advanceBackfill() {
 	b.backfill.Advance(b.mesh.Steady(), at)
 }
 
-func (b role) Inputs() int {
-	places := overlay.MaxFeeds(b.cfg.Genesis)
-	return max(places>>max(0, b.shed-1), min(places, leastFeeds))
-}
+func (b role) Inputs() int { return b.places(b.shed) }
 
 // shedding says what the builder has given up, for its status.
 func (b *Builder) shedding() string {
@@ -166,7 +179,9 @@ func (b *Builder) shedding() string {
 	case b.shed == 0:
 		return ""
 	case b.shed == 1:
-		return "it is short of time, and exports nothing"
+		return "it is short of time, and stands in for no other builder"
+	case b.shed < b.lastStep():
+		return fmt.Sprintf("it is short of time, and takes proofs from only %d feeds in each shard", b.places(b.shed))
 	}
-	return fmt.Sprintf("it is short of time: it exports nothing, and takes proofs from only %d feeds in each shard", role{b}.Inputs())
+	return fmt.Sprintf("it is short of time: it exports nothing, and takes proofs from only %d feeds in each shard", b.places(b.shed))
 }
