@@ -17,6 +17,7 @@ KNOWN_BUGS = {
     "all-wake-ahead": {13: {14, 23}},
     "stale-relay-first": {100: {41}},
     "wiped-witness-first": {100: {41}},
+    "one-witness-wiped": {100: {41}},
     "wiped-builder-needed": {55: {41}},
     "most-builders-forget": {55: {41}},
 }
@@ -41,7 +42,7 @@ BY_CHANCE = {
     "all-wake-ahead": {13: {"40: the chain stands still": ANY, "15: not ready, 10 s after every fault: it is catching up": 25}},
     "most-builders-forget": {13: {"33: ended late, still `undecided`": 315, "33: never ended, still `undecided`": 4}},
     "most-builders-forget-a-decision": {94: {"14: late, after a cut": ANY}},
-    "one-witness-wiped": {94: GOING_OVER, 13: {"33: ended late, still `undecided`": 100}},
+    "one-witness-wiped": {13: {"33: ended late, still `undecided`": ANY, "33: never ended, still `undecided`": ANY}},
     "one-witness-rolled-back": {94: GOING_OVER},
     "rating-40": {84: {"21: over": ANY}},
     "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},

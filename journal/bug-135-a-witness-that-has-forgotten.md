@@ -48,3 +48,7 @@ One relay of thousands that is late or hostile would hold up every launch, until
 
 **Left to try.** Only word from outside the disks can tell these runs apart. Operators could say that a start is a launch, or that a disk is a copy. Deleting a restored relay's folder `tip` says the second today, and makes it blank.
 A fixed wait for the absent would make both rarer and close neither, and would lengthen every such restart.
+
+## Closed
+
+A launch now waits for every node, and so does a builder whose own disk is empty or in doubt: see [forgetting.md](forgetting.md). `TestNoSurveyTakesAQuorumOfEmptyDisksForALaunch` passes. What is left needs the builders and the relay all on old disks that don't show, which is the edge of the fault model: `TestARelayOnAnOldDiskMisleadsOnlyABuilderOnAnOldDisk` has both sides.

@@ -65,3 +65,7 @@ Unsure relays count once every juror has pledged. So a rival is still witnessed 
 **Why that is left.** Lost heads leave nothing to tell by. To wait then would end finality for good whenever builders lose their disks and some notices that 45% of the relays had missed.
 
 **Attacked** by a tester who did not write it. On real processes, with one relay of three dead, another came back after 150 s and about 150 unwitnessed blocks, while the two builders that it had fed were paused, or had just been wiped. It linked to other builders, and batches were final 7 s later: one run of each. No rival was played, and no builder gave false heads.
+
+## Closed
+
+A relay no longer gives up on heads, now that builders keep all of them: see [forgetting.md](forgetting.md). `TestNoRivalIsWitnessedThoughNoWitnessOfTheFirstGetsTheHeads` passes.

@@ -1,4 +1,4 @@
-# Bug 162: a relay that has lost its disk helps to witness a second branch (open in part)
+# Bug 162: a relay that has lost its disk helps to witness a second branch
 
 **Found by** a tester of the fixes of bugs 135 and 141.
 
@@ -31,3 +31,7 @@ That widens [bug 100](bug-100-most-relays-away.md). An unsure pledge has up to t
 **Attacked** by a tester who did not write it. On real processes, launches with two relays of three in four orders were witnessed within 5 s, and minutes of wiped, moved and restarted relays beside pausing builders brought no halt and no second final batch. A relay of such a launch that was killed just before batch 1, and came back 4 s later, left nothing final in the 50 s that were watched while the third stayed away: one run. The first case was not played again, and reading found no way to a second final batch but those that are listed as open.
 
 **Left to try.** Where it takes all relays, builders could wait for all builders too. That would close the second case only while the one that served the first branch is honest and has its disk, and a hostile one could make each such wait last. It has not been built.
+
+## Closed
+
+Unsure pledges now count only if every builder has applied the same batch, and no relay is sure for having been at the launch: see [forgetting.md](forgetting.md). `TestNoOtherBranchIsWitnessedThoughEveryWitnessLostItsDisk` passes. An old disk that doesn't show is the edge of the fault model: `TestAWitnessOnAnOldDiskThatDoesNotShowWitnessesBothBranches`.

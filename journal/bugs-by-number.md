@@ -139,13 +139,13 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [132](bug-132-a-dead-prover-loses-batches.md) | a builder whose prover was down took batches for lost | closed |
 | [133](bug-133-pieces-never-dealt-again.md) | pieces that a relay lacked were never dealt again | closed |
 | [134](bug-134-a-new-key-voids-the-pieces.md) | a builder's change of key voided its pieces | closed |
-| [135](bug-135-a-witness-that-has-forgotten.md) | a relay that had lost its disk let builders replace final batches | open, in whole or part |
+| [135](bug-135-a-witness-that-has-forgotten.md) | a relay that had lost its disk let builders replace final batches | closed |
 | [136](bug-136-no-pruning-after-a-start.md) | a builder with a full disk could not be made to prune | closed |
 | [137](bug-137-a-pool-of-final-items.md) | a builder that was behind the chain listed final items as pending | closed |
 | [138](bug-138-history-leaves-with-a-builder.md) | a builder's successor lacked the older batches, and nothing said so | closed |
 | [139](bug-139-a-crash-stays-down.md) | the systemd unit would not restart a node that crashed | closed |
 | [140](bug-140-pruned-before-it-was-served.md) | batches were pruned before anybody could fetch them | closed |
-| [141](bug-141-a-relay-pledges-both-branches.md) | a relay helped to witness two branches, and forgot a fork | open, in whole or part |
+| [141](bug-141-a-relay-pledges-both-branches.md) | a relay helped to witness two branches, and forgot a fork | closed |
 | [142](bug-142-forgotten-before-it-ended.md) | a relay forgot a story that had never become final | closed |
 | [143](bug-143-a-quorum-that-has-forgotten.md) | builders on old disks said 404 of what another served as final | closed |
 | [144](bug-144-expired-items-in-the-pool.md) | the pool listed expired items as pending | closed |
@@ -166,7 +166,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [159](bug-159-a-restart-ends-a-refusal.md) | a relay's restart made a second batch final at one height | closed |
 | [160](bug-160-pledged-before-the-link-was-asked-for.md) | a relay pledged a rival before it had asked for the link | closed |
 | [161](bug-161-exports-beside-a-dead-prover.md) | a builder that got only exports stayed ready beside a dead prover | closed |
-| [162](bug-162-a-wiped-relay-witnesses-twice.md) | a relay that has lost its disk helps to witness a second branch | open, in whole or part |
+| [162](bug-162-a-wiped-relay-witnesses-twice.md) | a relay that has lost its disk helps to witness a second branch | closed |
 | [163](bug-163-relays-miss-a-change-of-every-builder.md) | relays that miss a change of every builder's key never hear of it | closed |
 | [164](bug-164-a-silent-peer-keeps-its-turn.md) | a relay asked one silent builder again and again | closed |
 | [165](bug-165-denials-come-one-a-round-trip.md) | when many relays start, their searches wait for each other | closed |

@@ -151,11 +151,11 @@ type builderCmd struct {
 	KeepBatches uint32 `env:"TIDEWATER_KEEP_BATCHES" default:"1000" placeholder:"N" help:"How many of the newest batches to keep, or 0 for all (${default}). Those of the last 130 s, or 790 s with a chain, are kept whatever this says. They take 6 MB a second at 20,000 items a second."`
 	// GiveUpOn ends a halt in which a builder waits for one that never answers; the time saved was not measured. It is off since
 	// a batch that only the absent one has could be replaced. Set it when that one is gone for good. See journal/lost-batches.md.
-	GiveUpOn []int `env:"TIDEWATER_GIVE_UP_ON" placeholder:"N" help:"Neither wait for nor take the testimony and votes of these builders, given by their numbers. Only for ending a halt: see docs/operations.md."`
+	GiveUpOn []int `env:"TIDEWATER_GIVE_UP_ON" placeholder:"N" help:"Neither wait for nor take the testimony and votes of these builders, given by their numbers. Only for ending a halt, or launching without them: see docs/operations.md."`
 
 	// GiveUpOnRelays does the same for relays, with the same risk, and is as unmeasured. Set it only if the chain has halted, so
 	// that it can't remove them, and they are gone for good. See journal/bug-01-witnesses.md.
-	GiveUpOnRelays []int `env:"TIDEWATER_GIVE_UP_ON_RELAYS" placeholder:"N" help:"Start to vote without these relays' word on the chain's height. Only for ending a halt: see docs/operations.md."`
+	GiveUpOnRelays []int `env:"TIDEWATER_GIVE_UP_ON_RELAYS" placeholder:"N" help:"Wait for no word from these relays, to vote or to call a batch final. Only for ending a halt, or launching without them: see docs/operations.md."`
 
 	// Redirect ends a halt of builders that can't dial each other, because both have wrong addresses in the roster. It has no risk, since the
 	// handshake says who is there, and no gain to measure. It is off since only an operator knows the right ones. See journal/bug-176-a-builder-that-nobody-can-dial.md.

@@ -90,6 +90,9 @@ func printStatus(table io.Writer, address string, s client.Status, err error) {
 	if c := s.Chain; c != nil && c.Missing > 0 {
 		state += fmt.Sprintf("; it lacks %d batches", c.Missing)
 	}
+	if c := s.Chain; c != nil && c.Unsure != "" {
+		state += "; " + c.Unsure
+	}
 	if s.Shedding != "" {
 		state += "; " + s.Shedding
 	}

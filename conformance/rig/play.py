@@ -65,6 +65,7 @@ class _Run:
                 watchers = [self.background.create_task(job)
                             for job in (watch_stalls(self.record.stalls), *self.observers.for_ever())]
                 await asyncio.wait_for(self.net.ready(founders, NEVER), START_PATIENCE_S)
+                await asyncio.wait_for(self.net.launched(founders), START_PATIENCE_S)
                 self.record.start = now()
                 await asyncio.gather(self.clients.play(scenario), *map(self._apply, scenario.steps))
                 await self._settle()

@@ -10,16 +10,17 @@ MAX_ROWS, DIGEST_BYTES, PRINT_BYTES, TAG_BYTES = 256, 32, 4, 16
 MEMBER_KEY_BYTES, SIGNATURE_BYTES, KEM_KEY_BYTES, CIPHERTEXT_BYTES = 1312, 2420, 1216, 1120
 
 
+def skip_mark(reader):
+    if reader.uint():
+        reader.int(), reader.raw(16)
+
+
 def witnessing(reader):
     """Reads past what a Beat says is witnessed, and its pledges."""
-    def mark():
-        if reader.uint():
-            reader.int(), reader.raw(16)
-
     if reader.flag():
-        mark()
+        skip_mark(reader)
         for _ in range(reader.uint()):
-            reader.uint(), reader.uint(), mark(), reader.uint(), reader.uint()
+            reader.uint(), reader.uint(), skip_mark(reader), reader.uint(), reader.uint()
             flags = reader.uint()
             require(flags < 4 and (flags < 2 or reader.uint()), "a pledge with unknown flags, or unsure with no height")
             reader.raw(TAG_BYTES)
@@ -56,8 +57,13 @@ class Speaker:
         return (self.export[0], heads_of(self.export[1])) if self.export else (self.cutoff, self.heads)
 
     def _beat(self, reader):
-        for field in (reader.int, reader.int, reader.int, lambda: require(reader.uint() < 16, "a clock has no such state"), reader.int, reader.uint, reader.flag, reader.flag, reader.flag, reader.uint):
+        reader.int(), reader.int(), reader.int()
+        state = reader.uint()
+        require(state < 32, "a clock has no such state")
+        for field in (reader.int, reader.uint, reader.flag, reader.flag, reader.flag, reader.uint):
             field()
+        if state & 16:
+            skip_mark(reader)
         witnessing(reader)
         if reader.flag():
             reader.int(), reader.uint(), reader.uint()

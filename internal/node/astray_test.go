@@ -88,7 +88,7 @@ func TestARelayThatOnlyAReplacedBranchRemovedStarts(t *testing.T) {
 			j.wipe(juryBuilder)
 			later := func(o *Options) { o.Wall = func() time.Time { return time.Now().Add(time.Minute) } } // when the removal is in force
 			for _, n := range []int{1, 2, juryBuilder} {
-				j.apis[n], _ = j.start(n, vfs.Default, later)
+				j.apis[n], _ = j.start(n, vfs.Default, later, func(o *Options) { o.AbsentRelays = []int{0} })
 			}
 			// Until it votes it may be below a batch whose pieces were never dealt.
 			voting := j.awaitStatus("its vote", j.apis[juryBuilder], func(s client.Status) bool { return s.Height > 0 && s.Chain.NotVoting == "" })

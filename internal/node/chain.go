@@ -53,8 +53,10 @@ type chainSeat struct {
 	currentUntil atomic.Int64
 
 	// These belong to the loop.
-	proposals requests[core.Proposed]
-	parts     requests[core.FetchedPart]
+	startedEmpty bool // its disk had no witnessed batch
+	outlived     bool // the chain has gone on since its start
+	proposals    requests[core.Proposed]
+	parts        requests[core.FetchedPart]
 }
 
 func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
@@ -81,6 +83,8 @@ func openChain(b *builderRole, network item.Network) (c *chainSeat, err error) {
 	}
 	b.builder.Tally().Recall(b.firm.saved.Load().Height)
 	b.builder.Tally().NoteDealt(0)
+	b.builder.Tally().NoteForgetful(true) // until its engine has said
+	c.startedEmpty = b.firm.saved.Load().Height == 0
 	b.host.StandBy(c.wantedFeeds)
 	services := b.opts.Services(b.host)
 	builders := backbone.New(b.opts.Genesis, b.self, services)
@@ -146,6 +150,10 @@ func (c *chainSeat) follow(f *follower.Follower) {
 	if c.watch.Load().Anchored {
 		c.saveAnchor(item.Time(c.lead.Load()))
 	}
+	doubtful, tells := c.engine.(interface{ Forgetful() bool })
+	c.outlived = c.outlived || c.builder.ClockTrusted() && c.sealedAfter(f.Tip(), item.Time(c.lead.Load()))
+	tally.NoteForgetful(!c.outlived && (c.startedEmpty || tells && doubtful.Forgetful()))
+	tally.NoteUnlinked(c.app.Severed(c.firm.saved.Load().Height))
 	heard := c.hearsay.Load().Heard || f.Surveyed() && c.builder.ClockTrusted()
 	c.hearsay.Store(&comet.Hearsay{Tip: f.Tip(), Heard: heard, Timed: c.builder.ClockTrusted(), Fork: f.NotReady(), Unsurveyed: tally.Unsurveyed()})
 	tally.NoteDealt(c.app.Dealt())

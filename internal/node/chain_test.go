@@ -293,7 +293,7 @@ func TestABatchThatNoRelayHasSavedIsNotServedAsFinal(t *testing.T) {
 	}
 }
 
-// Here the relay that knows is away while the chain begins again, and the other witnesses have lost their disks.
+// Here the operator gives up on the relay that knows, so the chain begins again, and the other witnesses have lost their disks.
 func TestARelayThatMeetsAChainBehindItsOwnIsNotReady(t *testing.T) {
 	j := newJury(t)
 	j.awaitStatus("word of the witnesses", j.apis[0], func(s client.Status) bool { return s.Chain != nil && witnessedBy(s) >= 15 })
@@ -301,8 +301,9 @@ func TestARelayThatMeetsAChainBehindItsOwnIsNotReady(t *testing.T) {
 
 	for _, n := range []int{1, 2, juryBuilder} {
 		j.wipe(n)
-		j.up(n)
 	}
+	j.up(1, 2)
+	j.giveUp(0)
 	j.awaitHeight(j.apis[juryBuilder], 1)
 	j.up(0)
 	j.awaitStatus("the alarm", j.apis[0], func(s client.Status) bool { return !s.Ready && strings.Contains(s.NotReady, "forked") })

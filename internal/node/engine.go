@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/world/engine/comet"
@@ -48,4 +50,13 @@ func (o Options) checkEngine() error {
 		return fmt.Errorf("the genesis of %q names no engine of its own, so the node can't have one", o.Genesis.Name)
 	}
 	return nil
+}
+
+// givenUp lists the absent of both roles, by their places in the roster.
+func (o Options) givenUp() []genesis.Node {
+	nodes := slices.Clone(o.AbsentRelays)
+	for _, builder := range o.Absent {
+		nodes = append(nodes, len(o.Genesis.Relays)+builder)
+	}
+	return nodes
 }

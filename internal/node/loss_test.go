@@ -216,14 +216,17 @@ func TestALostBatchCostsNoItemThatWasNotInIt(t *testing.T) {
 
 func TestBatchesBecomeFinalInASmallNetworkWithABuilderAndAThirdOfTheRelaysDead(t *testing.T) {
 	w := networkOf(t, fixture.NewChain(3, 4, time.Second))
-	relay, _ := w.start(0, vfs.NewMem())
-	w.start(1, vfs.NewMem())
-	for builder := 4; builder < 7; builder++ {
-		w.start(builder, vfs.NewMem(), func(o *Options) { o.Absent = []int{0} })
+	var apis [7]*client.Node
+	var stops [7]func()
+	for n := range apis {
+		apis[n], stops[n] = w.start(n, vfs.NewMem())
 	}
+	w.awaitLaunch(apis[:]...)
+	stops[2]()
+	stops[3]()
 	body := w.liveBody(1)
-	w.place(relay, body)
-	w.heightOf(relay, body)
+	w.place(apis[0], body)
+	w.heightOf(apis[0], body)
 }
 
 func TestARelayGetsThePiecesThatItMissedThoughItsBuilderHasRestarted(t *testing.T) {

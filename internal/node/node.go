@@ -250,7 +250,7 @@ func (n *node) openRole() (err error) {
 		Uplink:  n.opts.Uplink,
 		Cores:   n.opts.Cores,
 
-		AbsentRelays: n.opts.AbsentRelays,
+		GivenUp: n.opts.givenUp(),
 	}
 	cfg.Sign, cfg.Keyring = proof.NewSigner(cfg.Network, n.opts.Key), vouch.NewKeyring(cfg.Genesis, cfg.Network, n.self, n.opts.Key)
 	if cfg.Profile, err = proof.ProfileNamed(cfg.Genesis.Prover); err != nil {

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-chain/tidewater/internal/format/chain"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/fair"
 	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
@@ -96,21 +95,13 @@ func openRelay(n *node, cfg core.Config) (role, protocol, error) {
 // follow saves a notice only after the roster, without which it may not verify.
 func (r *relayRole) follow(f *follower.Follower) {
 	r.notices.save(f)
-	tally, slack := r.relay.Tally(), r.opts.Genesis.Tick().Of(chain.SealSlack)
-	if r.sealedSinceStart(f.Kept(1), -slack) { // the relays that launched the chain must pass, whatever the clocks' error
-		tally.NoteFounder()
-	}
+	tally, clock := r.relay.Tally(), r.relay.Mesh().Clock()
 	if tip := f.Tip(); tip != nil && r.roster.Synced() && tally.MayPledge(tip) {
-		r.tip.save(tip, r.sealedSinceStart(tip, slack), tally.SureAt(tip))
+		r.tip.save(tip, clock.Trusted() && r.sealedAfter(tip, clock.At(0)), tally.SureAt(tip))
 	} else {
 		r.tip.dispute(tally.DisputedAt())
 	}
 	r.tip.tell(tally)
-}
-
-func (r *relayRole) sealedSinceStart(n *chain.Notice, margin time.Duration) bool {
-	clock := r.relay.Mesh().Clock()
-	return n != nil && clock.Trusted() && n.Head.SealedAfter(clock.At(0).Add(margin))
 }
 
 func (r *relayRole) apply(effect core.Effect) bool {

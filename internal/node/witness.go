@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/internal/protocol/witness"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
+	"github.com/tidewater-chain/tidewater/item"
 )
 
 // tipFile keeps a relay's newest notice on its disk, so that it is still a witness
@@ -183,6 +184,11 @@ func (n *node) passedFirm(witnessed uint64) bool {
 	return n.protocol.Follower().Passed(firm, witnessed)
 }
 
+// sealedAfter reports whether a batch was sealed after a node's start, so that no earlier life can have known of it.
+func (n *node) sealedAfter(tip *chain.Notice, start item.Time) bool {
+	return tip != nil && tip.Head.SealedAfter(start.Add(n.opts.Genesis.Tick().Of(chain.SealSlack)))
+}
+
 // chainStatus is nil if there is no chain. It is called on the loop.
 func (n *node) chainStatus() *core.ChainStatus {
 	if n.commits == nil {
@@ -190,6 +196,7 @@ func (n *node) chainStatus() *core.ChainStatus {
 	}
 	f := n.protocol.Follower()
 	status := &core.ChainStatus{Fork: f.Alarm(), TooFarBehind: f.TooFarBehind(), Unwitnessed: f.Trust().Of(n.owner.Network).String()}
+	status.Unsure = n.protocol.Tally().Unsure()
 	// After a start the first word of witnesses may be of relays that were away, and so be lower than what an earlier life knew.
 	if witnessed := n.witnessed.Load(); witnessed != nil && witnessed.Height() >= n.firm.saved.Load().Height {
 		status.Checkpoint = witnessed.Head.Checkpoint().Of(n.owner.Network).String()

@@ -43,7 +43,7 @@ const juryBuilder = 3
 func newJury(t *testing.T) *jury {
 	j := &jury{network: networkOf(t, fixture.NewChain(3, 1, 200*time.Millisecond))}
 	j.up(0, 1, 2, juryBuilder)
-	j.awaitFile(j.apis[juryBuilder], 1)
+	j.awaitLaunch(j.apis[:]...)
 	for relay := range juryBuilder { // one that stopped before this would come back as if it had lost its disk
 		j.eventually("a notice on each relay's disk", func(context.Context) error {
 			saved, err := os.ReadFile(filepath.Join(j.folder(relay), "tip", "value"))
@@ -56,10 +56,22 @@ func newJury(t *testing.T) *jury {
 	return j
 }
 
+// awaitLaunch waits until the chain no longer needs every node.
+func (w *network) awaitLaunch(nodes ...*client.Node) {
+	for _, n := range nodes {
+		w.awaitStatus("the launch", n, func(s client.Status) bool { return s.Chain != nil && s.Chain.Checkpoint != "" && s.Chain.Unsure == "" })
+	}
+}
+
 func (j *jury) up(nodes ...int) {
 	for _, n := range nodes {
 		j.apis[n], j.stops[n] = j.start(n, vfs.Default)
 	}
+}
+
+// giveUp starts the builder as an operator would who takes some relays to be gone for good.
+func (j *jury) giveUp(relays ...int) {
+	j.apis[juryBuilder], j.stops[juryBuilder] = j.start(juryBuilder, vfs.Default, func(o *Options) { o.AbsentRelays = relays })
 }
 
 func (j *jury) down(nodes ...int) {
@@ -93,7 +105,7 @@ func TestARelayThatWasAwayCannotVouchThatTheChainHasNothingMore(t *testing.T) {
 	if s := j.awaitTicks(juryBuilder, 14); s.Height >= final || s.Chain.NotVoting == "" {
 		t.Fatalf("on the word of one relay of three it has gone on to height %d: %+v", s.Height, s.Chain)
 	}
-	j.up(0)
+	j.up(0, 1)
 	j.awaitFile(j.apis[juryBuilder], j.awaitHeight(j.apis[0], final)+2)
 	if again, err := j.apis[juryBuilder].BatchFile(t.Context(), final); err == nil && !bytes.Equal(file, again) {
 		t.Errorf("batch %d was served as final, and then replaced", final)
@@ -197,8 +209,9 @@ func TestARelayThatMeetsASecondWitnessedBranchStopsUntilItsOperatorChooses(t *te
 	j.down(0)
 	for _, n := range []int{1, 2, juryBuilder} {
 		j.wipe(n)
-		j.up(n)
 	}
+	j.up(1, 2)
+	j.giveUp(0)
 	j.awaitHeight(j.apis[juryBuilder], height+5)
 	forked := func(s client.Status) bool { return !s.Ready && strings.Contains(s.NotReady, "forked") }
 	j.up(0)
@@ -352,7 +365,8 @@ func TestARelayRecoversFromABatchThatWasReplacedBeforeItWasWitnessed(t *testing.
 	j.down(juryBuilder, 0)
 
 	j.wipe(juryBuilder)
-	j.up(1, 2, juryBuilder)
+	j.up(1, 2)
+	j.giveUp(0)
 	j.awaitFile(j.apis[juryBuilder], replaced)
 	for _, n := range []int{1, 2} {
 		j.awaitStatus("word of the witnesses", j.apis[n], func(s client.Status) bool { return s.Chain != nil && witnessedBy(s) >= replaced })
@@ -404,7 +418,7 @@ func TestABuilderThatReturnsWithAReplacedBranchGoesOverToTheWitnessedOne(t *test
 		}
 		stopping.Wait()
 	}
-	w.awaitFile(apis[stale], 1)
+	w.awaitLaunch(apis[:]...)
 	down(1, 2)
 	replaced := w.awaitHeight(apis[stale], 0) + 2
 	w.awaitHeight(apis[stale], replaced+2)
@@ -414,7 +428,7 @@ func TestABuilderThatReturnsWithAReplacedBranchGoesOverToTheWitnessedOne(t *test
 		if n > 2 {
 			w.wipe(n)
 		}
-		apis[n], _ = w.start(n, vfs.Default, func(o *Options) { o.Absent = []int{3} })
+		apis[n], _ = w.start(n, vfs.Default, func(o *Options) { o.Absent, o.AbsentRelays = []int{3}, []int{0} })
 	}
 	w.awaitFile(apis[3], replaced)
 	want := fixture.Must(apis[3].BatchFile(t.Context(), replaced))
@@ -477,12 +491,9 @@ func TestThePoolListsNoSecondCopyOfAnIncludedItem(t *testing.T) {
 }
 
 func TestAWipedRelayWitnessesNothingWhileAnotherMayKnowBetter(t *testing.T) {
-	j := &jury{network: networkOf(t, fixture.NewChain(3, 1, 200*time.Millisecond))}
-	j.up(0, 1, juryBuilder) // a launch needs no more
+	j := newJury(t)
 	builder := j.apis[juryBuilder]
-	j.awaitFile(builder, 1)
-	j.awaitTicks(juryBuilder, 8) // or it would still be the launch
-	j.down(1)
+	j.down(1, 2)
 	j.wipe(1)
 	unwitnessed := j.awaitHeight(builder, 0) + 1
 	for range 2 { // nor does a restart make it sure
@@ -491,10 +502,44 @@ func TestAWipedRelayWitnessesNothingWhileAnotherMayKnowBetter(t *testing.T) {
 		j.awaitTicks(1, 7)
 		_, err := builder.BatchFile(t.Context(), unwitnessed)
 		wantNotReady(t, "a batch that needs the wiped relay", err)
+		j.awaitStatus("its reason", builder, func(s client.Status) bool { return strings.HasSuffix(s.Chain.Unsure, "--give-up-on-relays): [2]") })
 		j.down(1)
 	}
 	j.up(1, 2)
 	j.awaitFile(builder, unwitnessed)
+}
+
+func TestALaunchWaitsForEveryRelayUntilItsOperatorGivesUp(t *testing.T) {
+	j := &jury{network: networkOf(t, fixture.NewChain(3, 1, 200*time.Millisecond))}
+	j.up(0, 1, juryBuilder)
+	if s := j.awaitTicks(juryBuilder, 20); s.Height > 0 || !strings.HasSuffix(s.Chain.NotVoting, "--give-up-on-relays): [2]") {
+		t.Errorf("relay 2 may know of a chain, and it is at height %d: %+v", s.Height, s.Chain)
+	}
+	j.down(juryBuilder)
+	j.giveUp(2)
+	j.awaitLaunch(j.apis[0], j.apis[1], j.apis[juryBuilder])
+	j.down(juryBuilder)
+	j.up(juryBuilder)
+	j.awaitFile(j.apis[juryBuilder], j.awaitHeight(j.apis[0], 0)+3)
+}
+
+// One of the two that answer could be on an old disk that doesn't show.
+func TestABuilderThatMayHaveForgottenWaitsForEveryRelay(t *testing.T) {
+	for name, lost := range map[string]string{"its disk is empty": ".", "its operator says that it is old": "chain/signed"} {
+		t.Run(name, func(t *testing.T) {
+			j := newJury(t)
+			j.down(juryBuilder, 0)
+			if err := os.RemoveAll(filepath.Join(j.folder(juryBuilder), lost)); err != nil {
+				t.Fatal(err)
+			}
+			j.up(juryBuilder)
+			if s := j.awaitTicks(juryBuilder, 30); !strings.HasSuffix(s.Chain.NotVoting, "--give-up-on-relays): [0]") {
+				t.Errorf("two relays of three have answered, and it says %+v", s.Chain)
+			}
+			j.up(0)
+			j.awaitFile(j.apis[juryBuilder], j.awaitHeight(j.apis[1], 0)+3)
+		})
+	}
 }
 
 func TestAWitnessOnACopyOfItsFolderCannotVouchThatTheChainHasNothingMore(t *testing.T) {

@@ -207,17 +207,6 @@ func (r *Roster) Find(key item.Hash) (genesis.Node, set.Term, bool) {
 	return n, 0, found
 }
 
-// unanimous reports whether it took every builder to decide an amendment.
-func (r *Roster) unanimous(number uint32) bool {
-	builders := 0
-	for n := len(r.g.Relays); n < r.g.Nodes(); n++ {
-		if h := r.Holder(n, Epoch{Builders: number - 1}); !h.Vacant() {
-			builders++
-		}
-	}
-	return Quorum(builders) == builders
-}
-
 // Holds reports whether the entry is that of a term.
 func (h Holder) Holds(term set.Term) bool { return h.Term == term && !h.Vacant() }
 

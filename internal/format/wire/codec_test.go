@@ -116,6 +116,9 @@ var messages = rapid.OneOf(
 		}
 		m.Passed &= codec.MaxTick - 1
 		m.Feeds, m.Routes, m.Unvouched = []int{len(m.Feeds)}, every(1+len(m.Routes), 5), []wire.Unvouched{{Relay: len(m.Unvouched), Row: m.Passed}}
+		if m.Applied != nil && m.Applied.Height == 0 {
+			m.Applied = new(wire.Mark)
+		}
 		if m.Witnessed.Height == 0 {
 			m.Witnessed = wire.Mark{}
 		}

@@ -112,7 +112,7 @@ func (d *Decoder) Decode(data []byte) (Message, error) {
 }
 
 func (d *Decoder) beat(r *codec.Reader) *Beat {
-	at, echo, held, clock := r.Int(), r.Int(), r.Int(), r.Index("state of a clock", (clockSure|clockAnchored|surveying|clockFresh)+1)
+	at, echo, held, clock := r.Int(), r.Int(), r.Int(), r.Index("state of a clock", (clockSure|clockAnchored|surveying|clockFresh|hasApplied)+1)
 	m := &Beat{
 		Time:       item.Time(at),
 		Echo:       item.Time(echo),
@@ -127,6 +127,9 @@ func (d *Decoder) beat(r *codec.Reader) *Beat {
 		Subscribed: r.Bool(),
 		Stranded:   r.Bool(),
 		Height:     r.Uint(),
+	}
+	if clock&hasApplied != 0 {
+		m.Applied = new(readMark(r))
 	}
 	if r.Bool() {
 		d.witnessing(r, m)

@@ -138,6 +138,9 @@ func (m *Beat) encode(w *codec.Writer) {
 	if m.Surveying {
 		clock |= surveying
 	}
+	if m.Applied != nil {
+		clock |= hasApplied
+	}
 	w.Count(clock)
 	w.Int(int64(m.Lead))
 	w.Uint(m.Offers)
@@ -145,6 +148,9 @@ func (m *Beat) encode(w *codec.Writer) {
 	w.Bool(m.Subscribed)
 	w.Bool(m.Stranded)
 	w.Uint(m.Height)
+	if m.Applied != nil {
+		m.Applied.encode(w)
+	}
 	witnessing := m.Witnessed.Height > 0 || len(m.Pledges) > 0
 	if w.Bool(witnessing); witnessing {
 		m.Witnessed.encode(w)

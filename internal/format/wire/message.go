@@ -65,6 +65,7 @@ const (
 	clockAnchored
 	surveying
 	clockFresh
+	hasApplied
 )
 
 const (
@@ -100,6 +101,8 @@ type Beat struct {
 	Stranded bool
 	// Height is that of the newest notice that the sender has.
 	Height uint64
+	// Applied is a builder's for another: its newest batch that hashes link to all that it has taken as witnessed, if any. It is nil if the builder knows that it has lost some.
+	Applied *Mark
 	// Witnessed is the newest batch that the sender knows to be.
 	Witnessed Mark
 	// Pledges go between relays and builders, by way of one other builder at most.

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/lab/labnode"
+	"github.com/tidewater-chain/tidewater/internal/lab/launch"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
 	"github.com/tidewater-chain/tidewater/item"
@@ -70,7 +71,7 @@ func Launch(command []string, members []Member) (*Fleet, error) {
 const mostNamed = 5
 
 // WaitReady waits until every node is ready or has ended, or until ctx ends, and
-// says which are not ready. It is for the time before Follow.
+// says which are not ready. It then waits for the chain's launch. It is for the time before Follow.
 func (f *Fleet) WaitReady(ctx context.Context) error {
 	var late []string
 	for _, n := range f.nodes {
@@ -88,9 +89,21 @@ func (f *Fleet) WaitReady(ctx context.Context) error {
 		}
 	}
 	if len(late) == 0 {
-		return nil
+		return f.waitLaunched(ctx)
 	}
 	return fmt.Errorf("%d nodes are not ready, among them %s", len(late), strings.Join(late[:min(len(late), mostNamed)], ", "))
+}
+
+func (f *Fleet) waitLaunched(ctx context.Context) error {
+	for _, n := range f.nodes {
+		if n.Joins {
+			continue
+		}
+		if err := launch.AwaitLaunch(ctx, n.Client); err != nil {
+			return fmt.Errorf("%s: %w", n.Name, err)
+		}
+	}
+	return nil
 }
 
 // Follow takes the nodes through the plan's faults and records their lives, until

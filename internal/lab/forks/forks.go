@@ -168,7 +168,7 @@ func (r *run) play(ctx context.Context, draws *rand.Rand) (err error) {
 	clients.Go(func() error { return r.submit(submitting) })
 	recovered, err := r.recover(ctx)
 	if recovered && err == nil {
-		err = r.awaitHostileVotes(ctx)
+		err = errors.Join(r.awaitHostileVotes(ctx), r.awaitLaunch(ctx))
 	}
 	for i := 0; i < episodes && recovered && err == nil && r.Ending == "" && len(r.replaced) == 0; i++ {
 		e := draw(draws, len(r.builders))
@@ -403,6 +403,18 @@ func (r *run) awaitHostileVotes(ctx context.Context) error {
 			if !wait.For(ctx, poll) || time.Now().After(deadline) {
 				return fmt.Errorf("hostile %s never came to vote", n.name)
 			}
+		}
+	}
+	return nil
+}
+
+// awaitLaunch keeps the first episode from the time in which the chain needs every node.
+func (r *run) awaitLaunch(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recovery)
+	defer cancel()
+	for _, n := range r.relays {
+		if err := launch.AwaitLaunch(ctx, n.api); err != nil {
+			return fmt.Errorf("%s: %w", n.name, err)
 		}
 	}
 	return nil

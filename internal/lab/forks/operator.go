@@ -31,7 +31,7 @@ func (r *run) operate(ctx context.Context) (procedure Procedure, err error) {
 			giveUp = append(giveUp, fmt.Sprint("--give-up-on=", i))
 		}
 	}
-	switch waiting := saying(ctx, r.honest(), "it waits for all, or for the chain"); {
+	switch waiting := slices.Concat(saying(ctx, r.honest(), "it waits for all, or for the chain"), saying(ctx, r.honest(), "see --give-up-on)")); {
 	case r.alarmed(ctx):
 		procedure, err = choseChain, r.chooseChain()
 	case len(waiting) > 0 && giveUp != nil:
@@ -60,7 +60,7 @@ func (r *run) mayHalt() bool { return r.lost > 0 || len(r.honest()) < len(r.buil
 func saying(ctx context.Context, nodes []*node, words string) []*node {
 	return slices.DeleteFunc(nodes, func(n *node) bool {
 		status := n.status(ctx).Chain
-		return status == nil || !strings.Contains(status.NotVoting+status.Fork, words)
+		return status == nil || !strings.Contains(status.NotVoting+status.Unsure+status.Fork, words)
 	})
 }
 

@@ -2,10 +2,12 @@ package launch
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidewater-chain/tidewater/client"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+	"github.com/tidewater-chain/tidewater/internal/wait"
 )
 
 // readyPoll is how much later than the truth a node can be seen to be ready.
@@ -30,4 +32,17 @@ func (p *Process) AwaitReady(ctx context.Context, api *client.Node) bool {
 		}
 	}
 	return true
+}
+
+// AwaitLaunch asks a node until it is a full witness, which a relay is once the chain's first batches are final. Until then the chain needs every node.
+func AwaitLaunch(ctx context.Context, api *client.Node) error {
+	for {
+		status, err := api.Status(ctx)
+		if err == nil && (status.Chain == nil || status.Chain.Unsure == "") {
+			return nil
+		}
+		if !wait.For(ctx, readyPoll) {
+			return errors.Join(errors.New("no batch has become final"), err)
+		}
+	}
 }

@@ -51,8 +51,8 @@ type Config struct {
 	// Anchor is the time at the steady clock's zero, by an earlier life that was anchored and the machine's uptime since; or 0.
 	Anchor item.Time
 
-	// AbsentRelays are those that a builder's operator has given up on. It starts to vote without their word.
-	AbsentRelays []genesis.Node
+	// GivenUp are the relays and builders that a builder's operator has given up on. It does not wait for their word.
+	GivenUp []genesis.Node
 }
 
 // Now is a reading of the node's two clocks.

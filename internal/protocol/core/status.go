@@ -47,6 +47,7 @@ type ChainStatus struct {
 	Checkpoint   string `json:"checkpoint,omitempty"`     // of the newest head that is witnessed
 	Unwitnessed  string `json:"unwitnessed"`              // of the newest that is believed
 	NotVoting    string `json:"not_voting,omitempty"`     // why a builder is silent
+	Unsure       string `json:"unsure,omitempty"`         // why finality may wait for every node
 	Missing      int    `json:"batches_missing"`          // finalized batches that a builder should serve, and lacks
 	// LostHeight is the latest batch that the chain has had to go on without. While it lacks a notice too, it includes no item that expires by LostUntil.
 	LostHeight uint64    `json:"lost_height,omitempty"`

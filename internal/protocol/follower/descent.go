@@ -8,11 +8,10 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 )
 
-// Notices are kept for a horizon, but builders prune no head until it is witnessed. So a relay that lacks the notices
+// Notices are kept for a horizon, but builders prune no head. So a relay that lacks the notices
 // between its pledge and its tip has its builders send the heads.
 //
-// Invariant: it takes a head only by the hash in the one above, so it needs nobody's word for them. And it takes one for lost
-// only on the word of a quorum of the builders. A quorum decided that head, so one that is honest is in both.
+// Invariant: it takes a head only by the hash in the one above, so it needs nobody's word for them. It never gives up on them.
 
 const (
 	// headsBytes leaves room in a peer's allowance for an answer in every tick.
@@ -42,8 +41,7 @@ type way struct{ top, low chain.Head }
 
 // Descend seeks the heads from the relay's notices down to just above a height. It is called once a tick, for as long as they are needed.
 // Hashes lead from low up to the notice at top, which follows the tip while the notices link up, since the way may take longer than one is kept.
-// It is stuck if a quorum of the builders give it none lower.
-func (h *Follower) Descend(floor uint64) (top uint64, low chain.Head, stuck bool) {
+func (h *Follower) Descend(floor uint64) (top uint64, low chain.Head) {
 	d := h.descent
 	switch from := h.linkedFrom(); {
 	case d != nil && d.floor == floor && from <= d.top.Height && h.held(d.top.Height) != nil && h.held(d.top.Height).Head.Hash() == d.top.Hash():
@@ -55,13 +53,7 @@ func (h *Follower) Descend(floor uint64) (top uint64, low chain.Head, stuck bool
 	if d.soughtAt = h.ticks; !d.ended() {
 		h.askForHeads(d)
 	}
-	lacking := 0
-	for builder := range d.fruitless {
-		if holder := h.Roster().Latest(builder); d.lacks(builder) && !holder.Vacant() {
-			lacking++
-		}
-	}
-	return d.top.Height, d.low, lacking >= chain.Quorum(h.Roster().Builders())
+	return d.top.Height, d.low
 }
 
 // next begins again from the notices, and keeps what the last descent, if any, has shown.
@@ -88,9 +80,10 @@ func (d *descent) join() {
 }
 
 func (h *Follower) askForHeads(d *descent) {
-	// The silent may only have been slow. They have another turn once there has been time to try all the rest.
+	// The silent may only have been slow, and the rest may have had the head since. They have another turn once there has been time to try all.
 	if d.turn++; d.turn%(2*silentTicks*len(h.genesis.Builders)) == 0 {
 		clear(d.silent)
+		clear(d.fruitless)
 	}
 	relays, _ := h.find(len(h.genesis.Relays))
 	var idle []*peer

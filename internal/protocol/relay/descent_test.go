@@ -119,7 +119,7 @@ func TestARelayAsksOtherBuildersForTheHeadsThatItsOwnWithhold(t *testing.T) {
 	}
 }
 
-func TestARelayTakesHeadsForLostOnceAQuorumOfBuildersLackThem(t *testing.T) {
+func TestARelayPledgesAcrossNoGapThoughEveryBuilderLacksTheHeads(t *testing.T) {
 	t.Parallel()
 	s, pledged := withFourBuilders(t).returning(false)
 	s.Kill(sagaBuilder + 2)
@@ -127,8 +127,12 @@ func TestARelayTakesHeadsForLostOnceAQuorumOfBuildersLackThem(t *testing.T) {
 	if s.blocks(50); len(*asked) != 3 {
 		t.Errorf("three builders of four are up, and it has asked %v", *asked)
 	}
-	if r := s.Relay(0); !r.Tally().MayPledge(r.Follower().Tip()) || r.Tally().SureAt(r.Follower().Tip()) != pledged.Height() {
-		t.Error("it has not crossed the gap, or is sure of its pledge")
+	if r := s.Relay(0); r.Tally().MayPledge(r.Follower().Tip()) {
+		t.Error("it has crossed the gap")
+	}
+	s.Intercept = nil
+	if s.blocks(40); s.Builder().Tally().Witnessed().Height() <= pledged.Height() {
+		t.Errorf("the heads have turned up, and only height %d is witnessed", s.Builder().Tally().Witnessed().Height())
 	}
 }
 

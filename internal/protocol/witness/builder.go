@@ -12,12 +12,8 @@ import (
 	"github.com/tidewater-chain/tidewater/item"
 )
 
-const (
-	// rostersInTick bounds the juries that one tick draws: 4,000 seats take about a millisecond.
-	rostersInTick = 16
-	// absentShown is how many relays a builder names, of those that it waits for.
-	absentShown = 16
-)
+// rostersInTick bounds the juries that one tick draws: 4,000 seats take about a millisecond.
+const rostersInTick = 16
 
 // Quorum is how many of a jury it takes. Two such share more than a tenth of it, which is
 // as many as may be hostile. It is also few enough to be had with a third of the relays dead, or
@@ -30,7 +26,10 @@ func inEveryQuorum(jurors int) int { return jurors - Quorum(jurors) + jurors/10 
 // counting is a builder's count of relays.
 type counting struct {
 	life    uint64         // relays repeat it, which shows that they have answered since the builder started
-	givenUp []genesis.Node // relays that its operator says are gone for good
+	givenUp []genesis.Node // relays and builders that its operator says are gone for good
+
+	forgetful bool // see NoteForgetful
+	unlinked  bool // see NoteUnlinked
 
 	unwitnessed []sighting // oldest first
 	juryAt      uint64     // when a quorum of the jury last spoke: see echo
@@ -50,6 +49,9 @@ type counting struct {
 
 // Recall takes a witnessed height from a builder's disk. The juries from before it have done their part, and may have died since.
 func (t *Tally) Recall(height uint64) { t.recalled = height }
+
+// NoteForgetful says whether a builder may have lost its disk, and has yet to see a batch that was sealed since. One relay on an old disk could mislead its survey.
+func (t *Tally) NoteForgetful(forgetful bool) { t.forgetful = forgetful }
 
 // A jury is the relays whose pledges count, under the roster with so many amendments.
 type jury struct {
@@ -108,7 +110,7 @@ func term(r *roster.Roster, number uint32) (begins, ends uint64) {
 // Those who have since left it may be excused, or dead relays could never be removed.
 func (t *Tally) reached(j jury, excusing bool) uint64 {
 	var heights, sure []uint64
-	byAll := uint64(math.MaxUint64)
+	byAll := t.agreedByAll()
 	for relay, key := range j.keys {
 		w := t.words[relay]
 		if excusing && t.latest.keys[relay] != key {
@@ -158,33 +160,37 @@ func (t *Tally) Unsurveyed() string {
 	}
 	t.draw(&t.latest, r.Number())
 	var absent []genesis.Node
-	blank, naming := 0, 0
+	blank := 0
 	// A notice that is lower than the tip and later is of another chain: the tip may be one that was replaced.
 	ahead := func(m wire.Mark) bool { return m.Height > tip.Height() || m.Height > 0 && m.Time > tip.Head.Time }
 	for relay, key := range t.latest.keys {
 		switch w := t.words[relay]; {
 		case slices.Contains(t.givenUp, relay):
-		case w.dialKey != key || !w.surveyed:
+		case w.dialKey != key || !w.surveyed, ahead(w.newest):
 			absent = append(absent, relay)
-		case ahead(w.newest):
-			absent, naming = append(absent, relay), naming+1
 		case !w.recalls:
 			blank++
 		}
 	}
 	all := len(t.latest.keys)
-	// At a launch every relay is blank. A tenth can't deny that it is one, since they may be hostile.
-	if launch := tip == nil && t.recalled == 0 && naming <= all/10; launch || len(absent) == 0 {
-		blank = 0
-	}
-	confirmed := all - len(absent) - blank
-	if confirmed >= Quorum(all) {
+	confirmed := all - len(absent)
+	if !t.forgetful && confirmed-blank >= Quorum(all) {
 		return ""
 	}
-	why := fmt.Sprintf("%d of %d relays have confirmed that the chain is no higher than it knows, and it waits for %d", confirmed, all, Quorum(all))
-	if blank > 0 {
-		why += fmt.Sprintf(", or for all, since %d more started on empty disks or copies", blank)
+	why := fmt.Sprintf("%d of %d relays have confirmed that the chain is no higher than it knows, and it waits for ", confirmed, all)
+	if !t.forgetful && blank == 0 {
+		return fmt.Sprint(why, Quorum(all), t.awaiting(absent))
 	}
-	slices.Sort(absent)
-	return fmt.Sprintf("%s; among those not heard from: %v", why, absent[:min(len(absent), absentShown)])
+	for builder, a := range t.assents {
+		if !a.answered || a.tip > tip.Height() {
+			absent = append(absent, builder)
+		}
+	}
+	if absent == nil {
+		return ""
+	}
+	if t.forgetful {
+		blank++
+	}
+	return fmt.Sprintf("%severy relay and builder, since %d nodes are new, or started on empty disks or copies%s", why, blank, t.awaiting(absent))
 }

@@ -90,7 +90,7 @@ func (t *Tally) hearing() uint64 {
 }
 
 // noteJury is for each tick. That more is witnessed is no word of it, since that may rest on pledges of any age.
-// As in a survey, a relay that has lost its disk counts only at a launch, or if there is nobody left to hear.
+// As in a survey, a relay that has lost its disk counts only if there is nobody left to hear.
 func (t *Tally) noteJury() {
 	var answers, knowing []uint64
 	for relay, key := range t.latest.keys {
@@ -99,9 +99,6 @@ func (t *Tally) noteJury() {
 		} else if w.dialKey == key {
 			answers, knowing = append(answers, w.answeredAt), append(knowing, w.knowingAt)
 		}
-	}
-	if t.chain.Tip() == nil && t.recalled == 0 {
-		knowing = answers
 	}
 	all := len(t.latest.keys)
 	t.juryAt = max(t.juryAt, reachedBy(Quorum(all), knowing), reachedBy(all, answers))

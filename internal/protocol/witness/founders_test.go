@@ -115,6 +115,9 @@ func TestABuilderNeedsNoFoundersThoughItsFeedsHaveForgottenToo(t *testing.T) {
 		c.start(relay)
 		c.giveUpTo(8, relay)
 	}
+	for _, builder := range c.builders { // the chain has gone on since
+		c.nodes[builder].NoteForgetful(false)
+	}
 	c.tick(4 * roundTicks)
 	c.wantSurveyed(t, true, c.builders...)
 	knownbug.Expect(t, 214, c.nodes[c.builders[0]].Witnessed() == nil, "six relays of eight have pledged, and nothing is witnessed")

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// gapTicks is how long a relay seeks the notices between the last that it pledged and a newer one, after the last that came. They may be lost.
-	gapTicks = 20
-	// headsTicks is when it asks for their heads too. By then it would have heard if the newer one were witnessed without it.
+	// earlyTicks is how long a pledge waits for the notice that it names.
+	earlyTicks = 20
+	// headsTicks is how long a relay seeks the notices between its pledge and a newer one, before it asks for their heads too. By then it would have heard if the newer one were witnessed without it.
 	headsTicks = 2 * repeatTicks
 	// AheadTicks is how long a relay's peers may know more than its builders have told it: the round of a pledge, twice.
 	AheadTicks = 2 * (repeatTicks + 2)
@@ -25,6 +25,7 @@ type saving struct {
 	saved, pledged *chain.Notice
 	blank          bool   // see NoteBlank
 	filledAt       uint64 // the height that it had saved when that ended
+	forgotUntil    uint64 // no pledge that it has lost with its disk is above this height
 	unfedFor       uint64 // ticks with no link to a builder
 	owed           uint64 // a height that its peers take as witnessed, and it doesn't
 	behindFor      uint64 // ticks for which that has been so
@@ -45,7 +46,6 @@ type gap struct {
 	gapFor     uint64
 	foot       uint64 // the height down to which it has come by hashes from the far side, or 0
 	bridged    uint64 // the height of a notice that heads have shown to go on from the pledged one, or 0
-	headless   bool   // its builders don't give it those heads
 	rival      bool   // the chain that it now follows does not go on from the pledged notice
 	disputedAt uint64 // a height on the way to its tip at which it has met only a notice of another parent, or 0
 }
@@ -106,14 +106,12 @@ func (t *Tally) advancePledge() {
 		t.seekHeads()
 	}
 	if t.saved != t.pledged && t.MayPledge(t.saved) {
-		t.leaptFrom = max(t.leaptFrom, t.leap(t.saved))
 		t.pledged, t.gap = t.saved, gap{}
 	}
 }
 
 func (t *Tally) seekHeads() {
-	top, low, stuck := t.chain.Descend(t.pledged.Height())
-	switch t.headless = stuck; {
+	switch top, low := t.chain.Descend(t.pledged.Height()); {
 	case low.Height != t.pledged.Height()+1:
 	case low.Parent == t.pledged.Head.Hash():
 		t.bridged = top
@@ -141,7 +139,7 @@ func (t *Tally) MayPledge(n *chain.Notice) bool {
 	case t.Disputed() != nil || t.parts(n):
 		return witnessed > t.pledged.Height() && t.Links(witnessed, n)
 	default:
-		return t.reaches(n) || t.gapFor > gapTicks && t.headless
+		return t.reaches(n)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 )
 
 // parted is a court whose relays 1 and 2 have witnessed a batch 1, while relay 0 and the builder that it returns have another.
@@ -54,20 +53,38 @@ func TestNoBuilderCanPassAnUnsurePledgeOffAsAnother(t *testing.T) {
 	c.wantWitnessed(t, 0, apart)
 }
 
-func TestAWitnessOnAnOldDiskHelpsToWitnessNoOtherBranch(t *testing.T) {
+// The edge of the fault model, with TestAWitnessThatLostItsDiskHelpsToWitnessNoOtherBranch on the safe side: builders
+// on old disks have replaced a batch, and a third of the jury is on an old disk that doesn't show.
+func TestAWitnessOnAnOldDiskThatDoesNotShowWitnessesBothBranches(t *testing.T) {
 	c, apart := parted(t)
 	c.start(1)
 	c.give(notice(1), 1)
 	c.tick(roundTicks)
-	knownbug.Expect(t, 162, c.nodes[apart].Witnessed() != nil, "two batches are witnessed at height 1")
+	c.wantWitnessed(t, 1, apart)
 }
 
 func TestNoOtherBranchIsWitnessedThoughEveryWitnessLostItsDisk(t *testing.T) {
-	c, apart := parted(t)
-	c.wipe(1, 2)
-	c.give(notice(1), 1, 2)
-	c.tick(roundTicks)
-	knownbug.Expect(t, 162, c.nodes[apart].Witnessed() != nil, "two batches are witnessed at height 1")
+	for name, others := range map[string]func(*court, genesis.Node){
+		"they answer":   func(*court, genesis.Node) {},
+		"they are away": func(c *court, builder genesis.Node) { c.setDown(true, builder) },
+		"they have leapt to it": func(c *court, builder genesis.Node) {
+			c.give(notice(1), builder)
+			c.nodes[builder].NoteUnlinked(true)
+		},
+	} {
+		c, apart := parted(t)
+		c.wipe(1, 2)
+		c.give(notice(1), 1, 2)
+		for _, relay := range c.relays {
+			c.link(relay, apart)
+		}
+		for _, builder := range c.builders[:3] {
+			others(c, builder)
+		}
+		if c.tick(roundTicks); c.nodes[apart].Witnessed() != nil {
+			t.Errorf("three builders have served another batch 1, %s, and a second is witnessed", name)
+		}
+	}
 }
 
 func TestWipedRelaysWitnessWhereNoAbsentOneCouldKnowBetter(t *testing.T) {
@@ -104,25 +121,20 @@ func TestAWipedRelayIsSureOnceAFreshBatchIsWitnessed(t *testing.T) {
 	c.wantWitnessed(t, 3, 3)
 }
 
-func TestTheRelaysThatLaunchAChainWitnessItThoughOneIsMissing(t *testing.T) {
-	c := newCourt(3, 1)
+func TestABuilderThatIsAlwaysBehindTheOthersStillCountsUnsurePledges(t *testing.T) {
+	c := newCourt(3, 2)
 	c.wipe(c.all()...)
-	c.setDown(true, 2)
-	c.nodes[0].NoteFounder()
-	c.nodes[1].NoteFounder()
-	c.give(notice(1), 0, 1, 3)
-	c.tick(roundTicks)
-	c.wantWitnessed(t, 1, 3)
-}
-
-func TestABareQuorumLaunchesAChainThoughOneRestartsAsItBegins(t *testing.T) {
-	c := newCourt(3, 1)
-	c.wipe(c.all()...)
-	c.setDown(true, 2)
-	c.nodes[0].NoteFounder() // relay 1 had saved nothing, and is back after batch 1 was sealed
-	c.give(notice(1), 0, 1, 3)
-	c.tick(4 * roundTicks)
-	knownbug.Expect(t, 100, c.nodes[3].Witnessed() == nil, "nothing is witnessed, though no disk was lost")
+	for height := range uint64(30) {
+		c.give(notice(height+1), c.all()[:4]...)
+		if height > 2 {
+			c.give(notice(height-2), 4)
+		}
+		c.nodes[3].tamper = func(_ genesis.Node, b *wire.Beat) { b.Witnessed = wire.Mark{} }
+		c.tick(1)
+	}
+	if c.nodes[4].Witnessed() == nil {
+		t.Error("it takes nothing as witnessed")
+	}
 }
 
 func TestAWipedRelayIsNoWordOfTheJuryWhileAnotherMayKnowBetter(t *testing.T) {

@@ -7,8 +7,7 @@
 // Invariant: those two quorums share more than a tenth of the jury. The jury follows from the roster
 // alone, a relay that is away counts against, and every node counts for itself, by pledges that only
 // their makers can tag. So a builder that passes pledges on can hold them back, and can't make them up.
-// A relay that has lost its disk says so, and a survey counts it only if there is nobody left to wait for.
-// The same goes for a count of witnesses, where a relay may have pledged a rival and can't tell: see unsure.go.
+// Where nodes have lost their disks, or are new, neither quorum counts until there is nobody left to wait for: see unsure.go.
 //
 // Pledges go the other way too. A relay takes a batch as witnessed when so many builders do that one is honest,
 // and never on the word of relays. One that has no builder asks through its peers: see Unfed.
@@ -46,8 +45,8 @@ type Chain interface {
 	Short() string
 	// Disputes reports whether the node has refused a notice of the next height, for having another parent.
 	Disputes(chain.Head) bool
-	// Descend seeks, for one tick, the heads down to just above a height. The notice at top descends from low, and it is stuck if builders give none lower.
-	Descend(floor uint64) (top uint64, low chain.Head, stuck bool)
+	// Descend seeks, for one tick, the heads down to just above a height. The notice at top descends from low.
+	Descend(floor uint64) (top uint64, low chain.Head)
 }
 
 // Tally is one node's pledges, and its count of the others'. It is a part of a core.Machine, and as pure.
@@ -67,7 +66,6 @@ type Tally struct {
 
 	counting // a builder's
 	saving   // a relay's
-	unsure   // a relay's
 }
 
 // A word is the most that one key has pledged.
@@ -95,6 +93,7 @@ type link struct {
 	named   wire.Mark // witnessed, by its last Beat
 	feeds   []genesis.Node
 	reports []report // a builder's, at another
+	assent  assent   // likewise
 
 	pledged wire.Mark // what this node last pledged on it
 	dueAt   uint64
@@ -109,7 +108,7 @@ func New(cfg core.Config, c Chain, keys *vouch.Keys) *Tally {
 		links: map[genesis.Node]*link{}, words: map[genesis.Node]word{}, marks: map[*chain.Notice]wire.Mark{}, firm: map[*chain.Notice]bool{},
 	}
 	life := sha256.Sum256(append(cfg.Random[:], "life"...))
-	t.life, t.givenUp = max(1, binary.BigEndian.Uint64(life[:])), cfg.AbsentRelays
+	t.life, t.givenUp = max(1, binary.BigEndian.Uint64(life[:])), cfg.GivenUp
 	t.dealt = math.MaxUint64
 	return t
 }
@@ -199,6 +198,9 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	}
 	l := t.link(peer)
 	b.Witnessed, b.Surveying = t.mark(t.witnessed), !t.informed && !t.g.IsRelay(t.self) && !t.g.IsRelay(peer)
+	if !t.g.IsRelay(t.self) && !t.g.IsRelay(peer) {
+		b.Applied = t.applied()
+	}
 	for _, maker := range slices.Sorted(maps.Keys(l.passing)) {
 		b.Pledges = append(b.Pledges, l.passing[maker])
 	}
@@ -249,6 +251,7 @@ func (t *Tally) Heard(peer genesis.Node, b *wire.Beat) {
 	l.named, l.feeds = b.Witnessed, b.Feeds
 	if !t.g.IsRelay(t.self) && !t.g.IsRelay(peer) {
 		l.noteReport(b)
+		t.noteAssent(&l.assent, b)
 	}
 	for _, p := range b.Pledges {
 		switch next := t.links[p.To]; {
@@ -305,7 +308,7 @@ func (t *Tally) told(from genesis.Node, m wire.Mark, sure bool) {
 		w.sure = max(w.sure, t.place(w.early))
 	}
 	if m.Height > w.reached && (w.early.Height <= w.reached || t.ticks > w.earlyUntil) {
-		w.early, w.earlySure, w.earlyUntil = m, sure, t.ticks+gapTicks
+		w.early, w.earlySure, w.earlyUntil = m, sure, t.ticks+earlyTicks
 	}
 	if t.g.IsRelay(t.self) && m.Height >= w.newest.Height {
 		w.newest = m

@@ -3,6 +3,7 @@ package witness_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,11 +47,11 @@ func (n *node) Disputes(head chain.Head) bool {
 	return n.refused.Height() == head.Height+1 && n.refused.Head.Parent != head.Hash()
 }
 
-func (n *node) Descend(floor uint64) (top uint64, low chain.Head, stuck bool) {
+func (n *node) Descend(floor uint64) (top uint64, low chain.Head) {
 	if n.heads {
-		return n.tip.Height(), notice(floor + 1).Head, false
+		return n.tip.Height(), notice(floor + 1).Head
 	}
-	return n.tip.Height(), n.tip.Head, true
+	return n.tip.Height(), n.tip.Head
 }
 
 // A court is nodes whose Beats arrive at once. Each relay has links with the builders that it is dealt.
@@ -94,7 +95,7 @@ func (c *court) link(a, b genesis.Node) {
 // start begins a node's next life, with no notice.
 func (c *court) start(self genesis.Node, givenUp ...genesis.Node) *node {
 	c.lives++
-	cfg := core.Config{Genesis: c.g, Self: self, Keyring: vouch.Simulated{Self: self, Derives: true}, Random: [32]byte{c.lives, byte(self)}, AbsentRelays: givenUp}
+	cfg := core.Config{Genesis: c.g, Self: self, Keyring: vouch.Simulated{Self: self, Derives: true}, Random: [32]byte{c.lives, byte(self)}, GivenUp: givenUp}
 	if c.realKeys {
 		cfg.Keyring = vouch.Simulated{Self: self, Member: c.g.Member(self).MemberKey, Derives: true}
 	}
@@ -158,7 +159,7 @@ func (c *court) tick(times int) {
 			up := slices.DeleteFunc(slices.Clone(c.links[self]), func(peer genesis.Node) bool { return c.nodes[peer].down })
 			feeds := slices.DeleteFunc(slices.Clone(up), func(peer genesis.Node) bool { return !c.g.IsRelay(peer) })
 			for _, peer := range up {
-				b := new(wire.Beat)
+				b := &wire.Beat{Height: n.tip.Height()}
 				if !c.g.IsRelay(self) && !c.g.IsRelay(peer) {
 					b.Feeds = feeds
 				}
@@ -275,6 +276,7 @@ func TestNoSurveyMissesAWitnessedBatch(t *testing.T) {
 func (c *court) wipe(nodes ...genesis.Node) {
 	for _, n := range nodes {
 		c.start(n).NoteBlank(c.g.IsRelay(n))
+		c.nodes[n].NoteForgetful(!c.g.IsRelay(n))
 	}
 }
 
@@ -311,7 +313,8 @@ func TestASurveyCountsAWipedRelayOnlyOnceNobodyIsLeftToWaitFor(t *testing.T) {
 
 func TestNoBuilderCanPassABlankPledgeOffAsAnother(t *testing.T) {
 	c := forgetful(t)
-	c.wipe(1, 3)
+	c.wipe(1)
+	c.start(3)
 	c.nodes[1].tamper = func(_ genesis.Node, b *wire.Beat) {
 		for i := range b.Pledges {
 			b.Pledges[i].Blank = false
@@ -324,42 +327,85 @@ func TestNoBuilderCanPassABlankPledgeOffAsAnother(t *testing.T) {
 
 func TestAWipedRelayCountsAgainOnlyOnceItPledgesAFreshNotice(t *testing.T) {
 	c := forgetful(t)
-	c.wipe(1, 3)
+	c.wipe(1)
+	c.start(3)
 	c.give(notice(1), 1, 3)
 	c.give(notice(3), 1)
 	c.nodes[1].NoteBlank(false)
 	c.tick(roundTicks) // in which it seeks notice 2, and still pledges the first
 	c.wantSurveyed(t, false, 3)
 	c.give(notice(3), 3)
+	c.nodes[1].heads = true
 	c.tick(4 * roundTicks)
 	c.wantSurveyed(t, true, 3)
 }
 
-func TestAChainIsLaunchedByAQuorumUnlessOverATenthKnowOfABatch(t *testing.T) {
-	for naming, want := range []bool{true, true, true, false} {
-		c := newCourt(20, 4)
-		c.wipe(c.all()...)
-		c.give(notice(9), c.relays[:naming]...)
-		c.setDown(true, c.relays[16:]...)
-		c.tick(roundTicks)
-		c.wantSurveyed(t, want, c.builders...)
+func TestALaunchWaitsForEveryNodeThatIsNotGivenUpAndNamesThem(t *testing.T) {
+	const relay, builder = 19, 22
+	for absent, named := range map[genesis.Node]string{relay: "--give-up-on-relays): [19]", builder: "--give-up-on): [2]"} {
+		for _, hostile := range []bool{false, true} {
+			c := newCourt(20, 4)
+			for _, n := range c.relays { // as they do if their own is away
+				c.link(n, c.builders[0])
+			}
+			c.wipe(c.all()...)
+			if c.setDown(!hostile, absent); hostile {
+				c.give(rival(9), absent)
+			}
+			c.tick(roundTicks)
+			first := c.builders[0]
+			if why := c.nodes[first].Unsurveyed(); !strings.HasSuffix(why, named) {
+				t.Errorf("%s is away or hostile, and a builder says %q", c.g.Describe(absent), why)
+			}
+			c.start(first, absent).NoteForgetful(true)
+			c.tick(roundTicks)
+			c.wantSurveyed(t, true, first)
+
+			c.give(notice(1), slices.DeleteFunc(c.all(), func(n genesis.Node) bool { return n == absent })...)
+			c.tick(roundTicks)
+			c.wantWitnessed(t, 1, first)
+			c.wantWitnessed(t, 0, c.builders[1])
+			if why := c.nodes[c.builders[1]].Unsure(); !strings.HasSuffix(why, named) {
+				t.Errorf("nothing is final for want of %s, and a builder says %q", c.g.Describe(absent), why)
+			}
+		}
 	}
 }
 
-func TestNoSurveyCountsARelayThatCannotTellThatItHasForgotten(t *testing.T) {
-	old := forgetful(t)
-	old.start(1)
-	old.wipe(3)
-	old.give(notice(1), 1, 3)
-	old.tick(roundTicks)
-	knownbug.Expect(t, 135, old.nodes[3].Unsurveyed() == "", "a witness on an old disk confirms that batch 1 is the last")
+// The edge of the fault model: with the builder on an old disk too, this is what a power cut looks like in which relay 0 has died.
+func TestARelayOnAnOldDiskMisleadsOnlyABuilderOnAnOldDisk(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		c := forgetful(t)
+		c.start(1)
+		if c.start(3); wiped {
+			c.wipe(3)
+		}
+		c.give(notice(1), 1, 3)
+		c.tick(roundTicks)
+		c.wantSurveyed(t, !wiped, 3)
+	}
+}
+
+func TestNoSurveyTakesEmptyRelaysForALaunchWhileABuilderIsAway(t *testing.T) {
+	c := newCourt(3, 4)
+	knowing, rest := c.builders[3], c.builders[:3]
+	c.give(notice(1), c.all()...)
+	c.tick(roundTicks)
+	c.wipe(slices.Concat(c.relays, rest)...)
+	for _, c.nodes[knowing].down = range []bool{true, false} {
+		c.tick(roundTicks)
+		c.wantSurveyed(t, false, rest...)
+	}
+	c.give(notice(1), rest...)
+	c.tick(roundTicks)
+	c.wantSurveyed(t, true, rest...)
 }
 
 func TestNoSurveyTakesAQuorumOfEmptyDisksForALaunch(t *testing.T) {
 	c := forgetful(t)
 	c.wipe(1, 2, 3)
 	c.tick(roundTicks)
-	knownbug.Expect(t, 135, c.nodes[3].Unsurveyed() == "", "the builder begins the chain again, while the relay that has it is away")
+	c.wantSurveyed(t, false, 3)
 }
 
 func TestABuilderBelowItsCheckpointEndsNoSurveyAndTellsTheOthersSo(t *testing.T) {
@@ -496,7 +542,10 @@ func TestARelayLooksForTheLinksBetweenItsPledges(t *testing.T) {
 	c.wantWitnessed(t, 3, c.builders...)
 
 	c.give(notice(5), c.all()...) // and nobody has 4
-	c.tick(4 * roundTicks)
+	c.tick(10 * roundTicks)
+	c.wantWitnessed(t, 3, c.builders...)
+	c.nodes[0].heads = true
+	c.tick(roundTicks)
 	c.wantWitnessed(t, 5, c.builders...)
 }
 
@@ -544,6 +593,7 @@ func TestARelayThatStartsAgainStillRefusesARivalWhoseLinkIsTooOldToPull(t *testi
 	height := c.nodes[0].DisputedAt()
 	c.start(0).RecallDispute(height)
 	c.give(rival(1), 0)
+	c.nodes[1].heads = true
 	c.give(notice(99), 0, 1, 3)
 	c.tick(4 * roundTicks)
 	if c.wantWitnessed(t, 0, 3); c.nodes[0].Disputed() == nil {
@@ -598,22 +648,12 @@ func TestHeadsShowARelayWhetherItsTipIsARival(t *testing.T) {
 	}
 }
 
-func TestARelayNeedsNoHeadsThatBuildersHavePrunedAsWitnessed(t *testing.T) {
-	c := newCourt(3, 1)
-	c.setDown(true, 2)
-	c.give(notice(1), 0)
-	c.nodes[3].Recall(50)
-	c.give(notice(99), 0, 1, 3)
-	c.tick(4 * roundTicks)
-	c.wantWitnessed(t, 99, 3)
-}
-
 func TestNoRivalIsWitnessedThoughNoWitnessOfTheFirstGetsTheHeads(t *testing.T) {
 	c := newCourt(3, 1)
 	c.give(rival(1), 0, 1)
 	c.give(notice(99), c.all()...)
 	c.tick(4 * roundTicks)
-	knownbug.Expect(t, 141, c.nodes[3].Witnessed() != nil, "a quorum has pledged both branches")
+	c.wantWitnessed(t, 0, 3)
 }
 
 func TestABatchIsWitnessedThoughMostRelaysAreAway(t *testing.T) {

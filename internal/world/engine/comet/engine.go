@@ -116,6 +116,8 @@ type Engine struct {
 	silent atomic.Pointer[string]
 	// inDoubt says that it is silent with a disk that is known to have forgotten.
 	inDoubt atomic.Bool
+	// forgetful says that its disk has been in doubt in this life, or had no record of votes.
+	forgetful atomic.Bool
 	// hindrance is what else has kept it from voting since the last block, or "".
 	hindrance atomic.Pointer[string]
 	// shown is the highest tip when the relays and a quorum had first answered, and nil until then.
@@ -139,6 +141,7 @@ func New(cfg Config) (*Engine, error) {
 	e.arrivals.last = make([]arrival, len(cfg.Genesis.Builders))
 	e.answered, e.awaiting = cfg.Backbone.Budgets(), make([]sync.Mutex, len(cfg.Genesis.Builders))
 	e.signed = e.load()
+	e.forgetful.Store(e.signed.Doubt != "" || e.signed.Last == step{})
 	e.lifeID.Store(rand.Uint64())
 	e.silent.Store(new("it is starting"))
 	e.hindered(nil)
@@ -151,6 +154,9 @@ func New(cfg Config) (*Engine, error) {
 	})
 	return e, nil
 }
+
+// Forgetful reports whether the builder's disk is known to be empty, old or damaged.
+func (e *Engine) Forgetful() bool { return e.forgetful.Load() }
 
 func (e *Engine) others() []int {
 	return slices.DeleteFunc(e.Backbone.Others(), func(builder int) bool { return slices.Contains(e.Absent, builder) })

@@ -40,7 +40,7 @@ const (
 //  3. a quorum has testified for as long as a healthy chain takes to make a block, and
 //     nothing puts its disk in doubt, or theirs: those who have forgotten can't say that it hasn't.
 //
-// The last two also wait for a quorum of all relays, which is sure to show any batch that a client was told of.
+// The last two also wait for a quorum of all relays, which is sure to show any batch that a client was told of; or for every relay, if the disk is empty or in doubt.
 // The first two keep the invariant whatever is on the disks. The third is what
 // lets a chain go on when a builder is gone for good, and it trusts the disk. It
 // is wrong only if all that the disk forgot is held by nodes that can't be
@@ -294,6 +294,7 @@ func (e *Engine) review(s *session, r *recovery, began time.Time) verdict {
 		e.signed = v.state
 		_ = e.record(e.signed) // it fails only when the engine stops
 	}
+	e.forgetful.CompareAndSwap(false, v.state.Doubt != "")
 	e.inDoubt.Store(v.silent != "" && v.state.Doubt != "")
 	if was := e.silent.Swap(&v.silent); v.silent != "" && v.silent != *was {
 		if v.state.Doubt != "" {

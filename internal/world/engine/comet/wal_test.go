@@ -352,7 +352,7 @@ func TestAnEndorsementDoesNotCostTheLogTheBlockOfALock(t *testing.T) {
 	parts, id := partsOf(block, 0)
 	prevote(id)
 	traitors[proposer()-1].propose(at, parts, id, victim)
-	c.await("the lock", func() bool { return victim.round().LockedBlock != nil })
+	c.await("the lock", func() bool { return victim.round().LockedBlock.HashesTo(id.Hash) }) // it may have one from before the traitors turned
 	at.Round++
 	prevote(types.BlockID{})
 	c.await("CometBFT to unlock", func() bool { return victim.round().LockedBlock == nil })

@@ -48,6 +48,11 @@ func (v *Validator) Unlinked(firm uint64) bool {
 	return v.unlinked(firm)
 }
 
+// Severed is Unlinked, and stays true if those heads are lost.
+func (v *Validator) Severed(firm uint64) bool {
+	return firm > 0 && (v.Fork() != "" || v.lowest().Height > firm)
+}
+
 func (v *Validator) unlinked(firm uint64) bool {
 	a := &v.ancestry
 	return firm > 0 && (v.fork != "" || a.low.Height > firm && a.low.Height != a.severedAt+1)
