@@ -73,12 +73,14 @@ func hosts(m record.Machine) (list []Host) {
 }
 
 func host(m record.Machine) Host {
-	h := Host{Index: m.Index, Name: m.Host, Cores: m.Cores, ClockOffsetMs: float64(m.ClockOffset.Abs().Microseconds()) / 1000}
-	for _, busy := range m.BusyPercent {
-		h.BusyPercent.Mean += float64(busy) / float64(len(m.BusyPercent))
-		h.BusyPercent.Max = max(h.BusyPercent.Max, float64(busy))
+	use := func(percents []uint8) Usage {
+		return Usage{Mean: meanPercent(percents), Max: float64(slices.Max(append([]uint8{0}, percents...)))}
 	}
-	return h
+	ms := func(d time.Duration) float64 { return float64(d.Abs().Microseconds()) / 1000 }
+	return Host{
+		Index: m.Index, Name: m.Host, Cores: m.Cores,
+		BusyPercent: use(m.BusyPercent), StolenPercent: use(m.StolenPercent), ProbeMs: ms(m.Probe), ClockOffsetMs: ms(m.ClockOffset),
+	}
 }
 
 // checkLives checks that honest nodes were down only when a fault says so, since

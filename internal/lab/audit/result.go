@@ -154,6 +154,8 @@ type Host struct {
 	Name          string  `json:"name"`
 	Cores         int     `json:"cores"`
 	BusyPercent   Usage   `json:"busy_percent"`
+	StolenPercent Usage   `json:"stolen_percent"`
+	ProbeMs       float64 `json:"probe_ms"`
 	ClockOffsetMs float64 `json:"clock_offset_ms"`
 }
 
