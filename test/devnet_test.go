@@ -15,6 +15,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -26,6 +28,9 @@ import (
 
 // patience only stops a broken test from hanging.
 const patience = 2 * time.Minute
+
+// leastParallel tests run at once unless -parallel says otherwise, since they mostly wait for blocks.
+const leastParallel = 6
 
 // The one devnet that all the tests share.
 var devnet struct {
@@ -40,6 +45,9 @@ var prover = flag.String("prover", "free", "the devnet's cost profile; figures a
 func TestMain(m *testing.M) {
 	if socket := os.Getenv(appSocketVariable); socket != "" {
 		serveApp(socket)
+	}
+	if runtime.GOMAXPROCS(0) < leastParallel {
+		_ = flag.Set("test.parallel", strconv.Itoa(leastParallel))
 	}
 	flag.Parse()
 	status, err := withDevnet(m.Run)
