@@ -47,7 +47,7 @@ var mutants = []mutant{
 
 	{
 		"answer-before-sync", "node/relay.go",
-		"r.disk.Append(e, func(err error) { r.post(core.Logged{Seq: e.Seq, Err: r.noteWrite(err)}) })",
+		"r.disk.Append(e, func(err error) { r.post(core.Logged{Seq: e.Seq, Err: withoutPath(r.noteWrite(err))}) })",
 		"r.disk.Append(e, func(err error) { _ = r.noteWrite(err) }); go r.post(core.Logged{Seq: e.Seq})",
 		"-run Sync ./internal/node",
 	},
