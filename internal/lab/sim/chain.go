@@ -45,7 +45,7 @@ type consensus struct {
 
 	finalized []core.Finalized // within the horizon
 	told      []uint64         // by builder: the height that it has been given
-	// batches is kept only in a run where a disk is lost, since it takes much memory.
+	// batches is kept only in a run where a node restarts, and so has builders search, since it takes much memory.
 	batches map[uint64]*batch.Batch
 }
 
@@ -55,15 +55,11 @@ func (w *world) commits() chaintest.Commits {
 
 func (w *world) startChain(a *actor) {
 	w.consensus = &consensus{world: w, actor: a, due: a.now, told: make([]uint64, w.plan.Network.Builders)}
-	if slices.ContainsFunc(w.plan.Outages, losesDisk) {
+	if slices.ContainsFunc(w.plan.Outages, func(o scenario.Outage) bool { return o.Kind.Kills() }) {
 		w.consensus.batches = make(map[uint64]*batch.Batch)
 	}
 	w.consensus.planErrands()
 	a.after(BootTime/2, w.consensus.askForProposal)
-}
-
-func losesDisk(o scenario.Outage) bool {
-	return o.Kind == scenario.Wipe || o.Kind == scenario.Rollback || o.Change != nil && o.Change.Kind == scenario.Replace
 }
 
 func (c *consensus) builder(index int) genesis.Node { return c.plan.Network.Relays + index }
