@@ -1,4 +1,4 @@
-# Bug 19: `expired` was said of included items (partly fixed)
+# Bug 19: `expired` was said of included items (what is left costs only time)
 
 **Found by** the review at 2efa78f.
 
@@ -24,7 +24,10 @@ Since [bug 25](bug-25-one-disk.md) every answer waits a tick for receipts, and a
 
 A search could also end in time and be of no use, since a relay with no notices can't place the batch that it names. That commit still shows that the item is no new one, and nobody can forge it. So if the batch is dated before the start, the answer is now 503 until the relay has placed it. `TestAWipedRelayThatLacksTheNoticeCatchesUpBeforeItAnswersAResend` was an expected failure. The cost is a 503 for an item that only a replaced batch had, until builders deny it.
 
-**Still open.** If no search has ended, a wiped relay that lacks the tags answers `undecided` to a resend of an item that it had told as included. That is true, and tells nobody to sign again. But it answers before it has caught up, and the outside check counts it against promise 31: `TestAWipedRelayThatHearsNothingOfTheChainCatchesUpBeforeItAnswersAResend` is expected to fail.
+**The last case** was mended with [two acknowledgements](two-acknowledgements.md). A request for `replicated` now waits for the search, and ends `unconfirmed` if none has come, so the test below passes.
+`logged` still succeeds with an `undecided` story: it claims only the relay's own sync, and is owed within 2 s. The cost is part of [bug 240](bug-240-too-many-unconfirmed.md). What is left open is that `undecided` and `not_ready` last as long as the searches do, which the outside check still counts. What follows is how the case stood before.
+
+If no search has ended, a wiped relay that lacks the tags answers `undecided` to a resend of an item that it had told as included. That is true, and tells nobody to sign again. But it answers before it has caught up, and the outside check counts it against promise 31: `TestAWipedRelayThatHearsNothingOfTheChainCatchesUpBeforeItAnswersAResend` is expected to fail.
 
 A relay with an empty disk, to which no word of the chain gets through, sees the same whether the item is new or included, so it must answer both alike. Success is owed to the new one within 2 s. `undecided` is the only success that is true of both.
 Two other answers were built, and run on CI's simulated scenarios. The test then was the one in which only notices are kept back.

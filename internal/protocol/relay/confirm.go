@@ -33,7 +33,7 @@ func (r *Relay) taken(q *request) {
 	story := r.stories.receipt(q.id)
 	r.mesh.Emit(core.Taken{Request: q.Request, Story: story, Repeat: !q.took})
 	switch {
-	case q.Ack == core.AckLogged || r.confirmed(q):
+	case q.Ack == core.AckLogged || story.Replicated:
 		r.answer(q, nil)
 	case !q.took && r.repeats >= maxRepeats:
 		r.answer(q, core.ErrUnconfirmed)
@@ -61,11 +61,12 @@ func (s *story) replicated() bool {
 	return s.State == core.StateIncluded || s.decidedBy != nil || s.vouched && s.pending()
 }
 
-// answerConfirming answers those whose items are replicated, or whose time is up.
+// answerConfirming answers those whose items are replicated, or whose time is up. A story that is
+// undecided says nothing of replicas, so a relay that may have forgotten an inclusion catches up before it answers.
 func (r *Relay) answerConfirming() {
 	r.confirming = slices.DeleteFunc(r.confirming, func(q *request) bool {
 		switch {
-		case r.confirmed(q):
+		case r.stories.receipt(q.id).Replicated:
 			r.answer(q, nil)
 		case r.mesh.Steady() >= q.deadline:
 			r.answer(q, core.ErrUnconfirmed)
@@ -81,8 +82,3 @@ func (r *Relay) answerConfirming() {
 }
 
 func (r *Relay) lookAgainFor(q *request) { r.mesh.WakeBy(min(q.deadline, r.mesh.Steady()+lookEvery)) }
-
-func (r *Relay) confirmed(q *request) bool {
-	story, _ := r.stories.tell(q.id)
-	return story.Replicated
-}

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/wire"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 )
@@ -165,8 +164,17 @@ func TestARelayWithOnlyItsShardsTagsSaysUndecidedOnlyIfNoSearchEndsInTime(t *tes
 		t.Errorf("the item is in batch %d, and the answer is %+v, %v", s.included[s.Body(2).ID()], a.Story, a.Refusal)
 	}
 	s.starve(new(wire.Verdict))
-	if a := s.resend(s.Body(1)); a.Refusal != nil || a.Story.State != core.StateUndecided {
-		t.Errorf("while no builder answers, the answer is %+v, %v", a.Story, a.Refusal)
+	s.wantOnlyLogged(s.Body(1))
+}
+
+// wantOnlyLogged is for a new item that the relay can't tell from an included one, while no builder answers its search.
+func (s *saga) wantOnlyLogged(body item.Body) {
+	s.t.Helper()
+	if a, _ := send(s.t, s.Stage, core.Submitted{Ack: core.AckLogged, Body: body}); a.Refusal != nil || a.Story.State != core.StateUndecided {
+		s.t.Errorf("the answer for logged is %+v, %v", a.Story, a.Refusal)
+	}
+	if a, _ := send(s.t, s.Stage, core.Submitted{Body: body}); a.Refusal != core.ErrUnconfirmed {
+		s.t.Errorf("the answer for replicated is %+v, %v", a.Story, a.Refusal)
 	}
 }
 
@@ -179,9 +187,7 @@ func TestARelayThatCannotTellANewItemFromAnIncludedOneTakesItAndFindsOut(t *test
 		t.Errorf("after a search, the answer is %+v, %v", a.Story, a.Refusal)
 	}
 	s.starve(new(wire.Verdict))
-	if a := s.resend(s.Body(4)); a.Refusal != nil || a.Story.State != core.StateUndecided {
-		t.Errorf("while no builder answers, the answer is %+v, %v", a.Story, a.Refusal)
-	}
+	s.wantOnlyLogged(s.Body(4))
 	if said, _ := s.hear(s.Body(4), 3); !slices.Equal(said, []core.State{core.StateUndecided}) {
 		t.Errorf("while no builder answers, the relay says %q", said)
 	}
@@ -253,6 +259,7 @@ func TestAWipedRelayThatHearsNothingOfTheChainCatchesUpBeforeItAnswersAResend(t 
 	s.starve(new(wire.Notice))
 	s.starve(new(wire.Verdict))
 	s.blocks(6)
-	a := s.resend(s.Body(1))
-	knownbug.Expect(t, 19, a.Refusal == nil && a.Story.State != core.StateIncluded, "the item is in batch %d, and the answer is %s", s.included[s.Body(1).ID()], a.Story.State)
+	if a := s.resend(s.Body(1)); a.Refusal == nil && a.Story.State != core.StateIncluded {
+		t.Errorf("the item is in batch %d, and the answer is %s", s.included[s.Body(1).ID()], a.Story.State)
+	}
 }
