@@ -1,4 +1,7 @@
-# Bug 102: acknowledgements take over a tick (open)
+# Bug 102: acknowledgements took over a tick (fixed)
+
+**Fixed by** [two acknowledgements](two-acknowledgements.md). The bound of one tick is that of `logged`, which is the relay's own sync. `replicated` is given four ticks however long they are, so a long tick leaves nothing unconfirmed.
+The default answer is slower than the one described here. `TestLoggedComesWithinATickAndReplicatedWithinThree` and `TestReplicatedIsGivenFourTicksIfTheyAreLong` replace the expected failures. The rest of this page is as it stood before.
 
 **Found by** whoever fixed bug 25, as its cost.
 

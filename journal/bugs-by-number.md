@@ -106,7 +106,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [99](bug-99-pledges-held-back.md) | hostile builders and dead relays together keep every batch from being served | closed |
 | [100](bug-100-most-relays-away.md) | the chain waits while 45% of the relays are away | open, in whole or part |
 | [101](bug-101-honest-relays-in-a-flood.md) | honest relays below the fair level refuse items while hostile ones flood | open, in whole or part |
-| [102](bug-102-acknowledgements-take-over-a-tick.md) | acknowledgements take over a tick | open, in whole or part |
+| [102](bug-102-acknowledgements-take-over-a-tick.md) | acknowledgements took over a tick | closed |
 | [103](bug-103-refused-as-a-stall-ends.md) | an item that comes as a stall ends is refused, unless it says when it was sent | open, in whole or part |
 | [104](bug-104-a-sync-after-a-failed-one.md) | a restart trusted a sync that came after a failed one | closed |
 | [105](bug-105-forgotten-with-no-damage.md) | a full disk made a relay forget items, with no report of damage | closed |
@@ -234,3 +234,5 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [227](bug-227-denied-before-word-of-a-loss.md) | a wiped relay denied final items until it heard that their batch was lost | closed |
 | [228](bug-228-pending-in-a-lost-batch.md) | a relay on an old disk called a final item `covered`, once its batch and tags were lost | closed |
 | [229](bug-229-an-old-roster-after-a-pause.md) | `tidewater roster` printed an old roster as the latest | closed |
+| [240](bug-240-too-many-unconfirmed.md) | over 1% of requests can end unconfirmed | open, in whole or part |
+| [241](bug-241-old-items-are-told-as-replicated-late.md) | after a restart or a long cut, old items are told as replicated late | open, in whole or part |

@@ -10,15 +10,17 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tidewater-chain/tidewater/internal/lab/audit"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/lab/record"
 	"github.com/tidewater-chain/tidewater/internal/lab/report"
 )
 
 // reportFlags are the outputs that run and audit share.
 type reportFlags struct {
-	Report  string `placeholder:"FILE" help:"Write the report as JSON."`
-	HTML    string `placeholder:"FILE" help:"Write the report as a page with plots."`
-	Details string `placeholder:"FILE" help:"Write what helps to explain the result: the slowest items, where the machines' cores went, and the nodes' metrics and warnings."`
+	Report   string `placeholder:"FILE" help:"Write the report as JSON."`
+	HTML     string `placeholder:"FILE" help:"Write the report as a page with plots."`
+	Details  string `placeholder:"FILE" help:"Write what helps to explain the result: the slowest items, where the machines' cores went, and the nodes' metrics and warnings."`
+	KnownBug []int  `placeholder:"NUMBER" help:"Exit with 0 if the run fails only by these of the known issues, which may or may not show. The verdict stays. It knows 240 and 241."`
 	// Safety gives a verdict on starved cores; there is no gain to measure. It is off since it leaves promises 3 to 5 unjudged.
 	// Give it where the cores are shared, as the gate does. See journal/gate.md.
 	Safety bool `help:"Judge only what needs no deadline: nothing false, forked, invalid, included twice or lost from a disk."`
@@ -48,10 +50,12 @@ func (f *reportFlags) audit(out io.Writer, records []*record.Record) error {
 	if result.Verdict == audit.Void {
 		return errors.New("the run is void: " + result.ShortMachines.Void)
 	}
-	if result.KnownBug != nil {
-		err = failedAsMarked(out, result)
-	} else if !result.Passed() {
+	if unexpected := result.Unexpected(f.KnownBug...); result.KnownBug != nil {
+		err = failedAsMarked(out, result.KnownBug, unexpected)
+	} else if len(unexpected) > 0 {
 		err = errors.New("the run failed its audit")
+	} else if !result.Passed() {
+		fmt.Fprintf(out, "Expected failure: bug %v.\n", f.KnownBug)
 	}
 	if err != nil && !f.Safety && result.Mode == record.Processes {
 		if safety, _ := audit.CheckSafety(records); safety.Passed() { // Check has accepted the records
@@ -61,15 +65,15 @@ func (f *reportFlags) audit(out io.Writer, records []*record.Record) error {
 	return err
 }
 
-func failedAsMarked(out io.Writer, result *audit.Result) error {
+func failedAsMarked(out io.Writer, mark *knownbug.Mark, found []audit.Violation) error {
 	var violations []string
-	for _, v := range result.Violations {
+	for _, v := range found {
 		violations = append(violations, v.What)
 	}
-	if err := result.KnownBug.Judge(violations); err != nil {
+	if err := mark.Judge(violations); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "Expected failure: bug %d.\n", result.KnownBug.Number)
+	fmt.Fprintf(out, "Expected failure: bug %d.\n", mark.Number)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime/debug"
 	"strconv"
 	"time"
@@ -77,7 +78,7 @@ func (c *runCmd) Validate() error {
 	switch many := len(c.Hosts) > 0; {
 	case many && !c.DryRun && (c.Start.at.IsZero() || c.Record == ""):
 		return errors.New("--hosts needs --start and --record")
-	case len(c.Hosts) > 1 && c.reportFlags != reportFlags{}:
+	case len(c.Hosts) > 1 && !reflect.ValueOf(c.reportFlags).IsZero():
 		return errors.New("one machine of several can't report on the run: give the records to 'tidewater audit'")
 	case !many && (!c.Start.at.IsZero() || c.Resume):
 		return errors.New("--start and --resume need --hosts")

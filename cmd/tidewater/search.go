@@ -13,10 +13,11 @@ import (
 )
 
 type searchCmd struct {
-	Seed   uint64          `default:"1" help:"The first seed."`
-	Count  uint64          `default:"100" help:"How many seeds to try, each in every family."`
-	Family []search.Family `default:"basic,harsh" enum:"basic,harsh,members,traitors,wide" help:"The families of scenarios to draw from: ${enum}."`
-	Print  bool            `help:"Only print the first seed's scenario file in the first family, for 'tidewater run'."`
+	Seed     uint64          `default:"1" help:"The first seed."`
+	Count    uint64          `default:"100" help:"How many seeds to try, each in every family."`
+	Family   []search.Family `default:"basic,harsh" enum:"basic,harsh,members,traitors,wide" help:"The families of scenarios to draw from: ${enum}."`
+	KnownBug []int           `placeholder:"NUMBER" help:"Let a seed pass that fails only by these of the known issues, as for run."`
+	Print    bool            `help:"Only print the first seed's scenario file in the first family, for 'tidewater run'."`
 }
 
 func (c *searchCmd) Run(ctx context.Context, k *kong.Context) error {
@@ -25,16 +26,19 @@ func (c *searchCmd) Run(ctx context.Context, k *kong.Context) error {
 		return err
 	}
 	debug.SetGCPercent(800) // many short runs, each with a tiny heap
-	var failed, accepted, pairs, excused int
+	var failed, known, accepted, pairs, excused int
 	tried, total := 0, int(c.Count)*len(c.Family)
 	meter := progress.New(k.Stderr, 0, float64(total))
 	err := search.Run(ctx, c.Family, c.Seed, c.Count, func(family search.Family, seed uint64, result *audit.Result) {
 		accepted, pairs, excused = accepted+result.Accepted, pairs+result.PairsChecked, excused+result.PairsExcused
-		for _, v := range result.Violations {
+		unexpected := result.Unexpected(c.KnownBug...)
+		for _, v := range unexpected {
 			fmt.Fprintf(k.Stdout, "%s seed %d: %v\n", family, seed, v)
 		}
-		if !result.Passed() {
+		if len(unexpected) > 0 {
 			failed++
+		} else if !result.Passed() {
+			known++
 		}
 		tried++
 		meter.Report(float64(tried), "%d of %d scenarios, %d failed", tried, total, failed)
@@ -42,8 +46,8 @@ func (c *searchCmd) Run(ctx context.Context, k *kong.Context) error {
 	if err != nil {
 		return exitError{err, usageStatus}
 	}
-	fmt.Fprintf(k.Stdout, "seeds %d to %d of %v: %d failed; %d items accepted, %d (item, builder) pairs checked, %d of them counted apart\n",
-		c.Seed, c.Seed+c.Count-1, c.Family, failed, accepted, pairs, excused)
+	fmt.Fprintf(k.Stdout, "seeds %d to %d of %v: %d failed, and %d more by known issues; %d items accepted, %d (item, builder) pairs checked, %d of them counted apart\n",
+		c.Seed, c.Seed+c.Count-1, c.Family, failed, known, accepted, pairs, excused)
 	if failed > 0 {
 		return fmt.Errorf("%d scenarios failed; 'tidewater search --print --family F --seed N' gives the file of one", failed)
 	}

@@ -20,7 +20,7 @@ func (a *audit) checkAnswers() {
 			a.found.add(Soundness, "a planned send is in no record", "item %d, to relay %d at %v", s.item, s.relay, e.intended)
 			continue
 		}
-		lags.add(s.sent - e.intended)
+		lags.add(s.sent - s.meant(e))
 		if subject, what := a.judgeAnswer(s, e, firstAnswers); what != "" {
 			a.found.add(subject, what, "item %d (%v), sent to relay %d at %v: %v after %v", s.item, e.defect, s.relay, s.sent, s.toldAs, s.told-s.sent)
 		}
@@ -28,14 +28,14 @@ func (a *audit) checkAnswers() {
 			continue
 		}
 		if s.outcome == record.Accepted && relay.serving(s.sent, s.answered) {
-			syncs.add(s.answered - e.intended)
+			syncs.add(s.answered - s.meant(e))
 		}
-		if s.toldAs == record.Accepted && relay.serving(s.sent, s.told) {
-			acks.add(s.told - e.intended)
+		if s.ack == core.AckLogged && s.toldAs == record.Accepted && relay.serving(s.sent, s.told) {
+			acks.add(s.told - s.meant(e))
 		}
 	}
 	for _, answer := range a.seen.Answers {
-		if s := &a.ledger.sends[answer.Seq]; (s.turnedDown() || s.unconfirmed()) && a.ledger.items[s.item].defect == scenario.Valid {
+		if s := a.ledger.find(answer.Seq, answer.Try); (s.turnedDown() || s.unconfirmed()) && a.ledger.items[s.item].defect == scenario.Valid {
 			a.result.Refusals[answer.Code]++
 		}
 	}

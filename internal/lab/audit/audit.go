@@ -122,6 +122,7 @@ func (a audit) judge(records []*record.Record, machines []machine, spells []spel
 	a.checkBatchesAreServed()
 	a.checkAmendments()
 	a.checkAnswers()
+	a.checkReplicated()
 	a.checkStories()
 	a.countFates()
 	a.checkPairs()
@@ -129,7 +130,6 @@ func (a audit) judge(records []*record.Record, machines []machine, spells []spel
 	a.checkProofRates()
 	a.checkOverloads()
 	a.checkTimes()
-	a.checkUnconfirmed()
 	a.checkMeters()
 	a.checkSetEncoding()
 	a.checkLinkCounts()
@@ -174,7 +174,7 @@ func (a *audit) checkNumbers(machines []machine) error {
 	send := func(seq int32) bool { return seq >= 0 && int(seq) < len(a.ledger.sends) }
 	item := func(n int32) bool { return n >= 0 && int(n) < len(a.ledger.items) }
 	return errors.Join(
-		every("an answer", a.seen.Answers, func(v record.Answer) bool { return send(v.Seq) }),
+		every("an answer", a.seen.Answers, func(v record.Answer) bool { return send(v.Seq) && v.Relay >= 0 && int(v.Relay) < a.plan.Network.Relays }),
 		every("a story", a.seen.Stories, func(v record.Story) bool { return send(v.Seq) }),
 		every("a life", a.seen.Lives, func(v record.Life) bool { return node(v.Node) }),
 		every("a machine", machines, func(v machine) bool { return every("", v.nodes, node) == nil }),

@@ -70,7 +70,13 @@ func flawlessOn(t *testing.T, network, blockInterval string, tables ...string) *
 
 func flawlessFrom(t testing.TB, source string) *run {
 	t.Helper()
-	plan, err := scenario.Parse([]byte(source))
+	loads := strings.Split(source, "[[load]]") // whose clients ask for `logged`, unless they say otherwise
+	for i, load := range loads[1:] {
+		if !strings.Contains(load, "logged_share") {
+			loads[i+1] = "\nlogged_share = 1" + load
+		}
+	}
+	plan, err := scenario.Parse([]byte(strings.Join(loads, "[[load]]")))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -110,9 +110,12 @@ func (a *audit) checkStories() {
 		}
 	}
 	slices.SortStableFunc(a.seen.Stories, func(x, y record.Story) int { return int(x.Asked) - int(y.Asked) })
-	final := map[int32]record.Story{}
+	final := map[*send]record.Story{}
 	for _, story := range a.seen.Stories {
-		s := &a.ledger.sends[story.Seq]
+		s := a.ledger.find(story.Seq, story.Try)
+		if s == nil { // the run ended before its answer
+			continue
+		}
 		relay := &a.world.nodes[s.relay]
 		if s.outcome != record.Accepted || relay.hostile <= story.Asked {
 			continue
@@ -124,8 +127,11 @@ func (a *audit) checkStories() {
 			}
 			continue
 		}
+		if story.State == record.Pending {
+			a.checkStoryOfReplicas(story, s)
+		}
 		subject, what := a.judgeStory(story, s, top)
-		earlier, wasFinal := final[story.Seq]
+		earlier, wasFinal := final[s]
 		same := story.Final && story.State == earlier.State && story.Height == earlier.Height
 		retired := story.State == record.Unknown && story.Asked >= a.ledger.items[s.item].expiry+record.At(core.StoryRetention)
 		lost := !story.Final && relay.under(earlier.Asked, story.Asked, scenario.Wipe, scenario.Rollback) && mayRemain(earlier, story)
@@ -136,7 +142,7 @@ func (a *audit) checkStories() {
 			a.found.add(subject, what, "item %d at relay %d, asked at %v", s.item, s.relay, story.Asked)
 		}
 		if story.Final {
-			final[story.Seq] = story
+			final[s] = story
 		}
 	}
 }

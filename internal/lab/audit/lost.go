@@ -7,12 +7,12 @@ import (
 )
 
 // lostWithDisk reports whether promise 2 excuses an item that missed a deadline: its relay
-// lost it with a disk, and no surviving honest node held it. The record doesn't say which nodes synced copies, so one
-// that restarted did not survive. But success says that some did, and any of those that is well owes the item.
+// lost it with a disk, and no surviving honest node held it. One that
+// restarted did not survive. A replicated item is owed more: see checkOutlivesDisk.
 func (b *builderAudit) lostWithDisk(item int32, e *entry, s *send, deadline record.Time) bool {
 	outage := b.world.nodes[s.relay].diskLoss(s, deadline)
 	switch {
-	case outage == nil, s.toldAs == record.Accepted && b.world.aKeeperIsWell(s, b.builder, deadline):
+	case outage == nil:
 		return false
 	case b.seen.Run.Mode == record.Processes:
 		return !b.presumedHeld(item, s, record.At(outage.From), deadline)

@@ -165,6 +165,9 @@ func (b *builderAudit) checkPair(item int32, e *entry, covered record.Time) {
 				excuse = diskLost
 			}
 		}
+		if !broken && s.replicated() {
+			b.checkOutlivesDisk(item, e, s, t)
+		}
 		switch {
 		case t.during >= 0 && !accepted:
 			b.countLateness(item, e, s, &b.lateness[t.during])

@@ -60,8 +60,6 @@ func TestPromise2ExcusesOnlyWhatWentWithADisk(t *testing.T) {
 	r := flawless(t, "0s", wipe)
 	s := r.accepted(1, 20*second-1)
 	lose(r, s)
-	r.breaks(Durable, "gone after") // success said that others had it
-	r.unconfirmed(s)
 	if got := r.passes().Excuses[diskLost.String()]; got != 2 {
 		t.Errorf("%d pairs excused for the disk, want 2", got)
 	}
@@ -72,7 +70,7 @@ func TestPromise2ExcusesOnlyWhatWentWithADisk(t *testing.T) {
 
 	// One builder had it well before the wipe.
 	r = flawless(t, "0s", wipe)
-	r.cover(builder1, r.unconfirmed(r.accepted(1, 17*second+tick)), never)
+	r.cover(builder1, r.accepted(1, 17*second+tick), never)
 	r.breaks(Durable, "gone after")
 
 	// Only a builder had it, and a builder can pass it on; unless it restarts before it could.
@@ -86,9 +84,9 @@ func TestPromise2ExcusesOnlyWhatWentWithADisk(t *testing.T) {
 
 	// The relay was cut off, so nobody else had it; but a rollback keeps what is over 10 s old.
 	r = flawless(t, "0s", fault("partition", "5s", "15s", `relays = "1"`), fault("rollback", "20s", "2s", `relays = "1"`))
-	lose(r, r.unconfirmed(r.accepted(1, 11*second)))
+	lose(r, r.accepted(1, 11*second))
 	r.passes()
-	lose(r, r.unconfirmed(r.accepted(1, 9*second)))
+	lose(r, r.accepted(1, 9*second))
 	r.breaks(Durable, "gone after")
 }
 

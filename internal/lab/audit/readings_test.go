@@ -141,7 +141,7 @@ func TestWhatIsPresumedHeldOnProcesses(t *testing.T) {
 func TestInSimulationALostDiskExcusesJustWhatNoSurvivorHolds(t *testing.T) {
 	held := func(by int, tables ...string) *run {
 		r := flawless(t, "0s", append(tables, fault("wipe", "20s", "2s", `relays = "1"`))...)
-		s := r.unconfirmed(r.accepted(1, 20*second-1))
+		s := r.accepted(1, 20*second-1)
 		r.cover(builder0, s, never)
 		r.cover(builder1, s, never)
 		r.Holdings = []record.Holding{{Relay: 0, At: 20 * second}, {Relay: by, At: 20 * second, Items: []int32{s.Item}}}

@@ -6,12 +6,12 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 )
 
-// refusedShare is of the valid submissions that count.
+// refusedShare is of the valid submissions that count. Clients' later tries dilute nothing.
 func (a *audit) refusedShare(counts func(*send) bool) float64 {
 	sent, refused := 0, 0
 	for seq := range a.ledger.sends {
 		s := &a.ledger.sends[seq]
-		if !s.recorded || a.ledger.items[s.item].defect != scenario.Valid || !counts(s) {
+		if !s.recorded || s.retry || a.ledger.items[s.item].defect != scenario.Valid || !counts(s) {
 			continue
 		}
 		if sent++; s.turnedDown() || a.world.leftUnconfirmed(s) {

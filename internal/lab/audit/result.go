@@ -40,8 +40,6 @@ type Result struct {
 	Violations []Violation `json:"violations"`
 	// KnownBug is the scenario's mark. It changes no verdict.
 	KnownBug *knownbug.Mark `json:"known_bug,omitempty"`
-	// ExpectedMisses are bounds that a known bug breaks, by no more than it explains. They fail no run.
-	ExpectedMisses []string `json:"expected_misses,omitempty"`
 	// Warnings do not fail a run, but qualify its figures.
 	Warnings []string `json:"warnings"`
 
@@ -64,6 +62,11 @@ type Result struct {
 	// that were up and connected.
 	RefusedShare float64 `json:"refused_share"`
 	PendingMax   int     `json:"pending_max"`
+	// These shares are of the requests for `replicated` at honest relays that reached over a third
+	// of the builders. UnconfirmedApart counts the unconfirmed answers of relays that did not.
+	UnconfirmedShare              float64 `json:"unconfirmed_share"`
+	UnconfirmedShareOutsideRepair float64 `json:"unconfirmed_share_outside_repair"`
+	UnconfirmedApart              int     `json:"unconfirmed_with_too_few_builders"`
 
 	// PairsChecked is every (accepted item, builder) pair. PairsExcused of them had
 	// their clock restarted or stopped, and are left out of the waits.
@@ -76,8 +79,9 @@ type Result struct {
 
 	WaitTicks         Wait    `json:"wait_ticks"`
 	AckToCoveredTicks float64 `json:"ack_to_covered_ticks_max"`
-	SyncMs            Spread  `json:"sync_ms"` // from a send until its relay had it on its disk
-	AckMs             Spread  `json:"ack_ms"`
+	SyncMs            Spread  `json:"sync_ms"`       // from a send until its relay had it on its disk
+	AckMs             Spread  `json:"ack_ms"`        // to `logged`
+	ReplicatedMs      Spread  `json:"replicated_ms"` // to `replicated`; infinite if it ended unconfirmed
 	ReturnMsMax       int     `json:"return_ms_max"` // from a node's restart to ready
 
 	BatchesVerified int `json:"batches_verified"`

@@ -23,6 +23,8 @@ var (
 		"a relay gave an item up early",              // or was slow to end a doubt
 		"a relay that could ask the builders told no story for 10 s",
 		"an item was not included within two blocks of its deadline",
+		replicasLost,
+		falselyReplicated, // or the lab was slow to hear of its coverage
 		stoodStill,
 		keptBack,
 		"a node was down without a fault", // the lab was late with the fault; a crash is another violation

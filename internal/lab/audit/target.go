@@ -42,7 +42,7 @@ func (a *audit) checkTimes() {
 		return
 	}
 	r, wait := a.result, float64(waitTicks)
-	if a.disturbed() {
+	if a.world.disturbed() {
 		wait = waitTicksDisturbed
 	}
 	for _, row := range []struct {
@@ -51,12 +51,11 @@ func (a *audit) checkTimes() {
 	}{
 		{"the wait's p99, in ticks", r.WaitTicks.P99, wait},
 		{"acknowledgement to covered, in ticks", r.AckToCoveredTicks, float64(a.coverWithin / a.tick)},
-		{"send to acknowledgement, less the wait for receipts, p99 in ms", r.SyncMs.P99, float64(a.tick)},
+		{"send to acknowledgement, p99 in ms", max(r.AckMs.P99, r.SyncMs.P99), float64(a.tick)},
 		{"valid items refused, in percent", 100 * a.refusedWithinRating(), 100 * ratedRefusals},
 	} {
 		if row.got > row.bound {
 			a.found.add(Bounds, row.what, "%.4g, and may be %v", row.got, row.bound)
 		}
 	}
-	a.checkAcks()
 }

@@ -34,7 +34,16 @@ func longestClock(plan *scenario.Plan) record.Time {
 // accepted item's fate is known. It becomes true in bounded time, whatever the nodes do.
 func (w *Watch) Settled(r *record.Record, now record.Time) bool {
 	end := record.At(w.plan.End())
-	if now < end || len(r.Answers) < len(w.ledger.sends) && now < end+patience {
+	if w.plan.Resends() { // a try may begin just before the end
+		end += 2 * w.replicatedWithin
+	}
+	answered := 0
+	for _, answer := range r.Answers {
+		if answer.Try == 0 {
+			answered++
+		}
+	}
+	if now < end || answered < w.ledger.planned && now < end+patience {
 		return false
 	}
 	lastStart := max(end, lastFault(w.plan)+w.repairWithin)

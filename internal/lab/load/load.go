@@ -45,7 +45,7 @@ type Generator struct {
 
 	mu       sync.Mutex
 	accepted []scenario.Send
-	unsure   sync.Map // by Seq: those that a relay which had just started took as undecided
+	unsure   sync.Map // by try: those that a relay which had just started took as undecided
 
 	// provers has a place for each send that is being proven. One that waits for a
 	// place holds no proof yet, so falling behind costs no memory, and leaves cores for the replies.
@@ -63,18 +63,45 @@ func (g *Generator) Send(ctx context.Context) {
 	defer inFlight.Wait()
 	g.provers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	for send := range g.Plan.Sends() {
-		relay := g.Relays[genesis.Node(send.Relay)]
-		if relay == nil {
+		if !g.reaches(int(send.Relay)) {
 			continue
 		}
 		if !g.Clock.SleepUntil(ctx, send.At-headStart) {
 			return
 		}
-		inFlight.Go(func() { g.submit(ctx, relay, send) })
+		inFlight.Go(func() { g.insist(ctx, send) })
 	}
 }
 
-func (g *Generator) submit(ctx context.Context, relay *client.Node, send scenario.Send) {
+func (g *Generator) reaches(relay int) bool { return g.Relays[relay] != nil }
+
+// insist makes a send, and every later try of its client's.
+func (g *Generator) insist(ctx context.Context, send scenario.Send) {
+	for again := true; again && g.Clock.SleepUntil(ctx, send.At-headStart); send, again = g.Plan.Retry(send, g.Clock.Elapsed(), g.reaches) {
+		switch a := g.submit(ctx, send); {
+		case a.Code == string(core.CodeUnconfirmed) && g.awaitReplicas(ctx, send, a.Answered-a.Waited):
+			return
+		case a.Outcome != record.Refused && a.Outcome != record.Unanswered:
+			return
+		}
+	}
+}
+
+// awaitReplicas asks by ID once a tick, until an item that was logged at some time is replicated or overdue.
+func (g *Generator) awaitReplicas(ctx context.Context, send scenario.Send, logged record.Time) bool {
+	tick := g.Plan.Tick()
+	for at, until := g.Clock.Elapsed(), logged.Duration()+tick.Of(scenario.UnconfirmedTicks); at < until; {
+		if at = min(g.Clock.Elapsed()+tick.Length(), until); !g.Clock.SleepUntil(ctx, at) {
+			break
+		}
+		if story, _ := g.ask(ctx, send); story.Replicated {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Generator) submit(ctx context.Context, send scenario.Send) (answer record.Answer) {
 	g.provers <- struct{}{}
 	space, _ := spaces.Get().(*proof.Proof)
 	if most := g.Plan.ProofSizes().Most; space == nil || len(*space) < most {
@@ -84,10 +111,10 @@ func (g *Generator) submit(ctx context.Context, relay *client.Node, send scenari
 	<-g.provers
 	if err != nil {
 		g.Recorder.Problem(err.Error())
-		return
+		return record.Answer{Outcome: record.Failed}
 	}
 	if !g.Clock.SleepUntil(ctx, send.At) {
-		return
+		return answer
 	}
 	ctx, cancel := context.WithTimeout(ctx, Patience+core.ReplicatedWithin(g.Plan.Tick())-core.ClientPatience)
 	defer cancel()
@@ -97,11 +124,13 @@ func (g *Generator) submit(ctx context.Context, relay *client.Node, send scenari
 		GetConn:      func(string) { written.Store(false) }, // a request may be sent twice
 		WroteRequest: func(httptrace.WroteRequestInfo) { written.Store(true) },
 	})
-	answer := record.Answer{Seq: send.Seq, Sent: g.Clock.Now()}
-	receipt, err := relay.WithAck(client.Ack(send.Ack.String())).Submit(context.WithValue(ctx, answerKey{}, &answer), body, itemProof)
+	if answer = (record.Answer{Seq: send.Seq, Try: send.Try, Sent: g.Clock.Now()}); send.Try > 0 {
+		answer.Relay = send.Relay
+	}
+	receipt, err := g.Relays[genesis.Node(send.Relay)].WithAck(client.Ack(send.Ack.String())).Submit(context.WithValue(ctx, answerKey{}, &answer), body, itemProof)
 	answer.Answered = g.Clock.Now()
 	if receipt.State == client.StateUndecided || answer.Taken && err != nil { // an unconfirmed one has no story
-		g.unsure.Store(send.Seq, true)
+		g.unsure.Store(try{send.Seq, send.Try}, true)
 	}
 	answer.Outcome, answer.Code = classify(err)
 	g.Recorder.Answer(answer)
@@ -114,6 +143,12 @@ func (g *Generator) submit(ctx context.Context, relay *client.Node, send scenari
 		g.accepted = append(g.accepted, send)
 		g.mu.Unlock()
 	}
+	return answer
+}
+
+type try struct {
+	seq int32
+	nth int16
 }
 
 type answerKey struct{}
@@ -160,8 +195,10 @@ func (g *Generator) AskStories(ctx context.Context, every int) {
 			for i := first * every; i < len(accepted) && ctx.Err() == nil; i += askers * every {
 				send := accepted[i]
 				now := g.Plan.Condition(genesis.Node(send.Relay), g.Clock.Elapsed())
-				if _, skip := hung.Load(send.Relay); !skip && !now.Killed && !now.Paused && !g.ask(ctx, send) {
-					hung.Store(send.Relay, true)
+				if _, skip := hung.Load(send.Relay); !skip && !now.Killed && !now.Paused {
+					if _, inTime := g.ask(ctx, send); !inTime {
+						hung.Store(send.Relay, true)
+					}
 				}
 			}
 		})
@@ -170,17 +207,18 @@ func (g *Generator) AskStories(ctx context.Context, every int) {
 }
 
 // ask records a relay's story of an item, and reports whether the relay reacted in time.
-func (g *Generator) ask(ctx context.Context, send scenario.Send) bool {
+func (g *Generator) ask(ctx context.Context, send scenario.Send) (_ client.Story, inTime bool) {
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	told, err := g.Relays[genesis.Node(send.Relay)].Story(ctx, g.Items.Body(send, g.Clock.Start()).ID())
-	_, unsure := g.unsure.Load(send.Seq)
+	_, unsure := g.unsure.Load(try{send.Seq, send.Try})
 	if problem := client.AsProblem(err); err == nil || problem != nil && problem.Status == http.StatusNotFound {
 		g.Recorder.Story(record.Story{
-			Seq: send.Seq, Asked: g.Clock.Now(), State: states[told.State], Final: told.Final, Height: told.Height, Unsure: unsure,
+			Seq: send.Seq, Try: send.Try, Asked: g.Clock.Now(), State: states[told.State], Final: told.Final, Height: told.Height,
+			Replicated: told.Replicated, Unsure: unsure,
 		})
 	}
-	return ctx.Err() == nil
+	return told, ctx.Err() == nil
 }
 
 var states = map[client.State]record.State{

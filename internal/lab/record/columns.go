@@ -15,6 +15,7 @@ import (
 const (
 	colLength = iota
 	colSeq
+	colTry
 	colSent
 	colAnswered
 	colWaited
@@ -51,7 +52,7 @@ type columns struct {
 }
 
 type integer interface {
-	~int | ~int32 | ~int64 | ~uint8 | ~uint64
+	~int | ~int16 | ~int32 | ~int64 | ~uint8 | ~uint64
 }
 
 // code writes *v as its distance from a prediction, or reads it back.
@@ -119,7 +120,7 @@ func (l *layout) follow(source []byte) error {
 // sortedCopy orders r's lists so that neighbours predict each other.
 func sortedCopy(r *Record) *Record {
 	s := *r
-	s.Answers = sortedBy(r.Answers, func(a Answer) (int, int) { return int(a.Seq), 0 })
+	s.Answers = sortedBy(r.Answers, func(a Answer) (int, int) { return int(a.Seq), int(a.Try) })
 	s.Stories = sortedBy(r.Stories, func(s Story) (int, int) { return int(s.Seq), int(s.Asked) })
 	s.Links = sortedBy(r.Links, func(l Link) (int, int) { return l.Node, int(l.Up) })
 	s.Samples = sortedBy(r.Samples, func(s Sample) (int, int) { return s.Node, s.Second })
@@ -170,6 +171,9 @@ func (c *columns) answer(a, previous *Answer, l *layout) {
 	if !c.check(a.Seq >= 0 && int(a.Seq) < len(l.planned)) {
 		return
 	}
+	if code(c, colTry, &a.Try, 0); a.Try != 0 {
+		code(c, colTry, &a.Relay, 0)
+	}
 	code(c, colSent, &a.Sent, l.planned[a.Seq])
 	code(c, colAnswered, &a.Answered, a.Sent)
 	waited := Time(-1)
@@ -192,14 +196,18 @@ func (c *columns) text(column int, s *string) {
 
 func (c *columns) story(s, previous *Story) {
 	code(c, colStorySeq, &s.Seq, previous.Seq)
+	code(c, colTry, &s.Try, 0)
 	code(c, colAsked, &s.Asked, previous.Asked)
 	code(c, colHeight, &s.Height, previous.Height)
-	state := s.State << 1
-	if s.Final {
-		state |= 1
+	code(c, colState, &s.State, 0)
+	for _, flag := range []*bool{&s.Final, &s.Replicated, &s.Unsure} {
+		bit := 0
+		if *flag {
+			bit = 1
+		}
+		code(c, colState, &bit, 0)
+		*flag = bit == 1
 	}
-	code(c, colState, &state, 0)
-	s.State, s.Final = state>>1, state&1 == 1
 }
 
 func (c *columns) link(l, previous *Link) {

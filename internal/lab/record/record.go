@@ -129,9 +129,11 @@ func (o Outcome) String() string {
 	return [...]string{"unanswered", "accepted", "refused", "rejected", "failed"}[o]
 }
 
-// Answer is what became of one planned send. Every send of the plan has one.
+// Answer is what became of one try at a planned send. Every send of the plan has a first try.
 type Answer struct {
 	Seq      int32 // scenario.Send.Seq
+	Try      int16 // scenario.Send.Try
+	Relay    int32 // of a try after the first
 	Sent     Time  // when the client began to send
 	Answered Time  // when it had the reply, or gave up
 	Outcome  Outcome
@@ -161,12 +163,14 @@ const StoryPatience = 10 * time.Second
 // Story is a relay's reply when asked about an item that it had accepted. A run may
 // ask about any of them, any number of times.
 type Story struct {
-	Seq    int32 // the send that was accepted, which names the item and the relay
-	Asked  Time
-	State  State
-	Final  bool
-	Height uint64
-	Unsure bool // its answer to the send was undecided too, or had no story: it was unconfirmed, or is yet to come
+	Seq        int32 // the send that was accepted, which names the item and the relay
+	Try        int16
+	Asked      Time
+	State      State
+	Final      bool
+	Height     uint64
+	Replicated bool
+	Unsure     bool // its answer to the send was undecided too, or had no story: it was unconfirmed, or is yet to come
 }
 
 // Life is one run of a node's process. A node's first has negative times.

@@ -59,9 +59,6 @@ func WriteTable(w io.Writer, r *audit.Result) error {
 	for _, f := range figures(r) {
 		fmt.Fprintf(&b, "  %-10s %s\n", f.Name, f.Value)
 	}
-	for _, miss := range r.ExpectedMisses {
-		fmt.Fprintf(&b, "  %-10s %s\n", "MISSED", miss)
-	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(&b, "  %-10s %s\n", "warning", warning)
 	}
@@ -118,7 +115,9 @@ func figures(r *audit.Result) []figure {
 	wait, links := r.WaitTicks, r.LinksMax
 	list := []figure{
 		{"wait", fmt.Sprintf("p50 %s, p99 %s, worst %s ticks; p99 of the worst 10 s %s", ticks(wait.P50), ticks(wait.P99), ticks(wait.Max), ticks(wait.Worst10sP99))},
-		{"ack", fmt.Sprintf("p50 %.0f, p99 %.0f, worst %.0f ms", r.AckMs.P50, r.AckMs.P99, r.AckMs.Max)},
+		{"logged", fmt.Sprintf("p50 %.0f, p99 %.0f, worst %.0f ms", r.AckMs.P50, r.AckMs.P99, r.AckMs.Max)},
+		{"replicated", fmt.Sprintf("p50 %s, p99 %s; %.3f%% unconfirmed, %.3f%% outside repair, and %s with too few builders",
+			ms(r.ReplicatedMs.P50), ms(r.ReplicatedMs.P99), 100*r.UnconfirmedShare, 100*r.UnconfirmedShareOutsideRepair, count(r.UnconfirmedApart))},
 		{"items", fmt.Sprintf("%s sent, %s accepted, %s; at most %s pending", count(r.Sent), count(r.Accepted), fates(r), count(r.PendingMax))},
 		{"refused", fmt.Sprintf("%.3f%% at relays that were up and connected%s", 100*r.RefusedShare, breakdown("; in all: ", r.Refusals))},
 		{"relay", fmt.Sprintf("MB/s in %s, out %s", usage(r.RelayIn, 1e6), usage(r.RelayOut, 1e6))},
@@ -190,6 +189,13 @@ func ticks(t float64) string {
 		return "infinite"
 	}
 	return fmt.Sprintf("%.2f", t)
+}
+
+func ms(t float64) string {
+	if t >= audit.Infinite {
+		return "infinite"
+	}
+	return fmt.Sprintf("%.0f ms", t)
 }
 
 // breakdown lists counts, largest first, after a prefix. It is empty if there are none.

@@ -106,6 +106,7 @@ const (
 	streamChange
 	streamAck
 	streamTheft
+	streamResend
 )
 
 func (p *Plan) stream(kind, index int) *rand.Rand {

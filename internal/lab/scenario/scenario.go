@@ -102,6 +102,7 @@ type Load struct {
 	DuplicateShare float64    `toml:"duplicate_share"`
 	InvalidShare   float64    `toml:"invalid_share"`
 	LoggedShare    float64    `toml:"logged_share"` // ask for `logged`; the rest for `replicated`
+	Resend         bool       `toml:"resend"`
 }
 
 // Fault is something that happens to honest nodes, as the file states it.

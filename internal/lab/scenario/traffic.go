@@ -25,6 +25,10 @@ type Send struct {
 	Ack       core.Ack
 	Blob      bool // a blob root, not a transaction
 	Duplicate bool
+	Load      int16
+	// Try counts the client's earlier tries: see Plan.Retry. After the first, FirstRelay is the planned one.
+	Try        int16
+	FirstRelay int32
 }
 
 // Defect says why a send must be rejected.
@@ -111,6 +115,7 @@ func (p *Plan) RatesAt(t time.Duration) []float64 {
 // source draws one load's arrivals, valid and invalid together.
 type source struct {
 	load                  *Load
+	index                 int
 	relays                []int
 	relayZipf, senderZipf zipf
 	rng, acks             *rand.Rand
@@ -121,6 +126,7 @@ func (p *Plan) newSource(index int) *source {
 	load := &p.Loads[index]
 	s := &source{
 		load:       load,
+		index:      index,
 		relays:     p.loadRelays[index],
 		relayZipf:  newZipf(len(p.loadRelays[index]), load.RelaySkew),
 		senderZipf: newZipf(load.Senders, load.SenderSkew),
@@ -154,6 +160,7 @@ func (s *source) draw() (send Send, second int32) {
 	least, most := s.load.Lifetime[0].Duration, s.load.Lifetime[1].Duration
 	rank := s.relayZipf.draw(s.rng)
 	send = Send{
+		Load:   int16(s.index),
 		At:     s.next,
 		Relay:  int32(s.relays[rank]),
 		Sender: int32(s.senderZipf.draw(s.rng)),

@@ -36,16 +36,23 @@ func (h *host) awaitClient() {
 	if len(h.unsent) == 0 {
 		return
 	}
-	r := &request{Send: &h.unsent[0]}
+	s := &h.unsent[0]
 	h.unsent = h.unsent[1:]
-	h.after(r.At-headStart-h.now, func() {
+	h.after(s.At-headStart-h.now, func() {
 		h.awaitClient()
-		h.chargeLab(cost.Send, 1, func() {
-			r.sent = max(r.At, h.now)
-			h.after(r.sent+h.uploadTime()-h.now, func() { h.serveClient(r) })
-		})
+		h.upload(s)
 	})
 }
+
+func (h *host) upload(s *scenario.Send) {
+	h.chargeLab(cost.Send, 1, func() {
+		r := &request{Send: s, sent: max(s.At, h.now)}
+		h.after(r.sent+h.uploadTime()-h.now, func() { h.serveClient(r) })
+	})
+}
+
+// requestOf numbers each try at each send.
+func requestOf(s *scenario.Send) uint64 { return uint64(s.Try)<<32 | uint64(s.Seq) }
 
 // uploadTime is from a client's sending to its relay's having the request.
 func (h *host) uploadTime() time.Duration {
@@ -59,7 +66,7 @@ func (h *host) serveClient(r *request) {
 		h.reply(r, record.Unanswered, "")
 		return
 	}
-	p.requests[uint64(r.Seq)] = r
+	p.requests[requestOf(r.Send)] = r
 	p.api.start(p.charge(cost.Upload, 1), func() {
 		p.do(func() { p.submit(r) })
 		p.after(answerTimeout, func() {
@@ -79,7 +86,7 @@ func (p *process) timeOut(r *request) {
 }
 
 func (p *process) submit(r *request) {
-	body, request := p.items.Body(*r.Send, wallAt(0)), uint64(r.Seq)
+	body, request := p.items.Body(*r.Send, wallAt(0)), requestOf(r.Send)
 	p.usage.Uploads += int64(len(body) + p.genesis.ProofSizes().Mean())
 	if r.timedOut != 0 {
 		delete(p.requests, request)
@@ -110,7 +117,7 @@ func (p *process) answer(a core.Answer) {
 	}
 	delete(p.requests, a.Request)
 	if a.Story.State == core.StateUndecided || a.Refusal != nil && r.taken != 0 {
-		p.unsure[r.Seq] = true
+		p.unsure[a.Request] = true
 	}
 	switch {
 	case a.Refusal == nil:
@@ -147,11 +154,46 @@ func (h *host) reply(r *request, outcome record.Outcome, code core.Code) {
 	if r.answered = true; outcome == record.Accepted && r.taken == 0 {
 		h.accepted = append(h.accepted, r.Send)
 	}
-	a := record.Answer{Seq: r.Seq, Sent: record.At(r.sent), Answered: record.At(at), Outcome: outcome, Code: string(code)}
+	a := record.Answer{Seq: r.Seq, Try: r.Try, Sent: record.At(r.sent), Answered: record.At(at), Outcome: outcome, Code: string(code)}
 	if r.taken != 0 {
 		a.Taken, a.Waited = true, a.Answered-record.At(r.taken)
 	}
+	if r.Try > 0 {
+		a.Relay = r.Relay
+	}
 	h.recorder.Answer(a)
+	switch {
+	case code == core.CodeUnconfirmed:
+		h.askIfReplicated(r.Send, r.taken+h.plan.Tick().Of(scenario.UnconfirmedTicks))
+	case outcome == record.Refused, outcome == record.Unanswered:
+		h.resend(r.Send)
+	}
+}
+
+// askIfReplicated asks by ID once a tick, for the last time at until, and then gives the relay up.
+func (h *host) askIfReplicated(s *scenario.Send, until time.Duration) {
+	h.after(min(h.plan.Tick().Length(), until-h.now), func() {
+		var story core.Story
+		if p := h.process; p != nil && p.running() {
+			if story, _, _ = p.relay.Tell(h.items.Body(*s, wallAt(0)).ID()); story.State != "" && !story.Final { // endings are for askStory
+				h.recordStory(s, story, true)
+			}
+		}
+		switch {
+		case story.Replicated:
+		case h.now < until:
+			h.askIfReplicated(s, until)
+		default:
+			h.resend(s)
+		}
+	})
+}
+
+func (h *host) resend(failed *scenario.Send) {
+	if s, ok := h.plan.Retry(*failed, h.now, func(int) bool { return true }); ok {
+		next := h.hosts[s.Relay]
+		h.post(next.actor, s.At-h.now, func() { next.upload(&s) })
+	}
 }
 
 var storyStates = map[core.State]record.State{
@@ -185,7 +227,7 @@ func (h *host) askStory(s *scenario.Send, until time.Duration) {
 		var catchingUp *core.Refusal
 		if story, _, catchingUp = h.process.relay.Tell(id); catchingUp != nil {
 			if h.now >= until {
-				h.recorder.Story(record.Story{Seq: s.Seq, Asked: record.At(h.now), State: record.Withheld})
+				h.recorder.Story(record.Story{Seq: s.Seq, Try: s.Try, Asked: record.At(h.now), State: record.Withheld})
 				return
 			}
 			h.asking++
@@ -193,9 +235,13 @@ func (h *host) askStory(s *scenario.Send, until time.Duration) {
 			return
 		}
 	}
+	h.recordStory(s, story, h.amnesiac)
+}
+
+func (h *host) recordStory(s *scenario.Send, story core.Story, asClient bool) {
 	h.recorder.Story(record.Story{
-		Seq: s.Seq, Asked: record.At(h.now), State: storyStates[story.State], Final: story.Final, Height: story.Height,
-		Unsure: h.amnesiac && (h.unsure[s.Seq] || h.process.requests[uint64(s.Seq)] != nil),
+		Seq: s.Seq, Try: s.Try, Asked: record.At(h.now), State: storyStates[story.State], Final: story.Final, Height: story.Height,
+		Replicated: story.Replicated, Unsure: asClient && (h.unsure[requestOf(s)] || h.process.requests[requestOf(s)] != nil),
 	})
 }
 

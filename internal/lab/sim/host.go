@@ -42,7 +42,7 @@ type host struct {
 	finalized []core.Finalized  // a builder's, within the horizon
 	history   chaintest.Records // and all of them, if the chain keeps its batches
 	amnesiac  bool              // its disk has been wiped or rolled back
-	unsure    map[int32]bool    // by Seq: see record.Story
+	unsure    map[uint64]bool   // by request: see record.Story
 	asking    int               // questions about stories that will be put again
 	lastAsked bool              // the run is ending, and every story has been asked for
 
@@ -71,7 +71,7 @@ func (w *world) newHost(node genesis.Node, m *machine, cores int) *host {
 	}
 	h := &host{
 		world: w, actor: clock, machine: m, node: node, cores: cores, prices: w.pricesOn(m, node),
-		tenure: newTenure(w.genesis, node), steps: map[string]*stepTimes{}, unsure: map[int32]bool{},
+		tenure: newTenure(w.genesis, node), steps: map[string]*stepTimes{}, unsure: map[uint64]bool{},
 		disk: disk{clock: clock}, uplink: newPort(clock, speed), downlink: newPort(clock, speed),
 	}
 	if m.rental != nil {

@@ -178,8 +178,8 @@ func (p *process) wellFormed(m wire.Message) bool {
 // putInOrder removes the trace that threads left on the order of a record's
 // lists. Entries with one key come from one host, and are in order already.
 func putInOrder(r *record.Record) {
-	sortBy(r.Answers, func(a record.Answer) int { return int(a.Seq) })
-	sortBy(r.Stories, func(s record.Story) int { return int(s.Seq) })
+	sortBy(r.Answers, func(a record.Answer) int { return int(a.Seq)<<16 | int(a.Try) })
+	sortBy(r.Stories, func(s record.Story) int { return int(s.Seq)<<16 | int(s.Try) })
 	sortBy(r.Lives, func(l record.Life) int { return l.Node })
 	sortBy(r.Coverage, func(c *record.Coverage) int { return c.Builder })
 	sortBy(r.SpotChecks, func(c record.SpotCheck) int { return c.Builder })

@@ -1,0 +1,226 @@
+package audit
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewater-chain/tidewater/internal/lab/record"
+	"github.com/tidewater-chain/tidewater/internal/lab/scenario"
+	"github.com/tidewater-chain/tidewater/internal/protocol/core"
+)
+
+// replicating is flawless on a network whose clients all ask for `replicated`, and hear it as soon as the builders have covered their items.
+func replicating(t *testing.T, network string, tables ...string) *run {
+	t.Helper()
+	r := flawlessOn(t, strings.Replace(network, "[[load]]", "[[load]]\nlogged_share = 0", 1), "0s", tables...)
+	for i := range r.Answers {
+		if a := &r.Answers[i]; a.Outcome == record.Accepted {
+			r.answerLater(a, second)
+		}
+	}
+	return r
+}
+
+func (r *run) answerLater(a *record.Answer, waited record.Time) {
+	a.Taken, a.Waited, a.Answered = true, waited, a.Answered-a.Waited+waited
+}
+
+// replicated is accepted, for an item that is told as replicated a second after its relay's sync.
+func (r *run) replicated(relay int, synced record.Time) scenario.Send {
+	s := r.accepted(relay, synced)
+	r.answerLater(&r.Answers[s.Seq], second)
+	r.cover(builder0, s, synced+second)
+	r.cover(builder1, s, synced+second)
+	return s
+}
+
+// unconfirmed has the relay that took an item say so.
+func (r *run) unconfirmed(s scenario.Send) scenario.Send {
+	a := &r.Answers[s.Seq]
+	a.Taken, a.Outcome, a.Code = true, record.Refused, string(core.CodeUnconfirmed)
+	return s
+}
+
+// unconfirm does that for one in every so many of the items that were sent in some time.
+func (r *run) unconfirm(every int, from, until record.Time) *run {
+	for i := 0; i < len(r.Answers); i += every {
+		if a := r.Answers[i]; a.Outcome == record.Accepted && from <= a.Sent && a.Sent < until {
+			r.unconfirmed(r.sends[i])
+		}
+	}
+	return r
+}
+
+func (r *Result) has(t *testing.T, what string) {
+	t.Helper()
+	for _, v := range r.Violations {
+		if strings.Contains(v.What, what) {
+			return
+		}
+	}
+	t.Errorf("want %q, got %v", what, r.Violations)
+}
+
+func TestUnconfirmedItemsCountAgainstThe125PercentAndNotTowardsAnyLeast(t *testing.T) {
+	overloaded(t, 135).unconfirm(7, 0, never).check().has(t, "more than 125%")
+	overloaded(t, 105).unconfirm(2, 0, never).check().has(t, "less than 90%")
+	replicating(t, testNetwork, "[expect]\nmin_accepted = 3000").unconfirm(2, 0, never).breaks(Expectations, "min_accepted")
+}
+
+func TestInAHealthyRunUnconfirmedCountsAsARefusalAtAnyTick(t *testing.T) {
+	replicating(t, shardedNetwork).unconfirm(300, 0, never).breaks(Bounds, "valid items refused")
+	r := replicating(t, withTick("3s"), noRefusals)
+	r.Links = nil // which have a proof in every half second
+	r.passes()
+	r.unconfirm(1000, 0, never).breaks(Expectations, "max_refused_share")
+}
+
+func withTick(tick string) string {
+	return strings.Replace(testNetwork, "[network]", "[network]\ntick = \""+tick+"\"", 1)
+}
+
+func TestWithFaultsAHundredthMayEndUnconfirmedAndAThousandthOutsideRepair(t *testing.T) {
+	faulty := func() *run {
+		return replicating(t, testNetwork, fault("skew", "20s", "", "relays = \"1\"\nby = \"1ms\""), noRefusals)
+	}
+	faulty().unconfirm(30, 20*second, 28*second).passes()
+	faulty().unconfirm(15, 20*second, 28*second).breaks(Bounds, "ended unconfirmed in repair")
+	faulty().unconfirm(1000, 30*second, never).passes()
+	faulty().unconfirm(200, 30*second, never).breaks(Bounds, "ended unconfirmed")
+}
+
+func TestAKnownBugChangesNoVerdictAndHidesNoPromptItemInCalmTimes(t *testing.T) {
+	faulty := func() *run {
+		return replicating(t, testNetwork, fault("skew", "20s", "", "relays = \"1\"\nby = \"1ms\""))
+	}
+	if r := faulty().unconfirm(15, 20*second, 28*second).check(); r.Passed() || len(r.Unexpected()) != 1 || len(r.Unexpected(240)) != 0 {
+		t.Errorf("in repair: %v", r.Violations)
+	}
+	calm := faulty().unconfirm(200, 30*second, never)
+	for i := range calm.Answers {
+		if a := &calm.Answers[i]; a.Outcome == record.Refused {
+			calm.answerLater(a, 1750)
+		}
+	}
+	if r := calm.check(); len(r.Unexpected(240, 241)) != 1 {
+		t.Errorf("outside repair: %v", r.Violations)
+	}
+}
+
+func TestAnOverloadLeavesNoMoreUnconfirmedThanAFault(t *testing.T) {
+	r := flawless(t, "0s", load("10s", "30s", 200, "logged_share = 0")).admit(105, 10*second, 33*second)
+	r.unconfirm(10, 12*second, 28*second).check().has(t, "ended unconfirmed")
+}
+
+func TestOnlyARelayThatReachesTooFewBuildersOwesNoMoreThanLogged(t *testing.T) {
+	six := strings.Replace(testNetwork, "builders = 2", "builders = 6", 1)
+	with := func(tables ...string) *Result {
+		return replicating(t, six, tables...).unconfirm(1, 21*second, 23*second).check()
+	}
+	for name, away := range map[string]func(builders string) string{
+		"cut off": func(builders string) string { return fault("partition", "20s", "5s", "builders = "+builders) },
+		"paused":  func(builders string) string { return fault("pause", "20s", "5s", "builders = "+builders) },
+	} {
+		if r := with(away(`"2-5"`)); r.UnconfirmedShare > 0 || r.UnconfirmedApart == 0 {
+			t.Errorf("with four of six %s, the share is %v, and %d are apart", name, r.UnconfirmedShare, r.UnconfirmedApart)
+		}
+		with(away(`"3-5"`)).has(t, "ended unconfirmed")
+	}
+}
+
+func TestOnlyALoggedItemsRequestForReplicatedMayTakeFourLongTicks(t *testing.T) {
+	const late = "no answer within"
+	answered := func(r *run, synced, waited record.Time) *run {
+		r.Links = nil
+		a := &r.Answers[r.accepted(1, 20*second).Seq]
+		a.Sent = a.Answered - synced
+		r.answerLater(a, waited)
+		return r
+	}
+	answered(replicating(t, withTick("1s")), 0, 4*second).passes()
+	answered(replicating(t, withTick("1s")), 0, 4*second+1).breaks(NeverDrop, late)
+	answered(replicating(t, withTick("1s")), 2*second+1, second).breaks(NeverDrop, late)
+	answered(flawlessOn(t, withTick("1s"), "0s"), 0, 2*second+1).breaks(NeverDrop, late)
+	answered(replicating(t, testNetwork), 0, 2*second+1).breaks(NeverDrop, late)
+}
+
+func TestReplicatedIsFalseUntilOverAThirdOfTheBuildersHaveTheItem(t *testing.T) {
+	r := replicating(t, strings.Replace(testNetwork, "builders = 2", "builders = 3", 1))
+	s := r.replicated(1, 20*second)
+	r.cover(builder1+1, s, 22*second)
+	r.passes()
+	r.cover(builder1, s, 21*second+1)
+	r.breaks(Durable, "called replicated before")
+
+	r = flawless(t, "0s")
+	s = r.accepted(1, 20*second)
+	r.Stories = []record.Story{{Seq: s.Seq, Asked: 20 * second, State: record.Pending, Replicated: true}}
+	r.breaks(Durable, "called replicated before")
+}
+
+func TestAStoryTellsOfReplicasATickAfterTheDeadline(t *testing.T) {
+	asked := func(at record.Time, tables ...string) *run {
+		r := flawless(t, "0s", tables...)
+		r.Stories = []record.Story{{Seq: r.accepted(1, 20*second).Seq, Asked: at, State: record.Pending}}
+		return r
+	}
+	const untold = "not told as replicated"
+	asked(20*second + 7*tick - 1).passes()
+	asked(20*second+7*tick).breaks(Bounds, untold)
+	cut := fault("partition", "21s", "4s", `builders = "all"`)
+	asked(25*second+7*tick-1, cut).passes()
+	asked(25*second+7*tick, cut).breaks(Bounds, untold)
+}
+
+func TestAReplicatedItemOutlivesItsRelaysDiskWhileAnHonestVoucherKeepsItsOwn(t *testing.T) {
+	lost := func(wipeFor string, tables ...string) *run {
+		r := replicating(t, testNetwork, append(tables, fault("wipe", "20s", wipeFor, `relays = "1"`), fault("kill", "20s", "2s", `builders = "all"`))...)
+		s := r.unconfirm(1, 19*second-20, 22*second).replicated(1, 18*second)
+		for _, c := range r.Coverage {
+			if c.Started > 0 {
+				c.Times[s.Item] = never
+			}
+		}
+		r.Run.Mode = record.Simulated
+		return r
+	}
+	lost("2s").breaks(Durable, "replicated item was gone")
+	lost("").breaks(Durable, "replicated item was gone")
+	lost("2s", fault("wipe", "20s", "2s", `builders = "0"`)).passes() // whose voucher may have been the one
+}
+
+func TestSixTicksCountFromTheRelaysOwnSyncWhateverItAnswers(t *testing.T) {
+	for _, confirmed := range []bool{true, false} {
+		r := replicating(t, testNetwork)
+		s := r.replicated(0, 20*second)
+		if r.cover(builder1, s, 20*second+6*tick+1); !confirmed {
+			r.unconfirmed(s)
+		}
+		r.breaks(SixTicks, "covered late")
+	}
+}
+
+func TestEachLevelIsTimedByItself(t *testing.T) {
+	if r := replicating(t, testNetwork).passes(); r.ReplicatedMs.P99 != 1020 || r.SyncMs.P99 != 20 || r.AckMs.P99 != 0 {
+		t.Errorf("replicated %v, synced %v, logged %v", r.ReplicatedMs, r.SyncMs, r.AckMs)
+	}
+	r := sharded(t)
+	for i := 0; i < len(r.Answers); i += 10 {
+		r.answerLater(&r.Answers[i], tick)
+	}
+	r.breaks(Bounds, "send to acknowledgement")
+}
+
+func TestALaterTryIsOwedAllThatAFirstIs(t *testing.T) {
+	r := flawless(t, "0s")
+	s := r.accepted(1, 20*second)
+	r.Answers[s.Seq].Outcome, r.Answers[s.Seq].Code = record.Refused, string(core.CodeNoCredit)
+	r.cover(builder0, s, never)
+	before := r.passes()
+	r.Answers = append(r.Answers, record.Answer{Seq: s.Seq, Try: 1, Relay: 2, Sent: 20 * second, Answered: 20*second + 20, Outcome: record.Accepted})
+	r.breaks(SixTicks, "never covered")
+	r.cover(builder0, s, 21*second)
+	if after := r.passes(); after.Accepted != before.Accepted+1 || after.RefusedShare != before.RefusedShare {
+		t.Errorf("%d were accepted and then %d; %v were refused and then %v", before.Accepted, after.Accepted, before.RefusedShare, after.RefusedShare)
+	}
+}

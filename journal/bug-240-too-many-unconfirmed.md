@@ -1,0 +1,20 @@
+# Bug 240: over 1% of requests can end unconfirmed (open)
+
+**Found by** the audit, as soon as it judged [`replicated`](two-acknowledgements.md). It costs only time: each such item is logged, and is carried.
+
+**How it shows.** In the simulator, of the requests for `replicated` at relays that reached over a third of the builders:
+
+| trouble | scenario | unconfirmed |
+| --- | --- | --- |
+| a shortage of cores | `starved`, `starved-relays-go-on-accepting` | 5.9%, 9.8% |
+| a relay whose links all censor, in a small network | `3-every-link-censors` | 2.0% |
+| a delay of under a tick | `no-stand-in-under-a-delay` | 34% |
+| every builder rolled back, so none can search yet | `seed-9500491-a-new-story-is-doubted` | 2.3% |
+| a run so short that one request is over 1% | `seed-9012567-links-held-up` | 1.3% |
+
+**Cause.** Promise 3 gives an item six ticks, and admission holds a shortage to that. A request ends after three and a half, of which a healthy network uses about two and a half.
+So any trouble that costs a tick shows here first, and in a network of under a hundred relays one victim is over 1%.
+
+**The audit** fails such a run. `--known-bug 240` changes only the exit code, and only if the excess is of requests in repair, under a shortage or a delay, or whose items were late.
+
+**Left to try.** Aligning a relay's fold with its builder's export should leave most of another tick. In a shortage, a relay could steer its window by its vouchers, and refuse sooner.
