@@ -2,7 +2,7 @@
 
 import copy
 
-from checks import admission, chain, delivery, evidence, nodes, roster, sealing, stories, traffic
+from checks import admission, chain, delivery, evidence, nodes, replicas, roster, sealing, stories, traffic
 from checks.facts import Facts
 from record import NEVER, Decision, Strike
 from spec.codec import PROOF_BYTES, TICK, Reader, uint
@@ -462,9 +462,34 @@ def one_refusal_for_credit_after_an_overload(record, facts):
     record.submissions.append(_calm_item(facts)._replace(sent=time, answered=time, status=429, answer={"code": "relay_busy"}))
 
 
+@caught_by(replicas.replicated_is_true)
+def replicated_at_no_builder(record, facts):
+    item = _calm_item(facts)
+    record.submissions.append(item._replace(id="00" * 32, ack="replicated", status=200, answer=item.answer | {"state": "covered"}))
+    record.faults, record.hostile = [], []
+    record.lives = [life._replace(ready=life.start, end=NEVER) for life in record.lives]
+
+
+def _unconfirm(record, facts, count):
+    """They come long after the last repair."""
+    item = _calm_item(facts)._replace(id="00" * 32, ack="replicated", status=503, answer={"code": "unconfirmed"})
+    record.submissions += [item._replace(sent=record.end + 20_000, answered=record.end + 21_000)] * count
+    record.faults, record.lives = [], [life._replace(end=NEVER) for life in record.lives]
+
+
+@caught_by(replicas.few_unconfirmed)
+def a_hundredth_unconfirmed(record, facts):
+    _unconfirm(record, facts, sum(s.ack == "replicated" for s in facts.valid) // 99 + 1)
+
+
+@caught_by(replicas.few_unconfirmed_outside_repair)
+def a_thousandth_unconfirmed_in_calm(record, facts):
+    _unconfirm(record, facts, sum(s.ack == "replicated" for s in facts.valid) // 999 + 1)
+
+
 @caught_by(admission.overload_is_held)
 def an_overload_let_in(record, facts):
-    record.submissions = [s._replace(status=200) for s in record.submissions]
+    record.submissions = [s._replace(status=200, ack="replicated") for s in record.submissions]
 
 
 @caught_by(admission.overload_is_served)
@@ -527,7 +552,7 @@ def batches_kept_from_clients(record, facts):
 
 @caught_by(stories.no_success_without_a_sync)
 def success_before_the_sync(record, facts):
-    _change(record.submissions, stories.unsyncable(facts)[0], status=200, answer={"state": "accepted"})
+    _change(record.submissions, stories.unsyncable(facts)[0], status=202, ack="logged", answer={"state": "accepted"})
 
 
 @caught_by(nodes.no_false_alarm)
@@ -599,7 +624,7 @@ def a_link_with_a_removed_key(record, facts):
 @caught_by(admission.few_refusals_under_attack)
 def honest_clients_shut_out(record, facts):
     attacked = [s for s in facts.valid if facts.under_attack(s)]
-    item = next(s for s in attacked if s.status == 200)
+    item = next(s for s in attacked if s.succeeded)
     record.submissions += [item._replace(status=429, answer={"code": "relay_busy"})] * (len(attacked) // 1000 + 2)
 
 

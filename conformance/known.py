@@ -9,7 +9,6 @@ KNOWN_BUGS = {
     "builders-disks": {26: {"no_batch_is_lost"}},
     "delay-as-a-cut-heals": {76: {14, 23}},
     "shortest-lives-8s": {41: {13}},
-    "only-its-own-disk-syncs": {102: {23}},
     "every-copy-of-a-batch-is-lost": {26: {28}},
     "only-tags-are-left": {26: {28}},
     "rating-10": {84: {21}},
@@ -31,13 +30,10 @@ GOING_OVER = {"20: a late answer": ANY, "23: `not_ready`": ANY, "38: wait=includ
 BY_CHANCE = {
     "builders-disks": {19: {"doubts_end": ANY}},
     "a-slow-survivor": {19: {"31: undecided": ANY}},
-    "most-disks-lost": {19: {"31: undecided": ANY, "23: `not_ready`": ANY}, 102: {"23: `unconfirmed`": ANY}},
+    "most-disks-lost": {19: {"31: undecided": ANY, "23: `not_ready`": ANY}},
     "only-tags-are-left": {19: {"31: undecided": ANY, "32: undecided for over 12 ticks": 10, "23: `not_ready`": ANY}, 26: {"35: pool and then items miss an item": ANY}},
     "every-copy-of-a-batch-is-lost": {19: {"23: `not_ready`": ANY, "32: undecided for over 12 ticks": 10}},
     "wiped-witness-first": {19: {"32: undecided for over 12 ticks": 10}},
-    "churn-tiny": {102: {"23: `unconfirmed`": ANY}},
-    "churn-syncs": {102: {"23: `unconfirmed`": 20}},
-    "pieces-missed-and-needed": {102: {"23: `unconfirmed`": 5}},
     "builder-before-its-prover": {86: {"23: `relay_busy`": 90}},
     "all-wake-ahead": {13: {"40: the chain stands still": ANY, "15: not ready, 10 s after every fault: it is catching up": 25}},
     "most-builders-forget": {13: {"33: ended late, still `undecided`": 315, "33: never ended, still `undecided`": 4}},
@@ -47,3 +43,6 @@ BY_CHANCE = {
     "rating-40": {84: {"21: over": ANY}},
     "overload-as-relays-return": {84: {"21: over": ANY}, 85: {"22: under": ANY}},
 }
+
+# Any scenario with faults may meet these. None is a wrong answer, and none is outside repair or without a fault.
+IN_ANY = {240: {"few_unconfirmed": ANY, "23: too many `unconfirmed` in all": ANY}, 241: {"14: not told as replicated, after a fault": ANY}}

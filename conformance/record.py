@@ -14,6 +14,8 @@ from dataclasses import dataclass, field
 from functools import cache
 from typing import NamedTuple, get_args
 
+from acks import SUCCESS
+
 NEVER = float("inf")
 _decode = cache(base64.b64decode)
 
@@ -34,12 +36,25 @@ class Submission(NamedTuple):
     status: int
     answer: dict
     retry_after: str
-    waited: float = -1  # for receipts, by the Server-Timing header; -1 if the relay had not taken the item
+    waited: float = -1  # after the relay's sync, by the Server-Timing header; -1 if the relay had not taken the item
+    ack: str = "replicated"
+
+    @property
+    def succeeded(self):
+        return self.status == SUCCESS[self.ack]
+
+    @property
+    def replicated(self):
+        return self.status == SUCCESS["replicated"]
+
+    @property
+    def unconfirmed(self):
+        return self.answer.get("code") == "unconfirmed"
 
     @property
     def taken(self):
         """Whether the relay has the item on its disk, and so owes it all that it owes an accepted one."""
-        return self.status == 200 or self.answer.get("code") == "unconfirmed"
+        return self.status in SUCCESS.values() or self.unconfirmed
 
     @property
     def synced(self):

@@ -4,7 +4,7 @@ import re
 from collections import Counter, namedtuple
 from pathlib import Path
 
-from known import BY_CHANCE, KNOWN_BUGS
+from known import BY_CHANCE, IN_ANY, KNOWN_BUGS
 from verdicts.facts import group
 
 FAILED = "THE CHECKER FAILED"
@@ -18,7 +18,7 @@ ALL = set(range(1, 45))
 BY_SCENARIO = {
     45: dict.fromkeys(["churn-disks", "damaged-files", "damage"], SAFETY | ANSWERS),
     46: dict.fromkeys(["roster", "new-builder-needed", "roster-changes", "a-relay-leaves", "the-only-builder-is-replaced", "removed-while-cut-off", "removed-with-two-peers",
-                       "removed-with-its-keepers", "removed-beside-two-builders"], ALL),
+                       "removed-with-its-peers", "removed-beside-two-builders"], ALL),
     47: dict.fromkeys(["hostile", "hostile-shards", "hostile-members", "hostile-members-in-shards", "two-builders-lie", "a-liar-confirms-a-wrong-clock"], ALL),
     48: dict.fromkeys(["floods", "floods-as-peers-restart", "one-address-floods", "strangers-ask-for-changes"], ALL),
     49: dict.fromkeys(["clocks", "one-clock-wrong", "two-relays-wake-ahead", "a-quiet-relay-wakes-ahead", "a-lone-relay-wakes-ahead-and-restarts",
@@ -91,7 +91,7 @@ def surprises(result):
         yield "the checker itself failed, or saw too little"
         return
     marks, broken = KNOWN_BUGS.get(result.name, {}), markable(result, False)
-    caps = {mark: cap for chances in BY_CHANCE.get(result.name, {}).values() for mark, cap in chances.items()}
+    caps = {mark: cap for chances in (IN_ANY | BY_CHANCE.get(result.name, {})).values() for mark, cap in chances.items()}
     certain = [miss for miss in result.misses if not any(fits(miss, mark) for mark in caps)]
     for mark, cap in caps.items():
         if (count := sum(fits(miss, mark) and not miss.starved for miss in result.misses)) > cap:

@@ -27,7 +27,7 @@ def refusals_are_explicit(facts):
     for s in facts.valid:
         code = s.answer.get("code")
         refused = REFUSALS.get(code) == s.status and s.retry_after.isdigit() and "retry_after_ms" in s.answer
-        if s.status not in (0, 200) and not refused and not aged(s):
+        if s.status and not s.succeeded and not refused and not aged(s):
             yield f"{facts.describe(s)}: {s.status} {s.answer}"
 
 
@@ -53,7 +53,7 @@ def few_refusals(facts):
 def few_refusals_under_attack(facts):
     """with hostile members, floods, a clock that jumps or a slow builder, running relays refuse at most 0.1%"""
     sent = [s for s in facts.valid if facts.under_attack(s) and facts.running(s.relay, s.sent, s.answered)]
-    codes = [s.answer["code"] for s in sent if s.answer.get("code") in REFUSALS]
+    codes = [s.answer["code"] for s in sent if s.answer.get("code") in REFUSALS and not (s.unconfirmed and s.ack == "replicated")]  # see few_unconfirmed
     if len(codes) > REFUSED_SHARE * len(sent):
         yield f"{len(codes)} of {len(sent)} refused: {sorted(set(codes))}"
 
@@ -95,7 +95,7 @@ def overload_shares(facts):
     """
     rated = facts.record.genesis["rated_items_per_s"] * WINDOW / 1000
     sent, answered = _first_times(facts.taken)
-    sent_well, answered_well = _first_times([s for s in facts.taken if s.status == 200])
+    sent_well, answered_well = _first_times([s for s in facts.taken if s.succeeded])
     for span in _unbroken_overloads(facts):
         for start in range(int(span.start + OVERLOAD_GRACE), int(span.end - WINDOW), 100):
             end = start + WINDOW

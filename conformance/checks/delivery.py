@@ -11,7 +11,6 @@ READY_WITHIN = 10_000
 REPAIR = 4 * TICK
 P99_WAIT, P99_WAIT_ATTACKED = 4 * TICK, 5 * TICK
 IN_A_SHORTAGE = 20 * TICK
-RECEIPTS = 2
 
 
 def six_ticks(facts):
@@ -92,13 +91,13 @@ def _connected(facts, relay, builder, time):
 def lost_with_disk(facts, s, due):
     """Whether the relay's disk was lost, and nothing shows that a relay that stayed up held the item.
 
-    Success shows that two other nodes have it on their disks, so as many must have lost those too.
+    A 200 shows that over a third of the builders have it on their disks, so as many must be hostile, or have lost those too.
     """
     loss = facts.disk_loss(s.relay, s.answered, due)
     if loss == NEVER:
         return False
-    forgetful = {node for node in facts.lives if facts.disk_loss(node, s.answered, due) < NEVER}
-    if s.status == 200 and len(forgetful - {s.relay}) < RECEIPTS:
+    forgetful = [b for b in facts.record.builders if b in facts.record.hostile or facts.disk_loss(b, s.answered, due) < NEVER]
+    if s.replicated and len(forgetful) < facts.replicas_needed:
         return False
     if all(facts.faults(loss, due, relay, DOWN) for relay in facts.record.relays):
         return True

@@ -4,6 +4,7 @@ from collections import defaultdict
 from contextlib import suppress
 from functools import cached_property
 
+from acks import replicas_needed
 from record import NEVER
 from spec.codec import TICK, Invalid
 from spec.commitments import Domain
@@ -50,7 +51,7 @@ class Facts:
     def __init__(self, record):
         self.record, self.domain = record, Domain.of(record.genesis)
         self.valid = [s for s in record.submissions if not s.flaw]
-        self.accepted = [s for s in self.valid if s.status == 200]
+        self.accepted = [s for s in self.valid if s.succeeded]
         # Each as if it had been answered at the relay's own sync, which is when its clocks start.
         self.taken = [s._replace(answered=s.synced, waited=0) for s in self.valid if s.taken]
         self.sent = group(self.valid, lambda s: s.id)
@@ -59,6 +60,7 @@ class Facts:
         self.sharded = shards(record.genesis) > 1
         self.hostile_seats = {self.seats[node] for node in record.hostile if node in self.seats}
         self.builders = record.honest(record.builders)
+        self.replicas_needed = replicas_needed(len(record.builders))
         self.gone = {node for fault in record.faults if fault.kind in ("leave", "remove") for node in fault.nodes}
 
     def name(self, node):

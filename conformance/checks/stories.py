@@ -46,7 +46,7 @@ def denials(facts):
 def no_success_without_a_sync(facts):
     """while its syncs fail or hang, a relay accepts nothing new"""
     for s in unsyncable(facts):
-        if s.status == 200 and s.answer["state"] != "included":
+        if s.taken and s.answer.get("state") != "included":
             yield facts.describe(s)
 
 

@@ -79,7 +79,7 @@ async def provers_fail_while_idle(n):
     hung.prover.send_signal(signal.SIGSTOP)
     await n.at(13)
     while now() < n.record.start + 28_000:
-        for s in [s for s in n.record.sends if s.status == 200 and s.answered + 4000 < now()][-1:]:
+        for s in [s for s in n.record.sends if s.succeeded and s.answered + 4000 < now()][-1:]:
             for builder in owners:
                 status = (await builder.api.call(f"/v1/items/{s.id}")).status
                 n.expect(35, status != 404, f"{builder.name} says 404 of an item that was acknowledged 4 s before")

@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 
+from acks import SUCCESS
 from record import NEVER, now
 from rig.nodes import API_PORT, PEER_PORT, TAP_PORT
 from spec.codec import Reader
@@ -128,11 +129,11 @@ async def the_only_builder_is_replaced(n):
     await sleep(15)
 
 
-async def offer(n, to, seconds):
+async def offer(n, to, seconds, ack="replicated"):
     """Sends items to a process that no other client uses, and returns the IDs of those that it accepts."""
     accepted, until = [], now() + 1000 * seconds
     while now() < until:
-        if (reply := await to.call("/v1/items", await n.make_item(60))).status == 200:
+        if (reply := await to.call(f"/v1/items?ack={ack}", await n.make_item(60))).status == SUCCESS[ack]:
             accepted.append(reply.json()["id"])
         await sleep(0.25)
     return accepted
@@ -151,43 +152,44 @@ async def removed_while_cut_off(n, peers=1):
     await n.at(4)
     n.cut([removed, *n.relays[-peers:]])
     await ask(n, "roster", "submit", await draft(n, ["remove", removed.name], *keys(n.builders)), "--timeout", "60s")
-    accepted = await offer(n, removed.api, 4)
+    accepted = await offer(n, removed.api, 4, "logged")
     n.heal()
-    await expect_included(n, accepted + await offer(n, removed.api, 4))
+    await expect_included(n, accepted + await offer(n, removed.api, 4, "logged"))
 
 
 @play(relays=9, hostile=[8], rate=10, lifetime=(10, 20), asking=0.3)
 async def removed_with_two_peers(n):
-    """The same with three relays, so that the one that is removed still gets its receipts."""
+    """The same with three relays."""
     await removed_while_cut_off(n, peers=2)
 
 
-async def removed_and_stopped(n, keepers):
-    """A relay is cut off with its keepers. The builders remove all the relays among them, and it is killed before the cut heals."""
-    side = [n.hostile[0], *keepers]
+async def removed_and_stopped(n, others):
+    """A relay is cut off with some others, just as it has said `replicated`. The builders remove all the relays among them, and it is killed before the cut heals."""
+    side = [n.hostile[0], *others]
     await n.at(4)
-    n.cut(side)
     accepted = await offer(n, side[0].api, 4)
+    assert accepted, "so nothing would be tried"
+    n.cut(side)
+    in_the_cut = await offer(n, side[0].api, 4)
     for relay in (node for node in side if node in n.hostile):
         await ask(n, "roster", "submit", await draft(n, ["remove", relay.name], *keys(n.builders)), "--timeout", "60s")
     await sleep(6)
-    accepted += await offer(n, side[0].api, 4)
-    n.note(f"it accepted {len(accepted)} items in the cut")
-    assert accepted, "so nothing would be tried"
+    in_the_cut += await offer(n, side[0].api, 4)
+    n.expect(9, not in_the_cut, f"it called {len(in_the_cut)} items replicated beside too few builders")
     await n.kill(side[:1])
     n.heal()
     await expect_included(n, accepted, 20)
 
 
 @play(relays=12, hostile=[9, 10, 11], rate=10, lifetime=(10, 20), asking=0.3)
-async def removed_with_its_keepers(n):
+async def removed_with_its_peers(n):
     """Three relays are cut off together and removed. The one that clients send to is killed before it has heard."""
     await removed_and_stopped(n, n.hostile[1:])
 
 
 @play(relays=7, builders=7, hostile=[6], rate=10, lifetime=(10, 20), asking=0.3)
 async def removed_beside_two_builders(n):
-    """The same with one relay, whose keepers are builders."""
+    """The same with one relay, and two builders of seven."""
     await removed_and_stopped(n, n.builders[-2:])
 
 

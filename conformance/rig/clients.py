@@ -4,6 +4,7 @@ import asyncio
 import json
 import random
 
+from acks import level_of
 from record import Span, Submission, now
 from scenarios import SEED
 from spec.codec import PROOF_BYTES, Reader
@@ -107,9 +108,10 @@ class Clients:
     async def _send(self, relay, request, meant, flaw=""):
         reader = Reader(request)
         item = Item.read(reader)
-        reply = await relay.api.call("/v1/items", request)
+        ack = level_of(item.id)
+        reply = await relay.api.call("/v1/items" + "?ack=logged" * (ack == "logged"), request)
         self.record.submissions.append(Submission(
             item.id.hex(), item.expiry, flaw, reader.raw(16).hex(), relay.number, meant, reply.sent, reply.answered,
             reply.status, reply.json(), reply.headers.get("retry-after", ""),
-            float(reply.headers.get("server-timing", "=-1").partition("=")[2])))
+            float(reply.headers.get("server-timing", "=-1").partition("=")[2]), ack))
         return reply.status

@@ -1,8 +1,9 @@
 """What several checks need, worked out once from a record."""
 
 from collections import Counter, defaultdict, namedtuple
-from functools import cache
+from functools import cache, partial
 
+from acks import replicas_needed
 from record import NEVER
 from spec.codec import Invalid, Reader
 from spec.commitments import Domain
@@ -32,13 +33,15 @@ class Facts:
         self.lives, self.asks = group(r.lives, lambda life: life.node), group(r.asks, lambda a: a.what)
         self.valid = [s for s in r.sends if not s.flaw]
         self.sent = group(self.valid, lambda s: s.id)
-        self.taken = {(s.node, s.id): s for s in reversed(self.valid) if s.taken}  # (relay, ID) -> the first 200 or `unconfirmed`
+        self.taken = {(s.node, s.id): s for s in reversed(self.valid) if s.taken}  # (relay, ID) -> the first success or `unconfirmed`
         self.covered = defaultdict(list)
         for e in r.events:
             for item in e.data if e.kind == "covered" else ():
                 self.covered[item, e.node].append(e.at)
         self.calm = max([f.end for f in r.faults if f.end < NEVER] + [life.start for life in r.lives])  # from then on nothing befalls any node
-        self.apart = cache(self._apart)
+        self.apart, self.unreachable = cache(self._apart), cache(partial(self._apart, repair=0))
+        self.replicas_needed = replicas_needed(r.builders)
+        self.healthy = not (r.faults or r.hostile or r.overloads) and len(r.lives) == len(self.lives)
         self._read_chain()
 
     def _read_chain(self):
@@ -176,7 +179,7 @@ class Facts:
     def up(self, node, time):
         return self.running(node, time, time)
 
-    def _apart(self, relay, builder):
+    def _apart(self, relay, builder, repair=4 * TICK):
         """The spans in which no path of live nodes leads from a relay to a builder, and the 4 ticks to dial after a large fault."""
         r, shard = self.r, seat(self.r.genesis, relay)[0]
         times = sorted({t for f in r.faults for t in (f.start, f.end)} | {t for life in r.lives for t in (life.ready, life.end)} - {NEVER})
@@ -192,7 +195,7 @@ class Facts:
                 spans.append((start, end))
             elif any(f.start == start for f in self.faults(now, now, kinds={"cut"})) or (
                     before - live and 2 * len(live & set(self.builders)) <= len(self.builders)):
-                spans.append((start, start + 4 * TICK))
+                spans += [(start, start + repair)] * (repair > 0)
             before = live
         return spans
 
@@ -207,8 +210,8 @@ class Facts:
         """The life in which a relay first lacked an item that it had taken, or None."""
         return self.forgot(s.node, s.synced if s.habit != "wait" else s.sent, until)
 
-    def keepers_well(self, s, start, end):
-        """Whether nothing befell any node but an item's relay. No client can see which of them keep its copies."""
+    def others_well(self, s, start, end):
+        """Whether nothing befell any node but an item's relay. No client can see which builders vouched for it."""
         return all(f.nodes == [s.node] for f in self.faults(start, end)) and all(
             self.running(node, start, end) for node in (*self.relays, *self.builders) if node != s.node and node not in self.hostile)
 

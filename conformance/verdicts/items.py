@@ -21,13 +21,13 @@ def submissions(j):
         j.seen[7 if s.flaw else 13] += 1
         if s.flaw and s.status and code not in REFUSALS and code != "checker_failing" and not aged and (s.status, code) != REJECTIONS[s.flaw]:
             yield Miss(7, "bad input", what)
-        if not s.flaw and s.status not in (0, 200) and not aged:
+        if not s.flaw and s.status and not s.succeeded and not aged:
             if REFUSALS.get(code, 503 if code == "checker_failing" else 0) != s.status or not s.retry_after.isdigit():
                 yield Miss(13, "422 after a lost batch" if ruled_out else "no refusal", what)
         for f in j.faults(s.sent, s.sent, s.node, {"disk"}):
             if f.sure < j.sent.get(s.id, [s])[0].sent and s.answered < f.end and len(j.sent.get(s.id, ())) == 1:
                 j.seen["items sent while syncs failed"] += 1
-                if s.status == 200:
+                if s.taken:
                     yield Miss(7, "success with no sync", what)
         first = j.taken.get((s.node, s.id))
         if first and not s.flaw and first.answered < s.sent and not j.forgot(s.node, first.synced, s.answered):
@@ -41,7 +41,7 @@ def submissions(j):
             yield Miss(12, "a copy of an included item is told `expired`", what)
         if s.habit == "wait":
             j.seen[38] += 1
-            if s.status == 200 and j.running(s.node, s.sent, s.answered + 1000) and (s.answered - s.sent > 33_000 or not s.said["final"] and s.answered - s.sent < 29_000):
+            if s.succeeded and j.running(s.node, s.sent, s.answered + 1000) and (s.answered - s.sent > 33_000 or not s.said["final"] and s.answered - s.sent < 29_000):
                 yield Miss(38, "wait=included", f"{what} {s.said['state']} after {s.answered - s.sent:.0f} ms")
         elif j.running(s.node, s.sent, min(s.answered, s.sent + 2000)):
             j.seen[20] += 1
@@ -54,7 +54,7 @@ def submissions(j):
 
 def stories(j):
     """Promises 8, 12, 25, 26, 29 to 33, 39 and 45."""
-    told = j.asks["story"] + [as_story(s) for s in j.valid if s.status == 200]
+    told = j.asks["story"] + [as_story(s) for s in j.valid if s.succeeded]
     endings = defaultdict(set)
     # A story that names a batch which was read, and lacks the item, is a miss already.
     unrefuted = {a.key for a in j.ok("story") if a.said["state"] == "included" and (a.said["height"], j.chain.get(a.said["height"])) not in j.batches}
@@ -138,7 +138,7 @@ def six_ticks(j):
                         s.sent - 10_000 < l.end < due for l in j.r.lives if l.end < j.r.end) and not j.r.overloads:
                     waits.append((seen - s.sent, j.starved(s.sent, seen)))
                 if min(life.end, j.r.end) <= due or j.lost_with_its_disk(s, due + 20_000) and not (
-                        j.running(s.node, s.sent, due) or s.status == 200 and j.keepers_well(s, s.sent, due)):
+                        j.running(s.node, s.sent, due) or s.replicated and j.others_well(s, s.sent, due)):
                     continue
                 j.seen[14] += 1
                 late = min(seen, ended, life.end) - due - j.stalled(due - SIX, min(seen, ended, life.end))
@@ -161,8 +161,8 @@ def outlives_its_disk(j):
     """Promise 9, for items too that live for under two blocks, and with no chain."""
     needed = SIX + 4 * TICK  # to dial a builder, and deliver
     for s in j.valid:
-        if s.status == 200 and j.life(s.node, s.sent).end < s.expiry and j.lost_with_its_disk(s, NEVER) and any(
-                j.keepers_well(s, at, at + needed) for at in range(int(s.answered), int(min(s.expiry, j.r.end) - needed), TICK)):
+        if s.replicated and j.life(s.node, s.sent).end < s.expiry and j.lost_with_its_disk(s, NEVER) and any(
+                j.others_well(s, at, at + needed) for at in range(int(s.answered), int(min(s.expiry, j.r.end) - needed), TICK)):
             j.seen[9] += 1
             if s.id not in j.settled and s.id not in j.told and not any((s.id, builder) in j.covered for builder in j.builders):
                 yield Miss(9, "no builder ever had it", f"{s.id[:12]} acknowledged by {j.where(s)}, to live until {j.t(s.expiry)}")
@@ -182,11 +182,11 @@ def inclusion(j):
             fates["in a batch that nobody could fetch"] += 1
             continue
         kept = [s for s in acks if not j.lost_with_its_disk(s, s.expiry)]
-        acknowledged = [s for s in sends if s.status == 200]
+        acknowledged = [s for s in sends if s.replicated]
         s = (kept or acknowledged or acks)[0]
         held = any(at < life.end and life.end > s.expiry for b in j.builders for life in j.lives[b] for at in j.covered.get((item, b), ()) if life.start < at)
         if not (kept or held or acknowledged):
-            fates["included" if key else "unconfirmed, and gone with their relay's disk"] += 1
+            fates["included" if key else "only logged, and gone with their relay's disk"] += 1
             continue
         promise = 11 if kept else 10 if held else 9
         j.seen.update([11] if kept else [9, 10] if held else [9])

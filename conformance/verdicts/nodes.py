@@ -45,7 +45,7 @@ def admission(j):
     r, rating = j.r, j.r.genesis["rated_items_per_s"]
     # An unconfirmed item is carried, so it counts against the ceiling; its client was refused, so not towards the floor.
     sent, synced = first_times(s for s in j.valid if s.taken)
-    sent_well, synced_well = first_times(s for s in j.valid if s.status == 200)
+    sent_well, synced_well = first_times(s for s in j.valid if s.succeeded)
     spans = []
     heard = sorted(s.sent for s in j.valid if s.status)
     for start, end in r.overloads:
@@ -68,7 +68,7 @@ def admission(j):
             and 2 * sum(j.up(n, s.sent) for n in j.relays) > r.relays
             and (rating >= 100 or bisect_left(offered, s.sent) - bisect_left(offered, s.sent - SIX) <= 1.25 * 3 * rating)]
     j.seen[23] += len(calm)
-    refused = [s for s in calm if s.said.get("code") in REFUSALS]
+    refused = [s for s in calm if s.said.get("code") in REFUSALS and (j.healthy or not s.unconfirmed or s.ack == "logged")]  # see replicas.unconfirmed
     for s in refused if len(refused) > len(calm) / 1000 else [s for s in refused if s.said["code"] == "over_rating"]:
         yield Miss(23, f"`{s.said['code']}` within the rating", f"{j.where(s)} ({len(refused)} of {len(calm)}): {s.said['detail'][:70]}", j.starved(s.sent - SIX, s.answered))
 
