@@ -33,7 +33,7 @@ func TestATraceKeepsToItsNodesAndWindowAndChangesNothing(t *testing.T) {
 func TestATraceFollowsAnItemToTheBuilder(t *testing.T) {
 	var out strings.Builder
 	run(t, file(6, 1, "0s", ""), sim.Options{Tracing: &sim.Tracing{Out: &out, Until: time.Minute, Item: new(int32(40))}})
-	way := regexp.MustCompile(`(?s)^[^\n]*<- Submitted.*-> Taken.*-> Send.*builder 0 +<- Received.*builder 0 +-> Covered.*-> Copy.*-> Answer`)
+	way := regexp.MustCompile(`(?s)^[^\n]*<- Submitted.*-> Taken.*-> Send.*builder 0 +<- Received.*builder 0 +-> Covered.*builder 0 +-> Replica.*-> Answer`)
 	if !way.MatchString(out.String()) || strings.Count(out.String(), "\n") > 60 {
 		t.Errorf("the item's way is\n%s", &out)
 	}
