@@ -15,16 +15,25 @@ import (
 // A builder can put no item in a segment, and nor can a removed relay. They bequeath such items to members (package bequest), which salvage them.
 //
 // Invariant: a giver gains no more by that than a busy client could. The segments never become live, an heir's application
-// is asked about each item, and each takes credit once. While clients wait for credit, the givers share half of it, so no overload loses their items.
+// is asked about each item, and each takes credit once. The givers share half of the relay's rate in an overload too, so that none loses their items.
 
 // MaxBequests of former relays wait at one heir, beside one of each builder.
 const MaxBequests = 4
 
+// A salvaged item is in no log. So that a segment with one is not taken for a sign of damage after a restart, a checkpoint
+// first says that the relay may salvage for salvageTicks. Half of them are left for the items to get into a segment.
+const salvageTicks = 32
+
+// declaredPart of its shard's rating is the most that an heir adds to demand. It is half of what an overload allows beyond the rating.
+const declaredPart = 0.05
+
 // estate is a relay's part in bequests, as an heir.
 type estate struct {
-	inherited []*legacy
-	heirlooms map[item.ID]item.Time // the items that it has salvaged from those, with their expiries
-	portion   float64               // items that it may salvage now, whatever its clients have left
+	inherited     []*legacy
+	heirlooms     map[item.ID]item.Time // the items that it has salvaged from those, with their expiries
+	salvagesUntil set.Tick              // for the next checkpoint
+	declarable    float64               // items that it may salvage now, as new demand
+	portion       float64               // items that it may salvage now, whatever credit its clients have left
 }
 
 // A legacy is what is left to salvage of one seat's bequest.
@@ -103,8 +112,11 @@ func (r *Relay) salvageInherited() {
 	if len(r.inherited) == 0 || r.notReady() != "" || !r.mesh.Clock().Trusted() || r.mesh.InDoubt() {
 		return
 	}
-	half := r.gate.Allowance() * r.cfg.Genesis.Tick().Length().Seconds() / 2
-	r.portion = min(r.portion, 1) + half
+	if r.salvagesUntil = r.mesh.Row() + salvageTicks; r.saved.Salvaging < r.mesh.Row()+salvageTicks/2 {
+		return // until a checkpoint says so
+	}
+	r.portion = min(r.portion, 1) + r.gate.Allowance()*r.cfg.Genesis.Tick().Length().Seconds()/2
+	r.declarable = declaredPart * r.cfg.Genesis.RatedPerTick() / float64(r.cfg.Genesis.ShardCount())
 	places := r.cfg.Genesis.SegmentCeiling() / 2
 	for len(r.inherited) > 0 {
 		l := r.inherited[0]
@@ -117,6 +129,17 @@ func (r *Relay) salvageInherited() {
 		}
 	}
 }
+
+// salvagedUntil is the last tick in which the relay may have put items in a segment without logging them.
+func (r *Relay) salvagedUntil() set.Tick {
+	if r.recovering != nil {
+		return r.recovering.Salvaging
+	}
+	return r.saved.Salvaging
+}
+
+// owesSalvaging reports whether the last checkpoint will soon stop the relay from salvaging.
+func (r *Relay) owesSalvaging() bool { return r.saved.Salvaging < r.salvagesUntil-salvageTicks/4 }
 
 // salvageNext goes on with a legacy's first segment while there is room, and reports whether it came to the end.
 func (r *Relay) salvageNext(l *legacy, places *int) bool {
@@ -142,14 +165,18 @@ func (r *Relay) salvageNext(l *legacy, places *int) bool {
 	return l.salvaged == s.Len()
 }
 
-// takeCreditToSalvage takes from the givers' portion, or else from the upper half of the gate's tokens while no client is short of them.
-// The items are no new demand: they were accepted within the rating once, and to count them again would look like an overload.
+// takeCreditToSalvage first takes credit as a client would, while none is short of it. That raises the relay's rate, and its givers' portion with it.
+// The portion counts as no demand: those items were accepted within the rating once, and to count them all again would look like an overload.
 func (r *Relay) takeCreditToSalvage() bool {
-	room := r.gate.Room(r.mesh.Steady())
-	if spare := len(r.held) == 0 && !r.gate.Overloaded() && room > r.gate.Depth()/2; !spare && r.portion < 1 {
+	switch {
+	case r.declarable >= 1 && len(r.held) == 0 && r.gate.Room(r.mesh.Steady()) > r.gate.Depth()/2 && !r.gate.Overloaded():
+		r.declarable--
+		r.gate.Offered()
+	case r.portion >= 1:
+		r.portion--
+	default:
 		return false
 	}
-	r.portion = max(0, r.portion-1)
 	r.gate.Take()
 	return true
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
 	"github.com/tidewater-chain/tidewater/proof"
+	"github.com/tidewater-chain/tidewater/set"
 )
 
 // lockedRemoval drafts a block that vacates a seat, as one that is locked through a halt. It returns once the removal
@@ -267,6 +268,116 @@ func TestASalvageGoesOnInAnOverload(t *testing.T) {
 	s, void, refused := salvageUnderLoad(100, true)
 	if lacking := len(slices.DeleteFunc(void, s.Covered)); refused == 0 || lacking > 0 {
 		t.Errorf("%d items were refused, and the builder lacks %d of the %d void ones", refused, lacking, len(void))
+	}
+}
+
+func newItems(s *stage.Stage) func() item.Body {
+	nonce := uint64(0)
+	return func() item.Body {
+		it := lasting(s, 20*time.Second).Decode()
+		nonce++
+		it.Nonce = nonce
+		return fixture.Must(it.Encode())
+	}
+}
+
+// flood has the first builder give an heir 100 new items, unless that is still busy with the last.
+func flood(t *testing.T, s *stage.Stage, heir int, next func() item.Body) (given int) {
+	const items = 100
+	builder := len(s.Genesis.Relays)
+	if !s.Relay(heir).MayInherit(builder) {
+		return 0
+	}
+	var bodies []byte
+	for range items {
+		bodies = append(bodies, next()...)
+	}
+	old := set.Name{Tick: s.Genesis.Tick().At(s.Time()) - 10, Origin: builder - 1}
+	a := proof.Aggregate{Set: fixture.Must(set.Of(fixture.Must(set.NewSegment(old, 0, bodies))))}
+	a.Proof = fixture.Forge(s.Genesis.SetupSecret, s.ID, a.Statement())[:s.Genesis.MaxProofBytes]
+	if !s.Relay(heir).Inherit(builder, bequest.Bequest{Input: a.Input()}, nil) {
+		t.Fatal("the bequest was refused")
+	}
+	return items
+}
+
+// A removed relay may have been far busier than its heir.
+func TestInALargeNetworkAnHeirSalvagesFasterThanItsShare(t *testing.T) {
+	t.Parallel()
+	const relays, perTick, ticks = 60, 300, 30
+	network := fixture.NewChain(relays, 1, time.Second)
+	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 2*perTick, 4<<10
+	s := stage.New(network)
+	next, given := newItems(s), 0
+	for tick := range 8 + ticks {
+		for i := range perTick * 9 / 10 {
+			s.Submit(i%relays, next())
+		}
+		if tick >= 8 {
+			given += flood(t, s, 0, next)
+		}
+		s.Ticks(1)
+		for _, node := range s.Nodes {
+			node.Effects = nil
+		}
+	}
+	t.Log(given)
+	if given < ticks*perTick/20 {
+		t.Errorf("it took on %d items in %d ticks", given, ticks)
+	}
+}
+
+// A hostile builder and a hostile relay can make any number of segments that no batch has.
+func TestEndlessBequestsMakeNoHeirsClientsLate(t *testing.T) {
+	t.Parallel()
+	const relays = 8
+	for name, perTick := range map[string][]int{"within the rating": {40, 8, 8, 8, 8, 8, 8}, "in an overload": {60, 30, 30, 30, 30, 30, 30}} {
+		network := fixture.NewChain(relays, 1, time.Second)
+		network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 200, 4<<10
+		s := stage.New(network)
+		next := newItems(s)
+		var taken [][]item.ID // by tick
+		for tick := range 50 {
+			for relay, items := range perTick {
+				for range items {
+					s.Submit(relay, next())
+				}
+				if tick >= 12 {
+					flood(t, s, relay, next)
+				}
+			}
+			s.Ticks(1)
+			taken = append(taken, nil)
+			for _, node := range s.Nodes {
+				for _, e := range stage.Effects[core.Taken](node) {
+					taken[tick] = append(taken[tick], e.Story.ID)
+				}
+				node.Effects = nil
+			}
+			for _, id := range taken[max(0, tick-4)] {
+				if _, held := s.Builder().Story(id); !held && tick >= 4 {
+					t.Fatalf("%s, an item of tick %d is late", name, tick-4)
+				}
+			}
+		}
+	}
+}
+
+func TestAnHeirThatRestartsAfterASalvageReportsNoDamage(t *testing.T) {
+	s, body := removedInACut(t)
+	heir := handOn(t, s, 0, 3, nil)[0]
+	for tick := 0; s.Relay(heir).Segment(set.Name{Tick: s.Genesis.Tick().At(s.Time()) - 1, Origin: heir}) == nil; tick++ {
+		if s.Ticks(1); tick == 8 {
+			t.Fatal("the heir has made no segment")
+		}
+	}
+	if len(s.Nodes[heir].Disk.Column.Set.Rows()) > 0 {
+		t.Fatal("its checkpoint has the segment")
+	}
+	restart(s, heir)
+	s.Ticks(8)
+	if _, back := s.Relay(heir).Story(body.ID()); !back || s.Relay(heir).Status().Damage > 0 {
+		t.Errorf("its segment has come back: %v; its damage is %d", back, s.Relay(heir).Status().Damage)
 	}
 }
 

@@ -57,7 +57,7 @@ func (r *Relay) recovered(e recovered) {
 		r.reconcile(e.Recovered)
 	}
 	r.recovering = nil
-	r.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Lapsed: e.Lapsed}
+	r.saved = core.Checkpoint{Column: e.Column, Through: e.Through, Lapsed: e.Lapsed, Salvaging: e.Salvaging}
 	r.resumeLapses()
 	for s := range e.Column.Set.Segments() {
 		if r.loseIfVoid(s) {
@@ -151,7 +151,9 @@ func (r *Relay) returned(s *set.Segment) {
 	for _, body := range s.Items() {
 		id := body.ID()
 		if _, known := r.stories.tell(id); !known { // it was accepted under this key, and the disk has no trace of it
-			r.damage = max(r.damage, 1)
+			if s.Name().Tick > r.salvagedUntil() {
+				r.damage = max(r.damage, 1)
+			}
 			r.stories.begin(id, body.Expiry()).inherited = true
 		}
 		r.stories.cover(id, s.Name())

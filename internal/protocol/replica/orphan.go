@@ -19,7 +19,7 @@ import (
 // Invariant: an orphan is offered to each turn's heir until every item in it has expired, or has come again in another segment.
 // However many there are, a builder sends one bequest of bounded size to each shard in a turn.
 const (
-	// waitTicks lets a relay that is alive salvage its own segment first.
+	// waitTicks lets a twin that is alive salvage its own segment first.
 	waitTicks = 4
 	// In the first quietTicks of a turn, what the last heir has salvaged is still on its way. In the last, a bequest would be too late.
 	quietTicks = 3
@@ -127,7 +127,7 @@ func (l *Log) Bequeath() {
 	}
 	due := map[int][]*orphan{}
 	for _, o := range l.orphans {
-		if shard := o.Name().Shard; l.turns[shard] != until && l.mesh.Ticks()-o.since >= waitTicks && l.owed(o) {
+		if shard := o.Name().Shard; l.turns[shard] != until && (o.under != nil || l.mesh.Ticks()-o.since >= waitTicks) && l.owed(o) {
 			due[shard] = append(due[shard], o)
 		}
 	}

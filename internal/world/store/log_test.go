@@ -395,6 +395,15 @@ func TestACheckpointSaysHowLongItsSegmentsHaveLapsed(t *testing.T) {
 	}
 }
 
+func TestACheckpointSaysUntilWhenItsRelayMaySalvage(t *testing.T) {
+	for _, c := range []core.Checkpoint{{}, checkpointThrough(1)} {
+		c.Salvaging = 3_600_000_000
+		if _, got, err := decodeCheckpoint(encodeCheckpoint(network.ID, c)); err != nil || got.Salvaging != c.Salvaging || got.Lapsed != nil {
+			t.Errorf("read %v, with the lapses %v: %v", got.Salvaging, got.Lapsed, err)
+		}
+	}
+}
+
 func FuzzRecords(f *testing.F) {
 	c := checkpointThrough(1)
 	f.Add(slices.Concat(itemRecord(core.Log{Seq: 1, Body: network.Body(1)}).parts...))
