@@ -86,8 +86,12 @@ func (m mutant) try() (test string, _ error) {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
+	path, err := filepath.Abs(m.path()) // a test that compiles does so in its own folder
+	if err != nil {
+		return "", err
+	}
 	planted, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
-	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{m.path(): planted}}) // it is all strings
+	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: planted}}) // it is all strings
 	for name, data := range map[string]string{planted: source, overlay: string(replace)} {
 		if err := os.WriteFile(name, []byte(data), 0o644); err != nil {
 			return "", err
