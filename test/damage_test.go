@@ -54,7 +54,7 @@ func TestARelayThatLostAnItemSaysSoAndTheWalletSendsItAgain(t *testing.T) {
 	g, err := genesis.Load(filepath.Join(n.dir, "genesis.json"))
 	check(t, err)
 	relay := client.NewNode(fmt.Sprint("127.0.0.1:", port), nil)
-	wallet, err := client.NewWallet(g, item.NewKey([32]byte{7}), relay)
+	wallet, err := client.NewWallet(g, item.NewKey([32]byte{7}), relay.WithAck(client.AckLogged))
 	check(t, err)
 	submission, err := wallet.Prove(item.Item{Expiry: item.TimeOf(time.Now().Add(110 * time.Second))})
 	check(t, err)

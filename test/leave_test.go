@@ -43,7 +43,7 @@ func TestARelaysKeySignsItsLeaveOnlyWhenItHasHandedOnAndThenAcceptsNoMore(t *tes
 	refused(sign, "not the folder of relay 0")
 	refused(sign+" --dir relay0", "stop relay 0 first")
 
-	submitted, err := run("submit --relay " + api(0))
+	submitted, err := run("submit --ack logged --relay " + api(0))
 	check(t, err)
 	leaver.Stop(patience)
 	refused(sign+" --dir relay0", "before its last items were included")
