@@ -16,8 +16,12 @@ import (
 	"github.com/tidewater-chain/tidewater/set"
 )
 
-// heldFor is how long a voucher waits for others of its segment. Most come within a round trip.
-const heldFor set.Ticks = 0.5
+const (
+	// heldFor is how long a voucher waits for others of its segment. Most come within a round trip.
+	heldFor set.Ticks = 0.5
+	// readTicks is how many ticks' worth of one builder's vouchers are read in a tick. More come only after a stall, or from a liar.
+	readTicks = 4
+)
 
 // A courier passes every builder's vouchers on to this one's feeds: each feed's own, and those of the feed's peers.
 // It can't check a tag. So it passes a segment's on as soon as they may be enough, and again as soon as they must be.
@@ -33,6 +37,7 @@ type courier struct {
 	via       map[genesis.Node][]*peers.Peer // for each of those: the relay itself if it is a feed, and otherwise the feeds that link to it
 	unvouched []wire.Unvouched
 
+	read    map[genesis.Node]int // in this tick, by their makers
 	bundles map[wire.Unvouched]*bundle
 	holding []*bundle // those with vouchers held, and some that have since been released
 	outbox  map[*peers.Peer][]wire.Voucher
@@ -49,7 +54,10 @@ type bundle struct {
 }
 
 func newCourier(cfg core.Config, m *mesh.Mesh) *courier {
-	return &courier{cfg: cfg, mesh: m, via: map[genesis.Node][]*peers.Peer{}, bundles: map[wire.Unvouched]*bundle{}, outbox: map[*peers.Peer][]wire.Voucher{}}
+	return &courier{
+		cfg: cfg, mesh: m, via: map[genesis.Node][]*peers.Peer{},
+		read: map[genesis.Node]int{}, bundles: map[wire.Unvouched]*bundle{}, outbox: map[*peers.Peer][]wire.Voucher{},
+	}
 }
 
 // tick reads the feeds' last beats, before the builder sends its own.
@@ -58,6 +66,7 @@ func (c *courier) tick() {
 	feeds := slices.DeleteFunc(slices.Clone(c.mesh.Peers().Linked()), func(p *peers.Peer) bool { return !p.IsRelay() })
 	c.routes = nil
 	clear(c.via)
+	clear(c.read)
 	for _, p := range feeds {
 		c.routes.Add(p.Node)
 		c.via[p.Node] = []*peers.Peer{p}
@@ -109,6 +118,8 @@ func (c *courier) open(u wire.Unvouched) *bundle {
 func (c *courier) take(maker genesis.Node, list []wire.Voucher) {
 	builders, index := c.mesh.Roster().Builders(), maker-len(c.cfg.Genesis.Relays)
 	first, last := c.mesh.Pool().Young()
+	list = list[:min(len(list), readTicks*(len(c.via)+wire.MaxUnvouched(c.cfg.Genesis))-c.read[maker])]
+	c.read[maker] += len(list)
 	for _, v := range list {
 		u, fresh := wire.Unvouched{Relay: v.Relay, Row: v.Row}, first <= v.Row && v.Row <= last
 		b := c.bundles[u]
