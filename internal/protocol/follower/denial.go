@@ -140,7 +140,7 @@ func (h *Follower) valid(asked *wire.Inquiry, denials []wire.Denial) (valid []wi
 	for _, d := range denials {
 		tag, ok := h.keys.DenialTag(d.Builder, asked, d)
 		again := slices.ContainsFunc(valid, func(v wire.Denial) bool { return v.Builder == d.Builder })
-		if ok && tag == d.Tag && !again && h.keys.DialKey(d.Builder) == h.Roster().Latest(d.Builder).DialKey {
+		if ok && tag == d.Tag && !again && h.keys.MemberKey(d.Builder) == h.Roster().Latest(d.Builder).MemberKey {
 			valid = append(valid, d)
 		}
 	}

@@ -117,7 +117,7 @@ func (vs *vouchers) take(from *peers.Peer, list []wire.Voucher) {
 		if s == nil || vs.tally(s).builders.Has(index) {
 			continue
 		}
-		if tag, ok := vs.keys.VoucherTag(v.Builder, s.Digest()); !ok || tag != v.Tag || vs.keys.DialKey(v.Builder) != vs.roster.Latest(v.Builder).DialKey {
+		if tag, ok := vs.keys.VoucherTag(v.Builder, s.Digest()); !ok || tag != v.Tag || vs.keys.MemberKey(v.Builder) != vs.roster.Latest(v.Builder).MemberKey {
 			continue
 		}
 		vs.tally(s).builders.Add(index)

@@ -258,7 +258,7 @@ func (x *Exchange) fanOut(e *errand) {
 
 // answer seals this builder's secret for a builder that has passed a pull on, which may be itself.
 func (x *Exchange) answer(asker genesis.Node, pull *wire.SecretPull) {
-	member, keyring := x.keys.holder(pull.Relay), x.cfg.Keyring
+	member, keyring := x.keys.MemberKey(pull.Relay), x.cfg.Keyring
 	if s, ok := x.sealed[pull.Relay]; ok && s.member == member {
 		x.reply(asker, s.secret)
 	} else if member != (item.Hash{}) {
@@ -287,7 +287,7 @@ func (x *Exchange) Secret(from genesis.Node, secret *wire.Secret) {
 		e.owed.Remove(index)
 		if e.unsent.Remove(index); e.from != nil {
 			e.from.Send(secret)
-		} else if member, keyring := x.keys.holder(secret.Builder), x.cfg.Keyring; !x.keys.shared(secret.Builder) {
+		} else if member, keyring := x.keys.MemberKey(secret.Builder), x.cfg.Keyring; !x.keys.shared(secret.Builder) {
 			x.emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event { return Opened{secret.Builder, member, keyring.Open(member, secret)} }})
 		}
 	}

@@ -38,7 +38,7 @@ type Keys struct {
 	deriving bool
 }
 
-type key struct{ member, dial, secret item.Hash }
+type key struct{ member, secret item.Hash }
 
 // Derived is for Keys.Derived.
 type Derived struct{ keys []key }
@@ -58,7 +58,7 @@ func (k *Keys) Refresh(r *roster.Roster, epoch roster.Epoch) (core.Task, bool) {
 		keys := make([]key, k.last-k.first+1)
 		for i := range keys {
 			if holder := r.Holder(k.first+i, epoch); !holder.Vacant() {
-				keys[i] = key{holder.MemberKey, holder.DialKey, k.cfg.Keyring.Secret(k.first+i, holder.MemberKey)}
+				keys[i] = key{holder.MemberKey, k.cfg.Keyring.Secret(k.first+i, holder.MemberKey)}
 			}
 		}
 		return Derived{keys}
@@ -76,13 +76,13 @@ func (k *Keys) Derived(e Derived) {
 
 // learn takes a secret, unless it is zeros or the seat has another holder by now.
 func (k *Keys) learn(n genesis.Node, member, secret item.Hash) {
-	if k.holder(n) == member && secret != (item.Hash{}) {
+	if k.MemberKey(n) == member && secret != (item.Hash{}) {
 		k.keys[n-k.first].secret = secret
 	}
 }
 
-// holder is the member key of a seat, or zeros.
-func (k *Keys) holder(n genesis.Node) item.Hash {
+// MemberKey is that of the holder with whom a seat's tags are shared, or zeros.
+func (k *Keys) MemberKey(n genesis.Node) item.Hash {
 	if k.keys == nil || n < k.first || n > k.last {
 		return item.Hash{}
 	}
@@ -151,6 +151,3 @@ func (k *Keys) DenialTag(n genesis.Node, search *wire.Inquiry, d wire.Denial) (t
 	mac.Write(message)
 	return wire.Tag(mac.Sum(nil)), true
 }
-
-// DialKey is that of the holder with whom a seat's tags are shared.
-func (k *Keys) DialKey(n genesis.Node) item.Hash { return k.keys[n-k.first].dial }

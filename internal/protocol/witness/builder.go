@@ -72,7 +72,7 @@ func (t *Tally) draw(j *jury, number uint32) {
 	seated := func(n genesis.Node) bool { return !members[n].Vacant() }
 	*j = jury{number, map[genesis.Node]item.Hash{}}
 	for _, relay := range t.layout.Placed(seated) {
-		j.keys[relay] = members[relay].DialKey
+		j.keys[relay] = members[relay].MemberKey
 	}
 }
 
@@ -115,7 +115,7 @@ func (t *Tally) reached(j jury, excusing bool) uint64 {
 		w := t.words[relay]
 		if excusing && t.latest.keys[relay] != key {
 			w = word{reached: math.MaxUint64, sure: math.MaxUint64}
-		} else if w.dialKey != key {
+		} else if w.memberKey != key {
 			w = word{}
 		}
 		if heights, sure = append(heights, w.reached), append(sure, w.sure); !slices.Contains(t.givenUp, relay) {
@@ -142,7 +142,7 @@ func (t *Tally) byOtherBuilders(count int) uint64 {
 func (t *Tally) byFeeds() uint64 {
 	var heights []uint64
 	for relay, key := range t.latest.keys {
-		if w := t.words[relay]; w.dialKey == key && w.witnessed > 0 {
+		if w := t.words[relay]; w.memberKey == key && w.witnessed > 0 {
 			heights = append(heights, w.witnessed)
 		}
 	}
@@ -166,7 +166,7 @@ func (t *Tally) Unsurveyed() string {
 	for relay, key := range t.latest.keys {
 		switch w := t.words[relay]; {
 		case slices.Contains(t.givenUp, relay):
-		case w.dialKey != key || !w.surveyed, ahead(w.newest):
+		case w.memberKey != key || !w.surveyed, ahead(w.newest):
 			absent = append(absent, relay)
 		case !w.recalls:
 			blank++

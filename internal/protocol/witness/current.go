@@ -96,7 +96,7 @@ func (t *Tally) noteJury() {
 	for relay, key := range t.latest.keys {
 		if w := t.words[relay]; slices.Contains(t.givenUp, relay) {
 			answers, knowing = append(answers, t.hearing()), append(knowing, t.hearing())
-		} else if w.dialKey == key {
+		} else if w.memberKey == key {
 			answers, knowing = append(answers, w.answeredAt), append(knowing, w.knowingAt)
 		}
 	}

@@ -175,7 +175,7 @@ func (t *Tally) countBuilders() {
 	var heights []uint64
 	t.unfedFor++
 	for _, builder := range t.builders() {
-		if w := t.words[builder]; w.dialKey == t.chain.Roster().Latest(builder).DialKey {
+		if w := t.words[builder]; w.memberKey == t.chain.Roster().Latest(builder).MemberKey {
 			heights = append(heights, w.reached)
 		}
 		if t.links[builder] != nil {

@@ -117,7 +117,7 @@ func (t *Tally) Unsure() string {
 	pledged, sure := 0, 0
 	for relay, key := range t.latest.keys {
 		w := t.words[relay]
-		if w.dialKey == key && w.reached >= next {
+		if w.memberKey == key && w.reached >= next {
 			if pledged++; w.sure >= next {
 				sure++
 			}

@@ -70,9 +70,9 @@ type Tally struct {
 
 // A word is the most that one key has pledged.
 type word struct {
-	dialKey item.Hash
-	reached uint64 // the highest that it has named, of the notices that this node has
-	sure    uint64 // the same, of the pledges that rule out a rival
+	memberKey item.Hash
+	reached   uint64 // the highest that it has named, of the notices that this node has
+	sure      uint64 // the same, of the pledges that rule out a rival
 	// witnessed is the highest of them that a relay has named as that, on its own link with this builder.
 	witnessed uint64
 	// early came before its notice did. It is looked at again until earlyUntil, or a node that lags could miss every one.
@@ -124,7 +124,7 @@ func (t *Tally) Attest(passes func(wire.Mark) bool) bool {
 	count := 0
 	for _, builder := range t.builders() {
 		var named wire.Mark
-		if w := t.words[builder]; w.dialKey == t.chain.Roster().Latest(builder).DialKey {
+		if w := t.words[builder]; w.memberKey == t.chain.Roster().Latest(builder).MemberKey {
 			named = w.newest
 		} else if l := t.links[builder]; l != nil && !t.g.IsRelay(t.self) {
 			named = l.named
@@ -297,8 +297,8 @@ func (t *Tally) Told(from genesis.Node, m wire.Mark) { t.told(from, m, true) }
 
 func (t *Tally) told(from genesis.Node, m wire.Mark, sure bool) {
 	w := t.words[from]
-	if key := t.keys.DialKey(from); key != w.dialKey {
-		w = word{dialKey: key}
+	if key := t.keys.MemberKey(from); key != w.memberKey {
+		w = word{memberKey: key}
 	}
 	w.reached = max(w.reached, t.place(m), t.place(w.early))
 	if sure {
