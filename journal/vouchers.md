@@ -1,5 +1,7 @@
 # How a relay knows that its builder passed its items on
 
+Vouchers have since got [digests, a schedule and a second route](voucher-routes.md), and [post-quantum secrets](secrets.md).
+
 **Problem.** With [exports](exports.md) a relay has one builder, and a third of the builders may be hostile. Its receipt says nothing if it lies. Usually the mesh carries the item anyway.
 But a relay whose peers censor it too has no way out, and can't tell: in `3-every-link-censors` its items were never covered. A builder could also throttle its feeds just by sending no receipts (4.9% of all items refused).
 
