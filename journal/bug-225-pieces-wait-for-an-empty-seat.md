@@ -27,3 +27,12 @@ Asking for the pieces beside every sender should mend it. That was not built: on
 
 - Asking for the pieces meanwhile gave nothing up in that case. But one height is withdrawn at a time, and a lower one held the turn while it waited for the one above, as another tester read. With every builder wiped and a spare seat, the batches took 11 s where they had taken 4.
 - Waiting for the one above before taking the turn brought both cases to 1 s, on real processes. But `TestABuilderThatDripsNoticesCannotUseUpTheTimeForRelays` then missed its limit, 150 times of 150. Why was not traced, so this is worth taking up again.
+
+## Closed
+
+The race was between the rebuilding and new pieces, and each mend had only made the rebuilding faster. The missing invariant: **no piece is pushed out while its builder lacks the batch.**
+A builder now deals nothing while its relays have pieces at or below a hole in its history, until a whole pass of the backfill has tried them. `final` waits meanwhile. `TestNothingNewIsDealtWhileRelaysHaveABatchThatTheBuilderLacks` fails without that.
+
+It also asks for the pieces as soon as a quorum lack something, whoever keeps sending. That now works for a sought notice too: [the heads](heads.md) check it, so no withdrawal waits for the notice above. Both expected failures pass.
+
+**Not kept.** To wait until the relays are known to lack the hole would never end beside one dead relay of three, where one piece is enough.

@@ -133,3 +133,12 @@ One fix was tried, and not kept. A deal that under half took was cut again for t
 **The wait for the mark has one more cost,** which a tester found. With a builder and a relay dead, and 300 ms more on every message, `latest` was 503 in 20 and 18 of 40 answers, and in none before it. With 150 ms more it was 1 of 24.
 
 A later tester, who did not write it, read the wait for the mark as an attacker, and found nothing by reading.
+
+## No batch is passed over
+
+A batch that was 130 s old before relays were in reach, or that a restart had left below the horizon, was never dealt, and became final with the next one that was.
+A builder now counts a batch as dealt only when every earlier one is dealt or witnessed. It gives the old ones newest first, and stops when relays have no room, since more would only push out later ones.
+`TestNoBatchThatAwaitsItsWitnessesIsPassedOverForItsAge` fails without that.
+
+Dealing again what a relay had missed put an old batch last in the relay's order, where it could push out a newer one. That path is deleted: mending gives the same pieces in their turn. `TestRestoringAnOldBatchPushesOutNoLaterOne` shows the order.
+Marks are gone too: see [heads.md](heads.md).

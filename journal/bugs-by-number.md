@@ -229,7 +229,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [222](bug-222-a-node-dies-with-its-logger.md) | a node died when whatever read its log did | closed |
 | [223](bug-223-the-next-key-is-no-twin.md) | a builder's change of key raised a false alarm for a twin | closed |
 | [224](bug-224-signing-as-root.md) | a request that root had signed kept a relay's next key from starting | closed |
-| [225](bug-225-pieces-wait-for-an-empty-seat.md) | pieces waited for a vacant seat, until new ones had pushed them out | open, in whole or part |
+| [225](bug-225-pieces-wait-for-an-empty-seat.md) | pieces waited for a vacant seat, until new ones had pushed them out | closed |
 | [226](bug-226-denied-while-the-holder-is-down.md) | final items were denied while their only holder was down | closed |
 | [227](bug-227-denied-before-word-of-a-loss.md) | a wiped relay denied final items until it heard that their batch was lost | closed |
 | [228](bug-228-pending-in-a-lost-batch.md) | a relay on an old disk called a final item `covered`, once its batch and tags were lost | closed |

@@ -53,13 +53,12 @@ The testers of the fixes from bug 119 on left these. They are from reading, or f
 
 - No command keeps an operator from wiping a builder while another still lacks batches. Only the guide and the status say to wait (bug 138).
 - A hostile search may have a builder read over a dozen batches (bug 124).
-- `TestAnEndorsementDoesNotCostTheLogTheBlockOfALock` failed once on overloaded cores, and its output was not kept. It then passed 29 times, 25 of them on overloaded cores. Its traitor's proposal may have missed the round's timeout.
+- `TestAnEndorsementDoesNotCostTheLogTheBlockOfALock` failed once on overloaded cores. That was the test's race, seen six more times in under 900 runs: it took a lock from before the traitors turned for the lock on its own block, and moved on before that block had come. The restart kept the block of the lock that the builder did have. The test now waits for its own block's lock.
 
 The testers of the fixes from bug 168 on left these, likewise.
 
 - A builder that was killed while it left a replaced branch reported damage that was not there, in two runs of three.
 - After 150 s of hung syncs a relay's folder was over its bound, at 55 MB, in one run.
-- Dealing an old, very large batch again can push out a newer one's parts, and mending would not notice (bug 26).
 - Relays said `unconfirmed` with a full pool and no fault, in one run.
 - On starved cores `relays-forget` broke promise 33 once, and `most-disks-lost` promise 26. Their records were not kept.
 - `roster submit` counts its patience in passes, and once took 30 s for its 10 (bug 181).
@@ -72,7 +71,6 @@ The testers of the fixes from bug 195 on left these, from reading.
 - A start that ends between making a folder and syncing its parent never syncs that name later (bug 209).
 - A liar and a wiped builder may have another fetch the whole history, or say 503, for 13 minutes (bug 200).
 - An honest builder that breaks off twice beside a liar may not be asked for batches for up to 48 minutes (bug 187).
-- A mark can be pushed out by 256 later ones (bug 134). No test shows that a node lets its next key read the marks; a tester saw it on real processes.
 - `/v1/pool` may list a lost batch's items as pending. A resend may be `declined` while its first copy waits for a hung disk.
 
 The testers of the fixes from bug 218 on left these, likewise.

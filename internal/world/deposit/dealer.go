@@ -15,12 +15,8 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/protocol/overlay"
 )
 
-const (
-	// redialPause spares a relay that is down a dial for each block.
-	redialPause = time.Second
-	// maxMissed heights are remembered for a relay that is away. It is a horizon of 128 ms blocks.
-	maxMissed = 1024
-)
+// redialPause spares a relay that is down a dial for each block.
+const redialPause = time.Second
 
 // ErrNoGroup means that no relay is seated.
 var ErrNoGroup = errors.New("it has no relays to deal to")
@@ -41,8 +37,7 @@ type Dealer struct {
 	lookedAt  time.Time // when the last round of mending began
 
 	mu     sync.Mutex
-	missed []uint64 // by relays that have taken a piece since
-	newest uint64   // that it has dealt
+	newest uint64 // that it has dealt
 
 	life      context.Context
 	end       context.CancelFunc
@@ -55,7 +50,7 @@ type holder struct {
 	turn     chan struct{}
 	stream   net.Conn
 	failedAt time.Time
-	missed   []uint64    // since it last took a piece; under the dealer's mu
+	missed   atomic.Bool // it failed to take the last piece
 	owed     atomic.Bool // it has failed to take one since its last round of mending began
 }
 
@@ -113,32 +108,13 @@ func (d *Dealer) Deal(ctx context.Context, height uint64, notice, file []byte) e
 	return fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
 }
 
-// Missed returns, once, the heights that relays failed to take which have taken another since. They are worth dealing again.
-func (d *Dealer) Missed() (heights []uint64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	heights, d.missed = d.missed, nil
-	return heights
-}
-
-func (d *Dealer) note(h *holder, height uint64, kept bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if h.missed = slices.DeleteFunc(h.missed, func(missed uint64) bool { return missed == height }); kept {
-		if len(h.missed) > 0 {
-			d.unchecked.Store(true)
-		}
-		d.missed, h.missed = latest(append(d.missed, h.missed...)), nil
-	} else {
-		h.missed = latest(append(h.missed, height))
+func (d *Dealer) note(h *holder, kept bool) {
+	if !kept {
 		h.owed.Store(true)
 	}
-}
-
-func latest(heights []uint64) []uint64 {
-	slices.Sort(heights)
-	heights = slices.Compact(heights)
-	return heights[max(0, len(heights)-maxMissed):]
+	if h.missed.Swap(!kept) && kept {
+		d.unchecked.Store(true)
+	}
 }
 
 // Withdraw returns what was dealt at a height, by any life or key of this builder's seat, or nils. It may have been replaced
@@ -208,7 +184,7 @@ func (d *Dealer) askAll(ctx context.Context, holders []*holder, request func(i i
 		d.exchanges.Go(func() {
 			answer := d.convey(h, f)
 			if len(f.piece) > 0 && !f.wanted && f.part == 0 {
-				d.note(h, f.height, answer.height == f.height)
+				d.note(h, answer.height == f.height)
 			}
 			answers <- answer
 		})

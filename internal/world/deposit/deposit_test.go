@@ -359,20 +359,43 @@ func TestOneDealerCannotSpoilOrCrowdOutAnothersPieces(t *testing.T) {
 	}
 }
 
-func TestADealerSaysWhatARelayThatIsBackHasMissed(t *testing.T) {
+func TestARelayThatIsBackIsGivenWhatItHasMissed(t *testing.T) {
 	inBank(t, func(b *bank) {
 		d := b.dealer(dealerNode)
+		b.mend(d, 1, 10)
 		b.stop(0)
-		b.deal(d, 1, 10)
 		b.deal(d, 2, 10)
-		if missed := d.Missed(); len(missed) > 0 {
-			b.t.Errorf("it would deal %v again, though the relay is still away", missed)
-		}
+		b.deal(d, 3, 10)
 		b.start(0, b.disks[0])
 		time.Sleep(redialPause)
+		if b.mend(d, 4, 10); !slices.Equal(b.shelf(0).files.Heights(), []uint64{1, 2, 3, 4}) {
+			b.t.Errorf("it has %v", b.shelf(0).files.Heights())
+		}
+	})
+}
+
+func TestRestoringAnOldBatchPushesOutNoLaterOne(t *testing.T) {
+	inBank(t, func(b *bank) {
+		d := b.dealer(dealerNode)
+		for relay := 0; relay < relays; relay += 2 {
+			b.shelf(relay).room = 3 * leastBytes
+		}
 		b.deal(d, 3, 10)
-		if missed, later := d.Missed(), d.Missed(); !slices.Equal(missed, []uint64{1, 2}) || len(later) > 0 {
-			b.t.Errorf("it would deal %v again, and then %v", missed, later)
+		b.deal(d, 4, 10)
+		for _, height := range []uint64{3, 2, 1} {
+			notice, file := contents(height, 10)
+			if full, err := d.Restore(b.t.Context(), height, notice, file); err != nil || full != (height == 1) {
+				b.t.Errorf("at height %d, the relays are full: %v, %v", height, full, err)
+			}
+		}
+		if synctest.Wait(); !b.returns(2, 10) || !b.returns(3, 10) || !b.returns(4, 10) {
+			b.t.Errorf("a relay has %v", b.shelf(0).files.Heights())
+		}
+		for _, relay := range []genesis.Node{0, 2, 4, 6} {
+			b.stop(relay)
+		}
+		if _, err := d.Restore(b.t.Context(), 4, []byte("another"), nil); err == nil {
+			b.t.Error("three relays of seven are up, and it is content")
 		}
 	})
 }

@@ -3,6 +3,7 @@ package deposit
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -37,11 +38,13 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 		have := make(chan *holder, len(round))
 		for _, h := range round {
 			d.exchanges.Go(func() {
-				if i := slices.Index(holders, h); i >= 0 && d.mend(h, height, pieces[i]) {
-					have <- h
-				} else {
-					have <- nil
+				if i := slices.Index(holders, h); i >= 0 {
+					if has, _ := d.mend(h, height, pieces[i]); has {
+						have <- h
+						return
+					}
 				}
+				have <- nil
 			})
 		}
 		var left []*holder
@@ -60,8 +63,48 @@ func (d *Dealer) Mending() func(_ context.Context, height uint64, notice, file [
 	}
 }
 
-// mend reports whether a relay has a piece in the end. One of another deal has another seal, and is replaced.
-func (d *Dealer) mend(h *holder, height uint64, piece []byte) bool {
+// Restore is Deal for an old batch. It sends no piece that a relay has, and pushes out none that is later.
+// It is content, and reports full, if those that have no room for it are needed to make up half of the group.
+func (d *Dealer) Restore(ctx context.Context, height uint64, notice, file []byte) (full bool, _ error) {
+	holders := d.holders()
+	if len(holders) == 0 {
+		return false, ErrNoGroup
+	}
+	pieces, err := cut(height, notice, file, len(holders), d.overlap)
+	if err != nil {
+		return false, err
+	}
+	type result struct{ has, full bool }
+	results, kept, refused := make(chan result, len(holders)), 0, 0
+	for i, h := range holders {
+		d.exchanges.Go(func() {
+			has, full := d.mend(h, height, pieces[i])
+			results <- result{has, full}
+		})
+	}
+	for range holders {
+		select {
+		case r := <-results:
+			if r.has {
+				kept++
+			} else if r.full {
+				refused++
+			}
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+		if kept == half(len(holders)) {
+			return false, nil
+		}
+	}
+	if kept+refused >= half(len(holders)) {
+		return true, nil
+	}
+	return false, fmt.Errorf("%d of %d relays have kept their pieces", kept, len(holders))
+}
+
+// mend reports whether a relay has a piece in the end, or else has no room for it. One of another deal has another seal, and is replaced.
+func (d *Dealer) mend(h *holder, height uint64, piece []byte) (has, full bool) {
 	answer := d.exchange(h, frame{height: height})
 	if answer.came && !bytes.Equal(answer.piece, sealOf(piece)) {
 		answer = d.convey(h, frame{height: height, wanted: true, piece: piece})
@@ -69,7 +112,7 @@ func (d *Dealer) mend(h *holder, height uint64, piece []byte) bool {
 	if answer.height != height && !answer.wanted {
 		h.owed.Store(true)
 	}
-	return answer.height == height
+	return answer.height == height, answer.height != height && answer.wanted
 }
 
 func sealOf(piece []byte) []byte { return bytes.Clone(piece[max(0, len(piece)-sealBytes):]) }

@@ -13,10 +13,13 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/world/deposit"
 )
 
+// Invariant: a builder counts no batch as dealt while an earlier one that awaits its witnesses is not, and it deals
+// nothing new while its relays have pieces of a batch that it lacks, since new pieces push the oldest out.
+
 // Deposits keep this builder's recent batches at relays. A deposit.Dealer does.
 type Deposits interface {
 	Deal(_ context.Context, height uint64, notice, file []byte) error
-	Missed() []uint64
+	Restore(_ context.Context, height uint64, notice, file []byte) (full bool, _ error)
 	Mending() func(_ context.Context, height uint64, notice, file []byte) (more bool)
 	Withdraw(_ context.Context, height uint64, fits func(notice, file []byte) bool) (notice, file []byte)
 	Below(_ context.Context, height uint64) uint64
@@ -24,7 +27,7 @@ type Deposits interface {
 	Heads(_ context.Context, top uint64, helps func(trail []byte) bool) bool
 }
 
-// maxUndealt heights wait while relays are away. It is a horizon of 128 ms blocks.
+// maxUndealt heights wait their turns while relays are away. It is a horizon of 128 ms blocks. Older ones are left to dealBelow.
 const maxUndealt = 1024
 
 // undealt is a batch that waits for its turn. It is late if the builder was only catching up with it.
@@ -47,33 +50,69 @@ func (v *Validator) toDeal(head chain.Head) {
 	v.undealt <- undealt{head, head.Height+spread <= v.Tip().Height()}
 }
 
-// deal goes through the batches in order. After each it deals again one that some relay was
-// away for, unless the next is waiting. So however relays come and go, they cost the rest twice the bytes at most.
+// deal goes through the batches in order.
 func (v *Validator) deal(ctx context.Context) {
-	var recent []chain.Head
-	var again []uint64
-	for {
+	for sought := uint64(0); ; {
 		select {
 		case next := <-v.undealt:
-			if v.insist(ctx, next) {
+			if sought = v.awaitRebuilding(ctx, sought); v.insist(ctx, next) && v.dealBelow(ctx, next.head.Height) {
 				v.dealtTo.Store(max(v.Dealt(), next.head.Height))
 			}
-			tip := v.Tip().Head
-			recent = append(slices.DeleteFunc(recent, func(h chain.Head) bool { return tip.Bygone(h, 0) }), next.head)
 		case <-ctx.Done():
 			return
 		}
-		for _, height := range v.Deposits.Missed() {
-			if !slices.Contains(again, height) {
-				again = append(again, height)
-			}
-		}
-		again = slices.DeleteFunc(again, func(height uint64) bool { return height < recent[0].Height })
-		if len(again) > 0 && len(v.undealt) == 0 {
-			_ = v.dealOnce(ctx, again[0]) // those that fail have missed it again
-			again = again[1:]
+	}
+}
+
+// awaitRebuilding waits while relays have pieces at or below the history's hole, for one whole pass of the backfill at most.
+// It is given, and returns, the last hole that such a pass has left.
+func (v *Validator) awaitRebuilding(ctx context.Context, sought uint64) uint64 {
+	for asked := false; ctx.Err() == nil; wait.For(ctx, retryPause/4) {
+		h := v.History()
+		hole := h.Hole()
+		switch {
+		case asked && !v.backfilling():
+			return hole
+		case hole == 0, hole == sought && !v.backfilling(), v.Deposits.Below(ctx, hole+1) < max(1, h.Wanted):
+			return sought
+		case !asked: // a pass that is under way may have begun before the relays were in reach
+			v.refill(hole)
+			asked = true
 		}
 	}
+	return sought
+}
+
+// backfilling reports whether a pass for a new gap has yet to end.
+func (v *Validator) backfilling() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.filling != 0
+}
+
+// dealBelow gives relays the batches under a height that are neither dealt nor witnessed, newest first, until they have no room for older ones.
+// It waits for any that is on its way to the disk, and reports false if ctx ends.
+func (v *Validator) dealBelow(ctx context.Context, top uint64) bool {
+	for height := top - 1; height > max(v.Dealt(), v.Witnessed()) && ctx.Err() == nil; {
+		if v.Batches.Has(height) && v.Linked(height) {
+			if full, err := v.dealOnce(ctx, height, true); full {
+				break
+			} else if err == nil {
+				height--
+				continue
+			}
+		}
+		h := v.History()
+		v.mu.Lock()
+		coming := height >= h.Wanted && (v.filling != 0 || v.unanswered)
+		v.mu.Unlock()
+		if coming || v.Batches.Has(height) && v.Notices.Has(height) && v.Linked(height) {
+			wait.For(ctx, retryPause)
+		} else { // it is pruned, or lost
+			height = highestBelow(v.Batches.Heights(), height)
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // mend gives the pieces of older batches to relays that lack them. It runs beside deal, so that `final` doesn't wait
@@ -84,7 +123,7 @@ func (v *Validator) mend(ctx context.Context) {
 		if top == 0 && time.Since(started) > maxRepairPause { // it has started in a halt
 			top = v.Witnessed()
 		}
-		if top == 0 || v.History().Filling != 0 {
+		if top == 0 || v.backfilling() {
 			continue
 		}
 		give := v.Deposits.Mending()
@@ -104,7 +143,7 @@ func (v *Validator) mend(ctx context.Context) {
 	}
 }
 
-// insist stays with a batch until relays have it, and reports false if it has to pass it over.
+// insist stays with a batch until relays have it, and reports false if it is witnessed without that, or is so old that it is left to dealBelow.
 // One that is witnessed has been dealt by some builder, and perhaps by an earlier life of this one.
 func (v *Validator) insist(ctx context.Context, u undealt) bool {
 	height, inherited := u.head.Height, u.head.Height <= v.resumed
@@ -113,7 +152,7 @@ func (v *Validator) insist(ctx context.Context, u undealt) bool {
 		if witnessed && (u.late || !v.Batches.Has(height) || inherited && v.Deposits.Below(ctx, height+1) == height) {
 			return false
 		}
-		err := v.dealOnce(ctx, height)
+		_, err := v.dealOnce(ctx, height, inherited)
 		if err == nil || errors.Is(err, deposit.ErrNoGroup) {
 			return err == nil
 		}
@@ -130,16 +169,20 @@ func (v *Validator) insist(ctx context.Context, u undealt) bool {
 	return false
 }
 
-func (v *Validator) dealOnce(ctx context.Context, height uint64) error {
+// dealOnce pushes out no later batch's pieces for an old one. It then reports whether relays have no room for that.
+func (v *Validator) dealOnce(ctx context.Context, height uint64, old bool) (full bool, _ error) {
 	n := v.ownNotice(height)
 	if n == nil {
-		return errors.New("its notice is gone")
+		return false, errors.New("its notice is gone")
 	}
 	file, err := v.File(height)
-	if err != nil {
-		return err
+	switch {
+	case err != nil:
+		return false, err
+	case old:
+		return v.Deposits.Restore(ctx, height, n.Bytes(), file)
 	}
-	return v.Deposits.Deal(ctx, height, n.Bytes(), file)
+	return false, v.Deposits.Deal(ctx, height, n.Bytes(), file)
 }
 
 // withdraw is for what a quorum lack. It holds up the chain for gapTime at most: what is left then comes by the backfill.

@@ -18,12 +18,14 @@ type group struct {
 	*ruin
 	had map[uint64]*chain.Draft
 
-	mu            sync.Mutex
-	dealt, missed []uint64
-	refused       uint64
-	refusal       error
-	awayUntil     time.Time
-	heads         []*chain.Draft // that some relay has
+	mu        sync.Mutex
+	dealt     []uint64
+	fullAt    uint64 // they have no room for this height or any below
+	dealing   func(height uint64)
+	refused   uint64
+	refusal   error
+	awayUntil time.Time
+	heads     []*chain.Draft // that some relay has
 }
 
 func (r *ruin) group(had ...*chain.Draft) *group {
@@ -41,15 +43,17 @@ func (g *group) Deal(_ context.Context, height uint64, _, _ []byte) error {
 	if height == g.refused {
 		return g.refusal
 	}
-	g.dealt = append(g.dealt, height)
+	if g.dealt = append(g.dealt, height); g.dealing != nil {
+		g.dealing(height)
+	}
 	return nil
 }
 
-func (g *group) Missed() (heights []uint64) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	heights, g.missed = g.missed, nil
-	return heights
+func (g *group) Restore(ctx context.Context, height uint64, notice, file []byte) (full bool, _ error) {
+	if height <= g.fullAt {
+		return true, nil
+	}
+	return false, g.Deal(ctx, height, notice, file)
 }
 
 func (g *group) Withdraw(_ context.Context, height uint64, fits func(notice, file []byte) bool) (notice, file []byte) {
@@ -151,27 +155,59 @@ func TestNoBatchCountsAsDealtWhileAnEarlierOneWaits(t *testing.T) {
 	})
 }
 
-func TestABuilderDealsAgainWhatARelayMissedAtOneBatchABlock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRuin()
-		g := r.group()
-		r.has(1, r.chain[1:]...)
-		stop := r.run(t)
-		for height := 1; height <= 6; height++ {
-			if height == 4 {
-				g.mu.Lock()
-				g.missed = []uint64{2, 3}
-				g.mu.Unlock()
+// Its relays have been away for longer than a horizon.
+func TestNoBatchThatAwaitsItsWitnessesIsPassedOverForItsAge(t *testing.T) {
+	for name, c := range map[string]struct {
+		onDisk                  bool
+		witnessed, fullAt, from uint64
+	}{"it has them": {true, 2, 0, 3}, "it must fetch them": {false, 0, 0, 1}, "relays have no room for all": {true, 0, 5, 6}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuin()
+			r.longAfter()
+			tip, g := uint64(len(r.chain)-1), r.group()
+			r.has(1, r.chain[1:]...)
+			r.store(t, r.chain[map[bool]uint64{true: 1, false: tip}[c.onDisk]:]...)
+			g.fullAt, r.v.Witnessed = c.fullAt, func() uint64 { return c.witnessed }
+			r.restart()
+			g.dealing = func(height uint64) {
+				if r.v.Dealt() >= height {
+					t.Errorf("%s: batch %d counted as dealt before it was", name, height)
+				}
 			}
-			if err := r.v.Finalize(r.notice(r.chain[height])); err != nil {
-				t.Error(err)
+			stop := r.run(t)
+			time.Sleep(time.Minute)
+			if stop(); r.v.Dealt() != tip || len(g.dealt) != int(tip-c.from+1) || slices.Min(g.dealt) != c.from {
+				t.Errorf("%s: it has dealt %v, and counts up to %d", name, g.dealt, r.v.Dealt())
 			}
-			time.Sleep(time.Second)
-		}
-		if stop(); !slices.Equal(g.dealt, []uint64{1, 2, 3, 4, 2, 5, 3, 6}) {
-			t.Errorf("a relay has missed 2 and 3, and it deals %v", g.dealt)
-		}
-	})
+		})
+	}
+}
+
+func TestNothingNewIsDealtWhileRelaysHaveABatchThatTheBuilderLacks(t *testing.T) {
+	for name, replaced := range map[string]bool{"all come back": false, "the pieces of one are of no use": true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuin()
+			r.longAfter()
+			tip, g := uint64(len(r.chain)-1), r.group(r.chain[1:tipHeight+1]...)
+			if replaced {
+				g.had[forkHeight] = r.rival
+			}
+			r.store(t, r.chain[tipHeight+1:]...)
+			r.v.Relays = nil
+			r.hasHeads(1, r.chain[1:]...)
+			r.restart()
+			g.dealing = func(height uint64) {
+				if !r.v.Batches.Has(1) {
+					t.Errorf("%s: it deals batch %d, which may push out the only pieces of batch 1", name, height)
+				}
+			}
+			stop := r.run(t)
+			time.Sleep(time.Minute)
+			if stop(); r.v.Dealt() != tip {
+				t.Errorf("%s: it has dealt up to %d, and has %v", name, r.v.Dealt(), r.v.Batches.Heights())
+			}
+		})
+	}
 }
 
 // fillBelow has builder 0, with the chain from a height up, fill in what it can.

@@ -13,7 +13,6 @@ import (
 	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
-	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -72,7 +71,9 @@ func TestNorDoThoseOfANoticeThatIsSoughtForItsTags(t *testing.T) {
 		}
 		took := time.Since(began)
 		time.Sleep(2 * holdOut) // for the others to notice
-		knownbug.Expect(t, 225, took > answerTime, "with a builder dead it took %v", took)
+		if took > answerTime {
+			t.Errorf("with a builder dead it took %v", took)
+		}
 	})
 }
 
@@ -88,7 +89,9 @@ func TestPiecesDoNotWaitForALiarThatKeepsSending(t *testing.T) {
 			}
 		}
 		took := r.rebuildAll(t)
-		knownbug.Expect(t, 225, took > usual+holdOut, "nine batches took over 45 s longer than when all answer")
+		if took > usual+tipHeight*answerTime {
+			t.Errorf("it took %v, and takes %v when all answer", took, usual)
+		}
 	})
 }
 

@@ -312,19 +312,26 @@ func (v *Validator) notice(ctx context.Context, height uint64) (*chain.Notice, e
 	if _, err := v.verifierFor(height, own); err != nil {
 		return nil, fmt.Errorf("notice %d: %w", height, err)
 	}
-	var rebuilt *chain.Notice
-	rebuild := func(ctx context.Context) bool {
-		rebuilt = v.withdrawNotice(ctx, height, v.named(height))
-		return rebuilt != nil
-	}
-	n, err := v.fromBuilders(ctx, height, own, v.opener(ctx, height, own, nil), rebuild)
+	n, err := v.fromBuildersOrPieces(ctx, height, own, v.opener(ctx, height, own, nil))
 	if errors.Is(err, ErrLost) {
-		rebuild(ctx)
+		n = cmp.Or(v.withdrawNotice(ctx, height, v.named(height)), n)
 	}
-	if n = cmp.Or(rebuilt, n); n == nil {
+	if n == nil {
 		return nil, err
 	}
 	return n, nil
+}
+
+// fromBuildersOrPieces asks for the pieces as soon as a quorum lack a notice, if the heads above it are here to check them.
+func (v *Validator) fromBuildersOrPieces(ctx context.Context, height uint64, own *chain.Notice, open opener) (*chain.Notice, error) {
+	var rebuilt *chain.Notice
+	n, err := v.fromBuilders(ctx, height, own, open, func(ctx context.Context) bool {
+		if _, known := v.hashAt(height); known {
+			rebuilt = v.withdrawNotice(ctx, height, v.named(height))
+		}
+		return rebuilt != nil
+	})
+	return cmp.Or(rebuilt, n), err
 }
 
 // fromBuilders brings a notice to the disk. It fails unless that is whole, but returns any part that there is.

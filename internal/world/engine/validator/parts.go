@@ -90,7 +90,7 @@ func (v *Validator) seekRest(ctx context.Context, height uint64, own *chain.Noti
 	}
 	best, err := own, error(nil)
 	if chain.Join(found...) == nil {
-		if best, err = v.fromBuilders(ctx, height, own, open, nil); err == nil || ctx.Err() != nil {
+		if best, err = v.fromBuildersOrPieces(ctx, height, own, open); err == nil || ctx.Err() != nil {
 			return best, err
 		}
 		v.parts.seek()

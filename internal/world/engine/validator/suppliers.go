@@ -181,8 +181,7 @@ func (v *Validator) askAround(ctx context.Context, builders []int, q query) erro
 // outwait is for the builders that are left when a quorum lack something: those that have not answered, and those whose
 // calls have failed. It waits while any of them is of use, until the end of its patience.
 //
-// If none has lately been of use it tries elsewhere meanwhile. A vacant seat or a dead builder would otherwise cost the whole wait
-// for each batch, while new pieces push the old ones out. A failure there shortens no wait.
+// It tries elsewhere meanwhile, or a vacant seat, a dead builder or a liar would cost the whole wait for each batch. A failure there shortens no wait.
 func (v *Validator) outwait(ctx context.Context, silent, failed []int, q query, answers chan answer) error {
 	var found chan bool // while a try is under way
 	ctx, cancel := context.WithCancel(ctx)
@@ -214,7 +213,7 @@ func (v *Validator) outwait(ctx context.Context, silent, failed []int, q query, 
 			v.suppliers.fail(silent...)
 			break
 		}
-		if try := q.elsewhere; try != nil && time.Since(usefulAt) >= veryLate*answerTime {
+		if try := q.elsewhere; try != nil {
 			result := make(chan bool, 1)
 			go func() { result <- try(ctx) }()
 			found, q.elsewhere = result, nil
