@@ -1,4 +1,4 @@
-# Bug 53: former builders can mislead a node that has no checkpoint, and old evidence could not be judged (partly fixed)
+# Bug 53: former builders can mislead a node that has no checkpoint, and old evidence could not be judged
 
 **Found by** the review at 2efa78f.
 
@@ -34,3 +34,25 @@ On the stage, one peer with a replaced amendment stopped a relay that was on the
 A builder with `--keep-batches 0` keeps that today. To keep only the heads would be cheaper, at 730 MB a year, but as unbounded; and those who were builders at the time are the ones who have left.
 
 **Left to try.** Nothing.
+
+## Closed
+
+**Old evidence.** Builders now [keep every head](heads.md), so any of them can supply the way down.
+
+**Two histories.** A node that started with no checkpoint and no witnessed batch reads the amendments of any peer whose chain does not fit its own. If that history has parted from its own, and changed the builders, it stops and asks for a checkpoint, after a restart too.
+`TestANewNodeThatHearsTwoHistoriesAsksForACheckpoint` and `TestANewNodeThatHasHeardTwoHistoriesStopsUntilItHasACheckpoint` fail without that.
+
+The earlier trial let one replaced amendment stop any relay. Three conditions narrow that, and `TestNoOtherHistoryStopsANodeThatCouldNotHaveBeenMisledByIt` plays each.
+
+| condition | without it |
+| --- | --- |
+| The node is new, for its first ten minutes | Former builders could backdate an amendment, and stop every node that had run since the launch. |
+| The other history changes builders | A replaced removal of a relay would stop a node. |
+| It did so before the node started | So would a replaced change of builders during a launch. |
+
+It reads from the first amendment because the forgers can make as many as the true chain has. The node then never pulls one in the usual way, and only finds the true notices false. So it blames nobody for those until it has read their amendments.
+It also holds back its own notices meanwhile, or the honest peer would ban it for the forgery first.
+
+**Cost.** Former builders can stall a new node that has no checkpoint. A peer that is far behind sends it every amendment once.
+
+**What is left** is the edge of the fault model: a new node that hears no honest peer for ten minutes, or restarts before it does. `TestAFormerQuorumMisleadsOnlyANodeThatHasNothingButGenesis` has both sides.

@@ -57,7 +57,7 @@ The README's [known issues](../docs/known-issues.md) say what is left of each th
 | [50](bug-50-sealed-and-expired.md) | with no chain, a sealed item ended as `expired` | closed |
 | [51](bug-51-commit-served-before-sync.md) | an embedded engine's commit was served before it was synced | closed |
 | [52](bug-52-not-caught-up.md) | nodes that had not caught up answered as if they had | closed |
-| [53](bug-53-former-builders.md) | former builders can mislead a node that has no checkpoint | open, in whole or part |
+| [53](bug-53-former-builders.md) | former builders can mislead a node that has no checkpoint | closed |
 | [54](bug-54-prove-and-submit.md) | `prove --stdin` fell out of step, and `roster submit` waited in vain | closed |
 | [55](bug-55-a-builder-in-doubt-waits.md) | a builder in doubt waits for every other | open, in whole or part |
 | [56](bug-56-locked-on-a-lost-block.md) | builders that were locked on a lost block, or differed on a lost batch, needed operators | open, in whole or part |

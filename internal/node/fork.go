@@ -2,10 +2,12 @@ package node
 
 import (
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/protocol/follower"
 	"github.com/tidewater-chain/tidewater/internal/world/store"
 )
 
@@ -30,6 +32,11 @@ func (n *node) openFork() (err error) {
 	if f.found = string(text); err != nil {
 		n.noteDamage("the evidence of a fork", err)
 		f.found = chain.ErrForked.Error() + ", and the evidence on this node's disk is damaged"
+	}
+	if strings.HasPrefix(f.found, follower.ErrTwoHistories.Error()) && n.opts.Checkpoint.Height > 0 { // the node starts only if that is of its own history
+		if f.found, err = "", f.cell.Clear(); err != nil {
+			return err
+		}
 	}
 	f.written.Store(f.found != "")
 	return nil

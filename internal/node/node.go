@@ -275,6 +275,9 @@ func (n *node) openRole() (err error) {
 		n.protocol.Follower().Rely(*n.firm.saved.Load())
 		n.protocol.Follower().Rely(n.opts.Checkpoint)
 		n.protocol.Follower().Adopt(n.roster.Trust())
+		if n.firm.saved.Load().Height == 0 && n.opts.Checkpoint.Height == 0 {
+			n.protocol.Follower().Arrive()
+		}
 		if n.fork.found != "" {
 			n.protocol.Follower().Halt(n.fork.found)
 		}

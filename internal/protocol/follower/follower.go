@@ -51,6 +51,7 @@ type Follower struct {
 	commits chain.Verifier // to be used under the trusted roster
 	self    genesis.Node
 	relay   bool // a builder settles by the chain itself, and not by what it pulls
+	arrived bool // see Arrive
 	emit    func(core.Effect)
 
 	ticks uint64
@@ -101,6 +102,7 @@ type peer struct {
 	seconding
 	running
 	amending
+	comparing
 	// uninvited is a relay that the layout does not send here. One that is hostile can have a link with every builder.
 	uninvited bool
 }
@@ -232,6 +234,7 @@ func (h *Follower) Tick(now item.Time) {
 	h.weigh()
 	h.runErrands()
 	h.pull()
+	h.compare()
 	h.pullAmendment()
 	h.examine()
 }
@@ -241,7 +244,9 @@ func (h *Follower) Receive(from genesis.Node, m wire.Message) error {
 	p := h.peer(from)
 	switch m := m.(type) {
 	case *wire.NoticePull:
-		h.serve(p, m.Height)
+		if !h.withholds(p, m.Height) {
+			h.serve(p, m.Height)
+		}
 	case *wire.Notice:
 		return h.receiveNotice(p, m.Encoded)
 	case *wire.AmendmentPull:
@@ -442,6 +447,7 @@ func (h *Follower) Checked(c Checked) Outcome {
 		return Outcome{}
 	}
 	if h.refuses(c.notice.Head) || h.distrusts(c.notice.Head) {
+		h.suspect(c.from)
 		h.rest(c.from, c.from.askedAt)
 		return Outcome{}
 	}

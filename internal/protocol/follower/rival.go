@@ -117,9 +117,10 @@ func (h *Follower) Astray() string { return h.astray }
 // Its tip may then be the chain's, and builders may have served that on its pledge.
 func (h *Follower) KeepsTip() bool { return h.keepsTip }
 
-// convict is for what the roster shows to be false. Until its last amendment is witnessed, it may be the roster that is.
+// convict is for what the roster shows to be false. Until its last amendment is witnessed, it may be the roster that is; and so it may at a newcomer.
 func (h *Follower) convict(c Checked, askedAt uint64) Outcome {
-	if r := h.Roster(); h.jury == nil || r.InForceAfter(h.Firmest().Height+1) == r.Number() {
+	r := h.Roster()
+	if misled := r.Number() > 0 && h.suspect(c.from); !misled && (h.jury == nil || r.InForceAfter(h.Firmest().Height+1) == r.Number()) {
 		return h.offence(c)
 	}
 	h.spurn()

@@ -16,11 +16,12 @@ import (
 
 // amending is a peer's part in that.
 type amending struct {
-	pulled   uint32 // the amendment that it has been asked for, or 0
-	pulledAt uint64
-	opening  bool
-	given    uint32         // the last that it was served: none goes twice on one link
-	offered  *roster.Roster // what its amendments have come to, while a wary relay doesn't yet believe them
+	pulled     uint32 // the amendment that it has been asked for, or 0
+	pulledAt   uint64
+	opening    bool
+	given      uint32         // the last that it was served: none goes twice on one link, unless it begins again
+	begunAgain bool           // from the first, which it may once: see newcomer.go
+	offered    *roster.Roster // what its amendments have come to, while a wary relay doesn't yet believe them
 
 	// unread is a notice of its that this node can't check until it knows of newer builders.
 	unread *unread
@@ -56,7 +57,7 @@ func (h *Follower) pullAmendment() {
 	behind := h.tip != nil && h.tip.Head.Roster >= next
 	for i := range h.peers {
 		p := h.peers[(i+int(h.ticks))%len(h.peers)]
-		if p.pulled == 0 && h.ticks >= p.restUntil && (p.unread != nil || behind && p.height > 0) {
+		if p.pulled == 0 && p.theirs == nil && h.ticks >= p.restUntil && (p.unread != nil || behind && p.height > 0) {
 			p.pulled, p.pulledAt = h.basis(p).Number()+1, h.ticks
 			h.send(p, &wire.AmendmentPull{Number: p.pulled})
 			return
@@ -65,6 +66,9 @@ func (h *Follower) pullAmendment() {
 }
 
 func (h *Follower) serveAmendment(to *peer, number uint32) {
+	if number == 1 && to.given > 0 && !to.begunAgain {
+		to.given, to.begunAgain = 0, true
+	}
 	if number <= to.given || number > h.Roster().Number() || !h.affords(to) {
 		h.send(to, new(wire.Amendment))
 		return
@@ -101,8 +105,11 @@ func (h *Follower) receiveAmendment(from *peer, certificate []byte) error {
 	switch {
 	case from.pulled == 0 || from.opening:
 		return errors.New("an amendment that was not asked for")
-	case from.pulled <= h.Roster().Number():
+	case from.pulled <= h.Roster().Number() && from.theirs == nil:
 		from.pulled = 0
+	case len(certificate) == 0 && from.theirs != nil:
+		from.pulled, from.unread = 0, nil
+		h.noteEmpty(from)
 	case len(certificate) == 0:
 		from.pulled, from.unread = 0, nil
 		h.rest(from, from.pulledAt)
@@ -122,8 +129,13 @@ func (h *Follower) receiveAmendment(from *peer, certificate []byte) error {
 func (h *Follower) amendmentChecked(c Checked) Outcome {
 	c.from.pulled, c.from.opening = 0, false
 	if c.err != nil {
-		c.from.unread = nil
+		if c.from.unread = nil; c.from.theirs != nil {
+			h.endComparing(c.from)
+		}
 		return h.convict(c, c.from.pulledAt)
+	}
+	if c.from.theirs != nil && h.compareAmendment(c.from, c.roster) {
+		return Outcome{}
 	}
 	if h.wary() {
 		h.amendWarily(c.from, c.roster)
@@ -131,7 +143,9 @@ func (h *Follower) amendmentChecked(c Checked) Outcome {
 	}
 	var amended chain.Trust
 	if amended, c.err = h.trust.Amended(c.roster, h.now); c.err != nil {
-		c.from.unread = nil
+		if c.from.unread = nil; h.suspect(c.from) && h.compareAmendment(c.from, c.roster) {
+			return Outcome{}
+		}
 		return h.disbelieved(c, c.from.pulledAt)
 	}
 	h.trust = amended.After(h.tip).Dated(h.now)

@@ -68,6 +68,7 @@ func (h *Follower) disbelieved(c Checked, askedAt uint64) Outcome {
 	}
 	if errors.Is(c.err, chain.ErrForked) {
 		h.spurn()
+		h.suspect(c.from)
 	}
 	h.rest(c.from, askedAt)
 	return Outcome{}

@@ -72,6 +72,9 @@ func (h *Follower) noteUnread(head chain.Head) {
 
 // basis is the roster that a peer's next amendment goes on from.
 func (h *Follower) basis(p *peer) *roster.Roster {
+	if p.theirs != nil {
+		return p.theirs
+	}
 	if h.wary() && p.offered != nil && p.offered.Number() > h.Roster().Number() {
 		return p.offered
 	}

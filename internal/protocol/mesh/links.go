@@ -132,6 +132,7 @@ func (m *Mesh) onBeat(p *peers.Peer, b *wire.Beat) {
 		p.Opinion = &opinion
 	}
 	m.follower.Heard(p.Node, b.Height)
+	m.follower.Named(p.Node, b.Witnessed)
 	m.follower.Chosen(p.Node, p.Chosen())
 	m.tally.Chosen(p.Node, p.Chosen())
 	m.tally.Heard(p.Node, b)

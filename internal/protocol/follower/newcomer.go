@@ -1,0 +1,132 @@
+package follower
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-chain/tidewater/genesis"
+	"github.com/tidewater-chain/tidewater/internal/format/chain"
+	"github.com/tidewater-chain/tidewater/internal/format/roster"
+	"github.com/tidewater-chain/tidewater/internal/format/wire"
+	"github.com/tidewater-chain/tidewater/set"
+)
+
+// Former builders can sign a history in which they never left, and a node that has only genesis believes whichever history comes first.
+// The true one has the amendment by which they left. So a newcomer reads the amendments of any peer whose chain does not fit its own.
+//
+// Invariant: a newcomer stops once it is shown that builders changed, before it started, in a history that is not its own.
+// It is new only for a while, or former builders could stop every node that has run since the launch.
+
+// ErrTwoHistories begins the evidence that a checkpoint settles.
+var ErrTwoHistories = errors.New("it needs a --checkpoint, since it started with none and has heard two histories")
+
+const (
+	// newFor is ample to hear from every peer.
+	newFor = chain.MaxDrift
+	// emptyAnswers in a row end a peer's history. Fewer may only mean that its allowance is spent.
+	emptyAnswers = 4
+	// maxWithheld is more pulls than an honest peer has under way.
+	maxWithheld = 64
+)
+
+// comparing is a peer's part in that. It is compared once on each link.
+type comparing struct {
+	suspected, compared bool
+	theirs              *roster.Roster // its amendments so far; nil unless they are being read
+	parted              bool           // one of them is not this node's
+	empties             int
+	askAt               uint64 // in ticks
+	// withheld are its pulls of notices. If this node is misled, the peer would end the link at the first answer.
+	withheld []uint64
+}
+
+// Arrive says that the node has started with no checkpoint, and with no witnessed batch on its disk.
+func (h *Follower) Arrive() { h.arrived = true }
+
+func (h *Follower) newcomer() bool { return h.arrived && h.age() < newFor }
+
+func (h *Follower) age() time.Duration { return h.genesis.Tick().Of(set.Ticks(h.ticks)) }
+
+// Named takes, after Heard, the batch that a peer's Beat names as witnessed. A peer that is ahead shows whether it fits when its notice is pulled.
+func (h *Follower) Named(from genesis.Node, m wire.Mark) {
+	p := h.peer(from)
+	if !h.newcomer() || p.suspected || p.height == 0 {
+		return
+	}
+	own := h.held(m.Height)
+	if p.height+h.near < h.tip.Height() || own != nil && !names(m, own.Head) || h.tip != nil && excludes(m, h.tip.Head.Checkpoint()) {
+		h.suspect(p)
+		h.compare()
+	}
+}
+
+// suspect reports whether the peer may be on another history, and so is not to be blamed yet.
+func (h *Follower) suspect(p *peer) bool {
+	p.suspected = p.suspected || h.newcomer()
+	return p.suspected && !p.compared
+}
+
+// compare asks each suspected peer for its next amendment, from the first.
+func (h *Follower) compare() {
+	for _, p := range h.peers {
+		if !p.suspected || p.compared || p.pulled != 0 || h.ticks < p.askAt {
+			continue
+		}
+		if p.theirs == nil {
+			p.theirs = roster.New(h.genesis)
+		}
+		p.pulled, p.pulledAt = p.theirs.Number()+1, h.ticks
+		h.send(p, &wire.AmendmentPull{Number: p.pulled})
+	}
+}
+
+// withholds keeps a pull of a notice for as long as the peer's amendments keep coming.
+func (h *Follower) withholds(p *peer, height uint64) bool {
+	if p.theirs == nil || p.empties > 0 || len(p.withheld) == maxWithheld {
+		h.release(p)
+		return false
+	}
+	p.withheld = append(p.withheld, height)
+	return true
+}
+
+func (h *Follower) release(p *peer) {
+	for _, height := range p.withheld {
+		h.serve(p, height)
+	}
+	p.withheld = nil
+}
+
+func (h *Follower) noteEmpty(p *peer) {
+	if p.empties, p.askAt = p.empties+1, h.ticks+restTicks; p.empties == emptyAnswers {
+		h.endComparing(p)
+	}
+	h.release(p)
+}
+
+func (h *Follower) endComparing(p *peer) {
+	p.compared, p.theirs = true, nil
+	h.release(p)
+}
+
+// compareAmendment takes a peer's next amendment, which its earlier ones bear out. It reports false of one that is new, and fits.
+func (h *Follower) compareAmendment(p *peer, r *roster.Roster) bool {
+	a := r.Amendments()[r.Number()-1]
+	if !p.parted && a.Number <= h.Roster().Number() {
+		p.parted = h.Roster().Amendments()[a.Number-1].Head != a.Head
+	} else if !p.parted {
+		_, err := h.trust.Amended(r, h.now)
+		if p.parted = errors.Is(err, chain.ErrForked) || errors.Is(err, chain.ErrForged); !p.parted {
+			h.endComparing(p)
+			return false
+		}
+	}
+	ofBuilder := func(g roster.Grant) bool { return !h.genesis.IsRelay(g.Node) }
+	if p.theirs, p.empties = r, 0; p.parted && a.Time < h.now.Add(-h.age()) && slices.ContainsFunc(a.Grants, ofBuilder) && h.fork == "" {
+		h.Halt(fmt.Sprintf("%v: %s has one in which batch %d (%v) changed the builders", ErrTwoHistories, h.genesis.Describe(p.node), a.Height, a.Head))
+	}
+	h.compare()
+	return true
+}
