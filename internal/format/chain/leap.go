@@ -24,7 +24,8 @@ import (
 //   - Further from them it stays behind until it reaches the first of those dates, so that there is always a way back. Once it has
 //     closed what was included before the leap, batches close the expiries from that first date to their own as well.
 //
-// A date that falls back from such a run closes what the run included. That span stays closed when its true time comes.
+// A date that falls back from such a run closes nothing, so the items that it left pending are included when their true time comes.
+// Only a run beyond openReach is closed then, as far as it included any item. That span stays closed.
 //
 // A head's Time only puts heads in order, those of rival branches too. It is the date, but never falls back with it.
 
@@ -33,6 +34,9 @@ const (
 	minGap = Horizon/math.MaxUint16 + time.Millisecond
 	// maxSpans bounds the spans that a head carries.
 	maxSpans = 8
+	// openReach is how far ahead of the cleared time a run's expiries may stay open when the dates fall back. Until
+	// they are closed a builder needs every batch since the run to vote, so this is about as long as it keeps them anyway.
+	openReach = 6 * Horizon
 	// leastFall is more than two timely dates can differ by. So no proposer can end a run unless the clocks have gone back.
 	leastFall = 30 * time.Second
 )
@@ -152,7 +156,7 @@ func (h Head) next(at, date item.Time) Head {
 		if l.From, l.Over = was.From, was.Over; borneOut && at >= was.Over && date > was.From {
 			l.Closing = Span{was.From, date}
 		}
-	case borneOut:
+	case borneOut && (date > was.From || h.LastExpiry > at.Add(openReach)):
 		l.Closing, l.Ended, n.LastExpiry = Span{was.From, h.LastExpiry}, Loss{h.Height, was.Over}, was.Over
 	}
 	if l.From == 0 && date > at.Add(Horizon) {

@@ -17,9 +17,10 @@ import (
 //
 // Invariant: no clock takes an item off the disk. It stays until the chain has ended its story, or the longest
 // lifetime has passed on the steady clock since the relay's time was last started or set, or over several lives since it expired (lapse.go).
+// Even then it stays until its expiry, if a fast clock accepted it.
 // If that time turns out to be wrong, the item is carried on. A segment waits in the checkpoint, and an item that needs another in the log.
 type custody struct {
-	late     []run             // single items that had expired when they were taken from the log, with their own proofs
+	late     []run             // single items that had expired when they were taken from the log, or are long before their rows, with their own proofs
 	stranded []proof.Aggregate // from before the clock was set or a segment was dropped, until a checkpoint has their segments
 	clockSet bool              // since the last fold began
 	revived  bool              // it carries items again whose stories may have given up on them
@@ -72,7 +73,7 @@ func (r *Relay) ownIn(s set.Set) iter.Seq[*set.Segment] {
 // outlived reports whether anything that was accepted before the clock was last set must have expired.
 func (r *Relay) outlived() bool { return r.mesh.Kept() >= item.MaxLifetime }
 
-// keeps reports whether one of the relay's segments belongs in its checkpoint. If it no longer does, its stories are told.
+// keeps reports whether one of the relay's segments belongs in its checkpoint.
 func (r *Relay) keeps(s *set.Segment) bool {
 	if r.mesh.Live(s.Name()) != nil {
 		return true
@@ -92,15 +93,9 @@ func (r *Relay) keeps(s *set.Segment) bool {
 		r.endStories(s)
 	case r.outlasted(s) && !r.mesh.Pool().Current(s.Name().Row()):
 		r.letGoLate(s)
-		r.stories.giveUp(slices.DeleteFunc(ids, r.inLiveSegment), r.mesh.Time())
 		return false
 	}
 	return true
-}
-
-func (r *Relay) inLiveSegment(id item.ID) bool {
-	story, _ := r.stories.tell(id)
-	return story.State == core.StateCovered && r.mesh.Live(story.Segment) != nil
 }
 
 // leftOpen reports whether a settled segment has an item that only its batch's date kept out. That date may be false.
@@ -147,20 +142,35 @@ func (r *Relay) tendCustody() {
 		}
 	}
 	r.late = slices.DeleteFunc(r.late, func(w run) bool { return r.letsGo(w) || r.retryLate(w) })
-	r.early = slices.DeleteFunc(r.early, r.letsGo)
+	r.early = slices.DeleteFunc(r.early, func(w run) bool { return r.letsGo(w) || r.parks(w) })
 	r.relog()
 }
 
-// letsGo gives up a run that is set aside, if it may, and reports whether it did.
+// letsGo gives up a run that is set aside, if it may, and reports whether it did. An item that a fast clock accepted stays
+// until its expiry, unless it is bundled: its own proof is then only in the log, which could not shrink for as long.
 func (r *Relay) letsGo(w run) bool {
-	waited := r.cfg.Genesis.Tick().Of(set.Ticks(r.mesh.Ticks() - w.since))
-	if !r.stories.decided(w.IDs) && (!r.outlived() || waited < item.MaxLifetime) {
+	stays := len(w.seqs) <= 1 && slices.ContainsFunc(w.bodies, func(body item.Body) bool { return body.Expiry() > r.mesh.Time() })
+	if !r.stories.decided(w.IDs) && (stays || !r.outlived() || !r.waitedALifetime(w)) {
 		return false
 	}
 	for _, seq := range w.seqs {
 		delete(r.unfolded, seq)
 	}
 	r.stories.giveUp(w.IDs, r.mesh.Time())
+	return true
+}
+
+func (r *Relay) waitedALifetime(w run) bool {
+	return r.cfg.Genesis.Tick().Of(set.Ticks(r.mesh.Ticks()-w.since)) >= item.MaxLifetime
+}
+
+// parks puts an item whose row is long in coming with the late ones, so that it holds up neither the log nor new items.
+func (r *Relay) parks(w run) bool {
+	if len(w.bodies) != 1 || len(w.seqs) != 1 || !r.waitedALifetime(w) {
+		return false
+	}
+	delete(r.unfolded, w.seqs[0])
+	r.late = append(r.late, w)
 	return true
 }
 
@@ -172,9 +182,10 @@ func (r *Relay) keepIfLate(w run) {
 	}
 }
 
-// retryLate has a late item wait for another segment, if it is alive after all and its first has been folded.
+// retryLate has a late item wait for another segment, if it is alive after all, a row may have it, and its first has been folded.
 func (r *Relay) retryLate(w run) bool {
-	if _, unfolded := r.unfolded[w.seqs[0]]; unfolded || w.bodies[0].Expiry() <= r.mesh.Time() {
+	expiry := w.bodies[0].Expiry()
+	if _, unfolded := r.unfolded[w.seqs[0]]; unfolded || expiry <= r.mesh.Time() || expiry > r.cfg.Genesis.Tick().Horizon(r.mesh.Row()) {
 		return false
 	}
 	r.waiting, r.unfolded[w.seqs[0]] = append(r.waiting, w), struct{}{}

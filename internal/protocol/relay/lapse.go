@@ -73,9 +73,9 @@ func (r *Relay) owesLapses() bool {
 	return (r.resumed && len(r.lapsedAt) > 0 || r.saved.Lapsed != nil) && !r.outlived()
 }
 
-// outlasted is outlived, for one segment.
+// outlasted is outlived, for one segment. One that a fast clock accepted may be alive all the same.
 func (r *Relay) outlasted(s *set.Segment) bool {
-	return r.outlived() || r.lapsed(s) >= item.MaxLifetime
+	return s.Expiry() <= r.mesh.Time() && (r.outlived() || r.lapsed(s) >= item.MaxLifetime)
 }
 
 // letGoLate is for the items of a segment that has lapsed for the longest lifetime. Those that came late from the log go with it.
