@@ -45,3 +45,6 @@ With room for them all for 2 s, it never believed the wrong time in `TestNorCanT
 
 **Left to try.** Nothing that ends it, since a relay that reaches no builder must go by its peers. Asking by calls that are no links would keep the bound, and narrow only the case of long ticks among liars.
 It would take the same 14 handshakes, where [the dials of many relays are a bug already](bug-95-a-storm-of-dials.md).
+
+**No more false rejections.** Such a relay answered 422 `expires_too_soon` for valid items. With a chain, it now blames an item's expiry only if a batch's date, or a third of the builders, have agreed with its time since that was set; otherwise it says `not_ready`. `TestARelayThatOnlyLiarsAnswerRejectsNoValidItem` failed before.
+The cost is a 503 for a bad expiry between a start and the next batch, where a relay hears under a third of the builders. A slow clock passes the date of an old batch, so liars who also hold back every notice by as much can still have it say `expires_too_late`.

@@ -76,3 +76,5 @@ And every relay would catch up one notice at a time, and take none below a lost 
 **Attacked** by a tester who did not write it. On real processes, a builder and a relay on a replaced branch were killed at random while they went over. They then served and witnessed the chain with another builder and relay down: one run.
 
 **Left to try.** Nothing for lost data or a wrong answer. An undo in memory, for the pool, the ledger, the roster and every cache, would spare the 2 to 3 s of a restart.
+
+**Stories no longer name such a batch.** They say `included` only when that is final: see [the options](answers-that-say-what-is-known.md). What is left costs only time.

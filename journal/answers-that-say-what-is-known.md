@@ -1,0 +1,65 @@
+# Answers say only what is known
+
+**The problem.** A client may pay again when it hears that its item was not included, and hand over goods when it hears that it was. A review and some testers found answers that could be taken for either, though the node didn't know.
+
+## A story said `included` before that was final
+
+It had `"final": false`, and its batch could be replaced. In `two-builders-rolled-back` (real processes, one run) 322 stories named a batch that did not have the item, and 118 answers said `expired` of items that had been told as included. After the change there were none of either.
+
+| option | |
+| --- | --- |
+| A new state, `decided` | The most exact. But it breaks every program that switches on the state, and invites the same mistake. |
+| `undecided` at a relay | It tells a wallet that its item has passed its expiry, and each item would go through it. |
+| **`covered` at a relay, until the expiry** | Chosen. It is what the story said a moment before. |
+| `covered` at a builder | It has no segment to name, and no proof at `/proof`. **So a builder says `undecided`.** |
+| List an account's decided items with no height | Programs read the height of each. |
+| Leave them out of the list | They have left the pool, so both lists would miss them. |
+| **The list waits for the witnesses** | Chosen. It waits outside the searches' turn, and then searches again up to that height, so that a busy account does not wait for ever. |
+
+A witnessed inclusion could be told before the relay has it on its disk. But a relay that then restarts after builders have pruned the batch would take a final story back.
+
+**Cost.** Clients hear `included` when they used to hear `final`: about 2 s later, and up to 3 s more for the disk. The stream's `decided` is the early word. A `gap` already followed it whenever its batch was replaced, and the outside check now demands that.
+
+**A wrong guess.** Hiding the inclusion in `Relay.Story` too failed seven tests whose stages have no witnesses. That method is the inner story, and only what reaches clients is filtered.
+
+## A 404 looked like "never paid"
+
+After pruning, a paid item and one that was never sent got the same 404 and the same empty list. And behind a balancer, 6 of 9 look-ups of an included item were 404.
+
+| option | |
+| --- | --- |
+| Only a flag, as in XRPL's `searched_all` | It is false for good once a builder has pruned anything. |
+| Set `incomplete` after pruning | Every list of a mature chain would have it, and programs wait for it to clear. |
+| **Heights, and the expiries that they rule out** | Chosen. An item can only be in batches shortly before its expiry, so the first and last heads give a span in which a miss is proof. |
+
+A list of several pages gives no span, since batches are pruned and added between its pages.
+
+For a relay that did not accept the item:
+
+| option | |
+| --- | --- |
+| Another status than 404 | It says the same, and breaks programs. |
+| Search the relay's pool | It has no index by ID. By arithmetic a scan takes 0.1 to 0.2 s at the rating in one mesh, and it would miss other shards. |
+| **Always ask the builders, who don't deny what they have pending** | Chosen. A relay did the first for 13 minutes after each start, so this deletes an exception. |
+
+With three relays behind nginx, none of 18 look-ups is now 404 (real processes). **Cost:** a 404 at a relay takes about a tick, and is a 503 while builders are out of reach. Strangers can have a relay search once a tick for good, where they could for 13 minutes. A 404 is still possible in the ticks before two thirds of the builders have the item.
+
+## What is not known is a 503
+
+| case | verdict | test |
+| --- | --- | --- |
+| A builder said 404 of an item that expired while its block was decided. | true | `TestABuilderDeniesNoItemThatExpiresWhileItsBlockIsDecided` |
+| A relay with a wrong clock rejected valid items. | true: [bug 87](bug-87-all-peers-confirm-a-wrong-clock.md) | `TestARelayThatOnlyLiarsAnswerRejectsNoValidItem` |
+| The pool listed items that a lost batch may have. | true | `TestARelayCarriesBarredItemsAndTakesNoMoreUntilTheTagsTurnUp` |
+| With no chain, a damaged batch was a 404, and the list left it out silently. | true | `TestDamagedBatchesThatNobodyElseHasAreReportedAndLeftOut` |
+| A new folder's name was never synced, if its maker ended first. | true | `TestAFolderWhoseMakerEndedBeforeItSyncedTheNameOutlivesAPowerLoss` |
+| Builders denied an item just above a lost batch that was witnessed late. | true | `TestAnUndatedSearchDeniesNothingJustAboveALostBatchThatWasWitnessedLate` |
+| A replaced batch was reported as damage. | true | `TestABatchThatWasReplacedIsNoDamage` |
+
+Each test failed before its fix.
+
+## Wiping builders in turn
+
+It once lost 129 of 234 final batches ([bug 138](bug-138-history-leaves-with-a-builder.md)), and only the guide said to wait. `/readyz` can't wait for batches, since a halted chain must not hold up coverage. So `/syncz` does, and `deploy/roll.sh` and the compose file use it.
+
+`batches_missing` was too low in two ways. It counted only up to the height that the builder had applied, and it took batches that no node had for pruned. A builder that keeps all batches still can't tell those apart, and counting them would fail the probe for good at every archive that joined late. So there it leaves them out, once every builder has said that it lacks them.
