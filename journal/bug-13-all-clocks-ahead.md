@@ -122,3 +122,24 @@ Items from the false time were late, as above; those of a client that shared the
 
 **Left to try.** Nothing within this format. What is left follows from the two runs. Items that named a recent block, and not only an expiry, could be told from those that were denied, and so end the wait in the last case.
 But that is another format for every wallet, and an item would die with a [replaced block](bug-94-unwitnessed-branch.md).
+
+## Items that were pending when the clocks were mended
+
+With an error of over 130 s that batches had taken, they ended as `lost` or `expired` before their true expiries. There were two causes: a relay let them go 120 s after its clock was set, and the end of a far run closed every expiry up to the latest that it had included.
+
+**Fix.** A relay keeps an item that is alive by its own time. One that is only in the log joins the late items, which are written again so that the log can shrink. And dates that fall back from a run close nothing, if its expiries are within 780 s of the cleared time.
+`TestAnItemThatWasAcceptedUnderAFalseTimeIsIncludedBeforeItsTrueExpiry` failed before: with an error of 3 minutes the items were `undecided` in a closed span, and with 10 they were `lost`. Without the rewriting, the log grew by every later item (`TestAnItemThatWaitsLongForItsRowKeepsNoOtherInTheLog`). The two random tests of false dates passed 4,000 chains each. None of this has been run on real processes.
+
+**Why not for any error.** The ledger follows from consecutive batches. So while a run's expiries are open, builders prune nothing since the run, a builder that starts needs all of those batches before it votes, and a batch that is lost with its tags bars every item.
+
+| expiries left open | batches needed to vote, at 2 s | |
+| --- | --- | --- |
+| none, as before | 65 | loses what was pending |
+| **up to 780 s ahead** | 390 | chosen: builders keep 790 s anyway |
+| an hour ahead | 1,800 | over 20 GB at the rating, for each new or wiped builder |
+| any | no bound | a wrong year stops pruning for a year |
+
+So after an error of over about 11 minutes, pending items still end as `expired` early, and never falsely: no batch includes them. `TestTheEndOfAFalseTimeThatWasAnHourAheadClosesTheExpiriesThatItIncluded` holds that edge. It takes a quorum of the builders with one wrong time.
+
+**Left to try.** A head could name the run's heights, and builders keep and fetch only those beside the last horizon. That would end the bound, but the keeper and the backfill all assume one unbroken run.
+And an item that a busy relay had bundled, and not yet closed into a segment, when its clock was set back by over 4 minutes is still `lost`. Its own proof is only in the log, which could not shrink for as long. It was never `replicated`.
