@@ -142,4 +142,4 @@ With an error of over 130 s that batches had taken, they ended as `lost` or `exp
 So after an error of over about 11 minutes, pending items still end as `expired` early, and never falsely: no batch includes them. `TestTheEndOfAFalseTimeThatWasAnHourAheadClosesTheExpiriesThatItIncluded` holds that edge. It takes a quorum of the builders with one wrong time.
 
 **Left to try.** A head could name the run's heights, and builders keep and fetch only those beside the last horizon. That would end the bound, but the keeper and the backfill all assume one unbroken run.
-And an item that a busy relay had bundled, and not yet closed into a segment, when its clock was set back by over 4 minutes is still `lost`. Its own proof is only in the log, which could not shrink for as long. It was never `replicated`.
+And an item that a busy relay had bundled, and not yet closed into a segment, when its clock was set back is still `lost`, if it then expires over 4 minutes ahead. Its own proof is only in the log, which could not shrink for as long. It was never `replicated`.

@@ -44,6 +44,8 @@ The review at 2efa78f ended with suspicions that it had not run. This is what ca
 | With no chain, the example page forgets a payment that ends `undecided`. | true: bug 196 | its test |
 | A relay whose new notices keep having holes begins its fetch of heads again each time. | true: bug 190 | its test |
 
+Later leads about 404s, the pool, folders' names, false reports of damage and `batches_missing` were all true: see [their tests and fixes](answers-that-say-what-is-known.md).
+
 Those who attacked the later fixes left these, which nobody has run.
 
 - A group of relays that is wholly hostile could make a builder that rebuilds a batch hold 800 MB.
@@ -51,13 +53,11 @@ Those who attacked the later fixes left these, which nobody has run.
 
 The testers of the fixes from bug 119 on left these. They are from reading, or from one run that nobody has traced.
 
-- No command keeps an operator from wiping a builder while another still lacks batches. Only the guide and the status say to wait (bug 138).
 - A hostile search may have a builder read over a dozen batches (bug 124).
 - `TestAnEndorsementDoesNotCostTheLogTheBlockOfALock` failed once on overloaded cores. That was the test's race, seen six more times in under 900 runs: it took a lock from before the traitors turned for the lock on its own block, and moved on before that block had come. The restart kept the block of the lock that the builder did have. The test now waits for its own block's lock.
 
 The testers of the fixes from bug 168 on left these, likewise.
 
-- A builder that was killed while it left a replaced branch reported damage that was not there, in two runs of three.
 - After 150 s of hung syncs a relay's folder was over its bound, at 55 MB, in one run.
 - Relays said `unconfirmed` with a full pool and no fault, in one run.
 - On starved cores `relays-forget` broke promise 33 once, and `most-disks-lost` promise 26. Their records were not kept.
@@ -67,17 +67,13 @@ The testers of the fixes from bug 168 on left these, likewise.
 
 The testers of the fixes from bug 195 on left these, from reading.
 
-- If the chain has given up the batch just below a builder's run, an item that was witnessed over 13 minutes late may still get 404 (bug 189).
-- A start that ends between making a folder and syncing its parent never syncs that name later (bug 209).
 - A liar and a wiped builder may have another fetch the whole history, or say 503, for 13 minutes (bug 200).
 - An honest builder that breaks off twice beside a liar may not be asked for batches for up to 48 minutes (bug 187).
-- `/v1/pool` may list a lost batch's items as pending. A resend may be `declined` while its first copy waits for a hung disk.
+- A resend may be `declined` while its first copy waits for a hung disk.
 
 The testers of the fixes from bug 218 on left these, likewise.
 
-- A builder says 404 of an announced item that expires while its block is being decided, and that is then included. Two testers saw it. One 404 came 0.1 s before an expiry.
 - With one dead builder among four that were all wiped, the chain halts, probably by bug 55, and the status says that all have answered.
 - After a growth from five relays to nine, with two founders down, `final` stood still and the status gave no reason. By reading it is bug 100.
-- `batches_missing` is too low while a builder does not yet vote, and was 0 for batches that had aged out of the pieces.
 - `Follow` doesn't notice missing heartbeats, and silently asks again after a 4xx. The Python wallet ignores `max_proof_bytes`.
 - No Go test would fail if a node stopped reminding its heirs (bug 38), or recalling its witnessed batch (bug 214). A tester saw both on real processes.
