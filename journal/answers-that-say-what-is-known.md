@@ -20,6 +20,8 @@ A witnessed inclusion could be told before the relay has it on its disk. But a r
 
 **Cost.** Clients hear `included` when they used to hear `final`: about 2 s later, and up to 3 s more for the disk. The stream's `decided` is the early word. A `gap` already followed it whenever its batch was replaced, and the outside check now demands that.
 
+**`most-disks-lost` once broke promise 26 on starved cores,** and left no record. A likely cause is confirmed: with the two surviving relays cut off until the next block is decided, as if starved, dc2b026 breaks it by a `decided` event of a batch that was then replaced. With the gap counted it holds, there and in the scenario itself (real processes, one run each).
+
 **A wrong guess.** Hiding the inclusion in `Relay.Story` too failed seven tests whose stages have no witnesses. That method is the inner story, and only what reaches clients is filtered.
 
 ## A 404 looked like "never paid"
@@ -42,7 +44,7 @@ For a relay that did not accept the item:
 | Search the relay's pool | It has no index by ID. By arithmetic a scan takes 0.1 to 0.2 s at the rating in one mesh, and it would miss other shards. |
 | **Always ask the builders, who don't deny what they have pending** | Chosen. A relay did the first for 13 minutes after each start, so this deletes an exception. |
 
-With three relays behind nginx, none of 18 look-ups is now 404 (real processes). **Cost:** a 404 at a relay takes about a tick, and is a 503 while builders are out of reach. Strangers can have a relay search once a tick for good, where they could for 13 minutes. A 404 is still possible in the ticks before two thirds of the builders have the item.
+With three relays behind nginx, none of 36 look-ups is now 404, half of them after 13 minutes (real processes). **Cost:** a 404 at a relay takes about a tick, and is a 503 while builders are out of reach. Strangers can have a relay search once a tick for good, where they could for 13 minutes. A 404 is still possible in the ticks before two thirds of the builders have the item.
 
 ## What is not known is a 503
 

@@ -60,7 +60,7 @@ The testers of the fixes from bug 168 on left these, likewise.
 
 - After 150 s of hung syncs a relay's folder was over its bound, at 55 MB, in one run.
 - Relays said `unconfirmed` with a full pool and no fault, in one run.
-- On starved cores `relays-forget` broke promise 33 once, and `most-disks-lost` promise 26. Their records were not kept.
+- On starved cores `relays-forget` broke promise 33 once. Its record was not kept.
 - `roster submit` counts its patience in passes, and once took 30 s for its 10 (bug 181).
 - A search for unknown items opens an index for each in each batch. With 1,000 batches not yet long served, a burst of 128 got 503, on busy cores.
 - A relay whose inherited stories nobody can decide has builders search at every tick, until it shelves them.
