@@ -62,6 +62,6 @@ Each test failed before its fix.
 
 ## Wiping builders in turn
 
-It once lost 129 of 234 final batches ([bug 138](bug-138-history-leaves-with-a-builder.md)), and only the guide said to wait. `/readyz` can't wait for batches, since a halted chain must not hold up coverage. So `/syncz` does, and `deploy/roll.sh` and the compose file use it.
+It once lost 129 of 234 final batches ([bug 138](bug-138-history-leaves-with-a-builder.md)), and only the guide said to wait. `/readyz` can't wait for batches, since a halted chain must not hold up coverage. So `/syncz` does, and `deploy/roll.sh` and the compose file use it. Four builders that the script wiped in turn kept all 54 batches (real processes, one run; relays still had the pieces of so short a history).
 
 `batches_missing` was too low in two ways. It counted only up to the height that the builder had applied, and it took batches that no node had for pruned. A builder that keeps all batches still can't tell those apart, and counting them would fail the probe for good at every archive that joined late. So there it leaves them out, once every builder has said that it lacks them.
