@@ -95,10 +95,11 @@ type link struct {
 	reports []report // a builder's, at another
 	assent  assent   // likewise
 
-	pledged wire.Mark // what this node last pledged on it
-	dueAt   uint64
-	echoes  map[genesis.Node]echo        // at a relay: the builders', by the pledges that came this way
-	passing map[genesis.Node]wire.Pledge // at a builder: for its next Beat, by their makers
+	pledged  wire.Mark // what this node last pledged on it
+	dueAt    uint64
+	newFeeds []genesis.Node               // since then
+	echoes   map[genesis.Node]echo        // at a relay: the builders', by the pledges that came this way
+	passing  map[genesis.Node]wire.Pledge // at a builder: for its next Beat, by their makers
 }
 
 // New returns a tally that has heard nothing.
@@ -219,11 +220,13 @@ func (t *Tally) Beat(peer genesis.Node, b *wire.Beat) {
 	}
 }
 
-// pledge names a notice to some nodes by way of a link, if that is due.
+// pledge names a notice to some nodes by way of a link, if that is due. A builder's new feeds don't wait for the rest.
 func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, date func(genesis.Node) (life, clock uint64)) (pledges []wire.Pledge) {
-	if m == l.pledged && t.ticks < l.dueAt {
-		return nil
+	due := m != l.pledged || t.ticks >= l.dueAt
+	if !due {
+		to = l.newFeeds
 	}
+	l.newFeeds = nil
 	for _, n := range to {
 		p, ok := wire.Pledge{From: t.self, To: n, Mark: m, Blank: t.isBlank(), SureAt: t.SureAt(t.pledged)}, false
 		p.Life, p.Clock = date(n)
@@ -231,7 +234,7 @@ func (t *Tally) pledge(l *link, m wire.Mark, to []genesis.Node, date func(genesi
 			pledges = append(pledges, p)
 		}
 	}
-	if len(pledges) > 0 {
+	if due && len(pledges) > 0 {
 		if l.pledged, l.dueAt = m, t.ticks+repeatTicks; t.g.IsRelay(t.self) {
 			l.dueAt = t.ticks + echoTicks
 		}
@@ -245,11 +248,15 @@ func (t *Tally) Heard(peer genesis.Node, b *wire.Beat) {
 		return
 	}
 	l := t.link(peer)
-	if !slices.Equal(l.feeds, b.Feeds) {
-		l.dueAt = 0
+	builders := !t.g.IsRelay(t.self) && !t.g.IsRelay(peer)
+	if builders && !slices.Equal(l.feeds, b.Feeds) {
+		l.newFeeds = slices.DeleteFunc(slices.Clone(b.Feeds), func(n genesis.Node) bool {
+			_, known := slices.BinarySearch(l.feeds, n)
+			return known && !slices.Contains(l.newFeeds, n)
+		})
 	}
 	l.named, l.feeds = b.Witnessed, b.Feeds
-	if !t.g.IsRelay(t.self) && !t.g.IsRelay(peer) {
+	if builders {
 		l.noteReport(b)
 		t.noteAssent(&l.assent, b)
 	}

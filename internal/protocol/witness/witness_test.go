@@ -1087,3 +1087,21 @@ func TestARelayHearsOfTheWitnessedBranchThoughTheReplacedOneChangedItsBuilders(t
 	c.wantWitnessed(t, 1, c.builders...)
 	knownbug.Expect(t, 94, !c.nodes[0].Attest(func(wire.Mark) bool { return true }), "it takes no pledge from the builder that the chain has")
 }
+
+// Or each relay that tries a builder would have all the others pledge again for a hundred feeds.
+func TestABuilderPledgesAtOnceOnlyToAnothersNewFeed(t *testing.T) {
+	c := newCourt(8, 2)
+	self, other := c.nodes[c.builders[0]], c.builders[1]
+	pledgedTo := func(feeds ...genesis.Node) (to []genesis.Node) {
+		self.Heard(other, &wire.Beat{Feeds: feeds})
+		beat := new(wire.Beat)
+		self.Beat(other, beat)
+		for _, p := range beat.Pledges {
+			to = append(to, p.To)
+		}
+		return to
+	}
+	if first, next := pledgedTo(1, 5), pledgedTo(1, 3, 5); !slices.Equal(first, []genesis.Node{1, 5}) || !slices.Equal(next, []genesis.Node{3}) {
+		t.Errorf("it pledged to %v, and when 3 came, to %v", first, next)
+	}
+}
