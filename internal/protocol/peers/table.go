@@ -45,14 +45,15 @@ type Table struct {
 	emit     func(core.Effect)
 	unlinked func(*Peer)
 
-	now    time.Duration
-	known  map[genesis.Node]*Peer // at most the roster
-	linked []*Peer                // by rising node
-	banned []*Peer                // and those whose bans have lately ended
-	wanted []*Peer                // as of the last Plan
-	tries  tries
-	far    farDials
-	feeds  int // see UsualFeeds; 0 until they are counted
+	now     time.Duration
+	known   map[genesis.Node]*Peer // at most the roster
+	linked  []*Peer                // by rising node
+	banned  []*Peer                // and those whose bans have lately ended
+	wanted  []*Peer                // as of the last Plan
+	shunned []*Peer                // oldest first
+	tries   tries
+	far     farDials
+	feeds   int // see UsualFeeds; 0 until they are counted
 
 	pairUntil time.Duration // until then a relay wants two builders
 }

@@ -98,7 +98,7 @@ func (r role) ReviewClock(o mesh.Opinions) {
 	if slices.ContainsFunc(o.SureBuilders, c.ConfirmedBy) && !contested {
 		for _, builder := range slices.Sorted(maps.Keys(r.denials)) {
 			if c.DeniedBy(r.denials[builder]) {
-				r.mesh.Peers().PassOver(builder)
+				r.mesh.Peers().Shun(builder)
 			}
 		}
 		r.denials = nil
