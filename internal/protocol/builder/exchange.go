@@ -26,6 +26,8 @@ const (
 	// A builder's own patches may have patchInputs in a tick, and it may save up to savedInputs.
 	// The least patch has two, the export and the aggregate.
 	patchInputs, savedInputs = 3, 18
+	// patchShare is a quarter of a core, which is room for one shared patch of savedInputs and a few more in each tick.
+	patchShare set.Ticks = 0.25
 	// columnEvery is how often a feed may have its column back: no sooner than it could have restarted and be ready again.
 	columnEvery set.Ticks = 20
 )
@@ -67,20 +69,22 @@ func (b *Builder) tickExchange() (overran bool) {
 	return !b.exporter.Tick()
 }
 
-// patchTime is how much proving a builder may give to patches in a tick: half of its cores less its own fold, no more
-// than three quarters of one beside exports, and far less when it is short of time. With no bound, patches make builders late, and those ask for more.
+// patchTime is how much proving a builder may give to patches in a tick. With no bound, patches make builders late, and those ask for more.
+// Beside exports they are repair, and have patchShare. With none they are the usual way, and have half of the cores less the builder's own fold.
+// Either is cut to a quarter for each step of relief.
 func (b *Builder) patchTime() time.Duration {
-	tick, cores := b.cfg.Genesis.Tick(), set.Ticks(b.cfg.Cores)/2
-	if b.exports() {
-		cores = min(cores, 0.75)
+	tick := b.cfg.Genesis.Tick()
+	budget := tick.Of(patchShare)
+	if !b.exports() {
+		budget = max(budget, tick.Of(set.Ticks(b.cfg.Cores)/2)-b.mesh.Folder().Price(len(b.shards)+1))
 	}
-	return max(tick.Of(cores)-b.mesh.Folder().Price(len(b.shards)+1), tick.Of(0.25)) >> (2 * b.felt())
+	return budget >> (2 * b.felt())
 }
 
 func (b role) Exported(a proof.Aggregate, madeFrom []fold.Claim) {
 	if a.Proof != nil {
 		b.mesh.Folder().Supersede(&fold.Whole{Aggregate: a, From: b.cfg.Self}, madeFrom)
-		b.noteExported(a.Set, b.feeds, true)
+		b.noteExported(a.Set, b.cfg.Self, b.feeds)
 		b.replicas.Exported(a)
 	}
 	b.serve(a, b.builders((*peers.Peer).Heard))

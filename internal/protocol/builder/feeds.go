@@ -33,12 +33,12 @@ type shard struct {
 	judged   set.Tick              // the newest row whose exports have had their time
 	// strays is the origins whose last segments came in no export from a builder that they feed. Theirs are taken from the mesh at once.
 	strays set.Bitmap
-	// served is the origins whose last segments came in an export from another builder that they feed.
+	// served is the origins whose last segments came in an export from a nearer builder that they feed.
 	served set.Bitmap
 }
 
 // exported is the origins in a row that a builder which they feed has exported.
-type exported struct{ byAny, byOthers set.Bitmap }
+type exported struct{ byAny, byNearer set.Bitmap }
 
 // Wants takes a feed's row for its own segment, for one that rides with it, for a stray's, or because the row is old enough that no export will bring the rest.
 func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
@@ -51,13 +51,13 @@ func (b role) Wants(feed genesis.Node, id set.RowID, origins set.Bitmap) bool {
 
 func (b role) Imported(from genesis.Node, exported proof.Aggregate) {
 	if p := b.mesh.Peers().Find(from); p != nil && !p.IsRelay() && p.Beat != nil {
-		b.noteExported(exported.Set, p.Beat.Feeds, false)
+		b.noteExported(exported.Set, from, p.Beat.Feeds)
 		b.replicas.Exported(exported)
 	}
 }
 
 // noteExported is for the export of a builder with some feeds, given in order.
-func (b *Builder) noteExported(exported set.Set, feeds []genesis.Node, own bool) {
+func (b *Builder) noteExported(exported set.Set, by genesis.Node, feeds []genesis.Node) {
 	for _, r := range exported.Rows() {
 		s := &b.shards[r.ID().Shard]
 		if r.Tick() <= s.judged || !b.mesh.Pool().Current(r.ID()) {
@@ -65,10 +65,13 @@ func (b *Builder) noteExported(exported set.Set, feeds []genesis.Node, own bool)
 		}
 		origins := s.exported[r.Tick()]
 		for origin := range r.Origins().All() {
-			if _, fed := slices.BinarySearch(feeds, b.relayAt(r.ID().Cell(origin))); fed {
-				if origins.byAny.Add(origin); !own {
-					origins.byOthers.Add(origin)
-				}
+			relay := b.relayAt(r.ID().Cell(origin))
+			if _, fed := slices.BinarySearch(feeds, relay); !fed {
+				continue
+			}
+			origins.byAny.Add(origin)
+			if p := b.mesh.Peers().Find(relay); p == nil || p.Nearer(by) {
+				origins.byNearer.Add(origin)
 			}
 		}
 		s.exported[r.Tick()] = origins
@@ -88,7 +91,7 @@ func (b *Builder) judgeRows() {
 		}
 		came, live := s.exported[id.Tick], b.mesh.Pool().Find(id).Live
 		s.judged, s.strays = id.Tick, s.strays.Or(live).Minus(came.byAny)
-		s.served = s.served.Minus(live).Or(came.byOthers)
+		s.served = s.served.Minus(live).Or(came.byNearer)
 		maps.DeleteFunc(s.exported, func(t set.Tick, _ exported) bool { return t < s.judged })
 		for _, p := range s.feeds {
 			if origin := b.cfg.Genesis.Seat(p.Node).Origin; p.Link != nil && b.exports() && live.Has(origin) {

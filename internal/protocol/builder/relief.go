@@ -18,7 +18,10 @@ const (
 	// A line that is offered a fiftieth more than it carries has a queue that grows by leastGrowth in a tick.
 	leastGrowth set.Ticks = 0.02
 	// It sheds after shortTicks in a row, since on a shared machine any one may be, and takes more on after calmTicks.
+	// It then goes on as fast as it shed, since the others do its work meanwhile.
 	shortTicks, calmTicks = 2, 8
+	// With a queue of swampedAt, a builder gets items after their deadline.
+	swampedAt set.Ticks = 3
 	// A full uplink shows only after a round trip through its queue, so each try costs some ticks of delay. It stays muted for a shortage's 20, twice over.
 	mutedTicks = 40
 	// Builders that were muted together try again in so many turns. Or each one's queue would hold up the news of the others' too.
@@ -33,9 +36,11 @@ const (
 type relief struct {
 	shed        int // steps taken
 	short, calm int // ticks in a row
+	unstarved   int // ticks in a row in which it has had the cores
 	muted       int // ticks for which it exports nothing, to spare its uplink
 
 	slowdown time.Duration // how much longer than usual the median builder's beats take
+	swamped  int           // ticks for which it is not ready, since for want of cores it was far behind with its messages, and the others were not
 
 	probing  bool
 	probedAt time.Duration
@@ -46,12 +51,15 @@ type probed struct{}
 
 // relieve is for each tick. The prover may have shown a shortage already.
 func (b *Builder) relieve(overran bool) {
-	if b.muted = max(0, b.muted-1); b.uplinkFull() {
+	starved := overran || b.slow || b.probing
+	if b.unstarved++; starved {
+		b.unstarved = 0
+	}
+	if b.muted = max(0, b.muted-1); b.unstarved >= calmTicks && b.uplinkFull() { // a want of cores holds up its beats too, and is no reason to mute
 		b.muted = mutedTicks + b.cfg.Self%returnTurns*calmTicks
 	}
-	b.slowdown = b.medianWait()
-	backlogged := b.backlogged()
-	if overran || b.slow || b.probing || backlogged {
+	backlogged := b.watchQueues()
+	if starved || backlogged {
 		b.short, b.calm = b.short+1, 0
 	} else {
 		b.short, b.calm = 0, b.calm+1
@@ -62,7 +70,7 @@ func (b *Builder) relieve(overran bool) {
 			b.shed++
 		}
 	case b.calm >= calmTicks && b.shed > 0:
-		for ; b.felt() == felt; b.calm = 0 {
+		for ; b.felt() == felt; b.calm = calmTicks - shortTicks {
 			b.shed--
 		}
 	}
@@ -71,6 +79,19 @@ func (b *Builder) relieve(overran bool) {
 		b.probing, b.probedAt = true, b.mesh.Steady()+b.mesh.UntilTick()-b.cfg.Genesis.Tick().Length() // when the tick was due
 		b.mesh.Emit(core.Task{Lane: core.LanePeer, Run: func(proof.System) core.Event { return probed{} }})
 	}
+}
+
+// watchQueues is for each tick, and reports whether the builder is backlogged. The feeds that it has declined
+// are soon read in time again, so once it is swamped only the builders' beats can show that this has ended.
+func (b *Builder) watchQueues() (backlogged bool) {
+	tick := b.cfg.Genesis.Tick()
+	in, out := b.medianWait(func(p *peers.Peer) peers.Queue { return p.In }), b.medianWait(func(p *peers.Peer) peers.Queue { return p.Out })
+	b.slowdown, b.swamped, backlogged = min(in, tick.Length()), max(0, b.swamped-1), b.backlogged()
+	begins := backlogged && b.shed > 0 && b.unstarved == 0 && in >= tick.Of(swampedAt) && out < tick.Of(longestWait)
+	if begins || b.swamped > 0 && in >= tick.Length() && out < tick.Of(swampedAt) {
+		b.swamped, backlogged = calmTicks, true
+	}
+	return backlogged
 }
 
 // felt counts the steps that have taken something off. With few feeds, halving their places may not, and no time is spent on such a step.
@@ -137,15 +158,15 @@ func (b *Builder) uplinkFull() bool {
 	return lead > 1
 }
 
-func (b *Builder) medianWait() time.Duration {
+func (b *Builder) medianWait(queue func(*peers.Peer) peers.Queue) time.Duration {
 	var waits []time.Duration
 	for _, p := range b.builders((*peers.Peer).Heard) {
-		waits = append(waits, p.In.Wait)
+		waits = append(waits, queue(p).Wait)
 	}
 	if slices.Sort(waits); len(waits) == 0 {
 		return 0
 	}
-	return min(waits[(len(waits)-1)/2], b.cfg.Genesis.Tick().Length())
+	return waits[(len(waits)-1)/2]
 }
 
 // queueing tells a queue, which grows while there is too much, from a route that has got longer, which shedding

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-chain/tidewater/genesis"
 	"github.com/tidewater-chain/tidewater/set"
 )
 
@@ -63,12 +64,14 @@ func byVisit(a, b *Peer) int {
 func (t *Table) isHome(relay *Peer) bool {
 	delayed := t.delayed()
 	return !slices.ContainsFunc(t.linked, func(other *Peer) bool {
-		if other.IsRelay() || !other.Live() && !delayed {
-			return false
-		}
-		rank, ok := t.shape.Rank(other.Node, relay.Node)
-		return ok && rank.Compare(relay.Rank) < 0
+		return !other.IsRelay() && (other.Live() || delayed) && relay.Nearer(other.Node)
 	})
+}
+
+// Nearer reports whether some builder comes before this one in a feed's lane.
+func (p *Peer) Nearer(builder genesis.Node) bool {
+	rank, ok := p.table.shape.Rank(builder, p.Node)
+	return ok && rank.Compare(p.Rank) < 0
 }
 
 // delayed reports whether most of the other builders seem late. The delay is then this one's own. To take them for dead would bring it every relay's dials.
