@@ -2,7 +2,7 @@
 
 **Found by** the audit, as soon as it judged [`replicated`](two-acknowledgements.md). It costs only time: each such item is logged, and is carried.
 
-**How it shows.** In the simulator, of the requests for `replicated` at relays that reached over a third of the builders:
+**How it shows.** In the simulator, of the requests for `replicated` at relays that reached over a third of the builders, when the wait ended at 1.75 s. At 1.9 s the first row is 3.9% and 6.2%.
 
 | trouble | scenario | unconfirmed |
 | --- | --- | --- |
@@ -12,7 +12,7 @@
 | every builder rolled back, so none can search yet | `seed-9500491-a-new-story-is-doubted` | 2.3% |
 | a run so short that one request is over 1% | `seed-9012567-links-held-up` | 1.3% |
 
-**Cause.** Promise 3 gives an item six ticks, and admission holds a shortage to that. A request ends after three and a half, of which a healthy network uses about two and a half.
+**Cause.** Promise 3 gives an item six ticks, and admission holds a shortage to that. A request ends before four, of which a healthy network uses about two and a half.
 So any trouble that costs a tick shows here first, and in a network of under a hundred relays one victim is over 1%.
 
 **The audit** fails such a run. `--known-bug 240` changes only the exit code, and only if the excess is of requests in repair, under a shortage or a delay, or whose items were late.

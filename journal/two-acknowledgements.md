@@ -16,10 +16,26 @@ So the client chooses, as in Kafka's `acks` and MongoDB's write concern. `logged
 | the flag after a restart | vouchers are asked for again | saving it | It needs no format. The price is [bug 241](bug-241-old-items-are-told-as-replicated-late.md). |
 | a decided batch | counts as replicated | waiting for its witnesses | Two thirds of the builders have voted for it, and they drop its segments, so no vouchers would come. |
 | a resend's proof | is not checked | checked among the wasteful | The ID is the body's hash, and a good proof of it is on the disk. An unchecked proof is never logged: if the first copy is lost meanwhile, the resend is refused. |
-| who ends the wait | the relay at 1.75 s, and the API at 1.8 s | the relay alone | The API knows of the sync, so a stalled relay's client hears `unconfirmed`, and not `timeout`. At a long tick only a logged item gets the longer wait. |
+| who ends the wait | the relay at 1.9 s, and the API 25 ms later | the relay alone | The API knows of the sync, so a stalled relay's client hears `unconfirmed`, and not `timeout`. At a long tick only a logged item gets the longer wait. |
 | when a wallet tries another relay | seven ticks after sending | two ticks, with uploads between | A second relay's copy adds work just when the network is late. |
 
-MEASURED
+## How long to wait
+
+`sharded-quarter`, simulated, one run each:
+
+| machines | the wait ends at | `logged`, p99 | `replicated`, p50 / p99 | unconfirmed | refused in all; the bound is 0.1% |
+| --- | --- | --- | --- | --- | --- |
+| one for each node | 1.75 s | 9 ms | 968 / 1,415 ms | 0 | 0 |
+| 32 of 8 cores, as they come | 1.75 s | 19 ms | 1,228 ms / unconfirmed | 1.29% | 0.58% |
+| the same | 1.9 s | 19 ms | 1,224 / 1,766 ms | 0.15% | 0.064% |
+
+The runs on 32 machines are void, since a quarter of their pairs are on short machines. The shares leave those machines' clients out.
+
+The old wait left 250 ms of the 2 s for the upload and the reply, and on busy machines that cut off the tail. 100 ms is enough in the simulator. A real machine that stalls for longer than that just then breaks promise 5,
+so a relay that has been woken over 50 ms late in the last 2 s keeps the old margin. That changed nothing in the last row. No run on rented machines has tried the new margin.
+
+**What catching up costs.** A relay that can't yet tell a new item from an included one says `unconfirmed` until builders have searched. They can't while they are unsure of the chain: before a launch is over, or after every node has restarted and until the next block.
+In the outside check's `chain`, on four starved cores, most requests for `replicated` ended so for the ten seconds after all nodes were killed. `logged` succeeds meanwhile.
 
 ## The audit
 

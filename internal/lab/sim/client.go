@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// headStart is as in package load, and the other two as in package api.
+	// headStart is as in package load, and the others as in package api.
 	headStart     = 100 * time.Millisecond
 	answerTimeout = 1800 * time.Millisecond
+	voucherGrace  = 125 * time.Millisecond
 	codeTimeout   = "timeout"
 )
 
@@ -70,7 +71,7 @@ func (h *host) serveClient(r *request) {
 	p.api.start(p.charge(cost.Upload, 1), func() {
 		p.do(func() { p.submit(r) })
 		p.after(answerTimeout, func() {
-			if more := core.ReplicatedWithin(p.genesis.Tick()) - core.ClientPatience; r.taken != 0 && more > 0 {
+			if more := voucherGrace + core.ReplicatedWithin(p.genesis.Tick()) - core.ClientPatience; r.taken != 0 && !r.answered {
 				p.after(more, func() { p.timeOut(r) })
 			} else {
 				p.timeOut(r)

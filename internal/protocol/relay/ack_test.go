@@ -57,7 +57,7 @@ func TestUnconfirmedComesInTimeAndTheStoryTellsOfReplicasLater(t *testing.T) {
 		s := newStage(3)
 		failOtherDisks(s, errFull)
 		a, took := send(t, s, core.Submitted{Body: s.Body(1)})
-		if a.Refusal != core.ErrUnconfirmed || took < 1700*time.Millisecond || took > 1800*time.Millisecond {
+		if a.Refusal != core.ErrUnconfirmed || took < 1850*time.Millisecond || took > 1925*time.Millisecond {
 			t.Fatalf("after %v the answer is %v", took, a.Refusal)
 		}
 		if s.Ticks(4); restarts {

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// replyTime is the end of a client's wait, which is left for its upload and the reply.
-	replyTime = 250 * time.Millisecond
+	// The end of a client's wait is left for its upload and the reply. That is little, since on busy machines the last
+	// vouchers need all the rest. A relay that has lately been woken late leaves more: see journal/two-acknowledgements.md.
+	replyTime, slowReplyTime = 100 * time.Millisecond, 250 * time.Millisecond
 	// lookEvery is how soon a waiting client is answered once a search or a notice has settled its item, however long the tick is.
 	lookEvery = 125 * time.Millisecond
 	// maxRepeats bounds the submissions that wait for vouchers and took no room.
@@ -38,12 +39,19 @@ func (r *Relay) taken(q *request) {
 	case !q.took && r.repeats >= maxRepeats:
 		r.answer(q, core.ErrUnconfirmed)
 	default:
-		q.Proof, q.deadline = nil, q.came+core.ReplicatedWithin(r.cfg.Genesis.Tick())-replyTime
+		q.Proof, q.deadline = nil, q.came+r.holdTime()
 		if r.confirming = append(r.confirming, q); !q.took {
 			r.repeats++
 		}
 		r.lookAgainFor(q)
 	}
+}
+
+func (r *Relay) holdTime() time.Duration {
+	if r.mesh.Steady() < r.slowUntil {
+		return core.ReplicatedWithin(r.cfg.Genesis.Tick()) - slowReplyTime
+	}
+	return core.ReplicatedWithin(r.cfg.Genesis.Tick()) - replyTime
 }
 
 // vouched is for one of the relay's own segments, once over a third of the builders have synced it.

@@ -20,6 +20,8 @@ const (
 	// answerTimeout is how long the node may work on one submission, apart from
 	// its upload and the wait for vouchers. The promise is an answer within 2 s.
 	answerTimeout = 1800 * time.Millisecond
+	// voucherGrace is added for an item that is logged, so that the relay's own wait for vouchers ends first.
+	voucherGrace = 125 * time.Millisecond
 	// maxDiscardBytes is how much of an unwanted body is read so that its
 	// sender gets to see the answer.
 	maxDiscardBytes = 8 << 20
@@ -143,7 +145,7 @@ func (s *Server) check(r *http.Request, reply http.Header, submission core.Submi
 	answer, err := s.Relay.Submit(ctx, submission, func() {
 		loggedAt.Store(new(time.Now()))
 		if ack == core.AckReplicated && timeout.Stop() {
-			timeout.Reset(left + core.ReplicatedWithin(s.Genesis.Tick()) - core.ClientPatience - time.Since(start))
+			timeout.Reset(left + voucherGrace + core.ReplicatedWithin(s.Genesis.Tick()) - core.ClientPatience - time.Since(start))
 		}
 	})
 	at := loggedAt.Load()
