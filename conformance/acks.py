@@ -8,6 +8,31 @@ MOST_UNCONFIRMED, MOST_UNCONFIRMED_OUTSIDE_REPAIR = 0.01, 0.001
 STREAM_LAG = 500  # the checker may read a builder's event this long after the voucher has reached a relay
 
 
+class Acknowledged:
+    """What a submission's answer means. A record's row has these three, and inherits the rest."""
+
+    ack: str
+    status: int
+    said: dict
+
+    @property
+    def succeeded(self) -> bool:
+        return self.status == SUCCESS[self.ack]
+
+    @property
+    def replicated(self) -> bool:
+        return self.status == SUCCESS["replicated"]
+
+    @property
+    def unconfirmed(self) -> bool:
+        return self.said.get("code") == "unconfirmed"
+
+    @property
+    def taken(self) -> bool:
+        """Whether the relay has logged the item. While it keeps its disk, it owes an unconfirmed item all that it owes any other."""
+        return self.status in SUCCESS.values() or self.unconfirmed
+
+
 def level_of(item: bytes) -> str:
     """Half of the items ask for each. Their IDs choose, so that no seed's traffic changes."""
     return "logged" if item[0] & 1 else "replicated"

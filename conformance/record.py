@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from functools import cache
 from typing import NamedTuple, get_args
 
-from acks import SUCCESS
+from acks import Acknowledged
 
 NEVER = float("inf")
 _decode = cache(base64.b64decode)
@@ -24,7 +24,7 @@ def now():
     return time.time() * 1000
 
 
-class Submission(NamedTuple):
+class _Submission(NamedTuple):
     id: str
     expiry: int
     flaw: str         # empty if the item and its proof are valid
@@ -39,22 +39,11 @@ class Submission(NamedTuple):
     waited: float = -1  # after the relay's sync, by the Server-Timing header; -1 if the relay had not taken the item
     ack: str = "replicated"
 
-    @property
-    def succeeded(self):
-        return self.status == SUCCESS[self.ack]
 
+class Submission(_Submission, Acknowledged):
     @property
-    def replicated(self):
-        return self.status == SUCCESS["replicated"]
-
-    @property
-    def unconfirmed(self):
-        return self.answer.get("code") == "unconfirmed"
-
-    @property
-    def taken(self):
-        """Whether the relay has the item on its disk, and so owes it all that it owes an accepted one."""
-        return self.status in SUCCESS.values() or self.unconfirmed
+    def said(self):
+        return self.answer
 
     @property
     def synced(self):

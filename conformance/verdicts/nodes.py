@@ -12,7 +12,7 @@ RELAY_MEMORY, BUILDER_MEMORY = 250e6, 2e9
 # From docs/operations.md: a few seconds of uploads, and a story for each item; and 7 MB for each second of batches, for at least 130 s.
 UPLOAD_BYTES, STORY_BYTES, BUILDER_DISK_PER_S = 132e3, 1e3, 7e6
 RELAY_DISK_FIXED = 20e6  # its log is deleted by whole files of 8 MiB
-COPIES_BYTES, PIECES_BYTES = 12e6, 64 << 20  # of its peers' new segments, and of recent batches
+PIECES_BYTES = 64 << 20  # of recent batches
 
 
 def nodes(j):
@@ -106,7 +106,7 @@ def bounds(j):
             yield Miss(19, "pieces", f"{j.name(node)} had {pieces / 1e6:.0f} MB of them")
         times = sorted(s.sent for s in uploads[node])
         busiest = max((bisect_left(times, time + 10_000) - i for i, time in enumerate(times)), default=0)
-        relays_bound = RELAY_DISK_FIXED + COPIES_BYTES + busiest * UPLOAD_BYTES + len(times) * STORY_BYTES
+        relays_bound = RELAY_DISK_FIXED + busiest * UPLOAD_BYTES + len(times) * STORY_BYTES
         if peak > (relays_bound if node in j.relays else BUILDER_DISK_PER_S * max(130, (at - j.r.start) / 1000)):
             yield Miss(19, "disk", f"{j.name(node)} had {peak / 1e6:.0f} MB at {j.t(at)}, and accepted {busiest} items in its busiest 10 s")
     for s in j.r.statuses:
