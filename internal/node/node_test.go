@@ -191,6 +191,26 @@ func TestARelayThatIsStoppedHandsItsItemsOn(t *testing.T) {
 	w.awaitSealed(builder, id)
 }
 
+func TestAReplicatedItemSurvivesOnTheBuildersDiskAlone(t *testing.T) {
+	w := newNetwork(t)
+	disk := vfs.NewCrashableMem()
+	relay, stop := w.start(0, vfs.NewMem())
+	_, stopPeer := w.start(1, vfs.NewMem())
+	_, stopBuilder := w.start(theBuilder, disk)
+	id := w.submit(relay)
+	synced := disk.CrashClone(vfs.CrashCloneCfg{})
+	stop()
+	stopPeer()
+	stopBuilder()
+
+	w.start(1, vfs.NewMem())
+	builder, _ := w.start(theBuilder, synced)
+	w.eventually("the item's coverage", func(ctx context.Context) error {
+		_, err := builder.Coverage(ctx, id)
+		return err
+	})
+}
+
 func TestAnAnsweredItemSurvivesPowerLossEverywhere(t *testing.T) {
 	w := newNetwork(t)
 	disk := vfs.NewCrashableMem()

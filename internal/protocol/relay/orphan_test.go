@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-chain/tidewater/internal/format/roster"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture"
 	"github.com/tidewater-chain/tidewater/internal/lab/fixture/stage"
+	"github.com/tidewater-chain/tidewater/internal/lab/knownbug"
 	"github.com/tidewater-chain/tidewater/internal/protocol/bequest"
 	"github.com/tidewater-chain/tidewater/internal/protocol/core"
 	"github.com/tidewater-chain/tidewater/item"
@@ -215,18 +216,18 @@ func TestABuilderThatLeavesHandsOnWhatItVouchedFor(t *testing.T) {
 }
 
 // salvageUnderLoad has clients send 46 items a tick, of a rating of 50, while relay 0 has been removed unawares. It then
-// dies, and they send some number a tick to the others. It returns the items that are void, and how many were refused.
-func salvageUnderLoad(perTick int, removes bool) (s *stage.Stage, void []item.Body, refused int) {
+// dies, and they send some number a tick to the others. It counts relay 0's items that the builder never had after that, and all that were refused.
+func salvageUnderLoad(perTick int, life time.Duration, removes bool) (lacking, refused int) {
 	const relays = 4
 	network := fixture.NewChain(relays, 1, time.Second)
 	network.Genesis.RatedItemsPerS, network.Genesis.MaxProofBytes = 100, 4<<10
-	s = stage.New(network)
+	s, void := stage.New(network), []item.Body(nil)
 	finalize, nonce := lockedRemoval(s, 0), 0
 	load := func(first, perTick, ticks int) {
 		for range ticks {
 			for range perTick {
 				nonce++
-				it := lasting(s, 100*time.Second).Decode()
+				it := lasting(s, life).Decode()
 				it.Nonce = uint64(nonce)
 				body, relay := fixture.Must(it.Encode()), first+nonce%(relays-first)
 				if a, taken := s.Submit(relay, body); relay == 0 && taken && a.Refusal == nil {
@@ -249,15 +250,17 @@ func salvageUnderLoad(perTick int, removes bool) (s *stage.Stage, void []item.Bo
 	if s.Kill(0); removes {
 		finalize()
 	}
-	load(1, perTick, 120)
-	return s, void, refused
+	for range 30 {
+		load(1, perTick, 4)
+		void = slices.DeleteFunc(void, s.Covered)
+	}
+	return len(void), refused
 }
 
 func TestASalvageHasNoClientRefusedWithinTheRating(t *testing.T) {
 	t.Parallel()
 	for _, removes := range []bool{false, true} {
-		s, void, refused := salvageUnderLoad(46, removes)
-		if lacking := len(slices.DeleteFunc(void, s.Covered)); refused > 0 || lacking > 0 {
+		if lacking, refused := salvageUnderLoad(46, time.Minute, removes); refused > 0 || lacking > 0 {
 			t.Errorf("with a salvage: %v; %d items were refused, and the builder lacks %d of relay 0's", removes, refused, lacking)
 		}
 	}
@@ -265,10 +268,16 @@ func TestASalvageHasNoClientRefusedWithinTheRating(t *testing.T) {
 
 func TestASalvageGoesOnInAnOverload(t *testing.T) {
 	t.Parallel()
-	s, void, refused := salvageUnderLoad(100, true)
-	if lacking := len(slices.DeleteFunc(void, s.Covered)); refused == 0 || lacking > 0 {
-		t.Errorf("%d items were refused, and the builder lacks %d of the %d void ones", refused, lacking, len(void))
+	if lacking, refused := salvageUnderLoad(100, 100*time.Second, true); refused == 0 || lacking > 0 {
+		t.Errorf("%d items were refused, and the builder lacks %d void ones", refused, lacking)
 	}
+}
+
+// Relay 0 has accepted items for 15 s since its removal, and the oldest have under 2 s left when the builder hears of it.
+func TestASalvageIsDoneBeforeItsItemsExpire(t *testing.T) {
+	t.Parallel()
+	late, _ := salvageUnderLoad(46, 17*time.Second, true)
+	knownbug.Expect(t, 38, late > 0, "%d void items never came again", late)
 }
 
 func newItems(s *stage.Stage) func() item.Body {

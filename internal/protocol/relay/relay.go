@@ -182,7 +182,7 @@ func (r *Relay) Delivered() bool {
 }
 
 // HandedOn reports whether every one is in a witnessed batch or past its expiry, so that none needs this relay's disk any more.
-// Nothing less will do: the copies that other nodes keep may be missing, or be the only ones left.
+// Nothing less will do: the builders' replicas may be missing, or be the only ones left.
 func (r *Relay) HandedOn() bool {
 	mayBeAlive := func(s *story) bool {
 		return s.pending() || s.State == core.StateIncluded && !s.Final || s.State == core.StateUndecided && r.mesh.InDoubt()
